@@ -1,0 +1,17 @@
+//! Ids, handles, specs and errors: the words that every other crate speaks.
+
+mod caps;
+mod ids;
+mod manifest;
+mod node;
+mod object;
+mod outcome;
+mod spec;
+
+pub use caps::{Cap, Caps};
+pub use ids::{AttemptId, Incarnation, JobId, NodeId, ParseError, ShardId, SpecHash, TaskId};
+pub use manifest::{Entrypoint, Manifest, Param};
+pub use node::{NodeInfo, NodeRef};
+pub use object::{Handle, Home, Kind, MAX_INLINE_BYTES, Object, Receipt};
+pub use outcome::{Failure, FailureKind, Outcome, Publication, Refusal};
+pub use spec::{Limits, MAX_PAYLOAD_BYTES, Options, Payload, Read, Spec};

@@ -1,0 +1,43 @@
+//! How nodes are described to each other.
+
+use std::{collections::BTreeSet, net::SocketAddr};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Incarnation, NodeId};
+
+/// One run of one node, and where to reach it. It is self-contained, so that no node needs a list
+/// of all the others.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct NodeRef {
+    /// Which node.
+    pub id: NodeId,
+    /// Which run of its process.
+    pub incarnation: Incarnation,
+    /// Where it listens.
+    pub address: SocketAddr,
+}
+
+/// What a node says of itself when it joins.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeInfo {
+    /// Who and where it is.
+    pub node: NodeRef,
+    /// Its name, unique in the cluster.
+    pub name: String,
+    /// The machine that it is on. Copies and replicas are kept on different ones.
+    pub machine: String,
+    /// How many tasks it computes for at once. May be zero.
+    pub slots: u32,
+    /// The memory that it has for guests.
+    pub memory_bytes: u64,
+    /// What tasks can ask for it by.
+    pub labels: BTreeSet<String>,
+}
+
+impl NodeInfo {
+    /// Whether a task that needs `labels` and `memory_bytes` could run here.
+    pub fn suits(&self, labels: &BTreeSet<String>, memory_bytes: u64) -> bool {
+        self.slots > 0 && self.memory_bytes >= memory_bytes && self.labels.is_superset(labels)
+    }
+}

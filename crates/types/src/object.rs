@@ -1,0 +1,90 @@
+//! Handles to stored objects, and what travels with them.
+
+use std::{fmt, str::FromStr};
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{NodeRef, ParseError, ids::from_hex};
+
+/// Blobs up to this size ride in the ledger's log, and need no pack.
+pub const MAX_INLINE_BYTES: usize = 4096;
+
+/// The two kinds of object.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Kind {
+    /// Bytes.
+    Blob,
+    /// Named files and folders.
+    Tree,
+}
+
+/// Names an object by its content alone.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Handle {
+    /// Blob or tree.
+    pub kind: Kind,
+    /// A blob's length, or the total of a tree's files.
+    pub len_bytes: u64,
+    /// The root of its Merkle tree.
+    pub hash: [u8; 32],
+}
+
+/// `blob-HASH-LENGTH` or `tree-HASH-LENGTH`.
+impl fmt::Display for Handle {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let kind = if self.kind == Kind::Blob { "blob" } else { "tree" };
+        write!(f, "{kind}-{}-{}", hex::encode(self.hash), self.len_bytes)
+    }
+}
+
+impl FromStr for Handle {
+    type Err = ParseError;
+
+    fn from_str(text: &str) -> Result<Self, ParseError> {
+        let parse = || {
+            let (kind, rest) = text.split_once('-')?;
+            let (hash, len_bytes) = rest.split_once('-')?;
+            let kind = match kind {
+                "blob" => Kind::Blob,
+                "tree" => Kind::Tree,
+                _ => return None,
+            };
+            Some(Self { kind, len_bytes: len_bytes.parse().ok()?, hash: from_hex(hash)? })
+        };
+        let expected = "a handle (blob-HASH-LENGTH or tree-HASH-LENGTH)";
+        parse().ok_or_else(|| ParseError { text: text.into(), expected })
+    }
+}
+
+/// A handle, with a hint of where its bytes are.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Object {
+    /// What it is.
+    pub handle: Handle,
+    /// Where to look first. Never part of the object's identity, and never trusted.
+    pub home: Home,
+}
+
+impl From<Handle> for Object {
+    fn from(handle: Handle) -> Self {
+        Self { handle, home: Home::Unknown }
+    }
+}
+
+/// Where an object's bytes are. Only the store looks inside.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Home {
+    /// Ask the catalog.
+    Unknown,
+    /// Here they are: at most [`MAX_INLINE_BYTES`].
+    Inline(Bytes),
+}
+
+/// Says that each of these nodes has fsynced the same bytes. The ledger checks, as it commits a
+/// spawn or a result, that two of them are still the incarnations named here.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Receipt {
+    /// The nodes that confirmed.
+    pub holders: Vec<NodeRef>,
+}
