@@ -1,0 +1,66 @@
+//! Why a call or a stream failed.
+
+use std::io;
+
+use serde::{Deserialize, Serialize};
+
+use crate::MAX_FRAME_BYTES;
+
+/// Why there is no reply. After `Closed` and `Silent`, the call may or may not have run.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[allow(missing_docs, reason = "each variant's message documents it")]
+pub enum NetError {
+    #[error("nothing listens at that address")]
+    Refused,
+    #[error("could not connect: {0}")]
+    Unreachable(String),
+    #[error("the connection closed")]
+    Closed,
+    #[error("the peer stopped answering")]
+    Silent,
+    #[error("the two sides do not trust each other ({0}); use a credential of this cluster")]
+    Untrusted(String),
+    #[error("this side speaks wire version {ours} and the peer {theirs}; run one release on both")]
+    Version { ours: u16, theirs: u16 },
+    #[error("this credential's role may not use `{0}`")]
+    Denied(String),
+    #[error("the peer does not serve `{0}`")]
+    UnknownMethod(String),
+    #[error("the peer has too many calls in flight")]
+    Overloaded,
+    #[error("a message takes {size_bytes} bytes and the limit is {MAX_FRAME_BYTES}")]
+    Oversized { size_bytes: u64 },
+    #[error("a message was malformed: {0}")]
+    Malformed(String),
+}
+
+impl NetError {
+    /// Whether trying the same thing again could go better.
+    pub fn is_transient(&self) -> bool {
+        use NetError::*;
+        // A node that is starting may not serve every method yet.
+        matches!(self, Refused | Unreachable(_) | Closed | Silent | Overloaded | UnknownMethod(_))
+    }
+}
+
+impl From<io::Error> for NetError {
+    fn from(error: io::Error) -> Self {
+        use io::ErrorKind::*;
+        use rustls::Error::{AlertReceived, InvalidCertificate};
+        let tls = error.get_ref().and_then(|inner| inner.downcast_ref::<rustls::Error>());
+        match (tls, error.kind()) {
+            (Some(tls @ (InvalidCertificate(_) | AlertReceived(_))), _) => {
+                Self::Untrusted(tls.to_string())
+            }
+            (_, ConnectionRefused) => Self::Refused,
+            (_, ConnectionReset | ConnectionAborted | BrokenPipe | UnexpectedEof) => Self::Closed,
+            _ => Self::Unreachable(error.to_string()),
+        }
+    }
+}
+
+impl From<postcard::Error> for NetError {
+    fn from(error: postcard::Error) -> Self {
+        Self::Malformed(error.to_string())
+    }
+}

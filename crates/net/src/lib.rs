@@ -1,0 +1,123 @@
+//! Authenticated calls and streams, with control kept apart from bulk.
+//!
+//! A [`Network`] makes [`Call`]s and opens [`Stream`]s, and a [`Router`] answers them. Both work on
+//! any ordered byte pipe. The [`Transport`] supplies the pipes: [`Tls`] in production, and
+//! [`testing`] or a simulator elsewhere.
+
+mod caller;
+mod error;
+mod frame;
+mod hello;
+mod network;
+mod outbox;
+mod responder;
+mod router;
+mod stream;
+pub mod testing;
+mod tls;
+
+use std::net::SocketAddr;
+
+pub use error::NetError;
+pub use frame::MAX_FRAME_BYTES;
+use futures::future::BoxFuture;
+pub use hello::WIRE_VERSION;
+pub use network::Network;
+pub use router::Router;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+pub use stream::{Receiver, Sender};
+pub use tls::{Authority, Credential, CredentialError, Listener, Runtimes, Server, Tls};
+use tokio::io::{AsyncRead, AsyncWrite};
+
+/// Each lane has its own connections and its own runtime, so that a lease never waits for a pack.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Lane {
+    /// Small and urgent.
+    Control,
+    /// Objects' bytes.
+    Bulk,
+}
+
+/// What a certificate says that its holder is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Role {
+    /// Someone who runs jobs.
+    User,
+    /// Someone who runs the cluster.
+    Operator,
+    /// A node. Only nodes may listen.
+    Node,
+}
+
+/// Who is at the other end of a connection.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Peer {
+    /// The user's or the node's name.
+    pub name: String,
+    /// What it is.
+    pub role: Role,
+}
+
+/// Who may use a method.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Access {
+    /// Anyone with a credential.
+    Anyone,
+    /// Operators and nodes.
+    Operator,
+    /// Nodes alone.
+    Node,
+}
+
+impl Access {
+    fn admits(self, role: Role) -> bool {
+        match self {
+            Self::Anyone => true,
+            Self::Operator => role != Role::User,
+            Self::Node => role == Role::Node,
+        }
+    }
+}
+
+/// A request that gets one reply.
+pub trait Call: Serialize + DeserializeOwned + Send + Sync + 'static {
+    /// Its name on the wire, such as `store.fetch`.
+    const METHOD: &'static str;
+    /// Which connection it travels on.
+    const LANE: Lane;
+    /// Who may make it.
+    const ACCESS: Access;
+    /// What comes back.
+    type Reply: Serialize + DeserializeOwned + Send + 'static;
+}
+
+/// Messages in order both ways, on a control connection of their own.
+///
+/// An idle stream sends nothing, so its users must notice silence themselves and open another.
+pub trait Stream: 'static {
+    /// Its name on the wire.
+    const METHOD: &'static str;
+    /// Who may open it.
+    const ACCESS: Access;
+    /// What the side that opened it sends.
+    type Up: Serialize + DeserializeOwned + Send + 'static;
+    /// What the side that accepted it sends.
+    type Down: Serialize + DeserializeOwned + Send + 'static;
+}
+
+/// An ordered, authenticated byte pipe.
+pub trait Pipe: AsyncRead + AsyncWrite + Send + Unpin + 'static {}
+
+impl<T: AsyncRead + AsyncWrite + Send + Unpin + 'static> Pipe for T {}
+
+/// Makes pipes to nodes. The far end hands each to [`Router::serve`].
+#[async_trait::async_trait]
+pub trait Transport: Send + Sync + 'static {
+    /// Connects to the node at `to`. It is called from a task that [`Self::spawn`] started.
+    async fn connect(&self, to: SocketAddr) -> Result<Box<dyn Pipe>, NetError>;
+
+    /// Runs `task` where `lane`'s connections live.
+    fn spawn(&self, _lane: Lane, task: BoxFuture<'static, ()>) {
+        tokio::spawn(task);
+    }
+}

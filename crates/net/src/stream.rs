@@ -1,0 +1,148 @@
+//! The two ends of a stream.
+
+use std::{marker::PhantomData, sync::Arc};
+
+use bytes::Bytes;
+use serde::{Serialize, de::DeserializeOwned};
+use tokio::{
+    io::AsyncRead,
+    sync::{OwnedSemaphorePermit, Semaphore, mpsc},
+};
+use tokio_util::sync::CancellationToken;
+
+use crate::{
+    MAX_FRAME_BYTES, NetError, Pipe,
+    frame::{Encoded, FrameReader, Kind},
+    outbox::Outbox,
+};
+
+/// A stream whose peer falls this far behind is closed.
+const BACKLOG_BYTES: usize = 64 << 20;
+/// What an unread message counts for, at least.
+const MESSAGE_BYTES: usize = 1024;
+
+type Unread = (Bytes, OwnedSemaphorePermit);
+
+/// Sends messages in order. When its last clone is dropped, what was sent is flushed and the
+/// peer's [`Receiver`] ends.
+pub struct Sender<T> {
+    sending: Arc<Sending>,
+    message: PhantomData<fn(&T)>,
+}
+
+struct Sending {
+    outbox: Arc<Outbox>,
+    broken: CancellationToken,
+}
+
+impl Drop for Sending {
+    fn drop(&mut self) {
+        self.outbox.finish();
+    }
+}
+
+impl<T> Clone for Sender<T> {
+    fn clone(&self) -> Self {
+        Self { sending: self.sending.clone(), message: PhantomData }
+    }
+}
+
+impl<T: Serialize> Sender<T> {
+    /// Queues `message` without waiting. Any error closes the stream, so it never has a gap.
+    pub fn send(&self, message: &T) -> Result<(), NetError> {
+        let Sending { outbox, broken } = &*self.sending;
+        let frame = match broken.is_cancelled() || outbox.backlog_bytes() > BACKLOG_BYTES {
+            true => Err(NetError::Closed),
+            false => Encoded::new(Kind::Message, message),
+        };
+        frame.map(|frame| outbox.push(frame)).inspect_err(|_| broken.cancel())
+    }
+
+    /// How much has been sent and not yet written.
+    pub fn backlog_bytes(&self) -> usize {
+        self.sending.outbox.backlog_bytes()
+    }
+
+    /// Closes the stream both ways at once, without flushing.
+    pub fn abort(&self) {
+        self.sending.broken.cancel();
+    }
+}
+
+/// Receives messages in order.
+pub struct Receiver<T> {
+    unread: mpsc::UnboundedReceiver<Unread>,
+    broken: CancellationToken,
+    malformed: bool,
+    message: PhantomData<fn() -> T>,
+}
+
+impl<T: DeserializeOwned> Receiver<T> {
+    /// The next message, or `None` once the stream has closed. Cancel-safe.
+    pub async fn recv(&mut self) -> Option<T> {
+        let (body, _) = self.unread.recv().await?;
+        self.decode(&body)
+    }
+
+    /// The next message, if it has already come.
+    pub fn try_recv(&mut self) -> Option<T> {
+        let (body, _) = self.unread.try_recv().ok()?;
+        self.decode(&body)
+    }
+
+    fn decode(&mut self, body: &[u8]) -> Option<T> {
+        let message = postcard::from_bytes(body).ok().filter(|_| !self.malformed);
+        if message.is_none() {
+            tracing::warn!("closing a stream that carried a malformed message");
+            self.malformed = true;
+            self.broken.cancel();
+        }
+        message
+    }
+}
+
+/// Also returns the future that moves the bytes, until both directions have ended.
+pub(crate) fn new<Out, In>(
+    pipe: Box<dyn Pipe>,
+) -> (Sender<Out>, Receiver<In>, impl Future<Output = ()>) {
+    let (outbox, broken) = (Arc::<Outbox>::default(), CancellationToken::new());
+    let (deliver, unread) = mpsc::unbounded_channel();
+    let sending = Arc::new(Sending { outbox: outbox.clone(), broken: broken.clone() });
+    let receiver =
+        Receiver { unread, broken: broken.clone(), malformed: false, message: PhantomData };
+    let guard = broken.clone().drop_guard();
+    let drive = async move {
+        let (reader, writer) = tokio::io::split(pipe);
+        let read = read(FrameReader::new(reader), deliver);
+        // A failed write must not cut off messages that have arrived and are still to be read.
+        let write = async {
+            if outbox.write_to(writer).await == Err(NetError::Silent) {
+                broken.cancel();
+            }
+        };
+        broken.run_until_cancelled(futures::future::join(write, read)).await;
+        drop(guard);
+    };
+    (Sender { sending, message: PhantomData }, receiver, drive)
+}
+
+async fn read(
+    mut reader: FrameReader<impl AsyncRead + Unpin>,
+    deliver: mpsc::UnboundedSender<Unread>,
+) -> Option<()> {
+    let budget_bytes = Arc::new(Semaphore::new(MAX_FRAME_BYTES));
+    loop {
+        let frame = tokio::select! {
+            biased;
+            () = deliver.closed() => return None,
+            frame = reader.advance() => frame.ok()?,
+        };
+        let Some(frame) = frame else { continue };
+        if frame.kind != Kind::Message {
+            return None;
+        }
+        let cost_bytes = frame.body.len().max(MESSAGE_BYTES) as u32;
+        let permit = budget_bytes.clone().acquire_many_owned(cost_bytes).await.ok()?;
+        deliver.send((frame.body, permit)).ok()?;
+    }
+}

@@ -1,0 +1,133 @@
+//! Endpoints inside one process, for tests. They use no sockets, so they work with paused time.
+//!
+//! ```
+//! # use kiln_net::{Role, Router, testing::Hub};
+//! let hub = Hub::new();
+//! let (node, user) = (hub.endpoint("n0", Role::Node), hub.endpoint("ada", Role::User));
+//! node.serve(Router::new());
+//! let (network, to) = (user.network(), node.address());
+//! ```
+
+use std::{
+    collections::BTreeMap,
+    net::{Ipv4Addr, SocketAddr},
+    sync::Arc,
+    time::Duration,
+};
+
+use futures::future::{pending, select};
+use parking_lot::Mutex;
+use tokio::io::{copy_bidirectional, duplex};
+use tokio_util::sync::CancellationToken;
+
+use crate::{NetError, Network, Peer, Pipe, Role, Router, Transport};
+
+const PIPE_BYTES: usize = 256 << 10;
+const CONNECT_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// Joins endpoints together.
+#[derive(Clone, Default)]
+pub struct Hub(Arc<Mutex<BTreeMap<SocketAddr, Host>>>);
+
+#[derive(Clone, Default)]
+struct Host {
+    router: Option<Arc<Router>>,
+    stopped: CancellationToken,
+    cut: CancellationToken,
+}
+
+impl Hub {
+    /// A hub with no endpoints.
+    pub fn new() -> Self {
+        Self::default()
+    }
+
+    /// A new endpoint with an address of its own. It refuses connections until it serves.
+    pub fn endpoint(&self, name: &str, role: Role) -> Endpoint {
+        let mut hosts = self.0.lock();
+        let address = (Ipv4Addr::from(0x0a00_0001 + hosts.len() as u32), 7000).into();
+        hosts.insert(address, Host::default());
+        Endpoint { hub: self.clone(), address, peer: Peer { name: name.into(), role } }
+    }
+
+    fn with_host<T>(&self, address: SocketAddr, change: impl FnOnce(&mut Host) -> T) -> T {
+        change(self.0.lock().entry(address).or_default())
+    }
+}
+
+/// One node or client.
+#[derive(Clone)]
+pub struct Endpoint {
+    hub: Hub,
+    address: SocketAddr,
+    peer: Peer,
+}
+
+impl Endpoint {
+    /// Where others reach it.
+    pub fn address(&self) -> SocketAddr {
+        self.address
+    }
+
+    /// A new pool of connections that are made in this endpoint's name.
+    pub fn network(&self) -> Network {
+        Network::new(Arc::new(self.clone()))
+    }
+
+    /// Starts to accept connections.
+    pub fn serve(&self, router: Router) {
+        self.hub.with_host(self.address, |host| host.router.replace(Arc::new(router)));
+    }
+
+    /// As if the process died: its connections close, and new ones are refused until it serves again.
+    pub fn stop(&self) {
+        self.hub.with_host(self.address, |host| {
+            std::mem::take(&mut host.stopped).cancel();
+            host.router.take()
+        });
+    }
+
+    /// As if its cable were pulled: its connections go silent for good, and new ones time out.
+    pub fn cut(&self) {
+        self.hub.with_host(self.address, |host| host.cut.cancel());
+    }
+
+    /// Lets new connections through again.
+    pub fn heal(&self) {
+        self.hub.with_host(self.address, |host| {
+            if host.cut.is_cancelled() {
+                host.cut = CancellationToken::new();
+            }
+        });
+    }
+}
+
+#[async_trait::async_trait]
+impl Transport for Endpoint {
+    async fn connect(&self, to: SocketAddr) -> Result<Box<dyn Pipe>, NetError> {
+        let [from, to] = [self.address, to].map(|at| self.hub.with_host(at, |host| host.clone()));
+        if from.cut.is_cancelled() || to.cut.is_cancelled() {
+            tokio::time::sleep(CONNECT_TIMEOUT).await;
+            return Err(NetError::Unreachable("timed out".into()));
+        }
+        let router = to.router.ok_or(NetError::Refused)?;
+        let ((near, mut near_relay), (far, mut far_relay)) =
+            (duplex(PIPE_BYTES), duplex(PIPE_BYTES));
+        tokio::spawn(
+            to.stopped.clone().run_until_cancelled_owned(router.serve(far, self.peer.clone())),
+        );
+        tokio::spawn(async move {
+            tokio::select! {
+                biased;
+                () = either(&from.cut, &to.cut) => pending().await,
+                () = either(&from.stopped, &to.stopped) => {}
+                _ = copy_bidirectional(&mut near_relay, &mut far_relay) => {}
+            }
+        });
+        Ok(Box::new(near))
+    }
+}
+
+async fn either(one: &CancellationToken, other: &CancellationToken) {
+    select(std::pin::pin!(one.cancelled()), std::pin::pin!(other.cancelled())).await;
+}

@@ -1,0 +1,215 @@
+//! What callers may rely on, over real TLS and over the in-process transport.
+#![allow(clippy::unwrap_used)]
+
+use std::{net::SocketAddr, time::Duration};
+
+use bytes::Bytes;
+use futures::future::{pending, try_join_all};
+use kiln_net::{testing::Hub, *};
+use serde::{Deserialize, Serialize};
+use tokio::{
+    sync::mpsc,
+    time::{Instant, sleep, timeout},
+};
+
+macro_rules! call {
+    ($name:ident($body:ty) -> $reply:ty, $lane:ident, $access:ident) => {
+        #[derive(Serialize, Deserialize)]
+        struct $name($body);
+
+        impl Call for $name {
+            const METHOD: &'static str = stringify!($name);
+            const LANE: Lane = Lane::$lane;
+            const ACCESS: Access = Access::$access;
+            type Reply = $reply;
+        }
+    };
+}
+call!(Echo(Bytes) -> Bytes, Bulk, Anyone);
+call!(Sleep(Duration) -> (), Control, Anyone);
+call!(WhoAmI(()) -> String, Control, Node);
+call!(Hang(()) -> (), Control, Anyone);
+call!(Block(()) -> (), Bulk, Anyone);
+
+struct Double;
+
+impl Stream for Double {
+    const METHOD: &'static str = "double";
+    const ACCESS: Access = Access::Node;
+    type Up = u64;
+    type Down = u64;
+}
+
+const NOW: Sleep = Sleep(Duration::ZERO);
+
+fn router() -> Router {
+    let mut router = Router::new();
+    router.on_call(|_, Echo(bytes)| async { bytes });
+    router.on_call(|_, Sleep(time)| sleep(time));
+    router.on_call(|peer, WhoAmI(())| async move { peer.name.clone() });
+    router.on_stream::<Double, _>(|_, sender, mut receiver| async move {
+        while let Some(number) = receiver.recv().await {
+            sender.send(&(2 * number)).unwrap();
+        }
+    });
+    router
+}
+
+fn listen(credential: &Credential, router: Router, runtimes: Runtimes) -> (Server, SocketAddr) {
+    let listener = Listener::bind(([127, 0, 0, 1], 0).into()).unwrap();
+    let address = listener.address();
+    (listener.serve(credential, router, runtimes).unwrap(), address)
+}
+
+fn cluster() -> (Authority, Server, SocketAddr) {
+    let authority = Authority::from_pem(&Authority::generate().unwrap().to_pem()).unwrap();
+    let (server, to) =
+        listen(&authority.issue("n0", Role::Node).unwrap(), router(), Runtimes::current());
+    (authority, server, to)
+}
+
+fn network(authority: &Authority, name: &str, role: Role) -> Network {
+    Tls::network(&authority.issue(name, role).unwrap(), Runtimes::current())
+}
+
+#[tokio::test]
+async fn calls_beyond_the_bound_wait_their_turn_and_get_their_own_replies() {
+    let (authority, _server, to) = cluster();
+    let network = &network(&authority, "ada", Role::User);
+    let echo = |n: usize| async move {
+        let bytes = Bytes::from(vec![n as u8; if n.is_multiple_of(100) { 9 << 20 } else { n }]);
+        network.call(to, &Echo(bytes.clone())).await.map(|reply| assert!(reply == bytes))
+    };
+    try_join_all((0..1000).map(echo)).await.unwrap();
+    let reply = network.call(to, &Echo(vec![0; MAX_FRAME_BYTES].into())).await;
+    assert!(matches!(reply, Err(NetError::Oversized { .. })));
+}
+
+#[tokio::test]
+async fn a_user_cannot_act_as_a_node() {
+    let (authority, _server, to) = cluster();
+    assert_eq!(network(&authority, "n1", Role::Node).call(to, &WhoAmI(())).await.unwrap(), "n1");
+    let user = network(&authority, "ada", Role::User);
+    assert!(matches!(user.call(to, &WhoAmI(())).await, Err(NetError::Denied(_))));
+    assert!(matches!(user.open::<Double>(to).await, Err(NetError::Denied(_))));
+    let (_impostor, to) =
+        listen(&authority.issue("eve", Role::Operator).unwrap(), router(), Runtimes::current());
+    assert!(matches!(user.call(to, &NOW).await, Err(NetError::Untrusted(_))));
+}
+
+#[tokio::test]
+async fn a_stranger_is_refused_even_if_it_trusts_the_cluster() {
+    let (authority, _server, to) = cluster();
+    let authority_pem = authority.to_pem();
+    let stranger = Authority::generate().unwrap().issue("eve", Role::Node).unwrap();
+    let end = "-----END CERTIFICATE-----";
+    let (root, own) =
+        (authority_pem.split_once(end).unwrap().0, stranger.pem().split_once(end).unwrap().1);
+    for credential in [Credential::from_pem(&[root, end, own].concat()).unwrap(), stranger] {
+        let reply = Tls::network(&credential, Runtimes::current()).call(to, &NOW).await;
+        assert!(matches!(reply, Err(NetError::Untrusted(_))), "{reply:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_closed_port_is_reported_as_refused() {
+    let (authority, server, to) = cluster();
+    let network = network(&authority, "ada", Role::User);
+    network.call(to, &NOW).await.unwrap();
+    drop(server);
+    let refused = async { while network.call(to, &NOW).await != Err(NetError::Refused) {} };
+    timeout(Duration::from_secs(30), refused).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_stream_keeps_its_order_and_flushes_when_dropped() {
+    let (authority, _server, to) = cluster();
+    let (sender, mut receiver) =
+        network(&authority, "n1", Role::Node).open::<Double>(to).await.unwrap();
+    (0..100_000).for_each(|number| sender.send(&number).unwrap());
+    drop(sender);
+    for number in 0..100_000 {
+        assert_eq!(receiver.recv().await, Some(2 * number));
+    }
+    assert_eq!(receiver.recv().await, None);
+}
+
+#[tokio::test]
+async fn control_calls_are_answered_while_the_bulk_runtime_is_stuck() {
+    let bulk =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
+    let (stuck, mut is_stuck) = mpsc::unbounded_channel();
+    let mut router = router();
+    router.on_call(move |_, Block(())| {
+        let (release, released) = std::sync::mpsc::channel::<()>();
+        stuck.send(release).unwrap();
+        async move { released.recv().unwrap_or(()) }
+    });
+    let authority = Authority::generate().unwrap();
+    let runtimes = Runtimes { bulk: bulk.handle().clone(), ..Runtimes::current() };
+    let (_server, to) = listen(&authority.issue("n0", Role::Node).unwrap(), router, runtimes);
+    let network = network(&authority, "ada", Role::User);
+    network.call(to, &NOW).await.unwrap();
+    let control = async {
+        let _release = is_stuck.recv().await;
+        for _ in 0..100 {
+            network.call(to, &NOW).await.unwrap();
+        }
+    };
+    let _ = tokio::join!(network.call(to, &Block(())), control);
+    bulk.shutdown_background();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_handler_is_dropped_when_its_caller_hangs_up() {
+    let node = Hub::new().endpoint("n0", Role::Node);
+    let (started, mut handlers) = mpsc::unbounded_channel();
+    let mut router = Router::new();
+    router.on_call(move |_, Hang(())| {
+        let (alive, dropped) = tokio::sync::oneshot::channel::<()>();
+        started.send(dropped).unwrap();
+        async move { (pending::<()>().await, drop(alive)).0 }
+    });
+    node.serve(router);
+    let network = node.network();
+    timeout(Duration::from_secs(1), network.call(node.address(), &Hang(()))).await.unwrap_err();
+    timeout(Duration::from_secs(1), handlers.recv().await.unwrap()).await.unwrap().unwrap_err();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_handler_is_not_mistaken_for_silence() {
+    let node = Hub::new().endpoint("n0", Role::Node);
+    node.serve(router());
+    node.network().call(node.address(), &Sleep(Duration::from_secs(600))).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_silent_connection_fails_its_calls() {
+    let node = Hub::new().endpoint("n0", Role::Node);
+    node.serve(router());
+    let network = node.network();
+    network.call(node.address(), &NOW).await.unwrap();
+    node.cut();
+    assert_eq!(network.call(node.address(), &NOW).await, Err(NetError::Silent));
+}
+
+#[tokio::test(start_paused = true)]
+async fn impatient_callers_get_through_soon_after_a_partition_heals() {
+    for cut_ms in [100, 1000, 20_000] {
+        let node = Hub::new().endpoint("n0", Role::Node);
+        node.serve(router());
+        let (network, to) = (node.network(), node.address());
+        network.call(to, &NOW).await.unwrap();
+        node.cut();
+        let heal = async {
+            sleep(Duration::from_millis(cut_ms)).await;
+            node.heal();
+            Instant::now()
+        };
+        let patience = Duration::from_millis(100);
+        let retry =
+            async { while timeout(patience, network.call(to, &NOW)).await != Ok(Ok(())) {} };
+        let (healed_at, ()) = tokio::join!(heal, retry);
+        assert!(healed_at.elapsed() <= Duration::from_millis(1300), "{:?}", healed_at.elapsed());
+    }
+}
