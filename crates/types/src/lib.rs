@@ -12,6 +12,6 @@ pub use caps::{Cap, Caps};
 pub use ids::{AttemptId, Incarnation, JobId, NodeId, ParseError, ShardId, SpecHash, TaskId};
 pub use manifest::{Entrypoint, Manifest, Param};
 pub use node::{NodeInfo, NodeRef};
-pub use object::{Handle, Home, Kind, MAX_INLINE_BYTES, Object, Receipt};
+pub use object::{Handle, Home, Kind, MAX_INLINE_BYTES, Object, PackId, Receipt};
 pub use outcome::{Failure, FailureKind, Outcome, Publication, Refusal};
 pub use spec::{Limits, MAX_PAYLOAD_BYTES, Options, Payload, Read, Spec};

@@ -5,7 +5,7 @@ use std::{fmt, str::FromStr};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{NodeRef, ParseError, ids::from_hex};
+use crate::{NodeRef, ParseError, ShardId, ids::from_hex};
 
 /// Blobs up to this size ride in the ledger's log, and need no pack.
 pub const MAX_INLINE_BYTES: usize = 4096;
@@ -79,6 +79,30 @@ pub enum Home {
     Unknown,
     /// Here they are: at most [`MAX_INLINE_BYTES`].
     Inline(Bytes),
+    /// Its root is in this pack, and says which packs the rest is in.
+    Pack {
+        /// The pack.
+        pack: PackId,
+        /// Who held it when the hint was made. If none of them answers, ask the catalog.
+        holders: Vec<NodeRef>,
+    },
+}
+
+/// Neighbouring chunks that are stored, copied and collected together. It is random.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct PackId(pub [u8; 16]);
+
+impl PackId {
+    /// The shard whose catalog knows the pack.
+    pub fn shard(self, shard_count: u16) -> ShardId {
+        ShardId::of(&self.0, shard_count)
+    }
+}
+
+impl fmt::Display for PackId {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str(&hex::encode(self.0))
+    }
 }
 
 /// Says that each of these nodes has fsynced the same bytes. The ledger checks, as it commits a

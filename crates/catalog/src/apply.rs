@@ -1,0 +1,142 @@
+//! Applies commands.
+
+use kiln_types::{Handle, NodeRef, PackId};
+
+use crate::{Added, Catalog, Command, Holder, Pin, Reply, state::Entry};
+
+/// Restarts leave stale holders behind, until repair prunes them or they pass this bound.
+const MAX_HOLDERS: usize = 16;
+
+/// How many of the collector's periods a collected pack is remembered for.
+const COLLECTED_PERIODS: u64 = 5;
+
+impl Catalog {
+    /// Makes one change. The outcome depends only on the commands applied so far.
+    pub fn apply(&mut self, command: Command) -> Reply {
+        match command {
+            Command::Add(packs) => {
+                return Reply::Packs(packs.into_iter().filter_map(|it| self.add(it)).collect());
+            }
+            Command::Hold(packs) => return self.hold(packs),
+            Command::Name(names) => {
+                names.iter().for_each(|&(handle, pack)| self.name(handle, pack));
+                return self.hold(names.into_iter().map(|(_, pack)| pack).collect());
+            }
+            Command::Raise { packs, copies } => return self.raise(&packs, copies),
+            Command::Advance { period_ms } => return self.advance(period_ms),
+            Command::Collect { mut packs, since_ms } => {
+                packs.retain(|&pack| self.collect(pack, since_ms));
+                return Reply::Packs(packs);
+            }
+            Command::Withdraw { pack, holder } => self.withdraw(pack, holder),
+            Command::Prune(holders) => holders.into_iter().for_each(|it| self.prune(it)),
+            Command::Unname { handle, pack } => self.unname(handle, pack),
+            Command::Pin(pin) => self.pin(pin),
+            Command::Unpin(handle) => drop(self.pins.remove(&handle)),
+        }
+        Reply::Done
+    }
+
+    /// Returns the pack's id if it has been collected.
+    fn add(&mut self, Added { facts, holders, names }: Added) -> Option<PackId> {
+        let pack = facts.id;
+        if self.collected.contains_key(&pack) {
+            return Some(pack);
+        }
+        let entry = self.packs.entry(pack).or_insert_with(|| {
+            self.hooks.extend(facts.hooks.iter().map(|&hook| (hook, pack)));
+            let held_ms = self.clock_ms;
+            Entry { refs: facts.refs, hooks: facts.hooks, held_ms, ..Entry::default() }
+        });
+        entry.copies = entry.copies.max(facts.copies);
+        holders.into_iter().for_each(|node| add_holder(&mut entry.holders, node));
+        names.into_iter().for_each(|handle| self.name(handle, pack));
+        None
+    }
+
+    fn withdraw(&mut self, pack: PackId, node: NodeRef) {
+        let holders = self.packs.get_mut(&pack).into_iter().flat_map(|entry| &mut entry.holders);
+        holders.filter(|holder| holder.node == node).for_each(|holder| holder.sound = false);
+    }
+
+    fn prune(&mut self, (pack, node): (PackId, NodeRef)) {
+        if let Some(entry) = self.packs.get_mut(&pack) {
+            entry.holders.retain(|holder| holder.node != node);
+        }
+    }
+
+    fn hold(&mut self, mut packs: Vec<PackId>) -> Reply {
+        packs
+            .retain(|pack| self.packs.get_mut(pack).map(|it| it.held_ms = self.clock_ms).is_none());
+        Reply::Held { missing: packs, valid_ms: self.period_ms }
+    }
+
+    fn name(&mut self, handle: Handle, pack: PackId) {
+        let Some(entry) = self.packs.get_mut(&pack) else { return };
+        entry.held_ms = self.clock_ms;
+        if self.names.insert((handle, pack)) {
+            entry.names.reserve_exact(1);
+            entry.names.push(handle);
+        }
+    }
+
+    fn unname(&mut self, handle: Handle, pack: PackId) {
+        self.names.remove(&(handle, pack));
+        if let Some(entry) = self.packs.get_mut(&pack) {
+            entry.names.retain(|&name| name != handle);
+        }
+    }
+
+    fn raise(&mut self, packs: &[PackId], copies: u8) -> Reply {
+        let mut refs = Vec::new();
+        for pack in packs {
+            if let Some(entry) = self.packs.get_mut(pack).filter(|entry| entry.copies < copies) {
+                entry.copies = copies;
+                refs.extend(&entry.refs);
+            }
+        }
+        Reply::Packs(refs)
+    }
+
+    fn pin(&mut self, Pin { handle, left_ms }: Pin) {
+        let until_ms = left_ms.map_or(u64::MAX, |left_ms| self.clock_ms.saturating_add(left_ms));
+        let pinned_until_ms = self.pins.entry(handle).or_default();
+        *pinned_until_ms = until_ms.max(*pinned_until_ms);
+    }
+
+    fn advance(&mut self, period_ms: u64) -> Reply {
+        let now_ms = self.clock_ms.saturating_add(period_ms);
+        let memory_ms = period_ms.saturating_mul(COLLECTED_PERIODS);
+        (self.clock_ms, self.period_ms) = (now_ms, period_ms);
+        self.pins.retain(|_, until_ms| *until_ms >= now_ms);
+        self.collected.retain(|_, at_ms| now_ms - *at_ms <= memory_ms);
+        Reply::Clock(now_ms)
+    }
+
+    /// A hold that is ordered before this in the log wins, and one ordered after it fails. That is
+    /// what keeps collection from racing with whoever takes the pack up.
+    fn collect(&mut self, pack: PackId, since_ms: u64) -> bool {
+        if self.packs.get(&pack).is_some_and(|entry| entry.held_ms >= since_ms) {
+            return false;
+        }
+        if let Some(entry) = self.packs.remove(&pack) {
+            entry.names.into_iter().for_each(|handle| _ = self.names.remove(&(handle, pack)));
+            entry.hooks.into_iter().for_each(|hook| _ = self.hooks.remove(&(hook, pack)));
+            self.collected.insert(pack, self.clock_ms);
+        }
+        true
+    }
+}
+
+/// An older run of the same node is left in place: incarnations have no order, so this report may
+/// itself be the older one, delayed.
+fn add_holder(holders: &mut Vec<Holder>, node: NodeRef) {
+    holders.retain(|holder| holder.node != node);
+    if holders.len() >= MAX_HOLDERS {
+        let repeats = |old: &Holder| holders.iter().filter(|it| it.node.id == old.node.id).count();
+        let oldest_repeat = holders.iter().position(|old| repeats(old) > 1);
+        holders.remove(oldest_repeat.unwrap_or(0));
+    }
+    holders.reserve_exact(1);
+    holders.push(Holder { node, sound: true });
+}

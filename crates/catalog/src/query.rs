@@ -1,0 +1,87 @@
+//! Answers queries. Each does a bounded amount of work, since it runs beside the shard's leases.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Bound,
+};
+
+use kiln_types::PackId;
+
+use crate::{Answer, Catalog, Census, Pin, Query, Scanned, Shortfall};
+
+/// The most entries that one query looks at.
+const PAGE_LEN: usize = 2048;
+
+/// The most packs that one name or hook gives.
+const MAX_MATCHES: usize = 4;
+
+impl Catalog {
+    /// Answers one question.
+    pub fn query(&self, query: Query) -> Answer {
+        match query {
+            Query::Locate(pack) => {
+                let refs = self.packs.get(&pack).into_iter().flat_map(|entry| &entry.refs);
+                self.locations([pack].into_iter().chain(refs.copied()))
+            }
+            Query::Named(handle) => self.locations(matches(&self.names, handle)),
+            Query::Hooked(hooks) => {
+                let hooks = hooks.into_iter().take(8 * PAGE_LEN);
+                let packs: BTreeSet<_> =
+                    hooks.flat_map(|hook| matches(&self.hooks, hook)).collect();
+                self.locations(packs.into_iter())
+            }
+            Query::Scan { after } => self.scan(after),
+            Query::Pins { after } => {
+                let pins = page(&self.pins, after).map(|(&handle, &until_ms)| Pin {
+                    handle,
+                    left_ms: (until_ms < u64::MAX).then(|| until_ms.saturating_sub(self.clock_ms)),
+                });
+                Answer::Pins(pins.collect())
+            }
+            Query::Short { census, after } => self.short(&census, after),
+        }
+    }
+
+    fn locations(&self, packs: impl Iterator<Item = PackId>) -> Answer {
+        let locate = |pack| Some(self.packs.get(&pack)?.location(pack));
+        Answer::Locations(packs.take(PAGE_LEN).filter_map(locate).collect())
+    }
+
+    fn scan(&self, after: Option<PackId>) -> Answer {
+        let mut weight = 0;
+        let entries = page(&self.packs, after).take_while(|(_, entry)| {
+            let fits = weight < 32 * PAGE_LEN;
+            weight += entry.refs.len() + entry.names.len();
+            fits
+        });
+        let scanned = entries.map(|(&pack, entry)| Scanned {
+            location: entry.location(pack),
+            refs: entry.refs.clone(),
+            names: entry.names.clone(),
+            held_ms: entry.held_ms,
+        });
+        Answer::Scanned(scanned.collect())
+    }
+
+    fn short(&self, census: &Census, after: Option<PackId>) -> Answer {
+        let mut next = None;
+        let packs = page(&self.packs, after)
+            .inspect(|&(&pack, _)| next = Some(pack))
+            .filter(|(_, entry)| !census.satisfies(&entry.holders, entry.copies))
+            .map(|(&pack, entry)| Shortfall {
+                location: entry.location(pack),
+                copies: entry.copies,
+            })
+            .collect();
+        Answer::Short { packs, next }
+    }
+}
+
+fn page<K: Ord, V>(map: &BTreeMap<K, V>, after: Option<K>) -> impl Iterator<Item = (&K, &V)> {
+    map.range((after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded)).take(PAGE_LEN)
+}
+
+fn matches<K: Ord + Copy>(index: &BTreeSet<(K, PackId)>, key: K) -> impl Iterator<Item = PackId> {
+    let all = (key, PackId([0; 16]))..=(key, PackId([0xff; 16]));
+    index.range(all).take(MAX_MATCHES).map(|&(_, pack)| pack)
+}

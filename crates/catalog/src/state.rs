@@ -1,0 +1,46 @@
+//! What a catalog remembers.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use kiln_types::{Handle, PackId};
+use serde::{Deserialize, Serialize};
+
+use crate::{Holder, Location};
+
+/// One shard's record of packs and pins.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Catalog {
+    pub(crate) packs: BTreeMap<PackId, Entry>,
+    pub(crate) names: BTreeSet<(Handle, PackId)>,
+    pub(crate) hooks: BTreeSet<(u64, PackId)>,
+    /// When each pin lapses. `u64::MAX` is never.
+    pub(crate) pins: BTreeMap<Handle, u64>,
+    /// When packs were collected. While one is here, a holder that reports it is told to delete
+    /// it, so a pack cannot come back to life while its copies are being deleted.
+    pub(crate) collected: BTreeMap<PackId, u64>,
+    pub(crate) clock_ms: u64,
+    pub(crate) period_ms: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Entry {
+    pub copies: u8,
+    pub refs: Vec<PackId>,
+    pub hooks: Vec<u64>,
+    pub names: Vec<Handle>,
+    pub holders: Vec<Holder>,
+    pub held_ms: u64,
+}
+
+impl Entry {
+    pub fn location(&self, pack: PackId) -> Location {
+        Location { pack, holders: self.holders.clone() }
+    }
+}
+
+impl Catalog {
+    /// How many packs it knows.
+    pub fn pack_count(&self) -> usize {
+        self.packs.len()
+    }
+}
