@@ -1,0 +1,89 @@
+//! A shard's jobs and their task trees, as a pure state machine: a [`Command`] goes in, and
+//! [`Effect`]s come out. There is no I/O and no clock here, and every replica computes the same.
+//!
+//! Two rules make the rest simple. A task that has ended never changes again. And every command is
+//! safe to apply twice, so whoever is unsure just sends it again.
+
+mod attempts;
+mod command;
+mod job;
+mod retention;
+mod roster;
+mod tree;
+
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+
+use kiln_types::{AttemptId, JobId, Outcome, TaskId};
+use serde::{Deserialize, Serialize};
+
+pub use command::{Act, Action, Command, Effect, Near, Report, Spawn, Submission};
+pub use job::{Counts, Job, Live, State, Task};
+pub use roster::{Health, Member, Roster};
+
+/// All that one shard knows of its jobs and of the cluster's nodes.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Ledger {
+    roster: Roster,
+    jobs: BTreeMap<JobId, Job>,
+    retention: retention::Retention,
+    /// Empty between commands.
+    #[serde(skip)]
+    effects: Vec<Effect>,
+}
+
+impl Ledger {
+    /// Applies one committed command, and adds what follows from it to `effects`.
+    pub fn apply(&mut self, command: Command, effects: &mut Vec<Effect>) {
+        match command {
+            Command::Join(info) => self.join(info),
+            Command::Lose { node, health } => self.lose(node, health),
+            Command::Submit(submission) => self.submit(submission),
+            Command::Assign { task, node } => self.assign(task, node),
+            Command::Twin { of, node } => self.twin(of, node),
+            Command::Act(act) => self.act(act),
+            Command::Reuse { task, result } => self.reuse(task, result),
+            Command::Cancel { task } => self.end(task, Outcome::Cancelled),
+            Command::Expire { finished_before } => self.expire(finished_before),
+        }
+        self.retention.enforce(&mut self.jobs);
+        effects.append(&mut self.effects);
+    }
+
+    /// The cluster's nodes.
+    pub fn roster(&self) -> &Roster {
+        &self.roster
+    }
+
+    /// Every job that is live or retained, from `first` on.
+    pub fn jobs_from(&self, first: JobId) -> impl Iterator<Item = (JobId, &Job)> {
+        self.jobs.range(first..).map(|(&id, job)| (id, job))
+    }
+
+    /// A job that is live or retained.
+    pub fn job(&self, id: JobId) -> Option<&Job> {
+        self.jobs.get(&id)
+    }
+
+    /// A task of a job that is live or retained.
+    pub fn task(&self, id: TaskId) -> Option<&Task> {
+        self.jobs.get(&id.job)?.tasks.get(&id)
+    }
+
+    /// How a task ended, if it has.
+    pub fn outcome(&self, id: TaskId) -> Option<&Outcome> {
+        self.task(id)?.outcome()
+    }
+
+    /// Whether the ledger would accept what this attempt does.
+    pub fn is_live(&self, attempt: AttemptId) -> bool {
+        self.task(attempt.task)
+            .is_some_and(|task| task.live().iter().any(|live| live.number == attempt.number))
+    }
+
+    fn task_mut(&mut self, id: TaskId) -> Option<&mut Task> {
+        self.jobs.get_mut(&id.job)?.tasks.get_mut(&id)
+    }
+}

@@ -1,0 +1,90 @@
+//! A node's one configuration file.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    net::SocketAddr,
+    path::{Path, PathBuf},
+};
+
+use serde::{Deserialize, Serialize};
+
+/// All that a node needs to know to start.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    /// Unique in the cluster, and the name in its credential.
+    pub name: String,
+    /// The machine that it is on. Copies and replicas are kept on different ones.
+    pub machine: String,
+    /// Where it keeps all its state. An emptied folder rejoins as new.
+    pub dir: PathBuf,
+    /// Its credential: one PEM file, kept outside `dir`.
+    pub credential: PathBuf,
+    /// Where it listens.
+    pub listen: SocketAddr,
+    /// The `host:port` that others reach it at, if that is not `listen`.
+    pub advertise: Option<String>,
+    /// The `host:port` of a few nodes, of which one must be up for this one to join.
+    pub contacts: Vec<String>,
+    /// How many shards the cluster has. The same on every node, and never changed.
+    pub shards: u16,
+    /// How many tasks it computes for at once. May be zero.
+    pub slots: u32,
+    /// The memory that it has for guests. A task whose limit is higher never comes here.
+    pub memory_bytes: u64,
+    /// What its store may take up, copies and cache together.
+    pub disk_bytes: u64,
+    /// What tasks can ask for it by.
+    #[serde(default)]
+    pub labels: BTreeSet<String>,
+    /// Set only in a cluster of one node, which can keep only one copy of anything.
+    #[serde(default)]
+    pub alone: bool,
+    /// Where compiled modules are kept. Nodes on one machine should share it. Default: in `dir`.
+    pub module_cache: Option<PathBuf>,
+    /// How many waiting parents it keeps in memory. The rest restart when they have news.
+    #[serde(default = "Config::default_max_waiting_guests")]
+    pub max_waiting_guests: usize,
+    /// A file to which it appends a line of JSON whenever a guest starts or stops.
+    pub attempt_trace: Option<PathBuf>,
+    /// Users whose share of the farm is not the default. The same on every node.
+    #[serde(default)]
+    pub users: BTreeMap<String, UserShare>,
+}
+
+/// One user's share of the farm.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct UserShare {
+    /// Among users of equal priority, slots are shared in proportion to this. Default: 1.
+    pub weight: Option<std::num::NonZeroU32>,
+    /// A user of higher priority is served first. Default: 0.
+    pub priority: Option<i32>,
+}
+
+/// A configuration file that cannot be used.
+#[derive(Debug, thiserror::Error)]
+#[error("cannot use {}: {reason}", path.display())]
+pub struct ConfigError {
+    path: PathBuf,
+    reason: String,
+}
+
+impl Config {
+    /// Each suspended guest takes about seven of a process's 65,530 mappings.
+    pub fn default_max_waiting_guests() -> usize {
+        1_000
+    }
+
+    /// Reads a TOML file. Relative paths in it count from the folder that it is in.
+    pub fn read(path: &Path) -> Result<Self, ConfigError> {
+        let error = |reason: String| ConfigError { path: path.into(), reason };
+        let text = std::fs::read_to_string(path).map_err(|cause| error(cause.to_string()))?;
+        let mut config: Self = toml::from_str(&text).map_err(|cause| error(cause.to_string()))?;
+        let optional = [&mut config.module_cache, &mut config.attempt_trace].into_iter().flatten();
+        for named in [&mut config.dir, &mut config.credential].into_iter().chain(optional) {
+            *named = path.with_file_name("").join(&named);
+        }
+        Ok(config)
+    }
+}

@@ -1,0 +1,5 @@
+//! Wires the parts of Kiln into one process.
+
+mod config;
+
+pub use config::{Config, ConfigError, UserShare};

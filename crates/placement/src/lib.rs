@@ -1,0 +1,5 @@
+//! Which waiting task goes to which node.
+
+mod standing;
+
+pub use standing::{Load, Standing};

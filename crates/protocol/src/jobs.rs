@@ -1,0 +1,123 @@
+//! What a client asks about jobs.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use kiln_ledger::Counts;
+use kiln_types::{Caps, Handle, JobId, Object, Options, Outcome, Payload, Refusal, TaskId};
+use serde::{Deserialize, Serialize};
+
+/// Starts a job. The answer comes once the job is in the ledger, whether or not it already was.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Submit {
+    /// Random, or from [`JobId::from_key`].
+    pub job: JobId,
+    /// Whose job it is, if not the caller's. Only an operator may say.
+    pub user: Option<String>,
+    /// A stored WebAssembly component.
+    pub module: Handle,
+    /// The function to run.
+    pub entrypoint: String,
+    /// Its arguments. The objects must be stored already, or inline.
+    pub args: Payload,
+    /// The most that any task of the job may do.
+    pub allow: Caps,
+    /// Changes to the options that the entrypoint declares.
+    pub overrides: Overrides,
+    /// Whether the job's tasks may reuse earlier results.
+    pub reuse: bool,
+}
+shard_call!(Submit, "job.submit", Anyone, Result<(), SubmitError>, |this, n| this.job.shard(n));
+
+/// Changes to a root task's [`Options`].
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Overrides {
+    /// Labels to need as well.
+    pub labels: BTreeSet<String>,
+    /// Another limit on memory.
+    pub memory_bytes: Option<u64>,
+    /// Another limit on time.
+    pub time: Option<Duration>,
+    /// Another number of retries.
+    pub retries: Option<u32>,
+}
+
+impl Overrides {
+    /// Makes the changes.
+    pub fn apply(self, options: &mut Options) {
+        options.labels.extend(self.labels);
+        options.limits.memory_bytes = self.memory_bytes.unwrap_or(options.limits.memory_bytes);
+        options.limits.time = self.time.unwrap_or(options.limits.time);
+        options.retries = self.retries.unwrap_or(options.retries);
+    }
+}
+
+/// Why a job was not started.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum SubmitError {
+    /// Something about the job must change.
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+    /// The id names another job.
+    #[error("this key already names a job that runs something else; use another key")]
+    KeyInUse,
+    /// The caller may not act for that user.
+    #[error("only an operator may submit for another user; leave the user out")]
+    Forbidden,
+}
+
+/// How long a [`Join`] waits before it answers [`JoinReply::Pending`].
+pub const JOIN_POLL: Duration = Duration::from_secs(5);
+
+/// Waits for a task's outcome.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Join {
+    /// A job's root, or any task below it.
+    pub task: TaskId,
+}
+shard_call!(Join, "job.join", Anyone, JoinReply, |this, n| this.task.job.shard(n));
+
+/// The answer to a [`Join`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum JoinReply {
+    /// The task has its outcome.
+    Ended(Ended),
+    /// Not yet: ask again. These are its job's totals so far.
+    Pending(Counts),
+    /// There is no such task, or its job has expired.
+    Unknown,
+}
+
+/// A task's outcome, and what goes with it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Ended {
+    /// The same for every join.
+    pub outcome: Outcome,
+    /// The job's outputs. Empty unless the job has succeeded.
+    pub published: BTreeMap<String, Object>,
+    /// The accepted attempt's log, if it wrote one.
+    pub log: Option<Object>,
+    /// The job's totals.
+    pub counts: Counts,
+}
+
+/// Cancels a task and all below it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Cancel {
+    /// A job's root, or any task below it.
+    pub task: TaskId,
+}
+shard_call!(Cancel, "job.cancel", Anyone, CancelReply, |this, n| this.task.job.shard(n));
+
+/// The answer to a [`Cancel`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CancelReply {
+    /// Nothing in the subtree will start from now on. The task may have ended by itself first.
+    Acknowledged,
+    /// There is no such task, or its job has expired.
+    Unknown,
+    /// Only the job's owner or an operator may cancel it.
+    Forbidden,
+}
