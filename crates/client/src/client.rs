@@ -1,0 +1,164 @@
+//! Connecting to a cluster, and submitting, joining and cancelling its jobs.
+
+use std::{
+    net::SocketAddr,
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use futures::{StreamExt, stream::FuturesUnordered};
+use kiln_net::{Credential, NetError, Network, Runtimes, Tls};
+use kiln_protocol::{
+    Cancel, CancelReply, Counts, GetNodeStats, Join, JoinReply, Leaders, NodeStats,
+};
+use kiln_types::{JobId, MAX_PAYLOAD_BYTES, Refusal, TaskId};
+use serde::de::DeserializeOwned;
+use tokio::time::timeout;
+
+use crate::{
+    CLUSTER_VARIABLE, CREDENTIAL_VARIABLE, ClusterFile, Error, Job, Joined, Status, resolve,
+};
+
+const PROBED_CONTACTS: usize = 3;
+const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// All that a client needs to reach a cluster.
+#[derive(Clone)]
+pub struct Settings {
+    /// A few nodes, of which one must be up.
+    pub contacts: Vec<SocketAddr>,
+    /// How many shards the cluster has.
+    pub shards: u16,
+    /// Who the client is.
+    pub credential: Credential,
+    /// How long a call goes on trying while its shard is out of reach.
+    pub patience: Duration,
+}
+
+impl Settings {
+    /// The settings of the cluster in `dir`, with its own credential unless another is named.
+    pub fn read(dir: &Path, credential: Option<&Path>) -> Result<Self, Error> {
+        let file = ClusterFile::read(dir)?;
+        if !file.founded {
+            return Err(Error::NotFounded);
+        }
+        // A machine that was retired may have left DNS too.
+        let contacts = file.contacts.iter().filter_map(|contact| resolve(contact).ok()).collect();
+        Ok(Self {
+            contacts,
+            shards: file.shards.len() as u16,
+            credential: Credential::load(credential.unwrap_or(&dir.join(file.credential)))?,
+            patience: Duration::from_secs(60),
+        })
+    }
+}
+
+/// A connection to a cluster. Clones are cheap. Jobs go on when it is dropped.
+#[derive(Clone)]
+pub struct Client {
+    user: String,
+    leaders: Leaders,
+}
+
+impl Client {
+    /// Connects to the cluster that `KILN_CLUSTER` names.
+    pub async fn from_env() -> Result<Self, Error> {
+        let path = |variable| std::env::var_os(variable).map(PathBuf::from);
+        let dir = path(CLUSTER_VARIABLE).ok_or(Error::NotConfigured)?;
+        Self::connect(Settings::read(&dir, path(CREDENTIAL_VARIABLE).as_deref())?).await
+    }
+
+    /// Fails at once if the cluster turns the credential or the version away. A cluster that is
+    /// merely out of reach is left for each call to wait for.
+    pub async fn connect(settings: Settings) -> Result<Self, Error> {
+        let Settings { contacts, shards, credential, patience } = settings;
+        let network = Tls::network(&credential, Runtimes::current());
+        timeout(PROBE_TIMEOUT, probe(&network, &contacts)).await.unwrap_or(Ok(()))?;
+        let leaders = Leaders::new(network, contacts, shards).with_patience(patience);
+        Ok(Self { user: credential.holder().name.clone(), leaders })
+    }
+
+    /// The id that `job` has, or will have.
+    pub fn id_of(&self, job: &Job) -> JobId {
+        JobId::from_key(job.user.as_ref().unwrap_or(&self.user), &job.key)
+    }
+
+    /// Returns once the job is in the ledger. If this fails with [`Error::NoQuorum`], it may be
+    /// there all the same: submit the same job again.
+    pub async fn submit(&self, job: &Job) -> Result<JobId, Error> {
+        // The shard checks this too, but the largest would not fit in a frame to get there.
+        let size_bytes = job.args.size_bytes();
+        if size_bytes > MAX_PAYLOAD_BYTES {
+            return Err(Refusal::OversizedArguments { size_bytes: size_bytes as u64 }.into());
+        }
+        let id = self.id_of(job);
+        self.leaders.call(&job.request(id)).await??;
+        Ok(id)
+    }
+
+    /// Waits for a task to end. A job's own task is [`JobId::root`].
+    pub async fn join(&self, task: TaskId) -> Result<Joined, Error> {
+        self.join_watching(task, |_| ()).await
+    }
+
+    /// Like [`Self::join`], and reports the job's totals every few seconds.
+    pub async fn join_watching(
+        &self,
+        task: TaskId,
+        mut progress: impl FnMut(Counts),
+    ) -> Result<Joined, Error> {
+        loop {
+            match self.leaders.call(&Join { task }).await? {
+                JoinReply::Ended(ended) => return Ok(ended.into()),
+                JoinReply::Pending(counts) => progress(counts),
+                JoinReply::Unknown => return Err(Error::UnknownTask(task)),
+            }
+        }
+    }
+
+    /// Submits, joins and decodes the result.
+    pub async fn run<T: DeserializeOwned>(&self, job: &Job) -> Result<T, Error> {
+        self.join(self.submit(job).await?.root()).await?.value()
+    }
+
+    /// Cancels a task and all below it. Once this returns, none of them will start.
+    pub async fn cancel(&self, task: TaskId) -> Result<(), Error> {
+        match self.leaders.call(&Cancel { task }).await? {
+            CancelReply::Acknowledged => Ok(()),
+            CancelReply::Unknown => Err(Error::UnknownTask(task)),
+            CancelReply::Forbidden => Err(Error::NotOwner),
+        }
+    }
+
+    /// The cluster's nodes and shards. It fails only if no shard at all is in reach.
+    pub async fn status(&self) -> Result<Status, Error> {
+        Status::gather(&self.leaders).await
+    }
+
+    /// Asks one node, once, for its counters. For operators.
+    pub async fn node_stats(&self, node: SocketAddr, reset_peak: bool) -> Result<NodeStats, Error> {
+        Ok(self.leaders.network().call(node, &GetNodeStats { reset_peak }).await?)
+    }
+
+    /// The way to the shards, for calls that have no method here.
+    pub fn leaders(&self) -> &Leaders {
+        &self.leaders
+    }
+}
+
+/// Fails if a contact turns this client away for good, and none lets it in.
+async fn probe(network: &Network, contacts: &[SocketAddr]) -> Result<(), NetError> {
+    let ask = |&to| network.call(to, &GetNodeStats { reset_peak: false });
+    let mut replies: FuturesUnordered<_> = contacts.iter().take(PROBED_CONTACTS).map(ask).collect();
+    let mut verdict = Ok(());
+    while let Some(reply) = replies.next().await {
+        match reply {
+            Ok(_) | Err(NetError::Denied(_)) => return Ok(()),
+            Err(error @ (NetError::Untrusted(_) | NetError::Version { .. })) => {
+                verdict = Err(error)
+            }
+            Err(_) => {}
+        }
+    }
+    verdict
+}

@@ -1,0 +1,69 @@
+//! `cluster.json`, which tells clients and scripts where a cluster is.
+
+use std::{
+    net::{SocketAddr, ToSocketAddrs},
+    path::{Path, PathBuf},
+};
+
+use kiln_net::NetError;
+use serde::{Deserialize, Serialize};
+
+use crate::Error;
+
+/// The environment variable that names a cluster's folder.
+pub const CLUSTER_VARIABLE: &str = "KILN_CLUSTER";
+/// The environment variable that names a credential to use in place of the cluster file's.
+pub const CREDENTIAL_VARIABLE: &str = "KILN_CREDENTIAL";
+
+/// What `cluster.json` holds. It has no secrets.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ClusterFile {
+    /// For each shard, the names of the nodes that it is founded on.
+    pub shards: Vec<Vec<String>>,
+    /// Set once every shard is founded. No client uses the cluster before, and nothing founds it after.
+    pub founded: bool,
+    /// The `host:port` of a few nodes, of which one must be up.
+    pub contacts: Vec<String>,
+    /// The credential that clients use, from the cluster's folder.
+    pub credential: PathBuf,
+    /// The nodes that were configured from this folder.
+    pub nodes: Vec<NodeEntry>,
+}
+
+/// One node in a [`ClusterFile`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NodeEntry {
+    /// Its name.
+    pub name: String,
+    /// The `host:port` that it is reached at.
+    pub address: String,
+    /// Its configuration file.
+    pub config: PathBuf,
+    /// Where it keeps its state, if it is on this machine.
+    pub dir: Option<PathBuf>,
+    /// The process that `kiln cluster up` last saw running it.
+    pub pid: Option<u32>,
+}
+
+impl ClusterFile {
+    /// Where the file of the cluster in `dir` is.
+    pub fn path(dir: &Path) -> PathBuf {
+        dir.join("cluster.json")
+    }
+
+    /// Reads the file of the cluster in `dir`.
+    pub fn read(dir: &Path) -> Result<Self, Error> {
+        let path = Self::path(dir);
+        let error = |reason: String| Error::BadClusterFile { path: path.clone(), reason };
+        let text = std::fs::read(&path).map_err(|cause| error(cause.to_string()))?;
+        serde_json::from_slice(&text).map_err(|cause| error(cause.to_string()))
+    }
+}
+
+/// The address that a `host:port` stands for. It may block while it asks DNS.
+pub fn resolve(address: &str) -> Result<SocketAddr, Error> {
+    let found = address.to_socket_addrs().ok().and_then(|mut found| found.next());
+    found.ok_or_else(|| {
+        NetError::Unreachable(format!("`{address}` is not a known host:port")).into()
+    })
+}

@@ -1,0 +1,74 @@
+//! Why a client's call failed.
+
+use std::{path::PathBuf, sync::Arc};
+
+use kiln_net::{CredentialError, NetError};
+use kiln_protocol::{NoLeader, SubmitError};
+use kiln_types::{Failure, Handle, Refusal, TaskId};
+
+/// Each says what to change, and has a stable [`code`](Self::code).
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "each variant's message documents it")]
+pub enum Error {
+    #[error(
+        "no cluster is configured; set KILN_CLUSTER to its folder, or start one with `kiln cluster up`"
+    )]
+    NotConfigured,
+    #[error("cannot use {}: {reason}; point KILN_CLUSTER at a cluster's folder, or make one with `kiln cluster up`", path.display())]
+    BadClusterFile { path: PathBuf, reason: String },
+    #[error("the cluster has not been founded; run `kiln cluster up` or `kiln cluster found`")]
+    NotFounded,
+    #[error(transparent)]
+    Credential(#[from] CredentialError),
+    #[error(transparent)]
+    Net(#[from] NetError),
+    #[error(transparent)]
+    NoQuorum(#[from] NoLeader),
+    #[error(transparent)]
+    Submit(#[from] SubmitError),
+    #[error("the arguments do not fit the entrypoint: {0}")]
+    BadArguments(String),
+    #[error("the result is not of the type that was asked for: {0}")]
+    BadResult(String),
+    #[error("{0} is the wrong kind of object here")]
+    WrongKind(Handle),
+    #[error("the cluster knows no task {0}; check the id, or submit again if its job has expired")]
+    UnknownTask(TaskId),
+    #[error("only the job's owner or an operator may cancel it")]
+    NotOwner,
+    #[error("{0}")]
+    Failed(Arc<Failure>),
+    #[error("the task was cancelled")]
+    Cancelled,
+}
+
+impl From<Refusal> for Error {
+    fn from(refusal: Refusal) -> Self {
+        Self::Submit(refusal.into())
+    }
+}
+
+impl Error {
+    /// A stable name, for scripts.
+    pub fn code(&self) -> &'static str {
+        match self {
+            Self::NotConfigured | Self::BadClusterFile { .. } | Self::NotFounded => "no_cluster",
+            Self::Credential(_) => "bad_credential",
+            Self::Net(NetError::Untrusted(_)) => "untrusted",
+            Self::Net(NetError::Version { .. }) => "version_mismatch",
+            Self::Net(NetError::Denied(_))
+            | Self::Submit(SubmitError::Forbidden)
+            | Self::NotOwner => "forbidden",
+            Self::Net(_) => "unreachable",
+            Self::NoQuorum(_) => "no_quorum",
+            Self::Submit(SubmitError::Refused(refusal)) => refusal.code(),
+            Self::Submit(SubmitError::KeyInUse) => "key_in_use",
+            Self::BadArguments(_) => "bad_arguments",
+            Self::BadResult(_) => "bad_result",
+            Self::WrongKind(_) => "wrong_kind",
+            Self::UnknownTask(_) => "unknown_task",
+            Self::Failed(failure) => failure.kind.code(),
+            Self::Cancelled => "cancelled",
+        }
+    }
+}

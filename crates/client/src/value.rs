@@ -1,0 +1,143 @@
+//! Typed arguments and results. A handle is encoded as an index into its payload's table, which
+//! serde gives no way to pass along, so the table of the payload in hand is kept in the thread.
+
+use std::cell::RefCell;
+
+use kiln_types::{Handle, Kind, Object, Payload};
+use serde::{
+    Deserialize, Deserializer, Serialize, Serializer,
+    de::{DeserializeOwned, Error as _},
+    ser::Error as _,
+};
+
+use crate::Error;
+
+thread_local! {
+    static TABLE: RefCell<Option<Vec<Object>>> = const { RefCell::new(None) };
+}
+
+/// Encodes a task's arguments: a tuple with one member for each, or `()` for none.
+pub fn encode_args(args: &impl Serialize) -> Result<Payload, Error> {
+    const NIL: [u8; 1] = [0xc0];
+    const EMPTY_ARRAY: [u8; 1] = [0x90];
+    let (value, objects) = with_table(Vec::new(), || rmp_serde::to_vec_named(args));
+    let value = value.map_err(|error| Error::BadArguments(error.to_string()))?;
+    let value = if value == NIL { EMPTY_ARRAY.into() } else { value };
+    Ok(Payload { value: value.into(), objects, tasks: Vec::new() })
+}
+
+/// Decodes a task's result.
+pub fn decode<T: DeserializeOwned>(payload: &Payload) -> Result<T, Error> {
+    let (value, _) = with_table(payload.objects.clone(), || rmp_serde::from_slice(&payload.value));
+    value.map_err(|error| Error::BadResult(error.to_string()))
+}
+
+fn with_table<T>(objects: Vec<Object>, code: impl FnOnce() -> T) -> (T, Vec<Object>) {
+    let outer = TABLE.replace(Some(objects));
+    (code(), TABLE.replace(outer).unwrap_or_default())
+}
+
+/// Where `object` is in `table`, after adding it if need be.
+pub(crate) fn intern(table: &mut Vec<Object>, object: &Object) -> usize {
+    table.iter().position(|known| known.handle == object.handle).unwrap_or_else(|| {
+        table.push(object.clone());
+        table.len() - 1
+    })
+}
+
+const NO_TABLE: &str = "a handle can be encoded only as part of a task's arguments or result";
+
+macro_rules! handle_type {
+    ($(#[$doc:meta])* $name:ident, $index:ident, $key:literal) => {
+        $(#[$doc])*
+        #[derive(Clone, Debug)]
+        pub struct $name(Object);
+
+        #[derive(Serialize, Deserialize)]
+        struct $index {
+            #[serde(rename = $key)]
+            index: usize,
+        }
+
+        impl $name {
+            /// What names its content.
+            pub fn handle(&self) -> Handle {
+                self.0.handle
+            }
+
+            /// Its handle, with the hint of where it is.
+            pub fn object(&self) -> &Object {
+                &self.0
+            }
+        }
+
+        impl PartialEq for $name {
+            fn eq(&self, other: &Self) -> bool {
+                self.handle() == other.handle()
+            }
+        }
+
+        impl Eq for $name {}
+
+        impl TryFrom<Object> for $name {
+            type Error = Error;
+
+            fn try_from(object: Object) -> Result<Self, Error> {
+                match object.handle.kind {
+                    Kind::$name => Ok(Self(object)),
+                    _ => Err(Error::WrongKind(object.handle)),
+                }
+            }
+        }
+
+        impl Serialize for $name {
+            fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+                let index = TABLE.with_borrow_mut(|table| Some(intern(table.as_mut()?, &self.0)));
+                $index { index: index.ok_or_else(|| S::Error::custom(NO_TABLE))? }.serialize(serializer)
+            }
+        }
+
+        impl<'de> Deserialize<'de> for $name {
+            fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+                let $index { index } = $index::deserialize(deserializer)?;
+                let object = TABLE.with_borrow(|table| table.as_ref()?.get(index).cloned());
+                let object = object.ok_or_else(|| D::Error::custom("no such handle in the table"))?;
+                object.try_into().map_err(D::Error::custom)
+            }
+        }
+    };
+}
+
+handle_type!(
+    /// Stored bytes, as an argument or a result.
+    Blob, BlobIndex, "$blob"
+);
+handle_type!(
+    /// A stored folder, as an argument or a result.
+    Tree, TreeIndex, "$tree"
+);
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn object(kind: Kind) -> Object {
+        Handle { kind, len_bytes: 1, hash: [3; 32] }.into()
+    }
+
+    #[test]
+    fn handles_travel_in_the_table_once_each() {
+        let blob = Blob::try_from(object(Kind::Blob)).unwrap();
+        let args = (vec![blob.clone(), blob], Tree::try_from(object(Kind::Tree)).unwrap(), 7);
+        let payload = encode_args(&args).unwrap();
+        assert_eq!(payload.objects, [object(Kind::Blob), object(Kind::Tree)]);
+        assert_eq!(decode::<(Vec<Blob>, Tree, i32)>(&payload).unwrap(), args);
+    }
+
+    #[test]
+    fn a_result_cannot_pass_a_tree_off_as_a_blob() {
+        let mut payload = encode_args(&Blob::try_from(object(Kind::Blob)).unwrap()).unwrap();
+        payload.objects = vec![object(Kind::Tree)];
+        assert!(decode::<Blob>(&payload).is_err());
+    }
+}
