@@ -1,0 +1,163 @@
+//! Turns a task's function into three things: a function that makes a `Call`, a registration that
+//! lets the guest run the body, and a line of the module's manifest.
+
+use proc_macro2::{Literal, Span, TokenStream};
+use quote::{ToTokens, format_ident, quote, quote_spanned};
+use serde_json::{Value, json};
+use syn::{
+    Error, FnArg, Ident, ItemFn, Pat, Result, ReturnType, Signature, Type, ext::IdentExt,
+    spanned::Spanned,
+};
+
+use crate::settings;
+
+/// Serde implements its traits for tuples up to this length.
+const MAX_PARAMS: usize = 16;
+
+struct Param<'a> {
+    name: Ident,
+    shape: &'a Type,
+}
+
+pub(crate) fn task(settings: TokenStream, function: TokenStream) -> Result<TokenStream> {
+    let mut declared = settings::parse(settings)?;
+    let function: ItemFn = syn::parse2(function)
+        .map_err(|error| Error::new(error.span(), "`#[kiln::task]` goes on an `async fn`"))?;
+    let ItemFn { attrs, vis, sig, block } = &function;
+    check(sig)?;
+    let params = sig.inputs.iter().enumerate().map(param).collect::<Result<Vec<_>>>()?;
+
+    let ident = &sig.ident;
+    let name = declared.entry("name").or_insert_with(|| ident.unraw().to_string().into());
+    let name = name.as_str().unwrap_or_default().to_owned();
+    declared.insert("params".into(), params.iter().map(describe).collect());
+    let line = format!("{}\n", Value::Object(declared));
+    let (line_len, line) = (line.len(), Literal::byte_string(line.as_bytes()));
+
+    let names: Vec<_> = params.iter().map(|param| &param.name).collect();
+    let shapes: Vec<_> = params.iter().map(|param| param.shape).collect();
+    // An empty tuple would encode as nil, and arguments are always an array.
+    let (tuple, tuple_shape) = match params.is_empty() {
+        true => (quote!([]), quote!([(); 0])),
+        false => (quote!((#(#names,)*)), quote!((#(#shapes,)*))),
+    };
+    let (value, into_result) = returns(&sig.output);
+    // The body keeps the function's name, for backtraces. It is a method so that the name, used
+    // inside the body, still means the function that makes a `Call`.
+    let body = quote_spanned!(sig.span()=> KilnTask::#ident(#(#names),*).await);
+    let lints = attrs.iter().filter(|attr| !attr.path().is_ident("doc"));
+    Ok(quote! {
+        #(#attrs)*
+        #[allow(dead_code)]
+        #vis fn #ident(#(#names: #shapes),*) -> ::kiln::Call<#value> {
+            ::kiln::Call::named::<#tuple_shape>(#name, &#tuple)
+        }
+
+        const _: () = {
+            #[cfg_attr(target_family = "wasm", unsafe(link_section = "kiln.entrypoints"))]
+            #[allow(dead_code)]
+            static MANIFEST: [u8; #line_len] = *#line;
+
+            struct KilnTask;
+            impl KilnTask {
+                #(#lints)*
+                #sig #block
+            }
+
+            ::kiln::__private::inventory::submit!(::kiln::__private::Entrypoint {
+                name: #name,
+                start: |args| ::kiln::__private::enter(args, |#tuple: #tuple_shape| async move {
+                    #into_result(#body)
+                }),
+            });
+        };
+    })
+}
+
+fn check(sig: &Signature) -> Result<()> {
+    let refuse = |at: &dyn ToTokens, message: &str| Err(Error::new_spanned(at, message));
+    if sig.asyncness.is_none() {
+        return refuse(&sig.fn_token, "a task is an `async fn`; add `async`");
+    }
+    if !sig.generics.params.is_empty() {
+        return refuse(&sig.generics, "a task cannot be generic; write one for each type");
+    }
+    if sig.inputs.len() > MAX_PARAMS {
+        return refuse(&sig.inputs, "a task takes at most 16 arguments; group some in a struct");
+    }
+    match &sig.output {
+        ReturnType::Type(_, shape) => check_shape(shape),
+        ReturnType::Default => Ok(()),
+    }
+}
+
+fn check_shape(shape: &Type) -> Result<()> {
+    let message = match shape {
+        Type::Reference(_) => {
+            "a task may run on another machine, so it cannot borrow; use an owned type, such as `String` or `Blob`"
+        }
+        Type::ImplTrait(_) => "a task's boundary needs a concrete type, not `impl Trait`",
+        _ => return Ok(()),
+    };
+    Err(Error::new_spanned(shape, message))
+}
+
+fn param((index, input): (usize, &FnArg)) -> Result<Param<'_>> {
+    let FnArg::Typed(typed) = input else {
+        return Err(Error::new_spanned(input, "a task is a free function; it cannot take `self`"));
+    };
+    check_shape(&typed.ty)?;
+    let name = match &*typed.pat {
+        Pat::Ident(pattern) => pattern.ident.clone(),
+        _ => format_ident!("argument_{index}", span = Span::call_site()),
+    };
+    Ok(Param { name, shape: &typed.ty })
+}
+
+fn describe(param: &Param) -> Value {
+    let shape = param.shape.to_token_stream().to_string().replace(' ', "");
+    let shape = shape.replace(',', ", ").replace(';', "; ");
+    json!({ "name": param.name.unraw().to_string(), "shape": shape })
+}
+
+/// The type that a join gives, and the function that makes a `kiln::Result` of the body's value.
+fn returns(output: &ReturnType) -> (TokenStream, TokenStream) {
+    let ReturnType::Type(_, shape) = output else {
+        return (quote!(()), quote!(::kiln::Result::Ok));
+    };
+    let is_result = |last: &syn::PathSegment| last.ident == "Result";
+    match &**shape {
+        Type::Path(path) if path.path.segments.last().is_some_and(is_result) => (
+            quote!(<#shape as ::kiln::__private::Fallible>::Value),
+            quote!(::kiln::__private::Fallible::into_result),
+        ),
+        _ => (quote!(#shape), quote!(::kiln::Result::Ok)),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_misuse_says_what_to_change() {
+        let plain = "async fn f() {}";
+        for (settings, function, advice) in [
+            ("", "fn f() {}", "add `async`"),
+            ("", "struct S;", "goes on an `async fn`"),
+            ("", "async fn f<T>(t: T) {}", "cannot be generic"),
+            ("", "async fn f(&self) {}", "cannot take `self`"),
+            ("", "async fn f(s: &str) {}", "use an owned type"),
+            ("", "async fn f() -> impl Sized {}", "concrete type"),
+            ("caps(network)", plain, "unknown capability; use: spawn"),
+            ("cached", plain, "unknown setting"),
+            ("cache, cache", plain, "set twice"),
+            ("cache, grants(publish)", plain, "cannot publish"),
+            ("memory = 64", plain, "like \"5 MiB\""),
+            ("time = \"1 day\"", plain, "ms, s, m, h"),
+        ] {
+            let error = task(settings.parse().unwrap(), function.parse().unwrap()).unwrap_err();
+            assert!(error.to_string().contains(advice), "{settings} {function}: {error}");
+        }
+    }
+}

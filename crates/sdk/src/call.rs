@@ -1,0 +1,106 @@
+//! A task that has been described, but not yet spawned.
+
+use std::{marker::PhantomData, ops::RangeBounds, time::Duration};
+
+use serde::{Serialize, de::DeserializeOwned};
+
+use crate::{Blob, Object, Result, Task, payload, sys};
+
+/// An entrypoint with its arguments. Give it to [`spawn`](crate::spawn), or await it to spawn and
+/// join in one step. Its methods override what the entrypoint declares.
+#[must_use = "a call does nothing until it is spawned or awaited"]
+pub struct Call<T> {
+    pub(crate) child: Result<sys::Child>,
+    returns: PhantomData<fn() -> T>,
+}
+
+impl<T> Call<T> {
+    /// Calls an entrypoint by name. `args` is a tuple, such as `(source,)`, or `[(); 0]` for none.
+    pub fn named<A: Serialize>(entrypoint: &str, args: &A) -> Self {
+        let child = match payload::encode(args) {
+            Err(error) => Err(error.context(format_args!("the arguments of `{entrypoint}`"))),
+            Ok(args) => Ok(sys::Child {
+                module: None,
+                entrypoint: entrypoint.into(),
+                args,
+                labels: Vec::new(),
+                memory_bytes: None,
+                time_ms: None,
+                log_bytes: None,
+                live_children: None,
+                retries: None,
+                cache: None,
+                reads: Vec::new(),
+            }),
+        };
+        Self { child, returns: PhantomData }
+    }
+
+    fn with(mut self, change: impl FnOnce(&mut sys::Child)) -> Self {
+        if let Ok(child) = &mut self.child {
+            change(child);
+        }
+        self
+    }
+
+    /// Looks for the entrypoint in another module.
+    pub fn module(self, module: &Blob) -> Self {
+        self.with(|child| child.module = Some(module.id()))
+    }
+
+    /// Runs it only on a node that also has this label.
+    pub fn label(self, label: impl Into<String>) -> Self {
+        self.with(|child| child.labels.push(label.into()))
+    }
+
+    /// Limits its memory.
+    pub fn memory_bytes(self, limit: u64) -> Self {
+        self.with(|child| child.memory_bytes = Some(limit))
+    }
+
+    /// Limits the time for which it holds a slot.
+    pub fn time(self, limit: Duration) -> Self {
+        self.with(|child| child.time_ms = Some(limit.as_millis().try_into().unwrap_or(u64::MAX)))
+    }
+
+    /// Limits its log volume.
+    pub fn log_bytes(self, limit: u64) -> Self {
+        self.with(|child| child.log_bytes = Some(limit))
+    }
+
+    /// Limits its live children.
+    pub fn live_children(self, limit: u32) -> Self {
+        self.with(|child| child.live_children = Some(limit))
+    }
+
+    /// Runs it again this many times if it fails.
+    pub fn retries(self, retries: u32) -> Self {
+        self.with(|child| child.retries = Some(retries))
+    }
+
+    /// Allows or forbids the reuse of its result.
+    pub fn cache(self, cache: bool) -> Self {
+        self.with(|child| child.cache = Some(cache))
+    }
+
+    /// Hints that it will read `range` of `blob`, so that it is placed near those bytes.
+    /// Ignored unless `blob` is among its arguments.
+    pub fn reads(self, blob: &Blob, range: impl RangeBounds<u64>) -> Self {
+        let range = blob.clamp(range);
+        self.with(|child| {
+            if let Some(index) = child.args.objects.iter().position(|&id| id == blob.id()) {
+                let (index, start, end) = (index as u32, range.start, range.end);
+                child.reads.push(sys::ReadHint { index, start, end });
+            }
+        })
+    }
+}
+
+impl<T: DeserializeOwned> IntoFuture for Call<T> {
+    type Output = Result<T>;
+    type IntoFuture = Task<T>;
+
+    fn into_future(self) -> Task<T> {
+        crate::spawn(self)
+    }
+}

@@ -1,0 +1,28 @@
+//! The host calls of `wit/kiln.wit`.
+
+#[allow(unsafe_code, missing_docs, clippy::all, clippy::too_many_lines, reason = "generated")]
+mod bindings {
+    wit_bindgen::generate!({ path: "../../wit", world: "module" });
+
+    pub struct Module;
+
+    impl Guest for Module {
+        fn run(entrypoint: String, args: Received) -> Result<Sent, Error> {
+            std::panic::set_hook(Box::new(|info| kiln::task::host::panic(&info.to_string())));
+            crate::entrypoint::run(&entrypoint, args).map_err(|error| Error {
+                message: error.to_string(),
+                backtrace: error.backtrace().to_vec(),
+            })
+        }
+    }
+
+    #[cfg(target_family = "wasm")]
+    export!(Module);
+}
+
+pub use bindings::kiln::task::host::*;
+#[cfg(not(target_family = "wasm"))]
+pub use bindings::{Guest, Module};
+
+/// The most that one read or write asks for. The host allows more, but this stays in cache.
+pub(crate) const TRANSFER_BYTES: usize = 1 << 20;

@@ -1,0 +1,161 @@
+//! Blobs, trees and published names.
+
+use std::io::{self, Read, Seek, SeekFrom, Write};
+
+use futures::future::try_join_all;
+use kiln::{Blob, BlobWriter, Content, Context, Result, Tree};
+
+#[kiln::task(caps(write))]
+pub async fn write_text(text: String) -> Result<Blob> {
+    Blob::from_bytes(text.as_bytes())
+}
+
+#[kiln::task(caps(read))]
+pub async fn read_text(blob: Blob) -> Result<String> {
+    Ok(String::from_utf8(blob.bytes().await?)?)
+}
+
+/// Streams out a blob whose byte `i` is `i % 251`, in writes of many sizes.
+#[kiln::task(caps(write))]
+async fn write_pattern(len_bytes: u64) -> Result<Blob> {
+    let mut writer = BlobWriter::new()?;
+    let mut start = 0;
+    for piece_bytes in [1, 1000, 70_000, 5, 1_500_000].into_iter().cycle() {
+        let end = len_bytes.min(start + piece_bytes);
+        writer.write_all(&(start..end).map(|i| (i % 251) as u8).collect::<Vec<_>>())?;
+        start = end;
+        if start == len_bytes {
+            break;
+        }
+    }
+    writer.finish()
+}
+
+#[kiln::task(caps(read))]
+async fn read_range(blob: Blob, start: u64, end: u64) -> Result<Vec<u8>> {
+    blob.prefetch(start..end);
+    blob.read(start..end).await
+}
+
+/// The byte at each offset, through one reader.
+#[kiln::task(caps(read))]
+async fn seek(blob: Blob, offsets: Vec<u64>) -> Result<Vec<Option<u8>>> {
+    let mut reader = blob.reader();
+    let byte_at = |offset| {
+        reader.seek(SeekFrom::Start(offset))?;
+        let mut byte = [0];
+        Ok((reader.read(&mut byte)? == 1).then_some(byte[0]))
+    };
+    offsets.into_iter().map(byte_at).collect()
+}
+
+/// The sum of the bytes in a range, read as a stream.
+#[kiln::task(caps(read))]
+async fn sum_range(blob: Blob, start: u64, end: u64) -> Result<u64> {
+    let (mut reader, mut sum) = (blob.range_reader(start..end), 0);
+    loop {
+        let piece = io::BufRead::fill_buf(&mut reader)?;
+        let len_bytes = piece.len();
+        if len_bytes == 0 {
+            return Ok(sum);
+        }
+        sum += piece.iter().map(|&byte| u64::from(byte)).sum::<u64>();
+        io::BufRead::consume(&mut reader, len_bytes);
+    }
+}
+
+/// The sum of a blob's bytes, by one child for each part, with a hint of what it will read.
+#[kiln::task(caps(spawn, read))]
+async fn sum_parts(blob: Blob, part_bytes: u64) -> Result<u64> {
+    let parts = (0..blob.len()).step_by(part_bytes as usize).map(|start| {
+        let end = start + part_bytes;
+        kiln::spawn(sum_range(blob, start, end).reads(&blob, start..end))
+    });
+    Ok(try_join_all(parts).await?.into_iter().sum())
+}
+
+#[kiln::task(caps(read, write))]
+async fn copy(blob: Blob) -> Result<Blob> {
+    let mut writer = BlobWriter::new()?;
+    io::copy(&mut blob.reader(), &mut writer)?;
+    writer.finish()
+}
+
+/// Uses an ordinary crate.
+#[kiln::task(caps(read, write), cache)]
+async fn deflate(blob: Blob) -> Result<Blob> {
+    Blob::from_bytes(&miniz_oxide::deflate::compress_to_vec(&blob.bytes().await?, 6))
+}
+
+#[kiln::task(caps(read, write))]
+async fn inflate(blob: Blob) -> Result<Blob> {
+    let bytes = miniz_oxide::inflate::decompress_to_vec(&blob.bytes().await?);
+    Blob::from_bytes(&bytes.ok().context("not deflated")?)
+}
+
+/// A tree of (path, text). Text that starts with `#!` is executable, and with `->` a symlink.
+#[kiln::task(caps(write))]
+async fn make_tree(files: Vec<(String, String)>) -> Result<Tree> {
+    let content = |text: &str| match text.strip_prefix("->") {
+        Some(target) => Ok(Content::Symlink(target.into())),
+        None => Blob::from_bytes(text.as_bytes())
+            .map(|blob| Content::File { blob, executable: text.starts_with("#!") }),
+    };
+    let paths = files.iter().map(|(path, text)| Ok((path, content(text)?)));
+    Tree::from_paths(paths.collect::<Result<Vec<_>>>()?)
+}
+
+/// Every path, marked as `ls -F` does.
+#[kiln::task(caps(read))]
+async fn list_tree(tree: Tree) -> Result<Vec<String>> {
+    let lines = tree.walk().await?.into_iter().map(|entry| match entry.content {
+        Content::File { executable: false, .. } => entry.name,
+        Content::File { executable: true, .. } => entry.name + "*",
+        Content::Folder(_) => entry.name + "/",
+        Content::Symlink(target) => format!("{} -> {target}", entry.name),
+    });
+    Ok(lines.collect())
+}
+
+/// Finds a file, and has a child read it.
+#[kiln::task(caps(spawn, read))]
+async fn read_file(tree: Tree, path: String) -> Result<String> {
+    read_text(tree.file(&path).await?).await
+}
+
+#[kiln::task(caps(write, publish))]
+async fn publish_text(name: String, text: String) -> Result<Blob> {
+    let blob = Blob::from_bytes(text.as_bytes())?;
+    kiln::publish(&name, &blob)?;
+    Ok(blob)
+}
+
+#[kiln::task(caps(write, publish))]
+async fn publish_then_fail(name: String) -> Result<()> {
+    kiln::publish(&name, &Blob::from_bytes(b"never seen")?)?;
+    kiln::bail!("failed after publishing")
+}
+
+#[kiln::task(caps(read, write), cache)]
+async fn shout(source: Blob) -> Result<Blob> {
+    Blob::from_bytes(&source.bytes().await?.to_ascii_uppercase())
+}
+
+#[kiln::task(caps(read, write), cache)]
+async fn link(parts: Vec<Blob>) -> Result<Blob> {
+    let mut writer = BlobWriter::new()?;
+    for part in parts {
+        io::copy(&mut part.reader(), &mut writer)?;
+    }
+    writer.finish()
+}
+
+/// The design's example: publishes all the files, in capitals, as `game.pak`.
+#[kiln::task(caps(spawn, read, write, publish))]
+async fn release(snapshot: Tree) -> Result<Blob> {
+    let sources = snapshot.files().await?;
+    let jobs = sources.map(|source| kiln::spawn(shout(source)));
+    let game = kiln::spawn(link(try_join_all(jobs).await?)).await?;
+    kiln::publish("game.pak", &game)?;
+    Ok(game)
+}

@@ -1,0 +1,152 @@
+//! Tasks that must fail, and harm nothing else.
+
+use std::{hint::black_box, time::Duration};
+
+use kiln::{Blob, BlobWriter, Result, Task};
+
+use crate::{add, nothing};
+
+/// Never ends, unless it is cancelled.
+#[kiln::task]
+pub async fn spin() {
+    spin_for_ever()
+}
+
+/// `time_limit`
+#[kiln::task(time = "200 ms")]
+async fn endless_loop() {
+    spin_for_ever()
+}
+
+#[inline(never)]
+fn spin_for_ever() {
+    loop {
+        black_box(());
+    }
+}
+
+/// `time_limit`
+#[kiln::task(caps(clock), time = "200 ms")]
+async fn oversleep() {
+    kiln::time::sleep(Duration::MAX);
+}
+
+/// `stack_overflow`, of the machine's stack.
+#[kiln::task]
+async fn stack_overflow() -> u64 {
+    recurse(0)
+}
+
+#[inline(never)]
+fn recurse(depth: u64) -> u64 {
+    if depth == u64::MAX { 0 } else { recurse(depth + 1).rotate_left(7) ^ depth }
+}
+
+/// `stack_overflow`, of the stack that Rust keeps in linear memory.
+#[kiln::task]
+async fn large_frames() -> u8 {
+    recurse_widely(0)
+}
+
+#[inline(never)]
+fn recurse_widely(depth: u32) -> u8 {
+    let frame = black_box([depth as u8; 4096]);
+    if depth == u32::MAX { 0 } else { recurse_widely(depth + 1) ^ black_box(&frame)[0] }
+}
+
+/// `memory_limit`
+#[kiln::task(memory = "64 MiB")]
+async fn memory_bomb() {
+    hoard()
+}
+
+#[inline(never)]
+fn hoard() {
+    loop {
+        black_box(vec![1u8; 1 << 20]).leak();
+    }
+}
+
+/// `panic`
+#[kiln::task]
+pub async fn panic(message: String) {
+    give_up(&message)
+}
+
+#[inline(never)]
+fn give_up(message: &str) {
+    panic!("{message}");
+}
+
+/// `trap`
+#[kiln::task]
+async fn trap() {
+    std::process::abort()
+}
+
+/// `log_limit`
+#[kiln::task(caps(log), logs = "64 KiB")]
+async fn log_flood(line: String) {
+    loop {
+        kiln::log!("{line}");
+    }
+}
+
+/// `error`, saying that it has too many live children.
+#[kiln::task(caps(spawn), children = 100)]
+async fn child_flood() -> Result<()> {
+    let children: Vec<_> = (0..1000).map(|_| kiln::spawn(spin())).collect();
+    futures::future::select_all(children).await.0
+}
+
+/// `error`, saying that too many blobs are open.
+#[kiln::task(caps(write))]
+async fn writer_flood() -> Result<()> {
+    loop {
+        std::mem::forget(BlobWriter::new()?);
+    }
+}
+
+/// `error`, saying that too many names are published.
+#[kiln::task(caps(write, publish))]
+async fn publish_flood() -> Result<()> {
+    let blob = Blob::from_bytes(b"again")?;
+    (0u64..).try_for_each(|i| kiln::publish(&i.to_string(), &blob))
+}
+
+/// `memory_limit`: the handles that the node keeps for a task count as its memory.
+#[kiln::task(caps(write), memory = "4 MiB")]
+async fn handle_flood() -> Result<()> {
+    (0u64..).try_for_each(|i| Blob::from_bytes(&i.to_le_bytes()).map(drop))
+}
+
+/// `misuse`
+#[kiln::task]
+async fn oversized_result() -> String {
+    "x".repeat(100_000)
+}
+
+/// `misuse`
+#[kiln::task(caps(spawn))]
+async fn return_task() -> Task<u64> {
+    kiln::spawn(add(1, 2))
+}
+
+/// `misuse`: nothing could ever wake it.
+#[kiln::task]
+async fn wait_for_nothing() {
+    std::future::pending().await
+}
+
+/// `misuse`
+#[kiln::task(caps(spawn))]
+async fn cancel_given(task: Task<()>) {
+    task.cancel();
+}
+
+/// Has a child cancel its sibling, and gives the code of that child's error.
+#[kiln::task(caps(spawn))]
+async fn cancel_sibling() -> String {
+    let result = cancel_given(kiln::spawn(nothing())).await;
+    result.map_or_else(|error| error.kind().code(), |()| "allowed").into()
+}

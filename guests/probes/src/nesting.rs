@@ -1,0 +1,113 @@
+//! Trees of tasks, the `futures` crate's ways of joining them, and task handles.
+
+use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
+use kiln::{Blob, Call, Result, Task};
+
+use crate::{
+    add,
+    clocks::{sleep, timer},
+    data::{read_text, write_text},
+    hostile::{panic, spin},
+};
+
+/// Gives `depth`, through that many waiting parents.
+#[kiln::task(caps(spawn))]
+async fn chain(depth: u32) -> Result<u32> {
+    match depth {
+        0 => Ok(0),
+        _ => Ok(chain(depth - 1).await? + 1),
+    }
+}
+
+/// Gives the sum of `0..width`, with one child for each.
+#[kiln::task(caps(spawn))]
+async fn fan(width: u64) -> Result<u64> {
+    Ok(try_join_all((0..width).map(|i| kiln::spawn(add(i, 0)))).await?.into_iter().sum())
+}
+
+/// Gives the number of leaves, each of which sleeps. Siblings have equal specs.
+#[kiln::task(caps(spawn, clock))]
+async fn tree(depth: u32, width: u32, leaf_ms: u64) -> Result<u64> {
+    if depth == 0 {
+        kiln::time::sleep(std::time::Duration::from_millis(leaf_ms));
+        return Ok(1);
+    }
+    let children = (0..width).map(|_| kiln::spawn(tree(depth - 1, width, leaf_ms)));
+    Ok(try_join_all(children).await?.into_iter().sum())
+}
+
+/// Like `fan`, but as a stream with at most `window` live children.
+#[kiln::task(caps(spawn))]
+async fn streamed(width: u64, window: usize) -> Result<u64> {
+    let sums = stream::iter(0..width).map(|i| kiln::spawn(add(i, 0))).buffer_unordered(window);
+    sums.try_fold(0, async |total, sum| Ok(total + sum)).await
+}
+
+/// The index of the first of these timers to end. The others are left running.
+#[kiln::task(caps(spawn, clock))]
+async fn first(delays_ms: Vec<u64>) -> usize {
+    futures::future::select_all(delays_ms.into_iter().map(|ms| kiln::spawn(timer(ms)))).await.1
+}
+
+/// Polls a child in a loop that never waits.
+#[kiln::task(caps(spawn))]
+async fn busy_join() -> Result<u64> {
+    let mut child = kiln::spawn(add(1, 2));
+    std::future::poll_fn(|context| {
+        context.waker().wake_by_ref();
+        futures::FutureExt::poll_unpin(&mut child, context)
+    })
+    .await
+}
+
+/// Cancels a spinning child, and gives the code of its error.
+#[kiln::task(caps(spawn))]
+async fn cancel_child() -> String {
+    let child = kiln::spawn(spin());
+    child.cancel();
+    child.await.map_or_else(|error| error.kind().code(), |()| "finished").into()
+}
+
+/// Ends while its children still spin.
+#[kiln::task(caps(spawn))]
+async fn abandon(count: u32) {
+    (0..count).for_each(|_| drop(kiln::spawn(spin())));
+}
+
+/// Spawns sleepers for ever, `window` at a time.
+#[kiln::task(caps(spawn, clock))]
+async fn keep_spawning(window: usize, ms: u64) -> Result<()> {
+    let children = stream::repeat(ms).map(|ms| kiln::spawn(sleep(ms))).buffer_unordered(window);
+    children.try_for_each(async |_| Ok(())).await
+}
+
+#[kiln::task(caps(spawn))]
+async fn child_panics() -> Result<()> {
+    panic("in the child".into()).await
+}
+
+#[kiln::task(caps(join, read))]
+async fn join_and_read(task: Task<Blob>) -> Result<String> {
+    Ok(String::from_utf8(task.await?.bytes().await?)?)
+}
+
+/// Has one child write `text` and a sibling join it, and joins it here too. Gives both readings.
+#[kiln::task(caps(spawn), grants(read, write))]
+async fn pass_handle(text: String) -> Result<(String, String)> {
+    let writer = kiln::spawn(write_text(text));
+    let there = kiln::spawn(join_and_read(writer.clone()));
+    let here = read_text(writer.await?).await?;
+    Ok((here, there.await?))
+}
+
+/// Spawns `add` from another module.
+#[kiln::task(caps(spawn))]
+async fn add_in(module: Blob, a: u64, b: u64) -> Result<u64> {
+    Call::named("add", &(a, b)).module(&module).await
+}
+
+/// Spawns `add` on a node that has this label.
+#[kiln::task(caps(spawn))]
+async fn add_on(label: String, a: u64, b: u64) -> Result<u64> {
+    add(a, b).label(label).await
+}
