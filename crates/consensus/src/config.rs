@@ -1,0 +1,49 @@
+//! What can be tuned, and the timing that cannot. `journal/consensus.md` explains the figures.
+
+use std::time::Duration;
+
+/// How a node's replicas behave.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// How long a replica may be silent before its leader replaces it. One whose node says that it
+    /// is gone is replaced at once.
+    pub replace_after: Duration,
+    /// A snapshot is taken when the log has grown by this much, or by the size of the last
+    /// snapshot if that is more. The log since the last snapshot is also held in memory.
+    pub snapshot_after_bytes: u64,
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        Self { replace_after: Duration::from_secs(45), snapshot_after_bytes: 8 << 20 }
+    }
+}
+
+pub(crate) const HEARTBEAT: Duration = Duration::from_millis(100);
+/// A follower campaigns against a silent leader after the longer of these, plus a random time
+/// between the two.
+pub(crate) const ELECTION_MIN: Duration = Duration::from_millis(600);
+pub(crate) const ELECTION_MAX: Duration = Duration::from_millis(1200);
+/// A leader that has heard from no quorum for this long ends its reign.
+pub(crate) const QUORUM_PATIENCE: Duration = Duration::from_secs(2);
+/// The most that one log entry or one append holds, unless a single command is larger.
+pub(crate) const BATCH_BYTES: usize = 1 << 20;
+
+pub(crate) fn for_raft() -> openraft::Config {
+    openraft::Config {
+        heartbeat_interval: HEARTBEAT.as_millis() as u64,
+        election_timeout_min: ELECTION_MIN.as_millis() as u64,
+        election_timeout_max: ELECTION_MAX.as_millis() as u64,
+        enable_pre_vote: Some(true),
+        // A replica campaigns only once it has reached its floor: see `recovery`.
+        enable_elect: false,
+        enable_leader_restore: Some(false),
+        allow_log_reversion: Some(true),
+        // Both are driven by bytes, not by a count of entries: see `replica::trim`.
+        snapshot_policy: openraft::SnapshotPolicy::Never,
+        max_in_snapshot_log_to_keep: u64::MAX,
+        broadcast_submitted_on_append: Some(true),
+        backoff: Some("20ms 50ms 100ms ...200ms".into()),
+        ..Default::default()
+    }
+}

@@ -1,0 +1,107 @@
+//! A real folder. Each call borrows a thread from Tokio's blocking pool.
+
+use std::{
+    fs::{self, File},
+    io::{self, ErrorKind, Write},
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+
+use super::{Disk, DiskFile};
+
+/// A folder that holds nothing but a node's replicas.
+pub struct Folder(PathBuf);
+
+impl Folder {
+    /// The folder at `path`, which is made when it is first written to.
+    pub fn new(path: impl Into<PathBuf>) -> Self {
+        Self(path.into())
+    }
+}
+
+async fn blocking<T: Send + 'static>(
+    work: impl FnOnce() -> io::Result<T> + Send + 'static,
+) -> io::Result<T> {
+    tokio::task::spawn_blocking(work).await.map_err(io::Error::other)?
+}
+
+fn if_present<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        other => other.map(Some),
+    }
+}
+
+/// A file is only as durable as the entries that lead to it, and whoever made the folders above
+/// may not have fsynced them.
+fn make_durably(folder: &Path) -> io::Result<()> {
+    if folder.is_dir() {
+        return Ok(());
+    }
+    fs::create_dir_all(folder)?;
+    let folder = folder.canonicalize()?;
+    let readable = folder.ancestors().skip(1).filter_map(|above| File::open(above).ok());
+    readable.take(3).try_for_each(|above| above.sync_all())
+}
+
+fn write_new(path: &Path, parts: &[Bytes]) -> io::Result<File> {
+    let mut file = File::create(path)?;
+    parts.iter().try_for_each(|part| file.write_all(part))?;
+    file.sync_all()?;
+    Ok(file)
+}
+
+#[async_trait]
+impl Disk for Folder {
+    async fn list(&self) -> io::Result<Vec<String>> {
+        // Most nodes hold no replica, and should not start a thread to learn that.
+        let entries = if_present(fs::read_dir(&self.0))?.into_iter().flatten();
+        entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
+    }
+
+    async fn read(&self, name: &str) -> io::Result<Option<Bytes>> {
+        let path = self.0.join(name);
+        blocking(move || if_present(fs::read(path).map(Bytes::from))).await
+    }
+
+    async fn replace(&self, name: &str, parts: Vec<Bytes>) -> io::Result<Box<dyn DiskFile>> {
+        let (folder, path) = (self.0.clone(), self.0.join(name));
+        let draft = self.0.join(format!("{name}.draft"));
+        blocking(move || {
+            make_durably(&folder)?;
+            let file = write_new(&draft, &parts).inspect_err(|_| _ = fs::remove_file(&draft))?;
+            fs::rename(&draft, path)?;
+            File::open(folder)?.sync_all()?;
+            Ok(Box::new(OpenFile(Arc::new(file))) as Box<dyn DiskFile>)
+        })
+        .await
+    }
+
+    async fn remove(&self, name: &str) -> io::Result<()> {
+        let (folder, path) = (self.0.clone(), self.0.join(name));
+        blocking(move || match if_present(fs::remove_file(path))? {
+            Some(()) => File::open(folder)?.sync_all(),
+            None => Ok(()),
+        })
+        .await
+    }
+}
+
+struct OpenFile(Arc<File>);
+
+#[async_trait]
+impl DiskFile for OpenFile {
+    async fn write(&mut self, offset: u64, data: Bytes, seal: Bytes) -> io::Result<()> {
+        let file = self.0.clone();
+        blocking(move || {
+            file.write_all_at(&data, offset)?;
+            file.sync_data()?;
+            file.write_all_at(&seal, offset + data.len() as u64)
+        })
+        .await
+    }
+}

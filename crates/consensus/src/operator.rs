@@ -1,0 +1,123 @@
+//! The two things that only a person may decide.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    net::SocketAddr,
+    time::Duration,
+};
+
+use futures::future::try_join_all;
+use kiln_net::{Call, Network};
+use kiln_types::ShardId;
+use tokio::time::sleep;
+
+use crate::{
+    config::HEARTBEAT,
+    peers::{
+        self,
+        wire::{Envelope, Holding, Host, Initialize, Probe, Report, Vouch},
+    },
+    raft::Membership,
+};
+
+const PATIENCE: Duration = Duration::from_secs(30);
+
+/// Why an operator's request was not carried out. Each may be made again.
+#[derive(Debug, thiserror::Error)]
+pub enum OperatorError {
+    /// The list of members is empty, or names a node twice.
+    #[error("a shard needs one or more replicas, each on a different node")]
+    BadMembers,
+    /// A node did not answer.
+    #[error("cannot reach {address}: {reason}")]
+    Unreachable {
+        /// Which node.
+        address: SocketAddr,
+        /// What went wrong.
+        reason: String,
+    },
+    /// A node said no.
+    #[error("{address} refused: {reason}")]
+    Refused {
+        /// Which node.
+        address: SocketAddr,
+        /// What it said.
+        reason: String,
+    },
+}
+
+async fn ask<C: Call>(
+    network: &Network,
+    address: SocketAddr,
+    request: C,
+) -> Result<C::Reply, OperatorError> {
+    let reply = peers::call(network, address, &request, PATIENCE).await;
+    reply.map_err(|error| OperatorError::Unreachable { address, reason: error.to_string() })
+}
+
+fn refused(address: SocketAddr, reason: impl Into<String>) -> OperatorError {
+    OperatorError::Refused { address, reason: reason.into() }
+}
+
+/// What the node at `address` holds, once it has read its disk.
+async fn inspect(
+    network: &Network,
+    shard: ShardId,
+    address: SocketAddr,
+) -> Result<Report, OperatorError> {
+    for _ in 0..50 {
+        let report = ask(network, address, Probe { shard, from: None }).await?;
+        match report.holding {
+            Holding::Unknown => sleep(HEARTBEAT).await,
+            _ => return Ok(report),
+        }
+    }
+    Err(refused(address, "it cannot read its disk"))
+}
+
+/// Makes `shard`, with a replica on each of `members`. The first is asked to lead. The shard keeps
+/// this number of replicas for life.
+///
+/// If any of them already holds the shard this does nothing, so it may be retried or repeated.
+pub async fn found(
+    network: &Network,
+    shard: ShardId,
+    members: &[SocketAddr],
+) -> Result<(), OperatorError> {
+    let reports = try_join_all(members.iter().map(|&at| inspect(network, shard, at))).await?;
+    let nodes: BTreeSet<_> = reports.iter().map(|report| report.from.node).collect();
+    if nodes.is_empty() || nodes.len() != members.len() {
+        return Err(OperatorError::BadMembers);
+    }
+    if reports.iter().filter_map(|it| it.holding.standing()).any(|it| it.last.is_some()) {
+        return Ok(());
+    }
+    if let Some(report) = reports.iter().find(|it| matches!(it.holding, Holding::Damaged)) {
+        return Err(refused(report.from.address, "it holds a damaged replica of this shard"));
+    }
+
+    let contacts: Vec<_> = reports.iter().map(|report| report.from.clone()).collect();
+    let hosts = members.iter().zip(&reports).map(async |(&address, report)| {
+        let replaces = report.holding.standing().map(|standing| standing.id);
+        let host = Host { shard, replaces, contacts: contacts.clone() };
+        ask(network, address, host).await?.map_err(|reason| refused(address, reason))
+    });
+    let ids = try_join_all(hosts.collect::<Vec<_>>()).await?;
+
+    let envelope = Envelope { shard, to: ids[0], from: contacts[0].clone() };
+    let replicas: BTreeMap<_, _> = ids.into_iter().zip(contacts).collect();
+    let initialize = Initialize { envelope, members: Membership::from(replicas) };
+    ask(network, members[0], initialize).await?.map_err(|reason| refused(members[0], reason))
+}
+
+/// Tells the recovering replica of `shard` at `address` that its disk is not an old copy, so that
+/// it stops waiting for replicas that will never answer. If its disk *is* old, commands that were
+/// committed may be lost.
+pub async fn vouch(
+    network: &Network,
+    shard: ShardId,
+    address: SocketAddr,
+) -> Result<(), OperatorError> {
+    let waiting = ask(network, address, Vouch { shard }).await?;
+    waiting.then_some(()).ok_or_else(|| refused(address, "it has no replica that is waiting"))
+}

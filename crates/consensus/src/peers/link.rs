@@ -1,0 +1,227 @@
+//! The sending side of Raft's messages.
+
+use std::{sync::Arc, time::Duration};
+
+use futures::{
+    FutureExt, Stream, StreamExt,
+    future::BoxFuture,
+    stream::{self, BoxStream},
+};
+use kiln_net::{Call, Receiver, Sender};
+use openraft::{
+    RaftNetworkFactory,
+    errors::{RPCError, ReplicationClosed, StreamingError, Unreachable},
+    network::{RPCOption, v2::RaftNetworkV2},
+    raft::{AppendEntriesRequest, AppendResult, SnapshotResponse, VoteRequest, VoteResponse},
+};
+use tokio::time::{Instant, sleep_until, timeout};
+
+use super::{
+    CallError,
+    wire::{Append, Appended, Appends, Ballot, Envelope, Install, Piece, Transfer},
+};
+use crate::{
+    config::{BATCH_BYTES, ELECTION_MAX},
+    raft::{Member, ReplicaId, Snapshot, Types, Vote, entry_bytes},
+    replica::Seat,
+    storage::Image,
+};
+
+/// Long enough for a stalled fsync.
+const APPEND_PATIENCE: Duration = Duration::from_secs(3);
+const PIECE_PATIENCE: Duration = Duration::from_secs(10);
+const INSTALL_PATIENCE: Duration = Duration::from_secs(60);
+/// How far appends may run ahead of their answers.
+const WINDOW_APPENDS: usize = 64;
+const WINDOW_BYTES: usize = 4 * BATCH_BYTES;
+
+type Answer = Result<AppendResult<Types>, RPCError<Types>>;
+
+pub(crate) struct Links(pub Arc<Seat>);
+
+impl RaftNetworkFactory<Types> for Links {
+    type Network = Link;
+
+    async fn new_client(&mut self, to: ReplicaId, member: &Member) -> Link {
+        let seat = self.0.clone();
+        let envelope = Envelope { shard: seat.shard(), to, from: seat.peers.me.clone() };
+        Link { seat, member: member.clone(), envelope, pipelined: true }
+    }
+
+    /// Heartbeats are plain calls, so that they never queue behind appends.
+    async fn new_heartbeat_client(&mut self, to: ReplicaId, member: &Member) -> Link {
+        Link { pipelined: false, ..self.new_client(to, member).await }
+    }
+}
+
+pub(crate) struct Link {
+    seat: Arc<Seat>,
+    member: Member,
+    envelope: Envelope,
+    pipelined: bool,
+}
+
+fn unreachable(error: impl Into<CallError>) -> Unreachable<Types> {
+    Unreachable::new(&error.into())
+}
+
+impl Link {
+    async fn call<C: Call<Reply = Option<R>>, R>(
+        &self,
+        request: C,
+        patience: Duration,
+    ) -> Result<R, Unreachable<Types>> {
+        let reply = self.seat.peers.call(&self.member, &request, patience).await;
+        reply.and_then(|reply| reply.ok_or(CallError::Absent)).map_err(unreachable)
+    }
+
+    fn may_lead(&self) -> Result<(), Unreachable<Types>> {
+        match self.seat.is_muted() {
+            true => Err(Unreachable::from_string("making way for another leader")),
+            false => Ok(()),
+        }
+    }
+
+    async fn open<S>(&self, input: S) -> Result<BoxStream<'static, Answer>, RPCError<Types>>
+    where
+        S: Stream<Item = AppendEntriesRequest<Types>> + Send + Unpin + 'static,
+    {
+        self.may_lead()?;
+        let peers = &self.seat.peers;
+        let opened =
+            timeout(ELECTION_MAX, peers.network.open::<Appends>(peers.address(&self.member)));
+        let opened = opened.await.map_err(|_| unreachable(CallError::Timeout))?;
+        let (sender, receiver) = opened.map_err(unreachable)?;
+        let pipeline = Pipeline {
+            envelope: self.envelope.clone(),
+            input: Some(input),
+            sender,
+            receiver,
+            unanswered: Default::default(),
+        };
+        let answers = stream::try_unfold(pipeline, async |mut pipeline| {
+            let answer = pipeline.next().await.map_err(unreachable)?;
+            Ok(answer.map(|answer| (answer.into(), pipeline)))
+        });
+        Ok(answers.boxed())
+    }
+
+    async fn send_snapshot(
+        &self,
+        vote: Vote,
+        image: Image,
+    ) -> Result<SnapshotResponse<Types>, Unreachable<Types>> {
+        self.may_lead()?;
+        let Image { meta, due, state } = image;
+        let transfer = Transfer { vote, covers: meta.last_log_id, total_bytes: state.len() as u64 };
+        for offset in (0..state.len().max(1)).step_by(2 * BATCH_BYTES) {
+            let data = state.slice(offset..state.len().min(offset + 2 * BATCH_BYTES));
+            let envelope = self.envelope.clone();
+            self.call(Piece { envelope, transfer, offset: offset as u64, data }, PIECE_PATIENCE)
+                .await?;
+        }
+        let envelope = self.envelope.clone();
+        self.call(Install { envelope, transfer, meta, due }, INSTALL_PATIENCE).await
+    }
+}
+
+impl RaftNetworkV2<Types> for Link {
+    type SnapshotData = Image;
+
+    async fn append_entries(
+        &mut self,
+        request: AppendEntriesRequest<Types>,
+        _: RPCOption,
+    ) -> Answer {
+        self.may_lead()?;
+        let append = Append { envelope: self.envelope.clone(), request };
+        Ok(self.call(append, ELECTION_MAX).await?.into())
+    }
+
+    fn stream_append<'s, S>(
+        &'s mut self,
+        input: S,
+        option: RPCOption,
+    ) -> BoxFuture<'s, Result<BoxStream<'s, Answer>, RPCError<Types>>>
+    where
+        S: Stream<Item = AppendEntriesRequest<Types>> + Send + Unpin + 'static,
+    {
+        match self.pipelined {
+            true => async { Ok(self.open(input).await? as BoxStream<'s, _>) }.boxed(),
+            false => openraft::network::stream_append_sequential(self, input, option),
+        }
+    }
+
+    async fn vote(
+        &mut self,
+        request: VoteRequest<Types>,
+        _: RPCOption,
+    ) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        let ballot = Ballot { envelope: self.envelope.clone(), request, pre_vote: false };
+        Ok(self.call(ballot, APPEND_PATIENCE).await?)
+    }
+
+    async fn pre_vote(
+        &mut self,
+        request: VoteRequest<Types>,
+        _: RPCOption,
+    ) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        let ballot = Ballot { envelope: self.envelope.clone(), request, pre_vote: true };
+        Ok(self.call(ballot, ELECTION_MAX).await?)
+    }
+
+    async fn full_snapshot(
+        &mut self,
+        vote: Vote,
+        snapshot: Snapshot,
+        cancel: impl Future<Output = ReplicationClosed> + Send + 'static,
+        _: RPCOption,
+    ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
+        tokio::select! {
+            biased;
+            closed = cancel => Err(closed.into()),
+            sent = self.send_snapshot(vote, snapshot.snapshot) => Ok(sent?),
+        }
+    }
+}
+
+/// Sends appends without waiting for the answers to earlier ones.
+struct Pipeline<S> {
+    envelope: Envelope,
+    input: Option<S>,
+    sender: Sender<Append>,
+    receiver: Receiver<Appended>,
+    /// When each append was sent, and its size in bytes.
+    unanswered: std::collections::VecDeque<(Instant, usize)>,
+}
+
+impl<S: Stream<Item = AppendEntriesRequest<Types>> + Unpin> Pipeline<S> {
+    async fn next(&mut self) -> Result<Option<Appended>, CallError> {
+        while self.input.is_some() || !self.unanswered.is_empty() {
+            let has_room = self.unanswered.len() < WINDOW_APPENDS
+                && self.unanswered.iter().map(|(_, bytes)| bytes).sum::<usize>() < WINDOW_BYTES;
+            let oldest = self.unanswered.front().map(|(sent, _)| *sent);
+            let input = self.input.as_mut().filter(|_| has_room);
+            tokio::select! {
+                biased;
+                answer = self.receiver.recv() => {
+                    self.unanswered.pop_front();
+                    return answer.ok_or(CallError::Absent).map(Some);
+                }
+                Some(request) = async { Some(input?.next().await) } => match request {
+                    Some(request) => self.send(request)?,
+                    None => self.input = None,
+                },
+                Some(()) = async { sleep_until(oldest? + APPEND_PATIENCE).map(Some).await } => {
+                    return Err(CallError::Timeout);
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    fn send(&mut self, request: AppendEntriesRequest<Types>) -> Result<(), CallError> {
+        self.unanswered.push_back((Instant::now(), request.entries.iter().map(entry_bytes).sum()));
+        Ok(self.sender.send(&Append { envelope: self.envelope.clone(), request })?)
+    }
+}

@@ -1,0 +1,137 @@
+//! The receiving side of every message.
+
+use std::sync::Arc;
+
+use futures::{StreamExt, stream};
+use kiln_net::{Call, Receiver, Router, Sender};
+use openraft::raft::{SnapshotResponse, VoteResponse};
+
+use super::wire::{
+    Append, Appended, Appends, Ballot, Envelope, Holding, Host, Initialize, Install, Piece, Probe,
+    Report, Vouch,
+};
+use crate::{
+    Command, Replicas,
+    raft::{ReplicaId, Runtime, Snapshot, Types},
+    replica::Running,
+    storage::Image,
+};
+
+impl<C: Command> Replicas<C> {
+    /// Answers other nodes' replicas, and operators.
+    pub fn serve(&self, router: &mut Router) {
+        self.route(router, Self::on_ballot);
+        self.route(router, Self::on_heartbeat);
+        self.route(router, Self::on_piece);
+        self.route(router, Self::on_install);
+        self.route(router, Self::on_probe);
+        self.route(router, Self::on_initialize);
+        self.route(router, Self::on_host);
+        self.route(router, Self::on_vouch);
+        let this = self.clone();
+        router.on_stream::<Appends, _>(move |_, answers, appends| {
+            let this = this.clone();
+            Runtime::scope(0, async move { _ = this.on_appends(answers, appends).await })
+        });
+    }
+
+    fn route<R: Call, F>(&self, router: &mut Router, handler: fn(Self, R) -> F)
+    where
+        F: Future<Output = R::Reply> + Send + 'static,
+    {
+        let this = self.clone();
+        router.on_call(move |_, request| handler(this.clone(), request));
+    }
+
+    fn addressee(&self, envelope: &Envelope) -> Option<Arc<Running>> {
+        let seat = self.seat(envelope.shard)?;
+        seat.heard_from(&envelope.from);
+        seat.running().filter(|running| running.id() == envelope.to)
+    }
+
+    async fn on_ballot(self, ballot: Ballot) -> Option<VoteResponse<Types>> {
+        let running = self.addressee(&ballot.envelope)?;
+        if !running.may_vote_for(ballot.request.last_log_id) {
+            return None;
+        }
+        match ballot.pre_vote {
+            true => running.raft.pre_vote(ballot.request).await.ok(),
+            false => running.raft.vote(ballot.request).await.ok(),
+        }
+    }
+
+    async fn on_heartbeat(self, append: Append) -> Option<Appended> {
+        let running = self.addressee(&append.envelope)?;
+        running.raft.append_entries(append.request).await.ok().map(Appended::from)
+    }
+
+    async fn on_appends(
+        self,
+        answers: Sender<Appended>,
+        mut appends: Receiver<Append>,
+    ) -> Option<()> {
+        let first = appends.recv().await?;
+        let running = self.addressee(&first.envelope)?;
+        let rest =
+            stream::unfold(appends, async |mut appends| Some((appends.recv().await?, appends)));
+        let requests = stream::iter([first]).chain(rest).map(|append| append.request);
+        let mut results = std::pin::pin!(running.raft.stream_append(requests));
+        drop(running);
+        loop {
+            answers.send(&results.next().await?.ok()?.into()).ok()?;
+        }
+    }
+
+    async fn on_piece(self, piece: Piece) -> Option<()> {
+        let running = self.addressee(&piece.envelope)?;
+        let mut incoming = running.incoming.lock();
+        if piece.offset == 0 {
+            *incoming = Some((piece.transfer, Vec::new()));
+        }
+        let (transfer, state) = incoming.as_mut()?;
+        let follows = *transfer == piece.transfer && state.len() as u64 == piece.offset;
+        follows.then(|| state.extend_from_slice(&piece.data))
+    }
+
+    async fn on_install(self, install: Install) -> Option<SnapshotResponse<Types>> {
+        let Install { envelope, transfer, meta, due } = install;
+        let running = self.addressee(&envelope)?;
+        let (_, state) = running.incoming.lock().take_if(|(received, state)| {
+            *received == transfer && state.len() as u64 == transfer.total_bytes
+        })?;
+        let image = Image { meta: meta.clone(), due, state: state.into() };
+        let snapshot = Snapshot { meta, snapshot: image };
+        running.raft.install_full_snapshot(transfer.vote, snapshot).await.ok()
+    }
+
+    async fn on_probe(self, probe: Probe) -> Report {
+        let from = self.me().clone();
+        let Some(seat) = self.seat(probe.shard) else {
+            return Report { from, holding: Holding::Nothing, dismissed: false };
+        };
+        let mut dismissed = false;
+        if let Some((id, member)) = &probe.from {
+            seat.heard_from(member);
+            if let Some(running) = seat.running() {
+                dismissed = running.is_outsider(*id).await;
+            }
+        }
+        Report { from, holding: seat.holding().await, dismissed }
+    }
+
+    async fn on_host(self, host: Host) -> Result<ReplicaId, String> {
+        self.seat_for(host.shard).host(host).await
+    }
+
+    async fn on_vouch(self, Vouch { shard }: Vouch) -> bool {
+        self.seat(shard).is_some_and(|seat| seat.vouch())
+    }
+
+    async fn on_initialize(self, request: Initialize) -> Result<(), String> {
+        let seat = self.seat(request.envelope.shard);
+        let running =
+            seat.and_then(|seat| seat.running()).filter(|it| it.id() == request.envelope.to);
+        let running = running.ok_or("its new replica has stopped")?;
+        running.raft.initialize(request.members).await.map_err(|error| error.to_string())
+    }
+}

@@ -1,0 +1,89 @@
+//! The types that openraft is instantiated with.
+
+use std::{fmt, net::SocketAddr};
+
+use bytes::Bytes;
+use kiln_types::{NodeId, NodeInfo};
+use openraft::{
+    EntryPayload,
+    impls::{TokioRuntime, leader_id_std::LeaderId},
+    type_config::alias,
+};
+use openraft_rt::deterministic_rng::DeterministicRng;
+use serde::{Deserialize, Serialize};
+
+use crate::{replica::machine::Machine, storage::Image};
+
+/// Names one replica for life. A node that loses its replica is given another, under a new id.
+pub(crate) type ReplicaId = u64;
+
+/// Where a replica is.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Member {
+    pub node: NodeId,
+    pub address: SocketAddr,
+    pub machine: String,
+}
+
+impl From<&NodeInfo> for Member {
+    fn from(info: &NodeInfo) -> Self {
+        Self { node: info.node.id, address: info.node.address, machine: info.machine.clone() }
+    }
+}
+
+/// What a log entry holds, besides Raft's own.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Proposal {
+    /// Starts a reign, which is numbered by this entry's index.
+    Begin,
+    /// An encoded list of commands. They count only if `place` is the one that is due.
+    Batch { place: Place, commands: Bytes },
+}
+
+/// Which batch of which reign.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Place {
+    pub reign: u64,
+    pub batch: u64,
+}
+
+impl fmt::Display for Proposal {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Self::Begin => f.write_str("begin"),
+            Self::Batch { place, commands } => write!(f, "{place:?}, {} bytes", commands.len()),
+        }
+    }
+}
+
+/// Draws election timeouts from a seed, so that a simulation replays. Whatever makes openraft
+/// spawn a task must run inside [`Runtime::scope`].
+pub(crate) type Runtime = DeterministicRng<TokioRuntime>;
+
+openraft::declare_raft_types!(
+    pub(crate) Types:
+        D = Proposal,
+        R = (),
+        NodeId = ReplicaId,
+        Node = Member,
+        LeaderId = LeaderId<u64, ReplicaId>,
+        AsyncRuntime = Runtime,
+);
+
+pub(crate) type Raft = openraft::Raft<Types, Machine>;
+pub(crate) type Entry = alias::EntryOf<Types>;
+pub(crate) type LogId = alias::LogIdOf<Types>;
+pub(crate) type Membership = openraft::Membership<ReplicaId, Member>;
+pub(crate) type Metrics = openraft::RaftMetrics<Types>;
+pub(crate) type Snapshot = alias::SnapshotOf<Types, Image>;
+pub(crate) type SnapshotMeta = alias::SnapshotMetaOf<Types>;
+pub(crate) type Vote = alias::VoteOf<Types>;
+
+/// Roughly what `entry` takes in memory.
+pub(crate) fn entry_bytes(entry: &Entry) -> usize {
+    size_of::<Entry>()
+        + match &entry.payload {
+            EntryPayload::Normal(Proposal::Batch { commands, .. }) => commands.len(),
+            _ => 0,
+        }
+}

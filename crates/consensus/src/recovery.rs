@@ -1,0 +1,183 @@
+//! How a replica rejoins without trusting its disk. `journal/recovery.md` has the argument, and
+//! `tests/model.rs` checks it.
+//!
+//! A replica cannot tell that its disk is old. But whatever it promised, it promised to another
+//! voter. So before it takes any part in Raft it asks *every* other voter how far it has got,
+//! twice over, and takes the furthest answers as its [`Floor`]. Replicas answer even while they
+//! are recovering themselves, so all of them can restart at once.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    net::SocketAddr,
+    time::Duration,
+};
+
+use futures::{StreamExt, stream::FuturesUnordered};
+use kiln_net::NetError;
+use kiln_types::NodeId;
+
+use crate::{
+    peers::{
+        CallError,
+        wire::{Holding, Probe, Standing},
+    },
+    raft::{LogId, Member, Membership, Vote},
+    replica::Seat,
+};
+
+/// The most that a replica can have promised before it restarted.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Floor {
+    /// It casts no new vote in this term or before, and follows no leader from before it.
+    pub term: u64,
+    /// It votes for no candidate, itself included, whose log ends before this.
+    pub log: Option<LogId>,
+}
+
+impl Floor {
+    pub fn max(self, other: Self) -> Self {
+        Self { term: self.term.max(other.term), log: self.log.max(other.log) }
+    }
+
+    /// The vote to start from. One for itself stands in for any that it has forgotten. None is
+    /// marked as having won, since Raft would then wait out a lease that Kiln never relies on.
+    pub fn vote(self, own: &Standing) -> Option<Vote> {
+        match own.vote.map(|vote| vote.leader_id) {
+            Some(cast) if cast.term >= self.term => Some(Vote::new(cast.term, cast.voted_for)),
+            _ => (self.term > 0).then(|| Vote::new(self.term, own.id)),
+        }
+    }
+}
+
+/// Why a round of answers does not give a floor.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum Doubt {
+    #[error("it knows of no other replica yet")]
+    NoMembers,
+    #[error("it must hear from the replica at {0} to be sure that its own disk is not old")]
+    Silent(SocketAddr),
+    #[error("most of the shard's replicas have lost their disks")]
+    MostLost,
+}
+
+/// What the replicas said when each was asked once, the one that asked included.
+#[derive(Default)]
+pub(crate) struct Round {
+    pub answers: BTreeMap<NodeId, Holding>,
+    /// Nodes whose process is dead.
+    pub refused: BTreeSet<NodeId>,
+    pub dismissed: bool,
+}
+
+impl Round {
+    /// Asks `contacts`, the members that `own` names, and the members that their answers name,
+    /// until all have answered or timed out, or the answers so far are `enough`.
+    pub async fn ask(
+        seat: &Seat,
+        own: &Standing,
+        contacts: &[Member],
+        patience: Duration,
+        enough: impl Fn(&Self) -> bool,
+    ) -> Self {
+        let probe = &Probe { shard: seat.shard(), from: Some((own.id, seat.peers.me.clone())) };
+        let members_of = |standing: &Standing| -> Vec<Member> {
+            standing.members.nodes().map(|(_, member)| member.clone()).collect()
+        };
+        let mut unasked = members_of(own);
+        unasked.extend(contacts.iter().cloned().chain(seat.last_caller()));
+        let (mut asked, mut calls) = (BTreeSet::new(), FuturesUnordered::new());
+        let mut round = Self::default();
+        round.answers.insert(seat.peers.me.node, Holding::Replica(own.clone()));
+        while !round.dismissed && !enough(&round) {
+            for member in unasked.drain(..).filter(|member| member.node != seat.peers.me.node) {
+                if asked.insert((member.node, seat.peers.address(&member))) {
+                    calls.push(async move {
+                        (member.node, seat.peers.call(&member, probe, patience).await)
+                    });
+                }
+            }
+            match calls.next().await {
+                None => break,
+                Some((node, Ok(report))) if report.from.node == node => {
+                    seat.peers.note(node, report.from.address);
+                    unasked.extend(report.holding.standing().into_iter().flat_map(members_of));
+                    round.dismissed |= report.dismissed;
+                    round.answers.insert(node, report.holding);
+                }
+                Some((node, Err(CallError::Net(NetError::Refused)))) => {
+                    _ = round.refused.insert(node)
+                }
+                Some(_) => {}
+            }
+        }
+        round
+    }
+
+    pub fn standings(&self) -> impl Iterator<Item = &Standing> {
+        self.answers.values().filter_map(Holding::standing)
+    }
+
+    /// The furthest of the answers, whether or not they are all there.
+    pub fn furthest(&self) -> Floor {
+        let floor = |standing: &Standing| Floor {
+            term: standing.vote.map_or(0, |vote| vote.leader_id.term),
+            log: standing.last,
+        };
+        self.standings().map(floor).fold(Floor::default(), Floor::max)
+    }
+
+    /// The furthest of the answers, provided that every voter has given one.
+    pub fn floor(&self, own: &Standing) -> Result<Floor, Doubt> {
+        let members = &self.standings().max_by_key(|it| it.last).unwrap_or(own).members;
+        if members.voter_ids().next().is_none() {
+            return Err(Doubt::NoMembers);
+        }
+        self.check_heard(members)?;
+        // A voter that is still in the previous membership could elect a member of that one.
+        let is_voter =
+            |it: &&Standing| it.id != own.id && members.voter_ids().any(|id| id == it.id);
+        self.standings().filter(is_voter).try_for_each(|it| self.check_heard(&it.members))?;
+        Ok(self.furthest())
+    }
+
+    /// A node that has lost its replica counts as an answer: that is the one bad disk allowed for.
+    fn check_heard(&self, members: &Membership) -> Result<(), Doubt> {
+        for voters in members.get_joint_config() {
+            let mut lost = 0;
+            for (&id, member) in members.nodes().filter(|(id, _)| voters.contains(id)) {
+                match self.answers.get(&member.node) {
+                    None | Some(Holding::Unknown) => return Err(Doubt::Silent(member.address)),
+                    Some(holding) => lost += usize::from(holding.lacks(id)),
+                }
+            }
+            if lost * 2 >= voters.len() {
+                return Err(Doubt::MostLost);
+            }
+        }
+        Ok(())
+    }
+}
+
+/// What came of asking around.
+pub(crate) enum Survey {
+    Floor(Floor),
+    Dismissed,
+    /// With the best that could be learnt.
+    Doubt(Doubt, Floor),
+}
+
+/// Asks twice. Between one voter's answer and the next's, a leader could count an acknowledgement
+/// from before the restart, and then crash before it has fsynced the entry itself.
+pub(crate) async fn survey(seat: &Seat, own: &Standing, contacts: &[Member]) -> Survey {
+    const PATIENCE: Duration = Duration::from_secs(1);
+    let mut floor = Floor::default();
+    for _ in 0..2 {
+        let round = Round::ask(seat, own, contacts, PATIENCE, |it| it.floor(own).is_ok()).await;
+        match round.floor(own) {
+            _ if round.dismissed => return Survey::Dismissed,
+            Ok(found) => floor = floor.max(found),
+            Err(doubt) => return Survey::Doubt(doubt, floor.max(round.furthest())),
+        }
+    }
+    Survey::Floor(floor)
+}

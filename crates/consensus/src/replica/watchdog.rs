@@ -1,0 +1,91 @@
+//! What a replica does when it stops hearing from its shard: it asks around.
+//!
+//! Raft's timeouts are long, so that a stalled machine causes no election. A leader that is known
+//! to be dead need not be waited for.
+
+use std::time::Duration;
+
+use openraft::raft::TransferLeaderRequest;
+use tokio::time::{Instant, sleep};
+
+use super::{Running, Seat};
+use crate::{
+    config::{ELECTION_MAX, HEARTBEAT, QUORUM_PATIENCE},
+    peers::wire::Standing,
+    recovery::{Round, Survey, survey},
+};
+
+const SUSPECT_AFTER: Duration = Duration::from_millis(200);
+const PROBE_PATIENCE: Duration = Duration::from_millis(500);
+
+/// Returns if the replica turns out to have been replaced.
+pub(super) async fn until_dismissed(seat: &Seat, running: &Running) {
+    let first_term = running.standing().await.as_ref().map(term);
+    let mut last_calm = Instant::now();
+    let mut next_mute = Instant::now();
+    loop {
+        let leads = running.raft.is_leader();
+        let patience = if leads { QUORUM_PATIENCE } else { SUSPECT_AFTER };
+        if let Some(left) = running.silence().and_then(|silence| patience.checked_sub(silence)) {
+            last_calm = Instant::now();
+            sleep(left.clamp(HEARTBEAT / 10, 2 * SUSPECT_AFTER)).await;
+            continue;
+        }
+        // A leader that can send but not hear would hold its followers for ever.
+        let deaf = running.silence().is_some() || last_calm.elapsed() > 2 * QUORUM_PATIENCE;
+        if leads && deaf && Instant::now() > next_mute {
+            seat.mute(Instant::now() + 2 * ELECTION_MAX);
+            next_mute = Instant::now() + 3 * ELECTION_MAX;
+        }
+        if let Some(own) = running.standing().await {
+            let round = Round::ask(seat, &own, &running.contacts, PROBE_PATIENCE, |_| false).await;
+            if round.dismissed {
+                return;
+            }
+            if !running.is_behind() {
+                hasten_election(running, &own, &round, first_term).await;
+            } else if let Survey::Floor(floor) = survey(seat, &own, &running.contacts).await {
+                running.lower_floor(floor.log);
+            }
+        }
+        sleep((last_calm.elapsed() / 8).clamp(HEARTBEAT / 4, 5 * HEARTBEAT)).await;
+    }
+}
+
+fn term(standing: &Standing) -> u64 {
+    standing.vote.map_or(0, |vote| vote.leader_id.term)
+}
+
+/// Campaigns at once if nobody leads and this replica is best placed to. It is only a shortcut:
+/// the election itself is Raft's.
+async fn hasten_election(
+    running: &Running,
+    own: &Standing,
+    round: &Round,
+    first_term: Option<u64>,
+) {
+    let Some(vote) = own.vote else { return };
+    let is_voter = |id| own.members.voter_ids().any(|voter| voter == id);
+    let voters: Vec<_> = round.standings().filter(|it| is_voter(it.id)).collect();
+    if voters.len() * 2 <= own.members.voter_ids().count() || voters.iter().any(|it| it.led) {
+        return;
+    }
+    // The last leader wins ties, which keeps leaders spread as they were founded.
+    let leader = vote.leader_id.voted_for;
+    let rivals = voters.iter().filter(|it| !vote.committed || it.vote == own.vote);
+    if rivals.max_by_key(|it| (it.last, it.id == leader, it.id)).map(|it| it.id) != Some(own.id) {
+        return;
+    }
+    if !vote.committed {
+        // Once a campaign is under way, starting another would only cut it short.
+        if first_term == Some(term(own)) {
+            _ = running.raft.trigger().elect(true).await;
+        }
+    } else if own.members.get_node(&leader).is_some_and(|member| {
+        round.refused.contains(&member.node) || round.answers.contains_key(&member.node)
+    }) {
+        // Acting as the dead leader's heir frees its followers from waiting for it.
+        let heir = TransferLeaderRequest::new(vote, own.id, None);
+        _ = running.raft.handle_transfer_leader(heir).await;
+    }
+}

@@ -1,0 +1,211 @@
+//! The log as openraft sees it: read from memory, and written by a task that fsyncs in groups.
+
+use std::{
+    borrow::Cow,
+    io,
+    ops::{Bound, RangeBounds},
+    sync::Arc,
+};
+
+use openraft::{
+    LogIdOptionExt, LogState, RaftLogReader,
+    storage::{IOFlushed, RaftLogStorage},
+};
+use parking_lot::Mutex;
+use tokio::{
+    sync::{Notify, oneshot},
+    task::JoinHandle,
+};
+
+use super::{
+    Contents, Files,
+    log_file::{LogFile, Record},
+};
+use crate::{
+    config::BATCH_BYTES,
+    raft::{Entry, LogId, Types, Vote, entry_bytes},
+};
+
+type Waiter = Box<dyn FnOnce(io::Result<()>) + Send>;
+
+#[derive(Clone)]
+pub(crate) struct Log(Arc<Shared>);
+
+struct Shared {
+    state: Mutex<State>,
+    wake_writer: Notify,
+}
+
+struct State {
+    contents: Contents,
+    last_durable: Option<LogId>,
+    /// The changes since the writer last looked. A leader's windows bound them.
+    records: Vec<u8>,
+    waiters: Vec<Waiter>,
+    rewrite: bool,
+    closed: bool,
+}
+
+impl Log {
+    /// Makes `contents` durable, and starts the writer, which runs until [`Log::close`] or an error.
+    pub async fn create(
+        files: &Files,
+        contents: Contents,
+    ) -> io::Result<(Self, JoinHandle<io::Result<()>>)> {
+        let file = LogFile::create(files, &contents).await?;
+        let (records, waiters) = Default::default();
+        let (last_durable, rewrite, closed) = (contents.last(), false, false);
+        let state = Mutex::new(State { contents, last_durable, records, waiters, rewrite, closed });
+        let log = Self(Arc::new(Shared { state, wake_writer: Notify::new() }));
+        Ok((log.clone(), tokio::spawn(log.write(files.clone(), file))))
+    }
+
+    pub fn close(&self) {
+        self.0.state.lock().closed = true;
+        self.0.wake_writer.notify_one();
+    }
+
+    pub fn last_durable(&self) -> Option<LogId> {
+        self.0.state.lock().last_durable
+    }
+
+    /// The newest entry that has more than `kept_bytes` of the log from it up to `index`.
+    pub fn index_behind(&self, index: u64, kept_bytes: u64) -> Option<u64> {
+        let contents = &self.0.state.lock().contents;
+        let mut total_bytes = 0;
+        let found = contents.entries.range(..contents.count_before(index + 1)).rfind(|entry| {
+            total_bytes += entry_bytes(entry) as u64;
+            total_bytes > kept_bytes
+        });
+        found.map(|entry| entry.log_id.index)
+    }
+
+    async fn write(self, files: Files, mut file: LogFile) -> io::Result<()> {
+        loop {
+            self.0.wake_writer.notified().await;
+            let (records, waiters, whole, last, closed) = {
+                let state = &mut *self.0.state.lock();
+                let whole = std::mem::take(&mut state.rewrite).then(|| state.contents.clone());
+                let records = std::mem::take(&mut state.records);
+                let waiters = std::mem::take(&mut state.waiters);
+                (records, waiters, whole, state.contents.last(), state.closed)
+            };
+            let result = match whole {
+                _ if closed => Err(stopped()),
+                Some(contents) => LogFile::create(&files, &contents).await.map(|new| file = new),
+                None if records.is_empty() => Ok(()),
+                None => file.append(&records).await,
+            };
+            // An fsync that failed is never retried: the kernel may have dropped the data, and
+            // would call the second try a success.
+            if let Err(error) = result {
+                let late = {
+                    let mut state = self.0.state.lock();
+                    state.closed = true;
+                    std::mem::take(&mut state.waiters)
+                };
+                waiters.into_iter().chain(late).for_each(|waiter| waiter(Err(stopped())));
+                return if closed { Ok(()) } else { Err(error) };
+            }
+            self.0.state.lock().last_durable = last;
+            waiters.into_iter().for_each(|waiter| waiter(Ok(())));
+        }
+    }
+
+    fn change<'a>(
+        &self,
+        records: impl IntoIterator<Item = Record<'a>>,
+        waiter: Option<Waiter>,
+    ) -> io::Result<()> {
+        let mut state = self.0.state.lock();
+        if state.closed {
+            return Err(stopped());
+        }
+        for record in records {
+            state.rewrite |= matches!(record, Record::Purge(_));
+            record.encode(&mut state.records)?;
+            state.contents.apply(record)?;
+        }
+        state.waiters.extend(waiter);
+        self.0.wake_writer.notify_one();
+        Ok(())
+    }
+
+    fn read(&self, start: u64, end: u64, limit_bytes: usize) -> Vec<Entry> {
+        let contents = &self.0.state.lock().contents;
+        let range = contents.count_before(start)..contents.count_before(end.max(start));
+        let mut total_bytes = 0;
+        let fits = |entry: &&Entry| {
+            let first = total_bytes == 0;
+            total_bytes += entry_bytes(entry);
+            first || total_bytes <= limit_bytes
+        };
+        contents.entries.range(range).take_while(fits).cloned().collect()
+    }
+}
+
+fn stopped() -> io::Error {
+    io::Error::other("the log has stopped")
+}
+
+impl RaftLogReader<Types> for Log {
+    async fn try_get_log_entries<R: RangeBounds<u64>>(
+        &mut self,
+        range: R,
+    ) -> io::Result<Vec<Entry>> {
+        let start = match range.start_bound() {
+            Bound::Included(&index) => index,
+            Bound::Excluded(&index) => index.saturating_add(1),
+            Bound::Unbounded => 0,
+        };
+        let end = match range.end_bound() {
+            Bound::Included(&index) => index.saturating_add(1),
+            Bound::Excluded(&index) => index,
+            Bound::Unbounded => u64::MAX,
+        };
+        Ok(self.read(start, end, usize::MAX))
+    }
+
+    async fn limited_get_log_entries(&mut self, start: u64, end: u64) -> io::Result<Vec<Entry>> {
+        Ok(self.read(start, end, BATCH_BYTES))
+    }
+
+    async fn read_vote(&mut self) -> io::Result<Option<Vote>> {
+        Ok(self.0.state.lock().contents.vote)
+    }
+}
+
+impl RaftLogStorage<Types> for Log {
+    type LogReader = Self;
+
+    async fn get_log_state(&mut self) -> io::Result<LogState<Types>> {
+        let contents = &self.0.state.lock().contents;
+        Ok(LogState { last_purged_log_id: contents.purged, last_log_id: contents.last() })
+    }
+
+    async fn get_log_reader(&mut self) -> Self {
+        self.clone()
+    }
+
+    async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
+        let (tell, flushed) = oneshot::channel();
+        self.change([Record::Vote(*vote)], Some(Box::new(|result| _ = tell.send(result))))?;
+        flushed.await.map_err(|_| stopped())?
+    }
+
+    async fn append<I>(&mut self, entries: I, flushed: IOFlushed<Types>) -> io::Result<()>
+    where
+        I: IntoIterator<Item = Entry>,
+    {
+        let records = entries.into_iter().map(|entry| Record::Append(Cow::Owned(entry)));
+        self.change(records, Some(Box::new(|result| flushed.io_completed(result))))
+    }
+
+    async fn truncate_after(&mut self, last: Option<LogId>) -> io::Result<()> {
+        self.change([Record::Truncate(last.next_index())], None)
+    }
+
+    async fn purge(&mut self, last: LogId) -> io::Result<()> {
+        self.change([Record::Purge(last)], None)
+    }
+}

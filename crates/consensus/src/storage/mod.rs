@@ -1,0 +1,123 @@
+//! What a replica keeps on disk: `shard-N.log` and `shard-N.snapshot`.
+
+mod frame;
+mod log;
+mod log_file;
+mod snapshot;
+
+use std::{io, sync::Arc};
+
+use bytes::Bytes;
+use kiln_types::ShardId;
+use openraft::EntryPayload;
+use serde::{Serialize, de::DeserializeOwned};
+
+pub(crate) use log::Log;
+pub(crate) use log_file::{Contents, Identity};
+pub(crate) use snapshot::{Image, Snapshots};
+
+use crate::{
+    Disk,
+    raft::{LogId, Membership},
+};
+
+/// Raise this with any change to what is stored.
+const FORMAT_VERSION: u32 = 1;
+
+/// Why a replica cannot be read.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum LoadError {
+    #[error("its files are damaged: {0}")]
+    Damaged(String),
+    #[error("its files are in format {0}, and this version reads format {FORMAT_VERSION}")]
+    Version(u32),
+    #[error("its files cannot be read: {0}")]
+    Io(#[from] io::Error),
+}
+
+fn damaged(what: impl ToString) -> LoadError {
+    LoadError::Damaged(what.to_string())
+}
+
+/// The frame that starts every file: the format's version, then `header`.
+fn encode_header(header: &impl Serialize) -> io::Result<Bytes> {
+    let payload = postcard::to_stdvec(&(FORMAT_VERSION, header)).map_err(io::Error::other)?;
+    frame::encode(0, 0, &payload)
+}
+
+/// The header of `file`, and the offset of what follows it.
+fn decode_header<H: DeserializeOwned>(file: &[u8]) -> Result<(H, usize), LoadError> {
+    let (payload, end) = frame::decode(0, 0, file).ok_or_else(|| damaged("a bad header"))?;
+    match postcard::take_from_bytes(payload).map_err(damaged)? {
+        (FORMAT_VERSION, rest) => Ok((postcard::from_bytes(rest).map_err(damaged)?, end)),
+        (other, _) => Err(LoadError::Version(other)),
+    }
+}
+
+/// One shard's files.
+#[derive(Clone)]
+pub(crate) struct Files {
+    pub disk: Arc<dyn Disk>,
+    pub shard: ShardId,
+}
+
+/// All that a replica had on disk.
+pub(crate) struct Saved {
+    pub log: Contents,
+    pub snapshot: Option<Image>,
+}
+
+impl Files {
+    /// The shard whose log is called `name`.
+    pub fn shard_of(name: &str) -> Option<ShardId> {
+        name.strip_prefix("shard-")?.strip_suffix(".log")?.parse().ok().map(ShardId)
+    }
+
+    fn log_name(&self) -> String {
+        format!("shard-{}.log", self.shard)
+    }
+
+    fn snapshot_name(&self) -> String {
+        format!("shard-{}.snapshot", self.shard)
+    }
+
+    /// Reads and checks everything, and writes nothing.
+    pub async fn load(&self) -> Result<Option<Saved>, LoadError> {
+        let Some(file) = self.disk.read(&self.log_name()).await? else { return Ok(None) };
+        let mut log = Contents::decode(&file)?;
+        let snapshot = Image::read(self, log.identity.id).await?;
+        let covered = snapshot.as_ref().and_then(|image| image.meta.last_log_id);
+        if covered < log.purged {
+            return Err(damaged("the snapshot ends before the log starts"));
+        }
+        // A crash while a leader's snapshot was being installed leaves the log that it replaces.
+        if let Some(covered) = covered.filter(|&covered| !log.holds(covered)) {
+            log.entries.clear();
+            log.purged = Some(covered);
+        }
+        Ok(Some(Saved { log, snapshot }))
+    }
+
+    /// Removes the replica. The log goes first, since without it a snapshot is ignored.
+    pub async fn erase(&self) -> io::Result<()> {
+        self.disk.remove(&self.log_name()).await?;
+        self.disk.remove(&self.snapshot_name()).await
+    }
+}
+
+impl Saved {
+    /// The end of the log.
+    pub fn last(&self) -> Option<LogId> {
+        self.log.last()
+    }
+
+    /// The newest membership, committed or not.
+    pub fn members(&self) -> Membership {
+        let logged = self.log.entries.iter().rev().find_map(|entry| match &entry.payload {
+            EntryPayload::Membership(members) => Some(members),
+            _ => None,
+        });
+        let snapped = self.snapshot.as_ref().map(|image| image.meta.last_membership.membership());
+        logged.or(snapped).cloned().unwrap_or_default()
+    }
+}

@@ -1,0 +1,145 @@
+//! Disks that come back old, empty or damaged, and disks that fail.
+
+use kiln_consensus::{Deposed, MemoryImage, ReplicaRole, vouch};
+use tokio::time::sleep;
+
+use crate::cluster::{A_WHILE, Cluster, SHARD};
+
+/// Commits on nodes 0 and 1 alone, kills node 0, and starts a spoilt node 1 beside a stale node 2.
+async fn check_nothing_is_lost(spoil: impl FnOnce(&Cluster, &MemoryImage)) {
+    let mut cluster = Cluster::new(3, 3).await;
+    cluster.commit("a").await;
+    cluster.settle(&[0, 1, 2], &["a"]).await;
+    let backup = cluster.nodes[1].disk.image();
+    cluster.nodes[2].endpoint.cut();
+    cluster.commit("b").await;
+    cluster.kill(0).await;
+    cluster.kill(1).await;
+    spoil(&cluster, &backup);
+    cluster.start(1).await;
+    cluster.nodes[2].endpoint.heal();
+    cluster.stays_leaderless().await;
+    cluster.start(0).await;
+    cluster.settle(&[0, 1, 2], &["a", "b"]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_old_disk_loses_nothing() {
+    check_nothing_is_lost(|cluster, backup| cluster.nodes[1].disk.restore(backup)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_empty_disk_loses_nothing() {
+    check_nothing_is_lost(|cluster, _| cluster.nodes[1].disk.restore(&Default::default())).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_damaged_disk_loses_nothing() {
+    check_nothing_is_lost(|cluster, _| cluster.nodes[1].disk.flip_bits(|bits| bits / 2)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_old_disk_does_not_vote_for_a_stale_log_once_it_has_its_floor() {
+    let mut cluster = Cluster::new(3, 3).await;
+    cluster.commit("a").await;
+    cluster.settle(&[0, 1, 2], &["a"]).await;
+    let backup = cluster.nodes[1].disk.image();
+    cluster.kill(2).await;
+    cluster.commit("b").await;
+    cluster.kill(0).await;
+    cluster.kill(1).await;
+    cluster.nodes[1].disk.restore(&backup);
+    // Node 0 can say how far it got, but cannot take part.
+    cluster.nodes[0].disk.set_failing(true);
+    cluster.nodes[0].disk.set_sync_time(A_WHILE);
+    for node in 0..3 {
+        cluster.start(node).await;
+    }
+    cluster.stays_leaderless().await;
+    cluster.nodes[0].disk.set_failing(false);
+    cluster.nodes[0].disk.set_sync_time(Default::default());
+    cluster.settle(&[0, 1, 2], &["a", "b"]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_old_disk_does_not_revive_a_deposed_leader() {
+    let mut cluster = Cluster::new(3, 3).await;
+    cluster.commit("a").await;
+    cluster.settle(&[0, 1, 2], &["a"]).await;
+    let backups = [1, 2].map(|node| cluster.nodes[node].disk.image());
+    let (_, old) = cluster.leader().await;
+    cluster.nodes[0].endpoint.cut();
+    cluster.until("another leads", |it| it.reign().is_some_and(|(node, _)| node != 0)).await;
+    cluster.commit("b").await;
+    cluster.kill(1).await;
+    cluster.kill(2).await;
+    cluster.nodes[1].disk.restore(&backups[0]);
+    cluster.start(1).await;
+    cluster.nodes[0].endpoint.heal();
+    assert_eq!(old.confirm().await, Err(Deposed));
+    cluster.until("it hears so", |it| it.reign().is_none()).await;
+    cluster.stays_leaderless().await;
+    cluster.start(2).await;
+    cluster.settle(&[0, 1, 2], &["a", "b"]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_shard_that_lost_most_disks_refuses_and_says_why() {
+    let mut cluster = Cluster::new(3, 3).await;
+    cluster.commit("a").await;
+    for node in 0..3 {
+        cluster.kill(node).await;
+    }
+    cluster.nodes[0].disk.restore(&Default::default());
+    cluster.nodes[1].disk.flip_bits(|bits| bits / 2);
+    for node in 0..3 {
+        cluster.start(node).await;
+    }
+    cluster.stays_leaderless().await;
+    assert!(cluster.status(1).unwrap().trouble.unwrap().contains("damaged"));
+    assert!(cluster.status(2).unwrap().trouble.unwrap().contains("lost their disks"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_operator_can_vouch_for_disks_when_a_replica_never_returns() {
+    let mut cluster = Cluster::new(3, 3).await;
+    cluster.commit("a").await;
+    for node in 0..3 {
+        cluster.kill(node).await;
+    }
+    cluster.start(1).await;
+    cluster.start(2).await;
+    cluster.stays_leaderless().await;
+    for node in [1, 2] {
+        assert_eq!(cluster.role(node), Some(ReplicaRole::Recovering));
+        vouch(&cluster.operator(), SHARD, cluster.nodes[node].endpoint.address()).await.unwrap();
+    }
+    cluster.commit("b").await;
+    assert_eq!(cluster.list(cluster.leader().await.0), ["a", "b"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_failed_fsync_never_counts_towards_a_commit() {
+    let cluster = Cluster::new(3, 3).await;
+    cluster.commit("a").await;
+    cluster.settle(&[0, 1, 2], &["a"]).await;
+    cluster.nodes[1..].iter().for_each(|node| node.disk.set_failing(true));
+    cluster.leader().await.1.propose("b".into());
+    cluster.until("it stops", |it| it.role(1) == Some(ReplicaRole::Failed)).await;
+    sleep(A_WHILE).await;
+    assert_eq!(cluster.list(0), ["a"]);
+    cluster.nodes[1..].iter().for_each(|node| node.disk.set_failing(false));
+    cluster.settle(&[0, 1, 2], &["a", "b"]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_whose_disk_fills_hands_over_and_returns_later() {
+    let cluster = Cluster::new(3, 3).await;
+    cluster.commit("a").await;
+    cluster.nodes[0].disk.set_failing(true);
+    cluster.leader().await.1.propose("b".into());
+    cluster.until("another leads", |it| it.reign().is_some_and(|(node, _)| node != 0)).await;
+    cluster.commit("c").await;
+    cluster.nodes[0].disk.set_failing(false);
+    cluster.settle(&[0, 1, 2], &cluster.list(cluster.leader().await.0)).await;
+}

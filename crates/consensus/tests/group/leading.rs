@@ -1,0 +1,122 @@
+//! Commits, elections, snapshots and restarts, with sound disks.
+
+use std::time::Duration;
+
+use kiln_consensus::Deposed;
+use tokio::time::{Instant, sleep};
+
+use crate::cluster::{A_WHILE, Cluster};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+#[tokio::test(start_paused = true)]
+async fn shards_of_any_size_commit_in_order_and_survive_power_loss() {
+    for size in [1, 2, 3, 5] {
+        let began = Instant::now();
+        let mut cluster = Cluster::new(size, size).await;
+        let all: Vec<_> = (0..size).collect();
+        let (leader, reign) = cluster.leader().await;
+        assert_eq!(leader, 0);
+        assert!(began.elapsed() < SECOND / 2);
+        let commands: Vec<_> = (0..500).map(|number| number.to_string()).collect();
+        for command in &commands {
+            reign.propose(command.clone());
+            tokio::task::yield_now().await;
+        }
+        assert_eq!(reign.confirm().await, Ok(()));
+        cluster.settle(&all, &commands).await;
+
+        for &node in &all {
+            cluster.kill(node).await;
+        }
+        let began = Instant::now();
+        for &node in &all {
+            cluster.start(node).await;
+        }
+        let (leader, next) = cluster.leader().await;
+        assert!(began.elapsed() < SECOND / 2, "{size} took {:?}", began.elapsed());
+        assert_eq!((leader, cluster.list(leader)), (0, commands));
+        assert!(next.term() > reign.term());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_killed_leader_is_succeeded_without_waiting_for_a_timeout() {
+    let mut cluster = Cluster::new(3, 3).await;
+    cluster.commit("a").await;
+    cluster.kill(0).await;
+    let began = Instant::now();
+    cluster.commit("b").await;
+    assert!(began.elapsed() < SECOND / 2, "took {:?}", began.elapsed());
+    cluster.start(0).await;
+    cluster.settle(&[0, 1, 2], &["a", "b"]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_that_is_cut_off_confirms_nothing_and_commits_nothing() {
+    let cluster = Cluster::new(3, 3).await;
+    cluster.commit("a").await;
+    let (_, old) = cluster.leader().await;
+    cluster.nodes[0].endpoint.cut();
+    let began = Instant::now();
+    old.propose("lost".into());
+    assert_eq!(old.confirm().await, Err(Deposed));
+    cluster.until("another leads", |it| it.reign().is_some_and(|(node, _)| node != 0)).await;
+    cluster.commit("b").await;
+    assert!(began.elapsed() < 3 * SECOND);
+    cluster.nodes[0].endpoint.heal();
+    old.propose("late".into());
+    cluster.settle(&[0, 1, 2], &["a", "b"]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn slow_fsyncs_cause_no_election() {
+    let cluster = Cluster::new(3, 3).await;
+    let (_, reign) = cluster.leader().await;
+    cluster.nodes.iter().for_each(|node| node.disk.set_sync_time(2 * SECOND));
+    for command in ["a", "b", "c"] {
+        cluster.commit(command).await;
+    }
+    assert_eq!(cluster.leader().await.1.term(), reign.term());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_follower_that_returns_does_not_disturb_the_leader() {
+    let cluster = Cluster::new(3, 3).await;
+    let (_, reign) = cluster.leader().await;
+    cluster.nodes[2].endpoint.cut();
+    sleep(A_WHILE).await;
+    cluster.nodes[2].endpoint.heal();
+    cluster.commit("a").await;
+    cluster.settle(&[0, 1, 2], &["a"]).await;
+    assert_eq!(cluster.leader().await.1.term(), reign.term());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replica_far_behind_catches_up_from_a_snapshot_larger_than_a_frame() {
+    let mut cluster = Cluster::new(3, 3).await;
+    cluster.leader().await;
+    cluster.kill(2).await;
+    let commands: Vec<_> = (0..40).map(|it| format!("{it:02}").repeat(500_000)).collect();
+    for command in &commands {
+        cluster.commit(command).await;
+    }
+    cluster.start(2).await;
+    cluster.settle(&[0, 1, 2], &commands).await;
+    assert!(cluster.nodes[2].applied.lock().restores > 0);
+
+    cluster.kill(2).await;
+    cluster.start(2).await;
+    cluster.settle(&[0, 1, 2], &commands).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn founding_a_shard_again_changes_nothing() {
+    let mut cluster = Cluster::new(3, 3).await;
+    cluster.commit("a").await;
+    cluster.kill(0).await;
+    cluster.nodes[0].disk.restore(&Default::default());
+    cluster.start(0).await;
+    cluster.found(3).await;
+    cluster.settle(&[0, 1, 2], &["a"]).await;
+}

@@ -1,0 +1,7 @@
+//! A shard's replicas, together. Time is simulated, so the deadlines here do not depend on load.
+#![allow(clippy::unwrap_used, reason = "helpers of tests may panic too")]
+
+mod bad_disks;
+mod cluster;
+mod leading;
+mod replacing;

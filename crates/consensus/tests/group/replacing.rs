@@ -1,0 +1,83 @@
+//! Replicas that move, or are gone for good.
+
+use kiln_net::Role;
+use tokio::time::sleep;
+
+use crate::cluster::{A_WHILE, Cluster};
+
+#[tokio::test(start_paused = true)]
+async fn a_silent_replica_is_replaced_on_a_free_machine_and_erases_itself_if_it_returns() {
+    let mut cluster = Cluster::new(5, 3).await;
+    cluster.commit("a").await;
+    cluster.nodes[3].info.machine = cluster.nodes[0].info.machine.clone();
+    let live = [0, 1, 3, 4].map(|node| cluster.nodes[node].info.clone());
+    cluster.leader().await.1.offer_hosts(live.into());
+    cluster.kill(2).await;
+    sleep(A_WHILE).await;
+    assert_eq!(cluster.role(4), None);
+    cluster.settle(&[0, 1, 4], &["a"]).await;
+
+    cluster.start(2).await;
+    cluster.until("it is erased", |it| it.role(2).is_none()).await;
+    cluster.kill(0).await;
+    cluster.commit("b").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replica_that_was_replaced_while_cut_off_erases_itself() {
+    let cluster = Cluster::new(4, 3).await;
+    cluster.commit("a").await;
+    cluster.nodes[0].endpoint.cut();
+    cluster.until("another leads", |it| it.reign().is_some_and(|(node, _)| node != 0)).await;
+    cluster.leader().await.1.offer_hosts(vec![cluster.nodes[3].info.clone()]);
+    cluster.settle(&[1, 2, 3], &["a"]).await;
+    cluster.nodes[0].endpoint.heal();
+    cluster.until("it is erased", |it| it.role(0).is_none()).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn every_disk_can_be_emptied_in_turn() {
+    let mut cluster = Cluster::new(3, 3).await;
+    let mut expected = Vec::new();
+    for node in [0, 1, 2, 0] {
+        expected.push(node.to_string().repeat(100_000));
+        cluster.commit(expected.last().unwrap()).await;
+        cluster.kill(node).await;
+        cluster.nodes[node].disk.restore(&Default::default());
+        cluster.start(node).await;
+        cluster.settle(&[0, 1, 2], &expected).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_of_a_replaced_replica_is_itself_replaced() {
+    let mut cluster = Cluster::new(3, 3).await;
+    cluster.commit("a").await;
+    let backup = cluster.nodes[1].disk.image();
+    for image in [&Default::default(), &backup] {
+        cluster.kill(1).await;
+        cluster.nodes[1].disk.restore(image);
+        cluster.start(1).await;
+        cluster.settle(&[0, 1, 2], &["a"]).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn every_node_can_move_in_turn_and_still_be_found_after_power_loss() {
+    let mut cluster = Cluster::new(3, 3).await;
+    cluster.commit("a").await;
+    for node in 0..3 {
+        cluster.kill(node).await;
+        cluster.nodes[node].endpoint = cluster.hub.endpoint(&format!("n{node}"), Role::Node);
+        cluster.start(node).await;
+        cluster.settle(&[0, 1, 2], &["a"]).await;
+    }
+    sleep(A_WHILE).await;
+    for node in 0..3 {
+        cluster.kill(node).await;
+    }
+    for node in 0..3 {
+        cluster.start(node).await;
+    }
+    cluster.settle(&[0, 1, 2], &["a"]).await;
+}
