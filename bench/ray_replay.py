@@ -130,19 +130,6 @@ def start_workers(slots):
     ray.get([spawn(nap, {}, "sleep", False) for _ in range(3 * slots)])
 
 
-def cluster_cpu_ms():
-    """Processor time of every process below this one, and of those that they have reaped."""
-    import psutil  # Ray brings its own copy
-
-    total_s = 0
-    for process in psutil.Process().children(recursive=True):
-        try:
-            total_s += sum(process.cpu_times()[:4])
-        except psutil.Error:
-            continue
-    return 1000 * total_s
-
-
 async def replay_jobs(jobs, refs, compute):
     began = time.monotonic()
 
@@ -162,7 +149,7 @@ async def replay_jobs(jobs, refs, compute):
             result |= {"state": "succeeded", "digest": (await root)[0].hex()}
         except ray.exceptions.RayError as error:
             cancelled = isinstance(error, ray.exceptions.TaskCancelledError)
-            result |= {"state": "cancelled"} if cancelled else {"state": "failed", "error": str(error)}
+            result |= {"state": "cancelled" if cancelled else "failed", "error": str(error)}
         if canceller:
             canceller.cancel()
         return result | {"latency_ms": now_ms() - job["at_ms"], "attempts": None, "tasks_reused": 0}
@@ -179,7 +166,6 @@ def replay(workload, made, args):
     refs = ingest(workload["objects"], made)
     ingest_ms = 1000 * (time.monotonic() - began)
     start_workers(args.nodes * args.slots)
-    cpu_before_ms = cluster_cpu_ms()
     print("ingested", file=sys.stderr, flush=True)
     jobs = asyncio.run(replay_jobs(workload["jobs"], refs, args.compute))
     return {
@@ -188,7 +174,7 @@ def replay(workload, made, args):
         "busiest_sender_bytes": None,
         "stored_bytes_after_ingest": sum(length for _, (_, length) in made),
         "peak_slots_held": None,
-        "node_cpu_ms": max(0, cluster_cpu_ms() - cpu_before_ms),
+        "node_cpu_ms": None,
         "jobs": jobs,
     }
 

@@ -25,10 +25,12 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+BENCH = Path(__file__).resolve().parent
+sys.path.append(str(BENCH.parent / "target/python"))  # where `cargo xtask` installs blake3
+
 import check
 import generate
 
-BENCH = Path(__file__).resolve().parent
 PROFILES = {"box": (8, 3, "burn"), "thousand": (1_000, 6, "sleep")}
 VICTIMS = ("random", "leader", "busiest")
 

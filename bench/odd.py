@@ -1,0 +1,128 @@
+#!/usr/bin/env python3
+"""Prints a small workload of an awkward shape. They are for tests, not for timing."""
+
+import argparse
+import itertools
+import json
+import random
+import sys
+from dataclasses import replace
+
+import generate
+
+salts = itertools.count(1)
+
+
+def task(reads=(), stages=(), cpu_ms=0, out_bytes=0, **more):
+    fields = {"reads": list(reads), "stages": list(stages), "cpu_ms": cpu_ms}
+    return {**fields, "out_bytes": out_bytes, "salt": next(salts), **more}
+
+
+def job(name, root, at_ms=0, **more):
+    return {"id": name, "user": f"user-{len(name) % 3}", "at_ms": at_ms, "root": root, **more}
+
+
+def blob(name, size, seed, **more):
+    return {"id": name, "bytes": size, "seed": seed, **more}
+
+
+def edges(_size):
+    """zero-length things, equal siblings, chains of bases, sizes at limits, jobs out of order"""
+    size = 9_000_001
+    objects = [
+        blob("c", size, 1, base="b", edits=[[50, 0, 7], [90, 300_000, 8], [size - 5, 5, 9]]),
+        blob("b", size, 1, base="a", edits=[[0, 100, 5], [99, 2, 6], [4_000_000, 3_000_000, 4]]),
+        blob("a", size, 1),
+        blob("same-as-a", size, 2, base="a"),
+        blob("empty", 0, 3),
+        blob("small", 10, 2**64 - 1),
+        blob("unread", 5_000, 4),
+    ]
+    sizes = (0, 1, 4_096, 4_097, 262_144, 262_145, 5_000_001)
+    twin = task([["small", 3, 4]], cpu_ms=2.5, out_bytes=70_000)
+    nothing = [["empty", 0, 0], ["a", size, 0], ["a", 5, 0]]
+    roots = {
+        "nothing": task(nothing, [[], [task(salt=0)], []], reads_children=True, salt=2**64 - 1),
+        "whole-objects": task([[name, 0, size] for name in ("c", "b", "a", "same-as-a")]),
+        "outputs": task(stages=[[task(out_bytes=n) for n in sizes]], reads_children=True),
+        "twins": task(stages=[[twin, twin, twin], [twin]], reads_children=True, out_bytes=9),
+        "twin-alone": twin,
+        "computes": task(stages=[[task(cpu_ms=120)], [task(cpu_ms=80)]], cpu_ms=100),
+    }
+    jobs = [job(name, root, 30.5 - 5 * index) for index, (name, root) in enumerate(roots.items())]
+    return objects, jobs + [job("ends-before-its-cancel", task(), cancel_at_ms=3_600_000)]
+
+
+def endless(_size):
+    """jobs that end only because they are cancelled"""
+    return [], [
+        job("at-once", task(cpu_ms=3_600_000), cancel_at_ms=0),
+        job("nested", task(stages=[[task(stages=[[task(cpu_ms=3_600_000)]])]]), cancel_at_ms=1_500),
+    ]
+
+
+def wide(size):
+    """one parent with `size` children"""
+    return [], [job("wide", task(stages=[[task(out_bytes=n % 3) for n in range(size)]]))]
+
+
+def deep(size):
+    """`size` tasks, each the child of the last"""
+    root = task([["a", 0, 1_000]])
+    for level in range(size - 1):
+        root = task([["a", level % 1_000, 1]], [[root]], out_bytes=40, reads_children=True)
+    return [blob("a", 1_000, 1)], [job("deep", root)]
+
+
+def staged(size):
+    """one parent with `size` stages"""
+    stages = [[task(out_bytes=5)] for _ in range(size)]
+    return [], [job("staged", task(stages=stages, reads_children=True))]
+
+
+def scattered(size):
+    """tasks of 20 x `size` reads, over `size` objects; 1,500 are too many to pass as arguments"""
+    rng = random.Random(1)
+    objects = [blob(f"o{n}", 300 if n % 50 else 300_000, n) for n in range(size)]
+
+    def reads(among):
+        picked = rng.choices(among, k=20 * size)
+        return [[it["id"], rng.randrange(it["bytes"] - 99), rng.randrange(99)] for it in picked]
+
+    children = [task(reads(objects)), task(stages=[[task(reads(objects[:1]))]])]
+    return objects, [job("scattered", task(reads(objects), [children]))]
+
+
+def small(build):
+    def shape(size):
+        box = generate.PROFILES["box"]
+        profile = replace(box, median_ms=1, data=0.0005, tasks=size, background_per_s=20)
+        studio = generate.Studio(profile, seed=1, salt=1)
+        build(studio)
+        return studio.objects, [it for it in studio.jobs if it["at_ms"] < 2_000]
+
+    shape.__name__ = build.__name__
+    shape.__doc__ = f"generate.py's `{build.__name__}`, with `size` tasks and 27 MB of data"
+    return shape
+
+
+SHAPES = [edges, endless, wide, deep, staged, scattered]
+SHAPES = {it.__name__: it for it in [*SHAPES, small(generate.release), small(generate.rebuild)]}
+
+
+def main():
+    parser = argparse.ArgumentParser(
+        description=__doc__,
+        epilog="\n".join(f"{name:10} {shape.__doc__}" for name, shape in SHAPES.items()),
+        formatter_class=argparse.RawDescriptionHelpFormatter,
+    )
+    parser.add_argument("shape", choices=SHAPES)
+    parser.add_argument("size", type=int, nargs="?", default=1_500)
+    args = parser.parse_args()
+    objects, jobs = SHAPES[args.shape](args.size)
+    sys.setrecursionlimit(1_000_000)
+    json.dump({"name": args.shape, "objects": objects, "jobs": jobs}, sys.stdout)
+
+
+if __name__ == "__main__":
+    main()
