@@ -7,7 +7,7 @@ use std::{path::Path, sync::Arc, time::Duration};
 
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
-    KeyUsagePurpose, SanType,
+    KeyUsagePurpose, PKCS_ED25519, SanType,
 };
 use rustls::{
     ClientConfig, RootCertStore, ServerConfig,
@@ -51,7 +51,7 @@ pub struct Authority {
 impl Authority {
     /// The authority of a new cluster.
     pub fn generate() -> Result<Self, CredentialError> {
-        let key = KeyPair::generate().map_err(damaged)?;
+        let key = KeyPair::generate_for(&PKCS_ED25519).map_err(damaged)?;
         let certificate_pem = Self::params().self_signed(&key).map_err(damaged)?.pem();
         Ok(Self { certificate_pem, issuer: Issuer::new(Self::params(), key) })
     }
@@ -89,7 +89,7 @@ impl Authority {
                 .subject_alt_names
                 .push(SanType::DnsName(NODE_DNS_NAME.try_into().map_err(damaged)?));
         }
-        let key = KeyPair::generate().map_err(damaged)?;
+        let key = KeyPair::generate_for(&PKCS_ED25519).map_err(damaged)?;
         let certificate = params.signed_by(&key, &self.issuer).map_err(damaged)?;
         Credential::from_pem(
             &(self.certificate_pem.clone() + &certificate.pem() + &key.serialize_pem()),
@@ -170,6 +170,7 @@ impl TimeProvider for FixedTime {
 fn provider() -> Arc<rustls::crypto::CryptoProvider> {
     let mut provider = rustls::crypto::ring::default_provider();
     provider.cipher_suites = vec![rustls::crypto::ring::cipher_suite::TLS13_AES_128_GCM_SHA256];
+    provider.kx_groups = vec![rustls::crypto::ring::kx_group::X25519];
     Arc::new(provider)
 }
 
