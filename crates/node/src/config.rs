@@ -1,11 +1,12 @@
 //! A node's one configuration file.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeSet,
     net::SocketAddr,
     path::{Path, PathBuf},
 };
 
+use kiln_placement::Policy;
 use serde::{Deserialize, Serialize};
 
 /// All that a node needs to know to start.
@@ -49,17 +50,7 @@ pub struct Config {
     pub attempt_trace: Option<PathBuf>,
     /// Users whose share of the farm is not the default. The same on every node.
     #[serde(default)]
-    pub users: BTreeMap<String, UserShare>,
-}
-
-/// One user's share of the farm.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct UserShare {
-    /// Among users of equal priority, slots are shared in proportion to this. Default: 1.
-    pub weight: Option<std::num::NonZeroU32>,
-    /// A user of higher priority is served first. Default: 0.
-    pub priority: Option<i32>,
+    pub users: Policy,
 }
 
 /// A configuration file that cannot be used.

@@ -2,4 +2,4 @@
 
 mod config;
 
-pub use config::{Config, ConfigError, UserShare};
+pub use config::{Config, ConfigError};

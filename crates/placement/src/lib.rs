@@ -1,5 +1,101 @@
-//! Which waiting task goes to which node.
+//! Which waiting task goes to which node. Pure, like the ledger, but not replicated: a new leader
+//! builds its own from the ledger and from what nodes tell it.
+//!
+//! Tasks bind late. `shares` picks whose turn it is, by user and then by job; `farm` picks a node
+//! that has room for that job's next task; and a task with nowhere to go keeps waiting here.
 
+mod fairness;
+mod farm;
+mod shares;
 mod standing;
 
+#[cfg(test)]
+mod tests;
+
+use std::{
+    cmp::Reverse,
+    collections::{BTreeSet, BinaryHeap},
+    sync::Arc,
+};
+
+use kiln_types::{NodeId, NodeRef, TaskId};
+
+pub use fairness::{Policy, Share, Usage};
+pub use farm::Farm;
+pub use shares::Shares;
 pub use standing::{Load, Standing};
+
+/// A task that needs a node.
+#[derive(Clone, Debug)]
+pub struct Waiting {
+    /// The task.
+    pub task: TaskId,
+    /// Its job's owner.
+    pub user: Arc<str>,
+    /// What a node must have.
+    pub needs: Needs,
+    /// The nodes that hold enough of its inputs to be worth preferring, best first.
+    pub near: Vec<NodeId>,
+    /// Within its job, lower tiers go first, and each tier in order of arrival.
+    pub tier: i64,
+}
+
+/// What a task asks of a node.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Needs {
+    /// Labels that the node must have.
+    pub labels: BTreeSet<String>,
+    /// Memory that it must have for guests.
+    pub memory_bytes: u64,
+}
+
+/// One shard's waiting tasks, and the nodes that could take them.
+pub struct Placement {
+    /// The nodes.
+    pub farm: Farm,
+    /// The tasks, and who has had how much.
+    pub shares: Shares,
+}
+
+impl Placement {
+    /// `salt` breaks ties between nodes, so that shards that differ in it seldom pick the same one.
+    pub fn new(policy: Arc<Policy>, salt: u64) -> Self {
+        Self { farm: Farm::new(salt), shares: Shares::new(policy) }
+    }
+
+    /// Places up to `limit` tasks. Each holds room on its node until [`Farm::settle`], and counts
+    /// towards its user's share until [`Shares::release`].
+    pub fn place(&mut self, limit: usize) -> Vec<(TaskId, NodeRef)> {
+        let mut placed = Vec::new();
+        if self.shares.waiting() == 0 {
+            return placed;
+        }
+        self.shares.refresh(self.farm.slots());
+        let mut turns: BinaryHeap<_> = self.shares.turns().map(Reverse).collect();
+        // Needs that no node can meet now, without preempting and with.
+        let mut unmet = BTreeSet::new();
+        while placed.len() < limit
+            && let Some(Reverse(turn)) = turns.pop()
+        {
+            let has_room = self.farm.has_room();
+            let candidates = self.shares.candidates(&turn.user);
+            // With no room anywhere, only preemption can help, and the first has the best claim.
+            let mut candidates = candidates.take(if has_room { usize::MAX } else { 1 });
+            let choice = candidates.find_map(|(waiting, standing)| {
+                let key = (waiting.needs.clone(), standing.entitled);
+                let node =
+                    (!unmet.contains(&key)).then(|| self.farm.reserve(waiting, &standing))?;
+                unmet.extend(node.is_none().then_some(key));
+                Some((waiting.task, node?))
+            });
+            drop(candidates);
+            if let Some((task, node)) = choice {
+                self.shares.withdraw(task);
+                self.shares.charge(&turn.user, task, node.id);
+                turns.extend(self.shares.turn(&turn.user).map(Reverse));
+                placed.push((task, node));
+            }
+        }
+        placed
+    }
+}

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use kiln_ledger::Health;
 use kiln_net::{Access, Call, Lane};
+use kiln_placement::Usage;
 use kiln_types::{NodeId, NodeInfo, ShardId};
 use serde::{Deserialize, Serialize};
 
@@ -67,3 +68,15 @@ pub struct NodeStats {
     /// Processor time of the whole process, guests included.
     pub cpu: Duration,
 }
+
+/// One leader tells another what its users have and want, so that fair shares span shards.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ShareUsage {
+    /// The sender's shard.
+    pub from: ShardId,
+    /// The receiver's.
+    pub to: ShardId,
+    /// The sender's largest users.
+    pub usage: Vec<Usage>,
+}
+shard_call!(ShareUsage, "shard.usage", Node, (), |this, _| this.to);

@@ -34,7 +34,7 @@ mod leaders;
 mod objects;
 pub mod session;
 
-pub use cluster::{GetNodeStats, GetRoster, NodeStats, NodeStatus, RosterView};
+pub use cluster::{GetNodeStats, GetRoster, NodeStats, NodeStatus, RosterView, ShareUsage};
 pub use jobs::{
     Cancel, CancelReply, Ended, JOIN_POLL, Join, JoinReply, Overrides, Submit, SubmitError,
 };

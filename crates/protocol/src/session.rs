@@ -3,7 +3,7 @@
 //! It is ordered both ways, and the promise on cancel leans on that: a [`Order::Grant`] always
 //! follows the [`Order::Stop`]s issued before it, so no permit is renewed without its fences.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use kiln_ledger::Act;
 use kiln_net::{Access, Stream};
@@ -97,4 +97,22 @@ pub struct Start {
     pub disowned: Vec<TaskId>,
     /// Its job's claim to slots.
     pub standing: Standing,
+}
+
+/// Takes as many messages off the front of `queue` as make one frame of a reasonable size.
+pub fn next_frame<T: Serialize>(queue: &mut VecDeque<T>) -> Option<Vec<T>> {
+    let count = fit_in_frame(queue.iter());
+    (count > 0).then(|| queue.drain(..count).collect())
+}
+
+/// How many of `messages` make one frame of a reasonable size. At least one, if there is one.
+pub fn fit_in_frame<T: Serialize>(messages: impl Iterator<Item = T>) -> usize {
+    const FRAME_BYTES: usize = 256 << 10;
+    let mut taken_bytes = 0;
+    let fits = |message: &T| {
+        let has_room = taken_bytes < FRAME_BYTES;
+        taken_bytes += postcard::experimental::serialized_size(message).unwrap_or(FRAME_BYTES);
+        has_room
+    };
+    messages.take_while(fits).count()
 }

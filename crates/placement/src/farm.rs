@@ -1,0 +1,152 @@
+//! The nodes that a leader can give work to, and how much room each has.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use kiln_types::{NodeId, NodeInfo, NodeRef};
+
+use crate::{Load, Needs, Standing, Waiting};
+
+/// How many nodes are compared to find the best one to preempt on.
+const PREEMPT_CHOICES: usize = 4;
+
+/// The nodes that have a session.
+pub struct Farm {
+    nodes: BTreeMap<NodeId, Node>,
+    /// Nodes with a free slot, the most last.
+    by_free: BTreeSet<Room>,
+    /// Nodes that would take a task, if only to queue it.
+    by_credit: BTreeSet<Room>,
+    slots: u64,
+    salt: u64,
+    last_preempted: NodeId,
+}
+
+/// How much room, a tie-breaker, and whose.
+type Room = (i64, u64, NodeId);
+
+struct Node {
+    info: NodeInfo,
+    load: Load,
+    /// Chosen, and not yet in the ledger.
+    reserved: u64,
+    starts_sent: u64,
+}
+
+impl Node {
+    /// Tasks that are on their way, and that its last report did not count.
+    fn unseen(&self) -> i64 {
+        (self.reserved + self.starts_sent.saturating_sub(self.load.starts_seen)) as i64
+    }
+
+    fn free(&self) -> i64 {
+        i64::from(self.load.free) - self.unseen()
+    }
+
+    fn credit(&self) -> i64 {
+        self.free() + i64::from(self.load.ahead)
+    }
+
+    fn suits(&self, needs: &Needs) -> bool {
+        self.info.suits(&needs.labels, needs.memory_bytes)
+    }
+}
+
+impl Farm {
+    pub(crate) fn new(salt: u64) -> Self {
+        Self {
+            nodes: BTreeMap::new(),
+            by_free: BTreeSet::new(),
+            by_credit: BTreeSet::new(),
+            slots: 0,
+            salt,
+            last_preempted: NodeId([0; 8]),
+        }
+    }
+
+    /// Adds a node whose session has just begun. It has no room until it reports.
+    pub fn add(&mut self, info: NodeInfo) {
+        self.remove(info.node.id);
+        self.slots += u64::from(info.slots);
+        let node = Node { info, load: Load::default(), reserved: 0, starts_sent: 0 };
+        self.nodes.insert(node.info.node.id, node);
+    }
+
+    /// Forgets a node whose session is over.
+    pub fn remove(&mut self, id: NodeId) {
+        self.report(id, Load::default());
+        self.slots -= self.nodes.remove(&id).map_or(0, |node| u64::from(node.info.slots));
+    }
+
+    /// Takes in what a node says of itself.
+    pub fn report(&mut self, id: NodeId, load: Load) {
+        self.update(id, |node| node.load = load);
+    }
+
+    /// A reservation has been through the ledger, whether or not it became an attempt.
+    pub fn settle(&mut self, id: NodeId) {
+        self.update(id, |node| node.reserved = node.reserved.saturating_sub(1));
+    }
+
+    /// An attempt has been sent to the node.
+    pub fn sent(&mut self, id: NodeId) {
+        self.update(id, |node| node.starts_sent += 1);
+    }
+
+    /// The slots of all nodes together.
+    pub fn slots(&self) -> u64 {
+        self.slots
+    }
+
+    pub(crate) fn has_room(&self) -> bool {
+        !self.by_credit.is_empty()
+    }
+
+    /// Finds the node that would start the task soonest, and holds room there. A free slot anywhere
+    /// beats a queue beside the data: a fetch is short, and the wait for a slot has no bound.
+    pub(crate) fn reserve(&mut self, waiting: &Waiting, standing: &Standing) -> Option<NodeRef> {
+        let id = (self.best(waiting, &self.by_free, Node::free))
+            .or_else(|| self.preemptible(&waiting.needs, standing))
+            .or_else(|| self.best(waiting, &self.by_credit, Node::credit))?;
+        self.hold(id)
+    }
+
+    fn hold(&mut self, id: NodeId) -> Option<NodeRef> {
+        self.update(id, |node| node.reserved += 1);
+        Some(self.nodes.get(&id)?.info.node)
+    }
+
+    fn best(&self, task: &Waiting, by: &BTreeSet<Room>, room: fn(&Node) -> i64) -> Option<NodeId> {
+        let roomiest = by.iter().rev().map(|(.., id)| id);
+        task.near.iter().chain(roomiest).copied().find(|id| {
+            self.nodes.get(id).is_some_and(|node| room(node) > 0 && node.suits(&task.needs))
+        })
+    }
+
+    /// Goes round the nodes, so that no one of them has all its work suspended.
+    fn preemptible(&mut self, needs: &Needs, standing: &Standing) -> Option<NodeId> {
+        if !standing.entitled {
+            return None;
+        }
+        let from_last = self.nodes.range(self.last_preempted..).skip(1);
+        let round = from_last.chain(&self.nodes).take(self.nodes.len());
+        let victims = round.filter_map(|(&id, node)| {
+            let (victim, slots) = node.load.heaviest?;
+            let yields = i64::from(slots) > node.unseen() && standing.preempts(&victim);
+            (yields && node.suits(needs)).then_some((victim, id))
+        });
+        let heaviest_first = |(victim, _): &(Standing, NodeId)| std::cmp::Reverse(victim.rank());
+        let (_, id) = victims.take(PREEMPT_CHOICES).min_by_key(heaviest_first)?;
+        self.last_preempted = id;
+        Some(id)
+    }
+
+    fn update(&mut self, id: NodeId, change: impl FnOnce(&mut Node)) {
+        let Some(node) = self.nodes.get_mut(&id) else { return };
+        let tie = u64::from_le_bytes(id.0).wrapping_mul(self.salt.wrapping_mul(2) | 1);
+        self.by_free.remove(&(node.free(), tie, id));
+        self.by_credit.remove(&(node.credit(), tie, id));
+        change(node);
+        self.by_free.extend((node.free() > 0).then_some((node.free(), tie, id)));
+        self.by_credit.extend((node.credit() > 0).then_some((node.credit(), tie, id)));
+    }
+}

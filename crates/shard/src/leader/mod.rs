@@ -1,0 +1,210 @@
+//! What a replica does while it leads. None of this is replicated: a new leader starts from the
+//! ledger, and from what nodes say when they reconnect.
+//!
+//! The leader changes the ledger only by proposing. Its proposals commit in order, so each is paired
+//! with what to do [`Then`], and the ledger's effects drive the rest.
+
+mod clients;
+mod dispatch;
+mod fences;
+mod leases;
+mod partners;
+mod sessions;
+mod upkeep;
+
+use std::collections::{BTreeMap, HashMap, VecDeque};
+
+use kiln_consensus::Reign;
+use kiln_ledger::{Command, Effect, Submission};
+use kiln_protocol::{
+    Leaders, SubmitError,
+    session::{Hello, Order},
+};
+use kiln_types::{NodeId, NodeRef, ShardId, TaskId};
+use tokio::{sync::oneshot, time::Instant};
+
+use self::{
+    dispatch::Dispatch,
+    fences::{Acknowledge, Fences},
+    leases::Renewals,
+    sessions::{Contact, Orders, SessionId},
+    upkeep::Upkeep,
+};
+use crate::{
+    Context, Entry,
+    actor::Inbox,
+    state::{Change, State},
+};
+
+pub(crate) struct Leader {
+    shard: ShardId,
+    me: kiln_protocol::Leader,
+    reign: Reign<Entry>,
+    began: Instant,
+    leaders: Leaders,
+    inbox: Inbox,
+    /// One for each proposal that has not committed, in order.
+    pending: VecDeque<Then>,
+    contacts: BTreeMap<NodeId, Contact>,
+    /// The nodes that have orders to be sent.
+    unflushed: Vec<NodeId>,
+    sessions_opened: u64,
+    renewals: Renewals,
+    fences: Fences,
+    dispatch: Dispatch,
+    watchers: HashMap<TaskId, Watchers>,
+    upkeep: Upkeep,
+}
+
+/// What to do once a proposal has committed, and its effects have been acted on.
+enum Then {
+    Nothing,
+    Welcome { hello: Box<Hello>, orders: Orders, reply: oneshot::Sender<SessionId> },
+    Lost(NodeRef),
+    Applied { node: NodeId, session: SessionId, through: u64, cancels: Vec<TaskId> },
+    Assigned(Vec<(TaskId, NodeRef)>),
+    Submitted(Submission, oneshot::Sender<Result<(), SubmitError>>),
+    Cancelled(oneshot::Sender<()>),
+    CatalogWritten(oneshot::Sender<kiln_catalog::Reply>),
+}
+
+/// Who waits for a task to end, besides its parent.
+#[derive(Default)]
+struct Watchers {
+    nodes: Vec<NodeId>,
+    clients: Vec<oneshot::Sender<()>>,
+}
+
+impl Leader {
+    pub(crate) fn new(
+        shard: ShardId,
+        reign: Reign<Entry>,
+        context: &Context,
+        inbox: Inbox,
+        state: &State,
+    ) -> Self {
+        let me = kiln_protocol::Leader { term: reign.term(), address: context.address };
+        tracing::info!(%shard, term = me.term, "leading");
+        context.leaders.learn(shard, me);
+        let mut leader = Self {
+            shard,
+            me,
+            reign,
+            began: Instant::now(),
+            leaders: context.leaders.clone(),
+            inbox,
+            pending: VecDeque::new(),
+            contacts: BTreeMap::new(),
+            unflushed: Vec::new(),
+            sessions_opened: 0,
+            renewals: Renewals::default(),
+            fences: Fences::default(),
+            dispatch: Dispatch::new(context.policy.clone(), shard),
+            watchers: HashMap::new(),
+            upkeep: Upkeep::new(),
+        };
+        leader.summon_nodes(state);
+        leader.adopt_tasks(state);
+        leader
+    }
+
+    pub(crate) fn term(&self) -> u64 {
+        self.me.term
+    }
+
+    pub(crate) fn reign(&self) -> Reign<Entry> {
+        self.reign.clone()
+    }
+
+    fn propose(&mut self, commands: Vec<Command>, then: Then) {
+        self.propose_change(Change::Ledger(commands), then);
+    }
+
+    fn propose_change(&mut self, change: Change, then: Then) {
+        self.pending.push_back(then);
+        self.reign.propose(Entry { term: self.me.term, change });
+    }
+
+    /// The oldest pending proposal has been applied to `state`.
+    pub(crate) fn on_commit(
+        &mut self,
+        state: &State,
+        effects: impl Iterator<Item = Effect>,
+        catalog_reply: Option<kiln_catalog::Reply>,
+    ) {
+        effects.for_each(|effect| self.on_effect(state, effect));
+        match self.pending.pop_front().expect("every entry of this term was proposed here") {
+            Then::Nothing => {}
+            Then::Welcome { hello, orders, reply } => self.welcome(state, *hello, orders, reply),
+            Then::Lost(node) => self.on_lost(state, node),
+            Then::Applied { node, session, through, cancels } => {
+                self.order_in(node, session, Order::Applied(through));
+                for task in cancels {
+                    self.fences.after_all(Acknowledge::Node { node, session, task });
+                }
+            }
+            Then::Assigned(placed) => self.on_assigned(state, placed),
+            Then::Submitted(job, reply) => drop(reply.send(clients::verdict(state, &job))),
+            Then::Cancelled(reply) => self.fences.after_all(Acknowledge::Client(reply)),
+            Then::CatalogWritten(reply) => drop(catalog_reply.map(|it| reply.send(it))),
+        }
+    }
+
+    fn on_effect(&mut self, state: &State, effect: Effect) {
+        match effect {
+            Effect::Ready(task) => self.on_ready(state, task),
+            Effect::Assigned { attempt, node } => self.start(state, attempt, node),
+            Effect::Forked { attempt, node } | Effect::Retired { attempt, node } => {
+                self.dispatch.placement.shares.release(attempt.task, node.id);
+            }
+            Effect::Fenced { attempt, node } => {
+                self.dispatch.placement.shares.release(attempt.task, node.id);
+                self.stop(attempt, node);
+            }
+            Effect::Tell { child, node } => self.tell_ended(state, node.id, child),
+            Effect::Ended(task) => {
+                self.dispatch.placement.shares.withdraw(task);
+                let Watchers { nodes, clients } = self.watchers.remove(&task).unwrap_or_default();
+                nodes.into_iter().for_each(|node| self.tell_ended(state, node, task));
+                clients.into_iter().for_each(|client| _ = client.send(()));
+            }
+        }
+    }
+
+    fn tell_ended(&mut self, state: &State, node: NodeId, task: TaskId) {
+        if let Some(outcome) = state.ledger.outcome(task) {
+            self.order(node, Order::Ended(task, outcome.clone()));
+        }
+    }
+
+    /// Acts on all that has been taken in since the last call.
+    pub(crate) fn flush(&mut self) {
+        self.assign();
+        while let Some(acknowledge) = self.fences.next_due() {
+            match acknowledge {
+                Acknowledge::Client(reply) => _ = reply.send(()),
+                Acknowledge::Node { node, session, task } => {
+                    self.order_in(node, session, Order::Cancelled(task));
+                }
+            }
+        }
+        self.send_orders();
+    }
+
+    /// Runs `work` beside the actor, and then the errand that it returns, if this reign lasts.
+    fn later<E>(&self, work: impl Future<Output = E> + Send + 'static)
+    where
+        E: FnOnce(&mut Self, &State) + Send + 'static,
+    {
+        let (inbox, term) = (self.inbox.clone(), self.me.term);
+        tokio::spawn(async move {
+            let errand = work.await;
+            let in_this_reign = move |leader: &mut Self, state: &State| {
+                if leader.term() == term {
+                    errand(leader, state);
+                }
+            };
+            inbox.tell(in_this_reign).await;
+        });
+    }
+}

@@ -1,0 +1,252 @@
+//! The leader's end of each node's session.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use kiln_ledger::{Act, Action, Command};
+use kiln_net::Sender;
+use kiln_protocol::session::{Hello, Order, Request, SUSPECT_AFTER, next_frame};
+use kiln_types::{AttemptId, NodeId, NodeRef, TaskId};
+use tokio::{sync::oneshot, time::Instant};
+
+use super::{Leader, Then, leases::ASSUMED_PERMIT};
+use crate::state::State;
+
+/// Orders wait here, where they share the ledger's memory, once this much is unsent.
+const MAX_BACKLOG_BYTES: usize = 8 << 20;
+
+pub(super) type Orders = Sender<Vec<Order>>;
+
+/// Tells a node's sessions apart, so that nothing from one is taken for the next one's.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct SessionId {
+    term: u64,
+    number: u64,
+}
+
+/// What the leader knows of a node's latest incarnation.
+pub(super) struct Contact {
+    pub(super) node: NodeRef,
+    /// `None` once it is suspected.
+    pub(super) suspect_at: Option<Instant>,
+    /// It can start nothing after this, unless it is granted more.
+    pub(super) permit_until: Instant,
+    pub(super) session: Option<Session>,
+}
+
+pub(super) struct Session {
+    id: SessionId,
+    sender: Orders,
+    unsent: VecDeque<Order>,
+    owes_confirmation: bool,
+    granted: bool,
+    pub(super) partners: Vec<NodeRef>,
+}
+
+impl Drop for Session {
+    fn drop(&mut self) {
+        self.sender.abort();
+    }
+}
+
+impl Contact {
+    /// A node that may hold a permit from before the reign that `began` then.
+    pub(super) fn new(node: NodeRef, began: Instant) -> Self {
+        Self { node, suspect_at: None, permit_until: began + ASSUMED_PERMIT, session: None }
+    }
+
+    pub(super) fn awaits_first_grant(&self) -> bool {
+        self.session.as_ref().is_some_and(|session| !session.granted)
+    }
+
+    /// Says whether the session that asked is still open.
+    pub(super) fn record_grant(&mut self, id: SessionId, until: Instant) -> bool {
+        let Some(session) = self.session.as_mut().filter(|it| it.id == id) else { return false };
+        session.granted = true;
+        self.permit_until = self.permit_until.max(until);
+        true
+    }
+}
+
+impl Leader {
+    pub(crate) fn on_hello(
+        &mut self,
+        hello: Hello,
+        orders: Orders,
+        reply: oneshot::Sender<SessionId>,
+    ) {
+        self.heard_from(hello.info.node.id);
+        let join = Command::Join(hello.info.clone());
+        self.propose(vec![join], Then::Welcome { hello: Box::new(hello), orders, reply });
+    }
+
+    /// Opens the session, and first squares what the node has with what the ledger has.
+    pub(super) fn welcome(
+        &mut self,
+        state: &State,
+        Hello { info, attempts, .. }: Hello,
+        sender: Orders,
+        reply: oneshot::Sender<SessionId>,
+    ) {
+        let node = info.node;
+        let Some(member) = state.ledger.roster().current(node) else { return };
+        self.sessions_opened += 1;
+        let id = SessionId { term: self.term(), number: self.sessions_opened };
+        let contact = self.contacts.entry(node.id).or_insert(Contact::new(node, self.began));
+        contact.node = node;
+        contact.suspect_at = Some(Instant::now() + SUSPECT_AFTER);
+        contact.session = Some(Session {
+            id,
+            sender,
+            unsent: VecDeque::new(),
+            owes_confirmation: true,
+            granted: false,
+            partners: Vec::new(),
+        });
+        self.order(node.id, Order::Welcome { term: self.term() });
+        self.dispatch.placement.farm.add(info);
+        self.upkeep.roster_changed();
+
+        let held: BTreeSet<_> = attempts.into_iter().collect();
+        held.difference(&member.attempts).for_each(|&fenced| self.stop(fenced, node));
+        // An attempt is never sent twice, since the node may have run it and forgotten.
+        let release = |&attempt| Command::Act(Act { attempt, action: Action::Release });
+        let missing: Vec<_> = member.attempts.difference(&held).map(release).collect();
+        if !missing.is_empty() {
+            self.propose(missing, Then::Nothing);
+        }
+        _ = reply.send(id);
+    }
+
+    pub(crate) fn on_requests(
+        &mut self,
+        state: &State,
+        node: NodeId,
+        session: SessionId,
+        requests: Vec<Request>,
+    ) {
+        let Some(sender) = self.session(node, session).map(|contact| contact.node) else { return };
+        self.heard_from(node);
+        for request in requests {
+            match request {
+                Request::Hello(_) => return self.close_session(node),
+                Request::Renew { sent } => self.on_renew(node, session, sent),
+                Request::Acts { acts, through } => {
+                    self.on_acts(state, node, session, acts, through)
+                }
+                Request::Watch(tasks) => {
+                    tasks.into_iter().for_each(|it| self.watch(state, node, it))
+                }
+                Request::Confirmed(through) => self.fences.confirm(sender, through),
+                Request::Load(load) => self.dispatch.placement.farm.report(node, load),
+            }
+        }
+    }
+
+    fn on_acts(
+        &mut self,
+        state: &State,
+        node: NodeId,
+        session: SessionId,
+        acts: Vec<Act>,
+        through: u64,
+    ) {
+        let mut cancels = Vec::new();
+        for Act { attempt, action } in &acts {
+            match action {
+                Action::Spawn(spawn) => self.expect_child(state, *attempt, spawn),
+                Action::Cancel(child) => cancels.push(*child),
+                _ => {}
+            }
+        }
+        let commands = acts.into_iter().map(Command::Act).collect();
+        self.propose(commands, Then::Applied { node, session, through, cancels });
+    }
+
+    /// An unknown task is a child whose spawn is still to come, and that will tell its parent.
+    fn watch(&mut self, state: &State, node: NodeId, id: TaskId) {
+        let Some(task) = state.ledger.task(id) else { return };
+        if task.outcome().is_some() {
+            return self.tell_ended(state, node, id);
+        }
+        let nodes = &mut self.watchers.entry(id).or_default().nodes;
+        if !nodes.contains(&node) {
+            nodes.push(node);
+        }
+    }
+
+    pub(crate) fn on_hang_up(&mut self, node: NodeId, session: SessionId) {
+        if let Some(node) = self.session(node, session).map(|contact| contact.node) {
+            self.close_session(node.id);
+            self.probe(node);
+        }
+    }
+
+    /// The ledger has fenced an attempt that `node` may hold.
+    pub(super) fn stop(&mut self, attempt: AttemptId, node: NodeRef) {
+        let Some(contact) = self.contacts.get_mut(&node.id) else { return };
+        self.fences.doubt(node, contact.permit_until);
+        if let Some(session) = &mut contact.session {
+            session.owes_confirmation = true;
+        }
+        self.order(node.id, Order::Stop(attempt));
+    }
+
+    /// Queues an order. Without a session it is dropped, and the next hello makes up for that.
+    pub(super) fn order(&mut self, node: NodeId, order: Order) {
+        let Some(session) = self.contacts.get_mut(&node).and_then(|it| it.session.as_mut()) else {
+            return;
+        };
+        if session.unsent.is_empty() {
+            self.unflushed.push(node);
+        }
+        session.unsent.push_back(order);
+    }
+
+    /// Queues an order that means something only in this session.
+    pub(super) fn order_in(&mut self, node: NodeId, session: SessionId, order: Order) {
+        if self.session(node, session).is_some() {
+            self.order(node, order);
+        }
+    }
+
+    pub(super) fn send_orders(&mut self) {
+        for node in std::mem::take(&mut self.unflushed) {
+            let contact = self.contacts.get_mut(&node);
+            let Some(session) = contact.and_then(|it| it.session.as_mut()) else { continue };
+            if std::mem::take(&mut session.owes_confirmation) {
+                session.unsent.push_back(Order::Confirm(self.fences.latest()));
+            }
+            while session.sender.backlog_bytes() < MAX_BACKLOG_BYTES
+                && let Some(frame) = next_frame(&mut session.unsent)
+            {
+                // A failure closes the stream, and its reader reports that.
+                _ = session.sender.send(&frame);
+            }
+            if !session.unsent.is_empty() {
+                self.unflushed.push(node);
+            }
+        }
+    }
+
+    pub(super) fn close_session(&mut self, node: NodeId) {
+        self.dispatch.placement.farm.remove(node);
+        if let Some(contact) = self.contacts.get_mut(&node) {
+            contact.session = None;
+        }
+    }
+
+    pub(super) fn has_session(&self, node: NodeId) -> bool {
+        self.contacts.get(&node).is_some_and(|contact| contact.session.is_some())
+    }
+
+    /// The node's contact, if this is its open session.
+    fn session(&self, node: NodeId, id: SessionId) -> Option<&Contact> {
+        self.contacts.get(&node).filter(|it| it.session.as_ref().is_some_and(|it| it.id == id))
+    }
+
+    fn heard_from(&mut self, node: NodeId) {
+        if let Some(at) = self.contacts.get_mut(&node).and_then(|it| it.suspect_at.as_mut()) {
+            *at = Instant::now() + SUSPECT_AFTER;
+        }
+    }
+}

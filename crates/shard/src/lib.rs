@@ -1,0 +1,96 @@
+//! One replica of a shard: applies its log and, on the leader, keeps leases, cancels and dispatches.
+//!
+//! Each replica is one task (`actor`) that owns the replicated `state`. While it leads, it also owns
+//! a `leader`, which holds all that is not replicated and dies with the reign. Calls and sessions
+//! come in through `service`, which asks the actor and waits outside it.
+
+mod actor;
+mod leader;
+mod live_objects;
+mod service;
+mod state;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    net::SocketAddr,
+    sync::Arc,
+};
+
+use kiln_consensus::Replica;
+use kiln_placement::Policy;
+use kiln_protocol::{Leaders, NotLeader, Submit};
+use kiln_types::{Refusal, ShardId, Spec};
+use parking_lot::Mutex;
+use tokio::sync::{mpsc, watch};
+
+use crate::actor::Inbox;
+pub use crate::state::Entry;
+
+/// Turns a submit into a root task's spec. This needs the store and the sandbox, which a shard
+/// knows nothing of.
+#[async_trait::async_trait]
+pub trait Admission: Send + Sync + 'static {
+    /// Checks that the module can run and that the objects are durable.
+    async fn admit(&self, submit: &Submit) -> Result<Spec, NotAdmitted>;
+}
+
+/// Why there is no spec.
+#[derive(Debug)]
+pub enum NotAdmitted {
+    /// The job must change.
+    Refused(Refusal),
+    /// It cannot be judged now. The client will try again.
+    Unavailable,
+}
+
+/// What the replicas on one node have in common.
+pub struct Context {
+    /// Where other nodes reach this one.
+    pub address: SocketAddr,
+    /// The node's way to other shards, which also learns when a replica here leads.
+    pub leaders: Leaders,
+    /// Users' weights and priorities.
+    pub policy: Arc<Policy>,
+    /// Judges submits.
+    pub admission: Box<dyn Admission>,
+}
+
+/// All the replicas on one node.
+#[derive(Clone)]
+pub struct Shards(Arc<Inner>);
+
+struct Inner {
+    context: Context,
+    inboxes: Mutex<BTreeMap<ShardId, Inbox>>,
+    leading: watch::Sender<BTreeSet<ShardId>>,
+}
+
+impl Shards {
+    /// Runs each replica that `replicas` yields, on the current runtime.
+    pub fn start(context: Context, mut replicas: mpsc::Receiver<Replica<Entry>>) -> Self {
+        let inner = Inner { context, inboxes: Mutex::default(), leading: watch::Sender::default() };
+        let shards = Self(Arc::new(inner));
+        let this = shards.clone();
+        tokio::spawn(async move {
+            while let Some(replica) = replicas.recv().await {
+                let shard = replica.shard;
+                let inbox = actor::spawn(this.clone(), replica);
+                this.0.inboxes.lock().insert(shard, inbox);
+            }
+        });
+        shards
+    }
+
+    /// Follows the shards that this node leads.
+    pub fn leading(&self) -> watch::Receiver<BTreeSet<ShardId>> {
+        self.0.leading.subscribe()
+    }
+
+    fn context(&self) -> &Context {
+        &self.0.context
+    }
+
+    fn inbox(&self, shard: ShardId) -> Result<Inbox, NotLeader> {
+        self.0.inboxes.lock().get(&shard).cloned().ok_or(NotLeader)
+    }
+}

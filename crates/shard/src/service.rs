@@ -1,0 +1,144 @@
+//! Answers the calls and sessions that are meant for a shard's leader.
+
+use std::sync::Arc;
+
+use kiln_ledger::Submission;
+use kiln_net::{Peer, Receiver, Role, Router, Sender};
+use kiln_protocol::{
+    Cancel, CancelReply, CatalogRead, CatalogWrite, Ended, GetRoster, JOIN_POLL, Join, JoinReply,
+    LiveObjects, NotLeader, ShardCall, ShareUsage, Submit, SubmitError,
+    session::{Order, Request, SUSPECT_AFTER, Session},
+};
+use kiln_types::TaskId;
+use tokio::time::timeout;
+
+use crate::{NotAdmitted, Shards, actor::Inbox, live_objects, state::State};
+
+impl Shards {
+    /// Adds the shards' calls and their session to a node's router.
+    pub fn serve(&self, router: &mut Router) {
+        let this = self.clone();
+        router.on_stream::<Session, _>(move |peer, orders, requests| {
+            this.clone().run_session(peer, orders, requests)
+        });
+        let this = self.clone();
+        self.route(router, move |inbox, peer, call| this.clone().submit(inbox, peer, call));
+        self.route(router, |inbox, _, Join { task }| join(inbox, task));
+        self.route(router, |inbox, peer, Cancel { task }| cancel(inbox, peer, task));
+        self.route(router, |inbox, _, GetRoster { .. }| async move {
+            inbox.ask_confirmed(|leader, state| leader.roster_view(state)).await
+        });
+        self.route(router, |inbox, _, ShareUsage { from, usage, .. }| async move {
+            inbox.ask(move |leader, _| leader.hear_usage(from, usage)).await
+        });
+        self.route(router, |inbox, _, CatalogWrite { command, .. }| async move {
+            inbox.await_answer(|leader, _, reply| leader.write_catalog(command, reply)).await
+        });
+        self.route(router, |inbox, _, CatalogRead { query, .. }| async move {
+            inbox.ask_confirmed(|_, state| state.catalog.query(query)).await
+        });
+        self.route(router, |inbox, _, LiveObjects { from, .. }| async move {
+            inbox.ask_confirmed(move |_, state| live_objects::page(&state.ledger, from)).await
+        });
+    }
+
+    /// Hands each call of one kind to `handler`, with the inbox of the shard that it is for.
+    fn route<C, F>(
+        &self,
+        router: &mut Router,
+        handler: impl Fn(Inbox, Arc<Peer>, C) -> F + Send + Sync + 'static,
+    ) where
+        C: ShardCall,
+        F: Future<Output = C::Reply> + Send + 'static,
+    {
+        let this = self.clone();
+        router.on_call(move |peer, call: C| {
+            let inbox = this.inbox(call.shard(this.context().leaders.shard_count()));
+            let answer = inbox.map(|inbox| handler(inbox, peer, call));
+            async move { answer?.await }
+        });
+    }
+
+    async fn run_session(
+        self,
+        peer: Arc<Peer>,
+        orders: Sender<Vec<Order>>,
+        mut requests: Receiver<Vec<Request>>,
+    ) {
+        let first = timeout(SUSPECT_AFTER, requests.recv()).await.ok().flatten();
+        let Some(Request::Hello(hello)) = first.and_then(|mut first| first.pop()) else { return };
+        let (node, Ok(inbox)) = (hello.info.node.id, self.inbox(hello.shard)) else { return };
+        if hello.info.name != peer.name {
+            return tracing::warn!(
+                peer.name,
+                claimed = hello.info.name,
+                "a node used another's name"
+            );
+        }
+        let welcome = inbox.await_answer(|leader, _, reply| leader.on_hello(*hello, orders, reply));
+        let Ok(session) = welcome.await else { return };
+        while let Some(batch) = requests.recv().await {
+            inbox.tell(move |leader, state| leader.on_requests(state, node, session, batch)).await;
+        }
+        inbox.tell(move |leader, _| leader.on_hang_up(node, session)).await;
+    }
+
+    /// Promise 5: a job is either refused here with a reason, or is in the ledger before we answer.
+    async fn submit(
+        self,
+        inbox: Inbox,
+        peer: Arc<Peer>,
+        submit: Submit,
+    ) -> Result<Result<(), SubmitError>, NotLeader> {
+        let user = submit.user.as_deref().unwrap_or(&peer.name);
+        if !may_act_for(&peer, user) {
+            return Ok(Err(SubmitError::Forbidden));
+        }
+        let spec = match self.context().admission.admit(&submit).await {
+            Ok(spec) => Arc::new(spec),
+            Err(NotAdmitted::Refused(refusal)) => return Ok(Err(refusal.into())),
+            Err(NotAdmitted::Unavailable) => return Err(NotLeader),
+        };
+        let job = Submission { job: submit.job, user: user.into(), spec, reuse: submit.reuse };
+        inbox.await_answer(|leader, state, reply| leader.submit(state, job, reply)).await
+    }
+}
+
+fn may_act_for(peer: &Peer, user: &str) -> bool {
+    peer.role != Role::User || peer.name == user
+}
+
+/// An outcome never changes, so even a deposed leader may give one. Only "unknown" needs a quorum.
+async fn join(inbox: Inbox, task: TaskId) -> Result<JoinReply, NotLeader> {
+    let wait = inbox.await_answer(move |leader, state, reply| leader.await_end(state, task, reply));
+    if let Ok(Err(NotLeader)) = timeout(JOIN_POLL, wait).await {
+        return Err(NotLeader);
+    }
+    match inbox.ask(move |_, state| join_reply(state, task)).await? {
+        JoinReply::Unknown => inbox.ask_confirmed(move |_, state| join_reply(state, task)).await,
+        known => Ok(known),
+    }
+}
+
+fn join_reply(state: &State, id: TaskId) -> JoinReply {
+    let (Some(job), Some(task)) = (state.ledger.job(id.job), state.ledger.task(id)) else {
+        return JoinReply::Unknown;
+    };
+    let Some(outcome) = task.outcome().cloned() else { return JoinReply::Pending(job.counts) };
+    let (published, log) = (job.published.clone(), task.log.as_deref().cloned());
+    JoinReply::Ended(Ended { outcome, published, log, counts: job.counts })
+}
+
+async fn cancel(inbox: Inbox, peer: Arc<Peer>, task: TaskId) -> Result<CancelReply, NotLeader> {
+    let owner = move |state: &State| {
+        state.ledger.task(task).and(state.ledger.job(task.job)).map(|job| job.user.clone())
+    };
+    let Some(owner) = inbox.ask_confirmed(move |_, state| owner(state)).await? else {
+        return Ok(CancelReply::Unknown);
+    };
+    if !may_act_for(&peer, &owner) {
+        return Ok(CancelReply::Forbidden);
+    }
+    inbox.await_answer(move |leader, _, reply| leader.cancel(task, reply)).await?;
+    Ok(CancelReply::Acknowledged)
+}

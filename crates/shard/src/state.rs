@@ -1,0 +1,50 @@
+//! What a shard's replicas agree on, and the entries of its log.
+
+use bytes::Bytes;
+use kiln_catalog::Catalog;
+use kiln_ledger::{Command, Effect, Ledger};
+use serde::{Deserialize, Serialize};
+
+/// One entry of a shard's log.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Entry {
+    /// The reign that proposed it.
+    pub(crate) term: u64,
+    pub(crate) change: Change,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Change {
+    Ledger(Vec<Command>),
+    Catalog(kiln_catalog::Command),
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct State {
+    pub(crate) ledger: Ledger,
+    pub(crate) catalog: Catalog,
+}
+
+impl State {
+    pub(crate) fn apply(
+        &mut self,
+        change: Change,
+        effects: &mut Vec<Effect>,
+    ) -> Option<kiln_catalog::Reply> {
+        match change {
+            Change::Ledger(commands) => {
+                commands.into_iter().for_each(|command| self.ledger.apply(command, effects));
+                None
+            }
+            Change::Catalog(command) => Some(self.catalog.apply(command)),
+        }
+    }
+
+    pub(crate) fn snapshot(&self) -> Bytes {
+        postcard::to_stdvec(self).expect("plain data always encodes").into()
+    }
+
+    pub(crate) fn restore(snapshot: &[u8]) -> postcard::Result<Self> {
+        postcard::from_bytes(snapshot)
+    }
+}

@@ -1,0 +1,53 @@
+//! A node's right to start and to run one shard's guests, timed on its own clock.
+
+use std::{
+    sync::atomic::{AtomicU64, Ordering::SeqCst},
+    time::Duration,
+};
+
+use kiln_protocol::session::{RUN_LEASE, START_PERMIT};
+use rustix::time::{ClockId, clock_gettime};
+use tokio::sync::Notify;
+
+/// A clock that never goes back, and that keeps counting while the machine is suspended.
+pub trait Clock: Send + Sync + 'static {
+    /// The time since some fixed moment.
+    fn now(&self) -> Duration;
+}
+
+/// The time since the machine booted. Setting the wall clock does not move it.
+pub struct BootClock;
+
+impl Clock for BootClock {
+    fn now(&self) -> Duration {
+        let time = clock_gettime(ClockId::Boottime);
+        Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Lease {
+    /// When the latest request that was granted was *sent*, plus one. Zero before the first.
+    asked_at_ns: AtomicU64,
+    pub(crate) renewed: Notify,
+}
+
+impl Lease {
+    pub(crate) fn renew(&self, asked_at: Duration) {
+        self.asked_at_ns.fetch_max(asked_at.as_nanos() as u64 + 1, SeqCst);
+        self.renewed.notify_waiters();
+    }
+
+    pub(crate) fn lets_start(&self, now: Duration) -> bool {
+        self.lasts(START_PERMIT, now)
+    }
+
+    pub(crate) fn lets_run(&self, now: Duration) -> bool {
+        self.lasts(RUN_LEASE, now)
+    }
+
+    fn lasts(&self, length: Duration, now: Duration) -> bool {
+        let asked_at_ns = self.asked_at_ns.load(SeqCst).checked_sub(1);
+        asked_at_ns.is_some_and(|ns| now < Duration::from_nanos(ns) + length)
+    }
+}

@@ -1,0 +1,112 @@
+//! A node's sessions with shard leaders, its leases, its slots and its attempts.
+//!
+//! The worker knows neither WebAssembly nor disks. It hands each [`Attempt`] to a [`Runner`], which
+//! computes on any thread and calls back through the attempt. All that changes is in one `Board`
+//! behind one lock, except what a guest checks at every epoch, which is in atomics.
+
+mod attempt;
+mod board;
+mod eviction;
+mod lease;
+mod link;
+mod session;
+mod signal;
+mod slots;
+
+use std::{sync::Arc, time::Duration};
+
+use kiln_protocol::Leaders;
+use kiln_types::{NodeInfo, ShardId};
+use parking_lot::Mutex;
+use tokio::sync::{Notify, watch};
+
+pub use crate::{
+    attempt::{Attempt, Stopped},
+    lease::{BootClock, Clock},
+};
+use crate::{board::Board, lease::Lease};
+
+/// How often a node that has attempts looks for lapsed leases and for work that it should hand back.
+const TEND_EVERY: Duration = Duration::from_millis(50);
+
+/// Runs attempts.
+pub trait Runner: Send + Sync + 'static {
+    /// Begins to run `attempt` somewhere else, and returns at once.
+    fn run(&self, attempt: Attempt);
+}
+
+/// What a worker is told about its node.
+pub struct Config {
+    /// What the node says of itself to each shard.
+    pub info: NodeInfo,
+    /// Past this many, the parents that have waited longest are evicted.
+    pub max_waiting_guests: usize,
+    /// Times leases.
+    pub clock: Box<dyn Clock>,
+}
+
+/// One node's part in running tasks.
+#[derive(Clone)]
+pub struct Worker(Arc<Shared>);
+
+struct Shared {
+    config: Config,
+    leaders: Leaders,
+    board: Mutex<Board>,
+    /// One for each shard.
+    leases: Box<[Lease]>,
+    /// Rung when the first attempt comes.
+    busy: Notify,
+    partners: watch::Sender<Vec<NodeInfo>>,
+}
+
+impl Worker {
+    /// A worker that does nothing until it is started.
+    pub fn new(config: Config, leaders: Leaders) -> Self {
+        let shard_count = leaders.shard_count();
+        Self(Arc::new(Shared {
+            board: Mutex::new(Board::new(&config, shard_count)),
+            leases: ShardId::all(shard_count).map(|_| Lease::default()).collect(),
+            busy: Notify::new(),
+            partners: watch::Sender::default(),
+            config,
+            leaders,
+        }))
+    }
+
+    /// Joins every shard and takes work, on the current runtime.
+    pub fn start(&self, runner: Arc<dyn Runner>) {
+        for shard in ShardId::all(self.0.leaders.shard_count()) {
+            tokio::spawn(session::keep(self.0.clone(), shard, runner.clone()));
+        }
+        tokio::spawn(self.0.clone().tend());
+    }
+
+    /// Follows the nodes that this one should keep second copies on.
+    pub fn partners(&self) -> watch::Receiver<Vec<NodeInfo>> {
+        self.0.partners.subscribe()
+    }
+
+    /// The most slots ever held at once. With `reset`, counting starts again from the present.
+    pub fn peak_slots_held(&self, reset: bool) -> u32 {
+        self.0.board.lock().slots.peak(reset)
+    }
+}
+
+impl Shared {
+    async fn tend(self: Arc<Self>) {
+        loop {
+            self.busy.notified().await;
+            while !self.board.lock().is_idle() {
+                tokio::time::sleep(TEND_EVERY).await;
+                let now = self.config.clock.now();
+                let lapsed = |shard: ShardId| !self.lease(shard).lets_run(now);
+                self.board.lock().tend(lapsed);
+            }
+        }
+    }
+
+    fn lease(&self, shard: ShardId) -> &Lease {
+        &self.leases[usize::from(shard.0)]
+    }
+}

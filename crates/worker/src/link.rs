@@ -1,0 +1,97 @@
+//! What a node has to tell one shard, kept across sessions until the shard has it.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+};
+
+use kiln_ledger::{Act, Action};
+use kiln_protocol::session::{Request, fit_in_frame};
+use kiln_types::{AttemptId, TaskId};
+use tokio::sync::Notify;
+
+/// A guest that spawns waits while this much is on its way to the ledger.
+const WINDOW_BYTES: usize = 8 << 20;
+/// What an act counts for, besides its spec.
+const ACT_BYTES: usize = 1 << 10;
+
+#[derive(Default)]
+pub(crate) struct Link {
+    /// Rung when the session has something to send.
+    pub(crate) news: Arc<Notify>,
+    /// Rung when acts have been applied.
+    pub(crate) drained: Arc<Notify>,
+    /// The acts after number `applied`, of which this session has sent the first `sent`.
+    unapplied: VecDeque<Act>,
+    unapplied_bytes: usize,
+    pub(crate) applied: u64,
+    sent: usize,
+    /// For each task that has not ended, the attempts here that wait for it.
+    pub(crate) awaited: BTreeMap<TaskId, Vec<AttemptId>>,
+    unsent_watches: Vec<TaskId>,
+    /// The children being cancelled, and by whom.
+    pub(crate) cancelling: BTreeMap<TaskId, AttemptId>,
+}
+
+impl Link {
+    /// Returns the act's number.
+    pub(crate) fn push(&mut self, attempt: AttemptId, action: Action) -> u64 {
+        self.unapplied_bytes += weight_bytes(&action);
+        self.unapplied.push_back(Act { attempt, action });
+        self.news.notify_one();
+        self.applied + self.unapplied.len() as u64
+    }
+
+    pub(crate) fn watch(&mut self, task: TaskId) {
+        self.unsent_watches.push(task);
+        self.news.notify_one();
+    }
+
+    pub(crate) fn has_room(&self) -> bool {
+        self.unapplied_bytes < WINDOW_BYTES
+    }
+
+    /// The attempts that have acts on their way.
+    pub(crate) fn actors(&self) -> impl Iterator<Item = AttemptId> {
+        self.unapplied.iter().map(|act| act.attempt)
+    }
+
+    pub(crate) fn on_applied(&mut self, through: u64) {
+        let count = (through.saturating_sub(self.applied) as usize).min(self.sent);
+        for act in self.unapplied.drain(..count) {
+            self.unapplied_bytes -= weight_bytes(&act.action);
+        }
+        self.applied += count as u64;
+        self.sent -= count;
+        self.drained.notify_waiters();
+    }
+
+    /// A new session knows nothing, so all that is outstanding is sent again. That includes
+    /// cancels that were applied but not acknowledged.
+    pub(crate) fn rewind(&mut self) {
+        self.sent = 0;
+        self.unsent_watches = self.awaited.keys().copied().collect();
+        for (child, parent) in self.cancelling.clone() {
+            self.push(parent, Action::Cancel(child));
+        }
+    }
+
+    /// One frame's worth of what this session has not sent.
+    pub(crate) fn next_request(&mut self) -> Option<Request> {
+        let count = fit_in_frame(self.unapplied.range(self.sent..));
+        if count > 0 {
+            let acts = self.unapplied.range(self.sent..).take(count).cloned().collect();
+            self.sent += count;
+            return Some(Request::Acts { acts, through: self.applied + self.sent as u64 });
+        }
+        let count = fit_in_frame(self.unsent_watches.iter());
+        (count > 0).then(|| Request::Watch(self.unsent_watches.drain(..count).collect()))
+    }
+}
+
+fn weight_bytes(action: &Action) -> usize {
+    match action {
+        Action::Spawn(spawn) => ACT_BYTES + spawn.spec.size_bytes(),
+        _ => ACT_BYTES,
+    }
+}

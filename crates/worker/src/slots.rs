@@ -1,0 +1,274 @@
+//! Who may compute. A slot goes to the job with the best standing, which may preempt another.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, HashMap},
+    sync::Arc,
+    time::Duration,
+};
+
+use kiln_protocol::session::{Load, Standing};
+use kiln_types::{AttemptId, JobId};
+use tokio::time::Instant;
+
+use crate::signal::{Hold, Signal};
+
+/// The node queues as many attempts as it gets through in this long.
+const QUEUE_AHEAD: Duration = Duration::from_millis(25);
+/// How far back that rate looks.
+const PACE_MEMORY: Duration = Duration::from_millis(100);
+const MAX_AHEAD: f64 = 512.0;
+/// An attempt that has queued this long was misjudged, and another node may be idle.
+const HAND_BACK_AFTER: Duration = Duration::from_millis(100);
+/// Preemption stops once this many started guests for each slot wait to resume.
+const MAX_SUSPENDED_PER_SLOT: usize = 4;
+
+/// Why an attempt does not hold a slot, and is not asking for one.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Absence {
+    /// It waits for data, so the node should not be sent other work in its place.
+    Brief,
+    /// It waits for other tasks, or is done.
+    Long,
+}
+
+pub(crate) struct Slots {
+    count: usize,
+    seats: HashMap<AttemptId, Seat>,
+    jobs: BTreeMap<JobId, Job>,
+    /// Each with when it got its slot.
+    holders: BTreeMap<AttemptId, Instant>,
+    /// The jobs that have an attempt in their queue.
+    asking: BTreeSet<JobId>,
+    /// Attempts that hold a slot, ask for one, or are briefly absent.
+    demand: i32,
+    tickets: u64,
+    peak: u32,
+    pace: Pace,
+    /// Set while guests take up all the node's memory.
+    pub(crate) memory_is_full: bool,
+}
+
+struct Seat {
+    signal: Arc<Signal>,
+    place: Place,
+    /// Not counting its present hold.
+    held: Duration,
+    has_held: bool,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Place {
+    Absent(Absence),
+    Queued(Ticket),
+    Holding,
+}
+
+/// Attempts that have held a slot come first, and then the order of asking.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Ticket {
+    is_fresh: bool,
+    number: u64,
+}
+
+#[derive(Default)]
+struct Job {
+    standing: Standing,
+    seats: usize,
+    queue: BTreeMap<Ticket, (AttemptId, Instant)>,
+}
+
+/// How many attempts left their first slot lately. Each counts for less as it ages.
+struct Pace {
+    count: f64,
+    at: Instant,
+}
+
+impl Pace {
+    fn at(&self, now: Instant) -> f64 {
+        self.count * (-(now - self.at).div_duration_f64(PACE_MEMORY)).exp()
+    }
+}
+
+impl Slots {
+    pub(crate) fn new(count: u32) -> Self {
+        Self {
+            count: count as usize,
+            seats: HashMap::new(),
+            jobs: BTreeMap::new(),
+            holders: BTreeMap::new(),
+            asking: BTreeSet::new(),
+            demand: 0,
+            tickets: 0,
+            peak: 0,
+            pace: Pace { count: 0.0, at: Instant::now() },
+            memory_is_full: false,
+        }
+    }
+
+    /// Gives a new attempt a seat. It is expected to ask for a slot soon.
+    pub(crate) fn admit(&mut self, id: AttemptId, signal: Arc<Signal>, standing: Standing) {
+        let place = Place::Absent(Absence::Brief);
+        self.seats.insert(id, Seat { signal, place, held: Duration::ZERO, has_held: false });
+        self.demand += 1;
+        let job = self.jobs.entry(id.task.job).or_default();
+        job.seats += 1;
+        job.standing = standing;
+    }
+
+    pub(crate) fn set_standing(&mut self, job: JobId, standing: Standing) {
+        if let Some(job) = self.jobs.get_mut(&job) {
+            job.standing = standing;
+            self.share_out();
+        }
+    }
+
+    /// Queues the attempt, behind any with a better claim even if it holds a slot now.
+    pub(crate) fn ask(&mut self, id: AttemptId) {
+        let Some(seat) = self.seats.get(&id) else { return };
+        if !matches!(seat.place, Place::Queued(_)) {
+            self.tickets += 1;
+            let is_fresh = !seat.has_held && seat.place != Place::Holding;
+            self.reseat(id, Place::Queued(Ticket { is_fresh, number: self.tickets }));
+            self.share_out();
+        }
+    }
+
+    pub(crate) fn leave(&mut self, id: AttemptId, absence: Absence) {
+        self.reseat(id, Place::Absent(absence));
+        self.share_out();
+    }
+
+    /// Withdraws a stopped attempt's claim. If it holds a slot, it keeps it until it has stopped.
+    pub(crate) fn withdraw(&mut self, id: AttemptId) {
+        if !self.holders.contains_key(&id) {
+            self.reseat(id, Place::Absent(Absence::Long));
+        }
+    }
+
+    pub(crate) fn remove(&mut self, id: AttemptId) {
+        self.leave(id, Absence::Long);
+        let Some(job) = self.seats.remove(&id).and(self.jobs.get_mut(&id.task.job)) else { return };
+        job.seats -= 1;
+        if job.seats == 0 {
+            self.jobs.remove(&id.task.job);
+        }
+    }
+
+    /// How long the attempt has held a slot, and since when if it holds one now.
+    pub(crate) fn tenure(&self, id: AttemptId) -> (Duration, Option<Instant>) {
+        let held = self.seats.get(&id).map_or(Duration::ZERO, |seat| seat.held);
+        (held, self.holders.get(&id).copied())
+    }
+
+    pub(crate) fn peak(&mut self, reset: bool) -> u32 {
+        let next = if reset { self.holders.len() as u32 } else { self.peak };
+        std::mem::replace(&mut self.peak, next)
+    }
+
+    pub(crate) fn load(&self, starts_seen: u64) -> Load {
+        let ahead = self.pace.at(Instant::now()) * QUEUE_AHEAD.div_duration_f64(PACE_MEMORY);
+        let free = self.count as i32 - self.demand;
+        let heaviest = self.victim().filter(|_| free <= 0).map(|victim| {
+            let of_job = self.preemptible().filter(|(id, _)| id.task.job == victim.task.job);
+            (self.standing(victim), of_job.count() as u32)
+        });
+        Load { starts_seen, free, ahead: ahead.min(MAX_AHEAD) as u32, heaviest }
+    }
+
+    /// The attempts that have never run and have queued for too long.
+    pub(crate) fn overdue(&self) -> Vec<AttemptId> {
+        let queues = self.asking.iter().flat_map(|job| &self.jobs[job].queue);
+        let is_overdue = |since: Instant| since.elapsed() > HAND_BACK_AFTER;
+        let overdue = queues.filter(|(ticket, (_, since))| ticket.is_fresh && is_overdue(*since));
+        overdue.map(|(_, &(id, _))| id).collect()
+    }
+
+    fn share_out(&mut self) {
+        while self.holders.len() < self.count
+            && let Some(next) = self.next_in_line()
+        {
+            self.reseat(next, Place::Holding);
+        }
+        if self.jobs.len() > 1 {
+            self.preempt();
+        }
+    }
+
+    fn next_in_line(&self) -> Option<AttemptId> {
+        let heads = self.asking.iter().filter_map(|job| self.jobs[job].queue.first_key_value());
+        let first = heads.min_by_key(|&(ticket, &(id, _))| (self.standing(id).rank(), ticket));
+        first.map(|(_, &(id, _))| id)
+    }
+
+    /// Asks one holder to make way for each queued attempt that outranks it.
+    fn preempt(&mut self) {
+        let mut jobs: Vec<_> = self.asking.iter().map(|job| &self.jobs[job]).collect();
+        jobs.retain(|job| job.standing.entitled);
+        jobs.sort_by_key(|job| job.standing.rank());
+        let claims = jobs.iter().flat_map(|job| job.queue.keys().map(|_| job.standing));
+        let making_way = self.holders.len() - self.preemptible().count();
+        for claim in claims.skip(making_way) {
+            match self.victim().filter(|&victim| claim.preempts(&self.standing(victim))) {
+                Some(victim) => self.seats[&victim].signal.set_hold(Hold::Wanted),
+                None => return,
+            }
+        }
+    }
+
+    /// Of the heaviest job's attempts, the one that has run least: a long one is likelier to be
+    /// what its job is waiting for.
+    fn victim(&self) -> Option<AttemptId> {
+        let holders = self.preemptible();
+        let youngest = |&(id, since): &(AttemptId, Instant)| {
+            (self.standing(id).rank(), std::cmp::Reverse(self.seats[&id].held + since.elapsed()))
+        };
+        let (victim, _) = holders.max_by_key(youngest)?;
+        let queue = self.jobs[&victim.task.job].queue.keys();
+        let limit = MAX_SUSPENDED_PER_SLOT * self.count;
+        let suspended = queue.take(limit).take_while(|ticket| !ticket.is_fresh).count();
+        (suspended < limit && !self.memory_is_full).then_some(victim)
+    }
+
+    fn preemptible(&self) -> impl Iterator<Item = (AttemptId, Instant)> {
+        let holders = self.holders.iter().map(|(&id, &since)| (id, since));
+        holders.filter(|(id, _)| self.seats[id].signal.is(Hold::Held))
+    }
+
+    fn standing(&self, id: AttemptId) -> Standing {
+        self.jobs[&id.task.job].standing
+    }
+
+    /// The only place where a seat moves, so that all the counts and indexes follow.
+    fn reseat(&mut self, id: AttemptId, to: Place) {
+        let (Some(seat), Some(job)) = (self.seats.get_mut(&id), self.jobs.get_mut(&id.task.job))
+        else {
+            return;
+        };
+        let (now, away) = (Instant::now(), Place::Absent(Absence::Long));
+        self.demand += i32::from(to != away) - i32::from(seat.place != away);
+        match std::mem::replace(&mut seat.place, to) {
+            Place::Absent(_) => {}
+            Place::Queued(ticket) => drop(job.queue.remove(&ticket)),
+            Place::Holding => {
+                seat.held += self.holders.remove(&id).map_or(Duration::ZERO, |since| now - since);
+                seat.signal.set_hold(Hold::None);
+                if !std::mem::replace(&mut seat.has_held, true) {
+                    self.pace = Pace { count: self.pace.at(now) + 1.0, at: now };
+                }
+            }
+        }
+        match to {
+            Place::Absent(_) => {}
+            Place::Queued(ticket) => drop(job.queue.insert(ticket, (id, now))),
+            Place::Holding => {
+                self.holders.insert(id, now);
+                self.peak = self.peak.max(self.holders.len() as u32);
+                seat.signal.set_hold(Hold::Held);
+            }
+        }
+        match job.queue.is_empty() {
+            true => self.asking.remove(&id.task.job),
+            false => self.asking.insert(id.task.job),
+        };
+    }
+}
