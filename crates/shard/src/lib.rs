@@ -43,34 +43,29 @@ pub enum NotAdmitted {
     Unavailable,
 }
 
-/// What the replicas on one node have in common.
-pub struct Context {
-    /// Where other nodes reach this one.
-    pub address: SocketAddr,
-    /// The node's way to other shards, which also learns when a replica here leads.
-    pub leaders: Leaders,
-    /// Users' weights and priorities.
-    pub policy: Arc<Policy>,
-    /// Judges submits.
-    pub admission: Box<dyn Admission>,
-}
-
 /// All the replicas on one node.
 #[derive(Clone)]
-pub struct Shards(Arc<Inner>);
+pub struct Shards(Arc<Context>);
 
-struct Inner {
-    context: Context,
+/// What they have in common.
+struct Context {
+    address: SocketAddr,
+    leaders: Leaders,
+    policy: Arc<Policy>,
     inboxes: Mutex<BTreeMap<ShardId, Inbox>>,
     leading: watch::Sender<BTreeSet<ShardId>>,
 }
 
 impl Shards {
+    /// `address` is where other nodes reach this one. `leaders` learns when a replica here leads.
+    pub fn new(address: SocketAddr, leaders: Leaders, policy: Policy) -> Self {
+        let (inboxes, leading) = Default::default();
+        Self(Arc::new(Context { address, leaders, policy: Arc::new(policy), inboxes, leading }))
+    }
+
     /// Runs each replica that `replicas` yields, on the current runtime.
-    pub fn start(context: Context, mut replicas: mpsc::Receiver<Replica<Entry>>) -> Self {
-        let inner = Inner { context, inboxes: Mutex::default(), leading: watch::Sender::default() };
-        let shards = Self(Arc::new(inner));
-        let this = shards.clone();
+    pub fn start(&self, mut replicas: mpsc::Receiver<Replica<Entry>>) {
+        let this = self.clone();
         tokio::spawn(async move {
             while let Some(replica) = replicas.recv().await {
                 let shard = replica.shard;
@@ -78,7 +73,6 @@ impl Shards {
                 this.0.inboxes.lock().insert(shard, inbox);
             }
         });
-        shards
     }
 
     /// Follows the shards that this node leads.
@@ -87,7 +81,7 @@ impl Shards {
     }
 
     fn context(&self) -> &Context {
-        &self.0.context
+        &self.0
     }
 
     fn inbox(&self, shard: ShardId) -> Result<Inbox, NotLeader> {

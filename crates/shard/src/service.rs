@@ -12,17 +12,16 @@ use kiln_protocol::{
 use kiln_types::TaskId;
 use tokio::time::timeout;
 
-use crate::{NotAdmitted, Shards, actor::Inbox, live_objects, state::State};
+use crate::{Admission, NotAdmitted, Shards, actor::Inbox, live_objects, state::State};
 
 impl Shards {
     /// Adds the shards' calls and their session to a node's router.
-    pub fn serve(&self, router: &mut Router) {
+    pub fn serve(&self, router: &mut Router, admission: Arc<dyn Admission>) {
         let this = self.clone();
         router.on_stream::<Session, _>(move |peer, orders, requests| {
             this.clone().run_session(peer, orders, requests)
         });
-        let this = self.clone();
-        self.route(router, move |inbox, peer, call| this.clone().submit(inbox, peer, call));
+        self.route(router, move |inbox, peer, call| submit(admission.clone(), inbox, peer, call));
         self.route(router, |inbox, _, Join { task }| join(inbox, task));
         self.route(router, |inbox, peer, Cancel { task }| cancel(inbox, peer, task));
         self.route(router, |inbox, _, GetRoster { .. }| async move {
@@ -82,26 +81,26 @@ impl Shards {
         }
         inbox.tell(move |leader, _| leader.on_hang_up(node, session)).await;
     }
+}
 
-    /// Promise 5: a job is either refused here with a reason, or is in the ledger before we answer.
-    async fn submit(
-        self,
-        inbox: Inbox,
-        peer: Arc<Peer>,
-        submit: Submit,
-    ) -> Result<Result<(), SubmitError>, NotLeader> {
-        let user = submit.user.as_deref().unwrap_or(&peer.name);
-        if !may_act_for(&peer, user) {
-            return Ok(Err(SubmitError::Forbidden));
-        }
-        let spec = match self.context().admission.admit(&submit).await {
-            Ok(spec) => Arc::new(spec),
-            Err(NotAdmitted::Refused(refusal)) => return Ok(Err(refusal.into())),
-            Err(NotAdmitted::Unavailable) => return Err(NotLeader),
-        };
-        let job = Submission { job: submit.job, user: user.into(), spec, reuse: submit.reuse };
-        inbox.await_answer(|leader, state, reply| leader.submit(state, job, reply)).await
+/// Promise 5: a job is either refused here with a reason, or is in the ledger before we answer.
+async fn submit(
+    admission: Arc<dyn Admission>,
+    inbox: Inbox,
+    peer: Arc<Peer>,
+    submit: Submit,
+) -> Result<Result<(), SubmitError>, NotLeader> {
+    let user = submit.user.as_deref().unwrap_or(&peer.name);
+    if !may_act_for(&peer, user) {
+        return Ok(Err(SubmitError::Forbidden));
     }
+    let spec = match admission.admit(&submit).await {
+        Ok(spec) => Arc::new(spec),
+        Err(NotAdmitted::Refused(refusal)) => return Ok(Err(refusal.into())),
+        Err(NotAdmitted::Unavailable) => return Err(NotLeader),
+    };
+    let job = Submission { job: submit.job, user: user.into(), spec, reuse: submit.reuse };
+    inbox.await_answer(|leader, state, reply| leader.submit(state, job, reply)).await
 }
 
 fn may_act_for(peer: &Peer, user: &str) -> bool {

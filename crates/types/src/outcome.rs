@@ -151,6 +151,8 @@ pub enum Refusal {
     CachedPublisher { entrypoint: String },
     #[error("the task has {limit} live children, which is its limit; join some first, or raise it")]
     TooManyChildren { limit: u32 },
+    #[error("a task handle cannot leave its job; join that task, and pass its result instead")]
+    ForeignTask,
     #[error("the job has reached its limit of {limit}; split the work into several jobs")]
     JobTooLarge { limit: String },
 }
@@ -167,6 +169,7 @@ impl Refusal {
             Self::UnknownObject { .. } => "unknown_object",
             Self::CachedPublisher { .. } => "cached_publisher",
             Self::TooManyChildren { .. } => "too_many_children",
+            Self::ForeignTask => "foreign_task",
             Self::JobTooLarge { .. } => "job_too_large",
         }
     }

@@ -33,6 +33,14 @@ impl Payload {
     pub fn size_bytes(&self) -> usize {
         self.value.len() + HANDLE_BYTES * (self.objects.len() + self.tasks.len())
     }
+
+    /// Refuses arguments that are too large to travel in a spec.
+    pub fn check_size(&self) -> Result<(), Refusal> {
+        match self.size_bytes() {
+            ..=MAX_PAYLOAD_BYTES => Ok(()),
+            size_bytes => Err(Refusal::OversizedArguments { size_bytes: size_bytes as u64 }),
+        }
+    }
 }
 
 /// What one attempt may use before it fails.
@@ -123,10 +131,7 @@ impl Spec {
     /// Checks all that can be known without the cluster. `grantable` is the parent's.
     pub fn check(&self, grantable: Caps) -> Result<(), Refusal> {
         let entrypoint = || self.entrypoint.clone();
-        let size_bytes = self.args.size_bytes();
-        if size_bytes > MAX_PAYLOAD_BYTES {
-            return Err(Refusal::OversizedArguments { size_bytes: size_bytes as u64 });
-        }
+        self.args.check_size()?;
         if let Some(cap) = self.grantable().iter().find(|&cap| !grantable.allows(cap)) {
             return Err(Refusal::MissingCapability { entrypoint: entrypoint(), cap });
         }
