@@ -10,6 +10,8 @@ use crate::{Counts, Effect, Job, Ledger, Spawn, State, Submission, Task, attempt
 /// With [`MAX_JOB_SPEC_BYTES`], keeps a job that spawns without end from filling its shard.
 pub(crate) const MAX_JOB_TASKS: u64 = if cfg!(test) { 1_000 } else { 1_000_000 };
 const MAX_JOB_SPEC_BYTES: u64 = 1 << 30;
+/// Their ids go to each later attempt of their parent, in one message.
+const MAX_CANCELLED_CHILDREN: usize = 250_000;
 
 impl Ledger {
     pub(crate) fn submit(&mut self, Submission { job: id, user, spec, reuse }: Submission) {
@@ -91,9 +93,12 @@ impl Ledger {
         if !self.task(id).is_some_and(is_open_child) {
             return;
         }
-        if let Some(parent) = self.task_mut(attempt.task) {
-            parent.disowned.push(id);
+        let Some(parent) = self.task_mut(attempt.task) else { return };
+        if parent.disowned.len() >= MAX_CANCELLED_CHILDREN {
+            let limit = format!("{MAX_CANCELLED_CHILDREN} children cancelled by one task");
+            return self.end(attempt.task, Failure::from(Refusal::JobTooLarge { limit }).into());
         }
+        parent.disowned.push(id);
         self.end(id, Outcome::Cancelled);
     }
 

@@ -1,1 +1,126 @@
+use std::{collections::BTreeMap, num::NonZeroU32};
 
+use kiln_types::*;
+
+use super::*;
+
+struct Rig {
+    placement: Placement,
+    spawned: u32,
+}
+
+fn id(node: u8) -> NodeId {
+    NodeId::from_name(&node.to_string())
+}
+
+impl Rig {
+    /// Each node has these free slots. The last also has the label `gpu`.
+    fn new(free: &[u32], policy: Policy) -> Self {
+        let mut placement = Placement::new(Arc::new(policy), 1);
+        for (number, &slots) in free.iter().enumerate() {
+            let (id, address) = (id(number as u8), ([127, 0, 0, 1], 1).into());
+            placement.farm.add(NodeInfo {
+                node: NodeRef { id, incarnation: Incarnation(0), address },
+                name: String::new(),
+                machine: String::new(),
+                slots,
+                memory_bytes: 0,
+                labels: (number + 1 == free.len()).then(|| "gpu".into()).into_iter().collect(),
+            });
+            placement.farm.report(id, Load { free: slots as i32, ..Load::default() });
+        }
+        Self { placement, spawned: 0 }
+    }
+
+    fn enqueue(&mut self, user: &str, job: u8, count: u32, change: impl Fn(&mut Waiting)) {
+        for _ in 0..count {
+            self.spawned += 1;
+            let task = JobId([job; 16]).root().child(SpecHash([0; 32]), self.spawned);
+            let (needs, near) = Default::default();
+            let mut waiting = Waiting { task, user: user.into(), needs, near, tier: 0 };
+            change(&mut waiting);
+            self.placement.shares.enqueue(waiting);
+        }
+    }
+
+    /// How many tasks each job had placed.
+    fn place(&mut self) -> BTreeMap<u8, u32> {
+        let mut counts = BTreeMap::new();
+        for (task, _) in self.placement.place(usize::MAX) {
+            *counts.entry(task.job.0[0]).or_default() += 1;
+        }
+        counts
+    }
+
+    /// Node 0 reports that all its slots are held by `job`.
+    fn fill_with(&mut self, user: &str, job: u8, slots: u32) {
+        self.enqueue(user, job, 100, |_| ());
+        assert_eq!(self.place(), [(job, slots)].into());
+        (0..slots).for_each(|_| self.placement.farm.settle(id(0)));
+        let heaviest = Some((self.placement.shares.standing(user, JobId([job; 16])), slots));
+        self.placement.farm.report(id(0), Load { heaviest, ..Load::default() });
+    }
+}
+
+#[test]
+fn an_idle_farm_gives_one_job_everything_and_the_rest_waits() {
+    let mut rig = Rig::new(&[3, 3], Policy::new());
+    rig.enqueue("ada", 1, 10, |_| ());
+    assert_eq!(rig.place(), [(1, 6)].into());
+    assert_eq!(rig.placement.shares.waiting(), 4);
+}
+
+#[test]
+fn a_user_gains_nothing_by_splitting_work_into_jobs() {
+    let mut rig = Rig::new(&[12], Policy::new());
+    (1..4).for_each(|job| rig.enqueue("ada", job, 100, |_| ()));
+    rig.enqueue("bob", 9, 100, |_| ());
+    assert_eq!(rig.place(), [(1, 2), (2, 2), (3, 2), (9, 6)].into());
+}
+
+#[test]
+fn slots_in_other_shards_count_towards_a_share() {
+    let mut rig = Rig::new(&[6], Policy::new());
+    let usage = Usage { user: "ada".into(), running: 4, waiting: 0 };
+    rig.placement.shares.hear(ShardId(1), vec![usage]);
+    rig.enqueue("ada", 1, 100, |_| ());
+    rig.enqueue("bob", 2, 100, |_| ());
+    assert_eq!(rig.place(), [(1, 1), (2, 5)].into());
+}
+
+#[test]
+fn priority_comes_first_and_then_weight() {
+    let heavy = Share { weight: NonZeroU32::new(3).unwrap(), priority: 0 };
+    let urgent = Share { priority: 1, ..Share::default() };
+    let mut rig = Rig::new(&[12], [("bob".into(), heavy), ("cy".into(), urgent)].into());
+    rig.enqueue("ada", 1, 100, |_| ());
+    rig.enqueue("bob", 2, 100, |_| ());
+    rig.enqueue("cy", 3, 4, |_| ());
+    assert_eq!(rig.place(), [(1, 2), (2, 6), (3, 4)].into());
+}
+
+#[test]
+fn a_newcomer_preempts_up_to_its_share_and_no_further() {
+    for (user, wanted, placed) in [("bob", 2, 2), ("bob", 100, 4), ("ada", 2, 2)] {
+        let mut rig = Rig::new(&[8], Policy::new());
+        rig.fill_with("ada", 1, 8);
+        rig.enqueue(user, 2, wanted, |_| ());
+        assert_eq!(rig.place(), [(2, placed)].into(), "{user} wanted {wanted}");
+    }
+}
+
+#[test]
+fn a_task_that_must_wait_for_a_label_holds_up_no_other() {
+    let mut rig = Rig::new(&[4, 1], Policy::new());
+    rig.enqueue("ada", 1, 3, |task| task.needs.labels = ["gpu".into()].into());
+    rig.enqueue("ada", 1, 4, |_| ());
+    assert_eq!(rig.place(), [(1, 5)].into());
+}
+
+#[test]
+fn a_task_goes_to_its_data_only_while_a_slot_is_free_there() {
+    let mut rig = Rig::new(&[1, 4], Policy::new());
+    rig.enqueue("ada", 1, 2, |task| task.near = vec![id(0)]);
+    let nodes: Vec<_> = rig.placement.place(9).into_iter().map(|(_, node)| node.id).collect();
+    assert_eq!(nodes, [id(0), id(1)]);
+}

@@ -1,0 +1,132 @@
+//! Every test drives a [`Rig`], which checks the ledger's invariants after each command.
+
+mod promises;
+mod random;
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use kiln_types::*;
+
+use crate::*;
+
+const JOB: JobId = JobId([1; 16]);
+
+fn node(number: u8) -> NodeInfo {
+    let name = format!("node-{number}");
+    let address = ([127, 0, 0, 1], u16::from(number)).into();
+    NodeInfo {
+        node: NodeRef { id: NodeId::from_name(&name), incarnation: Incarnation(0), address },
+        machine: name.clone(),
+        name,
+        slots: 1,
+        memory_bytes: 1 << 30,
+        labels: BTreeSet::new(),
+    }
+}
+
+fn restarted(mut info: NodeInfo, times: u64) -> NodeInfo {
+    info.node.incarnation = Incarnation(times);
+    info
+}
+
+fn object(byte: u8) -> Object {
+    Handle { kind: Kind::Blob, len_bytes: 1, hash: [byte; 32] }.into()
+}
+
+fn spec(entrypoint: &str) -> Spec {
+    let (caps, grants, options) = Default::default();
+    Entrypoint { name: entrypoint.into(), params: Vec::new(), caps, grants, options }
+        .spec(object(0), Payload::default())
+}
+
+fn value(byte: u8) -> Outcome {
+    Outcome::Succeeded(Arc::new(Payload { value: vec![byte].into(), ..Payload::default() }))
+}
+
+struct Rig {
+    ledger: Ledger,
+}
+
+impl Rig {
+    /// Three nodes, and a job whose root waits.
+    fn new() -> Self {
+        let mut rig = Self { ledger: Ledger::default() };
+        (0..3).for_each(|number| drop(rig.apply(Command::Join(node(number)))));
+        rig.submit(JOB, spec("root"));
+        rig
+    }
+
+    fn apply(&mut self, command: Command) -> Vec<Effect> {
+        let mut effects = Vec::new();
+        self.ledger.apply(command, &mut effects);
+        self.check_invariants();
+        effects
+    }
+
+    fn submit(&mut self, job: JobId, spec: Spec) -> Vec<Effect> {
+        let submission = Submission { job, user: "ada".into(), spec: Arc::new(spec), reuse: true };
+        self.apply(Command::Submit(submission))
+    }
+
+    fn assign(&mut self, task: TaskId, number: u8) -> AttemptId {
+        let node = self.ledger.roster().member(node(number).node.id).unwrap().info.node;
+        match self.apply(Command::Assign { task, node })[..] {
+            [Effect::Assigned { attempt, .. }] => attempt,
+            ref other => panic!("{task} was not assigned: {other:?}"),
+        }
+    }
+
+    fn act(&mut self, attempt: AttemptId, action: Action) -> Vec<Effect> {
+        self.apply(Command::Act(Act { attempt, action }))
+    }
+
+    fn spawn_spec(&mut self, attempt: AttemptId, spec: Spec) -> (TaskId, Vec<Effect>) {
+        let child = attempt.task.child(spec.hash(), 0);
+        let spawn = Spawn { child, spec: Arc::new(spec), near: Vec::new(), receipts: Vec::new() };
+        (child, self.act(attempt, Action::Spawn(spawn)))
+    }
+
+    fn spawn(&mut self, attempt: AttemptId, entrypoint: &str) -> TaskId {
+        self.spawn_spec(attempt, spec(entrypoint)).0
+    }
+
+    fn finish(&mut self, attempt: AttemptId, outcome: Outcome) -> Vec<Effect> {
+        self.act(attempt, Action::Finish(outcome.into()))
+    }
+
+    fn lose(&mut self, number: u8) -> Vec<Effect> {
+        self.apply(Command::Lose { node: node(number).node, health: Health::Silent })
+    }
+
+    fn state(&self, task: TaskId) -> &State {
+        &self.ledger.task(task).unwrap().state
+    }
+
+    fn check_invariants(&self) {
+        let mut live = BTreeSet::new();
+        for job in
+            self.ledger.jobs.values().filter(|job| job.tasks.len() as u64 == job.counts.tasks)
+        {
+            let is_open = |id: &&TaskId| job.tasks[*id].outcome().is_none();
+            for (&id, task) in &job.tasks {
+                let open_children = task.children.iter().filter(is_open).count();
+                assert_eq!(task.open_children as usize, open_children);
+                assert!(task.outcome().is_none() || open_children == 0, "{id} has orphans");
+                assert_ne!(task.state, State::Running(Vec::new()));
+                assert!(task.live().len() <= if task.has_children() { 1 } else { 2 });
+                let awaits_other = job.parked_on.values().flatten().any(|&parked| parked == id);
+                assert!(task.state != State::Parked || open_children > 0 || awaits_other);
+                live.extend(task.live().iter().map(|it| (it.node, id, it.number)));
+            }
+            let open = job.tasks.keys().filter(is_open);
+            assert_eq!(open.clone().count() as u64, job.counts.tasks - job.counts.ended);
+            let parents = open.filter(|&id| job.tasks[id].has_children());
+            assert_eq!(parents.count() as u64, job.counts.parents);
+        }
+        let by_node = self.ledger.roster().members().flat_map(|member| {
+            assert!(member.health == Health::Up || member.attempts.is_empty());
+            member.attempts.iter().map(|it| (member.info.node, it.task, it.number))
+        });
+        assert_eq!(live, by_node.collect());
+    }
+}

@@ -1,0 +1,59 @@
+//! Random commands, stale and repeated ones among them, never break an invariant.
+
+use std::collections::BTreeMap;
+
+use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
+
+use super::*;
+
+fn random_command(rng: &mut StdRng, ledger: &Ledger, past: &[Command]) -> Command {
+    let tasks: Vec<_> = ledger.jobs[&JOB].tasks.iter().collect();
+    let (&task, record) = *tasks.choose(rng).unwrap();
+    let attempt = AttemptId { task, number: record.attempts };
+    let other = *tasks.choose(rng).unwrap().0;
+    let info = restarted(node(rng.random_range(0..3)), rng.random_range(0..40) / 39);
+    let act = |action| Command::Act(Act { attempt, action });
+    match rng.random_range(0..40) {
+        0 => Command::Lose { node: info.node, health: Health::Silent },
+        1..4 => Command::Join(info),
+        4 if !task.is_root() => Command::Cancel { task },
+        5 => Command::Twin { of: attempt, node: info.node },
+        6 => act(Action::Release),
+        7 => act(Action::Cancel(other)),
+        8 => act(Action::Park { open_children: record.open_children, others: Vec::new() }),
+        9 => act(Action::Park { open_children: record.open_children, others: vec![other] }),
+        10..13 if !task.is_root() => act(Action::Finish(value(rng.random()).into())),
+        13..16 if !past.is_empty() => past.choose(rng).unwrap().clone(),
+        16..28 => {
+            let spec = Arc::new(spec("child"));
+            let child = task.child(spec.hash(), rng.random_range(0..6));
+            act(Action::Spawn(Spawn { child, spec, near: Vec::new(), receipts: Vec::new() }))
+        }
+        _ => Command::Assign { task, node: info.node },
+    }
+}
+
+#[test]
+fn outcomes_never_change_and_a_snapshot_carries_on_alike() {
+    let mut ended_in_all = 0;
+    for seed in 0..200 {
+        let (mut rig, mut copy, mut rng) = (Rig::new(), Rig::new(), StdRng::seed_from_u64(seed));
+        let (mut past, mut outcomes) = (Vec::new(), BTreeMap::new());
+        for step in 0..400 {
+            if step % 50 == 0 {
+                copy.ledger =
+                    postcard::from_bytes(&postcard::to_stdvec(&rig.ledger).unwrap()).unwrap();
+            }
+            let command = random_command(&mut rng, &rig.ledger, &past);
+            assert_eq!(rig.apply(command.clone()), copy.apply(command.clone()), "seed {seed}");
+            past.push(command);
+            for (&id, task) in &rig.ledger.jobs[&JOB].tasks {
+                let first = outcomes.entry(id).or_insert(None);
+                *first = first.take().or(task.outcome().cloned());
+                assert_eq!(first.as_ref(), task.outcome(), "seed {seed}");
+            }
+        }
+        ended_in_all += outcomes.values().flatten().count();
+    }
+    assert!(ended_in_all > 500, "only {ended_in_all} tasks ended, so little was tested");
+}
