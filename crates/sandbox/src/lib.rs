@@ -1,12 +1,26 @@
 //! Loads modules, links host calls, and runs and preempts guests.
+//!
+//! - `module` validates, compiles and caches modules.
+//! - `guest` is one attempt's side of `wit/kiln.wit`: its handles, its limits and its calls.
+//! - `threads` and `ticker` decide when a guest runs.
+//! - [`Host`] is all that the sandbox knows of the cluster.
 
+mod engine;
+mod guest;
 mod host;
+mod module;
+mod threads;
+mod ticker;
 
-use std::{ffi::OsString, path::PathBuf, process::ExitCode, sync::Arc};
+use std::{ffi::OsString, path::PathBuf, sync::Arc};
 
 use bytes::Bytes;
 pub use host::{Content, Entry, Host, HostError, Stopped, Writer};
 use kiln_types::{Handle, Manifest, Outcome, Refusal, Spec};
+pub use module::{LoadError, Module, compile_main};
+use tokio::sync::Semaphore;
+
+use crate::{guest::Attempt, module::Loader, threads::Threads};
 
 /// The most that one read or write moves.
 pub const MAX_TRANSFER_BYTES: usize = 4 << 20;
@@ -14,6 +28,9 @@ pub const MAX_TRANSFER_BYTES: usize = 4 << 20;
 pub const MAX_WRITERS: usize = 16;
 /// The largest module. Check a handle's length against it before fetching the bytes.
 pub const MAX_MODULE_BYTES: u64 = 128 << 20;
+/// The most memory that any guest gets, whatever its limit. One `memory.fill` cannot be
+/// interrupted, and filling much more than this would overrun the deadline on a cancel.
+pub const MAX_MEMORY_BYTES: u64 = 1 << 30;
 
 /// How a node's sandbox is set up.
 #[derive(Clone, Debug)]
@@ -30,67 +47,50 @@ pub struct Config {
     pub max_guests: u32,
 }
 
-/// Why a module was not loaded.
-#[derive(Debug, thiserror::Error)]
-pub enum LoadError<E> {
-    /// The module is at fault, and would be on any node.
-    #[error(transparent)]
-    Refused(Refusal),
-    /// Its bytes did not arrive.
-    #[error("the module could not be fetched: {0}")]
-    Fetch(E),
-    /// This node is at fault.
-    #[error("the module could not be compiled here: {0}")]
-    Io(std::io::Error),
-}
-
-/// A compiled module. Clones are cheap.
-#[derive(Clone)]
-pub struct Module(Arc<Manifest>);
-
-impl Module {
-    /// Its entrypoints.
-    pub fn manifest(&self) -> &Arc<Manifest> {
-        &self.0
-    }
-}
-
 /// Runs guests. Clones are cheap.
 #[derive(Clone)]
-pub struct Sandbox;
+pub struct Sandbox {
+    loader: Arc<Loader>,
+    threads: Arc<Threads>,
+    places: Arc<Semaphore>,
+}
 
 impl Sandbox {
     /// Starts no thread and maps no memory until it is first used.
-    pub fn new(_config: Config) -> Self {
-        Self
+    pub fn new(config: Config) -> Self {
+        Self {
+            threads: Threads::new(config.threads),
+            places: Arc::new(Semaphore::new(config.max_guests as usize)),
+            loader: Arc::new(Loader::new(config)),
+        }
     }
 
     /// Validates a module without compiling it. Blocks.
-    pub fn inspect(_wasm: &[u8]) -> Result<Manifest, Refusal> {
-        unimplemented!()
+    pub fn inspect(wasm: &[u8]) -> Result<Manifest, Refusal> {
+        module::inspect(wasm)
     }
 
-    /// The module that `handle` names. `wasm` is awaited only if this machine has not compiled it.
+    /// The module that `handle` names. `wasm` is awaited only if this machine has not compiled it,
+    /// and must be the handle's true bytes.
     pub async fn load<E>(
         &self,
-        _handle: Handle,
-        _wasm: impl Future<Output = Result<Bytes, E>>,
+        handle: Handle,
+        wasm: impl Future<Output = Result<Bytes, E>>,
     ) -> Result<Module, LoadError<E>> {
-        unimplemented!()
+        self.loader.load(handle, wasm).await
     }
 
     /// Runs one attempt on a guest thread. Dropping the future stops the guest within an epoch.
+    ///
+    /// It is [`Stopped`] if the host says so, or if this node has no memory to map for the guest.
     pub async fn run(
         &self,
-        _module: &Module,
-        _spec: Arc<Spec>,
-        _host: Arc<dyn Host>,
+        module: &Module,
+        spec: Arc<Spec>,
+        host: Arc<dyn Host>,
     ) -> Result<Outcome, Stopped> {
-        unimplemented!()
+        let attempt = Attempt::new(module.clone(), spec, host);
+        let place = self.places.clone().acquire_owned().await.map_err(|_| Stopped)?;
+        self.threads.spawn(attempt.run(place)).await
     }
-}
-
-/// The body of the compiler's process. `args` are those that follow [`Config::compiler`].
-pub fn compile_main(_args: impl IntoIterator<Item = OsString>) -> ExitCode {
-    unimplemented!()
 }

@@ -42,9 +42,9 @@ pub(crate) fn task(settings: TokenStream, function: TokenStream) -> Result<Token
         false => (quote!((#(#names,)*)), quote!((#(#shapes,)*))),
     };
     let (value, into_result) = returns(&sig.output);
-    // The body keeps the function's name, for backtraces. It is a method so that the name, used
-    // inside the body, still means the function that makes a `Call`.
-    let body = quote_spanned!(sig.span()=> KilnTask::#ident(#(#names),*).await);
+    // The body is a method so that its name, used inside it, still means the function that makes a
+    // `Call`. It is polled through a frame of the same name, which stays in backtraces.
+    let body = quote_spanned!(sig.span()=> KilnBody::#ident(#(#names),*));
     let lints = attrs.iter().filter(|attr| !attr.path().is_ident("doc"));
     Ok(quote! {
         #(#attrs)*
@@ -58,16 +58,27 @@ pub(crate) fn task(settings: TokenStream, function: TokenStream) -> Result<Token
             #[allow(dead_code)]
             static MANIFEST: [u8; #line_len] = *#line;
 
-            struct KilnTask;
-            impl KilnTask {
+            struct KilnBody;
+            impl KilnBody {
                 #(#lints)*
                 #sig #block
+            }
+
+            struct KilnTask;
+            impl KilnTask {
+                #[inline(never)]
+                fn #ident<T>(poll: impl ::std::ops::FnOnce() -> T) -> T {
+                    poll()
+                }
             }
 
             ::kiln::__private::inventory::submit!(::kiln::__private::Entrypoint {
                 name: #name,
                 start: |args| ::kiln::__private::enter(args, |#tuple: #tuple_shape| async move {
-                    #into_result(#body)
+                    let mut body = ::std::pin::pin!(#body);
+                    #into_result(::std::future::poll_fn(|context| {
+                        KilnTask::#ident(|| ::std::future::Future::poll(body.as_mut(), context))
+                    }).await)
                 }),
             });
         };

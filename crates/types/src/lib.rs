@@ -14,4 +14,4 @@ pub use manifest::{Entrypoint, Manifest, Param};
 pub use node::{NodeInfo, NodeRef};
 pub use object::{Handle, Home, Kind, MAX_INLINE_BYTES, Object, PackId, Receipt};
 pub use outcome::{Failure, FailureKind, Outcome, Publication, Refusal};
-pub use spec::{Limits, MAX_PAYLOAD_BYTES, Options, Payload, Read, Spec};
+pub use spec::{HANDLE_BYTES, Limits, MAX_PAYLOAD_BYTES, Options, Payload, Read, Spec};

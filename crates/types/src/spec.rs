@@ -11,7 +11,7 @@ use crate::{Cap, Caps, Home, Object, Refusal, SpecHash, TaskId};
 pub const MAX_PAYLOAD_BYTES: usize = 64 * 1024;
 
 /// What one entry of a payload's tables counts for.
-const HANDLE_BYTES: usize = 48;
+pub const HANDLE_BYTES: usize = 48;
 
 /// What crosses a task's boundary: a small value, and the handles that it mentions.
 ///

@@ -1,0 +1,131 @@
+//! Where a guest is held, timed and stopped: before its first instruction, at every epoch and at
+//! every host call.
+
+use std::{
+    future::{pending, poll_fn},
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+    },
+    task::Poll,
+    time::{Duration, Instant},
+};
+
+use kiln_types::{Failure, FailureKind};
+use rustix::time::{ClockId, clock_gettime};
+use wasmtime::{Result, UpdateDeadline};
+
+use crate::{Host, Stopped};
+
+/// Its atomics are touched by one thread at a time; they only make it shareable.
+pub(super) struct Gate {
+    host: Arc<dyn Host>,
+    time_limit: Duration,
+    started: OnceLock<Instant>,
+    stopped: AtomicBool,
+    /// Processor time, up to the beginning of the present poll.
+    used_ns: AtomicU64,
+    /// The thread's own clock at that moment.
+    poll_began_ns: AtomicU64,
+}
+
+impl Gate {
+    pub(super) fn new(host: Arc<dyn Host>, time_limit: Duration) -> Self {
+        Self {
+            host,
+            time_limit,
+            started: OnceLock::new(),
+            stopped: AtomicBool::new(false),
+            used_ns: AtomicU64::new(0),
+            poll_began_ns: AtomicU64::new(0),
+        }
+    }
+
+    /// Returns when the guest may carry on.
+    pub(super) async fn pass(&self) -> Result<()> {
+        self.ask_host().await?;
+        self.time_left()?;
+        Ok(())
+    }
+
+    async fn ask_host(&self) -> Result<(), Stopped> {
+        if self.has_started() {
+            return self.host.checkpoint().await;
+        }
+        self.host.start().await?;
+        self.started.get_or_init(Instant::now);
+        Ok(())
+    }
+
+    /// A store begins with its deadline passed, and every function checks the epoch on entry. So
+    /// this is also what runs just before the guest's first instruction, wherever that is.
+    pub(super) fn on_epoch(self: Arc<Self>) -> Result<UpdateDeadline> {
+        if self.has_started() {
+            self.time_left()?;
+        }
+        let pause = async move {
+            if self.has_started() {
+                yield_to_other_guests().await;
+            }
+            if self.ask_host().await.is_err() {
+                // This future cannot fail. The attempt sees the mark, and drops the guest.
+                self.stopped.store(true, Relaxed);
+                pending::<()>().await;
+            }
+        };
+        Ok(UpdateDeadline::YieldCustom(1, Box::pin(pause)))
+    }
+
+    pub(super) fn has_started(&self) -> bool {
+        self.started.get().is_some()
+    }
+
+    pub(super) fn is_stopped(&self) -> bool {
+        self.stopped.load(Relaxed)
+    }
+
+    pub(super) fn since_start(&self) -> Duration {
+        self.started.get().map(Instant::elapsed).unwrap_or_default()
+    }
+
+    pub(super) fn time_left(&self) -> Result<Duration, Failure> {
+        self.time_limit.checked_sub(self.host.slot_time()).ok_or_else(|| self.out_of_time())
+    }
+
+    pub(super) fn out_of_time(&self) -> Failure {
+        let limit = self.time_limit;
+        let message = format!("the task ran for over {limit:?}; do less in it, or raise `time`");
+        Failure::new(FailureKind::TimeLimit, message)
+    }
+
+    /// Counts the processor time of one poll as the guest's.
+    pub(super) fn metered<T>(&self, poll: impl FnOnce() -> T) -> T {
+        self.poll_began_ns.store(thread_time_ns(), Relaxed);
+        let result = poll();
+        self.used_ns.store(self.processor_ns(), Relaxed);
+        result
+    }
+
+    /// Meaningful only inside [`metered`](Self::metered).
+    pub(super) fn processor_ns(&self) -> u64 {
+        self.used_ns.load(Relaxed)
+            + thread_time_ns().saturating_sub(self.poll_began_ns.load(Relaxed))
+    }
+}
+
+fn thread_time_ns() -> u64 {
+    let time = clock_gettime(ClockId::ThreadCPUTime);
+    time.tv_sec as u64 * 1_000_000_000 + time.tv_nsec as u64
+}
+
+async fn yield_to_other_guests() {
+    let mut has_yielded = false;
+    poll_fn(|context| {
+        if std::mem::replace(&mut has_yielded, true) {
+            return Poll::Ready(());
+        }
+        context.waker().wake_by_ref();
+        Poll::Pending
+    })
+    .await;
+}

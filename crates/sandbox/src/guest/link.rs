@@ -1,0 +1,90 @@
+//! Every host call, and the capability that it needs.
+
+use kiln_types::{Cap, Failure, FailureKind};
+use wasmtime::{
+    Result, StoreContextMut,
+    component::{Component, ComponentExportIndex, InstancePre, Linker, LinkerInstance},
+    format_err,
+};
+
+use super::{Guest, wit};
+
+pub(crate) const HOST_INTERFACE: &str = "kiln:task/host@0.1.0";
+
+/// A component with its imports resolved.
+pub(crate) struct Linked {
+    pub(super) instance: InstancePre<Guest>,
+    pub(super) run: ComponentExportIndex,
+}
+
+impl Linked {
+    pub(crate) fn new(component: &Component) -> Result<Self> {
+        let mut linker = Linker::new(component.engine());
+        define(&mut linker.instance(HOST_INTERFACE)?)?;
+        let run = component.get_export_index(None, "run");
+        let run = run.ok_or_else(|| format_err!("it does not export `run`"))?;
+        Ok(Self { instance: linker.instantiate_pre(component)?, run })
+    }
+}
+
+/// Links each call to the method of [`Guest`] that has its name. A call that `waits` passes the
+/// gate on its way out as well, since the lease may have lapsed meanwhile.
+macro_rules! calls {
+    ($linker:ident: $($cap:expr => $call:ident($($arg:ident: $type:ty),*) $($waits:ident)? $(-> $reply:ident)?;)*) => {$(
+        $linker.func_wrap_async(
+            &stringify!($call).replace('_', "-"),
+            |mut store: StoreContextMut<Guest>, ($($arg,)*): ($($type,)*)| Box::new(async move {
+                let guest = store.data_mut();
+                guest.gate.pass().await?;
+                guest.require($cap, stringify!($call))?;
+                $(let $reply =)? guest.$call($($arg),*).await?;
+                $(let $waits = guest.gate.pass(); $waits.await?;)?
+                Ok(($($reply,)?))
+            }),
+        )?;
+    )*};
+}
+
+fn define(linker: &mut LinkerInstance<Guest>) -> Result<()> {
+    use Cap::{Clock, Join, Log, Publish, Read, Spawn, Write};
+    calls! { linker:
+        Some(Spawn) => spawn(child: wit::Child) waits -> reply;
+        Some(Join) => watch(task: u32);
+        None => wait(timeout_ns: Option<u64>) waits -> reply;
+        Some(Spawn) => cancel(task: u32) waits;
+        None => describe(object: u32) -> reply;
+        Some(Read) => read(blob: u32, start: u64, end: u64) waits -> reply;
+        Some(Read) => prefetch(blob: u32, start: u64, end: u64);
+        Some(Read) => lookup(tree: u32, path: String) waits -> reply;
+        Some(Read) => entries(tree: u32, after: Option<String>) waits -> reply;
+        Some(Write) => create() waits -> reply;
+        Some(Write) => write(writer: u32, bytes: Vec<u8>) waits -> reply;
+        Some(Write) => finish(writer: u32) waits -> reply;
+        Some(Write) => discard(writer: u32);
+        Some(Write) => make_tree(entries: Vec<wit::Entry>) waits -> reply;
+        Some(Publish) => publish(name: String, object: u32) -> reply;
+        Some(Log) => log(line: String);
+        Some(Clock) => monotonic_ns() -> reply;
+        Some(Clock) => processor_ns() -> reply;
+        Some(Clock) => sleep(duration_ns: u64) waits;
+        None => panic(message: String);
+    }
+    Ok(())
+}
+
+impl Guest {
+    /// Capabilities are denied unless declared.
+    pub(super) fn require(&self, cap: Option<Cap>, call: &str) -> Result<(), Failure> {
+        match cap.filter(|&cap| !self.spec.caps.allows(cap)) {
+            None => Ok(()),
+            Some(cap) => Err(Failure::new(
+                FailureKind::Denied(cap),
+                format!(
+                    "`{}` called `{call}`, which needs the `{cap}` capability; \
+                     add it to the task's `caps(..)`",
+                    self.spec.entrypoint
+                ),
+            )),
+        }
+    }
+}

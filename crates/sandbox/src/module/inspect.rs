@@ -1,0 +1,116 @@
+//! Decides, without compiling it, whether a module can run here, and if not says why.
+
+use std::sync::LazyLock;
+
+use kiln_types::{Manifest, Refusal};
+use wasmparser::{Parser, Payload, Validator};
+use wit_parser::{Resolve, WorldId};
+
+use super::{bad_module, manifest};
+use crate::{
+    MAX_MEMORY_BYTES, MAX_MODULE_BYTES,
+    engine::{FEATURES, MAX_TABLE_ELEMENTS, MAX_TABLES},
+    guest::HOST_INTERFACE,
+};
+
+static WORLD: LazyLock<(Resolve, WorldId)> = LazyLock::new(|| {
+    let mut resolve = Resolve::new();
+    let package = resolve.push_str("kiln.wit", include_str!("../../../../wit/kiln.wit"));
+    let world = package.and_then(|package| resolve.select_world(&[package], Some("module")));
+    (resolve, world.expect("the bindings were generated from the same file"))
+});
+
+pub(crate) fn inspect(wasm: &[u8]) -> Result<Manifest, Refusal> {
+    check_size(wasm.len() as u64)?;
+    if Parser::is_core_wasm(wasm) {
+        return Err(bad_module("it is a core WebAssembly module, not a component"));
+    }
+    if !Parser::is_component(wasm) {
+        return Err(bad_module("it is not a WebAssembly component"));
+    }
+    let malformed = |error| bad_module(format!("it is malformed: {error}"));
+    Validator::new_with_features(FEATURES).validate_all(wasm).map_err(malformed)?;
+    let survey = Survey::of(wasm).map_err(malformed)?;
+    survey.check()?;
+    let (resolve, world) = &*WORLD;
+    wit_component::targets(resolve, *world, wasm).map_err(|error| {
+        // The first line names a wrapper that the check makes, and the last an offset in it.
+        let cause = error.root_cause().to_string();
+        let cause = cause.split(" (at offset").next().unwrap_or_default();
+        let cause: Vec<_> = cause.lines().skip(1).collect();
+        bad_module(format!("it does not fit {HOST_INTERFACE}: {}", cause.join(": ")))
+    })?;
+    manifest::parse(&survey.entrypoints)
+}
+
+pub(super) fn check_size(size_bytes: u64) -> Result<(), Refusal> {
+    match size_bytes > MAX_MODULE_BYTES {
+        true => Err(bad_module(format!("it is over {} MiB", MAX_MODULE_BYTES >> 20))),
+        false => Ok(()),
+    }
+}
+
+/// What one pass over a valid component finds.
+#[derive(Default)]
+struct Survey<'a> {
+    interfaces: Vec<&'a str>,
+    memory_pages: Vec<u64>,
+    table_lens: Vec<u64>,
+    entrypoints: Vec<u8>,
+}
+
+impl<'a> Survey<'a> {
+    fn of(wasm: &'a [u8]) -> wasmparser::Result<Self> {
+        let mut survey = Self::default();
+        let mut depth = 0;
+        for payload in Parser::new(0).parse_all(wasm) {
+            match payload? {
+                Payload::Version { .. } => depth += 1,
+                Payload::End(_) => depth -= 1,
+                Payload::ComponentImportSection(imports) if depth == 1 => {
+                    for import in imports {
+                        let import = import?;
+                        if !matches!(import.ty, wasmparser::ComponentTypeRef::Type(_)) {
+                            survey.interfaces.push(import.name.name);
+                        }
+                    }
+                }
+                Payload::MemorySection(memories) => {
+                    for memory in memories {
+                        survey.memory_pages.push(memory?.initial);
+                    }
+                }
+                Payload::TableSection(tables) => {
+                    for table in tables {
+                        survey.table_lens.push(table?.ty.initial);
+                    }
+                }
+                Payload::CustomSection(section) if section.name() == manifest::SECTION => {
+                    survey.entrypoints.extend(section.data());
+                }
+                _ => {}
+            }
+        }
+        Ok(survey)
+    }
+
+    fn check(&self) -> Result<(), Refusal> {
+        if let Some(unknown) = self.interfaces.iter().find(|&&name| name != HOST_INTERFACE) {
+            return Err(bad_module(format!(
+                "it imports `{unknown}`, and this cluster offers only `{HOST_INTERFACE}`"
+            )));
+        }
+        let is_huge = |&pages: &u64| pages > MAX_MEMORY_BYTES >> 16;
+        if self.memory_pages.len() > 1 || self.memory_pages.iter().any(is_huge) {
+            let limit = MAX_MEMORY_BYTES >> 20;
+            return Err(bad_module(format!("it may have only one memory, of up to {limit} MiB")));
+        }
+        let is_long = |&len: &u64| len > MAX_TABLE_ELEMENTS as u64;
+        if self.table_lens.len() > MAX_TABLES as usize || self.table_lens.iter().any(is_long) {
+            return Err(bad_module(format!(
+                "it may have only {MAX_TABLES} tables, of up to {MAX_TABLE_ELEMENTS} elements"
+            )));
+        }
+        Ok(())
+    }
+}

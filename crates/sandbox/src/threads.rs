@@ -1,0 +1,90 @@
+//! The threads that guests run on: one first-come queue, served by as few threads as will do.
+//!
+//! A Tokio runtime would start all its threads at once, and 1,000 nodes share a machine.
+
+use std::{collections::VecDeque, sync::Arc, thread, time::Duration};
+
+use async_task::{Runnable, ScheduleInfo, Task, WithInfo};
+use parking_lot::{Condvar, Mutex, MutexGuard};
+use rustix::process::{getpriority_process, setpriority_process};
+
+const IDLE_BEFORE_EXIT: Duration = Duration::from_secs(30);
+/// Against one spinning guest, a thread that keeps leases gets nine tenths of a core.
+const NICENESS: i32 = 10;
+
+pub(crate) struct Threads {
+    max_count: usize,
+    priority: i32,
+    state: Mutex<State>,
+    has_work: Condvar,
+}
+
+#[derive(Default)]
+struct State {
+    /// Holds each guest at most once, so `max_guests` bounds it.
+    ready: VecDeque<Runnable>,
+    count: usize,
+    busy_count: usize,
+}
+
+impl Threads {
+    pub(crate) fn new(max_count: usize) -> Arc<Self> {
+        Arc::new(Self {
+            max_count: max_count.max(1),
+            priority: getpriority_process(None).unwrap_or(0) + NICENESS,
+            state: Mutex::default(),
+            has_work: Condvar::new(),
+        })
+    }
+
+    /// Dropping the task drops the future, on one of these threads, as soon as it has yielded.
+    pub(crate) fn spawn<T: Send + 'static>(
+        self: &Arc<Self>,
+        future: impl Future<Output = T> + Send + 'static,
+    ) -> Task<T> {
+        let threads = self.clone();
+        let schedule = WithInfo(move |runnable, info| threads.schedule(runnable, info));
+        let builder = async_task::Builder::new().propagate_panic(true);
+        let (runnable, task) = builder.spawn(|()| future, schedule);
+        runnable.schedule();
+        task
+    }
+
+    fn schedule(self: &Arc<Self>, runnable: Runnable, info: ScheduleInfo) {
+        let mut state = self.state.lock();
+        state.ready.push_back(runnable);
+        // A guest that has just yielded leaves its own thread free.
+        if info.woken_while_running {
+            return;
+        }
+        let is_short = state.ready.len() > state.count - state.busy_count;
+        if is_short && state.count < self.max_count {
+            let threads = self.clone();
+            match thread::Builder::new().name("kiln-guest".into()).spawn(move || threads.serve()) {
+                Ok(_) => state.count += 1,
+                Err(error) => tracing::error!(%error, "cannot start a thread for guests"),
+            }
+        }
+        drop(state);
+        self.has_work.notify_one();
+    }
+
+    fn serve(&self) {
+        if let Err(error) = setpriority_process(Some(rustix::thread::gettid()), self.priority) {
+            tracing::warn!(%error, "cannot lower the priority of guests");
+        }
+        let mut state = self.state.lock();
+        loop {
+            while let Some(runnable) = state.ready.pop_front() {
+                state.busy_count += 1;
+                MutexGuard::unlocked(&mut state, || runnable.run());
+                state.busy_count -= 1;
+            }
+            let timed_out = self.has_work.wait_for(&mut state, IDLE_BEFORE_EXIT).timed_out();
+            if timed_out && state.ready.is_empty() {
+                state.count -= 1;
+                return;
+            }
+        }
+    }
+}

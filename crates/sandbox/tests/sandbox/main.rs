@@ -1,0 +1,9 @@
+//! Runs real guests against a fake node.
+#![allow(clippy::unwrap_used, reason = "tests")]
+
+mod authority;
+mod data;
+mod fake;
+mod hostile;
+mod preemption;
+mod tasks;
