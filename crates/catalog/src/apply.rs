@@ -4,8 +4,8 @@ use kiln_types::{Handle, NodeRef, PackId};
 
 use crate::{Added, Catalog, Command, Holder, Pin, Reply, state::Entry};
 
-/// Restarts leave stale holders behind, until repair prunes them or they pass this bound.
-const MAX_HOLDERS: usize = 16;
+/// Restarts leave stale holders behind, up to this bound.
+const MAX_HOLDERS: usize = 12;
 
 /// How many of the collector's periods a collected pack is remembered for.
 const COLLECTED_PERIODS: u64 = 5;
@@ -29,7 +29,6 @@ impl Catalog {
                 return Reply::Packs(packs);
             }
             Command::Withdraw { pack, holder } => self.withdraw(pack, holder),
-            Command::Prune(holders) => holders.into_iter().for_each(|it| self.prune(it)),
             Command::Unname { handle, pack } => self.unname(handle, pack),
             Command::Pin(pin) => self.pin(pin),
             Command::Unpin(handle) => drop(self.pins.remove(&handle)),
@@ -57,12 +56,6 @@ impl Catalog {
     fn withdraw(&mut self, pack: PackId, node: NodeRef) {
         let holders = self.packs.get_mut(&pack).into_iter().flat_map(|entry| &mut entry.holders);
         holders.filter(|holder| holder.node == node).for_each(|holder| holder.sound = false);
-    }
-
-    fn prune(&mut self, (pack, node): (PackId, NodeRef)) {
-        if let Some(entry) = self.packs.get_mut(&pack) {
-            entry.holders.retain(|holder| holder.node != node);
-        }
     }
 
     fn hold(&mut self, mut packs: Vec<PackId>) -> Reply {

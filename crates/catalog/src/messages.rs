@@ -65,8 +65,6 @@ pub enum Command {
     Add(Vec<Added>),
     /// Says that `holder`'s copy is damaged.
     Withdraw { pack: PackId, holder: NodeRef },
-    /// Forgets holders that have been replaced.
-    Prune(Vec<(PackId, NodeRef)>),
     /// Keeps packs, and all that they refer to, for a while. Replies with [`Reply::Held`].
     Hold(Vec<PackId>),
     /// Makes objects findable by handle, and holds their packs. Replies with [`Reply::Held`].
@@ -112,7 +110,7 @@ pub enum Query {
     /// Where a pack is, and then as many as fit of those that it refers to, since a reader will
     /// want them next. Gives [`Answer::Locations`].
     Locate(PackId),
-    /// The packs that hold an object's root. Gives [`Answer::Locations`].
+    /// The packs that hold an object's root, last held first. Gives [`Answer::Locations`].
     Named(Handle),
     /// The packs that have any of these hooks. Gives [`Answer::Locations`].
     Hooked(Vec<u64>),

@@ -1,6 +1,7 @@
 //! Answers queries. Each does a bounded amount of work, since it runs beside the shard's leases.
 
 use std::{
+    cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
     ops::Bound,
 };
@@ -23,11 +24,15 @@ impl Catalog {
                 let refs = self.packs.get(&pack).into_iter().flat_map(|entry| &entry.refs);
                 self.locations([pack].into_iter().chain(refs.copied()))
             }
-            Query::Named(handle) => self.locations(matches(&self.names, handle)),
+            Query::Named(handle) => {
+                let mut packs: Vec<_> = matches(&self.names, handle).take(PAGE_LEN).collect();
+                packs.sort_by_key(|pack| Reverse(self.packs.get(pack).map(|it| it.held_ms)));
+                self.locations(packs.into_iter().take(MAX_MATCHES))
+            }
             Query::Hooked(hooks) => {
                 let hooks = hooks.into_iter().take(8 * PAGE_LEN);
                 let packs: BTreeSet<_> =
-                    hooks.flat_map(|hook| matches(&self.hooks, hook)).collect();
+                    hooks.flat_map(|hook| matches(&self.hooks, hook).take(MAX_MATCHES)).collect();
                 self.locations(packs.into_iter())
             }
             Query::Scan { after } => self.scan(after),
@@ -83,5 +88,5 @@ fn page<K: Ord, V>(map: &BTreeMap<K, V>, after: Option<K>) -> impl Iterator<Item
 
 fn matches<K: Ord + Copy>(index: &BTreeSet<(K, PackId)>, key: K) -> impl Iterator<Item = PackId> {
     let all = (key, PackId([0; 16]))..=(key, PackId([0xff; 16]));
-    index.range(all).take(MAX_MATCHES).map(|&(_, pack)| pack)
+    index.range(all).map(|&(_, pack)| pack)
 }

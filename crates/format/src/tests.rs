@@ -1,0 +1,200 @@
+//! The format's fixed points, and seeded fuzzing of all that it decodes.
+
+use std::collections::BTreeMap;
+
+use kiln_types::{Handle, Kind, PackId};
+use rand::{Rng, SeedableRng, rngs::StdRng};
+
+use crate::*;
+
+fn stream(len_bytes: usize) -> Vec<u8> {
+    let mut bytes = vec![0; len_bytes];
+    blake3::Hasher::new().finalize_xof().fill(&mut bytes);
+    bytes
+}
+
+fn packer(seed: u8) -> Packer {
+    Packer::new(PackId([seed; 16]), 2)
+}
+
+fn write_blob(packer: &mut Packer, bytes: &[u8], piece_bytes: usize) -> Link {
+    let (mut chunker, mut blob) = (Chunker::default(), BlobBuilder::default());
+    let mut chunks: Vec<_> = bytes.chunks(piece_bytes).flat_map(|it| chunker.push(it)).collect();
+    chunks.extend(chunker.finish());
+    chunks.into_iter().for_each(|bytes| blob.push(packer, &Chunk::new(bytes)).unwrap());
+    blob.finish(packer).unwrap()
+}
+
+fn write_tree(packer: &mut Packer, file_count: usize) -> Link {
+    let mut tree = TreeBuilder::default();
+    for index in 0..file_count {
+        let file = write_blob(packer, &(index as u64).to_le_bytes(), 8);
+        tree.push(packer, format!("file-{index:06}"), file, index % 2 == 0).unwrap();
+    }
+    tree.push_symlink(packer, "link".into(), "../away".into()).unwrap();
+    tree.finish(packer).unwrap()
+}
+
+fn sealed(mut packer: Packer) -> BTreeMap<PackId, Pack> {
+    packer.flush();
+    let packs = packer.take_sealed().into_iter().inspect(|pack| pack.verify().unwrap());
+    packs.map(|pack| (pack.manifest.id, pack)).collect()
+}
+
+fn read(packs: &BTreeMap<PackId, Pack>, link: Link) -> Vec<u8> {
+    let record = packs[&link.pack].record(&link.part.hash).unwrap();
+    if link.record_kind() == RecordKind::Chunk {
+        return record.into();
+    }
+    let linked = Linked::decode(&link.part.hash, &record).unwrap();
+    link.admit(&linked).unwrap();
+    linked.children().flat_map(|child| read(packs, child)).collect()
+}
+
+#[test]
+fn handles_never_change() {
+    let mut packer = packer(0);
+    let roots = [write_blob(&mut packer, &stream(5 << 20), 1 << 20), write_tree(&mut packer, 100)];
+    assert_eq!(
+        roots.map(|root| root.handle().to_string()),
+        [
+            "blob-978d41bbe525a6c342da466579e81f83734a97e67aa30872a61dba1c29e1e5da-5242880",
+            "tree-cc321d80d35f3e7bd2f312ad5b2a0a2b0029106e1e6ce83b1284d4b04c8a7701-800"
+        ]
+    );
+}
+
+#[test]
+fn a_handle_depends_on_the_bytes_alone_and_reads_back() {
+    for len_bytes in [0, 1, MAX_CHUNK_BYTES, MAX_CHUNK_BYTES + 1, 3 << 20, 40 << 20] {
+        for bytes in [stream(len_bytes), vec![0; len_bytes]] {
+            let (mut one, mut other) = (packer(1), packer(2));
+            let root = write_blob(&mut one, &bytes, 1000);
+            assert_eq!(root.handle(), write_blob(&mut other, &bytes, usize::MAX).handle());
+            assert!(read(&sealed(one), Link::root(root.handle(), root.pack)) == bytes);
+        }
+    }
+}
+
+#[test]
+fn an_insert_stores_little_that_is_new() {
+    let mut bytes = stream(40 << 20);
+    let (mut first, mut second) = (packer(1), packer(2));
+    write_blob(&mut first, &bytes, 1 << 20);
+    let mut packs = sealed(first);
+    packs.values().for_each(|pack| second.reuse(&pack.manifest));
+    bytes.insert(11 << 20, 7);
+    let root = write_blob(&mut second, &bytes, 1 << 20);
+    let new = sealed(second);
+    assert!(new.values().map(|pack| pack.data.len()).sum::<usize>() < 300 << 10);
+    packs.extend(new);
+    assert!(read(&packs, root) == bytes);
+}
+
+#[test]
+fn a_large_folder_is_many_small_nodes_in_packs_without_a_cycle() {
+    let mut packer = packer(1);
+    let root = write_tree(&mut packer, 60_000);
+    let mut packs = sealed(packer);
+    assert_eq!(read(&packs, root), (0..60_000).flat_map(u64::to_le_bytes).collect::<Vec<_>>());
+    assert!(packs.values().flat_map(|pack| &pack.manifest.slots).all(|slot| slot.len_bytes < 4096));
+    while !packs.is_empty() {
+        let is_referred_to = |id| packs.values().any(|pack| pack.manifest.refs.contains(id));
+        let free = *packs.keys().find(|&id| !is_referred_to(id)).unwrap();
+        packs.remove(&free);
+    }
+}
+
+#[test]
+fn no_object_can_pass_for_another() {
+    let mut packer = packer(1);
+    let root = write_tree(&mut packer, 3);
+    let record = sealed(packer)[&root.pack].record(&root.part.hash).unwrap();
+    let linked = Linked::decode(&root.part.hash, &record).unwrap();
+    assert!((0..=record.len()).all(|end| chunk_hash(&record[..end]) != root.part.hash));
+    let handle = root.handle();
+    for forged in [Handle { kind: Kind::Blob, ..handle }, Handle { len_bytes: 1, ..handle }] {
+        assert!(Link::root(forged, root.pack).admit(&linked).is_err());
+    }
+}
+
+#[test]
+fn names_that_could_leave_a_folder_are_refused_when_written_and_when_read() {
+    for name in ["", ".", "..", "a/b", "/etc", "a\0", &"n".repeat(256)] {
+        assert!(
+            TreeBuilder::default().push_symlink(&mut packer(1), name.into(), "x".into()).is_err()
+        );
+        let node =
+            Node::Leaf(vec![Listed { name: name.into(), target: Target::Symlink("x".into()) }]);
+        let encoded = Linked { node, packs: vec![PackId([0; 16])] }.encode();
+        assert!(matches!(
+            Linked::decode(&encoded.hash, &encoded.record),
+            Err(FormatError::BadName(_))
+        ));
+    }
+}
+
+fn mutate(rng: &mut StdRng, bytes: &[u8]) -> Vec<u8> {
+    let mut bytes = bytes.to_vec();
+    for _ in 0..rng.random_range(1..4) {
+        // Counts and kinds are near the start.
+        let reach = if rng.random() { bytes.len() } else { bytes.len().min(48) };
+        let at = rng.random_range(0..=reach);
+        match rng.random_range(0..8) {
+            0 => bytes.truncate(at),
+            1 => drop(bytes.splice(at..at, [0xff; 9])),
+            2 => bytes.insert(at, rng.random()),
+            _ => bytes.iter_mut().skip(at).take(1).for_each(|byte| *byte = rng.random()),
+        }
+    }
+    bytes
+}
+
+/// `KILN_FUZZ_ROUNDS` makes for a longer run.
+fn fuzz_rounds() -> std::ops::Range<u64> {
+    0..std::env::var("KILN_FUZZ_ROUNDS").map_or(20_000, |text| text.parse().unwrap())
+}
+
+#[test]
+fn a_mutated_node_is_refused_under_its_old_hash_and_harmless_under_its_own() {
+    let mut packer = packer(1);
+    write_blob(&mut packer, &stream(3 << 20), 1 << 20);
+    write_tree(&mut packer, 200);
+    let packs = sealed(packer);
+    let slots =
+        packs.values().flat_map(|pack| pack.manifest.slots.iter().map(move |it| (pack, it)));
+    let nodes: Vec<_> = slots.filter(|(_, slot)| slot.kind() == RecordKind::Node).collect();
+    let mut admitted = 0;
+    for seed in fuzz_rounds() {
+        let (pack, slot) = nodes[seed as usize % nodes.len()];
+        let record = &pack.data[slot.range()];
+        let mutated = mutate(&mut StdRng::seed_from_u64(seed), record);
+        assert_eq!(slot.verifies(&mutated), mutated == record, "seed {seed}");
+
+        let Ok(node) = postcard::from_bytes::<Node>(&mutated) else { continue };
+        let encoded = Linked { packs: vec![pack.manifest.id; node.fan_out()], node }.encode();
+        let Ok(linked) = Linked::decode(&encoded.hash, &encoded.record) else { continue };
+        let descends = |link: Link| link.shape.level < Some(linked.node().level());
+        assert!(linked.children().all(descends), "seed {seed}");
+        admitted += 1;
+    }
+    assert!(admitted > 1000, "the mutations hardly reach past the decoder");
+}
+
+#[test]
+fn a_mutated_pack_that_verifies_gives_only_true_records() {
+    let mut packer = packer(1);
+    write_tree(&mut packer, 5);
+    let encoded = postcard::to_stdvec(sealed(packer).values().next().unwrap()).unwrap();
+    for seed in fuzz_rounds() {
+        let mutated = mutate(&mut StdRng::seed_from_u64(seed), &encoded);
+        let Ok(pack) = postcard::from_bytes::<Pack>(&mutated) else { continue };
+        let is_verified = pack.verify().is_ok();
+        pack.manifest.hooks();
+        for slot in &pack.manifest.slots {
+            let is_true =
+                pack.record(&slot.hash).is_some_and(|it| slot.kind().verifies(&slot.hash, &it));
+            assert!(is_true || !is_verified, "seed {seed}");
+        }
+    }
+}

@@ -1,0 +1,61 @@
+//! Which nodes an upload's packs go to.
+//!
+//! Two copies lie in long stripes, each overlapping the next by half, so any range as long as half
+//! a stripe is whole on one node. The third is scattered pack by pack, and readers prefer it.
+
+use std::collections::HashMap;
+
+use kiln_catalog::{Census, Holder};
+use kiln_types::{NodeInfo, NodeRef, PackId};
+
+use crate::cluster::ranked;
+
+const HALF_STRIPE_BYTES: u64 = 64 << 20;
+
+pub(super) struct Layout {
+    /// The nodes that are up, with neighbours on different machines as far as can be.
+    ring: Vec<NodeInfo>,
+    census: Census,
+    /// How many holders make a pack durable.
+    pub least: usize,
+}
+
+impl Layout {
+    pub fn new(seed: PackId, roster: Vec<(NodeInfo, bool)>) -> Self {
+        let least = if roster.len() == 1 { 1 } else { 2 };
+        let up: Vec<_> = roster.into_iter().filter_map(|(info, up)| up.then_some(info)).collect();
+        // Each machine's place in the order, and how many of its nodes have been seen.
+        let mut machines = HashMap::new();
+        let mut ring = Vec::new();
+        for info in ranked(seed, &up) {
+            let next = machines.len();
+            let (place, seen_count) = machines.entry(&info.machine).or_insert((next, 0));
+            *seen_count += 1;
+            ring.push(((*seen_count, *place), info.clone()));
+        }
+        ring.sort_by_key(|(order, _)| *order);
+        Self {
+            ring: ring.into_iter().map(|(_, info)| info).collect(),
+            census: Census::of(&up),
+            least,
+        }
+    }
+
+    /// Whether these holders are enough, and on enough machines.
+    pub fn is_durable(&self, holders: &[NodeRef]) -> bool {
+        let holders = holders.iter().map(|&node| Holder { node, sound: true });
+        let holders: Vec<_> = holders.filter(|holder| self.census.counts(holder)).collect();
+        holders.len() >= self.least && self.census.satisfies(&holders, self.least as u8)
+    }
+
+    /// Every node, best first, for the pack that lies `offset_bytes` into the upload.
+    pub fn targets(&self, pack: PackId, offset_bytes: u64) -> Vec<&NodeInfo> {
+        let first = (offset_bytes / HALF_STRIPE_BYTES) as usize % self.ring.len().max(1);
+        let mut targets: Vec<_> =
+            self.ring.iter().cycle().skip(first).take(self.ring.len().min(2)).collect();
+        let mut rest = ranked(pack, &self.ring);
+        rest.retain(|info| targets.iter().all(|striped| striped.node != info.node));
+        targets.extend(rest);
+        targets
+    }
+}

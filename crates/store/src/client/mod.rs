@@ -1,0 +1,93 @@
+//! Puts objects into a cluster, and gets them out, from a process that is not a node.
+
+mod get;
+mod layout;
+mod put;
+mod source;
+mod upload;
+
+use std::{ops::Deref, sync::Arc, time::Duration};
+
+use futures::future::try_join_all;
+use kiln_catalog::{Census, Command, Pin};
+use kiln_net::Network;
+use kiln_types::Handle;
+pub use put::{Progress, Stored};
+pub use source::Piece;
+
+use crate::{Reader, Shards, Tuning, cluster::Cluster, error::Result, read::Records};
+
+/// Uploads and pinned objects have this many holders, where there are that many nodes.
+const COPIES: u8 = 3;
+
+/// A cluster's objects. It dereferences to its [`Reader`], and must be used inside Tokio.
+#[derive(Clone)]
+pub struct Client {
+    reader: Reader,
+}
+
+impl Client {
+    /// A client that works on the current runtime.
+    pub fn new(network: Network, shards: Arc<dyn Shards>) -> Self {
+        Self::with_patience_ms(network, shards, 45_000)
+    }
+
+    /// A client that waits this long for holders or the catalog before it fails.
+    pub fn with_patience_ms(network: Network, shards: Arc<dyn Shards>, patience_ms: u64) -> Self {
+        let (runtime, tuning) =
+            (tokio::runtime::Handle::current(), Tuning { patience_ms, ..Tuning::default() });
+        let cluster = Cluster::new(network, shards, runtime, tuning, None);
+        Self { reader: Reader::new(Records::new(cluster, None)) }
+    }
+
+    /// Keeps an object for at least `duration`, or until it is unpinned. Returns false if the
+    /// cluster does not have it.
+    pub async fn pin(&self, handle: Handle, duration: Option<Duration>) -> Result<bool> {
+        if self.resolve(handle).await?.is_none() {
+            return Ok(false);
+        }
+        let left_ms = duration.map(|it| it.as_millis().try_into().unwrap_or(u64::MAX));
+        let (cluster, catalog) = (self.cluster(), &self.cluster().catalog);
+        catalog
+            .write(catalog.shard_of(&handle.hash), Command::Pin(Pin { handle, left_ms }))
+            .await?;
+        // However long that took, a hold taken after it leaves no gap.
+        let Some(pack) = cluster.hold_root(handle).await? else {
+            return Ok(handle.len_bytes == 0 && handle.kind == kiln_types::Kind::Blob);
+        };
+        catalog.raise(vec![pack], COPIES).await.map(|()| true)
+    }
+
+    /// Lets an object be collected, once no job refers to it. This also ends an upload's own pin.
+    pub async fn unpin(&self, handle: Handle) -> Result<()> {
+        let catalog = &self.cluster().catalog;
+        catalog.write(catalog.shard_of(&handle.hash), Command::Unpin(handle)).await.map(drop)
+    }
+
+    /// Every pin.
+    pub async fn pins(&self) -> Result<Vec<Pin>> {
+        let catalog = &self.cluster().catalog;
+        Ok(try_join_all(catalog.shards().map(|shard| catalog.pins(shard))).await?.concat())
+    }
+
+    /// How many packs have fewer copies than they should. New ones may, for a few seconds.
+    pub async fn count_short_packs(&self) -> Result<usize> {
+        let catalog = &self.cluster().catalog;
+        let census = Census::of(&catalog.nodes_up().await?);
+        let short =
+            try_join_all(catalog.shards().map(|it| catalog.shortfalls(it, &census))).await?;
+        Ok(short.iter().map(Vec::len).sum())
+    }
+}
+
+impl Deref for Client {
+    type Target = Reader;
+
+    fn deref(&self) -> &Reader {
+        &self.reader
+    }
+}
+
+fn local_error(path: &std::path::Path, error: impl std::fmt::Display) -> crate::StoreError {
+    crate::StoreError::Local(format!("{}: {error}", path.display()))
+}

@@ -1,0 +1,203 @@
+//! Uploads an object through a pipeline of bounded stages: cut, hash, find what the cluster has
+//! already, pack the rest, and ship it.
+
+use std::{
+    io::{self, Read},
+    path::Path,
+    sync::Arc,
+};
+
+use bytes::Bytes;
+use futures::{FutureExt, Stream, StreamExt, TryStreamExt, stream};
+use kiln_format::{BlobBuilder, Chunk, FormatError, Link, Packer, TreeBuilder};
+use kiln_types::{Home, Object};
+use tokio::task::{JoinHandle, spawn_blocking};
+
+use super::{
+    COPIES, Client, Piece,
+    source::{self, Batch, Mark, Step},
+    upload::Upload,
+};
+use crate::{Entry, Item, StoreError, error::Result};
+
+/// Each stage has at most this many batches of 8 MiB.
+const STAGE_BATCHES: usize = 4;
+const PACKS_AT_ONCE: usize = 24;
+
+/// How far an upload has got.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Progress {
+    /// Bytes of files that have been read and hashed.
+    pub read_bytes: u64,
+    /// Bytes that the cluster lacked and that are now durable, counted once for all their copies.
+    pub sent_bytes: u64,
+}
+
+/// A finished upload. It is durable, and pinned for a day.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Stored {
+    /// What was stored.
+    pub object: Object,
+    /// As in [`Progress`].
+    pub sent_bytes: u64,
+}
+
+impl Client {
+    /// Stores a file or a folder. If it is interrupted, doing it again sends only what is missing.
+    pub async fn put_path(&self, path: &Path, progress: impl Fn(Progress)) -> Result<Stored> {
+        self.put_items(source::walk(path.into()), progress).await
+    }
+
+    /// Stores all that `bytes` yields, as a blob.
+    pub async fn put_stream(
+        &self,
+        bytes: impl Read + Send + 'static,
+        progress: impl Fn(Progress),
+    ) -> Result<Stored> {
+        let file =
+            Piece::File { name: "the stream".into(), executable: false, bytes: Box::new(bytes) };
+        self.put_items([Ok(file)].into_iter(), progress).await
+    }
+
+    /// Stores a blob that is in memory.
+    pub async fn put_bytes(&self, bytes: Bytes) -> Result<Stored> {
+        self.put_stream(io::Cursor::new(bytes), |_| {}).await
+    }
+
+    /// Stores a folder of objects that `put` or `resolve` returned, in any order.
+    pub async fn put_tree(&self, mut entries: Vec<Entry>) -> Result<Stored> {
+        entries.sort_by(|a, b| a.name.cmp(&b.name));
+        let pieces = entries.into_iter().map(|Entry { name, item }| match item {
+            Item::File { object, executable } => Piece::Stored { name, executable, object },
+            Item::Folder(object) => Piece::Stored { name, executable: false, object },
+            Item::Symlink(to) => Piece::Symlink { name, to },
+        });
+        let start = [Piece::StartFolder { name: String::new() }].into_iter();
+        self.put_items(start.chain(pieces).chain([Piece::EndFolder]).map(Ok), |_| {}).await
+    }
+
+    /// Stores a blob or a tree that need not exist anywhere whole.
+    pub async fn put_items(
+        &self,
+        pieces: impl Iterator<Item = io::Result<Piece>> + Send + 'static,
+        report: impl Fn(Progress),
+    ) -> Result<Stored> {
+        let upload = Upload::start(self.cluster().clone()).await?;
+        let mut cut = source::cut(pieces);
+        let hashed = stage(stream::poll_fn(move |cx| cut.poll_recv(cx)), |it| {
+            spawn_blocking(|| Ok(hash(it)))
+        });
+        let finder = upload.clone();
+        let matched = stage(hashed, move |batch| tokio::spawn(finder.clone().find_stored(batch)));
+        let (root, sent_bytes) = tokio::select! {
+            outcome = pack_and_ship(&upload, matched.boxed(), report) => outcome?,
+            error = upload.stay_current() => return Err(error),
+        };
+        upload.commit(root).await?;
+        Ok(Stored { object: self.cluster().hinted(root.handle(), root.pack), sent_bytes })
+    }
+}
+
+/// Works on several items at once, and keeps their order.
+fn stage<T, U: Send + 'static>(
+    input: impl Stream<Item = Result<T>>,
+    mut work: impl FnMut(T) -> JoinHandle<Result<U>>,
+) -> impl Stream<Item = Result<U>> {
+    input.map_ok(move |item| work(item).map(|outcome| outcome?)).try_buffered(STAGE_BATCHES)
+}
+
+fn hash(batch: Batch<Bytes>) -> Batch<Chunk> {
+    let hash = |step| match step {
+        Step::Chunk(bytes) => Step::Chunk(Chunk::new(bytes)),
+        Step::Mark(mark) => Step::Mark(mark),
+    };
+    batch.into_iter().map(hash).collect()
+}
+
+async fn pack_and_ship(
+    upload: &Arc<Upload>,
+    mut batches: stream::BoxStream<'static, Result<super::upload::Matched>>,
+    report: impl Fn(Progress),
+) -> Result<(Link, u64)> {
+    let mut assembler = Assembler::new(Packer::new(upload.seed, COPIES));
+    let (mut progress, mut shipping) = (Progress::default(), tokio::task::JoinSet::new());
+    let mut is_ended = false;
+    while !(is_ended && shipping.is_empty()) {
+        tokio::select! {
+            Some(shipped) = shipping.join_next() => progress.sent_bytes += shipped??,
+            batch = batches.next(), if !is_ended && shipping.len() < PACKS_AT_ONCE => {
+                is_ended = batch.is_none();
+                let (steps, stored) = batch.transpose()?.unwrap_or_default();
+                stored.iter().for_each(|manifest| assembler.packer.reuse(manifest));
+                let start_bytes = progress.read_bytes;
+                for step in steps {
+                    progress.read_bytes += assembler.add(step)?;
+                }
+                if is_ended {
+                    assembler.packer.flush();
+                }
+                for pack in assembler.packer.take_sealed() {
+                    shipping.spawn(upload.clone().ship(pack, start_bytes));
+                }
+            }
+        }
+        report(progress);
+    }
+    let unfinished = || StoreError::Invalid("the upload ended inside a folder".into());
+    Ok((assembler.root.ok_or_else(unfinished)?, progress.sent_bytes))
+}
+
+/// Builds the object from its steps.
+struct Assembler {
+    packer: Packer,
+    blob: BlobBuilder,
+    folders: Vec<(String, TreeBuilder)>,
+    root: Option<Link>,
+}
+
+impl Assembler {
+    fn new(packer: Packer) -> Self {
+        Self { packer, blob: BlobBuilder::default(), folders: Vec::new(), root: None }
+    }
+
+    /// Returns how many bytes of files the step had.
+    fn add(&mut self, step: Step<Chunk>) -> Result<u64, FormatError> {
+        const STRAY: FormatError = FormatError::Malformed("a piece lies outside the root");
+        const UNHINTED: FormatError = FormatError::Malformed("a stored piece was not resolved");
+        let packer = &mut self.packer;
+        match step {
+            _ if self.root.is_some() => return Err(STRAY),
+            Step::Chunk(chunk) => {
+                return self.blob.push(packer, &chunk).map(|()| chunk.bytes().len() as u64);
+            }
+            Step::Mark(Mark::StartFolder { name }) => {
+                self.folders.push((name, TreeBuilder::default()))
+            }
+            Step::Mark(Mark::Symlink { name, to }) => {
+                self.folders.last_mut().ok_or(STRAY)?.1.push_symlink(packer, name, to)?;
+            }
+            Step::Mark(Mark::EndFile { name, executable }) => {
+                let root = std::mem::take(&mut self.blob).finish(packer)?;
+                self.place(name, root, executable)?;
+            }
+            Step::Mark(Mark::Stored { name, executable, object }) => {
+                let Home::Pack { pack, .. } = object.home else { return Err(UNHINTED) };
+                self.place(name, Link::root(object.handle, pack), executable)?;
+            }
+            Step::Mark(Mark::EndFolder) => {
+                let (name, tree) = self.folders.pop().ok_or(STRAY)?;
+                let root = tree.finish(packer)?;
+                self.place(name, root, false)?;
+            }
+        }
+        Ok(0)
+    }
+
+    fn place(&mut self, name: String, root: Link, executable: bool) -> Result<(), FormatError> {
+        match self.folders.last_mut() {
+            Some((_, folder)) => folder.push(&mut self.packer, name, root, executable)?,
+            None => self.root = Some(root),
+        }
+        Ok(())
+    }
+}

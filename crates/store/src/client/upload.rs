@@ -1,0 +1,192 @@
+//! An upload's dealings with the cluster: the packs that it reuses and ships, and its holds on them.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use futures::{
+    FutureExt, TryStreamExt,
+    future::{BoxFuture, Shared, WeakShared, try_join_all},
+};
+use kiln_catalog::{Added, Command, Pin, Query};
+use kiln_format::{Chunk, Link, Manifest, Pack};
+use kiln_types::{Home, PackId};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+
+use super::{
+    COPIES,
+    layout::Layout,
+    source::{Batch, Mark, Step},
+};
+use crate::{
+    StoreError,
+    cluster::{Cluster, Goal, Held, Shipment, facts},
+    error::Result,
+};
+
+/// An upload that nobody pins or uses is kept for this long.
+const PINNED_MS: u64 = 24 * 3_600_000;
+
+const ROSTER_REFRESH: Duration = Duration::from_secs(3);
+const MAX_TICK: Duration = Duration::from_millis(500);
+
+/// A batch, and the manifests of stored packs that may have its chunks.
+pub(super) type Matched = (Batch<Chunk>, Vec<Arc<Manifest>>);
+
+type Reuse = BoxFuture<'static, Result<Option<Arc<Manifest>>>>;
+
+pub(super) struct Upload {
+    cluster: Arc<Cluster>,
+    pub seed: PackId,
+    layout: Mutex<Arc<Layout>>,
+    /// Stored packs that are being asked about. Batches that overlap one share the answer.
+    asking: Mutex<BTreeMap<PackId, WeakShared<Reuse>>>,
+    /// Every pack that the object may refer to. All are in the catalog.
+    used: Mutex<BTreeSet<PackId>>,
+    reused: Mutex<BTreeSet<PackId>>,
+}
+
+impl Upload {
+    pub async fn start(cluster: Arc<Cluster>) -> Result<Arc<Self>> {
+        let mut seed = PackId([0; 16]);
+        rand::fill(&mut seed.0[..12]);
+        let layout = Mutex::new(Arc::new(Layout::new(seed, cluster.catalog.roster().await?)));
+        let (asking, used, reused) = Default::default();
+        Ok(Arc::new(Self { cluster, seed, layout, asking, used, reused }))
+    }
+
+    /// The catalog knows only a few chunks of each pack. One hit is enough to learn the rest.
+    pub async fn find_stored(self: Arc<Self>, batch: Batch<Chunk>) -> Result<Matched> {
+        self.hold_stored(&batch).await?;
+        let hook = |step: &Step<Chunk>| {
+            if let Step::Chunk(chunk) = step { Some(chunk.hook()) } else { None }
+        };
+        let query = Query::Hooked(batch.iter().filter_map(hook).collect());
+        let found = self.cluster.catalog.search(query).try_concat().await?;
+        let packs = found.iter().map(|location| self.cluster.learn_location(location));
+        let asks: Vec<_> = packs.map(|pack| self.ask_once(pack)).collect();
+        Ok((batch, try_join_all(asks).await?.into_iter().flatten().collect()))
+    }
+
+    /// Holds the objects that the batch includes whole.
+    async fn hold_stored(&self, batch: &Batch<Chunk>) -> Result<()> {
+        let mut handles = BTreeMap::new();
+        for step in batch {
+            if let Step::Mark(Mark::Stored { object, .. }) = step
+                && let Home::Pack { pack, holders } = &object.home
+            {
+                self.cluster.learn(*pack, holders.iter().copied());
+                handles.insert(*pack, object.handle);
+            }
+        }
+        let unfound = self.cluster.hold_hinted(handles.keys().copied().collect()).await?;
+        if let Some(&handle) = unfound.first().and_then(|pack| handles.get(pack)) {
+            return Err(StoreError::Lost { handle });
+        }
+        self.used.lock().extend(handles.keys());
+        self.reused.lock().extend(handles.keys());
+        Ok(())
+    }
+
+    fn ask_once(self: &Arc<Self>, pack: PackId) -> Shared<Reuse> {
+        let mut asking = self.asking.lock();
+        asking.retain(|_, ask| ask.upgrade().is_some());
+        asking.get(&pack).and_then(WeakShared::upgrade).unwrap_or_else(|| {
+            let ask = self.clone().reuse(pack).boxed().shared();
+            asking.extend(ask.downgrade().map(|weak| (pack, weak)));
+            ask
+        })
+    }
+
+    /// A pack is reused only if it is held, and enough holders say now that they have it.
+    async fn reuse(self: Arc<Self>, pack: PackId) -> Result<Option<Arc<Manifest>>> {
+        if !self.cluster.catalog.hold(vec![pack]).await?.missing.is_empty() {
+            return Ok(None);
+        }
+        let layout = self.layout.lock().clone();
+        let described = self.cluster.describe(pack, COPIES.into()).await;
+        let Some((manifest, _)) = described.filter(|(_, it)| layout.is_durable(it)) else {
+            return Ok(None);
+        };
+        self.used.lock().insert(pack);
+        self.reused.lock().insert(pack);
+        Ok(Some(Arc::new(manifest)))
+    }
+
+    /// Returns the pack's size.
+    pub async fn ship(self: Arc<Self>, pack: Pack, offset_bytes: u64) -> Result<u64> {
+        let (layout, facts, len_bytes) =
+            (self.layout.lock().clone(), facts(&pack.manifest), pack.data.len());
+        let (id, goal) = (facts.id, Goal { least: layout.least, is_patient: true });
+        let holders = Shipment::new(&self.cluster, None, pack, goal)
+            .run(layout.targets(id, offset_bytes))
+            .await?;
+        if !self
+            .cluster
+            .catalog
+            .add(vec![Added { facts, holders, names: Vec::new() }])
+            .await?
+            .is_empty()
+        {
+            return Err(collected());
+        }
+        self.used.lock().insert(id);
+        Ok(len_bytes as u64)
+    }
+
+    /// Follows the roster and renews the holds, until that fails.
+    pub async fn stay_current(&self) -> StoreError {
+        let (mut refreshed, mut renewal) = (Instant::now(), Instant::now());
+        loop {
+            sleep(MAX_TICK).await;
+            if Instant::now() >= renewal {
+                match self.hold().await {
+                    Ok(held) if held.valid == Duration::MAX => {}
+                    Ok(held) => renewal = Instant::now() + held.valid / 3,
+                    Err(error) => return error,
+                }
+            }
+            if refreshed.elapsed() >= ROSTER_REFRESH
+                && let Ok(roster) = self.cluster.catalog.roster().await
+            {
+                *self.layout.lock() = Arc::new(Layout::new(self.seed, roster));
+                refreshed = Instant::now();
+            }
+        }
+    }
+
+    async fn hold(&self) -> Result<Held> {
+        let used = self.used.lock().iter().copied().collect();
+        Some(self.cluster.catalog.hold(used).await?)
+            .filter(|it| it.missing.is_empty())
+            .ok_or_else(collected)
+    }
+
+    /// Pins the object and makes it findable, now that all of it is durable.
+    pub async fn commit(&self, root: Link) -> Result<()> {
+        let (handle, catalog) = (root.handle(), &self.cluster.catalog);
+        let pin = Command::Pin(Pin { handle, left_ms: Some(PINNED_MS) });
+        let reused = self.reused.lock().iter().copied().collect();
+        let (earlier, ..) = futures::try_join!(
+            self.cluster.named(handle),
+            self.hold(),
+            catalog.write(catalog.shard_of(&handle.hash), pin),
+            catalog.raise(reused, COPIES),
+        )?;
+        if !catalog.name(vec![(handle, root.pack)]).await?.is_empty() {
+            return Err(collected());
+        }
+        // An earlier copy may be partly lost, and this one is known to be whole.
+        for pack in earlier.into_iter().filter(|&pack| pack != root.pack) {
+            catalog.write(catalog.shard_of(&pack.0), Command::Unname { handle, pack }).await?;
+        }
+        Ok(())
+    }
+}
+
+fn collected() -> StoreError {
+    StoreError::unavailable("the upload stalled for so long that part of it was collected")
+}

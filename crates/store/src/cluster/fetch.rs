@@ -1,0 +1,204 @@
+//! Gets records of one pack from other nodes: follows referrals, hedges slow sources, and tells a
+//! loss from trouble that may heal.
+
+use std::{collections::BTreeSet, net::SocketAddr, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
+use kiln_format::{Hash, RecordKind};
+use kiln_net::NetError;
+use kiln_types::PackId;
+use tokio::time::{Instant, timeout, timeout_at};
+
+use super::{Cluster, rank};
+use crate::{
+    StoreError,
+    wire::{Fetch, Fetched, Manner},
+};
+
+const MIN_PAUSE: Duration = Duration::from_millis(50);
+const MAX_PAUSE: Duration = Duration::from_secs(1);
+
+/// Records to fetch: no more than fit in one call.
+pub(crate) struct Wanted {
+    pub pack: PackId,
+    pub kind: RecordKind,
+    pub hashes: Vec<Hash>,
+    /// How to ask the first holder.
+    pub manner: Manner,
+}
+
+/// Why a record could not be had.
+#[derive(Clone, Debug)]
+pub(crate) enum Gone {
+    Lost,
+    Failed(StoreError),
+}
+
+type Reply = (SocketAddr, Fetch, Instant, Result<Vec<Fetched>, NetError>);
+
+struct Search<'a, F> {
+    cluster: &'a Arc<Cluster>,
+    /// What has not arrived yet.
+    wanted: Wanted,
+    deliver: F,
+    calls: FuturesUnordered<BoxFuture<'a, Reply>>,
+    /// Whom the calls are to.
+    awaited: Vec<SocketAddr>,
+    /// Holders that have said in this round that they lack what is still wanted.
+    lacking: BTreeSet<SocketAddr>,
+}
+
+impl Cluster {
+    /// Passes each record to `deliver` as it arrives. Promise 3, true bytes: only once verified.
+    pub async fn fetch(
+        self: &Arc<Self>,
+        wanted: Wanted,
+        deliver: impl FnMut(Hash, Bytes) + Send,
+    ) -> Result<(), Gone> {
+        let (pack, deadline) = (wanted.pack, Instant::now() + self.tuning.patience());
+        let (calls, awaited, lacking) = Default::default();
+        let mut search = Search { cluster: self, wanted, deliver, calls, awaited, lacking };
+        let (mut pause, mut empty_rounds) = (MIN_PAUSE, 0);
+        let mut is_catalog_heard = false;
+        loop {
+            let holders = search.round().await;
+            if search.is_done() {
+                return Ok(());
+            }
+            // One round could pass a copy that is being mended or moved.
+            let is_empty = holders.iter().all(|holder| search.lacking.contains(holder));
+            empty_rounds = if is_empty && is_catalog_heard { empty_rounds + 1 } else { 0 };
+            if empty_rounds == 2 {
+                return Err(Gone::Lost);
+            }
+            if Instant::now() >= deadline {
+                return Err(search.give_up(is_catalog_heard).await);
+            }
+            // The known holders may come back while the catalog is still away.
+            is_catalog_heard =
+                matches!(timeout(MAX_PAUSE * 2, self.look_up(pack)).await, Ok(Ok(())));
+            if search.sources().iter().all(|source| holders.contains(source)) {
+                search.pause(pause).await;
+                pause = (pause * 2).min(MAX_PAUSE);
+            }
+        }
+    }
+}
+
+impl<F: FnMut(Hash, Bytes) + Send> Search<'_, F> {
+    fn is_done(&self) -> bool {
+        self.wanted.hashes.is_empty()
+    }
+
+    /// The known holders, best first.
+    fn sources(&self) -> Vec<SocketAddr> {
+        let Wanted { pack, kind, .. } = self.wanted;
+        let mut holders = self.cluster.holders(pack);
+        holders.retain(|holder| Some(holder.address) != self.cluster.address);
+        holders.sort_by_cached_key(|holder| {
+            // Everyone reads an object's upper nodes, and they are not passed between peers.
+            let order =
+                if kind == RecordKind::Chunk { rank(pack, holder.id) } else { rand::random() };
+            (self.cluster.health.is_suspect(holder.address), order)
+        });
+        holders.iter().map(|holder| holder.address).collect()
+    }
+
+    /// Asks each holder in turn, as soon as the last has failed or been slow. Returns them all.
+    async fn round(&mut self) -> Vec<SocketAddr> {
+        let holders = self.sources();
+        self.lacking.clear();
+        // A holder that gave a bad referral is asked again at the end.
+        let again = holders.first().filter(|_| self.wanted.manner != Manner::Direct);
+        for &holder in holders.iter().chain(again) {
+            if !self.is_done() && !self.awaited.contains(&holder) && !self.lacking.contains(&holder)
+            {
+                let manner = std::mem::replace(&mut self.wanted.manner, Manner::Direct);
+                self.ask(holder, self.wanted.hashes.clone(), manner);
+                self.await_calls().await;
+            }
+        }
+        holders
+    }
+
+    fn ask(&mut self, to: SocketAddr, hashes: Vec<Hash>, manner: Manner) {
+        let request = Fetch { pack: self.wanted.pack, kind: self.wanted.kind, hashes, manner };
+        let (cluster, sent) = (self.cluster, Instant::now());
+        self.awaited.push(to);
+        let call = async move {
+            let reply = cluster.call(to, &request).await;
+            (to, request, sent, reply)
+        };
+        self.calls.push(call.boxed());
+    }
+
+    /// Returns when there is nothing to wait for, or nothing has come for too long. Slow calls go on.
+    async fn await_calls(&mut self) {
+        let health = &self.cluster.health;
+        while !self.is_done() {
+            match timeout(health.fetches.hedge_delay(), self.calls.next()).await {
+                Ok(Some(reply)) => self.accept(reply),
+                Ok(None) => return,
+                Err(_) => return self.awaited.iter().for_each(|&slow| health.suspect(slow)),
+            }
+        }
+    }
+
+    async fn pause(&mut self, pause: Duration) {
+        let until = Instant::now() + pause;
+        while !self.is_done() {
+            match timeout_at(until, self.calls.next()).await {
+                Ok(Some(reply)) => self.accept(reply),
+                _ => return tokio::time::sleep_until(until).await,
+            }
+        }
+    }
+
+    fn accept(&mut self, (from, request, sent, reply): Reply) {
+        if let Some(index) = self.awaited.iter().position(|&it| it == from) {
+            self.awaited.swap_remove(index);
+        }
+        let Ok(answers) = reply else { return };
+        let health = &self.cluster.health;
+        health.fetches.record(sent.elapsed());
+        let mut referrals = std::collections::BTreeMap::<_, Vec<_>>::new();
+        for (hash, answer) in request.hashes.into_iter().zip(answers) {
+            let Some(index) = self.wanted.hashes.iter().position(|it| *it == hash) else {
+                continue;
+            };
+            match answer {
+                Fetched::Record(record) if request.kind.verifies(&hash, &record) => {
+                    self.wanted.hashes.remove(index);
+                    (self.deliver)(hash, record);
+                }
+                Fetched::Ask(peer) if matches!(request.manner, Manner::Sharing(_)) => {
+                    referrals.entry(peer).or_default().push(hash);
+                }
+                Fetched::Missing => _ = self.lacking.insert(from),
+                Fetched::Record(_) | Fetched::Ask(_) => health.suspect(from),
+            }
+        }
+        for (peer, hashes) in referrals.into_iter().filter(|(peer, _)| !health.is_suspect(*peer)) {
+            self.ask(peer, hashes, Manner::Referred);
+        }
+    }
+
+    /// It is a loss only if the cluster agrees that the silent holders are down. Otherwise the
+    /// trouble may be this process's own.
+    async fn give_up(&mut self, is_catalog_heard: bool) -> Gone {
+        let mut silent = self.sources();
+        silent.retain(|holder| !self.lacking.contains(holder));
+        match timeout(MAX_PAUSE * 5, self.cluster.catalog.nodes_up()).await {
+            Ok(Ok(up))
+                if is_catalog_heard && !up.iter().any(|it| silent.contains(&it.node.address)) =>
+            {
+                Gone::Lost
+            }
+            _ => {
+                let reason = format!("no holder of pack {} answers", self.wanted.pack);
+                Gone::Failed(StoreError::Unavailable(reason))
+            }
+        }
+    }
+}

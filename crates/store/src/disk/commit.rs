@@ -1,0 +1,125 @@
+//! Group commit: one thread appends every pack that is waiting, and fsyncs them together.
+
+use std::{
+    io::{self, ErrorKind},
+    sync::{Arc, Weak, mpsc},
+};
+
+use kiln_format::Pack;
+use kiln_types::PackId;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
+
+use super::{Condition, Copy, Disk, Event, segment::Appender};
+use crate::wire::KeepError;
+
+const SEGMENT_BYTES: u64 = 256 << 20;
+const BATCH_BYTES: u64 = 16 << 20;
+const QUEUE_BYTES: usize = 128 << 20;
+
+pub(super) struct Queue {
+    writes: mpsc::Sender<Write>,
+    room: Arc<Semaphore>,
+}
+
+struct Write {
+    pack: Pack,
+    done: oneshot::Sender<Result<(), KeepError>>,
+    _room: OwnedSemaphorePermit,
+}
+
+impl Disk {
+    /// Succeeds only once `pack` is fsynced: a full disk or a failed fsync is never a copy.
+    pub async fn keep(self: &Arc<Self>, pack: Pack) -> Result<(), KeepError> {
+        if self.has_sound(pack.manifest.id) {
+            return Ok(());
+        }
+        let stopped = || KeepError::Failed("its writer has stopped".into());
+        let queue = self.committer.get_or_init(|| start(Arc::downgrade(self)));
+        let queue = queue.as_ref().ok_or_else(stopped)?;
+        let room = queue.room.clone().try_acquire_many_owned(size_bytes(&pack) as u32);
+        let (done, outcome) = oneshot::channel();
+        let write = Write { pack, done, _room: room.or(Err(KeepError::Busy))? };
+        queue.writes.send(write).map_err(|_| stopped())?;
+        outcome.await.map_err(|_| stopped())?
+    }
+
+    pub fn has_sound(&self, pack: PackId) -> bool {
+        self.copy(pack).is_some_and(|copy| copy.condition() == Condition::Sound)
+    }
+
+    fn commit(&self, appender: &mut Option<Appender>, waiting: Vec<Write>) {
+        let (mut spare_bytes, mut batch) = (self.spare_bytes(), Vec::new());
+        for write in waiting {
+            // A mended copy takes the room of the one that it replaces.
+            let is_mend = self.copy(write.pack.manifest.id).is_some();
+            match spare_bytes.checked_sub(if is_mend { 0 } else { size_bytes(&write.pack) }) {
+                Some(left_bytes) => {
+                    spare_bytes = left_bytes;
+                    batch.push(write);
+                }
+                None => _ = write.done.send(Err(KeepError::Full)),
+            }
+        }
+        if batch.is_empty() {
+            return;
+        }
+        self.cache.shrink_to(spare_bytes);
+        let mut appended = self.append(appender, &batch);
+        if appended.as_ref().is_err_and(is_full) && self.cache.size_bytes() > 0 {
+            self.cache.shrink_to(0);
+            appended = self.append(appender, &batch);
+        }
+        let outcome = appended.map(|copies| self.announce(copies)).map_err(|error| {
+            tracing::warn!(%error, "could not write packs");
+            if is_full(&error) { KeepError::Full } else { KeepError::Failed(error.to_string()) }
+        });
+        batch.into_iter().for_each(|write| _ = write.done.send(outcome.clone()));
+    }
+
+    fn append(&self, current: &mut Option<Appender>, batch: &[Write]) -> io::Result<Vec<Copy>> {
+        if current.take_if(|appender| !appender.is_undisturbed()).is_some() {
+            _ = self.events.send(Event::Disturbed);
+        }
+        let roomy = current.take().filter(|appender| appender.len_bytes < SEGMENT_BYTES);
+        let mut appender = roomy.map_or_else(|| Appender::create(&self.packs_dir), Ok)?;
+        let copies = appender.append(batch.iter().map(|write| &write.pack))?;
+        *current = Some(appender);
+        Ok(copies)
+    }
+
+    fn announce(&self, copies: Vec<Copy>) {
+        for copy in copies {
+            let pack = copy.manifest.id;
+            self.install(copy);
+            _ = self.events.send(Event::Kept(pack));
+        }
+    }
+}
+
+fn start(disk: Weak<Disk>) -> Option<Queue> {
+    let (writes, waiting) = mpsc::channel::<Write>();
+    let run = move || {
+        let mut appender = None;
+        while let (Ok(first), Some(disk)) = (waiting.recv(), disk.upgrade()) {
+            let (mut batch_bytes, mut batch) = (size_bytes(&first.pack), vec![first]);
+            while batch_bytes < BATCH_BYTES
+                && let Ok(write) = waiting.try_recv()
+            {
+                batch_bytes += size_bytes(&write.pack);
+                batch.push(write);
+            }
+            disk.commit(&mut appender, batch);
+        }
+    };
+    std::thread::Builder::new().name("kiln-commit".into()).spawn(run).ok()?;
+    Some(Queue { writes, room: Arc::new(Semaphore::new(QUEUE_BYTES)) })
+}
+
+/// At least what the pack will take on disk.
+fn size_bytes(Pack { manifest, data }: &Pack) -> u64 {
+    (data.len() + 56 * manifest.slots.len() + 16 * manifest.refs.len() + 4200) as u64
+}
+
+fn is_full(error: &io::Error) -> bool {
+    matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
+}

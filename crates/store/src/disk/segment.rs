@@ -1,0 +1,238 @@
+//! Segments: the append-only files that packs are kept in.
+//!
+//! Each pack is a *frame* of `magic, manifest length, checksum, manifest, data`, padded to whole
+//! blocks. So a write never touches a block that holds confirmed data, a scan finds its footing
+//! again after damage, and a pack is deleted by punching a hole. The checksum covers the segment's
+//! random name and the frame's offset, so stored bytes that look like a frame are not taken for one.
+
+use std::{
+    fs::{self, File},
+    io,
+    os::unix::fs::{FileExt, MetadataExt},
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use kiln_format::{Manifest, Pack, Slot};
+use parking_lot::Mutex;
+use rustix::fs::{FallocateFlags, SeekFrom, fallocate, seek};
+
+use super::{Extent, create_file};
+
+const BLOCK_BYTES: u64 = 4096;
+const MAGIC: [u8; 4] = *b"PACK";
+const PREFIX_BYTES: usize = 24;
+const MAX_MANIFEST_BYTES: usize = 1 << 20;
+
+struct Segment {
+    path: PathBuf,
+    file: Arc<File>,
+    /// Its copies, and one more while it is being written or scanned.
+    user_count: Mutex<usize>,
+}
+
+impl Segment {
+    fn new(path: PathBuf, file: Arc<File>) -> Arc<Self> {
+        Arc::new(Self { path, file, user_count: Mutex::new(1) })
+    }
+
+    fn leave(&self) {
+        let mut user_count = self.user_count.lock();
+        *user_count -= 1;
+        if *user_count == 0 {
+            _ = fs::remove_file(&self.path);
+        }
+    }
+
+    /// An open file goes on working after it is unlinked, but would not survive a restart.
+    fn linked_len_bytes(&self) -> Option<u64> {
+        self.file.metadata().ok().filter(|it| it.nlink() > 0).map(|it| it.len())
+    }
+
+    fn checksum(&self, offset: u64, manifest: &[u8]) -> [u8; 16] {
+        let name = self.path.file_name().unwrap_or_default().as_encoded_bytes();
+        let (mut hasher, mut sum) = (blake3::Hasher::new(), [0; 16]);
+        hasher
+            .update(name)
+            .update(&offset.to_le_bytes())
+            .update(manifest)
+            .finalize_xof()
+            .fill(&mut sum);
+        sum
+    }
+
+    /// The manifest of the frame at `offset`, and where its data starts.
+    fn read_header(&self, offset: u64) -> Option<(Manifest, u64)> {
+        let read =
+            |offset, len_bytes| Extent { file: self.file.clone(), offset, len_bytes }.read().ok();
+        let prefix = read(offset, PREFIX_BYTES)?;
+        let (len, sum) = prefix.strip_prefix(&MAGIC)?.split_first_chunk()?;
+        let len_bytes =
+            Some(u32::from_le_bytes(*len) as usize).filter(|&it| it <= MAX_MANIFEST_BYTES)?;
+        let encoded = read(offset + PREFIX_BYTES as u64, len_bytes)?;
+        let encoded = Some(encoded).filter(|encoded| self.checksum(offset, encoded) == sum)?;
+        let manifest: Manifest = postcard::from_bytes(&encoded).ok()?;
+        manifest.check().ok().map(|()| (manifest, offset + (PREFIX_BYTES + len_bytes) as u64))
+    }
+}
+
+/// What is known of a copy's bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Condition {
+    /// An earlier run of this node wrote it.
+    Unchecked,
+    Sound,
+    Damaged,
+}
+
+/// This node's copy of a pack.
+pub(crate) struct Copy {
+    pub manifest: Manifest,
+    segment: Arc<Segment>,
+    offset: u64,
+    data_offset: u64,
+    condition: Mutex<Condition>,
+}
+
+impl Copy {
+    fn new(segment: &Arc<Segment>, offset: u64, (manifest, data_offset): (Manifest, u64)) -> Self {
+        *segment.user_count.lock() += 1;
+        let condition = Mutex::new(Condition::Unchecked);
+        Self { manifest, segment: segment.clone(), offset, data_offset, condition }
+    }
+
+    pub fn condition(&self) -> Condition {
+        *self.condition.lock()
+    }
+
+    pub(super) fn pass_check(&self) {
+        let mut condition = self.condition.lock();
+        if *condition == Condition::Unchecked {
+            *condition = Condition::Sound;
+        }
+    }
+
+    /// Returns whether this is news.
+    pub(super) fn fail_check(&self) -> bool {
+        std::mem::replace(&mut *self.condition.lock(), Condition::Damaged) != Condition::Damaged
+    }
+
+    fn end_offset(&self) -> u64 {
+        (self.data_offset + u64::from(self.manifest.len_bytes)).next_multiple_of(BLOCK_BYTES)
+    }
+
+    pub(super) fn size_bytes(&self) -> u64 {
+        self.end_offset() - self.offset
+    }
+
+    pub(super) fn extent(&self, slot: &Slot) -> Extent {
+        let offset = self.data_offset + u64::from(slot.offset_bytes);
+        Extent { file: self.segment.file.clone(), offset, len_bytes: slot.len_bytes as usize }
+    }
+
+    /// How many of its records are bad, plus one if a restart would not find it.
+    pub(super) fn count_faults(&self) -> usize {
+        let is_findable = self.segment.linked_len_bytes().is_some()
+            && self.segment.read_header(self.offset).is_some();
+        let mut slots: Vec<_> = self.manifest.slots.iter().collect();
+        slots.sort_by_key(|slot| slot.offset_bytes);
+        let is_good = |slot: &Slot| self.extent(slot).read().is_ok_and(|it| slot.verifies(&it));
+        slots.into_iter().filter(|slot| !is_good(slot)).count() + usize::from(!is_findable)
+    }
+
+    /// It is not fsynced. If the pack reappears after a crash, it is collected again.
+    pub(super) fn erase(&self) {
+        let punch = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+        if fallocate(&self.segment.file, punch, self.offset, self.size_bytes()).is_err() {
+            _ = self.segment.file.write_all_at(&[0; PREFIX_BYTES], self.offset);
+        }
+        self.segment.leave();
+    }
+}
+
+/// Finds the frames in an old segment, which is never written to again.
+pub(super) fn scan(path: &Path) -> io::Result<Vec<Copy>> {
+    let file = File::options().read(true).write(true).open(path)?;
+    let len_bytes = file.metadata()?.len();
+    // The last run may have died before its fsync, and what is only in memory must not count.
+    file.sync_data()?;
+    let segment = Segment::new(path.into(), Arc::new(file));
+    let (mut copies, mut offset) = (Vec::new(), 0);
+    while offset < len_bytes {
+        if let Some(header) = segment.read_header(offset) {
+            let copy = Copy::new(&segment, offset, header);
+            offset = copy.end_offset();
+            copies.push(copy);
+        } else {
+            let next = offset + BLOCK_BYTES;
+            let past_hole = seek(&segment.file, SeekFrom::Data(next)).unwrap_or(next);
+            offset = next.max(past_hole - past_hole % BLOCK_BYTES);
+        }
+    }
+    segment.leave();
+    Ok(copies)
+}
+
+/// The segment that is being written.
+pub(super) struct Appender {
+    segment: Arc<Segment>,
+    pub len_bytes: u64,
+}
+
+impl Appender {
+    pub fn create(dir: &Path) -> io::Result<Self> {
+        let is_new = !dir.exists();
+        fs::create_dir_all(dir)?;
+        let path = dir.join(format!("{:016x}.seg", rand::random::<u64>()));
+        let appender =
+            Self { segment: Segment::new(path.clone(), create_file(&path)?), len_bytes: 0 };
+        // The file's name must survive a power loss, and so must those of new folders above it.
+        for folder in dir.ancestors().take(if is_new { 3 } else { 1 }).filter(|it| it.exists()) {
+            File::open(folder)?.sync_all()?;
+        }
+        Ok(appender)
+    }
+
+    /// Whether the file is still as this left it.
+    pub fn is_undisturbed(&self) -> bool {
+        self.segment.linked_len_bytes() == Some(self.len_bytes)
+    }
+
+    /// Writes the packs, and fsyncs once. After an error, nothing more may be appended.
+    pub fn append<'a>(&mut self, packs: impl Iterator<Item = &'a Pack>) -> io::Result<Vec<Copy>> {
+        let (start, mut copies) = (self.len_bytes, Vec::new());
+        let written =
+            packs.into_iter().try_for_each(|pack| self.write(pack).map(|it| copies.push(it)));
+        if let Err(error) = written.and_then(|()| self.segment.file.sync_data()) {
+            // After a failed fsync the kernel may serve bytes that the disk does not have.
+            copies.iter().for_each(Copy::erase);
+            _ = self.segment.file.set_len(start);
+            return Err(error);
+        }
+        copies.iter().for_each(Copy::pass_check);
+        Ok(copies)
+    }
+
+    fn write(&mut self, pack: &Pack) -> io::Result<Copy> {
+        let offset = self.len_bytes;
+        let manifest = postcard::to_stdvec(&pack.manifest).map_err(io::Error::other)?;
+        let len = (manifest.len() as u32).to_le_bytes();
+        let header =
+            [&MAGIC[..], &len, &self.segment.checksum(offset, &manifest), &manifest].concat();
+        let data_offset = offset + header.len() as u64;
+        let data_end = data_offset + pack.data.len() as u64;
+        let padding = [0; BLOCK_BYTES as usize];
+        let padding = &padding[..(data_end.next_multiple_of(BLOCK_BYTES) - data_end) as usize];
+        for part in [&header, &pack.data[..], padding] {
+            self.segment.file.write_all_at(part, self.len_bytes)?;
+            self.len_bytes += part.len() as u64;
+        }
+        Ok(Copy::new(&self.segment, offset, (pack.manifest.clone(), data_offset)))
+    }
+}
+
+impl Drop for Appender {
+    fn drop(&mut self) {
+        self.segment.leave();
+    }
+}

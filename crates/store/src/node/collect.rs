@@ -1,0 +1,134 @@
+//! Shard 0's leader collects the packs that nothing refers to.
+//!
+//! Three rules keep it from racing with anyone, on any shard:
+//! - Whoever takes a pack up first holds it, and then has a whole period to get it into a job or a
+//!   pin. A pack is collected only if it has not been held since a period before the scan began.
+//! - A pack is collected only after every pack that refers to it. So a hold on an object's root,
+//!   which its own shard orders against the collection, protects all the rest.
+//! - What was live in one scan is spared by the next, since a scan is not a snapshot.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, HashMap, HashSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use futures::{StreamExt, future::try_join_all, stream};
+use kiln_catalog::Scanned;
+use kiln_types::{Home, PackId, ShardId};
+use tokio::{
+    sync::watch,
+    time::{sleep, timeout},
+};
+
+use super::Node;
+use crate::{error::Result, wire::Recheck};
+
+const NUDGE_TIMEOUT: Duration = Duration::from_secs(2);
+const NUDGE_PACKS: usize = 65_536;
+
+type Packs = HashMap<PackId, Scanned>;
+
+impl Node {
+    pub(super) async fn collect_while_leading(
+        self: Arc<Self>,
+        mut leading: watch::Receiver<BTreeSet<ShardId>>,
+    ) {
+        let first = ShardId(0);
+        while leading.wait_for(|shards| shards.contains(&first)).await.is_ok() {
+            let deposed =
+                async { leading.wait_for(|shards| !shards.contains(&first)).await.is_ok() };
+            tokio::select! {
+                Err(error) = self.collect_forever() => {
+                    tracing::warn!(%error, "collection stopped, and will start again");
+                    sleep(self.cluster.tuning.hold()).await;
+                }
+                true = deposed => {}
+            }
+        }
+    }
+
+    async fn collect_forever(&self) -> Result<()> {
+        let (catalog, period) = (&self.cluster.catalog, self.cluster.tuning.hold());
+        let mut last_live = None;
+        loop {
+            let since_ms =
+                try_join_all(catalog.shards().map(|it| catalog.advance(it, period))).await?;
+            sleep(period).await;
+            let (mut packs, live) = self.scan().await?;
+            if let Some(last_live) = last_live.replace(live.clone()) {
+                let since = |pack: &PackId| since_ms.get(usize::from(catalog.shard_of(&pack.0).0));
+                let held = packs.iter().filter(|(pack, it)| Some(&it.held_ms) >= since(pack));
+                let roots = held.map(|(&pack, _)| pack).chain(live).chain(last_live).collect();
+                remove_reachable(&mut packs, roots);
+                self.sweep(packs, &since_ms).await?;
+            }
+        }
+    }
+
+    /// Every pack, and those that jobs and pins refer to. Packs are read last, so that any pack that
+    /// a job was seen to refer to is seen too, with its references.
+    async fn scan(&self) -> Result<(Packs, HashSet<PackId>)> {
+        let catalog = &self.cluster.catalog;
+        let (mut live, mut handles, mut packs) = (HashSet::new(), HashSet::new(), Packs::new());
+        for shard in catalog.shards() {
+            handles.extend(catalog.pins(shard).await?.into_iter().map(|pin| pin.handle));
+            for object in catalog.live_objects(shard).await? {
+                match object.home {
+                    Home::Pack { pack, .. } => _ = live.insert(pack),
+                    Home::Unknown => _ = handles.insert(object.handle),
+                    Home::Inline(_) => {}
+                }
+            }
+        }
+        for shard in catalog.shards() {
+            packs.extend(catalog.scan(shard).await?.into_iter().map(|it| (it.location.pack, it)));
+        }
+        let named =
+            packs.iter().filter(|(_, it)| it.names.iter().any(|name| handles.contains(name)));
+        live.extend(named.map(|(&pack, _)| pack));
+        Ok((packs, live))
+    }
+
+    /// Collects `garbage` from the top down. A pack that is held meanwhile stays, with all below it.
+    async fn sweep(&self, mut garbage: Packs, since_ms: &[u64]) -> Result<()> {
+        let mut referrer_counts: HashMap<_, _> =
+            garbage.keys().map(|&pack| (pack, 0_usize)).collect();
+        for pack in garbage.values().flat_map(|scanned| &scanned.refs) {
+            referrer_counts.entry(*pack).and_modify(|count| *count += 1);
+        }
+        let mut layer: Vec<_> =
+            referrer_counts.iter().filter(|it| *it.1 == 0).map(|it| *it.0).collect();
+        let mut by_holder = BTreeMap::<_, Vec<_>>::new();
+        while !layer.is_empty() {
+            let gone = self.cluster.catalog.collect(std::mem::take(&mut layer), since_ms).await?;
+            for Scanned { location, refs, .. } in
+                gone.iter().filter_map(|pack| garbage.remove(pack))
+            {
+                for holder in location.holders {
+                    by_holder.entry(holder.node.address).or_default().push(location.pack);
+                }
+                for pack in refs {
+                    let Some(count) = referrer_counts.get_mut(&pack) else { continue };
+                    *count -= 1;
+                    layer.extend((*count == 0).then_some(pack));
+                }
+            }
+        }
+        // A holder that misses this finds out at its next scrub.
+        let nudge = |(holder, packs): (_, Vec<PackId>)| async move {
+            for packs in packs.chunks(NUDGE_PACKS) {
+                _ = timeout(NUDGE_TIMEOUT, self.cluster.call(holder, &Recheck(packs.to_vec())))
+                    .await;
+            }
+        };
+        stream::iter(by_holder).for_each_concurrent(32, nudge).await;
+        Ok(())
+    }
+}
+
+fn remove_reachable(packs: &mut Packs, mut roots: Vec<PackId>) {
+    while let Some(pack) = roots.pop() {
+        roots.extend(packs.remove(&pack).into_iter().flat_map(|scanned| scanned.refs));
+    }
+}

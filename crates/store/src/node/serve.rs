@@ -1,0 +1,83 @@
+//! Answers peers and clients.
+
+use std::sync::{Arc, atomic::Ordering::Relaxed};
+
+use kiln_format::{Pack, RecordKind};
+use kiln_net::{Call, Peer, Role, Router};
+use kiln_types::{NodeRef, PackId};
+
+use super::Node;
+use crate::{
+    GetStats,
+    disk::Condition,
+    wire::{
+        Adopt, Describe, Description, Fetch, Fetched, Keep, KeepError, MAX_FETCH_RECORDS, Manner,
+        Recheck,
+    },
+};
+
+pub(super) fn add_routes(node: &Arc<Node>, router: &mut Router) {
+    route(node, router, |node, peer, fetch: Fetch| node.on_fetch(peer.role, fetch));
+    route(node, router, |node, _, Keep(pack)| node.on_keep(pack));
+    route(node, router, |node, _, Describe(pack)| async move { node.on_describe(pack) });
+    route(node, router, |node, _, Adopt(pack)| node.obtain(pack));
+    route(node, router, |node, _, GetStats| async move { node.stats() });
+    route(node, router, |node, _, Recheck(packs)| async move {
+        packs.into_iter().for_each(|pack| node.report_copy(pack));
+    });
+}
+
+fn route<C: Call, F: Future<Output = C::Reply> + Send + 'static>(
+    node: &Arc<Node>,
+    router: &mut Router,
+    handler: impl Fn(Arc<Node>, Arc<Peer>, C) -> F + Send + Sync + 'static,
+) {
+    let node = node.clone();
+    router.on_call(move |peer, call| handler(node.clone(), peer, call));
+}
+
+impl Node {
+    async fn on_fetch(self: Arc<Self>, role: Role, mut fetch: Fetch) -> Vec<Fetched> {
+        fetch.hashes.truncate(MAX_FETCH_RECORDS);
+        let Fetch { pack, kind, hashes, manner } = fetch;
+        let mut referrals = match (manner, self.disk.copy(pack)) {
+            (Manner::Sharing(reader), Some(copy))
+                if role == Role::Node && kind == RecordKind::Chunk =>
+            {
+                let len_bytes = |hash| copy.manifest.slot(hash).map_or(0, |slot| slot.len_bytes);
+                let chunks: Vec<_> = hashes.iter().map(|hash| (*hash, len_bytes(hash))).collect();
+                self.spread.route(reader, &chunks).into_iter()
+            }
+            _ => Vec::new().into_iter(),
+        };
+        let mut answers = Vec::with_capacity(hashes.len());
+        for hash in hashes {
+            if let Some(peer) = referrals.next().flatten() {
+                answers.push(Fetched::Ask(peer));
+                continue;
+            }
+            let record = match self.reader.records.flight(pack, hash) {
+                Some(flight) if manner == Manner::Referred => {
+                    flight.await.ok().and_then(Result::ok)
+                }
+                _ => self.disk.record(pack, kind, &hash).await,
+            };
+            if let (Some(record), Role::Node) = (&record, role) {
+                self.cluster.sent_bytes.fetch_add(record.len() as u64, Relaxed);
+            }
+            answers.push(record.map_or(Fetched::Missing, Fetched::Record));
+        }
+        answers
+    }
+
+    async fn on_keep(self: Arc<Self>, pack: Pack) -> Result<NodeRef, KeepError> {
+        pack.verify().map_err(|error| KeepError::Failed(error.to_string()))?;
+        self.disk.keep(pack).await.map(|()| self.me.node)
+    }
+
+    fn on_describe(&self, pack: PackId) -> Option<Description> {
+        let copy = self.disk.copy(pack)?;
+        let voucher = (copy.condition() == Condition::Sound).then_some(self.me.node);
+        Some(Description { manifest: copy.manifest.clone(), voucher })
+    }
+}

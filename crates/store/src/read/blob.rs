@@ -1,0 +1,182 @@
+//! Reads ranges of blobs, and fetches ahead of readers.
+
+use std::{ops::Range, time::Duration};
+
+use bytes::Bytes;
+use futures::{Stream, StreamExt, future::join_all, stream};
+use kiln_format::{FormatError, Hash, Link, Recent};
+use kiln_types::{Home, Kind, Object};
+
+use super::{Reader, inline_bytes};
+use crate::{StoreError, cluster::Gone, error::Result};
+
+const MAX_READ_BYTES: u64 = 1 << 30;
+
+/// A long read holds only this much in chunks at once.
+const WINDOW_BYTES: u64 = 16 << 20;
+const STREAM_PIECE_BYTES: u64 = 2 << 20;
+
+/// The rest of a task's input is left to read-ahead.
+const MAX_PREFETCH_BYTES: u64 = 32 << 20;
+const MAX_PREFETCH_WAIT: Duration = Duration::from_secs(2);
+
+/// Reads must have run on for this long before any are guessed at, or small files inside a
+/// snapshot would drag their neighbours in.
+const MIN_STREAK_BYTES: u64 = 4 << 20;
+const MAX_AHEAD_BYTES: u64 = 32 << 20;
+
+/// Runs of sequential reads, by blob and by where the next read would start.
+pub(super) type Streaks = Recent<(Hash, u64), Streak>;
+
+pub(super) struct Streak {
+    start: u64,
+    fetched_to: u64,
+}
+
+/// A chunk or a node, and the offset of its first byte in the blob.
+pub(super) type Placed = (u64, Link);
+
+impl Reader {
+    /// The part of `range` that lies within the blob.
+    pub async fn read(&self, blob: &Object, range: Range<u64>) -> Result<Bytes> {
+        let range = clamp(blob, &range);
+        if let Some(bytes) = inline_bytes(blob) {
+            return Ok(bytes.slice(range.start as usize..range.end as usize));
+        }
+        if range.end - range.start > MAX_READ_BYTES {
+            return Err(StoreError::Invalid("one read may take at most 1 GiB".into()));
+        }
+        self.read_ahead(blob, &range);
+        self.walk(blob, Kind::Blob, |root| self.read_from(root, range.clone())).await
+    }
+
+    /// Reads `range` in pieces, with a few on their way at once.
+    pub fn stream(
+        &self,
+        blob: &Object,
+        range: Range<u64>,
+    ) -> impl Stream<Item = Result<Bytes>> + Send + Unpin + use<> {
+        self.stream_ahead(blob, range, 12)
+    }
+
+    pub(crate) fn stream_ahead(
+        &self,
+        blob: &Object,
+        range: Range<u64>,
+        piece_count: usize,
+    ) -> impl Stream<Item = Result<Bytes>> + Send + Unpin + use<> {
+        let (this, blob, range) = (self.clone(), blob.clone(), clamp(blob, &range));
+        let read = move |piece| {
+            let (this, blob) = (this.clone(), blob.clone());
+            async move { this.read(&blob, piece).await }
+        };
+        stream::iter(split(range, STREAM_PIECE_BYTES)).map(read).buffered(piece_count)
+    }
+
+    /// Brings the start of what a task will read onto this node. It gives up quietly, and soon.
+    pub async fn prefetch(&self, reads: &[(Object, Range<u64>)]) {
+        let mut left_bytes = MAX_PREFETCH_BYTES;
+        let mut fetches = Vec::new();
+        for (object, range) in reads.iter().filter(|(it, _)| matches!(it.home, Home::Pack { .. })) {
+            let Range { start, end } = clamp(object, range);
+            let len_bytes = left_bytes.min(end - start);
+            if object.handle.kind == Kind::Blob && len_bytes > 0 {
+                left_bytes -= len_bytes;
+                fetches.push(self.warm(object, start..start + len_bytes));
+            }
+        }
+        if !fetches.is_empty() {
+            self.cluster().within(MAX_PREFETCH_WAIT, join_all(fetches)).await;
+        }
+    }
+
+    async fn warm(&self, blob: &Object, range: Range<u64>) {
+        let Ok(root) = self.root(blob).await else { return };
+        let Ok(chunks) = self.descend(root, &range, 0).await else { return };
+        for flight in self.records.warm(chunks.into_iter().map(|(_, link)| link)) {
+            _ = flight.await;
+        }
+    }
+
+    fn read_ahead(&self, blob: &Object, range: &Range<u64>) {
+        if blob.handle.len_bytes <= MIN_STREAK_BYTES || !self.records.has_disk() {
+            return;
+        }
+        let mut streaks = self.memory.streaks.lock();
+        let streak = streaks.remove(&(blob.handle.hash, range.start));
+        let is_sequel = streak.is_some();
+        let mut streak = streak.unwrap_or(Streak { start: range.start, fetched_to: 0 });
+        let run_bytes = range.end - streak.start;
+        let until = range.end.saturating_add(run_bytes.min(MAX_AHEAD_BYTES));
+        let ahead = clamp(blob, &(streak.fetched_to.max(range.end)..until));
+        if is_sequel
+            && run_bytes >= MIN_STREAK_BYTES
+            && ahead.end - ahead.start >= STREAM_PIECE_BYTES
+        {
+            streak.fetched_to = ahead.end;
+            let (this, blob) = (self.clone(), blob.clone());
+            self.cluster().runtime.spawn(async move { this.warm(&blob, ahead).await });
+        }
+        streaks.insert((blob.handle.hash, range.end), streak);
+    }
+
+    async fn read_from(&self, root: Link, range: Range<u64>) -> Result<Bytes, Gone> {
+        let len_bytes = (range.end - range.start) as usize;
+        let mut bytes = Vec::new();
+        for window in split(range, WINDOW_BYTES) {
+            let (offsets, links): (Vec<_>, Vec<_>) =
+                self.descend(root, &window, 0).await?.into_iter().unzip();
+            let chunks = self.records.get(&links).await?;
+            for ((offset, link), chunk) in offsets.into_iter().zip(links).zip(chunks) {
+                if chunk.len() as u64 != link.part.len_bytes {
+                    return Err(
+                        FormatError::Malformed("a chunk is not the length it should be").into()
+                    );
+                }
+                let start = window.start.saturating_sub(offset) as usize;
+                let piece =
+                    chunk.slice(start..(window.end - offset).min(chunk.len() as u64) as usize);
+                if piece.len() == len_bytes {
+                    return Ok(piece);
+                }
+                bytes.reserve_exact(len_bytes - bytes.len());
+                bytes.extend_from_slice(&piece);
+            }
+        }
+        Ok(bytes.into())
+    }
+
+    /// The parts at or below `level` that overlap `range`. Each level is fetched in one go.
+    pub(super) async fn descend(
+        &self,
+        root: Link,
+        range: &Range<u64>,
+        level: u8,
+    ) -> Result<Vec<Placed>, Gone> {
+        let mut parts = vec![(0, root)];
+        while parts.first().is_some_and(|(_, link)| link.shape.level.is_none_or(|at| at > level)) {
+            let (offsets, links): (Vec<_>, Vec<_>) = parts.drain(..).unzip();
+            for (mut offset, node) in offsets.into_iter().zip(self.nodes(&links).await?) {
+                for child in node.children() {
+                    let end = offset + child.part.len_bytes;
+                    parts.extend(
+                        (offset < range.end && end > range.start).then_some((offset, child)),
+                    );
+                    offset = end;
+                }
+            }
+        }
+        Ok(parts)
+    }
+}
+
+pub(super) fn clamp(object: &Object, range: &Range<u64>) -> Range<u64> {
+    let end = range.end.min(object.handle.len_bytes);
+    range.start.min(end)..end
+}
+
+fn split(Range { start, end }: Range<u64>, step_bytes: u64) -> impl Iterator<Item = Range<u64>> {
+    (start..end)
+        .step_by(step_bytes as usize)
+        .map(move |at| at..end.min(at.saturating_add(step_bytes)))
+}

@@ -1,0 +1,114 @@
+//! The calls that a node's store answers.
+
+use std::net::SocketAddr;
+
+use bytes::Bytes;
+use kiln_format::{Hash, Manifest, Pack, RecordKind};
+use kiln_net::{Access, Call, Lane};
+use kiln_types::{NodeRef, PackId};
+use serde::{Deserialize, Serialize};
+
+/// The most records in one [`Fetch`]. That many of the largest still fit in a frame.
+pub(crate) const MAX_FETCH_RECORDS: usize = 48;
+
+/// Asks for records of one pack.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Fetch {
+    pub pack: PackId,
+    pub kind: RecordKind,
+    pub hashes: Vec<Hash>,
+    pub manner: Manner,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Manner {
+    /// To a holder, which must not point elsewhere.
+    Direct,
+    /// To a holder, from the node at this address, which will cache the chunks and pass them on.
+    Sharing(SocketAddr),
+    /// To a peer that a holder pointed to. It waits for chunks that it is still getting.
+    Referred,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Fetched {
+    Record(Bytes),
+    Ask(SocketAddr),
+    Missing,
+}
+
+/// Asks a node to fsync a pack. The reply is its receipt.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Keep(pub Pack);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub(crate) enum KeepError {
+    #[error("its disk is full")]
+    Full,
+    #[error("too many writes are waiting for its disk")]
+    Busy,
+    #[error("{0}")]
+    Failed(String),
+}
+
+/// Asks a node what is in a pack, if it has it.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Describe(pub PackId);
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Description {
+    pub manifest: Manifest,
+    /// The node, if its copy counts.
+    pub voucher: Option<NodeRef>,
+}
+
+/// Asks a node to get a copy of a pack from its holders.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Adopt(pub PackId);
+
+/// Asks a holder to report these packs again, and so learn that they have been collected.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Recheck(pub Vec<PackId>);
+
+/// Asks a node for its [`Stats`].
+#[derive(Serialize, Deserialize)]
+pub struct GetStats;
+
+/// One node's figures. Totals count from the start of its process.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stats {
+    /// Object bytes sent to other nodes, replication included.
+    pub sent_bytes: u64,
+    /// Bytes of records that it fetched for its readers.
+    pub fetched_bytes: u64,
+    /// What its packs take on disk.
+    pub durable_bytes: u64,
+    /// What its cache takes on disk.
+    pub cache_bytes: u64,
+    /// The most that those two may take together.
+    pub budget_bytes: u64,
+    /// How many packs it has.
+    pub packs: u64,
+    /// How many of those are damaged, and not yet mended.
+    pub damaged_packs: u64,
+}
+
+macro_rules! calls {
+    ($($call:ty => $reply:ty, $method:literal, $access:ident;)*) => {$(
+        impl Call for $call {
+            const METHOD: &'static str = $method;
+            const LANE: Lane = Lane::Bulk;
+            const ACCESS: Access = Access::$access;
+            type Reply = $reply;
+        }
+    )*};
+}
+
+calls! {
+    Fetch => Vec<Fetched>, "store.fetch", Anyone;
+    Keep => Result<NodeRef, KeepError>, "store.keep", Anyone;
+    Describe => Option<Description>, "store.describe", Anyone;
+    Adopt => Result<(), KeepError>, "store.adopt", Node;
+    Recheck => (), "store.recheck", Node;
+    GetStats => Stats, "store.stats", Anyone;
+}

@@ -1,0 +1,6 @@
+//! Stores on real disks, joined by an in-process network and an unreplicated catalog.
+#![allow(clippy::unwrap_used)]
+
+mod faults;
+mod objects;
+mod rig;

@@ -1,0 +1,136 @@
+//! Writing, persisting, reading, put and get, with nothing going wrong.
+
+use std::{
+    fs,
+    os::unix::fs::{PermissionsExt, symlink},
+};
+
+use futures::TryStreamExt;
+use kiln_store::{Durability, Entry, Item};
+use kiln_types::Home;
+
+use crate::rig::*;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_persisted_blob_reads_back_by_range_once_its_writer_is_dead() {
+    for len_bytes in [0, 4096, 4097, 256 << 10, 300 << 10, 20 * MIB] {
+        let mut rig = Rig::new(4, QUICK);
+        let (scratch, bytes) = (rig.store(0).scratch(), data(1, len_bytes));
+        let unsaved = write(&scratch, &bytes).await;
+        assert!(rig.store(0).read(&unsaved, 0..u64::MAX).await.unwrap() == bytes);
+        let (objects, receipts) = scratch.persist(&[unsaved], Durability::Result).await.unwrap();
+        assert_eq!(receipts.is_empty(), matches!(objects[0].home, Home::Inline(_)));
+        assert!(receipts.iter().all(|receipt| receipt.holders.len() >= 2));
+        rig.stop(0);
+        for index in 1..4 {
+            let (start, end) = (len_bytes / (index + 1), len_bytes / index);
+            let read = rig.store(index).read(&objects[0], start as u64..end as u64).await;
+            assert!(read.unwrap() == bytes[start..end]);
+        }
+        let again = rig.store(1).scratch().persist(&objects, Durability::Result).await;
+        assert_eq!(again, Ok((objects, vec![])));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_output_is_found_by_its_handle_and_gets_three_holders_whoever_wrote_it() {
+    let rig = Rig::new(5, QUICK);
+    let (child, parent) = (rig.store(0).scratch(), rig.store(1).scratch());
+    let theirs = write(&child, &data(1, 50_000)).await;
+    let (mut objects, _) = child.persist(&[theirs], Durability::Result).await.unwrap();
+    objects.push(write(&parent, &data(1, 10)).await);
+    parent.persist(&objects, Durability::Output).await.unwrap();
+    for object in objects {
+        let read = rig.client().read(&object.handle.into(), 0..u64::MAX).await.unwrap();
+        assert!(read == data(1, object.handle.len_bytes as usize));
+    }
+    eventually("three copies of each", async || rig.total(|it| it.packs) >= 6).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_folder_survives_put_and_get_and_a_task_makes_the_same_tree() {
+    let (rig, dir) = (Rig::new(1, QUICK), tempfile::tempdir().unwrap());
+    let (from, to) = (dir.path().join("from"), dir.path().join("to"));
+    fs::create_dir_all(from.join("empty")).unwrap();
+    fs::write(from.join("big"), data(1, 5 * MIB)).unwrap();
+    fs::write(from.join("run"), "").unwrap();
+    fs::set_permissions(from.join("run"), fs::Permissions::from_mode(0o755)).unwrap();
+    symlink("../outside", from.join("link")).unwrap();
+    let client = rig.client();
+    let task = tokio::spawn(async move {
+        let stored = client.put_path(&from, |_| {}).await.unwrap();
+        client.get(&stored.object.handle.into(), &to, |_| {}).await.unwrap();
+        assert_eq!(client.put_path(&to, |_| {}).await.unwrap().object.handle, stored.object.handle);
+        assert!(client.get(&stored.object, &to, |_| {}).await.is_err());
+        let entries = client.list(&stored.object, None, 10).await.unwrap();
+        assert_eq!(client.put_tree(entries).await.unwrap().object.handle, stored.object.handle);
+        stored.object
+    });
+    let (tree, scratch) = (task.await.unwrap(), rig.store(0).scratch());
+    assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 2);
+    let entries = [
+        ("run", Item::File { object: write(&scratch, b"").await, executable: true }),
+        ("big", Item::File { object: write(&scratch, &data(1, 5 * MIB)).await, executable: false }),
+        ("link", Item::Symlink("../outside".into())),
+        ("empty", Item::Folder(scratch.make_tree(vec![]).await.unwrap())),
+    ];
+    let entries = entries.map(|(name, item)| Entry { name: name.into(), item });
+    assert_eq!(scratch.make_tree(entries.into()).await.unwrap().handle, tree.handle);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_file_of_a_huge_folder_opens_without_the_listing_and_pages_cover_it_once() {
+    let rig = Rig::new(12, QUICK);
+    let scratch = rig.store(0).scratch();
+    let mut entries = Vec::new();
+    for index in 0..50_000 {
+        let item =
+            Item::File { object: write(&scratch, &data(index, 20)).await, executable: false };
+        entries.push(Entry { name: format!("{index:05}"), item });
+    }
+    let item = Item::Folder(scratch.make_tree(entries).await.unwrap());
+    let tree = scratch.make_tree(vec![Entry { name: "src".into(), item }]).await.unwrap();
+    let tree = scratch.persist(&[tree], Durability::Result).await.unwrap().0.remove(0);
+
+    let reader = (0..12).map(|index| rig.store(index)).min_by_key(|it| it.stats().packs).unwrap();
+    let found = reader.lookup(&tree, "src/31337").await.unwrap();
+    let Some(Entry { item: Item::File { object, .. }, .. }) = found else { panic!() };
+    assert_eq!(reader.stream(&object, 0..20).try_next().await, Ok(Some(data(31337, 20))));
+    assert!(reader.stats().fetched_bytes < 20_000);
+    for absent in ["src/3133", "src/31337/x", "src/../src", "zzz", ""] {
+        assert_eq!(reader.lookup(&tree, absent).await, Ok(None));
+    }
+    let Item::Folder(src) = reader.list(&tree, None, 9).await.unwrap().remove(0).item else {
+        panic!()
+    };
+    let mut names = Vec::<String>::new();
+    while let page = reader.list(&src, names.last().map(|it| &**it), 777).await.unwrap()
+        && !page.is_empty()
+    {
+        names.extend(page.into_iter().map(|entry| entry.name));
+    }
+    assert!(names.into_iter().eq((0..50_000).map(|index| format!("{index:05}"))));
+}
+
+#[tokio::test]
+async fn a_node_s_calls_work_on_a_thread_with_no_runtime() {
+    let rig = Rig::new(5, QUICK);
+    let big = rig.client().put_bytes(data(1, 9 * MIB)).await.unwrap().object;
+    let (store, (done, outcome)) = (rig.store(4).clone(), tokio::sync::oneshot::channel());
+    let work = async move {
+        let reads = [(store.admit(&big).await.unwrap().unwrap(), 0..u64::MAX)];
+        store.prefetch(&reads).await;
+        assert_eq!(store.near(&reads).await[0].1, 9 << 20);
+        let scratch = store.scratch();
+        let object = write(&scratch, &store.read(&big, 9..900_000).await.unwrap()).await;
+        let item = Item::File { object, executable: false };
+        let tree = scratch.make_tree(vec![Entry { name: "a".into(), item }]).await.unwrap();
+        assert_eq!(
+            store.list(&tree, None, 9).await.unwrap().pop(),
+            store.lookup(&tree, "a").await.unwrap()
+        );
+        done.send(scratch.persist(&[tree], Durability::Output).await).unwrap();
+    };
+    std::thread::spawn(|| futures::executor::block_on(work));
+    outcome.await.unwrap().unwrap();
+}

@@ -1,0 +1,192 @@
+//! A cluster of stores that a test can stop, cut off, damage and restart.
+
+use std::{collections::BTreeSet, fs, path::PathBuf, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use kiln_catalog::{Answer, Catalog, Command, Query, Reply};
+use kiln_net::{
+    Role, Router,
+    testing::{Endpoint, Hub},
+};
+use kiln_store::{Client, Config, Scratch, Shards, Stats, Store, StoreError, Tuning, Wiring};
+use kiln_types::{Incarnation, NodeId, NodeInfo, NodeRef, Object, ShardId};
+use parking_lot::Mutex;
+use tokio::sync::watch;
+
+pub const MIB: usize = 1 << 20;
+
+pub const QUICK: Tuning = Tuning {
+    patience_ms: 60_000,
+    hold_ms: 120_000,
+    repair_delay_ms: 300,
+    scrub_pause_ms: 3_600_000,
+    spread_fan_out: 2,
+};
+
+#[derive(Default)]
+pub struct Ledger {
+    pub catalogs: [Mutex<Catalog>; 3],
+    pub roster: Mutex<Vec<(NodeInfo, bool)>>,
+    pub live: Mutex<Vec<Object>>,
+}
+
+#[async_trait::async_trait]
+impl Shards for Ledger {
+    fn count(&self) -> u16 {
+        3
+    }
+
+    async fn write(&self, shard: ShardId, command: Command) -> Result<Reply, StoreError> {
+        tokio::task::yield_now().await;
+        Ok(self.catalogs[usize::from(shard.0)].lock().apply(command))
+    }
+
+    async fn read(&self, shard: ShardId, query: Query) -> Result<Answer, StoreError> {
+        tokio::task::yield_now().await;
+        Ok(self.catalogs[usize::from(shard.0)].lock().query(query))
+    }
+
+    async fn roster(&self) -> Result<Vec<(NodeInfo, bool)>, StoreError> {
+        Ok(self.roster.lock().clone())
+    }
+
+    async fn live_objects(&self, shard: ShardId) -> Result<Vec<Object>, StoreError> {
+        Ok(if shard.0 == 1 { self.live.lock().clone() } else { Vec::new() })
+    }
+}
+
+pub struct Rig {
+    pub ledger: Arc<Ledger>,
+    pub endpoints: Vec<Endpoint>,
+    pub budget_bytes: u64,
+    stores: Vec<Option<Store>>,
+    hub: Hub,
+    dir: tempfile::TempDir,
+    tuning: Tuning,
+    partners: watch::Sender<Vec<NodeInfo>>,
+    /// The first node that is running leads every shard.
+    leading: Vec<watch::Sender<BTreeSet<ShardId>>>,
+}
+
+impl Rig {
+    /// Each node is on a machine of its own.
+    pub fn new(node_count: usize, tuning: Tuning) -> Self {
+        Self::with((0..node_count).collect(), tuning, 1 << 30)
+    }
+
+    pub fn with(machines: Vec<usize>, tuning: Tuning, budget_bytes: u64) -> Self {
+        let (hub, ledger) = (Hub::new(), Arc::new(Ledger::default()));
+        let mut endpoints = Vec::new();
+        for (index, machine) in machines.iter().enumerate() {
+            let name = format!("n{index}");
+            endpoints.push(hub.endpoint(&name, Role::Node));
+            let (id, address) = (NodeId::from_name(&name), endpoints[index].address());
+            let node = NodeRef { id, incarnation: Incarnation(0), address };
+            let (machine, labels) = (format!("m{machine}"), BTreeSet::new());
+            let info = NodeInfo { node, name, machine, slots: 1, memory_bytes: 0, labels };
+            ledger.roster.lock().push((info, false));
+        }
+        let mut rig = Self {
+            ledger,
+            endpoints,
+            budget_bytes,
+            stores: vec![None; machines.len()],
+            hub,
+            dir: tempfile::tempdir().unwrap(),
+            tuning,
+            partners: watch::Sender::default(),
+            leading: machines.iter().map(|_| watch::Sender::default()).collect(),
+        };
+        (0..machines.len()).for_each(|index| rig.start(index));
+        rig
+    }
+
+    pub fn start(&mut self, index: usize) {
+        self.ledger.roster.lock()[index].0.node.incarnation.0 += 1;
+        let config = Config {
+            dir: self.dir(index),
+            budget_bytes: self.budget_bytes,
+            copies: self.stores.len().min(2) as u8,
+            me: self.info(index),
+            tuning: self.tuning,
+        };
+        let wiring = Wiring {
+            network: self.endpoints[index].network(),
+            shards: self.ledger.clone(),
+            runtime: tokio::runtime::Handle::current(),
+            partners: self.partners.subscribe(),
+            leading: self.leading[index].subscribe(),
+        };
+        let (store, mut router) = (Store::open(config, wiring).unwrap(), Router::new());
+        store.serve(&mut router);
+        self.endpoints[index].serve(router);
+        self.stores[index] = Some(store);
+        self.set_up(index, true);
+    }
+
+    pub fn stop(&mut self, index: usize) {
+        self.endpoints[index].stop();
+        self.stores[index] = None;
+        self.set_up(index, false);
+    }
+
+    pub fn wipe(&mut self, index: usize) {
+        self.stop(index);
+        _ = fs::remove_dir_all(self.dir(index));
+        self.start(index);
+    }
+
+    fn set_up(&self, index: usize, is_up: bool) {
+        let mut roster = self.ledger.roster.lock();
+        roster[index].1 = is_up;
+        self.partners
+            .send_replace(roster.iter().filter(|it| it.1).map(|it| it.0.clone()).collect());
+        let leader = roster.iter().position(|it| it.1);
+        for (index, leading) in self.leading.iter().enumerate() {
+            let shards = ShardId::all(if Some(index) == leader { 3 } else { 0 }).collect();
+            leading.send_if_modified(|now| std::mem::replace(now, shards) != *now);
+        }
+    }
+
+    pub fn store(&self, index: usize) -> &Store {
+        self.stores[index].as_ref().unwrap()
+    }
+
+    pub fn info(&self, index: usize) -> NodeInfo {
+        self.ledger.roster.lock()[index].0.clone()
+    }
+
+    pub fn dir(&self, index: usize) -> PathBuf {
+        self.dir.path().join(index.to_string())
+    }
+
+    pub fn client(&self) -> Client {
+        let network = self.hub.endpoint("ada", Role::User).network();
+        Client::with_patience_ms(network, self.ledger.clone(), self.tuning.patience_ms)
+    }
+
+    pub fn total(&self, figure: impl Fn(Stats) -> u64) -> u64 {
+        self.stores.iter().flatten().map(|store| figure(store.stats())).sum()
+    }
+}
+
+pub fn data(seed: u64, len_bytes: usize) -> Bytes {
+    let mut bytes = vec![0; len_bytes];
+    blake3::Hasher::new().update(&seed.to_le_bytes()).finalize_xof().fill(&mut bytes);
+    bytes.into()
+}
+
+pub async fn write(scratch: &Scratch, bytes: &[u8]) -> Object {
+    let mut writer = scratch.writer();
+    writer.write(bytes).await.unwrap();
+    writer.finish().await.unwrap()
+}
+
+pub async fn eventually(what: &str, holds: impl AsyncFn() -> bool) {
+    let wait = async {
+        while !holds().await {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(60), wait).await.expect(what);
+}
