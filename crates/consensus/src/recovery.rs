@@ -1,5 +1,5 @@
 //! How a replica rejoins without trusting its disk. `journal/recovery.md` has the argument, and
-//! `tests/model.rs` checks it.
+//! `tests/model` checks it.
 //!
 //! A replica cannot tell that its disk is old. But whatever it promised, it promised to another
 //! voter. So before it takes any part in Raft it asks *every* other voter how far it has got,
@@ -167,7 +167,8 @@ pub(crate) enum Survey {
 }
 
 /// Asks twice. Between one voter's answer and the next's, a leader could count an acknowledgement
-/// from before the restart, and then crash before it has fsynced the entry itself.
+/// from before the restart, and then crash before it has fsynced the entry itself. One round would
+/// miss that entry, and leave it on a single disk.
 pub(crate) async fn survey(seat: &Seat, own: &Standing, contacts: &[Member]) -> Survey {
     const PATIENCE: Duration = Duration::from_secs(1);
     let mut floor = Floor::default();

@@ -71,12 +71,13 @@ impl Disk for Folder {
     async fn replace(&self, name: &str, parts: Vec<Bytes>) -> io::Result<Box<dyn DiskFile>> {
         let (folder, path) = (self.0.clone(), self.0.join(name));
         let draft = self.0.join(format!("{name}.draft"));
+        let length_bytes = parts.iter().map(|part| part.len() as u64).sum();
         blocking(move || {
             make_durably(&folder)?;
             let file = write_new(&draft, &parts).inspect_err(|_| _ = fs::remove_file(&draft))?;
             fs::rename(&draft, path)?;
             File::open(folder)?.sync_all()?;
-            Ok(Box::new(OpenFile(Arc::new(file))) as Box<dyn DiskFile>)
+            Ok(Box::new(OpenFile { file: Arc::new(file), length_bytes }) as Box<dyn DiskFile>)
         })
         .await
     }
@@ -91,16 +92,33 @@ impl Disk for Folder {
     }
 }
 
-struct OpenFile(Arc<File>);
+/// Small writes land on zeros that were written ahead of them. An fsync that need not record a new
+/// length has less to write, and need not queue in the file system's journal.
+const PADDING_BYTES: usize = 256 << 10;
+const PAGE_BYTES: usize = 4096;
+
+struct OpenFile {
+    file: Arc<File>,
+    length_bytes: u64,
+}
 
 #[async_trait]
 impl DiskFile for OpenFile {
     async fn write(&mut self, offset: u64, data: Bytes, seal: Bytes) -> io::Result<()> {
-        let file = self.0.clone();
+        let (file, end) = (self.file.clone(), offset + data.len() as u64);
+        let pads = end + seal.len() as u64 > self.length_bytes && data.len() < PADDING_BYTES / 4;
+        if pads {
+            self.length_bytes = end + PADDING_BYTES as u64;
+        }
         blocking(move || {
             file.write_all_at(&data, offset)?;
+            if pads {
+                // A page at a time, which made the later fsyncs quicker than one large write did.
+                let mut pages = (end..end + PADDING_BYTES as u64).step_by(PAGE_BYTES);
+                pages.try_for_each(|at| file.write_all_at(&[0; PAGE_BYTES], at))?;
+            }
             file.sync_data()?;
-            file.write_all_at(&seal, offset + data.len() as u64)
+            file.write_all_at(&seal, end)
         })
         .await
     }

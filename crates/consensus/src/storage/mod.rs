@@ -121,3 +121,6 @@ impl Saved {
         logged.or(snapped).cloned().unwrap_or_default()
     }
 }
+
+#[cfg(test)]
+mod tests;

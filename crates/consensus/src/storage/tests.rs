@@ -1,0 +1,111 @@
+//! Every way of damaging a small log or snapshot.
+
+use std::borrow::Cow;
+
+use openraft::type_config::alias::CommittedLeaderIdOf;
+
+use super::{log_file::*, *};
+use crate::{
+    Folder, MemoryDisk,
+    raft::{Entry, Place, Proposal, SnapshotMeta, Types, Vote},
+};
+
+const OWNER: u64 = 7;
+
+fn entry(index: u64) -> Entry {
+    let commands = vec![index as u8; 40].into();
+    Entry {
+        log_id: LogId::new(CommittedLeaderIdOf::<Types>::new(1), index),
+        payload: EntryPayload::Normal(Proposal::Batch { place: Place::default(), commands }),
+    }
+}
+
+fn files(disk: impl Disk) -> Files {
+    Files { disk: Arc::new(disk), shard: ShardId(0) }
+}
+
+/// A log of `count` entries, each fsynced by itself.
+async fn log_of(files: &Files, count: u64) -> Vec<u8> {
+    let mut contents = Contents::new(Identity { id: OWNER, contacts: Vec::new() });
+    contents.vote = Some(Vote::new(1, OWNER));
+    let mut file = LogFile::create(files, &contents).await.unwrap();
+    for index in 0..count {
+        let mut records = Vec::new();
+        Record::Append(Cow::Owned(entry(index))).encode(&mut records).unwrap();
+        file.append(&records).await.unwrap();
+    }
+    files.disk.read(&files.log_name()).await.unwrap().unwrap().to_vec()
+}
+
+fn flips(file: &[u8]) -> impl Iterator<Item = Vec<u8>> {
+    (0..file.len() * 8).map(|bit| {
+        let mut flipped = file.to_vec();
+        flipped[bit / 8] ^= 1 << (bit % 8);
+        flipped
+    })
+}
+
+#[tokio::test]
+async fn no_flipped_bit_shortens_the_log_unnoticed() {
+    let file = log_of(&files(MemoryDisk::default()), 5).await;
+    let mut harmless = 0;
+    for contents in flips(&file).filter_map(|flipped| Contents::decode(&flipped).ok()) {
+        assert_eq!((contents.entries.len(), contents.vote), (5, Some(Vote::new(1, OWNER))));
+        harmless += 1;
+    }
+    println!("{} bits", file.len() * 8);
+    assert_eq!(harmless, 16 * 8, "only the seal holds no data");
+}
+
+#[tokio::test]
+async fn a_torn_last_write_is_dropped_whichever_pieces_of_it_landed() {
+    let files = files(MemoryDisk::default());
+    let (before, after) = (log_of(&files, 2).await, log_of(&files, 3).await);
+    let (start, end) = (before.len() - 16, after.len() - 16);
+    let pieces: Vec<_> = after[start..end].chunks(8).collect();
+    for filler in [0, 0xa5] {
+        for landed in 0..(1u32 << pieces.len()) - 1 {
+            let mut torn = before.clone();
+            torn.resize(end, filler);
+            for (index, piece) in pieces.iter().enumerate().filter(|it| landed >> it.0 & 1 == 1) {
+                torn[start + index * 8..][..piece.len()].copy_from_slice(piece);
+            }
+            let whole = torn == after[..end];
+            assert_eq!(Contents::decode(&torn).unwrap().entries.len(), 2 + usize::from(whole));
+        }
+    }
+}
+
+#[tokio::test]
+async fn every_flipped_bit_in_a_snapshot_is_noticed() {
+    let files = files(MemoryDisk::default());
+    log_of(&files, 2).await;
+    let meta = SnapshotMeta { last_log_id: Some(entry(1).log_id), ..Default::default() };
+    let image = Image { meta, due: Place::default(), state: "the state".into() };
+    Snapshots::new(files.clone(), OWNER).save(&image).await.unwrap();
+    assert_eq!(files.load().await.unwrap().unwrap().snapshot.unwrap().state, image.state);
+    let file = files.disk.read(&files.snapshot_name()).await.unwrap().unwrap();
+    for flipped in flips(&file) {
+        files.disk.replace(&files.snapshot_name(), vec![flipped.into()]).await.unwrap();
+        assert!(matches!(files.load().await, Err(LoadError::Damaged(_))));
+    }
+}
+
+#[test]
+fn a_later_format_is_not_mistaken_for_damage() {
+    let payload = postcard::to_stdvec(&(FORMAT_VERSION + 1, "anything")).unwrap();
+    let file = frame::encode(0, 0, &payload).unwrap();
+    assert!(matches!(Contents::decode(&file), Err(LoadError::Version(_))));
+}
+
+#[tokio::test]
+async fn a_real_folder_keeps_a_log_until_it_is_erased() {
+    let parent = tempfile::tempdir().unwrap();
+    let files = files(Folder::new(parent.path().join("not/made/yet")));
+    assert!(files.load().await.unwrap().is_none());
+    log_of(&files, 3).await;
+    assert_eq!(files.disk.list().await.unwrap(), [files.log_name()]);
+    assert_eq!(files.load().await.unwrap().unwrap().last(), Some(entry(2).log_id));
+    files.erase().await.unwrap();
+    assert!(files.disk.list().await.unwrap().is_empty());
+}
