@@ -1,5 +1,15 @@
 //! Wires the parts of Kiln into one process.
+//!
+//! `run` builds and connects them. `runner` is an attempt's life on the node, from its inputs to its
+//! durable result, and `host` answers its guest's calls from the worker and the store.
 
+mod admission;
 mod config;
+mod host;
+mod modules;
+mod run;
+mod runner;
+mod trace;
 
 pub use config::{Config, ConfigError};
+pub use run::run;

@@ -1,0 +1,54 @@
+//! Judges a submit: its module must be sound, and all that it names must be stored.
+
+use kiln_protocol::Submit;
+use kiln_shard::{Admission, NotAdmitted};
+use kiln_store::Store;
+use kiln_types::{Object, Payload, Refusal, Spec};
+
+use crate::modules::{ModuleError, Modules};
+
+pub(crate) struct Admitter {
+    pub(crate) modules: Modules,
+    pub(crate) store: Store,
+}
+
+#[async_trait::async_trait]
+impl Admission for Admitter {
+    async fn admit(&self, submit: &Submit) -> Result<Spec, NotAdmitted> {
+        let spec = self.spec(submit).await.map_err(|error| match error {
+            ModuleError::Refused(refusal) => NotAdmitted::Refused(refusal),
+            ModuleError::Unavailable(reason) => {
+                tracing::warn!(job = %submit.job, reason, "cannot judge a submit yet");
+                NotAdmitted::Unavailable
+            }
+        })?;
+        spec.check(submit.allow).map_err(NotAdmitted::Refused)?;
+        Ok(spec)
+    }
+}
+
+impl Admitter {
+    async fn spec(&self, submit: &Submit) -> Result<Spec, ModuleError> {
+        let Payload { value, objects, tasks } = &submit.args;
+        submit.args.check_size().map_err(ModuleError::Refused)?;
+        if !tasks.is_empty() {
+            return Err(ModuleError::Refused(Refusal::ForeignTask));
+        }
+        let module = submit.module.into();
+        let objects = futures::future::try_join_all(objects.iter().map(|it| self.locate(it)));
+        let (module, objects) = tokio::try_join!(self.locate(&module), objects)?;
+        let manifest = self.modules.manifest(&module).await?;
+        let entrypoint = manifest.entrypoint(&submit.entrypoint).map_err(ModuleError::Refused)?;
+        let args = Payload { value: value.clone(), objects, tasks: Vec::new() };
+        let mut spec = entrypoint.spec(module, args);
+        submit.overrides.clone().apply(&mut spec.options);
+        Ok(spec)
+    }
+
+    /// A client's hints are not evidence that an object is durable. The catalog's answer is.
+    async fn locate(&self, object: &Object) -> Result<Object, ModuleError> {
+        let handle = object.handle;
+        let found = self.store.admit(object).await?;
+        found.ok_or(ModuleError::Refused(Refusal::UnknownObject { handle }))
+    }
+}

@@ -1,0 +1,234 @@
+//! Answers a guest's host calls, from the worker and the store.
+
+use std::{
+    ops::Range,
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use kiln_ledger::Near;
+use kiln_sandbox::{Content, Entry, HostError, Stopped};
+use kiln_store::{BlobWriter, Durability, Item, Scratch, StoreError};
+use kiln_types::{Manifest, Object, Outcome, Publication, Refusal, Spec, TaskId};
+use kiln_worker::Attempt;
+use parking_lot::Mutex;
+use tokio::time::timeout;
+
+use crate::{
+    modules::ModuleError,
+    runner::{Facilities, inputs},
+};
+
+/// A spawn does without a hint for placement that takes longer than this to work out.
+const NEAR_WAIT: Duration = Duration::from_millis(50);
+/// Inputs smaller than this together are fetched faster than they are worth looking for.
+const NEAR_MIN_BYTES: u64 = 256 << 10;
+const NEAR_NODES: usize = 3;
+/// An attempt's further hints are dropped while this many are being fetched.
+const MAX_PREFETCHES: usize = 1024;
+
+/// One attempt, and what it has made so far.
+pub(crate) struct Host {
+    pub(crate) node: Arc<Facilities>,
+    pub(crate) attempt: Arc<Attempt>,
+    pub(crate) scratch: Scratch,
+    /// What it has published, and its log.
+    effects: Mutex<(Vec<Publication>, String)>,
+    prefetches: Arc<AtomicUsize>,
+    started: OnceLock<()>,
+}
+
+impl Host {
+    pub(crate) fn new(node: Arc<Facilities>, attempt: Attempt) -> Self {
+        Self {
+            scratch: node.store.scratch(),
+            node,
+            attempt: Arc::new(attempt),
+            effects: Mutex::default(),
+            prefetches: Arc::default(),
+            started: OnceLock::new(),
+        }
+    }
+
+    pub(crate) fn take_effects(&self) -> (Vec<Publication>, String) {
+        std::mem::take(&mut self.effects.lock())
+    }
+
+    async fn near(&self, spec: &Spec) -> Vec<Near> {
+        let inputs = inputs(spec);
+        let lengths = inputs.iter().map(|(_, range)| range.end - range.start);
+        if lengths.fold(0, u64::saturating_add) < NEAR_MIN_BYTES {
+            return Vec::new();
+        }
+        let mut near = timeout(NEAR_WAIT, self.node.store.near(&inputs)).await.unwrap_or_default();
+        near.sort_by_key(|&(_, bytes)| std::cmp::Reverse(bytes));
+        near.into_iter().take(NEAR_NODES).map(|(node, bytes)| Near { node, bytes }).collect()
+    }
+}
+
+/// Awaits the store. Trouble that may pass ends the attempt, and never becomes the task's result.
+async fn in_store<T>(
+    attempt: &Attempt,
+    work: impl Future<Output = Result<T, StoreError>>,
+) -> Result<T, HostError> {
+    attempt.without_slot(work).await.or(Err(Stopped))?.map_err(|error| {
+        tracing::warn!(attempt = %attempt.id(), %error, "the store failed a guest");
+        if error.is_transient() { Stopped.into() } else { HostError::Data(error.to_string()) }
+    })
+}
+
+#[async_trait]
+impl kiln_sandbox::Host for Host {
+    async fn start(&self) -> Result<(), Stopped> {
+        let at = self.attempt.start().await.or(Err(Stopped))?;
+        self.started.get_or_init(|| self.node.trace.started(&self.attempt, at));
+        Ok(())
+    }
+
+    async fn checkpoint(&self) -> Result<(), Stopped> {
+        self.attempt.checkpoint().await.or(Err(Stopped))
+    }
+
+    fn slot_time(&self) -> Duration {
+        self.attempt.slot_time()
+    }
+
+    fn memory_grew(&self, size_bytes: u64) {
+        self.attempt.set_memory(size_bytes);
+    }
+
+    fn freed(&self) {
+        if self.started.get().is_some() {
+            self.node.trace.stopped(&self.attempt);
+        }
+        self.attempt.done_computing();
+    }
+
+    async fn spawn(&self, mut spec: Spec) -> Result<TaskId, Stopped> {
+        let prepare = async {
+            let objects: Vec<_> = spec.objects().cloned().collect();
+            let (mut objects, receipts) =
+                self.scratch.persist(&objects, Durability::Result).await?;
+            spec.module = objects.remove(0);
+            spec.args.objects = objects;
+            Ok((self.near(&spec).await, receipts))
+        };
+        let (near, receipts) = in_store(&self.attempt, prepare).await.or(Err(Stopped))?;
+        let child = self.attempt.spawn(spec, near, receipts).await.or(Err(Stopped))?;
+        self.node.trace.spawned(&self.attempt, child);
+        Ok(child)
+    }
+
+    fn watch(&self, task: TaskId) {
+        self.attempt.watch(task);
+    }
+
+    async fn wait(&self, limit: Option<Duration>) -> Result<Vec<(TaskId, Outcome)>, Stopped> {
+        self.attempt.wait(limit).await.or(Err(Stopped))
+    }
+
+    async fn cancel(&self, child: TaskId) -> Result<(), Stopped> {
+        self.attempt.cancel(child).await.or(Err(Stopped))?;
+        self.node.trace.cancelled(&self.attempt, child);
+        Ok(())
+    }
+
+    async fn manifest(&self, module: &Object) -> Result<Result<Arc<Manifest>, Refusal>, Stopped> {
+        match self.attempt.without_slot(self.node.modules.manifest(module)).await {
+            Ok(Ok(manifest)) => Ok(Ok(manifest)),
+            Ok(Err(ModuleError::Refused(refusal))) => Ok(Err(refusal)),
+            Ok(Err(ModuleError::Unavailable(_))) | Err(_) => Err(Stopped),
+        }
+    }
+
+    async fn read(&self, blob: &Object, range: Range<u64>) -> Result<Vec<Bytes>, HostError> {
+        Ok(vec![in_store(&self.attempt, self.node.store.read(blob, range)).await?])
+    }
+
+    fn prefetch(&self, blob: &Object, range: Range<u64>) {
+        if self.prefetches.load(Relaxed) >= MAX_PREFETCHES {
+            return;
+        }
+        let (store, count, wanted) =
+            (self.node.store.clone(), self.prefetches.clone(), [(blob.clone(), range)]);
+        count.fetch_add(1, Relaxed);
+        self.node.bulk.spawn(async move {
+            store.prefetch(&wanted).await;
+            count.fetch_sub(1, Relaxed);
+        });
+    }
+
+    async fn lookup(&self, tree: &Object, path: &str) -> Result<Option<Entry>, HostError> {
+        Ok(in_store(&self.attempt, self.node.store.lookup(tree, path)).await?.map(to_guest))
+    }
+
+    async fn list(
+        &self,
+        tree: &Object,
+        after: Option<&str>,
+        limit: usize,
+    ) -> Result<Vec<Entry>, HostError> {
+        let entries = in_store(&self.attempt, self.node.store.list(tree, after, limit)).await?;
+        Ok(entries.into_iter().map(to_guest).collect())
+    }
+
+    async fn create(&self) -> Result<Box<dyn kiln_sandbox::Writer>, HostError> {
+        Ok(Box::new(Writer { attempt: self.attempt.clone(), blob: self.scratch.writer() }))
+    }
+
+    async fn make_tree(&self, entries: Vec<Entry>) -> Result<Object, HostError> {
+        let entries = entries.into_iter().map(from_guest).collect();
+        in_store(&self.attempt, self.scratch.make_tree(entries)).await
+    }
+
+    fn publish(&self, name: String, object: Object) {
+        self.effects.lock().0.push(Publication { name, object });
+    }
+
+    fn log(&self, line: String) {
+        self.effects.lock().1.extend([&line, "\n"]);
+    }
+
+    async fn sleep(&self, duration: Duration) -> Result<(), Stopped> {
+        self.attempt.sleep(duration).await.or(Err(Stopped))
+    }
+}
+
+struct Writer {
+    attempt: Arc<Attempt>,
+    blob: BlobWriter,
+}
+
+#[async_trait]
+impl kiln_sandbox::Writer for Writer {
+    async fn write(&mut self, bytes: Bytes) -> Result<(), HostError> {
+        in_store(&self.attempt, self.blob.write(&bytes)).await
+    }
+
+    async fn finish(self: Box<Self>) -> Result<Object, HostError> {
+        in_store(&self.attempt, self.blob.finish()).await
+    }
+}
+
+fn to_guest(kiln_store::Entry { name, item }: kiln_store::Entry) -> Entry {
+    let content = match item {
+        Item::File { object, executable } => Content::File { blob: object, executable },
+        Item::Folder(tree) => Content::Folder(tree),
+        Item::Symlink(target) => Content::Symlink(target),
+    };
+    Entry { name, content }
+}
+
+fn from_guest(Entry { name, content }: Entry) -> kiln_store::Entry {
+    let item = match content {
+        Content::File { blob, executable } => Item::File { object: blob, executable },
+        Content::Folder(tree) => Item::Folder(tree),
+        Content::Symlink(target) => Item::Symlink(target),
+    };
+    kiln_store::Entry { name, item }
+}

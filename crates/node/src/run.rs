@@ -1,0 +1,137 @@
+//! Starts a node.
+
+use std::{
+    ffi::OsString,
+    net::{SocketAddr, ToSocketAddrs},
+    sync::Arc,
+    time::Duration,
+};
+
+use anyhow::{Context as _, Result, ensure};
+use kiln_consensus::{Folder, Replicas};
+use kiln_net::{Credential, Listener, Router, Runtimes, Tls};
+use kiln_protocol::{GetNodeStats, Leaders, NodeStats};
+use kiln_sandbox::Sandbox;
+use kiln_shard::Shards;
+use kiln_store::{Store, Wiring};
+use kiln_types::{Incarnation, NodeId, NodeInfo, NodeRef};
+use kiln_worker::{BootClock, Worker};
+use rustix::time::{ClockId, clock_gettime};
+use tokio::runtime::Builder;
+
+use crate::{Config, admission::Admitter, modules::Modules, runner::Runner, trace::Trace};
+
+/// Room in the sandbox for guests that are not waiting parents: running, preempted or just woken.
+const SPARE_GUESTS: usize = 1_000;
+
+/// Runs a node until its process is killed. `compiler` is the command that runs
+/// [`kiln_sandbox::compile_main`].
+///
+/// The calling thread keeps leases and consensus, and nothing that blocks or computes runs on it.
+pub fn run(config: Config, compiler: Vec<OsString>) -> Result<()> {
+    let control = Builder::new_current_thread().thread_name("ledger-disk").enable_all().build()?;
+    let bulk = Builder::new_multi_thread()
+        .worker_threads((config.slots as usize).div_ceil(4).clamp(2, 8))
+        .thread_name("bulk")
+        .max_blocking_threads(8)
+        .thread_keep_alive(Duration::from_secs(2))
+        .enable_all()
+        .build()?;
+    let runtimes = Runtimes { control: control.handle().clone(), bulk: bulk.handle().clone() };
+    control.block_on(serve(config, compiler, runtimes))
+}
+
+async fn serve(config: Config, compiler: Vec<OsString>, runtimes: Runtimes) -> Result<()> {
+    let credential = Credential::load(&config.credential)?;
+    let holder = &credential.holder().name;
+    ensure!(*holder == config.name, "the credential is for `{holder}`, not `{}`", config.name);
+    let listener = Listener::bind(config.listen)
+        .with_context(|| format!("cannot listen on {}", config.listen))?;
+    let address = config.advertise.as_deref().map_or(Ok(listener.address()), resolve)?;
+    let contacts = config.contacts.iter().map(|contact| resolve(contact)).collect::<Result<_>>()?;
+    let info = describe(&config, address);
+
+    let network = Tls::network(&credential, runtimes.clone());
+    let leaders = Leaders::new(network.clone(), contacts, config.shards);
+    let (max_waiting_guests, clock) = (config.max_waiting_guests, Box::new(BootClock));
+    let worker_config = kiln_worker::Config { info: info.clone(), max_waiting_guests, clock };
+    let worker = Worker::new(worker_config, leaders.clone());
+    let shards = Shards::new(address, leaders.clone(), config.users.clone());
+
+    let wiring = Wiring {
+        network: network.clone(),
+        shards: Arc::new(leaders.clone()),
+        runtime: runtimes.bulk.clone(),
+        partners: worker.partners(),
+        leading: shards.leading(),
+    };
+    let store =
+        Store::open(store_config(&config, &info), wiring).context("cannot open the store")?;
+    let modules = Modules::new(sandbox(&config, compiler), store.clone(), runtimes.bulk.clone());
+    let disk = Folder::new(config.dir.join("ledger"));
+    let (replicas, opened) = Replicas::open(disk, &info, network, Default::default()).await?;
+
+    let mut router = Router::default();
+    leaders.serve(&mut router);
+    replicas.serve(&mut router);
+    shards
+        .serve(&mut router, Arc::new(Admitter { modules: modules.clone(), store: store.clone() }));
+    store.serve(&mut router);
+    serve_stats(&mut router, worker.clone(), store.clone());
+    let _server = listener.serve(&credential, router, runtimes.clone())?;
+
+    let trace = Trace::open(config.attempt_trace.as_deref(), &config.name)?;
+    shards.start(opened);
+    worker.start(Runner::new(modules, store, trace, runtimes.bulk));
+    tracing::info!(name = config.name, %address, "started");
+    std::future::pending().await
+}
+
+fn resolve(host_and_port: &str) -> Result<SocketAddr> {
+    let found = host_and_port.to_socket_addrs().ok().and_then(|mut all| all.next());
+    found.with_context(|| format!("`{host_and_port}` is not a known host and port"))
+}
+
+fn describe(config: &Config, address: SocketAddr) -> NodeInfo {
+    let (id, incarnation) = (NodeId::from_name(&config.name), Incarnation(rand::random()));
+    NodeInfo {
+        node: NodeRef { id, incarnation, address },
+        name: config.name.clone(),
+        machine: config.machine.clone(),
+        slots: config.slots,
+        memory_bytes: config.memory_bytes,
+        labels: config.labels.clone(),
+    }
+}
+
+fn store_config(config: &Config, info: &NodeInfo) -> kiln_store::Config {
+    kiln_store::Config {
+        dir: config.dir.join("store"),
+        budget_bytes: config.disk_bytes,
+        copies: if config.alone { 1 } else { 2 },
+        me: info.clone(),
+        tuning: Default::default(),
+    }
+}
+
+fn sandbox(config: &Config, compiler: Vec<OsString>) -> Sandbox {
+    Sandbox::new(kiln_sandbox::Config {
+        cache_dir: config.module_cache.clone().unwrap_or_else(|| config.dir.join("modules")),
+        compiler,
+        threads: config.slots as usize + 1,
+        max_guests: (config.max_waiting_guests + SPARE_GUESTS) as u32,
+    })
+}
+
+fn serve_stats(router: &mut Router, worker: Worker, store: Store) {
+    router.on_call(move |_, GetNodeStats { reset_peak }| {
+        let (stats, cpu) = (store.stats(), clock_gettime(ClockId::ProcessCPUTime));
+        std::future::ready(NodeStats {
+            sent_bytes: stats.sent_bytes,
+            stored_bytes: stats.durable_bytes,
+            cached_bytes: stats.cache_bytes,
+            peak_slots_held: worker.peak_slots_held(reset_peak),
+            cpu: cpu.try_into().unwrap_or_default(),
+        })
+    });
+}

@@ -1,0 +1,142 @@
+//! An attempt's life on the node: fetch its inputs, run its guest, store its result, report.
+
+use std::{ops::Range, sync::Arc, time::Duration};
+
+use kiln_ledger::Report;
+use kiln_store::{Durability, Store, StoreError};
+use kiln_types::{Failure, FailureKind, Kind, Object, Outcome, Payload, Publication, Spec};
+use kiln_worker::Attempt;
+use tokio::{
+    runtime,
+    time::{sleep, timeout},
+};
+
+use crate::{
+    host::Host,
+    modules::{ModuleError, Modules},
+    trace::Trace,
+};
+
+/// A task starts after this long even if its inputs are still on their way.
+const PREFETCH_WAIT: Duration = Duration::from_secs(2);
+/// Without a hint, a larger argument is not fetched ahead: the task may only pass it on.
+const UNHINTED_PREFETCH_BYTES: u64 = 1 << 20;
+/// A node that cannot run an attempt waits this long to hand it back, in case it is chosen again.
+const GIVE_UP_PAUSE: Duration = Duration::from_millis(250);
+
+/// What all of a node's attempts share.
+pub(crate) struct Facilities {
+    pub(crate) modules: Modules,
+    pub(crate) store: Store,
+    pub(crate) trace: Trace,
+    pub(crate) bulk: runtime::Handle,
+}
+
+pub(crate) struct Runner(Arc<Facilities>);
+
+impl Runner {
+    pub(crate) fn new(
+        modules: Modules,
+        store: Store,
+        trace: Trace,
+        bulk: runtime::Handle,
+    ) -> Arc<Self> {
+        Arc::new(Self(Arc::new(Facilities { modules, store, trace, bulk })))
+    }
+}
+
+impl kiln_worker::Runner for Runner {
+    fn run(&self, attempt: Attempt) {
+        let host = Arc::new(Host::new(self.0.clone(), attempt));
+        self.0.bulk.spawn(async move {
+            let report = tokio::select! {
+                biased;
+                _ = host.attempt.stopped() => return,
+                report = run(&host) => report,
+            };
+            match report {
+                Ok(report) => host.attempt.finish(report),
+                Err(NoResult::Stopped) => {}
+                Err(NoResult::Unable(reason)) => {
+                    tracing::warn!(attempt = %host.attempt.id(), reason, "handing an attempt back");
+                    sleep(GIVE_UP_PAUSE).await;
+                }
+            }
+        });
+    }
+}
+
+/// Why an attempt ends with nothing to report. Its task is not at fault, and is tried again.
+enum NoResult {
+    Stopped,
+    Unable(String),
+}
+
+async fn run(host: &Arc<Host>) -> Result<Report, NoResult> {
+    let (node, spec) = (&host.node, host.attempt.spec());
+    let mut inputs = inputs(spec);
+    if spec.reads.is_empty() {
+        inputs.retain(|(_, range)| range.end <= UNHINTED_PREFETCH_BYTES);
+    }
+    let prefetch = timeout(PREFETCH_WAIT, node.store.prefetch(&inputs));
+    let module = match tokio::join!(node.modules.load(&spec.module), prefetch).0 {
+        Ok(module) => module,
+        Err(ModuleError::Refused(refusal)) => {
+            return Ok(Outcome::from(Failure::from(refusal)).into());
+        }
+        Err(ModuleError::Unavailable(reason)) => return Err(NoResult::Unable(reason)),
+    };
+    host.attempt.take_slot().await.or(Err(NoResult::Stopped))?;
+    let outcome = node.modules.sandbox.run(&module, spec.clone(), host.clone()).await;
+    match store_results(host, outcome.or(Err(NoResult::Stopped))?).await {
+        Ok(report) => Ok(report),
+        Err(error) if error.is_transient() => Err(NoResult::Unable(error.to_string())),
+        Err(error) => {
+            let message = format!("its result could not be stored: {error}");
+            Ok(Outcome::from(Failure::new(FailureKind::Error, message)).into())
+        }
+    }
+}
+
+/// The ranges that a task says it will read or, if it does not say, the whole of its blobs.
+pub(crate) fn inputs(spec: &Spec) -> Vec<(Object, Range<u64>)> {
+    let objects = &spec.args.objects;
+    if spec.reads.is_empty() {
+        let blobs = objects.iter().filter(|object| object.handle.kind == Kind::Blob);
+        return blobs.map(|blob| (blob.clone(), 0..blob.handle.len_bytes)).collect();
+    }
+    let reads = spec.reads.iter().filter(|read| !read.range.is_empty());
+    reads
+        .filter_map(|it| Some((objects.get(it.object as usize)?.clone(), it.range.clone())))
+        .collect()
+}
+
+/// Promise 1, on the node: all that a report refers to is on two disks before it is sent.
+async fn store_results(host: &Host, outcome: Outcome) -> Result<Report, StoreError> {
+    let (published, log) = host.take_effects();
+    let mut report = Report::from(outcome);
+    if let Outcome::Succeeded(payload) = &mut report.outcome {
+        // A job's result is an output, like the names that it publishes.
+        let is_root = host.attempt.id().task.is_root();
+        let durability = if is_root { Durability::Output } else { Durability::Result };
+        let (names, outputs): (Vec<_>, Vec<_>) =
+            published.into_iter().map(|it| (it.name, it.object)).unzip();
+        let ((objects, receipts), (outputs, more_receipts)) = tokio::try_join!(
+            host.scratch.persist(&payload.objects, durability),
+            host.scratch.persist(&outputs, Durability::Output),
+        )?;
+        *payload = Arc::new(Payload { value: payload.value.clone(), objects, tasks: Vec::new() });
+        let published = names.into_iter().zip(outputs);
+        report.published = published.map(|(name, object)| Publication { name, object }).collect();
+        report.receipts = [receipts, more_receipts].concat();
+    }
+    if !log.is_empty() {
+        let mut writer = host.scratch.writer();
+        writer.write(log.as_bytes()).await?;
+        let log = [writer.finish().await?];
+        let (mut log, receipts) = host.scratch.persist(&log, Durability::Result).await?;
+        report.log = log.pop();
+        report.receipts.extend(receipts);
+    }
+    Ok(report)
+}
