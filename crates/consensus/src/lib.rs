@@ -24,7 +24,7 @@ mod storage;
 pub use config::Config;
 pub use disk::{Disk, DiskFile, Folder, MemoryDisk, MemoryImage};
 pub use event::{Command, Event, Replica};
-pub use operator::{OperatorError, found, vouch};
+pub use operator::{OperatorError, found, status_at, vouch};
 pub use replica::reign::{Deposed, MAX_COMMAND_BYTES, Reign};
 pub use replicas::Replicas;
 pub use status::{MemberStatus, ReplicaRole, ReplicaStatus};

@@ -1,4 +1,4 @@
-//! The two things that only a person may decide.
+//! The two things that only a person may decide, and what they need to see to decide them.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -12,10 +12,11 @@ use kiln_types::ShardId;
 use tokio::time::sleep;
 
 use crate::{
+    ReplicaStatus,
     config::HEARTBEAT,
     peers::{
         self,
-        wire::{Envelope, Holding, Host, Initialize, Probe, Report, Vouch},
+        wire::{Envelope, GetStatus, Holding, Host, Initialize, Probe, Report, Vouch},
     },
     raft::Membership,
 };
@@ -108,6 +109,11 @@ pub async fn found(
     let replicas: BTreeMap<_, _> = ids.into_iter().zip(contacts).collect();
     let initialize = Initialize { envelope, members: Membership::from(replicas) };
     ask(network, members[0], initialize).await?.map_err(|reason| refused(members[0], reason))
+}
+
+/// What the node at `address` says of each of its replicas. It needs no quorum.
+pub async fn status_at(network: &Network, address: SocketAddr) -> Result<Vec<ReplicaStatus>, OperatorError> {
+    ask(network, address, GetStatus).await
 }
 
 /// Tells the recovering replica of `shard` at `address` that its disk is not an old copy, so that

@@ -28,6 +28,7 @@ impl<C: Command> Replicas<C> {
         self.route(router, Self::on_initialize);
         self.route(router, Self::on_host);
         self.route(router, Self::on_vouch);
+        self.route(router, Self::on_status);
         let this = self.clone();
         router.on_stream::<Appends, _>(move |_, answers, appends| {
             let this = this.clone();
@@ -121,6 +122,10 @@ impl<C: Command> Replicas<C> {
 
     async fn on_host(self, host: Host) -> Result<ReplicaId, String> {
         self.seat_for(host.shard).host(host).await
+    }
+
+    async fn on_status(self, _: super::wire::GetStatus) -> Vec<crate::ReplicaStatus> {
+        self.status()
     }
 
     async fn on_vouch(self, Vouch { shard }: Vouch) -> bool {

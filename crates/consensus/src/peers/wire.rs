@@ -31,6 +31,7 @@ calls! {
     Host => Result<ReplicaId, String>, "host", Control, Operator;
     Initialize => Result<(), String>, "initialize", Control, Operator;
     Vouch => bool, "vouch", Control, Operator;
+    GetStatus => Vec<crate::ReplicaStatus>, "status", Control, Anyone;
 }
 
 /// A leader's appends to one replica, in order.
@@ -186,6 +187,10 @@ pub(crate) struct Initialize {
     pub envelope: Envelope,
     pub members: Membership,
 }
+
+/// Asks a node about each of its replicas.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct GetStatus;
 
 /// Tells a recovering replica to stop waiting for those that do not answer.
 #[derive(Serialize, Deserialize)]
