@@ -3,6 +3,7 @@
 use std::{
     net::SocketAddr,
     path::{Path, PathBuf},
+    sync::Arc,
     time::Duration,
 };
 
@@ -57,7 +58,9 @@ impl Settings {
 #[derive(Clone)]
 pub struct Client {
     user: String,
+    contacts: Arc<[SocketAddr]>,
     leaders: Leaders,
+    pub(crate) store: Arc<kiln_store::Client>,
 }
 
 impl Client {
@@ -74,8 +77,15 @@ impl Client {
         let Settings { contacts, shards, credential, patience } = settings;
         let network = Tls::network(&credential, Runtimes::current());
         timeout(PROBE_TIMEOUT, probe(&network, &contacts)).await.unwrap_or(Ok(()))?;
-        let leaders = Leaders::new(network, contacts, shards).with_patience(patience);
-        Ok(Self { user: credential.holder().name.clone(), leaders })
+        let leaders =
+            Leaders::new(network.clone(), contacts.clone(), shards).with_patience(patience);
+        let store = Arc::new(kiln_store::Client::new(network, Arc::new(leaders.clone())));
+        Ok(Self {
+            user: credential.holder().name.clone(),
+            contacts: contacts.into(),
+            leaders,
+            store,
+        })
     }
 
     /// The id that `job` has, or will have.
@@ -138,6 +148,11 @@ impl Client {
     /// Asks one node, once, for its counters. For operators.
     pub async fn node_stats(&self, node: SocketAddr, reset_peak: bool) -> Result<NodeStats, Error> {
         Ok(self.leaders.network().call(node, &GetNodeStats { reset_peak }).await?)
+    }
+
+    /// The nodes that it was told to ask first.
+    pub fn contacts(&self) -> &[SocketAddr] {
+        &self.contacts
     }
 
     /// The way to the shards, for calls that have no method here.

@@ -4,6 +4,7 @@ use std::{path::PathBuf, sync::Arc};
 
 use kiln_net::{CredentialError, NetError};
 use kiln_protocol::{NoLeader, SubmitError};
+use kiln_store::StoreError;
 use kiln_types::{Failure, Handle, Refusal, TaskId};
 
 /// Each says what to change, and has a stable [`code`](Self::code).
@@ -26,6 +27,8 @@ pub enum Error {
     NoQuorum(#[from] NoLeader),
     #[error(transparent)]
     Submit(#[from] SubmitError),
+    #[error(transparent)]
+    Store(#[from] StoreError),
     #[error("the arguments do not fit the entrypoint: {0}")]
     BadArguments(String),
     #[error("the result is not of the type that was asked for: {0}")]
@@ -63,6 +66,11 @@ impl Error {
             Self::NoQuorum(_) => "no_quorum",
             Self::Submit(SubmitError::Refused(refusal)) => refusal.code(),
             Self::Submit(SubmitError::KeyInUse) => "key_in_use",
+            Self::Store(StoreError::Lost { .. }) => "object_lost",
+            Self::Store(StoreError::Full) => "store_full",
+            Self::Store(StoreError::Unavailable(_)) => "store_unavailable",
+            Self::Store(StoreError::Local(_)) => "io",
+            Self::Store(_) => "bad_object",
             Self::BadArguments(_) => "bad_arguments",
             Self::BadResult(_) => "bad_result",
             Self::WrongKind(_) => "wrong_kind",

@@ -17,6 +17,7 @@ mod cluster_file;
 mod error;
 mod job;
 pub mod json;
+mod objects;
 mod status;
 mod value;
 

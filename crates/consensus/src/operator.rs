@@ -112,7 +112,10 @@ pub async fn found(
 }
 
 /// What the node at `address` says of each of its replicas. It needs no quorum.
-pub async fn status_at(network: &Network, address: SocketAddr) -> Result<Vec<ReplicaStatus>, OperatorError> {
+pub async fn status_at(
+    network: &Network,
+    address: SocketAddr,
+) -> Result<Vec<ReplicaStatus>, OperatorError> {
     ask(network, address, GetStatus).await
 }
 

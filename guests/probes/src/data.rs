@@ -159,3 +159,14 @@ async fn release(snapshot: Tree) -> Result<Blob> {
     kiln::publish("game.pak", &game)?;
     Ok(game)
 }
+
+/// Has one child publish `kept` and another publish `lost` and fail. Then fails itself, if asked to.
+#[kiln::task(caps(spawn), grants(write, publish))]
+async fn publish_below(then_fail: bool) -> Result<()> {
+    publish_text("kept".into(), "seen".into()).await?;
+    let _ = publish_then_fail("lost".into()).await;
+    if then_fail {
+        kiln::bail!("failed after a child published");
+    }
+    Ok(())
+}

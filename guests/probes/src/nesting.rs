@@ -111,3 +111,15 @@ async fn add_in(module: Blob, a: u64, b: u64) -> Result<u64> {
 async fn add_on(label: String, a: u64, b: u64) -> Result<u64> {
     add(a, b).label(label).await
 }
+
+/// Joins `width` children on `label`'s nodes, then waits `ms` in one on `last_label`'s, so that a
+/// test can see from outside that the first have ended. Gives the sum of `0..width`.
+#[kiln::task(caps(spawn, clock))]
+async fn two_stages(width: u64, label: String, last_label: String, ms: u64) -> Result<u64> {
+    let mut sum = 0;
+    for i in 0..width {
+        sum = add(sum, i).label(&label).await?;
+    }
+    timer(ms).label(last_label).await?;
+    Ok(sum)
+}

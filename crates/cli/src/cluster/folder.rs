@@ -1,0 +1,111 @@
+//! A cluster's folder.
+//!
+//! ```text
+//! cluster.json                 where the cluster is
+//! authority.pem                signs credentials; no node needs it
+//! operator.pem                 what the commands use
+//! config/NAME/node.toml        with credential.pem, all that a node needs to start
+//! nodes/NAME/  logs/NAME.log   a local node's state and its log
+//! modules/                     compiled modules, which local nodes share
+//! ```
+
+use std::{
+    fs::{self, File},
+    io::Write,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result};
+use kiln_client::ClusterFile;
+use kiln_net::{Authority, Role};
+use kiln_node::Config;
+
+pub const OPERATOR_FILE: &str = "operator.pem";
+pub const CREDENTIAL_FILE: &str = "credential.pem";
+const AUTHORITY_FILE: &str = "authority.pem";
+
+/// While it exists, no other `kiln cluster` command works on the same folder.
+pub struct Folder {
+    path: PathBuf,
+    _lock: File,
+}
+
+impl Folder {
+    /// Opens a folder that need not hold a cluster yet.
+    pub fn create(path: &Path) -> Result<Self> {
+        let lock = || {
+            fs::create_dir_all(path)?;
+            let lock = File::open(path)?;
+            lock.lock()?;
+            anyhow::Ok(Self { path: path.canonicalize()?, _lock: lock })
+        };
+        lock().with_context(|| format!("cannot use the folder {}", path.display()))
+    }
+
+    pub fn open(path: &Path) -> Result<Self> {
+        ClusterFile::read(path)?;
+        Self::create(path)
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    pub fn has_cluster(&self) -> bool {
+        ClusterFile::path(&self.path).exists()
+    }
+
+    pub fn config(&self, name: &str) -> PathBuf {
+        self.path.join("config").join(name).join("node.toml")
+    }
+
+    pub fn log(&self, name: &str) -> PathBuf {
+        self.path.join("logs").join(format!("{name}.log"))
+    }
+
+    pub fn read(&self) -> Result<ClusterFile> {
+        Ok(ClusterFile::read(&self.path)?)
+    }
+
+    /// Replaces `cluster.json` durably: if `founded` were forgotten, a shard might be founded twice.
+    pub fn write(&self, file: &ClusterFile) -> Result<()> {
+        write_private(&ClusterFile::path(&self.path), &serde_json::to_string_pretty(file)?)
+    }
+
+    pub fn new_authority(&self) -> Result<Authority> {
+        let authority = Authority::generate()?;
+        write_private(&self.path.join(AUTHORITY_FILE), &authority.to_pem())?;
+        let operator = authority.issue("operator", Role::Operator)?;
+        write_private(&self.path.join(OPERATOR_FILE), operator.pem())?;
+        Ok(authority)
+    }
+
+    pub fn authority(&self) -> Result<Authority> {
+        let path = self.path.join(AUTHORITY_FILE);
+        let hint =
+            || format!("cannot read {}; run this where the cluster was made", path.display());
+        Ok(Authority::from_pem(&fs::read_to_string(&path).with_context(hint)?)?)
+    }
+
+    /// Writes a node's configuration and a new credential for it.
+    pub fn write_node(&self, authority: &Authority, config: &Config) -> Result<()> {
+        let (credential, path) =
+            (authority.issue(&config.name, Role::Node)?, self.config(&config.name));
+        write_private(&path.with_file_name(CREDENTIAL_FILE), credential.pem())?;
+        write_private(&path, &toml::to_string(config)?)
+    }
+}
+
+/// Replaces `path`, all at once and durably, with a file that only its owner can read.
+pub fn write_private(path: &Path, text: &str) -> Result<()> {
+    let write = || {
+        let dir = path.parent().unwrap_or(path);
+        fs::create_dir_all(dir)?;
+        let mut file = tempfile::NamedTempFile::new_in(dir)?;
+        file.write_all(text.as_bytes())?;
+        file.as_file().sync_all()?;
+        file.persist(path)?;
+        File::open(dir)?.sync_all()
+    };
+    write().with_context(|| format!("cannot write {}", path.display()))
+}

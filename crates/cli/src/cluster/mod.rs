@@ -1,0 +1,87 @@
+//! `kiln cluster`: makes a cluster's keys and configurations, founds its shards, and looks after
+//! its processes if they are on this machine.
+
+mod folder;
+mod found;
+mod layout;
+mod members;
+mod plan;
+mod ports;
+pub mod process;
+mod up;
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use folder::Folder;
+
+use crate::{Context, output::note};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Starts a cluster on this machine. Run again, it restarts the nodes that are down.
+    Up(In<up::Args>),
+    /// Stops a cluster on this machine. Its data stays.
+    Down(In<NoArgs>),
+    /// Writes keys and configurations for nodes on other machines, and starts nothing.
+    Plan(In<plan::Args>),
+    /// Founds the shards of a planned cluster, once its nodes have been started.
+    Found(In<NoArgs>),
+    /// Lets a restarted replica vote without hearing from one that will never return.
+    ///
+    /// If its disk is an old copy, jobs and results that were acknowledged may be lost.
+    Vouch(In<members::VouchArgs>),
+    /// Writes a credential and a configuration for one more node.
+    AddNode(In<members::NodeArgs>),
+    /// Writes a folder with which a user can reach the cluster.
+    AddUser(In<members::UserArgs>),
+}
+
+#[derive(clap::Args)]
+pub struct In<T: clap::Args> {
+    /// The cluster's folder. Default: as for --cluster.
+    #[arg(long)]
+    dir: Option<PathBuf>,
+    #[command(flatten)]
+    args: T,
+}
+
+#[derive(clap::Args)]
+pub struct NoArgs {}
+
+impl<T: clap::Args> In<T> {
+    fn path(&self, context: &Context) -> Result<PathBuf> {
+        Ok(self.dir.clone().map_or_else(|| context.cluster_dir(), Ok)?)
+    }
+}
+
+impl Command {
+    pub async fn run(self, context: &Context) -> Result<()> {
+        match self {
+            Self::Up(it) => up::run(context, &Folder::create(&it.path(context)?)?, &it.args).await,
+            Self::Down(it) => up::down(context, &Folder::open(&it.path(context)?)?),
+            Self::Plan(it) => plan::run(context, &Folder::create(&it.path(context)?)?, it.args),
+            Self::Found(it) => found::run(context, &Folder::open(&it.path(context)?)?).await,
+            Self::Vouch(it) => {
+                members::vouch(context, &Folder::open(&it.path(context)?)?, it.args).await
+            }
+            Self::AddNode(it) => {
+                members::add_node(context, &Folder::open(&it.path(context)?)?, it.args)
+            }
+            Self::AddUser(it) => {
+                members::add_user(context, &Folder::open(&it.path(context)?)?, it.args)
+            }
+        }
+    }
+}
+
+/// Makes sure that the user's own local cluster is running.
+pub async fn start_local(context: &Context) -> Result<()> {
+    let folder = Folder::create(&context.cluster_dir()?)?;
+    if !up::is_running(&folder) {
+        let dir = folder.path().display();
+        note(format!("starting a local cluster in {dir}; `kiln cluster down` stops it"));
+        up::bring_up(context, &folder, &up::Args::default()).await?;
+    }
+    Ok(())
+}

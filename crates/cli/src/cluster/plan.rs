@@ -1,0 +1,247 @@
+//! `kiln cluster plan`, and the part of `up` that makes a new cluster's files.
+
+use std::{
+    net::{Ipv4Addr, Ipv6Addr, SocketAddr},
+    path::PathBuf,
+    str::FromStr,
+};
+
+use anyhow::{Context as _, Result, ensure};
+use kiln_client::{ClusterFile, NodeEntry};
+use kiln_node::Config;
+use serde_json::json;
+
+use super::{
+    folder::{CREDENTIAL_FILE, Folder, OPERATOR_FILE},
+    layout,
+};
+use crate::{Context, output::note, units};
+
+/// Besides the nodes that shards are founded on.
+const SPARE_CONTACTS: usize = 4;
+const WRITER_THREADS: usize = 16;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Each node's name, and where the others reach it.
+    #[arg(required = true, value_name = "NAME=HOST:PORT")]
+    nodes: Vec<Remote>,
+    /// How many tasks each node computes for at once.
+    #[arg(long)]
+    slots: u32,
+    /// What each node's store may take up.
+    #[arg(long, default_value = "100GiB", value_parser = units::bytes, value_name = "SIZE")]
+    disk: u64,
+    /// Each node's memory for guests.
+    #[arg(long, default_value = "4GiB", value_parser = units::bytes, value_name = "SIZE")]
+    memory: u64,
+    #[command(flatten)]
+    shape: Shape,
+}
+
+/// The flags that `plan` and `up` share.
+#[derive(clap::Args, Default)]
+pub struct Shape {
+    /// How many shards jobs are spread over, for good. Default: 2, or one for every 250 nodes.
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..=256))]
+    shards: Option<u16>,
+    /// Sets a field of every node's configuration, or of one's: `slots=0`, `n1:labels=["gpu"]`.
+    #[arg(long, value_name = "[NODE:]FIELD=VALUE")]
+    set: Vec<Setting>,
+}
+
+/// A node on another machine.
+#[derive(Clone)]
+pub struct Remote {
+    name: String,
+    host: String,
+    port: u16,
+}
+
+impl FromStr for Remote {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let parse = || {
+            let (name, address) = text.split_once('=')?;
+            let (host, port) = address.rsplit_once(':')?;
+            Some(Self { name: name.into(), host: host.into(), port: port.parse().ok()? })
+        };
+        parse().ok_or("give NAME=HOST:PORT")
+    }
+}
+
+impl Remote {
+    /// `like`, with this node's name and addresses.
+    pub fn config(&self, like: &Config) -> Config {
+        let any = if self.host.starts_with('[') {
+            Ipv6Addr::UNSPECIFIED.into()
+        } else {
+            Ipv4Addr::UNSPECIFIED.into()
+        };
+        Config {
+            name: self.name.clone(),
+            machine: self.host.clone(),
+            listen: SocketAddr::new(any, self.port),
+            advertise: Some(format!("{}:{}", self.host, self.port)),
+            ..like.clone()
+        }
+    }
+}
+
+/// One `--set`.
+#[derive(Clone)]
+pub struct Setting {
+    node: Option<String>,
+    field: String,
+    value: toml::Value,
+}
+
+impl FromStr for Setting {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let (target, value) = text.split_once('=').ok_or("give [NODE:]FIELD=VALUE")?;
+        let (node, field) =
+            target.split_once(':').map_or((None, target), |(n, f)| (Some(n.into()), f));
+        Ok(Self {
+            node,
+            field: field.into(),
+            value: value.parse().unwrap_or_else(|_| value.into()),
+        })
+    }
+}
+
+/// `config`, changed by those of `settings` that are meant for it.
+pub fn apply(settings: &[Setting], config: &Config) -> Result<Config> {
+    let mut fields = toml::Value::try_from(config)?;
+    for Setting { node, field, value } in settings {
+        if node.as_ref().is_none_or(|node| *node == config.name) {
+            let mut place = &mut fields;
+            for key in field.split('.') {
+                let table =
+                    place.as_table_mut().with_context(|| format!("cannot set `{field}`"))?;
+                place = table.entry(key).or_insert(toml::Table::new().into());
+            }
+            *place = value.clone();
+        }
+    }
+    fields.try_into().context("a --set does not fit a node's configuration")
+}
+
+/// What nodes have in common, with its state beside its configuration. The rest is filled in later.
+pub fn template(slots: u32, memory_bytes: u64, disk_bytes: u64) -> Result<Config> {
+    // Going through serde gives every other field its default.
+    Ok(serde_json::from_value(json!({
+        "name": "", "machine": "", "listen": "0.0.0.0:0", "contacts": [], "shards": 0,
+        "dir": "data", "credential": CREDENTIAL_FILE,
+        "slots": slots, "memory_bytes": memory_bytes, "disk_bytes": disk_bytes,
+    }))?)
+}
+
+pub fn run(context: &Context, folder: &Folder, args: Args) -> Result<()> {
+    let dir = folder.path().display();
+    ensure!(
+        !folder.has_cluster(),
+        "{dir} holds a cluster already; use `kiln cluster add-node`, or another folder"
+    );
+    let like = template(args.slots, args.memory, args.disk)?;
+    let file = write(
+        folder,
+        args.nodes.iter().map(|node| node.config(&like)).collect(),
+        &args.shape,
+        |_| None,
+    )?;
+    let steps = format!(
+        "1. Copy {dir}/config/NAME to each node's machine.\n\
+         2. There, run `kiln node --config NAME/node.toml`.\n\
+         3. Here, run `kiln cluster found --dir {dir}`."
+    );
+    context.print(serde_json::to_value(file)?, steps)
+}
+
+/// Writes all the files of a new cluster of `nodes`. `cluster.json` is the last.
+pub fn write(
+    folder: &Folder,
+    nodes: Vec<Config>,
+    shape: &Shape,
+    local_dir: impl Fn(&str) -> Option<PathBuf>,
+) -> Result<ClusterFile> {
+    check_names(&nodes, &shape.set)?;
+    let nodes = nodes.iter().map(|node| apply(&shape.set, node)).collect::<Result<Vec<_>>>()?;
+    let shards = shape.shards.unwrap_or(layout::default_shards(nodes.len()));
+    let replicas =
+        layout::replicas(&Vec::from_iter(nodes.iter().map(|node| &*node.machine)), shards);
+    let (founders, others): (Vec<_>, Vec<_>) =
+        (0..nodes.len()).partition(|node| replicas.iter().any(|shard| shard.contains(node)));
+    let contacts = founders.iter().chain(others.iter().take(SPARE_CONTACTS));
+    let contacts: Vec<_> = contacts.map(|&node| address(&nodes[node])).collect();
+    let alone = nodes.len() == 1;
+    warn_if_small(nodes.len());
+
+    let authority = folder.new_authority()?;
+    in_parallel(&nodes, |node| {
+        let contacts = if node.contacts.is_empty() { &contacts } else { &node.contacts }.clone();
+        folder.write_node(&authority, &Config { contacts, shards, alone, ..node.clone() })
+    })?;
+    let names = |shard: &Vec<usize>| shard.iter().map(|&node| nodes[node].name.clone()).collect();
+    let file = ClusterFile {
+        shards: replicas.iter().map(names).collect(),
+        founded: false,
+        contacts,
+        credential: OPERATOR_FILE.into(),
+        nodes: nodes
+            .iter()
+            .map(|node| NodeEntry { dir: local_dir(&node.name), ..entry(folder, node) })
+            .collect(),
+    };
+    folder.write(&file)?;
+    Ok(file)
+}
+
+/// Each node's files take four fsyncs, which a disk can do together.
+fn in_parallel(nodes: &[Config], write: impl Fn(&Config) -> Result<()> + Sync) -> Result<()> {
+    std::thread::scope(|scope| {
+        let shares = nodes.chunks(nodes.len().div_ceil(WRITER_THREADS).max(1));
+        let writers: Vec<_> =
+            shares.map(|share| scope.spawn(|| share.iter().try_for_each(&write))).collect();
+        writers.into_iter().try_for_each(|writer| writer.join().expect("writers do not panic"))
+    })
+}
+
+fn check_names(nodes: &[Config], settings: &[Setting]) -> Result<()> {
+    let mut names = std::collections::BTreeSet::new();
+    for Config { name, .. } in nodes {
+        ensure!(names.insert(name), "two nodes are called `{name}`; rename one");
+    }
+    for name in settings.iter().filter_map(|setting| setting.node.as_ref()) {
+        ensure!(names.contains(name), "--set names `{name}`, which is not one of the nodes");
+    }
+    Ok(())
+}
+
+fn warn_if_small(node_count: usize) {
+    match node_count {
+        1 => note(
+            "WARNING: a cluster of one node keeps ONE COPY of everything, and loses it all with that node's disk",
+        ),
+        2 => {
+            note("warning: a cluster of two nodes stops whenever either is down; use three or more")
+        }
+        _ => {}
+    }
+}
+
+fn address(node: &Config) -> String {
+    node.advertise.clone().unwrap_or(node.listen.to_string())
+}
+
+pub fn entry(folder: &Folder, node: &Config) -> NodeEntry {
+    NodeEntry {
+        name: node.name.clone(),
+        address: address(node),
+        config: folder.config(&node.name),
+        dir: None,
+        pid: None,
+    }
+}

@@ -1,0 +1,81 @@
+//! Starting, finding and stopping the node processes of this machine.
+//!
+//! A running node holds a lock on a file beside its configuration, and the kernel says which process
+//! holds it. Unlike a recorded pid, that is never fooled by a zombie or by a pid that was reused.
+
+use std::{
+    fs::{self, File},
+    io,
+    os::unix::fs::OpenOptionsExt,
+    path::Path,
+    process::{Child, Command, Stdio},
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, bail};
+use rustix::{
+    fs::{FlockOperation, fcntl_lock},
+    process::{Flock, FlockType, Pid, Signal, fcntl_getlk, kill_process},
+};
+
+const STOP_GRACE: Duration = Duration::from_secs(5);
+const KILL_TIMEOUT: Duration = Duration::from_secs(30);
+const POLL_INTERVAL: Duration = Duration::from_millis(10);
+
+/// Marks this process as the node of `config`, for as long as the file that it returns is open.
+pub fn claim(config: &Path) -> Result<Option<File>> {
+    // A configuration in a read-only folder is not one that `kiln cluster` looks after.
+    let Ok(lock) = append_to(&config.with_extension("lock")) else { return Ok(None) };
+    if fcntl_lock(&lock, FlockOperation::NonBlockingLockExclusive).is_err() {
+        bail!("the node of {} is already running; stop it first", config.display());
+    }
+    Ok(Some(lock))
+}
+
+/// The process that is running the node of `config`, if any is.
+pub fn find(config: &Path) -> Option<Pid> {
+    let lock = File::open(config.with_extension("lock")).ok()?;
+    fcntl_getlk(&lock, &Flock::from(FlockType::WriteLock)).ok()??.pid
+}
+
+/// Starts a node that shares no terminal, pipe or working folder with this process.
+pub fn start(config: &Path, log: &Path) -> Result<Child> {
+    // Whoever reads a pipe that this process inherited would otherwise wait for the node to end.
+    close_fds::set_fds_cloexec(3, &[]);
+    let log = append_to(log).with_context(|| format!("cannot open {}", log.display()))?;
+    let mut command = Command::new(std::env::current_exe()?);
+    command.args(["node", "--new-session", "--config"]).arg(config).current_dir("/");
+    command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
+    command.spawn().context("cannot start a node")
+}
+
+/// Stops the nodes of `configs`, paused ones included, and says how many were running.
+pub fn stop(configs: &[impl AsRef<Path>]) -> Result<usize> {
+    let running = || configs.iter().filter_map(|config| find(config.as_ref())).collect::<Vec<_>>();
+    let count = running().len();
+    for (signal, patience) in [(Signal::TERM, STOP_GRACE), (Signal::KILL, KILL_TIMEOUT)] {
+        for pid in running() {
+            // It may have ended by itself meanwhile.
+            let _ = kill_process(pid, signal).and_then(|()| kill_process(pid, Signal::CONT));
+        }
+        let deadline = Instant::now() + patience;
+        while Instant::now() < deadline {
+            if running().is_empty() {
+                return Ok(count);
+            }
+            std::thread::sleep(POLL_INTERVAL);
+        }
+    }
+    bail!("these processes would not stop: {:?}; check that they are yours", running())
+}
+
+/// The end of a log, to show why a node stopped.
+pub fn last_lines(log: &Path) -> String {
+    let text = String::from_utf8_lossy(&fs::read(log).unwrap_or_default()).into_owned();
+    let lines: Vec<_> = text.lines().collect();
+    lines[lines.len().saturating_sub(5)..].join("\n")
+}
+
+fn append_to(path: &Path) -> io::Result<File> {
+    File::options().create(true).append(true).mode(0o644).open(path)
+}

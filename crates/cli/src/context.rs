@@ -1,0 +1,49 @@
+//! The flags that every command takes: which cluster, as whom, and how to print.
+
+use std::{fmt::Display, path::PathBuf, time::Duration};
+
+use anyhow::Result;
+use kiln_client::{CLUSTER_VARIABLE, CREDENTIAL_VARIABLE, Client, ClusterFile, Error, Settings};
+use serde_json::Value;
+
+use crate::{output, units};
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Options of every command")]
+pub struct Context {
+    /// The cluster's folder. Default: the local cluster that `kiln run` starts.
+    #[arg(long, global = true, env = CLUSTER_VARIABLE, value_name = "DIR")]
+    pub cluster: Option<PathBuf>,
+    /// A credential to use in place of the cluster folder's.
+    #[arg(long, global = true, env = CREDENTIAL_VARIABLE, value_name = "FILE")]
+    credential: Option<PathBuf>,
+    /// Gives up after the cluster has been out of reach for this long.
+    #[arg(long, global = true, default_value = "60s", value_parser = units::duration, value_name = "TIME")]
+    pub timeout: Duration,
+    /// Prints the result, or the error, as JSON.
+    #[arg(long, global = true)]
+    pub json: bool,
+}
+
+impl Context {
+    /// The folder of the cluster that is configured, or else that of the user's local one.
+    pub fn cluster_dir(&self) -> Result<PathBuf, Error> {
+        let state = std::env::var_os("XDG_STATE_HOME").map(PathBuf::from);
+        let state = state.or_else(|| Some(std::env::home_dir()?.join(".local/state")));
+        self.cluster.clone().or_else(|| Some(state?.join("kiln/local"))).ok_or(Error::NotConfigured)
+    }
+
+    pub async fn connect(&self) -> Result<Client, Error> {
+        let dir = self.cluster_dir()?;
+        if self.cluster.is_none() && !ClusterFile::path(&dir).exists() {
+            return Err(Error::NotConfigured);
+        }
+        let settings = Settings::read(&dir, self.credential.as_deref())?;
+        Client::connect(Settings { patience: self.timeout, ..settings }).await
+    }
+
+    /// Prints a command's result in the form that was asked for.
+    pub fn print(&self, json: Value, text: impl Display) -> Result<()> {
+        if self.json { output::line(json) } else { output::line(text) }
+    }
+}

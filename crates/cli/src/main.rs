@@ -1,0 +1,117 @@
+//! The `kiln` command. Results go to standard output, and progress to standard error.
+
+mod arguments;
+mod cluster;
+mod context;
+mod jobs;
+mod node;
+mod objects;
+mod output;
+mod replicas;
+mod status;
+mod units;
+
+use std::{ffi::OsString, process::ExitCode};
+
+use anyhow::Result;
+use clap::{Parser, Subcommand};
+use context::Context;
+use kiln_types::TaskId;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+/// glibc gives large buffers back to the kernel at once, and faulting them in again slows transfers.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Runs async code across a build farm, with each task in a sandbox near its data.
+#[derive(Parser)]
+#[command(name = "kiln", version)]
+struct Cli {
+    #[command(subcommand)]
+    command: Command,
+    #[command(flatten)]
+    context: Context,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    #[command(flatten)]
+    Client(ClientCommand),
+    /// Runs one node until it is killed.
+    Node(node::Args),
+    /// Compiles a module for a node, in a process of its own.
+    #[command(name = node::COMPILE_COMMAND, hide = true)]
+    Compile {
+        #[arg(trailing_var_arg = true, allow_hyphen_values = true)]
+        args: Vec<OsString>,
+    },
+}
+
+#[derive(Subcommand)]
+enum ClientCommand {
+    /// Runs a job and prints its result. Starts a local cluster if none is configured.
+    Run(jobs::RunArgs),
+    /// Starts a job and prints its id. The job goes on after this returns.
+    Submit(jobs::SubmitArgs),
+    /// Waits for a job or a task, and prints its result.
+    Join {
+        /// A job's id, or JOB/KEY for one of its tasks.
+        task: TaskId,
+    },
+    /// Stops a job or a task, and all below it.
+    Cancel {
+        /// A job's id, or JOB/KEY for one of its tasks.
+        task: TaskId,
+    },
+    /// Stores a file or a folder, and prints its handle.
+    Put(objects::PutArgs),
+    /// Writes a stored file or folder back, or fails and leaves nothing.
+    Get(objects::GetArgs),
+    /// Shows the nodes and the shards.
+    Status,
+    /// Makes, starts and stops clusters.
+    #[command(subcommand)]
+    Cluster(cluster::Command),
+}
+
+fn main() -> ExitCode {
+    let Cli { command, context } = Cli::parse();
+    raise_open_file_limit();
+    let result = match command {
+        Command::Client(command) => block_on(command.run(&context)),
+        Command::Node(args) => node::run(args),
+        Command::Compile { args } => return kiln_sandbox::compile_main(args),
+    };
+    result.map_or_else(|error| output::fail(&error, context.json), |()| ExitCode::SUCCESS)
+}
+
+impl ClientCommand {
+    async fn run(self, context: &Context) -> Result<()> {
+        match self {
+            Self::Run(args) => jobs::run(context, args).await,
+            Self::Submit(args) => jobs::submit(context, args).await,
+            Self::Join { task } => jobs::join(context, &context.connect().await?, task).await,
+            Self::Cancel { task } => jobs::cancel(context, task).await,
+            Self::Put(args) => objects::put(context, args).await,
+            Self::Get(args) => objects::get(context, args).await,
+            Self::Status => status::show(context).await,
+            Self::Cluster(command) => command.run(context).await,
+        }
+    }
+}
+
+fn block_on(command: impl Future<Output = Result<()>>) -> Result<()> {
+    let threads = std::thread::available_parallelism().map_or(1, usize::from).min(8);
+    let runtime =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
+    let result = runtime.block_on(command);
+    // A read of standard input may still be blocked.
+    runtime.shutdown_background();
+    result
+}
+
+/// The usual soft limit of 1,024 is too low for a leader of 1,000 nodes.
+fn raise_open_file_limit() {
+    let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
+    let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+}

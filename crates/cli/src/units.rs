@@ -1,0 +1,62 @@
+//! Sizes, times and capabilities as people type them.
+
+use std::time::Duration;
+
+use kiln_types::{Cap, Caps};
+
+/// `4096`, `64MiB`, `1.5G` or `2GB`. A bare letter is a power of 1,024.
+pub fn bytes(text: &str) -> Result<u64, String> {
+    let parse = || {
+        let (number, unit) = split(text)?;
+        let (prefix, base) = match unit.strip_suffix("ib") {
+            Some(prefix) => (prefix, 1024f64),
+            None => unit.strip_suffix('b').map_or((&*unit, 1024.), |prefix| (prefix, 1000.)),
+        };
+        let power = ["", "k", "m", "g", "t"].iter().position(|known| *known == prefix)?;
+        Some((number * base.powi(power as i32)) as u64)
+    };
+    parse().ok_or_else(|| "give a size such as 512MiB or 2GB".into())
+}
+
+/// `250ms`, `30s`, `5m` or `1h`. A bare number is seconds.
+pub fn duration(text: &str) -> Result<Duration, String> {
+    let parse = || {
+        let (number, unit) = split(text)?;
+        let units = [("ms", 0.001), ("", 1.), ("s", 1.), ("m", 60.), ("h", 3600.)];
+        let (_, unit_s) = units.iter().find(|(known, _)| *known == unit)?;
+        Duration::try_from_secs_f64(number * unit_s).ok()
+    };
+    parse().ok_or_else(|| "give a time such as 250ms, 30s, 5m or 1h".into())
+}
+
+/// `read,write`, `all` or `none`.
+pub fn caps(text: &str) -> Result<Caps, String> {
+    let cap = |word: &str| {
+        let found = Cap::ALL.into_iter().find(|cap| cap.to_string() == word.trim());
+        found.ok_or_else(|| format!("`{word}` is not among {}", Caps::all()))
+    };
+    match text {
+        "all" => Ok(Caps::all()),
+        "none" | "" => Ok(Caps::default()),
+        _ => text.split(',').map(cap).collect(),
+    }
+}
+
+fn split(text: &str) -> Option<(f64, String)> {
+    let (number, unit) = text.split_at(text.find(char::is_alphabetic).unwrap_or(text.len()));
+    Some((number.trim().parse().ok().filter(|number| *number >= 0.)?, unit.to_lowercase()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn units_mean_what_they_say() {
+        let sizes = ["7", "7B", "2k", "2kB", "1.5GiB", "-1", "2x"].map(|text| bytes(text).ok());
+        assert_eq!(sizes, [Some(7), Some(7), Some(2048), Some(2000), Some(3 << 29), None, None]);
+        let times_ms =
+            ["250ms", "2", "1m", "soon"].map(|text| duration(text).ok().map(|d| d.as_millis()));
+        assert_eq!(times_ms, [Some(250), Some(2000), Some(60_000), None]);
+    }
+}
