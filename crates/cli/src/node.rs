@@ -36,5 +36,5 @@ pub fn run(args: Args) -> Result<()> {
     // This names the running binary even after an upgrade has replaced its file.
     let own = PathBuf::from("/proc/self/exe");
     let program = if own.exists() { own } else { std::env::current_exe()? };
-    anyhow::bail!("{} cannot run {} yet", program.display(), config.name)
+    kiln_node::run(config, vec![program.into(), COMPILE_COMMAND.into()])
 }
