@@ -84,7 +84,7 @@ impl<T> Call<T> {
     }
 
     /// Hints that it will read `range` of `blob`, so that it is placed near those bytes.
-    /// Ignored unless `blob` is among its arguments.
+    /// Ignored unless `blob` is among its arguments. An empty range says that it reads none of it.
     pub fn reads(self, blob: &Blob, range: impl RangeBounds<u64>) -> Self {
         let range = blob.clamp(range);
         self.with(|child| {

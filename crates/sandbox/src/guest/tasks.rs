@@ -139,11 +139,12 @@ fn overridden(mut options: Options, child: &wit::Child) -> Result<Options, Failu
     }
 }
 
-/// A hint that names no bytes is dropped.
+/// An empty range is kept: it says that the child only passes the blob on.
 fn read_hint(spec: &Spec, hint: &wit::ReadHint) -> Option<Read> {
     let handle = spec.args.objects.get(hint.index as usize)?.handle;
-    let range = hint.start..hint.end.min(handle.len_bytes);
-    (handle.kind == Kind::Blob && !range.is_empty()).then_some(Read { object: hint.index, range })
+    let end = hint.end.min(handle.len_bytes);
+    let range = hint.start.min(end)..end;
+    (handle.kind == Kind::Blob).then_some(Read { object: hint.index, range })
 }
 
 fn shown(failure: &Failure) -> wit::Failure {

@@ -122,7 +122,8 @@ impl Host for FakeHost {
 
     async fn spawn(&self, spec: Spec) -> Result<TaskId, Stopped> {
         for read in &spec.reads {
-            assert_inside(&spec.args.objects[read.object as usize], &read.range);
+            let len_bytes = spec.args.objects[read.object as usize].handle.len_bytes;
+            assert!(read.range.start <= read.range.end && read.range.end <= len_bytes);
         }
         let (spec, mut record) = (Arc::new(spec), self.record.lock());
         let child = self.task.child(SpecHash([0; 32]), record.spawned.len() as u32);
