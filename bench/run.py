@@ -224,6 +224,8 @@ def measure(args, system, runs, folder, lines):
             label, workload = runs[number]
             (folder / f"{number}-{label}.{system}.json").write_text(json.dumps(report))
             verdict = check_deeply(workload, report, args.nodes * args.slots)
+            if report.get("peak_slots_held_on_one_node", 0) > args.slots:
+                verdict["wrong"].append("a node held more slots than it has")
             if verdict["wrong"]:
                 say(f"wrong, missing or impossibly fast: {verdict['wrong'][:10]}")
             all_right &= not verdict["wrong"] and report.get("fault") != "too-late"
