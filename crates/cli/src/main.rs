@@ -1,6 +1,7 @@
 //! The `kiln` command. Results go to standard output, and progress to standard error.
 
 mod arguments;
+mod bench;
 mod cluster;
 mod context;
 mod jobs;
@@ -72,6 +73,9 @@ enum ClientCommand {
     /// Makes, starts and stops clusters.
     #[command(subcommand)]
     Cluster(cluster::Command),
+    /// Measures a cluster.
+    #[command(subcommand)]
+    Bench(bench::Command),
 }
 
 fn main() -> ExitCode {
@@ -96,6 +100,7 @@ impl ClientCommand {
             Self::Get(args) => objects::get(context, args).await,
             Self::Status => status::show(context).await,
             Self::Cluster(command) => command.run(context).await,
+            Self::Bench(command) => command.run(context).await,
         }
     }
 }

@@ -1,0 +1,32 @@
+//! `kiln bench`: measures a cluster.
+
+use anyhow::Result;
+use kiln_replay::State;
+
+use crate::{Context, output};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Runs a workload's jobs, each at its time, and reports how long they took.
+    Replay(kiln_replay::Args),
+}
+
+impl Command {
+    pub async fn run(self, context: &Context) -> Result<()> {
+        let Self::Replay(args) = self;
+        let client = context.connect().await?;
+        let report = kiln_replay::replay(&client, args, || output::note("ingested")).await?;
+        match context.json {
+            true => output::line(serde_json::to_string(&report)?)?,
+            false => output::line(&report)?,
+        }
+        if let Some(job) = report.jobs_in(State::Failed).next() {
+            let count = report.jobs_in(State::Failed).count();
+            let error = output::printable(job.error.as_deref().unwrap_or_default());
+            output::note(format!("error: {count} of the jobs failed; `{}` says: {error}", job.id));
+            // Returning an error would print a second JSON document after the report.
+            std::process::exit(1);
+        }
+        Ok(())
+    }
+}
