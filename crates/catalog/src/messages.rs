@@ -38,6 +38,12 @@ pub struct Holder {
     pub sound: bool,
 }
 
+impl From<NodeRef> for Holder {
+    fn from(node: NodeRef) -> Self {
+        Self { node, sound: true }
+    }
+}
+
 /// Where a pack is.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Location {
@@ -116,6 +122,8 @@ pub enum Query {
     Hooked(Vec<u64>),
     /// A page of all packs. Gives [`Answer::Scanned`], which is empty at the end.
     Scan { after: Option<PackId> },
+    /// Those of these packs that it has: 2,048 at most. Gives [`Answer::Scanned`].
+    Inspect(Vec<PackId>),
     /// A page of pins. Gives [`Answer::Pins`], which is empty at the end.
     Pins { after: Option<Handle> },
     /// A page of the packs that are short of copies. Gives [`Answer::Short`].
@@ -178,6 +186,11 @@ impl Census {
     /// Whether a copy counts: it is sound, and the run that vouched for it is still up.
     pub fn counts(&self, holder: &Holder) -> bool {
         self.machine_of(holder).is_some()
+    }
+
+    /// Whether at least `least` of `holders` count, on as many machines as the cluster allows.
+    pub fn is_durable(&self, holders: &[Holder], least: u8) -> bool {
+        self.nodes.len() >= usize::from(least) && self.satisfies(holders, least)
     }
 
     /// Whether `holders` make `copies` on as many machines, as far as the cluster's size allows.

@@ -8,7 +8,7 @@ use std::{
 
 use kiln_types::PackId;
 
-use crate::{Answer, Catalog, Census, Pin, Query, Scanned, Shortfall};
+use crate::{Answer, Catalog, Census, Pin, Query, Scanned, Shortfall, state::Entry};
 
 /// The most entries that one query looks at.
 const PAGE_LEN: usize = 2048;
@@ -36,6 +36,11 @@ impl Catalog {
                 self.locations(packs.into_iter())
             }
             Query::Scan { after } => self.scan(after),
+            Query::Inspect(packs) => {
+                let found =
+                    packs.iter().take(PAGE_LEN).filter_map(|it| self.packs.get_key_value(it));
+                Answer::Scanned(found.map(scanned).collect())
+            }
             Query::Pins { after } => {
                 let pins = page(&self.pins, after).map(|(&handle, &until_ms)| Pin {
                     handle,
@@ -59,13 +64,7 @@ impl Catalog {
             weight += entry.refs.len() + entry.names.len();
             fits
         });
-        let scanned = entries.map(|(&pack, entry)| Scanned {
-            location: entry.location(pack),
-            refs: entry.refs.clone(),
-            names: entry.names.clone(),
-            held_ms: entry.held_ms,
-        });
-        Answer::Scanned(scanned.collect())
+        Answer::Scanned(entries.map(scanned).collect())
     }
 
     fn short(&self, census: &Census, after: Option<PackId>) -> Answer {
@@ -79,6 +78,16 @@ impl Catalog {
             })
             .collect();
         Answer::Short { packs, next }
+    }
+}
+
+fn scanned((&pack, entry): (&PackId, &Entry)) -> Scanned {
+    let Entry { refs, names, held_ms, .. } = entry;
+    Scanned {
+        location: entry.location(pack),
+        refs: refs.clone(),
+        names: names.clone(),
+        held_ms: *held_ms,
     }
 }
 

@@ -43,9 +43,8 @@ impl Layout {
 
     /// Whether these holders are enough, and on enough machines.
     pub fn is_durable(&self, holders: &[NodeRef]) -> bool {
-        let holders = holders.iter().map(|&node| Holder { node, sound: true });
-        let holders: Vec<_> = holders.filter(|holder| self.census.counts(holder)).collect();
-        holders.len() >= self.least && self.census.satisfies(&holders, self.least as u8)
+        let holders: Vec<_> = holders.iter().copied().map(Holder::from).collect();
+        self.census.is_durable(&holders, self.least as u8)
     }
 
     /// Every node, best first, for the pack that lies `offset_bytes` into the upload.

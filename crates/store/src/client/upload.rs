@@ -103,14 +103,15 @@ impl Upload {
 
     /// A pack is reused only if it is held, and enough holders say now that they have it.
     async fn reuse(self: Arc<Self>, pack: PackId) -> Result<Option<Arc<Manifest>>> {
-        if !self.cluster.catalog.hold(vec![pack]).await?.missing.is_empty() {
-            return Ok(None);
-        }
         let layout = self.layout.lock().clone();
         let described = self.cluster.describe(pack, COPIES.into()).await;
         let Some((manifest, _)) = described.filter(|(_, it)| layout.is_durable(it)) else {
             return Ok(None);
         };
+        // Held last, or retries in a full cluster would keep their own half-stored packs alive.
+        if !self.cluster.catalog.hold(vec![pack]).await?.missing.is_empty() {
+            return Ok(None);
+        }
         self.used.lock().insert(pack);
         self.reused.lock().insert(pack);
         Ok(Some(Arc::new(manifest)))

@@ -183,6 +183,21 @@ impl Catalog {
         }
     }
 
+    pub async fn inspect(&self, packs: &[PackId]) -> Result<Vec<Scanned>> {
+        let inspect = |shard| async move {
+            let mine = packs.iter().copied().filter(|pack| self.shard_of(&pack.0) == shard);
+            let mut found = Vec::new();
+            for batch in mine.collect::<Vec<_>>().chunks(BATCH_LEN) {
+                match self.read(shard, Query::Inspect(batch.to_vec())).await? {
+                    Answer::Scanned(page) => found.extend(page),
+                    _ => return Err(mismatch()),
+                }
+            }
+            Ok(found)
+        };
+        Ok(try_join_all(self.shards().map(inspect)).await?.into_iter().flatten().collect())
+    }
+
     pub async fn pins(&self, shard: ShardId) -> Result<Vec<Pin>> {
         let mut all = Vec::<Pin>::new();
         loop {

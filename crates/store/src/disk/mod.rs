@@ -22,7 +22,7 @@ use kiln_types::PackId;
 use parking_lot::Mutex;
 use rustix::io::{ReadWriteFlags, preadv2};
 pub(crate) use segment::{Condition, Copy};
-use tokio::{runtime::Handle, sync::mpsc};
+use tokio::{runtime::Handle, sync::mpsc, task::spawn_blocking};
 
 use crate::Stats;
 
@@ -167,7 +167,9 @@ impl Disk {
         {
             return Some(bytes.into());
         }
-        self.runtime.spawn_blocking(move || extent.read().ok().map(Bytes::from)).await.ok()?
+        // A blocking thread that a guest's thread started would inherit its low priority.
+        let read = async { spawn_blocking(move || extent.read()).await };
+        Some(self.runtime.spawn(read).await.ok()?.ok()?.ok()?.into())
     }
 
     /// Caches verified chunks, if there is room. It blocks.

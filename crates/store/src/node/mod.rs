@@ -7,6 +7,7 @@ mod repair;
 mod scratch;
 mod serve;
 mod spread;
+mod take_up;
 
 use std::{
     io,

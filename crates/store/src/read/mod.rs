@@ -88,7 +88,7 @@ impl Reader {
         }
     }
 
-    fn hinted_root(&self, object: &Object) -> Option<Link> {
+    pub(crate) fn hinted_root(&self, object: &Object) -> Option<Link> {
         let Home::Pack { pack, holders } = &object.home else { return None };
         self.cluster().learn(*pack, holders.iter().copied());
         Some(Link::root(object.handle, *pack))

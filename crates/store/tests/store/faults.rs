@@ -1,6 +1,8 @@
 //! Dead and silent nodes, and bad disks.
 
-use kiln_store::StoreError;
+use std::fs;
+
+use kiln_store::{Durability, StoreError, Tuning};
 
 use crate::rig::*;
 
@@ -14,4 +16,159 @@ async fn a_lost_object_is_named_and_storing_it_again_brings_it_back() {
     assert_eq!(rig.store(0).read(&object, 0..9).await, lost);
     rig.client().put_bytes(data(1, 9 * MIB)).await.unwrap();
     assert!(rig.store(0).read(&object, 0..u64::MAX).await.unwrap() == data(1, 9 * MIB));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_reader_outwaits_a_restart_of_every_holder_but_not_their_death() {
+    let mut rig = Rig::new(4, QUICK);
+    let object = rig.client().put_bytes(data(1, 100_000)).await.unwrap().object;
+    let holders = rig.holders();
+    let reader = rig.store((0..4).find(|it| !holders.contains(it)).unwrap()).clone();
+    holders.iter().for_each(|&index| rig.stop(index));
+
+    let network = rig.endpoints[0].network();
+    let hasty = kiln_store::Client::with_patience_ms(network, rig.ledger.clone(), 1500);
+    let mut read = std::pin::pin!(reader.read(&object, 0..u64::MAX));
+    tokio::select! {
+        early = &mut read => panic!("the patient reader gave {early:?}"),
+        lost = hasty.read(&object, 0..9) => assert_eq!(lost, Err(StoreError::Lost { handle: object.handle })),
+    }
+    rig.start(holders[0]);
+    assert!(read.await.unwrap() == data(1, 100_000));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn holders_that_only_the_reader_cannot_reach_are_not_a_loss() {
+    let rig = Rig::new(3, Tuning { patience_ms: 1500, ..QUICK });
+    let client = rig.client();
+    let object = client.put_bytes(data(1, 100_000)).await.unwrap().object;
+    rig.endpoints.iter().for_each(|endpoint| endpoint.cut());
+    assert!(client.read(&object, 0..9).await.unwrap_err().is_transient());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn reads_and_writes_go_round_silent_nodes_and_copies_are_on_two_machines() {
+    let rig = Rig::with(vec![0, 0, 0, 1, 2, 3], QUICK, 1 << 30);
+    let upload = rig.client().put_bytes(data(1, 20 * MIB)).await.unwrap().object;
+    [3, 4].into_iter().for_each(|index| rig.endpoints[index].cut());
+    assert!(rig.store(0).read(&upload, 0..u64::MAX).await.unwrap() == data(1, 20 * MIB));
+    for seed in 0..10 {
+        let scratch = rig.store(0).scratch();
+        let object = write(&scratch, &data(seed, 9000)).await;
+        let (_, receipts) = scratch.persist(&[object], Durability::Result).await.unwrap();
+        assert!(receipts[0].holders.contains(&rig.info(5).node), "{receipts:?}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn two_copies_with_different_damage_mend_each_other() {
+    let mut rig = Rig::new(2, QUICK);
+    let object = rig.result(0, &data(1, MIB)).await;
+    rig.damage(0, "packs-v1", |file, _| flip(file, 100_000));
+    rig.damage(1, "packs-v1", |file, len_bytes| file.set_len(len_bytes / 2).unwrap());
+    for index in [0, 1] {
+        assert!(rig.store(index).read(&object, 0..u64::MAX).await.unwrap() == data(1, MIB));
+    }
+    rig.settle().await;
+    for index in [0, 1] {
+        [0, 1].into_iter().for_each(|index| rig.stop(index));
+        rig.start(index);
+        assert!(rig.store(index).read(&object, 0..u64::MAX).await.unwrap() == data(1, MIB));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_scrub_mends_rot_that_nobody_reads() {
+    let mut rig = Rig::new(2, Tuning { scrub_pause_ms: 50, ..QUICK });
+    let object = rig.result(0, &data(1, 50_000)).await;
+    // The first is in a header, which a running node has no other reason to read.
+    for offset in [30, 20_000] {
+        let durable_len = |rig: &Rig| {
+            let files = fs::read_dir(rig.dir(1).join("packs-v1")).unwrap();
+            files.filter_map(|it| it.ok()?.metadata().ok()).map(|it| it.len()).sum::<u64>()
+        };
+        let (before_bytes, frame_bytes) = (durable_len(&rig), rig.store(1).stats().durable_bytes);
+        rig.damage(1, "packs-v1", |file, len_bytes| flip(file, len_bytes - frame_bytes + offset));
+        eventually("a new copy is written", async || durable_len(&rig) > before_bytes).await;
+        rig.settle().await;
+    }
+    [0, 1].into_iter().for_each(|index| rig.stop(index));
+    rig.start(1);
+    assert!(rig.store(1).read(&object, 0..u64::MAX).await.unwrap() == data(1, 50_000));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_corrupt_copy_does_not_count_after_a_restart_and_spares_its_neighbours() {
+    let mut rig = Rig::new(2, Tuning { patience_ms: 1500, ..QUICK });
+    let mut objects = Vec::new();
+    for seed in 0..3 {
+        objects.push(rig.result(0, &data(seed, 10_000)).await);
+    }
+    [0, 1].into_iter().for_each(|index| rig.stop(index));
+    rig.damage(0, "packs-v1", |file, _| [9, 20_000].into_iter().for_each(|at| flip(file, at)));
+    rig.wipe(1);
+    rig.start(0);
+    eventually("the sound one is copied", async || rig.store(1).stats().packs == 1).await;
+    eventually("it counts", async || rig.store(1).take_up(&objects).await[2].is_some()).await;
+    assert_eq!(rig.store(1).take_up(&objects).await[..2], [None, None]);
+    for object in &objects[..2] {
+        let read = rig.store(0).read(object, 0..9).await;
+        assert_eq!(read, Err(StoreError::Lost { handle: object.handle }));
+    }
+    assert!(rig.store(1).read(&objects[2], 0..u64::MAX).await.unwrap() == data(2, 10_000));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_folder_removed_under_a_running_node_is_never_written_to() {
+    let mut rig = Rig::new(2, QUICK);
+    rig.result(0, &data(1, 10_000)).await;
+    fs::remove_dir_all(rig.dir(1)).unwrap();
+    let object = rig.result(0, &data(2, 10_000)).await;
+    [0, 1].into_iter().for_each(|index| rig.stop(index));
+    rig.start(1);
+    assert!(rig.store(1).read(&object, 0..u64::MAX).await.unwrap() == data(2, 10_000));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_disk_that_cannot_be_written_gives_no_receipt() {
+    let rig = Rig::new(3, QUICK);
+    fs::write(rig.dir(0), "not a folder").unwrap();
+    let scratch = rig.store(0).scratch();
+    let object = write(&scratch, &data(1, 9000)).await;
+    let (_, receipts) = scratch.persist(&[object], Durability::Result).await.unwrap();
+    assert!(receipts[0].holders.len() == 2 && !receipts[0].holders.contains(&rig.info(0).node));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_refused_receipt_is_replaced_by_one_for_a_real_copy() {
+    let mut rig = Rig::new(2, Tuning { repair_delay_ms: 600_000, ..QUICK });
+    let scratch = rig.store(0).scratch();
+    let objects = [write(&scratch, &data(1, 5 * MIB)).await];
+    scratch.persist(&objects, Durability::Result).await.unwrap();
+    rig.wipe(1);
+    scratch.forget_receipts();
+    let (objects, receipts) = scratch.persist(&objects, Durability::Result).await.unwrap();
+    assert!(receipts.iter().all(|receipt| receipt.holders.contains(&rig.info(1).node)));
+    rig.stop(0);
+    assert!(rig.store(1).read(&objects[0], 0..u64::MAX).await.unwrap() == data(1, 5 * MIB));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn copies_are_restored_so_that_nodes_can_die_one_after_another() {
+    let mut rig = Rig::new(6, QUICK);
+    let upload = rig.client().put_bytes(data(1, 12 * MIB)).await.unwrap().object;
+    // Its writer dies before telling the catalog anything.
+    let result = rig.result(0, &data(2, 50_000)).await;
+    for index in 0..5 {
+        rig.stop(index);
+        let objects = [upload.clone(), result.clone()];
+        let is_safe = async || rig.store(5).take_up(&objects).await.iter().all(Option::is_some);
+        if index < 4 {
+            eventually("both have two copies again", is_safe).await;
+        } else {
+            assert!(!is_safe().await);
+        }
+    }
+    assert!(rig.store(5).read(&upload, 0..u64::MAX).await.unwrap() == data(1, 12 * MIB));
+    assert!(rig.store(5).read(&result, 0..u64::MAX).await.unwrap() == data(2, 50_000));
 }

@@ -2,5 +2,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod faults;
+mod keeping;
 mod objects;
 mod rig;
+mod spreading;

@@ -1,6 +1,8 @@
 //! A cluster of stores that a test can stop, cut off, damage and restart.
 
-use std::{collections::BTreeSet, fs, path::PathBuf, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeSet, fs, os::unix::fs::FileExt, path::PathBuf, sync::Arc, time::Duration,
+};
 
 use bytes::Bytes;
 use kiln_catalog::{Answer, Catalog, Command, Query, Reply};
@@ -8,7 +10,9 @@ use kiln_net::{
     Role, Router,
     testing::{Endpoint, Hub},
 };
-use kiln_store::{Client, Config, Scratch, Shards, Stats, Store, StoreError, Tuning, Wiring};
+use kiln_store::{
+    Client, Config, Durability, Scratch, Shards, Stats, Store, StoreError, Tuning, Wiring,
+};
 use kiln_types::{Incarnation, NodeId, NodeInfo, NodeRef, Object, ShardId};
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -66,6 +70,14 @@ pub struct Rig {
     partners: watch::Sender<Vec<NodeInfo>>,
     /// The first node that is running leads every shard.
     leading: Vec<watch::Sender<BTreeSet<ShardId>>>,
+}
+
+impl Ledger {
+    /// Counts the collector's rounds, without changing anything.
+    pub fn clock_ms(&self) -> u64 {
+        let reply = self.catalogs[0].lock().clone().apply(Command::Advance { period_ms: 0 });
+        if let Reply::Clock(now_ms) = reply { now_ms } else { 0 }
+    }
 }
 
 impl Rig {
@@ -165,6 +177,40 @@ impl Rig {
         Client::with_patience_ms(network, self.ledger.clone(), self.tuning.patience_ms)
     }
 
+    pub fn holders(&self) -> Vec<usize> {
+        let holds =
+            |&index: &usize| self.stores[index].as_ref().is_some_and(|it| it.stats().packs > 0);
+        (0..self.stores.len()).filter(holds).collect()
+    }
+
+    /// Changes each file in one of a node's folders.
+    pub fn damage(&self, index: usize, folder: &str, change: impl Fn(&fs::File, u64)) {
+        for entry in fs::read_dir(self.dir(index).join(folder)).unwrap() {
+            let file =
+                fs::File::options().read(true).write(true).open(entry.unwrap().path()).unwrap();
+            change(&file, file.metadata().unwrap().len());
+        }
+    }
+
+    /// Writes and persists a result on a node.
+    pub async fn result(&self, index: usize, bytes: &[u8]) -> Object {
+        let scratch = self.store(index).scratch();
+        let object = write(&scratch, bytes).await;
+        scratch.persist(&[object], Durability::Result).await.unwrap().0.remove(0)
+    }
+
+    /// Waits until the catalog has heard of every pack, and counts enough copies of each.
+    pub async fn settle(&self) {
+        let client = self.client();
+        let known = || self.ledger.catalogs.iter().map(|it| it.lock().pack_count()).sum::<usize>();
+        eventually("every pack has its copies", async || {
+            known() > 0
+                && self.total(|it| it.damaged_packs) == 0
+                && client.count_short_packs().await == Ok(0)
+        })
+        .await;
+    }
+
     pub fn total(&self, figure: impl Fn(Stats) -> u64) -> u64 {
         self.stores.iter().flatten().map(|store| figure(store.stats())).sum()
     }
@@ -174,6 +220,12 @@ pub fn data(seed: u64, len_bytes: usize) -> Bytes {
     let mut bytes = vec![0; len_bytes];
     blake3::Hasher::new().update(&seed.to_le_bytes()).finalize_xof().fill(&mut bytes);
     bytes.into()
+}
+
+pub fn flip(file: &fs::File, offset: u64) {
+    let mut byte = [0];
+    file.read_exact_at(&mut byte, offset).unwrap();
+    file.write_all_at(&[!byte[0]], offset).unwrap();
 }
 
 pub async fn write(scratch: &Scratch, bytes: &[u8]) -> Object {

@@ -1,0 +1,72 @@
+//! What moves between nodes, and from where.
+
+use futures::future::join_all;
+use kiln_store::Tuning;
+
+use crate::rig::*;
+
+#[tokio::test]
+async fn a_node_fetches_only_what_is_read_and_only_once() {
+    let mut rig = Rig::new(4, QUICK);
+    rig.stop(3);
+    let object = rig.client().put_bytes(data(1, 30 * MIB)).await.unwrap().object;
+    rig.start(3);
+    let range = 7 * MIB as u64..8 * MIB as u64;
+    for _ in 0..2 {
+        join_all(
+            (0..20).map(|_| async { rig.store(3).read(&object, range.clone()).await.unwrap() }),
+        )
+        .await;
+        assert!(rig.store(3).stats().fetched_bytes < MIB as u64 + 220_000);
+    }
+}
+
+#[tokio::test]
+async fn sequential_reads_are_read_ahead() {
+    let mut rig = Rig::new(4, QUICK);
+    rig.stop(3);
+    let object = rig.client().put_bytes(data(1, 30 * MIB)).await.unwrap().object;
+    rig.start(3);
+    for at in 0..8 {
+        rig.store(3).read(&object, at << 20..(at + 1) << 20).await.unwrap();
+    }
+    eventually("more is fetched", async || rig.store(3).stats().cache_bytes > 12 << 20).await;
+}
+
+async fn busiest_sender_bytes(spread_fan_out: u8) -> usize {
+    let rig = Rig::new(60, Tuning { spread_fan_out, ..QUICK });
+    let object = rig.client().put_bytes(data(1, MIB)).await.unwrap().object;
+    let read = async |index| {
+        assert!(rig.store(index).read(&object, 0..u64::MAX).await.unwrap() == data(1, MIB))
+    };
+    join_all((0..60).map(read)).await;
+    (0..60).map(|index| rig.store(index).stats().sent_bytes as usize).max().unwrap()
+}
+
+#[tokio::test]
+async fn a_hot_chunk_s_holder_sends_few_copies_of_it() {
+    assert!(busiest_sender_bytes(0).await > 19 * MIB);
+    assert!(busiest_sender_bytes(2).await < 12 * MIB);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn readers_that_are_pointed_to_dead_silent_or_corrupt_peers_still_get_true_bytes() {
+    let mut rig = Rig::new(40, Tuning { repair_delay_ms: 600_000, ..QUICK });
+    let object = rig.client().put_bytes(data(1, MIB)).await.unwrap().object;
+    let holders = rig.holders();
+    let readers: Vec<_> = (0..40).filter(|index| !holders.contains(index)).collect();
+    let (early, late) = readers.split_at(15);
+    for (turn, &index) in early.iter().enumerate() {
+        rig.store(index).read(&object, 0..u64::MAX).await.unwrap();
+        eventually("it is cached", async || rig.store(index).stats().cache_bytes >= MIB as u64)
+            .await;
+        match turn % 3 {
+            0 => rig.stop(index),
+            1 => rig.endpoints[index].cut(),
+            _ => rig.damage(index, "cache", |file, len_bytes| flip(file, len_bytes / 2)),
+        }
+    }
+    for read in join_all(late.iter().map(|&it| rig.store(it).read(&object, 0..u64::MAX))).await {
+        assert!(read.unwrap() == data(1, MIB));
+    }
+}
