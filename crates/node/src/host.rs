@@ -21,7 +21,7 @@ use tokio::time::timeout;
 
 use crate::{
     modules::ModuleError,
-    runner::{Facilities, inputs},
+    runner::{Facilities, inputs, unstorable},
 };
 
 /// A spawn does without a hint for placement that takes longer than this to work out.
@@ -118,7 +118,12 @@ impl kiln_sandbox::Host for Host {
             spec.args.objects = objects;
             Ok((self.near(&spec).await, receipts))
         };
-        let (near, receipts) = in_store(&self.attempt, prepare).await.or(Err(Stopped))?;
+        let (near, receipts) = in_store(&self.attempt, prepare).await.map_err(|error| {
+            if let HostError::Data(reason) = error {
+                self.attempt.finish(unstorable("a child's arguments", &reason));
+            }
+            Stopped
+        })?;
         let child = self.attempt.spawn(spec, near, receipts).await.or(Err(Stopped))?;
         self.node.trace.spawned(&self.attempt, child);
         Ok(child)

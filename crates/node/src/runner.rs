@@ -91,11 +91,14 @@ async fn run(host: &Arc<Host>) -> Result<Report, NoResult> {
     match store_results(host, outcome.or(Err(NoResult::Stopped))?).await {
         Ok(report) => Ok(report),
         Err(error) if error.is_transient() => Err(NoResult::Unable(error.to_string())),
-        Err(error) => {
-            let message = format!("its result could not be stored: {error}");
-            Ok(Outcome::from(Failure::new(FailureKind::Error, message)).into())
-        }
+        Err(error) => Ok(unstorable("its result", &error.to_string())),
     }
+}
+
+/// The report of a task that cannot go on because the cluster is full, or has lost data.
+pub(crate) fn unstorable(what: &str, reason: &str) -> Report {
+    let message = format!("{what} could not be stored: {reason}");
+    Outcome::from(Failure::new(FailureKind::Error, message)).into()
 }
 
 /// The ranges that a task says it will read or, if it does not say, the whole of its blobs.
