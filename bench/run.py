@@ -88,9 +88,8 @@ class Cluster:
         if self.folder.exists():
             self.kiln("cluster", "down", "--dir", self.folder)
             if self.args.keep:
-                for log in self.folder.rglob("*.log"):
-                    name = "-".join(log.relative_to(self.folder).parts)
-                    shutil.copy(log, self.args.keep / name)
+                for log in self.folder.glob("logs/*"):
+                    shutil.copy(log, self.args.keep)
             shutil.rmtree(self.folder)
 
     def choose(self, victim):
@@ -207,6 +206,7 @@ def figures(report, verdict):
         "moved_mb": over(report.get("bytes_moved"), 1e6, 1),
         "busiest_mb": over(report.get("busiest_sender_bytes"), 1e6, 1),
         "node_cpu_s": over(report.get("node_cpu_ms"), 1e3, 1),
+        "cached_before_mb": over(report.get("cached_bytes_after_ingest"), 1e6, 1),
         "tasks": sum(known("tasks")) if known("tasks") else None,
         "attempts": sum(known("attempts")) if known("attempts") else None,
         "reused": sum(known("tasks_reused")),
