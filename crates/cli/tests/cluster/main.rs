@@ -1,0 +1,12 @@
+//! Drives real node processes through the real command and the client library.
+#![allow(clippy::unwrap_used)]
+
+mod crashes;
+mod handles;
+mod harness;
+mod hostile;
+mod jobs;
+mod nesting;
+mod objects;
+mod operating;
+mod refusals;

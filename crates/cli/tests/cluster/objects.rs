@@ -1,0 +1,64 @@
+//! `kiln put` and `kiln get`.
+
+use std::{fs, os::unix::fs::PermissionsExt, path::Path, process::Command};
+
+use crate::harness::{Cluster, Running, noise};
+
+#[test]
+fn files_and_folders_come_back_as_they_went_in() {
+    let cluster = Cluster::start();
+    for len_bytes in [0, 1, 4096, 4097, 20 << 20] {
+        let path = cluster.write(&format!("in/sizes/{len_bytes}"), noise(len_bytes));
+        let (succeeded, handle) = Running::start(&mut cluster.command(&["put", &path])).finish();
+        assert!(succeeded && cluster.get(&handle.trim_end().into()) == noise(len_bytes));
+    }
+    let script = cluster.write("in/run me.sh", "#!/bin/sh");
+    fs::set_permissions(script, fs::Permissions::from_mode(0o755)).unwrap();
+    std::os::unix::fs::symlink("sizes/1", cluster.path("in/link")).unwrap();
+    fs::create_dir(cluster.path("in/empty")).unwrap();
+
+    let (source, copy) = (cluster.path("in"), cluster.path("out"));
+    let tree = cluster.put(&source);
+    cluster.kiln(&["get", &tree, "-o", &copy]).ok();
+    let diff = Command::new("diff").args(["-r", "--no-dereference", &source, &copy]).status();
+    assert!(diff.unwrap().success());
+    assert_ne!(
+        fs::metadata(cluster.path("out/run me.sh")).unwrap().permissions().mode() & 0o100,
+        0
+    );
+    assert_eq!(cluster.put(&copy), tree);
+}
+
+fn flip_bytes_in_large_files(dir: &Path) {
+    for path in fs::read_dir(dir).unwrap().map(|entry| entry.unwrap().path()) {
+        if path.is_dir() {
+            flip_bytes_in_large_files(&path);
+        } else if let Ok(mut bytes) = fs::read(&path)
+            && bytes.len() > 500_000
+        {
+            let middle = bytes.len() / 2;
+            bytes[middle..middle + 100].iter_mut().for_each(|byte| *byte ^= 1);
+            fs::write(path, bytes).unwrap();
+        }
+    }
+}
+
+#[test]
+fn a_get_that_fails_leaves_nothing() {
+    let cluster = Cluster::start();
+    let (out, target) = (cluster.path("out"), cluster.path("out/target"));
+    fs::create_dir(&out).unwrap();
+    let absent = format!("blob-{}-100000", "ab".repeat(32));
+    cluster.kiln(&["get", &absent, "-o", &target]).fails("unknown_object");
+
+    let blob = cluster.put(&cluster.write("in/large", noise(2 << 20)));
+    cluster.write("in/a", "fine");
+    let tree = cluster.put(&cluster.path("in"));
+    for name in ["n0", "n1", "n2"] {
+        flip_bytes_in_large_files(&cluster.node(name).dir.unwrap().join("store"));
+    }
+    for handle in [blob, tree] {
+        assert!(!cluster.kiln(&["get", &handle, "-o", &target, "--timeout", "5s"]).finish().0);
+    }
+    assert_eq!(fs::read_dir(out).unwrap().count(), 0);
+}
