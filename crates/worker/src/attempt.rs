@@ -19,6 +19,11 @@ use crate::{
     slots::Absence,
 };
 
+/// A parent that polls for its children, and never waits, would keep them from the only slot. So
+/// for each `POLLING_TURN` of slot time, one of its polls becomes a wait of `POLLING_REST`.
+const POLLING_TURN: Duration = Duration::from_millis(250);
+const POLLING_REST: Duration = Duration::from_millis(25);
+
 /// The attempt is over and has no outcome: it was fenced or evicted, or its lease lapsed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("the attempt was stopped")]
@@ -38,6 +43,8 @@ pub struct Attempt {
     occurrences: Mutex<HashMap<SpecHash, u32>>,
     /// A copy of the board's figures, which only this attempt's own calls change.
     tenure: Mutex<(Duration, Option<Instant>)>,
+    /// Its slot time when a poll last became a wait.
+    rested_at: Mutex<Duration>,
 }
 
 impl Attempt {
@@ -56,6 +63,7 @@ impl Attempt {
             disowned: start.disowned.into_iter().collect(),
             occurrences: Mutex::default(),
             tenure: Mutex::default(),
+            rested_at: Mutex::default(),
         }
     }
 
@@ -184,6 +192,7 @@ impl Attempt {
     /// The spawned and watched tasks that have ended since the last call: at least one, unless
     /// `limit` passes.
     pub async fn wait(&self, limit: Option<Duration>) -> Result<Vec<(TaskId, Outcome)>, Stopped> {
+        let limit = if limit == Some(Duration::ZERO) { Some(self.rest_due()) } else { limit };
         let has_news =
             |board: &Board| board.attempts.get(&self.id).is_none_or(|it| !it.ended.is_empty());
         if limit != Some(Duration::ZERO) && !has_news(&self.shared.board.lock()) {
@@ -230,6 +239,15 @@ impl Attempt {
     /// Offers the attempt's result to the ledger, which takes it only if the attempt is still live.
     pub fn finish(&self, report: Report) {
         self.with_board(|board| board.retire(self.id, Action::Finish(report)));
+    }
+
+    fn rest_due(&self) -> Duration {
+        let (slot_time, mut rested_at) = (self.slot_time(), self.rested_at.lock());
+        if slot_time < *rested_at + POLLING_TURN {
+            return Duration::ZERO;
+        }
+        *rested_at = slot_time;
+        POLLING_REST
     }
 
     fn next_child(&self, spec: SpecHash) -> TaskId {
