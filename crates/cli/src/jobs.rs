@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use kiln_client::{Client, Counts, Error, Job, Joined, Overrides, json};
 use kiln_types::{Caps, Outcome, TaskId};
 use serde_json::{Value, json};
@@ -100,14 +100,13 @@ pub async fn run(context: &Context, RunArgs { submit, detach }: RunArgs) -> Resu
         note(format!("job {task}"));
         join(context, &client, task).await
     };
-    if detach {
-        return run.await;
-    }
     let mut interrupts = signal(SignalKind::interrupt())?;
     tokio::select! {
         ran = run => return ran,
-        _ = interrupts.recv() => note("cancelling; press Ctrl-C again to leave without waiting"),
+        _ = interrupts.recv() => {}
     }
+    ensure!(!detach, "stopped waiting; `kiln join {}` waits again", client.id_of(&job));
+    note("cancelling; press Ctrl-C again to leave without waiting");
     let cancel = async {
         // The first submit may still be on its way, and would land after the cancel.
         let task = submit_job(&client, &job).await?;
