@@ -3,10 +3,10 @@
 //! `run` builds and connects them. `runner` is an attempt's life on the node, from its inputs to its
 //! durable result, and `host` answers its guest's calls from the worker and the store.
 
-mod admission;
 mod config;
 mod host;
 mod modules;
+mod outside;
 mod run;
 mod runner;
 mod trace;

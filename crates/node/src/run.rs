@@ -19,7 +19,7 @@ use kiln_worker::{BootClock, Worker};
 use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::Builder;
 
-use crate::{Config, admission::Admitter, modules::Modules, runner::Runner, trace::Trace};
+use crate::{Config, modules::Modules, outside::Outside, runner::Runner, trace::Trace};
 
 /// Room in the sandbox for guests that are not waiting parents: running, preempted or just woken.
 const SPARE_GUESTS: usize = 1_000;
@@ -74,14 +74,13 @@ async fn serve(config: Config, compiler: Vec<OsString>, runtimes: Runtimes) -> R
     let mut router = Router::default();
     leaders.serve(&mut router);
     replicas.serve(&mut router);
-    shards
-        .serve(&mut router, Arc::new(Admitter { modules: modules.clone(), store: store.clone() }));
+    shards.serve(&mut router);
     store.serve(&mut router);
     serve_stats(&mut router, worker.clone(), store.clone());
     let _server = listener.serve(&credential, router, runtimes.clone())?;
 
     let trace = Trace::open(config.attempt_trace.as_deref(), &config.name)?;
-    shards.start(opened);
+    shards.start(opened, Arc::new(Outside { modules: modules.clone(), store: store.clone() }));
     worker.start(Runner::new(modules, store, trace, runtimes.bulk));
     tracing::info!(name = config.name, %address, "started");
     std::future::pending().await

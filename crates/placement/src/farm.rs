@@ -97,6 +97,22 @@ impl Farm {
         self.slots
     }
 
+    /// Whether any node has a slot that nothing wants.
+    pub fn has_free_slot(&self) -> bool {
+        !self.by_free.is_empty()
+    }
+
+    /// Holds a free slot on a node that `is_wanted`, until [`Self::settle`].
+    pub fn reserve_free(
+        &mut self,
+        needs: &Needs,
+        is_wanted: impl Fn(NodeId) -> bool,
+    ) -> Option<NodeRef> {
+        let mut roomiest = self.by_free.iter().rev().map(|&(.., id)| id);
+        let id = roomiest.find(|&id| is_wanted(id) && self.nodes[&id].suits(needs))?;
+        self.hold(id)
+    }
+
     pub(crate) fn has_room(&self) -> bool {
         !self.by_credit.is_empty()
     }

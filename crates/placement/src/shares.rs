@@ -78,6 +78,11 @@ impl Shares {
         self.places.len()
     }
 
+    /// Whether this task waits.
+    pub fn is_waiting(&self, task: TaskId) -> bool {
+        self.places.contains_key(&task)
+    }
+
     /// Adds a task, unless it waits already.
     pub fn enqueue(&mut self, waiting: Waiting) {
         if self.places.contains_key(&waiting.task) {

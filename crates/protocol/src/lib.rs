@@ -32,6 +32,7 @@ mod cluster;
 mod jobs;
 mod leaders;
 mod objects;
+mod reuse;
 pub mod session;
 
 pub use cluster::{GetNodeStats, GetRoster, NodeStats, NodeStatus, RosterView, ShareUsage};
@@ -41,6 +42,7 @@ pub use jobs::{
 pub use kiln_ledger::{Counts, Health};
 pub use leaders::{Announce, Leader, Leaders, NoLeader};
 pub use objects::{CatalogRead, CatalogWrite, LiveObjects, LiveObjectsCursor, LiveObjectsPage};
+pub use reuse::{Claim, ClaimKeys, GetProgress, Progress};
 
 /// The node asked does not lead the shard, or stopped leading before it could answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,6 +1,6 @@
 //! The task that owns one replica's state.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use kiln_consensus::{Event, Replica};
 use kiln_ledger::Effect;
@@ -11,7 +11,7 @@ use tokio::{
     time::{MissedTickBehavior, interval},
 };
 
-use crate::{Entry, Shards, leader::Leader, state::State};
+use crate::{Entry, Outside, Shards, leader::Leader, state::State};
 
 const TICK: Duration = Duration::from_millis(50);
 /// A full inbox slows down the sessions and clients that fill it.
@@ -67,17 +67,19 @@ impl Inbox {
 struct Actor {
     shard: ShardId,
     shards: Shards,
+    outside: Arc<dyn Outside>,
     inbox: Inbox,
     state: State,
     leader: Option<Leader>,
     effects: Vec<Effect>,
 }
 
-pub(crate) fn spawn(shards: Shards, replica: Replica<Entry>) -> Inbox {
+pub(crate) fn spawn(shards: Shards, outside: Arc<dyn Outside>, replica: Replica<Entry>) -> Inbox {
     let (sender, errands) = mpsc::channel(INBOX_DEPTH);
     let actor = Actor {
         shard: replica.shard,
         shards,
+        outside,
         inbox: Inbox(sender.clone()),
         state: State::default(),
         leader: None,
@@ -143,7 +145,9 @@ impl Actor {
             }
             Event::Lead(reign) => {
                 let (context, inbox) = (self.shards.context(), self.inbox.clone());
-                self.set_leader(Some(Leader::new(self.shard, reign, context, inbox, &self.state)));
+                let outside = self.outside.clone();
+                let leader = Leader::new(self.shard, reign, context, outside, inbox, &self.state);
+                self.set_leader(Some(leader));
             }
             Event::Follow => self.set_leader(None),
         }

@@ -5,8 +5,10 @@
 //! come in through `service`, which asks the actor and waits outside it.
 
 mod actor;
+mod index;
 mod leader;
 mod live_objects;
+mod search;
 mod service;
 mod state;
 
@@ -19,19 +21,22 @@ use std::{
 use kiln_consensus::Replica;
 use kiln_placement::Policy;
 use kiln_protocol::{Leaders, NotLeader, Submit};
-use kiln_types::{Refusal, ShardId, Spec};
+use kiln_types::{Object, Refusal, ShardId, Spec};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
 
 use crate::actor::Inbox;
 pub use crate::state::Entry;
 
-/// Turns a submit into a root task's spec. This needs the store and the sandbox, which a shard
-/// knows nothing of.
+/// What a shard needs from the store and the sandbox, of which it knows nothing else.
 #[async_trait::async_trait]
-pub trait Admission: Send + Sync + 'static {
-    /// Checks that the module can run and that the objects are durable.
+pub trait Outside: Send + Sync + 'static {
+    /// Turns a submit into a root task's spec, if its module can run and its objects are durable.
     async fn admit(&self, submit: &Submit) -> Result<Spec, NotAdmitted>;
+
+    /// For each of an earlier job's objects: the object, if it is on two nodes now and has been
+    /// kept from collection for long enough to commit a reference to it.
+    async fn take_up(&self, objects: &[Object]) -> Vec<Option<Object>>;
 }
 
 /// Why there is no spec.
@@ -64,12 +69,12 @@ impl Shards {
     }
 
     /// Runs each replica that `replicas` yields, on the current runtime.
-    pub fn start(&self, mut replicas: mpsc::Receiver<Replica<Entry>>) {
+    pub fn start(&self, mut replicas: mpsc::Receiver<Replica<Entry>>, outside: Arc<dyn Outside>) {
         let this = self.clone();
         tokio::spawn(async move {
             while let Some(replica) = replicas.recv().await {
                 let shard = replica.shard;
-                let inbox = actor::spawn(this.clone(), replica);
+                let inbox = actor::spawn(this.clone(), outside.clone(), replica);
                 this.0.inboxes.lock().insert(shard, inbox);
             }
         });

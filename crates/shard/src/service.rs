@@ -5,23 +5,23 @@ use std::sync::Arc;
 use kiln_ledger::Submission;
 use kiln_net::{Peer, Receiver, Role, Router, Sender};
 use kiln_protocol::{
-    Cancel, CancelReply, CatalogRead, CatalogWrite, Ended, GetRoster, JOIN_POLL, Join, JoinReply,
-    LiveObjects, NotLeader, ShardCall, ShareUsage, Submit, SubmitError,
+    Cancel, CancelReply, CatalogRead, CatalogWrite, ClaimKeys, Ended, GetProgress, GetRoster,
+    JOIN_POLL, Join, JoinReply, LiveObjects, NotLeader, ShardCall, ShareUsage, Submit, SubmitError,
     session::{Order, Request, SUSPECT_AFTER, Session},
 };
 use kiln_types::TaskId;
 use tokio::time::timeout;
 
-use crate::{Admission, NotAdmitted, Shards, actor::Inbox, live_objects, state::State};
+use crate::{NotAdmitted, Shards, actor::Inbox, live_objects, state::State};
 
 impl Shards {
     /// Adds the shards' calls and their session to a node's router.
-    pub fn serve(&self, router: &mut Router, admission: Arc<dyn Admission>) {
+    pub fn serve(&self, router: &mut Router) {
         let this = self.clone();
         router.on_stream::<Session, _>(move |peer, orders, requests| {
             this.clone().run_session(peer, orders, requests)
         });
-        self.route(router, move |inbox, peer, call| submit(admission.clone(), inbox, peer, call));
+        self.route(router, submit);
         self.route(router, |inbox, _, Join { task }| join(inbox, task));
         self.route(router, |inbox, peer, Cancel { task }| cancel(inbox, peer, task));
         self.route(router, |inbox, _, GetRoster { .. }| async move {
@@ -29,6 +29,12 @@ impl Shards {
         });
         self.route(router, |inbox, _, ShareUsage { from, usage, .. }| async move {
             inbox.ask(move |leader, _| leader.hear_usage(from, usage)).await
+        });
+        self.route(router, |inbox, _, ClaimKeys { claims, .. }| async move {
+            inbox.ask(|leader, state| leader.claim_keys(state, claims)).await
+        });
+        self.route(router, |inbox, _, GetProgress { tasks, .. }| async move {
+            inbox.ask(|leader, state| leader.progress(state, tasks)).await
         });
         self.route(router, |inbox, _, CatalogWrite { command, .. }| async move {
             inbox.await_answer(|leader, _, reply| leader.write_catalog(command, reply)).await
@@ -85,7 +91,6 @@ impl Shards {
 
 /// Promise 5: a job is either refused here with a reason, or is in the ledger before we answer.
 async fn submit(
-    admission: Arc<dyn Admission>,
     inbox: Inbox,
     peer: Arc<Peer>,
     submit: Submit,
@@ -94,7 +99,8 @@ async fn submit(
     if !may_act_for(&peer, user) {
         return Ok(Err(SubmitError::Forbidden));
     }
-    let spec = match admission.admit(&submit).await {
+    let outside = inbox.ask(|leader, _| leader.outside()).await?;
+    let spec = match outside.admit(&submit).await {
         Ok(spec) => Arc::new(spec),
         Err(NotAdmitted::Refused(refusal)) => return Ok(Err(refusal.into())),
         Err(NotAdmitted::Unavailable) => return Err(NotLeader),

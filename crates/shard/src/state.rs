@@ -3,7 +3,10 @@
 use bytes::Bytes;
 use kiln_catalog::Catalog;
 use kiln_ledger::{Command, Effect, Ledger};
+use kiln_types::{SpecHash, TaskId};
 use serde::{Deserialize, Serialize};
+
+use crate::index::Index;
 
 /// One entry of a shard's log.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -17,12 +20,14 @@ pub struct Entry {
 pub(crate) enum Change {
     Ledger(Vec<Command>),
     Catalog(kiln_catalog::Command),
+    Index(Vec<(SpecHash, TaskId)>),
 }
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct State {
     pub(crate) ledger: Ledger,
     pub(crate) catalog: Catalog,
+    pub(crate) index: Index,
 }
 
 impl State {
@@ -34,6 +39,10 @@ impl State {
         match change {
             Change::Ledger(commands) => {
                 commands.into_iter().for_each(|command| self.ledger.apply(command, effects));
+                None
+            }
+            Change::Index(owners) => {
+                self.index.record(owners);
                 None
             }
             Change::Catalog(command) => Some(self.catalog.apply(command)),

@@ -109,10 +109,19 @@ pub struct Spec {
 }
 
 impl Spec {
-    /// Covers all that can change the result, and no hint.
+    /// Covers all that can change the outcome, and no hint.
     pub fn hash(&self) -> SpecHash {
+        self.hash_with(Some(&self.options))
+    }
+
+    /// Covers all that can change a successful result: module, entrypoint, arguments, capabilities.
+    pub fn reuse_key(&self) -> SpecHash {
+        self.hash_with(None)
+    }
+
+    fn hash_with(&self, options: Option<&Options>) -> SpecHash {
         let objects: Vec<_> = self.objects().map(|object| object.handle).collect();
-        let Self { entrypoint, args, caps, grants, options, .. } = self;
+        let Self { entrypoint, args, caps, grants, .. } = self;
         let identity = (objects, entrypoint, &args.value, &args.tasks, caps, grants, options);
         let encoded = postcard::to_stdvec(&identity).expect("plain data always encodes");
         SpecHash(blake3::derive_key("kiln 2027-01 spec", &encoded))

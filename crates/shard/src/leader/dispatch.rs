@@ -7,7 +7,9 @@ use kiln_placement::{Needs, Placement, Policy, Waiting};
 use kiln_protocol::session::{Order, Start};
 use kiln_types::{AttemptId, JobId, NodeRef, ShardId, Spec, TaskId};
 
-use super::{Leader, Then};
+use tokio::time::Instant;
+
+use super::{Leader, Then, reuse::Reuse, stragglers::Stragglers};
 use crate::state::State;
 
 /// The most assignments in one entry of the log.
@@ -19,33 +21,59 @@ const MANY_PARENTS: u64 = 2_000;
 /// A task that has lost an attempt has waited its turn once already.
 const RESTART_TIER: i64 = i64::MIN;
 
+/// A waiting task is in one place at a time: `reuse`, then `placement`, then `assigning`.
 pub(super) struct Dispatch {
+    pub(super) reuse: Reuse,
     pub(super) placement: Placement,
     /// Tasks whose assignment is proposed and not yet committed.
     assigning: HashSet<TaskId>,
+    pub(super) stragglers: Stragglers,
 }
 
 impl Dispatch {
     pub(super) fn new(policy: Arc<Policy>, shard: ShardId) -> Self {
         let salt = u64::from(shard.0).wrapping_mul(0x9e37_79b9_7f4a_7c15);
-        Self { placement: Placement::new(policy, salt), assigning: HashSet::new() }
+        let (reuse, assigning, stragglers) = Default::default();
+        Self { reuse, placement: Placement::new(policy, salt), assigning, stragglers }
     }
 
-    fn enqueue(&mut self, task: TaskId, user: &Arc<str>, spec: &Spec, near: &[Near], tier: i64) {
-        if self.assigning.contains(&task) {
-            return;
-        }
-        let (labels, memory_bytes) =
-            (spec.options.labels.clone(), spec.options.limits.memory_bytes);
-        let near = near.iter().filter(|near| near.bytes >= NEAR_BYTES).map(|near| near.node);
-        self.placement.shares.enqueue(Waiting {
-            task,
-            user: user.clone(),
-            needs: Needs { labels, memory_bytes },
-            near: near.collect(),
-            tier,
-        });
+    pub(super) fn knows(&self, task: TaskId) -> bool {
+        self.reuse.is_seeking(task)
+            || self.placement.shares.is_waiting(task)
+            || self.assigning.contains(&task)
     }
+
+    fn enqueue(&mut self, waiting: Waiting, spec: &Spec, may_reuse: bool) {
+        match self.knows(waiting.task) {
+            true => {}
+            false if may_reuse && spec.options.cache => self.reuse.seek(spec.reuse_key(), waiting),
+            false => self.placement.shares.enqueue(waiting),
+        }
+    }
+
+    /// The task has ended.
+    pub(super) fn forget(&mut self, task: TaskId) {
+        self.reuse.forget(task);
+        self.placement.shares.withdraw(task);
+        if task.is_root() {
+            self.stragglers.forget_job(task.job);
+        }
+    }
+
+    /// The attempt is over, or is a parent that mostly waits.
+    pub(super) fn untrack(&mut self, attempt: AttemptId, node: NodeRef) {
+        self.placement.shares.release(attempt.task, node.id);
+        self.stragglers.forget(attempt);
+    }
+}
+
+fn needs(spec: &Spec) -> Needs {
+    Needs { labels: spec.options.labels.clone(), memory_bytes: spec.options.limits.memory_bytes }
+}
+
+fn waiting(task: TaskId, user: &Arc<str>, spec: &Spec, near: &[Near], tier: i64) -> Waiting {
+    let near = near.iter().filter(|near| near.bytes >= NEAR_BYTES).map(|near| near.node);
+    Waiting { task, user: user.clone(), needs: needs(spec), near: near.collect(), tier }
 }
 
 impl Leader {
@@ -76,7 +104,8 @@ impl Leader {
             0 => -(i64::from(task.depth) << 32),
             _ => RESTART_TIER,
         };
-        self.dispatch.enqueue(id, &job.user, &task.spec, &task.near, tier);
+        let waiting = waiting(id, &job.user, &task.spec, &task.near, tier);
+        self.dispatch.enqueue(waiting, &task.spec, job.reuse && task.attempts == 0);
     }
 
     /// With nothing else waiting, a child is queued as its spawn is *proposed*, so that the spawn
@@ -84,10 +113,12 @@ impl Leader {
     pub(super) fn expect_child(&mut self, state: &State, parent: AttemptId, spawn: &Spawn) {
         let Some(job) = state.ledger.job(parent.task.job) else { return };
         if self.dispatch.placement.shares.waiting() == 0
+            && job.counts.parents <= MANY_PARENTS
             && state.ledger.task(spawn.child).is_none()
             && state.ledger.roster().check_eligible(&spawn.spec.options).is_ok()
         {
-            self.dispatch.enqueue(spawn.child, &job.user, &spawn.spec, &spawn.near, 0);
+            let waiting = waiting(spawn.child, &job.user, &spawn.spec, &spawn.near, 0);
+            self.dispatch.enqueue(waiting, &spawn.spec, job.reuse);
         }
     }
 
@@ -96,7 +127,8 @@ impl Leader {
         if state.ledger.job(job.job).is_none()
             && state.ledger.roster().check_eligible(&job.spec.options).is_ok()
         {
-            self.dispatch.enqueue(job.job.root(), &job.user, &job.spec, &[], 0);
+            let waiting = waiting(job.job.root(), &job.user, &job.spec, &[], 0);
+            self.dispatch.enqueue(waiting, &job.spec, job.reuse);
         }
     }
 
@@ -140,5 +172,24 @@ impl Leader {
         };
         self.order(node.id, Order::Start(start));
         self.dispatch.placement.farm.sent(node.id);
+        if task.live().len() == 1 {
+            self.dispatch.stragglers.began(attempt, node.id, Instant::now());
+        }
+    }
+
+    /// Twins take only slots that nothing else wants.
+    pub(super) fn twin_stragglers(&mut self, state: &State, now: Instant) {
+        if !self.dispatch.placement.farm.has_free_slot() {
+            return;
+        }
+        for (of, first_node) in self.dispatch.stragglers.find(now) {
+            let Dispatch { placement, stragglers, .. } = &mut self.dispatch;
+            let is_sound = |node| node != first_node && !stragglers.is_slow(node);
+            let needs = state.ledger.task(of.task).map(|task| needs(&task.spec));
+            if let Some(node) = needs.and_then(|it| placement.farm.reserve_free(&it, is_sound)) {
+                stragglers.forget(of);
+                self.propose(vec![Command::Twin { of, node }], Then::Twinned(node.id));
+            }
+        }
     }
 }

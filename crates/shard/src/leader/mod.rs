@@ -9,19 +9,28 @@ mod dispatch;
 mod fences;
 mod leases;
 mod partners;
+mod reuse;
 mod sessions;
+mod stragglers;
 mod upkeep;
 
-use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::{
+    collections::{BTreeMap, HashMap, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
 
 use kiln_consensus::Reign;
 use kiln_ledger::{Command, Effect, Submission};
 use kiln_protocol::{
-    Leaders, SubmitError,
+    Claim, Leaders, ShardCall, SubmitError,
     session::{Hello, Order},
 };
-use kiln_types::{NodeId, NodeRef, ShardId, TaskId};
-use tokio::{sync::oneshot, time::Instant};
+use kiln_types::{NodeId, NodeRef, ShardId, SpecHash, TaskId};
+use tokio::{
+    sync::oneshot,
+    time::{Instant, timeout},
+};
 
 use self::{
     dispatch::Dispatch,
@@ -31,10 +40,12 @@ use self::{
     upkeep::Upkeep,
 };
 use crate::{
-    Context, Entry,
+    Context, Entry, Outside,
     actor::Inbox,
     state::{Change, State},
 };
+
+const NOTIFY_WITHIN: Duration = Duration::from_secs(1);
 
 pub(crate) struct Leader {
     shard: ShardId,
@@ -42,6 +53,7 @@ pub(crate) struct Leader {
     reign: Reign<Entry>,
     began: Instant,
     leaders: Leaders,
+    outside: Arc<dyn Outside>,
     inbox: Inbox,
     /// One for each proposal that has not committed, in order.
     pending: VecDeque<Then>,
@@ -63,6 +75,9 @@ enum Then {
     Lost(NodeRef),
     Applied { node: NodeId, session: SessionId, through: u64, cancels: Vec<TaskId> },
     Assigned(Vec<(TaskId, NodeRef)>),
+    Twinned(NodeId),
+    Reused(Claim),
+    Indexed(Vec<(SpecHash, TaskId)>),
     Submitted(Submission, oneshot::Sender<Result<(), SubmitError>>),
     Cancelled(oneshot::Sender<()>),
     CatalogWritten(oneshot::Sender<kiln_catalog::Reply>),
@@ -80,6 +95,7 @@ impl Leader {
         shard: ShardId,
         reign: Reign<Entry>,
         context: &Context,
+        outside: Arc<dyn Outside>,
         inbox: Inbox,
         state: &State,
     ) -> Self {
@@ -92,6 +108,7 @@ impl Leader {
             reign,
             began: Instant::now(),
             leaders: context.leaders.clone(),
+            outside,
             inbox,
             pending: VecDeque::new(),
             contacts: BTreeMap::new(),
@@ -114,6 +131,10 @@ impl Leader {
 
     pub(crate) fn reign(&self) -> Reign<Entry> {
         self.reign.clone()
+    }
+
+    pub(crate) fn outside(&self) -> Arc<dyn Outside> {
+        self.outside.clone()
     }
 
     fn propose(&mut self, commands: Vec<Command>, then: Then) {
@@ -144,6 +165,9 @@ impl Leader {
                 }
             }
             Then::Assigned(placed) => self.on_assigned(state, placed),
+            Then::Twinned(node) => self.dispatch.placement.farm.settle(node),
+            Then::Reused(claim) => self.on_reused(claim),
+            Then::Indexed(owners) => self.dispatch.reuse.on_logged(owners),
             Then::Submitted(job, reply) => drop(reply.send(clients::verdict(state, &job))),
             Then::Cancelled(reply) => self.fences.after_all(Acknowledge::Client(reply)),
             Then::CatalogWritten(reply) => drop(catalog_reply.map(|it| reply.send(it))),
@@ -154,16 +178,20 @@ impl Leader {
         match effect {
             Effect::Ready(task) => self.on_ready(state, task),
             Effect::Assigned { attempt, node } => self.start(state, attempt, node),
-            Effect::Forked { attempt, node } | Effect::Retired { attempt, node } => {
-                self.dispatch.placement.shares.release(attempt.task, node.id);
+            Effect::Forked { attempt, node } => self.dispatch.untrack(attempt, node),
+            Effect::Retired { attempt, node } => {
+                if state.ledger.outcome(attempt.task).is_some() {
+                    self.dispatch.stragglers.finished(attempt, Instant::now());
+                }
+                self.dispatch.untrack(attempt, node);
             }
             Effect::Fenced { attempt, node } => {
-                self.dispatch.placement.shares.release(attempt.task, node.id);
+                self.dispatch.untrack(attempt, node);
                 self.stop(attempt, node);
             }
             Effect::Tell { child, node } => self.tell_ended(state, node.id, child),
             Effect::Ended(task) => {
-                self.dispatch.placement.shares.withdraw(task);
+                self.dispatch.forget(task);
                 let Watchers { nodes, clients } = self.watchers.remove(&task).unwrap_or_default();
                 nodes.into_iter().for_each(|node| self.tell_ended(state, node, task));
                 clients.into_iter().for_each(|client| _ = client.send(()));
@@ -179,6 +207,7 @@ impl Leader {
 
     /// Acts on all that has been taken in since the last call.
     pub(crate) fn flush(&mut self) {
+        self.send_searches();
         self.assign();
         while let Some(acknowledge) = self.fences.next_due() {
             match acknowledge {
@@ -189,6 +218,12 @@ impl Leader {
             }
         }
         self.send_orders();
+    }
+
+    /// Tells another shard something that it can do without.
+    fn notify(&self, call: impl ShardCall) {
+        let leaders = self.leaders.clone();
+        tokio::spawn(async move { drop(timeout(NOTIFY_WITHIN, leaders.call(&call)).await) });
     }
 
     /// Runs `work` beside the actor, and then the errand that it returns, if this reign lasts.

@@ -9,7 +9,7 @@ use kiln_ledger::{Command, Health};
 use kiln_placement::Usage;
 use kiln_protocol::ShareUsage;
 use kiln_types::ShardId;
-use tokio::time::{Instant, timeout};
+use tokio::time::Instant;
 
 use super::{Leader, Then};
 use crate::state::State;
@@ -61,6 +61,8 @@ impl Leader {
         if std::mem::take(&mut self.upkeep.roster_is_news) {
             self.spread_roster(state);
         }
+        self.tend_reuse(now);
+        self.twin_stragglers(state, now);
         self.share_usage(now);
         self.expire_jobs(state, now);
     }
@@ -92,9 +94,7 @@ impl Leader {
         let (from, usage) = (self.shard, placement.shares.usage());
         let others = ShardId::all(self.leaders.shard_count()).filter(|&to| to != from);
         for to in others.filter(|_| !usage.is_empty()) {
-            let (leaders, call) =
-                (self.leaders.clone(), ShareUsage { from, to, usage: usage.clone() });
-            tokio::spawn(async move { timeout(USAGE_LASTS, leaders.call(&call)).await });
+            self.notify(ShareUsage { from, to, usage: usage.clone() });
         }
     }
 

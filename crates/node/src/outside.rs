@@ -1,19 +1,20 @@
-//! Judges a submit: its module must be sound, and all that it names must be stored.
+//! What shards ask of the store and the sandbox. Chiefly, to judge a submit: its module must be
+//! sound, and all that it names must be stored.
 
 use kiln_protocol::Submit;
-use kiln_shard::{Admission, NotAdmitted};
+use kiln_shard::NotAdmitted;
 use kiln_store::Store;
 use kiln_types::{Object, Payload, Refusal, Spec};
 
 use crate::modules::{ModuleError, Modules};
 
-pub(crate) struct Admitter {
+pub(crate) struct Outside {
     pub(crate) modules: Modules,
     pub(crate) store: Store,
 }
 
 #[async_trait::async_trait]
-impl Admission for Admitter {
+impl kiln_shard::Outside for Outside {
     async fn admit(&self, submit: &Submit) -> Result<Spec, NotAdmitted> {
         let spec = self.spec(submit).await.map_err(|error| match error {
             ModuleError::Refused(refusal) => NotAdmitted::Refused(refusal),
@@ -25,9 +26,13 @@ impl Admission for Admitter {
         spec.check(submit.allow).map_err(NotAdmitted::Refused)?;
         Ok(spec)
     }
+
+    async fn take_up(&self, objects: &[Object]) -> Vec<Option<Object>> {
+        self.store.take_up(objects).await
+    }
 }
 
-impl Admitter {
+impl Outside {
     async fn spec(&self, submit: &Submit) -> Result<Spec, ModuleError> {
         let Payload { value, objects, tasks } = &submit.args;
         submit.args.check_size().map_err(ModuleError::Refused)?;
