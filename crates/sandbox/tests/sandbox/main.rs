@@ -4,6 +4,8 @@
 mod authority;
 mod data;
 mod fake;
+mod fuzz;
 mod hostile;
+mod modules;
 mod preemption;
 mod tasks;

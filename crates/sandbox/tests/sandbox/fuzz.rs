@@ -1,0 +1,175 @@
+//! Seeded fuzzing of module loading and of host calls. Nothing may panic, hang or stop the run,
+//! and the fake host asserts all that the sandbox promises it.
+//!
+//! `KILN_FUZZ_CASES=100000` runs longer, and `KILN_FUZZ_SEED` is the first case's seed.
+
+use std::{collections::BTreeMap, ops::Range};
+
+use kiln_sandbox::{Config, Content, Entry, Sandbox};
+use kiln_types::{JobId, Outcome, Payload};
+use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
+use serde::Serialize;
+
+use crate::{
+    fake::{Farm, Mention, config},
+    modules::tiny_with,
+};
+
+fn seeds() -> Range<u64> {
+    let setting = |name| std::env::var(name).ok().map(|text| text.parse::<u64>().unwrap());
+    let first = setting("KILN_FUZZ_SEED").unwrap_or(0);
+    first..first + setting("KILN_FUZZ_CASES").unwrap_or(2000)
+}
+
+/// Names the seed if its case panics.
+struct Case(u64);
+
+impl Drop for Case {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            eprintln!("replay with KILN_FUZZ_SEED={} KILN_FUZZ_CASES=1", self.0);
+        }
+    }
+}
+
+/// Counts how cases end, so that a fuzzer that has stopped reaching anything fails.
+#[derive(Default)]
+struct Tally(BTreeMap<&'static str, u64>);
+
+impl Tally {
+    fn add(&mut self, end: &'static str) {
+        *self.0.entry(end).or_default() += 1;
+    }
+
+    fn add_outcome(&mut self, outcome: &Outcome) {
+        self.add(if let Outcome::Failed(failure) = outcome { failure.kind.code() } else { "ran" });
+    }
+
+    fn expect(&self, ends: &[&str]) {
+        eprintln!("{:?}", self.0);
+        let is_short = seeds().count() < 2000;
+        assert!(is_short || ends.iter().all(|end| self.0.contains_key(end)));
+    }
+}
+
+fn mutate(wasm: &mut Vec<u8>, rng: &mut StdRng) {
+    let at = rng.random_range(0..wasm.len());
+    match rng.random_range(0..10) {
+        0 => drop(wasm.remove(at)),
+        1 => wasm.insert(at, rng.random()),
+        2..5 => wasm[at] = rng.random(),
+        _ => wasm[at] ^= 1 << rng.random_range(0..8),
+    }
+}
+
+/// Nine in ten damaged modules are refused and the rest mostly run, so some cases instead keep the
+/// module valid and change a pointer or a length that it gives the host.
+fn with_wild_constant(rng: &mut StdRng) -> Vec<u8> {
+    let old = [0, 7, 64, 1024].choose(rng).unwrap();
+    let new = rng.random::<i32>() >> rng.random_range(0..32);
+    tiny_with(&format!("(i32.const {old})"), &format!("(i32.const {new})"))
+}
+
+#[tokio::test]
+async fn a_damaged_module_is_refused_or_runs_to_an_outcome() {
+    let cache = tempfile::tempdir().unwrap();
+    let (original, mut tally) = (tiny_with("", ""), Tally::default());
+    let farm = Farm::on(Sandbox::new(Config {
+        cache_dir: cache.path().into(),
+        max_guests: 4,
+        ..config()
+    }));
+    for seed in seeds() {
+        let (_case, mut rng, mut wasm) =
+            (Case(seed), StdRng::seed_from_u64(seed), original.clone());
+        (0..rng.random_range(1..4)).for_each(|_| mutate(&mut wasm, &mut rng));
+        if rng.random_ratio(1, 20) {
+            wasm = with_wild_constant(&mut rng);
+        }
+        let Ok(manifest) = Sandbox::inspect(&wasm) else {
+            tally.add("refused");
+            continue;
+        };
+        let object = farm.store.put(wasm);
+        farm.load(&object).await.expect("it passed inspection");
+        let mut spec = manifest.entrypoints[0].spec(object, Payload::default());
+        spec.options.limits.time = std::time::Duration::from_millis(50);
+        tally.add_outcome(&farm.host().run(spec).await.unwrap());
+    }
+    tally.expect(&["refused", "ran", "misuse", "trap"]);
+}
+
+/// One host call, as the `script` probe takes it.
+#[derive(Serialize)]
+struct Step {
+    call: &'static str,
+    id: u32,
+    a: u64,
+    b: u64,
+    text: String,
+}
+
+/// Most ids are ones that suit the call, since the first forgery ends a script.
+fn step(rng: &mut StdRng) -> Step {
+    const CALLS: [(&str, u32); 23] = [
+        ("spawn", 0),
+        ("spawn-module", 0),
+        ("spawn-task", 0),
+        ("watch", 0),
+        ("wait", 0),
+        ("cancel", 1),
+        ("describe", 1),
+        ("read", 0),
+        ("prefetch", 0),
+        ("lookup", 1),
+        ("entries", 1),
+        ("create", 0),
+        ("write", 0),
+        ("finish", 0),
+        ("discard", 0),
+        ("make-tree", 0),
+        ("make-folder", 1),
+        ("make-symlink", 0),
+        ("publish", 0),
+        ("log", 0),
+        ("monotonic-ns", 0),
+        ("processor-ns", 0),
+        ("sleep", 0),
+    ];
+    let texts =
+        ["nothing", "spin", "file", "", "..", "file/x", "/", "a\0", "é", &"long".repeat(2000)];
+    let numbers = [0, 0, 1, 1, 2, 999, 1000, 1001, 4 << 20, (4 << 20) + 1, 1 << 32, u64::MAX];
+    let &(call, suitable_id) = CALLS.choose(rng).unwrap();
+    let id = match rng.random_range(0..20) {
+        0 => rng.random(),
+        1..4 => rng.random_range(0..5),
+        _ => suitable_id,
+    };
+    let [a, b] = [(); 2].map(|()| *numbers.choose(rng).unwrap());
+    let a = if call == "sleep" && rng.random_bool(0.95) { a % 1000 } else { a };
+    Step { call, id, a, b, text: texts.choose(rng).unwrap().to_string() }
+}
+
+#[tokio::test]
+async fn any_host_calls_end_in_an_outcome_and_keep_the_hosts_rules() {
+    let mut tally = Tally::default();
+    for seed in seeds() {
+        let (_case, mut rng, farm) = (Case(seed), StdRng::seed_from_u64(seed), Farm::new());
+        let blob = farm.store.put(vec![7; 1000]);
+        let content = Content::File { blob: farm.store.put("inside"), executable: false };
+        let tree = farm.store.put_tree(vec![Entry { name: "file".into(), content }]);
+        let mut steps: Vec<_> = (0..rng.random_range(1..12)).map(|_| step(&mut rng)).collect();
+        steps.insert(0, Step { call: "create", ..step(&mut rng) });
+        // The given task never ends, so no wait may be endless.
+        steps.iter_mut().filter(|step| step.call == "wait").for_each(|step| step.b = 1);
+        let args = (steps, Mention::Blob(0), Mention::Tree(1), Mention::Task(0));
+        let mut spec = farm.spec("script", args, &[&blob, &tree]).await;
+        spec.args.tasks.push(JobId([1; 16]).root());
+        let (host, grantable) = (farm.host(), spec.grantable());
+        tally.add_outcome(&host.run(spec).await.unwrap());
+        let record = host.record.lock();
+        assert_eq!(record.freed_count, 1);
+        assert!(record.spawned.iter().all(|child| child.check(grantable).is_ok()));
+    }
+    tally.expect(&["ran", "misuse", "time_limit"]);
+}
