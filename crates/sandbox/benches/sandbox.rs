@@ -62,16 +62,16 @@ async fn throughput(farm: &Farm) {
         report(&format!("a child of {width}, spawned, run and joined"), width, fan).await;
     }
     let blob = farm.store.put(vec![1; 256 << 20]);
-    let read = farm.spec("sum_range", (Blob(0), 0, u64::MAX), &[&blob]).await;
-    report("1 MiB, read and summed", 256, run(farm, read)).await;
+    let read = farm.spec("skim", (Blob(0),), &[&blob]).await;
+    report("1 MiB of a long read", 256, run(farm, read)).await;
     let part = farm.store.put(vec![1; 1 << 20]);
-    let read = Arc::new(farm.spec("sum_range", (Blob(0), 0, u64::MAX), &[&part]).await);
+    let read = Arc::new(farm.spec("skim", (Blob(0),), &[&part]).await);
     let tasks = async {
         for _ in 0..1000 {
             run(farm, read.clone()).await;
         }
     };
-    report("a task that reads and sums 1 MiB", 1000, tasks).await;
+    report("a task that reads 1 MiB", 1000, tasks).await;
 }
 
 async fn preemption(farm: &Farm) {

@@ -52,7 +52,8 @@ pub enum Content {
 /// The sandbox has checked capabilities, authority, kinds, ranges and limits before each call.
 /// Calls come one at a time, on a guest thread, inside the Tokio context of whoever called
 /// [`run`](crate::Sandbox::run): timers work, and spawned futures go to that runtime. Any call's
-/// future may be dropped.
+/// future may be dropped. A thread started from a call, as by `spawn_blocking`, would inherit the
+/// guests' low priority.
 #[async_trait]
 pub trait Host: Send + Sync + 'static {
     /// Called once, when the guest's first instruction is next. A guest that cannot be

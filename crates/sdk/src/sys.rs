@@ -24,5 +24,6 @@ pub use bindings::kiln::task::host::*;
 #[cfg(not(target_family = "wasm"))]
 pub use bindings::{Guest, Module};
 
-/// The most that one read or write asks for. The host allows more, but this stays in cache.
-pub(crate) const TRANSFER_BYTES: usize = 1 << 20;
+/// The most that one read or write asks for. The host allows more, but larger buffers cost a short
+/// task more in page faults than they save in calls.
+pub(crate) const TRANSFER_BYTES: usize = 256 << 10;

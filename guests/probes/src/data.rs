@@ -170,3 +170,13 @@ async fn publish_below(then_fail: bool) -> Result<()> {
     }
     Ok(())
 }
+
+/// Streams a blob in and looks at none of it. Gives its length.
+#[kiln::task(caps(read))]
+async fn skim(blob: Blob) -> Result<u64> {
+    let mut reader = blob.reader();
+    while let len_bytes @ 1.. = io::BufRead::fill_buf(&mut reader)?.len() {
+        io::BufRead::consume(&mut reader, len_bytes);
+    }
+    Ok(reader.stream_position()?)
+}

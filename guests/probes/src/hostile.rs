@@ -4,7 +4,7 @@ use std::{hint::black_box, time::Duration};
 
 use kiln::{Blob, BlobWriter, Result, Task};
 
-use crate::{add, nothing};
+use crate::{add, echo, nothing};
 
 /// Never ends, unless it is cancelled.
 #[kiln::task]
@@ -97,6 +97,14 @@ async fn log_flood(line: String) {
 async fn child_flood() -> Result<()> {
     let children: Vec<_> = (0..1000).map(|_| kiln::spawn(spin())).collect();
     futures::future::select_all(children).await.0
+}
+
+/// `memory_limit`: the results of children that it never joins count as its memory.
+#[kiln::task(caps(spawn), children = 4, memory = "4 MiB")]
+async fn result_flood() {
+    loop {
+        drop(kiln::spawn(echo("x".repeat(60_000))));
+    }
 }
 
 /// `error`, saying that too many blobs are open.

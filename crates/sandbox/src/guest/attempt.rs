@@ -104,6 +104,7 @@ impl Attempt {
             gate,
             handles: Handles::new(memory),
             ended: Default::default(),
+            ended_bytes: 0,
             writers: Default::default(),
             published: Default::default(),
             logged_bytes: 0,

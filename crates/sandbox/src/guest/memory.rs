@@ -21,8 +21,9 @@ impl Memory {
         Self { host, limit_bytes: limit_bytes.min(MAX_MEMORY_BYTES), size_bytes: 0 }
     }
 
-    pub(super) fn grow(&mut self, by_bytes: usize) -> Result<(), Failure> {
-        let size_bytes = self.size_bytes.saturating_add(by_bytes as u64);
+    /// The size with `more_bytes` added, if that is within the limit.
+    pub(super) fn with_more(&self, more_bytes: usize) -> Result<u64, Failure> {
+        let size_bytes = self.size_bytes.saturating_add(more_bytes as u64);
         if size_bytes > self.limit_bytes {
             let advice = match self.limit_bytes {
                 MAX_MEMORY_BYTES => "no task can have more, so stream its data or split it",
@@ -32,6 +33,11 @@ impl Memory {
             let message = format!("the task wanted {size_bytes} bytes, over its {limit}; {advice}");
             return Err(Failure::new(FailureKind::MemoryLimit, message));
         }
+        Ok(size_bytes)
+    }
+
+    pub(super) fn grow(&mut self, by_bytes: usize) -> Result<(), Failure> {
+        let size_bytes = self.with_more(by_bytes)?;
         if size_bytes / STEP_BYTES > self.size_bytes / STEP_BYTES {
             self.host.memory_grew(size_bytes);
         }

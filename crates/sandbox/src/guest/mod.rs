@@ -49,6 +49,7 @@ struct Guest {
     handles: Handles,
     /// Outcomes that the host has reported and the guest has yet to collect.
     ended: VecDeque<(u32, Outcome)>,
+    ended_bytes: usize,
     writers: [Option<Box<dyn Writer>>; MAX_WRITERS],
     published: HashSet<String>,
     logged_bytes: u64,

@@ -43,6 +43,8 @@ impl Guest {
         if self.handles.live_children() >= limit {
             // Children that have ended are not live, whether or not the guest has joined them.
             self.collect(Some(Duration::ZERO)).await?;
+            // Without this, a guest that never joins could pile up their results for ever.
+            self.handles.memory.with_more(self.ended_bytes)?;
         }
         Ok(self.handles.live_children() < limit)
     }
@@ -99,22 +101,24 @@ impl Guest {
         while batch_bytes < BATCH_BYTES
             && let Some((task, outcome)) = self.ended.pop_front()
         {
-            let (outcome, size_bytes) = match outcome {
-                Outcome::Succeeded(result) => {
-                    (Ok(self.handles.receive_result(&result)?), result.size_bytes())
-                }
-                Outcome::Failed(failure) => (Err(shown(&failure)), failure.message.len()),
-                Outcome::Cancelled => (Err(cancelled()), 0),
+            batch_bytes += weight_bytes(&outcome);
+            let outcome = match outcome {
+                Outcome::Succeeded(result) => Ok(self.handles.receive_result(&result)?),
+                Outcome::Failed(failure) => Err(shown(&failure)),
+                Outcome::Cancelled => Err(cancelled()),
             };
-            batch_bytes += ENDED_BYTES + size_bytes;
             batch.push(wit::Ended { task, outcome });
         }
+        self.ended_bytes -= batch_bytes;
         Ok(batch)
     }
 
     async fn collect(&mut self, timeout: Option<Duration>) -> Result<()> {
         for (task, outcome) in self.host.wait(timeout).await? {
-            self.ended.extend(self.handles.end(task).map(|id| (id, outcome)));
+            if let Some(id) = self.handles.end(task) {
+                self.ended_bytes += weight_bytes(&outcome);
+                self.ended.push_back((id, outcome));
+            }
         }
         Ok(())
     }
@@ -122,6 +126,18 @@ impl Guest {
 
 pub(super) fn size_bytes(sent: &wit::Sent) -> usize {
     sent.value.len() + HANDLE_BYTES * (sent.objects.len() + sent.tasks.len())
+}
+
+fn weight_bytes(outcome: &Outcome) -> usize {
+    match outcome {
+        Outcome::Succeeded(result) => ENDED_BYTES + result.size_bytes(),
+        Outcome::Failed(failure) => {
+            ENDED_BYTES
+                + failure.message.len()
+                + failure.backtrace.iter().map(String::len).sum::<usize>()
+        }
+        Outcome::Cancelled => ENDED_BYTES,
+    }
 }
 
 fn overridden(mut options: Options, child: &wit::Child) -> Result<Options, Failure> {

@@ -3,7 +3,10 @@
 use std::sync::LazyLock;
 
 use kiln_types::{Manifest, Refusal};
-use wasmparser::{Parser, Payload, Validator};
+use wasmparser::{
+    CanonicalFunction::{Lift, Lower},
+    Parser, Payload, Validator,
+};
 use wit_parser::{Resolve, WorldId};
 
 use super::{bad_module, manifest};
@@ -57,6 +60,7 @@ struct Survey<'a> {
     memory_pages: Vec<u64>,
     table_lens: Vec<u64>,
     entrypoints: Vec<u8>,
+    has_built_ins: bool,
 }
 
 impl<'a> Survey<'a> {
@@ -73,6 +77,11 @@ impl<'a> Survey<'a> {
                         if !matches!(import.ty, wasmparser::ComponentTypeRef::Type(_)) {
                             survey.interfaces.push(import.name.name);
                         }
+                    }
+                }
+                Payload::ComponentCanonicalSection(functions) => {
+                    for function in functions {
+                        survey.has_built_ins |= !matches!(function?, Lift { .. } | Lower { .. });
                     }
                 }
                 Payload::MemorySection(memories) => {
@@ -99,6 +108,10 @@ impl<'a> Survey<'a> {
             return Err(bad_module(format!(
                 "it imports `{unknown}`, and this cluster offers only `{HOST_INTERFACE}`"
             )));
+        }
+        // Wasmtime keeps a component's resources in tables that no limit on memory sees.
+        if self.has_built_ins {
+            return Err(bad_module("it uses resources, or other built-ins of the component model"));
         }
         let is_huge = |&pages: &u64| pages > MAX_MEMORY_BYTES >> 16;
         if self.memory_pages.len() > 1 || self.memory_pages.iter().any(is_huge) {

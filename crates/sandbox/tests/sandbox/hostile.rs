@@ -37,6 +37,7 @@ async fn overflowing_either_stack_fails() {
 #[tokio::test]
 async fn hoarding_memory_or_handles_fails() {
     check("memory_bomb", NONE, MemoryLimit, "raise `memory`", "hostile::hoard").await;
+    check("result_flood", NONE, MemoryLimit, "raise `memory`", "").await;
     check("handle_flood", NONE, MemoryLimit, "raise `memory`", "").await;
 }
 

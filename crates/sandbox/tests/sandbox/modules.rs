@@ -14,6 +14,7 @@ use tempfile::TempDir;
 use crate::fake::{FakeStore, Farm, PROBES, config, failure, until};
 
 const TINY: &str = include_str!("../tiny.wat");
+const RESOURCE: &str = "(type $r (resource (rep i32))) (core func (canon resource.new $r))";
 const START: &str = "(call $log (i32.const 0) (i32.const 7))";
 
 pub fn tiny_with(old: &str, new: &str) -> Vec<u8> {
@@ -56,6 +57,7 @@ fn a_module_that_cannot_run_is_refused_with_the_reason() {
         (tiny_with(memory, r#"(memory (export "memory") 20000)"#), "up to 1024 MiB"),
         (tiny_with(memory, &format!("{memory} (memory 1 1 shared)")), "malformed"),
         (tiny_with(memory, &format!("{memory} (table 999999 funcref)")), "tables"),
+        (tiny_with("(core module $code", &format!("{RESOURCE} (core module $code")), "resources"),
         (tiny_with("kiln.entrypoints", "other"), "no entrypoint"),
         (tiny_with("time_ms", "network"), "unknown field `network`"),
         (tiny_with("50}", r#"50} {\"name\": \"tiny\"}"#), "two entrypoints"),
