@@ -110,15 +110,23 @@ impl Slots {
         let place = Place::Absent(Absence::Brief);
         self.seats.insert(id, Seat { signal, place, held: Duration::ZERO, has_held: false });
         self.demand += 1;
-        let job = self.jobs.entry(id.task.job).or_default();
-        job.seats += 1;
-        job.standing = standing;
+        self.jobs.entry(id.task.job).or_default().seats += 1;
+        self.note_standing(id.task.job, standing);
     }
 
     pub(crate) fn set_standing(&mut self, job: JobId, standing: Standing) {
-        if let Some(job) = self.jobs.get_mut(&job) {
-            job.standing = standing;
-            self.share_out();
+        self.note_standing(job, standing);
+        self.share_out();
+    }
+
+    /// All of a user's jobs take the latest figures for that user. With figures of different ages,
+    /// a job could be preempted by one that it outranks, get the slot straight back, and spin.
+    fn note_standing(&mut self, id: JobId, standing: Standing) {
+        let Some(job) = self.jobs.get_mut(&id) else { return };
+        job.standing = standing;
+        for job in self.jobs.values_mut().filter(|job| job.standing.user == standing.user) {
+            job.standing.priority = standing.priority;
+            job.standing.user_load = standing.user_load;
         }
     }
 
