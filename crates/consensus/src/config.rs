@@ -1,10 +1,12 @@
 //! What can be tuned, and the timing that cannot. `journal/consensus.md` explains the figures.
 
-use std::time::Duration;
+use std::{net::SocketAddr, time::Duration};
 
 /// How a node's replicas behave.
 #[derive(Clone, Debug)]
 pub struct Config {
+    /// Nodes to ask when a replica's peers are not where its log says, as after they have all moved.
+    pub contacts: Vec<SocketAddr>,
     /// How long a replica may be silent before its leader replaces it. One whose node says that it
     /// is gone is replaced at once.
     pub replace_after: Duration,
@@ -15,7 +17,11 @@ pub struct Config {
 
 impl Default for Config {
     fn default() -> Self {
-        Self { replace_after: Duration::from_secs(45), snapshot_after_bytes: 8 << 20 }
+        Self {
+            contacts: Vec::new(),
+            replace_after: Duration::from_secs(45),
+            snapshot_after_bytes: 8 << 20,
+        }
     }
 }
 

@@ -12,18 +12,20 @@ use std::{
     time::Duration,
 };
 
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use kiln_net::NetError;
 use kiln_types::NodeId;
 
 use crate::{
     peers::{
-        CallError,
+        self, CallError,
         wire::{Holding, Probe, Standing},
     },
     raft::{LogId, Member, Membership, Vote},
     replica::Seat,
 };
+
+const SURVEY_PATIENCE: Duration = Duration::from_secs(1);
 
 /// The most that a replica can have promised before it restarted.
 #[derive(Clone, Copy, Debug, Default)]
@@ -158,6 +160,26 @@ impl Round {
     }
 }
 
+/// Finds out which nodes are at the configured contacts' addresses now.
+pub(crate) async fn seek(seat: &Seat) -> Vec<Member> {
+    let (peers, probe) = (&seat.peers, &Probe { shard: seat.shard(), from: None });
+    let ask = |&address| peers::call(&peers.network, address, probe, SURVEY_PATIENCE);
+    let reports = join_all(seat.config.contacts.iter().map(ask)).await.into_iter().flatten();
+    let found: Vec<_> = reports.map(|report| report.from).collect();
+    found.iter().for_each(|member| peers.note(member.node, member.address));
+    found
+}
+
+/// Whether the shard has a leader, and no longer any use for a replica on this node.
+pub(crate) async fn is_unwanted(seat: &Seat, known: &[Member]) -> bool {
+    let nobody =
+        Standing { id: 0, vote: None, last: None, members: Default::default(), led: false };
+    let contacts = [known, &seek(seat).await].concat();
+    let round = Round::ask(seat, &nobody, &contacts, SURVEY_PATIENCE, |_| false).await;
+    let mut members = round.standings().flat_map(|standing| standing.members.nodes());
+    round.dismissed && members.all(|(_, member)| member.node != seat.peers.me.node)
+}
+
 /// What came of asking around.
 pub(crate) enum Survey {
     Floor(Floor),
@@ -170,10 +192,10 @@ pub(crate) enum Survey {
 /// from before the restart, and then crash before it has fsynced the entry itself. One round would
 /// miss that entry, and leave it on a single disk.
 pub(crate) async fn survey(seat: &Seat, own: &Standing, contacts: &[Member]) -> Survey {
-    const PATIENCE: Duration = Duration::from_secs(1);
     let mut floor = Floor::default();
     for _ in 0..2 {
-        let round = Round::ask(seat, own, contacts, PATIENCE, |it| it.floor(own).is_ok()).await;
+        let round =
+            Round::ask(seat, own, contacts, SURVEY_PATIENCE, |it| it.floor(own).is_ok()).await;
         match round.floor(own) {
             _ if round.dismissed => return Survey::Dismissed,
             Ok(found) => floor = floor.max(found),

@@ -52,7 +52,8 @@ async fn serve(config: Config, compiler: Vec<OsString>, runtimes: Runtimes) -> R
     let info = describe(&config, address);
 
     let network = Tls::network(&credential, runtimes.clone());
-    let leaders = Leaders::new(network.clone(), contacts, config.shards);
+    let consensus = kiln_consensus::Config { contacts, ..Default::default() };
+    let leaders = Leaders::new(network.clone(), consensus.contacts.clone(), config.shards);
     let (max_waiting_guests, clock) = (config.max_waiting_guests, Box::new(BootClock));
     let worker_config = kiln_worker::Config { info: info.clone(), max_waiting_guests, clock };
     let worker = Worker::new(worker_config, leaders.clone());
@@ -69,7 +70,7 @@ async fn serve(config: Config, compiler: Vec<OsString>, runtimes: Runtimes) -> R
         Store::open(store_config(&config, &info), wiring).context("cannot open the store")?;
     let modules = Modules::new(sandbox(&config, compiler), store.clone(), runtimes.bulk.clone());
     let disk = Folder::new(config.dir.join("ledger"));
-    let (replicas, opened) = Replicas::open(disk, &info, network, Default::default()).await?;
+    let (replicas, opened) = Replicas::open(disk, &info, network, consensus).await?;
 
     let mut router = Router::default();
     leaders.serve(&mut router);

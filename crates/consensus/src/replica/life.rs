@@ -2,7 +2,11 @@
 
 use std::{io, sync::Arc, time::Duration};
 
-use tokio::{sync::mpsc, task::JoinHandle, time::sleep};
+use tokio::{
+    sync::mpsc,
+    task::JoinHandle,
+    time::{Instant, sleep},
+};
 
 use super::{
     Running, Seat,
@@ -15,7 +19,7 @@ use crate::{
     Command, Replica, config,
     peers::{link::Links, wire::Standing},
     raft::{LogId, Member, Raft, ReplicaId},
-    recovery::{Floor, Survey, survey},
+    recovery::{Floor, Survey, is_unwanted, seek, survey},
     storage::{Contents, Identity, LoadError, Log, Saved, Snapshots},
 };
 
@@ -78,18 +82,33 @@ impl<C: Command> Life<C> {
     }
 
     async fn load(&mut self) -> Step {
-        let idle = match self.seat.files.load().await {
-            Ok(Some(saved)) => return self.recover(saved).await,
-            Ok(None) => Phase::Vacant,
-            // The files stay until a leader, which has a sound copy, asks for the seat.
-            Err(error @ LoadError::Damaged(_)) => {
-                tracing::error!(shard = %self.seat.shard(), "a replica must be replaced: {error}");
-                Phase::Damaged(error.to_string())
+        match self.seat.files.load().await {
+            Ok(Some(saved)) => self.recover(saved).await,
+            Ok(None) => {
+                self.seat.enter(Phase::Vacant);
+                evicted(&mut self.requests, None).await
             }
-            Err(error) => return Step::Fail(error.to_string()),
+            Err(error @ LoadError::Damaged(_)) => self.lie_damaged(error).await,
+            Err(error) => Step::Fail(error.to_string()),
+        }
+    }
+
+    /// The files stay until a leader, which has a sound copy, asks for the seat or does without it.
+    async fn lie_damaged(&mut self, error: LoadError) -> Step {
+        let seat = &self.seat;
+        tracing::error!(shard = %seat.shard(), "a replica must be replaced: {error}");
+        seat.enter(Phase::Damaged(error.to_string()));
+        let contacts = seat.files.contacts().await.unwrap_or_default();
+        let replaced = async {
+            while !is_unwanted(seat, &contacts).await {
+                sleep(FAILURE_PAUSE).await;
+            }
         };
-        self.seat.enter(idle);
-        evicted(&mut self.requests, None).await
+        tokio::select! {
+            biased;
+            step = evicted(&mut self.requests, None) => step,
+            () = replaced => Step::Retire,
+        }
     }
 
     async fn recover(&mut self, mut saved: Saved) -> Step {
@@ -190,12 +209,17 @@ async fn evicted(requests: &mut mpsc::Receiver<Request>, occupant: Option<Replic
 
 /// Asks around for as long as it takes. `None` means that the replica has been replaced.
 async fn find_floor(seat: &Seat, own: &Standing, contacts: &[Member]) -> Option<Floor> {
-    let mut pause = Duration::from_millis(20);
+    let (mut contacts, known_count) = (contacts.to_vec(), contacts.len());
+    let (mut pause, mut next_seek) = (Duration::from_millis(20), Instant::now() + FAILURE_PAUSE);
     loop {
-        match survey(seat, own, contacts).await {
+        match survey(seat, own, &contacts).await {
             Survey::Floor(floor) => return Some(floor),
             Survey::Dismissed => return None,
             Survey::Doubt(doubt, best) if seat.doubt(doubt.to_string()) => return Some(best),
+            Survey::Doubt(..) if Instant::now() >= next_seek => {
+                contacts.splice(known_count.., seek(seat).await);
+                next_seek = Instant::now() + FAILURE_PAUSE;
+            }
             Survey::Doubt(..) => sleep(pause).await,
         }
         pause = (pause + pause / 4).min(2 * config::HEARTBEAT);

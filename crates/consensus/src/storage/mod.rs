@@ -18,7 +18,7 @@ pub(crate) use snapshot::{Image, Snapshots};
 
 use crate::{
     Disk,
-    raft::{LogId, Membership},
+    raft::{LogId, Member, Membership},
 };
 
 /// Raise this with any change to what is stored.
@@ -96,6 +96,12 @@ impl Files {
             log.purged = Some(covered);
         }
         Ok(Some(Saved { log, snapshot }))
+    }
+
+    /// Whom a damaged log names in its header, if that much is sound.
+    pub async fn contacts(&self) -> Option<Vec<Member>> {
+        let file = self.disk.read(&self.log_name()).await.ok()??;
+        Some(decode_header::<Identity>(&file).ok()?.0.contacts)
     }
 
     /// Removes the replica. The log goes first, since without it a snapshot is ignored.

@@ -35,7 +35,7 @@ pub struct Node {
 pub struct Cluster {
     pub hub: Hub,
     pub nodes: Vec<Node>,
-    config: Config,
+    pub config: Config,
 }
 
 async fn apply(mut replica: Replica<String>, applied: &Mutex<Applied>) {

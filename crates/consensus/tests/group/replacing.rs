@@ -81,3 +81,30 @@ async fn every_node_can_move_in_turn_and_still_be_found_after_power_loss() {
     }
     cluster.settle(&[0, 1, 2], &["a"]).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn all_nodes_can_move_at_once_if_they_are_given_new_contacts() {
+    let mut cluster = Cluster::new(3, 3).await;
+    cluster.commit("a").await;
+    for node in 0..3 {
+        cluster.kill(node).await;
+        cluster.nodes[node].endpoint = cluster.hub.endpoint(&format!("n{node}"), Role::Node);
+        cluster.config.contacts.push(cluster.nodes[node].endpoint.address());
+    }
+    for node in 0..3 {
+        cluster.start(node).await;
+    }
+    cluster.settle(&[0, 1, 2], &["a"]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_damaged_replica_that_was_replaced_elsewhere_erases_itself() {
+    let mut cluster = Cluster::new(4, 3).await;
+    cluster.commit("a").await;
+    cluster.leader().await.1.offer_hosts(vec![cluster.nodes[3].info.clone()]);
+    cluster.kill(2).await;
+    cluster.nodes[2].disk.flip_bits(|bits| bits / 2);
+    cluster.settle(&[0, 1, 3], &["a"]).await;
+    cluster.start(2).await;
+    cluster.until("it is erased", |it| it.role(2).is_none()).await;
+}
