@@ -41,15 +41,17 @@ def say(message):
 
 def write_workloads(args, folder):
     """Returns a label and a file for each run."""
-    runs, name, salt = [], None, 0
+    runs, name, salt, release_salt = [], None, -1, 0
     for number, label in enumerate(args.workloads):
         path = folder / f"{number}-{Path(label).stem}.json"
         if label in generate.WORKLOADS or (label == "warm" and name):
-            name, salt = (name, salt + 1) if label == "warm" else (label, salt)
+            # Workloads share tasks, so only a new salt keeps one from reusing another's results.
+            name, salt = name if label == "warm" else label, salt + 1
+            release_salt = salt if name == "release" else release_salt
             options = {
                 "profile": args.profile,
                 "seed": args.seed,
-                "salt": salt,
+                "salt": release_salt if label == "rebuild" else salt,
                 "tasks": args.tasks,
                 "background-per-s": args.background_per_s,
             }
