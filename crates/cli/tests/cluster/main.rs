@@ -10,3 +10,4 @@ mod nesting;
 mod objects;
 mod operating;
 mod refusals;
+mod replay;
