@@ -90,7 +90,6 @@ fn a_task_can_read_more_objects_than_fit_in_arguments() {
 }
 
 #[test]
-#[ignore = "results are not reused yet"]
 fn a_rebuild_runs_only_what_changed() {
     let size = per_core(200);
     let [cold, again, rebuild] =
