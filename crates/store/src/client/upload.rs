@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    convert::Infallible,
     sync::Arc,
     time::Duration,
 };
@@ -14,7 +15,7 @@ use kiln_catalog::{Added, Command, Pin, Query};
 use kiln_format::{Chunk, Link, Manifest, Pack};
 use kiln_types::{Home, PackId};
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use super::{
     COPIES,
@@ -31,7 +32,7 @@ use crate::{
 const PINNED_MS: u64 = 24 * 3_600_000;
 
 const ROSTER_REFRESH: Duration = Duration::from_secs(3);
-const MAX_TICK: Duration = Duration::from_millis(500);
+const MIN_RENEWAL: Duration = Duration::from_millis(300);
 
 /// A batch, and the manifests of stored packs that may have its chunks.
 pub(super) type Matched = (Batch<Chunk>, Vec<Arc<Manifest>>);
@@ -47,6 +48,8 @@ pub(super) struct Upload {
     /// Every pack that the object may refer to. All are in the catalog.
     used: Mutex<BTreeSet<PackId>>,
     reused: Mutex<BTreeSet<PackId>>,
+    /// A quick holder may report one of these, and start its hold, long before the rest have it.
+    shipping: Mutex<BTreeSet<PackId>>,
 }
 
 impl Upload {
@@ -54,8 +57,8 @@ impl Upload {
         let mut seed = PackId([0; 16]);
         rand::fill(&mut seed.0[..12]);
         let layout = Mutex::new(Arc::new(Layout::new(seed, cluster.catalog.roster().await?)));
-        let (asking, used, reused) = Default::default();
-        Ok(Arc::new(Self { cluster, seed, layout, asking, used, reused }))
+        let (asking, used, reused, shipping) = Default::default();
+        Ok(Arc::new(Self { cluster, seed, layout, asking, used, reused, shipping }))
     }
 
     /// The catalog knows only a few chunks of each pack. One hit is enough to learn the rest.
@@ -122,6 +125,7 @@ impl Upload {
         let (layout, facts, len_bytes) =
             (self.layout.lock().clone(), facts(&pack.manifest), pack.data.len());
         let (id, goal) = (facts.id, Goal { least: layout.least, is_patient: true });
+        self.shipping.lock().insert(id);
         let holders = Shipment::new(&self.cluster, None, pack, goal)
             .run(layout.targets(id, offset_bytes))
             .await?;
@@ -135,35 +139,40 @@ impl Upload {
             return Err(collected());
         }
         self.used.lock().insert(id);
+        self.shipping.lock().remove(&id);
         Ok(len_bytes as u64)
     }
 
     /// Follows the roster and renews the holds, until that fails.
     pub async fn stay_current(&self) -> StoreError {
-        let (mut refreshed, mut renewal) = (Instant::now(), Instant::now());
-        loop {
-            sleep(MAX_TICK).await;
-            if Instant::now() >= renewal {
-                match self.hold().await {
-                    Ok(held) if held.valid == Duration::MAX => {}
-                    Ok(held) => renewal = Instant::now() + held.valid / 3,
-                    Err(error) => return error,
-                }
-            }
-            if refreshed.elapsed() >= ROSTER_REFRESH
-                && let Ok(roster) = self.cluster.catalog.roster().await
-            {
-                *self.layout.lock() = Arc::new(Layout::new(self.seed, roster));
-                refreshed = Instant::now();
-            }
+        tokio::select! {
+            Err(error) = self.renew_holds() => error,
+            Err(error) = self.follow_roster() => error,
         }
     }
 
-    async fn hold(&self) -> Result<Held> {
-        let used = self.used.lock().iter().copied().collect();
-        Some(self.cluster.catalog.hold(used).await?)
-            .filter(|it| it.missing.is_empty())
-            .ok_or_else(collected)
+    async fn follow_roster(&self) -> Result<Infallible> {
+        loop {
+            sleep(ROSTER_REFRESH).await;
+            let roster = self.cluster.catalog.roster().await?;
+            *self.layout.lock() = Arc::new(Layout::new(self.seed, roster));
+        }
+    }
+
+    async fn renew_holds(&self) -> Result<Infallible> {
+        let mut pause = MIN_RENEWAL;
+        loop {
+            sleep(pause).await;
+            pause = self.hold().await?.map_or(pause, |valid| MIN_RENEWAL.max(valid / 3));
+        }
+    }
+
+    /// Returns how long the holds last, if the catalog has said.
+    async fn hold(&self) -> Result<Option<Duration>> {
+        let shipping = self.shipping.lock().clone();
+        let all = self.used.lock().union(&shipping).copied().collect();
+        let Held { missing, valid } = self.cluster.catalog.hold(all).await?;
+        missing.iter().all(|pack| shipping.contains(pack)).then_some(valid).ok_or_else(collected)
     }
 
     /// Pins the object and makes it findable, now that all of it is durable.

@@ -25,8 +25,8 @@ pub(crate) fn facts(manifest: &Manifest) -> PackFacts {
 /// The outcome of a hold.
 pub(crate) struct Held {
     pub missing: Vec<PackId>,
-    /// Zero if the collector has not said.
-    pub valid: Duration,
+    /// `None` if the collector has not said.
+    pub valid: Option<Duration>,
 }
 
 pub(crate) struct Catalog {
@@ -103,7 +103,7 @@ impl Catalog {
             }
             Ok::<_, StoreError>(replies)
         });
-        let mut held = Held { missing: Vec::new(), valid: Duration::MAX };
+        let mut held = Held { missing: Vec::new(), valid: None };
         for reply in try_join_all(writes).await?.into_iter().flatten() {
             let (packs, valid_ms) = match reply {
                 Reply::Packs(packs) => (packs, 0),
@@ -111,7 +111,8 @@ impl Catalog {
                 _ => return Err(mismatch()),
             };
             held.missing.extend(packs);
-            held.valid = held.valid.min(Duration::from_millis(valid_ms));
+            let valid = (valid_ms > 0).then(|| Duration::from_millis(valid_ms));
+            held.valid = held.valid.into_iter().chain(valid).min();
         }
         Ok(held)
     }

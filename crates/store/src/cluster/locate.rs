@@ -102,7 +102,8 @@ impl Cluster {
                 let (pack, asked) = (self.learn_location(location), Instant::now());
                 let held = self.catalog.hold(vec![pack]).await?;
                 if held.missing.is_empty() {
-                    let until = asked + (held.valid / 4).min(Duration::from_secs(60));
+                    let until =
+                        asked + (held.valid.unwrap_or_default() / 4).min(Duration::from_secs(60));
                     self.locations.roots.lock().insert(handle, (pack, until));
                     return Ok(Some(pack));
                 }

@@ -56,12 +56,15 @@ async fn jobs_pins_and_running_attempts_keep_their_objects_and_nothing_else_does
     let pinned = client.put_bytes(data(2, MIB)).await.unwrap().object;
     assert_eq!(client.pin(pinned.handle, None).await, Ok(true));
     // Only another node's tree refers to this file.
-    let item = Item::File { object: rig.result(1, &data(3, 9000)).await, executable: false };
+    let child = rig.store(1).scratch();
+    let file = write(&child, &data(3, 9000)).await;
+    let object = child.persist(&[file], Durability::Result).await.unwrap().0.remove(0);
+    let item = Item::File { object, executable: false };
     let parent = rig.store(2).scratch();
     let tree = parent.make_tree(vec![Entry { name: "a".into(), item }]).await.unwrap();
     let tree = parent.persist(&[tree], Durability::Result).await.unwrap().0.remove(0);
     rig.ledger.live.lock().push(tree.clone());
-    drop(parent);
+    drop((child, parent));
     let garbage = rig.result(1, &data(4, 9000)).await;
 
     let is_gone = async || {
