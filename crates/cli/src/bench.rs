@@ -1,5 +1,8 @@
 //! `kiln bench`: measures a cluster.
 
+mod generated;
+mod objects;
+
 use anyhow::Result;
 use kiln_replay::State;
 
@@ -9,11 +12,19 @@ use crate::{Context, output};
 pub enum Command {
     /// Runs a workload's jobs, each at its time, and reports how long they took.
     Replay(kiln_replay::Args),
+    /// Stores a generated blob or tree, which is never on this machine's disk.
+    Put(objects::PutArgs),
+    /// Has many nodes read all of a blob at once.
+    Spread(objects::SpreadArgs),
 }
 
 impl Command {
     pub async fn run(self, context: &Context) -> Result<()> {
-        let Self::Replay(args) = self;
+        let args = match self {
+            Self::Replay(args) => args,
+            Self::Put(args) => return objects::put(context, args).await,
+            Self::Spread(args) => return objects::spread(context, args).await,
+        };
         let client = context.connect().await?;
         let report = kiln_replay::replay(&client, args, || output::note("ingested")).await?;
         match context.json {

@@ -10,6 +10,7 @@ mod objects;
 mod output;
 mod replicas;
 mod status;
+mod storage;
 mod units;
 
 use std::{ffi::OsString, process::ExitCode};
@@ -17,7 +18,7 @@ use std::{ffi::OsString, process::ExitCode};
 use anyhow::Result;
 use clap::{Parser, Subcommand};
 use context::Context;
-use kiln_types::TaskId;
+use kiln_types::{Handle, TaskId};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 /// glibc gives large buffers back to the kernel at once, and faulting them in again slows transfers.
@@ -68,6 +69,17 @@ enum ClientCommand {
     Put(objects::PutArgs),
     /// Writes a stored file or folder back, or fails and leaves nothing.
     Get(objects::GetArgs),
+    /// Keeps an object from being collected. `put` does so for a day.
+    Pin(storage::PinArgs),
+    /// Lets an object be collected once no job refers to it, which takes some minutes.
+    Unpin {
+        /// What `kiln pins` lists.
+        handle: Handle,
+    },
+    /// Lists the pinned objects.
+    Pins,
+    /// Shows how full each node's store is, and whether any pack is short of copies.
+    Storage,
     /// Shows the nodes and the shards.
     Status,
     /// Makes, starts and stops clusters.
@@ -98,6 +110,10 @@ impl ClientCommand {
             Self::Cancel { task } => jobs::cancel(context, task).await,
             Self::Put(args) => objects::put(context, args).await,
             Self::Get(args) => objects::get(context, args).await,
+            Self::Pin(args) => storage::pin(context, args).await,
+            Self::Unpin { handle } => storage::unpin(context, handle).await,
+            Self::Pins => storage::pins(context).await,
+            Self::Storage => storage::show(context).await,
             Self::Status => status::show(context).await,
             Self::Cluster(command) => command.run(context).await,
             Self::Bench(command) => command.run(context).await,

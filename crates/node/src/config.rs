@@ -51,6 +51,9 @@ pub struct Config {
     /// Users whose share of the farm is not the default. The same on every node.
     #[serde(default)]
     pub users: Policy,
+    /// The store's timings. The same on every node.
+    #[serde(default)]
+    pub store: kiln_store::Tuning,
 }
 
 /// A configuration file that cannot be used.

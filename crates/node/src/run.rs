@@ -110,7 +110,7 @@ fn store_config(config: &Config, info: &NodeInfo) -> kiln_store::Config {
         budget_bytes: config.disk_bytes,
         copies: if config.alone { 1 } else { 2 },
         me: info.clone(),
-        tuning: Default::default(),
+        tuning: config.store,
     }
 }
 

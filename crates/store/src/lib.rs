@@ -26,4 +26,4 @@ pub use error::StoreError;
 pub use kiln_catalog::Pin;
 pub use node::{BlobWriter, Durability, Scratch, Store};
 pub use read::{Entry, Item, Reader};
-pub use wire::{GetStats, Stats};
+pub use wire::{GetStats, ReadThrough, Stats};

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use bytes::Bytes;
 use kiln_format::{Hash, Manifest, Pack, RecordKind};
 use kiln_net::{Access, Call, Lane};
-use kiln_types::{NodeRef, PackId};
+use kiln_types::{NodeRef, Object, PackId};
 use serde::{Deserialize, Serialize};
 
 /// The most records in one [`Fetch`]. That many of the largest still fit in a frame.
@@ -70,6 +70,10 @@ pub(crate) struct Adopt(pub PackId);
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Recheck(pub Vec<PackId>);
 
+/// Has a node read all of a blob in order, as a task would. It leaves the node's cache warm.
+#[derive(Serialize, Deserialize)]
+pub struct ReadThrough(pub Object);
+
 /// Asks a node for its [`Stats`].
 #[derive(Serialize, Deserialize)]
 pub struct GetStats;
@@ -110,5 +114,6 @@ calls! {
     Describe => Option<Description>, "store.describe", Anyone;
     Adopt => Result<(), KeepError>, "store.adopt", Node;
     Recheck => (), "store.recheck", Node;
+    ReadThrough => Result<(), String>, "store.read_through", Operator;
     GetStats => Stats, "store.stats", Anyone;
 }

@@ -14,16 +14,21 @@ use kiln_net::Network;
 use kiln_types::Handle;
 pub use put::{Progress, Stored};
 pub use source::Piece;
+use tokio::sync::Semaphore;
 
 use crate::{Reader, Shards, Tuning, cluster::Cluster, error::Result, read::Records};
 
 /// Uploads and pinned objects have this many holders, where there are that many nodes.
 const COPIES: u8 = 3;
 
+/// The most that all of a client's uploads have on their way. Each copy is buffered again.
+const SHIPPING_BYTES: usize = 48 << 20;
+
 /// A cluster's objects. It dereferences to its [`Reader`], and must be used inside Tokio.
 #[derive(Clone)]
 pub struct Client {
     reader: Reader,
+    shipping_room: Arc<Semaphore>,
 }
 
 impl Client {
@@ -37,7 +42,10 @@ impl Client {
         let (runtime, tuning) =
             (tokio::runtime::Handle::current(), Tuning { patience_ms, ..Tuning::default() });
         let cluster = Cluster::new(network, shards, runtime, tuning, None);
-        Self { reader: Reader::new(Records::new(cluster, None)) }
+        Self {
+            reader: Reader::new(Records::new(cluster, None)),
+            shipping_room: Arc::new(Semaphore::new(SHIPPING_BYTES)),
+        }
     }
 
     /// Keeps an object for at least `duration`, or until it is unpinned. Returns false if the

@@ -9,20 +9,22 @@ use std::{
 
 use bytes::Bytes;
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt, stream};
-use kiln_format::{BlobBuilder, Chunk, FormatError, Link, Packer, TreeBuilder};
+use kiln_format::{BlobBuilder, Chunk, FormatError, Link, Pack, Packer, TreeBuilder};
 use kiln_types::{Home, Object};
-use tokio::task::{JoinHandle, spawn_blocking};
+use tokio::{
+    sync::Semaphore,
+    task::{JoinHandle, JoinSet, spawn_blocking},
+};
 
 use super::{
     COPIES, Client, Piece,
     source::{self, Batch, Mark, Step},
-    upload::Upload,
+    upload::{Matched, Upload},
 };
 use crate::{Entry, Item, StoreError, error::Result};
 
-/// Each stage has at most this many batches of 8 MiB.
+/// Each stage has at most this many batches of 4 MiB.
 const STAGE_BATCHES: usize = 4;
-const PACKS_AT_ONCE: usize = 24;
 
 /// How far an upload has got.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -90,7 +92,7 @@ impl Client {
         let finder = upload.clone();
         let matched = stage(hashed, move |batch| tokio::spawn(finder.clone().find_stored(batch)));
         let (root, sent_bytes) = tokio::select! {
-            outcome = pack_and_ship(&upload, matched.boxed(), report) => outcome?,
+            outcome = pack_and_ship(&upload, &self.shipping_room, matched.boxed(), report) => outcome?,
             error = upload.stay_current() => return Err(error),
         };
         upload.commit(root).await?;
@@ -116,30 +118,27 @@ fn hash(batch: Batch<Bytes>) -> Batch<Chunk> {
 
 async fn pack_and_ship(
     upload: &Arc<Upload>,
-    mut batches: stream::BoxStream<'static, Result<super::upload::Matched>>,
+    room: &Arc<Semaphore>,
+    mut batches: stream::BoxStream<'static, Result<Matched>>,
     report: impl Fn(Progress),
 ) -> Result<(Link, u64)> {
     let mut assembler = Assembler::new(Packer::new(upload.seed, COPIES));
-    let (mut progress, mut shipping) = (Progress::default(), tokio::task::JoinSet::new());
+    let (mut progress, mut shipping) = (Progress::default(), JoinSet::new());
     let mut is_ended = false;
     while !(is_ended && shipping.is_empty()) {
+        let mut sealed = Vec::new();
         tokio::select! {
+            biased;
             Some(shipped) = shipping.join_next() => progress.sent_bytes += shipped??,
-            batch = batches.next(), if !is_ended && shipping.len() < PACKS_AT_ONCE => {
-                is_ended = batch.is_none();
-                let (steps, stored) = batch.transpose()?.unwrap_or_default();
-                stored.iter().for_each(|manifest| assembler.packer.reuse(manifest));
-                let start_bytes = progress.read_bytes;
-                for step in steps {
-                    progress.read_bytes += assembler.add(step)?;
-                }
-                if is_ended {
-                    assembler.packer.flush();
-                }
-                for pack in assembler.packer.take_sealed() {
-                    shipping.spawn(upload.clone().ship(pack, start_bytes));
-                }
+            batch = batches.try_next(), if !is_ended => {
+                is_ended = matches!(batch, Ok(None));
+                sealed = assembler.add_batch(batch?)?;
+                progress.read_bytes = assembler.read_bytes;
             }
+        }
+        for (pack, offset_bytes) in sealed {
+            let room = room.clone().acquire_many_owned(pack.data.len() as u32).await;
+            shipping.spawn(upload.clone().ship(pack, offset_bytes).inspect(|_| drop(room)));
         }
         report(progress);
     }
@@ -153,11 +152,40 @@ struct Assembler {
     blob: BlobBuilder,
     folders: Vec<(String, TreeBuilder)>,
     root: Option<Link>,
+    read_bytes: u64,
 }
 
 impl Assembler {
     fn new(packer: Packer) -> Self {
-        Self { packer, blob: BlobBuilder::default(), folders: Vec::new(), root: None }
+        Self {
+            packer,
+            blob: BlobBuilder::default(),
+            folders: Vec::new(),
+            root: None,
+            read_bytes: 0,
+        }
+    }
+
+    /// Returns the packs that the batch filled, each with how far into the upload its middle is.
+    /// `None` ends the upload.
+    fn add_batch(&mut self, batch: Option<Matched>) -> Result<Vec<(Pack, u64)>, FormatError> {
+        let mut sealed = Vec::new();
+        let mut take_sealed = |this: &mut Self| {
+            let middle = |pack: &Pack| this.read_bytes.saturating_sub(pack.data.len() as u64 / 2);
+            let packs = this.packer.take_sealed().into_iter().map(|pack| (middle(&pack), pack));
+            sealed.extend(packs.map(|(offset_bytes, pack)| (pack, offset_bytes)));
+        };
+        if let Some((steps, stored)) = batch {
+            stored.iter().for_each(|manifest| self.packer.reuse(manifest));
+            for step in steps {
+                self.read_bytes += self.add(step)?;
+                take_sealed(self);
+            }
+        } else {
+            self.packer.flush();
+            take_sealed(self);
+        }
+        Ok(sealed)
     }
 
     /// Returns how many bytes of files the step had.

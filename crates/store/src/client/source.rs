@@ -15,7 +15,7 @@ use tokio::sync::mpsc;
 use crate::{StoreError, error::Result, read::inline_bytes};
 
 const READ_BYTES: usize = 1 << 20;
-const BATCH_BYTES: usize = 8 << 20;
+const BATCH_BYTES: usize = 4 << 20;
 const BATCH_STEPS: usize = 8192;
 
 /// One step of a walk over what is to be stored. The first piece is the root, whose name is

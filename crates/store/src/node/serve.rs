@@ -4,11 +4,11 @@ use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use kiln_format::{Pack, RecordKind};
 use kiln_net::{Call, Peer, Role, Router};
-use kiln_types::{NodeRef, PackId};
+use kiln_types::{NodeRef, Object, PackId};
 
 use super::Node;
 use crate::{
-    GetStats,
+    GetStats, ReadThrough,
     disk::Condition,
     wire::{
         Adopt, Describe, Description, Fetch, Fetched, Keep, KeepError, MAX_FETCH_RECORDS, Manner,
@@ -16,11 +16,14 @@ use crate::{
     },
 };
 
+const READ_BYTES: u64 = 1 << 20;
+
 pub(super) fn add_routes(node: &Arc<Node>, router: &mut Router) {
     route(node, router, |node, peer, fetch: Fetch| node.on_fetch(peer.role, fetch));
     route(node, router, |node, _, Keep(pack)| node.on_keep(pack));
     route(node, router, |node, _, Describe(pack)| async move { node.on_describe(pack) });
     route(node, router, |node, _, Adopt(pack)| node.obtain(pack));
+    route(node, router, |node, _, ReadThrough(blob)| node.on_read_through(blob));
     route(node, router, |node, _, GetStats| async move { node.stats() });
     route(node, router, |node, _, Recheck(packs)| async move {
         packs.into_iter().for_each(|pack| node.report_copy(pack));
@@ -73,6 +76,15 @@ impl Node {
     async fn on_keep(self: Arc<Self>, pack: Pack) -> Result<NodeRef, KeepError> {
         pack.verify().map_err(|error| KeepError::Failed(error.to_string()))?;
         self.disk.keep(pack).await.map(|()| self.me.node)
+    }
+
+    async fn on_read_through(self: Arc<Self>, blob: Object) -> Result<(), String> {
+        for start in (0..blob.handle.len_bytes).step_by(READ_BYTES as usize) {
+            let read = self.reader.read(&blob, start..start.saturating_add(READ_BYTES)).await;
+            read.map_err(|error| error.to_string())?;
+            tokio::task::yield_now().await;
+        }
+        Ok(())
     }
 
     fn on_describe(&self, pack: PackId) -> Option<Description> {

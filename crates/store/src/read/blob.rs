@@ -25,12 +25,25 @@ const MAX_PREFETCH_WAIT: Duration = Duration::from_secs(2);
 const MIN_STREAK_BYTES: u64 = 4 << 20;
 const MAX_AHEAD_BYTES: u64 = 32 << 20;
 
-/// Runs of sequential reads, by blob and by where the next read would start.
-pub(super) type Streaks = Recent<(Hash, u64), Streak>;
+/// What read-ahead goes by.
+pub(super) struct Streaks {
+    /// Runs of sequential reads, by blob and by where the next read would start.
+    running: Recent<(Hash, u64), Streak>,
+    /// Where the long ranges that tasks have named end, by blob and by where they start.
+    named_ends: Recent<(Hash, u64), u64>,
+}
 
-pub(super) struct Streak {
+impl Default for Streaks {
+    fn default() -> Self {
+        Self { running: Recent::new(896), named_ends: Recent::new(896) }
+    }
+}
+
+struct Streak {
     start: u64,
     fetched_to: u64,
+    /// Set if a task has said how far it will read.
+    named_end: Option<u64>,
 }
 
 /// A chunk or a node, and the offset of its first byte in the blob.
@@ -79,6 +92,9 @@ impl Reader {
         let mut fetches = Vec::new();
         for (object, range) in reads.iter().filter(|(it, _)| matches!(it.home, Home::Pack { .. })) {
             let Range { start, end } = clamp(object, range);
+            if end - start >= MIN_STREAK_BYTES {
+                self.memory.streaks.lock().named_ends.insert((object.handle.hash, start), end);
+            }
             let len_bytes = left_bytes.min(end - start);
             if object.handle.kind == Kind::Blob && len_bytes > 0 {
                 left_bytes -= len_bytes;
@@ -102,22 +118,24 @@ impl Reader {
         if blob.handle.len_bytes <= MIN_STREAK_BYTES || !self.records.has_disk() {
             return;
         }
-        let mut streaks = self.memory.streaks.lock();
-        let streak = streaks.remove(&(blob.handle.hash, range.start));
-        let is_sequel = streak.is_some();
-        let mut streak = streak.unwrap_or(Streak { start: range.start, fetched_to: 0 });
-        let run_bytes = range.end - streak.start;
-        let until = range.end.saturating_add(run_bytes.min(MAX_AHEAD_BYTES));
+        let (mut streaks, key) = (self.memory.streaks.lock(), (blob.handle.hash, range.start));
+        let mut streak = streaks.running.remove(&key).unwrap_or_else(|| {
+            let named_end = streaks.named_ends.get(&key).copied();
+            Streak { start: range.start, fetched_to: 0, named_end }
+        });
+        let run_bytes = range.start - streak.start;
+        let until = match streak.named_end {
+            Some(end) if range.end <= end => range.end.saturating_add(MAX_AHEAD_BYTES).min(end),
+            _ if run_bytes < MIN_STREAK_BYTES => range.end,
+            _ => range.end.saturating_add(run_bytes.min(MAX_AHEAD_BYTES)),
+        };
         let ahead = clamp(blob, &(streak.fetched_to.max(range.end)..until));
-        if is_sequel
-            && run_bytes >= MIN_STREAK_BYTES
-            && ahead.end - ahead.start >= STREAM_PIECE_BYTES
-        {
+        if ahead.end - ahead.start >= STREAM_PIECE_BYTES {
             streak.fetched_to = ahead.end;
             let (this, blob) = (self.clone(), blob.clone());
             self.cluster().runtime.spawn(async move { this.warm(&blob, ahead).await });
         }
-        streaks.insert((blob.handle.hash, range.end), streak);
+        streaks.running.insert((blob.handle.hash, range.end), streak);
     }
 
     async fn read_from(&self, root: Link, range: Range<u64>) -> Result<Bytes, Gone> {

@@ -38,8 +38,7 @@ struct Memory {
 
 impl Reader {
     pub(crate) fn new(records: Arc<Records>) -> Self {
-        let memory =
-            Memory { nodes: Recent::new(CACHED_NODES).into(), streaks: Recent::new(1024).into() };
+        let memory = Memory { nodes: Recent::new(CACHED_NODES).into(), streaks: Mutex::default() };
         Self { records, memory: Arc::new(memory) }
     }
 

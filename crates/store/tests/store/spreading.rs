@@ -70,3 +70,20 @@ async fn readers_that_are_pointed_to_dead_silent_or_corrupt_peers_still_get_true
         assert!(read.unwrap() == data(1, MIB));
     }
 }
+
+#[tokio::test]
+async fn a_long_range_is_whole_on_the_nearest_node_and_read_ahead_stops_at_its_end() {
+    let rig = Rig::new(12, QUICK);
+    let object = rig.client().put_bytes(data(1, 150 * MIB)).await.unwrap().object;
+    let reads = [(object.clone(), 40 << 20..100 << 20)];
+    let near = || futures::FutureExt::now_or_never(rig.store(0).near(&reads));
+    eventually("it answers at once", async || near().is_some()).await;
+    let nearest = near().unwrap()[0].0;
+    let store = rig.store((0..12).find(|&index| rig.info(index).node.id == nearest).unwrap());
+    store.prefetch(&reads).await;
+    for at in 40..100 {
+        store.read(&object, at << 20..(at + 1) << 20).await.unwrap();
+        tokio::task::yield_now().await;
+    }
+    assert!(store.stats().fetched_bytes < 100_000, "{:?}", store.stats());
+}

@@ -1,0 +1,275 @@
+#!/usr/bin/env python3
+"""Measures how Kiln stores and moves large objects, and prints one RESULT line for each figure.
+
+    data.py blob tree pack locality --nodes 8 --scale 0.05     on a fresh local cluster
+    data.py hot --nodes 200 --slots 6 --set store.spread_fan_out=0
+    KILN_CLUSTER=D data.py blob tree pack locality             on a running one, at full size
+    KILN_CLUSTER=D data.py spread --sink HOST                  with `data.py sink` running on HOST
+    data.py memory                                             on each machine, afterwards
+
+blob      stores a generated 40 GB blob, and reads it back
+tree      the same for 40 GB in 500,000 files, and then again with 1% of the files changed
+pack      stores an 8 GB blob, and then again with ten small inserts
+file      `kiln put` of a real 8 GB file, beside writing it to this disk three times
+locality  tasks that each read 64 MB of their own, with half the slots free
+hot       generate.py's `hot`
+spread    every node reads all of a cold 1 GB blob, beside one plain TCP copy of it to --sink
+
+Each figure unpins what it stored and, with --drain, waits until that has been collected.
+"""
+
+import argparse
+import contextlib
+import json
+import os
+import random
+import socket
+import subprocess
+import sys
+import tempfile
+import threading
+import time
+from pathlib import Path
+
+BENCH = Path(__file__).resolve().parent
+sys.path.append(str(BENCH.parent / "target/python"))  # where `cargo xtask` installs blake3
+
+import check
+
+MB, GB = 10**6, 10**9
+BLOCK = os.urandom(4 << 20)
+
+
+class Kiln:
+    def __init__(self, args, folder):
+        self.args, self.folder, self.env = args, folder, dict(os.environ)
+        self.peak_mb = 0
+
+    def __call__(self, *words):
+        """Runs a command, notes its peak memory, and returns its JSON."""
+        command = [self.args.kiln, *map(str, words), "--json"]
+        with subprocess.Popen(command, env=self.env, stdout=subprocess.PIPE) as process:
+            printed = process.stdout.read()
+            _, status, usage = os.wait4(process.pid, 0)
+            process.returncode = os.waitstatus_to_exitcode(status)
+        if process.returncode:
+            sys.exit(f"data.py: {command} failed")
+        self.peak_mb = round(usage.ru_maxrss * 1024 / MB)
+        return json.loads(printed)
+
+    def put(self, full_bytes, *flags):
+        size = round(full_bytes * self.args.scale)
+        return self("bench", "put", "--bytes", size, "--seed", self.args.seed, *flags)
+
+    def replay(self, workload):
+        path = self.folder / "workload.json"
+        path.write_text(json.dumps(workload))
+        report = self("bench", "replay", path, "--compute", "sleep")
+        if check.check(workload, report, self.slots())["wrong"]:
+            sys.exit("data.py: the replay's answer is wrong")
+        return report
+
+    def slots(self):
+        return sum(node["slots"] for node in self("status")["nodes"] if node["up"])
+
+    def pins(self):
+        return {pin["handle"] for pin in self("pins")["pins"]}
+
+    def stored_bytes(self):
+        return sum(node["durable_bytes"] for node in self("storage")["nodes"])
+
+
+def stored(kiln, put):
+    return {
+        "gb": round(put["bytes"] / GB, 2),
+        "put_mb_s": round(put["bytes"] / MB / put["put_s"]),
+        "check_mb_s": round(put["bytes"] / MB / put["check_s"]),
+        "client_peak_mb": kiln.peak_mb,
+    }
+
+
+def resent(put):
+    return {"edit_sent_percent": round(100 * put["sent_bytes"] / put["bytes"], 2)}
+
+
+def blob(kiln):
+    return stored(kiln, kiln.put(40 * GB, "--check"))
+
+
+def tree(kiln):
+    files = ("--files", kiln.args.files or round(500_000 * kiln.args.scale), "--check")
+    first = stored(kiln, kiln.put(40 * GB, *files))
+    return {"files": files[1], **first, **resent(kiln.put(40 * GB, *files, "--changed-percent", 1))}
+
+
+def pack(kiln):
+    first = stored(kiln, kiln.put(8 * GB, "--check"))
+    return {**first, **resent(kiln.put(8 * GB, "--check", "--inserts", 10))}
+
+
+def file(kiln):
+    block_count = round(8 * GB * kiln.args.scale / len(BLOCK))
+    size_mb = block_count * len(BLOCK) / MB
+
+    def write(path, block):
+        with path.open("wb") as out:
+            for _ in range(block_count):
+                out.write(block())
+            os.fsync(out.fileno())
+
+    copies = [kiln.folder / f"copy-{number}" for number in range(3)]
+    writers = [threading.Thread(target=write, args=(path, lambda: BLOCK)) for path in copies]
+    began = time.monotonic()
+    for step in (threading.Thread.start, threading.Thread.join):
+        list(map(step, writers))
+    disk_s = time.monotonic() - began
+    list(map(Path.unlink, copies))
+    write(copies[0], lambda: os.urandom(len(BLOCK)))
+    began = time.monotonic()
+    kiln("put", copies[0])
+    put_s = time.monotonic() - began
+    copies[0].unlink()
+    return {
+        "put_mb_s": round(size_mb / put_s),
+        "three_copies_mb_s": round(size_mb / disk_s),
+        "client_peak_mb": kiln.peak_mb,
+    }
+
+
+def locality(kiln):
+    """Whatever was not on a task's node has to move, so the bytes moved bound it from above."""
+    count = kiln.slots() // 2
+    task = {"reads": [], "stages": [], "cpu_ms": 1000, "out_bytes": 0, "salt": kiln.args.seed}
+    readers = [{**task, "reads": [["data", n * 64 * MB, 64 * MB]]} for n in range(count)]
+    data = {"id": "data", "bytes": count * 64 * MB, "seed": kiln.args.seed}
+    job = {"id": "job", "user": "ada", "at_ms": 0, "root": {**task, "stages": [readers]}}
+    report = kiln.replay({"name": "locality", "objects": [data], "jobs": [job]})
+    local = 1 - report["bytes_moved"] / data["bytes"]
+    return {"tasks": count, "local_percent": round(100 * local, 1)}
+
+
+def moved(report):
+    return {
+        "moved_mb": round(report["bytes_moved"] / MB),
+        "busiest_mb": round(report["busiest_sender_bytes"] / MB, 1),
+        "busiest_percent": round(100 * report["busiest_sender_bytes"] / report["bytes_moved"], 1),
+    }
+
+
+def hot(kiln):
+    flags = ["hot", "--profile", kiln.args.profile, "--seed", str(kiln.args.seed)]
+    printed = subprocess.check_output([sys.executable, BENCH / "generate.py", *flags])
+    report = kiln.replay(json.loads(printed))
+    return {**moved(report), "latency_ms": round(report["jobs"][0]["latency_ms"])}
+
+
+def spread(kiln):
+    put = kiln.put(GB)
+    report = kiln("bench", "spread", put["handle"])
+    figures = {"mb": round(put["bytes"] / MB), "readers": report["readers"], **moved(report)}
+    figures |= {key: round(report[key], 2) for key in ("median_s", "slowest_s")}
+    if kiln.args.sink:
+        copy_s = min(copy_to_sink(kiln.args, put["bytes"]) for _ in range(3))
+        figures |= {"copy_s": round(copy_s, 2), "ratio": round(report["slowest_s"] / copy_s, 2)}
+    return figures
+
+
+def copy_to_sink(args, size):
+    began = time.monotonic()
+    with socket.create_connection((args.sink, args.sink_port)) as line:
+        for start in range(0, size, len(BLOCK)):
+            line.sendall(memoryview(BLOCK)[: size - start])
+        line.shutdown(socket.SHUT_WR)
+        line.recv(1)
+    return time.monotonic() - began
+
+
+def sink(args):
+    """Discards whatever it is sent, until it is killed."""
+    buffer = bytearray(len(BLOCK))
+    with socket.create_server(("", args.sink_port)) as server:
+        while True:
+            with server.accept()[0] as line:
+                while line.recv_into(buffer):
+                    pass
+
+
+def node_peak_mb(folder=""):
+    """The most memory that any node on this machine has had, its guests' included."""
+    peaks = [0]
+    for process in Path("/proc").glob("[0-9]*"):
+        with contextlib.suppress(OSError, IndexError):
+            words = (process / "cmdline").read_text().split("\0")
+            if words[0].endswith("kiln") and words[1] == "node" and folder in " ".join(words):
+                peaks.append(int((process / "status").read_text().split("VmHWM:")[1].split()[0]))
+    return round(max(peaks) * 1024 / MB)
+
+
+FIGURES = {it.__name__: it for it in (blob, tree, pack, file, locality, hot, spread)}
+
+
+@contextlib.contextmanager
+def cluster(kiln):
+    args, folder = kiln.args, kiln.folder / "cluster"
+    if not args.nodes:
+        yield
+        return
+    kiln.env["KILN_CLUSTER"] = str(folder)
+    size = ["--nodes", args.nodes, "--slots", args.slots]
+    try:
+        kiln("cluster", "up", "--dir", folder, *size, *(f"--set={it}" for it in args.set))
+        yield
+    finally:
+        kiln("cluster", "down", "--dir", folder)
+
+
+def measure(kiln, name):
+    pins, stored_bytes = kiln.pins(), kiln.stored_bytes()
+    figures = FIGURES[name](kiln)
+    if kiln.args.nodes:
+        figures["node_peak_mb"] = node_peak_mb(str(kiln.folder))
+    print("RESULT", name, *(f"{key}={value}" for key, value in figures.items()), flush=True)
+    for handle in kiln.pins() - pins:
+        kiln("unpin", handle)
+    deadline = time.monotonic() + 900
+    while kiln.args.drain and kiln.stored_bytes() > stored_bytes + 50 * MB:
+        if time.monotonic() > deadline:
+            sys.exit("data.py: the data was not collected; does a retained job refer to it?")
+        time.sleep(1)
+    kiln.args.seed += 1
+
+
+def main():
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
+    add = parser.add_argument
+    add("figures", nargs="+", choices=[*FIGURES, "sink", "memory"])
+    add("--scale", type=float, default=1, help="of the sizes above")
+    add("--files", type=int, help="in the tree; default: 500,000 times the scale")
+    add("--nodes", type=int, help="starts a local cluster; default: use KILN_CLUSTER")
+    add("--slots", type=int, default=3, help="of each node of a local cluster")
+    add("--set", action="append", default=[], help="for `kiln cluster up`")
+    add("--profile", default="thousand", help="for `hot`")
+    add("--seed", type=int, default=random.randrange(1_000, 1_000_000), help="default: a new one")
+    add("--drain", action="store_true", help="quick if the nodes have store.hold_ms=5000")
+    add("--sink", metavar="HOST", help="where `data.py sink` runs")
+    add("--sink-port", type=int, default=7399)
+    add("--kiln", default=BENCH.parent / "target/release/kiln", help="the binary to measure")
+    args = parser.parse_args()
+    if args.figures == ["sink"]:
+        return sink(args)
+    if args.figures == ["memory"]:
+        return print(f"RESULT memory node_peak_mb={node_peak_mb()}")
+    # Not the system's temporary folder, which may be in memory, where an fsync costs nothing.
+    scratch = BENCH.parent / "target/bench"
+    scratch.mkdir(parents=True, exist_ok=True)
+    with tempfile.TemporaryDirectory(dir=scratch) as folder:
+        kiln = Kiln(args, Path(folder))
+        with cluster(kiln):
+            for name in args.figures:
+                measure(kiln, name)
+
+
+if __name__ == "__main__":
+    main()

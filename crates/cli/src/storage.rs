@@ -1,0 +1,84 @@
+//! `kiln pin`, `unpin`, `pins` and `storage`: what the cluster keeps, and how much room is left.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use futures::{StreamExt, stream};
+use indicatif::{DecimalBytes, HumanDuration};
+use kiln_client::{Client, Error, NodeStatus};
+use kiln_store::{GetStats, Pin, Stats};
+use kiln_types::{Handle, Refusal};
+use serde_json::json;
+use tokio::time::timeout;
+
+use crate::{Context, units};
+
+const STATS_TIMEOUT: Duration = Duration::from_secs(5);
+
+#[derive(clap::Args)]
+pub struct PinArgs {
+    /// What `kiln put` or a job gave.
+    handle: Handle,
+    /// Keeps it for at least this long. Default: until `kiln unpin`.
+    #[arg(long = "for", value_parser = units::duration, value_name = "TIME")]
+    duration: Option<Duration>,
+}
+
+pub async fn pin(context: &Context, PinArgs { handle, duration }: PinArgs) -> Result<()> {
+    if !context.connect().await?.store().pin(handle, duration).await.map_err(Error::from)? {
+        return Err(Error::from(Refusal::UnknownObject { handle }).into());
+    }
+    context.print(json!({ "handle": handle.to_string(), "pinned": true }), "pinned")
+}
+
+pub async fn unpin(context: &Context, handle: Handle) -> Result<()> {
+    context.connect().await?.store().unpin(handle).await.map_err(Error::from)?;
+    context.print(json!({ "handle": handle.to_string(), "pinned": false }), "unpinned")
+}
+
+pub async fn pins(context: &Context) -> Result<()> {
+    let pins = context.connect().await?.store().pins().await.map_err(Error::from)?;
+    let json = |pin: &Pin| json!({ "handle": pin.handle.to_string(), "left_ms": pin.left_ms });
+    let line = |pin: &Pin| match pin.left_ms.map(Duration::from_millis) {
+        Some(left) => format!("{}  for {}", pin.handle, HumanDuration(left)),
+        None => format!("{}  until unpinned", pin.handle),
+    };
+    let text = Vec::from_iter(pins.iter().map(line)).join("\n");
+    context.print(json!({ "pins": Vec::from_iter(pins.iter().map(json)) }), text)
+}
+
+/// The figures of each node that is up and answers.
+pub async fn survey(client: &Client) -> Result<Vec<(NodeStatus, Stats)>> {
+    let ask = async |node: NodeStatus| {
+        let call = client.leaders().network().call(node.address, &GetStats);
+        Some((node, timeout(STATS_TIMEOUT, call).await.ok()?.ok()?))
+    };
+    let up = client.status().await?.nodes.into_iter().filter(|node| node.up);
+    Ok(stream::iter(up).map(ask).buffered(64).filter_map(std::future::ready).collect().await)
+}
+
+pub async fn show(context: &Context) -> Result<()> {
+    let client = context.connect().await?;
+    let nodes = survey(&client).await?;
+    let short_packs = client.store().count_short_packs().await.map_err(Error::from)?;
+    let json = |(node, stats): &(NodeStatus, Stats)| {
+        let mut json = json!(stats);
+        json["name"] = json!(node.name);
+        json
+    };
+    let width = nodes.iter().map(|(node, _)| node.name.len()).fold(4, usize::max);
+    let row = |name: &str, cells: [String; 5]| {
+        cells.iter().fold(format!("{name:width$}"), |row, cell| format!("{row}  {cell:>10}"))
+    };
+    let mut lines =
+        vec![row("NODE", ["COPIES", "CACHE", "BUDGET", "PACKS", "DAMAGED"].map(String::from))];
+    for (node, it) in &nodes {
+        let size = |bytes| DecimalBytes(bytes).to_string();
+        let [copies, cache, budget] = [it.durable_bytes, it.cache_bytes, it.budget_bytes].map(size);
+        let [packs, damaged] = [it.packs, it.damaged_packs].map(|count| count.to_string());
+        lines.push(row(&node.name, [copies, cache, budget, packs, damaged]));
+    }
+    lines.push(format!("\n{short_packs} packs are short of copies"));
+    let nodes = Vec::from_iter(nodes.iter().map(json));
+    context.print(json!({ "nodes": nodes, "short_packs": short_packs }), lines.join("\n"))
+}
