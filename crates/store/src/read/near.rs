@@ -2,7 +2,8 @@
 
 use std::{cmp::Reverse, collections::BTreeMap, ops::Range, time::Duration};
 
-use futures::future::join_all;
+use futures::{FutureExt, future::join_all};
+use kiln_format::Link;
 use kiln_types::{Kind, NodeId, Object, PackId};
 
 use super::{Reader, blob::clamp};
@@ -44,24 +45,27 @@ impl Reader {
         if end - start < WORTH_ASKING_BYTES {
             return None;
         }
-        let survey = async {
-            let parts = self.descend(root, &range, 1).await.ok()?;
-            for (_, link) in &parts {
-                // One answer brings the locations of all that the parent's pack refers to.
-                for pack in [root.pack, link.pack] {
-                    if self.cluster().holders(link.pack).is_empty() {
-                        self.cluster().look_up(pack).await.ok()?;
-                    }
+        if let Some(warm) = self.survey(root, range.clone()).now_or_never() {
+            return warm;
+        }
+        // It goes on if the caller gives up, so that the next spawn finds it warm.
+        let (this, cluster) = (self.clone(), self.cluster());
+        let survey = cluster.runtime.spawn(async move { this.survey(root, range).await });
+        cluster.within(MAX_WAIT, survey).await?.ok()?
+    }
+
+    async fn survey(&self, root: Link, range: Range<u64>) -> Option<Vec<(PackId, u64)>> {
+        let mut shares = Vec::new();
+        for (offset, link) in self.descend(root, &range, 1).await.ok()? {
+            // One answer brings the locations of all that the root's pack refers to.
+            for pack in [root.pack, link.pack] {
+                if self.cluster().holders(link.pack).is_empty() {
+                    self.cluster().look_up(pack).await.ok()?;
                 }
             }
-            let overlap = |offset: u64, len: u64| (offset + len).min(range.end) - offset.max(start);
-            Some(
-                parts
-                    .iter()
-                    .map(|(at, link)| (link.pack, overlap(*at, link.part.len_bytes)))
-                    .collect(),
-            )
-        };
-        self.cluster().within(MAX_WAIT, survey).await?
+            let end = range.end.min(offset + link.part.len_bytes);
+            shares.push((link.pack, end - offset.max(range.start)));
+        }
+        Some(shares)
     }
 }
