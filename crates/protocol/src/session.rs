@@ -11,7 +11,7 @@ pub use kiln_placement::{Load, Standing};
 use kiln_types::{AttemptId, JobId, NodeInfo, Outcome, ShardId, Spec, TaskId};
 use serde::{Deserialize, Serialize};
 
-/// How often a node asks for a grant.
+/// How often a node asks for a grant: twice as seldom of a shard that has no use for it.
 pub const RENEW_EVERY: Duration = Duration::from_millis(500);
 /// A guest may start until this long after its node *asked* for its latest grant.
 pub const START_PERMIT: Duration = Duration::from_millis(1_500);
@@ -82,6 +82,8 @@ pub enum Order {
     Cancelled(TaskId),
     /// A job's latest claim to the node's slots.
     Standing(JobId, Standing),
+    /// Whether the shard has tasks with nowhere to go, and so must hear of a free slot at once.
+    Backlog(bool),
     /// Live nodes to keep second copies on. Only shard 0 sends these.
     Partners(Vec<NodeInfo>),
 }

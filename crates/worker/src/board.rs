@@ -3,6 +3,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
+    time::Duration,
 };
 
 use kiln_ledger::Action;
@@ -11,6 +12,9 @@ use kiln_types::{AttemptId, Outcome, ShardId, TaskId};
 use tokio::time::Instant;
 
 use crate::{Config, eviction::Waiters, link::Link, signal::Signal, slots::Slots};
+
+pub(crate) const TEND_QUEUE_EVERY: Duration = Duration::from_millis(50);
+const TEND_LEASES_EVERY: Duration = Duration::from_millis(500);
 
 pub(crate) struct Board {
     /// The attempts that may still act. One that is stopped leaves at once.
@@ -57,14 +61,16 @@ impl Board {
         self.link(self.shard_of(attempt))
     }
 
-    /// Whether there is nothing to tend, not even a report of load that is still fading.
-    pub(crate) fn is_idle(&self) -> bool {
-        self.attempts.is_empty() && self.slots.load(0).ahead == 0
+    /// How soon [`Self::tend`] may have something to do, if no other attempt comes.
+    pub(crate) fn tend_within(&self) -> Option<Duration> {
+        if self.slots.is_unsettled() {
+            return Some(TEND_QUEUE_EVERY);
+        }
+        (!self.attempts.is_empty()).then_some(TEND_LEASES_EVERY)
     }
 
-    /// Every leader is told when the load may have changed.
     pub(crate) fn load_changed(&self) {
-        self.links.iter().for_each(|link| link.news.notify_one());
+        self.links.iter().filter(|link| link.is_eager).for_each(|link| link.news.notify_one());
     }
 
     pub(crate) fn admit(&mut self, id: AttemptId, standing: Standing) -> Arc<Signal> {
@@ -141,6 +147,10 @@ impl Board {
         if let Some(record) = parent.and_then(|parent| self.attempts.get(&parent)) {
             record.signal.wake();
         }
+    }
+
+    pub(crate) fn has_attempts_in(&self, shard: ShardId) -> bool {
+        self.attempts.keys().any(|&id| self.shard_of(id) == shard)
     }
 
     /// What to tell a shard's leader that this node has.

@@ -13,21 +13,24 @@ mod session;
 mod signal;
 mod slots;
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use kiln_protocol::Leaders;
 use kiln_types::{NodeInfo, ShardId};
 use parking_lot::Mutex;
-use tokio::sync::{Notify, watch};
+use tokio::{
+    sync::{Notify, watch},
+    time::{Instant, sleep},
+};
 
 pub use crate::{
     attempt::{Attempt, Stopped},
     lease::{BootClock, Clock},
 };
-use crate::{board::Board, lease::Lease};
-
-/// How often a node that has attempts looks for lapsed leases and for work that it should hand back.
-const TEND_EVERY: Duration = Duration::from_millis(50);
+use crate::{
+    board::{Board, TEND_QUEUE_EVERY},
+    lease::Lease,
+};
 
 /// Runs attempts.
 pub trait Runner: Send + Sync + 'static {
@@ -52,10 +55,11 @@ pub struct Worker(Arc<Shared>);
 struct Shared {
     config: Config,
     leaders: Leaders,
+    began: Instant,
     board: Mutex<Board>,
     /// One for each shard.
     leases: Box<[Lease]>,
-    /// Rung when the first attempt comes.
+    /// Rung when attempts come.
     busy: Notify,
     partners: watch::Sender<Vec<NodeInfo>>,
 }
@@ -69,6 +73,7 @@ impl Worker {
             leases: ShardId::all(shard_count).map(|_| Lease::default()).collect(),
             busy: Notify::new(),
             partners: watch::Sender::default(),
+            began: Instant::now(),
             config,
             leaders,
         }))
@@ -94,15 +99,18 @@ impl Worker {
 }
 
 impl Shared {
+    /// Looks for lapsed leases, and for work to hand back.
     async fn tend(self: Arc<Self>) {
         loop {
-            self.busy.notified().await;
-            while !self.board.lock().is_idle() {
-                tokio::time::sleep(TEND_EVERY).await;
-                let now = self.config.clock.now();
-                let lapsed = |shard: ShardId| !self.lease(shard).lets_run(now);
-                self.board.lock().tend(lapsed);
+            let within = self.board.lock().tend_within();
+            let is_slack = within != Some(TEND_QUEUE_EVERY);
+            tokio::select! {
+                biased;
+                () = sleep(within.unwrap_or_default()), if within.is_some() => {}
+                () = self.busy.notified(), if is_slack => {}
             }
+            let now = self.config.clock.now();
+            self.board.lock().tend(|shard| !self.lease(shard).lets_run(now));
         }
     }
 

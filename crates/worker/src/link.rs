@@ -21,6 +21,9 @@ pub(crate) struct Link {
     pub(crate) news: Arc<Notify>,
     /// Rung when acts have been applied.
     pub(crate) drained: Arc<Notify>,
+    /// Whether the leader hears of each change of load as it happens. One that is neither waiting
+    /// for room nor sending work can do with the report that rides on each renewal.
+    pub(crate) is_eager: bool,
     /// The acts after number `applied`, of which this session has sent the first `sent`.
     unapplied: VecDeque<Act>,
     unapplied_bytes: usize,

@@ -1,6 +1,6 @@
 //! The node's end of its session with one shard's leader.
 
-use std::sync::Arc;
+use std::{pin::pin, sync::Arc, time::Duration};
 
 use kiln_net::{NetError, Receiver, Sender};
 use kiln_protocol::{
@@ -8,7 +8,7 @@ use kiln_protocol::{
     session::{Hello, Load, Order, RENEW_EVERY, Request, SUSPECT_AFTER, Session},
 };
 use kiln_types::ShardId;
-use tokio::time::{Instant, MissedTickBehavior, interval, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::{Attempt, Runner, Shared};
 
@@ -41,6 +41,8 @@ struct Open<'a> {
     first_orders: Vec<Order>,
     unsent: Vec<Request>,
     starts_seen: u64,
+    starts_at_renewal: u64,
+    has_backlog: bool,
     reported: Option<Load>,
 }
 
@@ -68,6 +70,8 @@ impl<'a> Open<'a> {
             first_orders,
             unsent,
             starts_seen: 0,
+            starts_at_renewal: 0,
+            has_backlog: false,
             reported: None,
         };
 
@@ -86,17 +90,16 @@ impl<'a> Open<'a> {
         let news = self.shared.board.lock().link(self.shard).news.clone();
         let first_orders = std::mem::take(&mut self.first_orders);
         self.obey(first_orders, runner);
-        let mut renewals = interval(RENEW_EVERY);
-        renewals.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut renewal = pin!(sleep(Duration::ZERO));
         let mut heard = Instant::now();
         loop {
             tokio::select! {
                 biased;
-                _ = renewals.tick() => {
+                () = &mut renewal => {
                     if heard.elapsed() > SUSPECT_AFTER {
                         return Err(NetError::Silent);
                     }
-                    self.unsent.push(Request::Renew { sent: self.shared.config.clock.now() });
+                    renewal.as_mut().reset(self.renew());
                 }
                 orders = self.orders.recv() => {
                     heard = Instant::now();
@@ -106,6 +109,19 @@ impl<'a> Open<'a> {
             }
             self.send()?;
         }
+    }
+
+    /// Asks for a grant, and says when to ask again. All a node's sessions renew on one beat, so
+    /// that it wakes once for them.
+    fn renew(&mut self) -> Instant {
+        self.unsent.push(Request::Renew { sent: self.shared.config.clock.now() });
+        let mut board = self.shared.board.lock();
+        let is_eager = self.has_backlog || self.starts_seen > self.starts_at_renewal;
+        self.starts_at_renewal = self.starts_seen;
+        board.link(self.shard).is_eager = is_eager;
+        let beats = if is_eager || board.has_attempts_in(self.shard) { 1 } else { 2 };
+        let (period, began) = (RENEW_EVERY * beats, self.shared.began);
+        began + period * (began.elapsed().div_duration_f64(period) as u32 + 1)
     }
 
     fn obey(&mut self, orders: Vec<Order>, runner: &dyn Runner) {
@@ -118,6 +134,7 @@ impl<'a> Open<'a> {
                 Order::Grant { sent } => shared.lease(shard).renew(sent),
                 Order::Start(start) => {
                     self.starts_seen += 1;
+                    board.link(shard).is_eager = true;
                     let signal = board.admit(start.attempt, start.standing);
                     admitted.push(Attempt::new(shared.clone(), shard, start, signal));
                 }
@@ -130,6 +147,10 @@ impl<'a> Open<'a> {
                 Order::Ended(task, outcome) => board.on_ended(shard, task, &outcome),
                 Order::Cancelled(child) => board.on_cancelled(shard, child),
                 Order::Standing(job, standing) => board.slots.set_standing(job, standing),
+                Order::Backlog(has_backlog) => {
+                    self.has_backlog = has_backlog;
+                    board.link(shard).is_eager |= has_backlog;
+                }
                 Order::Partners(partners) => drop(shared.partners.send_replace(partners)),
             }
         }
@@ -146,11 +167,13 @@ impl<'a> Open<'a> {
             let mut board = self.shared.board.lock();
             let load = board.slots.load(self.starts_seen);
             let next = has_room.then(|| board.link(self.shard).next_request()).flatten();
+            let is_eager = board.link(self.shard).is_eager;
             drop(board);
-            if self.reported.replace(load) != Some(load) {
+            self.unsent.extend(next);
+            let may_report = is_eager || !self.unsent.is_empty();
+            if may_report && self.reported.replace(load) != Some(load) {
                 self.unsent.push(Request::Load(load));
             }
-            self.unsent.extend(next);
             if self.unsent.is_empty() {
                 return Ok(());
             }

@@ -183,6 +183,11 @@ impl Slots {
         Load { starts_seen, free, ahead: ahead.min(MAX_AHEAD) as u32, heaviest }
     }
 
+    /// Whether an attempt may soon be overdue, or the wish to queue ahead is still fading.
+    pub(crate) fn is_unsettled(&self) -> bool {
+        self.demand > self.count as i32 || self.load(0).ahead > 0
+    }
+
     /// The attempts that have never run and have queued for too long.
     pub(crate) fn overdue(&self) -> Vec<AttemptId> {
         let queues = self.asking.iter().flat_map(|job| &self.jobs[job].queue);

@@ -1,6 +1,6 @@
 //! Takes waiting tasks through placement and the ledger to the nodes that run them.
 
-use std::{collections::HashSet, sync::Arc};
+use std::{collections::HashSet, sync::Arc, time::Duration};
 
 use kiln_ledger::{Command, Near, Spawn, State as TaskState, Submission};
 use kiln_placement::{Needs, Placement, Policy, Waiting};
@@ -18,6 +18,8 @@ const ASSIGN_BATCH: usize = 2_000;
 const NEAR_BYTES: u64 = 128 << 10;
 /// A job with more waiting parents than this goes depth first, so that they stop piling up.
 const MANY_PARENTS: u64 = 2_000;
+/// Bounds how often every node is told that a backlog has begun or ended.
+const BACKLOG_LINGERS: Duration = Duration::from_secs(2);
 /// A task that has lost an attempt has waited its turn once already.
 const RESTART_TIER: i64 = i64::MIN;
 
@@ -28,13 +30,21 @@ pub(super) struct Dispatch {
     /// Tasks whose assignment is proposed and not yet committed.
     assigning: HashSet<TaskId>,
     pub(super) stragglers: Stragglers,
+    /// When tasks were last left with nowhere to go, if nodes have been told so.
+    pub(super) backlog_seen: Option<Instant>,
 }
 
 impl Dispatch {
     pub(super) fn new(policy: Arc<Policy>, shard: ShardId) -> Self {
         let salt = u64::from(shard.0).wrapping_mul(0x9e37_79b9_7f4a_7c15);
         let (reuse, assigning, stragglers) = Default::default();
-        Self { reuse, placement: Placement::new(policy, salt), assigning, stragglers }
+        Self {
+            reuse,
+            placement: Placement::new(policy, salt),
+            assigning,
+            stragglers,
+            backlog_seen: None,
+        }
     }
 
     pub(super) fn knows(&self, task: TaskId) -> bool {
@@ -137,11 +147,25 @@ impl Leader {
         loop {
             let placed = self.dispatch.placement.place(ASSIGN_BATCH);
             if placed.is_empty() {
-                return;
+                return self.announce_backlog();
             }
             self.dispatch.assigning.extend(placed.iter().map(|&(task, _)| task));
             let commands = placed.iter().map(|&(task, node)| Command::Assign { task, node });
             self.propose(commands.collect(), Then::Assigned(placed));
+        }
+    }
+
+    /// Nodes report each free slot at once only to the shards that are waiting for one.
+    fn announce_backlog(&mut self) {
+        let (now, before) = (Instant::now(), self.dispatch.backlog_seen);
+        let after = match self.dispatch.placement.shares.waiting() {
+            0 => before.filter(|&seen| now < seen + BACKLOG_LINGERS),
+            _ => Some(now),
+        };
+        self.dispatch.backlog_seen = after;
+        if before.is_some() != after.is_some() {
+            let nodes: Vec<_> = self.contacts.keys().copied().collect();
+            nodes.into_iter().for_each(|node| self.order(node, Order::Backlog(after.is_some())));
         }
     }
 

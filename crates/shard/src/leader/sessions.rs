@@ -103,6 +103,7 @@ impl Leader {
             partners: Vec::new(),
         });
         self.order(node.id, Order::Welcome { term: self.term() });
+        self.order(node.id, Order::Backlog(self.dispatch.backlog_seen.is_some()));
         self.dispatch.placement.farm.add(info);
         self.upkeep.roster_changed();
 
