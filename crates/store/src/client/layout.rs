@@ -1,9 +1,11 @@
 //! Which nodes an upload's packs go to.
 //!
 //! Two copies lie in long stripes, each overlapping the next by half, so any range as long as half
-//! a stripe is whole on one node. The third is scattered pack by pack, and readers prefer it.
+//! a stripe is whole on one node. The third is scattered pack by pack, and readers prefer it. It is
+//! scattered over a few dozen nodes for each gigabyte, not over all: a reader needs a connection to
+//! each, and in a large cluster the handshakes would cost more than the bytes.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use kiln_catalog::{Census, Holder};
 use kiln_types::{NodeInfo, NodeRef, PackId};
@@ -11,6 +13,8 @@ use kiln_types::{NodeInfo, NodeRef, PackId};
 use crate::cluster::ranked;
 
 const HALF_STRIPE_BYTES: u64 = 64 << 20;
+const SCATTER_BYTES: u64 = 1 << 30;
+const SCATTER_NODES: usize = 32;
 
 pub(super) struct Layout {
     /// The nodes that are up, with neighbours on different machines as far as can be.
@@ -52,7 +56,13 @@ impl Layout {
         let first = (offset_bytes / HALF_STRIPE_BYTES) as usize % self.ring.len().max(1);
         let mut targets: Vec<_> =
             self.ring.iter().cycle().skip(first).take(self.ring.len().min(2)).collect();
+        // From the ring's other end, away from the stripes.
+        let skipped =
+            (offset_bytes / SCATTER_BYTES) as usize * SCATTER_NODES % self.ring.len().max(1);
+        let scatter = self.ring.iter().rev().cycle().skip(skipped).take(SCATTER_NODES);
+        let scatter: HashSet<_> = scatter.map(|info| info.node.id).collect();
         let mut rest = ranked(pack, &self.ring);
+        rest.sort_by_key(|info| !scatter.contains(&info.node.id));
         rest.retain(|info| targets.iter().all(|striped| striped.node != info.node));
         targets.extend(rest);
         targets

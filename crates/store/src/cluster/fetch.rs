@@ -93,14 +93,11 @@ impl<F: FnMut(Hash, Bytes) + Send> Search<'_, F> {
 
     /// The known holders, best first.
     fn sources(&self) -> Vec<SocketAddr> {
-        let Wanted { pack, kind, .. } = self.wanted;
+        let pack = self.wanted.pack;
         let mut holders = self.cluster.holders(pack);
         holders.retain(|holder| Some(holder.address) != self.cluster.address);
         holders.sort_by_cached_key(|holder| {
-            // Everyone reads an object's upper nodes, and they are not passed between peers.
-            let order =
-                if kind == RecordKind::Chunk { rank(pack, holder.id) } else { rand::random() };
-            (self.cluster.health.is_suspect(holder.address), order)
+            (self.cluster.health.is_suspect(holder.address), rank(pack, holder.id))
         });
         holders.iter().map(|holder| holder.address).collect()
     }

@@ -16,6 +16,11 @@ const FIRST_READERS: u8 = 3;
 const SPARE_BYTES_PER_S: f64 = 2e6;
 const MAX_SPARE_BYTES: f64 = 2e6;
 
+/// A request this small is cheaper to serve than a connection is to open, so it draws on the spare
+/// bytes at a fraction of its size.
+const SMALL_REQUEST_BYTES: f64 = 200e3;
+const SMALL_REQUEST_DISCOUNT: f64 = 1.0 / 32.0;
+
 /// Of a chunk's readers, the most that are kept waiting to be pointed to.
 const MAX_SOURCES: usize = 64;
 
@@ -60,8 +65,9 @@ impl Spread {
             (now - std::mem::replace(&mut state.topped_up, now)).as_secs_f64() * SPARE_BYTES_PER_S;
         state.spare_bytes = (state.spare_bytes + earned_bytes).min(MAX_SPARE_BYTES);
         // One decision for the whole request keeps neighbouring chunks on the same path.
-        let is_busy =
-            state.spare_bytes < chunks.iter().map(|&(_, len_bytes)| f64::from(len_bytes)).sum();
+        let asked_bytes: f64 = chunks.iter().map(|&(_, len_bytes)| f64::from(len_bytes)).sum();
+        let rate = if asked_bytes < SMALL_REQUEST_BYTES { SMALL_REQUEST_DISCOUNT } else { 1.0 };
+        let is_busy = state.spare_bytes < asked_bytes * rate;
         let route = |&(hash, len_bytes): &(Hash, u32)| {
             let readers = match state.chunks.get(&hash) {
                 Some(readers) if now - readers.last_came < MEMORY => readers,
@@ -76,7 +82,7 @@ impl Spread {
             let source = if is_extra && is_busy { readers.take_source() } else { None };
             if source.is_none() {
                 readers.served_count = readers.served_count.saturating_add(1);
-                state.spare_bytes -= if is_extra { f64::from(len_bytes) } else { 0.0 };
+                state.spare_bytes -= if is_extra { f64::from(len_bytes) * rate } else { 0.0 };
             }
             if readers.sources.len() < MAX_SOURCES {
                 readers.sources.push_back((reader, self.fan_out));
