@@ -17,7 +17,10 @@ use super::{
 };
 use crate::{
     Command, Replica, config,
-    peers::{link::Links, wire::Standing},
+    peers::{
+        link::Links,
+        wire::{Holding, Standing},
+    },
     raft::{LogId, Member, Raft, ReplicaId},
     recovery::{Floor, Survey, is_unwanted, seek, survey},
     storage::{Contents, Identity, LoadError, Log, Saved, Snapshots},
@@ -73,7 +76,12 @@ impl<C: Command> Life<C> {
                 }
                 Step::Fail(reason) => {
                     tracing::error!(%shard, "a replica has stopped, and will try again: {reason}");
-                    self.seat.enter(Phase::Failed(reason));
+                    let holding = match self.seat.files.load().await {
+                        Ok(Some(saved)) => Holding::Replica(standing(&saved)),
+                        Ok(None) => Holding::Nothing,
+                        Err(_) => Holding::Unknown,
+                    };
+                    self.seat.enter(Phase::Failed(reason, holding));
                     sleep(FAILURE_PAUSE).await;
                     Step::Load
                 }
@@ -113,8 +121,7 @@ impl<C: Command> Life<C> {
 
     async fn recover(&mut self, mut saved: Saved) -> Step {
         let Identity { id, contacts } = saved.log.identity.clone();
-        let (vote, last, members) = (saved.log.vote, saved.last(), saved.members());
-        let own = Standing { id, vote, last, members, led: false };
+        let own = standing(&saved);
         self.seat.enter(Phase::Recovering { standing: own.clone(), doubt: None, vouched: false });
         let floor = tokio::select! {
             biased;
@@ -196,10 +203,16 @@ impl<C: Command> Life<C> {
     }
 }
 
+fn standing(saved: &Saved) -> Standing {
+    let (id, vote) = (saved.log.identity.id, saved.log.vote);
+    Standing { id, vote, last: saved.last(), members: saved.members(), led: false }
+}
+
 /// Waits for a request that may take the seat from `occupant`.
 async fn evicted(requests: &mut mpsc::Receiver<Request>, occupant: Option<ReplicaId>) -> Step {
     while let Some(Request::Host(request)) = requests.recv().await {
-        if occupant.is_none() || request.host.replaces == occupant {
+        let is_wanted = !request.reply.is_closed();
+        if is_wanted && (occupant.is_none() || request.host.replaces == occupant) {
             return Step::Host(request);
         }
         _ = request.reply.send(Err("it already has a replica of this shard".into()));

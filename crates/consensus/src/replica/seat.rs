@@ -46,8 +46,8 @@ pub(super) enum Phase {
     Loading,
     Vacant,
     Damaged(String),
-    /// It will try again.
-    Failed(String),
+    /// It will try again. Meanwhile it says what it can, so that its peers need not wait for it.
+    Failed(String, Holding),
     Recovering {
         standing: Standing,
         doubt: Option<String>,
@@ -136,7 +136,8 @@ impl Seat {
     pub async fn holding(&self) -> Holding {
         let phase = self.phase.lock().clone();
         match phase {
-            Phase::Loading | Phase::Failed(_) => Holding::Unknown,
+            Phase::Loading => Holding::Unknown,
+            Phase::Failed(_, holding) => holding,
             Phase::Vacant => Holding::Nothing,
             Phase::Damaged(_) => Holding::Damaged,
             Phase::Recovering { standing, .. } => Holding::Replica(standing),
@@ -156,7 +157,7 @@ impl Seat {
         Some(match phase {
             Phase::Vacant => return None,
             Phase::Loading => status(ReplicaRole::Recovering, &Membership::default(), None),
-            Phase::Damaged(why) | Phase::Failed(why) => {
+            Phase::Damaged(why) | Phase::Failed(why, _) => {
                 status(ReplicaRole::Failed, &Membership::default(), Some(why))
             }
             Phase::Recovering { standing, doubt, .. } => {

@@ -143,3 +143,17 @@ async fn a_leader_whose_disk_fills_hands_over_and_returns_later() {
     cluster.nodes[0].disk.set_failing(false);
     cluster.settle(&[0, 1, 2], &cluster.list(cluster.leader().await.0)).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_replica_whose_disk_is_full_does_not_keep_the_others_from_restarting() {
+    let mut cluster = Cluster::new(3, 3).await;
+    cluster.commit("a").await;
+    cluster.nodes[2].disk.set_failing(true);
+    cluster.commit("b").await;
+    cluster.until("it stops", |it| it.role(2) == Some(ReplicaRole::Failed)).await;
+    cluster.kill(1).await;
+    cluster.start(1).await;
+    let began = tokio::time::Instant::now();
+    cluster.commit("c").await;
+    assert!(began.elapsed() < std::time::Duration::from_secs(1));
+}
