@@ -16,6 +16,16 @@ pub struct Entry {
     pub(crate) change: Change,
 }
 
+impl Entry {
+    /// What it asks of the ledger.
+    pub fn commands(&self) -> &[Command] {
+        match &self.change {
+            Change::Ledger(commands) => commands,
+            _ => &[],
+        }
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Change {
     Ledger(Vec<Command>),

@@ -15,7 +15,7 @@ mod stragglers;
 mod upkeep;
 
 use std::{
-    collections::{BTreeMap, HashMap, VecDeque},
+    collections::{BTreeMap, VecDeque},
     sync::Arc,
     time::Duration,
 };
@@ -64,7 +64,7 @@ pub(crate) struct Leader {
     renewals: Renewals,
     fences: Fences,
     dispatch: Dispatch,
-    watchers: HashMap<TaskId, Watchers>,
+    watchers: BTreeMap<TaskId, Watchers>,
     upkeep: Upkeep,
 }
 
@@ -117,7 +117,7 @@ impl Leader {
             renewals: Renewals::default(),
             fences: Fences::default(),
             dispatch: Dispatch::new(context.policy.clone(), shard),
-            watchers: HashMap::new(),
+            watchers: BTreeMap::new(),
             upkeep: Upkeep::new(),
         };
         leader.summon_nodes(state);

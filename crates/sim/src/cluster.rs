@@ -1,0 +1,212 @@
+//! The nodes and the client, run a few milliseconds at a time.
+
+use std::time::Duration;
+
+use kiln_consensus::{MemoryDisk, ReplicaRole, ReplicaStatus};
+use kiln_net::{Peer, Role};
+use kiln_protocol::Leaders;
+use kiln_types::ShardId;
+use rand::{Rng as _, SeedableRng, seq::IndexedRandom};
+use tokio::task::JoinHandle;
+
+use crate::{
+    PATIENCE, Rng,
+    history::{
+        History, Trouble,
+        TroubleKind::{self, Unreachable},
+    },
+    machine::{
+        network::{Machine, Network, address},
+        process::{Process, set_now},
+        socket::dialer,
+    },
+    node::{Node, Shape},
+    now,
+    workload::client::Client,
+};
+
+const FIRST_PORT: u16 = 7000;
+
+pub(crate) struct Cluster {
+    pub nodes: Vec<Node>,
+    pub network: Network,
+    pub history: History,
+    pub shape: Shape,
+    /// It is on the machine after the last node's.
+    client: (Process, Client),
+    rng: Rng,
+}
+
+fn pick<T: Copy>(rng: &mut Rng, choices: &[T]) -> T {
+    *choices.choose(rng).expect("there are choices")
+}
+
+fn random_shape(rng: &mut Rng) -> Shape {
+    let node_count = rng.random_range(3..=6);
+    Shape {
+        contacts: (0..node_count).map(|machine| address(machine, FIRST_PORT)).collect(),
+        shard_count: rng.random_range(1..=2),
+        replica_count: if node_count >= 5 && rng.random_bool(0.15) { 5 } else { 3 },
+        slots: rng.random_range(1..=4),
+        max_waiting_guests: pick(rng, &[1, 4, 1000, 1000]),
+        consensus: kiln_consensus::Config {
+            contacts: Vec::new(),
+            replace_after: Duration::from_secs(pick(rng, &[2, 5, 45])),
+            snapshot_after_bytes: pick(rng, &[2 << 10, 32 << 10, 8 << 20]),
+        },
+    }
+}
+
+impl Cluster {
+    pub fn new(seed: u64) -> Self {
+        set_now(Duration::ZERO);
+        let mut rng = Rng::seed_from_u64(seed);
+        let shape = random_shape(&mut rng);
+        tracing::info!(?shape);
+        let (network, history) = (Network::new(rng.random()), History::default());
+        let node = |machine| {
+            let (disk, idle_until) = (MemoryDisk::default(), Duration::ZERO);
+            Node { machine, port: FIRST_PORT, disk, idle_until, process: None }
+        };
+        let nodes: Vec<_> = (0..shape.contacts.len()).map(node).collect();
+        let calls =
+            dialer(&network, nodes.len(), Peer { name: "ada".into(), role: Role::Operator });
+        let client = Client {
+            leaders: Leaders::new(calls, shape.contacts.clone(), shape.shard_count),
+            nodes: shape.contacts.clone(),
+            replica_count: shape.replica_count,
+            history: history.clone(),
+        };
+        let client = (Process::new("client", rng.random()), client);
+        let mut cluster = Self { nodes, network, history, shape, client, rng };
+        cluster.heal();
+        cluster.step();
+        cluster
+    }
+
+    pub fn now(&self) -> Duration {
+        now()
+    }
+
+    /// Steps are longer while the network is quiet. Timers keep their exact times within one.
+    pub fn step(&mut self) {
+        let step_ms = if self.network.deliver() { 1 } else { self.rng.random_range(1..=12) };
+        let end = now() + Duration::from_millis(step_ms);
+        for node in self.nodes.iter_mut().filter(|node| node.idle_until <= now()) {
+            if node.process.is_none() {
+                tracing::info!("starting n{}", node.machine);
+                node.start(self.rng.random(), &self.shape, &self.network, &self.history);
+            }
+            node.process.iter().for_each(|(process, _)| process.run_until(end));
+        }
+        self.client.0.run_until(end);
+        set_now(end);
+    }
+
+    pub fn run_until(&mut self, what: &str, holds: impl Fn(&Self) -> bool) -> Result<(), String> {
+        tracing::info!("waiting until {what}");
+        let deadline = now() + PATIENCE;
+        while !holds(self) {
+            if let Some(complaint) = self.history.lock().complaints.first() {
+                return Err(complaint.clone());
+            }
+            if now() > deadline {
+                self.nodes
+                    .iter()
+                    .for_each(|it| tracing::info!("n{}: {:?}", it.machine, it.replicas()));
+                return Err(format!("not within {PATIENCE:?}: {what}"));
+            }
+            (0..10).for_each(|_| self.step());
+        }
+        Ok(())
+    }
+
+    pub fn start_client<F>(&self, work: impl FnOnce(Client) -> F) -> JoinHandle<()>
+    where
+        F: Future<Output = ()> + Send + 'static,
+    {
+        self.client.0.spawn(work(self.client.1.clone()))
+    }
+
+    pub fn run_client<F>(
+        &mut self,
+        what: &str,
+        work: impl FnOnce(Client) -> F,
+    ) -> Result<(), String>
+    where
+        F: Future<Output = ()> + Send + 'static,
+    {
+        let work = self.start_client(work);
+        self.run_until(what, |_| work.is_finished())
+    }
+
+    pub fn leaders(&self) -> Vec<Machine> {
+        let leads = |node: &&Node| node.replicas().iter().any(|it| it.role == ReplicaRole::Leader);
+        self.nodes.iter().filter(leads).map(|node| node.machine).collect()
+    }
+
+    /// Whether each shard has all its replicas, caught up and agreed on who they are, and no others.
+    pub fn is_sound(&self) -> bool {
+        let all: Vec<_> = self.nodes.iter().flat_map(Node::replicas).collect();
+        ShardId::all(self.shape.shard_count).all(|shard| {
+            let replicas: Vec<_> = all.iter().filter(|replica| replica.shard == shard).collect();
+            let is_sound = |replica: &&ReplicaStatus| {
+                matches!(replica.role, ReplicaRole::Leader | ReplicaRole::Voter)
+                    && replica.members.len() == replicas.len()
+                    && replica
+                        .members
+                        .iter()
+                        .map(|it| it.node)
+                        .eq(replicas[0].members.iter().map(|it| it.node))
+            };
+            replicas.len() == self.shape.replica_count
+                && replicas.iter().all(is_sound)
+                && replicas.iter().any(|replica| replica.role == ReplicaRole::Leader)
+        })
+    }
+
+    pub fn trouble(&self, machine: Machine, until: Duration, kind: TroubleKind) {
+        self.history.lock().troubles.push(Trouble { machine, from: now(), until, kind });
+    }
+
+    /// Kills a node's process. Its kernel keeps what was written, and refuses connections.
+    pub fn kill(&mut self, machine: Machine, length: Duration) {
+        self.network.close_all(machine);
+        let node = &mut self.nodes[machine];
+        node.process = None;
+        node.idle_until = now() + length;
+        self.trouble(machine, now() + length, Unreachable);
+    }
+
+    /// Kills a node's machine. What was not fsynced is torn, and nothing answers at its address.
+    pub fn power_off(&mut self, machine: Machine, length: Duration) {
+        self.kill(machine, length);
+        let survival = pick(&mut self.rng, &[0.0, 0.5, 0.9]);
+        self.nodes[machine].disk.lose_power(|| self.rng.random_bool(survival));
+        self.network.reset(machine);
+        (0..=self.nodes.len()).for_each(|other| self.network.cut(machine, other, now() + length));
+    }
+
+    /// Each machine comes back within `most`.
+    pub fn lose_power(&mut self, most: Duration) {
+        for machine in 0..self.nodes.len() {
+            let length = most.mul_f64(self.rng.random());
+            self.power_off(machine, length);
+        }
+    }
+
+    pub fn mend_disk(&mut self, machine: Machine) {
+        let disk = &self.nodes[machine].disk;
+        disk.set_failing(false);
+        disk.set_sync_time(Duration::from_millis(pick(&mut self.rng, &[0, 1, 4, 20])));
+    }
+
+    pub fn heal(&mut self) {
+        self.network.heal();
+        for machine in 0..self.nodes.len() {
+            self.nodes[machine].idle_until = Duration::ZERO;
+            self.mend_disk(machine);
+        }
+        self.history.lock().troubles.iter_mut().for_each(|it| it.until = it.until.min(now()));
+    }
+}

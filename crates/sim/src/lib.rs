@@ -1,0 +1,72 @@
+//! Runs the real consensus, ledger, shard, worker and net code on simulated time, under faults,
+//! and checks the promises. A seed decides everything, so a failure can be replayed.
+//!
+//! - `machine` is what is faked beneath that code: processes, their clocks, and the network.
+//! - `node` wires a node as the real binary does, with `workload`'s guests in place of WebAssembly.
+//! - `cluster` runs the nodes, and `faults` harms them.
+//! - `history` is what clients and guests saw, and `check` holds it against the promises.
+
+mod check;
+mod cluster;
+mod faults;
+mod history;
+mod machine;
+mod node;
+mod seeds;
+mod tap;
+mod workload;
+
+use std::time::Duration;
+
+use rand::{Rng as _, SeedableRng};
+
+use crate::{cluster::Cluster, faults::Faults, workload::client};
+pub use crate::{
+    history::Totals,
+    machine::process::now,
+    seeds::{Failure, run_seeds},
+};
+
+type Rng = rand::rngs::SmallRng;
+
+const FAULTS_LAST: Duration = Duration::from_secs(30);
+/// How long a sound cluster has for anything that it must do.
+const PATIENCE: Duration = Duration::from_secs(90);
+
+/// A run in which every promise held.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Passed {
+    /// A hash of every byte that crossed the network, and of when it did.
+    pub digest: u64,
+    /// How much happened.
+    pub totals: Totals,
+}
+
+/// Runs one seed, and says which promise broke if one did. A panic in a node unwinds through this.
+pub fn run(seed: u64) -> Result<Passed, String> {
+    let mut rng = Rng::seed_from_u64(seed);
+    let mut cluster = Cluster::new(rng.random());
+    cluster.run_client("the cluster is founded", client::found)?;
+
+    let calm_at = cluster.now() + FAULTS_LAST;
+    let seed = rng.random();
+    let jobs = cluster.start_client(move |client| client.run_jobs(seed, calm_at));
+    let mut faults = Faults::new(rng.random(), calm_at);
+    while cluster.now() < calm_at {
+        faults.strike(&mut cluster);
+        cluster.step();
+    }
+    cluster.heal();
+    cluster.run_until("promise 5: every job finishes", |_| jobs.is_finished())?;
+    cluster.run_until("every shard returns to full strength", Cluster::is_sound)?;
+    // Long enough for the last cancel's deadline for reachable nodes.
+    let quiet_at = cluster.now() + Duration::from_secs(3);
+    cluster.run_until("every guest stops", |it| it.now() > quiet_at && it.history.all_ended())?;
+
+    cluster.lose_power(Duration::ZERO);
+    cluster.run_client("the cluster recovers from power loss", client::Client::audit)?;
+    let mut record = cluster.history.lock();
+    let mut totals = check::all(&record)?;
+    totals.merge(record.take_totals());
+    Ok(Passed { digest: cluster.network.digest(), totals })
+}
