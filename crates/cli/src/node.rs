@@ -16,15 +16,9 @@ pub struct Args {
     /// The node's configuration, as `kiln cluster plan` writes it. KILN_LOG sets what is logged.
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
-    /// Leaves the terminal's session, so that Ctrl-C and hang-ups there do not reach the node.
-    #[arg(long, hide = true)]
-    new_session: bool,
 }
 
 pub fn run(args: Args) -> Result<()> {
-    if args.new_session {
-        rustix::process::setsid().context("cannot start a new session")?;
-    }
     let filter = std::env::var("KILN_LOG").unwrap_or(DEFAULT_LOG.into());
     let filter: Targets =
         filter.parse().context("set KILN_LOG to something like `warn,kiln=debug`")?;

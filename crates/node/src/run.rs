@@ -16,7 +16,11 @@ use kiln_shard::Shards;
 use kiln_store::{Store, Wiring};
 use kiln_types::{Incarnation, NodeId, NodeInfo, NodeRef};
 use kiln_worker::{BootClock, Worker};
-use rustix::time::{ClockId, clock_gettime};
+use rustix::{
+    process::{getpriority_process, setpriority_process},
+    thread::gettid,
+    time::{ClockId, clock_gettime},
+};
 use tokio::runtime::Builder;
 
 use crate::{Config, modules::Modules, outside::Outside, runner::Runner, trace::Trace};
@@ -24,15 +28,20 @@ use crate::{Config, modules::Modules, outside::Outside, runner::Runner, trace::T
 /// Room in the sandbox for guests that are not waiting parents: running, preempted or just woken.
 const SPARE_GUESTS: usize = 1_000;
 
+/// On a busy machine, moving data yields to leases and consensus, and guests yield to both.
+const BULK_NICENESS: i32 = 5;
+
 /// Runs a node until its process is killed. `compiler` is the command that runs
 /// [`kiln_sandbox::compile_main`].
 ///
 /// The calling thread keeps leases and consensus, and nothing that blocks or computes runs on it.
 pub fn run(config: Config, compiler: Vec<OsString>) -> Result<()> {
     let control = Builder::new_current_thread().thread_name("ledger-disk").enable_all().build()?;
+    let bulk_priority = getpriority_process(None).unwrap_or(0) + BULK_NICENESS;
     let bulk = Builder::new_multi_thread()
         .worker_threads((config.slots as usize).div_ceil(4).clamp(2, 8))
         .thread_name("bulk")
+        .on_thread_start(move || _ = setpriority_process(Some(gettid()), bulk_priority))
         .max_blocking_threads(8)
         .thread_keep_alive(Duration::from_secs(2))
         .enable_all()

@@ -44,7 +44,10 @@ pub fn start(config: &Path, log: &Path) -> Result<Child> {
     close_fds::set_fds_cloexec(3, &[]);
     let log = append_to(log).with_context(|| format!("cannot open {}", log.display()))?;
     let mut command = Command::new(std::env::current_exe()?);
-    command.args(["node", "--new-session", "--config"]).arg(config).current_dir("/");
+    command.args(["node", "--config"]).arg(config).current_dir("/");
+    // Out of reach of Ctrl-C, but not in a session of its own: Linux shares processors between
+    // sessions first, so one node's guests would rank with another's leases.
+    std::os::unix::process::CommandExt::process_group(&mut command, 0);
     command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
     command.spawn().context("cannot start a node")
 }

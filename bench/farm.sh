@@ -1,0 +1,48 @@
+#!/usr/bin/env bash
+# Runs one cluster on many machines, several nodes on each. Copy PLAN and the binary to every one.
+#
+#   farm.sh plan PLAN NODES_EACH HOST... [-- FLAGS]   here; FLAGS go to `kiln cluster plan`
+#   farm.sh start PLAN HOST DATA LOGS                 on each machine; again to restart its nodes
+#   kiln cluster found --dir PLAN                     once, on any machine
+#   farm.sh stop DATA                                 on each machine
+#
+# KILN names the binary. With TRACE=1, each node records its attempts in LOGS.
+set -euo pipefail
+kiln=${KILN:-kiln}
+
+case ${1:-} in
+plan)
+    plan=$2 each=$3 nodes=()
+    shift 3
+    while [ $# -gt 0 ] && [ "$1" != -- ]; do
+        for number in $(seq 0 $((each - 1))); do nodes+=("$1-$number=$1:$((7000 + number))"); done
+        shift
+    done
+    exec "$kiln" cluster plan --dir "$plan" "${@:2}" "${nodes[@]}"
+    ;;
+start)
+    plan=$2 host=$3 data=$4 logs=$5
+    for source in "$plan/config/$host"-*; do
+        name=${source##*/}
+        mkdir -p "$data/$name" "$logs"
+        cp "$source/credential.pem" "$data/$name/"
+        {
+            echo "module_cache = \"$data/modules\""
+            [ -z "${TRACE:-}" ] || echo "attempt_trace = \"$logs/$name.trace\""
+            cat "$source/node.toml"
+        } >"$data/$name/node.toml"
+        "$kiln" node --config "$data/$name/node.toml" </dev/null >>"$logs/$name.log" 2>&1 &
+        echo $! >"$data/$name/pid"
+    done
+    ;;
+stop)
+    for file in "$2"/*/pid; do
+        pid=$(cat "$file")
+        ! grep -qsF "${file%/pid}/node.toml" "/proc/$pid/cmdline" || kill "$pid"
+    done
+    ;;
+*)
+    sed -n '2,9s/^# \{0,1\}//p' "$0" >&2
+    exit 2
+    ;;
+esac
