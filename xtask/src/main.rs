@@ -1,4 +1,4 @@
-//! `cargo xtask build | test | demo`. Each does all its own set-up.
+//! `cargo xtask build | test | faults | demo`. Each does all its own set-up.
 //!
 //! The guest toolchain is set up by the first build script that needs it: see `crates/toolchain`.
 
@@ -11,6 +11,8 @@ use std::{
 const USAGE: &str = "usage: cargo xtask COMMAND
   build   leaves target/release/kiln ready to use
   test    runs rustfmt, clippy and every test
+  faults  runs a cluster under load and seeded faults: --seed S --duration 60s [--nodes N --shards K];
+          `faults --help` shows the directed tests and the rest
   demo    runs and checks a release build on a local cluster; further flags go to bench/run.py";
 
 /// About twenty seconds' work.
@@ -25,6 +27,7 @@ fn main() -> ExitCode {
     let result = match args.iter().map(String::as_str).collect::<Vec<_>>()[..] {
         ["build"] => build(),
         ["test"] => test(),
+        ["faults", ref flags @ ..] => faults(flags),
         ["demo", ref flags @ ..] => demo(flags),
         _ => Err(USAGE.into()),
     };
@@ -54,7 +57,20 @@ fn test() -> Result {
             failures.extend(run(cargo(step).current_dir(workspace)).err());
         }
     }
+    // These have deadlines, so they run when nothing else does.
+    for flags in [&["scenarios"][..], &["sabotage"], &["--seed=1", "--duration=45s"]] {
+        failures.extend(faults(flags).err());
+    }
     if failures.is_empty() { Ok(()) } else { Err(failures.join("\n")) }
+}
+
+/// Runs `crates/faults`. Flags alone make a seeded run.
+fn faults(flags: &[&str]) -> Result {
+    let is_run = flags.first().is_none_or(|first| first.starts_with('-') && *first != "--help");
+    let target = root().join("target");
+    run(cargo("build --package kiln-cli --package kiln-faults").env("CARGO_TARGET_DIR", &target))?;
+    let mut harness = Command::new(target.join("debug/kiln-faults"));
+    run(harness.current_dir(root()).args(is_run.then_some("run")).args(flags))
 }
 
 fn demo(flags: &[&str]) -> Result {

@@ -1,0 +1,124 @@
+//! Promise 2. One attempt of each task is accepted, and nothing of the others is ever visible.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use kiln_audit_plan::{Complaint, Signs, child_name, file_name, own_name};
+
+use super::{Promise::OneAttempt, Verdict};
+use crate::{
+    history::History,
+    record::{Ended, Event},
+    traces::Attempt,
+};
+
+/// A node that has been cut off for this long has no lease left.
+const LEASE_BOUND_S: f64 = 10.0;
+
+pub fn check(history: &History, verdict: &mut Verdict) {
+    let authors = authors(history);
+    let zombies = zombies(history);
+    zombies.iter().for_each(|_| verdict.saw("zombie attempts"));
+    let mut accepted = BTreeMap::new();
+    for (task, (_, ended)) in history.first_joins() {
+        if !task.contains('/') {
+            published_names_match_the_result(task, ended, verdict);
+        }
+        for complaint in ended.complaints() {
+            if matches!(complaint, Complaint::WantedChildCancelled(_) | Complaint::WrongReuse(_)) {
+                verdict.broken(OneAttempt, format!("in {task}, a guest saw {complaint:?}"));
+            }
+        }
+        for made in ended.outputs().iter().filter(|made| made.signs != Signs::Names) {
+            let Some(author) = authors.get(&made.nonce) else {
+                verdict
+                    .broken(OneAttempt, format!("no traced attempt made {} of {task}", made.path));
+                continue;
+            };
+            verdict.saw("accepted attempts");
+            if !task.starts_with(author.job()) {
+                verdict.saw("results reused from another job");
+            }
+            if *accepted.entry(&author.task).or_insert(made.nonce) != made.nonce {
+                verdict.broken(OneAttempt, format!("{author} was accepted, and so was another"));
+            }
+            if zombies.contains(&(&author.task, author.number)) {
+                verdict.broken(OneAttempt, format!("{author} was superseded, and then accepted"));
+            }
+        }
+    }
+    let mut seen = BTreeSet::new();
+    for attempt in &history.attempts {
+        let has_twin = |other: &Attempt| {
+            other.number < attempt.number
+                && history.end_s(other) > attempt.start_s
+                && !zombies.contains(&(&other.task, other.number))
+        };
+        if attempt.entrypoint == "straggler" && history.attempts_of(&attempt.task).any(has_twin) {
+            verdict.saw("twins of stragglers");
+        }
+        if !seen.insert((&attempt.task, attempt.number)) {
+            verdict.broken(OneAttempt, format!("{attempt} has a number that was used before"));
+        }
+    }
+}
+
+/// The attempt that each nonce belongs to: the one that spawned a mark with it.
+fn authors(history: &History) -> BTreeMap<u64, &Attempt> {
+    let marks = history.attempts.iter().filter(|attempt| attempt.entrypoint.ends_with("mark"));
+    let author = |mark: &Attempt| {
+        let (nonce, _path): (u64, String) = rmp_serde::from_slice(&mark.args).ok()?;
+        Some((nonce, history.spawners_of(&mark.task).next()?.0))
+    };
+    marks.filter_map(author).collect()
+}
+
+/// Attempts that were still running when they were certainly no longer live. That a later attempt
+/// has started is not enough, since a straggler may have two.
+fn zombies(history: &History) -> BTreeSet<(&String, u32)> {
+    let mut suspicions = BTreeMap::<_, Vec<_>>::new();
+    for line in &history.lines {
+        if let Event::Suspected { shard, node } = &line.event {
+            suspicions.entry((Some(*shard), node)).or_default().push(line);
+        }
+    }
+    let is_zombie = |attempt: &&Attempt| {
+        let (start_s, end_s) =
+            (attempt.start_s + history.skew_s, history.end_s(attempt) - history.skew_s);
+        let replaced = history
+            .attempts_of(&attempt.task)
+            .any(|other| other.number > attempt.number && other.start_s < end_s);
+        let mut lost =
+            suspicions.get(&(history.shard_of(attempt), &attempt.node)).into_iter().flatten();
+        let suspected = lost.any(|line| start_s < line.from_s && line.until_s < end_s);
+        let mut faults = history.faults_on(&attempt.node, start_s..end_s);
+        let lapsed = faults.any(|(span, fault)| {
+            let inside = start_s < span.start && span.start < end_s;
+            inside && fault.kind.silences() && span.end - span.start > LEASE_BOUND_S
+        });
+        // The times of faults that came from outside are only bounds.
+        (replaced && suspected) || (lapsed && history.skew_s == 0.0)
+    };
+    history.attempts.iter().filter(is_zombie).map(|it| (&it.task, it.number)).collect()
+}
+
+/// The result names every accepted attempt, so it says exactly what must have been published.
+fn published_names_match_the_result(job: &str, ended: &Ended, verdict: &mut Verdict) {
+    let mut expected = BTreeMap::new();
+    for made in ended.outputs().iter().filter(|made| made.signs != Signs::Mark) {
+        expected.insert(file_name(&made.path), Some(&made.handle));
+        expected.insert(own_name(&made.path, made.nonce), Some(&made.handle));
+        if made.signs == Signs::All {
+            expected.insert(child_name(&made.path, made.nonce), None);
+        }
+    }
+    for (name, handle) in &ended.published {
+        verdict.saw("published names");
+        if expected.remove(name).is_none_or(|wanted| wanted.is_some_and(|it| it != handle)) {
+            verdict.broken(OneAttempt, format!("{job} shows {name} from no accepted attempt"));
+        }
+    }
+    for name in expected.keys() {
+        verdict
+            .broken(OneAttempt, format!("{job} lacks {name}, which an accepted attempt published"));
+    }
+}

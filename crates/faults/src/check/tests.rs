@@ -1,0 +1,125 @@
+//! Histories made by hand, for the rules that no sabotage reaches.
+
+use serde_json::{Value, json};
+
+use super::{Promise::*, *};
+use crate::traces::Attempt;
+
+const JOB: &str = "00000000000000000000000000000000";
+const NONCE: u64 = 7;
+
+/// One job of one step, which ran from 1 s to 2 s and was joined at 3 s.
+fn sound() -> (Vec<Value>, Vec<Attempt>) {
+    let spawns = vec![(1.0, format!("{JOB}/mark"))];
+    let args = rmp_serde::to_vec(&(NONCE, "top")).unwrap();
+    let attempts = vec![
+        Attempt { spawns, ..attempt("", 1, 1.0, 2.0) },
+        Attempt { entrypoint: "mark".into(), args, ..attempt("/mark", 1, 1.1, 1.2) },
+    ];
+    let began = at(0.0, json!({"event": "began", "unix_s": 0.0, "shards": 1}));
+    (vec![began, submit(JOB), join(3.0, |_| ())], attempts)
+}
+
+fn attempt(key: &str, number: u32, start_s: f64, stop_s: f64) -> Attempt {
+    let (task, node, stop_s) = (format!("{JOB}{key}"), "n0".into(), Some(stop_s));
+    Attempt { task, node, number, start_s, stop_s, ..Attempt::default() }
+}
+
+fn at(at_s: f64, mut line: Value) -> Value {
+    (line["from_s"], line["until_s"]) = (at_s.into(), at_s.into());
+    line
+}
+
+fn submit(job: &str) -> Value {
+    at(0.5, json!({"event": "submit", "job": job, "floods": false, "answer": {"Ok": null}}))
+}
+
+fn join(at_s: f64, change: impl FnOnce(&mut Value)) -> Value {
+    let outputs = json!([{"path": "top", "nonce": NONCE, "signs": "All", "handle": "h"}]);
+    let mut ended = json!({
+        "outcome": {"succeeded": {"outputs": outputs, "complaints": []}},
+        "published": {"top/output": "h", "top/by-0000000000000007": "h", "top/for-0000000000000007": "m"},
+        "reused": 0,
+    });
+    change(&mut ended);
+    at(at_s, json!({"event": "join", "task": JOB, "answer": {"Ok": ended}}))
+}
+
+fn fault(kind: &str, from_s: f64, until_s: f64) -> Value {
+    json!({"event": "fault", "kind": kind, "nodes": ["n0"], "bit": true, "from_s": from_s, "until_s": until_s})
+}
+
+fn cancel(at_s: f64) -> Value {
+    at(at_s, json!({"event": "cancel", "task": JOB, "answer": {"Ok": null}}))
+}
+
+#[track_caller]
+fn check(broken: &[Promise], change: impl FnOnce(&mut Vec<Value>, &mut Vec<Attempt>)) {
+    let (mut lines, mut attempts) = sound();
+    change(&mut lines, &mut attempts);
+    let verdict = all(&History::new(serde_json::from_value(lines.into()).unwrap(), attempts));
+    assert_eq!(Vec::from_iter(verdict.violations.keys().copied()), broken, "{verdict}");
+}
+
+#[test]
+fn a_sound_history_passes_but_proves_too_little() {
+    check(&[], |_, _| ());
+    let (lines, attempts) = sound();
+    let history = History::new(serde_json::from_value(lines.into()).unwrap(), attempts);
+    let mut verdict = all(&history);
+    enough(&history, &Least { duration_s: 60.0, faults: 3, kinds_of_fault: 1 }, &mut verdict);
+    assert!(verdict.violations.contains_key(&Enough));
+}
+
+#[test]
+fn a_join_that_changes_or_is_forgotten_is_caught() {
+    check(&[DurableJoin], |lines, _| {
+        lines.push(join(4.0, |it| it["outcome"] = "cancelled".into()))
+    });
+    let unknown = json!({"Err": {"code": "unknown_task", "message": ""}});
+    let forgotten = at(4.0, json!({"event": "join", "task": JOB, "answer": unknown}));
+    check(&[DurableJoin, NothingLost], |lines, _| lines.push(forgotten));
+}
+
+#[test]
+fn a_zombies_name_or_cancel_is_caught() {
+    let with =
+        |change: fn(&mut Value)| check(&[OneAttempt], |lines, _| lines[2] = join(3.0, change));
+    with(|it| it["published"]["top/for-0000000000000008"] = "m".into());
+    with(|it| it["published"]["top/output"] = "another".into());
+    with(|it| it["published"] = json!({}));
+    with(|it| {
+        it["outcome"]["succeeded"]["complaints"] = json!([{"WantedChildCancelled": "top/left"}])
+    });
+}
+
+#[test]
+fn a_result_from_beyond_a_lease_is_caught() {
+    check(&[OneAttempt], |lines, _| lines.push(fault("isolate", 1.5, 12.0)));
+}
+
+#[test]
+fn a_late_stop_is_caught_and_an_unreachable_node_has_longer() {
+    let stops_at = |stop_s, cut, broken| {
+        check(broken, |lines, attempts| {
+            attempts.push(attempt("/child", 1, 1.5, stop_s));
+            lines.push(cancel(2.5));
+            lines.extend(Some(fault("isolate", 2.2, 20.0)).filter(|_| cut));
+        });
+    };
+    stops_at(4.4, false, &[]);
+    stops_at(4.6, false, &[BoundedCancel]);
+    stops_at(12.4, true, &[]);
+    stops_at(12.6, true, &[BoundedCancel]);
+}
+
+#[test]
+fn a_start_after_a_guests_cancel_is_caught() {
+    check(&[BoundedCancel], |_, attempts| attempts[0].cancels.push((1.05, format!("{JOB}/mark"))));
+}
+
+#[test]
+fn a_lost_job_or_a_repeated_task_is_caught() {
+    check(&[NothingLost], |lines, _| lines.push(submit("another")));
+    check(&[NothingLost], |_, attempts| attempts.push(attempt("/mark", 2, 5.0, 5.1)));
+}

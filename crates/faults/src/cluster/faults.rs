@@ -1,0 +1,137 @@
+//! Beginning and ending each kind of fault, and recording it.
+
+use std::{collections::BTreeSet, fs, path::PathBuf, sync::Arc};
+
+use anyhow::{Context, Result};
+use rustix::process::Signal;
+use tokio::task::block_in_place;
+
+use super::{
+    Cluster, disk, name,
+    wires::{Cut, Link},
+};
+use crate::record::{Event, Fault, Kind, now_s};
+
+/// A fault that is in force. It is recorded when it ends.
+#[must_use]
+pub struct Active {
+    kind: Kind,
+    nodes: Vec<usize>,
+    cut: Option<Arc<Cut>>,
+    bit: bool,
+    pub from_s: f64,
+}
+
+impl Active {
+    /// Says that this cut keeps no node from a leader, so it excuses nothing.
+    pub fn reaching_leaders(self) -> Self {
+        Self { nodes: Vec::new(), ..self }
+    }
+}
+
+impl Cluster {
+    /// Inflicts `kind` on `node`. For [`Kind::RollBack`], call [`Self::back_up`] some time before.
+    pub async fn inflict(&self, kind: Kind, node: usize) -> Result<Active> {
+        let everyone = Vec::from_iter(0..self.len());
+        let others = Vec::from_iter(everyone.iter().copied().filter(|&other| other != node));
+        Ok(match kind {
+            Kind::Isolate | Kind::IsolateLeader => self.sever(kind, &[node], &others),
+            Kind::Mute => self.cut(kind, vec![node], links(&[node], &others)),
+            Kind::Deafen => self.cut(kind, vec![node], links(&others, &[node])),
+            Kind::CutFromLedger => self.cut_from_ledger(node).await?,
+            Kind::Split => {
+                let is_near =
+                    |other: &usize| (other + self.len() - node) % self.len() < self.len() / 2;
+                let (near, far): (Vec<_>, Vec<_>) = everyone.iter().copied().partition(is_near);
+                Active { nodes: everyone, ..self.sever(kind, &near, &far) }
+            }
+            Kind::KillAll => self.harm(kind, everyone).await?,
+            _ => self.harm(kind, vec![node]).await?,
+        })
+    }
+
+    /// From the replicas of a shard that it has no part in, if there is one.
+    async fn cut_from_ledger(&self, node: usize) -> Result<Active> {
+        let mut shards = Vec::new();
+        for shard in 0..self.shards {
+            shards.push(Vec::from_iter(self.replicas(shard).await?.into_iter().map(|it| it.0)));
+        }
+        let may_lead = shards.iter().any(|replicas| replicas.contains(&node));
+        shards.sort_by_key(|replicas| replicas.contains(&node));
+        let replicas = Vec::from_iter(shards[0].iter().copied().filter(|&other| other != node));
+        let mut cut = self.sever(Kind::CutFromLedger, &[node], &replicas);
+        // If it leads another shard, then they are cut off from a leader too.
+        cut.nodes.extend(replicas.into_iter().filter(|_| may_lead));
+        Ok(cut)
+    }
+
+    /// Cuts `nodes` off from `others`, both ways.
+    pub fn sever(&self, kind: Kind, nodes: &[usize], others: &[usize]) -> Active {
+        self.cut(kind, nodes.into(), &links(nodes, others) | &links(others, nodes))
+    }
+
+    fn cut(&self, kind: Kind, nodes: Vec<usize>, links: BTreeSet<Link>) -> Active {
+        Active { kind, nodes, from_s: now_s(), cut: Some(self.wires.cut(links)), bit: false }
+    }
+
+    async fn harm(&self, kind: Kind, nodes: Vec<usize>) -> Result<Active> {
+        let (from_s, node) = (now_s(), nodes[0]);
+        if kind.kills() {
+            // All stop at one moment, so that none sees another go.
+            nodes.iter().try_for_each(|&it| self.with_process(it, |it| it.signal(Signal::STOP)))?;
+            futures::future::join_all(nodes.iter().map(|&node| self.kill_node(node))).await;
+        }
+        let (data, mut bit) = (self.data(node), true);
+        block_in_place(|| {
+            match kind {
+                Kind::Pause => self.with_process(node, |it| it.signal(Signal::STOP))?,
+                Kind::Fill => self.with_process(node, |it| it.set_disk_full(true))?,
+                Kind::Wipe => disk::remove(&data)?,
+                Kind::RollBack => {
+                    disk::remove(&data)?;
+                    fs::rename(self.backup(node), &data).context("there is no backup")?;
+                }
+                Kind::CorruptStore => bit = disk::corrupt_store(&data, &mut self.rng.lock()),
+                Kind::CorruptLedger => bit = disk::corrupt_ledger(&data, &mut self.rng.lock()),
+                _ => {}
+            }
+            Ok(Active { kind, nodes, cut: None, bit, from_s })
+        })
+    }
+
+    /// Ends a fault. Damage to a disk stays, for Kiln to deal with.
+    pub async fn heal(&self, mut fault: Active) -> Result<()> {
+        if let Some(cut) = &fault.cut {
+            fault.bit = self.wires.heal(cut);
+        }
+        for &node in &fault.nodes {
+            match fault.kind {
+                Kind::Pause => self.with_process(node, |it| it.signal(Signal::CONT))?,
+                Kind::Fill => self.with_process(node, |it| it.set_disk_full(false))?,
+                kind if kind.kills() => self.start_node(node).await?,
+                _ => {}
+            }
+        }
+        self.leave(fault);
+        Ok(())
+    }
+
+    /// Records a fault, without ending it.
+    pub fn leave(&self, Active { kind, nodes, bit, from_s, .. }: Active) {
+        let nodes = nodes.into_iter().map(name).collect();
+        self.recorder.note(from_s, Event::Fault(Fault { kind, nodes, bit }));
+    }
+
+    /// Keeps a copy of the node's disk, to roll back to.
+    pub fn back_up(&self, node: usize) -> Result<()> {
+        block_in_place(|| disk::copy(&self.data(node), &self.backup(node)))
+    }
+
+    fn backup(&self, node: usize) -> PathBuf {
+        self.data(node).with_file_name("backup")
+    }
+}
+
+fn links(from: &[usize], to: &[usize]) -> BTreeSet<Link> {
+    from.iter().flat_map(|&from| to.iter().map(move |&to| (from, to))).collect()
+}

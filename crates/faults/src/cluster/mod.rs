@@ -1,0 +1,216 @@
+//! A cluster of real node processes on this machine, made with the `kiln` command.
+
+mod disk;
+mod faults;
+mod owner;
+pub mod process;
+mod wires;
+
+use std::{
+    fs,
+    net::{Ipv4Addr, SocketAddrV4},
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
+
+use anyhow::{Context, Result, ensure};
+use parking_lot::Mutex;
+use process::Process;
+use rand::{SeedableRng, random_range, rngs::StdRng};
+use rustix::process::Signal;
+use serde_json::Value;
+use tokio::{process::Command, task::JoinHandle};
+use wires::Wires;
+
+use crate::{
+    record::{Event, Recorder, now_s},
+    traces,
+};
+
+/// The build of Kiln that is under test.
+#[derive(Clone)]
+pub struct Kiln {
+    pub program: PathBuf,
+    pub environment: Vec<(String, String)>,
+}
+
+#[derive(Clone)]
+pub struct Shape {
+    pub nodes: usize,
+    pub shards: u16,
+    pub slots: u32,
+    /// More for `kiln cluster plan --set`.
+    pub settings: Vec<String>,
+}
+
+/// Repair, scrubbing and collection all run several times in a minute.
+const BUSY_STORE: [&str; 3] =
+    ["store.repair_delay_ms=1000", "store.scrub_pause_ms=2000", "store.hold_ms=15000"];
+
+struct Node {
+    name: String,
+    /// What it advertises.
+    front: SocketAddrV4,
+    /// Where it listens.
+    back: SocketAddrV4,
+    running: Mutex<Option<(Process, JoinHandle<()>)>>,
+}
+
+/// Its processes end when it is dropped. Each node has its own name as a label, and its own machine.
+pub struct Cluster {
+    kiln: Kiln,
+    dir: PathBuf,
+    shards: u16,
+    nodes: Vec<Node>,
+    wires: Arc<Wires>,
+    rng: Mutex<StdRng>,
+    pub recorder: Recorder,
+}
+
+impl Cluster {
+    pub async fn start(kiln: &Kiln, dir: &Path, shape: &Shape, seed: u64) -> Result<Self> {
+        ensure!((3..250).contains(&shape.nodes), "ask for between 3 and 249 nodes");
+        // Its own corner of the loopback addresses, where no other cluster will look.
+        let (a, b, port) =
+            (random_range(1..255), random_range(0..255), random_range(20_000..30_000));
+        let node = |index: usize| {
+            let at = |port| SocketAddrV4::new(Ipv4Addr::new(127, a, b, index as u8 + 1), port);
+            Node { name: name(index), front: at(port), back: at(port + 1), running: None.into() }
+        };
+        let this = Self {
+            kiln: kiln.clone(),
+            dir: dir.into(),
+            shards: shape.shards,
+            nodes: (0..shape.nodes).map(node).collect(),
+            wires: Wires::new(shape.nodes),
+            rng: StdRng::seed_from_u64(seed).into(),
+            recorder: Recorder::create(dir, shape.shards)?,
+        };
+        this.plan(shape).await?;
+        fs::create_dir_all(dir.join("logs"))?;
+        for index in 0..shape.nodes {
+            this.start_node(index).await?;
+        }
+        this.until_well().await?;
+        Ok(this)
+    }
+
+    async fn plan(&self, shape: &Shape) -> Result<()> {
+        let mut settings =
+            vec!["attempt_trace=/dev/stdout".into(), "module_cache=../../modules".into()];
+        settings.extend(BUSY_STORE.map(String::from));
+        let mut args =
+            vec![format!("--slots={}", shape.slots), format!("--shards={}", shape.shards)];
+        for Node { name, front, back, .. } in &self.nodes {
+            args.push(format!("{name}={front}"));
+            settings
+                .extend([format!("{name}:listen={back}"), format!(r#"{name}:labels=["{name}"]"#)]);
+        }
+        args.extend(settings.iter().chain(&shape.settings).map(|it| format!("--set={it}")));
+        let args = ["cluster", "plan"].into_iter().chain(args.iter().map(String::as_str));
+        self.command(&Vec::from_iter(args)).await.map(drop)
+    }
+
+    /// The folder that clients are pointed at.
+    pub fn folder(&self) -> PathBuf {
+        self.dir.join("cluster")
+    }
+
+    pub fn len(&self) -> usize {
+        self.nodes.len()
+    }
+
+    /// Runs `kiln` against this cluster, and gives what it printed.
+    pub async fn command(&self, args: &[&str]) -> Result<String> {
+        let mut command = Command::new(&self.kiln.program);
+        command.args(args).env("KILN_CLUSTER", self.folder()).kill_on_drop(true);
+        let output = command.output().await.context("cannot run kiln")?;
+        let complaint = String::from_utf8_lossy(&output.stderr);
+        ensure!(output.status.success(), "`kiln {}` failed: {complaint}", args.join(" "));
+        Ok(String::from_utf8(output.stdout)?)
+    }
+
+    /// Waits until every replica can vote, and every node can be given work.
+    pub async fn until_well(&self) -> Result<()> {
+        self.revive_dead().await?;
+        self.command(&["cluster", "found"]).await.map(drop)
+    }
+
+    /// A shard's replicas, with their roles. Its leader is first.
+    pub async fn replicas(&self, shard: u16) -> Result<Vec<(usize, String)>> {
+        let status: Value = serde_json::from_str(&self.command(&["status", "--json"]).await?)?;
+        let replicas = status["shards"][usize::from(shard)]["replicas"].as_array();
+        let replica = |it: &Value| {
+            let address = it["address"].as_str()?.parse().ok()?;
+            let node = self.nodes.iter().position(|node| node.front == address)?;
+            Some((node, it["role"].as_str()?.to_owned()))
+        };
+        let mut replicas: Vec<_> = replicas.into_iter().flatten().filter_map(replica).collect();
+        replicas.sort_by_key(|(_, role)| role != "leader");
+        Ok(replicas)
+    }
+
+    pub async fn leader(&self, shard: u16) -> Result<usize> {
+        Ok(self.replicas(shard).await?.first().context("the shard has no replicas")?.0)
+    }
+
+    /// Records and restarts the nodes that ended by themselves.
+    pub async fn revive_dead(&self) -> Result<()> {
+        for (index, node) in self.nodes.iter().enumerate() {
+            let status = node.running.lock().as_mut().and_then(|it| it.0.exit_status());
+            if let Some(status) = status {
+                let (node, status) = (node.name.clone(), status.to_string());
+                self.recorder.note(now_s(), Event::Died { node, status });
+                self.kill_node(index).await;
+                self.start_node(index).await?;
+            }
+        }
+        Ok(())
+    }
+
+    fn config(&self, index: usize) -> PathBuf {
+        self.folder().join("config").join(name(index)).join("node.toml")
+    }
+
+    fn data(&self, index: usize) -> PathBuf {
+        self.config(index).with_file_name("data")
+    }
+
+    async fn start_node(&self, index: usize) -> Result<()> {
+        let Node { name, front, back, running } = &self.nodes[index];
+        let proxy = self.wires.clone().proxy(index, *front, *back).await?;
+        let file = |extension| self.dir.join("logs").join(name).with_extension(extension);
+        let (trace, log) = (file(traces::EXTENSION), file("log"));
+        let process = Process::start(&self.kiln, &self.config(index), &trace, &log)?;
+        self.wires.set_pid(index, process.pid());
+        *running.lock() = Some((process, proxy));
+        Ok(())
+    }
+
+    /// As with a real crash, its address refuses connections just when it runs no more.
+    async fn kill_node(&self, index: usize) {
+        let Some((process, proxy)) = self.nodes[index].running.lock().take() else { return };
+        let _ = process.signal(Signal::STOP);
+        proxy.abort();
+        let _ = proxy.await;
+        let _ = tokio::task::spawn_blocking(|| drop(process)).await;
+    }
+
+    fn with_process(&self, index: usize, act: impl FnOnce(&Process) -> Result<()>) -> Result<()> {
+        act(&self.nodes[index].running.lock().as_ref().context("the node is not running")?.0)
+    }
+
+    /// Ends every node, and deletes their data. The record, traces and logs stay.
+    pub async fn stop(self) -> Result<()> {
+        /// For the last lines to come through the pipes.
+        const DRAIN: Duration = Duration::from_millis(100);
+        futures::future::join_all((0..self.len()).map(|index| self.kill_node(index))).await;
+        tokio::time::sleep(DRAIN).await;
+        disk::remove(&self.folder())
+    }
+}
+
+pub fn name(index: usize) -> String {
+    format!("n{index}")
+}

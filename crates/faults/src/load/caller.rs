@@ -1,0 +1,189 @@
+//! A client that records all that it sends and gets back.
+
+use std::{ops::Range, sync::Arc, time::Duration};
+
+use anyhow::Result;
+use futures::StreamExt;
+use kiln_audit_plan::{Content, Known, Plan, Swarm, file_name};
+use kiln_client::{Blob, Client, Job, Joined, Settings, Tree};
+use kiln_store::Item;
+use kiln_types::{Handle, Object, TaskId};
+use parking_lot::Mutex;
+use serde::Serialize;
+
+use crate::record::{Answer, Ended, Event, Made, Outcome, Problem, Recorder, now_s};
+
+pub type Report = kiln_audit_plan::Report<Blob, Tree>;
+
+const GUEST: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/audit.wasm"));
+const INPUT_BYTES: u64 = 3 << 20;
+const READ_WIDTH: usize = 8;
+const RETRY_PAUSE: Duration = Duration::from_millis(200);
+
+/// The calls about jobs go on until they get an answer other than an outage.
+#[derive(Clone)]
+pub struct Caller {
+    pub client: Client,
+    pub recorder: Recorder,
+    /// What jobs read, unless they are given something else.
+    pub input: Known<Blob>,
+    settings: Settings,
+    module: Handle,
+    /// Every job that was accepted, in order.
+    pub accepted: Arc<Mutex<Vec<TaskId>>>,
+}
+
+impl Caller {
+    pub async fn connect(settings: Settings, recorder: Recorder) -> Result<Self> {
+        let client = Client::connect(settings.clone()).await?;
+        let module = client.put_bytes(GUEST).await?.handle();
+        let content = Content { seed: rand::random(), len_bytes: INPUT_BYTES };
+        let input = Known { blob: client.put_bytes(content.bytes()).await?, content };
+        Ok(Self { client, recorder, input, settings, module, accepted: Arc::default() })
+    }
+
+    /// The same caller with a new client, which has nothing cached.
+    pub async fn afresh(&self) -> Result<Self> {
+        Ok(Self { client: Client::connect(self.settings.clone()).await?, ..self.clone() })
+    }
+
+    pub fn job(&self, entrypoint: &str, args: &impl Serialize) -> Job {
+        Job::new(self.module, entrypoint, args).expect("the harness's arguments are plain data")
+    }
+
+    pub fn steps(&self, plan: &Plan, input: &Known<Blob>) -> Job {
+        let mut job = self.job("step", &("top", plan, input));
+        job.overrides.labels.extend(plan.label.clone());
+        job
+    }
+
+    pub fn swarm(&self, shape: &Swarm) -> Job {
+        self.job("swarm", &(shape, &self.input))
+    }
+
+    pub async fn put(&self, content: Content) -> Option<Known<Blob>> {
+        let from_s = now_s();
+        let blob = self.client.put_bytes(content.bytes()).await.map_err(Problem::from);
+        let answer = blob.clone().map(|blob| blob.handle().to_string());
+        self.recorder.note(from_s, Event::Put { answer });
+        Some(Known { blob: blob.ok()?, content })
+    }
+
+    /// Gives the job's top task. `floods` says that it wants more slots than there are.
+    pub async fn submit(&self, job: &Job, floods: bool) -> TaskId {
+        let top = self.client.id_of(job).root();
+        let event = |answer: Answer<&_>| Event::Submit {
+            job: top.to_string(),
+            floods,
+            answer: answer.map(drop),
+        };
+        if self.persist(|| self.client.submit(job), event).await.is_some() {
+            self.accepted.lock().push(top);
+        }
+        top
+    }
+
+    /// Gives the report, if the task succeeded.
+    pub async fn join(&self, task: TaskId) -> Option<Report> {
+        let event =
+            |answer: Answer<&_>| Event::Join { task: task.to_string(), answer: answer.map(ended) };
+        self.persist(|| self.client.join(task), event).await?.value().ok()
+    }
+
+    /// Gives how long it took.
+    pub async fn cancel(&self, task: TaskId) -> f64 {
+        let from_s = now_s();
+        let event =
+            |answer: Answer<&()>| Event::Cancel { task: task.to_string(), answer: answer.copied() };
+        self.persist(|| self.client.cancel(task), event).await;
+        now_s() - from_s
+    }
+
+    async fn persist<T, F: Future<Output = Result<T, kiln_client::Error>>>(
+        &self,
+        call: impl Fn() -> F,
+        event: impl Fn(Answer<&T>) -> Event,
+    ) -> Option<T> {
+        loop {
+            let from_s = now_s();
+            let answer = call().await.map_err(Problem::from);
+            self.recorder.note(from_s, event(answer.as_ref().map_err(Problem::clone)));
+            match answer {
+                Err(problem) if problem.is_outage() => tokio::time::sleep(RETRY_PAUSE).await,
+                answer => return answer.ok(),
+            }
+        }
+    }
+
+    /// Reads part of a blob, by the hint that came with it.
+    pub async fn read(&self, known: &Known<Blob>, range: Range<u64>) {
+        let found = async { Ok(known.blob.object().clone()) };
+        self.read_found(known.blob.handle().to_string(), found, known.content, range).await;
+    }
+
+    /// Reads a blob by its handle alone, as `kiln get` does.
+    pub async fn read_by_handle(&self, known: &Known<Blob>) {
+        let (handle, content) = (known.blob.handle(), known.content);
+        let (what, found) = (format!("{handle} by its handle"), self.client.resolve(handle));
+        self.read_found(what, found, content, 0..content.len_bytes).await;
+    }
+
+    /// Reads one of a report's outputs through its tree.
+    pub async fn read_bundled(&self, report: &Report, index: usize) {
+        let (Some(bundle), output) = (&report.bundle, &report.outputs[index]) else { return };
+        let (name, content) = (file_name(&output.path), output.made.content);
+        let found = async {
+            match self.client.store().lookup(bundle.object(), &name).await?.map(|it| it.item) {
+                Some(Item::File { object, .. }) => Ok(object),
+                _ => Err(kiln_client::Error::BadResult("the tree lacks that file".into())),
+            }
+        };
+        let what = format!("{name} in {}", bundle.handle());
+        self.read_found(what, found, content, 0..content.len_bytes).await;
+    }
+
+    /// Reads every output of a report, whole.
+    pub async fn read_all(&self, report: &Report) {
+        let made = futures::stream::iter(report.outputs.iter().map(|output| &output.made));
+        let each =
+            made.for_each_concurrent(READ_WIDTH, |it| self.read(it, 0..it.content.len_bytes));
+        tokio::join!(each, self.read_bundled(report, report.outputs.len() - 1));
+    }
+
+    async fn read_found(
+        &self,
+        what: String,
+        found: impl Future<Output = Result<Object, kiln_client::Error>>,
+        content: Content,
+        range: Range<u64>,
+    ) {
+        let from_s = now_s();
+        let bytes = async { Ok(self.client.store().read(&found.await?, range.clone()).await?) };
+        let bytes: Result<_, kiln_client::Error> = bytes.await;
+        let answer = bytes.map(|bytes| blake3::hash(&bytes).to_string()).map_err(Problem::from);
+        self.recorder.note(from_s, Event::Read { what, content, range, answer });
+    }
+}
+
+fn ended(joined: &Joined) -> Ended {
+    let outcome = match joined.value::<Report>() {
+        Ok(Report { outputs, bundle, complaints }) => {
+            let made = |output: kiln_audit_plan::Output<Blob>| Made {
+                path: output.path,
+                signs: output.signs,
+                nonce: output.made.content.seed,
+                handle: output.made.blob.handle().to_string(),
+            };
+            let bundle = bundle.map(|tree| tree.handle().to_string());
+            Outcome::Succeeded {
+                outputs: outputs.into_iter().map(made).collect(),
+                bundle,
+                complaints,
+            }
+        }
+        Err(kiln_client::Error::Cancelled) => Outcome::Cancelled,
+        Err(error) => Outcome::Failed(error.to_string()),
+    };
+    let published = joined.published.iter().map(|(name, it)| (name.clone(), it.handle.to_string()));
+    Ended { outcome, published: published.collect(), reused: joined.counts.reused }
+}

@@ -1,0 +1,216 @@
+//! The mixed load: what each of several users does, over and over.
+
+use std::{sync::Arc, time::Duration};
+
+use kiln_audit_plan::{Content, Known, Plan, Swarm, Work};
+use kiln_client::{Blob, Job};
+use kiln_types::TaskId;
+use parking_lot::Mutex;
+use rand::{Rng, rngs::StdRng, seq::IndexedRandom};
+use tokio::{
+    sync::watch,
+    time::{sleep, timeout},
+};
+
+use super::Caller;
+use crate::record::now_s;
+
+/// Around the limit for riding in the log, within one chunk, and over several.
+const OUTPUT_BYTES: [u64; 6] = [16, 900, 4_096, 4_097, 12_000, 90_000];
+/// The cached tasks that users want change this often, so that some are shared while in flight.
+const CACHE_TURN_S: f64 = 1.5;
+const RECENT_JOBS: usize = 12;
+const FLOOD_GAP: Duration = Duration::from_secs(15);
+/// A result can name only so many outputs.
+const MAX_FLOOD: u32 = 300;
+
+#[derive(Clone, Copy)]
+pub enum Habit {
+    /// Short jobs of every sort.
+    Everyday,
+    /// Jobs that are long enough for every fault to interrupt some.
+    Patient,
+    /// Now and then wants every slot twice over, so that others must preempt it.
+    Greedy { slots: u32 },
+    /// Joins and reads what others have joined, mostly the newest.
+    Reader,
+}
+
+pub struct User {
+    pub caller: Caller,
+    pub name: String,
+    pub rng: StdRng,
+    pub stopping: watch::Receiver<bool>,
+    pub joined: Arc<Mutex<Vec<TaskId>>>,
+}
+
+impl User {
+    pub async fn live(mut self, habit: Habit) {
+        while !*self.stopping.borrow() {
+            self.act(habit).await;
+        }
+    }
+
+    async fn act(&mut self, habit: Habit) {
+        match habit {
+            Habit::Everyday => match self.rng.random_range(0..10) {
+                0 => self.cancel_swarm().await,
+                1 => self.cancel_tree().await,
+                2 => self.large_result().await,
+                3 => self.upload().await,
+                4 => {
+                    let plan = Plan { depth: 1, stragglers: 12, witness: true, ..Plan::default() };
+                    self.run(&plan, &self.caller.input.clone(), false).await;
+                }
+                _ => {
+                    let (plan, input) = (self.tree(), self.caller.input.clone());
+                    self.run(&plan, &input, false).await;
+                }
+            },
+            Habit::Patient => self.long_job().await,
+            Habit::Greedy { slots } => {
+                let plan = Plan {
+                    depth: 1,
+                    width: (2 * slots).min(MAX_FLOOD),
+                    leaf_ms: 900,
+                    ..Plan::default()
+                };
+                self.run(&plan, &self.caller.input.clone(), true).await;
+                let _ = timeout(FLOOD_GAP, self.stopping.wait_for(|&stopping| stopping)).await;
+            }
+            Habit::Reader => self.reread().await,
+        }
+    }
+
+    fn tree(&mut self) -> Plan {
+        let (rng, turn) = (&mut self.rng, (now_s() / CACHE_TURN_S) as u64);
+        let work = pick(rng, &[Work::Sleep, Work::Sleep, Work::Timer, Work::Read, Work::Spin]);
+        let longest_ms = if work == Work::Spin { 30 } else { 1_200 };
+        let depth = pick(rng, &[1, 1, 1, 2]);
+        Plan {
+            depth,
+            width: rng.random_range(1..=4 / depth),
+            work,
+            leaf_ms: rng.random_range(0..longest_ms),
+            parent_ms: rng.random_range(0..longest_ms),
+            output_bytes: pick(rng, &OUTPUT_BYTES),
+            rivals: rng.random_ratio(1, depth + 1),
+            witness: rng.random(),
+            cached: vec![turn, turn.saturating_sub(rng.random_range(1..20))],
+            quiet_leaves: rng.random(),
+            ..Plan::default()
+        }
+    }
+
+    async fn long_job(&mut self) {
+        let plan = Plan {
+            depth: 1,
+            width: 4,
+            work: pick(&mut self.rng, &[Work::Sleep, Work::Timer]),
+            leaf_ms: self.rng.random_range(3_000..7_000),
+            parent_ms: self.rng.random_range(0..5_000),
+            rivals: true,
+            ..self.tree()
+        };
+        self.run(&plan, &self.caller.input.clone(), false).await;
+    }
+
+    async fn large_result(&mut self) {
+        let plan = Plan {
+            output_bytes: self.rng.random_range(200_000..3_000_000),
+            quiet_leaves: self.rng.random(),
+            ..Plan::default()
+        };
+        self.run(&plan, &self.caller.input.clone(), false).await;
+    }
+
+    /// Once the input is unpinned, only its job keeps it from being collected.
+    async fn upload(&mut self) {
+        let len_bytes = self.rng.random_range(1..1_000_000);
+        let Some(input) = self.caller.put(Content { seed: rand::random(), len_bytes }).await else {
+            return sleep(Duration::from_millis(200)).await;
+        };
+        self.caller.read_by_handle(&input).await;
+        let plan = Plan { work: Work::Read, ..self.tree() };
+        let job = self.caller.steps(&plan, &input);
+        // Some uploads are never used, so that the collector has work.
+        let top = match self.rng.random() {
+            true => Some(self.submit(job, false).await),
+            false => None,
+        };
+        let _ = self.caller.client.store().unpin(input.blob.handle()).await;
+        if let Some(top) = top {
+            self.join(top).await;
+        }
+    }
+
+    async fn cancel_tree(&mut self) {
+        let plan = self.tree();
+        let job = self.caller.steps(&plan, &self.caller.input);
+        self.cancel_soon(job).await;
+    }
+
+    async fn cancel_swarm(&mut self) {
+        let job = self.caller.swarm(&Swarm {
+            parents: 2,
+            burst: 4,
+            pause_ms: 40,
+            leaf_ms: 50,
+            endless: vec![Work::Sleep, Work::Timer, Work::Read],
+            cancel_after_ms: Some(self.rng.random_range(300..1_500)),
+        });
+        self.cancel_soon(job).await;
+    }
+
+    async fn cancel_soon(&mut self, job: Job) {
+        let top = self.submit(job, false).await;
+        sleep(Duration::from_millis(self.rng.random_range(0..2_000))).await;
+        self.caller.cancel(top).await;
+        self.join(top).await;
+    }
+
+    async fn run(&mut self, plan: &Plan, input: &Known<Blob>, floods: bool) {
+        let top = self.submit(self.caller.steps(plan, input), floods).await;
+        self.join(top).await;
+    }
+
+    async fn submit(&mut self, job: Job, floods: bool) -> TaskId {
+        let job = Job { user: Some(self.name.clone()), ..job };
+        self.caller.submit(&job, floods).await
+    }
+
+    async fn join(&mut self, top: TaskId) {
+        let report = self.caller.join(top).await;
+        self.joined.lock().push(top);
+        if let Some(report) = report {
+            let made = &report.outputs[0].made;
+            self.caller.read(made, 0..made.content.len_bytes).await;
+        }
+    }
+
+    async fn reread(&mut self) {
+        sleep(Duration::from_millis(60)).await;
+        if self.rng.random_ratio(1, 10)
+            && let Ok(caller) = self.caller.afresh().await
+        {
+            self.caller = caller;
+        }
+        let reach = pick(&mut self.rng, &[1, RECENT_JOBS, RECENT_JOBS, super::RETAINED_JOBS]);
+        let top = {
+            let joined = self.joined.lock();
+            joined[joined.len().saturating_sub(reach)..].choose(&mut self.rng).copied()
+        };
+        let Some(top) = top else { return };
+        let Some(report) = self.caller.join(top).await else { return };
+        let index = self.rng.random_range(0..report.outputs.len());
+        let made = &report.outputs[index].made;
+        let start = self.rng.random_range(0..=made.content.len_bytes);
+        self.caller.read(made, start..self.rng.random_range(start..=made.content.len_bytes)).await;
+        self.caller.read_bundled(&report, index).await;
+        self.caller.read_by_handle(&report.outputs[0].made).await;
+    }
+}
+
+fn pick<T: Copy>(rng: &mut StdRng, choices: &[T]) -> T {
+    choices[rng.random_range(0..choices.len())]
+}

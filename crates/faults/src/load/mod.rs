@@ -1,0 +1,128 @@
+//! Clients at work. It needs only a cluster's folder, so the cluster may be anywhere.
+
+mod caller;
+mod mixed;
+
+use std::{collections::BTreeMap, path::Path, sync::Arc, time::Duration};
+
+use anyhow::Result;
+pub use caller::Caller;
+use futures::{StreamExt, stream};
+use kiln_audit_plan::{Plan, mix};
+use kiln_client::Settings;
+use kiln_ledger::Health;
+use kiln_protocol::GetRoster;
+use kiln_types::ShardId;
+use mixed::{Habit, User};
+use rand::{SeedableRng, rngs::StdRng};
+use tokio::{
+    sync::watch,
+    task::JoinSet,
+    time::{sleep, timeout},
+};
+
+use crate::record::{Event, Recorder, now_s};
+
+/// Only the newest jobs are joined again, since a shard lets old ones expire.
+const RETAINED_JOBS: usize = 2_000;
+/// Far longer than any job takes. One that has not ended by then is lost.
+const FINISH_TIMEOUT: Duration = Duration::from_secs(40);
+const SWEEP_TIMEOUT: Duration = Duration::from_secs(150);
+const SWEEP_WIDTH: usize = 16;
+const WATCH_INTERVAL: Duration = Duration::from_millis(100);
+const USER_NAMES: [&str; 4] = ["ada", "grace", "linus", "margaret"];
+
+pub struct Load {
+    pub caller: Caller,
+    stopping: watch::Sender<bool>,
+    users: JoinSet<()>,
+    _watchers: JoinSet<()>,
+}
+
+impl Load {
+    /// Connects, and has every node load the guest.
+    pub async fn connect(folder: &Path, recorder: Recorder) -> Result<Self> {
+        let caller = Caller::connect(Settings::read(folder, None)?, recorder).await?;
+        let mut watchers = JoinSet::new();
+        for shard in ShardId::all(caller.client.leaders().shard_count()) {
+            watchers.spawn(watch_suspicions(caller.afresh().await?, shard));
+        }
+        let width = 2 * caller.client.status().await?.nodes.len().min(100) as u32;
+        let plan = Plan { depth: 1, width, leaf_ms: 100, ..Plan::default() };
+        caller.join(caller.submit(&caller.steps(&plan, &caller.input), false).await).await;
+        Ok(Self { caller, stopping: <_>::default(), users: JoinSet::new(), _watchers: watchers })
+    }
+
+    /// Starts the mixed load, with `everyday` users of short jobs and a few others in proportion.
+    pub async fn mix(&mut self, seed: u64, everyday: usize, floods: bool) -> Result<()> {
+        let slots = self.caller.client.status().await?.nodes.iter().map(|node| node.slots).sum();
+        let habits = [
+            vec![Habit::Everyday; everyday],
+            vec![Habit::Patient; everyday.div_ceil(4)],
+            vec![Habit::Reader; everyday.div_ceil(3)],
+            vec![Habit::Greedy { slots }; floods.into()],
+        ];
+        let joined = Arc::default();
+        for (index, habit) in habits.concat().into_iter().enumerate() {
+            let name = match habit {
+                Habit::Greedy { .. } => "greedy",
+                _ => USER_NAMES[index % USER_NAMES.len()],
+            };
+            let (caller, stopping) = (self.caller.afresh().await?, self.stopping.subscribe());
+            let rng = StdRng::seed_from_u64(mix(seed, index as u64));
+            let user =
+                User { caller, name: name.into(), rng, stopping, joined: Arc::clone(&joined) };
+            self.users.spawn(user.live(habit));
+        }
+        Ok(())
+    }
+
+    /// No user begins another job.
+    pub fn wind_down(&self) {
+        self.stopping.send_replace(true);
+    }
+
+    /// Call it once the cluster is well. Lets the jobs end, then joins and reads everything again.
+    pub async fn finish(mut self) -> Result<()> {
+        self.wind_down();
+        self.caller.recorder.note(now_s(), Event::Settled);
+        let users = async { while self.users.join_next().await.is_some() {} };
+        let _ = timeout(FINISH_TIMEOUT, users).await;
+        self.users.abort_all();
+        timeout(SWEEP_TIMEOUT, self.sweep()).await.unwrap_or_else(|_| {
+            anyhow::bail!("the results could not all be read in {SWEEP_TIMEOUT:?}")
+        })
+    }
+
+    /// Joins the jobs that were accepted, and reads their results.
+    pub async fn sweep(&self) -> Result<()> {
+        let (caller, accepted) =
+            (&self.caller.afresh().await?, self.caller.accepted.lock().clone());
+        let newest = stream::iter(accepted.into_iter().rev().take(RETAINED_JOBS));
+        let visit = |top| async move {
+            if let Ok(Some(report)) = timeout(FINISH_TIMEOUT, caller.join(top)).await {
+                caller.read_all(&report).await;
+            }
+        };
+        newest.for_each_concurrent(SWEEP_WIDTH, visit).await;
+        Ok(())
+    }
+}
+
+/// Records each time that a shard gives up on a node, which is when its attempts become zombies.
+async fn watch_suspicions(caller: Caller, shard: ShardId) {
+    let mut last_up_s = BTreeMap::new();
+    loop {
+        let asked_s = now_s();
+        let view = caller.client.leaders().call(&GetRoster { shard }).await;
+        for seen in view.into_iter().flat_map(|view| view.nodes) {
+            let node = seen.info.name;
+            if seen.health == Health::Up {
+                last_up_s.insert(node, asked_s);
+            } else if let Some(up_s) = last_up_s.remove(&node) {
+                caller.recorder.note(up_s, Event::Suspected { shard: shard.0, node });
+            }
+        }
+        sleep(WATCH_INTERVAL).await;
+    }
+}

@@ -1,0 +1,204 @@
+//! The record: what clients sent and got back, and the faults, as one line of JSON each.
+
+use std::{
+    collections::BTreeMap, fs::File, io::Write, ops::Range, path::Path, sync::Arc, time::SystemTime,
+};
+
+use anyhow::{Context, Result};
+use kiln_audit_plan::{Complaint, Content, Signs};
+use rustix::time::{ClockId, clock_gettime};
+use serde::{Deserialize, Serialize};
+
+pub const FILE: &str = "record.jsonl";
+
+/// Seconds on the machine's boot clock, which the nodes' traces also use.
+pub fn now_s() -> f64 {
+    let now = clock_gettime(ClockId::Boottime);
+    now.tv_sec as f64 + now.tv_nsec as f64 / 1e9
+}
+
+/// Something that took from `from_s` until `until_s`: for a call, from sending to the answer.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Line {
+    pub from_s: f64,
+    pub until_s: f64,
+    #[serde(flatten)]
+    pub event: Event,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(tag = "event", rename_all = "snake_case")]
+pub enum Event {
+    /// The first line. `unix_s` is the wall clock at `until_s`.
+    Began {
+        unix_s: f64,
+        shards: u16,
+    },
+    /// `floods` marks a job that is meant to want more slots than there are.
+    Submit {
+        job: String,
+        floods: bool,
+        answer: Answer<()>,
+    },
+    Join {
+        task: String,
+        answer: Answer<Ended>,
+    },
+    Cancel {
+        task: String,
+        answer: Answer<()>,
+    },
+    Put {
+        answer: Answer<String>,
+    },
+    /// A read of an object that a join or a put had confirmed. The answer is the bytes' digest.
+    Read {
+        what: String,
+        content: Content,
+        range: Range<u64>,
+        answer: Answer<String>,
+    },
+    /// A shard called the node up after `from_s`, and lost before `until_s`.
+    Suspected {
+        shard: u16,
+        node: String,
+    },
+    Fault(Fault),
+    /// A node's process ended, and not at the harness's hand.
+    Died {
+        node: String,
+        status: String,
+    },
+    /// This machine took that long to wake a task, or to sync a byte. It explains a missed deadline,
+    /// and never excuses one.
+    Stalled {
+        on_disk: bool,
+    },
+    /// Every fault is over and the cluster says that it is well. Nothing may fail after this.
+    Settled,
+}
+
+pub type Answer<T> = Result<T, Problem>;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Problem {
+    pub code: String,
+    pub message: String,
+}
+
+impl From<kiln_client::Error> for Problem {
+    fn from(error: kiln_client::Error) -> Self {
+        Self { code: error.code().into(), message: error.to_string() }
+    }
+}
+
+impl Problem {
+    /// Whether the cluster only said that it could not answer now.
+    pub fn is_outage(&self) -> bool {
+        ["no_quorum", "unreachable", "store_unavailable"].contains(&self.code.as_str())
+    }
+}
+
+/// What a join gave.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Ended {
+    pub outcome: Outcome,
+    /// Each name's handle.
+    pub published: BTreeMap<String, String>,
+    pub reused: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Outcome {
+    Succeeded { outputs: Vec<Made>, bundle: Option<String>, complaints: Vec<Complaint> },
+    Failed(String),
+    Cancelled,
+}
+
+/// One task's output, as its job's result reports it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Made {
+    pub path: String,
+    pub nonce: u64,
+    pub signs: Signs,
+    pub handle: String,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Fault {
+    pub kind: Kind,
+    /// The nodes that it stops, damages, or may keep from a shard's leader.
+    pub nodes: Vec<String>,
+    /// Whether it was seen to take effect: bytes held back, flipped or deleted, a process stopped.
+    pub bit: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Kind {
+    Kill,
+    KillAll,
+    Pause,
+    /// Cut off from all the other nodes, both ways.
+    Isolate,
+    /// The same for a shard's leader, which clients still reach.
+    IsolateLeader,
+    /// Nothing that it sends arrives.
+    Mute,
+    /// Nothing that is sent to it arrives.
+    Deafen,
+    /// It reaches all but one shard's replicas.
+    CutFromLedger,
+    /// The cluster in two halves.
+    Split,
+    Wipe,
+    RollBack,
+    CorruptStore,
+    CorruptLedger,
+    Fill,
+}
+
+impl Kind {
+    pub fn kills(self) -> bool {
+        matches!(
+            self,
+            Self::Kill | Self::KillAll | Self::Wipe | Self::RollBack | Self::CorruptLedger
+        )
+    }
+
+    /// Whether the node may have lost what it had confirmed.
+    pub fn destroys(self) -> bool {
+        matches!(self, Self::Wipe | Self::RollBack | Self::CorruptStore | Self::CorruptLedger)
+    }
+
+    /// Whether the node stops answering, and nobody is told.
+    pub fn silences(self) -> bool {
+        matches!(
+            self,
+            Self::Pause | Self::Isolate | Self::IsolateLeader | Self::Mute | Self::Deafen
+        )
+    }
+}
+
+#[derive(Clone)]
+pub struct Recorder(Arc<File>);
+
+impl Recorder {
+    pub fn create(dir: &Path, shards: u16) -> Result<Self> {
+        std::fs::create_dir_all(dir)?;
+        let file = File::options().create_new(true).append(true).open(dir.join(FILE));
+        let file = file.with_context(|| format!("cannot start a record in {}", dir.display()))?;
+        let recorder = Self(Arc::new(file));
+        let unix_s = SystemTime::UNIX_EPOCH.elapsed()?.as_secs_f64();
+        recorder.note(now_s(), Event::Began { unix_s, shards });
+        Ok(recorder)
+    }
+
+    /// Records something that began at `from_s`, and is over now.
+    pub fn note(&self, from_s: f64, event: Event) {
+        let line = serde_json::to_string(&Line { from_s, until_s: now_s(), event });
+        let line = line.expect("events are plain data") + "\n";
+        (&*self.0).write_all(line.as_bytes()).expect("a run without its record proves nothing");
+    }
+}

@@ -1,0 +1,110 @@
+//! Stores that are lost, corrupt or full.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use kiln_audit_plan::{Plan, Work};
+use tokio::time::sleep;
+
+use super::{Scenario, one_shard};
+use crate::{
+    cluster::name,
+    record::Kind,
+    trial::{Trial, until},
+};
+
+/// Two scrubs, and the time for their news to reach the catalog. Nothing says when one has ended.
+const SCRUB_TIME: Duration = Duration::from_secs(5);
+
+pub fn all() -> Vec<Scenario> {
+    let in_turn = |name, kind| {
+        let script = async move |trial: &mut Trial| damage_each_in_turn(trial, kind).await;
+        Scenario::new(name, one_shard(), script).needs(&["reads"])
+    };
+    let mut no_repair = one_shard();
+    no_repair
+        .settings
+        .extend(["store.repair_delay_ms=600000", "store.patience_ms=10000"].map(String::from));
+    vec![
+        in_turn("corrupt_copies_are_repaired", Kind::CorruptStore),
+        in_turn("lost_copies_are_made_again", Kind::Wipe),
+        Scenario::new(
+            "a_joined_result_outlives_the_node_that_made_it",
+            no_repair.clone(),
+            wipe_maker,
+        )
+        .needs(&["reads while a node was dead"]),
+        Scenario::new("a_corrupt_chunk_is_fetched_elsewhere", no_repair.clone(), corrupt_maker)
+            .needs(&["reads"]),
+        Scenario::new("a_full_disk_never_counts_as_a_copy", no_repair, full_disks)
+            .needs(&["reads while a node was dead"]),
+    ]
+}
+
+/// Results of every size, both published and not, all made on one node.
+async fn make_results(trial: &Trial, node: usize) -> Result<()> {
+    let plan = |output_bytes| Plan {
+        depth: 1,
+        width: 1,
+        output_bytes,
+        cached: vec![rand::random(), rand::random()],
+        label: Some(name(node)),
+        ..Plan::default()
+    };
+    trial.join_all(&trial.submit_each(&[100, 5_000, 200_000, 1_500_000].map(plan), 2).await).await
+}
+
+/// By the end every copy has been destroyed once, so only repair can have kept anything.
+async fn damage_each_in_turn(trial: &mut Trial, kind: Kind) -> Result<()> {
+    let (cluster, store) = (&trial.cluster, trial.load.caller.client.store());
+    for node in 0..cluster.len() {
+        make_results(trial, node).await?;
+    }
+    for node in 0..cluster.len() {
+        cluster.heal(cluster.inflict(kind, node).await?).await?;
+        let wait = if kind == Kind::CorruptStore { SCRUB_TIME } else { Duration::ZERO };
+        tokio::join!(trial.load.sweep(), sleep(wait)).0?;
+        cluster.until_well().await?;
+        until("repair", async || Ok((store.count_short_packs().await? == 0).then_some(()))).await?;
+    }
+    Ok(())
+}
+
+async fn wipe_maker(trial: &mut Trial) -> Result<()> {
+    make_results(trial, 3).await?;
+    let wiped = trial.cluster.inflict(Kind::Wipe, 3).await?;
+    let swept = trial.load.sweep().await;
+    trial.cluster.heal(wiped).await?;
+    swept.and(trial.cluster.until_well().await)
+}
+
+/// A guest on each node reads the result, the node with the corrupt copy first.
+async fn corrupt_maker(trial: &mut Trial) -> Result<()> {
+    let (caller, on) =
+        (&trial.load.caller, |node| Plan { label: Some(name(node)), ..Plan::default() });
+    let made = trial.submit_each(&[Plan { output_bytes: 2_000_000, ..on(3) }], 1).await;
+    let report = caller.join(made[0]).await.context("the job failed")?;
+    trial.cluster.heal(trial.cluster.inflict(Kind::CorruptStore, 3).await?).await?;
+    for node in [3, 4, 0, 1, 2] {
+        let plan = Plan { work: Work::Read, leaf_ms: 200, ..on(node) };
+        let top = caller.submit(&caller.steps(&plan, &report.outputs[0].made), false).await;
+        trial.join_all(&[top]).await?;
+    }
+    Ok(())
+}
+
+/// Two of the maker's four peers can write nothing.
+async fn full_disks(trial: &mut Trial) -> Result<()> {
+    let cluster = &trial.cluster;
+    let full = [cluster.inflict(Kind::Fill, 2).await?, cluster.inflict(Kind::Fill, 4).await?];
+    make_results(trial, 3).await?;
+    let wiped = cluster.inflict(Kind::Wipe, 3).await?;
+    for fault in full {
+        cluster.heal(fault).await?;
+    }
+    // What the full nodes kept only in memory must not count either.
+    cluster.heal(cluster.inflict(Kind::Kill, 4).await?).await?;
+    let swept = trial.load.sweep().await;
+    cluster.heal(wiped).await?;
+    swept.and(cluster.until_well().await)
+}

@@ -1,0 +1,201 @@
+//! Directed tests. Each sets up one situation, and then all the checkers read what happened.
+
+mod cancel;
+mod crashes;
+mod disks;
+mod ledger;
+mod zombies;
+
+use std::{
+    fs,
+    path::Path,
+    process::Command,
+    sync::atomic::{AtomicUsize, Ordering},
+    thread,
+};
+
+use anyhow::{Result, ensure};
+use futures::future::LocalBoxFuture;
+use kiln_audit_plan::Plan;
+use kiln_types::TaskId;
+use parking_lot::Mutex;
+
+use crate::{
+    check::Verdict,
+    cluster::{Kiln, Shape, name},
+    history::History,
+    record::now_s,
+    traces::Attempt,
+    trial::{Trial, cores},
+};
+
+/// The label of the two nodes that a scenario's jobs are steered to: its victim, and a spare.
+const PAIR: &str = "pair";
+/// The shards are founded on the first six nodes, so these hold no replica.
+const WORKERS: [usize; 2] = [6, 7];
+/// Shard 0's first leader, and a spare.
+const LEADER_AND_WORKER: [usize; 2] = [0, 7];
+/// Most of a scenario's time is spent waiting, but each needs a core at once when a deadline runs.
+const CORES_PER_SCENARIO: usize = 4;
+const JUMPING_CLOCK: &str = include_str!("../../jumping_clock.c");
+
+type Script = Box<dyn for<'a> Fn(&'a mut Trial) -> LocalBoxFuture<'a, Result<()>> + Sync>;
+
+pub struct Scenario {
+    /// Says what must hold.
+    pub name: &'static str,
+    shape: Shape,
+    script: Script,
+    /// What the checkers must have seen at least one of, or the scenario has missed its point.
+    needs: &'static [&'static str],
+    /// Whether it needs the whole machine.
+    alone: bool,
+    clocks_jump: bool,
+}
+
+impl Scenario {
+    fn new(
+        name: &'static str,
+        shape: Shape,
+        script: impl AsyncFn(&mut Trial) -> Result<()> + Copy + Sync + 'static,
+    ) -> Self {
+        let script: Script = Box::new(move |trial| Box::pin(async move { script(trial).await }));
+        Self { name, shape, script, needs: &[], alone: false, clocks_jump: false }
+    }
+
+    fn needs(self, needs: &'static [&'static str]) -> Self {
+        Self { needs, ..self }
+    }
+
+    /// On a runtime of its own, so that no other scenario can hold up its proxies.
+    pub fn run(&self, kiln: &Kiln, dir: &Path) -> Result<Verdict> {
+        let kiln = if self.clocks_jump { &with_jumping_clock(kiln, dir)? } else { kiln };
+        let mut runtime = tokio::runtime::Builder::new_multi_thread();
+        runtime.worker_threads(cores().min(8)).enable_all().build()?.block_on(async {
+            let mut trial = Trial::start(kiln, dir, &self.shape, 0).await?;
+            let outcome = (self.script)(&mut trial).await;
+            let (history, mut verdict) = trial.judge(outcome).await?;
+            self.needs.iter().for_each(|what| verdict.require(what, 1));
+            ensure!(
+                history.faults.iter().all(|(_, it)| it.bit),
+                "a fault had no effect\n{verdict}"
+            );
+            Ok(verdict)
+        })
+    }
+}
+
+/// The longest are first.
+pub fn all() -> Vec<Scenario> {
+    [ledger::all, zombies::all, disks::all, cancel::all, crashes::all]
+        .iter()
+        .flat_map(|all| all())
+        .collect()
+}
+
+pub fn run_all(kiln: &Kiln, dir: &Path, filter: &str) -> Result<()> {
+    let chosen = all().into_iter().filter(|scenario| scenario.name.contains(filter));
+    let (alone, together): (Vec<_>, Vec<_>) = chosen.partition(|scenario| scenario.alone);
+    let (count, failed) = (alone.len() + together.len(), Mutex::new(Vec::new()));
+    ensure!(count > 0, "no scenario's name contains `{filter}`");
+    let run = |scenario: &Scenario| {
+        let (from_s, name) = (now_s(), scenario.name);
+        let (passed, detail) = match scenario.run(kiln, &dir.join(name)) {
+            Ok(verdict) => (verdict.violations.is_empty(), verdict.to_string()),
+            Err(error) => (false, format!("{error:#}\n")),
+        };
+        let shown = detail.lines().filter(|line| !passed || count == 1 || line.contains("worst"));
+        let shown: String = shown.map(|line| format!("{line}\n")).collect();
+        let word = if passed { "ok" } else { "FAILED" };
+        print!("{word:6} {name} ({:.0} s)\n{shown}", now_s() - from_s);
+        failed.lock().extend((!passed).then_some(name));
+    };
+    alone.iter().for_each(run);
+    side_by_side(&together, run);
+    let failed = failed.into_inner();
+    ensure!(
+        failed.is_empty(),
+        "{} of {count} scenarios failed: {}",
+        failed.len(),
+        failed.join(", ")
+    );
+    println!("all {count} scenarios passed");
+    Ok(())
+}
+
+/// Runs as many at once as the machine has cores for.
+pub fn side_by_side<T: Sync>(items: &[T], run: impl Fn(&T) + Sync) {
+    let next = AtomicUsize::new(0);
+    thread::scope(|scope| {
+        for _ in 0..cores().div_ceil(CORES_PER_SCENARIO) {
+            scope.spawn(|| {
+                while let Some(item) = items.get(next.fetch_add(1, Ordering::Relaxed)) {
+                    run(item);
+                }
+            });
+        }
+    });
+}
+
+fn with_jumping_clock(kiln: &Kiln, dir: &Path) -> Result<Kiln> {
+    let (source, library) = (dir.join("clock.c"), dir.join("clock.so"));
+    fs::create_dir_all(dir)?;
+    fs::write(&source, JUMPING_CLOCK)?;
+    let built =
+        Command::new("cc").args(["-shared", "-fPIC", "-o"]).args([&library, &source]).status()?;
+    ensure!(built.success(), "cc cannot build {}", source.display());
+    let mut kiln = kiln.clone();
+    kiln.environment.push(("LD_PRELOAD".into(), library.display().to_string()));
+    Ok(kiln)
+}
+
+/// Eight nodes and two shards, with the label [`PAIR`] on `pair`.
+fn with_pair(pair: [usize; 2]) -> Shape {
+    let label = |node| format!(r#"{0}:labels=["{0}", "{PAIR}"]"#, name(node));
+    Shape { nodes: 8, shards: 2, slots: 48, settings: pair.map(label).into() }
+}
+
+/// Five nodes, and one shard on the first three.
+fn one_shard() -> Shape {
+    Shape { nodes: 5, shards: 1, slots: 16, settings: Vec::new() }
+}
+
+fn on_pair(plan: Plan) -> Plan {
+    Plan { label: Some(PAIR.into()), ..plan }
+}
+
+/// The attempts that have started and not stopped.
+fn running<'a>(history: &'a History, entrypoint: &'a str) -> impl Iterator<Item = &'a Attempt> {
+    history
+        .attempts
+        .iter()
+        .filter(move |it| it.entrypoint == entrypoint && history.end_s(it).is_infinite())
+}
+
+impl Trial {
+    /// Submits `count` jobs of each plan, spread evenly over the shards.
+    async fn submit_each(&self, plans: &[Plan], count: u16) -> Vec<TaskId> {
+        let caller = &self.load.caller;
+        let shards = caller.client.leaders().shard_count();
+        let submit = async |(plan, index): (&Plan, u16)| {
+            let mut jobs = std::iter::repeat_with(|| caller.steps(plan, &caller.input));
+            let job = jobs.find(|job| caller.client.id_of(job).shard(shards).0 == index % shards);
+            caller.submit(&job.expect("the keys are random, and endless"), false).await
+        };
+        let jobs = plans.iter().flat_map(|plan| (0..count).map(move |index| (plan, index)));
+        futures::future::join_all(jobs.map(submit)).await
+    }
+
+    /// Waits until a step on `node` has spawned its first child, and so is at work.
+    async fn until_working(&self, node: usize) -> Result<()> {
+        let is_there = |it: &Attempt| it.node == name(node) && !it.spawns.is_empty();
+        let found = |history: &History| running(history, "step").any(is_there).then_some(());
+        self.until("a step to run on the victim", found).await
+    }
+
+    async fn join_all(&self, tasks: &[TaskId]) -> Result<()> {
+        let joins =
+            futures::future::join_all(tasks.iter().map(|&task| self.load.caller.join(task)));
+        crate::trial::within_patience("the jobs to end", joins).await.map(drop)
+    }
+}

@@ -1,0 +1,141 @@
+//! A run of the mixed load, under faults that a seed chooses.
+//!
+//! The seed fixes the faults' order, targets and lengths, and each user's choices. It cannot fix how
+//! the processes interleave.
+
+use std::path::Path;
+
+use anyhow::Result;
+use rand::{Rng, SeedableRng, rngs::StdRng, seq::SliceRandom};
+
+use crate::{
+    check::{self, Least, Verdict},
+    cluster::{Cluster, Kiln, Shape},
+    record::{Kind, now_s},
+    trial::{Trial, cores, sleep_until},
+};
+
+/// Dealt like cards, so that a run has every kind before it has any twice.
+const KINDS: [Kind; 14] = [
+    Kind::Kill,
+    Kind::KillAll,
+    Kind::Pause,
+    Kind::Isolate,
+    Kind::IsolateLeader,
+    Kind::Mute,
+    Kind::Deafen,
+    Kind::CutFromLedger,
+    Kind::Split,
+    Kind::Wipe,
+    Kind::RollBack,
+    Kind::CorruptStore,
+    Kind::CorruptLedger,
+    Kind::Fill,
+];
+/// What may strike a second node while another fault is in force.
+const COMPANIONS: [Kind; 5] = [Kind::Kill, Kind::Pause, Kind::Isolate, Kind::Mute, Kind::Deafen];
+/// Shorter than a permit, around the time to suspicion, and longer than a lease.
+const SILENCES_S: [f64; 6] = [0.7, 2.0, 3.5, 5.5, 5.5, 10.5];
+const WARM_UP_S: f64 = 2.0;
+
+#[derive(Debug, PartialEq)]
+struct Step {
+    kind: Kind,
+    node: usize,
+    hold_s: f64,
+    companion: Option<(Kind, usize)>,
+    calm_s: f64,
+}
+
+pub async fn run(
+    kiln: &Kiln,
+    dir: &Path,
+    shape: &Shape,
+    seed: u64,
+    duration_s: f64,
+) -> Result<Verdict> {
+    let (victim, steps) = schedule(seed, shape.nodes, duration_s);
+    let mut trial = Trial::start(kiln, dir, shape, seed).await?;
+    trial.load.mix(seed, (cores() / 3).clamp(3, 12), true).await?;
+    let outcome = async {
+        sleep_until(now_s() + WARM_UP_S / 2.0).await;
+        trial.cluster.back_up(victim)?;
+        sleep_until(now_s() + WARM_UP_S / 2.0).await;
+        for step in &steps {
+            take(&trial.cluster, step, shape.shards).await?;
+        }
+        trial.load.wind_down();
+        trial.cluster.until_well().await
+    };
+    let outcome = outcome.await;
+    let (history, mut verdict) = trial.judge(outcome).await?;
+    // A cut may have nothing to hold back, if it strikes while the cluster is down.
+    let faults = (steps.len() * 3).div_ceil(4).max(3);
+    let least = Least { duration_s, faults, kinds_of_fault: faults.min(KINDS.len() - 1) };
+    check::enough(&history, &least, &mut verdict);
+    Ok(verdict)
+}
+
+/// Only one node, the victim, ever has its disk damaged. So no fault destroys a second copy, or a
+/// second replica of a shard, however slow repair is.
+fn schedule(seed: u64, node_count: usize, duration_s: f64) -> (usize, Vec<Step>) {
+    let mut rng = StdRng::seed_from_u64(seed);
+    // Shard 0 is founded on the first three.
+    let victim = rng.random_range(0..3);
+    let (mut steps, mut deck, mut at_s) = (Vec::new(), Vec::new(), WARM_UP_S);
+    while at_s < duration_s {
+        if deck.is_empty() {
+            deck = KINDS.into();
+            deck.shuffle(&mut rng);
+        }
+        let kind = deck.swap_remove(0);
+        let node = if kind.destroys() { victim } else { rng.random_range(0..node_count) };
+        let hold_s = match kind.silences() || kind == Kind::CutFromLedger {
+            true => SILENCES_S[rng.random_range(0..SILENCES_S.len())],
+            false => rng.random_range(0.1..3.0),
+        };
+        let other = (node + rng.random_range(1..node_count)) % node_count;
+        let companion = (COMPANIONS[rng.random_range(0..COMPANIONS.len())], other);
+        let companion = Some(companion).filter(|_| rng.random_ratio(1, 4) && kind != Kind::KillAll);
+        let calm_s = if rng.random() { 0.2 } else { 2.2 };
+        at_s += hold_s + calm_s;
+        steps.push(Step { kind, node, hold_s, companion, calm_s });
+    }
+    (victim, steps)
+}
+
+async fn take(cluster: &Cluster, step: &Step, shards: u16) -> Result<()> {
+    cluster.revive_dead().await?;
+    let node = match step.kind {
+        Kind::IsolateLeader => cluster.leader(step.node as u16 % shards).await?,
+        _ => step.node,
+    };
+    let mut faults = vec![cluster.inflict(step.kind, node).await?];
+    let from_s = faults[0].from_s;
+    if let Some((kind, other)) = step.companion.filter(|&(_, other)| other != node) {
+        sleep_until(from_s + step.hold_s / 3.0).await;
+        faults.push(cluster.inflict(kind, other).await?);
+    }
+    sleep_until(from_s + step.hold_s).await;
+    for fault in faults {
+        cluster.heal(fault).await?;
+    }
+    sleep_until(now_s() + step.calm_s).await;
+    if step.kind == Kind::RollBack {
+        cluster.back_up(node)?;
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_seed_fixes_the_faults_and_only_one_disk_is_damaged() {
+        let (victim, steps) = schedule(7, 7, 600.0);
+        assert_eq!(steps, schedule(7, 7, 600.0).1);
+        assert!(KINDS.iter().all(|kind| steps.iter().any(|step| step.kind == *kind)));
+        assert!(steps.iter().all(|step| !step.kind.destroys() || step.node == victim));
+    }
+}

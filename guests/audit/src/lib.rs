@@ -1,0 +1,44 @@
+//! The fault harness's tasks. Every attempt's output differs, so a result says which attempt made it.
+
+mod step;
+mod swarm;
+
+use std::time::Duration;
+
+use kiln::{Blob, Result, time};
+use kiln_audit_plan::{Known, Work, mix};
+
+const READ_BYTES: u64 = 64 * 1024;
+
+/// A number that no other attempt has. A guest has no randomness, but its clocks jitter.
+fn nonce(salt: &str) -> u64 {
+    let salt = salt.bytes().fold(0, |sum, byte| mix(sum, byte.into()));
+    let clocks = (0..32).flat_map(|_| [time::monotonic(), time::processor()]);
+    clocks.fold(salt, |sum, reading| mix(sum, reading.as_nanos() as u64))
+}
+
+/// Whether a piece of `known`, chosen by `choice`, reads as it should.
+async fn reads_true(known: &Known<Blob>, choice: u64) -> Result<bool> {
+    let len_bytes = known.content.len_bytes;
+    let start = choice % (len_bytes.saturating_sub(READ_BYTES) + 1);
+    let range = start..len_bytes.min(start + READ_BYTES);
+    Ok(known.blob.read(range.clone()).await? == known.content.slice(range))
+}
+
+/// Passes `ms` of time. Says whether all that it read was true.
+async fn work(work: Work, ms: u64, input: &Known<Blob>) -> Result<bool> {
+    let duration = Duration::from_millis(ms);
+    let (end, mut all_true) = (time::monotonic() + duration, true);
+    match work {
+        Work::Sleep => time::sleep(duration),
+        Work::Timer => time::timer(duration).await,
+        Work::Spin => while time::monotonic() < end {},
+        Work::Read => {
+            while time::monotonic() < end {
+                all_true &= reads_true(input, nonce("")).await?;
+                time::sleep(Duration::from_millis(20));
+            }
+        }
+    }
+    Ok(all_true)
+}
