@@ -14,6 +14,9 @@ use crate::{Attempt, Runner, Shared};
 
 /// Acts wait in the link once this much is unsent.
 const MAX_BACKLOG_BYTES: usize = 8 << 20;
+/// A node that hears nothing falls silent after this many renewals. If it went on until it gave the
+/// session up, its leader would start to wait for it only then, and replace its attempts late.
+const MAX_UNANSWERED_RENEWALS: u32 = 2;
 
 /// Keeps a session open with whoever leads `shard`, for ever.
 pub(crate) async fn keep(shared: Arc<Shared>, shard: ShardId, runner: Arc<dyn Runner>) {
@@ -91,8 +94,9 @@ impl<'a> Open<'a> {
         let first_orders = std::mem::take(&mut self.first_orders);
         self.obey(first_orders, runner);
         let mut renewal = pin!(sleep(Duration::ZERO));
-        let mut heard = Instant::now();
+        let (mut heard, mut unanswered) = (Instant::now(), 0);
         loop {
+            let mut may_speak = unanswered < MAX_UNANSWERED_RENEWALS;
             tokio::select! {
                 biased;
                 () = &mut renewal => {
@@ -100,14 +104,17 @@ impl<'a> Open<'a> {
                         return Err(NetError::Silent);
                     }
                     renewal.as_mut().reset(self.renew());
+                    unanswered += 1;
                 }
                 orders = self.orders.recv() => {
-                    heard = Instant::now();
+                    (heard, unanswered, may_speak) = (Instant::now(), 0, true);
                     self.obey(orders.ok_or(NetError::Closed)?, runner);
                 }
                 () = news.notified() => {}
             }
-            self.send()?;
+            if may_speak {
+                self.send()?;
+            }
         }
     }
 

@@ -16,9 +16,10 @@ const STORE_STRIDE_BYTES: usize = 40_000;
 const LEDGER_STRIDE_BYTES: usize = 200_000;
 
 pub fn remove(dir: &Path) -> Result<()> {
-    Ok(if dir.exists() {
-        fs::remove_dir_all(dir)?
-    })
+    if dir.exists() {
+        fs::remove_dir_all(dir)?;
+    }
+    Ok(())
 }
 
 /// Copies a folder that is in use, as a backup would.
