@@ -8,7 +8,7 @@ use super::{LEADER_AND_WORKER, Scenario, WORKERS, on_pair, one_shard, running, w
 use crate::{
     cluster::name,
     history::History,
-    record::{Kind, now_s},
+    record::{Event, Kind, now_s},
     trial::{Trial, cores, sleep_until},
 };
 
@@ -119,7 +119,10 @@ async fn clocks_jump(trial: &mut Trial) -> Result<()> {
     trial.load.mix(0, 2, false).await?;
     sleep_until(now_s() + 4.0).await;
     let history = trial.history()?;
-    ensure!(history.attempts.iter().all(|it| it.number == 1), "a task restarted, with no fault");
+    let suspected = history.lines.iter().any(|line| matches!(line.event, Event::Suspected { .. }));
+    // Other tasks may have twins.
+    let restarted = history.attempts.iter().any(|it| it.entrypoint == "step" && it.number > 1);
+    ensure!(!suspected && !restarted, "a node was suspected or a task restarted, with no fault");
     let jumps = history.attempts.windows(2).filter(|it| it[0].unix_s - it[1].unix_s > 3_600.0);
     ensure!(jumps.count() > 0, "no wall clock jumped");
     let fault = trial.cluster.inflict(Kind::Kill, trial.cluster.leader(0).await?).await?;
