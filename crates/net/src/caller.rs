@@ -22,7 +22,8 @@ use crate::{
 };
 
 pub(crate) const TICK: Duration = Duration::from_millis(250);
-pub(crate) const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
+/// Long enough that one build's connections are still there for the next.
+pub(crate) const IDLE_TIMEOUT: Duration = Duration::from_secs(300);
 const PING_TICKS: u32 = 2;
 const SUSPECT_TICKS: u32 = 5;
 const DEAD_CONTROL_TICKS: u32 = 20;

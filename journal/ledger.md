@@ -1,0 +1,71 @@
+# The ledger
+
+**Problem.** A spawn, a result and a cancel race with each other, with restarts and with nodes that
+were wrongly given up for dead. Five promises must hold through all of it. Ray, which settles these
+between owners and workers, was seen to start a descendant after its cancel had returned (2 of 10
+runs), to run 156 of 300 children twice after a parent died, and to lose a finished result with its
+owner.
+
+**Choice.** One log for each job orders all three. The ledger is a pure function of that log, so it is
+tested with no network (`crates/ledger/src/tests`) and replayed in simulation. Before any code, three
+processes with real fsync gave 0.6 ms a write and 650,000 records/s on openraft, against 0.9 ms and
+90,000 on etcd. That is 2,000 times the studio's 83 tasks a second, so nothing here is designed around
+the log's throughput. Its latency does matter; see `box.md`.
+
+The options below were weighed by argument and by tests. Only the chosen ones were built.
+
+## Are assignments logged? Yes
+
+Without a log write, an attempt's number could be the leader's term and a counter, and a spawn would
+reach its node one commit sooner. But a new leader would not know what is running. It would have to
+hold back every waiting task until all nodes had reported, and "is this attempt live?" would be a
+question about the leader's memory rather than about the log.
+
+Most of the gain is there without that. A reign's proposals commit in order, so the leader proposes
+the assignment right behind the spawn, before either has committed (`expect_child`). If the spawn is
+refused, the assignment finds no task and does nothing.
+
+## A cancelled child that the replacement wants
+
+An old attempt cancels a child; its replacement spawns the same spec and must not see that cancel.
+
+| Option | Trouble |
+|---|---|
+| Bring the child back to life | An outcome would no longer be final. A sibling that was passed the child's handle may already have finished on seeing it cancelled, and the replacement would reattach to that sibling: the old cancel shows through it. |
+| **Give the new child another id** | The child's finished descendants are done again, unless they are cached. |
+
+A child's id is a hash of its parent's, its spec, and which occurrence of that spec it is. Each start
+lists the ids that earlier attempts cancelled, and the node skips those occurrences. The sibling's spec
+contains the new id, so it is a new task too. A *client's* cancel is not on that list, and sticks.
+
+With twins, two live attempts could disagree about a child. So only a task with no children gets a
+twin, and the first of the two to spawn fences the other.
+
+## More waiting parents than fit in memory
+
+A process runs out of mappings at about 9,350 suspended guests. Refusing new guests at a cap
+deadlocks, since they are the children that the parents wait for. So the longest waiter is *parked*:
+its guest is dropped, and the ledger queues it again when anything that it waits for ends. It then
+reattaches. Two details are needed for progress:
+
+- It says how many children it believes are open. If the ledger counts fewer, news was on its way,
+  and it is queued at once.
+- It cannot be evicted until its spawns are applied, or it might be evicted each time just before
+  hearing of its finished children.
+
+A job with over 2,000 waiting parents also switches to depth-first order, so that they stop growing.
+
+## Receipts that have gone stale
+
+A holder may restart between storing a result and the result's commit. The ledger could ask the
+attempt to store it again, but that is a second protocol for a window of milliseconds. It fences the
+attempt instead, and the task runs again.
+
+## Bounds
+
+A job may have 1,000,000 tasks and 1 GiB of arguments. Past that the *spawning* task fails, since a
+record of each refused child would itself grow without end. Finished jobs keep their trees until a
+shard has 200,000 such tasks, and their results for a day or until it has 200,000 such jobs.
+
+**Left.** A snapshot serialises the whole state on the control thread. That pause, not memory, is why
+retention is no larger, and retention is also how long results can be reused (`reuse.md`).

@@ -1,0 +1,53 @@
+# Reuse, fair share and stragglers
+
+Figures for all three are in `box.md`. The alternatives here were weighed by argument, not built.
+
+## Reuse
+
+**Problem.** Most builds repeat 90% of an earlier one. A hit must keep every promise, equal tasks that
+are wanted at once should run once, and cancelling one job must not touch another.
+
+| Where to look up | For | Against |
+|---|---|---|
+| On the node, as the attempt begins | No new path: it ends like any attempt | A hit waits its turn for a node, and costs an assignment |
+| **On the leader, before placement** | Hits take no slot. Lookups batch by shard. | One more place where a waiting task can be |
+
+| What the index holds | Against |
+|---|---|
+| Key → result, with claims for tasks under way | Every result is logged twice. Claims need releasing when a task fails, is cancelled or loses its leader. Entries outlive their bytes. |
+| **Key → the task that owns it** | A hit takes two calls, not one. A result can be reused only while its job's tree is retained. |
+
+The second has no insert and no release. A task claims its key when it is spawned. Whoever finds a key
+owned asks the owner's shard how far it has got: succeeded (take the result), under way (look again
+soon), or gone (take the key). Only accepted results can be found, because they are read from the
+ledger. Sharing is just waiting, so a cancel needs no special case.
+
+- Claims are answered before they are logged, and a shard that takes over 300 ms to answer is not
+  waited for. Either can only cause a miss.
+- A task does not wait for an owner that is still queued in a job 16 times the size of its own, or a
+  small job would wait behind a release after all.
+- Before a hit commits, the store checks that two live nodes hold its bytes, and holds them.
+
+**Left.** The window of reuse is 200,000 finished tasks a shard: about 80 minutes of the studio's load
+on two shards. That is too short for tomorrow's build to reuse today's.
+
+## Fair share
+
+Leaders swap their largest users' demand five times a second, and each works out the same max-min fair
+level. A job within its share is *entitled*: if no slot is free, its task goes to a node where a heavier
+job holds one, and that node suspends the heavier job's youngest task.
+
+A first idea was to rank a task by its job's size when it was assigned. That goes stale: a release's
+first thousand tasks are assigned while it still looks small, and could never be preempted. Standings
+are therefore sent again with every grant.
+
+## Stragglers
+
+The runtime is not told how long a task should take, and the longest compile takes 12 times the median.
+The usual rule, a twin for anything over twice the median, would run about a fifth of a release twice.
+So a twin needs evidence against the *node* (its tasks average three times their jobs' typical one), or
+an attempt that has outlasted its job's longest finished task three times over. Twins take only free
+slots.
+
+**Left.** A lone link step after many short compiles looks stuck, and gets one needless twin. Parents
+never get one.
