@@ -105,18 +105,23 @@ impl Cluster {
 
     pub fn run_until(&mut self, what: &str, holds: impl Fn(&Self) -> bool) -> Result<(), String> {
         tracing::info!("waiting until {what}");
-        let deadline = now() + PATIENCE;
+        let (mut deadline, last_deadline) = (now() + PATIENCE, now() + 5 * PATIENCE);
+        let slots = self.nodes.len() * self.shape.slots as usize;
         while !holds(self) {
             if let Some(complaint) = self.history.lock().complaints.first() {
                 return Err(complaint.clone());
             }
-            if now() > deadline {
+            if now() > deadline.min(last_deadline) {
                 self.nodes
                     .iter()
                     .for_each(|it| tracing::info!("n{}: {:?}", it.machine, it.replicas()));
                 return Err(format!("not within {PATIENCE:?}: {what}"));
             }
+            let before = now();
             (0..10).for_each(|_| self.step());
+            if self.history.lock().working.len() >= slots {
+                deadline += now() - before;
+            }
         }
         Ok(())
     }

@@ -27,6 +27,8 @@ pub(crate) struct Record {
     pub twinned: BTreeSet<(AttemptId, u64)>,
     /// The attempts that are on a node now, started or not.
     pub present: BTreeMap<AttemptId, Machine>,
+    /// Those of them that are at work which takes a slot.
+    pub working: BTreeSet<AttemptId>,
     /// The jobs whose submit was accepted.
     pub jobs: Vec<JobId>,
     /// Every outcome that anyone was given.

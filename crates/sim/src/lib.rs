@@ -30,7 +30,8 @@ pub use crate::{
 type Rng = rand::rngs::SmallRng;
 
 const FAULTS_LAST: Duration = Duration::from_secs(30);
-/// How long a sound cluster has for anything that it must do.
+/// How long a sound cluster has for anything that it must do. Time with every slot at work is not
+/// counted, up to a limit, since a small cluster can come out of its faults with a long backlog.
 const PATIENCE: Duration = Duration::from_secs(90);
 
 /// A run in which every promise held.

@@ -61,6 +61,7 @@ struct Guest {
 impl Drop for Guest {
     fn drop(&mut self) {
         self.host.history.lock().present.remove(&self.attempt.id());
+        self.host.history.lock().working.remove(&self.attempt.id());
         self.note(|run| run.ended = Some(now()));
     }
 }
@@ -86,6 +87,7 @@ impl Guest {
         }
         // A long replacement gives the attempt that it replaced time to come back.
         let work = self.some_time(if self.attempt.id().number > 1 { 0.6 } else { 0.2 });
+        self.host.history.lock().working.insert(self.attempt.id());
         self.attempt.sleep(work).await?;
         let more = self.time_lost();
         self.attempt.sleep(more).await?;
