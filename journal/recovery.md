@@ -20,15 +20,15 @@ restarted replica takes any part in Raft, it asks **every** other voter for its 
 
 Nothing is written for this, and it costs two round trips. It is in `crates/consensus/src/recovery.rs`.
 "Every voter" means those of the newest membership in any answer, and of any older one that one of those is
-still in. openraft's `allow_log_reversion` is on, so that a leader refills a log that has shrunk; the floor is
+still in, unless its own floor keeps it from voting there. openraft's `allow_log_reversion` is on, so that a leader refills a log that has shrunk; the floor is
 what makes that safe.
 
 | The disk is | What happens |
 |---|---|
 | old | The rule. |
 | empty | The node says that it has no such replica. That counts as its answer. The leader makes a new replica there under a new id, fills it as a learner, and swaps it in through a joint membership. Messages name the replica that they are for, so the new one never speaks for the old. |
-| damaged | As for empty. The files are kept until a leader asks for their place. |
-| full, or failing fsync | The replica stops without acknowledging, and tries again every 2 s as a restart. |
+| damaged | As for empty. The files are kept until a leader asks for their place, or has replaced the replica elsewhere. |
+| full, or failing fsync | The replica stops without acknowledging, and tries again every 2 s as a restart. Meanwhile it still answers its restarting peers. An fsync that hangs for ever is not noticed. |
 | on a node that stays silent | After 45 s the leader replaces it, on a machine with no replica if there is one. If it returns, it erases itself once a leader that a quorum has just confirmed says that it is no member. |
 
 ## Assumptions
@@ -55,7 +55,9 @@ what makes that safe.
   the candidate that it went to.
 - A shard of two survives an old disk but not an empty one, since replacing needs a majority of the two. A shard
   of one has nobody to ask.
-- A node may change its address, since it calls its peers when it starts. All of a shard's nodes cannot move at once.
+- A node may change its address, since it calls its peers when it starts. If several move at once, they
+  find each other only through the `contacts` in their configuration. A node that moves *and* loses its replica
+  calls nobody, so to a shard with no leader it is absent.
 
 ## The model
 

@@ -21,7 +21,7 @@ use crate::{
         self, CallError,
         wire::{Holding, Probe, Standing},
     },
-    raft::{LogId, Member, Membership, Vote},
+    raft::{LogId, Member, Membership, ReplicaId, Vote},
     replica::Seat,
 };
 
@@ -128,35 +128,43 @@ impl Round {
         self.standings().map(floor).fold(Floor::default(), Floor::max)
     }
 
-    /// The furthest of the answers, provided that every voter has given one.
+    /// The furthest of the answers, provided that every voter has given one. A node that has lost
+    /// its replica counts as having answered: that is the one bad disk allowed for.
     pub fn floor(&self, own: &Standing) -> Result<Floor, Doubt> {
-        let members = &self.standings().max_by_key(|it| it.last).unwrap_or(own).members;
+        let newest = self.standings().max_by_key(|it| it.last).unwrap_or(own);
+        let members = &newest.members;
         if members.voter_ids().next().is_none() {
             return Err(Doubt::NoMembers);
         }
-        self.check_heard(members)?;
-        // A voter that is still in the previous membership could elect a member of that one.
-        let is_voter =
-            |it: &&Standing| it.id != own.id && members.voter_ids().any(|id| id == it.id);
-        self.standings().filter(is_voter).try_for_each(|it| self.check_heard(&it.members))?;
+        let lost = self.lost(members)?;
+        if members
+            .get_joint_config()
+            .iter()
+            .any(|set| set.intersection(&lost).count() * 2 >= set.len())
+        {
+            return Err(Doubt::MostLost);
+        }
+        // A voter that is still in an earlier membership could elect a member of that one, unless
+        // its own floor forbids it.
+        for other in self.standings().filter(|it| it.id != own.id && it.floor < newest.last) {
+            if members.voter_ids().any(|id| id == other.id) {
+                self.lost(&other.members)?;
+            }
+        }
         Ok(self.furthest())
     }
 
-    /// A node that has lost its replica counts as an answer: that is the one bad disk allowed for.
-    fn check_heard(&self, members: &Membership) -> Result<(), Doubt> {
-        for voters in members.get_joint_config() {
-            let mut lost = 0;
-            for (&id, member) in members.nodes().filter(|(id, _)| voters.contains(id)) {
-                match self.answers.get(&member.node) {
-                    None | Some(Holding::Unknown) => return Err(Doubt::Silent(member.address)),
-                    Some(holding) => lost += usize::from(holding.lacks(id)),
-                }
-            }
-            if lost * 2 >= voters.len() {
-                return Err(Doubt::MostLost);
+    /// The voters whose node no longer has them, provided that every voter's node has answered.
+    fn lost(&self, members: &Membership) -> Result<BTreeSet<ReplicaId>, Doubt> {
+        let voters: BTreeSet<_> = members.voter_ids().collect();
+        let mut lost = BTreeSet::new();
+        for (&id, member) in members.nodes().filter(|(id, _)| voters.contains(id)) {
+            match self.answers.get(&member.node) {
+                None | Some(Holding::Unknown) => return Err(Doubt::Silent(member.address)),
+                Some(holding) => lost.extend(holding.lacks(id).then_some(id)),
             }
         }
-        Ok(())
+        Ok(lost)
     }
 }
 
@@ -172,8 +180,14 @@ pub(crate) async fn seek(seat: &Seat) -> Vec<Member> {
 
 /// Whether the shard has a leader, and no longer any use for a replica on this node.
 pub(crate) async fn is_unwanted(seat: &Seat, known: &[Member]) -> bool {
-    let nobody =
-        Standing { id: 0, vote: None, last: None, members: Default::default(), led: false };
+    let nobody = Standing {
+        id: 0,
+        vote: None,
+        last: None,
+        floor: None,
+        members: Default::default(),
+        led: false,
+    };
     let contacts = [known, &seek(seat).await].concat();
     let round = Round::ask(seat, &nobody, &contacts, SURVEY_PATIENCE, |_| false).await;
     let mut members = round.standings().flat_map(|standing| standing.members.nodes());

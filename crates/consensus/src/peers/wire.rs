@@ -152,6 +152,8 @@ pub(crate) struct Standing {
     pub vote: Option<Vote>,
     /// The end of its log, fsynced or not.
     pub last: Option<LogId>,
+    /// Its floor, if it has one that it has not reached.
+    pub floor: Option<LogId>,
     /// The newest membership in its log.
     pub members: Membership,
     /// It leads, or has just heard from a leader.

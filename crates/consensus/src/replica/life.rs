@@ -205,7 +205,7 @@ impl<C: Command> Life<C> {
 
 fn standing(saved: &Saved) -> Standing {
     let (id, vote) = (saved.log.identity.id, saved.log.vote);
-    Standing { id, vote, last: saved.last(), members: saved.members(), led: false }
+    Standing { id, vote, last: saved.last(), floor: None, members: saved.members(), led: false }
 }
 
 /// Waits for a request that may take the seat from `occupant`.

@@ -95,8 +95,10 @@ impl Running {
     /// Asks Raft itself, since its metrics may lag behind what it has sent.
     pub async fn standing(&self) -> Option<Standing> {
         let (id, heard) = (self.id(), self.silence().is_some_and(|it| it < HEARTBEAT * 3 / 2));
+        let floor = *self.floor.lock();
         let standing = self.raft.with_raft_state(move |state| Standing {
             id,
+            floor,
             vote: Some(*state.vote_ref()),
             last: state.log_ids.last().copied(),
             members: state.membership_state.effective().membership().clone(),

@@ -108,3 +108,27 @@ async fn a_damaged_replica_that_was_replaced_elsewhere_erases_itself() {
     cluster.start(2).await;
     cluster.until("it is erased", |it| it.role(2).is_none()).await;
 }
+
+/// Node 2 is gone for good and node 1 was emptied, both since node 0's backup.
+#[tokio::test(start_paused = true)]
+async fn an_old_disk_that_names_replaced_peers_does_not_block_recovery_from_power_loss() {
+    let mut cluster = Cluster::new(4, 3).await;
+    cluster.commit("a").await;
+    let backup = cluster.nodes[0].disk.image();
+    cluster.leader().await.1.offer_hosts(vec![cluster.nodes[3].info.clone()]);
+    cluster.kill(2).await;
+    cluster.settle(&[0, 1, 3], &["a"]).await;
+    cluster.kill(1).await;
+    cluster.nodes[1].disk.restore(&Default::default());
+    cluster.start(1).await;
+    cluster.commit("b").await;
+    cluster.settle(&[0, 1, 3], &["a", "b"]).await;
+    for node in [0, 1, 3] {
+        cluster.kill(node).await;
+    }
+    cluster.nodes[0].disk.restore(&backup);
+    for node in [0, 1, 3] {
+        cluster.start(node).await;
+    }
+    cluster.settle(&[0, 1, 3], &["a", "b"]).await;
+}
