@@ -10,7 +10,7 @@ use rand::{Rng as _, SeedableRng, seq::IndexedRandom};
 use tokio::task::JoinHandle;
 
 use crate::{
-    PATIENCE, Rng,
+    LAST_PATIENCE, PATIENCE, Rng,
     history::{
         History, Trouble,
         TroubleKind::{self, Unreachable},
@@ -105,8 +105,7 @@ impl Cluster {
 
     pub fn run_until(&mut self, what: &str, holds: impl Fn(&Self) -> bool) -> Result<(), String> {
         tracing::info!("waiting until {what}");
-        let (mut deadline, last_deadline) = (now() + PATIENCE, now() + 5 * PATIENCE);
-        let slots = self.nodes.len() * self.shape.slots as usize;
+        let (mut deadline, last_deadline) = (now() + PATIENCE, now() + LAST_PATIENCE);
         while !holds(self) {
             if let Some(complaint) = self.history.lock().complaints.first() {
                 return Err(complaint.clone());
@@ -115,11 +114,11 @@ impl Cluster {
                 self.nodes
                     .iter()
                     .for_each(|it| tracing::info!("n{}: {:?}", it.machine, it.replicas()));
-                return Err(format!("not within {PATIENCE:?}: {what}"));
+                return Err(format!("gave up at {:?} waiting until {what}", now()));
             }
             let before = now();
             (0..10).for_each(|_| self.step());
-            if self.history.lock().working.len() >= slots {
+            if !self.history.lock().working.is_empty() {
                 deadline += now() - before;
             }
         }

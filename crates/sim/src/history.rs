@@ -27,7 +27,7 @@ pub(crate) struct Record {
     pub twinned: BTreeSet<(AttemptId, u64)>,
     /// The attempts that are on a node now, started or not.
     pub present: BTreeMap<AttemptId, Machine>,
-    /// Those of them that are at work which takes a slot.
+    /// Those of them that are taking time of their own, not waiting for Kiln.
     pub working: BTreeSet<AttemptId>,
     /// The jobs whose submit was accepted.
     pub jobs: Vec<JobId>,

@@ -30,9 +30,11 @@ pub use crate::{
 type Rng = rand::rngs::SmallRng;
 
 const FAULTS_LAST: Duration = Duration::from_secs(30);
-/// How long a sound cluster has for anything that it must do. Time with every slot at work is not
-/// counted, up to a limit, since a small cluster can come out of its faults with a long backlog.
-const PATIENCE: Duration = Duration::from_secs(90);
+/// How long a sound cluster has for anything that it must do. Time in which a guest is at work is
+/// not counted, since a small cluster can come out of its faults with a long backlog.
+const PATIENCE: Duration = Duration::from_secs(15);
+/// The same, counting all time.
+const LAST_PATIENCE: Duration = Duration::from_secs(400);
 
 /// A run in which every promise held.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -29,6 +29,12 @@ fn the_promises_hold_under_faults() {
     }
 }
 
+/// `journal/simulation.md` says what each found.
+#[test]
+fn the_seeds_that_found_bugs_pass() {
+    check(&[1, 2, 5, 6, 9, 46, 4708]);
+}
+
 #[test]
 fn a_seed_replays_exactly_and_another_differs() {
     let on_own_thread = |seed| std::thread::spawn(move || run(seed));

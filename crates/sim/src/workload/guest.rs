@@ -70,9 +70,9 @@ impl Guest {
     async fn run(&mut self) -> Result<(), Stopped> {
         // Fetching the module and the inputs can take long enough for a permit to lapse.
         let setup = self.some_time(0.2);
-        self.attempt.without_slot(tokio::time::sleep(setup)).await?;
+        self.attempt.without_slot(self.at_work(tokio::time::sleep(setup))).await?;
         let more = self.time_lost();
-        self.attempt.without_slot(tokio::time::sleep(more)).await?;
+        self.attempt.without_slot(self.at_work(tokio::time::sleep(more))).await?;
         self.start().await?;
         for &sibling in &self.attempt.spec().args.tasks {
             self.attempt.watch(sibling);
@@ -87,10 +87,9 @@ impl Guest {
         }
         // A long replacement gives the attempt that it replaced time to come back.
         let work = self.some_time(if self.attempt.id().number > 1 { 0.6 } else { 0.2 });
-        self.host.history.lock().working.insert(self.attempt.id());
-        self.attempt.sleep(work).await?;
+        self.at_work(self.attempt.sleep(work)).await?;
         let more = self.time_lost();
-        self.attempt.sleep(more).await?;
+        self.at_work(self.attempt.sleep(more)).await?;
         self.compute().await?;
         self.finish();
         Ok(())
@@ -124,6 +123,13 @@ impl Guest {
         }
         history.count(if id.number == 1 { "first attempts" } else { "later attempts" });
         Ok(())
+    }
+
+    async fn at_work<T>(&self, work: impl Future<Output = T>) -> T {
+        self.host.history.lock().working.insert(self.attempt.id());
+        let value = work.await;
+        self.host.history.lock().working.remove(&self.attempt.id());
+        value
     }
 
     async fn compute(&self) -> Result<(), Stopped> {
