@@ -4,6 +4,7 @@
 //! Tasks bind late. `shares` picks whose turn it is, by user and then by job; `farm` picks a node
 //! that has room for that job's next task; and a task with nowhere to go keeps waiting here.
 
+mod caches;
 mod fairness;
 mod farm;
 mod shares;
@@ -20,6 +21,7 @@ use std::{
 
 use kiln_types::{NodeId, NodeRef, TaskId};
 
+pub use caches::Caches;
 pub use fairness::{Policy, Share, Usage};
 pub use farm::Farm;
 pub use shares::Shares;
@@ -53,6 +55,8 @@ pub struct Needs {
 pub struct Placement {
     /// The nodes.
     pub farm: Farm,
+    /// What they have read.
+    pub caches: Caches,
     /// The tasks, and who has had how much.
     pub shares: Shares,
 }
@@ -60,7 +64,7 @@ pub struct Placement {
 impl Placement {
     /// `salt` breaks ties between nodes, so that shards that differ in it seldom pick the same one.
     pub fn new(policy: Arc<Policy>, salt: u64) -> Self {
-        Self { farm: Farm::new(salt), shares: Shares::new(policy) }
+        Self { farm: Farm::new(salt), caches: Caches::default(), shares: Shares::new(policy) }
     }
 
     /// Places up to `limit` tasks. Each holds room on its node until [`Farm::settle`], and counts

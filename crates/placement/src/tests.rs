@@ -124,3 +124,21 @@ fn a_task_goes_to_its_data_only_while_a_slot_is_free_there() {
     let nodes: Vec<_> = rig.placement.place(9).into_iter().map(|(_, node)| node.id).collect();
     assert_eq!(nodes, [id(0), id(1)]);
 }
+
+#[test]
+fn a_task_with_the_same_reads_is_sent_where_they_are_cached() {
+    let blob = Object::from(Handle { kind: Kind::Blob, len_bytes: 1 << 30, hash: [1; 32] });
+    let reading = |entrypoint: &str, range| Spec {
+        module: blob.clone(),
+        entrypoint: entrypoint.into(),
+        args: Payload { objects: vec![blob.clone()], ..Payload::default() },
+        caps: Caps::default(),
+        grants: Caps::default(),
+        options: Options::default(),
+        reads: vec![Read { object: 0, range }],
+    };
+    let mut caches = Caches::default();
+    caches.note(&reading("compile", 0..1 << 20), id(3));
+    assert_eq!(caches.last_reader(&reading("lint", 0..1 << 20)), Some(id(3)));
+    assert_eq!(caches.last_reader(&reading("compile", 1 << 20..2 << 20)), None);
+}

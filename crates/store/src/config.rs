@@ -39,7 +39,7 @@ pub struct Wiring {
 }
 
 /// Settings that have good defaults. All of a cluster's nodes should have the same.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Tuning {
     /// How long a read or a write waits for holders or the catalog before it fails.
@@ -51,9 +51,12 @@ pub struct Tuning {
     pub repair_delay_ms: u64,
     /// The pause between one scrub of a node's packs and the next.
     pub scrub_pause_ms: u64,
-    /// How many readers of a hot chunk a holder points to each earlier reader: 1 makes a chain and
-    /// 2 a tree. With 0, holders serve everyone themselves.
-    pub spread_fan_out: u8,
+    /// How many readers of a hot chunk a holder points to each earlier reader, on average: 1 makes
+    /// a chain and 2 a binary tree. With 0, holders serve everyone themselves.
+    pub spread_fan_out: f32,
+    /// How many fetches of about 512 KiB a node has under way. Too few leave its link idle. Too
+    /// many all arrive late, and hold up the peers that wait for them.
+    pub large_fetches_at_once: u16,
 }
 
 impl Default for Tuning {
@@ -63,7 +66,8 @@ impl Default for Tuning {
             hold_ms: 120_000,
             repair_delay_ms: 10_000,
             scrub_pause_ms: 3_600_000,
-            spread_fan_out: 2,
+            spread_fan_out: 1.25,
+            large_fetches_at_once: 16,
         }
     }
 }

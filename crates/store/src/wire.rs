@@ -33,8 +33,16 @@ pub(crate) enum Manner {
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Fetched {
     Record(Bytes),
-    Ask(SocketAddr),
+    Ask(Referral),
     Missing,
+}
+
+/// A peer that has a chunk, or is getting it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Referral {
+    pub peer: SocketAddr,
+    /// How many hops that peer is from the holder.
+    pub depth: u8,
 }
 
 /// Asks a node to fsync a pack. The reply is its receipt.
@@ -70,7 +78,7 @@ pub(crate) struct Adopt(pub PackId);
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Recheck(pub Vec<PackId>);
 
-/// Has a node read all of a blob in order, as a task would. It leaves the node's cache warm.
+/// Has a node read all of a blob in order, as a task that named it would. It warms the cache.
 #[derive(Serialize, Deserialize)]
 pub struct ReadThrough(pub Object);
 

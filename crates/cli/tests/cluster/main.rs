@@ -11,3 +11,4 @@ mod objects;
 mod operating;
 mod refusals;
 mod replay;
+mod storage;

@@ -53,7 +53,11 @@ impl Dispatch {
             || self.assigning.contains(&task)
     }
 
-    fn enqueue(&mut self, waiting: Waiting, spec: &Spec, may_reuse: bool) {
+    fn enqueue(&mut self, mut waiting: Waiting, spec: &Spec, may_reuse: bool) {
+        // A restarted task's last reader is the node that lost it.
+        if waiting.tier != RESTART_TIER {
+            waiting.near.splice(..0, self.placement.caches.last_reader(spec));
+        }
         match self.knows(waiting.task) {
             true => {}
             false if may_reuse && spec.options.cache => self.reuse.seek(spec.reuse_key(), waiting),
@@ -196,6 +200,7 @@ impl Leader {
         };
         self.order(node.id, Order::Start(start));
         self.dispatch.placement.farm.sent(node.id);
+        self.dispatch.placement.caches.note(&task.spec, node.id);
         if task.live().len() == 1 {
             self.dispatch.stragglers.began(attempt, node.id, Instant::now());
         }

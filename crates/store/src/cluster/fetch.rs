@@ -1,7 +1,12 @@
 //! Gets records of one pack from other nodes: follows referrals, hedges slow sources, and tells a
 //! loss from trouble that may heal.
 
-use std::{collections::BTreeSet, net::SocketAddr, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    net::SocketAddr,
+    sync::Arc,
+    time::Duration,
+};
 
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
@@ -13,10 +18,12 @@ use tokio::time::{Instant, timeout, timeout_at};
 use super::{Cluster, rank};
 use crate::{
     StoreError,
-    wire::{Fetch, Fetched, Manner},
+    wire::{Fetch, Fetched, Manner, Referral},
 };
 
 const MIN_PAUSE: Duration = Duration::from_millis(50);
+const HOP_ALLOWANCE: Duration = Duration::from_millis(200);
+const MAX_DEPTH: u8 = 25;
 const MAX_PAUSE: Duration = Duration::from_secs(1);
 
 /// Records to fetch: no more than fit in one call.
@@ -24,7 +31,7 @@ pub(crate) struct Wanted {
     pub pack: PackId,
     pub kind: RecordKind,
     pub hashes: Vec<Hash>,
-    /// How to ask the first holder.
+    /// How to ask holders. After one referral, it becomes direct.
     pub manner: Manner,
 }
 
@@ -35,7 +42,7 @@ pub(crate) enum Gone {
     Failed(StoreError),
 }
 
-type Reply = (SocketAddr, Fetch, Instant, Result<Vec<Fetched>, NetError>);
+type Reply = (Referral, Fetch, Instant, Result<Vec<Fetched>, NetError>);
 
 struct Search<'a, F> {
     cluster: &'a Arc<Cluster>,
@@ -43,8 +50,8 @@ struct Search<'a, F> {
     wanted: Wanted,
     deliver: F,
     calls: FuturesUnordered<BoxFuture<'a, Reply>>,
-    /// Whom the calls are to.
-    awaited: Vec<SocketAddr>,
+    /// Whom the calls are to. A holder's depth is zero.
+    awaited: Vec<Referral>,
     /// Holders that have said in this round that they lack what is still wanted.
     lacking: BTreeSet<SocketAddr>,
 }
@@ -106,25 +113,32 @@ impl<F: FnMut(Hash, Bytes) + Send> Search<'_, F> {
     async fn round(&mut self) -> Vec<SocketAddr> {
         let holders = self.sources();
         self.lacking.clear();
-        // A holder that gave a bad referral is asked again at the end.
-        let again = holders.first().filter(|_| self.wanted.manner != Manner::Direct);
-        for &holder in holders.iter().chain(again) {
-            if !self.is_done() && !self.awaited.contains(&holder) && !self.lacking.contains(&holder)
-            {
-                let manner = std::mem::replace(&mut self.wanted.manner, Manner::Direct);
-                self.ask(holder, self.wanted.hashes.clone(), manner);
-                self.await_calls().await;
+        for &holder in &holders {
+            let manner = self.wanted.manner;
+            self.try_holder(holder).await;
+            if self.wanted.manner != manner {
+                self.try_holder(holder).await;
             }
         }
         holders
     }
 
-    fn ask(&mut self, to: SocketAddr, hashes: Vec<Hash>, manner: Manner) {
+    async fn try_holder(&mut self, holder: SocketAddr) {
+        let direct = Referral { peer: holder, depth: 0 };
+        let is_asked = self.awaited.contains(&direct) || self.lacking.contains(&holder);
+        if !self.is_done() && !is_asked {
+            self.ask(direct, self.wanted.hashes.clone());
+            self.await_calls().await;
+        }
+    }
+
+    fn ask(&mut self, to: Referral, hashes: Vec<Hash>) {
+        let manner = if to.depth == 0 { self.wanted.manner } else { Manner::Referred };
         let request = Fetch { pack: self.wanted.pack, kind: self.wanted.kind, hashes, manner };
         let (cluster, sent) = (self.cluster, Instant::now());
         self.awaited.push(to);
         let call = async move {
-            let reply = cluster.call(to, &request).await;
+            let reply = cluster.call(to.peer, &request).await;
             (to, request, sent, reply)
         };
         self.calls.push(call.boxed());
@@ -134,10 +148,17 @@ impl<F: FnMut(Hash, Bytes) + Send> Search<'_, F> {
     async fn await_calls(&mut self) {
         let health = &self.cluster.health;
         while !self.is_done() {
-            match timeout(health.fetches.hedge_delay(), self.calls.next()).await {
+            // When a peer stalls, those just below it go round it before the deeper ones lose hope.
+            let depth = self.awaited.last().map_or(0, |latest| latest.depth.min(MAX_DEPTH));
+            let delay = health.fetches.hedge_delay() + HOP_ALLOWANCE * depth.into();
+            match timeout(delay, self.calls.next()).await {
                 Ok(Some(reply)) => self.accept(reply),
                 Ok(None) => return,
-                Err(_) => return self.awaited.iter().for_each(|&slow| health.suspect(slow)),
+                // A slow peer may only be waiting on another.
+                Err(_) => {
+                    let holders = self.awaited.iter().filter(|slow| slow.depth == 0);
+                    return holders.for_each(|slow| health.suspect(slow.peer));
+                }
             }
         }
     }
@@ -154,12 +175,12 @@ impl<F: FnMut(Hash, Bytes) + Send> Search<'_, F> {
 
     fn accept(&mut self, (from, request, sent, reply): Reply) {
         if let Some(index) = self.awaited.iter().position(|&it| it == from) {
-            self.awaited.swap_remove(index);
+            self.awaited.remove(index);
         }
         let Ok(answers) = reply else { return };
         let health = &self.cluster.health;
         health.fetches.record(sent.elapsed());
-        let mut referrals = std::collections::BTreeMap::<_, Vec<_>>::new();
+        let mut referrals = BTreeMap::new();
         for (hash, answer) in request.hashes.into_iter().zip(answers) {
             let Some(index) = self.wanted.hashes.iter().position(|it| *it == hash) else {
                 continue;
@@ -169,15 +190,20 @@ impl<F: FnMut(Hash, Bytes) + Send> Search<'_, F> {
                     self.wanted.hashes.remove(index);
                     (self.deliver)(hash, record);
                 }
-                Fetched::Ask(peer) if matches!(request.manner, Manner::Sharing(_)) => {
-                    referrals.entry(peer).or_default().push(hash);
+                Fetched::Ask(Referral { peer, depth })
+                    if matches!(request.manner, Manner::Sharing(_)) =>
+                {
+                    self.wanted.manner = Manner::Direct;
+                    referrals.entry(peer).or_insert((depth.max(1), Vec::new())).1.push(hash);
                 }
-                Fetched::Missing => _ = self.lacking.insert(from),
-                Fetched::Record(_) | Fetched::Ask(_) => health.suspect(from),
+                Fetched::Missing => _ = self.lacking.insert(from.peer),
+                Fetched::Record(_) | Fetched::Ask(_) => health.suspect(from.peer),
             }
         }
-        for (peer, hashes) in referrals.into_iter().filter(|(peer, _)| !health.is_suspect(*peer)) {
-            self.ask(peer, hashes, Manner::Referred);
+        for (peer, (depth, hashes)) in referrals {
+            if !health.is_suspect(peer) {
+                self.ask(Referral { peer, depth }, hashes);
+            }
         }
     }
 

@@ -79,6 +79,7 @@ impl Node {
     }
 
     async fn on_read_through(self: Arc<Self>, blob: Object) -> Result<(), String> {
+        self.reader.prefetch(&[(blob.clone(), 0..blob.handle.len_bytes)]).await;
         for start in (0..blob.handle.len_bytes).step_by(READ_BYTES as usize) {
             let read = self.reader.read(&blob, start..start.saturating_add(READ_BYTES)).await;
             read.map_err(|error| error.to_string())?;

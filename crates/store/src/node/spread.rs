@@ -1,5 +1,8 @@
 //! Spreads a hot chunk as a tree: its holder points later readers to earlier ones.
 //!
+//! Most readers pass a chunk on once and a random few twice, so the tree is shallow and yet no
+//! node has to send much more than it receives.
+//!
 //! Only nodes that read a chunk are ever pointed to, and each to a bounded number of others. A
 //! reader is pointed only to one that came before it, so nobody waits on itself.
 
@@ -9,8 +12,12 @@ use kiln_format::{Hash, Recent};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-/// A holder always serves this many readers of a chunk itself.
-const FIRST_READERS: u8 = 3;
+use crate::wire::Referral;
+
+/// A holder always serves this many readers of a chunk itself. Readers of a long blob all want the
+/// same few packs at the same time, and get them no faster than those packs' holders can send.
+const FIRST_READERS: u8 = 1;
+const SMALL_FIRST_READERS: u8 = 3;
 
 /// It serves more while it can afford to, since a referral costs a round trip and a connection.
 const SPARE_BYTES_PER_S: f64 = 2e6;
@@ -28,7 +35,7 @@ const MAX_SOURCES: usize = 64;
 const MEMORY: Duration = Duration::from_secs(120);
 
 pub(super) struct Spread {
-    fan_out: u8,
+    fan_out: f32,
     state: Mutex<State>,
 }
 
@@ -42,11 +49,11 @@ struct Readers {
     served_count: u8,
     last_came: Instant,
     /// Oldest first, each with how many more may be pointed to it.
-    sources: VecDeque<(SocketAddr, u8)>,
+    sources: VecDeque<(Referral, u8)>,
 }
 
 impl Spread {
-    pub fn new(fan_out: u8) -> Self {
+    pub fn new(fan_out: f32) -> Self {
         let state = State {
             chunks: Recent::new(14_000),
             spare_bytes: MAX_SPARE_BYTES,
@@ -56,18 +63,22 @@ impl Spread {
     }
 
     /// For each chunk and its length, whom `reader` should ask, or `None` if the holder serves it.
-    pub fn route(&self, reader: SocketAddr, chunks: &[(Hash, u32)]) -> Vec<Option<SocketAddr>> {
-        if self.fan_out == 0 {
+    pub fn route(&self, reader: SocketAddr, chunks: &[(Hash, u32)]) -> Vec<Option<Referral>> {
+        if self.fan_out < 1.0 {
             return vec![None; chunks.len()];
         }
         let (state, now) = (&mut *self.state.lock(), Instant::now());
         let earned_bytes =
             (now - std::mem::replace(&mut state.topped_up, now)).as_secs_f64() * SPARE_BYTES_PER_S;
         state.spare_bytes = (state.spare_bytes + earned_bytes).min(MAX_SPARE_BYTES);
-        // One decision for the whole request keeps neighbouring chunks on the same path.
+        // Deciding once for the whole request keeps neighbouring chunks on the same path.
         let asked_bytes: f64 = chunks.iter().map(|&(_, len_bytes)| f64::from(len_bytes)).sum();
-        let rate = if asked_bytes < SMALL_REQUEST_BYTES { SMALL_REQUEST_DISCOUNT } else { 1.0 };
+        let (first_readers, rate) = match asked_bytes < SMALL_REQUEST_BYTES {
+            true => (SMALL_FIRST_READERS, SMALL_REQUEST_DISCOUNT),
+            false => (FIRST_READERS, 1.0),
+        };
         let is_busy = state.spare_bytes < asked_bytes * rate;
+        let turns = (self.fan_out + rand::random::<f32>()) as u8;
         let route = |&(hash, len_bytes): &(Hash, u32)| {
             let readers = match state.chunks.get(&hash) {
                 Some(readers) if now - readers.last_came < MEMORY => readers,
@@ -77,15 +88,16 @@ impl Spread {
                 ),
             };
             readers.last_came = now;
-            readers.sources.retain(|&(source, _)| source != reader);
-            let is_extra = readers.served_count >= FIRST_READERS;
+            readers.sources.retain(|&(source, _)| source.peer != reader);
+            let is_extra = readers.served_count >= first_readers;
             let source = if is_extra && is_busy { readers.take_source() } else { None };
             if source.is_none() {
                 readers.served_count = readers.served_count.saturating_add(1);
                 state.spare_bytes -= if is_extra { f64::from(len_bytes) * rate } else { 0.0 };
             }
             if readers.sources.len() < MAX_SOURCES {
-                readers.sources.push_back((reader, self.fan_out));
+                let depth = source.map_or(1, |source| source.depth.saturating_add(1));
+                readers.sources.push_back((Referral { peer: reader, depth }, turns));
             }
             source
         };
@@ -94,7 +106,7 @@ impl Spread {
 }
 
 impl Readers {
-    fn take_source(&mut self) -> Option<SocketAddr> {
+    fn take_source(&mut self) -> Option<Referral> {
         let (source, turns) = self.sources.pop_front()?;
         if turns > 1 {
             self.sources.push_front((source, turns - 1));
@@ -111,15 +123,15 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_thousand_readers_of_one_chunk_form_a_shallow_tree_of_bounded_fan_out() {
-        let spread = Spread::new(2);
+        let spread = Spread::new(2.0);
         let (mut depths, mut loads) = (BTreeMap::new(), BTreeMap::<_, u32>::new());
         for port in 0..1000 {
             let reader = SocketAddr::from(([10, 0, 0, 1], port));
-            let source = spread.route(reader, &[([1; 32], 250_000)])[0];
+            let source = spread.route(reader, &[([1; 32], 250_000)])[0].map(|it| it.peer);
             depths.insert(reader, source.map_or(1, |source| depths[&source] + 1));
             *loads.entry(source).or_default() += 1;
         }
-        assert_eq!(loads.remove(&None), Some(11));
+        assert_eq!(loads.remove(&None), Some(9));
         assert!(loads.values().all(|&load| load <= 2));
         assert!(depths.values().all(|&depth| depth <= 12));
     }

@@ -25,7 +25,9 @@ use crate::{
 
 /// Small enough that a chunk moves quickly down a chain of peers.
 const BATCH_BYTES: u64 = 512 << 10;
-const BATCHES_AT_ONCE: usize = 48;
+
+/// Small reads have turns of their own, so that they do not queue behind read-ahead.
+const SMALL_BATCHES_AT_ONCE: usize = 64;
 
 /// A batch that has taken this long is waiting on a fault, and must not hold up others.
 const TURN: Duration = Duration::from_secs(2);
@@ -44,18 +46,21 @@ pub(crate) struct Records {
     /// A client has neither.
     local: Option<(Arc<Disk>, Arc<dyn Unsaved>)>,
     flights: Mutex<HashMap<(PackId, RecordKind, Hash), Flight>>,
-    turns: Semaphore,
+    small_turns: Semaphore,
+    large_turns: Semaphore,
 }
 
 impl Records {
     pub fn new(cluster: Arc<Cluster>, local: Option<(Arc<Disk>, Arc<dyn Unsaved>)>) -> Arc<Self> {
+        let large_count = usize::from(cluster.tuning.large_fetches_at_once.max(1));
         let (fetched_bytes, flights) = Default::default();
         Arc::new(Self {
             cluster,
             fetched_bytes,
             local,
             flights,
-            turns: Semaphore::new(BATCHES_AT_ONCE),
+            small_turns: Semaphore::new(SMALL_BATCHES_AT_ONCE),
+            large_turns: Semaphore::new(large_count),
         })
     }
 
@@ -123,15 +128,15 @@ impl Records {
             self.flights.lock().entry(key).or_insert_with(|| board(link)).clone()
         };
         let flights = links.map(join).collect();
-        for (_, batch) in batches {
-            self.cluster.runtime.spawn(self.clone().fly(batch));
+        for (size_bytes, batch) in batches {
+            self.cluster.runtime.spawn(self.clone().fly(batch, size_bytes >= BATCH_BYTES / 2));
         }
         flights
     }
 
-    async fn fly(self: Arc<Self>, batch: Vec<(Link, Arrival)>) {
+    async fn fly(self: Arc<Self>, batch: Vec<(Link, Arrival)>, is_large: bool) {
         let links: Vec<_> = batch.iter().map(|(link, _)| *link).collect();
-        let turn = self.turns.acquire().await;
+        let turn = if is_large { &self.large_turns } else { &self.small_turns }.acquire().await;
         let mut fetch = std::pin::pin!(self.fetch(batch));
         let fetched = tokio::time::timeout(TURN, &mut fetch).await;
         let chunks = match fetched {

@@ -24,7 +24,8 @@ pub const QUICK: Tuning = Tuning {
     hold_ms: 120_000,
     repair_delay_ms: 300,
     scrub_pause_ms: 3_600_000,
-    spread_fan_out: 2,
+    spread_fan_out: 1.25,
+    large_fetches_at_once: 16,
 };
 
 #[derive(Default)]

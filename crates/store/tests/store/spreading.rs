@@ -33,7 +33,7 @@ async fn sequential_reads_are_read_ahead() {
     eventually("more is fetched", async || rig.store(3).stats().cache_bytes > 12 << 20).await;
 }
 
-async fn busiest_sender_bytes(spread_fan_out: u8) -> usize {
+async fn busiest_sender_bytes(spread_fan_out: f32) -> usize {
     let rig = Rig::new(60, Tuning { spread_fan_out, ..QUICK });
     let object = rig.client().put_bytes(data(1, MIB)).await.unwrap().object;
     let read = async |index| {
@@ -45,8 +45,8 @@ async fn busiest_sender_bytes(spread_fan_out: u8) -> usize {
 
 #[tokio::test]
 async fn a_hot_chunk_s_holder_sends_few_copies_of_it() {
-    assert!(busiest_sender_bytes(0).await > 19 * MIB);
-    assert!(busiest_sender_bytes(2).await < 12 * MIB);
+    assert!(busiest_sender_bytes(0.0).await > 19 * MIB);
+    assert!(busiest_sender_bytes(1.25).await < 12 * MIB);
 }
 
 #[tokio::test(flavor = "multi_thread")]

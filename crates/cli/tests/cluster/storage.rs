@@ -1,0 +1,168 @@
+//! Keeping and dropping objects: pins, collection, full disks, repair and loss.
+
+use std::{
+    fs,
+    os::unix::fs::FileExt,
+    sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+};
+
+use serde_json::Value;
+
+use crate::harness::{Cluster, cores, noise, text, wait_until, words};
+
+const MIB: usize = 1 << 20;
+
+/// Collection, repair and the scrub all come round in seconds.
+fn busy_cluster(flags: &str) -> Cluster {
+    let timings =
+        "--set store.hold_ms=3000 --set store.repair_delay_ms=600 --set store.scrub_pause_ms=500";
+    Cluster::start_with(&format!("--slots 2 {timings} {flags}"))
+}
+
+fn total(cluster: &Cluster, figure: &str) -> usize {
+    let storage = cluster.kiln(&["storage"]).ok();
+    storage["nodes"]
+        .as_array()
+        .unwrap()
+        .iter()
+        .map(|node| node[figure].as_u64().unwrap() as usize)
+        .sum()
+}
+
+fn await_repair(cluster: &Cluster) {
+    wait_until("every pack has its copies", || {
+        let is_settled = cluster.status().nodes.iter().all(|node| node.up);
+        is_settled && cluster.kiln(&["storage"]).ok()["short_packs"] == 0
+    });
+}
+
+fn wipe_store(cluster: &Cluster, name: &str) {
+    cluster.kill(name);
+    _ = fs::remove_dir_all(cluster.node(name).dir.unwrap().join("store"));
+}
+
+/// Overwrites a byte in the middle of each of a node's files of packs or cache.
+fn corrupt_store(cluster: &Cluster, name: &str) {
+    let folders =
+        fs::read_dir(cluster.node(name).dir.unwrap().join("store")).into_iter().flatten().flatten();
+    for entry in folders.flat_map(|folder| fs::read_dir(folder.path())).flatten().flatten() {
+        let Ok(file) = fs::File::options().write(true).open(entry.path()) else { continue };
+        file.write_all_at(b"rot", file.metadata().unwrap().len() / 2).unwrap();
+    }
+}
+
+fn sum(bytes: &[u8]) -> u64 {
+    bytes.iter().map(|&byte| u64::from(byte)).sum()
+}
+
+#[test]
+fn what_is_unpinned_is_collected_but_not_what_a_pin_or_a_result_keeps() {
+    let cluster = busy_cluster("--nodes 3");
+    let put = |len_bytes| cluster.put(&cluster.write("file", noise(len_bytes)));
+    let (kept, result) = (put(3 * MIB), cluster.result("write_pattern 5000000"));
+    cluster.kiln(&["pin", &kept]).ok();
+    let pins = cluster.kiln(&["pins"]).ok();
+    assert!(
+        pins["pins"]
+            .as_array()
+            .unwrap()
+            .iter()
+            .any(|it| it["handle"] == *kept && it["left_ms"].is_null())
+    );
+
+    let dropped = put(30 * MIB);
+    cluster.kiln(&["unpin", &dropped]).ok();
+    wait_until("its space is freed", || total(&cluster, "durable_bytes") < 40 * MIB);
+    cluster.kiln(&["pin", &dropped]).fails("unknown_object");
+    assert!(cluster.get(&kept.into()) == noise(3 * MIB));
+    assert!(cluster.get(&result).into_iter().eq((0..5_000_000).map(|at| (at % 251) as u8)));
+}
+
+#[test]
+fn a_full_cluster_says_so_and_recovers_when_space_is_freed() {
+    let cluster = busy_cluster("--nodes 2 --set disk_bytes=40000000");
+    cluster.result("add 1 2");
+    let first = cluster.put(&cluster.write("first", noise(25 * MIB)));
+    let second = cluster.write("second", noise(24 * MIB));
+    let refusal = cluster.kiln(&["put", &second]).fails("store_full");
+    assert!(text(&refusal["error"]["message"]).contains("kiln unpin"));
+    cluster.kiln(&["unpin", &first]).ok();
+    wait_until("there is room", || total(&cluster, "durable_bytes") < 20 * MIB);
+    assert!(cluster.get(&cluster.put(&second).into()) == noise(24 * MIB));
+}
+
+#[test]
+fn an_upload_outlives_the_loss_of_every_disk_one_at_a_time_but_not_all_at_once() {
+    let cluster = busy_cluster("--nodes 4");
+    let (names, bytes) = (["n0", "n1", "n2", "n3"], noise(12 * MIB));
+    let blob = cluster.put(&cluster.write("file", &bytes));
+    for name in names {
+        wipe_store(&cluster, name);
+        cluster.up();
+        await_repair(&cluster);
+    }
+    assert!(cluster.get(&blob.as_str().into()) == bytes);
+
+    names.iter().for_each(|name| wipe_store(&cluster, name));
+    cluster.up();
+    let from_client =
+        cluster.kiln(&["get", &blob, "-o", &cluster.path("out")]).fails("object_lost");
+    let from_guest = cluster.run(&format!("sum_range {blob} 0 100")).fails("error");
+    assert!(
+        [from_client, from_guest].iter().all(|it| text(&it["error"]["message"]).contains(&blob))
+    );
+    assert_eq!(cluster.put(&cluster.path("file")), blob);
+    assert_eq!(cluster.result(&format!("sum_range {blob} 0 100")), sum(&bytes[..100]));
+}
+
+#[test]
+fn an_edit_to_a_blob_or_a_tree_sends_under_three_percent_of_it() {
+    let cluster = Cluster::start();
+    let edits =
+        [("--bytes 64MB", "--inserts 10"), ("--bytes 40MB --files 4000", "--changed-percent 1")];
+    for (shape, edit) in edits {
+        let put = |edit| cluster.kiln(&words(&format!("bench put --check {shape} {edit}"))).ok();
+        let (first, second) = (put(""), put(edit));
+        let figure = |report: &Value, name: &str| report[name].as_u64().unwrap();
+        assert!(figure(&first, "sent_bytes") >= figure(&first, "bytes"));
+        assert_ne!(first["handle"], second["handle"]);
+        assert!(figure(&second, "sent_bytes") * 100 < 3 * figure(&second, "bytes"), "{second}");
+    }
+}
+
+#[test]
+fn jobs_get_true_bytes_while_repair_eviction_and_collection_run() {
+    let cluster = busy_cluster("--nodes 5 --set disk_bytes=200000000");
+    let bytes = noise(150 * MIB);
+    let snapshot = cluster.put(&cluster.write("snapshot", &bytes));
+    let (is_over, round_count) = (AtomicBool::new(false), AtomicU64::new(0));
+    let work = |worker: usize| {
+        for round in (0..).take_while(|_| !is_over.load(Relaxed)) {
+            // Some of these are stored again just as they are being collected.
+            let small = noise(300_000 + worker * 100 + round % 16);
+            let handle = cluster.put(&cluster.write(&format!("small-{worker}"), &small));
+            assert!(cluster.get(&handle.as_str().into()) == small);
+            cluster.kiln(&["unpin", &handle]).ok();
+            let call = format!("sum_parts {snapshot} {}", 9 * MIB + worker * 1000 + round);
+            assert_eq!(cluster.result(&call), sum(&bytes));
+            round_count.fetch_add(1, Relaxed);
+        }
+    };
+    let disturb = || {
+        for (turn, name) in ["n4", "n3", "n0", "n1"].into_iter().enumerate() {
+            let rounds = round_count.load(Relaxed);
+            corrupt_store(&cluster, ["n2", "n4"][turn % 2]);
+            wipe_store(&cluster, name);
+            wait_until("work goes on", || round_count.load(Relaxed) > rounds + 1);
+            cluster.up();
+            await_repair(&cluster);
+        }
+    };
+    std::thread::scope(|scope| {
+        (0..cores().clamp(2, 4) as usize).for_each(|worker| _ = scope.spawn(move || work(worker)));
+        let outcome = scope.spawn(disturb).join();
+        is_over.store(true, Relaxed);
+        outcome.unwrap();
+    });
+    assert!(total(&cluster, "durable_bytes") + total(&cluster, "cache_bytes") <= 5 * 200_000_000);
+}
