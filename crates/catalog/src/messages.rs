@@ -91,6 +91,13 @@ pub enum Command {
     Collect { packs: Vec<PackId>, since_ms: u64 },
 }
 
+impl Command {
+    /// Whether it could destroy data in the hands of a client.
+    pub fn is_for_nodes(&self) -> bool {
+        matches!(self, Self::Withdraw { .. } | Self::Advance { .. } | Self::Collect { .. })
+    }
+}
+
 /// What a [`Command`] gives back.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Reply {
@@ -107,6 +114,8 @@ pub enum Reply {
     },
     /// The clock's new reading, in milliseconds.
     Clock(u64),
+    /// The shard would not log it, because only nodes may send it.
+    Denied,
 }
 
 /// A question for the catalog.

@@ -22,8 +22,7 @@ pub(crate) fn page(ledger: &Ledger, from: Option<LiveObjectsCursor>) -> LiveObje
             let outputs = (index == 0).then(|| job.outputs()).into_iter().flatten();
             for object in task.objects().chain(outputs) {
                 steps += 1;
-                // A job's outputs are stored by handle even when they are small enough to be inline.
-                if index == 0 || !matches!(object.home, Home::Inline(_)) {
+                if !matches!(object.home, Home::Inline(_)) {
                     let key = (object.handle, postcard::to_stdvec(&object.home).ok());
                     objects.entry(key).or_insert(object);
                 }

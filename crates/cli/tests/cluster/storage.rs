@@ -6,6 +6,9 @@ use std::{
     sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
 };
 
+use kiln_catalog::{Command, Reply};
+use kiln_store::Shards;
+use kiln_types::ShardId;
 use serde_json::Value;
 
 use crate::harness::{Cluster, cores, noise, text, wait_until, words};
@@ -165,4 +168,12 @@ fn jobs_get_true_bytes_while_repair_eviction_and_collection_run() {
         outcome.unwrap();
     });
     assert!(total(&cluster, "durable_bytes") + total(&cluster, "cache_bytes") <= 5 * 200_000_000);
+}
+
+#[tokio::test]
+async fn only_nodes_may_collect() {
+    let cluster = Cluster::start();
+    let client = cluster.client().await;
+    let command = Command::Collect { packs: Vec::new(), since_ms: u64::MAX };
+    assert_eq!(client.leaders().write(ShardId(0), command).await, Ok(Reply::Denied));
 }

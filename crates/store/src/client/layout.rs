@@ -8,13 +8,17 @@
 use std::collections::{HashMap, HashSet};
 
 use kiln_catalog::{Census, Holder};
-use kiln_types::{NodeInfo, NodeRef, PackId};
+use kiln_format::Pack;
+use kiln_types::{NodeId, NodeInfo, NodeRef, PackId};
 
 use crate::cluster::ranked;
 
 const HALF_STRIPE_BYTES: u64 = 64 << 20;
 const SCATTER_BYTES: u64 = 1 << 30;
-const SCATTER_NODES: usize = 32;
+const SCATTER_NODES: usize = 48;
+
+/// How many of an upload's scattered bytes each node has been given.
+pub(super) type Scattered = HashMap<NodeId, u64>;
 
 pub(super) struct Layout {
     /// The nodes that are up, with neighbours on different machines as far as can be.
@@ -52,19 +56,31 @@ impl Layout {
     }
 
     /// Every node, best first, for the pack that lies `offset_bytes` into the upload.
-    pub fn targets(&self, pack: PackId, offset_bytes: u64) -> Vec<&NodeInfo> {
-        let first = (offset_bytes / HALF_STRIPE_BYTES) as usize % self.ring.len().max(1);
-        let mut targets: Vec<_> =
-            self.ring.iter().cycle().skip(first).take(self.ring.len().min(2)).collect();
+    pub fn targets(
+        &self,
+        pack: &Pack,
+        offset_bytes: u64,
+        scattered: &mut Scattered,
+    ) -> Vec<&NodeInfo> {
+        let (id, node_count) = (pack.manifest.id, self.ring.len().max(1));
+        let first = (offset_bytes / HALF_STRIPE_BYTES) as usize % node_count;
+        let striped: Vec<_> =
+            self.ring.iter().cycle().skip(first).take(node_count.min(2)).collect();
         // From the ring's other end, away from the stripes.
-        let skipped =
-            (offset_bytes / SCATTER_BYTES) as usize * SCATTER_NODES % self.ring.len().max(1);
+        let skipped = (offset_bytes / SCATTER_BYTES) as usize * SCATTER_NODES % node_count;
         let scatter = self.ring.iter().rev().cycle().skip(skipped).take(SCATTER_NODES);
         let scatter: HashSet<_> = scatter.map(|info| info.node.id).collect();
-        let mut rest = ranked(pack, &self.ring);
+
+        let mut rest = ranked(id, &self.ring);
+        // Readers will prefer any of these to the stripes, so the one with least so far is chosen.
+        let preferred_count = rest.iter().take_while(|info| !striped.contains(info)).count();
+        rest[..preferred_count].sort_by_key(|info| scattered.get(&info.node.id));
+        rest.retain(|info| !striped.contains(info));
         rest.sort_by_key(|info| !scatter.contains(&info.node.id));
-        rest.retain(|info| targets.iter().all(|striped| striped.node != info.node));
-        targets.extend(rest);
-        targets
+        let is_elsewhere = |info: &&&NodeInfo| striped.iter().all(|it| it.machine != info.machine);
+        if let Some(chosen) = rest.iter().find(is_elsewhere).or(rest.first()) {
+            *scattered.entry(chosen.node.id).or_default() += pack.data.len() as u64;
+        }
+        [striped, rest].concat()
     }
 }

@@ -19,7 +19,7 @@ use tokio::time::sleep;
 
 use super::{
     COPIES,
-    layout::Layout,
+    layout::{Layout, Scattered},
     source::{Batch, Mark, Step},
 };
 use crate::{
@@ -43,6 +43,7 @@ pub(super) struct Upload {
     cluster: Arc<Cluster>,
     pub seed: PackId,
     layout: Mutex<Arc<Layout>>,
+    scattered: Mutex<Scattered>,
     /// Stored packs that are being asked about. Batches that overlap one share the answer.
     asking: Mutex<BTreeMap<PackId, WeakShared<Reuse>>>,
     /// Every pack that the object may refer to. All are in the catalog.
@@ -57,8 +58,8 @@ impl Upload {
         let mut seed = PackId([0; 16]);
         rand::fill(&mut seed.0[..12]);
         let layout = Mutex::new(Arc::new(Layout::new(seed, cluster.catalog.roster().await?)));
-        let (asking, used, reused, shipping) = Default::default();
-        Ok(Arc::new(Self { cluster, seed, layout, asking, used, reused, shipping }))
+        let (scattered, asking, used, reused, shipping) = Default::default();
+        Ok(Arc::new(Self { cluster, seed, layout, scattered, asking, used, reused, shipping }))
     }
 
     /// The catalog knows only a few chunks of each pack. One hit is enough to learn the rest.
@@ -126,9 +127,8 @@ impl Upload {
             (self.layout.lock().clone(), facts(&pack.manifest), pack.data.len());
         let (id, goal) = (facts.id, Goal { least: layout.least, is_patient: true });
         self.shipping.lock().insert(id);
-        let holders = Shipment::new(&self.cluster, None, pack, goal)
-            .run(layout.targets(id, offset_bytes))
-            .await?;
+        let targets = layout.targets(&pack, offset_bytes, &mut self.scattered.lock());
+        let holders = Shipment::new(&self.cluster, None, pack, goal).run(targets).await?;
         if !self
             .cluster
             .catalog

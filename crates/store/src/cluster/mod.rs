@@ -74,8 +74,8 @@ impl Cluster {
 
 /// Orders nodes differently for each pack, and the same way in every process.
 ///
-/// An upload's scattered copy goes to the first node in this order, and readers try holders in this
-/// order. So readers prefer the scattered copy without being told which it is.
+/// An upload's scattered copy goes to a node that comes before its stripes' in this order, and readers
+/// try holders in this order. So they prefer it without being told which it is.
 pub(crate) fn rank(pack: PackId, node: NodeId) -> [u8; 32] {
     blake3::Hasher::new().update(&pack.0).update(&node.0).finalize().into()
 }
