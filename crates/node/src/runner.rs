@@ -2,9 +2,11 @@
 
 use std::{ops::Range, sync::Arc, time::Duration};
 
+use futures::FutureExt;
 use kiln_ledger::Report;
+use kiln_sandbox::Module;
 use kiln_store::{Durability, Store, StoreError};
-use kiln_types::{Failure, FailureKind, Kind, Object, Outcome, Payload, Publication, Spec};
+use kiln_types::{Failure, FailureKind, Home, Kind, Object, Outcome, Payload, Publication, Spec};
 use kiln_worker::Attempt;
 use tokio::{
     runtime,
@@ -45,54 +47,75 @@ impl Runner {
     }
 }
 
+/// Waking a thread costs more than an empty task does, so an attempt visits the bulk runtime only
+/// if it has something to fetch or to store.
 impl kiln_worker::Runner for Runner {
     fn run(&self, attempt: Attempt) {
         let host = Arc::new(Host::new(self.0.clone(), attempt));
-        self.0.bulk.spawn(async move {
-            let report = tokio::select! {
-                biased;
-                _ = host.attempt.stopped() => return,
-                report = run(&host) => report,
-            };
-            match report {
-                Ok(report) => host.attempt.finish(report),
-                Err(NoResult::Stopped) => {}
-                Err(NoResult::Unable(reason)) => {
-                    tracing::warn!(attempt = %host.attempt.id(), reason, "handing an attempt back");
-                    sleep(GIVE_UP_PAUSE).await;
-                }
-            }
-        });
-    }
-}
-
-/// Why an attempt ends with nothing to report. Its task is not at fault, and is tried again.
-enum NoResult {
-    Stopped,
-    Unable(String),
-}
-
-async fn run(host: &Arc<Host>) -> Result<Report, NoResult> {
-    let (node, spec) = (&host.node, host.attempt.spec());
-    let mut inputs = inputs(spec);
-    if spec.reads.is_empty() {
-        inputs.retain(|(_, range)| range.end <= UNHINTED_PREFETCH_BYTES);
-    }
-    let prefetch = timeout(PREFETCH_WAIT, node.store.prefetch(&inputs));
-    let module = match tokio::join!(node.modules.load(&spec.module), prefetch).0 {
-        Ok(module) => module,
-        Err(ModuleError::Refused(refusal)) => {
-            return Ok(Outcome::from(Failure::from(refusal)).into());
+        let inputs = inputs_to_prefetch(host.attempt.spec());
+        match self.0.modules.sandbox.loaded(host.attempt.spec().module.handle) {
+            Some(module) if inputs.is_empty() => compute(host, module),
+            _ => drop(self.0.bulk.spawn(until_stopped(host, move |host| prepare(host, inputs)))),
         }
-        Err(ModuleError::Unavailable(reason)) => return Err(NoResult::Unable(reason)),
-    };
-    host.attempt.take_slot().await.or(Err(NoResult::Stopped))?;
-    let outcome = node.modules.sandbox.run(&module, spec.clone(), host.clone()).await;
-    match store_results(host, outcome.or(Err(NoResult::Stopped))?).await {
-        Ok(report) => Ok(report),
-        Err(error) if error.is_transient() => Err(NoResult::Unable(error.to_string())),
-        Err(error) => Ok(unstorable("its result", &error.to_string())),
     }
+}
+
+async fn until_stopped<F: Future>(host: Arc<Host>, work: impl FnOnce(Arc<Host>) -> F) {
+    tokio::select! {
+        biased;
+        _ = host.attempt.stopped() => {}
+        _ = work(host.clone()) => {}
+    }
+}
+
+fn inputs_to_prefetch(spec: &Spec) -> Vec<(Object, Range<u64>)> {
+    let mut inputs = inputs(spec);
+    inputs.retain(|(object, range)| {
+        !matches!(object.home, Home::Inline(_))
+            && (!spec.reads.is_empty() || range.end <= UNHINTED_PREFETCH_BYTES)
+    });
+    inputs
+}
+
+async fn prepare(host: Arc<Host>, inputs: Vec<(Object, Range<u64>)>) {
+    let (node, spec) = (&host.node, host.attempt.spec());
+    let prefetch = timeout(PREFETCH_WAIT, node.store.prefetch(&inputs));
+    match tokio::join!(node.modules.load(&spec.module), prefetch).0 {
+        Ok(module) => compute(host, module),
+        Err(ModuleError::Refused(refusal)) => {
+            host.attempt.finish(Outcome::from(Failure::from(refusal)).into());
+        }
+        Err(ModuleError::Unavailable(reason)) => hand_back(&host, &reason).await,
+    }
+}
+
+fn compute(host: Arc<Host>, module: Module) {
+    let node = host.node.clone();
+    let run = until_stopped(host, async move |host| {
+        host.attempt.take_slot().await.ok()?;
+        let (node, spec) = (&host.node, host.attempt.spec().clone());
+        let outcome = node.modules.sandbox.run(&module, spec, host.clone()).await.ok()?;
+        let mut report = Box::pin(until_stopped(host.clone(), |host| report(host, outcome)));
+        if report.as_mut().now_or_never().is_none() {
+            node.bulk.spawn(report);
+        }
+        Some(())
+    });
+    node.modules.sandbox.spawn(node.bulk.clone(), run).detach();
+}
+
+async fn report(host: Arc<Host>, outcome: Outcome) {
+    match store_results(&host, outcome).await {
+        Ok(report) => host.attempt.finish(report),
+        Err(error) if error.is_transient() => hand_back(&host, &error.to_string()).await,
+        Err(error) => host.attempt.finish(unstorable("its result", &error.to_string())),
+    }
+}
+
+/// The attempt ends with nothing to report. Its task is not at fault, and is tried again.
+async fn hand_back(host: &Host, reason: &str) {
+    tracing::warn!(attempt = %host.attempt.id(), reason, "handing an attempt back");
+    sleep(GIVE_UP_PAUSE).await;
 }
 
 /// The report of a task that cannot go on because the cluster is full, or has lost data.

@@ -14,11 +14,12 @@ mod ticker;
 
 use std::{ffi::OsString, path::PathBuf, sync::Arc};
 
+pub use async_task::Task;
 use bytes::Bytes;
 pub use host::{Content, Entry, Host, HostError, Stopped, Writer};
 use kiln_types::{Handle, Manifest, Outcome, Refusal, Spec};
 pub use module::{LoadError, Module, compile_main};
-use tokio::sync::Semaphore;
+use tokio::{runtime, sync::Semaphore};
 
 use crate::{guest::Attempt, module::Loader, threads::Threads};
 
@@ -80,7 +81,24 @@ impl Sandbox {
         self.loader.load(handle, wasm).await
     }
 
-    /// Runs one attempt on a guest thread. Dropping the future stops the guest within an epoch.
+    /// The module that `handle` names, if it is in memory.
+    pub fn loaded(&self, handle: Handle) -> Option<Module> {
+        self.loader.loaded(handle)
+    }
+
+    /// Runs `future` on the guests' threads, with `runtime` for its timers. It must not block, nor
+    /// start a thread, which would inherit the guests' low priority. Dropping the task stops any
+    /// guest in it within an epoch.
+    pub fn spawn<T: Send + 'static>(
+        &self,
+        runtime: runtime::Handle,
+        future: impl Future<Output = T> + Send + 'static,
+    ) -> Task<T> {
+        self.threads.spawn(runtime, future)
+    }
+
+    /// Runs one attempt. Await it only inside [`Self::spawn`], and do little there afterwards: the
+    /// next guest may be waiting for the same thread.
     ///
     /// It is [`Stopped`] if the host says so, or if this node has no memory to map for the guest.
     pub async fn run(
@@ -90,7 +108,7 @@ impl Sandbox {
         host: Arc<dyn Host>,
     ) -> Result<Outcome, Stopped> {
         let attempt = Attempt::new(module.clone(), spec, host);
-        let place = self.places.clone().acquire_owned().await.map_err(|_| Stopped)?;
-        self.threads.spawn(attempt.run(place)).await
+        let _place = self.places.acquire().await.map_err(|_| Stopped)?;
+        Box::pin(attempt.run()).await
     }
 }

@@ -2,15 +2,36 @@
 //!
 //! A Tokio runtime would start all its threads at once, and 1,000 nodes share a machine.
 
-use std::{collections::VecDeque, sync::Arc, thread, time::Duration};
+use std::{
+    cell::Cell,
+    collections::VecDeque,
+    pin::Pin,
+    sync::Arc,
+    task::{Context, Poll},
+    thread,
+    time::Duration,
+};
 
 use async_task::{Runnable, ScheduleInfo, Task, WithInfo};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use rustix::process::{getpriority_process, setpriority_process};
+use tokio::runtime;
 
 const IDLE_BEFORE_EXIT: Duration = Duration::from_secs(30);
 /// Against one spinning guest, a thread that keeps leases gets nine tenths of a core.
 const NICENESS: i32 = 10;
+
+thread_local! {
+    static IS_ABOUT_TO_BE_FREE: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Runs `wake` as this thread's guest ends. The first guest that it wakes is left for this thread,
+/// so a slot passes from one guest to the next without waiting for another thread to wake up.
+pub(crate) fn handing_over(wake: impl FnOnce()) {
+    IS_ABOUT_TO_BE_FREE.set(true);
+    wake();
+    IS_ABOUT_TO_BE_FREE.set(false);
+}
 
 pub(crate) struct Threads {
     max_count: usize,
@@ -21,7 +42,7 @@ pub(crate) struct Threads {
 
 #[derive(Default)]
 struct State {
-    /// Holds each guest at most once, so `max_guests` bounds it.
+    /// Holds each of the node's attempts at most once.
     ready: VecDeque<Runnable>,
     count: usize,
     busy_count: usize,
@@ -40,8 +61,10 @@ impl Threads {
     /// Dropping the task drops the future, on one of these threads, as soon as it has yielded.
     pub(crate) fn spawn<T: Send + 'static>(
         self: &Arc<Self>,
+        runtime: runtime::Handle,
         future: impl Future<Output = T> + Send + 'static,
     ) -> Task<T> {
+        let future = InRuntime { runtime, future: Some(Box::pin(future)) };
         let threads = self.clone();
         let schedule = WithInfo(move |runnable, info| threads.schedule(runnable, info));
         let builder = async_task::Builder::new().propagate_panic(true);
@@ -54,7 +77,7 @@ impl Threads {
         let mut state = self.state.lock();
         state.ready.push_back(runnable);
         // A guest that has just yielded leaves its own thread free.
-        if info.woken_while_running {
+        if info.woken_while_running || IS_ABOUT_TO_BE_FREE.take() {
             return;
         }
         let is_short = state.ready.len() > state.count - state.busy_count;
@@ -86,5 +109,28 @@ impl Threads {
                 return;
             }
         }
+    }
+}
+
+/// Polls a future, and drops it, in the context of a Tokio runtime that is on other threads.
+struct InRuntime<F> {
+    runtime: runtime::Handle,
+    future: Option<Pin<Box<F>>>,
+}
+
+impl<F: Future> Future for InRuntime<F> {
+    type Output = F::Output;
+
+    fn poll(self: Pin<&mut Self>, context: &mut Context) -> Poll<F::Output> {
+        let Self { runtime, future } = self.get_mut();
+        let _entered = runtime.enter();
+        future.as_mut().map_or(Poll::Pending, |future| future.as_mut().poll(context))
+    }
+}
+
+impl<F> Drop for InRuntime<F> {
+    fn drop(&mut self) {
+        let _entered = self.runtime.enter();
+        self.future = None;
     }
 }

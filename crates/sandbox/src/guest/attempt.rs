@@ -1,14 +1,8 @@
 //! Runs one attempt, from instantiating its guest to freeing it.
 
-use std::{
-    future::poll_fn,
-    pin::{Pin, pin},
-    sync::Arc,
-    task::{Context, Poll},
-};
+use std::{future::poll_fn, pin::pin, sync::Arc, task::Poll};
 
 use kiln_types::{Failure, MAX_PAYLOAD_BYTES, Outcome, Payload, Spec};
-use tokio::{runtime, sync::OwnedSemaphorePermit};
 use wasmtime::{Result, Store};
 
 use super::{
@@ -20,7 +14,7 @@ use super::{
     tasks::size_bytes,
     wit,
 };
-use crate::{Host, Module, Stopped};
+use crate::{Host, Module, Stopped, threads};
 
 /// The most that one host call may copy out of the guest.
 const MAX_CALL_BYTES: usize = 64 << 20;
@@ -29,28 +23,14 @@ pub(crate) struct Attempt {
     module: Module,
     spec: Arc<Spec>,
     host: Arc<dyn Host>,
-    runtime: Option<runtime::Handle>,
 }
 
 impl Attempt {
     pub(crate) fn new(module: Module, spec: Arc<Spec>, host: Arc<dyn Host>) -> Self {
-        Self { module, spec, host, runtime: runtime::Handle::try_current().ok() }
+        Self { module, spec, host }
     }
 
-    /// `place` is the guest's place in the pool, and is given back once the guest has left it.
-    pub(crate) fn run(
-        self,
-        place: OwnedSemaphorePermit,
-    ) -> impl Future<Output = Result<Outcome, Stopped>> + Send + 'static {
-        let runtime = self.runtime.clone();
-        let future = async move {
-            let (attempt, _place) = (self, place);
-            attempt.drive().await
-        };
-        InRuntime { runtime, future: Some(Box::pin(future)) }
-    }
-
-    async fn drive(&self) -> Result<Outcome, Stopped> {
+    pub(crate) async fn run(&self) -> Result<Outcome, Stopped> {
         if let Err(refusal) = self.module.manifest().entrypoint(&self.spec.entrypoint) {
             return Ok(Failure::from(refusal).into());
         }
@@ -114,7 +94,7 @@ impl Attempt {
 
 impl Drop for Attempt {
     fn drop(&mut self) {
-        self.host.freed();
+        threads::handing_over(|| self.host.freed());
     }
 }
 
@@ -130,28 +110,5 @@ fn result(handles: &Handles, sent: wit::Sent) -> Result<Payload, Failure> {
              write it to a blob and return its handle"
         ))),
         _ => handles.send(sent),
-    }
-}
-
-/// Polls a future, and drops it, in the context of a Tokio runtime that is on other threads.
-struct InRuntime<F> {
-    runtime: Option<runtime::Handle>,
-    future: Option<Pin<Box<F>>>,
-}
-
-impl<F: Future> Future for InRuntime<F> {
-    type Output = F::Output;
-
-    fn poll(self: Pin<&mut Self>, context: &mut Context) -> Poll<F::Output> {
-        let Self { runtime, future } = self.get_mut();
-        let _entered = runtime.as_ref().map(runtime::Handle::enter);
-        future.as_mut().map_or(Poll::Pending, |future| future.as_mut().poll(context))
-    }
-}
-
-impl<F> Drop for InRuntime<F> {
-    fn drop(&mut self) {
-        let _entered = self.runtime.as_ref().map(runtime::Handle::enter);
-        self.future = None;
     }
 }

@@ -74,6 +74,13 @@ impl Loader {
         loaded.clone().map_err(LoadError::Refused)
     }
 
+    pub(crate) fn loaded(&self, handle: Handle) -> Option<Module> {
+        let mut modules = self.modules.lock();
+        let (index, last) = (modules.get_index_of(&handle)?, modules.len() - 1);
+        modules.move_index(index, last);
+        modules[last].get()?.clone().ok()
+    }
+
     fn cell(&self, handle: Handle) -> Arc<OnceCell<Loaded>> {
         let mut modules = self.modules.lock();
         let cell = modules.shift_remove(&handle).unwrap_or_default();

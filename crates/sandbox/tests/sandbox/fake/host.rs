@@ -68,7 +68,11 @@ impl FakeHost {
         let (host, spec) = (self.clone(), spec.into());
         Box::pin(async move {
             match host.farm.load(&spec.module).await {
-                Ok(module) => host.farm.sandbox.run(&module, spec, host.clone()).await,
+                Ok(module) => {
+                    let (sandbox, theirs) = (host.farm.sandbox.clone(), host.clone());
+                    let run = async move { sandbox.run(&module, spec, theirs).await };
+                    host.farm.sandbox.spawn(tokio::runtime::Handle::current(), run).await
+                }
                 Err(refusal) => Ok(Failure::from(refusal).into()),
             }
         })
