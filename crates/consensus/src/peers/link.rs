@@ -35,6 +35,9 @@ const INSTALL_PATIENCE: Duration = Duration::from_secs(60);
 const WINDOW_APPENDS: usize = 64;
 const WINDOW_BYTES: usize = 4 * BATCH_BYTES;
 
+/// News of a commit waits this long for an append to ride on. Followers are in no hurry to apply.
+const NOTICE_DELAY: Duration = Duration::from_millis(10);
+
 type Answer = Result<AppendResult<Types>, RPCError<Types>>;
 
 pub(crate) struct Links(pub Arc<Seat>);
@@ -98,6 +101,8 @@ impl Link {
             sender,
             receiver,
             unanswered: Default::default(),
+            has_sent: false,
+            notice: None,
         };
         let answers = stream::try_unfold(pipeline, async |mut pipeline| {
             let answer = pipeline.next().await.map_err(unreachable)?;
@@ -193,6 +198,10 @@ struct Pipeline<S> {
     receiver: Receiver<Appended>,
     /// When each append was sent, and its size in bytes.
     unanswered: std::collections::VecDeque<(Instant, usize)>,
+    has_sent: bool,
+    /// An append with no entries, and when it is due. Any later one says all that it does, and
+    /// answers are cumulative, so it need never be sent.
+    notice: Option<(Instant, AppendEntriesRequest<Types>)>,
 }
 
 impl<S: Stream<Item = AppendEntriesRequest<Types>> + Unpin> Pipeline<S> {
@@ -201,6 +210,7 @@ impl<S: Stream<Item = AppendEntriesRequest<Types>> + Unpin> Pipeline<S> {
             let has_room = self.unanswered.len() < WINDOW_APPENDS
                 && self.unanswered.iter().map(|(_, bytes)| bytes).sum::<usize>() < WINDOW_BYTES;
             let oldest = self.unanswered.front().map(|(sent, _)| *sent);
+            let notice_due = self.notice.as_ref().map(|(due, _)| *due);
             let input = self.input.as_mut().filter(|_| has_room);
             tokio::select! {
                 biased;
@@ -209,9 +219,17 @@ impl<S: Stream<Item = AppendEntriesRequest<Types>> + Unpin> Pipeline<S> {
                     return answer.ok_or(CallError::Absent).map(Some);
                 }
                 Some(request) = async { Some(input?.next().await) } => match request {
+                    Some(request) if request.entries.is_empty() && self.has_sent => {
+                        let due = notice_due.unwrap_or_else(|| Instant::now() + NOTICE_DELAY);
+                        self.notice = Some((due, request));
+                    }
                     Some(request) => self.send(request)?,
-                    None => self.input = None,
+                    None => {
+                        self.input = None;
+                        self.send_notice()?;
+                    }
                 },
+                Some(()) = async { sleep_until(notice_due?).map(Some).await } => self.send_notice()?,
                 Some(()) = async { sleep_until(oldest? + APPEND_PATIENCE).map(Some).await } => {
                     return Err(CallError::Timeout);
                 }
@@ -220,7 +238,12 @@ impl<S: Stream<Item = AppendEntriesRequest<Types>> + Unpin> Pipeline<S> {
         Ok(None)
     }
 
+    fn send_notice(&mut self) -> Result<(), CallError> {
+        self.notice.take().map_or(Ok(()), |(_, notice)| self.send(notice))
+    }
+
     fn send(&mut self, request: AppendEntriesRequest<Types>) -> Result<(), CallError> {
+        (self.has_sent, self.notice) = (true, None);
         self.unanswered.push_back((Instant::now(), request.entries.iter().map(entry_bytes).sum()));
         Ok(self.sender.send(&Append { envelope: self.envelope.clone(), request })?)
     }
