@@ -9,6 +9,7 @@ mod board;
 mod eviction;
 mod lease;
 mod link;
+mod pace;
 mod session;
 mod signal;
 mod slots;

@@ -3,12 +3,13 @@
 use std::{
     collections::{BTreeMap, VecDeque},
     sync::Arc,
+    time::Duration,
 };
 
 use kiln_ledger::{Act, Action};
 use kiln_protocol::session::{Request, fit_in_frame};
 use kiln_types::{AttemptId, TaskId};
-use tokio::sync::Notify;
+use tokio::{sync::Notify, time::Instant};
 
 /// A guest that spawns waits while this much is on its way to the ledger.
 const WINDOW_BYTES: usize = 8 << 20;
@@ -29,6 +30,8 @@ pub(crate) struct Link {
     unapplied_bytes: usize,
     pub(crate) applied: u64,
     sent: usize,
+    /// The act whose round trip is being timed.
+    timed: Option<(u64, Instant)>,
     /// For each task that has not ended, the attempts here that wait for it.
     pub(crate) awaited: BTreeMap<TaskId, Vec<AttemptId>>,
     unsent_watches: Vec<TaskId>,
@@ -42,7 +45,9 @@ impl Link {
         self.unapplied_bytes += weight_bytes(&action);
         self.unapplied.push_back(Act { attempt, action });
         self.news.notify_one();
-        self.applied + self.unapplied.len() as u64
+        let number = self.applied + self.unapplied.len() as u64;
+        self.timed.get_or_insert_with(|| (number, Instant::now()));
+        number
     }
 
     pub(crate) fn watch(&mut self, task: TaskId) {
@@ -59,7 +64,8 @@ impl Link {
         self.unapplied.iter().map(|act| act.attempt)
     }
 
-    pub(crate) fn on_applied(&mut self, through: u64) {
+    /// Now and then, returns how long an act took to be applied.
+    pub(crate) fn on_applied(&mut self, through: u64) -> Option<Duration> {
         let count = (through.saturating_sub(self.applied) as usize).min(self.sent);
         for act in self.unapplied.drain(..count) {
             self.unapplied_bytes -= weight_bytes(&act.action);
@@ -67,6 +73,7 @@ impl Link {
         self.applied += count as u64;
         self.sent -= count;
         self.drained.notify_waiters();
+        self.timed.take_if(|(number, _)| *number <= self.applied).map(|(_, at)| at.elapsed())
     }
 
     /// A new session knows nothing, so all that is outstanding is sent again. That includes

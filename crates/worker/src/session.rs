@@ -17,6 +17,10 @@ const MAX_BACKLOG_BYTES: usize = 8 << 20;
 /// A node that hears nothing falls silent after this many renewals. If it went on until it gave the
 /// session up, its leader would start to wait for it only then, and replace its attempts late.
 const MAX_UNANSWERED_RENEWALS: u32 = 2;
+/// A leader pays more for a frame than for an act in it. So a node may send a few frames as fast as
+/// it likes, but in the long run only one in each `FRAME_GAP`.
+const FRAME_GAP: Duration = Duration::from_micros(500);
+const FRAME_BURST: u32 = 6;
 
 /// Keeps a session open with whoever leads `shard`, for ever.
 pub(crate) async fn keep(shared: Arc<Shared>, shard: ShardId, runner: Arc<dyn Runner>) {
@@ -47,6 +51,8 @@ struct Open<'a> {
     starts_at_renewal: u64,
     has_backlog: bool,
     reported: Option<Load>,
+    /// When the frames so far would all have been sent, at one in each [`FRAME_GAP`].
+    frames_end: Instant,
 }
 
 impl Drop for Open<'_> {
@@ -76,6 +82,7 @@ impl<'a> Open<'a> {
             starts_at_renewal: 0,
             has_backlog: false,
             reported: None,
+            frames_end: Instant::now(),
         };
 
         let attempts = shared.board.lock().attempts_in(shard);
@@ -97,6 +104,7 @@ impl<'a> Open<'a> {
         let (mut heard, mut unanswered) = (Instant::now(), 0);
         loop {
             let mut may_speak = unanswered < MAX_UNANSWERED_RENEWALS;
+            let is_resting = self.is_resting();
             tokio::select! {
                 biased;
                 () = &mut renewal => {
@@ -110,12 +118,19 @@ impl<'a> Open<'a> {
                     (heard, unanswered, may_speak) = (Instant::now(), 0, true);
                     self.obey(orders.ok_or(NetError::Closed)?, runner);
                 }
-                () = news.notified() => {}
+                () = news.notified(), if !is_resting => {}
+                () = sleep(FRAME_GAP), if is_resting => {}
             }
-            if may_speak {
+            if may_speak && self.is_resting() {
+                news.notify_one();
+            } else if may_speak {
                 self.send()?;
             }
         }
+    }
+
+    fn is_resting(&self) -> bool {
+        self.frames_end > Instant::now() + FRAME_GAP * FRAME_BURST
     }
 
     /// Asks for a grant, and says when to ask again. All a node's sessions renew on one beat, so
@@ -148,7 +163,9 @@ impl<'a> Open<'a> {
                 Order::Stop(attempt) => board.stop(attempt),
                 Order::Confirm(number) => self.unsent.push(Request::Confirmed(number)),
                 Order::Applied(through) => {
-                    board.link(shard).on_applied(through);
+                    if let Some(took) = board.link(shard).on_applied(through) {
+                        board.slots.pace.round_trip.record(took);
+                    }
                     board.evict();
                 }
                 Order::Ended(task, outcome) => board.on_ended(shard, task, &outcome),
@@ -185,6 +202,7 @@ impl<'a> Open<'a> {
                 return Ok(());
             }
             self.requests.send(&std::mem::take(&mut self.unsent))?;
+            self.frames_end = self.frames_end.max(Instant::now()) + FRAME_GAP;
         }
     }
 }

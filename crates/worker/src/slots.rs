@@ -10,15 +10,11 @@ use kiln_protocol::session::{Load, Standing};
 use kiln_types::{AttemptId, JobId};
 use tokio::time::Instant;
 
-use crate::signal::{Hold, Signal};
+use crate::{
+    pace::Pace,
+    signal::{Hold, Signal},
+};
 
-/// The node queues as many attempts as it gets through in this long.
-const QUEUE_AHEAD: Duration = Duration::from_millis(25);
-/// How far back that rate looks.
-const PACE_MEMORY: Duration = Duration::from_millis(100);
-const MAX_AHEAD: f64 = 512.0;
-/// An attempt that has queued this long was misjudged, and another node may be idle.
-const HAND_BACK_AFTER: Duration = Duration::from_millis(100);
 /// Preemption stops once this many started guests for each slot wait to resume.
 const MAX_SUSPENDED_PER_SLOT: usize = 4;
 
@@ -43,7 +39,7 @@ pub(crate) struct Slots {
     demand: i32,
     tickets: u64,
     peak: u32,
-    pace: Pace,
+    pub(crate) pace: Pace,
     /// Set while guests take up all the node's memory.
     pub(crate) memory_is_full: bool,
 }
@@ -54,6 +50,8 @@ struct Seat {
     /// Not counting its present hold.
     held: Duration,
     has_held: bool,
+    /// When it came, until it first asks for a slot.
+    fetching_since: Option<Instant>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -77,18 +75,6 @@ struct Job {
     queue: BTreeMap<Ticket, (AttemptId, Instant)>,
 }
 
-/// How many attempts left their first slot lately. Each counts for less as it ages.
-struct Pace {
-    count: f64,
-    at: Instant,
-}
-
-impl Pace {
-    fn at(&self, now: Instant) -> f64 {
-        self.count * (-(now - self.at).div_duration_f64(PACE_MEMORY)).exp()
-    }
-}
-
 impl Slots {
     pub(crate) fn new(count: u32) -> Self {
         Self {
@@ -100,15 +86,18 @@ impl Slots {
             demand: 0,
             tickets: 0,
             peak: 0,
-            pace: Pace { count: 0.0, at: Instant::now() },
+            pace: Pace::new(),
             memory_is_full: false,
         }
     }
 
     /// Gives a new attempt a seat. It is expected to ask for a slot soon.
     pub(crate) fn admit(&mut self, id: AttemptId, signal: Arc<Signal>, standing: Standing) {
-        let place = Place::Absent(Absence::Brief);
-        self.seats.insert(id, Seat { signal, place, held: Duration::ZERO, has_held: false });
+        let (place, fetching_since) = (Place::Absent(Absence::Brief), Some(Instant::now()));
+        self.seats.insert(
+            id,
+            Seat { signal, place, held: Duration::ZERO, has_held: false, fetching_since },
+        );
         self.demand += 1;
         self.jobs.entry(id.task.job).or_default().seats += 1;
         self.note_standing(id.task.job, standing);
@@ -132,7 +121,10 @@ impl Slots {
 
     /// Queues the attempt, behind any with a better claim even if it holds a slot now.
     pub(crate) fn ask(&mut self, id: AttemptId) {
-        let Some(seat) = self.seats.get(&id) else { return };
+        let Some(seat) = self.seats.get_mut(&id) else { return };
+        if let Some(since) = seat.fetching_since.take() {
+            self.pace.fetch.record(since.elapsed());
+        }
         if !matches!(seat.place, Place::Queued(_)) {
             self.tickets += 1;
             let is_fresh = !seat.has_held && seat.place != Place::Holding;
@@ -174,13 +166,12 @@ impl Slots {
     }
 
     pub(crate) fn load(&self, starts_seen: u64) -> Load {
-        let ahead = self.pace.at(Instant::now()) * QUEUE_AHEAD.div_duration_f64(PACE_MEMORY);
         let free = self.count as i32 - self.demand;
         let heaviest = self.victim().filter(|_| free <= 0).map(|victim| {
             let of_job = self.preemptible().filter(|(id, _)| id.task.job == victim.task.job);
             (self.standing(victim), of_job.count() as u32)
         });
-        Load { starts_seen, free, ahead: ahead.min(MAX_AHEAD) as u32, heaviest }
+        Load { starts_seen, free, ahead: self.pace.ahead(Instant::now()), heaviest }
     }
 
     /// Whether an attempt may soon be overdue, or the wish to queue ahead is still fading.
@@ -191,7 +182,7 @@ impl Slots {
     /// The attempts that have never run and have queued for too long.
     pub(crate) fn overdue(&self) -> Vec<AttemptId> {
         let queues = self.asking.iter().flat_map(|job| &self.jobs[job].queue);
-        let is_overdue = |since: Instant| since.elapsed() > HAND_BACK_AFTER;
+        let is_overdue = |since: Instant| since.elapsed() > self.pace.memory();
         let overdue = queues.filter(|(ticket, (_, since))| ticket.is_fresh && is_overdue(*since));
         overdue.map(|(_, &(id, _))| id).collect()
     }
@@ -266,7 +257,7 @@ impl Slots {
                 seat.held += self.holders.remove(&id).map_or(Duration::ZERO, |since| now - since);
                 seat.signal.set_hold(Hold::None);
                 if !std::mem::replace(&mut seat.has_held, true) {
-                    self.pace = Pace { count: self.pace.at(now) + 1.0, at: now };
+                    self.pace.count_one(now);
                 }
             }
         }
