@@ -61,6 +61,15 @@ def endless(_size):
     ]
 
 
+def occupied(size):
+    """`size` ten-minute tasks, cancelled after 22 s, beside the everyday jobs of a `release`"""
+    studio = generate.Studio(replace(generate.PROFILES["box"], tasks=1), seed=1, salt=1)
+    generate.release(studio)
+    root = task(stages=[[task(cpu_ms=600_000) for _ in range(size)]])
+    everyday = [{**it, "at_ms": it["at_ms"] + 1_000} for it in studio.jobs[1:]]
+    return studio.objects[:1], [job("occupied", root, cancel_at_ms=22_000), *everyday]
+
+
 def wide(size):
     """one parent with `size` children"""
     return [], [job("wide", task(stages=[[task(out_bytes=n % 3) for n in range(size)]]))]
@@ -106,7 +115,7 @@ def small(build):
     return shape
 
 
-SHAPES = [edges, endless, wide, deep, staged, scattered]
+SHAPES = [edges, endless, occupied, wide, deep, staged, scattered]
 SHAPES = {it.__name__: it for it in [*SHAPES, small(generate.release), small(generate.rebuild)]}
 
 

@@ -22,6 +22,7 @@ import subprocess
 import sys
 import tempfile
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -30,8 +31,10 @@ sys.path.append(str(BENCH.parent / "target/python"))  # where `cargo xtask` inst
 
 import check
 import generate
+import threads
 
 PROFILES = {"box": (8, 3, "burn"), "thousand": (1_000, 6, "sleep")}
+SLOW_PERIOD_S, SLOW_BY = 0.02, 10
 VICTIMS = ("random", "leader", "busiest")
 
 
@@ -81,7 +84,12 @@ class Cluster:
 
     def up(self):
         size = ("--nodes", self.args.nodes, "--slots", self.args.slots)
-        self.kiln("cluster", "up", "--dir", self.folder, *size)
+        sides = ('--set=labels=["odd"]', '--set=n1:labels=["even"]') if self.args.apart else ()
+        self.kiln("cluster", "up", "--dir", self.folder, *size, *sides)
+
+    def pids(self):
+        listed = json.loads((self.folder / "cluster.json").read_text())["nodes"]
+        return {node["name"]: node["pid"] for node in listed}
 
     def __enter__(self):
         return self
@@ -101,12 +109,23 @@ class Cluster:
             nodes = [node for node in nodes if node["leader"]]
         random.shuffle(nodes)
         node = max(nodes, key=lambda node: node["running"]) if victim == "busiest" else nodes[0]
-        listed = json.loads((self.folder / "cluster.json").read_text())["nodes"]
-        return next((it["name"], it["pid"]) for it in listed if it["name"] == node["name"])
+        return node["name"], self.pids()[node["name"]]
+
+    def slow_down(self, ended):
+        """Lets one node run for only a tenth of the time, until the replay ends."""
+        name, pid = self.choose(self.args.slow)
+        while not ended.is_set():
+            os.kill(pid, signal.SIGSTOP)
+            time.sleep(SLOW_PERIOD_S * (1 - 1 / SLOW_BY))
+            os.kill(pid, signal.SIGCONT)
+            time.sleep(SLOW_PERIOD_S / SLOW_BY)
+        return f"slow:{self.args.slow}:{name}"
 
     def disturb(self, ended):
         """Kills or pauses a node, unless the replay ends first. Returns what it did."""
         args = self.args
+        if args.slow:
+            return self.slow_down(ended)
         if not (args.kill or args.pause) or ended.wait(args.after_s):
             return None
         name, pid = self.choose(args.kill or args.pause)
@@ -123,7 +142,8 @@ class Cluster:
     def replay(self, workload):
         args, ended, fault = self.args, threading.Event(), None
         command = [args.kiln, "bench", "replay", workload, "--compute", args.compute, "--json"]
-        with tempfile.TemporaryFile() as output, ThreadPoolExecutor(1) as pool:
+        command += ["--apart"] if args.apart else []
+        with tempfile.TemporaryFile() as output, ThreadPoolExecutor(2) as pool:
             process = subprocess.Popen(
                 command + args.replay_flag, env=self.env, stdout=output, stderr=subprocess.PIPE
             )
@@ -135,6 +155,8 @@ class Cluster:
                     sys.stderr.flush()
                     if line.strip() == b"ingested":
                         fault = pool.submit(self.disturb, ended)
+                        if args.threads:
+                            times = pool.submit(threads.follow, self.pids().values(), ended)
                 process.wait()
             finally:
                 ended.set()
@@ -146,8 +168,10 @@ class Cluster:
         if not printed or process.returncode < 0:
             raise subprocess.CalledProcessError(process.returncode, command)
         report = json.loads(printed)
-        if args.kill or args.pause:
+        if args.kill or args.pause or args.slow:
             report["fault"] = fault.result() or "too-late"
+        if args.threads:
+            report["threads"] = times.result()
         return report
 
 
@@ -215,6 +239,7 @@ def figures(report, verdict):
         "peak_slots": report.get("peak_slots_held"),
         "ingest_s": over(report.get("ingest_ms"), 1e3, 1),
         "fault": report.get("fault"),
+        "threads": report.get("threads"),
     }
 
 
@@ -261,6 +286,9 @@ def parse_args():
     fault = parser.add_mutually_exclusive_group()
     fault.add_argument("--kill", choices=VICTIMS, help="a node in each run; restarted for the next")
     fault.add_argument("--pause", choices=VICTIMS, help="a node in each run")
+    fault.add_argument("--slow", choices=VICTIMS, help="makes a node ten times slower in each run")
+    add("--apart", action="store_true", help="runs each task on another node than its parent's")
+    add("--threads", action="store_true", help="adds threads' seconds run, kept waiting, and turns")
     add("--after-s", type=float, default=5, help="from `ingested` to the fault")
     add("--pause-s", type=float, default=30, help="how long a pause lasts")
     add("--timeout-s", type=float, default=1_800, help="for one replay, ingest included")
@@ -271,7 +299,7 @@ def parse_args():
     nodes, slots, compute = PROFILES.get(args.profile, PROFILES["thousand"])
     args.nodes, args.slots = args.nodes or nodes, args.slots or slots
     args.compute = args.compute or compute
-    if "ray" in args.system and (args.kill or args.pause):
+    if "ray" in args.system and (args.kill or args.pause or args.slow):
         parser.error("faults can be made only in Kiln's nodes")
     if "kiln" in args.system and not shutil.which(args.kiln):
         parser.error(f"there is no {args.kiln}; run `cargo xtask build`")

@@ -1,6 +1,6 @@
 //! What the replay's driver and its guest say to each other.
 //!
-//! A task's arguments are its [`Plan`], its [`Inputs`] and a [`Compute`]. A plan names blobs by
+//! A task's arguments are its [`Plan`], its [`Inputs`] and a [`Manner`]. A plan names blobs by
 //! their place among its own inputs, so equal tasks have equal specs wherever they are in a file.
 //! Plans are postcard. A child's plan is opaque bytes inside its parent's, which passes it on
 //! without looking at any grandchild.
@@ -83,6 +83,37 @@ pub enum Inputs<Blob, Tree> {
 /// Names sort as their places do.
 pub fn input_name(place: usize) -> String {
     format!("{place:010}")
+}
+
+/// How a task runs, as opposed to what it computes.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Manner(pub Compute, pub Option<Side>);
+
+/// Keeps every task off its parent's node: each runs on the side that its parent is not on.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Side {
+    /// Roots, and their descendants at even depths.
+    Even,
+    /// The rest.
+    Odd,
+}
+
+impl Side {
+    /// The label of this side's nodes.
+    pub fn label(self) -> &'static str {
+        match self {
+            Self::Even => "even",
+            Self::Odd => "odd",
+        }
+    }
+
+    /// Where the children of a task on this side run.
+    pub fn other(self) -> Self {
+        match self {
+            Self::Even => Self::Odd,
+            Self::Odd => Self::Even,
+        }
+    }
 }
 
 /// How a task spends [`Plan::cpu`].

@@ -19,6 +19,7 @@ pub use ingest::Part;
 pub use jobs::{JobReport, State};
 use kiln_client::Client;
 pub use kiln_replay_plan::Compute;
+use kiln_replay_plan::{Manner, Side};
 pub use report::Report;
 use tokio::time::Instant;
 
@@ -35,6 +36,9 @@ pub struct Args {
     /// Runs every task, even if an equal one has a result.
     #[arg(long)]
     pub no_cache: bool,
+    /// Runs each task on another node than its parent's. Nodes need the label `even` or `odd`.
+    #[arg(long)]
+    pub apart: bool,
     /// Stores the data, and runs no job.
     #[arg(long)]
     pub ingest_only: bool,
@@ -72,7 +76,7 @@ pub async fn replay(
     args: Args,
     clock_started: impl FnOnce(),
 ) -> Result<Report, Error> {
-    let Args { file, compute, no_cache, ingest_only, ingest_part } = args;
+    let Args { file, compute, no_cache, apart, ingest_only, ingest_part } = args;
     let workload = tokio::task::spawn_blocking(move || Workload::read(&file)).await??;
     let began = Instant::now();
     if let Some(part) = ingest_part {
@@ -86,10 +90,12 @@ pub async fn replay(
     }
 
     let mut counters = Counters::start(client).await?;
+    let side = apart.then_some(Side::Even);
     let to_submit = |job: &workload::Job| {
         let plan = serde_bytes::Bytes::new(&job.root.plan);
-        let args = (plan, ingested.inputs_of(&job.root), compute);
-        let submitted = kiln_client::Job::new(ingested.module.handle(), "replay", &args)?;
+        let args = (plan, ingested.inputs_of(&job.root), Manner(compute, side));
+        let mut submitted = kiln_client::Job::new(ingested.module.handle(), "replay", &args)?;
+        submitted.overrides.labels.extend(side.map(|side| side.label().into()));
         Ok(kiln_client::Job { user: Some(job.user.clone()), reuse: !no_cache, ..submitted })
     };
     clock_started();

@@ -124,7 +124,7 @@ fn encode(value: &impl serde::Serialize) -> Vec<u8> {
 
 #[cfg(test)]
 mod tests {
-    use kiln_replay_plan::{Compute, Inputs, MAX_LISTED_INPUTS};
+    use kiln_replay_plan::{Compute, Inputs, MAX_LISTED_INPUTS, Manner, Side};
     use kiln_types::{Handle, Kind, MAX_PAYLOAD_BYTES, Object};
     use serde_json::{Value, json};
 
@@ -169,7 +169,8 @@ mod tests {
             kiln_client::Blob::try_from(object).unwrap()
         };
         let inputs = Inputs::<_, ()>::Listed((0..MAX_LISTED_INPUTS as u64).map(blob).collect());
-        let args = (serde_bytes::Bytes::new(&plan), inputs, Compute::Sleep);
+        let args =
+            (serde_bytes::Bytes::new(&plan), inputs, Manner(Compute::Sleep, Some(Side::Even)));
         assert!(kiln_client::encode_args(&args).unwrap().size_bytes() <= MAX_PAYLOAD_BYTES);
     }
 

@@ -3,7 +3,7 @@
 use blake3::Hasher;
 use futures::{StreamExt, stream};
 use kiln::{Blob, Call, Result, Tree};
-use kiln_replay_plan::{Child, Compute, MAX_LISTED_INPUTS, Place, Plan, input_name};
+use kiln_replay_plan::{Child, MAX_LISTED_INPUTS, Manner, Place, Plan, Side, input_name};
 use serde_bytes::ByteBuf;
 
 use crate::{Done, Inputs, hash_range, input, replay};
@@ -18,10 +18,10 @@ pub async fn run_stage(
     stage: &[Child<'_>],
     inputs: &[Blob],
     reads_children: bool,
-    compute: Compute,
+    manner: Manner,
 ) -> Result<()> {
     let run = |child| async move {
-        let (digest, output) = call(child, inputs, compute)?.await?;
+        let (digest, output) = call(child, inputs, manner)?.await?;
         // Children end in any order, and this one's turn to be hashed may be far off.
         if reads_children && output.len() >= MIN_FETCHED_BYTES {
             output.prefetch(..);
@@ -39,14 +39,22 @@ pub async fn run_stage(
     Ok(())
 }
 
-fn call(child: &Child, parent_inputs: &[Blob], compute: Compute) -> Result<Call<Done>> {
+fn call(
+    child: &Child,
+    parent_inputs: &[Blob],
+    Manner(compute, side): Manner,
+) -> Result<Call<Done>> {
     let blobs = child.inputs.iter().map(|&place| input(parent_inputs, place));
     let blobs = blobs.collect::<Result<Vec<_>>>()?;
     let inputs = match blobs.len() <= MAX_LISTED_INPUTS {
         true => Inputs::Listed(blobs.clone()),
         false => Inputs::Folder(Tree::from_paths((0..).map(input_name).zip(blobs.clone()))?),
     };
-    let mut call = replay(ByteBuf::from(child.plan), inputs, compute);
+    let side = side.map(Side::other);
+    let mut call = replay(ByteBuf::from(child.plan), inputs, Manner(compute, side));
+    if let Some(side) = side {
+        call = call.label(side.label());
+    }
 
     let plan: Plan = postcard::from_bytes(child.plan)?;
     if let Place::Input(place) = plan.rest {

@@ -11,7 +11,7 @@ use std::{
 
 use blake3::Hasher;
 use kiln::{Blob, BlobWriter, Context, Result, Tree, bail, time};
-use kiln_replay_plan::{Compute, Place, Plan, Read, Rest};
+use kiln_replay_plan::{Compute, Manner, Place, Plan, Read, Rest};
 use serde_bytes::{ByteArray, ByteBuf};
 
 /// How many reads are being fetched ahead of the one in hand.
@@ -26,7 +26,7 @@ type Inputs = kiln_replay_plan::Inputs<Blob, Tree>;
 type Done = (ByteArray<32>, Blob);
 
 #[kiln::task(caps(spawn, read, write, clock), cache, time = "8760h", children = 250_000)]
-async fn replay(plan: ByteBuf, inputs: Inputs, compute: Compute) -> Result<Done> {
+async fn replay(plan: ByteBuf, inputs: Inputs, manner: Manner) -> Result<Done> {
     let plan: Plan = postcard::from_bytes(&plan)?;
     let inputs = match inputs {
         Inputs::Listed(blobs) => blobs,
@@ -45,9 +45,9 @@ async fn replay(plan: ByteBuf, inputs: Inputs, compute: Compute) -> Result<Done>
     hasher.update(&plan.salt.to_le_bytes());
     hash_reads(&mut hasher, &inputs, &plan.reads, &rest.reads)?;
     for stage in &rest.stages {
-        children::run_stage(&mut hasher, stage, &inputs, plan.reads_children, compute).await?;
+        children::run_stage(&mut hasher, stage, &inputs, plan.reads_children, manner).await?;
     }
-    spend(plan.cpu, compute);
+    spend(plan.cpu, manner.0);
     let digest = *hasher.finalize().as_bytes();
     Ok((digest.into(), write_output(&digest, plan.out_bytes)?))
 }
