@@ -35,7 +35,7 @@ import threads
 
 PROFILES = {"box": (8, 3, "burn"), "thousand": (1_000, 6, "sleep")}
 SLOW_PERIOD_S, SLOW_BY = 0.02, 10
-VICTIMS = ("random", "leader", "busiest")
+VICTIMS = ("random", "leader", "busiest", "plain")
 
 
 def say(message):
@@ -105,8 +105,8 @@ class Cluster:
     def choose(self, victim):
         """The name and process id of a node that is up."""
         nodes = [node for node in json.loads(self.kiln("status", "--json"))["nodes"] if node["up"]]
-        if victim == "leader":
-            nodes = [node for node in nodes if node["leader"]]
+        if victim in ("leader", "plain"):
+            nodes = [node for node in nodes if node["leader"] == (victim == "leader")]
         random.shuffle(nodes)
         node = max(nodes, key=lambda node: node["running"]) if victim == "busiest" else nodes[0]
         return node["name"], self.pids()[node["name"]]

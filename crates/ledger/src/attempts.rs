@@ -1,5 +1,7 @@
 //! How attempts begin, act and end.
 
+use std::sync::Arc;
+
 use kiln_types::{AttemptId, Failure, FailureKind, NodeInfo, NodeRef, Outcome, TaskId};
 
 use crate::{Act, Action, Effect, Health, Ledger, Live, Report, State};
@@ -65,7 +67,7 @@ impl Ledger {
         if !self.roster.is_up(node) {
             return;
         }
-        let Some(job) = self.jobs.get_mut(&id.job) else { return };
+        let Some(job) = self.jobs.get_mut(&id.job).map(Arc::make_mut) else { return };
         let Some(task) = job.tasks.get_mut(&id) else { return };
         job.counts.attempts += 1;
         task.attempts += 1;
@@ -103,7 +105,7 @@ impl Ledger {
     }
 
     fn finish(&mut self, attempt: AttemptId, report: Report) {
-        let Some(job) = self.jobs.get_mut(&attempt.task.job) else { return };
+        let Some(job) = self.jobs.get_mut(&attempt.task.job).map(Arc::make_mut) else { return };
         let Some(task) = job.tasks.get_mut(&attempt.task) else { return };
         let succeeded = matches!(report.outcome, Outcome::Succeeded(_));
         if !succeeded && task.failures < task.spec.options.retries {
@@ -130,7 +132,7 @@ impl Ledger {
             return self.requeue(attempt, Exit::Retired);
         }
         self.drop_attempt(attempt, Exit::Retired);
-        let Some(job) = self.jobs.get_mut(&attempt.task.job) else { return };
+        let Some(job) = self.jobs.get_mut(&attempt.task.job).map(Arc::make_mut) else { return };
         job.tasks[&attempt.task].state = State::Parked;
         for other in others {
             job.parked_on.entry(other).or_default().push(attempt.task);

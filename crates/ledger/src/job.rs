@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::Near;
 
 /// A tree of tasks.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Job {
     /// Who owns it.
     pub user: Arc<str>,
@@ -45,7 +45,7 @@ pub struct Counts {
 }
 
 /// One node of a job's tree.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Task {
     /// What it runs.
     pub spec: Arc<Spec>,

@@ -14,7 +14,7 @@ mod tree;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
 use kiln_types::{AttemptId, JobId, Outcome, TaskId};
 use serde::{Deserialize, Serialize};
@@ -24,10 +24,11 @@ pub use job::{Counts, Job, Live, State, Task};
 pub use roster::{Health, Member, Roster};
 
 /// All that one shard knows of its jobs and of the cluster's nodes.
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Ledger {
     roster: Roster,
-    jobs: BTreeMap<JobId, Job>,
+    /// Shared, so that a copy for a snapshot costs only the jobs that change while it is written.
+    jobs: BTreeMap<JobId, Arc<Job>>,
     retention: retention::Retention,
     /// Empty between commands.
     #[serde(skip)]
@@ -59,12 +60,12 @@ impl Ledger {
 
     /// Every job that is live or retained, from `first` on.
     pub fn jobs_from(&self, first: JobId) -> impl Iterator<Item = (JobId, &Job)> {
-        self.jobs.range(first..).map(|(&id, job)| (id, job))
+        self.jobs.range(first..).map(|(&id, job)| (id, &**job))
     }
 
     /// A job that is live or retained.
     pub fn job(&self, id: JobId) -> Option<&Job> {
-        self.jobs.get(&id)
+        self.jobs.get(&id).map(Arc::as_ref)
     }
 
     /// A task of a job that is live or retained.
@@ -84,6 +85,6 @@ impl Ledger {
     }
 
     fn task_mut(&mut self, id: TaskId) -> Option<&mut Task> {
-        self.jobs.get_mut(&id.job)?.tasks.get_mut(&id)
+        self.jobs.get_mut(&id.job).map(Arc::make_mut)?.tasks.get_mut(&id)
     }
 }

@@ -1,6 +1,9 @@
 //! Finished jobs are kept for a while, and within bounds: first whole, then as their result alone.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+};
 
 use kiln_types::JobId;
 use serde::{Deserialize, Serialize};
@@ -13,7 +16,7 @@ const MAX_RETAINED_TASKS: u64 = if cfg!(test) { 2_000 } else { 200_000 };
 const MAX_RETAINED_JOBS: usize = if cfg!(test) { 10 } else { 200_000 };
 
 /// The finished jobs, oldest first.
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Retention {
     trimmed: VecDeque<JobId>,
     whole: VecDeque<(JobId, u64)>,
@@ -27,7 +30,7 @@ impl Retention {
         self.whole_tasks += job.counts.tasks;
     }
 
-    pub(crate) fn enforce(&mut self, jobs: &mut BTreeMap<JobId, Job>) {
+    pub(crate) fn enforce(&mut self, jobs: &mut BTreeMap<JobId, Arc<Job>>) {
         // The latest job stays whole whatever its size, since its owner may want to look into it.
         while self.whole_tasks > MAX_RETAINED_TASKS && self.whole.len() > 1 {
             self.trim_oldest(jobs);
@@ -41,17 +44,17 @@ impl Retention {
         self.trimmed.len() + self.whole.len()
     }
 
-    fn trim_oldest(&mut self, jobs: &mut BTreeMap<JobId, Job>) {
+    fn trim_oldest(&mut self, jobs: &mut BTreeMap<JobId, Arc<Job>>) {
         let Some((id, tasks)) = self.whole.pop_front() else { return };
         self.whole_tasks -= tasks;
         self.trimmed.push_back(id);
-        let Some(job) = jobs.get_mut(&id) else { return };
+        let Some(job) = jobs.get_mut(&id).map(Arc::make_mut) else { return };
         job.tasks.truncate(1);
         job.tasks.shrink_to_fit();
         job.tasks[0].children = Vec::new();
     }
 
-    fn forget_oldest(&mut self, jobs: &mut BTreeMap<JobId, Job>) {
+    fn forget_oldest(&mut self, jobs: &mut BTreeMap<JobId, Arc<Job>>) {
         if self.trimmed.is_empty() {
             self.trim_oldest(jobs);
         }

@@ -9,13 +9,13 @@ use serde::{Deserialize, Serialize};
 const REMEMBERED_INCARNATIONS: usize = 16;
 
 /// Every node that has ever joined.
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Roster {
     members: BTreeMap<NodeId, Member>,
 }
 
 /// One node.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Member {
     /// What its latest incarnation said of itself.
     pub info: NodeInfo,

@@ -28,7 +28,7 @@ impl Ledger {
             parked_on: BTreeMap::new(),
             spec_bytes: 0,
         };
-        self.jobs.insert(id, job);
+        self.jobs.insert(id, Arc::new(job));
         self.effects.push(Effect::Ready(id.root()));
     }
 
@@ -57,7 +57,7 @@ impl Ledger {
 
     fn add_child(&mut self, attempt: AttemptId, Spawn { child: id, spec, near, .. }: Spawn) {
         let eligible = self.roster.check_eligible(&spec.options);
-        let Some(job) = self.jobs.get_mut(&id.job) else { return };
+        let Some(job) = self.jobs.get_mut(&id.job).map(Arc::make_mut) else { return };
         if job.counts.tasks >= MAX_JOB_TASKS || job.spec_bytes >= MAX_JOB_SPEC_BYTES {
             // The parent fails, not the child: a record of each refusal would itself have no bound.
             let limit = format!("{MAX_JOB_TASKS} tasks or {MAX_JOB_SPEC_BYTES} bytes of arguments");
@@ -103,7 +103,7 @@ impl Ledger {
     }
 
     pub(crate) fn reuse(&mut self, id: TaskId, result: Arc<Payload>) {
-        let Some(job) = self.jobs.get_mut(&id.job) else { return };
+        let Some(job) = self.jobs.get_mut(&id.job).map(Arc::make_mut) else { return };
         if job.tasks.get(&id).is_some_and(|task| task.state == State::Waiting) {
             job.counts.reused += 1;
             self.end(id, Outcome::Succeeded(result));
@@ -129,7 +129,7 @@ impl Ledger {
     }
 
     fn record_outcome(&mut self, id: TaskId, outcome: Outcome) {
-        let Some(job) = self.jobs.get_mut(&id.job) else { return };
+        let Some(job) = self.jobs.get_mut(&id.job).map(Arc::make_mut) else { return };
         let task = &mut job.tasks[&id];
         task.state = State::Ended(outcome);
         task.near = Vec::new();

@@ -30,6 +30,10 @@ impl kiln_shard::Outside for Outside {
     async fn take_up(&self, objects: &[Object]) -> Vec<Option<Object>> {
         self.store.take_up(objects).await
     }
+
+    fn set_aside(&self, work: Box<dyn FnOnce() + Send>) {
+        tokio::task::spawn_blocking(work);
+    }
 }
 
 impl Outside {

@@ -138,7 +138,10 @@ impl Actor {
     fn on_event(&mut self, event: Event<Entry>) -> postcard::Result<()> {
         match event {
             Event::Committed(entries) => entries.into_iter().for_each(|entry| self.apply(entry)),
-            Event::Snapshot(reply) => drop(reply.send(self.state.snapshot())),
+            Event::Snapshot(reply) => {
+                let state = self.state.clone();
+                self.outside.set_aside(Box::new(move || drop(reply.send(state.snapshot()))));
+            }
             Event::Restore(snapshot) => {
                 self.set_leader(None);
                 self.state = State::restore(&snapshot)?;

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 /// The index holds between one and two generations of this many keys.
 const GENERATION_KEYS: usize = 200_000;
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Index {
     young: BTreeMap<SpecHash, TaskId>,
     old: BTreeMap<SpecHash, TaskId>,

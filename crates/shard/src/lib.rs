@@ -37,6 +37,9 @@ pub trait Outside: Send + Sync + 'static {
     /// For each of an earlier job's objects: the object, if it is on two nodes now and has been
     /// kept from collection for long enough to commit a reference to it.
     async fn take_up(&self, objects: &[Object]) -> Vec<Option<Object>>;
+
+    /// Does long work on some other thread than the one that keeps leases.
+    fn set_aside(&self, work: Box<dyn FnOnce() + Send>);
 }
 
 /// Why there is no spec.

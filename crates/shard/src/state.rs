@@ -33,7 +33,7 @@ pub(crate) enum Change {
     Index(Vec<(SpecHash, TaskId)>),
 }
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct State {
     pub(crate) ledger: Ledger,
     pub(crate) catalog: Catalog,

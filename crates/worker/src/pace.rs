@@ -8,7 +8,7 @@ use tokio::time::Instant;
 /// to be given an attempt and to fetch its inputs, and this much more, since tasks end unevenly.
 const LEAST_HORIZON: Duration = Duration::from_millis(25);
 /// A longer wait is a fault, which a longer queue would not hide.
-const MAX_WAIT: Duration = Duration::from_millis(60);
+const MAX_WAIT: Duration = Duration::from_millis(150);
 /// The pace is judged over this many horizons.
 const MEMORY_HORIZONS: u32 = 4;
 const MAX_AHEAD: f64 = 512.0;

@@ -69,4 +69,8 @@ impl Outside for AdmitAll {
     async fn take_up(&self, objects: &[Object]) -> Vec<Option<Object>> {
         objects.iter().cloned().map(Some).collect()
     }
+
+    fn set_aside(&self, work: Box<dyn FnOnce() + Send>) {
+        work();
+    }
 }
