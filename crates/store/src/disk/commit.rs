@@ -5,7 +5,7 @@ use std::{
     sync::{Arc, Weak, mpsc},
 };
 
-use kiln_format::Pack;
+use kiln_format::{Manifest, Pack};
 use kiln_types::PackId;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
@@ -30,7 +30,8 @@ struct Write {
 impl Disk {
     /// Succeeds only once `pack` is fsynced: a full disk or a failed fsync is never a copy.
     pub async fn keep(self: &Arc<Self>, pack: Pack) -> Result<(), KeepError> {
-        if self.has_sound(pack.manifest.id) {
+        let is_same = |copy: Arc<Copy>| copy.manifest == pack.manifest;
+        if self.copy(pack.manifest.id).is_some_and(is_same) && self.has_sound(pack.manifest.id) {
             return Ok(());
         }
         let stopped = || KeepError::Failed("its writer has stopped".into());
@@ -50,6 +51,10 @@ impl Disk {
     fn commit(&self, appender: &mut Option<Appender>, waiting: Vec<Write>) {
         let (mut spare_bytes, mut batch) = (self.spare_bytes(), Vec::new());
         for write in waiting {
+            if self.is_impostor(&write.pack.manifest, &batch) {
+                _ = write.done.send(Err(KeepError::Failed("another pack has that id".into())));
+                continue;
+            }
             // A mended copy takes the room of the one that it replaces.
             let is_mend = self.copy(write.pack.manifest.id).is_some();
             match spare_bytes.checked_sub(if is_mend { 0 } else { size_bytes(&write.pack) }) {
@@ -74,6 +79,14 @@ impl Disk {
             if is_full(&error) { KeepError::Full } else { KeepError::Failed(error.to_string()) }
         });
         batch.into_iter().for_each(|write| _ = write.done.send(outcome.clone()));
+    }
+
+    /// Ids are their writers' choice, so a client could offer other bytes under one that is taken.
+    fn is_impostor(&self, manifest: &Manifest, batch: &[Write]) -> bool {
+        let kept = self.copy(manifest.id);
+        let batched = batch.iter().map(|write| &write.pack.manifest);
+        let mut others = kept.iter().map(|copy| &copy.manifest).chain(batched);
+        others.any(|other| other.id == manifest.id && other != manifest)
     }
 
     fn append(&self, current: &mut Option<Appender>, batch: &[Write]) -> io::Result<Vec<Copy>> {

@@ -181,13 +181,13 @@ pub(super) struct Appender {
 
 impl Appender {
     pub fn create(dir: &Path) -> io::Result<Self> {
-        let is_new = !dir.exists();
         fs::create_dir_all(dir)?;
         let path = dir.join(format!("{:016x}.seg", rand::random::<u64>()));
         let appender =
             Self { segment: Segment::new(path.clone(), create_file(&path)?), len_bytes: 0 };
-        // The file's name must survive a power loss, and so must those of new folders above it.
-        for folder in dir.ancestors().take(if is_new { 3 } else { 1 }).filter(|it| it.exists()) {
+        // The file's name must survive a power loss, and so must those of the folders above it,
+        // which an earlier try or run may have made and never fsynced.
+        for folder in dir.ancestors().take(3).filter(|it| it.exists()) {
             File::open(folder)?.sync_all()?;
         }
         Ok(appender)
