@@ -124,23 +124,24 @@ impl Scratch {
         prefix(pack) == self.0.prefix
     }
 
-    /// Adds records, ships the packs that they fill, and waits if too many are on their way.
+    /// Waits if too many packs are on their way, then adds records and ships the packs that they
+    /// fill. In that order, a guest that ignores errors cannot pile up packs that were refused.
     async fn pack<T>(&self, add: impl FnOnce(&mut Packer) -> Result<T, FormatError>) -> Result<T> {
-        let (added, oldest) = {
-            let mut state = self.0.state.lock();
-            if !std::mem::replace(&mut state.is_listed, true) {
-                let scratches = &self.0.node.scratches;
-                scratches.all.lock().insert(self.0.prefix, Arc::downgrade(&self.0));
-                scratches.added.notify_one();
-            }
-            let added = add(&mut state.packer);
-            self.ship_sealed(&mut state, 2);
-            let oldest = state.shipping.front().filter(|_| state.shipping.len() > MAX_SHIPPING);
-            (added, oldest.map(|(_, receipts)| receipts.clone()))
+        let oldest = {
+            let shipping = &self.0.state.lock().shipping;
+            shipping.front().filter(|_| shipping.len() > MAX_SHIPPING).map(|it| it.1.clone())
         };
         if let Some(oldest) = oldest {
             oldest.await?;
         }
+        let mut state = self.0.state.lock();
+        if !std::mem::replace(&mut state.is_listed, true) {
+            let scratches = &self.0.node.scratches;
+            scratches.all.lock().insert(self.0.prefix, Arc::downgrade(&self.0));
+            scratches.added.notify_one();
+        }
+        let added = add(&mut state.packer);
+        self.ship_sealed(&mut state, 2);
         Ok(added?)
     }
 
