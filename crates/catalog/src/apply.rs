@@ -7,6 +7,13 @@ use crate::{Added, Catalog, Command, Holder, Pin, Reply, state::Entry};
 /// Restarts leave stale holders behind, up to this bound.
 const MAX_HOLDERS: usize = 12;
 
+/// Any client can report or raise a pack. These keep it from having one copied to every node, or
+/// making an entry so large that the collector cannot read it. No true pack goes past them.
+const MAX_COPIES: u8 = 3;
+const MAX_REFS: usize = 1024;
+const MAX_HOOKS: usize = 4;
+const MAX_NAMES: usize = 8192;
+
 /// How many of the collector's periods a collected pack is remembered for.
 const COLLECTED_PERIODS: u64 = 5;
 
@@ -22,14 +29,14 @@ impl Catalog {
                 names.iter().for_each(|&(handle, pack)| self.name(handle, pack));
                 return self.hold(names.into_iter().map(|(_, pack)| pack).collect());
             }
-            Command::Raise { packs, copies } => return self.raise(&packs, copies),
+            Command::Raise { packs, copies } => return self.raise(&packs, copies.min(MAX_COPIES)),
             Command::Advance { period_ms } => return self.advance(period_ms),
             Command::Collect { mut packs, since_ms } => {
                 packs.retain(|&pack| self.collect(pack, since_ms));
                 return Reply::Packs(packs);
             }
             Command::Withdraw { pack, holder } => self.withdraw(pack, holder),
-            Command::Unname { handle, pack } => self.unname(handle, pack),
+            Command::Supersede { handle, pack } => self.supersede(handle, pack),
             Command::Pin(pin) => self.pin(pin),
             Command::Unpin(handle) => drop(self.pins.remove(&handle)),
         }
@@ -42,12 +49,15 @@ impl Catalog {
         if self.collected.contains_key(&pack) {
             return Some(pack);
         }
+        if facts.refs.len() > MAX_REFS || facts.hooks.len() > MAX_HOOKS {
+            return None;
+        }
         let entry = self.packs.entry(pack).or_insert_with(|| {
             self.hooks.extend(facts.hooks.iter().map(|&hook| (hook, pack)));
             let held_ms = self.clock_ms;
             Entry { refs: facts.refs, hooks: facts.hooks, held_ms, ..Entry::default() }
         });
-        entry.copies = entry.copies.max(facts.copies);
+        entry.copies = entry.copies.max(facts.copies.min(MAX_COPIES));
         holders.into_iter().for_each(|node| add_holder(&mut entry.holders, node));
         names.into_iter().for_each(|handle| self.name(handle, pack));
         None
@@ -67,16 +77,17 @@ impl Catalog {
     fn name(&mut self, handle: Handle, pack: PackId) {
         let Some(entry) = self.packs.get_mut(&pack) else { return };
         entry.held_ms = self.clock_ms;
-        if self.names.insert((handle, pack)) {
+        if self.superseded.remove(&(handle, pack)) {
+            self.names.insert((handle, pack));
+        } else if entry.names.len() < MAX_NAMES && self.names.insert((handle, pack)) {
             entry.names.reserve_exact(1);
             entry.names.push(handle);
         }
     }
 
-    fn unname(&mut self, handle: Handle, pack: PackId) {
-        self.names.remove(&(handle, pack));
-        if let Some(entry) = self.packs.get_mut(&pack) {
-            entry.names.retain(|&name| name != handle);
+    fn supersede(&mut self, handle: Handle, pack: PackId) {
+        if self.names.remove(&(handle, pack)) {
+            self.superseded.insert((handle, pack));
         }
     }
 
@@ -113,7 +124,10 @@ impl Catalog {
             return false;
         }
         if let Some(entry) = self.packs.remove(&pack) {
-            entry.names.into_iter().for_each(|handle| _ = self.names.remove(&(handle, pack)));
+            for handle in entry.names {
+                self.names.remove(&(handle, pack));
+                self.superseded.remove(&(handle, pack));
+            }
             entry.hooks.into_iter().for_each(|hook| _ = self.hooks.remove(&(hook, pack)));
             self.collected.insert(pack, self.clock_ms);
         }

@@ -75,8 +75,9 @@ pub enum Command {
     Hold(Vec<PackId>),
     /// Makes objects findable by handle, and holds their packs. Replies with [`Reply::Held`].
     Name(Vec<(Handle, PackId)>),
-    /// Stops `handle` leading to `pack`.
-    Unname { handle: Handle, pack: PackId },
+    /// Says that `handle` has a better copy than the one in `pack`. That one is then found, and
+    /// kept by pins, only while the object has no other, so this can never leave it with none.
+    Supersede { handle: Handle, pack: PackId },
     /// Asks for at least `copies` holders. Replies with [`Reply::Packs`]: what the packs that had
     /// asked for fewer refer to.
     Raise { packs: Vec<PackId>, copies: u8 },
@@ -127,6 +128,8 @@ pub enum Query {
     Locate(PackId),
     /// The packs that hold an object's root, last held first. Gives [`Answer::Locations`].
     Named(Handle),
+    /// The same, for the copies that have been superseded.
+    Superseded(Handle),
     /// The packs that have any of these hooks. Gives [`Answer::Locations`].
     Hooked(Vec<u64>),
     /// A page of all packs. Gives [`Answer::Scanned`], which is empty at the end.
@@ -158,6 +161,8 @@ pub struct Scanned {
     pub refs: Vec<PackId>,
     /// The objects that lead to it.
     pub names: Vec<Handle>,
+    /// The objects that lead to it only if they lead nowhere else.
+    pub superseded: Vec<Handle>,
     /// The clock's reading when it was last held.
     pub held_ms: u64,
 }

@@ -24,11 +24,8 @@ impl Catalog {
                 let refs = self.packs.get(&pack).into_iter().flat_map(|entry| &entry.refs);
                 self.locations([pack].into_iter().chain(refs.copied()))
             }
-            Query::Named(handle) => {
-                let mut packs: Vec<_> = matches(&self.names, handle).take(PAGE_LEN).collect();
-                packs.sort_by_key(|pack| Reverse(self.packs.get(pack).map(|it| it.held_ms)));
-                self.locations(packs.into_iter().take(MAX_MATCHES))
-            }
+            Query::Named(handle) => self.last_held(matches(&self.names, handle)),
+            Query::Superseded(handle) => self.last_held(matches(&self.superseded, handle)),
             Query::Hooked(hooks) => {
                 let hooks = hooks.into_iter().take(8 * PAGE_LEN);
                 let packs: BTreeSet<_> =
@@ -39,7 +36,7 @@ impl Catalog {
             Query::Inspect(packs) => {
                 let found =
                     packs.iter().take(PAGE_LEN).filter_map(|it| self.packs.get_key_value(it));
-                Answer::Scanned(found.map(scanned).collect())
+                Answer::Scanned(found.map(|it| self.scanned(it)).collect())
             }
             Query::Pins { after } => {
                 let pins = page(&self.pins, after).map(|(&handle, &until_ms)| Pin {
@@ -50,6 +47,12 @@ impl Catalog {
             }
             Query::Short { census, after } => self.short(&census, after),
         }
+    }
+
+    fn last_held(&self, packs: impl Iterator<Item = PackId>) -> Answer {
+        let mut packs: Vec<_> = packs.take(PAGE_LEN).collect();
+        packs.sort_by_key(|pack| Reverse(self.packs.get(pack).map(|it| it.held_ms)));
+        self.locations(packs.into_iter().take(MAX_MATCHES))
     }
 
     fn locations(&self, packs: impl Iterator<Item = PackId>) -> Answer {
@@ -64,7 +67,7 @@ impl Catalog {
             weight += entry.refs.len() + entry.names.len();
             fits
         });
-        Answer::Scanned(entries.map(scanned).collect())
+        Answer::Scanned(entries.map(|it| self.scanned(it)).collect())
     }
 
     fn short(&self, census: &Census, after: Option<PackId>) -> Answer {
@@ -79,15 +82,13 @@ impl Catalog {
             .collect();
         Answer::Short { packs, next }
     }
-}
 
-fn scanned((&pack, entry): (&PackId, &Entry)) -> Scanned {
-    let Entry { refs, names, held_ms, .. } = entry;
-    Scanned {
-        location: entry.location(pack),
-        refs: refs.clone(),
-        names: names.clone(),
-        held_ms: *held_ms,
+    fn scanned(&self, (&pack, entry): (&PackId, &Entry)) -> Scanned {
+        let Entry { refs, names, held_ms, .. } = entry;
+        let (superseded, names) =
+            names.iter().partition(|&&handle| self.superseded.contains(&(handle, pack)));
+        let location = entry.location(pack);
+        Scanned { location, refs: refs.clone(), names, superseded, held_ms: *held_ms }
     }
 }
 

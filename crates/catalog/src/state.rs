@@ -12,6 +12,7 @@ use crate::{Holder, Location};
 pub struct Catalog {
     pub(crate) packs: BTreeMap<PackId, Entry>,
     pub(crate) names: BTreeSet<(Handle, PackId)>,
+    pub(crate) superseded: BTreeSet<(Handle, PackId)>,
     pub(crate) hooks: BTreeSet<(u64, PackId)>,
     /// When each pin lapses. `u64::MAX` is never.
     pub(crate) pins: BTreeMap<Handle, u64>,
@@ -27,6 +28,7 @@ pub(crate) struct Entry {
     pub copies: u8,
     pub refs: Vec<PackId>,
     pub hooks: Vec<u64>,
+    /// Superseded ones too.
     pub names: Vec<Handle>,
     pub holders: Vec<Holder>,
     pub held_ms: u64,

@@ -91,8 +91,13 @@ impl Client {
         });
         let finder = upload.clone();
         let matched = stage(hashed, move |batch| tokio::spawn(finder.clone().find_stored(batch)));
+        let store = async {
+            let shipped =
+                pack_and_ship(&upload, &self.shipping_room, matched.boxed(), report).await?;
+            upload.await_copies().await.map(|()| shipped)
+        };
         let (root, sent_bytes) = tokio::select! {
-            outcome = pack_and_ship(&upload, &self.shipping_room, matched.boxed(), report) => outcome?,
+            outcome = store => outcome?,
             error = upload.stay_current() => return Err(error),
         };
         upload.commit(root).await?;

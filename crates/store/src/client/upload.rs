@@ -8,14 +8,14 @@ use std::{
 };
 
 use futures::{
-    FutureExt, TryStreamExt,
+    FutureExt,
     future::{BoxFuture, Shared, WeakShared, try_join_all},
 };
-use kiln_catalog::{Added, Command, Pin, Query};
+use kiln_catalog::{Added, Command, Location, Pin, Query};
 use kiln_format::{Chunk, Link, Manifest, Pack};
 use kiln_types::{Home, PackId};
 use parking_lot::Mutex;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::{
     COPIES,
@@ -32,6 +32,7 @@ use crate::{
 const PINNED_MS: u64 = 24 * 3_600_000;
 
 const ROSTER_REFRESH: Duration = Duration::from_secs(3);
+const COPIES_POLL: Duration = Duration::from_millis(250);
 const MIN_RENEWAL: Duration = Duration::from_millis(300);
 
 /// A batch, and the manifests of stored packs that may have its chunks.
@@ -69,8 +70,7 @@ impl Upload {
             if let Step::Chunk(chunk) = step { Some(chunk.hook()) } else { None }
         };
         let query = Query::Hooked(batch.iter().filter_map(hook).collect());
-        let found = self.cluster.catalog.search(query).try_concat().await?;
-        let packs = found.iter().map(|location| self.cluster.learn_location(location));
+        let packs = self.cluster.search(query).await?.into_iter();
         let asks: Vec<_> = packs.map(|pack| self.ask_once(pack)).collect();
         Ok((batch, try_join_all(asks).await?.into_iter().flatten().collect()))
     }
@@ -175,13 +175,40 @@ impl Upload {
         missing.iter().all(|pack| shipping.contains(pack)).then_some(valid).ok_or_else(collected)
     }
 
+    /// Waits until every pack has enough copies that count now. The holder of an early one may have
+    /// lost its disk since it gave its receipt.
+    pub async fn await_copies(&self) -> Result<()> {
+        let catalog = &self.cluster.catalog;
+        let deadline = Instant::now() + self.cluster.tuning.patience();
+        let mut doubtful: Vec<_> = self.used.lock().iter().copied().collect();
+        loop {
+            let (found, roster) = futures::try_join!(catalog.inspect(&doubtful), catalog.roster())?;
+            let layout = Layout::new(self.seed, roster);
+            let is_short = |location: &Location| {
+                let sound = location.holders.iter().filter(|holder| holder.sound);
+                !layout.is_durable(&Vec::from_iter(sound.map(|holder| holder.node)))
+            };
+            let short = found.into_iter().map(|scanned| scanned.location).filter(is_short);
+            doubtful = short.map(|location| location.pack).collect();
+            if doubtful.is_empty() {
+                return Ok(());
+            }
+            if Instant::now() >= deadline {
+                return Err(StoreError::unavailable(
+                    "nodes that held part of the upload have gone",
+                ));
+            }
+            sleep(COPIES_POLL).await;
+        }
+    }
+
     /// Pins the object and makes it findable, now that all of it is durable.
     pub async fn commit(&self, root: Link) -> Result<()> {
         let (handle, catalog) = (root.handle(), &self.cluster.catalog);
         let pin = Command::Pin(Pin { handle, left_ms: Some(PINNED_MS) });
         let reused = self.reused.lock().iter().copied().collect();
         let (earlier, ..) = futures::try_join!(
-            self.cluster.named(handle),
+            self.cluster.search(Query::Named(handle)),
             self.hold(),
             catalog.write(catalog.shard_of(&handle.hash), pin),
             catalog.raise(reused, COPIES),
@@ -191,7 +218,7 @@ impl Upload {
         }
         // An earlier copy may be partly lost, and this one is known to be whole.
         for pack in earlier.into_iter().filter(|&pack| pack != root.pack) {
-            catalog.write(catalog.shard_of(&pack.0), Command::Unname { handle, pack }).await?;
+            catalog.write(catalog.shard_of(&pack.0), Command::Supersede { handle, pack }).await?;
         }
         Ok(())
     }

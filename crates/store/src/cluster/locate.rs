@@ -82,10 +82,16 @@ impl Cluster {
         self.locations.lookups.lock().entry(pack).or_insert_with(start).clone()
     }
 
-    /// Every pack that the catalog says has the object's root.
-    pub async fn named(&self, handle: Handle) -> Result<Vec<PackId>> {
-        let found = self.catalog.search(Query::Named(handle)).try_concat().await?;
+    /// The packs that any shard gives for `query`.
+    pub async fn search(&self, query: Query) -> Result<Vec<PackId>> {
+        let found = self.catalog.search(query).try_concat().await?;
         Ok(found.iter().map(|location| self.learn_location(location)).collect())
+    }
+
+    /// The packs that the catalog says have the object's root, best last.
+    pub async fn named(&self, handle: Handle) -> Result<Vec<PackId>> {
+        let searches = [Query::Superseded(handle), Query::Named(handle)].map(|it| self.search(it));
+        Ok(try_join_all(searches).await?.concat())
     }
 
     /// A pack that has the object's root, if that is known and still held.
@@ -96,7 +102,14 @@ impl Cluster {
 
     /// Finds a pack that has the object's root, and holds it.
     pub async fn hold_root(&self, handle: Handle) -> Result<Option<PackId>> {
-        let (mut answers, mut outcome) = (self.catalog.search(Query::Named(handle)), Ok(None));
+        match self.hold_first(handle, Query::Named(handle)).await? {
+            None => self.hold_first(handle, Query::Superseded(handle)).await,
+            found => Ok(found),
+        }
+    }
+
+    async fn hold_first(&self, handle: Handle, query: Query) -> Result<Option<PackId>> {
+        let (mut answers, mut outcome) = (self.catalog.search(query), Ok(None));
         while let Some(answer) = answers.next().await {
             for location in answer.iter().flatten() {
                 let (pack, asked) = (self.learn_location(location), Instant::now());

@@ -15,7 +15,7 @@ use std::{
 
 use futures::{StreamExt, future::try_join_all, stream};
 use kiln_catalog::Scanned;
-use kiln_types::{Home, PackId, ShardId};
+use kiln_types::{Handle, Home, PackId, ShardId};
 use tokio::{
     sync::watch,
     time::{sleep, timeout},
@@ -84,9 +84,7 @@ impl Node {
         for shard in catalog.shards() {
             packs.extend(catalog.scan(shard).await?.into_iter().map(|it| (it.location.pack, it)));
         }
-        let named =
-            packs.iter().filter(|(_, it)| it.names.iter().any(|name| handles.contains(name)));
-        live.extend(named.map(|(&pack, _)| pack));
+        live.extend(named(&packs, &handles));
         Ok((packs, live))
     }
 
@@ -125,6 +123,17 @@ impl Node {
         stream::iter(by_holder).for_each_concurrent(32, nudge).await;
         Ok(())
     }
+}
+
+/// The packs that `handles` lead to.
+fn named<'a>(packs: &'a Packs, handles: &'a HashSet<Handle>) -> impl Iterator<Item = PackId> + 'a {
+    let names = packs.values().flat_map(|it| &it.names);
+    let found: HashSet<_> = names.filter(|name| handles.contains(name)).collect();
+    let is_named = move |it: &&Scanned| {
+        let last_resorts = it.superseded.iter().filter(|name| !found.contains(name));
+        it.names.iter().chain(last_resorts).any(|name| handles.contains(name))
+    };
+    packs.values().filter(is_named).map(|it| it.location.pack)
 }
 
 fn remove_reachable(packs: &mut Packs, mut roots: Vec<PackId>) {

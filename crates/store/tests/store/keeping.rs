@@ -3,16 +3,9 @@
 use std::io::{self, Read};
 
 use bytes::Bytes;
-use kiln_store::{Durability, Entry, Item, StoreError, Tuning};
+use kiln_store::{Durability, Entry, Item, StoreError};
 
 use crate::rig::*;
-
-const COLLECTING: Tuning = Tuning { hold_ms: 1000, ..QUICK };
-
-async fn await_collections(rig: &Rig) {
-    let until_ms = rig.ledger.clock_ms() + 4 * COLLECTING.hold_ms;
-    eventually("the collector goes round", async || rig.ledger.clock_ms() >= until_ms).await;
-}
 
 #[tokio::test(flavor = "multi_thread")]
 async fn an_edited_blob_sends_little_and_outlives_the_collection_of_its_original() {
@@ -138,4 +131,20 @@ async fn a_cache_stays_in_its_budget_and_survives_corruption() {
     rig.result(3, &data(2, 6 * MIB)).await;
     let stats = store.stats();
     assert!(stats.durable_bytes > 6 << 20, "the cache must give way: {stats:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_job_s_output_is_still_found_by_its_handle_once_an_upload_of_it_has_gone() {
+    let rig = Rig::new(3, COLLECTING);
+    let (client, scratch) = (rig.client(), rig.store(0).scratch());
+    let mut outputs = Vec::new();
+    for seed in 0..8 {
+        outputs.push(write(&scratch, &data(seed, 9000)).await);
+    }
+    *rig.ledger.live.lock() = scratch.persist(&outputs, Durability::Output).await.unwrap().0;
+    let stored = client.put_bytes(data(1, 9000)).await.unwrap();
+    assert!(stored.sent_bytes > 0, "this chunk is not a hook, so it is stored again");
+    client.unpin(stored.object.handle).await.unwrap();
+    await_collections(&rig).await;
+    assert_eq!(rig.client().read(&outputs[1].handle.into(), 0..9).await, Ok(data(1, 9)));
 }

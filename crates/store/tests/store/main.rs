@@ -2,6 +2,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod faults;
+mod hostile;
 mod keeping;
 mod objects;
 mod rig;

@@ -28,6 +28,8 @@ pub const QUICK: Tuning = Tuning {
     large_fetches_at_once: 16,
 };
 
+pub const COLLECTING: Tuning = Tuning { hold_ms: 1000, ..QUICK };
+
 #[derive(Default)]
 pub struct Ledger {
     pub catalogs: [Mutex<Catalog>; 3],
@@ -233,6 +235,11 @@ pub async fn write(scratch: &Scratch, bytes: &[u8]) -> Object {
     let mut writer = scratch.writer();
     writer.write(bytes).await.unwrap();
     writer.finish().await.unwrap()
+}
+
+pub async fn await_collections(rig: &Rig) {
+    let until_ms = rig.ledger.clock_ms() + 4 * COLLECTING.hold_ms;
+    eventually("the collector goes round", async || rig.ledger.clock_ms() >= until_ms).await;
 }
 
 pub async fn eventually(what: &str, holds: impl AsyncFn() -> bool) {

@@ -1,0 +1,96 @@
+//! What one client or guest must not be able to do to the data of others, or to a node.
+
+use bytes::Bytes;
+use kiln_catalog::Command;
+use kiln_format::{BlobBuilder, Chunk, Pack, Packer};
+use kiln_net::{Access, Call, Lane};
+use kiln_store::{Shards, StoreError};
+use kiln_types::{Home, NodeRef, Object, PackId};
+use serde::{Deserialize, Serialize};
+
+use crate::rig::*;
+
+/// The store's own call, as any client could make it.
+#[derive(Serialize, Deserialize)]
+struct Keep(Pack);
+
+#[derive(Debug, Serialize, Deserialize)]
+enum KeepError {
+    Full,
+    Busy,
+    Failed(String),
+}
+
+impl Call for Keep {
+    const METHOD: &'static str = "store.keep";
+    const LANE: Lane = Lane::Bulk;
+    const ACCESS: Access = Access::Anyone;
+    type Reply = Result<NodeRef, KeepError>;
+}
+
+fn pack_of(object: &Object) -> PackId {
+    let Home::Pack { pack, .. } = object.home else { panic!() };
+    pack
+}
+
+/// A sound pack of other bytes.
+fn impostor(id: PackId) -> Pack {
+    let mut packer = Packer::new(id, 2);
+    BlobBuilder::default().push(&mut packer, &Chunk::new(Bytes::from("other"))).unwrap();
+    packer.flush();
+    let mut pack = packer.take_sealed().remove(0);
+    pack.manifest.id = id;
+    pack
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn other_bytes_under_a_pack_s_id_get_no_receipt_and_replace_nothing() {
+    let rig = Rig::new(1, QUICK);
+    let object = rig.result(0, &data(1, MIB)).await;
+    let (network, keep) = (rig.endpoints[0].network(), Keep(impostor(pack_of(&object))));
+    let offer = async || network.call(rig.endpoints[0].address(), &keep).await.unwrap();
+    let over_sound = offer().await;
+
+    rig.damage(0, "packs-v1", |file, len_bytes| flip(file, len_bytes / 2));
+    rig.store(0).read(&object, 0..u64::MAX).await.unwrap_err();
+    let over_damaged = offer().await;
+    assert_eq!(rig.store(0).read(&object, 0..9).await, Ok(data(1, 9)));
+    assert!(over_sound.is_err() && over_damaged.is_err());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_client_can_have_a_pack_copied_to_every_node() {
+    let rig = Rig::new(6, QUICK);
+    let pack = pack_of(&rig.client().put_bytes(data(1, 9000)).await.unwrap().object);
+    let raise = Command::Raise { packs: vec![pack], copies: u8::MAX };
+    rig.ledger.write(pack.shard(3), raise).await.unwrap();
+    rig.settle().await;
+    assert_eq!(rig.holders().len(), 3);
+}
+
+/// Two uploads of the same bytes can do this to each other by chance.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_pinned_object_outlives_whatever_a_client_says_of_its_copies() {
+    let rig = Rig::new(3, COLLECTING);
+    let object = rig.client().put_bytes(data(1, MIB)).await.unwrap().object;
+    let (handle, pack) = (object.handle, pack_of(&object));
+    rig.ledger.write(pack.shard(3), Command::Supersede { handle, pack }).await.unwrap();
+    await_collections(&rig).await;
+    assert_eq!(rig.client().read(&handle.into(), 0..9).await, Ok(data(1, 9)));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_writer_that_ignores_a_full_cluster_piles_nothing_up_in_memory() {
+    let rig = Rig::with(vec![0, 1], QUICK, MIB as u64);
+    let scratch = rig.store(0).scratch();
+    let try_to_write = async |seed| {
+        let mut writer = scratch.writer();
+        writer.write(&data(seed, MIB / 4)).await?;
+        writer.finish().await
+    };
+    for seed in 0..400 {
+        assert!(matches!(try_to_write(seed).await, Err(StoreError::Full)) || seed < 100);
+    }
+    // Each pack that was refused stays in memory, and was offered to the other node twice.
+    assert!(rig.store(0).stats().sent_bytes < 2 * 16 * MIB as u64, "{:?}", rig.store(0).stats());
+}
