@@ -57,6 +57,8 @@ pub(crate) enum KeepError {
     Busy,
     #[error("{0}")]
     Failed(String),
+    #[error("{0}")]
+    Unreachable(String),
 }
 
 /// Asks a node what is in a pack, if it has it.

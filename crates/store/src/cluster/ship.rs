@@ -67,10 +67,12 @@ impl<'a> Shipment<'a> {
             (self.request.0.manifest.id, Instant::now() + self.cluster.tuning.patience());
         let mut is_durable = self.pass(preferred).await;
         while !is_durable {
-            let up = self.cluster.catalog.nodes_up().await?;
+            let roster = self.cluster.catalog.roster().await?;
+            let is_any_down = roster.iter().any(|(_, is_up)| !is_up);
+            let up: Vec<_> = roster.into_iter().filter(|it| it.1).map(|it| it.0).collect();
             is_durable = self.pass(ranked(pack, &up)).await;
             if !is_durable {
-                self.check_hope(deadline)?;
+                self.check_hope(deadline, is_any_down)?;
                 sleep(RETRY_PAUSE).await;
             }
         }
@@ -79,10 +81,14 @@ impl<'a> Shipment<'a> {
         Ok(holders)
     }
 
-    fn check_hope(&self, deadline: Instant) -> Result<()> {
+    /// "Full" fails a task for good. So it is never said while a node that is up may have room, and
+    /// nodes that are down or failing are waited for first.
+    fn check_hope(&self, deadline: Instant, is_any_down: bool) -> Result<()> {
         let full_count = self.refusals.iter().filter(|&it| *it == KeepError::Full).count();
+        let may_have_room = |it: &_| matches!(it, KeepError::Busy | KeepError::Unreachable(_));
         let is_late = Instant::now() >= deadline;
-        if full_count > 0 && (is_late || full_count == self.refusals.len()) {
+        let is_plain = full_count == self.refusals.len() && !is_any_down;
+        if full_count > 0 && (is_plain || is_late && !self.refusals.iter().any(may_have_room)) {
             return Err(StoreError::Full);
         }
         let reason = self.refusals.last().map_or("too few are up".into(), ToString::to_string);
@@ -173,7 +179,7 @@ fn offer<'a>(
         cluster.sent_bytes.fetch_add(request.0.data.len() as u64, Relaxed);
         let reply = cluster.call(to.node.address, request).await;
         let holder =
-            reply.map_err(|error| KeepError::Failed(format!("{}: {error}", to.name)))??;
+            reply.map_err(|error| KeepError::Unreachable(format!("{}: {error}", to.name)))??;
         cluster.health.keeps.record(sent.elapsed());
         match holder.id == to.node.id {
             true => Ok(holder),

@@ -116,5 +116,9 @@ fn targets<'a>(shortfall: &Shortfall, census: &Census, up: &'a [NodeInfo]) -> Ve
     targets.sort_by_key(|info| {
         (used.contains(&&info.machine), !holders.iter().any(|it| is(info, it)))
     });
+    // Only a few are tried each turn, so those that are full must not always be the same few.
+    if let [_best, rest @ ..] = &mut targets[..] {
+        rest.sort_by_cached_key(|info| (used.contains(&&info.machine), rand::random::<u32>()));
+    }
     targets
 }

@@ -1,6 +1,9 @@
 //! Dead and silent nodes, and bad disks.
 
-use std::fs;
+use std::{
+    fs,
+    io::{self, Read},
+};
 
 use kiln_store::{Durability, StoreError, Tuning};
 
@@ -171,4 +174,74 @@ async fn copies_are_restored_so_that_nodes_can_die_one_after_another() {
     }
     assert!(rig.store(5).read(&upload, 0..u64::MAX).await.unwrap() == data(1, 12 * MIB));
     assert!(rig.store(5).read(&result, 0..u64::MAX).await.unwrap() == data(2, 50_000));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_put_does_not_succeed_on_receipts_from_disks_that_have_since_been_lost() {
+    let mut rig = Rig::new(3, Tuning { patience_ms: 5000, ..QUICK });
+    let (client, bytes) = (rig.client(), data(1, 12 * MIB));
+    let (stall, go_on) = io::pipe().unwrap();
+    let sent_bytes = std::cell::Cell::new(0);
+    let source = io::Cursor::new(bytes.clone()).chain(stall);
+    let put = client.put_stream(source, |it| sent_bytes.set(it.sent_bytes));
+    let lose_disks = async {
+        eventually("some is sent", async || sent_bytes.get() > 0).await;
+        (0..3).for_each(|index| rig.stop(index));
+        (0..3).for_each(|index| rig.wipe(index));
+        drop(go_on);
+    };
+    assert!(tokio::join!(put, lose_disks).0.unwrap_err().is_transient());
+    let object = rig.client().put_bytes(bytes.clone()).await.unwrap().object;
+    assert!(client.read(&object, 0..u64::MAX).await.unwrap() == bytes);
+}
+
+/// Three nodes, of which the one at `index` has no room.
+fn rig_with_one_full(index: usize, tuning: Tuning) -> Rig {
+    let mut rig = Rig::new(3, tuning);
+    rig.stop(index);
+    let budget_bytes = std::mem::take(&mut rig.budget_bytes);
+    rig.start(index);
+    rig.budget_bytes = budget_bytes;
+    rig
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_full_disk_and_one_restart_are_not_a_full_cluster() {
+    let mut rig = rig_with_one_full(1, QUICK);
+    rig.stop(2);
+    let (store, scratch) = (rig.store(0).clone(), rig.store(0).scratch());
+    let objects = [write(&scratch, &data(1, 9000)).await];
+    let mut persist = std::pin::pin!(scratch.persist(&objects, Durability::Result));
+    tokio::select! {
+        early = &mut persist => panic!("it gave {early:?}"),
+        () = eventually("it keeps trying", async || store.stats().sent_bytes > 4 * 9000) => {}
+    }
+    rig.start(2);
+    persist.await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_full_node_that_cannot_reach_its_peers_does_not_call_the_cluster_full() {
+    let rig = rig_with_one_full(0, Tuning { patience_ms: 1500, ..QUICK });
+    rig.endpoints[1..].iter().for_each(|endpoint| endpoint.cut());
+    let scratch = rig.store(0).scratch();
+    let objects = [write(&scratch, &data(1, 9000)).await];
+    assert!(scratch.persist(&objects, Durability::Result).await.unwrap_err().is_transient());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn repair_finds_the_one_node_that_has_room() {
+    let mut rig = Rig::with((0..12).collect(), QUICK, 0);
+    (0..12).for_each(|index| rig.stop(index));
+    rig.budget_bytes = 1 << 30;
+    (0..2).for_each(|index| rig.start(index));
+    for seed in 0..10 {
+        rig.result(0, &data(seed, 9000)).await;
+    }
+    rig.stop(1);
+    rig.budget_bytes = 0;
+    (3..12).for_each(|index| rig.start(index));
+    rig.budget_bytes = 1 << 30;
+    rig.start(2);
+    eventually("every pack is copied", async || rig.store(2).stats().packs == 10).await;
 }
