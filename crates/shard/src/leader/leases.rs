@@ -1,6 +1,6 @@
 //! Grants permits and leases, and suspects the nodes that stop asking for them.
 
-use std::time::Duration;
+use std::{net::SocketAddr, time::Duration};
 
 use kiln_ledger::{Command, Health};
 use kiln_net::NetError;
@@ -21,6 +21,8 @@ use crate::state::State;
 pub(super) const ASSUMED_PERMIT: Duration = START_PERMIT.saturating_add(Duration::from_millis(50));
 /// A new leader waits this long for a node. The election has used up part of the usual wait.
 const RECONNECT_WITHIN: Duration = Duration::from_secs(2);
+/// The last leader has been silent for the whole election, which may have taken 3 s.
+const DEPOSED_RECONNECTS_WITHIN: Duration = Duration::from_secs(1);
 /// A dying process may still accept a connection, so a probe that is cut short is made again.
 const PROBES: u32 = 5;
 const PROBE_GAP: Duration = Duration::from_millis(50);
@@ -42,10 +44,12 @@ struct Renewal {
 impl Leader {
     /// Calls every node to the new leader. Until one confirms, it may hold any fenced attempt and a
     /// permit from the last leader.
-    pub(super) fn summon_nodes(&mut self, state: &State) {
+    pub(super) fn summon_nodes(&mut self, state: &State, predecessor: Option<SocketAddr>) {
         for member in state.ledger.roster().members() {
             let node = member.info.node;
-            let suspect_at = (member.health == Health::Up).then(|| self.began + RECONNECT_WITHIN);
+            let was_deposed = predecessor == Some(node.address) && node.address != self.me.address;
+            let wait = if was_deposed { DEPOSED_RECONNECTS_WITHIN } else { RECONNECT_WITHIN };
+            let suspect_at = (member.health == Health::Up).then(|| self.began + wait);
             let contact = Contact { suspect_at, ..Contact::new(node, self.began) };
             self.fences.doubt(node, contact.permit_until);
             self.contacts.insert(node.id, contact);

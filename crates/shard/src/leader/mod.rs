@@ -101,6 +101,7 @@ impl Leader {
     ) -> Self {
         let me = kiln_protocol::Leader { term: reign.term(), address: context.address };
         tracing::info!(%shard, term = me.term, "leading");
+        let predecessor = context.leaders.watch(shard).borrow().map(|it| it.address);
         context.leaders.learn(shard, me);
         let mut leader = Self {
             shard,
@@ -120,7 +121,7 @@ impl Leader {
             watchers: BTreeMap::new(),
             upkeep: Upkeep::new(),
         };
-        leader.summon_nodes(state);
+        leader.summon_nodes(state, predecessor);
         leader.adopt_tasks(state);
         leader
     }
