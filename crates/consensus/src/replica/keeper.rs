@@ -134,19 +134,25 @@ impl Keeper<'_> {
 
         let host = Member { address: self.locate(&host), ..host };
         tracing::info!(%shard, lost, id, host = %host.address, "replacing a replica");
-        self.change(ChangeMembers::AddNodes([(id, host)].into())).await?;
-        self.fill(id).await?;
+        self.change(ChangeMembers::AddNodes([(id, host.clone())].into())).await?;
+        self.fill(id, &host).await?;
         let voters = members.voter_ids().filter(|&voter| voter != lost).chain([id]);
         self.change(ChangeMembers::ReplaceAllVoters(voters.collect())).await
     }
 
     /// Waits until the learner `id` has what the log holds now.
-    async fn fill(&self, id: ReplicaId) -> Result<(), String> {
+    async fn fill(&self, id: ReplicaId, host: &Member) -> Result<(), String> {
         let (running, began) = (&self.office.running, Instant::now());
         let goal = running.metric(|it| it.last_applied);
         while running.metric(|it| *it.replication.as_ref()?.get(&id)?) < goal {
             if self.silence(id, began) > NEWCOMER_PATIENCE {
                 return Err("its replacement fell silent".into());
+            }
+            // Until this ends, the shard cannot afford to lose another replica.
+            if self.silence(id, began) > INTERVAL
+                && self.probe(host).await.is_ok_and(|it| it.lacks(id))
+            {
+                return Err("its replacement was lost too".into());
             }
             sleep(HEARTBEAT / 5).await;
         }
