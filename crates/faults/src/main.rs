@@ -28,6 +28,7 @@ use history::{History, Outside};
 use kiln_client::ClusterFile;
 use load::Load;
 use record::{Recorder, now_s};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 const CRAMPED_DISK_BYTES: u64 = 24 << 20;
 
@@ -136,6 +137,9 @@ fn main() -> ExitCode {
 }
 
 fn execute(command: Command) -> Result<()> {
+    // Every connection of every node passes through this process.
+    let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
     let runtime = tokio::runtime::Runtime::new;
     match command {
         Command::Run(args) => runtime()?.block_on(run(args)),

@@ -12,7 +12,7 @@ use crate::{
     check::{self, Least, Verdict},
     cluster::{Cluster, Kiln, Shape},
     record::{Kind, now_s},
-    trial::{Trial, cores, sleep_until},
+    trial::{Trial, cores, sleep_until, until},
 };
 
 /// Dealt like cards, so that a run has every kind before it has any twice.
@@ -37,6 +37,7 @@ const COMPANIONS: [Kind; 5] = [Kind::Kill, Kind::Pause, Kind::Isolate, Kind::Mut
 /// Shorter than a permit, around the time to suspicion, and longer than a lease.
 const SILENCES_S: [f64; 6] = [0.7, 2.0, 3.5, 5.5, 5.5, 10.5];
 const WARM_UP_S: f64 = 2.0;
+const GARBAGE_BYTES: usize = 100_000;
 
 #[derive(Debug, PartialEq)]
 struct Step {
@@ -58,14 +59,24 @@ pub async fn run(
     let mut trial = Trial::start(kiln, dir, shape, seed).await?;
     trial.load.mix(seed, (cores() / 3).clamp(3, 12), true).await?;
     let outcome = async {
+        let store = trial.load.caller.client.store();
+        let garbage = store.put_bytes(vec![1; GARBAGE_BYTES].into()).await?.object.handle;
+        store.unpin(garbage).await?;
         sleep_until(now_s() + WARM_UP_S / 2.0).await;
         trial.cluster.back_up(victim)?;
         sleep_until(now_s() + WARM_UP_S / 2.0).await;
         for step in &steps {
             take(&trial.cluster, step, shape.shards).await?;
         }
+        trial.cluster.until_well().await?;
+        // The load is still running, so this shows that collection has had its chance to race with it.
+        let is_collected = async || {
+            let found = trial.load.caller.afresh().await?.client.store().resolve(garbage).await?;
+            Ok(found.is_none().then_some(()))
+        };
+        until("an unused upload to be collected", is_collected).await?;
         trial.load.wind_down();
-        trial.cluster.until_well().await
+        until("repair", async || Ok((store.count_short_packs().await? == 0).then_some(()))).await
     };
     let outcome = outcome.await;
     let (history, mut verdict) = trial.judge(outcome).await?;

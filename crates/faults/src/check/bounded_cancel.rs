@@ -1,5 +1,7 @@
 //! Promise 4. After a cancel is acknowledged nothing below it starts, and the rest stops in time.
 
+use std::ops::Range;
+
 use super::{Promise::BoundedCancel, Verdict};
 use crate::{
     history::History,
@@ -18,7 +20,7 @@ pub fn check(history: &History, verdict: &mut Verdict) {
             verdict.timed("cancels by clients", line.until_s - line.from_s);
             for attempt in history.attempts_under(task) {
                 starts_before(history, attempt, task, line.until_s, verdict);
-                stops_after(history, attempt, line.until_s, verdict);
+                stops_after(history, attempt, line.from_s..line.until_s, verdict);
             }
         }
     }
@@ -49,7 +51,7 @@ fn guest_cancel(history: &History, by: &Attempt, child: &str, at_s: f64, verdict
     verdict.saw("cancels by guests");
     for attempt in history.attempts_under(child).filter(|attempt| attempt.start_s < wanted_s) {
         starts_before(history, attempt, child, at_s, verdict);
-        stops_after(history, attempt, at_s, verdict);
+        stops_after(history, attempt, at_s - REACHABLE_S..at_s, verdict);
     }
 }
 
@@ -68,9 +70,10 @@ fn starts_before(
     }
 }
 
-fn stops_after(history: &History, attempt: &Attempt, at_s: f64, verdict: &mut Verdict) {
-    let end_s = history.end_s(attempt);
-    if end_s < at_s - REACHABLE_S {
+/// `cancel` is from its sending to its acknowledgement.
+fn stops_after(history: &History, attempt: &Attempt, cancel: Range<f64>, verdict: &mut Verdict) {
+    let (end_s, at_s) = (history.end_s(attempt), cancel.end);
+    if end_s < cancel.start {
         return;
     }
     let mut faults = history.faults_on(&attempt.node, at_s - RECONNECT_S..at_s + REACHABLE_S);

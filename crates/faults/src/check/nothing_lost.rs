@@ -119,12 +119,7 @@ fn finished_tasks_are_not_repeated(history: &History, attempt: &Attempt, verdict
         return;
     }
     let again = history.attempts_of(&attempt.task).find(|other| other.start_s > committed_s);
-    // A cancel that a parent sent just before it died is in no trace, and can only be of a rival.
-    let is_rival = || {
-        let path = String::from_utf8_lossy(&attempt.args);
-        path.contains("/left") || path.contains("/right")
-    };
-    if again.is_some() && !is_rival() && !history.was_cancelled_by_guest(&attempt.task) {
+    if again.is_some() && !history.was_cancelled_by_guest(&attempt.task) {
         let at = history.clock(stop_s);
         verdict.broken(NothingLost, format!("{attempt} finished at {at}, and was run again"));
     }

@@ -95,7 +95,11 @@ fn a_zombies_name_or_cancel_is_caught() {
 
 #[test]
 fn a_result_from_beyond_a_lease_is_caught() {
-    check(&[OneAttempt], |lines, _| lines.push(fault("isolate", 1.5, 12.0)));
+    check(&[], |lines, _| lines.push(fault("isolate", 1.5, 12.0)));
+    check(&[OneAttempt], |lines, attempts| {
+        lines.push(fault("isolate", 1.5, 12.0));
+        attempts.push(Attempt { node: "n1".into(), ..attempt("", 2, 4.5, 5.5) });
+    });
 }
 
 #[test]

@@ -10,6 +10,7 @@ use std::{
     fs,
     net::{Ipv4Addr, SocketAddrV4},
     path::{Path, PathBuf},
+    process::Stdio,
     sync::Arc,
     time::Duration,
 };
@@ -46,7 +47,7 @@ pub struct Shape {
 
 /// Repair, scrubbing and collection all run several times in a minute.
 const BUSY_STORE: [&str; 3] =
-    ["store.repair_delay_ms=1000", "store.scrub_pause_ms=2000", "store.hold_ms=15000"];
+    ["store.repair_delay_ms=1000", "store.scrub_pause_ms=2000", "store.hold_ms=5000"];
 
 struct Node {
     name: String,
@@ -83,7 +84,7 @@ impl Cluster {
             dir: dir.into(),
             shards: shape.shards,
             nodes: (0..shape.nodes).map(node).collect(),
-            wires: Wires::new(shape.nodes),
+            wires: Wires::new(),
             rng: StdRng::seed_from_u64(seed).into(),
             recorder: Recorder::create(dir, shape.shards)?,
         };
@@ -125,7 +126,13 @@ impl Cluster {
     pub async fn command(&self, args: &[&str]) -> Result<String> {
         let mut command = Command::new(&self.kiln.program);
         command.args(args).env("KILN_CLUSTER", self.folder()).kill_on_drop(true);
-        let output = command.output().await.context("cannot run kiln")?;
+        let child = command
+            .stdout(Stdio::piped())
+            .stderr(Stdio::piped())
+            .spawn()
+            .context("cannot run kiln")?;
+        self.wires.admit(child.id().context("kiln has no pid")?, None);
+        let output = child.wait_with_output().await?;
         let complaint = String::from_utf8_lossy(&output.stderr);
         ensure!(output.status.success(), "`kiln {}` failed: {complaint}", args.join(" "));
         Ok(String::from_utf8(output.stdout)?)
@@ -183,7 +190,7 @@ impl Cluster {
         let file = |extension| self.dir.join("logs").join(name).with_extension(extension);
         let (trace, log) = (file(traces::EXTENSION), file("log"));
         let process = Process::start(&self.kiln, &self.config(index), &trace, &log)?;
-        self.wires.set_pid(index, process.pid());
+        self.wires.admit(process.pid(), Some(index));
         *running.lock() = Some((process, proxy));
         Ok(())
     }

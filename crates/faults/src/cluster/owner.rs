@@ -14,14 +14,15 @@ const AF_INET: u8 = 2;
 const IPPROTO_TCP: u8 = 6;
 const INODE_OFFSET: usize = 84;
 
-/// The index of the one of `pids` that connected from `from` to `to`.
-pub fn find(from: SocketAddrV4, to: SocketAddrV4, pids: &[Option<u32>]) -> Option<usize> {
+/// What goes with the one of `pids` that connected from `from` to `to`.
+pub fn find<T: Copy>(from: SocketAddrV4, to: SocketAddrV4, pids: &[(u32, T)]) -> Option<T> {
     let wanted = format!("socket:[{}]", inode(from, to)?);
-    pids.iter().position(|pid| {
-        let open = pid.iter().flat_map(|pid| fs::read_dir(format!("/proc/{pid}/fd")));
-        let mut links = open.flatten().flatten().flat_map(|entry| fs::read_link(entry.path()));
-        links.any(|link| link.as_os_str() == wanted.as_str())
-    })
+    let has_it = |pid: u32| {
+        let open = fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten().flatten();
+        open.flat_map(|entry| fs::read_link(entry.path()))
+            .any(|link| link.as_os_str() == wanted.as_str())
+    };
+    pids.iter().find(|(pid, _)| has_it(*pid)).map(|&(_, owner)| owner)
 }
 
 fn inode(from: SocketAddrV4, to: SocketAddrV4) -> Option<u32> {
@@ -62,6 +63,6 @@ mod tests {
         let stream = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
         let [from, to] = [stream.local_addr(), stream.peer_addr()]
             .map(|it| it.unwrap().to_string().parse().unwrap());
-        assert_eq!(super::find(from, to, &[None, Some(std::process::id())]), Some(1));
+        assert_eq!(super::find(from, to, &[(1, 0), (std::process::id(), 1)]), Some(1));
     }
 }

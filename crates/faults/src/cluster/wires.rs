@@ -7,6 +7,7 @@ use std::{
     collections::BTreeSet,
     io,
     net::{SocketAddr, SocketAddrV4},
+    path::Path,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering},
@@ -22,7 +23,7 @@ use tokio::{
         tcp::{OwnedReadHalf, OwnedWriteHalf},
     },
     sync::watch,
-    task::JoinHandle,
+    task::{JoinHandle, spawn_blocking},
     time::sleep,
 };
 
@@ -30,6 +31,7 @@ use super::owner;
 
 const BUFFER_BYTES: usize = 64 * 1024;
 const RETRY_PAUSE: Duration = Duration::from_millis(5);
+const LOOKUPS: usize = 3;
 const RETRIES: usize = 1_000;
 
 /// From one node to another, by their indices.
@@ -42,16 +44,23 @@ pub struct Cut {
 
 pub struct Wires {
     cuts: watch::Sender<Vec<Arc<Cut>>>,
-    pids: Mutex<Vec<Option<u32>>>,
+    /// The processes that may connect, each with its node unless it is a client.
+    pids: Mutex<Vec<(u32, Option<usize>)>>,
 }
 
 impl Wires {
-    pub fn new(node_count: usize) -> Arc<Self> {
-        Arc::new(Self { cuts: watch::Sender::default(), pids: Mutex::new(vec![None; node_count]) })
+    pub fn new() -> Arc<Self> {
+        Arc::new(Self {
+            cuts: watch::Sender::default(),
+            pids: Mutex::new(vec![(std::process::id(), None)]),
+        })
     }
 
-    pub fn set_pid(&self, node: usize, pid: u32) {
-        self.pids.lock()[node] = Some(pid);
+    /// Lets a process connect: a node's, or else a client's.
+    pub fn admit(&self, pid: u32, node: Option<usize>) {
+        let mut pids = self.pids.lock();
+        pids.retain(|&(known, _)| known != pid && Path::new(&format!("/proc/{known}")).exists());
+        pids.insert(0, (pid, node));
     }
 
     pub fn cut(&self, links: BTreeSet<Link>) -> Arc<Cut> {
@@ -91,8 +100,7 @@ impl Wires {
         back: SocketAddrV4,
         node: usize,
     ) -> io::Result<()> {
-        let pids = self.pids.lock().clone();
-        let source = tokio::task::spawn_blocking(move || owner::find(from, front, &pids)).await?;
+        let source = self.source(from, front).await?;
         // The node may be starting.
         let callee = retry(|| TcpStream::connect(back)).await?;
         caller.set_nodelay(true).and(callee.set_nodelay(true))?;
@@ -102,6 +110,19 @@ impl Wires {
             self.pump(callee.0, caller.1, source.map(|source| (node, source))),
         );
         Ok(())
+    }
+
+    /// A connection whose source is not certain is never let through, or it would escape every cut.
+    async fn source(&self, from: SocketAddrV4, to: SocketAddrV4) -> io::Result<Option<usize>> {
+        for _ in 0..LOOKUPS {
+            let pids = self.pids.lock().clone();
+            if let Some(source) = spawn_blocking(move || owner::find(from, to, &pids)).await? {
+                return Ok(source);
+            }
+            // Its process may be about to be admitted.
+            sleep(RETRY_PAUSE).await;
+        }
+        Err(io::ErrorKind::NotFound.into())
     }
 
     async fn pump(&self, mut from: OwnedReadHalf, mut to: OwnedWriteHalf, link: Option<Link>) {

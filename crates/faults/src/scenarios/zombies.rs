@@ -6,6 +6,7 @@ use kiln_audit_plan::{Plan, Work};
 use super::{LEADER_AND_WORKER, Scenario, WORKERS, on_pair, with_pair};
 use crate::{
     cluster::name,
+    history::History,
     record::{Kind, now_s},
     trial::{Trial, sleep_until},
 };
@@ -14,6 +15,9 @@ const LONG_CUT_S: f64 = 30.0;
 /// The replacements have started and not finished, and the zombies still have their leases.
 const SHORT_CUT_S: f64 = 5.2;
 const LEAF_MS: u64 = 4_500;
+const JOBS_PER_PLAN: u16 = 10;
+/// In one job of each plan, leaving out a rival that may be cancelled before it starts.
+const STEPS_PER_ROUND: usize = 11;
 
 pub fn all() -> Vec<Scenario> {
     let scenario = |name, kind, cut_s| {
@@ -58,11 +62,17 @@ async fn haunt(trial: &mut Trial, kind: Kind, victim: usize, cut_s: f64) -> Resu
         Plan { output_bytes: 30_000, ..leaf.clone() },
         Plan { parent_ms: 2_000, output_bytes: 30_000, ..parent.clone() },
         parent,
-        // Its result needs no peer, so it is on its way to the ledger as soon as the cut heals.
-        Plan { quiet_leaves: true, ..leaf },
+        // These leaves' results need no peer, so they reach the ledger as soon as the cut heals.
+        Plan { depth: 1, width: 2, work: Work::Timer, quiet_leaves: true, ..leaf },
     ];
-    let tops = trial.submit_each(&plans, 10).await;
-    trial.until_working(victim).await?;
+    let tops = trial.submit_each(&plans, JOBS_PER_PLAN).await;
+    let are_working = |history: &History| {
+        let steps =
+            history.attempts.iter().filter(|it| it.entrypoint == "step" && !it.spawns.is_empty());
+        let in_jobs = steps.filter(|it| tops.iter().any(|top| top.to_string() == it.job()));
+        (in_jobs.count() >= STEPS_PER_ROUND * usize::from(JOBS_PER_PLAN)).then_some(())
+    };
+    trial.until("every step to be at work", are_working).await?;
     sleep_until(now_s() + 0.5).await;
     let cut = match kind {
         Kind::CutFromLedger => trial.cluster.sever(kind, &[victim], &[0, 1, 2, 3, 4, 5]),
