@@ -70,7 +70,10 @@ impl Board {
     }
 
     pub(crate) fn load_changed(&self) {
-        self.links.iter().filter(|link| link.is_eager).for_each(|link| link.news.notify_one());
+        self.links
+            .iter()
+            .filter(|link| link.wants_load(self.slots.free()))
+            .for_each(|link| link.news.notify_one());
     }
 
     pub(crate) fn admit(&mut self, id: AttemptId, standing: Standing) -> Arc<Signal> {

@@ -25,6 +25,9 @@ pub(crate) struct Link {
     /// Whether the leader hears of each change of load as it happens. One that is neither waiting
     /// for room nor sending work can do with the report that rides on each renewal.
     pub(crate) is_eager: bool,
+    /// Whether the leader was last told of a free slot. Eager or not, it hears when the last is taken,
+    /// or it would queue a task here while other nodes stand idle.
+    pub(crate) was_offered_slot: bool,
     /// The acts after number `applied`, of which this session has sent the first `sent`.
     unapplied: VecDeque<Act>,
     unapplied_bytes: usize,
@@ -53,6 +56,10 @@ impl Link {
     pub(crate) fn watch(&mut self, task: TaskId) {
         self.unsent_watches.push(task);
         self.news.notify_one();
+    }
+
+    pub(crate) fn wants_load(&self, free: i32) -> bool {
+        self.is_eager || self.was_offered_slot && free <= 0
     }
 
     pub(crate) fn has_room(&self) -> bool {

@@ -190,14 +190,14 @@ impl<'a> Open<'a> {
             let has_room = self.requests.backlog_bytes() < MAX_BACKLOG_BYTES;
             let mut board = self.shared.board.lock();
             let load = board.slots.load(self.starts_seen);
-            let next = has_room.then(|| board.link(self.shard).next_request()).flatten();
-            let is_eager = board.link(self.shard).is_eager;
-            drop(board);
-            self.unsent.extend(next);
-            let may_report = is_eager || !self.unsent.is_empty();
+            let link = board.link(self.shard);
+            self.unsent.extend(has_room.then(|| link.next_request()).flatten());
+            let may_report = link.wants_load(load.free) || !self.unsent.is_empty();
             if may_report && self.reported.replace(load) != Some(load) {
+                link.was_offered_slot = load.free > 0;
                 self.unsent.push(Request::Load(load));
             }
+            drop(board);
             if self.unsent.is_empty() {
                 return Ok(());
             }

@@ -165,8 +165,13 @@ impl Slots {
         std::mem::replace(&mut self.peak, next)
     }
 
+    /// Negative when some attempts are queued.
+    pub(crate) fn free(&self) -> i32 {
+        self.count as i32 - self.demand
+    }
+
     pub(crate) fn load(&self, starts_seen: u64) -> Load {
-        let free = self.count as i32 - self.demand;
+        let free = self.free();
         let heaviest = self.victim().filter(|_| free <= 0).map(|victim| {
             let of_job = self.preemptible().filter(|(id, _)| id.task.job == victim.task.job);
             (self.standing(victim), of_job.count() as u32)
@@ -176,7 +181,7 @@ impl Slots {
 
     /// Whether an attempt may soon be overdue, or the wish to queue ahead is still fading.
     pub(crate) fn is_unsettled(&self) -> bool {
-        self.demand > self.count as i32 || self.load(0).ahead > 0
+        self.free() < 0 || self.load(0).ahead > 0
     }
 
     /// The attempts that have never run and have queued for too long.
