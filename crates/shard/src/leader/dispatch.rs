@@ -216,6 +216,7 @@ impl Leader {
             let is_sound = |node| node != first_node && !stragglers.is_slow(node);
             let needs = state.ledger.task(of.task).map(|task| needs(&task.spec));
             if let Some(node) = needs.and_then(|it| placement.farm.reserve_free(&it, is_sound)) {
+                tracing::info!(attempt = %of, "giving a straggler a twin");
                 stragglers.forget(of);
                 self.propose(vec![Command::Twin { of, node }], Then::Twinned(node.id));
             }
