@@ -81,8 +81,11 @@ impl Linked {
             return Err(FormatError::Corrupt);
         }
         node.check()?;
-        let Links { distinct, indexes } =
-            postcard::from_bytes(links).or(Err(FormatError::Corrupt))?;
+        let (Links { distinct, indexes }, padding) =
+            postcard::take_from_bytes(links).or(Err(FormatError::Corrupt))?;
+        if !padding.is_empty() || distinct.len() > indexes.len() {
+            return Err(FormatError::Malformed("a node's links are padded"));
+        }
         let packs: Option<Vec<_>> =
             indexes.iter().map(|&index| distinct.get(usize::from(index)).copied()).collect();
         let packs = packs.filter(|packs| packs.len() == node.fan_out());
@@ -96,7 +99,7 @@ fn node_hash(node: &Node, body: &[u8]) -> Hash {
 }
 
 /// Never zero, which stands for a chunk.
-fn links_sum(hash: &Hash, links: &[u8]) -> u64 {
+pub(crate) fn links_sum(hash: &Hash, links: &[u8]) -> u64 {
     prefix(blake3::keyed_hash(hash, links).as_bytes()) | 1
 }
 

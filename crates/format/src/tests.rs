@@ -198,3 +198,18 @@ fn a_mutated_pack_that_verifies_gives_only_true_records() {
         }
     }
 }
+
+/// A reader holds thousands of a blob's nodes at once, and links are outside the hash.
+#[test]
+fn a_node_s_links_cannot_be_padded() {
+    let node = Node::Blob { level: 1, parts: vec![Part { hash: [1; 32], len_bytes: 9 }] };
+    let hash = Linked { node: node.clone(), packs: vec![PackId([1; 16])] }.encode().hash;
+    let decodes = |distinct_count, padding_bytes| {
+        let links = (vec![PackId([1; 16]); distinct_count], vec![0_u8]);
+        let links = [postcard::to_stdvec(&links).unwrap(), vec![0; padding_bytes]].concat();
+        let sum = record::links_sum(&hash, &links).to_le_bytes();
+        let record = [&postcard::to_stdvec(&node).unwrap(), &links, &sum[..]].concat();
+        Linked::decode(&hash, &record).is_ok()
+    };
+    assert_eq!([decodes(1, 0), decodes(1, 300_000), decodes(18_000, 0)], [true, false, false]);
+}

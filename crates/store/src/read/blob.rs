@@ -4,7 +4,7 @@ use std::{ops::Range, time::Duration};
 
 use bytes::Bytes;
 use futures::{Stream, StreamExt, future::join_all, stream};
-use kiln_format::{FormatError, Hash, Link, Recent};
+use kiln_format::{Hash, Link, Recent};
 use kiln_types::{Home, Kind, Object};
 
 use super::{Reader, inline_bytes};
@@ -145,12 +145,7 @@ impl Reader {
             let (offsets, links): (Vec<_>, Vec<_>) =
                 self.descend(root, &window, 0).await?.into_iter().unzip();
             let chunks = self.records.get(&links).await?;
-            for ((offset, link), chunk) in offsets.into_iter().zip(links).zip(chunks) {
-                if chunk.len() as u64 != link.part.len_bytes {
-                    return Err(
-                        FormatError::Malformed("a chunk is not the length it should be").into()
-                    );
-                }
+            for (offset, chunk) in offsets.into_iter().zip(chunks) {
                 let start = window.start.saturating_sub(offset) as usize;
                 let piece =
                     chunk.slice(start..(window.end - offset).min(chunk.len() as u64) as usize);

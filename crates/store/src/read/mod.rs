@@ -23,6 +23,13 @@ use crate::{
 /// About 2 KB each.
 const CACHED_NODES: usize = 7_000;
 
+/// A leaf of long symlinks can take 270 KB, so few nodes above this size are kept.
+const LARGE_NODE_BYTES: usize = 6 << 10;
+const CACHED_LARGE_NODES: usize = 64;
+
+/// By pack too: another stored copy of the same node has other links.
+type Nodes = Mutex<Recent<(PackId, Hash), Arc<Linked>>>;
+
 /// Reads objects, on a node or in a client.
 #[derive(Clone)]
 pub struct Reader {
@@ -31,14 +38,18 @@ pub struct Reader {
 }
 
 struct Memory {
-    /// By pack too: another stored copy of the same node has other links.
-    nodes: Mutex<Recent<(PackId, Hash), Arc<Linked>>>,
+    nodes: Nodes,
+    large_nodes: Nodes,
     streaks: Mutex<blob::Streaks>,
 }
 
 impl Reader {
     pub(crate) fn new(records: Arc<Records>) -> Self {
-        let memory = Memory { nodes: Recent::new(CACHED_NODES).into(), streaks: Mutex::default() };
+        let memory = Memory {
+            nodes: Recent::new(CACHED_NODES).into(),
+            large_nodes: Recent::new(CACHED_LARGE_NODES).into(),
+            streaks: Mutex::default(),
+        };
         Self { records, memory: Arc::new(memory) }
     }
 
@@ -80,10 +91,13 @@ impl Reader {
         }
         let Some(root) = self.hinted_root(object) else { return Ok(None) };
         let hold = |it: Arc<Cluster>| async move { it.hold_hinted(vec![root.pack]).await };
-        let is_held = self.on_runtime(hold).await?.is_empty();
-        match is_held && self.records.get(&[root]).await.is_ok() {
-            true => Ok(Some(self.cluster().hinted(object.handle, root.pack))),
-            false => Ok(None),
+        if !self.on_runtime(hold).await?.is_empty() {
+            return Ok(None);
+        }
+        match self.records.get(&[root]).await {
+            Ok(_) => Ok(Some(self.cluster().hinted(object.handle, root.pack))),
+            Err(Gone::Failed(error)) if error.is_transient() => Err(error),
+            Err(_) => Ok(None),
         }
     }
 
@@ -129,7 +143,8 @@ impl Reader {
     }
 
     fn cached_node(&self, link: &Link) -> Option<Arc<Linked>> {
-        self.memory.nodes.lock().get(&(link.pack, link.part.hash)).cloned()
+        let find = |nodes: &Nodes| nodes.lock().get(&(link.pack, link.part.hash)).cloned();
+        find(&self.memory.nodes).or_else(|| find(&self.memory.large_nodes))
     }
 
     async fn nodes(&self, links: &[Link]) -> Result<Vec<Arc<Linked>>, Gone> {
@@ -138,8 +153,11 @@ impl Reader {
         let missing: Vec<_> = missing.map(|(link, _)| *link).collect();
         let mut records = self.records.get(&missing).await?.into_iter();
         let mut decode = |link: &Link| {
-            let node = Linked::decode(&link.part.hash, &records.next().unwrap_or_default())?;
-            Ok(self.memory.nodes.lock().insert((link.pack, link.part.hash), Arc::new(node)).clone())
+            let (record, memory) = (records.next().unwrap_or_default(), &self.memory);
+            let node = Linked::decode(&link.part.hash, &record)?;
+            let is_large = record.len() > LARGE_NODE_BYTES;
+            let nodes = if is_large { &memory.large_nodes } else { &memory.nodes };
+            Ok(nodes.lock().insert((link.pack, link.part.hash), Arc::new(node)).clone())
         };
         let admit = |(link, cached): (&Link, Option<_>)| {
             let node: Arc<Linked> = cached.map_or_else(|| decode(link), Ok)?;

@@ -11,7 +11,7 @@ use std::{
 
 use bytes::Bytes;
 use futures::{FutureExt, channel::oneshot, future::Shared};
-use kiln_format::{Hash, Link, RecordKind};
+use kiln_format::{FormatError, Hash, Link, RecordKind};
 use kiln_types::PackId;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
@@ -71,14 +71,14 @@ impl Records {
     pub async fn get(self: &Arc<Self>, links: &[Link]) -> Result<Vec<Bytes>, Gone> {
         let (mut records, mut missing) = (Vec::with_capacity(links.len()), Vec::new());
         for (index, link) in links.iter().enumerate() {
-            let record = self.get_local(link).await;
+            let record = self.get_local(link).await.map(|it| admit(link, it)).transpose()?;
             missing.extend(record.is_none().then_some(index));
             records.push(record.unwrap_or_default());
         }
         let flights = self.launch(missing.iter().map(|&index| &links[index]));
         for (index, flight) in missing.into_iter().zip(flights) {
             let stopping = || Gone::Failed(StoreError::unavailable("this process is stopping"));
-            records[index] = flight.await.map_err(|_| stopping())??;
+            records[index] = admit(&links[index], flight.await.map_err(|_| stopping())??)?;
         }
         Ok(records)
     }
@@ -181,4 +181,10 @@ impl Records {
         }
         chunks
     }
+}
+
+/// Checked as each record comes, or a blob that understates its chunks would fill memory first.
+fn admit(link: &Link, record: Bytes) -> Result<Bytes, FormatError> {
+    let fits = link.record_kind() == RecordKind::Node || record.len() as u64 == link.part.len_bytes;
+    fits.then_some(record).ok_or(FormatError::Malformed("a chunk is not the length it should be"))
 }

@@ -5,7 +5,7 @@ use std::{
     io::{self, Read},
 };
 
-use kiln_store::{Durability, StoreError, Tuning};
+use kiln_store::{Durability, Entry, Item, StoreError, Tuning};
 
 use crate::rig::*;
 
@@ -47,6 +47,20 @@ async fn holders_that_only_the_reader_cannot_reach_are_not_a_loss() {
     let object = client.put_bytes(data(1, 100_000)).await.unwrap().object;
     rig.endpoints.iter().for_each(|endpoint| endpoint.cut());
     assert!(client.read(&object, 0..9).await.unwrap_err().is_transient());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_argument_whose_holders_cannot_be_reached_is_not_unknown() {
+    let rig = Rig::new(3, Tuning { patience_ms: 1500, ..QUICK });
+    let client = rig.client();
+    let object = write(&rig.store(0).scratch(), b"x").await;
+    let item = Item::File { object, executable: false };
+    let tree = client.put_tree(vec![Entry { name: "a".into(), item }]).await.unwrap().object;
+    let Item::File { object, .. } = client.lookup(&tree, "a").await.unwrap().unwrap().item else {
+        panic!()
+    };
+    rig.endpoints.iter().for_each(|endpoint| endpoint.cut());
+    assert!(client.admit(&object).await.unwrap_err().is_transient());
 }
 
 #[tokio::test(flavor = "multi_thread")]
