@@ -7,6 +7,7 @@ use kiln_client::{Client, Error};
 use kiln_store::{Progress, Stored};
 use kiln_types::Handle;
 use serde_json::json;
+use tokio::signal::unix::{SignalKind, signal};
 
 use crate::{Context, output};
 
@@ -45,12 +46,14 @@ pub async fn upload(client: &Client, path: &Path) -> Result<Stored> {
 pub async fn get(context: &Context, GetArgs { handle, output: path }: GetArgs) -> Result<()> {
     let client = context.connect().await?;
     let object = client.resolve(handle).await?;
+    let mut terminations = signal(SignalKind::terminate())?;
     let counter = output::byte_counter("fetching");
     let fetch = client.store().get(&object, &path, move |bytes| counter.set_position(bytes));
     // Dropping the fetch removes what it has written, which dying of the signal would not.
     tokio::select! {
         fetched = fetch => fetched.map_err(Error::from)?,
         _ = tokio::signal::ctrl_c() => anyhow::bail!("interrupted"),
+        _ = terminations.recv() => anyhow::bail!("terminated"),
     };
     match context.json {
         true => {

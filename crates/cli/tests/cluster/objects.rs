@@ -2,7 +2,9 @@
 
 use std::{fs, os::unix::fs::PermissionsExt, path::Path, process::Command};
 
-use crate::harness::{Cluster, Running, noise};
+use rustix::process::Signal;
+
+use crate::harness::{Cluster, Running, noise, wait_until};
 
 #[test]
 fn files_and_folders_come_back_as_they_went_in() {
@@ -60,5 +62,22 @@ fn a_get_that_fails_leaves_nothing() {
     for handle in [blob, tree] {
         assert!(!cluster.kiln(&["get", &handle, "-o", &target, "--timeout", "5s"]).finish().0);
     }
+    assert_eq!(fs::read_dir(out).unwrap().count(), 0);
+}
+
+#[test]
+fn a_get_that_is_told_to_stop_leaves_nothing() {
+    let cluster = Cluster::start();
+    let blob = cluster.put(&cluster.write("large", noise(2 << 20)));
+    // The ledger lives on, but the one node that it has lost might have had a good copy.
+    let dirs = ["n0", "n1"].map(|name| cluster.node(name).dir.unwrap());
+    cluster.kill("n2");
+    dirs.iter().for_each(|dir| flip_bytes_in_large_files(&dir.join("store")));
+    let out = cluster.path("out");
+    fs::create_dir(&out).unwrap();
+    let mut get = cluster.kiln(&["get", &blob, "-o", &cluster.path("out/target")]);
+    wait_until("it has begun", || fs::read_dir(&out).unwrap().count() > 0);
+    get.signal(Signal::TERM);
+    assert!(!get.finish().0);
     assert_eq!(fs::read_dir(out).unwrap().count(), 0);
 }

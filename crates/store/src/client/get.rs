@@ -44,6 +44,9 @@ impl Client {
                 "a folder is there already; remove it, or choose another path",
             ));
         }
+        if fs::metadata(path).is_ok_and(|it| !it.is_file() && !it.is_dir()) {
+            return Err(local_error(path, "not a file or a folder; choose another path"));
+        }
         let parent =
             path.parent().filter(|it| !it.as_os_str().is_empty()).unwrap_or(Path::new("."));
         let dir =
