@@ -6,7 +6,9 @@ use futures::FutureExt;
 use kiln_ledger::Report;
 use kiln_sandbox::Module;
 use kiln_store::{Durability, Store, StoreError};
-use kiln_types::{Failure, FailureKind, Home, Kind, Object, Outcome, Payload, Publication, Spec};
+use kiln_types::{
+    Failure, FailureKind, Home, Kind, Object, Outcome, Payload, Publication, Receipt, Spec,
+};
 use kiln_worker::Attempt;
 use tokio::{
     runtime,
@@ -157,12 +159,20 @@ async fn store_results(host: &Host, outcome: Outcome) -> Result<Report, StoreErr
         report.receipts = [receipts, more_receipts].concat();
     }
     if !log.is_empty() {
-        let mut writer = host.scratch.writer();
-        writer.write(log.as_bytes()).await?;
-        let log = [writer.finish().await?];
-        let (mut log, receipts) = host.scratch.persist(&log, Durability::Result).await?;
-        report.log = log.pop();
-        report.receipts.extend(receipts);
+        match store_log(host, &log).await {
+            Ok((mut log, receipts)) => {
+                report.log = log.pop();
+                report.receipts.extend(receipts);
+            }
+            // A log is a diagnostic, and must not change the outcome that it explains.
+            Err(error) => tracing::warn!(attempt = %host.attempt.id(), %error, "dropped a log"),
+        }
     }
     Ok(report)
+}
+
+async fn store_log(host: &Host, log: &str) -> Result<(Vec<Object>, Vec<Receipt>), StoreError> {
+    let mut writer = host.scratch.writer();
+    writer.write(log.as_bytes()).await?;
+    host.scratch.persist(&[writer.finish().await?], Durability::Result).await
 }
