@@ -3,7 +3,7 @@
 
 use kiln_protocol::Submit;
 use kiln_shard::NotAdmitted;
-use kiln_store::Store;
+use kiln_store::{Durability, Store};
 use kiln_types::{Object, Payload, Refusal, Spec};
 
 use crate::modules::{ModuleError, Modules};
@@ -29,6 +29,10 @@ impl kiln_shard::Outside for Outside {
 
     async fn take_up(&self, objects: &[Object]) -> Vec<Option<Object>> {
         self.store.take_up(objects).await
+    }
+
+    async fn make_outputs(&self, objects: &[Object]) -> Option<Vec<Object>> {
+        Some(self.store.scratch().persist(objects, Durability::Output).await.ok()?.0)
     }
 
     fn set_aside(&self, work: Box<dyn FnOnce() + Send>) {

@@ -38,6 +38,10 @@ pub trait Outside: Send + Sync + 'static {
     /// kept from collection for long enough to commit a reference to it.
     async fn take_up(&self, objects: &[Object]) -> Vec<Option<Object>>;
 
+    /// Stores objects that have been taken up as a job's own result is stored, so that each can be
+    /// found by its handle alone.
+    async fn make_outputs(&self, objects: &[Object]) -> Option<Vec<Object>>;
+
     /// Does long work on some other thread than the one that keeps leases.
     fn set_aside(&self, work: Box<dyn FnOnce() + Send>);
 }

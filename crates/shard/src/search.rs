@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::future::join_all;
 use kiln_protocol::{Claim, ClaimKeys, GetProgress, Leaders, Progress};
-use kiln_types::{Payload, ShardId, TaskId};
+use kiln_types::{Object, Payload, ShardId, TaskId};
 use tokio::time::timeout;
 
 use crate::Outside;
@@ -58,8 +58,18 @@ impl Search {
             }
         }
         self.take_up(&mut progress).await;
+        let pairs = owned.iter().zip(&mut progress);
+        let promoted = pairs.filter(|((claim, owner), _)| claim.task.is_root() && !owner.is_root());
+        join_all(promoted.map(|(_, progress)| self.make_output(progress))).await;
         let found = owned.into_iter().zip(progress);
         found.map(|((claim, owner), progress)| (claim, Found::Owner(owner, progress))).collect()
+    }
+
+    /// People fetch a job's result by its handles, which an inner task's need not answer to.
+    async fn make_output(&self, progress: &mut Progress) {
+        let Progress::Succeeded(result) = progress else { return };
+        let made = timeout(TAKE_UP_WITHIN, self.outside.make_outputs(&result.objects)).await;
+        *progress = with_objects(result, made.ok().flatten());
     }
 
     /// Promise 1 holds for a hit too: a result whose bytes are not on two nodes now is gone.
@@ -74,10 +84,14 @@ impl Search {
         for progress in progress {
             let Progress::Succeeded(result) = progress else { continue };
             let own: Vec<_> = result.objects.iter().map(|_| taken.next().flatten()).collect();
-            *progress = own.into_iter().collect::<Option<_>>().map_or(Progress::Gone, |objects| {
-                let value = result.value.clone();
-                Progress::Succeeded(Arc::new(Payload { value, objects, tasks: Vec::new() }))
-            });
+            *progress = with_objects(result, own.into_iter().collect());
         }
     }
+}
+
+fn with_objects(result: &Payload, objects: Option<Vec<Object>>) -> Progress {
+    objects.map_or(Progress::Gone, |objects| {
+        let value = result.value.clone();
+        Progress::Succeeded(Arc::new(Payload { value, objects, tasks: Vec::new() }))
+    })
 }

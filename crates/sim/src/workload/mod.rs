@@ -70,6 +70,10 @@ impl Outside for AdmitAll {
         objects.iter().cloned().map(Some).collect()
     }
 
+    async fn make_outputs(&self, objects: &[Object]) -> Option<Vec<Object>> {
+        Some(objects.to_vec())
+    }
+
     fn set_aside(&self, work: Box<dyn FnOnce() + Send>) {
         work();
     }
