@@ -37,8 +37,8 @@ impl Catalog {
             }
             Command::Withdraw { pack, holder } => self.withdraw(pack, holder),
             Command::Supersede { handle, pack } => self.supersede(handle, pack),
-            Command::Pin(pin) => self.pin(pin),
-            Command::Unpin(handle) => drop(self.pins.remove(&handle)),
+            Command::Pin { pin, user } => self.pin(pin, user),
+            Command::Unpin { handle, user } => self.unpin(handle, user),
         }
         Reply::Done
     }
@@ -102,17 +102,29 @@ impl Catalog {
         Reply::Packs(refs)
     }
 
-    fn pin(&mut self, Pin { handle, left_ms }: Pin) {
+    fn pin(&mut self, Pin { handle, left_ms, packs }: Pin, user: Option<String>) {
         let until_ms = left_ms.map_or(u64::MAX, |left_ms| self.clock_ms.saturating_add(left_ms));
-        let pinned_until_ms = self.pins.entry(handle).or_default();
-        *pinned_until_ms = until_ms.max(*pinned_until_ms);
+        let pinned = self.pins.entry(handle).or_default().entry(user).or_default();
+        pinned.until_ms = until_ms.max(pinned.until_ms);
+        pinned.pack = packs.first().copied().or(pinned.pack);
+    }
+
+    fn unpin(&mut self, handle: Handle, user: Option<String>) {
+        let Some(pins) = self.pins.get_mut(&handle) else { return };
+        pins.remove(&user);
+        if pins.is_empty() || user.is_none() {
+            self.pins.remove(&handle);
+        }
     }
 
     fn advance(&mut self, period_ms: u64) -> Reply {
         let now_ms = self.clock_ms.saturating_add(period_ms);
         let memory_ms = period_ms.saturating_mul(COLLECTED_PERIODS);
         (self.clock_ms, self.period_ms) = (now_ms, period_ms);
-        self.pins.retain(|_, until_ms| *until_ms >= now_ms);
+        self.pins.retain(|_, pins| {
+            pins.retain(|_, pinned| pinned.until_ms >= now_ms);
+            !pins.is_empty()
+        });
         self.collected.retain(|_, at_ms| now_ms - *at_ms <= memory_ms);
         Reply::Clock(now_ms)
     }

@@ -54,12 +54,14 @@ pub struct Location {
 }
 
 /// Keeps an object from being collected.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Pin {
     /// The object.
     pub handle: Handle,
     /// How much longer it lasts. `None` is until it is unpinned.
     pub left_ms: Option<u64>,
+    /// Copies of its root that are kept even if a client says that they are superseded.
+    pub packs: Vec<PackId>,
 }
 
 /// A change to the catalog.
@@ -81,10 +83,10 @@ pub enum Command {
     /// Asks for at least `copies` holders. Replies with [`Reply::Packs`]: what the packs that had
     /// asked for fewer refer to.
     Raise { packs: Vec<PackId>, copies: u8 },
-    /// Pins an object, unless it is pinned for longer already.
-    Pin(Pin),
-    /// Removes an object's pin.
-    Unpin(Handle),
+    /// Pins an object, unless `user` has pinned it for longer already. `None` is the operators.
+    Pin { pin: Pin, user: Option<String> },
+    /// Removes the pin that `user` has on an object or, with `None`, everyone's.
+    Unpin { handle: Handle, user: Option<String> },
     /// Moves the clock on by the collector's period. Replies with [`Reply::Clock`].
     Advance { period_ms: u64 },
     /// Collects those of `packs` that nobody has held since the clock read `since_ms`. Replies with
@@ -96,6 +98,13 @@ impl Command {
     /// Whether it could destroy data in the hands of a client.
     pub fn is_for_nodes(&self) -> bool {
         matches!(self, Self::Withdraw { .. } | Self::Advance { .. } | Self::Collect { .. })
+    }
+
+    /// Makes it act only on the pins of the user who sent it.
+    pub fn confine_to(&mut self, sender: &str) {
+        if let Self::Pin { user, .. } | Self::Unpin { user, .. } = self {
+            *user = Some(sender.into());
+        }
     }
 }
 

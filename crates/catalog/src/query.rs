@@ -6,7 +6,7 @@ use std::{
     ops::Bound,
 };
 
-use kiln_types::PackId;
+use kiln_types::{Handle, PackId};
 
 use crate::{Answer, Catalog, Census, Pin, Query, Scanned, Shortfall, state::Entry};
 
@@ -38,13 +38,7 @@ impl Catalog {
                     packs.iter().take(PAGE_LEN).filter_map(|it| self.packs.get_key_value(it));
                 Answer::Scanned(found.map(|it| self.scanned(it)).collect())
             }
-            Query::Pins { after } => {
-                let pins = page(&self.pins, after).map(|(&handle, &until_ms)| Pin {
-                    handle,
-                    left_ms: (until_ms < u64::MAX).then(|| until_ms.saturating_sub(self.clock_ms)),
-                });
-                Answer::Pins(pins.collect())
-            }
+            Query::Pins { after } => self.pins(after),
             Query::Short { census, after } => self.short(&census, after),
         }
     }
@@ -68,6 +62,15 @@ impl Catalog {
             fits
         });
         Answer::Scanned(entries.map(|it| self.scanned(it)).collect())
+    }
+
+    fn pins(&self, after: Option<Handle>) -> Answer {
+        let pins = page(&self.pins, after).map(|(&handle, pins)| {
+            let until_ms = pins.values().map(|pinned| pinned.until_ms).max().unwrap_or(0);
+            let left_ms = (until_ms < u64::MAX).then(|| until_ms.saturating_sub(self.clock_ms));
+            Pin { handle, left_ms, packs: pins.values().filter_map(|it| it.pack).collect() }
+        });
+        Answer::Pins(pins.collect())
     }
 
     fn short(&self, census: &Census, after: Option<PackId>) -> Answer {

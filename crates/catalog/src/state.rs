@@ -14,8 +14,8 @@ pub struct Catalog {
     pub(crate) names: BTreeSet<(Handle, PackId)>,
     pub(crate) superseded: BTreeSet<(Handle, PackId)>,
     pub(crate) hooks: BTreeSet<(u64, PackId)>,
-    /// When each pin lapses. `u64::MAX` is never.
-    pub(crate) pins: BTreeMap<Handle, u64>,
+    /// Each user's pin on each object, since two may store the same bytes without knowing it.
+    pub(crate) pins: BTreeMap<Handle, BTreeMap<Option<String>, Pinned>>,
     /// When packs were collected. While one is here, a holder that reports it is told to delete
     /// it, so a pack cannot come back to life while its copies are being deleted.
     pub(crate) collected: BTreeMap<PackId, u64>,
@@ -32,6 +32,13 @@ pub(crate) struct Entry {
     pub names: Vec<Handle>,
     pub holders: Vec<Holder>,
     pub held_ms: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Pinned {
+    /// `u64::MAX` is never.
+    pub until_ms: u64,
+    pub pack: Option<PackId>,
 }
 
 impl Entry {

@@ -79,11 +79,12 @@ fn copies_on_one_machine_are_enough_only_while_there_is_no_other() {
 #[test]
 fn a_timed_pin_lapses_but_never_shortens_a_lasting_one() {
     let mut catalog = Catalog::default();
-    let lasting = Pin { handle: HANDLE, left_ms: None };
+    let lasting = Pin { handle: HANDLE, left_ms: None, packs: vec![] };
     let other = Handle { len_bytes: 1, ..HANDLE };
-    catalog.apply(Command::Pin(lasting));
+    catalog.apply(Command::Pin { pin: lasting.clone(), user: None });
     for handle in [HANDLE, other] {
-        catalog.apply(Command::Pin(Pin { handle, left_ms: Some(5) }));
+        let pin = Pin { handle, left_ms: Some(5), packs: vec![] };
+        catalog.apply(Command::Pin { pin, user: None });
     }
     catalog.apply(Command::Advance { period_ms: 10 });
     assert_eq!(catalog.query(Query::Pins { after: None }), Answer::Pins(vec![lasting]));

@@ -71,7 +71,8 @@ enum ClientCommand {
     Get(objects::GetArgs),
     /// Keeps an object from being collected. `put` does so for a day.
     Pin(storage::PinArgs),
-    /// Lets an object be collected once no job refers to it, which takes some minutes.
+    /// Ends your pin on an object (an operator ends everyone's). It goes some minutes after no pin
+    /// or job refers to it.
     Unpin {
         /// What `kiln pins` lists.
         handle: Handle,

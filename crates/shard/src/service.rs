@@ -36,9 +36,12 @@ impl Shards {
         self.route(router, |inbox, _, GetProgress { tasks, .. }| async move {
             inbox.ask(|leader, state| leader.progress(state, tasks)).await
         });
-        self.route(router, |inbox, peer, CatalogWrite { command, .. }| async move {
+        self.route(router, |inbox, peer, CatalogWrite { mut command, .. }| async move {
             if command.is_for_nodes() && peer.role != Role::Node {
                 return Ok(kiln_catalog::Reply::Denied);
+            }
+            if peer.role == Role::User {
+                command.confine_to(&peer.name);
             }
             inbox.await_answer(|leader, _, reply| leader.write_catalog(command, reply)).await
         });

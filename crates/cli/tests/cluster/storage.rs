@@ -11,7 +11,7 @@ use kiln_store::Shards;
 use kiln_types::ShardId;
 use serde_json::Value;
 
-use crate::harness::{Cluster, cores, noise, text, wait_until, words};
+use crate::harness::{Cluster, Running, cores, noise, text, wait_until, words};
 
 const MIB: usize = 1 << 20;
 
@@ -176,4 +176,53 @@ async fn only_nodes_may_collect() {
     let client = cluster.client().await;
     let command = Command::Collect { packs: Vec::new(), since_ms: u64::MAX };
     assert_eq!(client.leaders().write(ShardId(0), command).await, Ok(Reply::Denied));
+}
+
+#[test]
+fn a_user_cannot_end_another_s_pin() {
+    let cluster = Cluster::start();
+    let folder = cluster.path("ada");
+    cluster.kiln(&["cluster", "add-user", "ada", "-o", &folder]).ok();
+    let as_ada = |args: &[&str]| {
+        Running::start(cluster.command(args).arg("--json").env("KILN_CLUSTER", &folder)).ok()
+    };
+    let pin_count = || cluster.kiln(&["pins"]).ok()["pins"].as_array().unwrap().len();
+    let path = cluster.write("shared", noise(9000));
+    let handle = cluster.put(&path);
+    as_ada(&["put", &path]);
+    as_ada(&["unpin", &handle]);
+    assert_eq!(pin_count(), 1);
+
+    as_ada(&["pin", &handle]);
+    cluster.kiln(&["unpin", &handle]).ok();
+    assert_eq!(pin_count(), 0, "an operator ends everyone's");
+    as_ada(&["put", &path]);
+    as_ada(&["unpin", &handle]);
+    assert_eq!(pin_count(), 0);
+}
+
+#[test]
+fn a_job_that_reuses_an_inner_task_s_result_gives_a_handle_that_can_be_fetched() {
+    let cluster = Cluster::start();
+    let source = cluster.put(&cluster.write("in/a", "one"));
+    cluster.write("in/b", "two");
+    cluster.result(&format!("release {}", cluster.put(&cluster.path("in"))));
+    let joined = cluster.run(&format!("shout {source}")).ok();
+    assert_eq!(cluster.get(&joined["result"]), b"ONE", "{joined}");
+}
+
+#[test]
+fn a_log_that_cannot_be_stored_does_not_fail_its_task() {
+    let cluster = Cluster::start_with("--set disk_bytes=8000000");
+    cluster.result("add 1 2");
+    let mut len_bytes = 4 * MIB;
+    for round in 0.. {
+        let path = cluster.write("filler", noise(len_bytes + round));
+        len_bytes /= if cluster.kiln(&["put", &path]).finish().0 { 1 } else { 2 };
+        if len_bytes < 8000 {
+            break;
+        }
+    }
+    let lines = serde_json::json!(vec!["x".repeat(1000); 50]);
+    cluster.result(&format!("say {lines}"));
 }

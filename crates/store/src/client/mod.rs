@@ -51,14 +51,12 @@ impl Client {
     /// Keeps an object for at least `duration`, or until it is unpinned. Returns false if the
     /// cluster does not have it.
     pub async fn pin(&self, handle: Handle, duration: Option<Duration>) -> Result<bool> {
-        if self.resolve(handle).await?.is_none() {
-            return Ok(false);
-        }
+        let Some(object) = self.resolve(handle).await? else { return Ok(false) };
+        let packs = Vec::from_iter(self.hinted_root(&object).map(|root| root.pack));
         let left_ms = duration.map(|it| it.as_millis().try_into().unwrap_or(u64::MAX));
         let (cluster, catalog) = (self.cluster(), &self.cluster().catalog);
-        catalog
-            .write(catalog.shard_of(&handle.hash), Command::Pin(Pin { handle, left_ms }))
-            .await?;
+        let pin = Command::Pin { pin: Pin { handle, left_ms, packs }, user: None };
+        catalog.write(catalog.shard_of(&handle.hash), pin).await?;
         // However long that took, a hold taken after it leaves no gap.
         let Some(pack) = cluster.hold_root(handle).await? else {
             return Ok(handle.len_bytes == 0 && handle.kind == kiln_types::Kind::Blob);
@@ -66,10 +64,10 @@ impl Client {
         catalog.raise(vec![pack], COPIES).await.map(|()| true)
     }
 
-    /// Lets an object be collected, once no job refers to it. This also ends an upload's own pin.
+    /// Ends this user's pin on an object, an upload's included. An operator ends everyone's.
     pub async fn unpin(&self, handle: Handle) -> Result<()> {
-        let catalog = &self.cluster().catalog;
-        catalog.write(catalog.shard_of(&handle.hash), Command::Unpin(handle)).await.map(drop)
+        let (catalog, unpin) = (&self.cluster().catalog, Command::Unpin { handle, user: None });
+        catalog.write(catalog.shard_of(&handle.hash), unpin).await.map(drop)
     }
 
     /// Every pin.

@@ -205,12 +205,12 @@ impl Upload {
     /// Pins the object and makes it findable, now that all of it is durable.
     pub async fn commit(&self, root: Link) -> Result<()> {
         let (handle, catalog) = (root.handle(), &self.cluster.catalog);
-        let pin = Command::Pin(Pin { handle, left_ms: Some(PINNED_MS) });
+        let pin = Pin { handle, left_ms: Some(PINNED_MS), packs: Vec::new() };
         let reused = self.reused.lock().iter().copied().collect();
         let (earlier, ..) = futures::try_join!(
             self.cluster.search(Query::Named(handle)),
             self.hold(),
-            catalog.write(catalog.shard_of(&handle.hash), pin),
+            catalog.write(catalog.shard_of(&handle.hash), Command::Pin { pin, user: None }),
             catalog.raise(reused, COPIES),
         )?;
         if !catalog.name(vec![(handle, root.pack)]).await?.is_empty() {

@@ -72,7 +72,10 @@ impl Node {
         let catalog = &self.cluster.catalog;
         let (mut live, mut handles, mut packs) = (HashSet::new(), HashSet::new(), Packs::new());
         for shard in catalog.shards() {
-            handles.extend(catalog.pins(shard).await?.into_iter().map(|pin| pin.handle));
+            for pin in catalog.pins(shard).await? {
+                handles.insert(pin.handle);
+                live.extend(pin.packs);
+            }
             for object in catalog.live_objects(shard).await? {
                 match object.home {
                     Home::Pack { pack, .. } => _ = live.insert(pack),

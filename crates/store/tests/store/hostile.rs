@@ -80,6 +80,20 @@ async fn a_pinned_object_outlives_whatever_a_client_says_of_its_copies() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_pinned_object_outlives_a_false_copy_that_claims_to_supersede_it() {
+    let rig = Rig::new(3, COLLECTING);
+    let client = rig.client();
+    let object = client.put_bytes(data(1, MIB)).await.unwrap().object;
+    let (handle, pack) = (object.handle, pack_of(&object));
+    client.pin(handle, None).await.unwrap();
+    let other = pack_of(&client.put_bytes(data(2, 9000)).await.unwrap().object);
+    rig.ledger.write(other.shard(3), Command::Name(vec![(handle, other)])).await.unwrap();
+    rig.ledger.write(pack.shard(3), Command::Supersede { handle, pack }).await.unwrap();
+    await_collections(&rig).await;
+    assert_eq!(rig.client().read(&handle.into(), 0..9).await, Ok(data(1, 9)));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_writer_that_ignores_a_full_cluster_piles_nothing_up_in_memory() {
     let rig = Rig::with(vec![0, 1], QUICK, MIB as u64);
     let scratch = rig.store(0).scratch();
@@ -93,4 +107,13 @@ async fn a_writer_that_ignores_a_full_cluster_piles_nothing_up_in_memory() {
     }
     // Each pack that was refused stays in memory, and was offered to the other node twice.
     assert!(rig.store(0).stats().sent_bytes < 2 * 16 * MIB as u64, "{:?}", rig.store(0).stats());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn get_does_not_replace_a_device_or_a_socket() {
+    let (rig, dir) = (Rig::new(1, QUICK), tempfile::tempdir().unwrap());
+    let (client, path) = (rig.client(), dir.path().join("socket"));
+    let _socket = std::os::unix::net::UnixListener::bind(&path).unwrap();
+    let object = client.put_bytes(data(1, 9)).await.unwrap().object;
+    assert!(client.get(&object, &path, |_| {}).await.is_err() && !path.is_file());
 }
