@@ -58,6 +58,8 @@ All were late restarts. No run has yet shown a wrong answer, a lost job or a sta
   ended. A node cut off from one shard's replicas may itself lead another, and then they are the unreachable
   ones. And in seed 20 a second fault left a shard with no quorum, so a cut-off attempt that ended within its
   lease was never superseded, and was rightly accepted later.
+- **On two cores the huge job never grew**, since 128 slots of sleepers outran two parents. Its slots now follow
+  the core count, and are as before on 32.
 - **Two scenarios counted attempts where they meant tasks**, and failed when stragglers' twins arrived.
 
 ## Figures

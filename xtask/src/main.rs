@@ -70,6 +70,7 @@ fn faults(flags: &[&str]) -> Result {
     let target = root().join("target");
     run(cargo("build --package kiln-cli --package kiln-faults").env("CARGO_TARGET_DIR", &target))?;
     let mut harness = Command::new(target.join("debug/kiln-faults"));
+    forget_own_package(&mut harness);
     run(harness.current_dir(root()).args(is_run.then_some("run")).args(flags))
 }
 
@@ -123,15 +124,18 @@ fn python() -> Command {
 
 fn cargo(words: &str) -> Command {
     let mut command = Command::new(env::var_os("CARGO").unwrap_or("cargo".into()));
-    command.current_dir(root()).args(words.split(' '));
-    // These describe xtask itself. Build scripts that watch them would run again for nothing.
+    forget_own_package(command.current_dir(root()).args(words.split(' ')));
+    command
+}
+
+/// These describe xtask itself. Build scripts that watch them would run again for nothing.
+fn forget_own_package(command: &mut Command) {
     for (name, _) in env::vars_os() {
         let text = name.to_string_lossy();
         if text.starts_with("CARGO_PKG_") || text.starts_with("CARGO_MANIFEST_") {
             command.env_remove(name);
         }
     }
-    command
 }
 
 fn run(command: &mut Command) -> Result {

@@ -26,7 +26,9 @@ const UNREACHABLE: &[&str] = &["stops on reachable nodes", "stops on unreachable
 
 pub fn all() -> Vec<Scenario> {
     let shape = |slots| Shape { nodes: 8, shards: 2, slots, settings: Vec::new() };
-    let huge = Scenario::new("a_huge_job_is_cancelled_while_it_spawns", shape(16), huge);
+    // With too many slots for its parents, the job would be run as fast as it is spawned.
+    let slots = (cores() as u32 / 2).clamp(3, 16);
+    let huge = Scenario::new("a_huge_job_is_cancelled_while_it_spawns", shape(slots), huge);
     vec![
         Scenario { alone: true, ..huge.needs(REACHABLE) },
         Scenario::new("a_subtree_is_cancelled_and_its_siblings_go_on", shape(8), subtrees)
