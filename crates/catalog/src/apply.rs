@@ -30,6 +30,7 @@ impl Catalog {
                 return self.hold(names.into_iter().map(|(_, pack)| pack).collect());
             }
             Command::Raise { packs, copies } => return self.raise(&packs, copies.min(MAX_COPIES)),
+            Command::Announce { period_ms } => self.period_ms = period_ms,
             Command::Advance { period_ms } => return self.advance(period_ms),
             Command::Collect { mut packs, since_ms } => {
                 packs.retain(|&pack| self.collect(pack, since_ms));

@@ -87,6 +87,8 @@ pub enum Command {
     Pin { pin: Pin, user: Option<String> },
     /// Removes the pin that `user` has on an object or, with `None`, everyone's.
     Unpin { handle: Handle, user: Option<String> },
+    /// Says what a new collector's period is, and so how long a hold lasts.
+    Announce { period_ms: u64 },
     /// Moves the clock on by the collector's period. Replies with [`Reply::Clock`].
     Advance { period_ms: u64 },
     /// Collects those of `packs` that nobody has held since the clock read `since_ms`. Replies with
@@ -97,7 +99,13 @@ pub enum Command {
 impl Command {
     /// Whether it could destroy data in the hands of a client.
     pub fn is_for_nodes(&self) -> bool {
-        matches!(self, Self::Withdraw { .. } | Self::Advance { .. } | Self::Collect { .. })
+        matches!(
+            self,
+            Self::Withdraw { .. }
+                | Self::Announce { .. }
+                | Self::Advance { .. }
+                | Self::Collect { .. }
+        )
     }
 
     /// Makes it act only on the pins of the user who sent it.

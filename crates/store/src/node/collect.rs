@@ -14,7 +14,7 @@ use std::{
 };
 
 use futures::{StreamExt, future::try_join_all, stream};
-use kiln_catalog::Scanned;
+use kiln_catalog::{Command, Scanned};
 use kiln_types::{Handle, Home, PackId, ShardId};
 use tokio::{
     sync::watch,
@@ -50,19 +50,22 @@ impl Node {
 
     async fn collect_forever(&self) -> Result<()> {
         let (catalog, period) = (&self.cluster.catalog, self.cluster.tuning.hold());
-        let mut last_live = None;
+        // The clock moves only after a wait, or each election would use up a period of every pin.
+        let announce = Command::Announce { period_ms: period.as_millis() as u64 };
+        try_join_all(catalog.shards().map(|it| catalog.write(it, announce.clone()))).await?;
+        sleep(period).await;
+        let (_, mut last_live) = self.scan().await?;
         loop {
             let since_ms =
                 try_join_all(catalog.shards().map(|it| catalog.advance(it, period))).await?;
             sleep(period).await;
             let (mut packs, live) = self.scan().await?;
-            if let Some(last_live) = last_live.replace(live.clone()) {
-                let since = |pack: &PackId| since_ms.get(usize::from(catalog.shard_of(&pack.0).0));
-                let held = packs.iter().filter(|(pack, it)| Some(&it.held_ms) >= since(pack));
-                let roots = held.map(|(&pack, _)| pack).chain(live).chain(last_live).collect();
-                remove_reachable(&mut packs, roots);
-                self.sweep(packs, &since_ms).await?;
-            }
+            let spared = std::mem::replace(&mut last_live, live.clone());
+            let since = |pack: &PackId| since_ms.get(usize::from(catalog.shard_of(&pack.0).0));
+            let held = packs.iter().filter(|(pack, it)| Some(&it.held_ms) >= since(pack));
+            let roots = held.map(|(&pack, _)| pack).chain(live).chain(spared).collect();
+            remove_reachable(&mut packs, roots);
+            self.sweep(packs, &since_ms).await?;
         }
     }
 

@@ -148,3 +148,18 @@ async fn a_job_s_output_is_still_found_by_its_handle_once_an_upload_of_it_has_go
     await_collections(&rig).await;
     assert_eq!(rig.client().read(&outputs[1].handle.into(), 0..9).await, Ok(data(1, 9)));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn elections_do_not_use_up_a_pin_s_time() {
+    let mut rig = Rig::new(3, QUICK);
+    let client = rig.client();
+    client.put_bytes(data(1, 9000)).await.unwrap();
+    let pins = client.pins().await.unwrap();
+    for _ in 0..5 {
+        rig.stop(0);
+        client.count_short_packs().await.unwrap();
+        rig.start(0);
+        rig.settle().await;
+    }
+    assert_eq!(client.pins().await.unwrap(), pins);
+}
