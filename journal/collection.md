@@ -23,6 +23,7 @@ two minutes by default. The collector times that on its own monotonic clock, and
 only when the collector says. A cluster that is switched off for a week loses no pin.
 
 A `put` pins its object for a day, since nothing else refers to it yet. `kiln unpin` ends that early.
+Each user has their own pin on an object, and only an operator ends everyone's.
 
 The unit is the pack, so one live chunk keeps about 3 MB. Packs are never rewritten to shed dead chunks.
 
@@ -56,3 +57,27 @@ Both were found by tests.
 - With a slow disk and a short period, an upload was told that part of it had been collected. A quick holder
   had reported a pack, which started its hold, while the others were still writing. Uploads now renew the
   holds of packs that are on their way too.
+
+## What an independent reading found
+
+Each of these was shown by a failing test before it was fixed.
+
+- An upload took the name away from every other copy of its object. So a job's retained output could no
+  longer be fetched once someone had uploaded and unpinned the same bytes, and any client could have a pinned
+  object collected. Keeping every copy was ruled out: each upload stores a large object's upper nodes anew,
+  and those would pile up. Older copies are now *superseded*: found and kept only while there is no other.
+  `kiln pin` also records the copy that it saw.
+- A job whose top task reused an inner task's small result gave a handle that `kiln get` did not know.
+- A `put` succeeded although every holder of its first packs had been wiped meanwhile. It now checks, at the
+  end, that each pack has two copies that count.
+- One user's `unpin` ended everyone's, and each election of shard 0 took a period off every timed pin.
+- A node gave a receipt for other bytes under a pack's id, and let them replace a damaged copy.
+- Three nodes, one full and one restarting, were taken for a full cluster, which fails a task for good. So was
+  a full node that was cut off. A log that could not be stored failed its task too.
+- Repair tried the same four nodes for a pack for ever, though they were full.
+- A guest that ignored "full" and wrote on kept every refused pack in its node's memory.
+
+**Still open.** A client's word is taken for its packs' ids, holders and names. A hostile user cannot make a
+read give wrong bytes, nor have an object collected that `kiln pin` or a job already keeps. But they can make
+it hard to find, stall its repair, or spoil an upload that is under way or has only its day's pin. Closing that
+needs nodes to walk an object before it is named, and to vouch for a digest of each pack.
