@@ -45,7 +45,7 @@ timeout cannot serve: short, it kills calls to a peer that is only busy; long, i
 So a connection that owes an answer is pinged after 0.5 s, passed over for new calls after 1.25 s,
 and closed after 5 s (bulk: 10 s). Calls that were given up on still count as owed, or callers with
 short timeouts would reuse a dead connection for ever. A fresh SYN goes out every 0.5 s while
-connecting. An idle connection sends nothing, and closes after 30 s.
+connecting. An idle connection sends nothing, and closes after five minutes.
 
 Streams are not pinged. Their one user, the session, renews its lease anyway.
 

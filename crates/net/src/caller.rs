@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use tokio::{
     io::AsyncRead,
     sync::{Notify, Semaphore, oneshot},
-    time::{sleep, timeout},
+    time::{Instant, sleep_until, timeout},
 };
 use tokio_util::sync::CancellationToken;
 
@@ -34,6 +34,7 @@ pub(crate) struct Caller(Arc<Link>);
 
 struct Link {
     lane: Lane,
+    epoch: Instant,
     outbox: Outbox,
     budget_bytes: Semaphore,
     state: Mutex<State>,
@@ -53,9 +54,15 @@ struct State {
 
 impl Caller {
     /// Also returns the future that drives the connection until it closes.
-    pub fn new(pipe: Box<dyn Pipe>, lane: Lane) -> (Self, impl Future<Output = ()>) {
+    /// Connections with the same `epoch` tick together, so that their process wakes once for all.
+    pub fn new(
+        pipe: Box<dyn Pipe>,
+        lane: Lane,
+        epoch: Instant,
+    ) -> (Self, impl Future<Output = ()>) {
         let link = Arc::new(Link {
             lane,
+            epoch,
             outbox: Outbox::default(),
             budget_bytes: Semaphore::new(IN_FLIGHT_BYTES),
             state: Mutex::default(),
@@ -164,7 +171,8 @@ impl Link {
     async fn watch(&self) -> Result<(), NetError> {
         while timeout(IDLE_TIMEOUT, self.used.notified()).await.is_ok() {
             loop {
-                sleep(TICK).await;
+                let ticks = self.epoch.elapsed().div_duration_f64(TICK).round() + 1.0;
+                sleep_until(self.epoch + TICK.mul_f64(ticks)).await;
                 if !self.tick()? {
                     break;
                 }

@@ -9,7 +9,10 @@ use std::{
 
 use futures::{FutureExt, future::Shared};
 use parking_lot::Mutex;
-use tokio::{sync::oneshot, time::timeout};
+use tokio::{
+    sync::oneshot,
+    time::{Instant, timeout},
+};
 
 use crate::{
     Call, Lane, NetError, Pipe, Receiver, Sender, Stream, Transport,
@@ -36,12 +39,13 @@ enum Pooled {
 pub struct Network {
     transport: Arc<dyn Transport>,
     pool: Arc<Pool>,
+    epoch: Instant,
 }
 
 impl Network {
     /// A network with no connections yet.
     pub fn new(transport: Arc<dyn Transport>) -> Self {
-        Self { transport, pool: Arc::default() }
+        Self { transport, pool: Arc::default(), epoch: Instant::now() }
     }
 
     /// Sends `request` once, and waits for as long as the peer shows signs of life. Dropping the
@@ -94,7 +98,14 @@ impl Network {
         let dial = dial.shared();
         pool.insert((to, lane), Pooled::Dialling(dial.clone()));
         drop(pool);
-        let task = connect(self.transport.clone(), Arc::downgrade(&self.pool), to, lane, answer);
+        let task = connect(
+            self.transport.clone(),
+            Arc::downgrade(&self.pool),
+            self.epoch,
+            to,
+            lane,
+            answer,
+        );
         self.transport.spawn(lane, task.boxed());
         Pooled::Dialling(dial)
     }
@@ -105,6 +116,7 @@ impl Network {
 async fn connect(
     transport: Arc<dyn Transport>,
     pool: Weak<Pool>,
+    epoch: Instant,
     to: SocketAddr,
     lane: Lane,
     answer: oneshot::Sender<Result<Arc<Caller>, NetError>>,
@@ -120,7 +132,7 @@ async fn connect(
             return drop(answer.send(Err(error)));
         }
     };
-    let (caller, drive) = Caller::new(pipe, lane);
+    let (caller, drive) = Caller::new(pipe, lane, epoch);
     let caller = Arc::new(caller);
     pool.upgrade().map(|pool| pool.lock().insert((to, lane), Pooled::Open(caller.clone())));
     let _ = answer.send(Ok(caller));

@@ -147,7 +147,11 @@ impl Records {
             }
         };
         if let Some((disk, _)) = self.local.clone().filter(|_| !chunks.is_empty()) {
-            _ = tokio::task::spawn_blocking(move || disk.cache(&chunks)).await;
+            // A small write only reaches the page cache, and costs less than waking a thread for it.
+            match is_large {
+                true => _ = tokio::task::spawn_blocking(move || disk.cache(&chunks)).await,
+                false => disk.cache(&chunks),
+            }
         }
         let mut flights = self.flights.lock();
         links.iter().for_each(|it| _ = flights.remove(&(it.pack, it.record_kind(), it.part.hash)));
