@@ -114,11 +114,9 @@ impl Ledger {
         }
         task.accepted = Some(attempt.number);
         task.log = report.log.map(Box::new);
-        if succeeded {
-            job.staged.extend(report.published.into_iter().map(|staged| (attempt.task, staged)));
-        }
         self.drop_attempt(attempt, Exit::Retired);
-        self.end(attempt.task, report.outcome);
+        let published = if succeeded { report.published } else { Vec::new() };
+        self.accept(attempt.task, report.outcome, published);
     }
 
     fn park(&mut self, attempt: AttemptId, open_children: u32, others: Vec<TaskId>) {

@@ -25,8 +25,10 @@ pub struct Job {
     pub(crate) staged: Vec<(TaskId, Publication)>,
     /// For a task, the parked tasks other than its parent that wait for it.
     pub(crate) parked_on: BTreeMap<TaskId, Vec<TaskId>>,
-    /// What its specs weigh together.
-    pub(crate) spec_bytes: u64,
+    /// What its specs and results weigh together.
+    pub(crate) size_bytes: u64,
+    /// What all that it has staged weighs.
+    pub(crate) staged_bytes: u64,
 }
 
 /// A job's totals.

@@ -12,6 +12,8 @@ use crate::{Job, Ledger};
 
 /// Past this many tasks in finished jobs, the oldest keep only their root.
 const MAX_RETAINED_TASKS: u64 = if cfg!(test) { 2_000 } else { 200_000 };
+/// The same, for what their specs and results weigh.
+const MAX_RETAINED_BYTES: u64 = 1 << 30;
 /// Past this many finished jobs, the oldest are forgotten.
 const MAX_RETAINED_JOBS: usize = if cfg!(test) { 10 } else { 200_000 };
 
@@ -19,20 +21,25 @@ const MAX_RETAINED_JOBS: usize = if cfg!(test) { 10 } else { 200_000 };
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Retention {
     trimmed: VecDeque<JobId>,
-    whole: VecDeque<(JobId, u64)>,
+    /// Each with its count of tasks, and its weight.
+    whole: VecDeque<(JobId, u64, u64)>,
     whole_tasks: u64,
+    whole_bytes: u64,
     forgotten: u64,
 }
 
 impl Retention {
     pub(crate) fn retain(&mut self, id: JobId, job: &Job) {
-        self.whole.push_back((id, job.counts.tasks));
+        self.whole.push_back((id, job.counts.tasks, job.size_bytes));
+        self.whole_bytes += job.size_bytes;
         self.whole_tasks += job.counts.tasks;
     }
 
     pub(crate) fn enforce(&mut self, jobs: &mut BTreeMap<JobId, Arc<Job>>) {
         // The latest job stays whole whatever its size, since its owner may want to look into it.
-        while self.whole_tasks > MAX_RETAINED_TASKS && self.whole.len() > 1 {
+        while (self.whole_tasks > MAX_RETAINED_TASKS || self.whole_bytes > MAX_RETAINED_BYTES)
+            && self.whole.len() > 1
+        {
             self.trim_oldest(jobs);
         }
         while self.len() > MAX_RETAINED_JOBS {
@@ -45,8 +52,9 @@ impl Retention {
     }
 
     fn trim_oldest(&mut self, jobs: &mut BTreeMap<JobId, Arc<Job>>) {
-        let Some((id, tasks)) = self.whole.pop_front() else { return };
+        let Some((id, tasks, size_bytes)) = self.whole.pop_front() else { return };
         self.whole_tasks -= tasks;
+        self.whole_bytes -= size_bytes;
         self.trimmed.push_back(id);
         let Some(job) = jobs.get_mut(&id).map(Arc::make_mut) else { return };
         job.tasks.truncate(1);

@@ -3,13 +3,15 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use indexmap::IndexMap;
-use kiln_types::{AttemptId, Failure, Outcome, Payload, Refusal, TaskId};
+use kiln_types::{AttemptId, Failure, Outcome, Payload, Publication, Refusal, TaskId};
 
 use crate::{Counts, Effect, Job, Ledger, Spawn, State, Submission, Task, attempts::Exit};
 
-/// With [`MAX_JOB_SPEC_BYTES`], keeps a job that spawns without end from filling its shard.
+/// With [`MAX_JOB_BYTES`], keeps a job that spawns without end from filling its shard.
 pub(crate) const MAX_JOB_TASKS: u64 = if cfg!(test) { 1_000 } else { 1_000_000 };
-const MAX_JOB_SPEC_BYTES: u64 = 1 << 30;
+const MAX_JOB_BYTES: u64 = 1 << 30;
+/// All of a job's names go to whoever joins it, in one message.
+const MAX_STAGED_BYTES: u64 = 8 << 20;
 /// Their ids go to each later attempt of their parent, in one message.
 const MAX_CANCELLED_CHILDREN: usize = 250_000;
 
@@ -26,7 +28,8 @@ impl Ledger {
             published: BTreeMap::new(),
             staged: Vec::new(),
             parked_on: BTreeMap::new(),
-            spec_bytes: 0,
+            size_bytes: 0,
+            staged_bytes: 0,
         };
         self.jobs.insert(id, Arc::new(job));
         self.effects.push(Effect::Ready(id.root()));
@@ -58,13 +61,13 @@ impl Ledger {
     fn add_child(&mut self, attempt: AttemptId, Spawn { child: id, spec, near, .. }: Spawn) {
         let eligible = self.roster.check_eligible(&spec.options);
         let Some(job) = self.jobs.get_mut(&id.job).map(Arc::make_mut) else { return };
-        if job.counts.tasks >= MAX_JOB_TASKS || job.spec_bytes >= MAX_JOB_SPEC_BYTES {
+        if job.counts.tasks >= MAX_JOB_TASKS || job.size_bytes >= MAX_JOB_BYTES {
             // The parent fails, not the child: a record of each refusal would itself have no bound.
-            let limit = format!("{MAX_JOB_TASKS} tasks or {MAX_JOB_SPEC_BYTES} bytes of arguments");
+            let limit = format!("{MAX_JOB_TASKS} tasks or {MAX_JOB_BYTES} bytes of arguments");
             return self.end(attempt.task, Failure::from(Refusal::JobTooLarge { limit }).into());
         }
         job.counts.tasks += 1;
-        job.spec_bytes += spec.size_bytes() as u64;
+        job.size_bytes += spec.size_bytes() as u64;
 
         let parent = &mut job.tasks[&attempt.task];
         job.counts.parents += u64::from(!parent.has_children());
@@ -106,8 +109,26 @@ impl Ledger {
         let Some(job) = self.jobs.get_mut(&id.job).map(Arc::make_mut) else { return };
         if job.tasks.get(&id).is_some_and(|task| task.state == State::Waiting) {
             job.counts.reused += 1;
-            self.end(id, Outcome::Succeeded(result));
+            self.accept(id, Outcome::Succeeded(result), Vec::new());
         }
+    }
+
+    /// Ends a task with its result, or its whole job if that has no room for the result.
+    pub(crate) fn accept(&mut self, id: TaskId, outcome: Outcome, published: Vec<Publication>) {
+        let Some(job) = self.jobs.get_mut(&id.job).map(Arc::make_mut) else { return };
+        job.size_bytes += outcome.size_bytes() as u64;
+        for staged in published {
+            job.staged_bytes += (staged.name.len() + staged.object.size_bytes()) as u64;
+            job.staged.push((id, staged));
+        }
+        let limit = if job.staged_bytes > MAX_STAGED_BYTES {
+            format!("{MAX_STAGED_BYTES} bytes of published names and handles")
+        } else if job.size_bytes > MAX_JOB_BYTES && !id.is_root() {
+            format!("{MAX_JOB_BYTES} bytes of arguments and results")
+        } else {
+            return self.end(id, outcome);
+        };
+        self.end(id.job.root(), Failure::from(Refusal::JobTooLarge { limit }).into());
     }
 
     /// Gives a task its outcome, unless it has one, and cancels whatever is unfinished below it.

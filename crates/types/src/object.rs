@@ -5,7 +5,7 @@ use std::{fmt, str::FromStr};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{NodeRef, ParseError, ShardId, ids::from_hex};
+use crate::{HANDLE_BYTES, NodeRef, ParseError, ShardId, ids::from_hex};
 
 /// Blobs up to this size ride in the ledger's log, and need no pack.
 pub const MAX_INLINE_BYTES: usize = 4096;
@@ -64,6 +64,19 @@ pub struct Object {
     pub handle: Handle,
     /// Where to look first. Never part of the object's identity, and never trusted.
     pub home: Home,
+}
+
+impl Object {
+    /// Roughly what it takes up in memory, and no less than it does in a message.
+    pub fn size_bytes(&self) -> usize {
+        const HOLDER_BYTES: usize = 48;
+        HANDLE_BYTES
+            + match &self.home {
+                Home::Unknown => 0,
+                Home::Inline(bytes) => bytes.len(),
+                Home::Pack { holders, .. } => size_of::<PackId>() + HOLDER_BYTES * holders.len(),
+            }
+    }
 }
 
 impl From<Handle> for Object {

@@ -25,6 +25,19 @@ impl Outcome {
             Self::Failed(_) | Self::Cancelled => &[],
         }
     }
+
+    /// Roughly what it takes up in memory.
+    pub fn size_bytes(&self) -> usize {
+        match self {
+            Self::Succeeded(payload) => {
+                payload.value.len() + payload.objects.iter().map(Object::size_bytes).sum::<usize>()
+            }
+            Self::Failed(failure) => {
+                failure.message.len() + failure.backtrace.iter().map(String::len).sum::<usize>()
+            }
+            Self::Cancelled => 0,
+        }
+    }
 }
 
 impl From<Failure> for Outcome {

@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, ops::Range, time::Duration};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Cap, Caps, Home, Object, Refusal, SpecHash, TaskId};
+use crate::{Cap, Caps, Object, Refusal, SpecHash, TaskId};
 
 /// The most that a task's arguments or its result may weigh. Anything larger goes in a blob.
 pub const MAX_PAYLOAD_BYTES: usize = 64 * 1024;
@@ -152,10 +152,11 @@ impl Spec {
 
     /// Roughly what the spec takes up in memory.
     pub fn size_bytes(&self) -> usize {
-        let inline_bytes = |object: &Object| match &object.home {
-            Home::Inline(bytes) => bytes.len(),
-            _ => 0,
-        };
-        self.args.size_bytes() + self.objects().map(inline_bytes).sum::<usize>()
+        let Payload { value, tasks, .. } = &self.args;
+        value.len()
+            + HANDLE_BYTES * tasks.len()
+            + size_of_val(&self.reads[..])
+            + self.objects().map(Object::size_bytes).sum::<usize>()
+            + self.options.labels.iter().map(String::len).sum::<usize>()
     }
 }

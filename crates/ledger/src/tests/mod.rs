@@ -1,5 +1,6 @@
 //! Every test drives a [`Rig`], which checks the ledger's invariants after each command.
 
+mod bounds;
 mod promises;
 mod random;
 

@@ -1,0 +1,57 @@
+//! Nothing that a job does can fill its shard's memory, or outgrow the answer to a join.
+
+use super::*;
+
+/// The heaviest that a payload can be: about 5 MB.
+fn heavy() -> Payload {
+    let inline = Object { home: Home::Inline(vec![0; MAX_INLINE_BYTES].into()), ..object(1) };
+    Payload { objects: vec![inline; 1_300], ..Payload::default() }
+}
+
+/// Runs children of the root that each end with `report`, until `count` have or the job is over.
+fn run_children(rig: &mut Rig, job: JobId, count: u32, report: &Report) {
+    let root = rig.assign(job.root(), 0);
+    for number in 0..count {
+        if rig.ledger.is_live(root) {
+            let child = rig.spawn(root, &number.to_string());
+            let child = rig.assign(child, 1);
+            rig.act(child, Action::Finish(report.clone()));
+        }
+    }
+    rig.finish(root, value(0));
+}
+
+fn is_too_large(rig: &Rig) -> bool {
+    let outcome = rig.ledger.outcome(JOB.root());
+    matches!(outcome, Some(Outcome::Failed(failure)) if failure.kind.code() == "job_too_large")
+}
+
+#[test]
+fn results_count_towards_a_jobs_limit() {
+    let mut rig = Rig::new();
+    run_children(&mut rig, JOB, 250, &Outcome::Succeeded(Arc::new(heavy())).into());
+    assert!(is_too_large(&rig));
+}
+
+#[test]
+fn a_job_cannot_publish_more_than_a_join_can_return() {
+    let publication = Publication { name: "x".repeat(4_000), object: object(1) };
+    let report = Report { published: vec![publication; 1_000], ..value(0).into() };
+    for (children, fails) in [(1, false), (5, true)] {
+        let mut rig = Rig::new();
+        run_children(&mut rig, JOB, children, &report);
+        assert_eq!(is_too_large(&rig), fails);
+    }
+}
+
+#[test]
+fn finished_jobs_are_trimmed_by_weight_as_well_as_by_count() {
+    let (mut rig, report) = (Rig::new(), Outcome::Succeeded(Arc::new(heavy())).into());
+    let jobs = [2, 3].map(|byte| JobId([byte; 16]));
+    for job in jobs {
+        rig.submit(job, spec("root"));
+        run_children(&mut rig, job, 150, &report);
+    }
+    assert_eq!(jobs.map(|job| rig.ledger.job(job).unwrap().tasks.len()), [1, 151]);
+    assert_eq!(rig.ledger.outcome(jobs[0].root()), Some(&value(0)));
+}
