@@ -67,5 +67,12 @@ A job may have 1,000,000 tasks and 1 GiB of arguments. Past that the *spawning* 
 record of each refused child would itself grow without end. Finished jobs keep their trees until a
 shard has 200,000 such tasks, and their results for a day or until it has 200,000 such jobs.
 
+Those bounds counted tasks and arguments only, and an independent review got past them. A result can
+hold 1,300 inline blobs, or 5 MB, so results now count towards the 1 GiB and fail the job when they pass
+it, and trees are also trimmed once they weigh 1 GiB together. A job's published names are limited to
+8 MiB, since a join returns them in one frame. Worst, a report or a submit over the log's 8 MiB deposed
+the leader, and was sent again to each next one: one guest left its shard without a leader for good.
+Whatever is to be logged is now measured first.
+
 **Left.** A snapshot serialises the whole state on the control thread. That pause, not memory, is why
 retention is no larger, and retention is also how long results can be reused (`reuse.md`).

@@ -132,7 +132,7 @@ pub enum Reply {
     },
     /// The clock's new reading, in milliseconds.
     Clock(u64),
-    /// The shard would not log it, because only nodes may send it.
+    /// The shard would not log it, because it is too large or only nodes may send it.
     Denied,
 }
 

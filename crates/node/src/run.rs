@@ -25,7 +25,7 @@ use tokio::runtime::Builder;
 
 use crate::{Config, modules::Modules, outside::Outside, runner::Runner, trace::Trace};
 
-/// Room in the sandbox for guests that are not waiting parents: running, preempted or just woken.
+/// Room in the sandbox for guests that are not waiting parents: running, preempted, idle or just woken.
 const SPARE_GUESTS: usize = 1_000;
 
 /// On a busy machine, moving data yields to leases and consensus, and guests yield to both.

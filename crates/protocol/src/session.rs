@@ -21,6 +21,10 @@ pub const RUN_LEASE: Duration = Duration::from_secs(8);
 /// for another leader.
 pub const SUSPECT_AFTER: Duration = Duration::from_secs(3);
 
+/// The most that an act, a submit or a write to the catalog may take. A larger one could not be
+/// logged, and would depose each leader in turn as it was sent again.
+pub const MAX_LOGGED_BYTES: usize = 7 << 20;
+
 /// The stream. Each frame carries a batch.
 pub struct Session;
 
@@ -99,6 +103,11 @@ pub struct Start {
     pub disowned: Vec<TaskId>,
     /// Its job's claim to slots.
     pub standing: Standing,
+}
+
+/// What `message` takes, if that is over [`MAX_LOGGED_BYTES`].
+pub fn too_large_to_log(message: &impl Serialize) -> Option<usize> {
+    postcard::experimental::serialized_size(message).ok().filter(|&size| size > MAX_LOGGED_BYTES)
 }
 
 /// Takes as many messages off the front of `queue` as make one frame of a reasonable size.

@@ -7,9 +7,9 @@ use kiln_net::{Peer, Receiver, Role, Router, Sender};
 use kiln_protocol::{
     Cancel, CancelReply, CatalogRead, CatalogWrite, ClaimKeys, Ended, GetProgress, GetRoster,
     JOIN_POLL, Join, JoinReply, LiveObjects, NotLeader, ShardCall, ShareUsage, Submit, SubmitError,
-    session::{Order, Request, SUSPECT_AFTER, Session},
+    session::{Order, Request, SUSPECT_AFTER, Session, too_large_to_log},
 };
-use kiln_types::TaskId;
+use kiln_types::{Refusal, TaskId};
 use tokio::time::timeout;
 
 use crate::{NotAdmitted, Shards, actor::Inbox, live_objects, state::State};
@@ -37,7 +37,8 @@ impl Shards {
             inbox.ask(|leader, state| leader.progress(state, tasks)).await
         });
         self.route(router, |inbox, peer, CatalogWrite { mut command, .. }| async move {
-            if command.is_for_nodes() && peer.role != Role::Node {
+            let is_forbidden = command.is_for_nodes() && peer.role != Role::Node;
+            if is_forbidden || too_large_to_log(&command).is_some() {
                 return Ok(kiln_catalog::Reply::Denied);
             }
             if peer.role == Role::User {
@@ -112,6 +113,9 @@ async fn submit(
         Err(NotAdmitted::Unavailable) => return Err(NotLeader),
     };
     let job = Submission { job: submit.job, user: user.into(), spec, reuse: submit.reuse };
+    if let Some(size_bytes) = too_large_to_log(&job) {
+        return Ok(Err(Refusal::OversizedArguments { size_bytes: size_bytes as u64 }.into()));
+    }
     inbox.await_answer(|leader, state, reply| leader.submit(state, job, reply)).await
 }
 

@@ -3,10 +3,14 @@
 use bytes::Bytes;
 use kiln_catalog::Catalog;
 use kiln_ledger::{Command, Effect, Ledger};
+use kiln_protocol::session::MAX_LOGGED_BYTES;
 use kiln_types::{SpecHash, TaskId};
 use serde::{Deserialize, Serialize};
 
 use crate::index::Index;
+
+// An entry of acts holds a frame's worth, and then one more.
+const _: () = assert!(MAX_LOGGED_BYTES + (1 << 20) <= kiln_consensus::MAX_COMMAND_BYTES);
 
 /// One entry of a shard's log.
 #[derive(Clone, Debug, Serialize, Deserialize)]

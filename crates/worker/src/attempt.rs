@@ -7,8 +7,10 @@ use std::{
 };
 
 use kiln_ledger::{Action, Near, Report, Spawn};
-use kiln_protocol::session::Start;
-use kiln_types::{AttemptId, Outcome, Receipt, ShardId, Spec, SpecHash, TaskId};
+use kiln_protocol::session::{MAX_LOGGED_BYTES, Start, too_large_to_log};
+use kiln_types::{
+    AttemptId, Failure, FailureKind, Outcome, Receipt, ShardId, Spec, SpecHash, TaskId,
+};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
@@ -45,6 +47,8 @@ pub struct Attempt {
     tenure: Mutex<(Duration, Option<Instant>)>,
     /// Its slot time when a poll last became a wait.
     rested_at: Mutex<Duration>,
+    /// How long it has held a slot only because there was no room to idle.
+    excused: Mutex<Duration>,
 }
 
 impl Attempt {
@@ -64,6 +68,7 @@ impl Attempt {
             occurrences: Mutex::default(),
             tenure: Mutex::default(),
             rested_at: Mutex::default(),
+            excused: Mutex::default(),
         }
     }
 
@@ -130,7 +135,8 @@ impl Attempt {
     /// How long the attempt has held a slot.
     pub fn slot_time(&self) -> Duration {
         let (held, since) = *self.tenure.lock();
-        held + since.map_or(Duration::ZERO, |since| since.elapsed())
+        let held = held + since.map_or(Duration::ZERO, |since| since.elapsed());
+        held.saturating_sub(*self.excused.lock())
     }
 
     /// The guest now takes this much memory.
@@ -196,6 +202,15 @@ impl Attempt {
         let has_news =
             |board: &Board| board.attempts.get(&self.id).is_none_or(|it| !it.ended.is_empty());
         if limit != Some(Duration::ZERO) && !has_news(&self.shared.board.lock()) {
+            let awaits_none = |board: &Board| {
+                board
+                    .attempts
+                    .get(&self.id)
+                    .is_some_and(|it| it.open.is_empty() && it.ended.is_empty())
+            };
+            if let Some(limit) = limit.filter(|_| awaits_none(&self.shared.board.lock())) {
+                return self.idle(limit).await.map(|()| Vec::new());
+            }
             self.leave(Absence::Long);
             let news = self.signal.until(|| {
                 let mut board = self.shared.board.lock();
@@ -237,8 +252,36 @@ impl Attempt {
     }
 
     /// Offers the attempt's result to the ledger, which takes it only if the attempt is still live.
-    pub fn finish(&self, report: Report) {
+    pub fn finish(&self, mut report: Report) {
+        if let Some(size_bytes) = too_large_to_log(&report) {
+            let message = format!(
+                "the result and the published names take {size_bytes} bytes and the limit is \
+                 {MAX_LOGGED_BYTES}; put the objects in a tree"
+            );
+            report = Outcome::from(Failure::new(FailureKind::Misuse, message)).into();
+        }
         self.with_board(|board| board.retire(self.id, Action::Finish(report)));
+    }
+
+    /// Waits for a timer alone. Such a guest cannot be evicted, so only so many may give their slots
+    /// up. The rest keep theirs, which keeps more from coming, and can be preempted.
+    async fn idle(&self, limit: Duration) -> Result<(), Stopped> {
+        let slot_time = self.slot_time();
+        let rest = async {
+            let _room = tokio::select! {
+                biased;
+                room = self.shared.room_to_idle.acquire() => room,
+                _ = self.sleep(Duration::MAX) => return,
+            };
+            self.leave(Absence::Long);
+            self.stopped().await;
+        };
+        _ = timeout(limit, rest).await;
+        self.checkpoint().await?;
+        *self.tenure.lock() = self.shared.board.lock().slots.tenure(self.id);
+        let held = self.slot_time().saturating_sub(slot_time);
+        *self.excused.lock() += held;
+        Ok(())
     }
 
     fn rest_due(&self) -> Duration {

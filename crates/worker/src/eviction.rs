@@ -37,7 +37,6 @@ impl Waiters {
 impl Board {
     pub(crate) fn begin_waiting(&mut self, id: AttemptId, has_timer: bool) {
         let Some(record) = self.attempts.get_mut(&id) else { return };
-        // A guest that only waits for its timer would gain nothing from starting again.
         if record.waiting.is_none() && !record.open.is_empty() {
             self.waiters.arrivals += 1;
             record.waiting = Some(self.waiters.arrivals);

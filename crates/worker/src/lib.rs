@@ -20,7 +20,7 @@ use kiln_protocol::Leaders;
 use kiln_types::{NodeInfo, ShardId};
 use parking_lot::Mutex;
 use tokio::{
-    sync::{Notify, watch},
+    sync::{Notify, Semaphore, watch},
     time::{Instant, sleep},
 };
 
@@ -32,6 +32,9 @@ use crate::{
     board::{Board, TEND_QUEUE_EVERY},
     lease::Lease,
 };
+
+/// How many guests may wait for nothing but a timer, and hold no slot meanwhile.
+const MAX_IDLE_GUESTS: usize = 500;
 
 /// Runs attempts.
 pub trait Runner: Send + Sync + 'static {
@@ -62,6 +65,7 @@ struct Shared {
     leases: Box<[Lease]>,
     /// Rung when attempts come.
     busy: Notify,
+    room_to_idle: Semaphore,
     partners: watch::Sender<Vec<NodeInfo>>,
 }
 
@@ -73,6 +77,7 @@ impl Worker {
             board: Mutex::new(Board::new(&config, shard_count)),
             leases: ShardId::all(shard_count).map(|_| Lease::default()).collect(),
             busy: Notify::new(),
+            room_to_idle: Semaphore::new(MAX_IDLE_GUESTS),
             partners: watch::Sender::default(),
             began: Instant::now(),
             config,

@@ -281,3 +281,6 @@ impl Slots {
         };
     }
 }
+
+#[cfg(test)]
+mod tests;

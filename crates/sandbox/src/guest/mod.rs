@@ -65,6 +65,8 @@ impl Guest {
             let message = format!("the task logged over {limit} bytes; log less, or raise `logs`");
             return Err(Failure::new(FailureKind::LogLimit, message).into());
         }
+        // A guest chooses its own limit on logs, and the node keeps the lines until it ends.
+        self.handles.memory.grow(line.len() + 1)?;
         self.host.log(line);
         Ok(())
     }
