@@ -28,6 +28,11 @@ ledger. Sharing is just waiting, so a cancel needs no special case.
   small job would wait behind a release after all.
 - Before a hit commits, the store checks that two live nodes hold its bytes, and holds them.
 
+**Wrong guesses**, found by an independent review. "A stale entry costs only a miss" was false for
+roots: a job's id can be used again once it has expired, and the index then led to *another spec's
+result*. The owner's shard now checks the key. And a root that took a child's result had handles that
+`kiln get` could not find, since only outputs are stored by handle; such a hit now stores them first.
+
 **Left.** The window of reuse is 200,000 finished tasks a shard: about 80 minutes of the studio's load
 on two shards. That is too short for tomorrow's build to reuse today's.
 

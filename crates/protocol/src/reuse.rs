@@ -31,8 +31,8 @@ pub struct Claim {
 pub struct GetProgress {
     /// The shard of the tasks' jobs.
     pub shard: ShardId,
-    /// The answer covers as many of the first of these as fit in a frame.
-    pub tasks: Vec<TaskId>,
+    /// Each with its key. The answer covers as many of the first of these as fit in a frame.
+    pub tasks: Vec<(SpecHash, TaskId)>,
 }
 shard_call!(GetProgress, "reuse.progress", Node, Vec<Progress>, |this, _| this.shard);
 

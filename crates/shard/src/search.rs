@@ -51,7 +51,8 @@ impl Search {
     async fn follow(&self, shard: ShardId, owned: Vec<(Claim, TaskId)>) -> Vec<(Claim, Found)> {
         let mut progress = Vec::new();
         while progress.len() < owned.len() {
-            let tasks = owned[progress.len()..].iter().map(|&(_, owner)| owner).collect();
+            let tasks =
+                owned[progress.len()..].iter().map(|&(it, owner)| (it.key, owner)).collect();
             match timeout(ASK_WITHIN, self.leaders.call(&GetProgress { shard, tasks })).await {
                 Ok(Ok(more)) if !more.is_empty() => progress.extend(more),
                 _ => progress.resize(owned.len(), Progress::Gone),

@@ -146,6 +146,13 @@ impl Leader {
         }
     }
 
+    /// Takes back an expectation that the ledger has not met.
+    pub(super) fn forget_if_refused(&mut self, state: &State, task: TaskId) {
+        if state.ledger.task(task).is_none() {
+            self.dispatch.forget(task);
+        }
+    }
+
     /// Proposes an assignment for every waiting task that has somewhere to go.
     pub(super) fn assign(&mut self) {
         loop {

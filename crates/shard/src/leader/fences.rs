@@ -65,3 +65,69 @@ impl Fences {
         Some(due)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use kiln_types::Incarnation;
+
+    use super::*;
+
+    const PERMIT: Duration = Duration::from_secs(1);
+
+    fn node(number: u8) -> NodeRef {
+        let address = ([127, 0, 0, 1], 1).into();
+        NodeRef { id: NodeId([number; 8]), incarnation: Incarnation(0), address }
+    }
+
+    fn cancel(fences: &mut Fences) {
+        fences.after_all(Acknowledge::Client(oneshot::channel().0));
+    }
+
+    fn count_due(fences: &mut Fences) -> usize {
+        std::iter::from_fn(|| fences.next_due()).count()
+    }
+
+    #[test]
+    fn a_cancel_waits_until_each_node_has_confirmed_or_its_permit_has_lapsed() {
+        let (mut fences, until) = (Fences::default(), Instant::now() + PERMIT);
+        fences.doubt(node(1), until);
+        fences.doubt(node(2), until);
+        cancel(&mut fences);
+        fences.confirm(node(1), fences.latest());
+        fences.lapse(until - Duration::from_nanos(1));
+        assert_eq!(count_due(&mut fences), 0);
+        fences.lapse(until);
+        assert_eq!(count_due(&mut fences), 1);
+        assert!(fences.doubts.is_empty() && fences.by_node.is_empty());
+    }
+
+    #[test]
+    fn neither_an_earlier_confirmation_nor_another_incarnations_ends_a_doubt() {
+        let (mut fences, until) = (Fences::default(), Instant::now() + PERMIT);
+        fences.doubt(node(1), until);
+        let earlier = fences.latest();
+        fences.doubt(node(1), until);
+        cancel(&mut fences);
+        fences.confirm(node(1), earlier);
+        fences.confirm(NodeRef { incarnation: Incarnation(1), ..node(1) }, u64::MAX);
+        assert_eq!(count_due(&mut fences), 0);
+        fences.confirm(node(1), fences.latest());
+        assert_eq!(count_due(&mut fences), 1);
+    }
+
+    #[test]
+    fn a_cancel_waits_for_older_doubts_and_for_no_later_one() {
+        let (mut fences, until) = (Fences::default(), Instant::now() + PERMIT);
+        for number in [1, 2] {
+            fences.doubt(node(number), until);
+            cancel(&mut fences);
+        }
+        fences.doubt(node(3), until);
+        fences.confirm(node(2), fences.latest());
+        assert_eq!(count_due(&mut fences), 0);
+        fences.confirm(node(1), fences.latest());
+        assert_eq!(count_due(&mut fences), 2);
+    }
+}

@@ -26,7 +26,7 @@ use kiln_protocol::{
     Claim, Leaders, ShardCall, SubmitError,
     session::{Hello, Order},
 };
-use kiln_types::{NodeId, NodeRef, ShardId, SpecHash, TaskId};
+use kiln_types::{AttemptId, NodeId, NodeRef, ShardId, SpecHash, TaskId};
 use tokio::{
     sync::oneshot,
     time::{Instant, timeout},
@@ -71,9 +71,20 @@ pub(crate) struct Leader {
 /// What to do once a proposal has committed, and its effects have been acted on.
 enum Then {
     Nothing,
-    Welcome { hello: Box<Hello>, orders: Orders, reply: oneshot::Sender<SessionId> },
+    Welcome {
+        hello: Box<Hello>,
+        orders: Orders,
+        reply: oneshot::Sender<SessionId>,
+    },
     Lost(NodeRef),
-    Applied { node: NodeId, session: SessionId, through: u64, cancels: Vec<TaskId> },
+    Applied {
+        node: NodeId,
+        session: SessionId,
+        through: u64,
+        children: Vec<TaskId>,
+        cancels: Vec<TaskId>,
+    },
+    Released(NodeRef, Vec<AttemptId>),
     Assigned(Vec<(TaskId, NodeRef)>),
     Twinned(NodeId),
     Reused(Claim),
@@ -159,17 +170,24 @@ impl Leader {
             Then::Nothing => {}
             Then::Welcome { hello, orders, reply } => self.welcome(state, *hello, orders, reply),
             Then::Lost(node) => self.on_lost(state, node),
-            Then::Applied { node, session, through, cancels } => {
+            Then::Applied { node, session, through, children, cancels } => {
+                children.into_iter().for_each(|child| self.forget_if_refused(state, child));
                 self.order_in(node, session, Order::Applied(through));
                 for task in cancels {
                     self.fences.after_all(Acknowledge::Node { node, session, task });
                 }
             }
+            Then::Released(node, attempts) => {
+                attempts.into_iter().for_each(|it| self.stop(it, node))
+            }
             Then::Assigned(placed) => self.on_assigned(state, placed),
             Then::Twinned(node) => self.dispatch.placement.farm.settle(node),
-            Then::Reused(claim) => self.on_reused(claim),
+            Then::Reused(claim) => self.on_reused(state, claim),
             Then::Indexed(owners) => self.dispatch.reuse.on_logged(owners),
-            Then::Submitted(job, reply) => drop(reply.send(clients::verdict(state, &job))),
+            Then::Submitted(job, reply) => {
+                self.forget_if_refused(state, job.job.root());
+                _ = reply.send(clients::verdict(state, &job));
+            }
             Then::Cancelled(reply) => self.fences.after_all(Acknowledge::Client(reply)),
             Then::CatalogWritten(reply) => drop(catalog_reply.map(|it| reply.send(it))),
         }

@@ -86,8 +86,13 @@ impl Leader {
     }
 
     /// As the owners' shard: answers how far each has got.
-    pub(crate) fn progress(&self, state: &State, tasks: Vec<TaskId>) -> Vec<Progress> {
-        let progress = |id: TaskId| {
+    pub(crate) fn progress(&self, state: &State, tasks: Vec<(SpecHash, TaskId)>) -> Vec<Progress> {
+        let progress = |(key, id): (SpecHash, TaskId)| {
+            // A child's id follows from its spec, but a job's can be used again once it has expired.
+            let root = state.ledger.task(id).filter(|_| id.is_root());
+            if root.is_some_and(|root| root.spec.reuse_key() != key) {
+                return Progress::Gone;
+            }
             let queued = Progress::Queued { job_tasks: open_tasks(state, id) };
             match state.ledger.task(id).map(|task| &task.state) {
                 Some(TaskState::Ended(Outcome::Succeeded(it))) => Progress::Succeeded(it.clone()),
@@ -149,9 +154,12 @@ impl Leader {
     }
 
     /// The task that took a result becomes its key's owner, because its job will be kept for longer.
-    pub(super) fn on_reused(&mut self, claim: Claim) {
+    pub(super) fn on_reused(&mut self, state: &State, claim: Claim) {
         self.dispatch.reuse.forget(claim.task);
-        self.dispatch.reuse.renewals.push(claim);
+        // It may have been cancelled first, or its spawn refused.
+        if let Some(Outcome::Succeeded(_)) = state.ledger.outcome(claim.task) {
+            self.dispatch.reuse.renewals.push(claim);
+        }
     }
 
     pub(super) fn tend_reuse(&mut self, now: Instant) {

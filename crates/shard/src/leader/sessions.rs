@@ -109,11 +109,12 @@ impl Leader {
 
         let held: BTreeSet<_> = attempts.into_iter().collect();
         held.difference(&member.attempts).for_each(|&fenced| self.stop(fenced, node));
-        // An attempt is never sent twice, since the node may have run it and forgotten.
+        // An attempt is never sent twice, since the node may have run it and forgotten. It is
+        // stopped as well, since a hello that was delayed can leave out one that the node has.
         let release = |&attempt| Command::Act(Act { attempt, action: Action::Release });
-        let missing: Vec<_> = member.attempts.difference(&held).map(release).collect();
+        let missing: Vec<_> = member.attempts.difference(&held).copied().collect();
         if !missing.is_empty() {
-            self.propose(missing, Then::Nothing);
+            self.propose(missing.iter().map(release).collect(), Then::Released(node, missing));
         }
         _ = reply.send(id);
     }
@@ -151,16 +152,19 @@ impl Leader {
         acts: Vec<Act>,
         through: u64,
     ) {
-        let mut cancels = Vec::new();
+        let (mut children, mut cancels) = (Vec::new(), Vec::new());
         for Act { attempt, action } in &acts {
             match action {
-                Action::Spawn(spawn) => self.expect_child(state, *attempt, spawn),
+                Action::Spawn(spawn) => {
+                    self.expect_child(state, *attempt, spawn);
+                    children.push(spawn.child);
+                }
                 Action::Cancel(child) => cancels.push(*child),
                 _ => {}
             }
         }
         let commands = acts.into_iter().map(Command::Act).collect();
-        self.propose(commands, Then::Applied { node, session, through, cancels });
+        self.propose(commands, Then::Applied { node, session, through, children, cancels });
     }
 
     /// An unknown task is a child whose spawn is still to come, and that will tell its parent.

@@ -97,3 +97,6 @@ impl Stragglers {
         found.map(|(attempt, node, _)| (attempt, node)).collect()
     }
 }
+
+#[cfg(test)]
+mod tests;

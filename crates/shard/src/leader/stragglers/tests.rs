@@ -1,0 +1,86 @@
+//! Who is suspected, on a clock that the tests move.
+
+use super::*;
+
+const JOB: JobId = JobId([1; 16]);
+const SOUND: NodeId = NodeId([1; 8]);
+const SICK: NodeId = NodeId([2; 8]);
+const TYPICAL: Duration = Duration::from_secs(1);
+
+struct Rig {
+    stragglers: Stragglers,
+    now: Instant,
+    attempts: u32,
+}
+
+impl Rig {
+    /// A job that has finished `count` typical tasks.
+    fn after(count: u32) -> Self {
+        let mut rig = Self { stragglers: Stragglers::default(), now: Instant::now(), attempts: 0 };
+        rig.run(count, SOUND, TYPICAL);
+        rig
+    }
+
+    fn begin(&mut self, node: NodeId) -> AttemptId {
+        self.attempts += 1;
+        let attempt = AttemptId { task: JOB.root(), number: self.attempts };
+        self.stragglers.began(attempt, node, self.now);
+        attempt
+    }
+
+    fn run(&mut self, count: u32, node: NodeId, took: Duration) {
+        for _ in 0..count {
+            let attempt = self.begin(node);
+            self.now += took;
+            self.stragglers.finished(attempt, self.now);
+        }
+    }
+
+    fn found_after(&self, wait: Duration) -> Vec<(AttemptId, NodeId)> {
+        self.stragglers.find(self.now + wait)
+    }
+}
+
+#[test]
+fn nothing_is_suspected_until_its_job_has_a_typical_task() {
+    let mut rig = Rig::after(SAMPLES - 1);
+    rig.begin(SOUND);
+    assert_eq!(rig.found_after(TYPICAL * 1_000), []);
+}
+
+#[test]
+fn on_a_sound_node_an_attempt_must_far_outlast_the_longest() {
+    let mut rig = Rig::after(50);
+    rig.run(1, SOUND, TYPICAL * 12);
+    let attempt = rig.begin(SOUND);
+    assert!(!rig.stragglers.is_slow(SOUND), "one long task says nothing of its node");
+    assert_eq!(rig.found_after(TYPICAL * 12 * STUCK), []);
+    assert_eq!(rig.found_after(TYPICAL * 13 * STUCK), [(attempt, SOUND)]);
+}
+
+#[test]
+fn on_a_slow_node_an_attempt_need_only_be_late() {
+    let mut rig = Rig::after(100);
+    rig.run(10, SICK, TYPICAL * 10);
+    let [_, late] = [SOUND, SICK].map(|node| rig.begin(node));
+    assert_eq!(rig.found_after(TYPICAL * 2), [(late, SICK)]);
+}
+
+#[test]
+fn a_node_that_recovers_is_trusted_again() {
+    let mut rig = Rig::after(100);
+    rig.run(10, SICK, TYPICAL * 10);
+    assert!(rig.stragglers.is_slow(SICK));
+    rig.run(10, SICK, TYPICAL);
+    assert!(!rig.stragglers.is_slow(SICK));
+}
+
+#[test]
+fn a_forgotten_attempt_gets_no_twin_and_a_forgotten_job_leaves_nothing() {
+    let mut rig = Rig::after(SAMPLES);
+    let attempt = rig.begin(SOUND);
+    rig.stragglers.forget(attempt);
+    assert_eq!(rig.found_after(TYPICAL * 1_000), []);
+    rig.stragglers.forget_job(JOB);
+    assert!(rig.stragglers.running.is_empty() && rig.stragglers.jobs.is_empty());
+}

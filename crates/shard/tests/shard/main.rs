@@ -1,0 +1,7 @@
+//! Plays a client and a node against one real shard, in orders that real ones seldom reach.
+#![allow(clippy::unwrap_used)]
+
+mod clients;
+mod reuse;
+mod rig;
+mod sessions;
