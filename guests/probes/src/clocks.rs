@@ -44,7 +44,7 @@ async fn race(child_ms: u64, deadline_ms: u64) -> Result<String> {
 
 /// Sleeps, then gives a number that differs on almost every attempt.
 #[kiln::task(caps(clock))]
-async fn varying(ms: u64) -> u64 {
+pub async fn varying(ms: u64) -> u64 {
     time::sleep(Duration::from_millis(ms));
     time::monotonic().as_nanos() as u64
 }

@@ -124,7 +124,7 @@ async fn read_file(tree: Tree, path: String) -> Result<String> {
 }
 
 #[kiln::task(caps(write, publish))]
-async fn publish_text(name: String, text: String) -> Result<Blob> {
+pub async fn publish_text(name: String, text: String) -> Result<Blob> {
     let blob = Blob::from_bytes(text.as_bytes())?;
     kiln::publish(&name, &blob)?;
     Ok(blob)

@@ -4,7 +4,7 @@ use std::{hint::black_box, time::Duration};
 
 use kiln::{Blob, BlobWriter, Result, Task};
 
-use crate::{add, echo, nothing};
+use crate::{add, clocks::timer, echo, nothing};
 
 /// Never ends, unless it is cancelled.
 #[kiln::task]
@@ -90,6 +90,34 @@ async fn log_flood(line: String) {
     loop {
         kiln::log!("{line}");
     }
+}
+
+/// `memory_limit`: the log is kept in the node's memory, whatever its own limit.
+#[kiln::task(caps(log), logs = "64 MiB", memory = "4 MiB")]
+async fn log_hoard() {
+    loop {
+        kiln::log!("{:1000}", "");
+    }
+}
+
+/// Has a child whose report is too large for the ledger's log, and gives the code of its error.
+#[kiln::task(caps(spawn), grants(write, publish))]
+async fn child_reports_too_much() -> String {
+    report_too_much().await.map_or_else(|error| error.kind().code(), |_| "allowed").into()
+}
+
+/// Keeps to the limits on a result and on publishing, each by itself.
+#[kiln::task(caps(write, publish))]
+async fn report_too_much() -> Result<Vec<Blob>> {
+    let (blob, folders) = (Blob::from_bytes(&[0; 4096])?, "folder/".repeat(580));
+    (0..1024).try_for_each(|i| kiln::publish(&format!("{folders}{i}"), &blob))?;
+    (0..1_100u32).map(|i| Blob::from_bytes(&i.to_le_bytes().repeat(1024))).collect()
+}
+
+/// Waits for children that each set a timer, and so would hold no slot.
+#[kiln::task(caps(spawn, clock))]
+async fn timer_flood(count: u32, ms: u64) -> Result<()> {
+    futures::future::try_join_all((0..count).map(|_| kiln::spawn(timer(ms)))).await.map(drop)
 }
 
 /// `error`, saying that it has too many live children.

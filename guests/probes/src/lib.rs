@@ -6,6 +6,7 @@ mod hostile;
 mod nesting;
 mod raw;
 mod refusals;
+mod reuse;
 
 use kiln::Result;
 use serde::{Deserialize, Serialize};

@@ -123,3 +123,30 @@ async fn two_stages(width: u64, label: String, last_label: String, ms: u64) -> R
     timer(ms).label(last_label).await?;
     Ok(sum)
 }
+
+/// Waits for children that spin.
+#[kiln::task(caps(spawn))]
+async fn spinners(count: u32) -> Result<()> {
+    try_join_all((0..count).map(|_| kiln::spawn(spin()))).await.map(drop)
+}
+
+/// Fails with the refusal of a spawn.
+#[kiln::task(caps(spawn, clock), children = 3000)]
+async fn spawn_without_end() -> Result<()> {
+    loop {
+        futures::FutureExt::now_or_never(kiln::spawn(sleep(600_000))).transpose()?;
+    }
+}
+
+/// Waits for children that each join a child of their own, and then sleep.
+#[kiln::task(caps(spawn, clock))]
+async fn sleeping_parents(count: u32) -> Result<()> {
+    try_join_all((0..count).map(|_| kiln::spawn(sleeping_parent()))).await.map(drop)
+}
+
+#[kiln::task(caps(spawn, clock))]
+async fn sleeping_parent() -> Result<()> {
+    add(1, 2).await?;
+    kiln::time::sleep(std::time::Duration::from_secs(600));
+    Ok(())
+}

@@ -12,6 +12,7 @@ const HOSTILE: &[(&str, &str, &str, &str)] = &[
     ("panic oh-no", "panic", "oh-no", "give_up"),
     ("trap", "trap", "", "trap"),
     ("log_flood again-and-again", "log_limit", "log", "log_flood"),
+    ("log_hoard", "memory_limit", "", "log_hoard"),
     ("child_flood", "error", "live children", ""),
     ("writer_flood", "error", "open", ""),
     ("publish_flood", "error", "publish", ""),
@@ -67,4 +68,9 @@ fn a_failure_is_retried_only_if_the_task_asks() {
     let cluster = Cluster::start();
     assert_eq!(cluster.run("fail no").fails("error")["attempts"], 1);
     assert_eq!(cluster.run("fail no --retries 2").fails("error")["attempts"], 3);
+}
+
+#[test]
+fn a_report_too_large_for_the_log_fails_its_task_and_not_its_shard() {
+    assert_eq!(Cluster::start().result("child_reports_too_much"), "misuse");
 }

@@ -11,4 +11,7 @@ mod objects;
 mod operating;
 mod refusals;
 mod replay;
+mod reuse;
+mod sharing;
 mod storage;
+mod trace;

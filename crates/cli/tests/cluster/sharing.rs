@@ -1,0 +1,101 @@
+//! Slots are shared by user, and no job can keep them from another.
+
+use crate::{
+    harness::{Cluster, text, wait_until},
+    trace::{events, is_of, owned, starts, traced},
+};
+
+/// Of the tasks that finish while ada's one job competes with bob's, the part that is ada's. Her job
+/// is in shard 0, and comes last.
+fn adas_part(users: &str, bobs_shards: &[u16]) -> f64 {
+    const COUNTED: usize = 160;
+    let cluster = traced(&format!("--nodes 4 --slots 2 --set users={users}"));
+    let submit = |user, shard| cluster.submit(&format!("tree 1 1000 300 {}", owned(user, shard)));
+    bobs_shards.iter().for_each(|&shard| drop(submit("bob", shard)));
+    let adas = [submit("ada", 0)];
+    let since_adas_first = || {
+        let all = events(&cluster, "stop", "tree").into_iter().map(|line| is_of(&line, &adas));
+        all.skip_while(|is_adas| !is_adas).skip(20).take(COUNTED).collect::<Vec<_>>()
+    };
+    wait_until("enough tasks have finished", || since_adas_first().len() == COUNTED);
+    since_adas_first().into_iter().filter(|&is_adas| is_adas).count() as f64 / COUNTED as f64
+}
+
+#[test]
+fn weights_hold_across_shards() {
+    let part = adas_part("{ada={weight=3}}", &[1]);
+    assert!((0.65..0.85).contains(&part), "{part} is not three quarters");
+}
+
+#[test]
+fn priorities_hold_across_shards() {
+    let part = adas_part("{ada={priority=1},bob={weight=9}}", &[1]);
+    assert!(part > 0.9, "{part} is not all");
+}
+
+#[test]
+fn a_user_gains_nothing_by_splitting_work_into_jobs_in_several_shards() {
+    let part = adas_part("{}", &[0, 1, 0, 1, 0, 1]);
+    assert!((0.4..0.6).contains(&part), "{part} is not half");
+}
+
+fn check_that_small_jobs_suspend(large: &str, leaf: &str) {
+    let cluster = traced("--nodes 3 --slots 1");
+    cluster.submit(&format!("{large} {}", owned("ada", 0)));
+    let leaves = |event| {
+        let lines = events(&cluster, event, leaf).into_iter();
+        lines.filter(|line| text(&line["task"]).contains('/')).count()
+    };
+    wait_until("the idle farm has given the job every slot", || leaves("start") == 3);
+    for (user, shard) in [("bob", 1), ("bob", 0), ("ada", 1), ("ada", 0)] {
+        assert_eq!(cluster.result(&format!("fan 5 {}", owned(user, shard))), 10);
+    }
+    assert_eq!(leaves("stop"), 0);
+}
+
+#[test]
+fn a_small_job_suspends_sleepers_and_spinners_and_kills_none() {
+    check_that_small_jobs_suspend("tree 1 50 600000", "tree");
+    check_that_small_jobs_suspend("spinners 50", "spin");
+}
+
+#[test]
+fn a_straggler_gets_a_twin_elsewhere_and_one_result_is_accepted() {
+    let cluster = traced("--nodes 3 --slots 2");
+    let result = cluster.result("straggle");
+    let [first, twin] = &events(&cluster, "start", "varying")[..] else { panic!("no one twin") };
+    assert!(first["task"] == twin["task"] && first["node"] != twin["node"]);
+    wait_until("both have stopped", || events(&cluster, "stop", "varying").len() == 2);
+    assert_eq!(cluster.kiln(&["join", &text(&first["task"])]).ok()["result"], result);
+}
+
+#[test]
+fn a_job_that_spawns_without_end_is_refused_at_its_own_limit_and_others_carry_on() {
+    let cluster = traced("--nodes 3 --slots 1");
+    let endless = cluster.submit(&format!("spawn_without_end {}", owned("ada", 0)));
+    wait_until("it has spawned much", || events(&cluster, "spawn", "spawn_without_end").len() > 99);
+    assert_eq!(cluster.result(&format!("fan 20 {}", owned("bob", 0))), 190);
+    let message = text(&cluster.kiln(&["join", &endless]).fails("error")["error"]["message"]);
+    assert!(message.contains("3000 live children"), "{message}");
+    wait_until("its children have stopped", || cluster.running() == 0);
+}
+
+/// The node's sandbox has room for 1,004 guests.
+#[test]
+fn guests_that_only_wait_for_timers_cannot_fill_a_node() {
+    let cluster = traced("--nodes 3 --slots 0 --set n1:slots=2 --set max_waiting_guests=4");
+    cluster.submit(&format!("timer_flood 1100 600000 {}", owned("ada", 0)));
+    let mut seen = 0;
+    wait_until("no more of them start", || {
+        assert_eq!(cluster.result(&format!("fan 5 {}", owned("bob", 0))), 10);
+        let now = starts(&cluster, "timer");
+        std::mem::replace(&mut seen, now) == now && now >= 500
+    });
+    assert!(seen < 1_000, "{seen} have started");
+}
+
+#[test]
+fn more_timers_than_a_node_lets_idle_all_end() {
+    let cluster = Cluster::start_with("--nodes 3 --slots 0 --set n1:slots=2");
+    assert_eq!(cluster.run("timer_flood 600 3000").ok()["tasks"], 601);
+}
