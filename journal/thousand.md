@@ -1,0 +1,99 @@
+# The release build on 1,000 nodes
+
+`release` on the `thousand` profile: 1,000 nodes of 6 slots, `--compute sleep`, four shards. The free
+farm takes about 37 s, of which 31 s is the longest task. So the targets (1.25x cold, 1.10x warm) leave
+9 s and 3.7 s for everything that Kiln does. Every run below passed `check.py`.
+
+## How it went, and what breaks first
+
+It ran at the first try, and **what breaks first is the processor of the one machine**. The ledger,
+placement and leases keep up. The same 1,000 nodes, spread over 16 machines, meet the targets.
+
+| Where | Version | Cold | Warm | Nodes' processor time, cold |
+|---|---|---|---|---|
+| One machine, shared and overloaded | baseline with reuse (`b46c24f`) | 2.32x | 1.86x | 1,185 s |
+| The same | fewer reports of load (`eda9397`) | 1.70x | | 958 s |
+| The same | fewer connections (`81d0b46`) | 1.66x, 1.77x | | 765 s, 802 s |
+| One quiet 32-core machine | `08383ee` | 1.51x, 1.59x, 1.66x | 1.23x, 1.35x, 1.58x | 642 to 844 s |
+| 16 eight-core virtual machines, 63 nodes each | `cb655e7` | 1.11x, 1.07x | 1.07x | 377 s, 312 s |
+
+The first three rows were taken beside other work, so only their processor times mean much. The latest
+figures are in `docs/performance.md`.
+
+The farm is full for the first 9 s, and nearly all of Kiln's work falls in them. 32 cores give 290 s
+in that time. Kiln needs 310 to 380 s even when nothing is overloaded, and twice that once it is:
+slow calls are pinged, hedged and dialled again. So slots wait for their inputs, and everyday jobs wait
+with them, for 10 to 34 s at the 99th percentile.
+
+There is no one hot spot. On a sample of 40 nodes, one task cost 87 socket writes, 6 new connections,
+180 context switches and 300 page faults. Its nine small reads come from nine packs, each takes a call
+for a Merkle node and another for a chunk, and a 32 KiB chunk is fetched for a 5 KB header. In all,
+10 GB moves for about 4 GB that tasks read. Three fifths of the time is on the store's threads, and
+over a third of that in the kernel.
+
+## What was tried
+
+1. **Reports of load.** Every change of a node's load went to all four leaders. Now it goes at once only
+   to a leader that has a backlog or has just sent work, and otherwise rides on a renewal. Renewals
+   share one beat, and halve for a shard that has no use for the node. 1,000 idle nodes went from 2.7
+   cores to 1.3 (2 MB each by proportional set size; the largest, a leader, 40 MB).
+2. **Connections.** A snapshot's packs were scattered over every node, and a busy holder pointed
+   readers to random peers. That tends to a full mesh, and elliptic-curve arithmetic for handshakes
+   was 12% of all samples. Packs are now scattered over a few dozen nodes a gigabyte, and small reads
+   are served directly: 7%. The cost is a busier holder (about 240 MB, from 83), and `hot` needed 48
+   such nodes rather than 32.
+3. **Priorities.** Under overload one leader declared all 1,000 nodes silent. Each local node had a
+   session of its own, Linux shares processors between sessions first, and so lowering the guests'
+   priority did nothing for *another* node's leader. Nodes now share a session, and the store's threads
+   rank below the control thread.
+4. **Wake-ups.** On 100 nodes and 2,000 tasks, two runs each:
+
+   | | Context switches | Processor time |
+   |---|---|---|
+   | Before | 306,000 and 337,000 | 44 s and 46 s |
+   | Connections tick together; small chunks are cached without another thread (kept) | 270,000 and 271,000 | 43 s and 42 s |
+   | And one thread for the store, not two (not kept) | 217,000 and 232,000 | 40 s and 41 s |
+
+   The last gains 5%, and would halve what a holder can serve. It was one constant, so there is no commit.
+
+A wrong guess: that handshakes were most of the cost. Cutting them gained a fifth, not the 2.5 times
+that is needed.
+
+Not tried: one call that returns a Merkle node together with the chunks under it, which would nearly
+halve the calls; smaller chunks; resuming TLS sessions across nodes; and less eager hedging when
+everything is slow.
+
+## The other runs, on the 16 machines
+
+One run each, at `cb655e7`, with 6,048 slots. These machines' network is slower than a real one, and uses
+their processors.
+
+| Run | Result | Target |
+|---|---|---|
+| `--tasks 100000`, data cached | 1.04x; everyday p99 1.3 s | 1.10x; 1 s |
+| `--background-per-s 2000`, data cached | **1.39x**; everyday p99 1.1 s | 1.10x; 1 s |
+| A machine with 63 nodes and a leader cut off for 30 s | 41.7 s, against 39.9 s cold with no fault; everyday p99 4.0 s | adds 10 s at most |
+| `cancel`, 19,290 attempts | acknowledged in 97 ms | 500 ms |
+| 8,300 empty tasks a second in jobs of five, for 20 s | p99 of a whole job 72 ms | 100 ms, for 10 minutes |
+| `tiny` | 1.3 s | |
+
+In the three plain runs the everyday p99 was 1.0 to 2.3 s, and the median 40 ms. The nodes' traces show
+that the release's first 6,000 tasks take one to two seconds to get their inputs, and the likely cause
+is that everyday jobs that come then fetch from the same holders.
+
+**The busy farm's miss is a choice.** Everyday jobs take about 4,300 of the slots for 20 s. The free
+farm serves the release first, because it came first, and lets them wait. Kiln serves them first, so the
+release's last tasks start after 20 s, and one of those may take 30 s. Meeting both targets needs the
+longest tasks to start first, and nothing in this workload says which they are.
+
+## On paper: 10,000 nodes
+
+1. **A leader's one thread.** With 1,000 idle nodes each leader uses 0.11 cores, all on renewals, and the
+   busiest node used 0.5 cores over the 100,000-task build. Every node has a session with every shard,
+   so adding shards does not divide this. At 10,000 nodes renewals alone fill the thread. Nodes would
+   have to serve a few shards each, or renew through a relay.
+2. **An election.** The new leader takes 10,000 handshakes, about 7 s of processor time, and gives nodes
+   2 s to reconnect. It would restart healthy work.
+3. **Shards × nodes.** At one shard for every 250 nodes, that is 400,000 sessions, and each leader tells 39
+   others of its users five times a second. This does grow with the square of the node count.
+4. **One job** is limited to one leader, whatever the cluster's size.
