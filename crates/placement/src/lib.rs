@@ -51,6 +51,18 @@ pub struct Needs {
     pub memory_bytes: u64,
 }
 
+impl Needs {
+    /// The same for all needs with these labels whose memory is within about an eighth. Placing a task
+    /// looks at each of its job's classes, so there must be few however a guest sets its limits.
+    fn class(&self) -> Self {
+        let low_bits = self.memory_bytes.max(1).ilog2().saturating_sub(3);
+        Self {
+            labels: self.labels.clone(),
+            memory_bytes: self.memory_bytes >> low_bits << low_bits,
+        }
+    }
+}
+
 /// One shard's waiting tasks, and the nodes that could take them.
 pub struct Placement {
     /// The nodes.

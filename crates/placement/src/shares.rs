@@ -45,7 +45,7 @@ struct User {
 struct Job {
     arrival: u64,
     running: u32,
-    /// Kept apart by needs, so that a task that no node can take now holds up no other.
+    /// Kept apart by class of needs, so that a task that no node can take now holds up no unlike one.
     queues: BTreeMap<Needs, BTreeMap<Place, Waiting>>,
 }
 
@@ -90,9 +90,9 @@ impl Shares {
         }
         self.arrivals += 1;
         let (user, place) = (waiting.user.clone(), (waiting.tier, self.arrivals));
-        self.places.insert(waiting.task, (user.clone(), waiting.needs.clone(), place));
+        self.places.insert(waiting.task, (user.clone(), waiting.needs.class(), place));
         self.update(&user, waiting.task.job, (0, 1), |job| {
-            job.queues.entry(waiting.needs.clone()).or_default().insert(place, waiting);
+            job.queues.entry(waiting.needs.class()).or_default().insert(place, waiting);
         });
     }
 

@@ -142,3 +142,14 @@ fn a_task_with_the_same_reads_is_sent_where_they_are_cached() {
     assert_eq!(caches.last_reader(&reading("lint", 0..1 << 20)), Some(id(3)));
     assert_eq!(caches.last_reader(&reading("compile", 1 << 20..2 << 20)), None);
 }
+
+#[test]
+fn a_job_whose_every_task_has_its_own_limit_on_memory_has_few_queues() {
+    let mut shares = Shares::new(Arc::default());
+    for number in 0..20_000 {
+        let task = JobId([1; 16]).root().child(SpecHash([0; 32]), number);
+        let needs = Needs { memory_bytes: u64::from(number) * 50_000, ..Needs::default() };
+        shares.enqueue(Waiting { task, user: "ada".into(), needs, near: Vec::new(), tier: 0 });
+    }
+    assert!(shares.candidates("ada").count() < 200);
+}
