@@ -46,6 +46,10 @@ A first idea was to rank a task by its job's size when it was assigned. That goe
 first thousand tasks are assigned while it still looks small, and could never be preempted. Standings
 are therefore sent again with every grant.
 
+Parents were at first never counted, since they mostly wait. So a parent that joined a child and then
+computed for ten minutes left its user looking idle, and could not be preempted. With each renewal, a
+node now names the parents that have held a slot for over 250 ms and still want one.
+
 ## Stragglers
 
 The runtime is not told how long a task should take, and the longest compile takes 12 times the median.

@@ -49,6 +49,8 @@ pub enum Request {
     Watch(Vec<TaskId>),
     /// Answers [`Order::Confirm`]: no attempt that was stopped before it will start.
     Confirmed(u64),
+    /// All the parents here that are computing and not just waiting, and so use their users' shares.
+    Computing(Vec<AttemptId>),
     /// How much more work the node wants.
     Load(Load),
 }

@@ -15,6 +15,8 @@ use crate::{Config, eviction::Waiters, link::Link, signal::Signal, slots::Slots}
 
 pub(crate) const TEND_QUEUE_EVERY: Duration = Duration::from_millis(50);
 const TEND_LEASES_EVERY: Duration = Duration::from_millis(500);
+/// A parent that has held a slot for less than this is taken to be only spawning and joining.
+const PARENT_COMPUTES_AFTER: Duration = Duration::from_millis(250);
 
 pub(crate) struct Board {
     /// The attempts that may still act. One that is stopped leaves at once.
@@ -28,6 +30,7 @@ pub(crate) struct Record {
     pub(crate) signal: Arc<Signal>,
     received: Instant,
     pub(crate) started: bool,
+    is_parent: bool,
     /// The tasks that it waits for, each with whether it is a child.
     pub(crate) open: BTreeMap<TaskId, bool>,
     /// Outcomes that it has not collected.
@@ -83,6 +86,7 @@ impl Board {
             signal: signal.clone(),
             received: Instant::now(),
             started: false,
+            is_parent: false,
             open: BTreeMap::new(),
             ended: Vec::new(),
             last_act: 0,
@@ -130,6 +134,7 @@ impl Board {
     /// Makes the outcome of `task` come to the attempt.
     pub(crate) fn expect(&mut self, id: AttemptId, task: TaskId, is_child: bool) {
         let Some(record) = self.attempts.get_mut(&id) else { return };
+        record.is_parent |= is_child;
         if record.open.insert(task, is_child).is_none() {
             self.link_of(id).awaited.entry(task).or_default().push(id);
         }
@@ -154,6 +159,12 @@ impl Board {
 
     pub(crate) fn has_attempts_in(&self, shard: ShardId) -> bool {
         self.attempts.keys().any(|&id| self.shard_of(id) == shard)
+    }
+
+    pub(crate) fn computing_parents(&self, shard: ShardId) -> Vec<AttemptId> {
+        let parents = self.attempts.iter().filter(|(_, record)| record.is_parent).map(|it| *it.0);
+        let computes = |&id: &AttemptId| self.slots.has_computed_for(id, PARENT_COMPUTES_AFTER);
+        parents.filter(|&id| self.shard_of(id) == shard).filter(computes).collect()
     }
 
     /// What to tell a shard's leader that this node has.

@@ -50,6 +50,8 @@ struct Open<'a> {
     starts_seen: u64,
     starts_at_renewal: u64,
     has_backlog: bool,
+    /// Whether the leader may believe that a parent computes here.
+    had_computing: bool,
     reported: Option<Load>,
     /// When the frames so far would all have been sent, at one in each [`FRAME_GAP`].
     frames_end: Instant,
@@ -81,6 +83,7 @@ impl<'a> Open<'a> {
             starts_seen: 0,
             starts_at_renewal: 0,
             has_backlog: false,
+            had_computing: true,
             reported: None,
             frames_end: Instant::now(),
         };
@@ -138,6 +141,10 @@ impl<'a> Open<'a> {
     fn renew(&mut self) -> Instant {
         self.unsent.push(Request::Renew { sent: self.shared.config.clock.now() });
         let mut board = self.shared.board.lock();
+        let computing = board.computing_parents(self.shard);
+        if std::mem::replace(&mut self.had_computing, !computing.is_empty()) || self.had_computing {
+            self.unsent.push(Request::Computing(computing));
+        }
         let is_eager = self.has_backlog || self.starts_seen > self.starts_at_renewal;
         self.starts_at_renewal = self.starts_seen;
         board.link(self.shard).is_eager = is_eager;

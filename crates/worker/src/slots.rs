@@ -160,6 +160,13 @@ impl Slots {
         (held, self.holders.get(&id).copied())
     }
 
+    /// Whether the attempt holds or wants a slot, and has had one for longer than `least`.
+    pub(crate) fn has_computed_for(&self, id: AttemptId, least: Duration) -> bool {
+        let (held, since) = self.tenure(id);
+        self.seats.get(&id).is_some_and(|seat| !matches!(seat.place, Place::Absent(_)))
+            && held + since.map_or(Duration::ZERO, |since| since.elapsed()) > least
+    }
+
     pub(crate) fn peak(&mut self, reset: bool) -> u32 {
         let next = if reset { self.holders.len() as u32 } else { self.peak };
         std::mem::replace(&mut self.peak, next)

@@ -99,3 +99,15 @@ fn more_timers_than_a_node_lets_idle_all_end() {
     let cluster = Cluster::start_with("--nodes 3 --slots 0 --set n1:slots=2");
     assert_eq!(cluster.run("timer_flood 600 3000").ok()["tasks"], 601);
 }
+
+/// A parent mostly waits, and so does not count towards its user's share. These must.
+#[test]
+fn a_small_job_suspends_parents_that_compute() {
+    let cluster = traced("--nodes 3 --slots 0 --set n1:slots=2");
+    cluster.submit(&format!("sleeping_parents 2 {}", owned("ada", 0)));
+    wait_until("their children have run", || events(&cluster, "stop", "add").len() == 2);
+    wait_until("their children have ended", || cluster.running() == 3);
+    for shard in [0, 1] {
+        assert_eq!(cluster.result(&format!("fan 5 {}", owned("bob", shard))), 10);
+    }
+}

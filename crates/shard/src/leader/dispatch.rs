@@ -5,7 +5,7 @@ use std::{collections::HashSet, sync::Arc, time::Duration};
 use kiln_ledger::{Command, Near, Spawn, State as TaskState, Submission};
 use kiln_placement::{Needs, Placement, Policy, Waiting};
 use kiln_protocol::session::{Order, Start};
-use kiln_types::{AttemptId, JobId, NodeRef, ShardId, Spec, TaskId};
+use kiln_types::{AttemptId, JobId, NodeId, NodeRef, ShardId, Spec, TaskId};
 
 use tokio::time::Instant;
 
@@ -211,6 +211,19 @@ impl Leader {
         if task.live().len() == 1 {
             self.dispatch.stragglers.began(attempt, node.id, Instant::now());
         }
+    }
+
+    /// A parent stops counting towards its user's share when it spawns. Unless it counts again while
+    /// it computes, its user looks idle, and nothing can preempt it.
+    pub(super) fn charge_parents(&mut self, state: &State, node: NodeId, parents: Vec<AttemptId>) {
+        let Some(contact) = self.contacts.get_mut(&node) else { return };
+        let shares = &mut self.dispatch.placement.shares;
+        let is_live = |attempt: &&AttemptId| state.ledger.is_live(**attempt);
+        contact.computing.iter().filter(is_live).for_each(|it| shares.release(it.task, node));
+        for AttemptId { task, .. } in parents.iter().filter(is_live) {
+            state.ledger.job(task.job).inspect(|job| shares.charge(&job.user, *task, node));
+        }
+        contact.computing = parents;
     }
 
     /// Twins take only slots that nothing else wants.

@@ -31,6 +31,8 @@ pub(super) struct Contact {
     /// It can start nothing after this, unless it is granted more.
     pub(super) permit_until: Instant,
     pub(super) session: Option<Session>,
+    /// The parents that it last said were computing.
+    pub(super) computing: Vec<AttemptId>,
 }
 
 pub(super) struct Session {
@@ -51,7 +53,13 @@ impl Drop for Session {
 impl Contact {
     /// A node that may hold a permit from before the reign that `began` then.
     pub(super) fn new(node: NodeRef, began: Instant) -> Self {
-        Self { node, suspect_at: None, permit_until: began + ASSUMED_PERMIT, session: None }
+        Self {
+            node,
+            suspect_at: None,
+            permit_until: began + ASSUMED_PERMIT,
+            session: None,
+            computing: Vec::new(),
+        }
     }
 
     pub(super) fn awaits_first_grant(&self) -> bool {
@@ -139,6 +147,7 @@ impl Leader {
                     tasks.into_iter().for_each(|it| self.watch(state, node, it))
                 }
                 Request::Confirmed(through) => self.fences.confirm(sender, through),
+                Request::Computing(parents) => self.charge_parents(state, node, parents),
                 Request::Load(load) => self.dispatch.placement.farm.report(node, load),
             }
         }
