@@ -50,6 +50,10 @@ Parents were at first never counted, since they mostly wait. So a parent that jo
 computed for ten minutes left its user looking idle, and could not be preempted. With each renewal, a
 node now names the parents that have held a slot for over 250 ms and still want one.
 
+Priorities leaked: a user's count takes in tasks that are only queued, so one that seemed to have the
+whole farm was not entitled, and a lower priority finished 10 to 14% of the tasks on eight slots. A user
+now stays entitled while any lower priority has work.
+
 ## Stragglers
 
 The runtime is not told how long a task should take, and the longest compile takes 12 times the median.

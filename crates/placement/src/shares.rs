@@ -30,6 +30,8 @@ pub struct Shares {
     elsewhere: BTreeMap<ShardId, BTreeMap<Arc<str>, Usage>>,
     level: Level,
     level_is_due: bool,
+    /// Of the users that have or want a slot in any shard.
+    lowest_priority: i32,
     arrivals: u64,
 }
 
@@ -69,6 +71,7 @@ impl Shares {
             elsewhere: BTreeMap::new(),
             level: Level::AMPLE,
             level_is_due: true,
+            lowest_priority: i32::MAX,
             arrivals: 0,
         }
     }
@@ -165,7 +168,9 @@ impl Shares {
             *wanted.entry(user).or_default() += count;
         }
         let demands = wanted.into_iter().map(|(user, count)| (self.share(user), count));
-        self.level = Level::find(slots, demands.collect());
+        let demands: Vec<_> = demands.collect();
+        self.lowest_priority = demands.iter().map(|it| it.0.priority).min().unwrap_or(i32::MAX);
+        self.level = Level::find(slots, demands);
     }
 
     pub(crate) fn turns(&self) -> impl Iterator<Item = Turn> {
@@ -206,7 +211,10 @@ impl Shares {
             job_load,
             user: BuildHasherDefault::<DefaultHasher>::default().hash_one(name),
             // A user that is over its share may still move slots from its large job to its small one.
+            // And its count takes in tasks that are only queued, so a lower priority may hold a slot
+            // even when it seems to have them all.
             entitled: user_slots <= fair_slots
+                || share.priority > self.lowest_priority && fair_slots > 0
                 || u64::from(job_load) * jobs.max(2) <= fair_slots.min(user_slots),
         }
     }

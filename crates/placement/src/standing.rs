@@ -13,7 +13,7 @@ pub struct Standing {
     pub job_load: u32,
     /// Tells users apart.
     pub user: u64,
-    /// Whether the job is within its fair share, and so may take a slot from a heavier one.
+    /// Whether the job may take a slot from a heavier one: chiefly, if it is within its fair share.
     pub entitled: bool,
 }
 
