@@ -52,7 +52,10 @@ node now names the parents that have held a slot for over 250 ms and still want 
 
 Priorities leaked: a user's count takes in tasks that are only queued, so one that seemed to have the
 whole farm was not entitled, and a lower priority finished 10 to 14% of the tasks on eight slots. A user
-now stays entitled while any lower priority has work.
+now stays entitled while any lower priority has work, which then finishes 2 to 4%.
+
+**Left.** Weights are blurred in the same way. On a busy machine, three to one gave 71 to 73% with 24
+slots and tasks of 900 ms, but once only 62% with eight slots and tasks of 300 ms.
 
 ## Stragglers
 

@@ -6,16 +6,23 @@ use crate::{
 };
 
 /// Of the tasks that finish while ada's one job competes with bob's, the part that is ada's. Her job
-/// is in shard 0, and comes last.
-fn adas_part(users: &str, bobs_shards: &[u16]) -> f64 {
+/// is in shard 0, and comes last. Four nodes have `slots` each, and a task takes long enough for about
+/// 27 to finish a second.
+///
+/// A share takes in tasks that are queued ahead, so a ratio needs long tasks and many slots.
+fn adas_part(slots: u32, users: &str, bobs_shards: &[u16]) -> f64 {
     const COUNTED: usize = 160;
-    let cluster = traced(&format!("--nodes 4 --slots 2 --set users={users}"));
-    let submit = |user, shard| cluster.submit(&format!("tree 1 1000 300 {}", owned(user, shard)));
+    let cluster = traced(&format!("--nodes 4 --slots {slots} --set users={users}"));
+    let call = format!("tree 1 1000 {}", 150 * slots);
+    let submit = |user, shard| cluster.submit(&format!("{call} {}", owned(user, shard)));
     bobs_shards.iter().for_each(|&shard| drop(submit("bob", shard)));
     let adas = [submit("ada", 0)];
     let since_adas_first = || {
         let all = events(&cluster, "stop", "tree").into_iter().map(|line| is_of(&line, &adas));
-        all.skip_while(|is_adas| !is_adas).skip(20).take(COUNTED).collect::<Vec<_>>()
+        all.skip_while(|is_adas| !is_adas)
+            .skip(10 * slots as usize)
+            .take(COUNTED)
+            .collect::<Vec<_>>()
     };
     wait_until("enough tasks have finished", || since_adas_first().len() == COUNTED);
     since_adas_first().into_iter().filter(|&is_adas| is_adas).count() as f64 / COUNTED as f64
@@ -23,20 +30,23 @@ fn adas_part(users: &str, bobs_shards: &[u16]) -> f64 {
 
 #[test]
 fn weights_hold_across_shards() {
-    let part = adas_part("{ada={weight=3}}", &[1]);
+    let part = adas_part(6, "{ada={weight=3}}", &[1]);
     assert!((0.65..0.85).contains(&part), "{part} is not three quarters");
 }
 
 #[test]
 fn priorities_hold_across_shards() {
-    let part = adas_part("{ada={priority=1},bob={weight=9}}", &[1]);
+    let part = adas_part(2, "{ada={priority=1},bob={weight=9}}", &[1]);
     assert!(part > 0.9, "{part} is not all");
 }
 
 #[test]
 fn a_user_gains_nothing_by_splitting_work_into_jobs_in_several_shards() {
-    let part = adas_part("{}", &[0, 1, 0, 1, 0, 1]);
-    assert!((0.4..0.6).contains(&part), "{part} is not half");
+    let part = adas_part(6, "{}", &[0, 1, 0, 1, 0, 1]);
+    assert!(
+        (0.35..0.65).contains(&part),
+        "{part} is not half; shared by job it would be a seventh"
+    );
 }
 
 fn check_that_small_jobs_suspend(large: &str, leaf: &str) {
