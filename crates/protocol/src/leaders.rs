@@ -48,7 +48,7 @@ impl Call for Announce {
 
 /// Asks any node for the latest leader that it knows of each shard.
 #[derive(Serialize, Deserialize)]
-struct WhoLeads;
+pub(crate) struct WhoLeads;
 
 impl Call for WhoLeads {
     const METHOD: &'static str = "leaders.who";

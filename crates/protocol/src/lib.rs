@@ -56,3 +56,23 @@ pub trait ShardCall: Call<Reply = Result<Self::Answer, NotLeader>> {
     /// Which shard to ask.
     fn shard(&self, shard_count: u16) -> ShardId;
 }
+
+#[test]
+fn no_bytes_from_a_peer_upset_the_decoder() {
+    use kiln_fuzz::{call, stream};
+
+    stream::<session::Session>();
+    call::<Submit>();
+    call::<Join>();
+    call::<Cancel>();
+    call::<GetRoster>();
+    call::<GetNodeStats>();
+    call::<ShareUsage>();
+    call::<CatalogWrite>();
+    call::<CatalogRead>();
+    call::<LiveObjects>();
+    call::<ClaimKeys>();
+    call::<GetProgress>();
+    call::<Announce>();
+    call::<leaders::WhoLeads>();
+}

@@ -108,14 +108,19 @@ pub struct Stats {
 }
 
 macro_rules! calls {
-    ($($call:ty => $reply:ty, $method:literal, $access:ident;)*) => {$(
-        impl Call for $call {
+    ($($call:ty => $reply:ty, $method:literal, $access:ident;)*) => {
+        $(impl Call for $call {
             const METHOD: &'static str = $method;
             const LANE: Lane = Lane::Bulk;
             const ACCESS: Access = Access::$access;
             type Reply = $reply;
+        })*
+
+        #[test]
+        fn no_bytes_from_a_peer_upset_the_decoder_of_a_call() {
+            $(kiln_fuzz::call::<$call>();)*
         }
-    )*};
+    };
 }
 
 calls! {

@@ -15,3 +15,4 @@ mod reuse;
 mod sharing;
 mod storage;
 mod trace;
+mod wild;

@@ -12,14 +12,19 @@ use serde::{Deserialize, Serialize};
 use crate::raft::{LogId, Member, Membership, Place, ReplicaId, SnapshotMeta, Types, Vote};
 
 macro_rules! calls {
-    ($($request:ty => $reply:ty, $method:literal, $lane:ident, $access:ident;)*) => {$(
-        impl Call for $request {
+    ($($request:ty => $reply:ty, $method:literal, $lane:ident, $access:ident;)*) => {
+        $(impl Call for $request {
             const METHOD: &'static str = concat!("consensus.", $method);
             const LANE: Lane = Lane::$lane;
             const ACCESS: Access = Access::$access;
             type Reply = $reply;
+        })*
+
+        #[test]
+        fn no_bytes_from_a_peer_upset_the_decoder_of_a_call() {
+            $(kiln_fuzz::call::<$request>();)*
         }
-    )*};
+    };
 }
 
 calls! {
@@ -198,4 +203,9 @@ pub(crate) struct GetStatus;
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Vouch {
     pub shard: ShardId,
+}
+
+#[test]
+fn no_bytes_from_a_peer_upset_the_decoder_of_appends() {
+    kiln_fuzz::stream::<Appends>();
 }

@@ -3,6 +3,8 @@
 mod cache;
 mod commit;
 mod segment;
+#[cfg(test)]
+mod tests;
 
 use std::{
     collections::HashMap,
