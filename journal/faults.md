@@ -62,6 +62,30 @@ All were late restarts. No run has yet shown a wrong answer, a lost job or a sta
   the core count, and are as before on 32.
 - **Two scenarios counted attempts where they meant tasks**, and failed when stragglers' twins arrived.
 
+## Tests that were changed after they failed
+
+A wrong test may only be replaced by one as strict. Each of these was checked independently, against the promises.
+
+| Change | Was the test wrong? | Was the new one as strict? |
+|---|---|---|
+| Names on a join below the top may differ. | Yes: they appear when the job succeeds. | **No.** It checked nothing of them, so staged names could have shown. Now they must be all the job's, or none while it may still run. |
+| A cut from the ledger excuses the replicas too. | Yes, if the node that is cut from them leads a shard. | **No.** It excused them if the node held any replica. Now the record has each change of leader, and the node must have led during the cut. |
+| A cut-off attempt that was never superseded may be accepted (seed 20). | Yes: the ledger fences attempts, and clocks do not. | **Nearly.** It missed a replacement that started after the cut had healed. Now any later attempt makes a zombie. |
+| Twins are allowed when wall clocks jump. | Yes: a twin is no restart. | **Nearly.** It watched only `step`. Now no task but `straggler` may start again after it has stopped. |
+| Cancel scenarios count tasks, not attempts. | Yes. | Yes. The counts are still exact, and each attempt's stop is still checked. |
+| The huge cancel's slots follow the cores. | Yes: its set-up could not finish on two. | Yes. The limits, and the size of the job, are as before. |
+| Three cancel scenarios have 10 slots, not 4. | Yes; see below. | Yes. More guests must stop. |
+| Stops are counted from when a cancel is sent. | It decides only what is counted as seen. | Yes. Deadlines still run from the acknowledgement, and what ended before that cannot be late. |
+| The simulation's 90 s became 15 s with no guest at work, and 400 s in all. | For jobs, yes: nothing bounds a backlog, and one seed in 300 needs 93 s. | A stall is caught six times sooner. But the 400 s applied to every wait; all but that for jobs have 90 s again. Slow progress in jobs, short of 400 s, goes unseen. |
+
+**The stall with 4 slots hid no bug.** It came back in 2 of 15 runs with 4 slots. In both, the traces show all 32
+slots busy, and a victim's four held by tasks that never end. No nap could start there, since a job's
+new tasks do not preempt its running ones. The job has eight such tasks, which cannot fill 10 slots.
+
+The same check found two promises with no test. Nothing fuzzed the wire decoder; `crates/fuzz` now does, with
+every call and stream, both ways. And the store's test of a failed fsync never reached an fsync; now a seccomp
+filter makes the real one fail. Neither found a bug.
+
 ## Figures
 
 From development builds on 32 cores that other work kept at a load of 40 to 170.

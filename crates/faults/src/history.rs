@@ -68,6 +68,11 @@ impl History {
                 _ => {}
             }
         }
+        for (span, fault) in &mut this.faults {
+            if fault.nodes.iter().any(|node| may_have_led(&lines, node, span)) {
+                fault.nodes.append(&mut fault.cut_from);
+            }
+        }
         for (index, attempt) in attempts.iter().enumerate() {
             this.by_task.entry(attempt.task.clone()).or_default().push(index);
             for (at_s, child) in &attempt.spawns {
@@ -178,12 +183,23 @@ impl Ended {
     }
 }
 
+fn may_have_led(lines: &[Line], node: &str, span: &Range<f64>) -> bool {
+    let mut leads = BTreeMap::new();
+    for line in lines.iter().filter(|line| line.from_s <= span.end) {
+        if let Event::Led { shard, node: leader } = &line.event {
+            let leads = leads.entry(shard).or_insert(false);
+            *leads = leader == node || (*leads && line.until_s >= span.start);
+        }
+    }
+    leads.into_values().any(|leads| leads)
+}
+
 fn outside_fault(line: &str, zero_unix_s: f64) -> Option<Line> {
     let mut words = line.split_whitespace();
     let kind: Kind = serde_json::from_value(words.next()?.into()).ok()?;
     let mut time = || Some(words.next()?.parse::<f64>().ok()? - zero_unix_s);
     let (from_s, until_s) = (time()?, time()?);
     let nodes: Vec<_> = words.map(String::from).collect();
-    let fault = Fault { kind, nodes, bit: true };
+    let fault = Fault { kind, nodes, cut_from: Vec::new(), bit: true };
     (!fault.nodes.is_empty()).then_some(Line { from_s, until_s, event: Event::Fault(fault) })
 }

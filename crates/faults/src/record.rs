@@ -63,6 +63,11 @@ pub enum Event {
         shard: u16,
         node: String,
     },
+    /// The node came to lead the shard, after `from_s` and before `until_s`.
+    Led {
+        shard: u16,
+        node: String,
+    },
     Fault(Fault),
     /// A node's process ended, and not at the harness's hand.
     Died {
@@ -130,6 +135,9 @@ pub struct Fault {
     pub kind: Kind,
     /// The nodes that it stops, damages, or may keep from a shard's leader.
     pub nodes: Vec<String>,
+    /// The nodes that those are cut from. They too are kept from a leader, if one of those leads.
+    #[serde(default)]
+    pub cut_from: Vec<String>,
     /// Whether it was seen to take effect: bytes held back, flipped or deleted, a process stopped.
     pub bit: bool,
 }

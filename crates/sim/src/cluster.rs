@@ -104,8 +104,17 @@ impl Cluster {
     }
 
     pub fn run_until(&mut self, what: &str, holds: impl Fn(&Self) -> bool) -> Result<(), String> {
+        self.run_within(LAST_PATIENCE, what, holds)
+    }
+
+    pub fn run_within(
+        &mut self,
+        most: Duration,
+        what: &str,
+        holds: impl Fn(&Self) -> bool,
+    ) -> Result<(), String> {
         tracing::info!("waiting until {what}");
-        let (mut deadline, last_deadline) = (now() + PATIENCE, now() + LAST_PATIENCE);
+        let (mut deadline, last_deadline) = (now() + PATIENCE, now() + most);
         while !holds(self) {
             if let Some(complaint) = self.history.lock().complaints.first() {
                 return Err(complaint.clone());

@@ -34,7 +34,9 @@ const FAULTS_LAST: Duration = Duration::from_secs(30);
 /// not counted, since a small cluster can come out of its faults with a long backlog.
 const PATIENCE: Duration = Duration::from_secs(15);
 /// The same, counting all time.
-const LAST_PATIENCE: Duration = Duration::from_secs(400);
+const LAST_PATIENCE: Duration = Duration::from_secs(90);
+/// In place of that, for working off the backlog.
+const BACKLOG_PATIENCE: Duration = Duration::from_secs(400);
 
 /// A run in which every promise held.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -60,7 +62,8 @@ pub fn run(seed: u64) -> Result<Passed, String> {
         cluster.step();
     }
     cluster.heal();
-    cluster.run_until("promise 5: every job finishes", |_| jobs.is_finished())?;
+    cluster
+        .run_within(BACKLOG_PATIENCE, "promise 5: every job finishes", |_| jobs.is_finished())?;
     cluster.run_until("every shard returns to full strength", Cluster::is_sound)?;
     // Long enough for the last cancel's deadline for reachable nodes.
     let quiet_at = cluster.now() + Duration::from_secs(3);

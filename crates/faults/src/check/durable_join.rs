@@ -15,6 +15,7 @@ const RECOVERY_S: f64 = 2.0;
 
 pub fn check(history: &History, verdict: &mut Verdict) {
     joins_agree(history, verdict);
+    names_agree(history, verdict);
     for line in &history.lines {
         results_are_readable(history, line, verdict);
     }
@@ -27,9 +28,7 @@ fn joins_agree(history: &History, verdict: &mut Verdict) {
         if at_s != first_s {
             verdict.saw("repeated joins");
         }
-        // Names belong to the job, so a join of a task below the top shows them only once it ends.
-        let names_differ = !task.contains('/') && ended.published != original.published;
-        if ended.outcome != original.outcome || names_differ {
+        if ended.outcome != original.outcome {
             let (then, now) = (history.clock(first_s), history.clock(at_s));
             verdict.broken(DurableJoin, format!("joins of {task} at {then} and {now} differ"));
         }
@@ -48,6 +47,22 @@ fn joins_agree(history: &History, verdict: &mut Verdict) {
         {
             let (at, message) = (history.clock(line.until_s), &problem.message);
             verdict.broken(DurableJoin, format!("{task} was joined, and at {at}: {message}"));
+        }
+    }
+}
+
+/// Names belong to the job. A join of any of its tasks shows them all, or none if the job may not
+/// have ended yet.
+fn names_agree(history: &History, verdict: &mut Verdict) {
+    let first = history.first_joins();
+    for line in &history.lines {
+        let Event::Join { task, answer: Ok(ended) } = &line.event else { continue };
+        let job = task.split('/').next().unwrap_or(task);
+        let Some(&(ended_s, top)) = first.get(job) else { continue };
+        let is_early = task != job && line.from_s < ended_s && ended.published.is_empty();
+        if !is_early && ended.published != top.published {
+            let at = history.clock(line.until_s);
+            verdict.broken(DurableJoin, format!("at {at}, {task} showed names unlike its job's"));
         }
     }
 }

@@ -94,10 +94,8 @@ fn zombies(history: &History) -> BTreeSet<(&String, u32)> {
         let lapsed = faults.any(|(span, fault)| {
             let inside = start_s < span.start && span.start < end_s;
             // One that ended within its lease is still live if its shard could replace nothing.
-            let mut later =
-                history.attempts_of(&attempt.task).filter(|it| it.number > attempt.number);
-            let is_over =
-                end_s > span.start + LEASE_BOUND_S || later.any(|it| span.contains(&it.start_s));
+            let is_over = end_s > span.start + LEASE_BOUND_S
+                || history.attempts_of(&attempt.task).any(|it| it.number > attempt.number);
             inside && fault.kind.silences() && span.end - span.start > LEASE_BOUND_S && is_over
         });
         // The times of faults that came from outside are only bounds.

@@ -96,10 +96,45 @@ fn a_zombies_name_or_cancel_is_caught() {
 #[test]
 fn a_result_from_beyond_a_lease_is_caught() {
     check(&[], |lines, _| lines.push(fault("isolate", 1.5, 12.0)));
+    for start_s in [4.5, 12.5] {
+        check(&[OneAttempt], |lines, attempts| {
+            lines.push(fault("isolate", 1.5, 12.0));
+            // A second fault, so that the restart has no deadline.
+            lines.push(fault("fill", 1.5, 1.6));
+            attempts.push(Attempt { node: "n1".into(), ..attempt("", 2, start_s, 13.0) });
+        });
+    }
     check(&[OneAttempt], |lines, attempts| {
         lines.push(fault("isolate", 1.5, 12.0));
-        attempts.push(Attempt { node: "n1".into(), ..attempt("", 2, 4.5, 5.5) });
+        attempts[0].stop_s = Some(11.6);
     });
+}
+
+#[test]
+fn a_join_below_the_top_shows_its_jobs_names_or_none_yet() {
+    let shows = |at_s, names: Value, broken| {
+        let mut line = join(at_s, |it| it["published"] = names);
+        line["task"] = format!("{JOB}/mark").into();
+        check(broken, |lines, _| lines.push(line));
+    };
+    shows(1.5, json!({}), &[]);
+    shows(1.5, json!({"top/output": "h"}), &[DurableJoin]);
+    shows(4.0, json!({}), &[DurableJoin]);
+}
+
+#[test]
+fn a_cut_from_a_node_excuses_others_only_if_that_node_led() {
+    let led_by = |node: &str, broken| {
+        check(broken, |lines, attempts| {
+            let mut cut = fault("cut-from-ledger", 2.2, 20.0);
+            cut["cut_from"] = json!(["n1"]);
+            let led = at(0.1, json!({"event": "led", "shard": 0, "node": node}));
+            lines.extend([cut, led, cancel(2.5)]);
+            attempts.push(Attempt { node: "n1".into(), ..attempt("/child", 1, 1.5, 4.6) });
+        });
+    };
+    led_by("n0", &[]);
+    led_by("n2", &[BoundedCancel]);
 }
 
 #[test]

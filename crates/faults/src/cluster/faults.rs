@@ -17,6 +17,7 @@ use crate::record::{Event, Fault, Kind, now_s};
 pub struct Active {
     kind: Kind,
     nodes: Vec<usize>,
+    cut_from: Vec<usize>,
     cut: Option<Arc<Cut>>,
     bit: bool,
     pub from_s: f64,
@@ -56,13 +57,10 @@ impl Cluster {
         for shard in 0..self.shards {
             shards.push(Vec::from_iter(self.replicas(shard).await?.into_iter().map(|it| it.0)));
         }
-        let may_lead = shards.iter().any(|replicas| replicas.contains(&node));
         shards.sort_by_key(|replicas| replicas.contains(&node));
         let replicas = Vec::from_iter(shards[0].iter().copied().filter(|&other| other != node));
-        let mut cut = self.sever(Kind::CutFromLedger, &[node], &replicas);
-        // If it leads another shard, then they are cut off from a leader too.
-        cut.nodes.extend(replicas.into_iter().filter(|_| may_lead));
-        Ok(cut)
+        let cut = self.sever(Kind::CutFromLedger, &[node], &replicas);
+        Ok(Active { cut_from: replicas, ..cut })
     }
 
     /// Cuts `nodes` off from `others`, both ways.
@@ -71,7 +69,8 @@ impl Cluster {
     }
 
     fn cut(&self, kind: Kind, nodes: Vec<usize>, links: BTreeSet<Link>) -> Active {
-        Active { kind, nodes, from_s: now_s(), cut: Some(self.wires.cut(links)), bit: false }
+        let (from_s, cut) = (now_s(), Some(self.wires.cut(links)));
+        Active { kind, nodes, cut_from: Vec::new(), from_s, cut, bit: false }
     }
 
     async fn harm(&self, kind: Kind, nodes: Vec<usize>) -> Result<Active> {
@@ -95,7 +94,7 @@ impl Cluster {
                 Kind::CorruptLedger => bit = disk::corrupt_ledger(&data, &mut self.rng.lock()),
                 _ => {}
             }
-            Ok(Active { kind, nodes, cut: None, bit, from_s })
+            Ok(Active { kind, nodes, cut_from: Vec::new(), cut: None, bit, from_s })
         })
     }
 
@@ -117,9 +116,9 @@ impl Cluster {
     }
 
     /// Records a fault, without ending it.
-    pub fn leave(&self, Active { kind, nodes, bit, from_s, .. }: Active) {
-        let nodes = nodes.into_iter().map(name).collect();
-        self.recorder.note(from_s, Event::Fault(Fault { kind, nodes, bit }));
+    pub fn leave(&self, Active { kind, nodes, cut_from, bit, from_s, .. }: Active) {
+        let [nodes, cut_from] = [nodes, cut_from].map(|it| it.into_iter().map(name).collect());
+        self.recorder.note(from_s, Event::Fault(Fault { kind, nodes, cut_from, bit }));
     }
 
     /// Keeps a copy of the node's disk, to roll back to.

@@ -109,12 +109,23 @@ impl Load {
     }
 }
 
-/// Records each time that a shard gives up on a node, which is when its attempts become zombies.
+/// Records each time that a shard gives up on a node, which is when its attempts become zombies,
+/// and each change of its leader.
 async fn watch_suspicions(caller: Caller, shard: ShardId) {
     let mut last_up_s = BTreeMap::new();
+    let (mut leader, mut answered_s) = (None, now_s());
     loop {
         let asked_s = now_s();
         let view = caller.client.leaders().call(&GetRoster { shard }).await;
+        if let Ok(view) = &view {
+            let since_s = std::mem::replace(&mut answered_s, asked_s);
+            if let Some(seen) = view.nodes.iter().find(|seen| seen.info.node.id == view.leader)
+                && leader.replace(view.leader) != Some(view.leader)
+            {
+                let node = seen.info.name.clone();
+                caller.recorder.note(since_s, Event::Led { shard: shard.0, node });
+            }
+        }
         for seen in view.into_iter().flat_map(|view| view.nodes) {
             let node = seen.info.name;
             if seen.health == Health::Up {

@@ -139,7 +139,8 @@ async fn reading(trial: &mut Trial) -> Result<()> {
 }
 
 /// Starts a job that fills every slot with long naps and has many more waiting, so that a node
-/// is always about to start one. Gives it once a nap has just begun on each of `nodes`.
+/// is always about to start one. Gives it once a nap has just begun on each of `nodes`. Eight of its
+/// tasks keep their slots for ever and may share a node, so each node needs more slots than that.
 async fn fill_slots(trial: &Trial, nodes: &[usize]) -> Result<TaskId> {
     let mut shape = swarm(2, 400, 3_000);
     shape.endless.push(Work::Spin);

@@ -9,6 +9,7 @@ use crate::{
     cluster::name,
     history::History,
     record::{Event, Kind, now_s},
+    traces::Attempt,
     trial::{Trial, cores, sleep_until},
 };
 
@@ -120,8 +121,13 @@ async fn clocks_jump(trial: &mut Trial) -> Result<()> {
     sleep_until(now_s() + 4.0).await;
     let history = trial.history()?;
     let suspected = history.lines.iter().any(|line| matches!(line.event, Event::Suspected { .. }));
-    // Other tasks may have twins.
-    let restarted = history.attempts.iter().any(|it| it.entrypoint == "step" && it.number > 1);
+    // A twin starts while the first attempt runs. Only a `straggler` is made to race with its twin.
+    let is_restart = |it: &Attempt| match it.entrypoint.as_str() {
+        "step" => it.number > 1,
+        "straggler" => false,
+        _ => history.attempts_of(&it.task).any(|other| history.end_s(other) < it.start_s),
+    };
+    let restarted = history.attempts.iter().any(is_restart);
     ensure!(!suspected && !restarted, "a node was suspected or a task restarted, with no fault");
     let jumps = history.attempts.windows(2).filter(|it| it[0].unix_s - it[1].unix_s > 3_600.0);
     ensure!(jumps.count() > 0, "no wall clock jumped");
