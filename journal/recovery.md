@@ -10,7 +10,7 @@ it up was safe, but then restarting a majority deadlocked.
 
 Whatever a replica promised, a vote or an acknowledgement, it promised to another voter. So before a
 restarted replica takes any part in Raft, it asks **every** other voter for its term and the end of its log,
-**twice over**. The highest answers are its *floor*.
+**twice over**. The highest answers are its *floor*. A learner's log is left out.
 
 1. It starts as if it had already voted in the floor's term. So it cannot vote twice in a term, or follow a
    leader that it helped to depose.

@@ -123,7 +123,8 @@ impl Round {
     pub fn furthest(&self) -> Floor {
         let floor = |standing: &Standing| Floor {
             term: standing.vote.map_or(0, |vote| vote.leader_id.term),
-            log: standing.last,
+            // No commit rests on a learner's log, and a learner could never be elected for it.
+            log: standing.last.filter(|_| standing.members.voter_ids().any(|id| id == standing.id)),
         };
         self.standings().map(floor).fold(Floor::default(), Floor::max)
     }
@@ -144,14 +145,15 @@ impl Round {
         {
             return Err(Doubt::MostLost);
         }
+        let floor = self.furthest();
         // A voter that is still in an earlier membership could elect a member of that one, unless
         // its own floor forbids it.
-        for other in self.standings().filter(|it| it.id != own.id && it.floor < newest.last) {
+        for other in self.standings().filter(|it| it.id != own.id && it.floor < floor.log) {
             if members.voter_ids().any(|id| id == other.id) {
                 self.lost(&other.members)?;
             }
         }
-        Ok(self.furthest())
+        Ok(floor)
     }
 
     /// The voters whose node no longer has them, provided that every voter's node has answered.
@@ -217,4 +219,28 @@ pub(crate) async fn survey(seat: &Seat, own: &Standing, contacts: &[Member]) -> 
         }
     }
     Survey::Floor(floor)
+}
+
+#[cfg(test)]
+mod tests {
+    use openraft::type_config::alias::CommittedLeaderIdOf;
+
+    use super::*;
+    use crate::raft::Types;
+
+    #[test]
+    fn a_learner_that_is_ahead_of_every_voter_does_not_raise_the_floor() {
+        let node = |id: u64| NodeId(id.to_le_bytes());
+        let address = ([10, 0, 0, 1], 7000).into();
+        let member = |id| (id, Member { node: node(id), address, machine: String::new() });
+        let nodes: BTreeMap<_, _> = (1..=4).map(member).collect();
+        let members = Membership::new(vec![[1, 2, 3].into()], nodes).unwrap();
+        let standing = |id| {
+            let last = Some(LogId::new(CommittedLeaderIdOf::<Types>::new(1), id));
+            Standing { id, vote: None, last, floor: None, members: members.clone(), led: false }
+        };
+        let answers = (1..=4).map(|id| (node(id), Holding::Replica(standing(id)))).collect();
+        let round = Round { answers, ..Round::default() };
+        assert_eq!(round.floor(&standing(1)).unwrap().log, standing(3).last);
+    }
 }
