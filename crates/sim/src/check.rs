@@ -82,7 +82,7 @@ fn results_are_of_one_live_attempt(
         let id = giver(record, task, outcome);
         let id = id.ok_or(format!("promise 2: no attempt of {task} gave {outcome:?}"))?;
         // A later attempt that is not its twin means that it was superseded, or was done again.
-        let later = runs_of(record, task).filter(|(other, _)| **other > id).count();
+        let later = record.received.range(id..).skip(1).take_while(|it| it.task == task).count();
         let twins = record.twinned.range((id, 0)..=(id, u64::MAX)).count();
         ensure!(later <= twins, "promise 2: {id} was accepted, though it had been replaced");
         accepted.insert(task, id);

@@ -24,6 +24,11 @@ const FAULTS: &[(&str, Fault)] = &[
     ("faults: kill", |_, cluster, victim, length| cluster.kill(victim, length)),
     ("faults: power off", |_, cluster, victim, length| cluster.power_off(victim, length)),
     ("faults: power off all", |_, cluster, _, length| cluster.lose_power(length / 4)),
+    ("faults: power off all amid slow fsyncs", |faults, cluster, _, _| {
+        let length = Duration::from_secs(1);
+        (0..cluster.nodes.len()).for_each(|machine| faults.stall_disk(cluster, machine, length));
+        faults.blackout = Some(now() + length);
+    }),
     ("faults: pause", Faults::pause),
     ("faults: cut off", |faults, cluster, victim, length| {
         faults.cut(cluster, &[victim], length, [true, true]);
@@ -78,6 +83,7 @@ pub(crate) struct Faults {
     /// A machine that has moved, until then too.
     moving: Option<Machine>,
     has_moved: bool,
+    blackout: Option<Duration>,
     /// When to spring it, on whom, and with what disk.
     ambush: Option<(Duration, Machine, MemoryImage)>,
 }
@@ -89,7 +95,7 @@ impl Faults {
         allowed.shuffle(&mut rng);
         allowed.truncate(rng.random_range(3..=FAULTS.len()));
         let mean_gap = Duration::from_millis(rng.random_range(700..4000));
-        let (mends, backups, spoilt, moving, has_moved, ambush) = Default::default();
+        let (mends, backups, spoilt, moving, has_moved, blackout, ambush) = Default::default();
         Self {
             rng,
             allowed,
@@ -101,6 +107,7 @@ impl Faults {
             spoilt,
             moving,
             has_moved,
+            blackout,
             ambush,
         }
     }
@@ -108,6 +115,9 @@ impl Faults {
     /// Does whatever is due.
     pub fn strike(&mut self, cluster: &mut Cluster) {
         self.mends.extract_if(.., |(at, _)| *at <= now()).for_each(|it| cluster.mend_disk(it.1));
+        if self.blackout.take_if(|at| *at <= now()).is_some() {
+            cluster.lose_power(Duration::ZERO);
+        }
         if let Some((_, victim, backup)) = self.ambush.take_if(|(at, ..)| *at <= now()) {
             tracing::info!("springing the ambush on n{victim}");
             let length = Duration::from_secs(4).min(self.end - now());

@@ -25,6 +25,8 @@ pub(crate) struct Record {
     pub cached: BTreeMap<TaskId, SpecHash>,
     /// The stragglers that a leader asked to have a twin, each with where in the log it asked.
     pub twinned: BTreeSet<(AttemptId, u64)>,
+    /// Every attempt that reached a node.
+    pub received: BTreeSet<AttemptId>,
     /// The attempts that are on a node now, started or not.
     pub present: BTreeMap<AttemptId, Machine>,
     /// Those of them that are taking time of their own, not waiting for Kiln.

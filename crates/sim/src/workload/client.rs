@@ -63,9 +63,13 @@ impl Client {
         while now() < end {
             sleep(Duration::from_millis(rng.random_range(0..most_ms))).await;
             let record = self.history.lock();
-            let is_spared = |task| record.cancels.iter().all(|cancel| cancel.task != task);
+            // Half the jobs are left alone, to be finished by zombies.
+            let is_fair_game = |task: TaskId| {
+                task.job.0[15].is_multiple_of(2)
+                    && record.cancels.iter().all(|cancel| cancel.task != task)
+            };
             let troubled = (record.present.iter()).filter(|&(id, &at)| {
-                record.is_troubled(at) && record.lineage(id.task).all(is_spared)
+                record.is_troubled(at) && record.lineage(id.task).all(is_fair_game)
             });
             let lineage =
                 troubled.choose(&mut rng).map(|(attempt, _)| record.lineage(attempt.task));

@@ -34,6 +34,7 @@ impl Runner for Guests {
         let (host, attempt) = (self.clone(), Arc::new(attempt));
         let steady = Rng::seed_from_u64(plan.seed);
         let open = BTreeSet::new();
+        self.history.lock().received.insert(attempt.id());
         self.history.lock().present.insert(attempt.id(), self.machine);
         let mut guest = Guest { host, attempt: attempt.clone(), plan, steady, whim, open };
         tokio::spawn(async move {
