@@ -12,7 +12,7 @@ use std::{
     time::Duration,
 };
 
-use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
+use futures::{FutureExt, StreamExt, future::join_all, stream::FuturesUnordered};
 use kiln_net::NetError;
 use kiln_types::NodeId;
 
@@ -92,10 +92,12 @@ impl Round {
         round.answers.insert(seat.peers.me.node, Holding::Replica(own.clone()));
         while !round.dismissed && !enough(&round) {
             for member in unasked.drain(..).filter(|member| member.node != seat.peers.me.node) {
-                if asked.insert((member.node, seat.peers.address(&member))) {
-                    calls.push(async move {
-                        (member.node, seat.peers.call(&member, probe, patience).await)
-                    });
+                // Either may be the newer: where it last called from, or where this answer says.
+                for address in [seat.peers.address(&member), member.address] {
+                    if asked.insert((member.node, address)) {
+                        let call = peers::call(&seat.peers.network, address, probe, patience);
+                        calls.push(call.map(move |reply| (member.node, reply)));
+                    }
                 }
             }
             match calls.next().await {

@@ -40,7 +40,7 @@ pub enum ReplicaRole {
 pub struct MemberStatus {
     /// The node that hosts it.
     pub node: NodeId,
-    /// Where that node listens.
+    /// Where the log says that node listens.
     pub address: SocketAddr,
     /// Whether it counts towards a majority.
     pub voter: bool,

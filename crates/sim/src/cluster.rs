@@ -158,7 +158,8 @@ impl Cluster {
         self.nodes.iter().filter(leads).map(|node| node.machine).collect()
     }
 
-    /// Whether each shard has all its replicas, caught up and agreed on who they are, and no others.
+    /// Whether each shard has all its replicas, caught up and agreed on who and where they are,
+    /// and no others.
     pub fn is_sound(&self) -> bool {
         let all: Vec<_> = self.nodes.iter().flat_map(Node::replicas).collect();
         ShardId::all(self.shape.shard_count).all(|shard| {
@@ -166,6 +167,10 @@ impl Cluster {
             let is_sound = |replica: &&ReplicaStatus| {
                 matches!(replica.role, ReplicaRole::Leader | ReplicaRole::Voter)
                     && replica.members.len() == replicas.len()
+                    && replica
+                        .members
+                        .iter()
+                        .all(|member| self.nodes.iter().any(|it| it.address() == member.address))
                     && replica
                         .members
                         .iter()

@@ -151,7 +151,7 @@ impl Seat {
             shard: self.shard(),
             role,
             leader: None,
-            members: self.describe(members),
+            members: describe(members),
             trouble,
         };
         Some(match phase {
@@ -178,13 +178,13 @@ impl Seat {
             }
         })
     }
+}
 
-    fn describe(&self, members: &Membership) -> Vec<MemberStatus> {
-        let describe = |(id, member): (&ReplicaId, &Member)| MemberStatus {
-            node: member.node,
-            address: self.peers.address(member),
-            voter: members.voter_ids().any(|voter| voter == *id),
-        };
-        members.nodes().map(describe).collect()
-    }
+fn describe(members: &Membership) -> Vec<MemberStatus> {
+    let describe = |(id, member): (&ReplicaId, &Member)| MemberStatus {
+        node: member.node,
+        address: member.address,
+        voter: members.voter_ids().any(|voter| voter == *id),
+    };
+    members.nodes().map(describe).collect()
 }
