@@ -1,0 +1,76 @@
+# Deterministic simulation
+
+**Problem.** The promises fail, if they do, when several faults meet within a few milliseconds. Tests of real
+processes meet that rarely and cannot repeat it.
+
+`crates/sim` runs the real net, consensus, ledger, placement, shard and worker crates on simulated time. Fake guests
+spawn, join, cancel, publish, sleep and fail, with a different output on every attempt. A seed picks 3 to 6 nodes,
+one or two shards and a set of faults; runs 30 s of jobs under them; heals; and then cuts all power and joins every
+task again. The store, the sandbox, TLS and clock drift are not simulated, so neither is promise 3, nor the part of
+promise 1 about stored bytes.
+
+    cargo test -p kiln-sim                                   # 60 to 200 seeds, and those below
+    cargo run -p kiln-sim -- --count 10000                   # about 0.9 s of one core each
+    cargo run -p kiln-sim -- --seed 4708 --log kiln=debug    # replay one
+
+## Why not turmoil
+
+The plan was turmoil 0.7.2, under which openraft had already run. From its source: it cannot pause a host, and a
+node that wakes from a pause is the hardest case for leases. A connection across its partitions is *refused*, which
+Kiln rightly takes to mean that the process is dead. And its partitions drop TCP segments for good, where TCP would
+send them again. So the simulation keeps turmoil's idea, a paused Tokio runtime for each process, with about 400
+lines of its own for processes and connections. A pause is a runtime that is not run.
+
+Replay needs `--cfg tokio_unstable` to seed Tokio, and openraft's `DeterministicRng`. It does not need a process for
+each seed, as the first experiments did. A test compares a hash of every byte delivered, and when, across two runs.
+A seed replays only on the same commit: a change to any message's timing gives it another history. So a kept seed
+soon stops meeting its bug, and most have a directed test as well.
+
+## What it found
+
+| Seed | Bug | Fix | Also held by |
+|---|---|---|---|
+| 5, 6, 9 | A node spun for ever. Two jobs of one user had standings of different ages, so the preempted guest outranked its preemptor and got the slot straight back. | A user's jobs share the latest figures. | 18 of the first 60 seeds |
+| 46 | A damaged replica that had been replaced elsewhere stayed on its disk. | It asks, and erases itself. | a directed test |
+| 2 | A node moved and lost its disk, and then the others restarted and waited for it. | **Not fixed.** It is a [stated limit](recovery.md), and the simulation now avoids it. Replicas do now also ask their configured contacts. | |
+| 1 | Replay was not exact: a deposed leader answered its waiting clients in a hash map's order. | An ordered map. | the replay test |
+| 4708 | After power loss, an old disk that named two replaced peers made the sound replicas think that most disks were lost. | Only the newest membership is counted. | a directed test |
+| 6314 | After power loss a learner had the longest log. It became everyone's floor, so nobody could campaign. | Learners' logs are left out of the floor. | a unit test |
+| 10873, 11024 | A replaced replica kept asking a leader that had moved at its old address, and never learnt to erase itself. | It asks at the log's address too. | |
+
+None of them gave a wrong answer.
+
+## The long run
+
+Seeds 0 to 9,999 took 15 minutes on 12 cores of a busy machine. All passed but 6314. Between them: 246,353 jobs,
+1,469,559 attempts, 254,214 acknowledged cancels, 76,990 reigns, about 12,000 of each fault and about 6,400 of each
+kind of bad disk. After the last fixes above, and with one more fault added, seeds 10,000 to 11,499 all passed.
+
+## Can the checks fail?
+
+Each part was broken in a scratch build.
+
+| Broken | Seeds that caught it | As |
+|---|---|---|
+| The ledger takes a fenced attempt's result | 9 of 200 | a replaced attempt was accepted |
+| The start permit lasts as long as the lease | 22 of 300 | a start after the acknowledgement |
+| A cancel is acknowledged at commit | 13 of 300 | the same |
+| The lease never lapses | 13 of 300 | a stop later than 10 s |
+| A lost node's tasks are not restarted | 55 of 60 | a job never finished |
+| A zombie's cancel is inherited | 38 of 60 | an unwanted cancel |
+| Every staged name is published | 47 of 60 | wrong outputs |
+| A restarted parent does not reattach | 57 of 60 | a repeated child |
+| A restarted replica takes no floor | 8 of 300 | replicas' logs differ |
+| An append is acknowledged before its fsync | 44 of 200 | the same |
+| A leader grants without confirming | **0 of 300** | |
+
+The last is probably hidden because a cut-off leader gives up after 2 s, about when its successor is elected. A
+directed test in `consensus` holds `confirm` itself.
+
+## Wrong guesses
+
+- Faults at random moments were too gentle. The fence, the permit and the lease could each be broken and 100 seeds
+  still passed. Now guests linger on troubled nodes, the client cancels just those tasks, and two faults are staged:
+  an old disk beside a dead leader and a lagging peer, and power loss amid slow fsyncs.
+- "Every job finishes within 90 s of healing" failed 17 of 2,400 seeds that were only working through a backlog on a
+  few slots. The limit is now 15 s in which no guest is at work, and 400 s in all.
