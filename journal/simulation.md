@@ -32,7 +32,7 @@ soon stops meeting its bug, and most have a directed test as well.
 |---|---|---|---|
 | 5, 6, 9 | A node spun for ever. Two jobs of one user had standings of different ages, so the preempted guest outranked its preemptor and got the slot straight back. | A user's jobs share the latest figures. | 18 of the first 60 seeds |
 | 46 | A damaged replica that had been replaced elsewhere stayed on its disk. | It asks, and erases itself. | a directed test |
-| 2 | A node moved and lost its disk, and then the others restarted and waited for it. | **Not fixed.** It is a [stated limit](recovery.md), and the simulation now avoids it. Replicas do now also ask their configured contacts. | |
+| 2 | A node moved and lost its disk, and then the others restarted and waited for it. | **Not fixed.** It is a [stated limit](recovery.md), so in that case alone the simulation has an operator vouch. Replicas do now also ask their configured contacts. | |
 | 1 | Replay was not exact: a deposed leader answered its waiting clients in a hash map's order. | An ordered map. | the replay test |
 | 4708 | After power loss, an old disk that named two replaced peers made the sound replicas think that most disks were lost. | Only the newest membership is counted. | a directed test |
 | 6314 | After power loss a learner had the longest log. It became everyone's floor, so nobody could campaign. | Learners' logs are left out of the floor. | a unit test |
@@ -73,4 +73,4 @@ directed test in `consensus` holds `confirm` itself.
   still passed. Now guests linger on troubled nodes, the client cancels just those tasks, and two faults are staged:
   an old disk beside a dead leader and a lagging peer, and power loss amid slow fsyncs.
 - "Every job finishes within 90 s of healing" failed 17 of 2,400 seeds that were only working through a backlog on a
-  few slots. The limit is now 15 s in which no guest is at work, and 400 s in all.
+  few slots. The limit is now 15 s in which no guest is at work, and 400 s in all. Other waits keep 90 s in all.

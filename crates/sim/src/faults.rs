@@ -151,10 +151,14 @@ impl Faults {
         fault(self, cluster, victim, length);
     }
 
-    /// A node that both moves and loses its replica cannot be found by a shard with no leader. It
-    /// is as good as gone for ever, and an operator would have to vouch for the rest.
     fn may_spoil(&self, victim: Machine) -> bool {
-        self.spoilt.is_none_or(|it| it == victim) && self.moving != Some(victim)
+        self.spoilt.is_none_or(|it| it == victim)
+    }
+
+    /// A node that both moves and loses its replica cannot be found by a shard with no leader. It
+    /// is as good as gone for ever, and an operator has to vouch for the rest.
+    pub fn vanished(&self) -> Option<Machine> {
+        self.moving.filter(|_| self.moving == self.spoilt)
     }
 
     fn pause(&mut self, cluster: &mut Cluster, victim: Machine, length: Duration) {
@@ -228,7 +232,7 @@ impl Faults {
     /// Only one node moves, since the contacts that nodes and clients were given stay as they are.
     fn move_node(&mut self, cluster: &mut Cluster, victim: Machine, length: Duration) {
         cluster.kill(victim, length);
-        if !self.has_moved && self.spoilt != Some(victim) {
+        if !self.has_moved {
             (self.has_moved, self.moving) = (true, Some(victim));
             cluster.nodes[victim].port += 1;
         }

@@ -62,6 +62,11 @@ pub fn run(seed: u64) -> Result<Passed, String> {
         cluster.step();
     }
     cluster.heal();
+    if let Some(vanished) = faults.vanished() {
+        let rest = cluster.nodes.iter().filter(|node| node.machine != vanished);
+        let rest = rest.map(node::Node::address).collect();
+        cluster.run_client("an operator vouches", move |client| client.vouch_for(rest))?;
+    }
     cluster
         .run_within(BACKLOG_PATIENCE, "promise 5: every job finishes", |_| jobs.is_finished())?;
     cluster.run_until("every shard returns to full strength", Cluster::is_sound)?;

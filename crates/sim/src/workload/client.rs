@@ -46,6 +46,16 @@ impl Client {
         }
     }
 
+    /// What an operator does when replicas wait for one that will never answer.
+    pub async fn vouch_for(self, nodes: Vec<SocketAddr>) {
+        sleep(Duration::from_secs(3)).await;
+        self.history.count("times an operator vouched");
+        for shard in ShardId::all(self.leaders.shard_count()) {
+            let vouch = |&node| kiln_consensus::vouch(self.leaders.network(), shard, node);
+            join_all(nodes.iter().map(vouch)).await;
+        }
+    }
+
     /// Submits jobs until `end`, and returns when all have been joined.
     pub async fn run_jobs(self, seed: u64, end: Duration) {
         let (mut rng, mut jobs) = (Rng::seed_from_u64(seed), JoinSet::new());
