@@ -28,7 +28,7 @@ with them, for 10 to 34 s at the 99th percentile.
 There is no one hot spot. On a sample of 40 nodes, one task cost 87 socket writes, 6 new connections,
 180 context switches and 300 page faults. Its nine small reads come from nine packs, each takes a call
 for a Merkle node and another for a chunk, and a 32 KiB chunk is fetched for a 5 KB header. In all,
-10 GB moves for about 4 GB that tasks read. Three fifths of the time is on the store's threads, and
+10 GB moves for 2.8 GB that tasks read. Three fifths of the time is on the store's threads, and
 over a third of that in the kernel.
 
 ## What was tried

@@ -113,6 +113,7 @@ impl Ledger {
             return self.requeue(attempt, Exit::Retired);
         }
         task.accepted = Some(attempt.number);
+        task.is_tainted = job.was_meddled_with;
         task.log = report.log.map(Box::new);
         self.drop_attempt(attempt, Exit::Retired);
         let published = if succeeded { report.published } else { Vec::new() };

@@ -21,6 +21,8 @@ pub struct Job {
     pub counts: Counts,
     /// Its outputs. Empty until it has succeeded.
     pub published: BTreeMap<String, Object>,
+    /// Whether a client has cancelled any of its tasks.
+    pub(crate) was_meddled_with: bool,
     /// What accepted attempts have published, in the order that they were accepted.
     pub(crate) staged: Vec<(TaskId, Publication)>,
     /// For a task, the parked tasks other than its parent that wait for it.
@@ -65,6 +67,9 @@ pub struct Task {
     pub attempts: u32,
     /// The log of the attempt that ended it.
     pub log: Option<Box<Object>>,
+    /// Whether its result may owe something to a client's cancel of another task, and not to its
+    /// spec alone. Such a result must not be reused.
+    pub is_tainted: bool,
     pub(crate) children: Vec<TaskId>,
     pub(crate) open_children: u32,
     /// How many times it has spawned again after all its children had ended.
@@ -114,6 +119,7 @@ impl Task {
             state: State::Waiting,
             attempts: 0,
             log: None,
+            is_tainted: false,
             children: Vec::new(),
             open_children: 0,
             waves: 0,
@@ -144,11 +150,6 @@ impl Task {
     /// Whether any of its attempts has spawned.
     pub fn has_children(&self) -> bool {
         !self.children.is_empty()
-    }
-
-    /// Whether it ended by running, rather than by reuse, refusal or cancel.
-    pub fn ran_to_end(&self) -> bool {
-        self.accepted.is_some()
     }
 
     /// The children that earlier attempts cancelled. A new attempt skips these ids, and so starts

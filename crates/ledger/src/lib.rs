@@ -46,7 +46,7 @@ impl Ledger {
             Command::Twin { of, node } => self.twin(of, node),
             Command::Act(act) => self.act(act),
             Command::Reuse { task, result } => self.reuse(task, result),
-            Command::Cancel { task } => self.end(task, Outcome::Cancelled),
+            Command::Cancel { task } => self.cancel_for_client(task),
             Command::Expire { finished_before } => self.expire(finished_before),
         }
         self.retention.enforce(&mut self.jobs);

@@ -28,6 +28,7 @@ impl Ledger {
             published: BTreeMap::new(),
             staged: Vec::new(),
             parked_on: BTreeMap::new(),
+            was_meddled_with: false,
             size_bytes: 0,
             staged_bytes: 0,
         };
@@ -87,6 +88,15 @@ impl Ledger {
         match eligible {
             Ok(()) => self.effects.push(Effect::Ready(id)),
             Err(refusal) => self.end(id, Failure::from(refusal).into()),
+        }
+    }
+
+    pub(crate) fn cancel_for_client(&mut self, id: TaskId) {
+        if self.task(id).is_some_and(|task| task.outcome().is_none())
+            && let Some(job) = self.jobs.get_mut(&id.job).map(Arc::make_mut)
+        {
+            job.was_meddled_with = true;
+            self.end(id, Outcome::Cancelled);
         }
     }
 

@@ -28,6 +28,7 @@ use crate::{
 const NEAR_WAIT: Duration = Duration::from_millis(50);
 /// Inputs smaller than this together are fetched faster than they are worth looking for.
 const NEAR_MIN_BYTES: u64 = 256 << 10;
+const ATTEMPTS_TO_FIND_DATA: u32 = 6;
 const NEAR_NODES: usize = 3;
 /// An attempt's further hints are dropped while this many are being fetched.
 const MAX_PREFETCHES: usize = 1024;
@@ -71,6 +72,13 @@ impl Host {
     }
 }
 
+/// A loss is a task's result only from its [`ATTEMPTS_TO_FIND_DATA`]th attempt on. Holders that are
+/// silent for the store's whole patience may only be rebooting, and each new attempt waits again
+/// without tying up one node's slots for all that time.
+pub(crate) fn may_yet_be_found(attempt: &Attempt) -> bool {
+    attempt.id().number < ATTEMPTS_TO_FIND_DATA
+}
+
 /// Awaits the store. Trouble that may pass ends the attempt, and never becomes the task's result.
 async fn in_store<T>(
     attempt: &Attempt,
@@ -78,7 +86,12 @@ async fn in_store<T>(
 ) -> Result<T, HostError> {
     attempt.without_slot(work).await.or(Err(Stopped))?.map_err(|error| {
         tracing::warn!(attempt = %attempt.id(), %error, "the store failed a guest");
-        if error.is_transient() { Stopped.into() } else { HostError::Data(error.to_string()) }
+        let is_lost = matches!(error, StoreError::Lost { .. });
+        if error.is_transient() || is_lost && may_yet_be_found(attempt) {
+            Stopped.into()
+        } else {
+            HostError::Data(error.to_string())
+        }
     })
 }
 

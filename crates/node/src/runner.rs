@@ -7,7 +7,7 @@ use kiln_ledger::Report;
 use kiln_sandbox::Module;
 use kiln_store::{Durability, Store, StoreError};
 use kiln_types::{
-    Failure, FailureKind, Home, Kind, Object, Outcome, Payload, Publication, Receipt, Spec,
+    Failure, FailureKind, Home, Kind, Object, Outcome, Payload, Publication, Receipt, Refusal, Spec,
 };
 use kiln_worker::Attempt;
 use tokio::{
@@ -16,7 +16,7 @@ use tokio::{
 };
 
 use crate::{
-    host::Host,
+    host::{Host, may_yet_be_found},
     modules::{ModuleError, Modules},
     trace::Trace,
 };
@@ -84,6 +84,11 @@ async fn prepare(host: Arc<Host>, inputs: Vec<(Object, Range<u64>)>) {
     let prefetch = timeout(PREFETCH_WAIT, node.store.prefetch(&inputs));
     match tokio::join!(node.modules.load(&spec.module), prefetch).0 {
         Ok(module) => compute(host, module),
+        Err(ModuleError::Refused(lost @ Refusal::UnknownObject { .. }))
+            if may_yet_be_found(&host.attempt) =>
+        {
+            hand_back(&host, &lost.to_string()).await
+        }
         Err(ModuleError::Refused(refusal)) => {
             host.attempt.finish(Outcome::from(Failure::from(refusal)).into());
         }

@@ -11,7 +11,10 @@ use kiln_store::Shards;
 use kiln_types::ShardId;
 use serde_json::Value;
 
-use crate::harness::{Cluster, Running, cores, noise, text, wait_until, words};
+use crate::{
+    harness::{Cluster, PROBES, Running, cores, noise, text, wait_until, words},
+    trace::{starts, traced},
+};
 
 const MIB: usize = 1 << 20;
 
@@ -225,4 +228,23 @@ fn a_log_that_cannot_be_stored_does_not_fail_its_task() {
     }
     let lines = serde_json::json!(vec!["x".repeat(1000); 50]);
     cluster.result(&format!("say {lines}"));
+}
+
+#[test]
+fn a_task_outlasts_holders_that_are_away_for_longer_than_the_stores_patience() {
+    let ledger_only = "--set n0:disk_bytes=0 --set n1:disk_bytes=0 --set n2:disk_bytes=0";
+    let holders_only = "--set n3:slots=0 --set n4:slots=0";
+    let cluster = traced(&format!(
+        "--nodes 5 --shards 1 --slots 1 --set store.patience_ms=4000 {ledger_only} {holders_only}"
+    ));
+    let blob = cluster.put(&cluster.write("text", "kiln ".repeat(2000)));
+    let module = cluster.put(&PROBES);
+    let submit = || text(&cluster.kiln(&["submit", &module, "read_text", &blob]).ok()["job"]);
+    let expected = cluster.kiln(&["join", &submit()]).ok()["result"].clone();
+
+    ["n3", "n4"].into_iter().for_each(|holder| cluster.kill(holder));
+    let job = submit();
+    wait_until("the task has been tried again", || starts(&cluster, "read_text") >= 3);
+    cluster.up();
+    assert_eq!(cluster.kiln(&["join", &job]).ok()["result"], expected);
 }

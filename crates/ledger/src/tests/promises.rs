@@ -217,3 +217,15 @@ fn finished_jobs_are_forgotten_oldest_first_and_live_ones_never() {
     rig.apply(Command::Expire { finished_before: rig.ledger.finished_jobs() - 1 });
     assert_eq!(kept(&rig), [JOB, jobs[17]]);
 }
+
+#[test]
+fn only_results_from_after_a_clients_cancel_are_tainted() {
+    let mut rig = Rig::new();
+    let root = rig.assign(JOB.root(), 0);
+    let (early, cancelled) = (rig.spawn(root, "early"), rig.spawn(root, "cancelled"));
+    let attempt = rig.assign(early, 1);
+    rig.finish(attempt, value(1));
+    rig.apply(Command::Cancel { task: cancelled });
+    rig.finish(root, value(2));
+    assert_eq!([early, root.task].map(|id| rig.ledger.task(id).unwrap().is_tainted), [false, true]);
+}

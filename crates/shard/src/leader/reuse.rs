@@ -93,8 +93,10 @@ impl Leader {
             if root.is_some_and(|root| root.spec.reuse_key() != key) {
                 return Progress::Gone;
             }
+            let is_tainted = state.ledger.task(id).is_some_and(|task| task.is_tainted);
             let queued = Progress::Queued { job_tasks: open_tasks(state, id) };
             match state.ledger.task(id).map(|task| &task.state) {
+                Some(_) if is_tainted => Progress::Gone,
                 Some(TaskState::Ended(Outcome::Succeeded(it))) => Progress::Succeeded(it.clone()),
                 Some(TaskState::Running(_) | TaskState::Parked) => Progress::Running,
                 Some(TaskState::Waiting) => queued,

@@ -81,20 +81,6 @@ impl Scratch {
         Ok((objects, receipts.into_iter().collect()))
     }
 
-    /// Call this when the ledger has refused a receipt. Each pack is stored afresh, from whichever
-    /// copy is left, when it is next persisted.
-    pub fn forget_receipts(&self) {
-        use futures::FutureExt;
-        for (&pack, sealed) in &mut self.0.state.lock().sealed {
-            let (node, earlier) = (self.0.node.clone(), sealed.receipts.clone());
-            let again = async move {
-                earlier.await?;
-                node.ship(node.clone().gather(pack)).await
-            };
-            sealed.receipts = again.boxed().shared();
-        }
-    }
-
     /// Ships what is still open, and waits for every own pack that `roots` lead to.
     async fn await_packs(&self, roots: &[(Handle, PackId)], copies: u8) -> Result<News> {
         let (needed, borrowed) = self.seal(roots, copies);

@@ -157,20 +157,6 @@ async fn a_disk_that_cannot_be_written_gives_no_receipt() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_refused_receipt_is_replaced_by_one_for_a_real_copy() {
-    let mut rig = Rig::new(2, Tuning { repair_delay_ms: 600_000, ..QUICK });
-    let scratch = rig.store(0).scratch();
-    let objects = [write(&scratch, &data(1, 5 * MIB)).await];
-    scratch.persist(&objects, Durability::Result).await.unwrap();
-    rig.wipe(1);
-    scratch.forget_receipts();
-    let (objects, receipts) = scratch.persist(&objects, Durability::Result).await.unwrap();
-    assert!(receipts.iter().all(|receipt| receipt.holders.contains(&rig.info(1).node)));
-    rig.stop(0);
-    assert!(rig.store(1).read(&objects[0], 0..u64::MAX).await.unwrap() == data(1, 5 * MIB));
-}
-
-#[tokio::test(flavor = "multi_thread")]
 async fn copies_are_restored_so_that_nodes_can_die_one_after_another() {
     let mut rig = Rig::new(6, QUICK);
     let upload = rig.client().put_bytes(data(1, 12 * MIB)).await.unwrap().object;
