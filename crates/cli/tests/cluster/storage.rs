@@ -9,10 +9,11 @@ use std::{
 use kiln_catalog::{Command, Reply};
 use kiln_store::Shards;
 use kiln_types::ShardId;
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
 use crate::{
-    harness::{Cluster, PROBES, Running, cores, noise, text, wait_until, words},
+    harness::{Cluster, Running, cores, noise, text, wait_until, words},
     trace::{starts, traced},
 };
 
@@ -232,18 +233,21 @@ fn a_log_that_cannot_be_stored_does_not_fail_its_task() {
 
 #[test]
 fn a_task_outlasts_holders_that_are_away_for_longer_than_the_stores_patience() {
-    let ledger_only = "--set n0:disk_bytes=0 --set n1:disk_bytes=0 --set n2:disk_bytes=0";
-    let holders_only = "--set n3:slots=0 --set n4:slots=0";
-    let cluster = traced(&format!(
-        "--nodes 5 --shards 1 --slots 1 --set store.patience_ms=4000 {ledger_only} {holders_only}"
-    ));
+    // Only two nodes store anything, and they neither run tasks nor hold the ledger.
+    let holders =
+        ["n6", "n7"].map(|it| format!("--set {it}:slots=0 --set {it}:disk_bytes=99000000"));
+    let flags = r#"--nodes 9 --slots 1 --set store.patience_ms=4000 --set disk_bytes=0 --set n8:labels=["x"]"#;
+    let cluster = traced(&format!("{flags} {}", holders.join(" ")));
     let blob = cluster.put(&cluster.write("text", "kiln ".repeat(2000)));
-    let module = cluster.put(&PROBES);
-    let submit = || text(&cluster.kiln(&["submit", &module, "read_text", &blob]).ok()["job"]);
-    let expected = cluster.kiln(&["join", &submit()]).ok()["result"].clone();
+    let call = format!("read_text {blob} --label x");
+    let expected = cluster.result(&call);
 
-    ["n3", "n4"].into_iter().for_each(|holder| cluster.kill(holder));
-    let job = submit();
+    // The one node that can run it stands still until the holders are gone.
+    let runner = Pid::from_raw(cluster.node("n8").pid.unwrap() as i32).unwrap();
+    kill_process(runner, Signal::STOP).unwrap();
+    let job = cluster.submit(&call);
+    ["n6", "n7"].into_iter().for_each(|holder| cluster.kill(holder));
+    kill_process(runner, Signal::CONT).unwrap();
     wait_until("the task has been tried again", || starts(&cluster, "read_text") >= 3);
     cluster.up();
     assert_eq!(cluster.kiln(&["join", &job]).ok()["result"], expected);
