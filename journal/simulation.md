@@ -65,7 +65,7 @@ Each part was broken in a scratch build.
 | A leader grants without confirming | **0 of 300** | |
 
 The last is probably hidden because a cut-off leader gives up after 2 s, about when its successor is elected. A
-directed test in `consensus` holds `confirm` itself.
+directed test in `consensus` holds `confirm` itself, and one in `shard` that no grant goes out without it.
 
 ## Wrong guesses
 

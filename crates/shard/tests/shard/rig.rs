@@ -1,4 +1,4 @@
-//! One shard of one replica, in memory and on paused time.
+//! One shard in memory and on paused time.
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
@@ -10,7 +10,7 @@ use kiln_net::{
 };
 use kiln_protocol::{
     Ended, GetRoster, Join, JoinReply, Leaders, ShardCall, Submit,
-    session::{Hello, Load, Order, Request, Session},
+    session::{Hello, Load, Order, RUN_LEASE, Request, Session},
 };
 use kiln_shard::{Entry, NotAdmitted, Outside, Shards};
 use kiln_types::*;
@@ -72,6 +72,21 @@ fn info(name: &str, endpoint: &Endpoint) -> NodeInfo {
     }
 }
 
+async fn serve(name: &str, host: &Endpoint, leaders: &Leaders) -> Replicas<Entry> {
+    let (disk, info) = (MemoryDisk::default(), info(name, host));
+    let opened = Replicas::open(disk, &info, host.network(), Default::default());
+    let (replicas, started) = opened.await.unwrap();
+    let shards = Shards::new(host.address(), leaders.clone(), Default::default());
+
+    let mut router = Router::new();
+    leaders.serve(&mut router);
+    replicas.serve(&mut router);
+    shards.serve(&mut router);
+    host.serve(router);
+    shards.start(started, Arc::new(AdmitAll));
+    replicas
+}
+
 pub struct Rig {
     /// As the holder of a user's credential.
     pub user: Leaders,
@@ -79,29 +94,29 @@ pub struct Rig {
     pub peer: Leaders,
     host: Endpoint,
     worker: Endpoint,
-    _replicas: Replicas<Entry>,
+    pub followers: Vec<Endpoint>,
+    _replicas: Vec<Replicas<Entry>>,
 }
 
 impl Rig {
     pub async fn start() -> Self {
+        Self::with_followers(&[]).await
+    }
+
+    pub async fn with_followers(names: &[&str]) -> Self {
         let hub = Hub::new();
         let [host, worker] = ["host", "worker"].map(|name| hub.endpoint(name, Role::Node));
+        let followers = Vec::from_iter(names.iter().map(|name| hub.endpoint(name, Role::Node)));
         let leaders_for = |from: &Endpoint| Leaders::new(from.network(), vec![host.address()], 1);
         let (peer, user) = (leaders_for(&host), leaders_for(&hub.endpoint("ada", Role::User)));
-        let (disk, info) = (MemoryDisk::default(), info("host", &host));
-        let opened = Replicas::open(disk, &info, host.network(), Default::default());
-        let (replicas, started) = opened.await.unwrap();
-        let shards = Shards::new(host.address(), peer.clone(), Default::default());
-
-        let mut router = Router::new();
-        peer.serve(&mut router);
-        replicas.serve(&mut router);
-        shards.serve(&mut router);
-        host.serve(router);
+        let mut replicas = vec![serve("host", &host, &peer).await];
+        for (name, follower) in names.iter().zip(&followers) {
+            replicas.push(serve(name, follower, &leaders_for(follower)).await);
+        }
         worker.serve(Router::new());
-        shards.start(started, Arc::new(AdmitAll));
-        kiln_consensus::found(&host.network(), SHARD, &[host.address()]).await.unwrap();
-        let rig = Self { user, peer, host, worker, _replicas: replicas };
+        let members = Vec::from_iter([&host].into_iter().chain(&followers).map(Endpoint::address));
+        kiln_consensus::found(&host.network(), SHARD, &members).await.unwrap();
+        let rig = Self { user, peer, host, worker, followers, _replicas: replicas };
         rig.call(&GetRoster { shard: SHARD }).await;
         rig
     }
@@ -163,6 +178,17 @@ impl Worker {
             let orders = timeout(Duration::from_secs(60), self.orders.recv()).await;
             self.unread.extend(orders.ok().flatten().expect("the order never came"));
         }
+    }
+
+    /// Asks for a grant, and says whether one comes before the session ends or a lease would.
+    pub async fn is_granted(&mut self) -> bool {
+        self.requests.send(&vec![Request::Renew { sent: Duration::ZERO }]).unwrap();
+        while let Ok(Some(orders)) = timeout(RUN_LEASE, self.orders.recv()).await {
+            if orders.iter().any(|order| matches!(order, Order::Grant { .. })) {
+                return true;
+            }
+        }
+        false
     }
 
     pub async fn next_start(&mut self) -> AttemptId {
