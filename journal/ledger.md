@@ -76,3 +76,12 @@ Whatever is to be logged is now measured first.
 
 **Left.** A snapshot serialises the whole state on the control thread. That pause, not memory, is why
 retention is no larger, and retention is also how long results can be reused (`reuse.md`).
+
+## A wide job's spawns held up small jobs
+
+**How it showed.** In `bench/soak.py`, jobs of five empty tasks arrive 1,000 a second beside one parent
+of 75,000. Their p99 was 1.0, 1.6 and 1.8 s, though no slot was ever held for long. A node let 8 MiB of acts,
+about 8,000 spawns, be on their way to a leader, and every other job's acts queued behind them.
+
+With 1 MiB it is 0.38, 0.39 and 0.59 s, and the wide job takes as long as before (6.2 to 7.9 s, against
+6.6 to 7.2). What remains was not traced. A queue for each job on the session is the next thing to try.

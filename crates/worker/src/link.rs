@@ -11,8 +11,9 @@ use kiln_protocol::session::{Request, fit_in_frame};
 use kiln_types::{AttemptId, TaskId};
 use tokio::{sync::Notify, time::Instant};
 
-/// A guest that spawns waits while this much is on its way to the ledger.
-const WINDOW_BYTES: usize = 8 << 20;
+/// A guest that spawns waits while this much is on its way to the ledger. Other jobs' acts queue
+/// behind it, so it is only as much as keeps the ledger busy.
+const WINDOW_BYTES: usize = 1 << 20;
 /// What an act counts for, besides its spec.
 const ACT_BYTES: usize = 1 << 10;
 
