@@ -1,0 +1,165 @@
+# Runs on separate machines
+
+One machine cannot test fsync, hold three copies of 40 GB, or show what a real link costs. These runs were
+on virtual machines with 4 GiB of memory a core. Their processors differ by up to a factor of two, and their
+traffic goes through tunnels that use their own cores, so the network is slow. With 100 four-core machines
+all busy at once:
+
+| For one machine | Slowest | Median | Fastest |
+|---|---|---|---|
+| One plain TCP stream, MB/s | 70 | 126 | 352 |
+| Eight streams to eight others, MB/s in all | 242 | 378 | 660 |
+| BLAKE3 of cached bytes on four threads, GB/s | 13 | 23 | 34 |
+
+Every cluster was made like this, with fsync and TLS on:
+
+    bench/farm.sh plan PLAN NODES_EACH HOST... -- FLAGS
+    TRACE=1 bench/farm.sh start PLAN HOST DATA LOGS       # on each machine; no TRACE for data.py
+    kiln cluster found --dir PLAN                         # then copy PLAN to wherever clients run
+
+## Power loss and partitions
+
+Six two-core machines had one node each, in two shards, with `--slots 24 --set store.repair_delay_ms=1000
+--set store.hold_ms=5000`. A power loss killed the node and dropped every write to its folder that was not
+fsynced. Traces were on another disk, and the load on a seventh machine.
+
+    kiln-faults load --cluster PLAN --out RECORD --duration 270s --seed 1
+    kiln-faults check RECORD --traces TRACES --timeline TIMELINE --skew 50ms
+
+Each run had the same eleven faults in 220 s: three power losses of all six machines at once; three of one
+machine, one of them behind a 12 s cut; a cut of 31 s or more; a split into halves; and a one-way cut each way.
+
+| | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Commit, seed, seconds of load | fb80d6d, 1, 270 | fb80d6d, 2, 240 | ac260ab, 1, 270 |
+| Jobs that succeeded | 869 | 1,678 | 2,245 |
+| Accepted attempts | 7,187 | 13,115 | 16,670 |
+| Reads, and those while a node was dead | 23,623, 1,294 | 35,981, 1,918 | 43,254, 2,457 |
+| Cancels by clients, and by guests | 186, 513 | 418, 1,007 | 487, 1,295 |
+| Zombie attempts | 8 | 21 | 34 |
+| Slowest restart after a power loss (2 s allowed) | 0.65 s | 0.90 s | 0.68 s |
+| Slowest restart after silence (5 s) | 0.59 s | 3.80 s | 3.68 s |
+| Slowest stop after a cancel, in reach (2 s) | 9 ms | 19 ms | 24 ms |
+| And out of reach (10 s) | 6.7 s | 4.8 s | 6.8 s |
+| Verdict | **25 violations** | every promise held | every promise held |
+
+**Run 1 failed, and its record cannot clear it.** The checkers were given an incomplete account:
+
+- 13 times a task finished and was run again, at a time for which the timeline listed no fault. None was
+  accepted twice. Eleven came after 141 s. By about then one machine had lost its links to four others,
+  unplanned, and it stayed so until the load's end; plain TCP dials failed too. The other two were on the
+  node that had been cut off for 31 s, 3 s and 7 s after that cut was meant to end. Nothing measured its
+  links then. But in run 2 a plain dial still failed 3 s after the same cut, and another link stayed dead
+  for 57 s too long.
+- 12 outputs had no attempt in the traces. The last ten seconds of that machine's trace were lost with the
+  machine, and the other five nodes reran tasks of the job in question in those seconds.
+
+So the test was wrong to take the schedule for the truth. Run 3 repeats run 1's seed, load and schedule, with
+whole traces, while every machine dials every other ten times a second. Those dials show that each cut ended
+on time, and the timeline was used as scheduled. No limit was changed. Runs 2 and 3 also pass the checkers of
+ce6ab9c.
+
+Run 1 did show the cost that [recovery.md](recovery.md) describes. All three replicas of a shard lost power while
+one was out of the others' reach. Each then waited to hear from *all* its peers, so the shard had no leader
+for about 100 s, although a majority could talk. `kiln status` named the missing replica, and the shard came
+back by itself with the link.
+
+## Full-size data
+
+At fb80d6d, with `KILN_CLUSTER=PLAN bench/data.py FIGURE` on an eight-core client. Each cluster had 24 machines
+with one core, 4 GiB of memory and an 8 GiB disk (`--slots 6 --disk 7500MB`). The tree had a cluster to itself.
+In the other, one machine had four cores, and joined two minutes into the blob.
+
+| Figure | Put, MB/s | Read back, MB/s | Client's peak (under 512 MB) | Sent after the edit (under 3%) |
+|---|---|---|---|---|
+| `blob`, 40 GB | 118 | 331 | 340 MB | |
+| `tree`, 40 GB in 500,000 files | 123 | 303 | 374 MB | 1.09% |
+| `pack`, 8 GB | 141 | 394 | 325 MB | 0.01% |
+
+No node passed 116 MB, guests included (`data.py memory`). A put makes three copies, so these rates are about
+all that one machine's link carries. Many machines do better: see ingest, below.
+
+`locality`, 72 tasks of 64 MB, had **39.2%**, 100%, 100% and 100% of its bytes local, against a target of 90%.
+The miss was the cluster's first job, when every node also has to compile the module. That may be the cause; it
+was not traced.
+
+`spread`: 32 four-core machines each read all of a cold 1 GB blob.
+
+| | Slowest reader, s | Median, s | Busiest sender's share of 29 GB |
+|---|---|---|---|
+| Default | 4.52, 5.01, 4.80 | 4.23, 4.80, 4.73 | 5.2%, 4.8%, 5.7% |
+| `store.spread_fan_out=0` | 4.98, 4.64 | 4.21, 3.89 | 4.5%, 4.0% |
+
+The target is 1.8 times one copy between two machines, and here it depends on the copy. `data.py` measured
+17.2 to 17.7 s and printed 0.26 to 0.29, but its one stream had a slow link, which flatters Kiln. Against the
+median stream (7.9 s) the default is 0.6. Against all that a machine's link carries (2.6 s) it is 1.7 to 1.9.
+Pointing readers to each other gained nothing: with 32 nodes the blob's copies are on all of them already.
+
+## The farm: 1,000 nodes on 100 four-core machines
+
+Ten nodes a machine, with `--slots 6 --disk 700MB --memory 1GiB`, traces on, and an eight-core client.
+Compute is `sleep`. `check.py` found every answer right in every run. All these runs came before 9049af3,
+which keeps small jobs from queueing behind a wide job's spawns.
+
+    bench/generate.py release --profile farm --seed 11 > cold.json     # and --salt 1, 2, 3
+    kiln bench replay cold.json --ingest-part K/100                    # on every machine at once
+    kiln bench replay cold.json --compute sleep --json > replay.json
+    bench/check.py cold.json replay.json --slots 6000
+
+The 100 parts of 54 GB took at most 12.2, 9.7 and 8.0 s in three ingests. The client's own pass, which hashes
+everything again and sends about 60 MB, then took 54, 67 and 46 s.
+
+*Adjusted* adds to the free farm the time to move and hash the bytes at the median rates above. Cold, that is
+each distinct range and a second copy of each output, once: 1.3 s. Warm, it is the outputs alone: 0.2 s. For
+`hot` it is 0.5 s. The targets are 1.25 cold and 1.10 warm, adjusted.
+
+| Run | Commit, seed | Time, s | Plain ratio | Adjusted | Everyday p99 over bound | Moved, GB | Nodes' processor time, s |
+|---|---|---|---|---|---|---|---|
+| `release`, cold | fb80d6d, 11 | 45.0 | 1.22 | 1.18 | 3.8 s | 85 | 1,404 |
+| | fb80d6d, 13 | 50.3 | 1.34 | **1.30** | 3.6 s | 84 | 1,125 |
+| | ce6ab9c, 11 | 45.1 | 1.22 | 1.18 | 4.1 s | 86 | 1,048 |
+| `release`, warm | fb80d6d, 11 | 43.1 | 1.17 | **1.16** | 1.1 s | 64 | 969 |
+| | fb80d6d, 11 | 45.4 | 1.23 | **1.22** | 3.9 s | 71 | 1,111 |
+| | fb80d6d, 13 | 58.9 | 1.57 | **1.56** | 2.6 s | 80 | 1,001 |
+| | ce6ab9c, 11 | 42.8 | 1.16 | **1.15** | 3.8 s | 64 | 792 |
+| `hot`, cold | fb80d6d, 12 | 45.0 | 2.21 | **2.15** | | 89 | 1,259 |
+| `release`, warm, a plain machine cut off for 30 s | ce6ab9c, 11 | 47.7 | 1.29 | | 6.4 s | 73 | 989 |
+| And with shard 0's leader's machine cut off | ce6ab9c, 11 | 44.6 | 1.21 | | 5.5 s | 62 | 900 |
+
+The cuts began 8 to 9 s in, and added 4.9 and 1.8 s to the same cluster's warm run. The limit is 10 s plus the
+longest interrupted task, and the aim 3 s. It was not noted which shard held the release.
+
+The busiest machine, always a shard leader's, used 51% to 67% of its cores over half a minute, and the median
+one under a third. None held more than 39% of its 16 GiB, page cache included. The largest node peaked at 417 MB.
+
+What the misses show:
+
+- **Warm is hardly warm.** It moves three quarters or more of what cold does. Tasks read 81 GB, of which 42 GB
+  are distinct, and each of 1,000 caches has seen a thousandth of that. The ten nodes of a machine each keep their own.
+- **The time goes in the first ten seconds, and the last four.** In the traces of ce6ab9c, the longest tasks
+  (31 s) started at 8.6 s warm and 12.1 s cold. After the last of them, parents took another 3.4 and 2.2 s to
+  read their children's outputs, compute and finish.
+- **`hot` moved 89 GB**, though its distinct ranges are 5.9 GB. Every node needs the 64 MB first part, which
+  makes 64 GB; one copy for each machine would be 6.4 GB. No node sent more than 0.6% of it. The nodes' peaks
+  add up to only 2,242 slots for 5,000 tasks, so tasks were waiting for their bytes.
+- Seed 13 ran on a cluster that already held seed 11's data and `hot`'s, with its disks near their budget. Its
+  warm run was slower than its cold one, and the cause was not found.
+
+### Cancel
+
+`generate.py cancel --profile farm`: about 30,000 tasks, of which 19,000 had started. Starts and stops are from the
+nodes' traces, counted from the acknowledgement. Its time is that of the line `ingested`, plus `cancel_at_ms` and
+`cancel_ack_ms`. The machines' clocks agree only to some tens of milliseconds.
+
+| Run | Acknowledged in (500 ms) | Last start (before 0) | Last stop (2 s; 10 s if cut off) |
+|---|---|---|---|
+| fb80d6d | 163 ms | -113 ms | -7 ms |
+| fb80d6d | 119 ms | -63 ms | 32 ms |
+| ce6ab9c | 151 ms | -64 ms | 19 ms |
+| ce6ab9c, one machine cut off 2 s before: the other 99 | 94 ms | -46 ms | 41 ms |
+| That machine | | -1.9 s | 6.1 s |
+
+## Not run
+
+`release` and `cancel` on 800 or more machines. The promise checkers on the 100 machines, where only `check.py` and
+the cancels' traces were read. Killing the root's node or a data holder there. A warm `hot`. `data.py file`.
