@@ -129,8 +129,8 @@ each distinct range and a second copy of each output, once: 1.3 s. Warm, it is t
 The cuts began 8 to 9 s in, and added 4.9 and 1.8 s to the same cluster's warm run. The limit is 10 s plus the
 longest interrupted task, and the aim 3 s. It was not noted which shard held the release.
 
-The busiest machine, always a shard leader's, used 51% to 67% of its cores over half a minute, and the median
-one under a third. None held more than 39% of its 16 GiB, page cache included. The largest node peaked at 417 MB.
+The busiest machine, always a shard leader's, used up to 67% of its cores over half a minute (five samples), and
+the median one under a third. None held more than 39% of its 16 GiB, page cache included. The largest node peaked at 417 MB.
 
 What the misses show:
 
