@@ -24,6 +24,11 @@ pub use bindings::kiln::task::host::*;
 #[cfg(not(target_family = "wasm"))]
 pub use bindings::{Guest, Module};
 
+/// The standard library's own, in a later version that uses the heap that the linker set aside.
+#[cfg(all(target_family = "wasm", feature = "allocator"))]
+#[global_allocator]
+static ALLOCATOR: dlmalloc::GlobalDlmalloc = dlmalloc::GlobalDlmalloc;
+
 /// The most that one read or write asks for. The host allows more, but larger buffers cost a short
 /// task more in page faults than they save in calls.
 pub(crate) const TRANSFER_BYTES: usize = 256 << 10;

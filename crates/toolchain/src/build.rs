@@ -37,7 +37,9 @@ pub fn build(folder: &Path) -> Result<Guest, Error> {
             .args(["build", "--release", "--lib", "--target", TARGET])
             .arg("--message-format=json-render-diagnostics")
             .env("RUSTC", &toolchain.rustc)
-            .env("RUSTFLAGS", "-Ctarget-feature=+simd128")
+            // With a heap to start from, a small task never grows its memory. Growing and shrinking
+            // it changes a mapping, which interrupts every core that runs one of the node's threads.
+            .env("RUSTFLAGS", "-Ctarget-feature=+simd128 -Clink-arg=--initial-heap=131072")
             // Stripping symbols would take the names out of backtraces.
             .env("CARGO_PROFILE_RELEASE_STRIP", "debuginfo"),
     )?;
