@@ -2,7 +2,10 @@
 
 use std::{
     collections::{HashMap, HashSet},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -25,6 +28,8 @@ use crate::{
 /// for each `POLLING_TURN` of slot time, one of its polls becomes a wait of `POLLING_REST`.
 const POLLING_TURN: Duration = Duration::from_millis(250);
 const POLLING_REST: Duration = Duration::from_millis(25);
+/// A spawn that waits longer than this for the ledger gives up its slot.
+const SPAWN_HOLDS_SLOT_FOR: Duration = Duration::from_millis(250);
 
 /// The attempt is over and has no outcome: it was fenced or evicted, or its lease lapsed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -33,7 +38,7 @@ pub struct Stopped;
 
 /// One attempt on this node. Dropped before it has finished, it is handed back to run elsewhere.
 ///
-/// Every method that waits gives up the slot meanwhile, and returns holding one again.
+/// Every method that waits for long gives up the slot meanwhile, and returns holding one again.
 pub struct Attempt {
     shared: Arc<Shared>,
     shard: ShardId,
@@ -43,6 +48,7 @@ pub struct Attempt {
     disowned: HashSet<TaskId>,
     /// How many ids have been used for each spec.
     occurrences: Mutex<HashMap<SpecHash, u32>>,
+    child_count: AtomicUsize,
     /// A copy of the board's figures, which only this attempt's own calls change.
     tenure: Mutex<(Duration, Option<Instant>)>,
     /// Its slot time when a poll last became a wait.
@@ -66,6 +72,7 @@ impl Attempt {
             signal,
             disowned: start.disowned.into_iter().collect(),
             occurrences: Mutex::default(),
+            child_count: AtomicUsize::new(0),
             tenure: Mutex::default(),
             rested_at: Mutex::default(),
             excused: Mutex::default(),
@@ -155,8 +162,7 @@ impl Attempt {
             else {
                 return Ok(());
             };
-            let is_disturbed = || self.signal.is_stopped() || !self.signal.is(Hold::Held);
-            _ = timeout(left, self.signal.until(|| is_disturbed().then_some(()))).await;
+            _ = timeout(left, self.disturbed()).await;
         }
     }
 
@@ -172,14 +178,14 @@ impl Attempt {
         self.checkpoint().await.map(|()| value)
     }
 
-    /// Starts a child, or reattaches to it. Waits only if the ledger is far behind.
+    /// Starts a child, or reattaches to it. Waits only if the ledger is behind with its job.
     pub async fn spawn(
         &self,
         spec: Spec,
         near: Vec<Near>,
         receipts: Vec<Receipt>,
     ) -> Result<TaskId, Stopped> {
-        self.without_slot(self.room_in_link()).await?;
+        self.await_room_in_link().await?;
         let child = self.next_child(spec.hash());
         let spawn = Spawn { child, spec: Arc::new(spec), near, receipts };
         let mut board = self.shared.board.lock();
@@ -305,15 +311,36 @@ impl Attempt {
         }
     }
 
-    async fn room_in_link(&self) {
-        let drained = self.shared.board.lock().link(self.shard).drained.clone();
-        loop {
-            let drained = drained.notified();
-            if self.shared.board.lock().link(self.shard).has_room() {
-                return;
-            }
-            drained.await;
+    /// A short wait keeps the slot, unless it is preempted. If its own long children took the slot,
+    /// the parent could not spawn the rest however many other nodes stood idle.
+    async fn await_room_in_link(&self) -> Result<(), Stopped> {
+        let (job, child_count) = (self.id.task.job, self.child_count.fetch_add(1, Relaxed));
+        let has_room = || self.shared.board.lock().link(self.shard).has_room(job, child_count);
+        if has_room() {
+            return Ok(());
         }
+        let drained = self.shared.board.lock().link(self.shard).drained.clone();
+        let room = async || {
+            loop {
+                let drained = drained.notified();
+                if has_room() {
+                    return;
+                }
+                drained.await;
+            }
+        };
+        tokio::select! {
+            biased;
+            _ = timeout(SPAWN_HOLDS_SLOT_FOR, room()) => {}
+            () = self.disturbed() => self.checkpoint().await?,
+        }
+        self.without_slot(room()).await
+    }
+
+    /// Returns when the attempt must stop, or give up its slot.
+    async fn disturbed(&self) {
+        let is_disturbed = || self.signal.is_stopped() || !self.signal.is(Hold::Held);
+        self.signal.until(|| is_disturbed().then_some(())).await;
     }
 
     fn leave(&self, absence: Absence) {

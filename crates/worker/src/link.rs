@@ -8,12 +8,16 @@ use std::{
 
 use kiln_ledger::{Act, Action};
 use kiln_protocol::session::{Request, fit_in_frame};
-use kiln_types::{AttemptId, TaskId};
+use kiln_types::{AttemptId, JobId, TaskId};
 use tokio::{sync::Notify, time::Instant};
 
-/// A guest that spawns waits while this much is on its way to the ledger. Other jobs' acts queue
-/// behind it, so it is only as much as keeps the ledger busy.
-const WINDOW_BYTES: usize = 1 << 20;
+/// A guest that spawns waits while this much is on its way to the ledger.
+const WINDOW_BYTES: usize = 8 << 20;
+/// Or while this much of its own job's is. What a leader has been sent queues in front of every other
+/// job, so hundreds of parents that begin together must not all send their children at once.
+const JOB_WINDOW_BYTES: usize = 192 << 10;
+/// A parent earns this much more for each child, so that one with very many is not held back.
+const EARNED_BYTES: usize = 128;
 /// What an act counts for, besides its spec.
 const ACT_BYTES: usize = 1 << 10;
 
@@ -32,6 +36,7 @@ pub(crate) struct Link {
     /// The acts after number `applied`, of which this session has sent the first `sent`.
     unapplied: VecDeque<Act>,
     unapplied_bytes: usize,
+    bytes_by_job: BTreeMap<JobId, usize>,
     pub(crate) applied: u64,
     sent: usize,
     /// The act whose round trip is being timed.
@@ -47,6 +52,7 @@ impl Link {
     /// Returns the act's number.
     pub(crate) fn push(&mut self, attempt: AttemptId, action: Action) -> u64 {
         self.unapplied_bytes += weight_bytes(&action);
+        *self.bytes_by_job.entry(attempt.task.job).or_default() += weight_bytes(&action);
         self.unapplied.push_back(Act { attempt, action });
         self.news.notify_one();
         let number = self.applied + self.unapplied.len() as u64;
@@ -63,8 +69,11 @@ impl Link {
         self.is_eager || self.was_offered_slot && free <= 0
     }
 
-    pub(crate) fn has_room(&self) -> bool {
+    /// Whether a parent in `job` that has spawned `child_count` children may spawn another.
+    pub(crate) fn has_room(&self, job: JobId, child_count: usize) -> bool {
+        let job_bytes = self.bytes_by_job.get(&job).copied().unwrap_or(0);
         self.unapplied_bytes < WINDOW_BYTES
+            && job_bytes < JOB_WINDOW_BYTES + EARNED_BYTES * child_count
     }
 
     /// The attempts that have acts on their way.
@@ -76,7 +85,10 @@ impl Link {
     pub(crate) fn on_applied(&mut self, through: u64) -> Option<Duration> {
         let count = (through.saturating_sub(self.applied) as usize).min(self.sent);
         for act in self.unapplied.drain(..count) {
-            self.unapplied_bytes -= weight_bytes(&act.action);
+            let (job, act_bytes) = (act.attempt.task.job, weight_bytes(&act.action));
+            self.unapplied_bytes -= act_bytes;
+            let left_bytes = self.bytes_by_job.remove(&job).unwrap_or(0) - act_bytes;
+            self.bytes_by_job.extend((left_bytes > 0).then_some((job, left_bytes)));
         }
         self.applied += count as u64;
         self.sent -= count;
