@@ -176,6 +176,7 @@ impl Board {
 
     /// Gives up attempts whose lease has lapsed, and those that another node could start sooner.
     pub(crate) fn tend(&mut self, lapsed: impl Fn(ShardId) -> bool) {
+        self.slots.make_way_for_woken();
         let mut doomed = self.slots.overdue();
         if ShardId::all(self.links.len() as u16).any(&lapsed) {
             // An attempt may come just before the grant that lets it start.

@@ -15,6 +15,8 @@ use crate::{
     signal::{Hold, Signal},
 };
 
+/// How long a woken attempt waits for a slot before it takes one from its own job.
+const WOKEN_WAITS: Duration = Duration::from_millis(250);
 /// Preemption stops once this many started guests for each slot wait to resume.
 const MAX_SUSPENDED_PER_SLOT: usize = 4;
 
@@ -61,11 +63,20 @@ enum Place {
     Holding,
 }
 
-/// Attempts that have held a slot come first, and then the order of asking.
+/// Orders a job's queue: by reason, and then by the order of asking.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Ticket {
-    is_fresh: bool,
+    reason: Reason,
     number: u64,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Reason {
+    /// It gave up its slot to wait, and the wait is over.
+    Woken,
+    Preempted,
+    /// It has never run.
+    Fresh,
 }
 
 #[derive(Default)]
@@ -127,8 +138,12 @@ impl Slots {
         }
         if !matches!(seat.place, Place::Queued(_)) {
             self.tickets += 1;
-            let is_fresh = !seat.has_held && seat.place != Place::Holding;
-            self.reseat(id, Place::Queued(Ticket { is_fresh, number: self.tickets }));
+            let reason = match seat.place {
+                Place::Holding => Reason::Preempted,
+                _ if seat.has_held => Reason::Woken,
+                _ => Reason::Fresh,
+            };
+            self.reseat(id, Place::Queued(Ticket { reason, number: self.tickets }));
             self.share_out();
         }
     }
@@ -195,8 +210,26 @@ impl Slots {
     pub(crate) fn overdue(&self) -> Vec<AttemptId> {
         let queues = self.asking.iter().flat_map(|job| &self.jobs[job].queue);
         let is_overdue = |since: Instant| since.elapsed() > self.pace.memory();
-        let overdue = queues.filter(|(ticket, (_, since))| ticket.is_fresh && is_overdue(*since));
+        let overdue = queues
+            .filter(|(ticket, (_, since))| ticket.reason == Reason::Fresh && is_overdue(*since));
         overdue.map(|(_, &(id, _))| id).collect()
+    }
+
+    /// A woken parent must not wait behind its own children for ever: it may be about to cancel
+    /// them, or to spawn work for idle nodes.
+    pub(crate) fn make_way_for_woken(&self) {
+        for job in &self.asking {
+            let Some((ticket, (_, since))) = self.jobs[job].queue.first_key_value() else {
+                continue;
+            };
+            let of_job = self.preemptible().filter(|(id, _)| id.task.job == *job);
+            if ticket.reason == Reason::Woken
+                && since.elapsed() > WOKEN_WAITS
+                && let Some((victim, _)) = of_job.max_by_key(|&(_, since)| since)
+            {
+                self.seats[&victim].signal.set_hold(Hold::Wanted);
+            }
+        }
     }
 
     fn share_out(&mut self) {
@@ -241,7 +274,8 @@ impl Slots {
         let (victim, _) = holders.max_by_key(youngest)?;
         let queue = self.jobs[&victim.task.job].queue.keys();
         let limit = MAX_SUSPENDED_PER_SLOT * self.count;
-        let suspended = queue.take(limit).take_while(|ticket| !ticket.is_fresh).count();
+        let suspended =
+            queue.take(limit).take_while(|ticket| ticket.reason != Reason::Fresh).count();
         (suspended < limit && !self.memory_is_full).then_some(victim)
     }
 

@@ -95,3 +95,21 @@ async fn a_wait_for_data_lends_the_slot_but_asks_for_no_other_work() {
     slots.leave(other, Absence::Long);
     assert_eq!(slots.load(0).free, 1);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_woken_parent_gets_a_slot_from_its_endless_child_and_is_not_preempted_back() {
+    let slots = &mut Slots::new(1);
+    let [parent, child] = [large(slots), large(slots)];
+    slots.leave(parent, Absence::Long);
+    slots.ask(parent);
+    slots.make_way_for_woken();
+    assert!(is(slots, child, Hold::Held), "the child may be about to end");
+
+    advance(SECOND).await;
+    slots.make_way_for_woken();
+    assert!(is(slots, child, Hold::Wanted));
+    slots.ask(child);
+    advance(SECOND).await;
+    slots.make_way_for_woken();
+    assert!(is(slots, parent, Hold::Held));
+}
