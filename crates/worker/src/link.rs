@@ -17,7 +17,7 @@ const WINDOW_BYTES: usize = 8 << 20;
 /// job, so hundreds of parents that begin together must not all send their children at once.
 const JOB_WINDOW_BYTES: usize = 192 << 10;
 /// A parent earns this much more for each child, so that one with very many is not held back.
-const EARNED_BYTES: usize = 128;
+const EARNED_BYTES: usize = 256;
 /// What an act counts for, besides its spec.
 const ACT_BYTES: usize = 1 << 10;
 
