@@ -66,3 +66,41 @@ others while nodes stand idle. An attempt is handed back once it has queued for 
 With the same seed, `release` went from 1.136x to 1.088x cold, and is 1.083x warm. Of the 762 slot-seconds
 in that cold run, the guests' threads ran for 729 and waited for a core for 19, so at most 2% of slot time is
 now idle, the build's tail included. The free farm has 701.
+
+## The everyday p99 was the first half second
+
+**How it showed.** After the changes above the p99 was 256 and 308 ms, over its limit. The guess was
+snapshots, which were encoded on the thread that keeps leases, and they were moved off it: the state is
+copied, with jobs shared until they change, and encoded elsewhere. The copy takes 0 to 22 ms where encoding
+takes 30 to 520 ms. That was worth having, but **the guess was wrong**: the p99 was then 172 and 347 ms.
+Listing the ten worst jobs showed that all had arrived in the first 550 ms, while the median was 25 ms. In
+that time some 200 parents spawn 20,000 children, and every other job queued behind them in the leaders.
+
+**What changed.** A node lets only 192 KiB of one job's acts be on their way to the ledger, and a parent
+earns more as it spawns, so that one very wide parent is not held back. The p99 became 45 to 100 ms in six
+runs, and `release` 1.06x to 1.08x.
+
+The first version gave up the parent's slot while it waited. It was dropped before it was committed, on
+reasoning and not on figures: the parent's own long children could take its slot, and the rest would then
+not be spawned while other nodes stood idle. A parent now keeps its slot for up to 250 ms, and can be
+preempted meanwhile.
+
+The same reasoning showed an older hole: a parent that woke behind endless children of its own never ran
+again. It now takes a slot from its own job after 250 ms. A test of `child_flood` had hung once on a very
+busy machine; this may be why, but 60 tries did not repeat it. A parent that *restarts* behind endless
+children still waits for one to end.
+
+## Every guest remapped its memory
+
+`perf` showed the guests' threads in `smp_call_function_many_cond`. Rust's allocator grows memory at its
+first allocation, and the pool shrinks it again: two `mprotect` calls a task, each of which interrupts other
+cores. Linking with an initial heap alone changed nothing, because the standard library's allocator does not
+use it. With a later version of that allocator in the SDK, three runs of `tiny` made 17,343 calls instead of
+137,305, and the guests' threads ran for 1.3 s a run instead of 1.8 (*busy*).
+
+## A slow node
+
+With one node stopped for 18 ms in every 20, a build is no slower than without that node, since a node's
+queue follows its own pace. If the node leads a shard, it took 40.5 s with waits counted up to 60 ms and
+39.1 s with up to 150 ms, against 35.3 s on seven nodes: one run each, and other changes lay between them.
+Handing leadership away was not tried, since on an overloaded machine every leader would look slow.

@@ -84,4 +84,6 @@ of 75,000. Their p99 was 1.0, 1.6 and 1.8 s, though no slot was ever held for lo
 about 8,000 spawns, be on their way to a leader, and every other job's acts queued behind them.
 
 With 1 MiB it is 0.38, 0.39 and 0.59 s, and the wide job takes as long as before (6.2 to 7.9 s, against
-6.6 to 7.2). What remains was not traced. A queue for each job on the session is the next thing to try.
+6.6 to 7.2). What remains was not traced. That limit was then replaced by one for each job (see
+[box](box.md)), under the old 8 MiB for all. A lone parent of 75,000 earns the whole 8 MiB back as it goes, and
+this case has not been measured since.
