@@ -2,9 +2,9 @@
 # Runs a command against a cluster whose nodes each have a network namespace and a slow link, so
 # that one machine can show what limits many. It needs root, and leaves nothing behind.
 #
-#   LAN_NODES=32 LAN_RATE=200mbit bench/slow-lan.sh bench/data.py spread --scale 0.2 --sink 10.77.0.2
+#   LAN_NODES=32 LAN_RATE=200mbit bench/slow-lan.sh bench/data.py spread --scale 0.2 --sink 192.0.2.2
 #
-# Node N is at 10.77.0.N+2, and the first also runs `data.py sink`. The command's own link is not
+# Node N is at 192.0.2.N+2, and the first also runs `data.py sink`. The command's own link is not
 # limited. LAN_SET is passed to `kiln cluster plan --set`, and LAN_KILN names the binary.
 set -euo pipefail
 bench=$(dirname "$(realpath "$0")")
@@ -19,11 +19,11 @@ trap 'kill $(jobs -p) 2>/dev/null; wait; rm -rf "$KILN_CLUSTER"' EXIT
 
 ip link set lo up
 ip link add name lan type bridge
-ip address add 10.77.0.1/24 dev lan
+ip address add 192.0.2.1/24 dev lan
 ip link set lan up
 
 nodes=()
-for ((n = 0; n < count; n++)); do nodes+=("n$n=10.77.0.$((n + 2)):7000"); done
+for ((n = 0; n < count; n++)); do nodes+=("n$n=192.0.2.$((n + 2)):7000"); done
 "$kiln" cluster plan --dir "$KILN_CLUSTER" --slots 2 ${LAN_SET:+--set "$LAN_SET"} "${nodes[@]}" >/dev/null
 
 limit=(root tbf rate "${LAN_RATE:-200mbit}" burst 256k latency 20ms)
@@ -36,7 +36,7 @@ for ((n = 0; n < count; n++)); do
     tc qdisc add dev "port$n" "${limit[@]}"
     inside=(nsenter "--net=$space")
     "${inside[@]}" ip link set lo up
-    "${inside[@]}" ip address add "10.77.0.$((n + 2))/24" dev eth0
+    "${inside[@]}" ip address add "192.0.2.$((n + 2))/24" dev eth0
     "${inside[@]}" ip link set eth0 up
     "${inside[@]}" tc qdisc add dev eth0 "${limit[@]}"
     "${inside[@]}" "$kiln" node --config "$KILN_CLUSTER/config/n$n/node.toml" 2>"$KILN_CLUSTER/n$n.log" &

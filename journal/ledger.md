@@ -74,8 +74,8 @@ it, and trees are also trimmed once they weigh 1 GiB together. A job's published
 the leader, and was sent again to each next one: one guest left its shard without a leader for good.
 Whatever is to be logged is now measured first.
 
-**Left.** A snapshot serialises the whole state on the control thread. That pause, not memory, is why
-retention is no larger, and retention is also how long results can be reused (`reuse.md`).
+**Left.** All of this is in memory: a node with a replica of both shards held about 780 MB after five
+million tasks. Retention is also how long results can be reused (`reuse.md`).
 
 ## A wide job's spawns held up small jobs
 

@@ -37,6 +37,7 @@ soon stops meeting its bug, and most have a directed test as well.
 | 4708 | After power loss, an old disk that named two replaced peers made the sound replicas think that most disks were lost. | Only the newest membership is counted. | a directed test |
 | 6314 | After power loss a learner had the longest log. It became everyone's floor, so nobody could campaign. | Learners' logs are left out of the floor. | a unit test |
 | 10873, 11024 | A replaced replica kept asking a leader that had moved at its old address, and never learnt to erase itself. | It asks at the log's address too. | |
+| 20152 | A replaced replica whose old peers had all been replaced too never learnt of it, and kept a damaged one from erasing itself. The shard was sound. | After 10 s without a leader it asks its configured contacts. | |
 
 None of them gave a wrong answer.
 
@@ -45,6 +46,8 @@ None of them gave a wrong answer.
 Seeds 0 to 9,999 took 15 minutes on 12 cores of a busy machine. All passed but 6314. Between them: 246,353 jobs,
 1,469,559 attempts, 254,214 acknowledged cancels, 76,990 reigns, about 12,000 of each fault and about 6,400 of each
 kind of bad disk. After the last fixes above, and with one more fault added, seeds 10,000 to 11,499 all passed.
+
+At `699da7b`, seeds 20,000 to 29,999 passed but for 20152. With that fixed, 20,000 to 39,999 all passed.
 
 ## Can the checks fail?
 

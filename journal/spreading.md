@@ -50,7 +50,7 @@ serve small reads directly for longer before pointing elsewhere.
 Loopback cannot show this, since it has no line to fill. `bench/slow-lan.sh` gives each of 32 nodes a
 network namespace and 200 Mbit/s each way. A plain TCP copy of 200 MB then takes 8.36 s.
 
-    LAN_SET=store.spread_fan_out=F bench/slow-lan.sh bench/data.py spread --scale 0.2 --sink 10.77.0.2
+    LAN_SET=store.spread_fan_out=F bench/slow-lan.sh bench/data.py spread --scale 0.2 --sink 192.0.2.2
 
 | Version | Fan-out | Fetches at once | Slowest, against one copy | Busiest sender, MB |
 |---|---|---|---|---|

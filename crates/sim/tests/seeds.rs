@@ -32,7 +32,7 @@ fn the_promises_hold_under_faults() {
 /// `journal/simulation.md` says what each found.
 #[test]
 fn the_seeds_that_found_bugs_pass() {
-    check(&[1, 2, 5, 6, 9, 46, 4708, 6314, 10873, 11024]);
+    check(&[1, 2, 5, 6, 9, 46, 4708, 6314, 10873, 11024, 20152]);
 }
 
 #[test]

@@ -12,10 +12,12 @@ use super::{Running, Seat};
 use crate::{
     config::{ELECTION_MAX, HEARTBEAT, QUORUM_PATIENCE},
     peers::wire::Standing,
-    recovery::{Round, Survey, survey},
+    recovery::{Round, Survey, seek, survey},
 };
 
 const SUSPECT_AFTER: Duration = Duration::from_millis(200);
+/// By now every peer that it knows may have been replaced too, and only others can say so.
+const SEEK_AFTER: Duration = Duration::from_secs(10);
 const PROBE_PATIENCE: Duration = Duration::from_millis(500);
 
 /// Returns if the replica turns out to have been replaced.
@@ -38,7 +40,11 @@ pub(super) async fn until_dismissed(seat: &Seat, running: &Running) {
             next_mute = Instant::now() + 3 * ELECTION_MAX;
         }
         if let Some(own) = running.standing().await {
-            let round = Round::ask(seat, &own, &running.contacts, PROBE_PATIENCE, |_| false).await;
+            let mut contacts = running.contacts.clone();
+            if last_calm.elapsed() > SEEK_AFTER {
+                contacts.extend(seek(seat).await);
+            }
+            let round = Round::ask(seat, &own, &contacts, PROBE_PATIENCE, |_| false).await;
             if round.dismissed {
                 return;
             }
