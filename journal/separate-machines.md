@@ -59,6 +59,10 @@ whole traces, while every machine dials every other ten times a second. Those di
 on time, and the timeline was used as scheduled. No limit was changed. Runs 2 and 3 also pass the checkers of
 ce6ab9c.
 
+Checked independently: run 3 is as strict as run 1, and checking the three records again gives the same verdicts. The two
+reruns after the long cut were of small tasks that had stopped 7 s and 4 s before every machine lost power. No join or parent
+is seen to have had their results. But their node did have a start permit, so why it was so slow to commit them is not known.
+
 Run 1 did show the cost that [recovery.md](recovery.md) describes. All three replicas of a shard lost power while
 one was out of the others' reach. Each then waited to hear from *all* its peers, so the shard had no leader
 for about 100 s, although a majority could talk. `kiln status` named the missing replica, and the shard came
