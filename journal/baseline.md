@@ -23,5 +23,7 @@ Seeds 1, 2 and 3, each on a fresh cluster, and every answer right.
 | `chain`, a step | 3.11, 3.11, 2.79 ms |
 | The nodes' processor time for each step | 4.6, 4.6, 4.2 ms |
 
+On `thousand`, cold, it took 1.75x, 1.83x and 1.65x the free farm; see [thousand](thousand.md).
+
 To build it on a machine whose package lists are stale, run `apt-get update` first. What came next is
 in [box](box.md).

@@ -7,7 +7,8 @@ farm takes about 37 s, of which 31 s is the longest task. So the targets (1.25x 
 ## How it went, and what breaks first
 
 It ran at the first try, and **what breaks first is the processor of the one machine**. The ledger,
-placement and leases keep up. The same 1,000 nodes, spread over 16 machines, meet the targets.
+placement and leases keep up. The same 1,000 nodes, spread over 16 machines, meet the targets for the
+release itself, though not for everyday jobs.
 
 | Where | Version | Cold | Warm | Nodes' processor time, cold |
 |---|---|---|---|---|
@@ -15,6 +16,8 @@ placement and leases keep up. The same 1,000 nodes, spread over 16 machines, mee
 | The same | fewer reports of load (`eda9397`) | 1.70x | | 958 s |
 | The same | fewer connections (`81d0b46`) | 1.66x, 1.77x | | 765 s, 802 s |
 | One quiet 32-core machine | `08383ee` | 1.51x, 1.59x, 1.66x | 1.23x, 1.35x, 1.58x | 642 to 844 s |
+| The same | `699da7b` | 1.33x, 1.38x, 1.51x | 1.14x, 1.20x, 1.25x | 633 to 667 s |
+| The same, in turn with that | the baseline | 1.65x, 1.75x, 1.83x | | 994 to 1,132 s |
 | 16 eight-core virtual machines, 63 nodes each | `cb655e7` | 1.11x, 1.07x | 1.07x | 377 s, 312 s |
 
 The first three rows were taken beside other work, so only their processor times mean much. The latest
