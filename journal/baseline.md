@@ -1,7 +1,7 @@
 # The baseline
 
-The first version that was seen to run the release build from start to finish, with every answer
-right. It has no reuse and no tuning. Later versions are measured against it:
+The first version that ran the release build from start to finish, with every answer right. The commit
+marks it just after the fact, so the few before it can run the build too. It has no reuse and no tuning. Later versions are measured against it:
 
     cargo xtask build && bench/run.py release tiny chain
 

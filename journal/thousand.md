@@ -2,7 +2,8 @@
 
 `release` on the `thousand` profile: 1,000 nodes of 6 slots, `--compute sleep`, four shards. The free
 farm takes about 37 s, of which 31 s is the longest task. So the targets (1.25x cold, 1.10x warm) leave
-9 s and 3.7 s for everything that Kiln does. Every run below passed `check.py`.
+9 s and 3.7 s for everything that Kiln does. Every run below passed `check.py`, but for the counts
+of wake-ups, whose answers were not checked.
 
 ## How it went, and what breaks first
 
