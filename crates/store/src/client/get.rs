@@ -1,4 +1,4 @@
-//! Writes an object to the client's disk, all or nothing.
+//! Writes an object to the client's disk, all or nothing, even across a power loss.
 //!
 //! It stays inside its target because no name can have a `/` or be `..`, and because every file and
 //! folder is newly made, so nothing is ever written through a symlink.
@@ -14,9 +14,9 @@ use std::{
     },
 };
 
-use futures::{Stream, TryStreamExt, stream};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
 use kiln_types::{Kind, Object};
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use tempfile::TempDir;
 
 use super::{Client, local_error};
@@ -25,8 +25,19 @@ use crate::{Item, StoreError, error::Result, read::inline_handle};
 const FILES_AT_ONCE: usize = 32;
 const PAGE_LEN: usize = 1024;
 
-/// Where the object is built. Writes hold it for reading, so none is under way as it is removed.
-struct Staging(Arc<RwLock<Option<TempDir>>>);
+/// Up to this many files and folders are fsynced one by one. For more it is far quicker to sync the
+/// whole file system, although that waits for other programs' writes too.
+const MAX_FSYNCS: usize = 256;
+
+/// Where the object is built.
+struct Staging {
+    /// Writes hold it for reading, so none is under way as it is removed.
+    dir: Arc<RwLock<Option<TempDir>>>,
+    /// Opened before any write, so that a sync of its file system reports all that failed.
+    opened: File,
+    /// The files and folders so far, up to one more than [`MAX_FSYNCS`].
+    made: Mutex<Vec<PathBuf>>,
+}
 
 /// A folder whose entries after some name have yet to be listed.
 type Unlisted = (PathBuf, Object, Option<String>);
@@ -52,7 +63,7 @@ impl Client {
         let dir =
             tempfile::Builder::new().prefix(".kiln-get-").tempdir_in(parent).map_err(failed)?;
         let staged = dir.path().join("object");
-        let staging = Staging(Arc::new(RwLock::new(Some(dir))));
+        let staging = Staging::new(dir).map_err(failed)?;
 
         let written_bytes = AtomicU64::new(0);
         let wrote = |len_bytes| progress(written_bytes.fetch_add(len_bytes, Relaxed) + len_bytes);
@@ -64,7 +75,11 @@ impl Client {
                 .try_for_each_concurrent(FILES_AT_ONCE, write)
                 .await?;
         }
-        fs::rename(staged, path).map_err(failed)
+        staging.sync(path).await?;
+        fs::rename(staged, path).map_err(failed)?;
+        // A folder that may be written to but not read cannot be opened for this.
+        let sync = |parent: &Path| File::open(parent).map_or(Ok(()), |it| it.sync_all());
+        staging.run(parent, sync).await
     }
 
     /// Makes the tree's folders and symlinks, and yields its files.
@@ -79,7 +94,7 @@ impl Client {
                 return Ok::<_, StoreError>(None);
             };
             if after.is_none() {
-                staging.run(&path, |path| fs::create_dir(path)).await?;
+                staging.make(&path, |path| fs::create_dir(path)).await?;
             }
             let page = self.list(&tree, after.as_deref(), PAGE_LEN).await?;
             if let Some(last) = page.get(PAGE_LEN - 1) {
@@ -112,7 +127,7 @@ impl Client {
         let mode = if executable { 0o777 } else { 0o666 };
         let create =
             move |path: &Path| File::options().write(true).create_new(true).mode(mode).open(path);
-        let mut file = staging.run(&path, create).await?;
+        let mut file = staging.make(&path, create).await?;
         let mut pieces = self.stream_ahead(&blob, 0..u64::MAX, pieces_at_once);
         while let Some(piece) = pieces.try_next().await? {
             let len_bytes = piece.len() as u64;
@@ -124,12 +139,41 @@ impl Client {
 }
 
 impl Staging {
+    fn new(dir: TempDir) -> io::Result<Self> {
+        let opened = File::open(dir.path())?;
+        Ok(Self { dir: Arc::new(RwLock::new(Some(dir))), opened, made: Mutex::default() })
+    }
+
+    async fn make<T: Send + 'static>(
+        &self,
+        path: &Path,
+        create: impl FnOnce(&Path) -> io::Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let created = self.run(path, create).await?;
+        let mut made = self.made.lock();
+        if made.len() <= MAX_FSYNCS {
+            made.push(path.into());
+        }
+        Ok(created)
+    }
+
+    /// Makes all that was made durable.
+    async fn sync(&self, target: &Path) -> Result<()> {
+        let made = std::mem::take(&mut *self.made.lock());
+        if made.len() > MAX_FSYNCS {
+            let opened = self.opened.try_clone();
+            return self.run(target, |_| Ok(rustix::fs::syncfs(opened?)?)).await;
+        }
+        let sync = |path| self.run(target, move |_| File::open(path)?.sync_all());
+        stream::iter(made).map(Ok).try_for_each_concurrent(FILES_AT_ONCE, sync).await
+    }
+
     async fn run<T: Send + 'static>(
         &self,
         path: &Path,
         work: impl FnOnce(&Path) -> io::Result<T> + Send + 'static,
     ) -> Result<T> {
-        let (dir, path) = (self.0.clone(), path.to_owned());
+        let (dir, path) = (self.dir.clone(), path.to_owned());
         let run = move || match &*dir.read() {
             Some(_) => work(&path).map_err(|error| local_error(&path, error)),
             None => Err(local_error(&path, "abandoned")),
@@ -140,6 +184,6 @@ impl Staging {
 
 impl Drop for Staging {
     fn drop(&mut self) {
-        self.0.write().take();
+        self.dir.write().take();
     }
 }

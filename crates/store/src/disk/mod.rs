@@ -2,6 +2,7 @@
 
 mod cache;
 mod commit;
+mod recover;
 mod segment;
 #[cfg(test)]
 mod tests;
@@ -45,6 +46,7 @@ pub(crate) struct Disk {
     runtime: Handle,
     events: mpsc::UnboundedSender<Event>,
     copies: Mutex<HashMap<PackId, Arc<Copy>>>,
+    unread: Mutex<recover::Backlog>,
     durable_bytes: AtomicU64,
     /// Started by the first write.
     committer: OnceLock<Option<commit::Queue>>,
@@ -75,24 +77,14 @@ impl Disk {
             runtime,
             events,
             copies: Mutex::default(),
+            unread: Mutex::default(),
             durable_bytes: AtomicU64::new(0),
             committer: OnceLock::new(),
         };
-        for path in entries(&disk.packs_dir).map(|entry| entry.path()) {
-            match segment::scan(&path) {
-                Ok(copies) => copies.into_iter().for_each(|copy| disk.recover(copy)),
-                Err(error) => tracing::warn!(?path, %error, "skipping an unreadable segment"),
-            }
-        }
+        let paths = entries(&disk.packs_dir).map(|entry| entry.path());
+        disk.unread.lock().segments.extend(paths);
+        disk.read_unread();
         Ok(disk)
-    }
-
-    /// A crash while a pack was being mended leaves two copies, either of which may be the worse.
-    fn recover(&self, copy: Copy) {
-        match self.copy(copy.manifest.id) {
-            Some(other) if other.count_faults() <= copy.count_faults() => copy.erase(),
-            _ => self.install(copy),
-        }
     }
 
     fn install(&self, copy: Copy) {
@@ -121,10 +113,12 @@ impl Disk {
     }
 
     /// Reads all of a copy, to find whether it is sound. Returns how much it read. It blocks.
+    ///
+    /// One that cannot be read is damaged. It is erased only once a whole one has been fsynced.
     pub fn check(&self, pack: PackId) -> u64 {
         let Some(copy) = self.copy(pack) else { return 0 };
         match copy.count_faults() {
-            0 => copy.pass_check(),
+            Ok(0) => copy.pass_check(),
             _ => self.found_damage(&copy),
         }
         copy.size_bytes()

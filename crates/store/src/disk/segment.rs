@@ -8,14 +8,16 @@
 use std::{
     fs::{self, File},
     io,
-    os::unix::fs::{FileExt, MetadataExt},
+    num::NonZeroU64,
+    os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt},
     path::{Path, PathBuf},
     sync::Arc,
 };
 
+use bytes::Bytes;
 use kiln_format::{Manifest, Pack, Slot};
 use parking_lot::Mutex;
-use rustix::fs::{FallocateFlags, SeekFrom, fallocate, seek};
+use rustix::fs::{Advice, FallocateFlags, OFlags, SeekFrom, fadvise, fallocate, seek};
 
 use super::{Extent, create_file};
 
@@ -27,7 +29,7 @@ const MAX_MANIFEST_BYTES: usize = 1 << 20;
 struct Segment {
     path: PathBuf,
     file: Arc<File>,
-    /// Its copies, and one more while it is being written or scanned.
+    /// Its copies and unread places, and one more while it is being written or scanned.
     user_count: Mutex<usize>,
 }
 
@@ -61,19 +63,59 @@ impl Segment {
         sum
     }
 
-    /// The manifest of the frame at `offset`, and where its data starts.
-    fn read_header(&self, offset: u64) -> Option<(Manifest, u64)> {
-        let read =
-            |offset, len_bytes| Extent { file: self.file.clone(), offset, len_bytes }.read().ok();
-        let prefix = read(offset, PREFIX_BYTES)?;
-        let (len, sum) = prefix.strip_prefix(&MAGIC)?.split_first_chunk()?;
-        let len_bytes =
-            Some(u32::from_le_bytes(*len) as usize).filter(|&it| it <= MAX_MANIFEST_BYTES)?;
-        let encoded = read(offset + PREFIX_BYTES as u64, len_bytes)?;
-        let encoded = Some(encoded).filter(|encoded| self.checksum(offset, encoded) == sum)?;
-        let manifest: Manifest = postcard::from_bytes(&encoded).ok()?;
-        manifest.check().ok().map(|()| (manifest, offset + (PREFIX_BYTES + len_bytes) as u64))
+    /// The manifest of the frame at `offset`, and where its data starts. `None` means that the bytes
+    /// there are no frame. An error means that nobody knows.
+    fn read_header(&self, offset: u64) -> io::Result<Option<(Manifest, u64)>> {
+        let read = |len_bytes| match (Extent { file: self.file.clone(), offset, len_bytes }).read()
+        {
+            Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Ok(Vec::new()),
+            outcome => outcome,
+        };
+        let Some(len_bytes) = header_len_bytes(&read(PREFIX_BYTES)?) else { return Ok(None) };
+        let manifest = self.parse_header(offset, &read(len_bytes)?);
+        Ok(manifest.map(|manifest| (manifest, offset + len_bytes as u64)))
     }
+
+    fn parse_header(&self, offset: u64, frame: &[u8]) -> Option<Manifest> {
+        let (prefix, encoded) = frame.get(..header_len_bytes(frame)?)?.split_at(PREFIX_BYTES);
+        let is_intact = prefix.ends_with(&self.checksum(offset, encoded));
+        let manifest: Manifest = postcard::from_bytes(is_intact.then_some(encoded)?).ok()?;
+        manifest.check().ok().map(|()| manifest)
+    }
+
+    /// Reads whole blocks from the disk itself, as a restart would. The page cache would hide rot
+    /// for as long as it had the bytes. The result is short if the file is.
+    fn read_uncached(&self, offset: u64, len_bytes: usize) -> io::Result<Bytes> {
+        let open = |flags: OFlags| {
+            File::options().read(true).custom_flags(flags.bits() as i32).open(&self.path)
+        };
+        let read = |file: File| {
+            let mut buffer = vec![0; len_bytes + BLOCK_BYTES as usize];
+            let start = buffer.as_ptr().addr().wrapping_neg() % BLOCK_BYTES as usize;
+            let (mut end, limit) = (start, start + len_bytes);
+            let file_bytes = file.metadata()?.len().saturating_sub(offset);
+            while end < limit && ((end - start) as u64) < file_bytes {
+                match file.read_at(&mut buffer[end..limit], offset + (end - start) as u64)? {
+                    0 => break,
+                    read_bytes => end += read_bytes,
+                }
+            }
+            io::Result::Ok(Bytes::from(buffer).slice(start..end))
+        };
+        match open(OFlags::DIRECT).and_then(read) {
+            // This file system has no direct reads.
+            Err(error) if error.kind() == io::ErrorKind::InvalidInput => {
+                fadvise(&self.file, offset, NonZeroU64::new(len_bytes as u64), Advice::DontNeed)?;
+                open(OFlags::empty()).and_then(read)
+            }
+            outcome => outcome,
+        }
+    }
+}
+
+fn header_len_bytes(frame: &[u8]) -> Option<usize> {
+    let len_bytes = u32::from_le_bytes(*frame.strip_prefix(&MAGIC)?.first_chunk()?) as usize;
+    (len_bytes <= MAX_MANIFEST_BYTES).then_some(PREFIX_BYTES + len_bytes)
 }
 
 /// What is known of a copy's bytes.
@@ -130,14 +172,19 @@ impl Copy {
         Extent { file: self.segment.file.clone(), offset, len_bytes: slot.len_bytes as usize }
     }
 
-    /// How many of its records are bad, plus one if a restart would not find it.
-    pub(super) fn count_faults(&self) -> usize {
-        let is_findable = self.segment.linked_len_bytes().is_some()
-            && self.segment.read_header(self.offset).is_some();
-        let mut slots: Vec<_> = self.manifest.slots.iter().collect();
-        slots.sort_by_key(|slot| slot.offset_bytes);
-        let is_good = |slot: &Slot| self.extent(slot).read().is_ok_and(|it| slot.verifies(&it));
-        slots.into_iter().filter(|slot| !is_good(slot)).count() + usize::from(!is_findable)
+    /// How many of its records are bad on disk, plus one if a restart would not find it.
+    pub(super) fn count_faults(&self) -> io::Result<usize> {
+        let frame = self.segment.read_uncached(self.offset, self.size_bytes() as usize)?;
+        let is_findable = self.segment.parse_header(self.offset, &frame).is_some();
+        let data = frame.get((self.data_offset - self.offset) as usize..).unwrap_or_default();
+        let is_good = |slot: &Slot| data.get(slot.range()).is_some_and(|it| slot.verifies(it));
+        let bad = self.manifest.slots.iter().filter(|slot| !is_good(slot));
+        Ok(bad.count() + usize::from(!is_findable))
+    }
+
+    /// Leaves the frame on disk, to be looked at again.
+    pub(super) fn set_aside(self) -> Unread {
+        Unread { segment: self.segment, offset: self.offset }
     }
 
     /// It is not fsynced. If the pack reappears after a crash, it is collected again.
@@ -150,27 +197,51 @@ impl Copy {
     }
 }
 
+/// A place where the disk failed to say whether a frame starts. It keeps its segment's file.
+pub(super) struct Unread {
+    segment: Arc<Segment>,
+    offset: u64,
+}
+
+impl Unread {
+    fn new(segment: &Arc<Segment>, offset: u64) -> Self {
+        *segment.user_count.lock() += 1;
+        Self { segment: segment.clone(), offset }
+    }
+
+    pub fn retry(self) -> Result<Option<Copy>, Self> {
+        let Ok(header) = self.segment.read_header(self.offset) else { return Err(self) };
+        let copy = header.map(|header| Copy::new(&self.segment, self.offset, header));
+        self.segment.leave();
+        Ok(copy)
+    }
+}
+
 /// Finds the frames in an old segment, which is never written to again.
-pub(super) fn scan(path: &Path) -> io::Result<Vec<Copy>> {
+pub(super) fn scan(path: &Path) -> io::Result<(Vec<Copy>, Vec<Unread>)> {
     let file = File::options().read(true).write(true).open(path)?;
     let len_bytes = file.metadata()?.len();
     // The last run may have died before its fsync, and what is only in memory must not count.
     file.sync_data()?;
     let segment = Segment::new(path.into(), Arc::new(file));
-    let (mut copies, mut offset) = (Vec::new(), 0);
+    let (mut copies, mut unread, mut offset) = (Vec::new(), Vec::new(), 0);
     while offset < len_bytes {
-        if let Some(header) = segment.read_header(offset) {
-            let copy = Copy::new(&segment, offset, header);
-            offset = copy.end_offset();
-            copies.push(copy);
-        } else {
-            let next = offset + BLOCK_BYTES;
-            let past_hole = seek(&segment.file, SeekFrom::Data(next)).unwrap_or(next);
-            offset = next.max(past_hole - past_hole % BLOCK_BYTES);
+        match segment.read_header(offset) {
+            Ok(Some(header)) => {
+                let copy = Copy::new(&segment, offset, header);
+                offset = copy.end_offset();
+                copies.push(copy);
+                continue;
+            }
+            Ok(None) => {}
+            Err(_) => unread.push(Unread::new(&segment, offset)),
         }
+        let next = offset + BLOCK_BYTES;
+        let past_hole = seek(&segment.file, SeekFrom::Data(next)).unwrap_or(next);
+        offset = next.max(past_hole - past_hole % BLOCK_BYTES);
     }
     segment.leave();
-    Ok(copies)
+    Ok((copies, unread))
 }
 
 /// The segment that is being written.

@@ -1,4 +1,4 @@
-//! Fsyncs that fail, for real: the kernel is told to refuse them to one thread and those it starts.
+//! Fsyncs and reads that fail, for real: the kernel is told to refuse them to one thread and those it starts.
 
 use kiln_format::{BlobBuilder, Chunk, Pack, Packer};
 use seccompiler::{BpfProgram, SeccompAction, SeccompFilter};
@@ -56,4 +56,55 @@ fn what_an_earlier_run_wrote_counts_only_once_this_one_has_fsynced_it() {
     run(dir.path(), &[], async |disk| disk.keep(pack()).await.unwrap());
     run(dir.path(), &[libc::SYS_fdatasync], async |disk| assert!(disk.copy(PACK).is_none()));
     run(dir.path(), &[], async |disk| assert!(disk.copy(PACK).is_some()));
+}
+
+#[test]
+fn a_read_error_at_start_up_deletes_nothing_and_the_copy_is_found_once_it_passes() {
+    let dir = tempfile::tempdir().unwrap();
+    run(dir.path(), &[], async |disk| disk.keep(pack()).await.unwrap());
+    let mut blinded = None;
+    run(dir.path(), &[libc::SYS_pread64], async |disk| blinded = Some(disk));
+    let disk = blinded.unwrap();
+    assert!(disk.copy(PACK).is_none());
+    disk.read_unread();
+    disk.check(PACK);
+    assert!(disk.has_sound(PACK));
+    run(dir.path(), &[], async |disk| assert!(disk.copy(PACK).is_some()));
+}
+
+#[test]
+fn a_read_error_in_a_scrub_withdraws_a_copy_but_does_not_delete_it() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut kept = None;
+    run(dir.path(), &[], async |disk| kept = disk.keep(pack()).await.ok().map(|()| disk));
+    let disk = kept.unwrap();
+    run(tempfile::tempdir().unwrap().path(), &[libc::SYS_pread64], async |_| _ = disk.check(PACK));
+    assert!(!disk.has_sound(PACK));
+    run(dir.path(), &[], async |disk| {
+        disk.check(PACK);
+        assert!(disk.has_sound(PACK));
+    });
+}
+
+#[test]
+fn a_scrub_reads_the_disk_and_not_the_page_cache() {
+    let disk_reads = || {
+        let figures = fs::read_to_string("/proc/thread-self/io").unwrap_or_default();
+        figures.lines().find(|line| line.starts_with("read_bytes")).map(String::from)
+    };
+    // Beside the test's binary, since the system's temporary folder may be in memory.
+    let dir = tempfile::tempdir_in(std::env::current_exe().unwrap().parent().unwrap()).unwrap();
+    run(dir.path(), &[], async |disk| {
+        disk.keep(pack()).await.unwrap();
+        let file = disk.copy(PACK).unwrap().extent(&pack().manifest.slots[0]).file;
+        let reads_the_disk = |read: &dyn Fn()| {
+            let before = disk_reads();
+            read();
+            disk_reads() != before
+        };
+        rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed).unwrap();
+        let can_tell = reads_the_disk(&|| file.read_exact_at(&mut [0], 0).unwrap());
+        disk.check(PACK);
+        assert_eq!(reads_the_disk(&|| _ = disk.check(PACK)), can_tell);
+    });
 }

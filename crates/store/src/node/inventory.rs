@@ -145,6 +145,8 @@ impl Node {
             }
             seconds_per_byte = 1.0 / SCRUB_BYTES_PER_S;
             _ = timeout(pause, self.inventory.scrub_wanted.notified()).await;
+            let disk = self.disk.clone();
+            _ = spawn_blocking(move || disk.read_unread()).await;
         }
     }
 

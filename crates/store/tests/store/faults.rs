@@ -6,6 +6,7 @@ use std::{
 };
 
 use kiln_store::{Durability, Entry, Item, StoreError, Tuning};
+use seccompiler::{BpfProgram, SeccompAction, SeccompFilter};
 
 use crate::rig::*;
 
@@ -244,4 +245,31 @@ async fn repair_finds_the_one_node_that_has_room() {
     rig.budget_bytes = 1 << 30;
     rig.start(2);
     eventually("every pack is copied", async || rig.store(2).stats().packs == 10).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn get_fails_and_leaves_nothing_unless_what_it_wrote_is_fsynced() {
+    let (rig, dir) = (Rig::new(1, QUICK), tempfile::tempdir().unwrap());
+    let client = rig.client();
+    let blob = client.put_bytes(data(1, 9000)).await.unwrap().object;
+    let mut objects = vec![blob.clone()];
+    for file_count in [2, 300] {
+        let item = Item::File { object: blob.clone(), executable: false };
+        let entry = |number: u32| Entry { name: number.to_string(), item: item.clone() };
+        objects.push(client.put_tree((0..file_count).map(entry).collect()).await.unwrap().object);
+    }
+    let get_without_syncs = move || {
+        let rules = [libc::SYS_fsync, libc::SYS_syncfs].map(|call| (call, Vec::new())).into();
+        let (fail, arch) = (SeccompAction::Errno(libc::EIO as u32), std::env::consts::ARCH);
+        let filter =
+            SeccompFilter::new(rules, SeccompAction::Allow, fail, arch.try_into().unwrap());
+        seccompiler::apply_filter(&BpfProgram::try_from(filter.unwrap()).unwrap()).unwrap();
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        for object in objects {
+            let got = runtime.block_on(client.get(&object, &dir.path().join("out"), |_| {}));
+            assert!(matches!(got, Err(StoreError::Local(_))), "{got:?}");
+            assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 0);
+        }
+    };
+    tokio::task::block_in_place(|| std::thread::spawn(get_without_syncs).join().unwrap());
 }
