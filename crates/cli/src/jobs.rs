@@ -1,18 +1,13 @@
-//! `kiln run`, `submit`, `join` and `cancel`.
+//! `kiln submit` and `kiln cancel`.
 
 use std::time::Duration;
 
-use anyhow::{Result, bail, ensure};
-use kiln_client::{Client, Counts, Error, Job, Joined, Overrides, json};
-use kiln_types::{Caps, Outcome, TaskId};
-use serde_json::{Value, json};
-use tokio::signal::unix::{SignalKind, signal};
+use anyhow::Result;
+use kiln_client::{Client, Error, Job, Overrides};
+use kiln_types::{Caps, TaskId};
+use serde_json::json;
 
-use crate::{
-    Context, arguments, cluster,
-    output::{self, WithFields, note},
-    units,
-};
+use crate::{Context, arguments, output::note, units};
 
 #[derive(clap::Args)]
 pub struct SubmitArgs {
@@ -49,17 +44,8 @@ pub struct SubmitArgs {
     user: Option<String>,
 }
 
-#[derive(clap::Args)]
-pub struct RunArgs {
-    #[command(flatten)]
-    submit: SubmitArgs,
-    /// Leaves the job running on Ctrl-C, instead of cancelling it.
-    #[arg(long)]
-    detach: bool,
-}
-
 impl SubmitArgs {
-    async fn job(self, client: &Client) -> Result<Job> {
+    pub async fn job(self, client: &Client) -> Result<Job> {
         let job = arguments::job(client, &self.module, &self.entrypoint, &self.args).await?;
         let overrides = Overrides {
             labels: self.label.into_iter().collect(),
@@ -78,7 +64,7 @@ pub async fn submit(context: &Context, args: SubmitArgs) -> Result<()> {
     context.print(json!({ "job": id.to_string() }), id)
 }
 
-async fn submit_job(client: &Client, job: &Job) -> Result<TaskId> {
+pub async fn submit_job(client: &Client, job: &Job) -> Result<TaskId> {
     let submitted = client.submit(job).await;
     if let Err(Error::NoQuorum(_)) = submitted {
         note(format!(
@@ -87,86 +73,6 @@ async fn submit_job(client: &Client, job: &Job) -> Result<TaskId> {
         ));
     }
     Ok(submitted?.root())
-}
-
-pub async fn run(context: &Context, RunArgs { submit, detach }: RunArgs) -> Result<()> {
-    if context.cluster.is_none() {
-        cluster::start_local(context).await?;
-    }
-    let client = context.connect().await?;
-    let job = submit.job(&client).await?;
-    let run = async {
-        let task = submit_job(&client, &job).await?;
-        note(format!("job {task}"));
-        join(context, &client, task).await
-    };
-    let mut interrupts = signal(SignalKind::interrupt())?;
-    tokio::select! {
-        ran = run => return ran,
-        _ = interrupts.recv() => {}
-    }
-    ensure!(!detach, "stopped waiting; `kiln join {}` waits again", client.id_of(&job));
-    note("cancelling; press Ctrl-C again to leave without waiting");
-    let cancel = async {
-        // The first submit may still be on its way, and would land after the cancel.
-        let task = submit_job(&client, &job).await?;
-        client.cancel(task).await?;
-        join(context, &client, task).await
-    };
-    tokio::select! {
-        cancelled = cancel => cancelled,
-        _ = interrupts.recv() => bail!("the job may still run; try `kiln cancel {}`", client.id_of(&job)),
-    }
-}
-
-pub async fn join(context: &Context, client: &Client, task: TaskId) -> Result<()> {
-    let progress =
-        |Counts { ended, tasks, .. }| note(format!("{ended} of {tasks} tasks have ended"));
-    let joined = client.join_watching(task, progress).await?;
-    show_log(client, &joined).await;
-    let mut fields = describe(task, &joined);
-    let result = match joined.payload().and_then(json::decode) {
-        Ok(result) => result,
-        Err(error) => return Err(WithFields { error, fields }.into()),
-    };
-    let published = joined.published.iter();
-    let published = published.map(|(name, object)| format!("\npublished {name} {}", object.handle));
-    let text = result.as_str().map_or_else(|| format!("{result:#}"), String::from);
-    fields["result"] = result;
-    context.print(fields, output::printable(&(text + &published.collect::<String>())))
-}
-
-fn describe(task: TaskId, joined: &Joined) -> Value {
-    let state = match joined.outcome {
-        Outcome::Succeeded(_) => "succeeded",
-        Outcome::Failed(_) => "failed",
-        Outcome::Cancelled => "cancelled",
-    };
-    let published = joined.published.iter().map(|(name, object)| (name, object.handle.to_string()));
-    let Counts { tasks, attempts, reused, .. } = joined.counts;
-    json!({
-        "job": task.job.to_string(),
-        "state": state,
-        "published": published.collect::<Value>(),
-        "log": joined.log.as_ref().map(|log| log.handle.to_string()),
-        "tasks": tasks,
-        "attempts": attempts,
-        "tasks_reused": reused,
-    })
-}
-
-/// A log is a diagnostic, so failing to read it fails nothing.
-async fn show_log(client: &Client, joined: &Joined) {
-    const SHOWN_BYTES: u64 = 16 << 10;
-    let Some(log) = &joined.log else { return };
-    let len_bytes = log.handle.len_bytes;
-    if len_bytes > SHOWN_BYTES {
-        note(format!("the end of the log follows; `kiln get {}` has all of it", log.handle));
-    }
-    match client.store().read(log, len_bytes.saturating_sub(SHOWN_BYTES)..len_bytes).await {
-        Ok(text) => note(output::printable(String::from_utf8_lossy(&text).trim_end())),
-        Err(error) => note(format!("cannot read the task's log: {error}")),
-    }
 }
 
 pub async fn cancel(context: &Context, task: TaskId) -> Result<()> {

@@ -5,10 +5,12 @@ mod bench;
 mod cluster;
 mod context;
 mod jobs;
+mod join;
 mod node;
 mod objects;
 mod output;
 mod replicas;
+mod run;
 mod status;
 mod storage;
 mod units;
@@ -52,7 +54,7 @@ enum Command {
 #[derive(Subcommand)]
 enum ClientCommand {
     /// Runs a job and prints its result. Starts a local cluster if none is configured.
-    Run(jobs::RunArgs),
+    Run(run::RunArgs),
     /// Starts a job and prints its id. The job goes on after this returns.
     Submit(jobs::SubmitArgs),
     /// Waits for a job or a task, and prints its result.
@@ -105,9 +107,9 @@ fn main() -> ExitCode {
 impl ClientCommand {
     async fn run(self, context: &Context) -> Result<()> {
         match self {
-            Self::Run(args) => jobs::run(context, args).await,
+            Self::Run(args) => run::run(context, args).await,
             Self::Submit(args) => jobs::submit(context, args).await,
-            Self::Join { task } => jobs::join(context, &context.connect().await?, task).await,
+            Self::Join { task } => join::join(context, &context.connect().await?, task).await,
             Self::Cancel { task } => jobs::cancel(context, task).await,
             Self::Put(args) => objects::put(context, args).await,
             Self::Get(args) => objects::get(context, args).await,

@@ -1,0 +1,74 @@
+//! `kiln join`: waiting for a task, and saying how it ended.
+
+use anyhow::Result;
+use kiln_client::{Client, Counts, Joined, json};
+use kiln_types::{Outcome, TaskId};
+use serde_json::{Value, json};
+
+use crate::{
+    Context,
+    output::{self, WithFields, note},
+};
+
+pub async fn join(context: &Context, client: &Client, task: TaskId) -> Result<()> {
+    let Report { json, text } = wait(client, task).await?.1;
+    context.print(json, text)
+}
+
+/// What to print about a task that succeeded.
+pub struct Report {
+    pub json: Value,
+    pub text: String,
+}
+
+/// Shows progress until `task` ends. It is an error unless the task succeeded.
+pub async fn wait(client: &Client, task: TaskId) -> Result<(Joined, Report)> {
+    let progress =
+        |Counts { ended, tasks, .. }| note(format!("{ended} of {tasks} tasks have ended"));
+    let joined = client.join_watching(task, progress).await?;
+    show_log(client, &joined).await;
+    let mut fields = describe(task, &joined);
+    let result = match joined.payload().and_then(json::decode) {
+        Ok(result) => result,
+        Err(error) => return Err(WithFields { error, fields }.into()),
+    };
+    let published = joined.published.iter();
+    let published = published.map(|(name, object)| format!("\npublished {name} {}", object.handle));
+    let text = result.as_str().map_or_else(|| format!("{result:#}"), String::from);
+    fields["result"] = result;
+    let text = output::printable(&(text + &published.collect::<String>()));
+    Ok((joined, Report { json: fields, text }))
+}
+
+fn describe(task: TaskId, joined: &Joined) -> Value {
+    let state = match joined.outcome {
+        Outcome::Succeeded(_) => "succeeded",
+        Outcome::Failed(_) => "failed",
+        Outcome::Cancelled => "cancelled",
+    };
+    let published = joined.published.iter().map(|(name, object)| (name, object.handle.to_string()));
+    let Counts { tasks, attempts, reused, .. } = joined.counts;
+    json!({
+        "job": task.job.to_string(),
+        "state": state,
+        "published": published.collect::<Value>(),
+        "log": joined.log.as_ref().map(|log| log.handle.to_string()),
+        "tasks": tasks,
+        "attempts": attempts,
+        "tasks_reused": reused,
+    })
+}
+
+/// A log is a diagnostic, so failing to read it fails nothing.
+async fn show_log(client: &Client, joined: &Joined) {
+    const SHOWN_BYTES: u64 = 16 << 10;
+    let Some(log) = &joined.log else { return };
+    let len_bytes = log.handle.len_bytes;
+    if len_bytes > SHOWN_BYTES {
+        note(format!("the end of the log follows; `kiln get {}` has all of it", log.handle));
+    }
+    match client.store().read(log, len_bytes.saturating_sub(SHOWN_BYTES)..len_bytes).await {
+        Ok(text) => note(output::printable(String::from_utf8_lossy(&text).trim_end())),
+        Err(error) => note(format!("cannot read the task's log: {error}")),
+    }
+}
