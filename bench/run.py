@@ -14,15 +14,11 @@ measure any commit: see --kiln. Exits with 1 if an answer is wrong or a run fail
 import argparse
 import contextlib
 import json
-import os
 import random
 import shutil
-import signal
 import subprocess
 import sys
-import tempfile
 import threading
-import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -31,15 +27,9 @@ sys.path.append(str(BENCH.parent / "target/python"))  # where `cargo xtask` inst
 
 import check
 import generate
-import threads
+from local import VICTIMS, Cluster, say, scratch
 
 PROFILES = {"box": (8, 3, "burn"), "thousand": (1_000, 6, "sleep")}
-SLOW_PERIOD_S, SLOW_BY = 0.02, 10
-VICTIMS = ("random", "leader", "busiest", "plain")
-
-
-def say(message):
-    print(f"run.py: {message}", file=sys.stderr, flush=True)
 
 
 def write_workloads(args, folder):
@@ -69,110 +59,6 @@ def write_workloads(args, folder):
             label, path = Path(label).stem, Path(label).resolve(strict=True)
         runs.append((label, path))
     return runs
-
-
-class Cluster:
-    """A local Kiln cluster, which is stopped and deleted however the block ends."""
-
-    def __init__(self, args, folder):
-        self.args, self.folder = args, folder
-        self.env = {**os.environ, "KILN_CLUSTER": str(folder)}
-
-    def kiln(self, *words):
-        command = [self.args.kiln, *map(str, words)]
-        return subprocess.run(command, env=self.env, check=True, stdout=subprocess.PIPE).stdout
-
-    def up(self):
-        size = ("--nodes", self.args.nodes, "--slots", self.args.slots)
-        sides = ('--set=labels=["odd"]', '--set=n1:labels=["even"]') if self.args.apart else ()
-        self.kiln("cluster", "up", "--dir", self.folder, *size, *sides)
-
-    def pids(self):
-        listed = json.loads((self.folder / "cluster.json").read_text())["nodes"]
-        return {node["name"]: node["pid"] for node in listed}
-
-    def __enter__(self):
-        return self
-
-    def __exit__(self, *_):
-        if self.folder.exists():
-            self.kiln("cluster", "down", "--dir", self.folder)
-            if self.args.keep:
-                for log in self.folder.glob("logs/*"):
-                    shutil.copy(log, self.args.keep)
-            shutil.rmtree(self.folder)
-
-    def choose(self, victim):
-        """The name and process id of a node that is up."""
-        nodes = [node for node in json.loads(self.kiln("status", "--json"))["nodes"] if node["up"]]
-        if victim in ("leader", "plain"):
-            nodes = [node for node in nodes if node["leader"] == (victim == "leader")]
-        random.shuffle(nodes)
-        node = max(nodes, key=lambda node: node["running"]) if victim == "busiest" else nodes[0]
-        return node["name"], self.pids()[node["name"]]
-
-    def slow_down(self, ended):
-        """Lets one node run for only a tenth of the time, until the replay ends."""
-        name, pid = self.choose(self.args.slow)
-        while not ended.is_set():
-            os.kill(pid, signal.SIGSTOP)
-            time.sleep(SLOW_PERIOD_S * (1 - 1 / SLOW_BY))
-            os.kill(pid, signal.SIGCONT)
-            time.sleep(SLOW_PERIOD_S / SLOW_BY)
-        return f"slow:{self.args.slow}:{name}"
-
-    def disturb(self, ended):
-        """Kills or pauses a node, unless the replay ends first. Returns what it did."""
-        args = self.args
-        if args.slow:
-            return self.slow_down(ended)
-        if not (args.kill or args.pause) or ended.wait(args.after_s):
-            return None
-        name, pid = self.choose(args.kill or args.pause)
-        if ended.is_set():
-            return None
-        os.kill(pid, signal.SIGKILL if args.kill else signal.SIGSTOP)
-        fault = f"{'kill' if args.kill else 'pause'}:{args.kill or args.pause}:{name}"
-        say(fault)
-        if args.pause:
-            ended.wait(args.pause_s)
-            os.kill(pid, signal.SIGCONT)
-        return fault
-
-    def replay(self, workload):
-        args, ended, fault = self.args, threading.Event(), None
-        command = [args.kiln, "bench", "replay", workload, "--compute", args.compute, "--json"]
-        command += ["--apart"] if args.apart else []
-        with tempfile.TemporaryFile() as output, ThreadPoolExecutor(2) as pool:
-            process = subprocess.Popen(
-                command + args.replay_flag, env=self.env, stdout=output, stderr=subprocess.PIPE
-            )
-            deadline = threading.Timer(args.timeout_s, process.kill)
-            deadline.start()
-            try:
-                for line in process.stderr:
-                    sys.stderr.buffer.write(line)
-                    sys.stderr.flush()
-                    if line.strip() == b"ingested":
-                        fault = pool.submit(self.disturb, ended)
-                        if args.threads:
-                            times = pool.submit(threads.follow, self.pids().values(), ended)
-                process.wait()
-            finally:
-                ended.set()
-                deadline.cancel()
-                process.kill()
-            output.seek(0)
-            printed = output.read()
-        # A replay whose jobs failed exits non-zero, but its report still says which.
-        if not printed or process.returncode < 0:
-            raise subprocess.CalledProcessError(process.returncode, command)
-        report = json.loads(printed)
-        if args.kill or args.pause or args.slow:
-            report["fault"] = fault.result() or "too-late"
-        if args.threads:
-            report["threads"] = times.result()
-        return report
 
 
 def on_kiln(args, folder, workloads):
@@ -222,9 +108,11 @@ def figures(report, verdict):
         return [job[key] for job in report["jobs"] if job.get(key) is not None]
 
     largest = verdict.get("largest_job", {})
+    tasks = sum(known("tasks")) or None
     return {
         "check": f"WRONG({len(verdict['wrong'])})" if verdict["wrong"] else "ok",
         "latency_ms": over(largest.get("latency_ms"), 1, 1),
+        "last_ms": over(max(known("latency_ms"), default=None), 1, 1),
         "free_farm_ms": largest.get("free_farm_ms"),
         "ratio": over(largest.get("latency_ms"), largest.get("free_farm_ms"), 3),
         "everyday_p99_ms": verdict.get("other_jobs_over_bound_ms", {}).get("p99"),
@@ -232,8 +120,9 @@ def figures(report, verdict):
         "moved_mb": over(report.get("bytes_moved"), 1e6, 1),
         "busiest_mb": over(report.get("busiest_sender_bytes"), 1e6, 1),
         "node_cpu_s": over(report.get("node_cpu_ms"), 1e3, 1),
+        "task_cpu_us": over(report.get("node_cpu_ms"), (tasks or 0) / 1e3, None),
         "cached_before_mb": over(report.get("cached_bytes_after_ingest"), 1e6, 1),
-        "tasks": sum(known("tasks")) if known("tasks") else None,
+        "tasks": tasks,
         "attempts": sum(known("attempts")) if known("attempts") else None,
         "reused": sum(known("tasks_reused")),
         "peak_slots": report.get("peak_slots_held"),
@@ -243,9 +132,8 @@ def figures(report, verdict):
     }
 
 
-def measure(args, system, runs, folder, lines):
-    """Adds a line to `lines` for each run. Returns whether every answer was right."""
-    all_right = True
+def measure(args, system, runs, folder):
+    """Yields the figures of each run."""
     with contextlib.closing(SYSTEMS[system](args, folder, [path for _, path in runs])) as reports:
         for number, report in enumerate(reports):
             label, workload = runs[number]
@@ -255,21 +143,39 @@ def measure(args, system, runs, folder, lines):
                 verdict["wrong"].append("a node held more slots than it has")
             if verdict["wrong"]:
                 say(f"wrong, missing or impossibly fast: {verdict['wrong'][:10]}")
-            all_right &= not verdict["wrong"] and report.get("fault") != "too-late"
             fields = {
                 "system": system,
                 "run": label,
                 "cluster": f"{args.nodes}x{args.slots}",
+                "shards": args.shards,
                 "compute": args.compute,
                 "seed": args.seed,
                 **figures(report, verdict),
             }
-            lines.append(" ".join(f"{k}={v}" for k, v in fields.items() if v is not None))
-            say(lines[-1])
+            yield {key: value for key, value in fields.items() if value is not None}
+
+
+def results(args):
+    with scratch(args.keep) as folder:
+        runs = write_workloads(args, folder)
+        for system in args.system:
+            yield from measure(args, system, runs, folder)
+
+
+def is_right(result):
+    return result["check"] == "ok" and result.get("fault") != "too-late"
+
+
+def print_as_json(results):
+    """Returns whether every answer was right."""
+    all_right = True
+    for result in results:
+        print(json.dumps(result, separators=(",", ":")), flush=True)
+        all_right &= is_right(result)
     return all_right
 
 
-def parse_args():
+def parse_args(words=None):
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
@@ -279,6 +185,7 @@ def parse_args():
     add("--profile", choices=generate.PROFILES, default="box")
     add("--nodes", type=int, help="default: the profile's")
     add("--slots", type=int, help="on each node; default: the profile's")
+    add("--shards", type=int, help="default: Kiln's own choice")
     add("--compute", choices=("burn", "sleep"), help="default: the profile's")
     add("--seed", type=int, default=random.randrange(1_000, 1_000_000), help="default: a new one")
     add("--tasks", type=int, help="see generate.py")
@@ -287,6 +194,8 @@ def parse_args():
     fault.add_argument("--kill", choices=VICTIMS, help="a node in each run; restarted for the next")
     fault.add_argument("--pause", choices=VICTIMS, help="a node in each run")
     fault.add_argument("--slow", choices=VICTIMS, help="makes a node ten times slower in each run")
+    fault.add_argument("--churn", choices=VICTIMS, help="kills and restarts a node, again and again")
+    add("--victims", type=int, default=1, help="how many nodes a fault hits")
     add("--apart", action="store_true", help="runs each task on another node than its parent's")
     add("--threads", action="store_true", help="adds threads' seconds run, kept waiting, and turns")
     add("--after-s", type=float, default=5, help="from `ingested` to the fault")
@@ -295,11 +204,11 @@ def parse_args():
     add("--kiln", default=BENCH.parent / "target/release/kiln", help="the binary to measure")
     add("--replay-flag", action="append", default=[], help="as in --replay-flag=--no-cache")
     add("--keep", type=Path, help="a folder in which to keep workloads, reports and nodes' logs")
-    args = parser.parse_args()
+    args = parser.parse_args(words)
     nodes, slots, compute = PROFILES.get(args.profile, PROFILES["thousand"])
     args.nodes, args.slots = args.nodes or nodes, args.slots or slots
     args.compute = args.compute or compute
-    if "ray" in args.system and (args.kill or args.pause or args.slow):
+    if "ray" in args.system and (args.kill or args.pause or args.slow or args.churn):
         parser.error("faults can be made only in Kiln's nodes")
     if "kiln" in args.system and not shutil.which(args.kiln):
         parser.error(f"there is no {args.kiln}; run `cargo xtask build`")
@@ -307,24 +216,16 @@ def parse_args():
 
 
 def main():
-    args, lines = parse_args(), []
-    for fatal in (signal.SIGTERM, signal.SIGHUP):
-        signal.signal(fatal, lambda number, _: sys.exit(128 + number))
-    # Not the system's temporary folder, which may be in memory, where an fsync costs nothing.
-    scratch = BENCH.parent / "target/bench"
-    scratch.mkdir(parents=True, exist_ok=True)
-    if args.keep:
-        args.keep.mkdir(parents=True, exist_ok=True)
-    folder = args.keep.resolve() if args.keep else Path(tempfile.mkdtemp(dir=scratch))
+    lines, all_right = [], True
     try:
-        runs = write_workloads(args, folder)
-        all_right = all([measure(args, system, runs, folder, lines) for system in args.system])
+        for result in results(parse_args()):
+            lines.append(" ".join(f"{key}={value}" for key, value in result.items()))
+            say(lines[-1])
+            all_right &= is_right(result)
     except (subprocess.CalledProcessError, OSError) as error:
         say(error)
         all_right = False
     finally:
-        if not args.keep:
-            shutil.rmtree(folder, ignore_errors=True)
         for line in lines:
             print("RESULT", line)
     sys.exit(0 if all_right else 1)

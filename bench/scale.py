@@ -4,6 +4,8 @@
     scale.py wide 200000     one parent and that many children
     scale.py deep 1000       a chain of parents
     scale.py jobs 400        that many jobs of 500 tasks, all at once
+    scale.py broad 400       the same tasks in one job
+    scale.py beside 75000    one such parent, beside 1,000 jobs of five tasks a second
 """
 
 import itertools
@@ -11,38 +13,51 @@ import json
 import random
 import sys
 
-SALTS = itertools.count(random.getrandbits(48))
+import odd
+
+odd.salts = itertools.count(random.getrandbits(48))
 
 
-def task(children=()):
-    stages = [list(children)] if children else []
-    return {"reads": [], "cpu_ms": 0, "out_bytes": 0, "stages": stages, "salt": next(SALTS)}
+def parent(child_count):
+    return odd.task(stages=[[odd.task() for _ in range(child_count)]])
+
+
+def job(number, root, at_ms=0):
+    return odd.job(str(number), root, at_ms, user=f"user-{number % 100}")
 
 
 def wide(count):
-    return [task([task() for _ in range(count)])]
+    return [job(0, parent(count), 0) | {"id": "wide", "user": "release"}]
 
 
 def deep(count):
-    root = task()
+    root = odd.task()
     for _ in range(count):
-        root = task([root])
-    return [root]
+        root = odd.task(stages=[[root]])
+    return [job(0, root)]
 
 
 def jobs(count):
-    return [root for _ in range(count) for root in wide(499)]
+    return [job(number, parent(499)) for number in range(count)]
 
 
-def main():
-    shapes = {shape.__name__: shape for shape in (wide, deep, jobs)}
-    if len(sys.argv) != 3 or sys.argv[1] not in shapes:
-        sys.exit(__doc__)
+def broad(count):
+    return [job(0, odd.task(stages=[[parent(499) for _ in range(count)]]))]
+
+
+def beside(count):
+    return wide(count) + [job(number, parent(4), number) for number in range(5_000)]
+
+
+SHAPES = {shape.__name__: shape for shape in (wide, deep, jobs, broad, beside)}
+
+
+def write(shape, size, file):
     sys.setrecursionlimit(100_000)
-    roots = enumerate(shapes[sys.argv[1]](int(sys.argv[2])))
-    listed = [{"id": str(n), "user": f"user-{n}", "at_ms": 0, "root": root} for n, root in roots]
-    json.dump({"name": sys.argv[1], "objects": [], "jobs": listed}, sys.stdout)
+    json.dump({"name": shape, "objects": [], "jobs": SHAPES[shape](size)}, file)
 
 
 if __name__ == "__main__":
-    main()
+    if len(sys.argv) != 3 or sys.argv[1] not in SHAPES:
+        sys.exit(__doc__)
+    write(sys.argv[1], int(sys.argv[2]), sys.stdout)

@@ -1,71 +1,90 @@
 #!/usr/bin/env python3
-"""Runs rounds of empty tasks on a fresh local cluster, to show whether anything grows without end.
+"""Submits jobs of five empty tasks at a steady rate, to show whether anything grows without end.
 
-Each round is one wide job and many small ones. After each, prints the tasks so far, the round's
-latencies, the largest node's memory and the largest ledger folder.
+    soak.py --seconds 600 --tasks-per-s 8300 --profile thousand
+
+Other flags are run.py's. Prints a JSON line for each tenth of the run, and one for all of it.
+Latencies are a whole job's, from when it was due to its join. Every answer is checked.
 """
 
 import argparse
-import itertools
 import json
-import subprocess
-import tempfile
+import sys
 from pathlib import Path
 
-ROOT = Path(__file__).resolve().parent.parent
-WIDE_TASKS, SMALL_JOBS, SMALL_JOBS_PER_S = 75_000, 5_000, 1_000
+import run  # first, since it finds blake3
+
+import check
+import local
+import scale
+
+JOB_TASKS, PARTS = 5, 10
 
 
-def workload(salts):
-    def task(children=0):
-        stages = [[task() for _ in range(children)]] if children else []
-        return {"reads": [], "cpu_ms": 0, "out_bytes": 0, "stages": stages, "salt": next(salts)}
-
-    jobs = [{"id": "wide", "user": "release", "at_ms": 0, "root": task(WIDE_TASKS - 1)}]
-    for n in range(SMALL_JOBS):
-        at_ms = 1000 * n // SMALL_JOBS_PER_S
-        jobs.append({"id": str(n), "user": f"user-{n % 100}", "at_ms": at_ms, "root": task(4)})
-    return {"name": "soak", "objects": [], "jobs": jobs}
-
-
-def resident_mb(node):
-    return int(Path(f"/proc/{node['pid']}/statm").read_text().split()[1]) * 4096 // 10**6
+def write_workload(path, job_count, seconds):
+    """Returns each job's digest. The jobs themselves are too many to keep."""
+    oracle, digests = check.Oracle([]), []
+    with path.open("w") as file:
+        file.write('{"name": "soak", "objects": [], "jobs": [')
+        for number in range(job_count):
+            job = scale.job(number, scale.parent(JOB_TASKS - 1), 1e3 * seconds * number / job_count)
+            digests.append(oracle.digest(job["root"]).hex())
+            file.write(("," if number else "") + json.dumps(job))
+        file.write("]}")
+    return digests
 
 
-def ledger_mb(node):
-    du = subprocess.run(["du", "-sb", f"{node['dir']}/ledger"], capture_output=True).stdout
-    return int(du.split()[0]) // 10**6 if du else 0
+def sizes(nodes):
+    """The largest node's memory, and the largest folder of replicas."""
+    pages = (int(Path(f"/proc/{node['pid']}/statm").read_text().split()[1]) for node in nodes)
+    ledgers = [Path(node["dir"], "ledger") for node in nodes]
+    ledgers = [it for it in ledgers if it.exists() and any(it.iterdir())]
+    return max(pages) * 4096 // 10**6, max(map(local.size_bytes, ledgers)) // 10**6
 
 
-def main():
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--tasks", type=int, default=5_000_000)
-    parser.add_argument("--kiln", default=ROOT / "target/release/kiln")
-    args, salts, done = parser.parse_args(), itertools.count(), 0
-    with tempfile.TemporaryDirectory(dir=ROOT / "target") as folder:
-        cluster, file = Path(folder, "cluster"), Path(folder, "soak.json")
+def summary(jobs, digests, samples):
+    wrong = sum(job["digest"] != digest for job, digest in zip(jobs, digests, strict=True))
+    latencies = sorted(job["latency_ms"] for job in jobs)
+    return {
+        "check": f"WRONG({wrong})" if wrong else "ok",
+        "p50_ms": round(latencies[len(jobs) // 2], 1),
+        "p99_ms": round(latencies[len(jobs) * 99 // 100], 1),
+        "max_ms": round(latencies[-1]),
+        "memory_mb": max((memory for memory, _ in samples), default=None),
+        "ledger_mb": max((ledger for _, ledger in samples), default=None),
+    }
 
-        def kiln(*words):
-            command = [args.kiln, "--cluster", cluster, *words]
-            return subprocess.run(command, check=True, capture_output=True).stdout
 
-        try:
-            kiln("cluster", "up", "--nodes=8", "--slots=3")
-            nodes = json.loads((cluster / "cluster.json").read_text())["nodes"]
-            while done < args.tasks:
-                file.write_text(json.dumps(workload(salts)))
-                wide, *small = json.loads(kiln("bench", "replay", file, "--json"))["jobs"]
-                done += sum(job["tasks"] for job in [wide, *small])
-                small_ms = sorted(job["latency_ms"] for job in small)
-                print(
-                    f"RESULT tasks={done} wide_ms={wide['latency_ms']:.0f}",
-                    f"small_p99_ms={small_ms[len(small) * 99 // 100]:.0f}",
-                    f"memory_mb={max(map(resident_mb, nodes))} ledger_mb={max(map(ledger_mb, nodes))}",
-                    flush=True,
-                )
-        finally:
-            kiln("cluster", "down")
+def results(words):
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter, allow_abbrev=False
+    )
+    parser.add_argument("--seconds", type=float, default=603)
+    parser.add_argument("--tasks-per-s", type=float, default=8_300)
+    own, rest = parser.parse_known_args(words)
+    args, job_count = run.parse_args(rest), int(own.seconds * own.tasks_per_s / JOB_TASKS)
+    with local.scratch(args.keep) as folder, local.Cluster(args, folder / "cluster") as cluster:
+
+        def sample(ended):
+            nodes, samples = cluster.nodes(), []
+            while not ended.wait(min(2, own.seconds / PARTS / 2)):
+                samples.append(sizes(nodes))
+            return samples
+
+        digests = write_workload(folder / "soak.json", job_count, own.seconds)
+        write_workload(folder / "compile.json", 1, 0)
+        cluster.up()
+        cluster.replay(folder / "compile.json")
+        report = cluster.replay(folder / "soak.json", sample)
+    columns = report["jobs"], digests, report["meanwhile"]
+    for part in range(PARTS):
+        slices = (it[len(it) * part // PARTS : len(it) * (part + 1) // PARTS] for it in columns)
+        yield {"tasks": job_count * JOB_TASKS * (part + 1) // PARTS, **summary(*slices)}
+    tasks = job_count * JOB_TASKS
+    cpu_us = round(1e3 * report["node_cpu_ms"] / tasks)
+    whole = {"cluster": f"{args.nodes}x{args.slots}", "tasks": tasks, **summary(*columns)}
+    yield whole | {"task_cpu_us": cpu_us} | {key: report[key] for key in report if key == "threads"}
 
 
 if __name__ == "__main__":
-    main()
+    sys.exit(not run.print_as_json(results(sys.argv[1:])))
