@@ -71,6 +71,13 @@ impl<C: Command> Replicas<C> {
         self.seat(shard)?.status()?.leader
     }
 
+    /// Passes on each shard that is led here and has an heir, so that stopping costs no election.
+    pub async fn hand_over(&self) {
+        let running: Vec<_> = self.0.seats.lock().values().filter_map(|it| it.running()).collect();
+        let led = running.iter().filter_map(|it| Some(it.hand_over(it.heirs().first()?.0)));
+        futures::future::join_all(led).await;
+    }
+
     /// Stops every replica. A process need not call this before it exits.
     pub async fn stop(&self) {
         let seats: Vec<_> = self.0.seats.lock().values().cloned().collect();

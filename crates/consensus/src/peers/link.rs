@@ -12,13 +12,16 @@ use openraft::{
     RaftNetworkFactory,
     errors::{RPCError, ReplicationClosed, StreamingError, Unreachable},
     network::{RPCOption, v2::RaftNetworkV2},
-    raft::{AppendEntriesRequest, AppendResult, SnapshotResponse, VoteRequest, VoteResponse},
+    raft::{
+        AppendEntriesRequest, AppendResult, SnapshotResponse, TransferLeaderRequest,
+        TransferLeaderResponse, VoteRequest, VoteResponse,
+    },
 };
 use tokio::time::{Instant, sleep_until, timeout};
 
 use super::{
     CallError,
-    wire::{Append, Appended, Appends, Ballot, Envelope, Install, Piece, Transfer},
+    wire::{Append, Appended, Appends, Ballot, Envelope, Install, Piece, Succession, Transfer},
 };
 use crate::{
     config::{BATCH_BYTES, ELECTION_MAX},
@@ -173,6 +176,14 @@ impl RaftNetworkV2<Types> for Link {
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
         let ballot = Ballot { envelope: self.envelope.clone(), request, pre_vote: true };
         Ok(self.call(ballot, ELECTION_MAX).await?)
+    }
+
+    async fn transfer_leader(
+        &mut self,
+        request: TransferLeaderRequest<Types>,
+        _: RPCOption,
+    ) -> Result<TransferLeaderResponse<Types>, RPCError<Types>> {
+        Ok(self.call(Succession { envelope: self.envelope.clone(), request }, ELECTION_MAX).await?)
     }
 
     async fn full_snapshot(

@@ -4,11 +4,11 @@ use std::sync::Arc;
 
 use futures::{StreamExt, stream};
 use kiln_net::{Call, Receiver, Router, Sender};
-use openraft::raft::{SnapshotResponse, VoteResponse};
+use openraft::raft::{SnapshotResponse, TransferLeaderResponse, VoteResponse};
 
 use super::wire::{
     Append, Appended, Appends, Ballot, Envelope, Holding, Host, Initialize, Install, Piece, Probe,
-    Report, Vouch,
+    Report, Succession, Vouch,
 };
 use crate::{
     Command, Replicas,
@@ -21,6 +21,7 @@ impl<C: Command> Replicas<C> {
     /// Answers other nodes' replicas, and operators.
     pub fn serve(&self, router: &mut Router) {
         self.route(router, Self::on_ballot);
+        self.route(router, Self::on_succession);
         self.route(router, Self::on_heartbeat);
         self.route(router, Self::on_piece);
         self.route(router, Self::on_install);
@@ -59,6 +60,12 @@ impl<C: Command> Replicas<C> {
             true => running.raft.pre_vote(ballot.request).await.ok(),
             false => running.raft.vote(ballot.request).await.ok(),
         }
+    }
+
+    async fn on_succession(self, succession: Succession) -> Option<TransferLeaderResponse<Types>> {
+        // A campaign is a vote for oneself, which a replica below its floor must not cast.
+        let running = self.addressee(&succession.envelope).filter(|it| !it.is_behind())?;
+        running.raft.handle_transfer_leader(succession.request).await.ok()
     }
 
     async fn on_heartbeat(self, append: Append) -> Option<Appended> {

@@ -4,8 +4,8 @@ use bytes::Bytes;
 use kiln_net::{Access, Call, Lane, Stream};
 use kiln_types::ShardId;
 use openraft::raft::{
-    AppendEntriesRequest, AppendError, AppendResult, ConflictHint, SnapshotResponse, VoteRequest,
-    VoteResponse,
+    AppendEntriesRequest, AppendError, AppendResult, ConflictHint, SnapshotResponse,
+    TransferLeaderRequest, TransferLeaderResponse, VoteRequest, VoteResponse,
 };
 use serde::{Deserialize, Serialize};
 
@@ -30,6 +30,7 @@ macro_rules! calls {
 calls! {
     Ballot => Option<VoteResponse<Types>>, "vote", Control, Node;
     Append => Option<Appended>, "heartbeat", Control, Node;
+    Succession => Option<TransferLeaderResponse<Types>>, "succession", Control, Node;
     Piece => Option<()>, "piece", Bulk, Node;
     Install => Option<SnapshotResponse<Types>>, "install", Control, Node;
     Probe => Report, "probe", Control, Operator;
@@ -61,6 +62,13 @@ pub(crate) struct Ballot {
     pub envelope: Envelope,
     pub request: VoteRequest<Types>,
     pub pre_vote: bool,
+}
+
+/// A leader names its heir, who campaigns at once.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Succession {
+    pub envelope: Envelope,
+    pub request: TransferLeaderRequest<Types>,
 }
 
 #[derive(Serialize, Deserialize)]

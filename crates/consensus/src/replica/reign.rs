@@ -3,7 +3,7 @@
 use std::{collections::VecDeque, marker::PhantomData, sync::Arc};
 
 use bytes::Bytes;
-use kiln_types::NodeInfo;
+use kiln_types::{NodeId, NodeInfo};
 use parking_lot::Mutex;
 use tokio::{
     sync::{Notify, watch},
@@ -64,6 +64,19 @@ impl<C> Reign<C> {
             () = office.ended() => Err(Deposed),
             () = confirmed => Ok(()),
         }
+    }
+
+    /// The nodes that could take the shard over at once.
+    pub fn heirs(&self) -> Vec<NodeId> {
+        self.office.running.heirs().into_iter().map(|(_, node)| node).collect()
+    }
+
+    /// Passes the shard to the first of `nodes` that is an heir, and says whether it has gone.
+    pub async fn hand_over(&self, nodes: &[NodeId]) -> bool {
+        let (running, heirs) = (&self.office.running, self.office.running.heirs());
+        let heir = nodes.iter().find_map(|node| heirs.iter().find(|(_, it)| it == node));
+        let Some(&(heir, _)) = heir else { return false };
+        running.hand_over(heir).await
     }
 
     /// Names the nodes that are up, from which to replace a replica whose node stays silent. Each

@@ -120,3 +120,20 @@ async fn founding_a_shard_again_changes_nothing() {
     cluster.found(3).await;
     cluster.settle(&[0, 1, 2], &["a"]).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_hands_over_at_once_and_only_to_a_replica_that_answers() {
+    let mut cluster = Cluster::new(3, 3).await;
+    cluster.commit("a").await;
+    cluster.kill(1).await;
+    sleep(SECOND).await;
+    let [_, dead, heir] = [0, 1, 2].map(|index| cluster.nodes[index].info.node.id);
+    let ((_, reign), began) = (cluster.leader().await, Instant::now());
+    assert!(!reign.hand_over(&[dead]).await);
+    assert!(reign.hand_over(&[dead, heir]).await);
+    cluster.until("the heir leads", |it| it.reign().is_some_and(|(node, _)| node == 2)).await;
+    cluster.commit("b").await;
+    assert!(began.elapsed() < SECOND / 5, "took {:?}", began.elapsed());
+    assert_eq!(reign.confirm().await, Err(Deposed));
+    assert_eq!(cluster.list(2), ["a", "b"]);
+}
