@@ -7,7 +7,7 @@ use crate::{Added, Catalog, Command, Holder, Pin, Reply, state::Entry};
 /// Restarts leave stale holders behind, up to this bound.
 const MAX_HOLDERS: usize = 12;
 
-/// Any client can report or raise a pack. These keep it from having one copied to every node, or
+/// Any client can write or raise a pack. These keep it from having one copied to every node, or
 /// making an entry so large that the collector cannot read it. No true pack goes past them.
 const MAX_COPIES: u8 = 3;
 const MAX_REFS: usize = 1024;
@@ -44,10 +44,11 @@ impl Catalog {
         Reply::Done
     }
 
-    /// Returns the pack's id if it has been collected.
+    /// Returns the pack's id if it has been collected, or if another pack has that id.
     fn add(&mut self, Added { facts, holders, names }: Added) -> Option<PackId> {
         let pack = facts.id;
-        if self.collected.contains_key(&pack) {
+        let is_impostor = self.packs.get(&pack).is_some_and(|entry| entry.digest != facts.digest);
+        if is_impostor || self.collected.contains_key(&pack) {
             return Some(pack);
         }
         if facts.refs.len() > MAX_REFS || facts.hooks.len() > MAX_HOOKS {
@@ -55,8 +56,8 @@ impl Catalog {
         }
         let entry = self.packs.entry(pack).or_insert_with(|| {
             self.hooks.extend(facts.hooks.iter().map(|&hook| (hook, pack)));
-            let held_ms = self.clock_ms;
-            Entry { refs: facts.refs, hooks: facts.hooks, held_ms, ..Entry::default() }
+            let (digest, held_ms) = (facts.digest, self.clock_ms);
+            Entry { digest, refs: facts.refs, hooks: facts.hooks, held_ms, ..Entry::default() }
         });
         entry.copies = entry.copies.max(facts.copies.min(MAX_COPIES));
         holders.into_iter().for_each(|node| add_holder(&mut entry.holders, node));

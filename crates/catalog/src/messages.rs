@@ -10,6 +10,8 @@ use serde::{Deserialize, Serialize};
 pub struct PackFacts {
     /// Which pack.
     pub id: PackId,
+    /// Of its manifest. The first to be reported under an id is the only one that counts.
+    pub digest: [u8; 16],
     /// How many holders it should have.
     pub copies: u8,
     /// The other packs that its nodes link to.
@@ -60,7 +62,7 @@ pub struct Pin {
     pub handle: Handle,
     /// How much longer it lasts. `None` is until it is unpinned.
     pub left_ms: Option<u64>,
-    /// Copies of its root that are kept even if a client says that they are superseded.
+    /// Copies of its root that are kept even once they are superseded.
     pub packs: Vec<PackId>,
 }
 
@@ -69,7 +71,7 @@ pub struct Pin {
 #[allow(missing_docs, reason = "each variant's comment covers its fields")]
 pub enum Command {
     /// Records packs and their holders. A new pack starts out held. Replies with [`Reply::Packs`]:
-    /// those that have been collected, which their holders should delete.
+    /// those that have been collected, or whose id another pack has. Their holders should delete them.
     Add(Vec<Added>),
     /// Says that `holder`'s copy is damaged.
     Withdraw { pack: PackId, holder: NodeRef },
@@ -97,15 +99,10 @@ pub enum Command {
 }
 
 impl Command {
-    /// Whether it could destroy data in the hands of a client.
+    /// Whether only nodes may send it. A client may ask for things to be kept, but is not believed
+    /// about what exists or where.
     pub fn is_for_nodes(&self) -> bool {
-        matches!(
-            self,
-            Self::Withdraw { .. }
-                | Self::Announce { .. }
-                | Self::Advance { .. }
-                | Self::Collect { .. }
-        )
+        !matches!(self, Self::Hold(_) | Self::Raise { .. } | Self::Pin { .. } | Self::Unpin { .. })
     }
 
     /// Makes it act only on the pins of the user who sent it.
@@ -174,6 +171,8 @@ pub enum Answer {
 pub struct Scanned {
     /// Which pack, and where.
     pub location: Location,
+    /// Of its manifest.
+    pub digest: [u8; 16],
     /// The packs that it refers to.
     pub refs: Vec<PackId>,
     /// The objects that lead to it.

@@ -87,11 +87,18 @@ impl Catalog {
     }
 
     fn scanned(&self, (&pack, entry): (&PackId, &Entry)) -> Scanned {
-        let Entry { refs, names, held_ms, .. } = entry;
+        let Entry { digest, refs, names, held_ms, .. } = entry;
         let (superseded, names) =
             names.iter().partition(|&&handle| self.superseded.contains(&(handle, pack)));
         let location = entry.location(pack);
-        Scanned { location, refs: refs.clone(), names, superseded, held_ms: *held_ms }
+        Scanned {
+            location,
+            digest: *digest,
+            refs: refs.clone(),
+            names,
+            superseded,
+            held_ms: *held_ms,
+        }
     }
 }
 

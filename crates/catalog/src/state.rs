@@ -25,6 +25,7 @@ pub struct Catalog {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Entry {
+    pub digest: [u8; 16],
     pub copies: u8,
     pub refs: Vec<PackId>,
     pub hooks: Vec<u64>,

@@ -20,7 +20,7 @@ fn node(name: &str, machine: &str, incarnation: u64) -> NodeInfo {
 }
 
 fn add(holders: &[&NodeInfo]) -> Command {
-    let facts = PackFacts { id: PACK, copies: 2, refs: vec![], hooks: vec![7] };
+    let facts = PackFacts { id: PACK, digest: [0; 16], copies: 2, refs: vec![], hooks: vec![7] };
     let holders = holders.iter().map(|info| info.node).collect();
     Command::Add(vec![Added { facts, holders, names: vec![] }])
 }
@@ -88,4 +88,15 @@ fn a_timed_pin_lapses_but_never_shortens_a_lasting_one() {
     }
     catalog.apply(Command::Advance { period_ms: 10 });
     assert_eq!(catalog.query(Query::Pins { after: None }), Answer::Pins(vec![lasting]));
+}
+
+#[test]
+fn a_holder_of_other_bytes_under_a_pack_s_id_is_told_to_delete_them_and_does_not_count() {
+    let (a, b) = (node("a", "x", 1), node("b", "y", 1));
+    let mut catalog = Catalog::default();
+    catalog.apply(add(&[&a]));
+    let Command::Add(mut impostor) = add(&[&b]) else { panic!() };
+    impostor[0].facts.digest[0] = 1;
+    assert_eq!(catalog.apply(Command::Add(impostor)), Reply::Packs(vec![PACK]));
+    assert!(is_short(&catalog, &[&a, &b]));
 }

@@ -15,7 +15,7 @@ const MAX_NAME_BYTES: usize = 255;
 const MAX_SYMLINK_BYTES: usize = 4095;
 
 /// A child, as its parent's hash covers it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Part {
     /// The child's hash.
     pub hash: Hash,
@@ -54,7 +54,7 @@ pub enum Node {
 }
 
 /// What a link's far end must be.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Shape {
     /// Part of a blob, or of a tree.
     pub kind: Kind,
@@ -63,7 +63,7 @@ pub struct Shape {
 }
 
 /// All that is needed to fetch and check one chunk or node.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Link {
     /// Its hash and length.
     pub part: Part,

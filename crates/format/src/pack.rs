@@ -79,6 +79,12 @@ impl Manifest {
         chunks.iter().step_by(step).map(|slot| prefix(&slot.hash)).collect()
     }
 
+    /// Stands for all that is in the pack, since an id is only its writer's choice.
+    pub fn digest(&self) -> [u8; 16] {
+        let hash = blake3::hash(&postcard::to_stdvec(self).expect("plain data always encodes"));
+        std::array::from_fn(|index| hash.as_bytes()[index])
+    }
+
     /// Checks its bounds and order, so that it is safe to use.
     pub fn check(&self) -> Result<(), FormatError> {
         let len_bytes = self.len_bytes as usize;

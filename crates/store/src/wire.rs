@@ -3,10 +3,12 @@
 use std::net::SocketAddr;
 
 use bytes::Bytes;
-use kiln_format::{Hash, Manifest, Pack, RecordKind};
+use kiln_format::{Hash, Link, Manifest, Pack, RecordKind};
 use kiln_net::{Access, Call, Lane};
-use kiln_types::{NodeRef, Object, PackId};
+use kiln_types::{Handle, NodeRef, Object, PackId};
 use serde::{Deserialize, Serialize};
+
+use crate::StoreError;
 
 /// The most records in one [`Fetch`]. That many of the largest still fit in a frame.
 pub(crate) const MAX_FETCH_RECORDS: usize = 48;
@@ -47,7 +49,35 @@ pub(crate) struct Referral {
 
 /// Asks a node to fsync a pack. The reply is its receipt.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Keep(pub Pack);
+pub(crate) struct Keep {
+    pub pack: Pack,
+    /// All but nodes must show that the pack's id is theirs to use.
+    pub key: Option<UploadKey>,
+}
+
+/// The secret of one upload. The ids of its packs start with the secret's hash, so nobody else can
+/// store anything under them, not even under those that it has yet to use.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct UploadKey([u8; 32]);
+
+impl UploadKey {
+    const PREFIX_BYTES: usize = 12;
+
+    pub fn random() -> Self {
+        Self(rand::random())
+    }
+
+    /// What the ids count up from.
+    pub fn seed(&self) -> PackId {
+        let (hash, mut seed) = (blake3::derive_key("kiln 2027-01 upload", &self.0), [0; 16]);
+        seed[..Self::PREFIX_BYTES].copy_from_slice(&hash[..Self::PREFIX_BYTES]);
+        PackId(seed)
+    }
+
+    pub fn owns(&self, pack: PackId) -> bool {
+        pack.0.starts_with(&self.seed().0[..Self::PREFIX_BYTES])
+    }
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub(crate) enum KeepError {
@@ -59,6 +89,45 @@ pub(crate) enum KeepError {
     Failed(String),
     #[error("{0}")]
     Unreachable(String),
+}
+
+/// Asks a node to check an uploaded object, and then to make it findable by its handle.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Commit {
+    pub handle: Handle,
+    pub pack: PackId,
+}
+
+/// Asks a holder whether these links into its pack are true. It replies with the links that they
+/// lead to and that it has not checked.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Follow {
+    pub pack: PackId,
+    pub digest: [u8; 16],
+    pub links: Vec<Link>,
+}
+
+/// Why an object was not found to be whole.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub(crate) enum Flaw {
+    #[error("a link into pack {0} is false")]
+    FalseLink(PackId),
+    #[error("pack {0} is not stored")]
+    Missing(PackId),
+    #[error("it has too many parts")]
+    TooLarge,
+    /// This one says nothing about the object.
+    #[error("{0}")]
+    Unavailable(String),
+}
+
+impl From<StoreError> for Flaw {
+    fn from(error: StoreError) -> Self {
+        match error {
+            StoreError::Unavailable(reason) => Self::Unavailable(reason),
+            other => Self::Unavailable(other.to_string()),
+        }
+    }
 }
 
 /// Asks a node what is in a pack, if it has it.
@@ -126,6 +195,8 @@ macro_rules! calls {
 calls! {
     Fetch => Vec<Fetched>, "store.fetch", Anyone;
     Keep => Result<NodeRef, KeepError>, "store.keep", Anyone;
+    Commit => Result<(), Flaw>, "store.commit", Anyone;
+    Follow => Result<Vec<Link>, Flaw>, "store.follow", Node;
     Describe => Option<Description>, "store.describe", Anyone;
     Adopt => Result<(), KeepError>, "store.adopt", Node;
     Recheck => (), "store.recheck", Node;

@@ -8,7 +8,7 @@ use std::{
 
 use kiln_catalog::{Command, Reply};
 use kiln_store::Shards;
-use kiln_types::ShardId;
+use kiln_types::{PackId, ShardId};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
@@ -175,11 +175,19 @@ fn jobs_get_true_bytes_while_repair_eviction_and_collection_run() {
 }
 
 #[tokio::test]
-async fn only_nodes_may_collect() {
+async fn only_nodes_may_collect_or_say_what_exists_and_where() {
     let cluster = Cluster::start();
     let client = cluster.client().await;
-    let command = Command::Collect { packs: Vec::new(), since_ms: u64::MAX };
-    assert_eq!(client.leaders().write(ShardId(0), command).await, Ok(Reply::Denied));
+    let handle = cluster.put(&cluster.write("file", noise(9000))).parse().unwrap();
+    let commands = [
+        Command::Collect { packs: Vec::new(), since_ms: u64::MAX },
+        Command::Add(Vec::new()),
+        Command::Name(Vec::new()),
+        Command::Supersede { handle, pack: PackId([0; 16]) },
+    ];
+    for command in commands {
+        assert_eq!(client.leaders().write(ShardId(0), command).await, Ok(Reply::Denied));
+    }
 }
 
 #[test]

@@ -5,7 +5,10 @@
 //! scattered over a few dozen nodes for each gigabyte, not over all: a reader needs a connection to
 //! each, and in a large cluster the handshakes would cost more than the bytes.
 
-use std::collections::{HashMap, HashSet};
+use std::{
+    collections::{HashMap, HashSet},
+    net::SocketAddr,
+};
 
 use kiln_catalog::{Census, Holder};
 use kiln_format::Pack;
@@ -53,6 +56,11 @@ impl Layout {
     pub fn is_durable(&self, holders: &[NodeRef]) -> bool {
         let holders: Vec<_> = holders.iter().copied().map(Holder::from).collect();
         self.census.is_durable(&holders, self.least as u8)
+    }
+
+    /// Another node for each `turn`, starting with one that the upload has written to.
+    pub fn any_node(&self, turn: usize) -> Option<SocketAddr> {
+        Some(self.ring.get(turn % self.ring.len().max(1))?.node.address)
     }
 
     /// Every node, best first, for the pack that lies `offset_bytes` into the upload.

@@ -92,15 +92,17 @@ impl Client {
         let finder = upload.clone();
         let matched = stage(hashed, move |batch| tokio::spawn(finder.clone().find_stored(batch)));
         let store = async {
-            let shipped =
+            let (root, sent_bytes) =
                 pack_and_ship(&upload, &self.shipping_room, matched.boxed(), report).await?;
-            upload.await_copies().await.map(|()| shipped)
+            upload.commit(root).await.map(|()| (root, sent_bytes))
         };
+        // In a task of its own, so that holds are renewed however busy the caller's is.
+        let mut upkeep = JoinSet::new();
+        upkeep.spawn(upload.clone().stay_current());
         let (root, sent_bytes) = tokio::select! {
             outcome = store => outcome?,
-            error = upload.stay_current() => return Err(error),
+            Some(error) = upkeep.join_next() => return Err(error?),
         };
-        upload.commit(root).await?;
         Ok(Stored { object: self.cluster().hinted(root.handle(), root.pack), sent_bytes })
     }
 }

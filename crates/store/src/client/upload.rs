@@ -11,11 +11,11 @@ use futures::{
     FutureExt,
     future::{BoxFuture, Shared, WeakShared, try_join_all},
 };
-use kiln_catalog::{Added, Command, Location, Pin, Query};
+use kiln_catalog::{Command, Location, Pin, Query};
 use kiln_format::{Chunk, Link, Manifest, Pack};
 use kiln_types::{Home, PackId};
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{
     COPIES,
@@ -24,15 +24,21 @@ use super::{
 };
 use crate::{
     StoreError,
-    cluster::{Cluster, Goal, Held, Shipment, facts},
+    cluster::{Cluster, Goal, Held, Shipment},
     error::Result,
+    wire::{Commit, Flaw, Keep, UploadKey},
 };
 
 /// An upload that nobody pins or uses is kept for this long.
 const PINNED_MS: u64 = 24 * 3_600_000;
 
 const ROSTER_REFRESH: Duration = Duration::from_secs(3);
-const COPIES_POLL: Duration = Duration::from_millis(250);
+const MIN_POLL: Duration = Duration::from_millis(2);
+const MAX_POLL: Duration = Duration::from_millis(250);
+const DESCRIBES_AT_ONCE: usize = 256;
+const COMMIT_TIMEOUT: Duration = Duration::from_secs(5);
+const COMMIT_TIMEOUT_PER_PACK: Duration = Duration::from_millis(5);
+const MIN_COMMIT_TRIES: usize = 3;
 const MIN_RENEWAL: Duration = Duration::from_millis(300);
 
 /// A batch, and the manifests of stored packs that may have its chunks.
@@ -42,25 +48,26 @@ type Reuse = BoxFuture<'static, Result<Option<Arc<Manifest>>>>;
 
 pub(super) struct Upload {
     cluster: Arc<Cluster>,
+    key: UploadKey,
     pub seed: PackId,
     layout: Mutex<Arc<Layout>>,
     scattered: Mutex<Scattered>,
     /// Stored packs that are being asked about. Batches that overlap one share the answer.
     asking: Mutex<BTreeMap<PackId, WeakShared<Reuse>>>,
-    /// Every pack that the object may refer to. All are in the catalog.
+    /// Every pack that the object may refer to.
     used: Mutex<BTreeSet<PackId>>,
-    reused: Mutex<BTreeSet<PackId>>,
-    /// A quick holder may report one of these, and start its hold, long before the rest have it.
-    shipping: Mutex<BTreeSet<PackId>>,
+    /// Those of them that no holder is yet known to have reported. They are held too: a quick
+    /// holder may report one, and start its hold, long before the rest have it.
+    unreported: Mutex<BTreeSet<PackId>>,
 }
 
 impl Upload {
     pub async fn start(cluster: Arc<Cluster>) -> Result<Arc<Self>> {
-        let mut seed = PackId([0; 16]);
-        rand::fill(&mut seed.0[..12]);
+        let key = UploadKey::random();
+        let seed = key.seed();
         let layout = Mutex::new(Arc::new(Layout::new(seed, cluster.catalog.roster().await?)));
-        let (scattered, asking, used, reused, shipping) = Default::default();
-        Ok(Arc::new(Self { cluster, seed, layout, scattered, asking, used, reused, shipping }))
+        let (scattered, asking, used, unreported) = Default::default();
+        Ok(Arc::new(Self { cluster, key, seed, layout, scattered, asking, used, unreported }))
     }
 
     /// The catalog knows only a few chunks of each pack. One hit is enough to learn the rest.
@@ -86,12 +93,18 @@ impl Upload {
                 handles.insert(*pack, object.handle);
             }
         }
-        let unfound = self.cluster.hold_hinted(handles.keys().copied().collect()).await?;
-        if let Some(&handle) = unfound.first().and_then(|pack| handles.get(pack)) {
-            return Err(StoreError::Lost { handle });
+        let held = self.cluster.catalog.hold(handles.keys().copied().collect()).await?;
+        for batch in held.missing.chunks(DESCRIBES_AT_ONCE) {
+            let find = async |pack: &PackId| match self.cluster.describe(*pack, 1).await {
+                None => {
+                    handles.get(pack).map_or(Ok(()), |&handle| Err(StoreError::Lost { handle }))
+                }
+                Some(_) => Ok(()),
+            };
+            try_join_all(batch.iter().map(find)).await?;
         }
+        self.unreported.lock().extend(held.missing);
         self.used.lock().extend(handles.keys());
-        self.reused.lock().extend(handles.keys());
         Ok(())
     }
 
@@ -117,34 +130,23 @@ impl Upload {
             return Ok(None);
         }
         self.used.lock().insert(pack);
-        self.reused.lock().insert(pack);
         Ok(Some(Arc::new(manifest)))
     }
 
     /// Returns the pack's size.
     pub async fn ship(self: Arc<Self>, pack: Pack, offset_bytes: u64) -> Result<u64> {
-        let (layout, facts, len_bytes) =
-            (self.layout.lock().clone(), facts(&pack.manifest), pack.data.len());
-        let (id, goal) = (facts.id, Goal { least: layout.least, is_patient: true });
-        self.shipping.lock().insert(id);
+        let (layout, len_bytes) = (self.layout.lock().clone(), pack.data.len());
+        self.unreported.lock().insert(pack.manifest.id);
+        self.used.lock().insert(pack.manifest.id);
         let targets = layout.targets(&pack, offset_bytes, &mut self.scattered.lock());
-        let holders = Shipment::new(&self.cluster, None, pack, goal).run(targets).await?;
-        if !self
-            .cluster
-            .catalog
-            .add(vec![Added { facts, holders, names: Vec::new() }])
-            .await?
-            .is_empty()
-        {
-            return Err(collected());
-        }
-        self.used.lock().insert(id);
-        self.shipping.lock().remove(&id);
+        let goal = Goal { least: layout.least, is_patient: true };
+        let request = Keep { pack, key: Some(self.key) };
+        Shipment::new(&self.cluster, None, request, goal).run(targets).await?;
         Ok(len_bytes as u64)
     }
 
     /// Follows the roster and renews the holds, until that fails.
-    pub async fn stay_current(&self) -> StoreError {
+    pub async fn stay_current(self: Arc<Self>) -> StoreError {
         tokio::select! {
             Err(error) = self.renew_holds() => error,
             Err(error) = self.follow_roster() => error,
@@ -169,27 +171,27 @@ impl Upload {
 
     /// Returns how long the holds last, if the catalog has said.
     async fn hold(&self) -> Result<Option<Duration>> {
-        let shipping = self.shipping.lock().clone();
-        let all = self.used.lock().union(&shipping).copied().collect();
-        let Held { missing, valid } = self.cluster.catalog.hold(all).await?;
-        missing.iter().all(|pack| shipping.contains(pack)).then_some(valid).ok_or_else(collected)
+        let all = Vec::from_iter(self.used.lock().iter().copied());
+        let Held { missing, valid } = self.cluster.catalog.hold(all.clone()).await?;
+        let (missing, mut unreported) = (BTreeSet::from_iter(missing), self.unreported.lock());
+        all.iter().filter(|pack| !missing.contains(pack)).for_each(|it| _ = unreported.remove(it));
+        missing.is_subset(&unreported).then_some(valid).ok_or_else(collected)
     }
 
-    /// Waits until every pack has enough copies that count now. The holder of an early one may have
-    /// lost its disk since it gave its receipt.
-    pub async fn await_copies(&self) -> Result<()> {
-        let catalog = &self.cluster.catalog;
-        let deadline = Instant::now() + self.cluster.tuning.patience();
-        let mut doubtful: Vec<_> = self.used.lock().iter().copied().collect();
+    /// Waits until every pack has enough copies that count now. The last have only just been
+    /// reported, and the holder of an early one may have lost its disk since it gave its receipt.
+    async fn await_copies(&self, deadline: Instant) -> Result<()> {
+        let (mut doubtful, mut pause) = (self.used.lock().clone(), MIN_POLL);
         loop {
-            let (found, roster) = futures::try_join!(catalog.inspect(&doubtful), catalog.roster())?;
-            let layout = Layout::new(self.seed, roster);
-            let is_short = |location: &Location| {
-                let sound = location.holders.iter().filter(|holder| holder.sound);
-                !layout.is_durable(&Vec::from_iter(sound.map(|holder| holder.node)))
-            };
-            let short = found.into_iter().map(|scanned| scanned.location).filter(is_short);
-            doubtful = short.map(|location| location.pack).collect();
+            let packs = Vec::from_iter(doubtful.iter().copied());
+            let found = self.cluster.catalog.inspect(&packs).await?;
+            let layout = self.layout.lock().clone();
+            for Location { pack, holders } in found.into_iter().map(|it| it.location) {
+                let sound = holders.iter().filter(|it| it.sound).map(|it| it.node);
+                if layout.is_durable(&Vec::from_iter(sound)) {
+                    doubtful.remove(&pack);
+                }
+            }
             if doubtful.is_empty() {
                 return Ok(());
             }
@@ -198,29 +200,51 @@ impl Upload {
                     "nodes that held part of the upload have gone",
                 ));
             }
-            sleep(COPIES_POLL).await;
+            sleep(pause).await;
+            pause = (pause * 3 / 2).min(MAX_POLL);
         }
     }
 
-    /// Pins the object and makes it findable, now that all of it is durable.
+    /// Has a node check the object and make it findable, and pins it.
     pub async fn commit(&self, root: Link) -> Result<()> {
         let (handle, catalog) = (root.handle(), &self.cluster.catalog);
+        let deadline = Instant::now() + self.cluster.tuning.patience();
+        self.await_copies(deadline).await?;
         let pin = Pin { handle, left_ms: Some(PINNED_MS), packs: Vec::new() };
-        let reused = self.reused.lock().iter().copied().collect();
-        let (earlier, ..) = futures::try_join!(
-            self.cluster.search(Query::Named(handle)),
-            self.hold(),
-            catalog.write(catalog.shard_of(&handle.hash), Command::Pin { pin, user: None }),
-            catalog.raise(reused, COPIES),
-        )?;
-        if !catalog.name(vec![(handle, root.pack)]).await?.is_empty() {
-            return Err(collected());
+        let pin = catalog.write(catalog.shard_of(&handle.hash), Command::Pin { pin, user: None });
+        futures::try_join!(pin, self.ask_to_name(Commit { handle, pack: root.pack }, deadline))?;
+        // However long the pin took, a hold taken after it leaves no gap.
+        catalog.hold(vec![root.pack]).await?.missing.is_empty().then_some(()).ok_or_else(collected)
+    }
+
+    /// Any node will do. One that takes too long may be cut off from the catalog.
+    async fn ask_to_name(&self, request: Commit, deadline: Instant) -> Result<()> {
+        let mut limit = COMMIT_TIMEOUT + COMMIT_TIMEOUT_PER_PACK * self.used.lock().len() as u32;
+        let mut tries = 0;
+        loop {
+            let node = self
+                .layout
+                .lock()
+                .any_node(tries)
+                .ok_or_else(|| StoreError::unavailable("no node is up"))?;
+            let reason = match timeout(limit, self.cluster.network.call(node, &request)).await {
+                Ok(Ok(Ok(()))) => return Ok(()),
+                Ok(Ok(Err(flaw @ (Flaw::FalseLink(_) | Flaw::TooLarge)))) => {
+                    return Err(StoreError::Invalid(format!("the upload was refused: {flaw}")));
+                }
+                Ok(Ok(Err(flaw))) => flaw.to_string(),
+                Ok(Err(error)) => error.to_string(),
+                Err(_) => {
+                    limit *= 2;
+                    "no node could check the upload in time".into()
+                }
+            };
+            tries += 1;
+            if Instant::now() >= deadline && tries >= MIN_COMMIT_TRIES {
+                return Err(StoreError::Unavailable(reason));
+            }
+            sleep(MAX_POLL).await;
         }
-        // An earlier copy may be partly lost, and this one is known to be whole.
-        for pack in earlier.into_iter().filter(|&pack| pack != root.pack) {
-            catalog.write(catalog.shard_of(&pack.0), Command::Supersede { handle, pack }).await?;
-        }
-        Ok(())
     }
 }
 

@@ -19,7 +19,8 @@ const BATCH_LEN: usize = 512;
 
 pub(crate) fn facts(manifest: &Manifest) -> PackFacts {
     let Manifest { id, copies, refs, .. } = manifest;
-    PackFacts { id: *id, copies: *copies, refs: refs.clone(), hooks: manifest.hooks() }
+    let (digest, hooks) = (manifest.digest(), manifest.hooks());
+    PackFacts { id: *id, digest, copies: *copies, refs: refs.clone(), hooks }
 }
 
 /// The outcome of a hold.

@@ -137,7 +137,8 @@ impl Cluster {
                 if vouchers.is_empty() { Duration::MAX } else { self.health.fetches.hedge_delay() };
             let Ok(Some(reply)) = timeout(limit, replies.next()).await else { break };
             let Ok(Some(reply)) = reply else { continue };
-            if reply.manifest.id == pack && reply.manifest.check().is_ok() {
+            let agrees = manifest.as_ref().is_none_or(|first| *first == reply.manifest);
+            if agrees && reply.manifest.id == pack && reply.manifest.check().is_ok() {
                 vouchers.extend(reply.voucher.filter(|voucher| !vouchers.contains(voucher)));
                 manifest = Some(reply.manifest);
             }
@@ -146,7 +147,7 @@ impl Cluster {
     }
 
     /// Holds packs that the caller has hints for. Those so new that their holders have not yet
-    /// reported them are added. Returns the packs that could not be found.
+    /// reported them are added, which only a node may do. Returns the packs that could not be found.
     pub async fn hold_hinted(&self, packs: Vec<PackId>) -> Result<Vec<PackId>> {
         let mut unfound = Vec::new();
         for batch in self.catalog.hold(packs).await?.missing.chunks(256) {

@@ -32,7 +32,7 @@ pub(crate) struct Cluster {
     /// Where this process listens, if it is a node.
     pub address: Option<SocketAddr>,
     pub sent_bytes: AtomicU64,
-    network: Network,
+    pub network: Network,
     health: health::Health,
     locations: locate::Locations,
 }
@@ -60,6 +60,15 @@ impl Cluster {
     pub async fn call<C: Call>(&self, to: SocketAddr, request: &C) -> Result<C::Reply, NetError> {
         let reply = tokio::time::timeout(CALL_TIMEOUT, self.network.call(to, request)).await;
         reply.unwrap_or(Err(NetError::Silent)).inspect_err(|_| self.health.suspect(to))
+    }
+
+    /// Has a peer that was slow tried last, for a while.
+    pub fn suspect(&self, peer: SocketAddr) {
+        self.health.suspect(peer);
+    }
+
+    pub fn is_suspect(&self, peer: SocketAddr) -> bool {
+        self.health.is_suspect(peer)
     }
 
     /// Gives `work` up after `limit`. Unlike Tokio's timeout, it can be used on any thread.

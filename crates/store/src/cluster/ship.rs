@@ -7,7 +7,6 @@ use std::{
 };
 
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
-use kiln_format::Pack;
 use kiln_types::{NodeInfo, NodeRef};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -52,10 +51,10 @@ impl<'a> Shipment<'a> {
     pub fn new(
         cluster: &'a Cluster,
         own: Option<(NodeRef, &'a Arc<Disk>)>,
-        pack: Pack,
+        request: Keep,
         goal: Goal,
     ) -> Self {
-        Self { cluster, own, request: Keep(pack), goal, kept: Vec::new(), refusals: Vec::new() }
+        Self { cluster, own, request, goal, kept: Vec::new(), refusals: Vec::new() }
     }
 
     /// Tries `preferred` in order, and then the whole roster. Returns the holders' receipts.
@@ -64,7 +63,7 @@ impl<'a> Shipment<'a> {
     /// different machines where there are any.
     pub async fn run(mut self, preferred: Vec<&NodeInfo>) -> Result<Vec<NodeRef>> {
         let (pack, deadline) =
-            (self.request.0.manifest.id, Instant::now() + self.cluster.tuning.patience());
+            (self.request.pack.manifest.id, Instant::now() + self.cluster.tuning.patience());
         let mut is_durable = self.pass(preferred).await;
         while !is_durable {
             let roster = self.cluster.catalog.roster().await?;
@@ -106,8 +105,8 @@ impl<'a> Shipment<'a> {
             kept.len() >= least
                 && kept.iter().map(|it| &it.1).collect::<BTreeSet<_>>().len() >= least_machines
         };
-        let copies = usize::from(request.0.manifest.copies).max(least);
-        let allowance = Duration::from_secs_f64(request.0.data.len() as f64 / SLOW_BYTES_PER_S);
+        let copies = usize::from(request.pack.manifest.copies).max(least);
+        let allowance = Duration::from_secs_f64(request.pack.data.len() as f64 / SLOW_BYTES_PER_S);
         let allowance = if is_patient { allowance + Duration::from_secs(3) } else { allowance };
         untried.retain(|info| kept.iter().all(|(holder, _)| holder.id != info.node.id));
         untried.sort_by_cached_key(|info| health.is_suspect(info.node.address));
@@ -173,10 +172,10 @@ fn offer<'a>(
 ) -> BoxFuture<'a, (&'a NodeInfo, Result<NodeRef, KeepError>)> {
     let outcome = async move {
         if let Some((me, disk)) = own.filter(|(me, _)| me.id == to.node.id) {
-            return disk.keep(request.0.clone()).await.map(|()| me);
+            return disk.keep(request.pack.clone()).await.map(|()| me);
         }
         let sent = Instant::now();
-        cluster.sent_bytes.fetch_add(request.0.data.len() as u64, Relaxed);
+        cluster.sent_bytes.fetch_add(request.pack.data.len() as u64, Relaxed);
         let reply = cluster.call(to.node.address, request).await;
         let holder =
             reply.map_err(|error| KeepError::Unreachable(format!("{}: {error}", to.name)))??;

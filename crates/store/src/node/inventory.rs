@@ -34,18 +34,20 @@ const GATHER_RECORDS: usize = 32;
 struct Worklist<T> {
     items: Mutex<BTreeMap<PackId, T>>,
     added: Notify,
+    /// Cuts the delay short.
+    hurried: Notify,
 }
 
 impl<T> Default for Worklist<T> {
     fn default() -> Self {
-        Self { items: Mutex::default(), added: Notify::new() }
+        Self { items: Mutex::default(), added: Notify::new(), hurried: Notify::new() }
     }
 }
 
 impl<T> Worklist<T> {
     async fn take_after(&self, delay: Duration) -> BTreeMap<PackId, T> {
         self.added.notified().await;
-        sleep(delay).await;
+        _ = timeout(delay, self.hurried.notified()).await;
         std::mem::take(&mut *self.items.lock())
     }
 }
@@ -69,6 +71,11 @@ impl Inventory {
         }
         unreported.insert(added.facts.id, added);
         self.unreported.added.notify_one();
+    }
+
+    /// Sends the next batch without waiting for more to gather.
+    pub fn hurry(&self) {
+        self.unreported.hurried.notify_one();
     }
 
     fn mend_soon(&self, pack: PackId) {

@@ -3,11 +3,13 @@
 mod collect;
 mod inventory;
 mod persist;
+mod receive;
 mod repair;
 mod scratch;
 mod serve;
 mod spread;
 mod take_up;
+mod vet;
 
 use std::{
     io,

@@ -11,7 +11,7 @@ use kiln_types::{Handle, Home, Object, PackId, Receipt};
 use super::{Scratch, scratch::Sealed};
 use crate::{StoreError, cluster::Cluster, error::Result, read::inline_bytes};
 
-const OUTPUT_COPIES: u8 = 3;
+pub(super) const OUTPUT_COPIES: u8 = 3;
 
 /// How well an object is to be kept.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -24,6 +24,7 @@ use crate::{
     cluster::{Goal, Shipment, facts, ranked},
     error::Result,
     read::{Unsaved, inline_bytes, inline_handle},
+    wire::Keep,
 };
 
 /// A writer waits once this many of its packs are on their way.
@@ -233,9 +234,14 @@ impl Node {
             preferred.retain(|partner| partner.node.id != this.me.node.id);
             preferred.insert(0, &this.me);
             let goal = Goal { least: this.copies.into(), is_patient: false };
-            Shipment::new(&this.cluster, Some((this.me.node, &this.disk)), pack, goal)
-                .run(preferred)
-                .await
+            Shipment::new(
+                &this.cluster,
+                Some((this.me.node, &this.disk)),
+                Keep { pack, key: None },
+                goal,
+            )
+            .run(preferred)
+            .await
         });
         task.map(|outcome| outcome?).boxed().shared()
     }

@@ -2,25 +2,24 @@
 
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 
-use kiln_format::{Pack, RecordKind};
+use kiln_format::RecordKind;
 use kiln_net::{Call, Peer, Role, Router};
-use kiln_types::{NodeRef, Object, PackId};
+use kiln_types::{Object, PackId};
 
 use super::Node;
 use crate::{
     GetStats, ReadThrough,
     disk::Condition,
-    wire::{
-        Adopt, Describe, Description, Fetch, Fetched, Keep, KeepError, MAX_FETCH_RECORDS, Manner,
-        Recheck,
-    },
+    wire::{Adopt, Describe, Description, Fetch, Fetched, MAX_FETCH_RECORDS, Manner, Recheck},
 };
 
 const READ_BYTES: u64 = 1 << 20;
 
 pub(super) fn add_routes(node: &Arc<Node>, router: &mut Router) {
     route(node, router, |node, peer, fetch: Fetch| node.on_fetch(peer.role, fetch));
-    route(node, router, |node, _, Keep(pack)| node.on_keep(pack));
+    route(node, router, |node, peer, keep| node.on_keep(peer.role, keep));
+    route(node, router, |node, _, commit| node.on_commit(commit));
+    route(node, router, |node, _, follow| node.on_follow(follow));
     route(node, router, |node, _, Describe(pack)| async move { node.on_describe(pack) });
     route(node, router, |node, _, Adopt(pack)| node.obtain(pack));
     route(node, router, |node, _, ReadThrough(blob)| node.on_read_through(blob));
@@ -71,11 +70,6 @@ impl Node {
             answers.push(record.map_or(Fetched::Missing, Fetched::Record));
         }
         answers
-    }
-
-    async fn on_keep(self: Arc<Self>, pack: Pack) -> Result<NodeRef, KeepError> {
-        pack.verify().map_err(|error| KeepError::Failed(error.to_string()))?;
-        self.disk.keep(pack).await.map(|()| self.me.node)
     }
 
     async fn on_read_through(self: Arc<Self>, blob: Object) -> Result<(), String> {

@@ -80,27 +80,6 @@ impl Reader {
         Ok(pack.map(|pack| self.cluster().hinted(handle, pack)))
     }
 
-    /// Like [`Self::resolve`], for an object from outside, whose hints may be wrong. It also finds
-    /// what has no name of its own: inline blobs, and files inside trees.
-    pub async fn admit(&self, object: &Object) -> Result<Option<Object>> {
-        if inline_bytes(object).is_some() {
-            return Ok(Some(object.clone()));
-        }
-        if let Some(found) = self.resolve(object.handle).await? {
-            return Ok(Some(found));
-        }
-        let Some(root) = self.hinted_root(object) else { return Ok(None) };
-        let hold = |it: Arc<Cluster>| async move { it.hold_hinted(vec![root.pack]).await };
-        if !self.on_runtime(hold).await?.is_empty() {
-            return Ok(None);
-        }
-        match self.records.get(&[root]).await {
-            Ok(_) => Ok(Some(self.cluster().hinted(object.handle, root.pack))),
-            Err(Gone::Failed(error)) if error.is_transient() => Err(error),
-            Err(_) => Ok(None),
-        }
-    }
-
     pub(crate) fn hinted_root(&self, object: &Object) -> Option<Link> {
         let Home::Pack { pack, holders } = &object.home else { return None };
         self.cluster().learn(*pack, holders.iter().copied());

@@ -61,7 +61,7 @@ async fn an_argument_whose_holders_cannot_be_reached_is_not_unknown() {
         panic!()
     };
     rig.endpoints.iter().for_each(|endpoint| endpoint.cut());
-    assert!(client.admit(&object).await.unwrap_err().is_transient());
+    assert!(rig.store(0).admit(&object).await.unwrap_err().is_transient());
 }
 
 #[tokio::test(flavor = "multi_thread")]

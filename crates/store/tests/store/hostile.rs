@@ -1,62 +1,9 @@
 //! What one client or guest must not be able to do to the data of others, or to a node.
 
-use bytes::Bytes;
 use kiln_catalog::Command;
-use kiln_format::{BlobBuilder, Chunk, Pack, Packer};
-use kiln_net::{Access, Call, Lane};
 use kiln_store::{Shards, StoreError};
-use kiln_types::{Home, NodeRef, Object, PackId};
-use serde::{Deserialize, Serialize};
 
 use crate::rig::*;
-
-/// The store's own call, as any client could make it.
-#[derive(Serialize, Deserialize)]
-struct Keep(Pack);
-
-#[derive(Debug, Serialize, Deserialize)]
-enum KeepError {
-    Full,
-    Busy,
-    Failed(String),
-}
-
-impl Call for Keep {
-    const METHOD: &'static str = "store.keep";
-    const LANE: Lane = Lane::Bulk;
-    const ACCESS: Access = Access::Anyone;
-    type Reply = Result<NodeRef, KeepError>;
-}
-
-fn pack_of(object: &Object) -> PackId {
-    let Home::Pack { pack, .. } = object.home else { panic!() };
-    pack
-}
-
-/// A sound pack of other bytes.
-fn impostor(id: PackId) -> Pack {
-    let mut packer = Packer::new(id, 2);
-    BlobBuilder::default().push(&mut packer, &Chunk::new(Bytes::from("other"))).unwrap();
-    packer.flush();
-    let mut pack = packer.take_sealed().remove(0);
-    pack.manifest.id = id;
-    pack
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn other_bytes_under_a_pack_s_id_get_no_receipt_and_replace_nothing() {
-    let rig = Rig::new(1, QUICK);
-    let object = rig.result(0, &data(1, MIB)).await;
-    let (network, keep) = (rig.endpoints[0].network(), Keep(impostor(pack_of(&object))));
-    let offer = async || network.call(rig.endpoints[0].address(), &keep).await.unwrap();
-    let over_sound = offer().await;
-
-    rig.damage(0, "packs-v1", |file, len_bytes| flip(file, len_bytes / 2));
-    rig.store(0).read(&object, 0..u64::MAX).await.unwrap_err();
-    let over_damaged = offer().await;
-    assert_eq!(rig.store(0).read(&object, 0..9).await, Ok(data(1, 9)));
-    assert!(over_sound.is_err() && over_damaged.is_err());
-}
 
 #[tokio::test(flavor = "multi_thread")]
 async fn no_client_can_have_a_pack_copied_to_every_node() {

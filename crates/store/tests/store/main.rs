@@ -2,6 +2,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod faults;
+mod forgery;
 mod hostile;
 mod keeping;
 mod objects;

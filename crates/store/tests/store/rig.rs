@@ -5,15 +5,15 @@ use std::{
 };
 
 use bytes::Bytes;
-use kiln_catalog::{Answer, Catalog, Command, Query, Reply};
+use kiln_catalog::{Answer, Catalog, Command, Holder, Query, Reply};
 use kiln_net::{
-    Role, Router,
+    Network, Role, Router,
     testing::{Endpoint, Hub},
 };
 use kiln_store::{
     Client, Config, Durability, Scratch, Shards, Stats, Store, StoreError, Tuning, Wiring,
 };
-use kiln_types::{Incarnation, NodeId, NodeInfo, NodeRef, Object, ShardId};
+use kiln_types::{Home, Incarnation, NodeId, NodeInfo, NodeRef, Object, PackId, ShardId};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
@@ -59,6 +59,33 @@ impl Shards for Ledger {
 
     async fn live_objects(&self, shard: ShardId) -> Result<Vec<Object>, StoreError> {
         Ok(if shard.0 == 1 { self.live.lock().clone() } else { Vec::new() })
+    }
+}
+
+/// The ledger as a user's client finds it.
+struct AsUser(Arc<Ledger>);
+
+#[async_trait::async_trait]
+impl Shards for AsUser {
+    fn count(&self) -> u16 {
+        self.0.count()
+    }
+
+    async fn write(&self, shard: ShardId, command: Command) -> Result<Reply, StoreError> {
+        assert!(!command.is_for_nodes(), "{command:?}");
+        self.0.write(shard, command).await
+    }
+
+    async fn read(&self, shard: ShardId, query: Query) -> Result<Answer, StoreError> {
+        self.0.read(shard, query).await
+    }
+
+    async fn roster(&self) -> Result<Vec<(NodeInfo, bool)>, StoreError> {
+        self.0.roster().await
+    }
+
+    async fn live_objects(&self, _: ShardId) -> Result<Vec<Object>, StoreError> {
+        unimplemented!()
     }
 }
 
@@ -176,8 +203,12 @@ impl Rig {
     }
 
     pub fn client(&self) -> Client {
-        let network = self.hub.endpoint("ada", Role::User).network();
-        Client::with_patience_ms(network, self.ledger.clone(), self.tuning.patience_ms)
+        let shards = Arc::new(AsUser(self.ledger.clone()));
+        Client::with_patience_ms(self.user_network(), shards, self.tuning.patience_ms)
+    }
+
+    pub fn user_network(&self) -> Network {
+        self.hub.endpoint("ada", Role::User).network()
     }
 
     pub fn holders(&self) -> Vec<usize> {
@@ -214,6 +245,18 @@ impl Rig {
         .await;
     }
 
+    /// The holders of a pack, as the catalog has them.
+    pub fn listed(&self, pack: PackId) -> Vec<Holder> {
+        let catalog = self.ledger.catalogs[usize::from(pack.shard(3).0)].lock();
+        let Answer::Scanned(found) = catalog.query(Query::Inspect(vec![pack])) else { panic!() };
+        found.into_iter().flat_map(|it| it.location.holders).collect()
+    }
+
+    pub async fn await_report(&self, index: usize, pack: PackId) {
+        let is_listed = async || self.listed(pack).contains(&self.info(index).node.into());
+        eventually("the copy is reported", is_listed).await;
+    }
+
     pub fn total(&self, figure: impl Fn(Stats) -> u64) -> u64 {
         self.stores.iter().flatten().map(|store| figure(store.stats())).sum()
     }
@@ -223,6 +266,11 @@ pub fn data(seed: u64, len_bytes: usize) -> Bytes {
     let mut bytes = vec![0; len_bytes];
     blake3::Hasher::new().update(&seed.to_le_bytes()).finalize_xof().fill(&mut bytes);
     bytes.into()
+}
+
+pub fn pack_of(object: &Object) -> PackId {
+    let Home::Pack { pack, .. } = object.home else { panic!() };
+    pack
 }
 
 pub fn flip(file: &fs::File, offset: u64) {

@@ -1,0 +1,195 @@
+//! A custom client with a user's credential, which lies about packs, links and names.
+
+use bytes::Bytes;
+use kiln_format::{BlobBuilder, Chunk, Chunker, Manifest, Pack, Packer, TreeBuilder};
+use kiln_net::{Access, Call, Lane};
+use kiln_store::Tuning;
+use kiln_types::{Handle, Home, NodeRef, Object, PackId};
+use serde::{Deserialize, Serialize};
+
+use crate::rig::*;
+
+const KEY: [u8; 32] = [5; 32];
+
+#[derive(Serialize, Deserialize)]
+struct Keep(Pack, Option<[u8; 32]>);
+
+#[derive(Debug, Serialize, Deserialize)]
+enum KeepError {
+    Full,
+    Busy,
+    Failed(String),
+}
+
+impl Call for Keep {
+    const METHOD: &'static str = "store.keep";
+    const LANE: Lane = Lane::Bulk;
+    const ACCESS: Access = Access::Anyone;
+    type Reply = Result<NodeRef, KeepError>;
+}
+
+#[derive(Serialize, Deserialize)]
+struct Commit(Handle, PackId);
+
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+enum Flaw {
+    FalseLink(PackId),
+    Missing(PackId),
+    TooLarge,
+    Unavailable(String),
+}
+
+impl Call for Commit {
+    const METHOD: &'static str = "store.commit";
+    const LANE: Lane = Lane::Bulk;
+    const ACCESS: Access = Access::Anyone;
+    type Reply = Result<(), Flaw>;
+}
+
+/// A packer whose ids [`KEY`] owns, and which differ from those of other `series`.
+fn packer(series: u8) -> Packer {
+    let mut seed = [0; 16];
+    seed[..12].copy_from_slice(&blake3::derive_key("kiln 2027-01 upload", &KEY)[..12]);
+    seed[12] = series;
+    Packer::new(PackId(seed), 2)
+}
+
+/// The blob's handle, and its packs with the root's last.
+fn pack_blob(mut packer: Packer, bytes: &[u8]) -> (Handle, Vec<Pack>) {
+    let (mut chunker, mut blob) = (Chunker::default(), BlobBuilder::default());
+    for chunk in chunker.push(bytes).into_iter().chain(chunker.finish()) {
+        blob.push(&mut packer, &Chunk::new(chunk)).unwrap();
+    }
+    let handle = blob.finish(&mut packer).unwrap().handle();
+    packer.flush();
+    (handle, packer.take_sealed())
+}
+
+/// A sound pack of other bytes.
+fn impostor(id: PackId) -> Pack {
+    let mut pack = pack_blob(packer(0), b"other").1.remove(0);
+    pack.manifest.id = id;
+    pack
+}
+
+/// The true nodes of a blob, but with links that say that its last chunks are in `elsewhere`.
+fn forge(series: u8, bytes: &Bytes, elsewhere: PackId) -> (Handle, Vec<Pack>) {
+    let (mut packer, honest) = (packer(series), pack_blob(packer(99), bytes).1);
+    packer.reuse(&Manifest { id: elsewhere, ..honest[honest.len() - 2].manifest.clone() });
+    pack_blob(packer, bytes)
+}
+
+async fn offer(rig: &Rig, index: usize, pack: &Pack) -> Result<NodeRef, KeepError> {
+    let request = Keep(pack.clone(), Some(KEY));
+    rig.user_network().call(rig.endpoints[index].address(), &request).await.unwrap()
+}
+
+/// Stores packs on the first two nodes, and returns the id of the last.
+async fn store(rig: &Rig, packs: &[Pack]) -> PackId {
+    for (pack, index) in packs.iter().flat_map(|pack| [(pack, 0), (pack, 1)]) {
+        offer(rig, index, pack).await.unwrap();
+        rig.await_report(index, pack.manifest.id).await;
+    }
+    packs.last().unwrap().manifest.id
+}
+
+async fn commit(rig: &Rig, handle: Handle, pack: PackId) -> Result<(), Flaw> {
+    rig.user_network().call(rig.endpoints[2].address(), &Commit(handle, pack)).await.unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn other_bytes_under_a_pack_s_id_get_no_receipt_and_replace_nothing() {
+    let rig = Rig::new(1, QUICK);
+    let object = rig.result(0, &data(1, MIB)).await;
+    let (network, keep) = (rig.endpoints[0].network(), Keep(impostor(pack_of(&object)), None));
+    let offer = async || network.call(rig.endpoints[0].address(), &keep).await.unwrap();
+    let over_sound = offer().await;
+
+    rig.damage(0, "packs-v1", |file, len_bytes| flip(file, len_bytes / 2));
+    rig.store(0).read(&object, 0..u64::MAX).await.unwrap_err();
+    let over_damaged = offer().await;
+    assert_eq!(rig.store(0).read(&object, 0..9).await, Ok(data(1, 9)));
+    assert!(over_sound.is_err() && over_damaged.is_err());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_user_cannot_take_an_id_that_another_writer_has_used_or_is_about_to() {
+    let rig = Rig::new(5, QUICK);
+    let upload = rig.client().put_bytes(data(1, 9000)).await.unwrap().object;
+    for used in [pack_of(&upload), pack_of(&rig.result(0, &data(2, 9000)).await)] {
+        let next = PackId((u128::from_be_bytes(used.0) + 1).to_be_bytes());
+        for (id, index) in (0..5).flat_map(|index| [(used, index), (next, index)]) {
+            offer(&rig, index, &impostor(id)).await.unwrap_err();
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_user_cannot_swap_their_own_pack_once_another_s_upload_may_refer_to_it() {
+    let rig = Rig::new(4, QUICK);
+    let pack = store(&rig, &pack_blob(packer(1), &data(1, MIB)).1).await;
+    let stored = rig.client().put_bytes(data(1, MIB)).await.unwrap();
+    assert_eq!((stored.sent_bytes, pack_of(&stored.object)), (0, pack));
+    for index in 0..4 {
+        offer(&rig, index, &impostor(pack)).await.unwrap_err();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_false_copy_gets_an_object_s_name_and_the_true_one_is_not_collected() {
+    let rig = Rig::new(3, Tuning { hold_ms: 3000, ..QUICK });
+    let (client, bytes) = (rig.client(), data(1, 8 * MIB));
+    let handle = client.put_bytes(bytes.clone()).await.unwrap().object.handle;
+    let other = pack_of(&client.put_bytes(data(2, 9000)).await.unwrap().object);
+    let nowhere = PackId([9; 16]);
+
+    assert_eq!(commit(&rig, handle, other).await, Err(Flaw::FalseLink(other)));
+    for (series, to, flaw) in
+        [(1, other, Flaw::FalseLink(other)), (2, nowhere, Flaw::Missing(nowhere))]
+    {
+        let (forged, packs) = forge(series, &bytes, to);
+        assert_eq!(forged, handle);
+        assert_eq!(commit(&rig, handle, store(&rig, &packs).await).await, Err(flaw));
+    }
+    let is_swept = async || rig.total(|it| it.durable_bytes) < 3 * 9 * MIB as u64;
+    eventually("the forgeries are collected", is_swept).await;
+    assert!(rig.client().read(&handle.into(), 0..u64::MAX).await.unwrap() == bytes);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_true_copy_gets_an_object_s_name_only_once_it_is_durable() {
+    let rig = Rig::new(3, Tuning { repair_delay_ms: 3_600_000, ..QUICK });
+    let (handle, packs) = pack_blob(packer(1), &data(1, MIB));
+    let pack = packs[0].manifest.id;
+    offer(&rig, 0, &packs[0]).await.unwrap();
+    rig.await_report(0, pack).await;
+    assert!(matches!(commit(&rig, handle, pack).await, Err(Flaw::Unavailable(_))));
+    assert_eq!(commit(&rig, handle, store(&rig, &packs).await).await, Ok(()));
+}
+
+/// The job could return it, and a node would then give it the object's name.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_false_copy_is_not_admitted_as_a_job_s_argument() {
+    let (rig, bytes) = (Rig::new(3, QUICK), data(1, 8 * MIB));
+    let copies = [(forge(1, &bytes, PackId([9; 16])), false), (pack_blob(packer(2), &bytes), true)];
+    for ((handle, packs), is_true) in copies {
+        let home = Home::Pack { pack: store(&rig, &packs).await, holders: Vec::new() };
+        assert_eq!(rig.store(2).admit(&Object { handle, home }).await.unwrap().is_some(), is_true);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_tree_that_repeats_itself_without_end_is_checked_at_once() {
+    let (rig, mut packer) = (Rig::new(3, QUICK), packer(1));
+    let mut root = TreeBuilder::default().finish(&mut packer).unwrap();
+    for _ in 0..200 {
+        let mut folder = TreeBuilder::default();
+        for name in ["a", "b", "c"] {
+            folder.push(&mut packer, name.into(), root, false).unwrap();
+        }
+        root = folder.finish(&mut packer).unwrap();
+    }
+    packer.flush();
+    store(&rig, &packer.take_sealed()).await;
+    assert_eq!(commit(&rig, root.handle(), root.pack).await, Ok(()));
+}
