@@ -54,8 +54,8 @@ pub(super) struct Upload {
     scattered: Mutex<Scattered>,
     /// Stored packs that are being asked about. Batches that overlap one share the answer.
     asking: Mutex<BTreeMap<PackId, WeakShared<Reuse>>>,
-    /// Every pack that the object may refer to.
-    used: Mutex<BTreeSet<PackId>>,
+    /// Every pack that the object may refer to, with how many receipts this upload has for it.
+    used: Mutex<BTreeMap<PackId, usize>>,
     /// Those of them that no holder is yet known to have reported. They are held too: a quick
     /// holder may report one, and start its hold, long before the rest have it.
     unreported: Mutex<BTreeSet<PackId>>,
@@ -104,7 +104,7 @@ impl Upload {
             try_join_all(batch.iter().map(find)).await?;
         }
         self.unreported.lock().extend(held.missing);
-        self.used.lock().extend(handles.keys());
+        self.used.lock().extend(handles.keys().map(|&pack| (pack, 0)));
         Ok(())
     }
 
@@ -129,19 +129,21 @@ impl Upload {
         if !self.cluster.catalog.hold(vec![pack]).await?.missing.is_empty() {
             return Ok(None);
         }
-        self.used.lock().insert(pack);
+        self.used.lock().entry(pack).or_default();
         Ok(Some(Arc::new(manifest)))
     }
 
     /// Returns the pack's size.
     pub async fn ship(self: Arc<Self>, pack: Pack, offset_bytes: u64) -> Result<u64> {
-        let (layout, len_bytes) = (self.layout.lock().clone(), pack.data.len());
-        self.unreported.lock().insert(pack.manifest.id);
-        self.used.lock().insert(pack.manifest.id);
+        let (layout, id, len_bytes) =
+            (self.layout.lock().clone(), pack.manifest.id, pack.data.len());
+        self.unreported.lock().insert(id);
+        self.used.lock().insert(id, 0);
         let targets = layout.targets(&pack, offset_bytes, &mut self.scattered.lock());
         let goal = Goal { least: layout.least, is_patient: true };
         let request = Keep { pack, key: Some(self.key) };
-        Shipment::new(&self.cluster, None, request, goal).run(targets).await?;
+        let holders = Shipment::new(&self.cluster, None, request, goal).run(targets).await?;
+        self.used.lock().insert(id, holders.len());
         Ok(len_bytes as u64)
     }
 
@@ -171,7 +173,7 @@ impl Upload {
 
     /// Returns how long the holds last, if the catalog has said.
     async fn hold(&self) -> Result<Option<Duration>> {
-        let all = Vec::from_iter(self.used.lock().iter().copied());
+        let all = Vec::from_iter(self.used.lock().keys().copied());
         let Held { missing, valid } = self.cluster.catalog.hold(all.clone()).await?;
         let (missing, mut unreported) = (BTreeSet::from_iter(missing), self.unreported.lock());
         all.iter().filter(|pack| !missing.contains(pack)).for_each(|it| _ = unreported.remove(it));
@@ -180,15 +182,18 @@ impl Upload {
 
     /// Waits until every pack has enough copies that count now. The last have only just been
     /// reported, and the holder of an early one may have lost its disk since it gave its receipt.
+    ///
+    /// For half a second it also waits to see every holder listed, which placement goes by.
     async fn await_copies(&self, deadline: Instant) -> Result<()> {
         let (mut doubtful, mut pause) = (self.used.lock().clone(), MIN_POLL);
         loop {
-            let packs = Vec::from_iter(doubtful.iter().copied());
+            let packs = Vec::from_iter(doubtful.keys().copied());
             let found = self.cluster.catalog.inspect(&packs).await?;
             let layout = self.layout.lock().clone();
             for Location { pack, holders } in found.into_iter().map(|it| it.location) {
                 let sound = holders.iter().filter(|it| it.sound).map(|it| it.node);
-                if layout.is_durable(&Vec::from_iter(sound)) {
+                let is_listed = doubtful.get(&pack).is_none_or(|&count| holders.len() >= count);
+                if layout.is_durable(&Vec::from_iter(sound)) && (is_listed || pause == MAX_POLL) {
                     doubtful.remove(&pack);
                 }
             }
