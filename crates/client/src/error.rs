@@ -37,7 +37,7 @@ pub enum Error {
     WrongKind(Handle),
     #[error("the cluster knows no task {0}; check the id, or submit again if its job has expired")]
     UnknownTask(TaskId),
-    #[error("only the job's owner or an operator may cancel it")]
+    #[error("only the job's owner or an operator may see or cancel it")]
     NotOwner,
     #[error("{0}")]
     Failed(Arc<Failure>),

@@ -3,12 +3,12 @@
 use std::sync::Arc;
 
 use kiln_types::{
-    AttemptId, JobId, NodeId, NodeInfo, NodeRef, Object, Outcome, Payload, Publication, Receipt,
-    Spec, TaskId,
+    AttemptId, JobId, NodeId, NodeInfo, NodeRef, Object, Outcome, Payload, Phases, Publication,
+    Receipt, Span, Spec, TaskId,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::Health;
+use crate::{Health, StandIn};
 
 /// One change to the ledger. A command that no longer makes sense does nothing.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -46,6 +46,8 @@ pub struct Submission {
     pub spec: Arc<Spec>,
     /// Whether its tasks may reuse earlier results.
     pub reuse: bool,
+    /// Empty unless it is a rerun.
+    pub stand_ins: Vec<StandIn>,
 }
 
 /// An action, and the attempt that it is fenced by.
@@ -88,6 +90,8 @@ pub struct Spawn {
     pub near: Vec<Near>,
     /// For the objects in the spec that this attempt wrote.
     pub receipts: Vec<Receipt>,
+    /// As in a [`Report`].
+    pub awake: Option<Span>,
 }
 
 /// A hint that a node holds some of a task's inputs.
@@ -110,11 +114,16 @@ pub struct Report {
     pub log: Option<Object>,
     /// For the objects above that it wrote.
     pub receipts: Vec<Receipt>,
+    /// Where its time went.
+    pub phases: Phases,
+    /// How long ago the end of another task last woke it. The critical path follows from these.
+    pub awake: Option<Span>,
 }
 
 impl From<Outcome> for Report {
     fn from(outcome: Outcome) -> Self {
-        Self { outcome, published: Vec::new(), log: None, receipts: Vec::new() }
+        let (published, log, receipts, phases, awake) = Default::default();
+        Self { outcome, published, log, receipts, phases, awake }
     }
 }
 

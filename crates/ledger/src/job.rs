@@ -6,7 +6,7 @@ use indexmap::IndexMap;
 use kiln_types::{NodeRef, Object, Outcome, Publication, Spec, TaskId};
 use serde::{Deserialize, Serialize};
 
-use crate::Near;
+use crate::{Activity, History, Near};
 
 /// A tree of tasks.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -19,6 +19,8 @@ pub struct Job {
     pub tasks: IndexMap<TaskId, Task>,
     /// Its totals.
     pub counts: Counts,
+    /// What it is doing, for people who watch.
+    pub activity: Activity,
     /// Its outputs. Empty until it has succeeded.
     pub published: BTreeMap<String, Object>,
     /// Whether a client has cancelled any of its tasks.
@@ -70,6 +72,8 @@ pub struct Task {
     /// Whether its result may owe something to a client's cancel of another task, and not to its
     /// spec alone. Such a result must not be reused.
     pub is_tainted: bool,
+    /// What has happened to it, for people who watch.
+    pub history: History,
     pub(crate) children: Vec<TaskId>,
     pub(crate) open_children: u32,
     /// How many times it has spawned again after all its children had ended.
@@ -120,6 +124,7 @@ impl Task {
             attempts: 0,
             log: None,
             is_tainted: false,
+            history: History::default(),
             children: Vec::new(),
             open_children: 0,
             waves: 0,
@@ -158,10 +163,11 @@ impl Task {
         &self.disowned
     }
 
-    /// The objects that its spec, result and log refer to.
+    /// The objects that its spec, result and logs refer to.
     pub fn objects(&self) -> impl Iterator<Item = &Object> {
         let result = self.outcome().map_or(&[][..], Outcome::objects);
-        self.spec.objects().chain(result).chain(self.log.as_deref())
+        let retried = self.history.attempts.iter().filter_map(|attempt| attempt.log.as_deref());
+        self.spec.objects().chain(result).chain(self.log.as_deref()).chain(retried)
     }
 }
 

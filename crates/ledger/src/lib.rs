@@ -6,7 +6,9 @@
 
 mod attempts;
 mod command;
+mod history;
 mod job;
+mod rerun;
 mod retention;
 mod roster;
 mod tree;
@@ -14,13 +16,18 @@ mod tree;
 #[cfg(test)]
 mod tests;
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use kiln_types::{AttemptId, JobId, Outcome, TaskId};
 use serde::{Deserialize, Serialize};
 
 pub use command::{Act, Action, Command, Effect, Near, Report, Spawn, Submission};
+pub use history::{Activity, AttemptRecord, Fate, History, Status};
 pub use job::{Counts, Job, Live, State, Task};
+pub use rerun::StandIn;
 pub use roster::{Health, Member, Roster};
 
 /// All that one shard knows of its jobs and of the cluster's nodes.
@@ -30,6 +37,10 @@ pub struct Ledger {
     /// Shared, so that a copy for a snapshot costs only the jobs that change while it is written.
     jobs: BTreeMap<JobId, Arc<Job>>,
     retention: retention::Retention,
+    /// The jobs that have not ended, by when they were submitted. Only for people who watch.
+    live_jobs: BTreeSet<(u64, JobId)>,
+    /// The same: no rule reads it.
+    stamp_unix_us: u64,
     /// Empty between commands.
     #[serde(skip)]
     effects: Vec<Effect>,
@@ -38,6 +49,7 @@ pub struct Ledger {
 impl Ledger {
     /// Applies one committed command, and adds what follows from it to `effects`.
     pub fn apply(&mut self, command: Command, effects: &mut Vec<Effect>) {
+        let note = history::Note::of(&command);
         match command {
             Command::Join(info) => self.join(info),
             Command::Lose { node, health } => self.lose(node, health),
@@ -49,6 +61,7 @@ impl Ledger {
             Command::Cancel { task } => self.cancel_for_client(task),
             Command::Expire { finished_before } => self.expire(finished_before),
         }
+        self.chronicle(note);
         self.retention.enforce(&mut self.jobs);
         effects.append(&mut self.effects);
     }

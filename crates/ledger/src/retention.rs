@@ -80,6 +80,13 @@ impl Ledger {
         self.retention.forgotten + self.retention.len() as u64
     }
 
+    /// The finished jobs that are retained, newest first, leaving out the newest `skipped`.
+    pub fn retained_jobs(&self, skipped: usize) -> impl Iterator<Item = JobId> {
+        let Retention { trimmed, whole, .. } = &self.retention;
+        let at = |i: usize| trimmed.get(i).copied().unwrap_or_else(|| whole[i - trimmed.len()].0);
+        (0..self.retention.len().saturating_sub(skipped)).rev().map(at)
+    }
+
     pub(crate) fn expire(&mut self, finished_before: u64) {
         while self.retention.forgotten < finished_before && self.retention.len() > 0 {
             self.retention.forget_oldest(&mut self.jobs);

@@ -16,15 +16,17 @@ const MAX_STAGED_BYTES: u64 = 8 << 20;
 const MAX_CANCELLED_CHILDREN: usize = 250_000;
 
 impl Ledger {
-    pub(crate) fn submit(&mut self, Submission { job: id, user, spec, reuse }: Submission) {
+    pub(crate) fn submit(&mut self, submission: Submission) {
+        let Submission { job: id, user, spec, reuse, stand_ins } = submission;
         if self.jobs.contains_key(&id) || self.roster.check_eligible(&spec.options).is_err() {
             return;
         }
-        let job = Job {
+        let mut job = Job {
             user,
             reuse,
             tasks: IndexMap::from([(id.root(), Task::new(spec))]),
             counts: Counts { tasks: 1, ..Counts::default() },
+            activity: Default::default(),
             published: BTreeMap::new(),
             staged: Vec::new(),
             parked_on: BTreeMap::new(),
@@ -32,6 +34,7 @@ impl Ledger {
             size_bytes: 0,
             staged_bytes: 0,
         };
+        self.effects.extend(stand_ins.into_iter().map(|stand_in| job.seat(stand_in)));
         self.jobs.insert(id, Arc::new(job));
         self.effects.push(Effect::Ready(id.root()));
     }

@@ -20,6 +20,7 @@ use parking_lot::Mutex;
 use tokio::time::timeout;
 
 use crate::{
+    logs::Log,
     modules::ModuleError,
     runner::{Facilities, inputs, unstorable},
 };
@@ -38,8 +39,8 @@ pub(crate) struct Host {
     pub(crate) node: Arc<Facilities>,
     pub(crate) attempt: Arc<Attempt>,
     pub(crate) scratch: Scratch,
-    /// What it has published, and its log.
-    effects: Mutex<(Vec<Publication>, String)>,
+    published: Mutex<Vec<Publication>>,
+    log: Log,
     prefetches: Arc<AtomicUsize>,
     started: OnceLock<()>,
 }
@@ -48,16 +49,17 @@ impl Host {
     pub(crate) fn new(node: Arc<Facilities>, attempt: Attempt) -> Self {
         Self {
             scratch: node.store.scratch(),
+            log: node.logs.open(attempt.id()),
             node,
             attempt: Arc::new(attempt),
-            effects: Mutex::default(),
+            published: Mutex::default(),
             prefetches: Arc::default(),
             started: OnceLock::new(),
         }
     }
 
-    pub(crate) fn take_effects(&self) -> (Vec<Publication>, String) {
-        std::mem::take(&mut self.effects.lock())
+    pub(crate) fn take_effects(&self) -> (Vec<Publication>, Vec<u8>) {
+        (std::mem::take(&mut self.published.lock()), self.log.report())
     }
 
     async fn near(&self, spec: &Spec) -> Vec<Near> {
@@ -205,11 +207,11 @@ impl kiln_sandbox::Host for Host {
     }
 
     fn publish(&self, name: String, object: Object) {
-        self.effects.lock().0.push(Publication { name, object });
+        self.published.lock().push(Publication { name, object });
     }
 
     fn log(&self, line: String) {
-        self.effects.lock().1.extend([&line, "\n"]);
+        self.log.add(&line);
     }
 
     async fn sleep(&self, duration: Duration) -> Result<(), Stopped> {

@@ -5,6 +5,7 @@
 
 mod config;
 mod host;
+mod logs;
 mod modules;
 mod outside;
 mod run;

@@ -1,6 +1,8 @@
 //! What shards ask of the store and the sandbox. Chiefly, to judge a submit: its module must be
 //! sound, and all that it names must be stored.
 
+use std::time::{Duration, UNIX_EPOCH};
+
 use kiln_protocol::Submit;
 use kiln_shard::NotAdmitted;
 use kiln_store::{Durability, Store};
@@ -37,6 +39,10 @@ impl kiln_shard::Outside for Outside {
 
     fn set_aside(&self, work: Box<dyn FnOnce() + Send>) {
         tokio::task::spawn_blocking(work);
+    }
+
+    fn wall_clock(&self) -> Duration {
+        UNIX_EPOCH.elapsed().unwrap_or_default()
     }
 }
 

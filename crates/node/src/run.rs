@@ -23,7 +23,7 @@ use rustix::{
 };
 use tokio::runtime::Builder;
 
-use crate::{Config, modules::Modules, outside::Outside, runner::Runner, trace::Trace};
+use crate::{Config, logs::Logs, modules::Modules, outside::Outside, runner::Runner, trace::Trace};
 
 /// Room in the sandbox for guests that are not waiting parents: running, preempted, idle or just woken.
 const SPARE_GUESTS: usize = 1_000;
@@ -86,12 +86,14 @@ async fn serve(config: Config, compiler: Vec<OsString>, runtimes: Runtimes) -> R
     replicas.serve(&mut router);
     shards.serve(&mut router);
     store.serve(&mut router);
+    let logs = Logs::default();
+    logs.serve(&mut router, worker.clone());
     serve_stats(&mut router, worker.clone(), store.clone());
     let _server = listener.serve(&credential, router, runtimes.clone())?;
 
     let trace = Trace::open(config.attempt_trace.as_deref(), &config.name)?;
     shards.start(opened, Arc::new(Outside { modules: modules.clone(), store: store.clone() }));
-    worker.start(Runner::new(modules, store, trace, runtimes.bulk));
+    worker.start(Runner::new(modules, store, trace, logs, runtimes.bulk));
     tracing::info!(name = config.name, %address, "started");
     std::future::pending().await
 }

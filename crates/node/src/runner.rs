@@ -17,6 +17,7 @@ use tokio::{
 
 use crate::{
     host::{Host, may_yet_be_found},
+    logs::Logs,
     modules::{ModuleError, Modules},
     trace::Trace,
 };
@@ -33,6 +34,7 @@ pub(crate) struct Facilities {
     pub(crate) modules: Modules,
     pub(crate) store: Store,
     pub(crate) trace: Trace,
+    pub(crate) logs: Logs,
     pub(crate) bulk: runtime::Handle,
 }
 
@@ -43,9 +45,10 @@ impl Runner {
         modules: Modules,
         store: Store,
         trace: Trace,
+        logs: Logs,
         bulk: runtime::Handle,
     ) -> Arc<Self> {
-        Arc::new(Self(Arc::new(Facilities { modules, store, trace, bulk })))
+        Arc::new(Self(Arc::new(Facilities { modules, store, trace, logs, bulk })))
     }
 }
 
@@ -176,8 +179,8 @@ async fn store_results(host: &Host, outcome: Outcome) -> Result<Report, StoreErr
     Ok(report)
 }
 
-async fn store_log(host: &Host, log: &str) -> Result<(Vec<Object>, Vec<Receipt>), StoreError> {
+async fn store_log(host: &Host, log: &[u8]) -> Result<(Vec<Object>, Vec<Receipt>), StoreError> {
     let mut writer = host.scratch.writer();
-    writer.write(log.as_bytes()).await?;
+    writer.write(log).await?;
     host.scratch.persist(&[writer.finish().await?], Durability::Result).await
 }

@@ -34,6 +34,7 @@ mod leaders;
 mod objects;
 mod reuse;
 pub mod session;
+pub mod watch;
 
 pub use cluster::{GetNodeStats, GetRoster, NodeStats, NodeStatus, RosterView, ShareUsage};
 pub use jobs::{
@@ -73,6 +74,12 @@ fn no_bytes_from_a_peer_upset_the_decoder() {
     call::<LiveObjects>();
     call::<ClaimKeys>();
     call::<GetProgress>();
+    call::<watch::GetTasks>();
+    call::<watch::ListJobs>();
+    call::<watch::WhyQueued>();
+    call::<watch::PeekVia>();
+    call::<watch::Peek>();
+    call::<watch::Rerun>();
     call::<Announce>();
     call::<leaders::WhoLeads>();
 }

@@ -157,10 +157,11 @@ impl Actor {
         Ok(())
     }
 
-    fn apply(&mut self, Entry { term, change }: Entry) {
+    fn apply(&mut self, Entry { term, stamp_unix_us, change }: Entry) {
         if self.leader.as_ref().is_some_and(|leader| leader.term() != term) {
             self.set_leader(None);
         }
+        self.state.ledger.stamp(stamp_unix_us);
         let reply = self.state.apply(change, &mut self.effects);
         let effects = self.effects.drain(..);
         if let Some(leader) = &mut self.leader {

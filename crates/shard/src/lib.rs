@@ -11,11 +11,13 @@ mod live_objects;
 mod search;
 mod service;
 mod state;
+mod watchers;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     net::SocketAddr,
     sync::Arc,
+    time::Duration,
 };
 
 use kiln_consensus::Replica;
@@ -44,6 +46,11 @@ pub trait Outside: Send + Sync + 'static {
 
     /// Does long work on some other thread than the one that keeps leases.
     fn set_aside(&self, work: Box<dyn FnOnce() + Send>);
+
+    /// The time since 1970. It is shown to people, and decides nothing.
+    fn wall_clock(&self) -> Duration {
+        Duration::ZERO
+    }
 }
 
 /// Why there is no spec.

@@ -21,6 +21,7 @@ impl Shards {
         router.on_stream::<Session, _>(move |peer, orders, requests| {
             this.clone().run_session(peer, orders, requests)
         });
+        self.serve_watchers(router);
         self.route(router, submit);
         self.route(router, |inbox, _, Join { task }| join(inbox, task));
         self.route(router, |inbox, peer, Cancel { task }| cancel(inbox, peer, task));
@@ -55,7 +56,7 @@ impl Shards {
     }
 
     /// Hands each call of one kind to `handler`, with the inbox of the shard that it is for.
-    fn route<C, F>(
+    pub(crate) fn route<C, F>(
         &self,
         router: &mut Router,
         handler: impl Fn(Inbox, Arc<Peer>, C) -> F + Send + Sync + 'static,
@@ -112,14 +113,15 @@ async fn submit(
         Err(NotAdmitted::Refused(refusal)) => return Ok(Err(refusal.into())),
         Err(NotAdmitted::Unavailable) => return Err(NotLeader),
     };
-    let job = Submission { job: submit.job, user: user.into(), spec, reuse: submit.reuse };
+    let (user, stand_ins) = (user.into(), Vec::new());
+    let job = Submission { job: submit.job, user, spec, reuse: submit.reuse, stand_ins };
     if let Some(size_bytes) = too_large_to_log(&job) {
         return Ok(Err(Refusal::OversizedArguments { size_bytes: size_bytes as u64 }.into()));
     }
     inbox.await_answer(|leader, state, reply| leader.submit(state, job, reply)).await
 }
 
-fn may_act_for(peer: &Peer, user: &str) -> bool {
+pub(crate) fn may_act_for(peer: &Peer, user: &str) -> bool {
     peer.role != Role::User || peer.name == user
 }
 

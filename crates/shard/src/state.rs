@@ -17,6 +17,8 @@ const _: () = assert!(MAX_LOGGED_BYTES + (1 << 20) <= kiln_consensus::MAX_COMMAN
 pub struct Entry {
     /// The reign that proposed it.
     pub(crate) term: u64,
+    /// When it was proposed. Only for people who watch.
+    pub(crate) stamp_unix_us: u64,
     pub(crate) change: Change,
 }
 

@@ -7,6 +7,7 @@ mod node;
 mod object;
 mod outcome;
 mod spec;
+mod timing;
 
 pub use caps::{Cap, Caps};
 pub use ids::{AttemptId, Incarnation, JobId, NodeId, ParseError, ShardId, SpecHash, TaskId};
@@ -15,3 +16,4 @@ pub use node::{NodeInfo, NodeRef};
 pub use object::{Handle, Home, Kind, MAX_INLINE_BYTES, Object, PackId, Receipt};
 pub use outcome::{Failure, FailureKind, Outcome, Publication, Refusal};
 pub use spec::{HANDLE_BYTES, Limits, MAX_PAYLOAD_BYTES, Options, Payload, Read, Spec};
+pub use timing::{Phase, Phases, Span};

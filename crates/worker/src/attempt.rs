@@ -12,7 +12,7 @@ use std::{
 use kiln_ledger::{Action, Near, Report, Spawn};
 use kiln_protocol::session::{MAX_LOGGED_BYTES, Start, too_large_to_log};
 use kiln_types::{
-    AttemptId, Failure, FailureKind, Outcome, Receipt, ShardId, Spec, SpecHash, TaskId,
+    AttemptId, Failure, FailureKind, Outcome, Receipt, ShardId, Span, Spec, SpecHash, TaskId,
 };
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
@@ -55,6 +55,8 @@ pub struct Attempt {
     rested_at: Mutex<Duration>,
     /// How long it has held a slot only because there was no room to idle.
     excused: Mutex<Duration>,
+    /// When the end of another task last woke it.
+    woke: Mutex<Option<Instant>>,
 }
 
 impl Attempt {
@@ -76,6 +78,7 @@ impl Attempt {
             tenure: Mutex::default(),
             rested_at: Mutex::default(),
             excused: Mutex::default(),
+            woke: Mutex::default(),
         }
     }
 
@@ -187,7 +190,7 @@ impl Attempt {
     ) -> Result<TaskId, Stopped> {
         self.await_room_in_link().await?;
         let child = self.next_child(spec.hash());
-        let spawn = Spawn { child, spec: Arc::new(spec), near, receipts };
+        let spawn = Spawn { child, spec: Arc::new(spec), near, receipts, awake: self.awake() };
         let mut board = self.shared.board.lock();
         board.expect(self.id, child, true);
         board.act(self.id, Action::Spawn(spawn));
@@ -225,6 +228,10 @@ impl Attempt {
                 }
                 has_news(&board).then_some(())
             });
+            let news = async {
+                news.await;
+                *self.woke.lock() = Some(Instant::now());
+            };
             match limit {
                 Some(limit) => _ = timeout(limit, news).await,
                 None => news.await,
@@ -253,7 +260,7 @@ impl Attempt {
 
     /// Call once the guest will never run again, before its results are stored.
     pub fn done_computing(&self) {
-        self.leave(Absence::Long);
+        self.leave(Absence::Done);
         self.shared.board.lock().set_memory(self.id, 0);
     }
 
@@ -266,7 +273,11 @@ impl Attempt {
             );
             report = Outcome::from(Failure::new(FailureKind::Misuse, message)).into();
         }
-        self.with_board(|board| board.retire(self.id, Action::Finish(report)));
+        report.awake = self.awake();
+        self.with_board(|board| {
+            report.phases = board.slots.phases(self.id).unwrap_or_default();
+            board.retire(self.id, Action::Finish(report));
+        });
     }
 
     /// Waits for a timer alone. Such a guest cannot be evicted, so only so many may give their slots
@@ -288,6 +299,10 @@ impl Attempt {
         let held = self.slot_time().saturating_sub(slot_time);
         *self.excused.lock() += held;
         Ok(())
+    }
+
+    fn awake(&self) -> Option<Span> {
+        self.woke.lock().map(|woke| woke.elapsed().into())
     }
 
     fn rest_due(&self) -> Duration {

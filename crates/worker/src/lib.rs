@@ -14,10 +14,10 @@ mod session;
 mod signal;
 mod slots;
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use kiln_protocol::Leaders;
-use kiln_types::{NodeInfo, ShardId};
+use kiln_types::{AttemptId, NodeInfo, Phase, ShardId};
 use parking_lot::Mutex;
 use tokio::{
     sync::{Notify, Semaphore, watch},
@@ -96,6 +96,11 @@ impl Worker {
     /// Follows the nodes that this one should keep second copies on.
     pub fn partners(&self) -> watch::Receiver<Vec<NodeInfo>> {
         self.0.partners.subscribe()
+    }
+
+    /// What an attempt is doing, and for how long it has been, if it is on this node.
+    pub fn phase(&self, attempt: AttemptId) -> Option<(Phase, Duration)> {
+        self.0.board.lock().slots.phase(attempt)
     }
 
     /// The most slots ever held at once. With `reset`, counting starts again from the present.

@@ -7,7 +7,7 @@ use std::{
 };
 
 use kiln_protocol::session::{Load, Standing};
-use kiln_types::{AttemptId, JobId};
+use kiln_types::{AttemptId, JobId, Phase, Phases};
 use tokio::time::Instant;
 
 use crate::{
@@ -25,8 +25,10 @@ const MAX_SUSPENDED_PER_SLOT: usize = 4;
 pub(crate) enum Absence {
     /// It waits for data, so the node should not be sent other work in its place.
     Brief,
-    /// It waits for other tasks, or is done.
+    /// It waits for other tasks, or has been stopped.
     Long,
+    /// Its guest has ended.
+    Done,
 }
 
 pub(crate) struct Slots {
@@ -49,8 +51,10 @@ pub(crate) struct Slots {
 struct Seat {
     signal: Arc<Signal>,
     place: Place,
-    /// Not counting its present hold.
-    held: Duration,
+    /// When it took that place.
+    since: Instant,
+    /// Its time in earlier places.
+    spent: Phases<Duration>,
     has_held: bool,
     /// When it came, until it first asks for a slot.
     fetching_since: Option<Instant>,
@@ -61,6 +65,22 @@ enum Place {
     Absent(Absence),
     Queued(Ticket),
     Holding,
+}
+
+impl Place {
+    fn phase(self) -> Phase {
+        match self {
+            Self::Absent(Absence::Brief) => Phase::Fetching,
+            Self::Absent(Absence::Long) => Phase::Waiting,
+            Self::Absent(Absence::Done) => Phase::Storing,
+            Self::Queued(_) => Phase::Queueing,
+            Self::Holding => Phase::Computing,
+        }
+    }
+
+    fn is_demand(self) -> bool {
+        !matches!(self, Self::Absent(Absence::Long | Absence::Done))
+    }
 }
 
 /// Orders a job's queue: by reason, and then by the order of asking.
@@ -104,11 +124,10 @@ impl Slots {
 
     /// Gives a new attempt a seat. It is expected to ask for a slot soon.
     pub(crate) fn admit(&mut self, id: AttemptId, signal: Arc<Signal>, standing: Standing) {
-        let (place, fetching_since) = (Place::Absent(Absence::Brief), Some(Instant::now()));
-        self.seats.insert(
-            id,
-            Seat { signal, place, held: Duration::ZERO, has_held: false, fetching_since },
-        );
+        let (place, since) = (Place::Absent(Absence::Brief), Instant::now());
+        let (spent, fetching_since) = (Phases::default(), Some(since));
+        self.seats
+            .insert(id, Seat { signal, place, since, spent, has_held: false, fetching_since });
         self.demand += 1;
         self.jobs.entry(id.task.job).or_default().seats += 1;
         self.note_standing(id.task.job, standing);
@@ -171,8 +190,20 @@ impl Slots {
 
     /// How long the attempt has held a slot, and since when if it holds one now.
     pub(crate) fn tenure(&self, id: AttemptId) -> (Duration, Option<Instant>) {
-        let held = self.seats.get(&id).map_or(Duration::ZERO, |seat| seat.held);
+        let held = self.seats.get(&id).map_or(Duration::ZERO, |seat| seat.spent[Phase::Computing]);
         (held, self.holders.get(&id).copied())
+    }
+
+    /// What the attempt is doing, and for how long it has been.
+    pub(crate) fn phase(&self, id: AttemptId) -> Option<(Phase, Duration)> {
+        self.seats.get(&id).map(|seat| (seat.place.phase(), seat.since.elapsed()))
+    }
+
+    /// Where the attempt's time has gone so far.
+    pub(crate) fn phases(&self, id: AttemptId) -> Option<Phases> {
+        let &Seat { place, since, mut spent, .. } = self.seats.get(&id)?;
+        spent[place.phase()] += since.elapsed();
+        Some(Phases(spent.0.map(Into::into)))
     }
 
     /// Whether the attempt holds or wants a slot, and has had one for longer than `least`.
@@ -269,7 +300,8 @@ impl Slots {
     fn victim(&self) -> Option<AttemptId> {
         let holders = self.preemptible();
         let youngest = |&(id, since): &(AttemptId, Instant)| {
-            (self.standing(id).rank(), std::cmp::Reverse(self.seats[&id].held + since.elapsed()))
+            let held = self.seats[&id].spent[Phase::Computing] + since.elapsed();
+            (self.standing(id).rank(), std::cmp::Reverse(held))
         };
         let (victim, _) = holders.max_by_key(youngest)?;
         let queue = self.jobs[&victim.task.job].queue.keys();
@@ -294,13 +326,14 @@ impl Slots {
         else {
             return;
         };
-        let (now, away) = (Instant::now(), Place::Absent(Absence::Long));
-        self.demand += i32::from(to != away) - i32::from(seat.place != away);
+        let now = Instant::now();
+        self.demand += i32::from(to.is_demand()) - i32::from(seat.place.is_demand());
+        seat.spent[seat.place.phase()] += now - std::mem::replace(&mut seat.since, now);
         match std::mem::replace(&mut seat.place, to) {
             Place::Absent(_) => {}
             Place::Queued(ticket) => drop(job.queue.remove(&ticket)),
             Place::Holding => {
-                seat.held += self.holders.remove(&id).map_or(Duration::ZERO, |since| now - since);
+                self.holders.remove(&id);
                 seat.signal.set_hold(Hold::None);
                 if !std::mem::replace(&mut seat.has_held, true) {
                     self.pace.count_one(now);

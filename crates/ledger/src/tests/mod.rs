@@ -1,6 +1,7 @@
 //! Every test drives a [`Rig`], which checks the ledger's invariants after each command.
 
 mod bounds;
+mod history;
 mod promises;
 mod random;
 
@@ -65,7 +66,13 @@ impl Rig {
     }
 
     fn submit(&mut self, job: JobId, spec: Spec) -> Vec<Effect> {
-        let submission = Submission { job, user: "ada".into(), spec: Arc::new(spec), reuse: true };
+        let submission = Submission {
+            job,
+            user: "ada".into(),
+            spec: Arc::new(spec),
+            reuse: true,
+            stand_ins: Vec::new(),
+        };
         self.apply(Command::Submit(submission))
     }
 
@@ -83,7 +90,13 @@ impl Rig {
 
     fn spawn_spec(&mut self, attempt: AttemptId, spec: Spec) -> (TaskId, Vec<Effect>) {
         let child = attempt.task.child(spec.hash(), 0);
-        let spawn = Spawn { child, spec: Arc::new(spec), near: Vec::new(), receipts: Vec::new() };
+        let spawn = Spawn {
+            child,
+            spec: Arc::new(spec),
+            near: Vec::new(),
+            receipts: Vec::new(),
+            awake: None,
+        };
         (child, self.act(attempt, Action::Spawn(spawn)))
     }
 
@@ -108,6 +121,7 @@ impl Rig {
         for job in
             self.ledger.jobs.values().filter(|job| job.tasks.len() as u64 == job.counts.tasks)
         {
+            history::check_totals(job);
             let is_open = |id: &&TaskId| job.tasks[*id].outcome().is_none();
             for (&id, task) in &job.tasks {
                 let open_children = task.children.iter().filter(is_open).count();

@@ -27,7 +27,13 @@ fn random_command(rng: &mut StdRng, ledger: &Ledger, past: &[Command]) -> Comman
         16..28 => {
             let spec = Arc::new(spec("child"));
             let child = task.child(spec.hash(), rng.random_range(0..6));
-            act(Action::Spawn(Spawn { child, spec, near: Vec::new(), receipts: Vec::new() }))
+            act(Action::Spawn(Spawn {
+                child,
+                spec,
+                near: Vec::new(),
+                receipts: Vec::new(),
+                awake: None,
+            }))
         }
         _ => Command::Assign { task, node: info.node },
     }

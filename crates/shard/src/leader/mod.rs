@@ -7,6 +7,7 @@
 mod clients;
 mod dispatch;
 mod fences;
+mod lack;
 mod leases;
 mod partners;
 mod reuse;
@@ -52,6 +53,8 @@ pub(crate) struct Leader {
     me: kiln_protocol::Leader,
     reign: Reign<Entry>,
     began: Instant,
+    /// The wall clock then.
+    began_unix: Duration,
     leaders: Leaders,
     outside: Arc<dyn Outside>,
     inbox: Inbox,
@@ -119,6 +122,7 @@ impl Leader {
             me,
             reign,
             began: Instant::now(),
+            began_unix: outside.wall_clock(),
             leaders: context.leaders.clone(),
             outside,
             inbox,
@@ -149,13 +153,18 @@ impl Leader {
         self.outside.clone()
     }
 
+    /// The time, for showing to people. Setting the wall clock does not move it within a reign.
+    pub(crate) fn unix_us(&self) -> u64 {
+        (self.began_unix + self.began.elapsed()).as_micros() as u64
+    }
+
     fn propose(&mut self, commands: Vec<Command>, then: Then) {
         self.propose_change(Change::Ledger(commands), then);
     }
 
     fn propose_change(&mut self, change: Change, then: Then) {
         self.pending.push_back(then);
-        self.reign.propose(Entry { term: self.me.term, change });
+        self.reign.propose(Entry { term: self.me.term, stamp_unix_us: self.unix_us(), change });
     }
 
     /// The oldest pending proposal has been applied to `state`.

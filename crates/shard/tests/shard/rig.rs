@@ -204,7 +204,7 @@ impl Worker {
 
     pub fn spawn(&mut self, attempt: AttemptId, spec: Spec) {
         let (child, (near, receipts)) = (attempt.task.child(spec.hash(), 0), Default::default());
-        let spawn = kiln_ledger::Spawn { child, spec: Arc::new(spec), near, receipts };
+        let spawn = kiln_ledger::Spawn { child, spec: Arc::new(spec), near, receipts, awake: None };
         self.act(attempt, Action::Spawn(spawn));
     }
 

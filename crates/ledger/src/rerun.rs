@@ -1,0 +1,48 @@
+//! A job that runs one task of another again.
+//!
+//! A task handle cannot leave its job. So for each that the task was given, the new job starts with
+//! a stand-in: a task that has ended as that one did.
+
+use std::sync::Arc;
+
+use kiln_types::{JobId, Outcome, Spec, TaskId};
+use serde::{Deserialize, Serialize};
+
+use crate::{Effect, Job, State, Submission, Task};
+
+/// A task that is in a new job only to be joined.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StandIn {
+    id: TaskId,
+    spec: Arc<Spec>,
+    outcome: Outcome,
+}
+
+impl Submission {
+    /// The job `new`, whose root is the task `id` of `old`. A task that it was given, and that has
+    /// not ended, counts as cancelled.
+    pub fn rerun(old: &Job, id: TaskId, new: JobId, user: Arc<str>) -> Option<Self> {
+        let mut spec = Spec::clone(&old.tasks.get(&id)?.spec);
+        let mut stand_ins = Vec::new();
+        // These occurrences are past any that the root's own children could have.
+        for (handle, occurrence) in spec.args.tasks.iter_mut().zip((0..=u32::MAX).rev()) {
+            let given = old.tasks.get(handle)?;
+            *handle = new.root().child(given.spec.hash(), occurrence);
+            let outcome = given.outcome().cloned().unwrap_or(Outcome::Cancelled);
+            stand_ins.push(StandIn { id: *handle, spec: given.spec.clone(), outcome });
+        }
+        Some(Self { job: new, user, spec: Arc::new(spec), reuse: false, stand_ins })
+    }
+}
+
+impl Job {
+    pub(crate) fn seat(&mut self, StandIn { id, spec, outcome }: StandIn) -> Effect {
+        self.counts.tasks += 1;
+        self.counts.ended += 1;
+        self.size_bytes += (spec.size_bytes() + outcome.size_bytes()) as u64;
+        let (parent, state) = (Some(id.job.root()), State::Ended(outcome));
+        self.tasks
+            .insert(id, Task { parent, depth: 1, state, is_tainted: true, ..Task::new(spec) });
+        Effect::Ended(id)
+    }
+}

@@ -1,0 +1,254 @@
+//! What people ask in order to watch and explain jobs. Every answer is of a bounded size, and takes
+//! its leader a bounded time.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use kiln_ledger::Counts;
+pub use kiln_ledger::{AttemptRecord, Fate, History, Status};
+use kiln_net::{Access, Call, Lane};
+use kiln_types::{AttemptId, JobId, NodeId, Phase, ShardId, Span, TaskId};
+use serde::{Deserialize, Serialize};
+
+use crate::SubmitError;
+
+/// The most log that one [`Peek`] brings back.
+pub const PEEK_BYTES: usize = 128 << 10;
+/// The most attempts that one [`Peek`] is answered for.
+pub const PEEK_ATTEMPTS: usize = 256;
+
+/// Why a job cannot be looked at.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Unseen {
+    /// There is no such job or task, or it has expired.
+    Unknown,
+    /// Only its owner or an operator may look.
+    Forbidden,
+}
+
+/// A job at a glance.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct JobView {
+    /// Which job.
+    pub id: JobId,
+    /// Who owns it.
+    pub user: String,
+    /// What its root runs.
+    pub call: CallView,
+    /// What its root is doing.
+    pub status: Status,
+    /// When it was submitted, by its leader's wall clock.
+    pub submitted_unix_us: u64,
+    /// How long it has taken so far, or took.
+    pub elapsed: Span,
+    /// Its totals.
+    pub counts: Counts,
+    /// How many tasks are [`Status::Running`].
+    pub running: u64,
+    /// How many are [`Status::Waiting`].
+    pub waiting: u64,
+    /// How many have failed.
+    pub failed: u64,
+    /// How many were cancelled.
+    pub cancelled: u64,
+    /// See [`GetTasks::since`].
+    pub version: u32,
+    /// Whether all its tasks are still kept. An old job has only its root.
+    pub is_whole: bool,
+}
+
+impl JobView {
+    /// How many tasks are [`Status::Queued`].
+    pub fn queued(&self) -> u64 {
+        self.counts.tasks.saturating_sub(self.counts.ended + self.running + self.waiting)
+    }
+}
+
+/// Enough of a spec to tell it from its siblings.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CallView {
+    /// The function.
+    pub entrypoint: String,
+    /// The first bytes of its encoded arguments.
+    pub args: Bytes,
+}
+
+/// One task.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TaskView {
+    /// Which task.
+    pub id: TaskId,
+    /// Its place in its job, in the order of spawning. The root's is 0.
+    pub index: u32,
+    /// Its parent's place.
+    pub parent: Option<u32>,
+    /// The places of the tasks whose handles it was given.
+    pub given: Vec<u32>,
+    /// What it runs.
+    pub call: CallView,
+    /// Whether it has the capability to log.
+    pub may_log: bool,
+    /// The start of its failure's message, if it has failed.
+    pub error: Option<String>,
+    /// What has happened to it. Its attempts have their logs only if those were asked for,
+    /// and then the accepted one has too.
+    pub history: History,
+}
+
+/// Some of a job's tasks.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TasksPage {
+    /// The job.
+    pub job: JobView,
+    /// The tasks.
+    pub tasks: Vec<TaskView>,
+    /// The names of the nodes that they mention.
+    pub nodes: BTreeMap<NodeId, String>,
+    /// Where to go on from, unless this is the last page.
+    pub next: Option<u32>,
+}
+
+/// Which of a job's tasks to send.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Select {
+    /// All.
+    All,
+    /// All, with where their logs are.
+    WithLogs,
+    /// Those that have failed, and parents.
+    Failures,
+    /// The few that have been running for longest, in that order and on one page.
+    Slowest,
+    /// This one, with where its logs are.
+    One(TaskId),
+}
+
+/// Lists a job's tasks in the order of spawning, a page at a time.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetTasks {
+    /// The job.
+    pub job: JobId,
+    /// Which tasks.
+    pub select: Select,
+    /// Leaves out those that have not changed since the job had this version.
+    pub since: u32,
+    /// The place to start from.
+    pub from: u32,
+}
+shard_call!(GetTasks, "job.tasks", Anyone, Result<TasksPage, Unseen>, |this, n| this.job.shard(n));
+
+/// Lists those of a shard's jobs that the caller may see: the live ones and then the finished,
+/// each newest first.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListJobs {
+    /// The shard.
+    pub shard: ShardId,
+    /// Only this user's.
+    pub user: Option<String>,
+    /// What the last page ended with.
+    pub from: Option<JobsCursor>,
+}
+shard_call!(ListJobs, "job.list", Anyone, JobsPage, |this, _| this.shard);
+
+/// A place in a shard's list of jobs.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum JobsCursor {
+    /// After the live job that was submitted then.
+    Live(u64, JobId),
+    /// At the finished job that has this many before it, since the shard was founded.
+    Finished(u64),
+}
+
+/// The answer to [`ListJobs`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct JobsPage {
+    /// It may be empty, and still not be the last.
+    pub jobs: Vec<JobView>,
+    /// Where to go on from, unless this is the last page.
+    pub next: Option<JobsCursor>,
+}
+
+/// Asks why a task has no node. There is no answer if it is not [`Status::Queued`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WhyQueued {
+    /// The task.
+    pub task: TaskId,
+}
+shard_call!(WhyQueued, "job.why", Anyone, Result<Option<Lack>, Unseen>, |this, n| this
+    .task
+    .job
+    .shard(n));
+
+/// What a queued task lacks.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Lack {
+    /// An equal task is being looked for, or is under way.
+    EqualTask,
+    /// Nodes that suit it are up, and busy.
+    Slot {
+        /// How many slots they have.
+        slots: u64,
+        /// How many of the shard's tasks are queued.
+        queued: u64,
+    },
+    /// No node that suits it is up.
+    Node {
+        /// The labels that it needs.
+        labels: BTreeSet<String>,
+        /// The memory that it needs.
+        memory_bytes: u64,
+        /// A few of the nodes that would do, if they came back.
+        away: Vec<String>,
+    },
+}
+
+/// Asks a job's leader, which knows who may look, to ask a node about the job's attempts there.
+/// There is no answer if the node gives none.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PeekVia {
+    /// The job. Attempts of others are left out.
+    pub job: JobId,
+    /// The node.
+    pub node: NodeId,
+    /// What to ask it.
+    pub peek: Peek,
+}
+shard_call!(PeekVia, "job.peek", Anyone, Result<Option<Vec<Glimpse>>, Unseen>, |this, n| this
+    .job
+    .shard(n));
+
+/// Asks a node about attempts, each with how many bytes of its log have been seen already.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Peek(pub Vec<(AttemptId, u64)>);
+
+impl Call for Peek {
+    const METHOD: &'static str = "node.peek";
+    const LANE: Lane = Lane::Control;
+    const ACCESS: Access = Access::Node;
+    type Reply = Vec<Glimpse>;
+}
+
+/// What a node knows of an attempt.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Glimpse {
+    /// The attempt.
+    pub attempt: AttemptId,
+    /// What it is doing and for how long it has been, unless it has left the node.
+    pub phase: Option<(Phase, Span)>,
+    /// Where in the log `log` begins. Later than was asked for, if the node has dropped the start.
+    pub log_from: u64,
+    /// More of its log.
+    pub log: Bytes,
+}
+
+/// Starts a job that runs one task of another again, and reuses no result.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Rerun {
+    /// The task.
+    pub task: TaskId,
+    /// The new job. It must be in the same shard.
+    pub job: JobId,
+}
+shard_call!(Rerun, "job.rerun", Anyone, Result<Result<(), SubmitError>, Unseen>, |this, n| this
+    .job
+    .shard(n));

@@ -1,0 +1,199 @@
+//! The chain of tasks that set how long a job took.
+//!
+//! It is walked from the end. Each spawn and each result says when its attempt was last woken, and
+//! whatever that attempt waited for that had ended last by then is what woke it. An attempt that
+//! had not been woken was held up by nothing but its own start.
+
+use std::collections::BTreeMap;
+
+use kiln_protocol::watch::{Fate, Status, TaskView};
+use kiln_types::{Phase, Span};
+
+use crate::Tasks;
+
+/// A length of time, by what it went on.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Split {
+    /// Waiting for a node, or for a slot on it.
+    pub queueing: Span,
+    /// Waiting for data.
+    pub fetching: Span,
+    /// Holding a slot.
+    pub compute: Span,
+    /// Making a result's second copy.
+    pub storing: Span,
+    /// In attempts that were not the last.
+    pub restarts: Span,
+    /// The ledger's commits and messages, timers, and waiting for an equal task.
+    pub other: Span,
+}
+
+impl Split {
+    /// Each part, with its name.
+    pub fn parts(&self) -> [(&'static str, Span); 6] {
+        [
+            ("queueing", self.queueing),
+            ("fetching", self.fetching),
+            ("compute", self.compute),
+            ("storing", self.storing),
+            ("restarts", self.restarts),
+            ("other", self.other),
+        ]
+    }
+
+    /// All the parts together.
+    pub fn total(&self) -> Span {
+        self.parts().into_iter().map(|(_, part)| part).sum()
+    }
+
+    /// The steps' splits together.
+    pub fn of(steps: &[Step]) -> Self {
+        let sum = |part: fn(&Self) -> Span| steps.iter().map(|step| part(&step.split)).sum();
+        Self {
+            queueing: sum(|it| it.queueing),
+            fetching: sum(|it| it.fetching),
+            compute: sum(|it| it.compute),
+            storing: sum(|it| it.storing),
+            restarts: sum(|it| it.restarts),
+            other: sum(|it| it.other),
+        }
+    }
+}
+
+/// One task's share of a critical path.
+pub struct Step<'a> {
+    /// The task.
+    pub task: &'a TaskView,
+    /// When the path ran through it, latest first. A parent has it between its children.
+    pub stretches: Vec<(Span, Span)>,
+    /// What that time went on.
+    pub split: Split,
+}
+
+/// The critical path of `top`, which has ended, in the order that its tasks came onto it. The steps
+/// add up to the time from its spawn to its end.
+pub fn critical_path<'a>(tasks: &'a Tasks, top: &'a TaskView) -> Vec<Step<'a>> {
+    let mut awaited = tasks.awaited();
+    awaited.values_mut().for_each(|all| all.sort_by_key(|it| (it.history.ended, it.index)));
+    let (start, mut stretches) = (top.history.spawned, BTreeMap::<_, (_, Vec<_>)>::new());
+    let mut next = Some((top, top.history.ended, last_woke(top)));
+    while let Some((task, until, woke)) = next {
+        let candidates = awaited.get_mut(&task.index).zip(woke);
+        let waker = candidates.and_then(|(all, woke)| take_waker(task, all, woke.min(until)));
+        let from = waker.map_or(task.history.spawned, |it| it.history.ended).max(start).min(until);
+        stretches.entry(task.index).or_insert((task, Vec::new())).1.push((from, until));
+        let parent = task.parent.filter(|&it| it < task.index).and_then(|it| tasks.at(it));
+        next = match waker {
+            _ if from == start && task.id == top.id => None,
+            Some(waker) => Some((waker, from, last_woke(waker))),
+            None if from == start && task.index < top.index => None,
+            None => parent.map(|parent| (parent, from, task.history.parent_woke)),
+        };
+    }
+    let step =
+        |(task, stretches): (_, Vec<_>)| Step { task, split: split(task, &stretches), stretches };
+    let mut steps: Vec<_> = stretches.into_values().map(step).collect();
+    steps.sort_by_key(|step| step.stretches.last().map(|&(from, _)| from));
+    steps
+}
+
+/// A cancelled task said nothing, so it is taken to have been waiting to the last.
+fn last_woke(task: &TaskView) -> Option<Span> {
+    let history = &task.history;
+    history.woke.or((history.status == Status::Cancelled).then_some(history.ended))
+}
+
+/// Time only goes back, so what is passed over here is never wanted again.
+fn take_waker<'a>(task: &TaskView, all: &mut Vec<&'a TaskView>, by: Span) -> Option<&'a TaskView> {
+    let has_ended = |it: &&TaskView| it.history.status.has_ended() && it.history.ended <= by;
+    let waker = std::iter::from_fn(|| all.pop()).find(has_ended)?;
+    let began = task.history.attempts.first()?.began;
+    (waker.parent == Some(task.index) || waker.history.ended > began).then_some(waker)
+}
+
+fn split(task: &TaskView, stretches: &[(Span, Span)]) -> Split {
+    let within = |began: Span, ended: Span| -> Span {
+        stretches.iter().map(|&(from, until)| until.min(ended) - from.max(began)).sum()
+    };
+    let (history, mut split) = (&task.history, Split::default());
+    let total = within(Span::default(), Span::MAX);
+    let accepted = history.attempts.iter().find(|it| it.fate == Fate::Accepted);
+    let Some(last) = accepted.or(history.attempts.last()) else {
+        *if history.status == Status::Reused { &mut split.other } else { &mut split.queueing } =
+            total;
+        return split;
+    };
+    let mut counted_to = Span::default();
+    for earlier in history.attempts.iter().take_while(|it| it.number < last.number) {
+        split.restarts += within(earlier.began.max(counted_to), earlier.ended.min(last.began));
+        counted_to = counted_to.max(earlier.ended);
+    }
+    // A parent's phases are known only as totals, so its stretches share them in proportion.
+    let on_node = within(last.began, Span::MAX);
+    let busy = last.phases.0.into_iter().sum::<Span>() - last.phases[Phase::Waiting];
+    let share = |phase| last.phases[phase].times(on_node.min(busy), busy);
+    split.queueing = total - on_node - split.restarts + share(Phase::Queueing);
+    split.fetching = share(Phase::Fetching);
+    split.compute = share(Phase::Computing);
+    split.storing = share(Phase::Storing);
+    split.other = total - split.total();
+    split
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::{job, ms, task};
+
+    /// Each step's place and milliseconds.
+    #[track_caller]
+    fn check(views: Vec<TaskView>, expected: &[(u32, u64)]) -> Split {
+        let tasks = job(views);
+        let root = tasks.at(0).unwrap();
+        let steps = critical_path(&tasks, root);
+        let found = steps.iter().map(|step| (step.task.index, step.split.total().ms() as u64));
+        assert_eq!(Vec::from_iter(found), expected);
+        assert_eq!(Split::of(&steps).total(), root.history.ended);
+        Split::of(&steps)
+    }
+
+    fn woken(mut task: TaskView, parent_woke: Option<u64>, woke: Option<u64>) -> TaskView {
+        (task.history.parent_woke, task.history.woke) = (parent_woke.map(ms), woke.map(ms));
+        task
+    }
+
+    #[test]
+    fn the_path_goes_through_the_slowest_of_each_stage() {
+        let root = woken(task(0, None, [0, 0, 100]), None, Some(91));
+        let first_stage = [task(1, Some(0), [2, 2, 30]), task(2, Some(0), [3, 10, 50])];
+        let link = woken(task(3, Some(0), [55, 55, 90]), Some(51), None);
+        let split =
+            check([&[root], &first_stage[..], &[link]].concat(), &[(0, 18), (2, 47), (3, 35)]);
+        assert_eq!((split.queueing, split.compute), (ms(7), ms(93)));
+    }
+
+    #[test]
+    fn a_child_that_nobody_was_waiting_for_is_not_on_it() {
+        let root = woken(task(0, None, [0, 0, 100]), None, Some(99));
+        let children = [task(1, Some(0), [1, 1, 79]), task(2, Some(0), [80, 80, 98])];
+        check([&[root], &children[..]].concat(), &[(0, 82), (2, 18)]);
+    }
+
+    #[test]
+    fn it_crosses_to_a_sibling_that_was_joined() {
+        let root = woken(task(0, None, [0, 0, 100]), None, Some(99));
+        let reader =
+            TaskView { given: vec![1], ..woken(task(2, Some(0), [2, 2, 98]), None, Some(71)) };
+        check(vec![root, task(1, Some(0), [1, 1, 70]), reader], &[(0, 3), (1, 69), (2, 28)]);
+    }
+
+    #[test]
+    fn a_lost_attempt_counts_as_a_restart_and_the_wait_after_it_as_queueing() {
+        let mut root = task(0, None, [0, 60, 100]);
+        let mut lost = task(0, None, [0, 5, 50]).history.attempts.remove(0);
+        (lost.number, lost.fate) = (0, Fate::Fenced);
+        root.history.attempts.insert(0, lost);
+        let split = check(vec![root], &[(0, 100)]);
+        assert_eq!((split.queueing, split.restarts, split.compute), (ms(15), ms(45), ms(40)));
+    }
+}

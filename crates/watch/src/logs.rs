@@ -1,0 +1,214 @@
+//! Reads logs: from the store for attempts that finished, and from their nodes for the rest.
+
+use std::collections::{BTreeMap, HashMap};
+
+use futures::{StreamExt, stream};
+use kiln_client::{Client, Error};
+use kiln_protocol::watch::{AttemptRecord, Fate, PEEK_ATTEMPTS, PEEK_BYTES, Status, TaskView};
+use kiln_types::{AttemptId, NodeId, Object};
+
+use crate::{Tasks, ask::peek, fate_word};
+
+const READ_BYTES: u64 = 1 << 20;
+const NODES_AT_ONCE: usize = 16;
+/// Enough for a log of the default limit.
+const TAIL_PEEKS: usize = 9;
+
+/// One line of one attempt's log.
+pub struct Line<'a> {
+    /// Whose it is.
+    pub task: &'a TaskView,
+    /// Which attempt's.
+    pub attempt: &'a AttemptRecord,
+    /// Without its end of line.
+    pub text: &'a str,
+    /// Whether it is a remark about the log, and no part of it.
+    pub is_remark: bool,
+}
+
+/// Remembers how much of each log has been shown.
+pub struct Logs {
+    with_superseded: bool,
+    places: HashMap<AttemptId, Place>,
+}
+
+#[derive(Default)]
+struct Place {
+    seen_bytes: u64,
+    /// The start of a line whose end has not come.
+    partial: Vec<u8>,
+    is_done: bool,
+}
+
+type Source<'a> = (&'a TaskView, &'a AttemptRecord);
+
+fn id((task, attempt): Source) -> AttemptId {
+    AttemptId { task: task.id, number: attempt.number }
+}
+
+impl Logs {
+    /// Leaves superseded attempts out unless `with_superseded`.
+    pub fn new(with_superseded: bool) -> Self {
+        Self { with_superseded, places: HashMap::new() }
+    }
+
+    /// Shows the lines of `top` and all below it that have not been shown. `tasks` must have been
+    /// fetched with their logs.
+    pub async fn show_news(
+        &mut self,
+        client: &Client,
+        tasks: &Tasks,
+        top: &TaskView,
+        mut show: impl FnMut(Line),
+    ) -> Result<(), Error> {
+        let mut on_nodes = BTreeMap::<NodeId, Vec<Source>>::new();
+        let loggers = tasks.subtree(top).into_iter().filter(|task| task.may_log);
+        for source in
+            loggers.flat_map(|task| task.history.attempts.iter().map(move |it| (task, it)))
+        {
+            let place = self.places.entry(id(source)).or_default();
+            let (attempt, is_superseded) = (source.1, source.1.fate.is_superseded());
+            match &attempt.log {
+                _ if place.is_done => continue,
+                _ if is_superseded && !self.with_superseded && place.seen_bytes == 0 => {}
+                Some(log) => place.read(client, source, log, &mut show).await,
+                None if matches!(attempt.fate, Fate::Accepted | Fate::Retried) => {}
+                None => {
+                    on_nodes.entry(attempt.node).or_default().push(source);
+                    continue;
+                }
+            }
+            place.close(source, &mut show);
+        }
+        let batches = on_nodes.values().flat_map(|all| all.chunks(PEEK_ATTEMPTS));
+        let mut batches: Vec<_> = batches.collect();
+        while !batches.is_empty() {
+            batches = self.peek_once(client, batches, &mut show).await?;
+        }
+        Ok(())
+    }
+
+    /// Returns the batches that have more to give.
+    async fn peek_once<'a, 'b>(
+        &mut self,
+        client: &Client,
+        batches: Vec<&'b [Source<'a>]>,
+        show: &mut impl FnMut(Line),
+    ) -> Result<Vec<&'b [Source<'a>]>, Error> {
+        let ask = |batch: &'b [Source<'a>]| {
+            let from = batch.iter().map(|&it| (id(it), self.places[&id(it)].seen_bytes)).collect();
+            async move { (batch, peek(client, batch[0].0.id.job, batch[0].1.node, from).await) }
+        };
+        let asks: Vec<_> = batches.into_iter().map(ask).collect();
+        let (mut answers, mut unfinished) =
+            (stream::iter(asks).buffered(NODES_AT_ONCE), Vec::new());
+        while let Some((batch, glimpses)) = answers.next().await {
+            let glimpses = glimpses?;
+            let is_full =
+                glimpses.iter().flatten().map(|it| it.log.len()).sum::<usize>() >= PEEK_BYTES;
+            for (index, &source) in batch.iter().enumerate() {
+                let place = self.places.entry(id(source)).or_default();
+                match glimpses.as_ref().and_then(|all| all.get(index)) {
+                    Some(glimpse) => place.take(source, glimpse.log_from, &glimpse.log, show),
+                    None if source.1.fate == Fate::Live => {}
+                    None => remark(source, "its node has its log, and does not answer", show),
+                }
+                if source.1.fate != Fate::Live && !is_full {
+                    place.close(source, show);
+                }
+            }
+            unfinished.extend(is_full.then_some(batch));
+        }
+        Ok(unfinished)
+    }
+}
+
+impl Place {
+    async fn read(
+        &mut self,
+        client: &Client,
+        source: Source<'_>,
+        log: &Object,
+        show: &mut impl FnMut(Line),
+    ) {
+        while self.seen_bytes < log.handle.len_bytes {
+            let from = self.seen_bytes;
+            match client.store().read(log, from..from + READ_BYTES).await {
+                Ok(bytes) => self.take(source, from, &bytes, show),
+                Err(error) => {
+                    return remark(source, &format!("cannot read its log: {error}"), show);
+                }
+            }
+        }
+    }
+
+    fn take(&mut self, source: Source, from: u64, bytes: &[u8], show: &mut impl FnMut(Line)) {
+        if from > self.seen_bytes {
+            self.partial.clear();
+            remark(source, &format!("{} bytes were not kept", from - self.seen_bytes), show);
+        }
+        self.seen_bytes = from + bytes.len() as u64;
+        for piece in bytes.split_inclusive(|&byte| byte == b'\n') {
+            self.partial.extend(piece);
+            if let Some(line) = self.partial.strip_suffix(b"\n") {
+                let (task, attempt) = source;
+                show(Line {
+                    task,
+                    attempt,
+                    text: &String::from_utf8_lossy(line),
+                    is_remark: false,
+                });
+                self.partial.clear();
+            }
+        }
+    }
+
+    /// Whoever has been shown a superseded attempt's lines must hear that they do not count.
+    fn close(&mut self, source: Source, show: &mut impl FnMut(Line)) {
+        let fate = source.1.fate;
+        if !std::mem::replace(&mut self.is_done, true)
+            && self.seen_bytes > 0
+            && fate.is_superseded()
+        {
+            remark(source, &format!("this attempt was superseded ({})", fate_word(fate)), show);
+        }
+    }
+}
+
+fn remark((task, attempt): Source, text: &str, show: &mut impl FnMut(Line)) {
+    show(Line { task, attempt, text, is_remark: true });
+}
+
+/// The last lines of the log of the attempt that counts: the accepted one, or else the latest that
+/// is not superseded. `task` must have been fetched with its logs.
+pub async fn log_tail(
+    client: &Client,
+    task: &TaskView,
+    count: usize,
+) -> Result<Vec<String>, Error> {
+    const TAIL_BYTES: u64 = 16 << 10;
+    let mut attempts = task.history.attempts.iter().rev().filter(|it| !it.fate.is_superseded());
+    let Some(attempt) = attempts.next().filter(|_| task.may_log) else { return Ok(Vec::new()) };
+    let mut bytes = Vec::new();
+    if let Some(log) = &attempt.log {
+        let len_bytes = log.handle.len_bytes;
+        bytes.extend(
+            client.store().read(log, len_bytes.saturating_sub(TAIL_BYTES)..len_bytes).await?,
+        );
+    } else if task.history.status != Status::Succeeded {
+        let mut from = 0;
+        for _ in 0..TAIL_PEEKS {
+            let asked = vec![(id((task, attempt)), from)];
+            let glimpse = peek(client, task.id.job, attempt.node, asked).await?;
+            let Some(glimpse) = glimpse.and_then(|mut all| all.pop()) else { break };
+            from = glimpse.log_from + glimpse.log.len() as u64;
+            bytes.extend(&glimpse.log);
+            if glimpse.log.len() < PEEK_BYTES {
+                break;
+            }
+        }
+    }
+    let text = String::from_utf8_lossy(&bytes[bytes.len().saturating_sub(TAIL_BYTES as usize)..]);
+    let lines: Vec<_> = text.lines().map(String::from).collect();
+    Ok(lines[lines.len().saturating_sub(count)..].to_vec())
+}

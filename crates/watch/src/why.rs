@@ -1,0 +1,91 @@
+//! What a task is waiting for, right now.
+
+use kiln_client::{Client, Error};
+use kiln_protocol::watch::{Fate, Lack, Status, TaskView, WhyQueued};
+use kiln_types::{AttemptId, NodeId, Phase, Span};
+
+use crate::{
+    ask::{peek, seen},
+    status_word, time,
+};
+
+/// What a task is waiting for.
+#[derive(Clone, Debug)]
+pub struct Reason {
+    /// For scripts: `slot`, `label`, `memory`, `equal_task`, `data`, `child`, `timer`,
+    /// `second_copy`, `node`, `ledger` or, if it computes or has ended, `nothing`.
+    pub waits_for: &'static str,
+    /// For people. It follows the task's label.
+    pub text: String,
+}
+
+fn because(waits_for: &'static str, text: impl Into<String>) -> Reason {
+    Reason { waits_for, text: text.into() }
+}
+
+/// Asks the task's leader or, if it has a live attempt, that attempt's node.
+pub async fn reason<'a>(
+    client: &Client,
+    task: &TaskView,
+    node_name: impl Fn(NodeId) -> &'a str,
+) -> Result<Reason, Error> {
+    let live = task.history.attempts.iter().find(|attempt| attempt.fate == Fate::Live);
+    Ok(match (task.history.status, live) {
+        (status, _) if status.has_ended() => {
+            because("nothing", format!("has ended ({})", status_word(status)))
+        }
+        (Status::Waiting, None) => because("child", "waits for other tasks, and is parked"),
+        (_, None) => {
+            let lack = client.leaders().call(&WhyQueued { task: task.id }).await?;
+            seen(lack, task.id)?.map_or(because("ledger", "has just left the queue"), queued)
+        }
+        (_, Some(live)) => {
+            let attempt = AttemptId { task: task.id, number: live.number };
+            let glimpses = peek(client, task.id.job, live.node, vec![(attempt, u64::MAX)]).await?;
+            let node = node_name(live.node);
+            match glimpses.map(|mut all| all.pop().and_then(|it| it.phase)) {
+                Some(Some((phase, lasted))) => on_node(task, phase, lasted, node),
+                Some(None) => because("ledger", format!("is on its way to or from {node}")),
+                None => {
+                    because("node", format!("is on {node}, which does not answer; it will restart"))
+                }
+            }
+        }
+    })
+}
+
+fn queued(lack: Lack) -> Reason {
+    match lack {
+        Lack::EqualTask => because("equal_task", "waits to share the result of an equal task"),
+        Lack::Slot { slots, queued } => {
+            let why = format!("the {slots} that suit it are taken, and {queued} tasks are queued");
+            because("slot", format!("waits for a slot: {why}"))
+        }
+        Lack::Node { labels, memory_bytes, away } => {
+            let (waits_for, need) = match Vec::from_iter(labels).join(", ") {
+                none if none.is_empty() => {
+                    ("memory", format!("slots and {} MiB", memory_bytes >> 20))
+                }
+                labels => ("label", format!("the label {labels}")),
+            };
+            let advice = match away.join(", ") {
+                none if none.is_empty() => "start one".into(),
+                away => format!("bring back {away}"),
+            };
+            because(waits_for, format!("waits for a node with {need}, and none is up; {advice}"))
+        }
+    }
+}
+
+fn on_node(task: &TaskView, phase: Phase, lasted: Span, node: &str) -> Reason {
+    let may_join = task.history.status == Status::Waiting || !task.given.is_empty();
+    let (waits_for, doing) = match phase {
+        Phase::Queueing => ("slot", "waits for a slot"),
+        Phase::Fetching => ("data", "waits for data"),
+        Phase::Computing => ("nothing", "is computing"),
+        Phase::Waiting if may_join => ("child", "waits for other tasks"),
+        Phase::Waiting => ("timer", "waits for a timer"),
+        Phase::Storing => ("second_copy", "waits for a second copy of its result"),
+    };
+    because(waits_for, format!("{doing} (on {node}, for {})", time(lasted)))
+}

@@ -1,0 +1,120 @@
+//! An HTTP server that answers nobody without the token, and that strangers cannot fill.
+//!
+//! The token is in the address and not in a cookie, because a browser sends a cookie to every port
+//! of its host, and other people's programs may listen on this one.
+
+use std::{
+    collections::VecDeque,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use axum::{
+    Router,
+    http::{HeaderValue, Request, StatusCode, header},
+    response::{IntoResponse, Response},
+};
+use hyper::{body::Incoming, server::conn::http1, service::service_fn};
+use hyper_util::rt::{TokioIo, TokioTimer};
+use tokio::{
+    net::{TcpListener, TcpStream},
+    task::AbortHandle,
+    time::sleep,
+};
+use tower_service::Service;
+
+use crate::Token;
+
+pub(crate) const MAX_CONNECTIONS: usize = 256;
+const MAX_HEAD_BYTES: usize = 16 << 10;
+/// A connection is closed if a request's head takes longer than this to begin and end.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
+/// The pause after `accept` fails, usually for want of file descriptors.
+const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
+
+/// Even if a guest's text were ever taken for markup, it could run nothing and reach nobody.
+const HEADERS: [(header::HeaderName, &str); 4] = [
+    (
+        header::CONTENT_SECURITY_POLICY,
+        "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'",
+    ),
+    (header::REFERRER_POLICY, "no-referrer"),
+    (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
+    (header::CACHE_CONTROL, "no-store"),
+];
+
+/// Serves `routes` for ever, to requests that show `token`: as the first segment of their path,
+/// which `routes` does not see, or as `Authorization: Bearer`.
+pub async fn serve(listener: TcpListener, token: Token, routes: Router) -> ! {
+    let mut connections = VecDeque::<(AbortHandle, Arc<AtomicBool>)>::new();
+    loop {
+        let Ok((socket, _)) = listener.accept().await else {
+            sleep(ACCEPT_PAUSE).await;
+            continue;
+        };
+        connections.retain(|(task, _)| !task.is_finished());
+        if connections.len() >= MAX_CONNECTIONS {
+            // The oldest stranger gives way, so that strangers cannot hold the door.
+            let stranger = connections.iter().position(|(_, is_known)| !is_known.load(Relaxed));
+            connections.remove(stranger.unwrap_or(0)).inspect(|(task, _)| task.abort());
+        }
+        let guard =
+            Guard { token: token.clone(), routes: routes.clone(), is_known: Arc::default() };
+        let is_known = guard.is_known.clone();
+        connections.push_back((tokio::spawn(guard.converse(socket)).abort_handle(), is_known));
+    }
+}
+
+/// Stands at one connection.
+struct Guard {
+    token: Token,
+    routes: Router,
+    /// Whether any of its requests has shown the token.
+    is_known: Arc<AtomicBool>,
+}
+
+impl Guard {
+    async fn converse(self, socket: TcpStream) {
+        let service = service_fn(|request| self.answer(request));
+        let mut http = http1::Builder::new();
+        http.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT);
+        http.max_buf_size(MAX_HEAD_BYTES);
+        // Whatever went wrong, the connection is over.
+        _ = http.serve_connection(TokioIo::new(socket), service).await;
+    }
+
+    async fn answer(&self, request: Request<Incoming>) -> Result<Response, hyper::Error> {
+        let mut response = match self.admit(request) {
+            Some(request) => self.routes.clone().call(request).await.into_response(),
+            None => turn_away(),
+        };
+        response
+            .headers_mut()
+            .extend(HEADERS.map(|(name, it)| (name, HeaderValue::from_static(it))));
+        Ok(response)
+    }
+
+    fn admit(&self, mut request: Request<Incoming>) -> Option<Request<Incoming>> {
+        let bearer = request.headers().get(header::AUTHORIZATION);
+        let bearer = bearer.and_then(|value| value.to_str().ok()?.strip_prefix("Bearer "));
+        if !bearer.is_some_and(|shown| self.token.is(shown)) {
+            let path = request.uri().path_and_query()?.as_str().strip_prefix('/')?;
+            let (shown, rest) = path.split_at(path.find('/')?);
+            *request.uri_mut() = self.token.is(shown).then(|| rest.parse().ok())??;
+        }
+        self.is_known.store(true, Relaxed);
+        Some(request)
+    }
+}
+
+fn turn_away() -> Response {
+    let headers = [(header::WWW_AUTHENTICATE, "Bearer"), (header::CONNECTION, "close")];
+    let advice = "This needs a token. Use the whole link that `kiln web` or `kiln run` printed.\n";
+    (StatusCode::UNAUTHORIZED, headers, advice).into_response()
+}
+
+#[cfg(test)]
+mod tests;
