@@ -101,6 +101,10 @@ impl Ledger {
             Action::Finish(report) => self.finish(attempt, report),
             Action::Park { open_children, others } => self.park(attempt, open_children, others),
             Action::Release => self.requeue(attempt, Exit::Retired),
+            Action::Miss => {
+                self.task_mut(attempt.task).into_iter().for_each(|task| task.misses += 1);
+                self.requeue(attempt, Exit::Retired);
+            }
         }
     }
 

@@ -77,6 +77,8 @@ pub enum Action {
     },
     /// Gives up the attempt. The task waits for another.
     Release,
+    /// Gives up the attempt because some data seems lost. The ledger counts these.
+    Miss,
 }
 
 /// A child to make.

@@ -88,6 +88,8 @@ pub struct Task {
     pub(crate) failures: u32,
     /// Nodes that died under it since it last made progress.
     pub(crate) crashes: u32,
+    /// Attempts that could not find some data, since it last made progress.
+    pub misses: u32,
 }
 
 /// Where a task is in its life.
@@ -133,6 +135,7 @@ impl Task {
             disowned: Vec::new(),
             failures: 0,
             crashes: 0,
+            misses: 0,
         }
     }
 

@@ -78,7 +78,7 @@ impl Ledger {
         parent.waves += u32::from(parent.has_children() && parent.open_children == 0);
         parent.children.push(id);
         parent.open_children += 1;
-        parent.crashes = 0;
+        (parent.crashes, parent.misses) = (0, 0);
         let child = Task {
             near,
             parent: Some(attempt.task),
@@ -175,7 +175,7 @@ impl Ledger {
         if let (Some(parent_id), spawned_by) = (task.parent, task.spawned_by) {
             let parent = &mut job.tasks[&parent_id];
             parent.open_children -= 1;
-            parent.crashes = 0;
+            (parent.crashes, parent.misses) = (0, 0);
             let spawner = parent.live().iter().find(|live| live.number == spawned_by);
             self.effects.extend(spawner.map(|live| Effect::Tell { child: id, node: live.node }));
             if parent.state == State::Parked {

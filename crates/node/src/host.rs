@@ -21,15 +21,14 @@ use tokio::time::timeout;
 
 use crate::{
     logs::Log,
-    modules::ModuleError,
-    runner::{Facilities, inputs, unstorable},
+    runner::{Facilities, inputs},
+    setbacks::{believe, believe_of_module, unstorable},
 };
 
 /// A spawn does without a hint for placement that takes longer than this to work out.
 const NEAR_WAIT: Duration = Duration::from_millis(50);
 /// Inputs smaller than this together are fetched faster than they are worth looking for.
 const NEAR_MIN_BYTES: u64 = 256 << 10;
-const ATTEMPTS_TO_FIND_DATA: u32 = 6;
 const NEAR_NODES: usize = 3;
 /// An attempt's further hints are dropped while this many are being fetched.
 const MAX_PREFETCHES: usize = 1024;
@@ -74,26 +73,13 @@ impl Host {
     }
 }
 
-/// A loss is a task's result only from its [`ATTEMPTS_TO_FIND_DATA`]th attempt on. Holders that are
-/// silent for the store's whole patience may only be rebooting, and each new attempt waits again
-/// without tying up one node's slots for all that time.
-pub(crate) fn may_yet_be_found(attempt: &Attempt) -> bool {
-    attempt.id().number < ATTEMPTS_TO_FIND_DATA
-}
-
 /// Awaits the store. Trouble that may pass ends the attempt, and never becomes the task's result.
 async fn in_store<T>(
     attempt: &Attempt,
     work: impl Future<Output = Result<T, StoreError>>,
 ) -> Result<T, HostError> {
     attempt.without_slot(work).await.or(Err(Stopped))?.map_err(|error| {
-        tracing::warn!(attempt = %attempt.id(), %error, "the store failed a guest");
-        let is_lost = matches!(error, StoreError::Lost { .. });
-        if error.is_transient() || is_lost && may_yet_be_found(attempt) {
-            Stopped.into()
-        } else {
-            HostError::Data(error.to_string())
-        }
+        believe(attempt, error).map_or(Stopped.into(), |error| HostError::Data(error.to_string()))
     })
 }
 
@@ -135,7 +121,7 @@ impl kiln_sandbox::Host for Host {
         };
         let (near, receipts) = in_store(&self.attempt, prepare).await.map_err(|error| {
             if let HostError::Data(reason) = error {
-                self.attempt.finish(unstorable("a child's arguments", &reason));
+                self.attempt.finish(unstorable("a child's arguments", reason).into());
             }
             Stopped
         })?;
@@ -159,10 +145,10 @@ impl kiln_sandbox::Host for Host {
     }
 
     async fn manifest(&self, module: &Object) -> Result<Result<Arc<Manifest>, Refusal>, Stopped> {
-        match self.attempt.without_slot(self.node.modules.manifest(module)).await {
-            Ok(Ok(manifest)) => Ok(Ok(manifest)),
-            Ok(Err(ModuleError::Refused(refusal))) => Ok(Err(refusal)),
-            Ok(Err(ModuleError::Unavailable(_))) | Err(_) => Err(Stopped),
+        let found = self.attempt.without_slot(self.node.modules.manifest(module)).await;
+        match found.or(Err(Stopped))? {
+            Ok(manifest) => Ok(Ok(manifest)),
+            Err(error) => believe_of_module(&self.attempt, error).map(Err).or(Err(Stopped)),
         }
     }
 

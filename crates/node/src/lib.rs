@@ -10,6 +10,7 @@ mod modules;
 mod outside;
 mod run;
 mod runner;
+mod setbacks;
 mod trace;
 
 pub use config::{Config, ConfigError};

@@ -19,15 +19,29 @@ pub(crate) enum ModuleError {
     /// It could not be on any node.
     Refused(Refusal),
     /// Another node, or this one later, may do better.
-    Unavailable(String),
+    Store(StoreError),
+}
+
+impl ModuleError {
+    /// What to tell a caller who will not try again, unless the trouble is of a kind that passes.
+    pub(crate) fn into_refusal(self) -> Result<Refusal, StoreError> {
+        match self {
+            Self::Refused(refusal) => Ok(refusal),
+            Self::Store(StoreError::Lost { handle }) => Ok(Refusal::UnknownObject { handle }),
+            Self::Store(error) => Err(error),
+        }
+    }
+
+    fn unavailable(reason: impl ToString) -> Self {
+        Self::Store(StoreError::Unavailable(reason.to_string()))
+    }
 }
 
 impl From<StoreError> for ModuleError {
     fn from(error: StoreError) -> Self {
         match error {
-            StoreError::Lost { handle } => Self::Refused(Refusal::UnknownObject { handle }),
             StoreError::Invalid(reason) => Self::Refused(Refusal::BadModule { reason }),
-            other => Self::Unavailable(other.to_string()),
+            other => Self::Store(other),
         }
     }
 }
@@ -57,7 +71,7 @@ impl Modules {
         let inspect = || async {
             let wasm = self.fetch(module).await?;
             let inspected = self.bulk.spawn_blocking(move || Sandbox::inspect(&wasm).map(Arc::new));
-            inspected.await.map_err(|error| ModuleError::Unavailable(error.to_string()))
+            inspected.await.map_err(ModuleError::unavailable)
         };
         cell.get_or_try_init(inspect).await?.clone().map_err(ModuleError::Refused)
     }
@@ -66,7 +80,7 @@ impl Modules {
         self.sandbox.load(module.handle, self.fetch(module)).await.map_err(|error| match error {
             LoadError::Refused(refusal) => ModuleError::Refused(refusal),
             LoadError::Fetch(error) => error,
-            LoadError::Io(error) => ModuleError::Unavailable(error.to_string()),
+            LoadError::Io(error) => ModuleError::unavailable(error),
         })
     }
 

@@ -18,10 +18,10 @@ pub(crate) struct Outside {
 #[async_trait::async_trait]
 impl kiln_shard::Outside for Outside {
     async fn admit(&self, submit: &Submit) -> Result<Spec, NotAdmitted> {
-        let spec = self.spec(submit).await.map_err(|error| match error {
-            ModuleError::Refused(refusal) => NotAdmitted::Refused(refusal),
-            ModuleError::Unavailable(reason) => {
-                tracing::warn!(job = %submit.job, reason, "cannot judge a submit yet");
+        let spec = self.spec(submit).await.map_err(|error| match error.into_refusal() {
+            Ok(refusal) => NotAdmitted::Refused(refusal),
+            Err(error) => {
+                tracing::warn!(job = %submit.job, %error, "cannot judge a submit yet");
                 NotAdmitted::Unavailable
             }
         })?;

@@ -6,9 +6,7 @@ use futures::FutureExt;
 use kiln_ledger::Report;
 use kiln_sandbox::Module;
 use kiln_store::{Durability, Store, StoreError};
-use kiln_types::{
-    Failure, FailureKind, Home, Kind, Object, Outcome, Payload, Publication, Receipt, Refusal, Spec,
-};
+use kiln_types::{Failure, Home, Kind, Object, Outcome, Payload, Publication, Receipt, Spec};
 use kiln_worker::Attempt;
 use tokio::{
     runtime,
@@ -16,9 +14,10 @@ use tokio::{
 };
 
 use crate::{
-    host::{Host, may_yet_be_found},
+    host::Host,
     logs::Logs,
-    modules::{ModuleError, Modules},
+    modules::Modules,
+    setbacks::{believe, believe_of_module, unstorable},
     trace::Trace,
 };
 
@@ -87,15 +86,10 @@ async fn prepare(host: Arc<Host>, inputs: Vec<(Object, Range<u64>)>) {
     let prefetch = timeout(PREFETCH_WAIT, node.store.prefetch(&inputs));
     match tokio::join!(node.modules.load(&spec.module), prefetch).0 {
         Ok(module) => compute(host, module),
-        Err(ModuleError::Refused(lost @ Refusal::UnknownObject { .. }))
-            if may_yet_be_found(&host.attempt) =>
-        {
-            hand_back(&host, &lost.to_string()).await
-        }
-        Err(ModuleError::Refused(refusal)) => {
-            host.attempt.finish(Outcome::from(Failure::from(refusal)).into());
-        }
-        Err(ModuleError::Unavailable(reason)) => hand_back(&host, &reason).await,
+        Err(error) => match believe_of_module(&host.attempt, error) {
+            Ok(refusal) => host.attempt.finish(Outcome::from(Failure::from(refusal)).into()),
+            Err(_) => sleep(GIVE_UP_PAUSE).await,
+        },
     }
 }
 
@@ -117,21 +111,11 @@ fn compute(host: Arc<Host>, module: Module) {
 async fn report(host: Arc<Host>, outcome: Outcome) {
     match store_results(&host, outcome).await {
         Ok(report) => host.attempt.finish(report),
-        Err(error) if error.is_transient() => hand_back(&host, &error.to_string()).await,
-        Err(error) => host.attempt.finish(unstorable("its result", &error.to_string())),
+        Err(error) => match believe(&host.attempt, error) {
+            Ok(error) => host.attempt.finish(unstorable("its result", error).into()),
+            Err(_) => sleep(GIVE_UP_PAUSE).await,
+        },
     }
-}
-
-/// The attempt ends with nothing to report. Its task is not at fault, and is tried again.
-async fn hand_back(host: &Host, reason: &str) {
-    tracing::warn!(attempt = %host.attempt.id(), reason, "handing an attempt back");
-    sleep(GIVE_UP_PAUSE).await;
-}
-
-/// The report of a task that cannot go on because the cluster is full, or has lost data.
-pub(crate) fn unstorable(what: &str, reason: &str) -> Report {
-    let message = format!("{what} could not be stored: {reason}");
-    Outcome::from(Failure::new(FailureKind::Error, message)).into()
 }
 
 /// The ranges that a task says it will read or, if it does not say, the whole of its blobs.

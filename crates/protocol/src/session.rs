@@ -103,6 +103,8 @@ pub struct Start {
     pub spec: Arc<Spec>,
     /// Children that earlier attempts cancelled, whose ids this one must skip.
     pub disowned: Vec<TaskId>,
+    /// How many earlier attempts could not find some data, since the task last made progress.
+    pub misses: u32,
     /// Its job's claim to slots.
     pub standing: Standing,
 }

@@ -31,6 +31,9 @@ const POLLING_REST: Duration = Duration::from_millis(25);
 /// A spawn that waits longer than this for the ledger gives up its slot.
 const SPAWN_HOLDS_SLOT_FOR: Duration = Duration::from_millis(250);
 
+/// A task is told that data is lost only once this many of its attempts have found it so.
+const MISSES_TO_BELIEVE: u32 = 6;
+
 /// The attempt is over and has no outcome: it was fenced or evicted, or its lease lapsed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("the attempt was stopped")]
@@ -46,6 +49,7 @@ pub struct Attempt {
     spec: Arc<Spec>,
     signal: Arc<Signal>,
     disowned: HashSet<TaskId>,
+    earlier_misses: u32,
     /// How many ids have been used for each spec.
     occurrences: Mutex<HashMap<SpecHash, u32>>,
     child_count: AtomicUsize,
@@ -73,6 +77,7 @@ impl Attempt {
             spec: start.spec,
             signal,
             disowned: start.disowned.into_iter().collect(),
+            earlier_misses: start.misses,
             occurrences: Mutex::default(),
             child_count: AtomicUsize::new(0),
             tenure: Mutex::default(),
@@ -256,6 +261,15 @@ impl Attempt {
             || self.shared.board.lock().link(self.shard).cancelling.get(&child) == Some(&self.id);
         self.signal.until(|| (!is_pending()).then_some(())).await;
         self.checkpoint().await
+    }
+
+    /// Some data seems lost. This ends the attempt, so that another can look again, unless enough
+    /// have looked already. Attempts that ended for other reasons do not count.
+    pub fn miss_data(&self) -> Result<(), Stopped> {
+        if self.earlier_misses + 1 < MISSES_TO_BELIEVE {
+            self.with_board(|board| board.retire(self.id, Action::Miss));
+        }
+        self.check_live()
     }
 
     /// Call once the guest will never run again, before its results are stored.

@@ -115,9 +115,12 @@ fn an_upload_outlives_the_loss_of_every_disk_one_at_a_time_but_not_all_at_once()
     let from_client =
         cluster.kiln(&["get", &blob, "-o", &cluster.path("out")]).fails("object_lost");
     let from_guest = cluster.run(&format!("sum_range {blob} 0 100")).fails("error");
-    assert!(
-        [from_client, from_guest].iter().all(|it| text(&it["error"]["message"]).contains(&blob))
-    );
+    let from_spawn = cluster.run(&format!("add_in {blob} 2 3")).fails("error");
+    for failure in [&from_client, &from_guest, &from_spawn] {
+        assert!(text(&failure["error"]["message"]).contains(&blob), "{failure}");
+    }
+    // The holders might only have been away, so neither gave up at the first sign.
+    assert!([from_guest, from_spawn].iter().all(|it| it["attempts"] == 6));
     assert_eq!(cluster.put(&cluster.path("file")), blob);
     assert_eq!(cluster.result(&format!("sum_range {blob} 0 100")), sum(&bytes[..100]));
 }

@@ -84,6 +84,19 @@ fn a_guests_cancel_is_disowned_by_later_attempts_and_a_clients_is_not() {
 }
 
 #[test]
+fn only_attempts_that_missed_data_count_towards_its_loss_and_only_until_progress() {
+    let mut rig = Rig::new();
+    for action in [Action::Release, Action::Miss, Action::Release, Action::Miss] {
+        let attempt = rig.assign(JOB.root(), 0);
+        rig.act(attempt, action);
+    }
+    assert_eq!(rig.ledger.task(JOB.root()).unwrap().misses, 2);
+    let attempt = rig.assign(JOB.root(), 0);
+    rig.spawn(attempt, "child");
+    assert_eq!(rig.ledger.task(JOB.root()).unwrap().misses, 0);
+}
+
+#[test]
 fn a_cancel_fences_the_whole_subtree_and_nothing_else() {
     let mut rig = Rig::new();
     let root = rig.assign(JOB.root(), 0);

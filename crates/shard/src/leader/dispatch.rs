@@ -203,6 +203,7 @@ impl Leader {
             attempt,
             spec: task.spec.clone(),
             disowned: task.disowned().to_vec(),
+            misses: task.misses,
             standing: self.dispatch.placement.shares.standing(&job.user, id.job),
         };
         self.order(node.id, Order::Start(start));
