@@ -7,6 +7,7 @@
 
 mod builder;
 mod chunker;
+mod excerpt;
 mod node;
 mod pack;
 mod packer;
@@ -17,6 +18,7 @@ mod tests;
 
 pub use builder::{BlobBuilder, TreeBuilder};
 pub use chunker::{Chunk, Chunker, MAX_CHUNK_BYTES};
+pub use excerpt::{Cut, Excerpt};
 pub use node::{Link, Linked, Listed, Node, Part, Shape, Target};
 pub use pack::{MAX_PACK_BYTES, Manifest, Pack, Slot};
 pub use packer::Packer;

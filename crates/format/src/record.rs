@@ -10,7 +10,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{FormatError, Hash, Linked, MAX_CHUNK_BYTES, Node};
 
-static CHUNK_KEY: LazyLock<Hash> = LazyLock::new(|| blake3::derive_key("kiln 2027-01 chunk", &[]));
+pub(crate) static CHUNK_KEY: LazyLock<Hash> =
+    LazyLock::new(|| blake3::derive_key("kiln 2027-01 chunk", &[]));
 static BLOB_KEY: LazyLock<Hash> = LazyLock::new(|| blake3::derive_key("kiln 2027-01 blob", &[]));
 static TREE_KEY: LazyLock<Hash> = LazyLock::new(|| blake3::derive_key("kiln 2027-01 tree", &[]));
 

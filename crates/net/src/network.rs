@@ -59,6 +59,11 @@ impl Network {
         Ok(postcard::from_bytes(&reply)?)
     }
 
+    /// Whether a call to `to` would find a connection open, or being opened.
+    pub fn is_connected(&self, to: SocketAddr, lane: Lane) -> bool {
+        self.pool.lock().contains_key(&(to, lane))
+    }
+
     /// Opens a stream on a new connection.
     pub async fn open<S: Stream>(
         &self,

@@ -78,6 +78,8 @@ async fn serve(config: Config, compiler: Vec<OsString>, runtimes: Runtimes) -> R
     let store =
         Store::open(store_config(&config, &info), wiring).context("cannot open the store")?;
     let modules = Modules::new(sandbox(&config, compiler), store.clone(), runtimes.bulk.clone());
+    let sandbox = modules.sandbox.clone();
+    runtimes.bulk.spawn(async move { sandbox.warm_up().await });
     let disk = Folder::new(config.dir.join("ledger"));
     let (replicas, opened) = Replicas::open(disk, &info, network, consensus).await?;
 

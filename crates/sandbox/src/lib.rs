@@ -66,6 +66,11 @@ impl Sandbox {
         }
     }
 
+    /// Sets up the engine, which takes some 15 ms, so that the first task need not wait for that.
+    pub async fn warm_up(&self) {
+        self.loader.warm_up().await;
+    }
+
     /// Validates a module without compiling it. Blocks.
     pub fn inspect(wasm: &[u8]) -> Result<Manifest, Refusal> {
         module::inspect(wasm)

@@ -1,9 +1,9 @@
 //! The calls that a node's store answers.
 
-use std::net::SocketAddr;
+use std::{net::SocketAddr, ops::Range};
 
 use bytes::Bytes;
-use kiln_format::{Hash, Link, Manifest, Pack, RecordKind};
+use kiln_format::{Excerpt, Hash, Link, Manifest, Pack, RecordKind};
 use kiln_net::{Access, Call, Lane};
 use kiln_types::{Handle, NodeRef, Object, PackId};
 use serde::{Deserialize, Serialize};
@@ -12,6 +12,14 @@ use crate::StoreError;
 
 /// The most records in one [`Fetch`]. That many of the largest still fit in a frame.
 pub(crate) const MAX_FETCH_RECORDS: usize = 48;
+
+/// The most packs whose holders one reply names.
+pub(crate) const MAX_DIRECTIONS: usize = 1024;
+
+/// The most passages in one [`FetchExcerpts`].
+pub(crate) const MAX_EXCERPTS: usize = 32;
+/// A longer read wastes little of its chunks, and chunks can be passed from reader to reader.
+pub(crate) const MAX_EXCERPT_BYTES: u64 = 32 << 10;
 
 /// Asks for records of one pack.
 #[derive(Serialize, Deserialize)]
@@ -32,6 +40,15 @@ pub(crate) enum Manner {
     Referred,
 }
 
+/// The reply to a [`Fetch`].
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Served {
+    /// One for each hash.
+    pub answers: Vec<Fetched>,
+    /// Hints of who holds the other packs that the served nodes link to.
+    pub directions: Vec<(PackId, Vec<NodeRef>)>,
+}
+
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Fetched {
     Record(Bytes),
@@ -45,6 +62,18 @@ pub(crate) struct Referral {
     pub peer: SocketAddr,
     /// How many hops that peer is from the holder.
     pub depth: u8,
+}
+
+/// Asks for an excerpt of each passage that the node has.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct FetchExcerpts(pub Vec<Passage>);
+
+/// A range of the bytes under a blob's level-1 node.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Passage {
+    pub pack: PackId,
+    pub node: Hash,
+    pub range: Range<u64>,
 }
 
 /// Asks a node to fsync a pack. The reply is its receipt.
@@ -193,7 +222,8 @@ macro_rules! calls {
 }
 
 calls! {
-    Fetch => Vec<Fetched>, "store.fetch", Anyone;
+    Fetch => Served, "store.fetch", Anyone;
+    FetchExcerpts => Vec<Option<Excerpt>>, "store.fetch_excerpts", Node;
     Keep => Result<NodeRef, KeepError>, "store.keep", Anyone;
     Commit => Result<(), Flaw>, "store.commit", Anyone;
     Follow => Result<Vec<Link>, Flaw>, "store.follow", Node;

@@ -81,6 +81,16 @@ impl Loader {
         modules[last].get()?.clone().ok()
     }
 
+    /// If this fails, the first load tries again, and says why.
+    pub(crate) async fn warm_up(&self) {
+        _ = self.machinery().await;
+    }
+
+    async fn machinery(&self) -> io::Result<&Machinery> {
+        let max_guests = self.config.max_guests;
+        self.machinery.get_or_try_init(|| blocking(move || Machinery::start(max_guests))).await
+    }
+
     fn cell(&self, handle: Handle) -> Arc<OnceCell<Loaded>> {
         let mut modules = self.modules.lock();
         let cell = modules.shift_remove(&handle).unwrap_or_default();
@@ -96,9 +106,7 @@ impl Loader {
         handle: Handle,
         wasm: impl Future<Output = Result<Bytes, E>>,
     ) -> Result<Loaded, LoadError<E>> {
-        let max_guests = self.config.max_guests;
-        let start = || blocking(move || Machinery::start(max_guests));
-        let machinery = self.machinery.get_or_try_init(start).await?.clone();
+        let machinery = self.machinery().await?.clone();
         let cached = Cached::new(&self.config.cache_dir, &machinery.engine, handle);
         let began = Instant::now();
         let claim = loop {

@@ -15,10 +15,10 @@ use kiln_net::NetError;
 use kiln_types::PackId;
 use tokio::time::{Instant, timeout, timeout_at};
 
-use super::{Cluster, rank};
+use super::{Cluster, Preference};
 use crate::{
     StoreError,
-    wire::{Fetch, Fetched, Manner, Referral},
+    wire::{Fetch, Fetched, MAX_DIRECTIONS, Manner, Referral, Served},
 };
 
 const MIN_PAUSE: Duration = Duration::from_millis(50);
@@ -33,6 +33,7 @@ pub(crate) struct Wanted {
     pub hashes: Vec<Hash>,
     /// How to ask holders. After one referral, it becomes direct.
     pub manner: Manner,
+    pub preference: Preference,
 }
 
 /// Why a record could not be had.
@@ -42,7 +43,7 @@ pub(crate) enum Gone {
     Failed(StoreError),
 }
 
-type Reply = (Referral, Fetch, Instant, Result<Vec<Fetched>, NetError>);
+type Reply = (Referral, Fetch, Instant, Result<Served, NetError>);
 
 struct Search<'a, F> {
     cluster: &'a Arc<Cluster>,
@@ -71,6 +72,7 @@ impl Cluster {
         loop {
             let holders = search.round().await;
             if search.is_done() {
+                self.forget(pack, &search.lacking);
                 return Ok(());
             }
             // One round could pass a copy that is being mended or moved.
@@ -100,13 +102,7 @@ impl<F: FnMut(Hash, Bytes) + Send> Search<'_, F> {
 
     /// The known holders, best first.
     fn sources(&self) -> Vec<SocketAddr> {
-        let pack = self.wanted.pack;
-        let mut holders = self.cluster.holders(pack);
-        holders.retain(|holder| Some(holder.address) != self.cluster.address);
-        holders.sort_by_cached_key(|holder| {
-            (self.cluster.health.is_suspect(holder.address), rank(pack, holder.id))
-        });
-        holders.iter().map(|holder| holder.address).collect()
+        self.cluster.sources(self.wanted.pack, self.wanted.preference)
     }
 
     /// Asks each holder in turn, as soon as the last has failed or been slow. Returns them all.
@@ -177,7 +173,10 @@ impl<F: FnMut(Hash, Bytes) + Send> Search<'_, F> {
         if let Some(index) = self.awaited.iter().position(|&it| it == from) {
             self.awaited.remove(index);
         }
-        let Ok(answers) = reply else { return };
+        let Ok(Served { answers, directions }) = reply else { return };
+        for (pack, holders) in directions.into_iter().take(MAX_DIRECTIONS) {
+            self.cluster.learn(pack, holders);
+        }
         let health = &self.cluster.health;
         health.fetches.record(sent.elapsed());
         let mut referrals = BTreeMap::new();

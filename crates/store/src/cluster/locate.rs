@@ -1,6 +1,11 @@
 //! Finds a pack's holders, and an object's pack, and remembers them.
 
-use std::{collections::HashMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeSet, HashMap},
+    net::SocketAddr,
+    sync::Arc,
+    time::Duration,
+};
 
 use futures::{
     FutureExt, StreamExt, TryStreamExt,
@@ -52,6 +57,13 @@ impl Cluster {
                 }
                 None => _ = all.insert(pack, vec![holder]),
             }
+        }
+    }
+
+    /// Stops asking nodes that have said that they lack a pack. The catalog can name them again.
+    pub(super) fn forget(&self, pack: PackId, lacking: &BTreeSet<SocketAddr>) {
+        if let Some(known) = self.locations.holders.lock().get(&pack) {
+            known.retain(|holder| !lacking.contains(&holder.address));
         }
     }
 

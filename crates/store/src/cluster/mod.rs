@@ -1,6 +1,7 @@
 //! The rest of the cluster, as one process sees it: the catalog, and the nodes that hold packs.
 
 mod catalog;
+mod choose;
 mod fetch;
 mod health;
 mod locate;
@@ -14,6 +15,7 @@ use std::{
 };
 
 pub(crate) use catalog::{Catalog, Held, facts};
+pub(crate) use choose::Preference;
 pub(crate) use fetch::{Gone, Wanted};
 use kiln_net::{Call, NetError, Network};
 use kiln_types::{NodeId, NodeInfo, PackId};
@@ -33,6 +35,8 @@ pub(crate) struct Cluster {
     pub address: Option<SocketAddr>,
     pub sent_bytes: AtomicU64,
     pub network: Network,
+    /// Odd, and different in each process. It spreads readers over holders.
+    salt: u64,
     health: health::Health,
     locations: locate::Locations,
 }
@@ -52,6 +56,7 @@ impl Cluster {
             address,
             sent_bytes: AtomicU64::new(0),
             network,
+            salt: rand::random::<u64>() | 1,
             health: health::Health::default(),
             locations: locate::Locations::default(),
         })

@@ -19,7 +19,7 @@ use tokio::{
 use super::Node;
 use crate::{
     StoreError,
-    cluster::{Gone, Wanted, facts},
+    cluster::{Gone, Preference, Wanted, facts},
     disk::{Condition, Event},
     error::Result,
     wire::{KeepError, Manner},
@@ -218,7 +218,13 @@ impl Node {
                 }
             }
             for hashes in absent.chunks(GATHER_RECORDS) {
-                let wanted = Wanted { pack, kind, hashes: hashes.to_vec(), manner: Manner::Direct };
+                let wanted = Wanted {
+                    pack,
+                    kind,
+                    hashes: hashes.to_vec(),
+                    manner: Manner::Direct,
+                    preference: Preference::Ranked,
+                };
                 self.cluster.fetch(wanted, &mut place).await.map_err(|gone| match gone {
                     Gone::Lost => missing(),
                     Gone::Failed(error) => error,

@@ -1,6 +1,7 @@
 //! The store of one node.
 
 mod collect;
+mod directory;
 mod inventory;
 mod persist;
 mod receive;
@@ -47,6 +48,7 @@ struct Node {
     scratches: Arc<scratch::Scratches>,
     inventory: inventory::Inventory,
     spread: spread::Spread,
+    directory: directory::Directory,
 }
 
 impl Store {
@@ -70,6 +72,7 @@ impl Store {
             reader,
             scratches,
             inventory: inventory::Inventory::default(),
+            directory: directory::Directory::default(),
             spread: spread::Spread::new(tuning.spread_fan_out),
         });
         let mut upkeep = JoinSet::new();

@@ -29,6 +29,8 @@ use crate::{
 
 /// A writer waits once this many of its packs are on their way.
 const MAX_SHIPPING: usize = 4;
+/// Smaller packs all go to the first partner, over one connection. Larger ones share the others' disks.
+const SPREAD_FROM_BYTES: usize = 1 << 20;
 const WRITE_STEP_BYTES: usize = 1 << 20;
 
 /// What the ids of one scratch's packs all start with.
@@ -230,7 +232,10 @@ impl Node {
         let this = self.clone();
         let task = self.cluster.runtime.spawn(async move {
             let (pack, partners) = (pack.await?, this.partners.borrow().clone());
-            let mut preferred = ranked(pack.manifest.id, &partners);
+            let mut preferred = match pack.data.len() < SPREAD_FROM_BYTES {
+                true => partners.iter().collect(),
+                false => ranked(pack.manifest.id, &partners),
+            };
             preferred.retain(|partner| partner.node.id != this.me.node.id);
             preferred.insert(0, &this.me);
             let goal = Goal { least: this.copies.into(), is_patient: false };

@@ -1,22 +1,29 @@
 //! Answers peers and clients.
 
-use std::sync::{Arc, atomic::Ordering::Relaxed};
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, atomic::Ordering::Relaxed},
+};
 
-use kiln_format::RecordKind;
+use kiln_format::{Cut, Excerpt, Hash, Linked, RecordKind};
 use kiln_net::{Call, Peer, Role, Router};
-use kiln_types::{Object, PackId};
+use kiln_types::{NodeRef, Object, PackId};
 
 use super::Node;
 use crate::{
     GetStats, ReadThrough,
     disk::Condition,
-    wire::{Adopt, Describe, Description, Fetch, Fetched, MAX_FETCH_RECORDS, Manner, Recheck},
+    wire::{
+        Adopt, Describe, Description, Fetch, FetchExcerpts, Fetched, MAX_DIRECTIONS,
+        MAX_EXCERPT_BYTES, MAX_EXCERPTS, MAX_FETCH_RECORDS, Manner, Passage, Recheck, Served,
+    },
 };
 
 const READ_BYTES: u64 = 1 << 20;
 
 pub(super) fn add_routes(node: &Arc<Node>, router: &mut Router) {
     route(node, router, |node, peer, fetch: Fetch| node.on_fetch(peer.role, fetch));
+    route(node, router, |node, _, FetchExcerpts(passages)| node.on_fetch_excerpts(passages));
     route(node, router, |node, peer, keep| node.on_keep(peer.role, keep));
     route(node, router, |node, _, commit| node.on_commit(commit));
     route(node, router, |node, _, follow| node.on_follow(follow));
@@ -39,7 +46,7 @@ fn route<C: Call, F: Future<Output = C::Reply> + Send + 'static>(
 }
 
 impl Node {
-    async fn on_fetch(self: Arc<Self>, role: Role, mut fetch: Fetch) -> Vec<Fetched> {
+    async fn on_fetch(self: Arc<Self>, role: Role, mut fetch: Fetch) -> Served {
         fetch.hashes.truncate(MAX_FETCH_RECORDS);
         let Fetch { pack, kind, hashes, manner } = fetch;
         let mut referrals = match (manner, self.disk.copy(pack)) {
@@ -53,7 +60,7 @@ impl Node {
             _ => Vec::new().into_iter(),
         };
         let mut answers = Vec::with_capacity(hashes.len());
-        for hash in hashes {
+        for &hash in &hashes {
             if let Some(peer) = referrals.next().flatten() {
                 answers.push(Fetched::Ask(peer));
                 continue;
@@ -69,7 +76,55 @@ impl Node {
             }
             answers.push(record.map_or(Fetched::Missing, Fetched::Record));
         }
-        answers
+        let directions = match kind {
+            RecordKind::Node => self.directions(pack, &hashes, &answers).await,
+            RecordKind::Chunk => Vec::new(),
+        };
+        Served { answers, directions }
+    }
+
+    async fn directions(
+        &self,
+        pack: PackId,
+        hashes: &[Hash],
+        answers: &[Fetched],
+    ) -> Vec<(PackId, Vec<NodeRef>)> {
+        let mut linked = BTreeSet::new();
+        for (hash, answer) in hashes.iter().zip(answers) {
+            if let Fetched::Record(record) = answer
+                && let Ok(node) = Linked::decode(hash, record)
+            {
+                linked.extend(node.children().map(|child| child.pack).filter(|&it| it != pack));
+            }
+        }
+        if linked.is_empty() {
+            return Vec::new();
+        }
+        self.directory
+            .directions(&self.cluster, pack, linked.into_iter().take(MAX_DIRECTIONS))
+            .await
+    }
+
+    async fn on_fetch_excerpts(self: Arc<Self>, passages: Vec<Passage>) -> Vec<Option<Excerpt>> {
+        let mut excerpts = Vec::new();
+        for passage in passages.into_iter().take(MAX_EXCERPTS) {
+            excerpts.push(self.excerpt(passage).await);
+        }
+        excerpts
+    }
+
+    async fn excerpt(&self, Passage { pack, node: hash, range }: Passage) -> Option<Excerpt> {
+        range.end.checked_sub(range.start).filter(|&it| it <= MAX_EXCERPT_BYTES)?;
+        let node = self.disk.record(pack, RecordKind::Node, &hash).await?;
+        let chunks: Vec<_> = Linked::decode(&hash, &node).ok()?.overlapping(range).collect();
+        let mut cuts = Vec::new();
+        for (link, within) in chunks {
+            let chunk = self.disk.record(link.pack, RecordKind::Chunk, &link.part.hash).await?;
+            cuts.push(Cut::new(&chunk, within.start as usize..within.end as usize));
+        }
+        let size_bytes = cuts.iter().map(Cut::size_bytes).sum::<usize>() + node.len();
+        self.cluster.sent_bytes.fetch_add(size_bytes as u64, Relaxed);
+        Some(Excerpt { node, cuts })
     }
 
     async fn on_read_through(self: Arc<Self>, blob: Object) -> Result<(), String> {

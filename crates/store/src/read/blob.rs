@@ -12,6 +12,9 @@ use crate::{StoreError, cluster::Gone, error::Result};
 
 const MAX_READ_BYTES: u64 = 1 << 30;
 
+/// Whoever reads a smaller blob is likely to read most of it.
+const MIN_EXCERPTED_BYTES: u64 = 8 << 20;
+
 /// A long read holds only this much in chunks at once.
 const WINDOW_BYTES: u64 = 16 << 20;
 const STREAM_PIECE_BYTES: u64 = 2 << 20;
@@ -108,9 +111,12 @@ impl Reader {
 
     async fn warm(&self, blob: &Object, range: Range<u64>) {
         let Ok(root) = self.root(blob).await else { return };
-        let Ok(chunks) = self.descend(root, &range, 0).await else { return };
-        for flight in self.records.warm(chunks.into_iter().map(|(_, link)| link)) {
-            _ = flight.await;
+        if self.excerpt(root, &range).await.is_ok_and(|excerpt| excerpt.is_none())
+            && let Ok(chunks) = self.descend(root, &range, 0).await
+        {
+            for flight in self.records.warm(chunks.into_iter().map(|(_, link)| link)) {
+                _ = flight.await;
+            }
         }
     }
 
@@ -139,6 +145,9 @@ impl Reader {
     }
 
     async fn read_from(&self, root: Link, range: Range<u64>) -> Result<Bytes, Gone> {
+        if let Some(bytes) = self.excerpt(root, &range).await? {
+            return Ok(bytes);
+        }
         let len_bytes = (range.end - range.start) as usize;
         let mut bytes = Vec::new();
         for window in split(range, WINDOW_BYTES) {
@@ -157,6 +166,25 @@ impl Reader {
             }
         }
         Ok(bytes.into())
+    }
+
+    /// The bytes in `range`, if it is short and they can be had without their chunks.
+    async fn excerpt(&self, root: Link, range: &Range<u64>) -> Result<Option<Bytes>, Gone> {
+        let excerpts = &self.memory.excerpts;
+        if root.part.len_bytes < MIN_EXCERPTED_BYTES || !excerpts.suits(range) {
+            return Ok(None);
+        }
+        let [(offset, node)] = self.descend(root, range, 1).await?[..] else { return Ok(None) };
+        let within = range.start - offset..range.end - offset;
+        let has_chunks = |node: &kiln_format::Linked| {
+            node.overlapping(within.clone()).all(|(chunk, _)| self.records.has(&chunk))
+        };
+        let is_here =
+            self.records.has(&node) || self.cached_node(&node).is_some_and(|it| has_chunks(&it));
+        if is_here || node.shape.level != Some(1) {
+            return Ok(None);
+        }
+        Ok(excerpts.get(node, within).await)
     }
 
     /// The parts at or below `level` that overlap `range`. Each level is fetched in one go.

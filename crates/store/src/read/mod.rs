@@ -1,6 +1,7 @@
 //! Reads objects by walking their Merkle trees, and touches only what it needs.
 
 mod blob;
+mod excerpts;
 mod near;
 mod records;
 mod tree;
@@ -41,6 +42,7 @@ struct Memory {
     nodes: Nodes,
     large_nodes: Nodes,
     streaks: Mutex<blob::Streaks>,
+    excerpts: Arc<excerpts::Excerpts>,
 }
 
 impl Reader {
@@ -49,6 +51,7 @@ impl Reader {
             nodes: Recent::new(CACHED_NODES).into(),
             large_nodes: Recent::new(CACHED_LARGE_NODES).into(),
             streaks: Mutex::default(),
+            excerpts: excerpts::Excerpts::new(records.clone()),
         };
         Self { records, memory: Arc::new(memory) }
     }

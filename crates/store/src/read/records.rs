@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, HashMap},
+    mem::take,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -18,7 +19,7 @@ use tokio::sync::Semaphore;
 
 use crate::{
     StoreError,
-    cluster::{Cluster, Gone, Wanted},
+    cluster::{Cluster, Gone, Preference, Wanted},
     disk::Disk,
     wire::{MAX_FETCH_RECORDS, Manner},
 };
@@ -45,9 +46,16 @@ pub(crate) struct Records {
     pub fetched_bytes: AtomicU64,
     /// A client has neither.
     local: Option<(Arc<Disk>, Arc<dyn Unsaved>)>,
-    flights: Mutex<HashMap<(PackId, RecordKind, Hash), Flight>>,
+    flights: Mutex<Flights>,
     small_turns: Semaphore,
     large_turns: Semaphore,
+}
+
+#[derive(Default)]
+struct Flights {
+    under_way: HashMap<(PackId, RecordKind, Hash), Flight>,
+    /// Those of them that are in no batch yet.
+    boarding: HashMap<(PackId, RecordKind), Vec<(Link, Arrival)>>,
 }
 
 impl Records {
@@ -83,6 +91,13 @@ impl Records {
         Ok(records)
     }
 
+    /// Whether a record seems to be on this node.
+    pub fn has(&self, Link { pack, part, .. }: &Link) -> bool {
+        self.local.as_ref().is_some_and(|(disk, unsaved)| {
+            disk.has(*pack, &part.hash) || unsaved.record(*pack, &part.hash).is_some()
+        })
+    }
+
     /// Starts to bring chunks into the cache.
     pub fn warm(self: &Arc<Self>, links: impl Iterator<Item = Link>) -> Vec<Flight> {
         let Some((disk, _)) = &self.local else { return Vec::new() };
@@ -92,7 +107,7 @@ impl Records {
 
     /// The fetch of a chunk, if one is under way.
     pub fn flight(&self, pack: PackId, hash: Hash) -> Option<Flight> {
-        self.flights.lock().get(&(pack, RecordKind::Chunk, hash)).cloned()
+        self.flights.lock().under_way.get(&(pack, RecordKind::Chunk, hash)).cloned()
     }
 
     async fn get_local(&self, link: &Link) -> Option<Bytes> {
@@ -104,37 +119,41 @@ impl Records {
     }
 
     fn launch<'a>(self: &Arc<Self>, links: impl Iterator<Item = &'a Link>) -> Vec<Flight> {
-        let mut batches = Vec::<(u64, Vec<(Link, Arrival)>)>::new();
-        let mut open_batches = HashMap::new();
+        let Flights { under_way, boarding } = &mut *self.flights.lock();
         let mut board = |link: &Link| {
-            let (arrival, flight) = oneshot::channel();
-            let size_bytes =
-                if link.record_kind() == RecordKind::Chunk { link.part.len_bytes } else { 0 };
-            let index =
-                open_batches.entry((link.pack, link.record_kind())).or_insert(batches.len());
-            if batches
-                .get(*index)
-                .is_none_or(|(bytes, all)| *bytes >= BATCH_BYTES || all.len() == MAX_FETCH_RECORDS)
-            {
-                *index = batches.len();
-                batches.push(Default::default());
-            }
-            batches[*index].0 += size_bytes;
-            batches[*index].1.push((*link, arrival));
+            let ((arrival, flight), route) = (oneshot::channel(), (link.pack, link.record_kind()));
+            let open = || {
+                self.cluster.runtime.spawn(self.clone().depart(route));
+                Vec::new()
+            };
+            boarding.entry(route).or_insert_with(open).push((*link, arrival));
             flight.shared()
         };
-        let join = |link: &Link| {
-            let key = (link.pack, link.record_kind(), link.part.hash);
-            self.flights.lock().entry(key).or_insert_with(|| board(link)).clone()
-        };
-        let flights = links.map(join).collect();
-        for (size_bytes, batch) in batches {
-            self.cluster.runtime.spawn(self.clone().fly(batch, size_bytes >= BATCH_BYTES / 2));
-        }
-        flights
+        links
+            .map(|link| under_way.entry(key(link)).or_insert_with(|| board(link)).clone())
+            .collect()
     }
 
-    async fn fly(self: Arc<Self>, batch: Vec<(Link, Arrival)>, is_large: bool) {
+    /// Fetches all that readers have asked for from one pack by now, in as few calls as will do.
+    async fn depart(self: Arc<Self>, route: (PackId, RecordKind)) {
+        if route.1 == RecordKind::Node {
+            // Readers that waited for the same parent are about to ask for its other children.
+            tokio::task::yield_now().await;
+        }
+        let boarded = self.flights.lock().boarding.remove(&route).unwrap_or_default();
+        let (mut batch, mut size_bytes) = (Vec::new(), 0);
+        for (link, arrival) in boarded {
+            if size_bytes >= BATCH_BYTES || batch.len() == MAX_FETCH_RECORDS {
+                tokio::spawn(self.clone().fly(take(&mut batch), take(&mut size_bytes)));
+            }
+            size_bytes += if route.1 == RecordKind::Chunk { link.part.len_bytes } else { 0 };
+            batch.push((link, arrival));
+        }
+        self.fly(batch, size_bytes).await;
+    }
+
+    async fn fly(self: Arc<Self>, batch: Vec<(Link, Arrival)>, size_bytes: u64) {
+        let is_large = size_bytes >= BATCH_BYTES / 2;
         let links: Vec<_> = batch.iter().map(|(link, _)| *link).collect();
         let turn = if is_large { &self.large_turns } else { &self.small_turns }.acquire().await;
         let mut fetch = std::pin::pin!(self.fetch(batch));
@@ -154,15 +173,14 @@ impl Records {
             }
         }
         let mut flights = self.flights.lock();
-        links.iter().for_each(|it| _ = flights.remove(&(it.pack, it.record_kind(), it.part.hash)));
+        links.iter().for_each(|it| _ = flights.under_way.remove(&key(it)));
     }
 
     /// Hands each record to those who wait for it, and returns the chunks that were fetched.
     async fn fetch(&self, batch: Vec<(Link, Arrival)>) -> Vec<(Hash, Bytes)> {
         let (mut hashes, mut waiting, mut chunks) = (Vec::new(), BTreeMap::new(), Vec::new());
-        let Some((pack, kind)) = batch.first().map(|(it, _)| (it.pack, it.record_kind())) else {
-            return chunks;
-        };
+        let Some(&(first, _)) = batch.first() else { return chunks };
+        let (pack, kind) = (first.pack, first.record_kind());
         for (link, arrival) in batch {
             // An earlier flight may have landed since the reader looked.
             if let Some(record) = self.get_local(&link).await {
@@ -173,8 +191,10 @@ impl Records {
             }
         }
         let sharer = self.cluster.address.filter(|_| kind == RecordKind::Chunk);
-        let wanted =
-            Wanted { pack, kind, hashes, manner: sharer.map_or(Manner::Direct, Manner::Sharing) };
+        let manner = sharer.map_or(Manner::Direct, Manner::Sharing);
+        let is_top = first.shape.level.is_none_or(|level| level > 1);
+        let preference = if is_top { Preference::Nearest } else { Preference::Ranked };
+        let wanted = Wanted { pack, kind, hashes, manner, preference };
         let deliver = |hash, record: Bytes| {
             self.fetched_bytes.fetch_add(record.len() as u64, Relaxed);
             chunks.extend(sharer.map(|_| (hash, record.clone())));
@@ -185,6 +205,10 @@ impl Records {
         }
         chunks
     }
+}
+
+fn key(link: &Link) -> (PackId, RecordKind, Hash) {
+    (link.pack, link.record_kind(), link.part.hash)
 }
 
 /// Checked as each record comes, or a blob that understates its chunks would fill memory first.

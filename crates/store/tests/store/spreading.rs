@@ -1,7 +1,10 @@
 //! What moves between nodes, and from where.
 
+use std::ops::Range;
+
 use futures::future::join_all;
-use kiln_store::Tuning;
+use kiln_store::{Store, Tuning};
+use kiln_types::Object;
 
 use crate::rig::*;
 
@@ -18,6 +21,58 @@ async fn a_node_fetches_only_what_is_read_and_only_once() {
         )
         .await;
         assert!(rig.store(3).stats().fetched_bytes < MIB as u64 + 220_000);
+    }
+}
+
+/// A blob on three of four nodes, and short ranges all over it.
+async fn blob_with_short_ranges() -> (Rig, Object, Vec<(Object, Range<u64>)>) {
+    let mut rig = Rig::new(4, Tuning { repair_delay_ms: 600_000, ..QUICK });
+    rig.stop(3);
+    let object = rig.client().put_bytes(data(1, 30 * MIB)).await.unwrap().object;
+    rig.start(3);
+    let range = |index: u64| (object.clone(), index * 777_773..index * 777_773 + 1 + index * 400);
+    let ranges = (0..40).map(range).collect();
+    (rig, object, ranges)
+}
+
+async fn assert_true_bytes(store: &Store, reads: &[(Object, Range<u64>)]) {
+    let all = data(1, 30 * MIB);
+    for (object, range) in reads {
+        let bytes = store.read(object, range.clone()).await.unwrap();
+        assert!(bytes == all[range.start as usize..range.end as usize]);
+    }
+}
+
+#[tokio::test]
+async fn short_reads_move_little_more_than_their_own_bytes_and_only_once() {
+    let (rig, _, reads) = blob_with_short_ranges().await;
+    let read_bytes: u64 = reads.iter().map(|(_, range)| range.end - range.start).sum();
+    rig.store(3).prefetch(&reads).await;
+    let sent_bytes = rig.total(|it| it.sent_bytes);
+    assert!((read_bytes..2 * read_bytes).contains(&sent_bytes), "{sent_bytes} for {read_bytes}");
+    assert_true_bytes(rig.store(3), &reads).await;
+    let inner = |(object, range): &(Object, Range<u64>)| (object.clone(), range.end - 1..range.end);
+    assert_true_bytes(rig.store(3), &reads.iter().map(inner).collect::<Vec<_>>()).await;
+    assert_eq!(rig.total(|it| it.sent_bytes), sent_bytes);
+}
+
+#[tokio::test]
+async fn many_short_reads_of_one_place_fetch_its_chunks_instead() {
+    let (rig, object, _) = blob_with_short_ranges().await;
+    let reads: Vec<_> = (0..2_000).map(|at| (object.clone(), at * 50..at * 50 + 50)).collect();
+    assert_true_bytes(rig.store(3), &reads).await;
+    assert!(rig.total(|it| it.sent_bytes) < 300_000);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn short_reads_get_true_bytes_while_any_one_holder_is_sound() {
+    for sound in 0..3 {
+        let (rig, _, reads) = blob_with_short_ranges().await;
+        rig.endpoints[(sound + 1) % 3].cut();
+        rig.damage((sound + 2) % 3, "packs-v1", |file, len_bytes| {
+            (0..len_bytes).step_by(20_000).for_each(|at| flip(file, at));
+        });
+        assert_true_bytes(rig.store(3), &reads).await;
     }
 }
 
