@@ -1,6 +1,6 @@
 //! Applies commands.
 
-use kiln_types::{Handle, NodeRef, PackId};
+use kiln_types::{Handle, NodeId, NodeRef, PackId};
 
 use crate::{Added, Catalog, Command, Holder, Pin, Reply, state::Entry};
 
@@ -40,6 +40,7 @@ impl Catalog {
             Command::Supersede { handle, pack } => self.supersede(handle, pack),
             Command::Pin { pin, user } => self.pin(pin, user),
             Command::Unpin { handle, user } => self.unpin(handle, user),
+            Command::Forget(node) => self.forget(node),
         }
         Reply::Done
     }
@@ -68,6 +69,10 @@ impl Catalog {
     fn withdraw(&mut self, pack: PackId, node: NodeRef) {
         let holders = self.packs.get_mut(&pack).into_iter().flat_map(|entry| &mut entry.holders);
         holders.filter(|holder| holder.node == node).for_each(|holder| holder.sound = false);
+    }
+
+    fn forget(&mut self, node: NodeId) {
+        self.packs.values_mut().for_each(|entry| entry.holders.retain(|it| it.node.id != node));
     }
 
     fn hold(&mut self, mut packs: Vec<PackId>) -> Reply {

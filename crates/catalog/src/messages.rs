@@ -96,6 +96,8 @@ pub enum Command {
     /// Collects those of `packs` that nobody has held since the clock read `since_ms`. Replies with
     /// [`Reply::Packs`]: those that are gone.
     Collect { packs: Vec<PackId>, since_ms: u64 },
+    /// Takes a node that has been removed out of every pack's holders.
+    Forget(NodeId),
 }
 
 impl Command {

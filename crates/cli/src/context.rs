@@ -8,7 +8,7 @@ use serde_json::Value;
 
 use crate::{output, units};
 
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 #[command(next_help_heading = "Options of every command")]
 pub struct Context {
     /// The cluster's folder. Default: the local cluster that `kiln run` starts.

@@ -8,10 +8,10 @@ mod jobs;
 mod join;
 mod node;
 mod objects;
+mod operate;
 mod output;
 mod replicas;
 mod run;
-mod status;
 mod storage;
 mod units;
 
@@ -41,7 +41,7 @@ struct Cli {
 enum Command {
     #[command(flatten)]
     Client(ClientCommand),
-    /// Runs one node until it is killed.
+    /// Runs one node until it is stopped. On SIGTERM it first hands its work over.
     Node(node::Args),
     /// Compiles a module for a node, in a process of its own.
     #[command(name = node::COMPILE_COMMAND, hide = true)]
@@ -83,8 +83,10 @@ enum ClientCommand {
     Pins,
     /// Shows how full each node's store is, and whether any pack is short of copies.
     Storage,
-    /// Shows the nodes and the shards.
+    /// Shows the cluster's health, its nodes and capacity, and what waits or is short of copies.
     Status,
+    /// Prints the cluster's figures for Prometheus. `kiln web` serves the same at /metrics.
+    Metrics,
     /// Makes, starts and stops clusters.
     #[command(subcommand)]
     Cluster(cluster::Command),
@@ -117,7 +119,8 @@ impl ClientCommand {
             Self::Unpin { handle } => storage::unpin(context, handle).await,
             Self::Pins => storage::pins(context).await,
             Self::Storage => storage::show(context).await,
-            Self::Status => status::show(context).await,
+            Self::Status => operate::status::show(context).await,
+            Self::Metrics => operate::metrics::show(context).await,
             Self::Cluster(command) => command.run(context).await,
             Self::Bench(command) => command.run(context).await,
         }

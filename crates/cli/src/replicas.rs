@@ -10,7 +10,7 @@ use std::{
 use futures::future::join_all;
 use kiln_client::Client;
 use kiln_consensus::{ReplicaRole, ReplicaStatus};
-use kiln_types::ShardId;
+use kiln_types::{NodeId, ShardId};
 use tokio::time::timeout;
 
 const ASK_TIMEOUT: Duration = Duration::from_secs(1);
@@ -49,10 +49,28 @@ impl Survey {
     /// is believed over the others'.
     pub fn of(&self, shard: ShardId) -> BTreeMap<SocketAddr, Option<&ReplicaStatus>> {
         let heard = self.0.values().filter(|replica| replica.shard == shard);
-        let leader = heard.clone().find(|replica| replica.role == ReplicaRole::Leader);
-        let lists = leader.map_or_else(|| heard.collect(), |leader| vec![leader]);
+        let lists = self.leader(shard).map_or_else(|| heard.collect(), |leader| vec![leader]);
         let members = lists.into_iter().flat_map(|replica| &replica.members);
         members.map(|member| (member.address, self.0.get(&(shard, member.address)))).collect()
+    }
+
+    /// How many replicas `shard` keeps. One that is being replaced may count twice.
+    pub fn voter_count(&self, shard: ShardId) -> usize {
+        self.leader(shard).map_or(0, |it| it.members.iter().filter(|member| member.voter).count())
+    }
+
+    pub fn able_to_vote(&self, shard: ShardId) -> usize {
+        let replicas = self.of(shard).into_values().flatten();
+        replicas.filter(|it| matches!(it.role, ReplicaRole::Leader | ReplicaRole::Voter)).count()
+    }
+
+    /// False only if the leader of `shard` says that none of `nodes` is a member.
+    pub fn may_have_replica_on(&self, shard: ShardId, nodes: &[NodeId]) -> bool {
+        self.leader(shard).is_none_or(|it| it.members.iter().any(|it| nodes.contains(&it.node)))
+    }
+
+    fn leader(&self, shard: ShardId) -> Option<&ReplicaStatus> {
+        self.0.values().find(|it| it.shard == shard && it.role == ReplicaRole::Leader)
     }
 
     /// A sentence for each replica that could not vote now. A shard that has none can lose a node.

@@ -49,12 +49,21 @@ pub async fn pins(context: &Context) -> Result<()> {
 
 /// The figures of each node that is up and answers.
 pub async fn survey(client: &Client) -> Result<Vec<(NodeStatus, Stats)>> {
+    Ok(ask_nodes(client, client.status().await?.nodes, STATS_TIMEOUT).await)
+}
+
+/// The figures of each of `nodes` that is up and answers within `patience`.
+pub async fn ask_nodes(
+    client: &Client,
+    nodes: Vec<NodeStatus>,
+    patience: Duration,
+) -> Vec<(NodeStatus, Stats)> {
     let ask = async |node: NodeStatus| {
         let call = client.leaders().network().call(node.address, &GetStats);
-        Some((node, timeout(STATS_TIMEOUT, call).await.ok()?.ok()?))
+        Some((node, timeout(patience, call).await.ok()?.ok()?))
     };
-    let up = client.status().await?.nodes.into_iter().filter(|node| node.up);
-    Ok(stream::iter(up).map(ask).buffered(64).filter_map(std::future::ready).collect().await)
+    let up = nodes.into_iter().filter(|node| node.up);
+    stream::iter(up).map(ask).buffered(128).filter_map(std::future::ready).collect().await
 }
 
 pub async fn show(context: &Context) -> Result<()> {

@@ -2,21 +2,8 @@
 
 use std::time::Duration;
 
+pub use kiln_node::parse_size as bytes;
 use kiln_types::{Cap, Caps};
-
-/// `4096`, `64MiB`, `1.5G` or `2GB`. A bare letter is a power of 1,024.
-pub fn bytes(text: &str) -> Result<u64, String> {
-    let parse = || {
-        let (number, unit) = split(text)?;
-        let (prefix, base) = match unit.strip_suffix("ib") {
-            Some(prefix) => (prefix, 1024f64),
-            None => unit.strip_suffix('b').map_or((&*unit, 1024.), |prefix| (prefix, 1000.)),
-        };
-        let power = ["", "k", "m", "g", "t"].iter().position(|known| *known == prefix)?;
-        Some((number * base.powi(power as i32)) as u64)
-    };
-    parse().ok_or_else(|| "give a size such as 512MiB or 2GB".into())
-}
 
 /// `250ms`, `30s`, `5m` or `1h`. A bare number is seconds.
 pub fn duration(text: &str) -> Result<Duration, String> {

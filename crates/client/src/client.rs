@@ -8,7 +8,7 @@ use std::{
 };
 
 use futures::{StreamExt, stream::FuturesUnordered};
-use kiln_net::{Credential, NetError, Network, Runtimes, Tls};
+use kiln_net::{Credential, NetError, Network, Role, Runtimes, Tls};
 use kiln_protocol::{
     Cancel, CancelReply, Counts, GetNodeStats, Join, JoinReply, Leaders, NodeStats,
 };
@@ -58,6 +58,7 @@ impl Settings {
 #[derive(Clone)]
 pub struct Client {
     user: String,
+    pub(crate) role: Role,
     contacts: Arc<[SocketAddr]>,
     leaders: Leaders,
     pub(crate) store: Arc<kiln_store::Client>,
@@ -82,6 +83,7 @@ impl Client {
         let store = Arc::new(kiln_store::Client::new(network, Arc::new(leaders.clone())));
         Ok(Self {
             user: credential.holder().name.clone(),
+            role: credential.holder().role,
             contacts: contacts.into(),
             leaders,
             store,

@@ -14,6 +14,7 @@
 
 mod client;
 mod cluster_file;
+mod drain;
 mod error;
 mod job;
 pub mod json;
@@ -25,6 +26,6 @@ pub use client::{Client, Settings};
 pub use cluster_file::{CLUSTER_VARIABLE, CREDENTIAL_VARIABLE, ClusterFile, NodeEntry, resolve};
 pub use error::Error;
 pub use job::{Job, Joined};
-pub use kiln_protocol::{Counts, NodeStats, Overrides};
-pub use status::{NodeStatus, ShardStatus, Status};
+pub use kiln_protocol::{Counts, DrainStep, NodeStats, Overrides, Tally};
+pub use status::{Demand, NodeStatus, ShardStatus, Status};
 pub use value::{Blob, Tree, decode, encode_args};

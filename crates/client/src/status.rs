@@ -7,7 +7,7 @@ use std::{
 };
 
 use futures::{StreamExt, stream::FuturesUnordered};
-use kiln_protocol::{GetRoster, Leaders, RosterView};
+use kiln_protocol::{GetRoster, Leaders, RosterView, Tally};
 use kiln_types::{NodeInfo, ShardId};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
@@ -20,10 +20,23 @@ const STRAGGLER_TIMEOUT: Duration = Duration::from_secs(3);
 /// The cluster's nodes and shards.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Status {
-    /// Every node that has ever joined, in order of name.
+    /// Every node that has joined and has not been removed, in order of name.
     pub nodes: Vec<NodeStatus>,
     /// Every shard, in order.
     pub shards: Vec<ShardStatus>,
+    /// The tasks that wait for a node, by the labels that they need.
+    pub demand: Vec<Demand>,
+}
+
+/// The tasks that wait for a node with one set of labels.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Demand {
+    /// What a node must have. With none, any will do.
+    pub labels: BTreeSet<String>,
+    /// How many tasks.
+    pub waiting: u64,
+    /// The slots of the nodes in service that have those labels.
+    pub slots: u64,
 }
 
 /// One node.
@@ -31,10 +44,12 @@ pub struct Status {
 pub struct NodeStatus {
     /// Its name.
     pub name: String,
-    /// Whether any shard can give it work now.
+    /// Whether it has a session with any shard's leader.
     pub up: bool,
-    /// Whether every shard can.
+    /// Whether it has one with every shard's.
     pub ready: bool,
+    /// Whether an operator is emptying it.
+    pub draining: bool,
     /// Whether it leads a shard.
     pub leader: bool,
     /// Its live attempts.
@@ -60,6 +75,8 @@ pub struct ShardStatus {
     pub leader: Option<String>,
     /// How many of its tasks wait for a node.
     pub waiting: u64,
+    /// What has happened in it since its leader began.
+    pub tally: Tally,
 }
 
 impl Status {
@@ -87,6 +104,7 @@ impl Status {
                 *sessions += u16::from(seen.connected);
                 (node.up, node.ready) = (*sessions > 0, *sessions == shard_count);
                 node.leader |= view.leader == id;
+                node.draining |= seen.draining;
                 node.running += seen.running;
             }
         }
@@ -96,16 +114,39 @@ impl Status {
                 .get(&shard)
                 .and_then(|view| Some(nodes.get(&view.leader)?.0.name.clone())),
             waiting: views.get(&shard).map_or(0, |view| view.waiting),
+            tally: views.get(&shard).map(|view| view.tally).unwrap_or_default(),
         };
         let shards = ShardId::all(shard_count).map(shard).collect();
         let mut nodes: Vec<_> = nodes.into_values().map(|(node, _)| node).collect();
         // Shorter names first, so that n2 comes before n10.
         nodes.sort_by(|a, b| (a.name.len(), &a.name).cmp(&(b.name.len(), &b.name)));
-        Self { nodes, shards }
+        let demand = Demand::merge(views.values(), &nodes);
+        Self { nodes, shards, demand }
+    }
+}
+
+impl Demand {
+    fn merge<'a>(views: impl Iterator<Item = &'a RosterView>, nodes: &[NodeStatus]) -> Vec<Self> {
+        let mut waiting = BTreeMap::<_, u64>::new();
+        for (labels, count) in views.flat_map(|view| &view.waiting_by_labels) {
+            *waiting.entry(labels.clone()).or_default() += count;
+        }
+        let describe = |(labels, waiting)| {
+            let suits =
+                |node: &&NodeStatus| node.is_in_service() && node.labels.is_superset(&labels);
+            let slots = nodes.iter().filter(suits).map(|node| u64::from(node.slots)).sum();
+            Self { labels, waiting, slots }
+        };
+        waiting.into_iter().map(describe).collect()
     }
 }
 
 impl NodeStatus {
+    /// Whether it is up and not draining.
+    pub fn is_in_service(&self) -> bool {
+        self.up && !self.draining
+    }
+
     fn new(info: &NodeInfo) -> Self {
         let NodeInfo { node, name, machine, slots, memory_bytes, labels } = info.clone();
         let (up, ready, leader, running) = (false, false, false, 0);
@@ -113,6 +154,7 @@ impl NodeStatus {
             name,
             up,
             ready,
+            draining: false,
             leader,
             running,
             slots,

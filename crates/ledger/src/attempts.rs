@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use kiln_types::{AttemptId, Failure, FailureKind, NodeInfo, NodeRef, Outcome, TaskId};
 
-use crate::{Act, Action, Effect, Health, Ledger, Live, Report, State};
+use crate::{Act, Action, Effect, Health, Ledger, Live, Member, Report, State};
 
 /// A task fails once this many nodes in a row have died under it, with no progress in between.
 const MAX_CRASHES: u32 = 10;
@@ -64,7 +64,7 @@ impl Ledger {
     }
 
     fn begin_attempt(&mut self, id: TaskId, node: NodeRef) {
-        if !self.roster.is_up(node) {
+        if !self.roster.current(node).is_some_and(Member::is_in_service) {
             return;
         }
         let Some(job) = self.jobs.get_mut(&id.job).map(Arc::make_mut) else { return };

@@ -33,6 +33,10 @@ pub enum Command {
     /// Forgets jobs that ended before [`Ledger::finished_jobs`](crate::Ledger::finished_jobs)
     /// reached this count.
     Expire { finished_before: u64 },
+    /// Starts or stops draining a node.
+    Drain { node: NodeId, draining: bool },
+    /// Takes a node that is down off the roster.
+    Forget(NodeId),
 }
 
 /// A new job.

@@ -60,6 +60,8 @@ impl Ledger {
             Command::Reuse { task, result } => self.reuse(task, result),
             Command::Cancel { task } => self.cancel_for_client(task),
             Command::Expire { finished_before } => self.expire(finished_before),
+            Command::Drain { node, draining } => self.roster.set_draining(node, draining),
+            Command::Forget(node) => self.roster.forget(node),
         }
         self.chronicle(note);
         self.retention.enforce(&mut self.jobs);

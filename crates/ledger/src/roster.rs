@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 /// A join can be delayed past this many restarts of its node, and still be seen to be stale.
 const REMEMBERED_INCARNATIONS: usize = 16;
 
-/// Every node that has ever joined.
+/// Every node that has joined, and has not been removed.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Roster {
     members: BTreeMap<NodeId, Member>,
@@ -21,6 +21,9 @@ pub struct Member {
     pub info: NodeInfo,
     /// What the shard believes of it.
     pub health: Health,
+    /// Whether an operator is emptying it. It then gets no attempts, copies or replicas, even if it
+    /// restarts.
+    pub draining: bool,
     /// Its live attempts.
     pub attempts: BTreeSet<AttemptId>,
     past: VecDeque<Incarnation>,
@@ -35,6 +38,13 @@ pub enum Health {
     Silent,
     /// Its process is gone, and perhaps its disk too.
     Crashed,
+}
+
+impl Member {
+    /// Whether it may be given attempts, copies and replicas.
+    pub fn is_in_service(&self) -> bool {
+        self.health == Health::Up && !self.draining
+    }
 }
 
 impl Roster {
@@ -89,7 +99,7 @@ impl Roster {
     }
 
     fn has_machine_besides(&self, machine: &str) -> bool {
-        self.members().any(|member| member.health == Health::Up && member.info.machine != machine)
+        self.members().any(|member| member.is_in_service() && member.info.machine != machine)
     }
 
     /// Whether a later incarnation has replaced `node`.
@@ -101,6 +111,7 @@ impl Roster {
         let member = self.members.entry(info.node.id).or_insert_with(|| Member {
             info: info.clone(),
             health: Health::Up,
+            draining: false,
             attempts: BTreeSet::new(),
             past: VecDeque::new(),
         });
@@ -110,6 +121,17 @@ impl Roster {
         }
         member.info = info;
         member.health = Health::Up;
+    }
+
+    pub(crate) fn set_draining(&mut self, id: NodeId, draining: bool) {
+        self.member_mut(id).into_iter().for_each(|member| member.draining = draining);
+    }
+
+    /// A member that is down has no attempts, so no task is forgotten with it.
+    pub(crate) fn forget(&mut self, id: NodeId) {
+        if self.member(id).is_some_and(|member| member.health != Health::Up) {
+            self.members.remove(&id);
+        }
     }
 
     pub(crate) fn member_mut(&mut self, id: NodeId) -> Option<&mut Member> {

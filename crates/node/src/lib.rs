@@ -3,7 +3,9 @@
 //! `run` builds and connects them. `runner` is an attempt's life on the node, from its inputs to its
 //! durable result, and `host` answers its guest's calls from the worker and the store.
 
+mod check;
 mod config;
+mod folder;
 mod host;
 mod logs;
 mod modules;
@@ -11,7 +13,9 @@ mod outside;
 mod run;
 mod runner;
 mod setbacks;
+mod stop;
 mod trace;
 
-pub use config::{Config, ConfigError};
+pub use check::check;
+pub use config::{Config, ConfigError, Log, LogFormat, parse_size};
 pub use run::run;

@@ -1,15 +1,10 @@
 //! Starts a node.
 
-use std::{
-    ffi::OsString,
-    net::{SocketAddr, ToSocketAddrs},
-    sync::Arc,
-    time::Duration,
-};
+use std::{ffi::OsString, net::SocketAddr, sync::Arc, time::Duration};
 
-use anyhow::{Context as _, Result, ensure};
+use anyhow::{Context as _, Result};
 use kiln_consensus::{Folder, Replicas};
-use kiln_net::{Credential, Listener, Router, Runtimes, Tls};
+use kiln_net::{Listener, Router, Runtimes, Tls};
 use kiln_protocol::{GetNodeStats, Leaders, NodeStats};
 use kiln_sandbox::Sandbox;
 use kiln_shard::Shards;
@@ -21,9 +16,15 @@ use rustix::{
     thread::gettid,
     time::{ClockId, clock_gettime},
 };
-use tokio::runtime::Builder;
+use tokio::{
+    runtime::Builder,
+    signal::unix::{SignalKind, signal},
+};
 
-use crate::{Config, logs::Logs, modules::Modules, outside::Outside, runner::Runner, trace::Trace};
+use crate::{
+    Config, check::Checked, folder, logs::Logs, modules::Modules, outside::Outside, runner::Runner,
+    stop, trace::Trace,
+};
 
 /// Room in the sandbox for guests that are not waiting parents: running, preempted, idle or just woken.
 const SPARE_GUESTS: usize = 1_000;
@@ -31,7 +32,7 @@ const SPARE_GUESTS: usize = 1_000;
 /// On a busy machine, moving data yields to leases and consensus, and guests yield to both.
 const BULK_NICENESS: i32 = 5;
 
-/// Runs a node until its process is killed. `compiler` is the command that runs
+/// Runs a node, and ends the process after a SIGTERM. `compiler` is the command that runs
 /// [`kiln_sandbox::compile_main`].
 ///
 /// The calling thread keeps leases and consensus, and nothing that blocks or computes runs on it.
@@ -51,13 +52,11 @@ pub fn run(config: Config, compiler: Vec<OsString>) -> Result<()> {
 }
 
 async fn serve(config: Config, compiler: Vec<OsString>, runtimes: Runtimes) -> Result<()> {
-    let credential = Credential::load(&config.credential)?;
-    let holder = &credential.holder().name;
-    ensure!(*holder == config.name, "the credential is for `{holder}`, not `{}`", config.name);
+    let Checked { credential, advertise, contacts } = Checked::of(&config)?;
+    let _folder = folder::claim(&config.dir)?;
     let listener = Listener::bind(config.listen)
         .with_context(|| format!("cannot listen on {}", config.listen))?;
-    let address = config.advertise.as_deref().map_or(Ok(listener.address()), resolve)?;
-    let contacts = config.contacts.iter().map(|contact| resolve(contact)).collect::<Result<_>>()?;
+    let address = advertise.unwrap_or(listener.address());
     let info = describe(&config, address);
 
     let network = Tls::network(&credential, runtimes.clone());
@@ -95,14 +94,12 @@ async fn serve(config: Config, compiler: Vec<OsString>, runtimes: Runtimes) -> R
 
     let trace = Trace::open(config.attempt_trace.as_deref(), &config.name)?;
     shards.start(opened, Arc::new(Outside { modules: modules.clone(), store: store.clone() }));
-    worker.start(Runner::new(modules, store, trace, logs, runtimes.bulk));
+    worker.start(Runner::new(modules, store.clone(), trace, logs, runtimes.bulk));
+    let terminate = signal(SignalKind::terminate())?;
     tracing::info!(name = config.name, %address, "started");
-    std::future::pending().await
-}
-
-fn resolve(host_and_port: &str) -> Result<SocketAddr> {
-    let found = host_and_port.to_socket_addrs().ok().and_then(|mut all| all.next());
-    found.with_context(|| format!("`{host_and_port}` is not a known host and port"))
+    stop::until_handed_over(terminate, &worker, &store, &replicas).await;
+    // All that was acknowledged is on disk, and guests' threads need not be waited for.
+    std::process::exit(0)
 }
 
 fn describe(config: &Config, address: SocketAddr) -> NodeInfo {

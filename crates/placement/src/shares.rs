@@ -81,6 +81,17 @@ impl Shares {
         self.places.len()
     }
 
+    /// How many tasks wait for each set of labels.
+    pub fn waiting_by_labels(&self) -> BTreeMap<&BTreeSet<String>, u64> {
+        let users = self.wanting.iter().filter_map(|name| self.users.get(name));
+        let mut counts = BTreeMap::new();
+        for (needs, queue) in users.flat_map(|user| user.jobs.values()).flat_map(|job| &job.queues)
+        {
+            *counts.entry(&needs.labels).or_default() += queue.len() as u64;
+        }
+        counts
+    }
+
     /// Whether this task waits.
     pub fn is_waiting(&self, task: TaskId) -> bool {
         self.places.contains_key(&task)

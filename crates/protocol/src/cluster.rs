@@ -1,8 +1,8 @@
 //! What anyone may ask about the cluster's nodes.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
-use kiln_ledger::Health;
+use kiln_ledger::{Effect, Health};
 use kiln_net::{Access, Call, Lane};
 use kiln_placement::Usage;
 use kiln_types::{NodeId, NodeInfo, ShardId};
@@ -21,10 +21,42 @@ shard_call!(GetRoster, "shard.roster", Anyone, RosterView, |this, _| this.shard)
 pub struct RosterView {
     /// The node that leads the shard.
     pub leader: NodeId,
-    /// Every node that has ever joined.
+    /// Every node that has joined, and has not been removed.
     pub nodes: Vec<NodeStatus>,
     /// How many of the shard's tasks wait for a node.
     pub waiting: u64,
+    /// The same, for the sets of labels that most tasks wait for.
+    pub waiting_by_labels: Vec<(BTreeSet<String>, u64)>,
+    /// What has happened in the shard since this leader began.
+    pub tally: Tally,
+}
+
+/// Counts for metrics. They start from zero with each leader.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Tally {
+    /// Attempts given to nodes.
+    pub attempts_started: u64,
+    /// Attempts taken from them: lost, cancelled or overtaken.
+    pub attempts_fenced: u64,
+    /// Tasks that have their outcome, whatever it is.
+    pub tasks_ended: u64,
+    /// Those of them that were a job's root.
+    pub jobs_ended: u64,
+}
+
+impl Tally {
+    /// Counts one of the ledger's effects.
+    pub fn count(&mut self, effect: &Effect) {
+        match effect {
+            Effect::Assigned { .. } => self.attempts_started += 1,
+            Effect::Fenced { .. } => self.attempts_fenced += 1,
+            Effect::Ended(task) => {
+                self.tasks_ended += 1;
+                self.jobs_ended += u64::from(task.is_root());
+            }
+            _ => {}
+        }
+    }
 }
 
 /// A shard's view of one node.
@@ -34,10 +66,37 @@ pub struct NodeStatus {
     pub info: NodeInfo,
     /// What the ledger records.
     pub health: Health,
-    /// Whether it is up and has a session with this leader, and so can be given work now.
+    /// Whether an operator is emptying it.
+    pub draining: bool,
+    /// Whether it is up and has a session with this leader.
     pub connected: bool,
     /// Its live attempts in this shard.
     pub running: u32,
+}
+
+/// Takes a node one step out of a shard's service, or back into it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Drain {
+    /// The shard. Each keeps its own roster, so an operator tells them all.
+    pub shard: ShardId,
+    /// The node. One that the shard does not know is left alone.
+    pub node: NodeId,
+    /// What to do.
+    pub step: DrainStep,
+}
+shard_call!(Drain, "shard.drain", Operator, (), |this, _| this.shard);
+
+/// What a [`Drain`] does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum DrainStep {
+    /// Gives it nothing more, and starts to move its copies and its replica.
+    Begin,
+    /// Starts its attempts again elsewhere.
+    Evict,
+    /// Puts it back in service.
+    Undo,
+    /// Takes it off the roster and out of the catalog, provided that it is down.
+    Forget,
 }
 
 /// Asks one node for its counters.

@@ -3,7 +3,7 @@
 use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
-use kiln_net::{Access, Call, Lane, Network, Router};
+use kiln_net::{Access, Call, Lane, NetError, Network, Router};
 use kiln_types::ShardId;
 use serde::{Deserialize, Serialize};
 use tokio::{
@@ -19,6 +19,7 @@ const SEARCH_EVERY: Duration = Duration::from_millis(100);
 const DOUBT_EVERY: Duration = Duration::from_secs(1);
 const SEARCH_TIMEOUT: Duration = Duration::from_secs(1);
 const CONTACTS_PER_SEARCH: usize = 3;
+const LOG_MISMATCH_EVERY: Duration = Duration::from_secs(60);
 const CALL_TIMEOUT: Duration = JOIN_POLL.saturating_mul(4);
 
 /// The leader of a shard in one term.
@@ -87,6 +88,18 @@ struct Search {
     last: Option<Instant>,
     next_contact: usize,
     last_error: Option<String>,
+    last_mismatch: Option<Instant>,
+}
+
+impl Search {
+    /// Trying again will not cure this, so it is logged too.
+    fn mismatch(&mut self, reason: String) {
+        if self.last_mismatch.is_none_or(|at| at.elapsed() > LOG_MISMATCH_EVERY) {
+            tracing::error!(reason, "cannot work with a contact");
+            self.last_mismatch = Some(Instant::now());
+        }
+        self.last_error = Some(reason);
+    }
 }
 
 impl Leaders {
@@ -215,6 +228,15 @@ impl Leaders {
             contacts.iter().cycle().skip(first).take(count).map(ask).collect();
         while let Some((contact, answer)) = answers.next().await {
             match answer {
+                Ok(Ok(leaders)) if leaders.len() != self.known.len() => {
+                    let (theirs, ours) = (leaders.len(), self.known.len());
+                    search.mismatch(format!(
+                        "{contact} has {theirs} shards, and this side's `shards` is {ours}"
+                    ));
+                }
+                Ok(Err(error @ (NetError::Version { .. } | NetError::Untrusted(_)))) => {
+                    search.mismatch(format!("{contact}: {error}"));
+                }
                 Ok(Ok(leaders)) => (ShardId::all(self.shard_count()).zip(leaders))
                     .filter_map(|(shard, leader)| Some((shard, leader?)))
                     .for_each(|(shard, leader)| self.learn(shard, leader)),

@@ -36,7 +36,9 @@ mod reuse;
 pub mod session;
 pub mod watch;
 
-pub use cluster::{GetNodeStats, GetRoster, NodeStats, NodeStatus, RosterView, ShareUsage};
+pub use cluster::{
+    Drain, DrainStep, GetNodeStats, GetRoster, NodeStats, NodeStatus, RosterView, ShareUsage, Tally,
+};
 pub use jobs::{
     Cancel, CancelReply, Ended, JOIN_POLL, Join, JoinReply, Overrides, Submit, SubmitError,
 };
@@ -67,6 +69,7 @@ fn no_bytes_from_a_peer_upset_the_decoder() {
     call::<Join>();
     call::<Cancel>();
     call::<GetRoster>();
+    call::<Drain>();
     call::<GetNodeStats>();
     call::<ShareUsage>();
     call::<CatalogWrite>();

@@ -92,6 +92,8 @@ pub enum Order {
     Backlog(bool),
     /// Live nodes to keep second copies on. Only shard 0 sends these.
     Partners(Vec<NodeInfo>),
+    /// Whether the node is draining, and so must take no more copies. Only shard 0 sends these.
+    Draining(bool),
 }
 
 /// An attempt for a node to run.

@@ -5,8 +5,9 @@ use std::sync::Arc;
 use kiln_ledger::Submission;
 use kiln_net::{Peer, Receiver, Role, Router, Sender};
 use kiln_protocol::{
-    Cancel, CancelReply, CatalogRead, CatalogWrite, ClaimKeys, Ended, GetProgress, GetRoster,
-    JOIN_POLL, Join, JoinReply, LiveObjects, NotLeader, ShardCall, ShareUsage, Submit, SubmitError,
+    Cancel, CancelReply, CatalogRead, CatalogWrite, ClaimKeys, Drain, Ended, GetProgress,
+    GetRoster, JOIN_POLL, Join, JoinReply, LiveObjects, NotLeader, ShardCall, ShareUsage, Submit,
+    SubmitError,
     session::{Order, Request, SUSPECT_AFTER, Session, too_large_to_log},
 };
 use kiln_types::{Refusal, TaskId};
@@ -27,6 +28,11 @@ impl Shards {
         self.route(router, |inbox, peer, Cancel { task }| cancel(inbox, peer, task));
         self.route(router, |inbox, _, GetRoster { .. }| async move {
             inbox.ask_confirmed(|leader, state| leader.roster_view(state)).await
+        });
+        self.route(router, |inbox, _, Drain { node, step, .. }| async move {
+            inbox
+                .await_answer(move |leader, state, reply| leader.drain(state, node, step, reply))
+                .await
         });
         self.route(router, |inbox, _, ShareUsage { from, usage, .. }| async move {
             inbox.ask(move |leader, _| leader.hear_usage(from, usage)).await

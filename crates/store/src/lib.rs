@@ -19,11 +19,11 @@ mod node;
 mod read;
 mod wire;
 
-pub use client::{Client, Piece, Progress, Stored};
+pub use client::{Client, Piece, Progress, ShortPack, Stored};
 pub use cluster::Shards;
 pub use config::{Config, Tuning, Wiring};
 pub use error::StoreError;
 pub use kiln_catalog::Pin;
 pub use node::{BlobWriter, Durability, Scratch, Store};
 pub use read::{Entry, Item, Reader};
-pub use wire::{GetStats, ReadThrough, Stats};
+pub use wire::{GetStats, IsSettled, ReadThrough, Stats};

@@ -182,6 +182,10 @@ pub(crate) struct Recheck(pub Vec<PackId>);
 #[derive(Serialize, Deserialize)]
 pub struct ReadThrough(pub Object);
 
+/// Asks a draining node whether it takes no more packs, and the catalog knows of all that it has.
+#[derive(Serialize, Deserialize)]
+pub struct IsSettled;
+
 /// Asks a node for its [`Stats`].
 #[derive(Serialize, Deserialize)]
 pub struct GetStats;
@@ -231,5 +235,6 @@ calls! {
     Adopt => Result<(), KeepError>, "store.adopt", Node;
     Recheck => (), "store.recheck", Node;
     ReadThrough => Result<(), String>, "store.read_through", Operator;
+    IsSettled => bool, "store.is_settled", Operator;
     GetStats => Stats, "store.stats", Anyone;
 }

@@ -17,3 +17,7 @@ pub use object::{Handle, Home, Kind, MAX_INLINE_BYTES, Object, PackId, Receipt};
 pub use outcome::{Failure, FailureKind, Outcome, Publication, Refusal};
 pub use spec::{HANDLE_BYTES, Limits, MAX_PAYLOAD_BYTES, Options, Payload, Read, Spec};
 pub use timing::{Phase, Phases, Span};
+
+/// The format of a node's folder, and of the ledger's logs and snapshots in it. Raise it whenever
+/// anything that is stored changes its encoding.
+pub const DISK_VERSION: u32 = 1;

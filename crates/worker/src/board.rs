@@ -174,6 +174,17 @@ impl Board {
         ids.into_iter().collect()
     }
 
+    /// Closes the slots and gives up every attempt. Says whether all that had been done already,
+    /// and the shards have it.
+    pub(crate) fn hand_all_back(&mut self) -> bool {
+        let was_closed = std::mem::replace(&mut self.slots.is_closed, true);
+        for id in Vec::from_iter(self.attempts.keys().copied()) {
+            self.retire(id, Action::Release);
+        }
+        self.load_changed();
+        was_closed && self.links.iter().all(|link| link.actors().next().is_none())
+    }
+
     /// Gives up attempts whose lease has lapsed, and those that another node could start sooner.
     pub(crate) fn tend(&mut self, lapsed: impl Fn(ShardId) -> bool) {
         self.slots.make_way_for_woken();

@@ -36,6 +36,9 @@ use crate::{
 /// How many guests may wait for nothing but a timer, and hold no slot meanwhile.
 const MAX_IDLE_GUESTS: usize = 500;
 
+/// Attempts that were on their way to a node that is stopping go back this soon.
+const HAND_BACK_EVERY: Duration = Duration::from_millis(10);
+
 /// Runs attempts.
 pub trait Runner: Send + Sync + 'static {
     /// Begins to run `attempt` somewhere else, and returns at once.
@@ -67,6 +70,7 @@ struct Shared {
     busy: Notify,
     room_to_idle: Semaphore,
     partners: watch::Sender<Vec<NodeInfo>>,
+    draining: watch::Sender<bool>,
 }
 
 impl Worker {
@@ -79,6 +83,7 @@ impl Worker {
             busy: Notify::new(),
             room_to_idle: Semaphore::new(MAX_IDLE_GUESTS),
             partners: watch::Sender::default(),
+            draining: watch::Sender::default(),
             began: Instant::now(),
             config,
             leaders,
@@ -101,6 +106,22 @@ impl Worker {
     /// What an attempt is doing, and for how long it has been, if it is on this node.
     pub fn phase(&self, attempt: AttemptId) -> Option<(Phase, Duration)> {
         self.0.board.lock().slots.phase(attempt)
+    }
+
+    /// Follows whether an operator is emptying this node.
+    pub fn draining(&self) -> watch::Receiver<bool> {
+        self.0.draining.subscribe()
+    }
+
+    /// Hands every attempt back and asks for no more. Returns once the shards have recorded that,
+    /// which is never if one has no leader.
+    pub async fn stop(&self) {
+        loop {
+            if self.0.board.lock().hand_all_back() {
+                return;
+            }
+            sleep(HAND_BACK_EVERY).await;
+        }
     }
 
     /// The most slots ever held at once. With `reset`, counting starts again from the present.

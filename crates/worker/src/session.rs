@@ -183,6 +183,7 @@ impl<'a> Open<'a> {
                     board.link(shard).is_eager |= has_backlog;
                 }
                 Order::Partners(partners) => drop(shared.partners.send_replace(partners)),
+                Order::Draining(draining) => _ = shared.draining.send_replace(draining),
             }
         }
         drop(board);

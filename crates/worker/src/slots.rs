@@ -46,6 +46,8 @@ pub(crate) struct Slots {
     pub(crate) pace: Pace,
     /// Set while guests take up all the node's memory.
     pub(crate) memory_is_full: bool,
+    /// Set once the node is stopping, and so offers no room.
+    pub(crate) is_closed: bool,
 }
 
 struct Seat {
@@ -119,6 +121,7 @@ impl Slots {
             peak: 0,
             pace: Pace::new(),
             memory_is_full: false,
+            is_closed: false,
         }
     }
 
@@ -220,10 +223,13 @@ impl Slots {
 
     /// Negative when some attempts are queued.
     pub(crate) fn free(&self) -> i32 {
-        self.count as i32 - self.demand
+        if self.is_closed { 0 } else { self.count as i32 - self.demand }
     }
 
     pub(crate) fn load(&self, starts_seen: u64) -> Load {
+        if self.is_closed {
+            return Load { starts_seen, ..Load::default() };
+        }
         let free = self.free();
         let heaviest = self.victim().filter(|_| free <= 0).map(|victim| {
             let of_job = self.preemptible().filter(|(id, _)| id.task.job == victim.task.job);

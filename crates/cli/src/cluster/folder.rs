@@ -15,7 +15,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use kiln_client::ClusterFile;
 use kiln_net::{Authority, Role};
 use kiln_node::Config;
@@ -89,6 +89,7 @@ impl Folder {
 
     /// Writes a node's configuration and a new credential for it.
     pub fn write_node(&self, authority: &Authority, config: &Config) -> Result<()> {
+        config.check_values().map_err(|reason| anyhow!("for {}, {reason}", config.name))?;
         let (credential, path) =
             (authority.issue(&config.name, Role::Node)?, self.config(&config.name));
         write_private(&path.with_file_name(CREDENTIAL_FILE), credential.pem())?;

@@ -8,6 +8,7 @@ mod members;
 mod plan;
 mod ports;
 pub mod process;
+mod remove;
 mod up;
 
 use std::path::PathBuf;
@@ -15,7 +16,11 @@ use std::path::PathBuf;
 use anyhow::Result;
 use folder::Folder;
 
-use crate::{Context, output::note};
+use crate::{
+    Context,
+    operate::{drain, wait},
+    output::note,
+};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -27,6 +32,15 @@ pub enum Command {
     Plan(In<plan::Args>),
     /// Founds the shards of a planned cluster, once its nodes have been started.
     Found(In<NoArgs>),
+    /// Waits until nodes are ready, and the cluster could lose another machine. Run it between the
+    /// restarts of a rolling restart.
+    Wait(In<wait::Args>),
+    /// Moves nodes' tasks, data and replicas to other nodes, and returns when they are safe to remove.
+    Drain(In<drain::DrainArgs>),
+    /// Puts drained nodes back in service.
+    Undrain(In<drain::Nodes>),
+    /// Forgets nodes that are down, for good, once all that they held has been replaced.
+    Remove(In<drain::RemoveArgs>),
     /// Lets a restarted replica vote without hearing from one that will never return.
     ///
     /// If its disk is an old copy, jobs and results that were acknowledged may be lost.
@@ -53,6 +67,13 @@ impl<T: clap::Args> In<T> {
     fn path(&self, context: &Context) -> Result<PathBuf> {
         Ok(self.dir.clone().map_or_else(|| context.cluster_dir(), Ok)?)
     }
+
+    /// `context`, pointed at this folder.
+    fn context(&self, context: &Context) -> Context {
+        let mut context = context.clone();
+        context.cluster = self.dir.clone().or(context.cluster);
+        context
+    }
 }
 
 impl Command {
@@ -62,6 +83,10 @@ impl Command {
             Self::Down(it) => up::down(context, &Folder::open(&it.path(context)?)?),
             Self::Plan(it) => plan::run(context, &Folder::create(&it.path(context)?)?, it.args),
             Self::Found(it) => found::run(context, &Folder::open(&it.path(context)?)?).await,
+            Self::Wait(it) => wait::run(&it.context(context), it.args).await,
+            Self::Drain(it) => drain::drain(&it.context(context), it.args).await,
+            Self::Undrain(it) => drain::undrain(&it.context(context), it.args).await,
+            Self::Remove(it) => remove::run(&it.context(context), it.args).await,
             Self::Vouch(it) => {
                 members::vouch(context, &Folder::open(&it.path(context)?)?, it.args).await
             }

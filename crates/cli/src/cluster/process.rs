@@ -18,7 +18,6 @@ use rustix::{
     process::{Flock, FlockType, Pid, Signal, fcntl_getlk, kill_process},
 };
 
-const STOP_GRACE: Duration = Duration::from_secs(5);
 const KILL_TIMEOUT: Duration = Duration::from_secs(30);
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
@@ -52,22 +51,20 @@ pub fn start(config: &Path, log: &Path) -> Result<Child> {
     command.spawn().context("cannot start a node")
 }
 
-/// Stops the nodes of `configs`, paused ones included, and says how many were running.
+/// Stops the nodes of `configs`, paused ones included, and says how many were running. They are
+/// killed, which loses nothing: when all go at once, there is nobody to hand anything over to.
 pub fn stop(configs: &[impl AsRef<Path>]) -> Result<usize> {
     let running = || configs.iter().filter_map(|config| find(config.as_ref())).collect::<Vec<_>>();
     let count = running().len();
-    for (signal, patience) in [(Signal::TERM, STOP_GRACE), (Signal::KILL, KILL_TIMEOUT)] {
-        for pid in running() {
-            // It may have ended by itself meanwhile.
-            let _ = kill_process(pid, signal).and_then(|()| kill_process(pid, Signal::CONT));
+    let deadline = Instant::now() + KILL_TIMEOUT;
+    while Instant::now() < deadline {
+        let left = running();
+        if left.is_empty() {
+            return Ok(count);
         }
-        let deadline = Instant::now() + patience;
-        while Instant::now() < deadline {
-            if running().is_empty() {
-                return Ok(count);
-            }
-            std::thread::sleep(POLL_INTERVAL);
-        }
+        // One may have ended by itself meanwhile.
+        left.into_iter().for_each(|pid| _ = kill_process(pid, Signal::KILL));
+        std::thread::sleep(POLL_INTERVAL);
     }
     bail!("these processes would not stop: {:?}; check that they are yours", running())
 }

@@ -1,11 +1,14 @@
 //! Drives real node processes through the real command and the client library.
 #![allow(clippy::unwrap_used)]
 
+mod configuration;
 mod crashes;
 mod handles;
 mod harness;
 mod hostile;
 mod jobs;
+mod load;
+mod maintenance;
 mod nesting;
 mod objects;
 mod operating;

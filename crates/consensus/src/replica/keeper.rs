@@ -68,8 +68,26 @@ impl Keeper<'_> {
             if let Some(host) = hosts.get(self.failures % hosts.len().max(1)) {
                 self.replace(&members, id, host.clone()).await?;
                 self.failures = 0;
-                break;
+                return Ok(());
             }
+        }
+        self.evacuate(&members).await
+    }
+
+    /// Replaces one replica on a node that is leaving. If only its own is left, it hands over.
+    async fn evacuate(&mut self, members: &Membership) -> Result<(), String> {
+        let is_leaving = |it: &Member| self.office.leaving.lock().contains(&it.node);
+        let mut others = members.nodes().filter(|(id, _)| **id != self.office.running.id());
+        if let Some((&id, member)) = others.find(|(_, member)| is_leaving(member)) {
+            let hosts = self.hosts(members, member, false);
+            if let Some(host) = hosts.get(self.failures % hosts.len().max(1)) {
+                self.replace(members, id, host.clone()).await?;
+                self.failures = 0;
+            }
+        } else if is_leaving(&self.seat.peers.me)
+            && let Some(&(heir, _)) = self.office.running.heirs().first()
+        {
+            self.office.running.hand_over(heir).await;
         }
         Ok(())
     }

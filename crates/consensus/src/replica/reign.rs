@@ -1,6 +1,10 @@
 //! What a leader may do.
 
-use std::{collections::VecDeque, marker::PhantomData, sync::Arc};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    marker::PhantomData,
+    sync::Arc,
+};
 
 use bytes::Bytes;
 use kiln_types::{NodeId, NodeInfo};
@@ -84,6 +88,12 @@ impl<C> Reign<C> {
     pub fn offer_hosts(&self, live: Vec<NodeInfo>) {
         *self.office.hosts.lock() = live.iter().map(Member::from).collect();
     }
+
+    /// Names the nodes whose replicas are to be replaced although they are sound. Each call replaces
+    /// the last.
+    pub fn evacuate(&self, nodes: BTreeSet<NodeId>) {
+        *self.office.leaving.lock() = nodes;
+    }
 }
 
 impl<C: Command> Reign<C> {
@@ -111,6 +121,7 @@ pub(super) struct Office {
     pub raft_term: u64,
     pub running: Arc<Running>,
     pub hosts: Mutex<Vec<Member>>,
+    pub leaving: Mutex<BTreeSet<NodeId>>,
     backlog: Mutex<Backlog>,
     proposed: Notify,
     over: watch::Sender<bool>,
@@ -118,8 +129,8 @@ pub(super) struct Office {
 
 impl Office {
     pub fn new(running: Arc<Running>, raft_term: u64, reign: u64) -> Arc<Self> {
-        let (hosts, backlog, proposed, over) = Default::default();
-        Arc::new(Self { reign, raft_term, running, hosts, backlog, proposed, over })
+        let (hosts, leaving, backlog, proposed, over) = Default::default();
+        Arc::new(Self { reign, raft_term, running, hosts, leaving, backlog, proposed, over })
     }
 
     pub fn end(&self) {

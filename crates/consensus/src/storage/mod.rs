@@ -8,7 +8,7 @@ mod snapshot;
 use std::{io, sync::Arc};
 
 use bytes::Bytes;
-use kiln_types::ShardId;
+use kiln_types::{DISK_VERSION, ShardId};
 use openraft::EntryPayload;
 use serde::{Serialize, de::DeserializeOwned};
 
@@ -21,15 +21,14 @@ use crate::{
     raft::{LogId, Member, Membership},
 };
 
-/// Raise this with any change to what is stored.
-const FORMAT_VERSION: u32 = 1;
-
 /// Why a replica cannot be read.
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum LoadError {
     #[error("its files are damaged: {0}")]
     Damaged(String),
-    #[error("its files are in format {0}, and this version reads format {FORMAT_VERSION}")]
+    #[error(
+        "its files are in format {0}, and this release reads format {DISK_VERSION}; run the release that wrote them"
+    )]
     Version(u32),
     #[error("its files cannot be read: {0}")]
     Io(#[from] io::Error),
@@ -41,7 +40,7 @@ fn damaged(what: impl ToString) -> LoadError {
 
 /// The frame that starts every file: the format's version, then `header`.
 fn encode_header(header: &impl Serialize) -> io::Result<Bytes> {
-    let payload = postcard::to_stdvec(&(FORMAT_VERSION, header)).map_err(io::Error::other)?;
+    let payload = postcard::to_stdvec(&(DISK_VERSION, header)).map_err(io::Error::other)?;
     frame::encode(0, 0, &payload)
 }
 
@@ -49,7 +48,7 @@ fn encode_header(header: &impl Serialize) -> io::Result<Bytes> {
 fn decode_header<H: DeserializeOwned>(file: &[u8]) -> Result<(H, usize), LoadError> {
     let (payload, end) = frame::decode(0, 0, file).ok_or_else(|| damaged("a bad header"))?;
     match postcard::take_from_bytes(payload).map_err(damaged)? {
-        (FORMAT_VERSION, rest) => Ok((postcard::from_bytes(rest).map_err(damaged)?, end)),
+        (DISK_VERSION, rest) => Ok((postcard::from_bytes(rest).map_err(damaged)?, end)),
         (other, _) => Err(LoadError::Version(other)),
     }
 }

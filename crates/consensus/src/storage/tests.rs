@@ -91,11 +91,17 @@ async fn every_flipped_bit_in_a_snapshot_is_noticed() {
     }
 }
 
-#[test]
-fn a_later_format_is_not_mistaken_for_damage() {
-    let payload = postcard::to_stdvec(&(FORMAT_VERSION + 1, "anything")).unwrap();
-    let file = frame::encode(0, 0, &payload).unwrap();
-    assert!(matches!(Contents::decode(&file), Err(LoadError::Version(_))));
+#[tokio::test]
+async fn a_log_or_a_snapshot_in_a_later_format_is_refused_by_number_and_not_taken_for_damage() {
+    let (later, parent) = (DISK_VERSION + 1, tempfile::tempdir().unwrap());
+    let file = frame::encode(0, 0, &postcard::to_stdvec(&(later, "anything")).unwrap()).unwrap();
+    let files = files(Folder::new(parent.path()));
+    log_of(&files, 3).await;
+    for name in [files.snapshot_name(), files.log_name()] {
+        files.disk.replace(&name, vec![file.clone()]).await.unwrap();
+        assert!(matches!(files.load().await, Err(LoadError::Version(found)) if found == later));
+        files.disk.remove(&name).await.unwrap();
+    }
 }
 
 #[tokio::test]

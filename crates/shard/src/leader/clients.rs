@@ -1,5 +1,7 @@
 //! The leader's side of clients' calls.
 
+use std::{cmp::Reverse, collections::BTreeSet};
+
 use kiln_ledger::{Command, Health, Member, Submission};
 use kiln_protocol::{NodeStatus, RosterView, SubmitError};
 use kiln_types::{NodeId, TaskId};
@@ -7,6 +9,8 @@ use tokio::sync::oneshot;
 
 use super::{Leader, Then};
 use crate::state::{Change, State};
+
+const LABEL_SETS_SHOWN: usize = 32;
 
 impl Leader {
     pub(crate) fn submit(
@@ -46,6 +50,7 @@ impl Leader {
         let status = |member: &Member| NodeStatus {
             info: member.info.clone(),
             health: member.health,
+            draining: member.draining,
             connected: member.health == Health::Up && self.has_session(member.info.node.id),
             running: member.attempts.len() as u32,
         };
@@ -53,7 +58,23 @@ impl Leader {
         let mut addresses = nodes.iter().map(|node| node.info.node);
         let me = addresses.find(|node| node.address == self.me.address);
         let leader = me.map_or(NodeId([0; 8]), |node| node.id);
-        RosterView { leader, nodes, waiting: self.dispatch.placement.shares.waiting() as u64 }
+        let waiting = self.dispatch.placement.shares.waiting() as u64;
+        RosterView {
+            leader,
+            nodes,
+            waiting,
+            waiting_by_labels: self.waiting_by_labels(),
+            tally: self.tally,
+        }
+    }
+
+    fn waiting_by_labels(&self) -> Vec<(BTreeSet<String>, u64)> {
+        let mut all = Vec::from_iter(self.dispatch.placement.shares.waiting_by_labels());
+        all.sort_by_key(|&(_, count)| Reverse(count));
+        all.into_iter()
+            .take(LABEL_SETS_SHOWN)
+            .map(|(labels, count)| (labels.clone(), count))
+            .collect()
     }
 }
 

@@ -6,6 +6,7 @@
 
 mod clients;
 mod dispatch;
+mod draining;
 mod fences;
 mod lack;
 mod leases;
@@ -24,7 +25,7 @@ use std::{
 use kiln_consensus::Reign;
 use kiln_ledger::{Command, Effect, Submission};
 use kiln_protocol::{
-    Claim, Leaders, ShardCall, SubmitError,
+    Claim, Leaders, ShardCall, SubmitError, Tally,
     session::{Hello, Order},
 };
 use kiln_types::{AttemptId, NodeId, NodeRef, ShardId, SpecHash, TaskId};
@@ -69,6 +70,7 @@ pub(crate) struct Leader {
     dispatch: Dispatch,
     watchers: BTreeMap<TaskId, Watchers>,
     upkeep: Upkeep,
+    tally: Tally,
 }
 
 /// What to do once a proposal has committed, and its effects have been acted on.
@@ -94,6 +96,7 @@ enum Then {
     Indexed(Vec<(SpecHash, TaskId)>),
     Submitted(Submission, oneshot::Sender<Result<(), SubmitError>>),
     Cancelled(oneshot::Sender<()>),
+    Drained(NodeId, oneshot::Sender<()>),
     CatalogWritten(oneshot::Sender<kiln_catalog::Reply>),
 }
 
@@ -135,6 +138,7 @@ impl Leader {
             dispatch: Dispatch::new(context.policy.clone(), shard),
             watchers: BTreeMap::new(),
             upkeep: Upkeep::new(),
+            tally: Tally::default(),
         };
         leader.summon_nodes(state, predecessor);
         leader.adopt_tasks(state);
@@ -198,11 +202,13 @@ impl Leader {
                 _ = reply.send(clients::verdict(state, &job));
             }
             Then::Cancelled(reply) => self.fences.after_all(Acknowledge::Client(reply)),
+            Then::Drained(node, reply) => self.on_drained(node, reply),
             Then::CatalogWritten(reply) => drop(catalog_reply.map(|it| reply.send(it))),
         }
     }
 
     fn on_effect(&mut self, state: &State, effect: Effect) {
+        self.tally.count(&effect);
         match effect {
             Effect::Ready(task) => self.on_ready(state, task),
             Effect::Assigned { attempt, node } => self.start(state, attempt, node),

@@ -112,19 +112,23 @@ impl Leader {
         });
         self.order(node.id, Order::Welcome { term: self.term() });
         self.order(node.id, Order::Backlog(self.dispatch.backlog_seen.is_some()));
-        self.dispatch.placement.farm.add(info);
+        self.put_in_service(member);
         self.upkeep.roster_changed();
 
         let held: BTreeSet<_> = attempts.into_iter().collect();
         held.difference(&member.attempts).for_each(|&fenced| self.stop(fenced, node));
         // An attempt is never sent twice, since the node may have run it and forgotten. It is
         // stopped as well, since a hello that was delayed can leave out one that the node has.
-        let release = |&attempt| Command::Act(Act { attempt, action: Action::Release });
-        let missing: Vec<_> = member.attempts.difference(&held).copied().collect();
-        if !missing.is_empty() {
-            self.propose(missing.iter().map(release).collect(), Then::Released(node, missing));
-        }
+        self.release(node, member.attempts.difference(&held).copied().collect());
         _ = reply.send(id);
+    }
+
+    /// Takes attempts away from `node`. Their tasks wait again.
+    pub(super) fn release(&mut self, node: NodeRef, attempts: Vec<AttemptId>) {
+        let release = |&attempt| Command::Act(Act { attempt, action: Action::Release });
+        if !attempts.is_empty() {
+            self.propose(attempts.iter().map(release).collect(), Then::Released(node, attempts));
+        }
     }
 
     pub(crate) fn on_requests(

@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use kiln_ledger::{Command, Health};
+use kiln_ledger::Command;
 use kiln_placement::Usage;
 use kiln_protocol::ShareUsage;
 use kiln_types::ShardId;
@@ -68,7 +68,9 @@ impl Leader {
     }
 
     fn spread_roster(&mut self, state: &State) {
-        let up = state.ledger.roster().members().filter(|member| member.health == Health::Up);
+        let draining = state.ledger.roster().members().filter(|member| member.draining);
+        self.reign.evacuate(draining.map(|member| member.info.node.id).collect());
+        let up = state.ledger.roster().members().filter(|member| member.is_in_service());
         let up: Vec<_> = up.map(|member| &member.info).collect();
         if self.shard == ShardId(0) {
             self.send_partners(&up);

@@ -3,16 +3,18 @@
 mod get;
 mod layout;
 mod put;
+mod short;
 mod source;
 mod upload;
 
 use std::{ops::Deref, sync::Arc, time::Duration};
 
 use futures::future::try_join_all;
-use kiln_catalog::{Census, Command, Pin};
+use kiln_catalog::{Command, Pin};
 use kiln_net::Network;
 use kiln_types::Handle;
 pub use put::{Progress, Stored};
+pub use short::ShortPack;
 pub use source::Piece;
 use tokio::sync::Semaphore;
 
@@ -74,15 +76,6 @@ impl Client {
     pub async fn pins(&self) -> Result<Vec<Pin>> {
         let catalog = &self.cluster().catalog;
         Ok(try_join_all(catalog.shards().map(|shard| catalog.pins(shard))).await?.concat())
-    }
-
-    /// How many packs have fewer copies than they should. New ones may, for a few seconds.
-    pub async fn count_short_packs(&self) -> Result<usize> {
-        let catalog = &self.cluster().catalog;
-        let census = Census::of(&catalog.nodes_up().await?);
-        let short =
-            try_join_all(catalog.shards().map(|it| catalog.shortfalls(it, &census))).await?;
-        Ok(short.iter().map(Vec::len).sum())
     }
 }
 

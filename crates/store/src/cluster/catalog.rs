@@ -81,6 +81,10 @@ impl Catalog {
         Ok(self.roster().await?.into_iter().filter_map(|(info, up)| up.then_some(info)).collect())
     }
 
+    pub async fn sources(&self) -> Result<Vec<NodeInfo>> {
+        self.retry(|| self.shards.sources()).await
+    }
+
     pub async fn live_objects(&self, shard: ShardId) -> Result<Vec<Object>> {
         self.retry(|| self.shards.live_objects(shard)).await
     }

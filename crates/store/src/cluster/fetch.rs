@@ -211,7 +211,7 @@ impl<F: FnMut(Hash, Bytes) + Send> Search<'_, F> {
     async fn give_up(&mut self, is_catalog_heard: bool) -> Gone {
         let mut silent = self.sources();
         silent.retain(|holder| !self.lacking.contains(holder));
-        match timeout(MAX_PAUSE * 5, self.cluster.catalog.nodes_up()).await {
+        match timeout(MAX_PAUSE * 5, self.cluster.catalog.sources()).await {
             Ok(Ok(up))
                 if is_catalog_heard && !up.iter().any(|it| silent.contains(&it.node.address)) =>
             {

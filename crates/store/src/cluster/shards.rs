@@ -1,7 +1,9 @@
 //! The seam between the store and the shards' leaders.
 
 use kiln_catalog::{Answer, Command, Query, Reply};
-use kiln_protocol::{CatalogRead, CatalogWrite, GetRoster, Health, Leaders, LiveObjects};
+use kiln_protocol::{
+    CatalogRead, CatalogWrite, GetRoster, Health, Leaders, LiveObjects, NodeStatus,
+};
 use kiln_types::{NodeInfo, Object, ShardId};
 
 use crate::{StoreError, error::Result};
@@ -18,8 +20,13 @@ pub trait Shards: Send + Sync + 'static {
     /// Asks a shard's catalog. The answer reflects every command committed before the call.
     async fn read(&self, shard: ShardId, query: Query) -> Result<Answer>;
 
-    /// Every node, and whether it is up.
+    /// Every node that is not draining, and whether it is up. Only these nodes' copies count.
     async fn roster(&self) -> Result<Vec<(NodeInfo, bool)>>;
+
+    /// The nodes that can be read from: those that are up, draining or not.
+    async fn sources(&self) -> Result<Vec<NodeInfo>> {
+        Ok(self.roster().await?.into_iter().filter_map(|(info, up)| up.then_some(info)).collect())
+    }
 
     /// Every object that a shard's jobs and retained results refer to, with its hints.
     async fn live_objects(&self, shard: ShardId) -> Result<Vec<Object>>;
@@ -40,9 +47,13 @@ impl Shards for Leaders {
     }
 
     async fn roster(&self) -> Result<Vec<(NodeInfo, bool)>> {
-        let view = self.call(&GetRoster { shard: ShardId(0) }).await;
-        let nodes = view.map_err(StoreError::unavailable)?.nodes;
-        Ok(nodes.into_iter().map(|status| (status.info, status.health == Health::Up)).collect())
+        let kept = members(self).await?.filter(|member| !member.draining);
+        Ok(kept.map(|member| (member.info, member.health == Health::Up)).collect())
+    }
+
+    async fn sources(&self) -> Result<Vec<NodeInfo>> {
+        let up = members(self).await?.filter(|member| member.health == Health::Up);
+        Ok(up.map(|member| member.info).collect())
     }
 
     async fn live_objects(&self, shard: ShardId) -> Result<Vec<Object>> {
@@ -57,4 +68,9 @@ impl Shards for Leaders {
             from = page.next;
         }
     }
+}
+
+async fn members(leaders: &Leaders) -> Result<impl Iterator<Item = NodeStatus>> {
+    let view = leaders.call(&GetRoster { shard: ShardId(0) }).await;
+    Ok(view.map_err(StoreError::unavailable)?.nodes.into_iter())
 }

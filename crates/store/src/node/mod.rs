@@ -2,6 +2,7 @@
 
 mod collect;
 mod directory;
+mod draining;
 mod inventory;
 mod persist;
 mod receive;
@@ -15,7 +16,10 @@ mod vet;
 use std::{
     io,
     ops::Deref,
-    sync::{Arc, atomic::Ordering::Relaxed},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
 };
 
 use kiln_net::Router;
@@ -42,6 +46,7 @@ struct Node {
     /// All of this node's packs have ids that start so, and its reports go to one shard.
     id_start: [u8; 4],
     partners: watch::Receiver<Vec<NodeInfo>>,
+    is_closed: AtomicBool,
     cluster: Arc<Cluster>,
     disk: Arc<Disk>,
     reader: Reader,
@@ -67,6 +72,7 @@ impl Store {
             copies: copies.max(1),
             id_start: rand::random(),
             partners,
+            is_closed: AtomicBool::new(false),
             cluster,
             disk,
             reader,

@@ -25,12 +25,14 @@ impl Node {
         if is_from_client {
             self.check_claim(&pack.manifest, key).await?;
         }
+        self.check_open()?;
         self.disk.keep(pack).await?;
         if is_from_client {
             self.report_copy(id);
             self.inventory.hurry();
         }
-        Ok(self.me.node)
+        // Every receipt is for a pack that was on the disk before the store closed.
+        self.check_open().map(|()| self.me.node)
     }
 
     /// Others' uploads may come to refer to a pack once the catalog has it. From then on not even

@@ -74,8 +74,11 @@ impl Node {
         let mut short = self.cluster.catalog.shortfalls(shard, &census).await?;
         let counted =
             |it: &Shortfall| it.location.holders.iter().filter(|it| census.counts(it)).count();
-        // With no copy that counts, there is nothing to do but wait for a holder to come back.
-        short.retain(|shortfall| counted(shortfall) > 0);
+        if short.iter().any(|shortfall| counted(shortfall) == 0) {
+            // Unless a draining node has it, there is nothing to do but wait for a holder's return.
+            let sources = Census::of(&self.cluster.catalog.sources().await?);
+            short.retain(|it| it.location.holders.iter().any(|holder| sources.counts(holder)));
+        }
         let now = Instant::now();
         let since = |pack| (pack, watch.short_since.get(&pack).copied().unwrap_or(now));
         let short_since: BTreeMap<_, _> = short.iter().map(|it| since(it.location.pack)).collect();

@@ -237,7 +237,7 @@ impl Node {
                 false => ranked(pack.manifest.id, &partners),
             };
             preferred.retain(|partner| partner.node.id != this.me.node.id);
-            preferred.insert(0, &this.me);
+            preferred.splice(..0, this.check_open().is_ok().then_some(&this.me));
             let goal = Goal { least: this.copies.into(), is_patient: false };
             Shipment::new(
                 &this.cluster,

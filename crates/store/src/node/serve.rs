@@ -11,7 +11,7 @@ use kiln_types::{NodeRef, Object, PackId};
 
 use super::Node;
 use crate::{
-    GetStats, ReadThrough,
+    GetStats, IsSettled, ReadThrough,
     disk::Condition,
     wire::{
         Adopt, Describe, Description, Fetch, FetchExcerpts, Fetched, MAX_DIRECTIONS,
@@ -31,6 +31,7 @@ pub(super) fn add_routes(node: &Arc<Node>, router: &mut Router) {
     route(node, router, |node, _, Adopt(pack)| node.obtain(pack));
     route(node, router, |node, _, ReadThrough(blob)| node.on_read_through(blob));
     route(node, router, |node, _, GetStats| async move { node.stats() });
+    route(node, router, |node, _, IsSettled| async move { node.is_settled().await });
     route(node, router, |node, _, Recheck(packs)| async move {
         packs.into_iter().for_each(|pack| node.report_copy(pack));
     });

@@ -1,5 +1,8 @@
 //! A node's one configuration file.
 
+mod size;
+mod values;
+
 use std::{
     collections::BTreeSet,
     net::SocketAddr,
@@ -8,6 +11,7 @@ use std::{
 
 use kiln_placement::Policy;
 use serde::{Deserialize, Serialize};
+pub use size::parse_size;
 
 /// All that a node needs to know to start.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -32,8 +36,10 @@ pub struct Config {
     /// How many tasks it computes for at once. May be zero.
     pub slots: u32,
     /// The memory that it has for guests. A task whose limit is higher never comes here.
+    #[serde(deserialize_with = "size::deserialize")]
     pub memory_bytes: u64,
     /// What its store may take up, copies and cache together.
+    #[serde(deserialize_with = "size::deserialize")]
     pub disk_bytes: u64,
     /// What tasks can ask for it by.
     #[serde(default)]
@@ -48,12 +54,41 @@ pub struct Config {
     pub max_waiting_guests: usize,
     /// A file to which it appends a line of JSON whenever a guest starts or stops.
     pub attempt_trace: Option<PathBuf>,
+    /// What it writes to standard error.
+    #[serde(default)]
+    pub log: Log,
     /// Users whose share of the farm is not the default. The same on every node.
     #[serde(default)]
     pub users: Policy,
     /// The store's timings. The same on every node.
     #[serde(default)]
     pub store: kiln_store::Tuning,
+}
+
+/// What a node logs, and how.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Log {
+    /// How each event is written.
+    pub format: LogFormat,
+    /// A level, and then those of any parts that differ. `KILN_LOG` overrides it.
+    pub filter: String,
+}
+
+impl Default for Log {
+    fn default() -> Self {
+        Self { format: LogFormat::Text, filter: "warn,kiln=info,openraft=off".into() }
+    }
+}
+
+/// How an event is written. Either way it is one line.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum LogFormat {
+    /// For people.
+    Text,
+    /// An object with `timestamp`, `level`, `target`, `message` and the event's own fields.
+    Json,
 }
 
 /// A configuration file that cannot be used.
@@ -75,6 +110,7 @@ impl Config {
         let error = |reason: String| ConfigError { path: path.into(), reason };
         let text = std::fs::read_to_string(path).map_err(|cause| error(cause.to_string()))?;
         let mut config: Self = toml::from_str(&text).map_err(|cause| error(cause.to_string()))?;
+        config.check_values().map_err(error)?;
         let optional = [&mut config.module_cache, &mut config.attempt_trace].into_iter().flatten();
         for named in [&mut config.dir, &mut config.credential].into_iter().chain(optional) {
             *named = path.with_file_name("").join(&named);

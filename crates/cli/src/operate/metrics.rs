@@ -1,0 +1,162 @@
+//! The whole cluster's figures, in Prometheus's text format.
+//!
+//! A client gathers them when it is asked, so nodes open no port and keep no timer for them.
+
+use std::{collections::BTreeMap, fmt::Write, time::Duration};
+
+use anyhow::Result;
+use kiln_client::{Client, NodeStatus, ShardStatus};
+use kiln_store::Stats;
+use tokio::time::timeout;
+
+use super::checkup::{Checkup, Health};
+use crate::{Context, output, storage};
+
+/// The roster and then the rest, within the ten seconds that Prometheus waits by default.
+const ROSTER_PATIENCE: Duration = Duration::from_secs(5);
+const PATIENCE: Duration = Duration::from_secs(3);
+
+/// A metric's name, its help, and how to read it from a `T`. A counter's name ends in `_total`.
+type Metric<T> = (&'static str, &'static str, fn(&T) -> u64);
+
+const OF_NODES: &[Metric<NodeStatus>] = &[
+    ("node_up", "Whether the node has a session with a shard's leader.", |it| it.up.into()),
+    ("node_draining", "Whether an operator is emptying the node.", |it| it.draining.into()),
+    ("node_slots", "How many tasks the node computes for at once.", |it| it.slots.into()),
+    ("node_attempts", "The node's live attempts, waiting ones included.", |it| it.running.into()),
+];
+
+const OF_STORES: &[Metric<Stats>] = &[
+    ("store_budget_bytes", "What copies and cache may take together.", |it| it.budget_bytes),
+    ("store_copies_bytes", "What the node's packs take.", |it| it.durable_bytes),
+    ("store_cache_bytes", "What the node's cache takes.", |it| it.cache_bytes),
+    ("store_damaged_packs", "The node's packs that await mending.", |it| it.damaged_packs),
+    ("store_sent_bytes_total", "Object data sent to other nodes.", |it| it.sent_bytes),
+    ("store_fetched_bytes_total", "Object data fetched for readers.", |it| it.fetched_bytes),
+];
+
+const OF_LEADERS: &[Metric<ShardStatus>] = &[
+    ("attempts_started_total", "Attempts given to nodes.", |it| it.tally.attempts_started),
+    ("attempts_fenced_total", "Attempts lost, cancelled or overtaken.", |it| {
+        it.tally.attempts_fenced
+    }),
+    ("tasks_ended_total", "Tasks that reached any outcome.", |it| it.tally.tasks_ended),
+    ("jobs_ended_total", "Jobs that reached any outcome.", |it| it.tally.jobs_ended),
+];
+
+pub async fn show(context: &Context) -> Result<()> {
+    output::line(gather(&context.connect().await?).await.trim_end())
+}
+
+/// A cluster that is out of reach has only `kiln_up`.
+pub async fn gather(client: &Client) -> String {
+    let status = timeout(ROSTER_PATIENCE, client.status()).await.ok().and_then(Result::ok);
+    let mut page = Page::default();
+    page.single("up", "Whether any shard's leader answered.", status.is_some().into());
+    if let Some(status) = status {
+        let nodes = status.nodes.clone();
+        let (checkup, stores) = tokio::join!(
+            Checkup::of(client, status, PATIENCE),
+            storage::ask_nodes(client, nodes, PATIENCE),
+        );
+        let checkup = Checkup { stores, ..checkup };
+        page.cluster(&checkup);
+        page.shards(&checkup);
+        page.each(OF_NODES, "node", checkup.status.nodes.iter().map(|it| (it.name.clone(), it)));
+        page.each(OF_STORES, "node", checkup.stores.iter().map(|it| (it.0.name.clone(), &it.1)));
+    }
+    page.0
+}
+
+#[derive(Default)]
+struct Page(String);
+
+impl Page {
+    fn cluster(&mut self, checkup: &Checkup) {
+        let (health, capacity) = (checkup.health(), checkup.capacity());
+        let states = [
+            ("healthy", Health::Healthy),
+            ("degraded", Health::Degraded),
+            ("unavailable", Health::Unavailable),
+        ];
+        let states = states.map(|(word, state)| (word.into(), u64::from(state == health)));
+        self.family("health", "1 for the state that `kiln status` shows.", "state", states);
+        self.single("slots", "The slots of the nodes in service.", capacity.slots);
+
+        let demand = checkup.status.demand.iter();
+        let labels = demand.map(|it| (Vec::from_iter(it.labels.clone()).join(","), it.waiting));
+        // Tasks that need no label always have a line, so that an idle cluster shows a zero.
+        let mut waiting = BTreeMap::from([(String::new(), 0)]);
+        labels.for_each(|(labels, count)| *waiting.entry(labels).or_default() += count);
+        self.family(
+            "tasks_waiting",
+            "Tasks that wait for a node with these labels.",
+            "labels",
+            waiting,
+        );
+
+        let Some(packs) = checkup.packs() else { return };
+        self.single(
+            "packs_short",
+            "Packs short of copies, if only because they are new.",
+            packs.short as u64,
+        );
+        self.single(
+            "packs_in_repair",
+            "Packs that have lost a copy or are being moved.",
+            packs.in_repair as u64,
+        );
+        self.single(
+            "packs_unreadable",
+            "Packs with no checked copy on a node that is up.",
+            packs.unreadable as u64,
+        );
+    }
+
+    fn shards(&mut self, checkup: &Checkup) {
+        let shards = checkup.status.shards.iter().map(|it| (it.shard.0.to_string(), it));
+        let led = shards.clone().map(|(name, it)| (name, it.leader.is_some().into()));
+        self.family("shard_has_leader", "Whether the shard's leader answered.", "shard", led);
+        let voting =
+            shards.clone().map(|(name, it)| (name, checkup.survey.able_to_vote(it.shard) as u64));
+        self.family(
+            "shard_voting_replicas",
+            "The shard's replicas that could vote now.",
+            "shard",
+            voting,
+        );
+        self.each(OF_LEADERS, "shard", shards.filter(|(_, it)| it.leader.is_some()));
+    }
+
+    fn each<'a, T: 'a>(
+        &mut self,
+        metrics: &[Metric<T>],
+        label: &str,
+        all: impl Iterator<Item = (String, &'a T)> + Clone,
+    ) {
+        for (name, help, read) in metrics {
+            self.family(name, help, label, all.clone().map(|(which, it)| (which, read(it))));
+        }
+    }
+
+    fn single(&mut self, name: &str, help: &str, value: u64) {
+        self.family(name, help, "", []);
+        _ = writeln!(self.0, "kiln_{name} {value}");
+    }
+
+    /// A guest chooses the labels that it waits for, so a label's value may hold anything.
+    fn family(
+        &mut self,
+        name: &str,
+        help: &str,
+        label: &str,
+        samples: impl IntoIterator<Item = (String, u64)>,
+    ) {
+        let kind = if name.ends_with("_total") { "counter" } else { "gauge" };
+        _ = writeln!(self.0, "# HELP kiln_{name} {help}\n# TYPE kiln_{name} {kind}");
+        for (which, value) in samples {
+            let which = which.replace('\\', r"\\").replace('"', "\\\"").replace('\n', r"\n");
+            _ = writeln!(self.0, "kiln_{name}{{{label}=\"{which}\"}} {value}");
+        }
+    }
+}

@@ -1,0 +1,30 @@
+//! Looking after a cluster that is running. `docs/operating.md` is the guide.
+
+mod checkup;
+pub mod drain;
+pub mod metrics;
+pub mod status;
+pub mod wait;
+
+use std::time::Duration;
+
+use anyhow::{Context as _, Result};
+use kiln_client::{NodeStatus, Status};
+
+/// Between two looks at a cluster that is being waited for.
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+const NAMES_SHOWN: usize = 8;
+
+fn find<'a>(status: &'a Status, name: &str) -> Result<&'a NodeStatus> {
+    let found = status.nodes.iter().find(|node| node.name == name);
+    found.with_context(|| format!("the cluster has no node `{name}`; `kiln status` lists them"))
+}
+
+/// The first few of `names`, and how many more there are.
+fn some_of(names: &[&str]) -> String {
+    let (shown, rest) = names.split_at(names.len().min(NAMES_SHOWN));
+    match rest.len() {
+        0 => shown.join(", "),
+        more => format!("{} and {more} more", shown.join(", ")),
+    }
+}

@@ -1,0 +1,107 @@
+//! What a node says about a configuration or a folder that it cannot use, and what it logs.
+
+use std::fs;
+
+use kiln_types::DISK_VERSION;
+use serde_json::Value;
+
+use crate::harness::{Cluster, text, wait_until, words};
+
+/// A cluster of which nothing has been started, and the path of one node's configuration.
+fn planned() -> (Cluster, String) {
+    let cluster = Cluster::unmade();
+    cluster.kiln(&words("cluster plan a=localhost:1 b=localhost:2 c=localhost:3 --slots 1")).ok();
+    let config = cluster.node("a").config.to_str().unwrap().into();
+    (cluster, config)
+}
+
+fn complaint(cluster: &Cluster, args: &[&str]) -> String {
+    text(&cluster.kiln(&[&["node", "--config"], args].concat()).fails("other")["error"]["message"])
+}
+
+#[test]
+fn each_mistake_in_a_configuration_is_named_without_starting_the_node() {
+    let (cluster, config) = planned();
+    let sound = fs::read_to_string(&config).unwrap();
+    let cases: [(&str, &str, &[&str]); 11] = [
+        ("\nslots = 1", "\nslot = 1", &["line", "unknown field `slot`", "`slots`"]),
+        ("\nslots = 1", "", &["missing field `slots`"]),
+        ("\nslots = 1", "\nslots = -1", &["slots = -1", "expected u32"]),
+        ("\nhold_ms", "\nhold", &["unknown field `hold`"]),
+        ("\ndisk_bytes = ", "\ndisk_bytes = \"lots\" # ", &["disk_bytes", "such as \"512MiB\""]),
+        ("\nadvertise = ", "\n# ", &["`advertise`: give the HOST:PORT"]),
+        ("\nshards = 2\nslots = 1", "\nshards = 0\nslots = 9999", &["`shards`", "`slots`"]),
+        ("\"localhost:2\"", "\"localhost\"", &["`contacts`"]),
+        ("name = \"a\"", "name = \"b\"", &["is for `a`, not `b`"]),
+        ("\"text\"", "\"xml\"", &["`text` or `json`"]),
+        ("kiln=info", "kiln=loud", &["`log.filter`"]),
+    ];
+    for (old, new, expected) in cases {
+        assert!(sound.contains(old), "{old}");
+        fs::write(&config, sound.replace(old, new)).unwrap();
+        let said = complaint(&cluster, &[&config, "--check"]);
+        assert!(expected.iter().all(|part| said.contains(part)), "{new}: {said}");
+    }
+    fs::write(&config, sound.replace("\ndisk_bytes = ", "\ndisk_bytes = \"2TB\" # ")).unwrap();
+    assert!(cluster.kiln(&["node", "--config", &config, "--check"]).finish().0);
+    assert!(!cluster.dir.join("config/a/data").exists());
+}
+
+#[test]
+fn a_folder_or_a_store_in_another_format_is_refused_and_left_as_it_is() {
+    let cluster = Cluster::start();
+    let blob = cluster.result("write_pattern 100000");
+    cluster.kiln(&["cluster", "down"]).ok();
+    let (node, mark) = (cluster.node("n0"), format!("format-v{DISK_VERSION}"));
+    let (dir, config) = (node.dir.unwrap(), node.config.to_str().unwrap());
+    let packs = fs::read_dir(dir.join("store")).unwrap().map(|it| it.unwrap().path());
+    let packs = packs.into_iter().find(|it| it.to_string_lossy().contains("packs-v")).unwrap();
+    let cases = [
+        (dir.join(mark), dir.join("format-v99"), "is in disk format 99, and this release reads"),
+        (packs, dir.join("store/packs-v99"), "packs-v99 is in another format"),
+    ];
+    for (ours, theirs, expected) in cases {
+        fs::rename(&ours, &theirs).unwrap();
+        let mut node = cluster.kiln(&["node", "--config", config]);
+        assert!(!node.finish().0 && node.stderr().contains(expected), "{}", node.stderr());
+        assert!(!ours.exists());
+        fs::rename(&theirs, &ours).unwrap();
+    }
+    cluster.up();
+    assert_eq!(cluster.get(&blob).len(), 100_000);
+}
+
+#[test]
+fn a_node_with_the_wrong_number_of_shards_says_so_and_takes_no_work() {
+    let cluster = Cluster::start_with("--nodes 7 --slots 1");
+    cluster.kill("n6");
+    wait_until("n6 is seen to be down", || !cluster.status().nodes[6].up);
+    let config = cluster.node("n6").config;
+    let mut fields: toml::Table = fs::read_to_string(&config).unwrap().parse().unwrap();
+    fields["shards"] = 3.into();
+    fs::write(&config, fields.to_string()).unwrap();
+    let node = cluster.kiln(&["node", "--config", config.to_str().unwrap()]);
+    wait_until("it complains", || {
+        node.stderr().contains("has 2 shards, and this side's `shards` is 3")
+    });
+    assert!(!cluster.status().nodes[6].up);
+}
+
+#[test]
+fn two_nodes_cannot_share_a_folder() {
+    let cluster = Cluster::start();
+    let config = cluster.node("n0").config;
+    let twin = config.with_file_name("twin.toml");
+    fs::copy(&config, &twin).unwrap();
+    assert!(complaint(&cluster, &[twin.to_str().unwrap()]).contains("another node is running in"));
+}
+
+#[test]
+fn a_json_log_has_one_object_on_every_line() {
+    let cluster = Cluster::start_with("--nodes 3 --slots 1 --set log.format=json");
+    cluster.kiln(&["cluster", "down"]).ok();
+    let log = fs::read_to_string(cluster.dir.join("logs/n0.log")).unwrap();
+    let events: Vec<Value> = log.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
+    assert!(events.iter().all(|it| it["timestamp"].is_string() && it["level"].is_string()));
+    assert!(events.iter().any(|it| it["message"] == "started" && it["name"] == "n0"), "{log}");
+}

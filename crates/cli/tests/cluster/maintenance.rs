@@ -1,0 +1,180 @@
+//! Draining, removing and restarting the nodes of a cluster that is at work.
+
+use std::fs;
+
+use kiln_client::ClusterFile;
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::{Value, json};
+
+use crate::{
+    harness::{Cluster, Running, is_alive, noise, text, wait_until, words},
+    load::Load,
+};
+
+const QUICK_REPAIR: &str = "--set store.repair_delay_ms=1000";
+
+fn terminate(cluster: &Cluster, name: &str) {
+    let pid = cluster.node(name).pid.unwrap();
+    kill_process(Pid::from_raw(pid as i32).unwrap(), Signal::TERM).unwrap();
+    wait_until("the node has stopped", || !is_alive(pid));
+}
+
+fn cluster_command(cluster: &Cluster, line: &str) -> Running {
+    cluster.kiln(&words(&format!("cluster {line}")))
+}
+
+#[track_caller]
+fn refusal(cluster: &Cluster, line: &str) -> String {
+    text(&cluster_command(cluster, line).fails("other")["error"]["message"])
+}
+
+fn await_health(cluster: &Cluster, health: &str) -> Value {
+    let mut status = Value::Null;
+    wait_until(&format!("the cluster is {health}"), || {
+        status = cluster.kiln(&["status"]).ok();
+        status["health"] == health
+    });
+    status
+}
+
+#[test]
+fn after_a_drain_under_load_more_folders_than_there_are_copies_can_go_at_once() {
+    let cluster = Cluster::start_with(&format!("--nodes 8 --slots 2 {QUICK_REPAIR}"));
+    // All of shard 0's replicas, and one of shard 1's.
+    let leaving = ["n0", "n1", "n2", "n3"];
+    assert_eq!(ClusterFile::read(&cluster.dir).unwrap().shards[0], leaving[..3]);
+    let waiters: Vec<_> = (0..16).map(|_| cluster.submit("timer 100000000")).collect();
+
+    let load = Load::during(&cluster, |load| {
+        let drained = cluster_command(&cluster, "drain n0 n1 n2 n3 --grace 1s").ok();
+        assert_eq!(drained["safe_to_remove"], true);
+        for node in &cluster.status().nodes[..4] {
+            assert!(node.up && node.draining && !node.leader && node.running == 0, "{node:?}");
+        }
+        leaving.iter().for_each(|name| cluster.kill(name));
+        leaving
+            .iter()
+            .for_each(|name| fs::remove_dir_all(cluster.node(name).dir.unwrap()).unwrap());
+        load.await_progress();
+    });
+    load.read_everything_back();
+    wait_until("the endless tasks run elsewhere", || cluster.running() == waiters.len() as u32);
+
+    cluster_command(&cluster, "remove n0 n1 n2 n3").ok();
+    assert_eq!(await_health(&cluster, "healthy")["nodes"].as_array().unwrap().len(), 4);
+    cluster_command(&cluster, "down").ok();
+    cluster.up();
+    assert_eq!(cluster.status().nodes.len(), 4);
+    assert_eq!(cluster.result("add 1 2"), 3);
+}
+
+#[test]
+fn a_drained_node_gets_no_work_even_after_a_restart_until_it_is_undrained() {
+    let cluster = Cluster::start_with(r#"--nodes 4 --slots 1 --set n3:labels=["gpu"]"#);
+    assert!(refusal(&cluster, "drain n2 n3").contains("add a node first"));
+    assert!(refusal(&cluster, "drain n9").contains("no node `n9`"));
+    assert!(refusal(&cluster, "remove n3").contains("n3 is running"));
+    let folder = cluster.path("ada");
+    cluster.kiln(&["cluster", "add-user", "ada", "-o", &folder]).ok();
+
+    cluster_command(&cluster, "drain n3").ok();
+    terminate(&cluster, "n3");
+    cluster.up();
+    let job = cluster.submit("add_on gpu 1 2");
+    let status = await_health(&cluster, "degraded");
+    wait_until("the task waits", || cluster.status().demand.iter().any(|it| it.slots == 0));
+    assert_eq!(status["capacity"]["slots"], 3);
+    let status = cluster.kiln(&["status"]).ok();
+    assert_eq!(status["demand"], json!([{ "labels": ["gpu"], "waiting": 1, "slots": 0 }]));
+    assert!(status["problems"].to_string().contains("a node labelled gpu"), "{status}");
+
+    let by_user = cluster_command(&cluster, &format!("undrain n3 --dir {folder} --timeout 2s"));
+    by_user.fails("forbidden");
+    cluster_command(&cluster, "undrain n3").ok();
+    assert_eq!(cluster.kiln(&["join", &job]).ok()["result"], 3);
+}
+
+#[test]
+fn a_dead_node_is_removed_once_its_copies_and_replicas_are_replaced() {
+    let cluster = Cluster::start_with(&format!("--nodes 4 --slots 1 {QUICK_REPAIR}"));
+    let put = |len_bytes| cluster.put(&cluster.write("file", noise(len_bytes)));
+    let blobs: Vec<_> = (100_000..100_012).map(|len_bytes| (put(len_bytes), len_bytes)).collect();
+    cluster.kill("n0");
+    wait_until("n0 is seen to be down", || !cluster.status().nodes[0].up);
+    cluster_command(&cluster, "remove n0").ok();
+    assert_eq!(await_health(&cluster, "healthy")["packs"]["short"], 0);
+
+    // Each upload is on all three of the others, and two of them are a quorum.
+    cluster.kill("n1");
+    fs::remove_dir_all(cluster.node("n2").dir.unwrap().join("store")).unwrap();
+    for (handle, len_bytes) in blobs {
+        assert!(cluster.get(&handle.into()) == noise(len_bytes));
+    }
+}
+
+#[test]
+fn status_counts_packs_that_have_lost_a_copy_and_wait_does_not_pass_over_them() {
+    let cluster = Cluster::start_with(
+        "--nodes 4 --slots 1 --set store.repair_delay_ms=4000 --set n3:disk_bytes=0",
+    );
+    cluster.put(&cluster.write("file", noise(100_000)));
+    assert!(await_health(&cluster, "healthy")["store"]["used_bytes"].as_u64() >= Some(300_000));
+    // The only node that could take the lost copy has no room.
+    cluster.kill("n1");
+    wait_until("the pack is seen to be short", || {
+        cluster.kiln(&["status"]).ok()["packs"]["in_repair"].as_u64() >= Some(1)
+    });
+    let problems = await_health(&cluster, "degraded")["problems"].to_string();
+    assert!(problems.contains("need another copy") && problems.contains("n1: down"), "{problems}");
+    assert!(refusal(&cluster, "wait --timeout 1s").contains("n1 must join"));
+
+    let config = cluster.node("n1").config;
+    let without_room =
+        fs::read_to_string(&config).unwrap().replace("\ndisk_bytes = ", "\ndisk_bytes = 0 # ");
+    fs::write(config, without_room).unwrap();
+    fs::remove_dir_all(cluster.node("n1").dir.unwrap().join("store")).unwrap();
+    cluster.up();
+    assert!(refusal(&cluster, "wait --timeout 2s").contains("short of copies"));
+}
+
+#[test]
+fn a_rolling_restart_under_load_loses_nothing() {
+    let cluster = Cluster::start_with("--nodes 4 --slots 2");
+    let waiter = cluster.submit("timer 100000000");
+    let mut restarted = Vec::new();
+    let load = Load::during(&cluster, |load| {
+        for name in ["n0", "n1", "n2", "n3"] {
+            terminate(&cluster, name);
+            load.await_progress();
+            restarted.push(cluster.kiln(&[
+                "node",
+                "--config",
+                cluster.node(name).config.to_str().unwrap(),
+            ]));
+            cluster_command(&cluster, &format!("wait {name}")).ok();
+        }
+    });
+    load.read_everything_back();
+    wait_until("the endless task is the only one left", || cluster.running() == 1);
+    cluster.kiln(&["cancel", &waiter]).ok();
+}
+
+#[test]
+fn a_node_that_is_told_to_stop_hands_over_its_shard_and_its_attempts_before_it_goes() {
+    let cluster = Cluster::start_with("--nodes 3 --slots 0 --set n0:slots=1");
+    let job = cluster.submit("timer 100000000");
+    // This many crashes under one task would fail it.
+    for _ in 0..11 {
+        wait_until("the task runs", || cluster.running() == 1);
+        terminate(&cluster, "n0");
+        cluster.up();
+    }
+    wait_until("the task still runs", || cluster.running() == 1);
+    cluster.kiln(&["cancel", &job]).ok();
+
+    let leader = cluster.status().shards.remove(0).leader.unwrap();
+    terminate(&cluster, &leader);
+    let log = fs::read_to_string(cluster.dir.join(format!("logs/{leader}.log"))).unwrap();
+    let last_words = log.rsplit_once("stopping").unwrap().1;
+    assert!(last_words.contains("no longer leading shard=0"), "{last_words}");
+}

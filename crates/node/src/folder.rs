@@ -1,0 +1,42 @@
+//! A node's folder: which format it is in, and that one process at a time uses it.
+//!
+//! The format is the name of an empty file, so that damage to the disk cannot change it.
+
+use std::{
+    fs::{self, File, TryLockError},
+    path::Path,
+};
+
+use anyhow::{Context as _, Result, bail, ensure};
+use kiln_types::DISK_VERSION;
+
+const MARK: &str = "format-v";
+
+/// Refuses a folder that another release wrote in another format. An empty one is in any format.
+pub(crate) fn check_format(dir: &Path) -> Result<()> {
+    for entry in fs::read_dir(dir).into_iter().flatten().flatten() {
+        let name = entry.file_name();
+        let Some(found) = name.to_str().and_then(|name| name.strip_prefix(MARK)) else { continue };
+        ensure!(
+            found == DISK_VERSION.to_string(),
+            "{} is in disk format {found}, and this release reads format {DISK_VERSION}; \
+             run the release that wrote it",
+            dir.display()
+        );
+    }
+    Ok(())
+}
+
+/// Marks the folder with this format, and keeps other nodes out while the result is open.
+pub(crate) fn claim(dir: &Path) -> Result<File> {
+    let open = fs::create_dir_all(dir).and_then(|()| File::open(dir));
+    let lock = open.with_context(|| format!("`dir`: cannot use {}", dir.display()))?;
+    if let Err(TryLockError::WouldBlock) = lock.try_lock() {
+        bail!("`dir`: another node is running in {}; give each its own", dir.display());
+    }
+    // A node with a full or failing disk can still compute.
+    if let Err(error) = File::create(dir.join(format!("{MARK}{DISK_VERSION}"))) {
+        tracing::warn!(%error, ?dir, "cannot write to the node's folder");
+    }
+    Ok(lock)
+}
