@@ -3,7 +3,7 @@
 
 use proc_macro2::{Literal, Span, TokenStream};
 use quote::{ToTokens, format_ident, quote, quote_spanned};
-use serde_json::{Value, json};
+use serde_json::{Map, Value, json};
 use syn::{
     Error, FnArg, Ident, ItemFn, Pat, Result, ReturnType, Signature, Type, ext::IdentExt,
     spanned::Spanned,
@@ -30,6 +30,7 @@ pub(crate) fn task(settings: TokenStream, function: TokenStream) -> Result<Token
     let ident = &sig.ident;
     let name = declared.entry("name").or_insert_with(|| ident.unraw().to_string().into());
     let name = name.as_str().unwrap_or_default().to_owned();
+    let natively = for_the_stand_in(&declared);
     declared.insert("params".into(), params.iter().map(describe).collect());
     let line = format!("{}\n", Value::Object(declared));
     let (line_len, line) = (line.len(), Literal::byte_string(line.as_bytes()));
@@ -58,6 +59,9 @@ pub(crate) fn task(settings: TokenStream, function: TokenStream) -> Result<Token
             #[allow(dead_code)]
             static MANIFEST: [u8; #line_len] = *#line;
 
+            #(::kiln::__private::travels::<#shapes>();)*
+            ::kiln::__private::travels::<#value>();
+
             struct KilnBody;
             impl KilnBody {
                 #(#lints)*
@@ -74,6 +78,8 @@ pub(crate) fn task(settings: TokenStream, function: TokenStream) -> Result<Token
 
             ::kiln::__private::inventory::submit!(::kiln::__private::Entrypoint {
                 name: #name,
+                #[cfg(not(target_family = "wasm"))]
+                declared: #natively,
                 start: |args| ::kiln::__private::enter(args, |#tuple: #tuple_shape| async move {
                     let mut body = ::std::pin::pin!(#body);
                     #into_result(::std::future::poll_fn(|context| {
@@ -83,6 +89,24 @@ pub(crate) fn task(settings: TokenStream, function: TokenStream) -> Result<Token
             });
         };
     })
+}
+
+/// The settings that `kiln::testing` enforces, as a value of its `Declared`.
+fn for_the_stand_in(declared: &Map<String, Value>) -> TokenStream {
+    let enforced = ["name", "caps", "grants", "cache", "retries", "log_bytes", "live_children"];
+    let fields = enforced.into_iter().filter_map(|key| {
+        let value = match declared.get(key)? {
+            Value::String(text) => quote!(#text),
+            Value::Array(words) => {
+                let words = words.iter().filter_map(Value::as_str);
+                quote!(&[#(#words),*])
+            }
+            plain => plain.to_string().parse().ok()?,
+        };
+        let key = format_ident!("{key}");
+        Some(quote!(#key: #value))
+    });
+    quote!(::kiln::testing::Declared { #(#fields,)* ..::kiln::testing::Declared::USUAL })
 }
 
 fn check(sig: &Signature) -> Result<()> {
@@ -96,21 +120,50 @@ fn check(sig: &Signature) -> Result<()> {
     if sig.inputs.len() > MAX_PARAMS {
         return refuse(&sig.inputs, "a task takes at most 16 arguments; group some in a struct");
     }
-    match &sig.output {
-        ReturnType::Type(_, shape) => check_shape(shape),
-        ReturnType::Default => Ok(()),
+    if sig.unsafety.is_some() {
+        return refuse(&sig.unsafety, "a task cannot be `unsafe`, since any client may run it");
     }
+    let ReturnType::Type(_, shape) = &sig.output else { return Ok(()) };
+    let is_task = |last: &syn::PathSegment| last.ident == "Task" && !last.arguments.is_none();
+    for part in parts(shape) {
+        if matches!(part, Type::Path(path) if path.path.segments.last().is_some_and(is_task)) {
+            return refuse(part, "a `Task` does not outlive its parent; return the joined value");
+        }
+    }
+    check_shape(shape)
 }
 
 fn check_shape(shape: &Type) -> Result<()> {
-    let message = match shape {
-        Type::Reference(_) => {
-            "a task may run on another machine, so it cannot borrow; use an owned type, such as `String` or `Blob`"
-        }
-        Type::ImplTrait(_) => "a task's boundary needs a concrete type, not `impl Trait`",
-        _ => return Ok(()),
+    parts(shape).into_iter().try_for_each(|part| {
+        let message = match part {
+            Type::Reference(_) => {
+                "a task may run on another machine, so it cannot borrow; use an owned type, such as `String` or `Blob`"
+            }
+            Type::ImplTrait(_) => "a task's boundary needs a concrete type, not `impl Trait`",
+            _ => return Ok(()),
+        };
+        Err(Error::new_spanned(part, message))
+    })
+}
+
+/// The type and those inside it, but for a `Result`'s error, which crosses as text.
+fn parts(shape: &Type) -> Vec<&Type> {
+    let inner: Vec<_> = match shape {
+        Type::Tuple(tuple) => tuple.elems.iter().collect(),
+        Type::Array(array) => vec![&*array.elem],
+        Type::Path(path) => path.path.segments.last().map(type_arguments).unwrap_or_default(),
+        _ => Vec::new(),
     };
-    Err(Error::new_spanned(shape, message))
+    std::iter::once(shape).chain(inner.into_iter().flat_map(parts)).collect()
+}
+
+fn type_arguments(segment: &syn::PathSegment) -> Vec<&Type> {
+    let syn::PathArguments::AngleBracketed(arguments) = &segment.arguments else { return vec![] };
+    let types = arguments.args.iter().filter_map(|argument| match argument {
+        syn::GenericArgument::Type(shape) => Some(shape),
+        _ => None,
+    });
+    types.take(if segment.ident == "Result" { 1 } else { usize::MAX }).collect()
 }
 
 fn param((index, input): (usize, &FnArg)) -> Result<Param<'_>> {
@@ -139,8 +192,8 @@ fn returns(output: &ReturnType) -> (TokenStream, TokenStream) {
     let is_result = |last: &syn::PathSegment| last.ident == "Result";
     match &**shape {
         Type::Path(path) if path.path.segments.last().is_some_and(is_result) => (
-            quote!(<#shape as ::kiln::__private::Fallible>::Value),
-            quote!(::kiln::__private::Fallible::into_result),
+            quote_spanned!(shape.span()=> <#shape as ::kiln::__private::Fallible>::Value),
+            quote_spanned!(shape.span()=> ::kiln::__private::Fallible::into_result),
         ),
         _ => (quote!(#shape), quote!(::kiln::Result::Ok)),
     }
@@ -159,12 +212,22 @@ mod tests {
             ("", "async fn f<T>(t: T) {}", "cannot be generic"),
             ("", "async fn f(&self) {}", "cannot take `self`"),
             ("", "async fn f(s: &str) {}", "use an owned type"),
+            ("", "async fn f(s: Vec<&str>) {}", "use an owned type"),
+            ("", "async fn f() -> Result<&'static str> {}", "use an owned type"),
+            ("", "async fn f() -> Result<Task<u8>> {}", "return the joined value"),
+            ("", "async unsafe fn f() {}", "cannot be `unsafe`"),
             ("", "async fn f() -> impl Sized {}", "concrete type"),
             ("caps(network)", plain, "unknown capability; use: spawn"),
             ("cached", plain, "unknown setting"),
             ("cache, cache", plain, "set twice"),
             ("cache, grants(publish)", plain, "cannot publish"),
             ("memory = 64", plain, "like \"5 MiB\""),
+            ("memory = \"2 GiB\"", plain, "no task gets over 1 GiB"),
+            ("caps = \"read\"", plain, "like `caps(read, write)`"),
+            ("cache = true", plain, "takes no value"),
+            ("retries = \"2\"", plain, "like `retries = 2`"),
+            ("labels(gpu)", plain, "like `labels(\"gpu\")`"),
+            ("name = other", plain, "like `name = \"other\"`"),
             ("time = \"1 day\"", plain, "ms, s, m, h"),
         ] {
             let error = task(settings.parse().unwrap(), function.parse().unwrap()).unwrap_err();

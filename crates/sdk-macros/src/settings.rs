@@ -5,6 +5,8 @@ use serde_json::{Map, Value};
 use syn::{Error, Lit, LitInt, LitStr, Result, Token, meta::ParseNestedMeta, parse::Parser};
 
 const CAPS: [&str; 7] = ["spawn", "join", "read", "write", "publish", "log", "clock"];
+/// The sandbox's own limit.
+const MAX_MEMORY_BYTES: u64 = 1 << 30;
 const SIZE_UNITS: [(&str, u64); 4] =
     [("B", 1), ("KiB", 1 << 10), ("MiB", 1 << 20), ("GiB", 1 << 30)];
 const TIME_UNITS: [(&str, u64); 4] = [("ms", 1), ("s", 1000), ("m", 60_000), ("h", 3_600_000)];
@@ -34,18 +36,24 @@ pub(crate) fn parse(tokens: TokenStream) -> Result<Map<String, Value>> {
 }
 
 fn setting(meta: &ParseNestedMeta) -> Result<(&'static str, Value)> {
+    let like = |example: &str| meta.error(format!("write this setting like `{example}`"));
     let count = || meta.value()?.parse::<LitInt>()?.base10_parse::<u32>();
+    let text = || Ok::<_, Error>(meta.value()?.parse::<LitStr>()?.value());
     Ok(match word(meta).as_str() {
+        word @ ("caps" | "grants") if !meta.input.peek(syn::token::Paren) => {
+            return Err(like(&format!("{word}(read, write)")));
+        }
         "caps" => ("caps", caps(meta)?),
         "grants" => ("grants", caps(meta)?),
-        "cache" => ("cache", true.into()),
-        "retries" => ("retries", count()?.into()),
-        "children" => ("live_children", count()?.into()),
-        "memory" => ("memory_bytes", quantity(meta, &SIZE_UNITS)?.into()),
+        "cache" if meta.input.is_empty() || meta.input.peek(Token![,]) => ("cache", true.into()),
+        "cache" => return Err(meta.error("`cache` takes no value; leave it out to turn it off")),
+        "retries" => ("retries", count().map_err(|_| like("retries = 2"))?.into()),
+        "children" => ("live_children", count().map_err(|_| like("children = 100"))?.into()),
+        "memory" => ("memory_bytes", memory_bytes(meta)?.into()),
         "logs" => ("log_bytes", quantity(meta, &SIZE_UNITS)?.into()),
         "time" => ("time_ms", quantity(meta, &TIME_UNITS)?.into()),
-        "labels" => ("labels", labels(meta)?),
-        "name" => ("name", meta.value()?.parse::<LitStr>()?.value().into()),
+        "labels" => ("labels", labels(meta).map_err(|_| like("labels(\"gpu\")"))?),
+        "name" => ("name", text().map_err(|_| like("name = \"other\""))?.into()),
         _ => {
             return Err(meta.error(
                 "unknown setting; use `caps(..)`, `grants(..)`, `cache`, `retries`, `memory`, \
@@ -77,6 +85,16 @@ fn labels(meta: &ParseNestedMeta) -> Result<Value> {
     syn::parenthesized!(inside in meta.input);
     let labels = inside.parse_terminated(<LitStr as syn::parse::Parse>::parse, Token![,])?;
     Ok(labels.iter().map(LitStr::value).collect())
+}
+
+fn memory_bytes(meta: &ParseNestedMeta) -> Result<u64> {
+    match quantity(meta, &SIZE_UNITS)? {
+        limit @ ..=MAX_MEMORY_BYTES => Ok(limit),
+        _ => Err(meta.error(
+            "no task gets over 1 GiB; stream large data with `Blob::reader` and `BlobWriter`, \
+             or split the work among several tasks",
+        )),
+    }
 }
 
 /// A string such as `"64 MiB"`, in the smallest of `units`.

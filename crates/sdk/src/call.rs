@@ -53,7 +53,7 @@ impl<T> Call<T> {
         self.with(|child| child.labels.push(label.into()))
     }
 
-    /// Limits its memory.
+    /// Limits its memory. No task gets over 1 GiB, whatever its limit.
     pub fn memory_bytes(self, limit: u64) -> Self {
         self.with(|child| child.memory_bytes = Some(limit))
     }

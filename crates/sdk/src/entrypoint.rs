@@ -14,11 +14,33 @@ pub type Running = Pin<Box<dyn Future<Output = Result<sys::Sent>>>>;
 pub struct Entrypoint {
     /// What it is spawned by.
     pub name: &'static str,
+    /// What the stand-in enforces. A cluster reads the same from the module's manifest.
+    #[cfg(not(target_family = "wasm"))]
+    pub declared: crate::testing::Declared,
     /// Begins an attempt.
     pub start: fn(Received) -> Running,
 }
 
 inventory::collect!(Entrypoint);
+
+impl Entrypoint {
+    pub(crate) fn named(name: &str) -> Option<&'static Self> {
+        inventory::iter::<Self>().find(|entrypoint| entrypoint.name == name)
+    }
+}
+
+/// What can cross a boundary. The macro asks it of each type, for the sake of this message.
+#[diagnostic::on_unimplemented(
+    message = "`{Self}` cannot travel to or from a task",
+    note = "give it `#[derive(serde::Serialize, serde::Deserialize)]`, or pass its bytes in a `Blob`"
+)]
+pub trait Travels: Serialize + DeserializeOwned {}
+
+#[diagnostic::do_not_recommend]
+impl<T: Serialize + DeserializeOwned> Travels for T {}
+
+/// Compiles only if `T` can cross a boundary.
+pub const fn travels<T: Travels>() {}
 
 /// Lets the macro name the value inside a `Result`, whatever alias it goes by.
 #[diagnostic::on_unimplemented(
@@ -33,6 +55,7 @@ pub trait Fallible {
     fn into_result(self) -> Result<Self::Value>;
 }
 
+#[diagnostic::do_not_recommend]
 impl<T, E: Into<Error>> Fallible for Result<T, E> {
     type Value = T;
 
@@ -55,7 +78,7 @@ where
 }
 
 pub(crate) fn run(name: &str, args: Received) -> Result<sys::Sent> {
-    let entrypoint = inventory::iter::<Entrypoint>().find(|entrypoint| entrypoint.name == name);
+    let entrypoint = Entrypoint::named(name);
     let entrypoint = entrypoint.context(format_args!("the module has no entrypoint `{name}`"))?;
     executor::block_on((entrypoint.start)(args).as_mut())
 }

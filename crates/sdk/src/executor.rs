@@ -18,7 +18,7 @@ use crate::sys;
 /// A future that keeps waking itself must not keep children's results from arriving.
 const POLLS_BETWEEN_LOOKS: u32 = 64;
 
-type Outcome = Result<sys::Received, sys::Failure>;
+pub(crate) type Outcome = Result<sys::Received, sys::Failure>;
 
 /// A timer's deadline in nanoseconds, then a number that makes it unique.
 pub(crate) type TimerKey = (u64, u64);

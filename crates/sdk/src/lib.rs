@@ -15,7 +15,8 @@
 //! }
 //! ```
 //!
-//! Build the crate as a `cdylib`. `docs/sdk.md` is the reference.
+//! `kiln run` builds the crate and runs it on a cluster, and `cargo test` runs it natively: see
+//! [`testing`]. `docs/sdk.md` is the reference.
 
 mod blob;
 mod call;
@@ -25,6 +26,8 @@ mod executor;
 mod payload;
 mod sys;
 mod task;
+#[cfg(not(target_family = "wasm"))]
+pub mod testing;
 pub mod time;
 mod tree;
 
@@ -39,12 +42,14 @@ pub use error::{Context, Error, ErrorKind, Result};
 /// | `grants(..)` | What its descendants may do, besides that |
 /// | `cache` | Its result may be reused for equal arguments |
 /// | `retries = 2` | How often to run it again if it fails |
-/// | `memory = "64 MiB"`, `logs = "1 MiB"` | Limits on memory and log volume |
+/// | `memory = "64 MiB"`, `logs = "1 MiB"` | Limits on memory (at most 1 GiB) and log volume |
 /// | `time = "90s"` | Limit on time spent holding a slot |
 /// | `children = 100` | Limit on live children |
 /// | `labels("gpu")` | It runs only on nodes that have these |
 /// | `name = "other"` | Its name as an entrypoint, if not the function's |
 pub use kiln_sdk_macros::task;
+/// Makes an `async fn` a test that can spawn tasks, and make and read objects. See [`testing`].
+pub use kiln_sdk_macros::test;
 pub use payload::Object;
 pub use task::{Task, spawn};
 pub use tree::{Content, Entry, Tree};
@@ -75,7 +80,7 @@ pub mod __private {
     pub use inventory;
 
     pub use crate::{
-        entrypoint::{Entrypoint, Fallible, Received, Running, enter},
+        entrypoint::{Entrypoint, Fallible, Received, Running, enter, travels},
         sys::log,
     };
 

@@ -1,6 +1,7 @@
-//! The host calls of `wit/kiln.wit`.
+//! The host calls of `wit/kiln.wit`. Natively, the stand-in in `testing` answers them.
 
 #[allow(unsafe_code, missing_docs, clippy::all, clippy::too_many_lines, reason = "generated")]
+#[cfg_attr(not(target_family = "wasm"), allow(dead_code))]
 mod bindings {
     wit_bindgen::generate!({ path: "../../wit", world: "module" });
 
@@ -21,8 +22,12 @@ mod bindings {
 }
 
 pub use bindings::kiln::task::host::*;
+
 #[cfg(not(target_family = "wasm"))]
-pub use bindings::{Guest, Module};
+pub use crate::testing::calls::{
+    cancel, create, describe, discard, entries, finish, log, lookup, make_tree, monotonic_ns,
+    prefetch, processor_ns, publish, read, sleep, spawn, wait, watch, write,
+};
 
 /// The standard library's own, in a later version that uses the heap that the linker set aside.
 #[cfg(all(target_family = "wasm", feature = "allocator"))]

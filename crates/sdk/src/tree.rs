@@ -23,7 +23,7 @@ pub struct Entry {
 }
 
 /// What a tree's entry stands for.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Content {
     /// A file.
     File {
@@ -137,7 +137,7 @@ impl Tree {
 }
 
 impl Content {
-    fn from_raw(content: sys::Content) -> Self {
+    pub(crate) fn from_raw(content: sys::Content) -> Self {
         let file = |blob, executable| Self::File { blob: Blob::from_raw(blob), executable };
         match content {
             sys::Content::File(blob) => file(blob, false),
@@ -147,7 +147,7 @@ impl Content {
         }
     }
 
-    fn into_raw(self) -> sys::Content {
+    pub(crate) fn into_raw(self) -> sys::Content {
         match self {
             Self::File { blob, executable: false } => sys::Content::File(blob.raw()),
             Self::File { blob, executable: true } => sys::Content::Executable(blob.raw()),

@@ -164,7 +164,7 @@ async fn oversized_result() -> String {
 
 /// `misuse`
 #[kiln::task(caps(spawn))]
-async fn return_task() -> Task<u64> {
+async fn return_task() -> Disguised {
     kiln::spawn(add(1, 2))
 }
 
@@ -186,3 +186,6 @@ async fn cancel_sibling() -> String {
     let result = cancel_given(kiln::spawn(nothing())).await;
     result.map_or_else(|error| error.kind().code(), |()| "allowed").into()
 }
+
+/// The macro refuses a `Task` in a result, where it can see one.
+type Disguised = Task<u64>;

@@ -7,6 +7,7 @@ mod nesting;
 mod raw;
 mod refusals;
 mod reuse;
+mod rules;
 
 use kiln::Result;
 use serde::{Deserialize, Serialize};

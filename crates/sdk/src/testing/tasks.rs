@@ -1,0 +1,88 @@
+//! The calls that spawn, join, cancel, log and tell the time.
+#![allow(missing_docs, reason = "`wit/kiln.wit` documents them")]
+
+use std::time::Duration;
+
+use super::{
+    attempt::{allowed, current, fail, failure},
+    farm::cancelled,
+};
+use crate::{
+    ErrorKind,
+    sys::{Child, Ended, Failure, TaskId},
+};
+
+/// What a line counts for against the limit on logs, besides its text.
+const LINE_BYTES: u64 = 16;
+
+pub fn spawn(child: &Child) -> Result<TaskId, Failure> {
+    let parent = allowed("spawn", "spawn");
+    let declared = parent.declared.child(child)?;
+    let limit = parent.declared.live_children;
+    parent.farm.change(|state| {
+        let task = state.task(parent.id);
+        if task.outcome.is_some() {
+            return Err(cancelled());
+        }
+        if task.live_children >= limit {
+            let message = format!("the task has {limit} live children, which is its limit");
+            return Err(failure(ErrorKind::TooManyChildren, message));
+        }
+        Ok(state.spawn(parent.id, declared, child.args.clone()))
+    })
+}
+
+pub fn watch(task: TaskId) {
+    let attempt = allowed("join", "watch");
+    attempt.farm.lock().watch(attempt.id, task);
+}
+
+pub fn wait(timeout_ns: Option<u64>) -> Vec<Ended> {
+    let attempt = if timeout_ns > Some(0) { allowed("clock", "wait") } else { current() };
+    let is_idle = {
+        let mut state = attempt.farm.lock();
+        let task = state.task(attempt.id);
+        task.awaited.is_empty() && task.ended.is_empty()
+    };
+    if is_idle && timeout_ns.is_none() {
+        fail(ErrorKind::Misuse, "the task is waiting, but not for any task or timer");
+    }
+    let timeout = timeout_ns.map_or(Duration::MAX, Duration::from_nanos);
+    attempt.farm.wait_until(attempt.id, timeout, |task| !task.ended.is_empty());
+    attempt.stop_if_cancelled();
+    std::mem::take(&mut attempt.farm.lock().task(attempt.id).ended)
+}
+
+pub fn cancel(task: TaskId) {
+    let parent = allowed("spawn", "cancel");
+    let is_child = parent.farm.lock().task(parent.id).children.contains(&task);
+    match is_child {
+        true => parent.farm.change(|state| state.end(task, Err(cancelled()))),
+        false => fail(ErrorKind::Misuse, "the task cancelled a task that is not its own child"),
+    }
+}
+
+pub fn log(line: &str) {
+    let attempt = allowed("log", "log");
+    attempt.logged_bytes.set(attempt.logged_bytes.get() + LINE_BYTES + line.len() as u64);
+    let limit = attempt.declared.log_bytes;
+    if attempt.logged_bytes.get() > limit {
+        let message = format!("the task logged over {limit} bytes; log less, or raise `logs`");
+        fail(ErrorKind::LogLimit, message);
+    }
+    eprintln!("{}: {line}", attempt.declared.name);
+}
+
+pub fn monotonic_ns() -> u64 {
+    allowed("clock", "monotonic_ns").started.elapsed().as_nanos() as u64
+}
+
+pub fn processor_ns() -> u64 {
+    allowed("clock", "processor_ns").started.elapsed().as_nanos() as u64
+}
+
+pub fn sleep(duration_ns: u64) {
+    let attempt = allowed("clock", "sleep");
+    attempt.farm.wait_until(attempt.id, Duration::from_nanos(duration_ns), |_| false);
+    attempt.stop_if_cancelled();
+}
