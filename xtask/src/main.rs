@@ -1,6 +1,6 @@
 //! `cargo xtask build | test | faults | demo`. Each does all its own set-up.
 //!
-//! The guest toolchain is set up by the first build script that needs it: see `crates/toolchain`.
+//! The guests' compilers are set up by the first build script or test that needs them: see `crates/toolchain`.
 
 use std::{
     env,
@@ -53,7 +53,7 @@ fn test() -> Result {
         "clippy --workspace --all-targets -- -D warnings",
         "test --workspace --no-fail-fast",
     ] {
-        for workspace in [root(), root().join("guests")] {
+        for workspace in [root(), root().join("guests"), root().join("examples")] {
             failures.extend(run(cargo(step).current_dir(workspace)).err());
         }
     }
