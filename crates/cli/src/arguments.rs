@@ -1,57 +1,129 @@
-//! Turns a module and the words after it into a job.
+//! Turns a module and the words after it into a job. Nothing is stored until every word fits.
 
 use std::path::Path;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use kiln_client::{Client, Error, Job, json};
-use kiln_sandbox::{MAX_MODULE_BYTES, Sandbox};
-use kiln_types::{Handle, Kind, Manifest, Param, Refusal};
+use kiln_types::{Handle, Kind, Manifest, Param};
 use serde_json::Value;
 
-use crate::objects::upload;
+use crate::{module::Module, objects::upload};
 
-pub async fn job(client: &Client, module: &str, entrypoint: &str, words: &[String]) -> Result<Job> {
-    let (module, manifest) = load(client, module).await?;
-    let params = &manifest.entrypoint(entrypoint).map_err(Error::from)?.params;
-    let mut args = Vec::new();
-    for (index, word) in words.iter().enumerate() {
-        args.push(value(client, params.get(index), word).await?);
-    }
-    Ok(Job::with_payload(module, entrypoint, json::encode_args(params, &args)?))
+#[derive(clap::Args)]
+pub struct CallArgs {
+    /// A project's folder, which is built; or a .wasm file; or the handle of a stored one.
+    project: String,
+    /// The function to run.
+    entrypoint: String,
+    /// One for each of its parameters: JSON, plain text, a handle, or a path to store as a Blob or
+    /// a Tree.
+    #[arg(allow_negative_numbers = true)]
+    args: Vec<String>,
 }
 
-/// Reads the manifest of `module`, which is a handle or a file. A file is stored too.
-async fn load(client: &Client, module: &str) -> Result<(Handle, Manifest)> {
-    let Ok(handle) = module.parse::<Handle>() else {
-        let unreadable =
-            || format!("cannot read the module {module}; name a .wasm file or a handle");
-        check_size(std::fs::metadata(module).with_context(unreadable)?.len())?;
-        let wasm = std::fs::read(module).with_context(unreadable)?;
-        let manifest = Sandbox::inspect(&wasm).map_err(Error::from)?;
-        return Ok((client.put_bytes(wasm).await?.handle(), manifest));
-    };
-    if handle.kind != Kind::Blob {
-        return Err(Error::WrongKind(handle).into());
-    }
-    check_size(handle.len_bytes)?;
-    let wasm = client.read(&client.resolve(handle).await?).await?;
-    Ok((handle, Sandbox::inspect(&wasm).map_err(Error::from)?))
+/// A call that has been checked as far as it can be without a cluster.
+pub struct Call {
+    words: CallArgs,
+    source: Source,
 }
 
-fn check_size(len_bytes: u64) -> Result<(), Error> {
-    let reason = format!("it takes {len_bytes} bytes and the limit is {MAX_MODULE_BYTES}");
-    if len_bytes <= MAX_MODULE_BYTES { Ok(()) } else { Err(Refusal::BadModule { reason }.into()) }
+enum Source {
+    Here(Module),
+    Stored(Handle),
+}
+
+impl CallArgs {
+    pub fn prepare(self) -> Result<Call> {
+        if let Ok(handle) = self.project.parse() {
+            return Ok(Call { words: self, source: Source::Stored(handle) });
+        }
+        let module = Module::at(self.project.as_ref())?;
+        self.check(&module.manifest)?;
+        Ok(Call { words: self, source: Source::Here(module) })
+    }
+
+    /// Encodes the arguments, with a made-up handle in place of each path.
+    fn check(&self, manifest: &Manifest) -> Result<(), Error> {
+        let params = &manifest.entrypoint(&self.entrypoint)?.params;
+        let mut values = self.values(params);
+        // With a word too many or too few, the rest may be out of place, so that is said first.
+        let checked = if values.len() == params.len() { &params[..] } else { &[] };
+        for (param, value) in checked.iter().zip(&mut values) {
+            for (kind, path) in paths_in(&param.shape, value) {
+                check_path(param, kind, path.as_ref())?;
+                *path = Handle { kind, len_bytes: 1, hash: [0; 32] }.to_string();
+            }
+        }
+        json::encode_args(params, &values).map(drop)
+    }
+
+    fn values(&self, params: &[Param]) -> Vec<Value> {
+        let shape = |index| params.get(index).map_or("", |param: &Param| &param.shape);
+        self.args.iter().enumerate().map(|(index, word)| value(shape(index), word)).collect()
+    }
+}
+
+impl Call {
+    /// Stores the module, and each file or folder that is named as an argument.
+    pub async fn store(self, client: &Client) -> Result<Job> {
+        let Self { words, source } = self;
+        let (module, manifest) = match source {
+            Source::Here(Module { wasm, manifest }) => {
+                (client.put_bytes(wasm).await?.handle(), manifest)
+            }
+            Source::Stored(handle) => {
+                let manifest = Module::stored(client, handle).await?.manifest;
+                words.check(&manifest)?;
+                (handle, manifest)
+            }
+        };
+        let params = &manifest.entrypoint(&words.entrypoint).map_err(Error::from)?.params;
+        let mut values = words.values(params);
+        for (param, value) in params.iter().zip(&mut values) {
+            for (_, path) in paths_in(&param.shape, value) {
+                *path = upload(client, path.as_ref()).await?.object.handle.to_string();
+            }
+        }
+        Ok(Job::with_payload(module, &words.entrypoint, json::encode_args(params, &values)?))
+    }
 }
 
 /// A word is JSON if it parses, and otherwise a string, so that handles and names need no quotes.
-async fn value(client: &Client, param: Option<&Param>, word: &str) -> Result<Value> {
-    let parsed = serde_json::from_str::<Value>(word);
-    let is_path = || word.parse::<Handle>().is_err() && Path::new(word).exists();
-    Ok(match param.map(|param| json::split_shape(&param.shape)) {
-        Some(("Blob" | "Tree", "")) if is_path() => {
-            upload(client, word.as_ref()).await?.object.handle.to_string().into()
-        }
-        Some(("String", _)) => parsed.ok().filter(Value::is_string).unwrap_or(word.into()),
+fn value(shape: &str, word: &str) -> Value {
+    let parsed = serde_json::from_str::<Value>(word).ok();
+    match json::split_shape(shape) {
+        ("Option", inner) if word != "null" => value(inner, word),
+        ("Blob" | "Tree" | "String", _) => parsed.filter(Value::is_string).unwrap_or(word.into()),
         _ => parsed.unwrap_or(word.into()),
-    })
+    }
+}
+
+/// The strings that stand where `shape` wants a handle, and are not one.
+fn paths_in<'a>(shape: &str, value: &'a mut Value) -> Vec<(Kind, &'a mut String)> {
+    let (outer, inner) = json::split_shape(shape);
+    if outer == "Option" {
+        return paths_in(inner, value);
+    }
+    match value {
+        Value::String(path) if path.parse::<Handle>().is_err() => match outer {
+            "Blob" => vec![(Kind::Blob, path)],
+            "Tree" => vec![(Kind::Tree, path)],
+            _ => Vec::new(),
+        },
+        Value::Array(all) if outer == "Vec" => {
+            all.iter_mut().flat_map(|one| paths_in(inner, one)).collect()
+        }
+        _ => Vec::new(),
+    }
+}
+
+fn check_path(param: &Param, kind: Kind, path: &Path) -> Result<(), Error> {
+    let (wanted, shown) = (if kind == Kind::Tree { "a folder" } else { "a file" }, path.display());
+    let problem = match path.metadata().map(|metadata| metadata.is_dir()) {
+        Ok(is_folder) if is_folder == (kind == Kind::Tree) => return Ok(()),
+        Ok(true) => format!("{shown} is a folder"),
+        Ok(false) => format!("{shown} is a file"),
+        Err(error) => format!("{shown} cannot be read: {error}"),
+    };
+    Err(Error::BadArguments(format!("`{param}` needs {wanted} or a handle, and {problem}")))
 }

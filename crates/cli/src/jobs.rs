@@ -4,27 +4,29 @@ use std::time::Duration;
 
 use anyhow::Result;
 use kiln_client::{Client, Error, Job, Overrides};
+use kiln_sandbox::MAX_MEMORY_BYTES;
 use kiln_types::{Caps, TaskId};
 use serde_json::json;
 
-use crate::{Context, arguments, output::note, units};
+use crate::{Context, arguments::CallArgs, output::note, units};
 
 #[derive(clap::Args)]
 pub struct SubmitArgs {
-    /// A .wasm file, or the handle of a stored one.
-    module: String,
-    /// The function to run.
-    entrypoint: String,
-    /// One for each of its parameters: JSON, a handle, or a path to store as a Blob or a Tree.
-    #[arg(allow_negative_numbers = true)]
-    args: Vec<String>,
+    #[command(flatten)]
+    pub call: CallArgs,
+    #[command(flatten)]
+    pub options: JobArgs,
+}
+
+#[derive(clap::Args)]
+pub struct JobArgs {
     /// Names the job, so that repeating this command finds it again and makes no second one.
     #[arg(long)]
     key: Option<String>,
     /// Runs the first task only on a node with this label. May be repeated.
     #[arg(long)]
     label: Vec<String>,
-    /// The first task's limit on memory, such as 1GiB.
+    /// The first task's limit on memory, such as 256MiB. No task gets over 1GiB.
     #[arg(long, value_parser = units::bytes, value_name = "SIZE")]
     memory: Option<u64>,
     /// The first task's limit on time spent computing, such as 30s.
@@ -44,9 +46,11 @@ pub struct SubmitArgs {
     user: Option<String>,
 }
 
-impl SubmitArgs {
-    pub async fn job(self, client: &Client) -> Result<Job> {
-        let job = arguments::job(client, &self.module, &self.entrypoint, &self.args).await?;
+impl JobArgs {
+    pub fn apply(self, job: Job) -> Job {
+        if self.memory > Some(MAX_MEMORY_BYTES) {
+            note("warning: no task gets over 1GiB of memory, whatever its limit");
+        }
         let overrides = Overrides {
             labels: self.label.into_iter().collect(),
             memory_bytes: self.memory,
@@ -54,13 +58,14 @@ impl SubmitArgs {
             retries: self.retries,
         };
         let key = self.key.unwrap_or(job.key);
-        Ok(Job { key, user: self.user, allow: self.allow, overrides, reuse: !self.no_cache, ..job })
+        Job { key, user: self.user, allow: self.allow, overrides, reuse: !self.no_cache, ..job }
     }
 }
 
-pub async fn submit(context: &Context, args: SubmitArgs) -> Result<()> {
+pub async fn submit(context: &Context, SubmitArgs { call, options }: SubmitArgs) -> Result<()> {
+    let call = call.prepare()?;
     let client = context.connect().await?;
-    let id = submit_job(&client, &args.job(&client).await?).await?;
+    let id = submit_job(&client, &options.apply(call.store(&client).await?)).await?;
     context.print(json!({ "job": id.to_string() }), id)
 }
 

@@ -6,10 +6,13 @@ mod cluster;
 mod context;
 mod jobs;
 mod join;
+mod module;
+mod new;
 mod node;
 mod objects;
 mod operate;
 mod output;
+mod outputs;
 mod replicas;
 mod run;
 mod storage;
@@ -39,6 +42,10 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Makes a project of tasks, ready to test and run.
+    New(new::NewArgs),
+    /// Builds a project into a module, and lists its entrypoints.
+    Build(module::BuildArgs),
     #[command(flatten)]
     Client(ClientCommand),
     /// Runs one node until it is stopped. On SIGTERM it first hands its work over.
@@ -53,7 +60,7 @@ enum Command {
 
 #[derive(Subcommand)]
 enum ClientCommand {
-    /// Runs a job and prints its result. Starts a local cluster if none is configured.
+    /// Builds a project, runs a job, and fetches its outputs. Starts a local cluster if none is configured.
     Run(run::RunArgs),
     /// Starts a job and prints its id. The job goes on after this returns.
     Submit(jobs::SubmitArgs),
@@ -99,6 +106,8 @@ fn main() -> ExitCode {
     let Cli { command, context } = Cli::parse();
     raise_open_file_limit();
     let result = match command {
+        Command::New(args) => new::new(&context, args),
+        Command::Build(args) => module::build(&context, args),
         Command::Client(command) => block_on(command.run(&context)),
         Command::Node(args) => node::run(args),
         Command::Compile { args } => return kiln_sandbox::compile_main(args),

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context as _, Result};
 use kiln_client::{Client, Error};
 use kiln_store::{Progress, Stored};
-use kiln_types::Handle;
+use kiln_types::{Handle, Object};
 use serde_json::json;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -46,19 +46,24 @@ pub async fn upload(client: &Client, path: &Path) -> Result<Stored> {
 pub async fn get(context: &Context, GetArgs { handle, output: path }: GetArgs) -> Result<()> {
     let client = context.connect().await?;
     let object = client.resolve(handle).await?;
-    let mut terminations = signal(SignalKind::terminate())?;
-    let counter = output::byte_counter("fetching");
-    let fetch = client.store().get(&object, &path, move |bytes| counter.set_position(bytes));
-    // Dropping the fetch removes what it has written, which dying of the signal would not.
-    tokio::select! {
-        fetched = fetch => fetched.map_err(Error::from)?,
-        _ = tokio::signal::ctrl_c() => anyhow::bail!("interrupted"),
-        _ = terminations.recv() => anyhow::bail!("terminated"),
-    };
+    download(&client, &object, &path).await?;
     match context.json {
         true => {
             output::line(json!({ "handle": handle.to_string(), "path": path.to_string_lossy() }))
         }
         false => Ok(()),
+    }
+}
+
+/// Writes `object` at `path`, or fails and leaves nothing there.
+pub async fn download(client: &Client, object: &Object, path: &Path) -> Result<()> {
+    let mut terminations = signal(SignalKind::terminate())?;
+    let counter = output::byte_counter("fetching");
+    let fetch = client.store().get(object, path, move |bytes| counter.set_position(bytes));
+    // Dropping the fetch removes what it has written, which dying of the signal would not.
+    tokio::select! {
+        fetched = fetch => Ok(fetched.map_err(Error::from)?),
+        _ = tokio::signal::ctrl_c() => anyhow::bail!("interrupted"),
+        _ = terminations.recv() => anyhow::bail!("terminated"),
     }
 }

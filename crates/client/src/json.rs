@@ -12,7 +12,7 @@ const MAX_DEPTH: usize = 256;
 /// Encodes one value for each of `params`, after checking those whose shapes are well known.
 pub fn encode_args(params: &[Param], args: &[Value]) -> Result<Payload, Error> {
     if params.len() != args.len() {
-        let params: Vec<_> = params.iter().map(|p| format!("{}: {}", p.name, p.shape)).collect();
+        let params: Vec<_> = params.iter().map(Param::to_string).collect();
         let (params, given) = (params.join(", "), args.len());
         return Err(Error::BadArguments(format!("it takes ({params}), and {given} were given")));
     }

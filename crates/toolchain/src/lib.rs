@@ -1,21 +1,89 @@
-//! Sets up the guest toolchain, and builds guest crates into components.
+//! Sets up the guest toolchain, and builds projects into modules.
 //!
 //! Everything here is safe to call from several processes at once, and from a build script.
 
-mod build;
+mod c;
+mod rust;
 mod setup;
 
 use std::{
+    ffi::OsStr,
     io,
     path::{Path, PathBuf},
     process::{Command, Stdio},
 };
 
-pub use build::{Guest, build};
-pub use setup::Toolchain;
-
 /// What guests are compiled for.
 pub const TARGET: &str = "wasm32-unknown-unknown";
+
+/// The boundary between a task and Kiln.
+pub const WIT: &str = include_str!("../../../wit/kiln.wit");
+
+/// A guest, built.
+#[derive(Clone, Debug)]
+pub struct Guest {
+    /// The component, ready to be stored and run.
+    pub wasm: Vec<u8>,
+    /// The files that it was built from.
+    pub sources: Vec<PathBuf>,
+}
+
+impl Guest {
+    /// Tells Cargo, from a build script, to run the script again when the guest changes.
+    pub fn rerun_if_changed(&self) {
+        for source in &self.sources {
+            println!("cargo::rerun-if-changed={}", source.display());
+        }
+    }
+}
+
+/// What becomes of a compiler's progress, warnings and errors.
+#[derive(Clone, Copy, Debug)]
+pub enum Messages {
+    /// They go to standard error as they come.
+    Shown,
+    /// They are kept for the error, if there is one.
+    Kept,
+}
+
+impl Messages {
+    /// Runs a compiler, and gives its standard output.
+    fn compile(self, compiler: &mut Command) -> Result<String, Error> {
+        match self {
+            Self::Kept => output(compiler),
+            Self::Shown => output(compiler.stderr(Stdio::inherit())).map_err(|error| match error {
+                Error::Failed { .. } => Error::NotCompiled,
+                error => error,
+            }),
+        }
+    }
+}
+
+/// Builds the project in `folder` quietly. See [`build_with`].
+pub fn build(folder: &Path) -> Result<Guest, Error> {
+    build_with(folder, Messages::Kept)
+}
+
+/// Builds the Rust crate or the C files in `folder`. Sets up the compiler first, if need be.
+pub fn build_with(folder: &Path, messages: Messages) -> Result<Guest, Error> {
+    let whole = folder.canonicalize().map_err(io_error(folder))?;
+    if whole.join("Cargo.toml").exists() {
+        rust::build(&whole, messages)
+    } else if whole.join(c::ENTRYPOINTS_FILE).exists() {
+        c::build(&whole, messages)
+    } else {
+        Err(Error::NotAProject { folder: folder.into() })
+    }
+}
+
+/// Wraps core WebAssembly that was linked with the boundary's bindings.
+fn component(core: &[u8]) -> Result<Vec<u8>, Error> {
+    wit_component::ComponentEncoder::default()
+        .validate(true)
+        .module(core)
+        .and_then(|mut encoder| encoder.encode())
+        .map_err(|error| Error::NotAComponent { reason: format!("{error:#}") })
+}
 
 /// Why a guest was not built.
 #[derive(Debug, thiserror::Error)]
@@ -27,12 +95,20 @@ pub enum Error {
     NoToolchain { output: String },
     #[error("`{command}` failed:\n{output}")]
     Failed { command: String, output: String },
+    #[error("no C compiler for WebAssembly could be set up; install Zig. {output}")]
+    NoCCompiler { output: String },
+    #[error("the project did not compile")]
+    NotCompiled,
     #[error(
-        "{} builds no WebAssembly; give its Cargo.toml `[lib] crate-type = [\"cdylib\"]`",
-        folder.display()
+        "{} is not a project: it has no Cargo.toml and no {}; `kiln new` makes one",
+        folder.display(),
+        c::ENTRYPOINTS_FILE
     )]
-    NotAGuest { folder: PathBuf },
-    #[error("the guest is not a Kiln module; it must use `kiln` and import nothing else: {reason}")]
+    NotAProject { folder: PathBuf },
+    #[error(
+        "the project imports something that Kiln does not offer, such as JavaScript or WASI; \
+         turn off the dependency or the feature that wants it: {reason}"
+    )]
     NotAComponent { reason: String },
     #[error("{}: {error}", path.display())]
     Io { path: PathBuf, error: io::Error },
@@ -49,7 +125,7 @@ pub fn repository_guest(name: &str) -> PathBuf {
 
 /// A command without the settings that Cargo and Clippy give to a build script or a test, which
 /// are meant for the host.
-fn command(program: &str) -> Command {
+fn command(program: impl AsRef<OsStr>) -> Command {
     const HOST_SETTINGS: [&str; 8] = [
         "CARGO_BUILD_TARGET",
         "CARGO_ENCODED_RUSTFLAGS",

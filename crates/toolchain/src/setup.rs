@@ -1,4 +1,4 @@
-//! Finds a compiler for guests, or assembles one.
+//! Finds a compiler for guests, or sets one up in `$XDG_CACHE_HOME/kiln`.
 
 use std::{
     env,
@@ -9,26 +9,25 @@ use std::{
 use crate::{Error, TARGET, command, io_error, output};
 
 const SCRIPT: &str = include_str!("../guest-toolchain.sh");
+/// Zig's C compiler needs no sysroot, and Python's package index has it for every platform.
+const ZIG_PACKAGE: &str = "ziglang==0.17.0";
 
-/// A Rust compiler that has the standard library for [`TARGET`].
-#[derive(Clone, Debug)]
-pub struct Toolchain {
-    /// The program to run as `RUSTC`.
-    pub rustc: PathBuf,
-}
-
-impl Toolchain {
-    /// Uses rustup's target where it is installed. Otherwise assembles a toolchain from Debian's
-    /// packages, once, in `$XDG_CACHE_HOME/kiln/guest-toolchain`. That takes about a minute.
-    pub fn set_up() -> Result<Self, Error> {
-        if has_target() {
-            return Ok(Self { rustc: "rustc".into() });
+/// A Rust compiler that has the standard library for [`TARGET`]. It is rustup's, if that has the
+/// target. Otherwise one is assembled from Debian's packages, which takes about a minute. Only if
+/// that fails is the user's rustup changed.
+pub(crate) fn rustc() -> Result<PathBuf, Error> {
+    if has_target() {
+        return Ok("rustc".into());
+    }
+    let assemble = |folder: &Path| {
+        output(command("bash").args(["-c", SCRIPT, "guest-toolchain.sh"]).arg(folder))
+    };
+    match once("guest-toolchain", assemble) {
+        Ok(folder) => Ok(folder.join("rustc")),
+        Err(_) if output(command("rustup").args(["target", "add", TARGET])).is_ok() => {
+            Ok("rustc".into())
         }
-        let folder = cache_folder()?.join("kiln/guest-toolchain");
-        if !folder.join("ready").exists() {
-            assemble(&folder)?;
-        }
-        Ok(Self { rustc: folder.join("rustc") })
+        Err(error) => Err(Error::NoToolchain { output: error.to_string() }),
     }
 }
 
@@ -37,20 +36,38 @@ fn has_target() -> bool {
         .is_ok_and(|folder| Path::new(folder.trim()).is_dir())
 }
 
-fn cache_folder() -> Result<PathBuf, Error> {
-    let named = env::var_os("XDG_CACHE_HOME").filter(|folder| !folder.is_empty());
-    let folder = named.map(PathBuf::from).or_else(|| Some(env::home_dir()?.join(".cache")));
-    folder.ok_or_else(|| Error::NoToolchain { output: "There is no home folder.".into() })
+/// The `zig` that is installed, or else one of Kiln's own.
+pub(crate) fn zig() -> Result<PathBuf, Error> {
+    if output(command("zig").arg("version")).is_ok() {
+        return Ok("zig".into());
+    }
+    let install = |folder: &Path| {
+        let pip = ["-m", "pip", "install", "--quiet", "--upgrade", ZIG_PACKAGE, "--target"];
+        output(command("python3").args(pip).arg(folder))
+    };
+    let folder = once("c-toolchain", install);
+    Ok(folder
+        .map_err(|error| Error::NoCCompiler { output: error.to_string() })?
+        .join("ziglang/zig"))
 }
 
-fn assemble(folder: &Path) -> Result<(), Error> {
-    fs::create_dir_all(folder).map_err(io_error(folder))?;
-    // Whoever waits here finds the script's `ready` mark afterwards.
-    let lock = File::create(folder.join("lock")).map_err(io_error(folder))?;
-    lock.lock().map_err(io_error(folder))?;
-    eprintln!("Setting up the guest toolchain in {}; this happens once.", folder.display());
-    match output(command("bash").args(["-c", SCRIPT, "guest-toolchain.sh"]).arg(folder)) {
-        Ok(_) => Ok(()),
-        Err(error) => Err(Error::NoToolchain { output: error.to_string() }),
+/// The cache's folder called `name`, which is filled the first time that any process asks for it.
+fn once(name: &str, fill: impl FnOnce(&Path) -> Result<String, Error>) -> Result<PathBuf, Error> {
+    let named = env::var_os("XDG_CACHE_HOME").filter(|folder| !folder.is_empty());
+    let cache = named.map(PathBuf::from).or_else(|| Some(env::home_dir()?.join(".cache")));
+    let cache = cache.ok_or_else(|| io_error("~")(std::io::ErrorKind::NotFound.into()))?;
+    let folder = cache.join("kiln").join(name);
+    let ready = folder.join("ready");
+    if ready.exists() {
+        return Ok(folder);
     }
+    fs::create_dir_all(&folder).map_err(io_error(&folder))?;
+    let lock = File::create(folder.join("lock")).map_err(io_error(&folder))?;
+    lock.lock().map_err(io_error(&folder))?;
+    if !ready.exists() {
+        eprintln!("Setting up a compiler in {}; this happens once.", folder.display());
+        fill(&folder)?;
+        File::create(&ready).map_err(io_error(&ready))?;
+    }
+    Ok(folder)
 }

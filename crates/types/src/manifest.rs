@@ -1,5 +1,7 @@
 //! What a module says about its entrypoints.
 
+use std::fmt;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{Caps, Object, Options, Payload, Refusal, Spec};
@@ -58,4 +60,10 @@ pub struct Param {
     pub name: String,
     /// Its type as written in the source, such as `Blob`, `u32` or `Vec<String>`.
     pub shape: String,
+}
+
+impl fmt::Display for Param {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{}: {}", self.name, self.shape)
+    }
 }

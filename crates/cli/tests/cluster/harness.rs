@@ -155,7 +155,7 @@ impl Cluster {
 
     /// Starts `kiln run` on a probe. `call` is its entrypoint, arguments and flags.
     pub fn run(&self, call: &str) -> Running {
-        self.kiln(&[&["run", &PROBES], &words(call)[..]].concat())
+        self.kiln(&[&["run", "--no-fetch", &PROBES], &words(call)[..]].concat())
     }
 
     #[track_caller]

@@ -1,4 +1,4 @@
-//! Compiles a guest crate, and wraps it as a component.
+//! Compiles a Rust crate to core WebAssembly.
 
 use std::{
     fs,
@@ -7,52 +7,28 @@ use std::{
 
 use serde_json::Value;
 
-use crate::{Error, TARGET, Toolchain, command, io_error, output};
+use crate::{Error, Guest, Messages, TARGET, command, component, io_error, setup};
 
-/// A guest, built.
-#[derive(Clone, Debug)]
-pub struct Guest {
-    /// The component, ready to be stored and run.
-    pub wasm: Vec<u8>,
-    /// The files that it was built from.
-    pub sources: Vec<PathBuf>,
-}
-
-impl Guest {
-    /// Tells Cargo, from a build script, to run the script again when the guest changes.
-    pub fn rerun_if_changed(&self) {
-        for source in &self.sources {
-            println!("cargo::rerun-if-changed={}", source.display());
-        }
-    }
-}
-
-/// Builds the `cdylib` crate in `folder`, in its own workspace's `target`. Sets up the toolchain
-/// first, if need be.
-pub fn build(folder: &Path) -> Result<Guest, Error> {
-    let toolchain = Toolchain::set_up()?;
-    let messages = output(
+/// Builds the library in `folder`, in its own workspace's `target`.
+pub(crate) fn build(folder: &Path, messages: Messages) -> Result<Guest, Error> {
+    let built = messages.compile(
         command("cargo")
-            .current_dir(folder.canonicalize().map_err(io_error(folder))?)
-            .args(["build", "--release", "--lib", "--target", TARGET])
+            .current_dir(folder)
+            // Asking for the crate's type here leaves it an ordinary library for its own tests.
+            .args(["rustc", "--release", "--lib", "--crate-type=cdylib", "--target", TARGET])
             .arg("--message-format=json-render-diagnostics")
-            .env("RUSTC", &toolchain.rustc)
+            .env("RUSTC", setup::rustc()?)
             // With a heap to start from, a small task never grows its memory. Growing and shrinking
             // it changes a mapping, which interrupts every core that runs one of the node's threads.
             .env("RUSTFLAGS", "-Ctarget-feature=+simd128 -Clink-arg=--initial-heap=131072")
             // Stripping symbols would take the names out of backtraces.
             .env("CARGO_PROFILE_RELEASE_STRIP", "debuginfo"),
     )?;
-    let artifact = messages.lines().rev().find_map(wasm_artifact);
-    let artifact = artifact.ok_or_else(|| Error::NotAGuest { folder: folder.into() })?;
+    let artifact = built.lines().rev().find_map(wasm_artifact);
+    let artifact = artifact.ok_or_else(|| Error::NotAProject { folder: folder.into() })?;
     let (core, mut sources) = read_artifact(&artifact)?;
     sources.push(folder.join("Cargo.toml"));
-    let wasm = wit_component::ComponentEncoder::default()
-        .validate(true)
-        .module(&core)
-        .and_then(|mut encoder| encoder.encode())
-        .map_err(|error| Error::NotAComponent { reason: format!("{error:#}") })?;
-    Ok(Guest { wasm, sources })
+    Ok(Guest { wasm: component(&core)?, sources })
 }
 
 fn wasm_artifact(message: &str) -> Option<PathBuf> {

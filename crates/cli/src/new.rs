@@ -1,0 +1,82 @@
+//! `kiln new`: a project that needs nothing of Kiln's but this program, since it carries the SDK.
+
+use std::{
+    fs, io,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context as _, Result, ensure};
+use include_dir::{Dir, include_dir};
+use serde_json::json;
+
+use crate::Context;
+
+static TEMPLATE: Dir = include_dir!("$CARGO_MANIFEST_DIR/template");
+static SDK: Dir = include_dir!("$CARGO_MANIFEST_DIR/../sdk/src");
+static MACROS: Dir = include_dir!("$CARGO_MANIFEST_DIR/../sdk-macros/src");
+
+/// Laid out as in Kiln's repository, since these files name each other by relative paths.
+const SDK_FOLDER: &str = "vendor/kiln";
+const SDK_FILES: [(&str, &str); 3] = [
+    ("crates/sdk/Cargo.toml", include_str!("../../sdk/Cargo.toml")),
+    ("crates/sdk-macros/Cargo.toml", include_str!("../../sdk-macros/Cargo.toml")),
+    ("wit/kiln.wit", kiln_toolchain::WIT),
+];
+
+#[derive(clap::Args)]
+pub struct NewArgs {
+    /// The folder to make. The project is named after it.
+    folder: PathBuf,
+    /// Writes only this version's SDK, in vendor/kiln, for a project that exists already.
+    #[arg(long)]
+    sdk_only: bool,
+}
+
+pub fn new(context: &Context, NewArgs { folder, sdk_only }: NewArgs) -> Result<()> {
+    let (shown, sdk) = (folder.display(), folder.join(SDK_FOLDER));
+    let unwritable = || format!("cannot write in {shown}");
+    let text = if sdk_only {
+        ensure!(folder.join("Cargo.toml").exists(), "{shown} has no Cargo.toml; drop --sdk-only");
+        format!("wrote the SDK in {}", sdk.display())
+    } else {
+        let is_free = fs::read_dir(&folder).map_or(true, |mut entries| entries.next().is_none());
+        ensure!(is_free, "{shown} is not empty; choose another folder");
+        write_template(&folder, &package_name(&folder)?).with_context(unwritable)?;
+        format!("made {shown}; next:\n    cd {shown}\n    cargo test\n    kiln run . report texts")
+    };
+    write_sdk(&sdk).with_context(unwritable)?;
+    context.print(json!({ "path": folder.to_string_lossy() }), text)
+}
+
+fn package_name(folder: &Path) -> Result<String> {
+    let folder = std::path::absolute(folder)?;
+    let name = folder.file_name().unwrap_or_default().to_string_lossy();
+    let is_valid = name.starts_with(|c: char| c.is_ascii_alphabetic())
+        && name.chars().all(|c| c.is_ascii_alphanumeric() || "-_".contains(c));
+    ensure!(
+        is_valid,
+        "`{name}` cannot name a project; use a letter, then letters, digits, - and _"
+    );
+    let is_taken = ["kiln", "kiln-sdk", "kiln-sdk-macros", "futures", "serde"].contains(&&*name);
+    ensure!(!is_taken, "the project will depend on a crate called `{name}`; choose another name");
+    Ok(name.into())
+}
+
+fn write_template(folder: &Path, name: &str) -> io::Result<()> {
+    extract(&TEMPLATE, folder)?;
+    // Under its own name, Cargo would take it for a package of Kiln's.
+    let (template, manifest) = (folder.join("Cargo.toml.in"), folder.join("Cargo.toml"));
+    fs::write(manifest, fs::read_to_string(&template)?.replace("{name}", name))?;
+    fs::remove_file(template)
+}
+
+fn write_sdk(folder: &Path) -> io::Result<()> {
+    extract(&SDK, &folder.join("crates/sdk/src"))?;
+    extract(&MACROS, &folder.join("crates/sdk-macros/src"))?;
+    fs::create_dir_all(folder.join("wit"))?;
+    SDK_FILES.iter().try_for_each(|(path, text)| fs::write(folder.join(path), text))
+}
+
+fn extract(files: &Dir, folder: &Path) -> io::Result<()> {
+    fs::create_dir_all(folder).and_then(|()| files.extract(folder))
+}
