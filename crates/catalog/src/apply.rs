@@ -1,5 +1,7 @@
 //! Applies commands.
 
+use std::collections::BTreeSet;
+
 use kiln_types::{Handle, NodeId, NodeRef, PackId};
 
 use crate::{Added, Catalog, Command, Holder, Pin, Reply, state::Entry};
@@ -37,6 +39,10 @@ impl Catalog {
                 return Reply::Packs(packs);
             }
             Command::Withdraw { pack, holder } => self.withdraw(pack, holder),
+            Command::Release { pack, holder, keepers } => {
+                let is_released = self.release(pack, holder, &keepers);
+                return Reply::Packs(Vec::from_iter(is_released.then_some(pack)));
+            }
             Command::Supersede { handle, pack } => self.supersede(handle, pack),
             Command::Pin { pin, user } => self.pin(pin, user),
             Command::Unpin { handle, user } => self.unpin(handle, user),
@@ -73,6 +79,17 @@ impl Catalog {
 
     fn forget(&mut self, node: NodeId) {
         self.packs.values_mut().for_each(|entry| entry.holders.retain(|it| it.node.id != node));
+    }
+
+    /// The log orders releases, so two of them can never each count on the other's copy.
+    fn release(&mut self, pack: PackId, holder: NodeId, keepers: &[NodeRef]) -> bool {
+        let is_quiet = self.packs.get(&pack).is_some_and(|entry| self.is_quiet(entry));
+        let Some(entry) = self.packs.get_mut(&pack).filter(|_| is_quiet) else { return false };
+        let stays = |it: &&Holder| it.sound && it.node.id != holder && keepers.contains(&it.node);
+        let staying: BTreeSet<_> = entry.holders.iter().filter(stays).map(|it| it.node.id).collect();
+        let is_enough = staying.len() >= keepers.len().max(entry.least_copies().into());
+        entry.holders.retain(|it| !is_enough || it.node.id != holder);
+        is_enough
     }
 
     fn hold(&mut self, mut packs: Vec<PackId>) -> Reply {

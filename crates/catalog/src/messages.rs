@@ -75,6 +75,9 @@ pub enum Command {
     Add(Vec<Added>),
     /// Says that `holder`'s copy is damaged.
     Withdraw { pack: PackId, holder: NodeRef },
+    /// Takes `holder` off the pack's list, if the `keepers` are enough and are all still on it, and
+    /// nobody has held the pack lately. Replies with [`Reply::Packs`]: the pack, if it may be deleted.
+    Release { pack: PackId, holder: NodeId, keepers: Vec<NodeRef> },
     /// Keeps packs, and all that they refer to, for a while. Replies with [`Reply::Held`].
     Hold(Vec<PackId>),
     /// Makes objects findable by handle, and holds their packs. Replies with [`Reply::Held`].
@@ -156,6 +159,8 @@ pub enum Query {
     Pins { after: Option<Handle> },
     /// A page of the packs that are short of copies. Gives [`Answer::Short`].
     Short { census: Census, after: Option<PackId> },
+    /// The same, for those that have more than they need and that nobody has held lately.
+    Surplus { census: Census, after: Option<PackId> },
 }
 
 /// What a [`Query`] gives back.
@@ -185,7 +190,7 @@ pub struct Scanned {
     pub held_ms: u64,
 }
 
-/// A pack with too few copies that count.
+/// A pack with too few copies that count, or too many.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Shortfall {
     /// Which pack, and where.

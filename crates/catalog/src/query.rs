@@ -8,7 +8,7 @@ use std::{
 
 use kiln_types::{Handle, PackId};
 
-use crate::{Answer, Catalog, Census, Pin, Query, Scanned, Shortfall, state::Entry};
+use crate::{Answer, Catalog, Pin, Query, Scanned, Shortfall, state::Entry};
 
 /// The most entries that one query looks at.
 const PAGE_LEN: usize = 2048;
@@ -39,7 +39,13 @@ impl Catalog {
                 Answer::Scanned(found.map(|it| self.scanned(it)).collect())
             }
             Query::Pins { after } => self.pins(after),
-            Query::Short { census, after } => self.short(&census, after),
+            Query::Short { census, after } => {
+                self.select(after, |entry| !census.satisfies(&entry.holders, entry.copies))
+            }
+            Query::Surplus { census, after } => self.select(after, |entry| {
+                let counted = entry.holders.iter().filter(|holder| census.counts(holder));
+                self.is_quiet(entry) && counted.count() > entry.least_copies().into()
+            }),
         }
     }
 
@@ -73,11 +79,11 @@ impl Catalog {
         Answer::Pins(pins.collect())
     }
 
-    fn short(&self, census: &Census, after: Option<PackId>) -> Answer {
+    fn select(&self, after: Option<PackId>, is_wanted: impl Fn(&Entry) -> bool) -> Answer {
         let mut next = None;
         let packs = page(&self.packs, after)
             .inspect(|&(&pack, _)| next = Some(pack))
-            .filter(|(_, entry)| !census.satisfies(&entry.holders, entry.copies))
+            .filter(|(_, entry)| is_wanted(entry))
             .map(|(&pack, entry)| Shortfall {
                 location: entry.location(pack),
                 copies: entry.copies,

@@ -43,12 +43,22 @@ pub(crate) struct Pinned {
 }
 
 impl Entry {
+    /// How many copies are never given up. A client's pack may ask for none.
+    pub fn least_copies(&self) -> u8 {
+        self.copies.max(2)
+    }
+
     pub fn location(&self, pack: PackId) -> Location {
         Location { pack, holders: self.holders.clone() }
     }
 }
 
 impl Catalog {
+    /// Whether every hold on the pack has lapsed. Until then its writer may have receipts for it.
+    pub(crate) fn is_quiet(&self, entry: &Entry) -> bool {
+        self.clock_ms - entry.held_ms > self.period_ms
+    }
+
     /// How many packs it knows.
     pub fn pack_count(&self) -> usize {
         self.packs.len()

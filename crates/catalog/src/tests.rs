@@ -100,3 +100,22 @@ fn a_holder_of_other_bytes_under_a_pack_s_id_is_told_to_delete_them_and_does_not
     assert_eq!(catalog.apply(Command::Add(impostor)), Reply::Packs(vec![PACK]));
     assert!(is_short(&catalog, &[&a, &b]));
 }
+
+#[test]
+fn a_copy_is_released_only_once_holds_have_lapsed_and_never_by_counting_on_a_released_one() {
+    let (a, b, c) = (node("a", "x", 1), node("b", "y", 1), node("c", "z", 1));
+    let mut catalog = Catalog::default();
+    let release = |catalog: &mut Catalog, holder: &NodeInfo, keepers: &[&NodeInfo]| {
+        let (holder, keepers) = (holder.node.id, keepers.iter().map(|it| it.node).collect());
+        catalog.apply(Command::Release { pack: PACK, holder, keepers }) == Reply::Packs(vec![PACK])
+    };
+    catalog.apply(add(&[&a, &b, &c]));
+    for _ in 0..2 {
+        assert!(!release(&mut catalog, &a, &[&b, &c]));
+        catalog.apply(Command::Advance { period_ms: 10 });
+    }
+    assert!(!release(&mut catalog, &a, &[&b]) && !release(&mut catalog, &a, &[&a, &b]));
+    assert!(release(&mut catalog, &a, &[&b, &c]));
+    assert!(!release(&mut catalog, &b, &[&a, &c]));
+    assert!(!is_short(&catalog, &[&a, &b, &c]));
+}

@@ -51,6 +51,8 @@ pub struct LiveObjectsCursor {
 pub struct LiveObjectsPage {
     /// An object may appear on several pages.
     pub objects: Vec<Object>,
+    /// What finished jobs refer to besides their results. It may go when disks are nearly full.
+    pub spare: Vec<Object>,
     /// `None` on the last page.
     pub next: Option<LiveObjectsCursor>,
 }

@@ -2,9 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use kiln_ledger::Ledger;
+use kiln_ledger::{Job, Ledger, Task};
 use kiln_protocol::{LiveObjectsCursor, LiveObjectsPage};
-use kiln_types::{Home, JobId};
+use kiln_types::{Home, JobId, Object, Outcome};
 
 /// Keeps a page well inside a frame, and the leader's pause short.
 const PAGE_STEPS: usize = 10_000;
@@ -19,15 +19,25 @@ pub(crate) fn page(ledger: &Ledger, from: Option<LiveObjectsCursor>) -> LiveObje
                 next = Some(LiveObjectsCursor { job: id, tasks_done: index as u64 });
                 break 'jobs;
             }
-            let outputs = (index == 0).then(|| job.outputs()).into_iter().flatten();
-            for object in task.objects().chain(outputs) {
+            let given = (index == 0).then(|| given(job, task)).into_iter().flatten();
+            let is_spare = job.outcome().is_some();
+            for (object, is_spare) in
+                given.map(|it| (it, false)).chain(task.objects().map(|it| (it, is_spare)))
+            {
                 steps += 1;
                 if !matches!(object.home, Home::Inline(_)) {
                     let key = (object.handle, postcard::to_stdvec(&object.home).ok());
-                    objects.entry(key).or_insert(object);
+                    objects.entry(key).or_insert((object, true)).1 &= is_spare;
                 }
             }
         }
     }
-    LiveObjectsPage { objects: objects.into_values().cloned().collect(), next }
+    let those = |are_spare| objects.values().filter(|it| it.1 == are_spare).map(|it| it.0.clone()).collect();
+    LiveObjectsPage { objects: those(false), spare: those(true), next }
+}
+
+/// What a join of the job gives.
+fn given<'a>(job: &'a Job, root: &'a Task) -> impl Iterator<Item = &'a Object> {
+    let result = root.outcome().map_or(&[][..], Outcome::objects);
+    job.outputs().chain(result).chain(root.log.as_deref())
 }

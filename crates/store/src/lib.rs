@@ -20,7 +20,7 @@ mod read;
 mod wire;
 
 pub use client::{Client, Piece, Progress, ShortPack, Stored};
-pub use cluster::Shards;
+pub use cluster::{Referred, Shards};
 pub use config::{Config, Tuning, Wiring};
 pub use error::StoreError;
 pub use kiln_catalog::Pin;

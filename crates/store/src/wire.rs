@@ -174,6 +174,13 @@ pub(crate) struct Description {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Adopt(pub PackId);
 
+/// Asks a holder to give up its copy, if the catalog agrees that those of `keepers` are enough.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Release {
+    pub pack: PackId,
+    pub keepers: Vec<NodeRef>,
+}
+
 /// Asks a holder to report these packs again, and so learn that they have been collected.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Recheck(pub Vec<PackId>);
@@ -203,6 +210,8 @@ pub struct Stats {
     pub cache_bytes: u64,
     /// The most that those two may take together.
     pub budget_bytes: u64,
+    /// How much more its packs could take, by the budget and by what is free on its disk.
+    pub room_bytes: u64,
     /// How many packs it has.
     pub packs: u64,
     /// How many of those are damaged, and not yet mended.
@@ -233,6 +242,7 @@ calls! {
     Follow => Result<Vec<Link>, Flaw>, "store.follow", Node;
     Describe => Option<Description>, "store.describe", Anyone;
     Adopt => Result<(), KeepError>, "store.adopt", Node;
+    Release => (), "store.release", Node;
     Recheck => (), "store.recheck", Node;
     ReadThrough => Result<(), String>, "store.read_through", Operator;
     IsSettled => bool, "store.is_settled", Operator;

@@ -263,3 +263,15 @@ fn a_task_outlasts_holders_that_are_away_for_longer_than_the_stores_patience() {
     cluster.up();
     assert_eq!(cluster.kiln(&["join", &job]).ok()["result"], expected);
 }
+
+#[test]
+fn a_nearly_full_cluster_drops_what_finished_jobs_were_given_and_keeps_what_they_gave() {
+    let cluster = busy_cluster("--nodes 2 --set disk_bytes=40000000");
+    let result = cluster.result("write_pattern 5000000");
+    let bytes = noise(28 * MIB);
+    let input = cluster.put(&cluster.write("input", &bytes));
+    assert_eq!(cluster.result(&format!("sum_range {input} 0 100")), sum(&bytes[..100]));
+    cluster.kiln(&["unpin", &input]).ok();
+    wait_until("there is room", || total(&cluster, "durable_bytes") < 20 * MIB);
+    assert!(cluster.get(&result).into_iter().eq((0..5_000_000).map(|at| (at % 251) as u8)));
+}

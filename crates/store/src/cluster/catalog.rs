@@ -7,10 +7,10 @@ use kiln_catalog::{
     Added, Answer, Census, Command, Location, PackFacts, Pin, Query, Reply, Scanned, Shortfall,
 };
 use kiln_format::Manifest;
-use kiln_types::{Handle, NodeInfo, Object, PackId, ShardId};
+use kiln_types::{Handle, NodeInfo, PackId, ShardId};
 use tokio::time::{Instant, sleep, timeout_at};
 
-use crate::{Shards, StoreError, error::Result};
+use crate::{Referred, Shards, StoreError, error::Result};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 
@@ -85,7 +85,7 @@ impl Catalog {
         self.retry(|| self.shards.sources()).await
     }
 
-    pub async fn live_objects(&self, shard: ShardId) -> Result<Vec<Object>> {
+    pub async fn live_objects(&self, shard: ShardId) -> Result<Referred> {
         self.retry(|| self.shards.live_objects(shard)).await
     }
 
@@ -216,9 +216,17 @@ impl Catalog {
     }
 
     pub async fn shortfalls(&self, shard: ShardId, census: &Census) -> Result<Vec<Shortfall>> {
+        self.select(shard, |after| Query::Short { census: census.clone(), after }).await
+    }
+
+    pub async fn surpluses(&self, shard: ShardId, census: &Census) -> Result<Vec<Shortfall>> {
+        self.select(shard, |after| Query::Surplus { census: census.clone(), after }).await
+    }
+
+    async fn select(&self, shard: ShardId, page: impl Fn(Option<PackId>) -> Query) -> Result<Vec<Shortfall>> {
         let (mut all, mut after) = (Vec::new(), None);
         loop {
-            let answer = self.read(shard, Query::Short { census: census.clone(), after }).await?;
+            let answer = self.read(shard, page(after)).await?;
             let Answer::Short { packs, next } = answer else { return Err(mismatch()) };
             all.extend(packs);
             if next.is_none() {

@@ -19,7 +19,7 @@ pub(crate) use choose::Preference;
 pub(crate) use fetch::{Gone, Wanted};
 use kiln_net::{Call, NetError, Network};
 use kiln_types::{NodeId, NodeInfo, PackId};
-pub use shards::Shards;
+pub use shards::{Referred, Shards};
 pub(crate) use ship::{Goal, Shipment};
 
 use crate::Tuning;

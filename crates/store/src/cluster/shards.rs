@@ -8,6 +8,15 @@ use kiln_types::{NodeInfo, Object, ShardId};
 
 use crate::{StoreError, error::Result};
 
+/// The objects that a shard's jobs refer to, with their hints.
+#[derive(Clone, Debug, Default)]
+pub struct Referred {
+    /// What live jobs use, and what finished ones gave.
+    pub needed: Vec<Object>,
+    /// The arguments and inner results of finished jobs. They are kept only while there is room.
+    pub spare: Vec<Object>,
+}
+
 /// How the store reaches the shards' leaders. It retries transient errors itself.
 #[async_trait::async_trait]
 pub trait Shards: Send + Sync + 'static {
@@ -28,8 +37,8 @@ pub trait Shards: Send + Sync + 'static {
         Ok(self.roster().await?.into_iter().filter_map(|(info, up)| up.then_some(info)).collect())
     }
 
-    /// Every object that a shard's jobs and retained results refer to, with its hints.
-    async fn live_objects(&self, shard: ShardId) -> Result<Vec<Object>>;
+    /// Every object that a shard's jobs and retained results refer to.
+    async fn live_objects(&self, shard: ShardId) -> Result<Referred>;
 }
 
 #[async_trait::async_trait]
@@ -56,12 +65,13 @@ impl Shards for Leaders {
         Ok(up.map(|member| member.info).collect())
     }
 
-    async fn live_objects(&self, shard: ShardId) -> Result<Vec<Object>> {
-        let (mut objects, mut from) = (Vec::new(), None);
+    async fn live_objects(&self, shard: ShardId) -> Result<Referred> {
+        let (mut objects, mut from) = (Referred::default(), None);
         loop {
             let page =
                 self.call(&LiveObjects { shard, from }).await.map_err(StoreError::unavailable)?;
-            objects.extend(page.objects);
+            objects.needed.extend(page.objects);
+            objects.spare.extend(page.spare);
             if page.next.is_none() {
                 return Ok(objects);
             }

@@ -178,12 +178,16 @@ impl Disk {
     }
 
     pub fn stats(&self) -> Stats {
+        let free = self.packs_dir.ancestors().find_map(|dir| rustix::fs::statvfs(dir).ok());
+        let free_bytes = free.map_or(u64::MAX, |it| it.f_bavail.saturating_mul(it.f_frsize));
+        let room_bytes = self.spare_bytes().min(free_bytes.saturating_add(self.cache.size_bytes()));
         let copies = self.copies.lock();
         let damaged = copies.values().filter(|copy| copy.condition() == Condition::Damaged);
         Stats {
             durable_bytes: self.durable_bytes.load(Relaxed),
             cache_bytes: self.cache.size_bytes(),
             budget_bytes: self.budget_bytes,
+            room_bytes,
             packs: copies.len() as u64,
             damaged_packs: damaged.count() as u64,
             ..Stats::default()

@@ -15,7 +15,7 @@ use std::{
 
 use futures::{StreamExt, future::try_join_all, stream};
 use kiln_catalog::{Command, Scanned};
-use kiln_types::{Handle, Home, PackId, ShardId};
+use kiln_types::{Handle, Home, Object, PackId, ShardId};
 use tokio::{
     sync::watch,
     time::{sleep, timeout},
@@ -27,7 +27,22 @@ use crate::{error::Result, wire::Recheck};
 const NUDGE_TIMEOUT: Duration = Duration::from_secs(2);
 const NUDGE_PACKS: usize = 65_536;
 
-type Packs = HashMap<PackId, Scanned>;
+pub(super) type Packs = HashMap<PackId, Scanned>;
+
+/// Some objects' roots.
+#[derive(Default)]
+struct Roots {
+    packs: HashSet<PackId>,
+    /// Objects that came without a hint.
+    handles: HashSet<Handle>,
+}
+
+/// What one scan found to be referred to.
+#[derive(Clone)]
+struct Live {
+    needed: HashSet<PackId>,
+    spare: HashSet<PackId>,
+}
 
 impl Node {
     pub(super) async fn collect_while_leading(
@@ -60,37 +75,37 @@ impl Node {
                 try_join_all(catalog.shards().map(|it| catalog.advance(it, period))).await?;
             sleep(period).await;
             let (mut packs, live) = self.scan().await?;
-            let spared = std::mem::replace(&mut last_live, live.clone());
+            let before = std::mem::replace(&mut last_live, live.clone());
             let since = |pack: &PackId| since_ms.get(usize::from(catalog.shard_of(&pack.0).0));
             let held = packs.iter().filter(|(pack, it)| Some(&it.held_ms) >= since(pack));
-            let roots = held.map(|(&pack, _)| pack).chain(live).chain(spared).collect();
+            let roots = held.map(|(&pack, _)| pack).chain(live.needed).chain(before.needed).collect();
             remove_reachable(&mut packs, roots);
+            let mut spare = &live.spare | &before.spare;
+            self.shed(&mut spare, &packs).await?;
+            remove_reachable(&mut packs, Vec::from_iter(spare));
+            break_cycles(&mut packs);
             self.sweep(packs, &since_ms).await?;
         }
     }
 
     /// Every pack, and those that jobs and pins refer to. Packs are read last, so that any pack that
     /// a job was seen to refer to is seen too, with its references.
-    async fn scan(&self) -> Result<(Packs, HashSet<PackId>)> {
+    async fn scan(&self) -> Result<(Packs, Live)> {
         let catalog = &self.cluster.catalog;
-        let (mut live, mut handles, mut packs) = (HashSet::new(), HashSet::new(), Packs::new());
+        let (mut needed, mut spare, mut packs) = (Roots::default(), Roots::default(), Packs::new());
         for shard in catalog.shards() {
             for pin in catalog.pins(shard).await? {
-                handles.insert(pin.handle);
-                live.extend(pin.packs);
+                needed.handles.insert(pin.handle);
+                needed.packs.extend(pin.packs);
             }
-            for object in catalog.live_objects(shard).await? {
-                match object.home {
-                    Home::Pack { pack, .. } => _ = live.insert(pack),
-                    Home::Unknown => _ = handles.insert(object.handle),
-                    Home::Inline(_) => {}
-                }
-            }
+            let referred = catalog.live_objects(shard).await?;
+            needed.add(referred.needed);
+            spare.add(referred.spare);
         }
         for shard in catalog.shards() {
             packs.extend(catalog.scan(shard).await?.into_iter().map(|it| (it.location.pack, it)));
         }
-        live.extend(named(&packs, &handles));
+        let live = Live { needed: needed.resolve(&packs), spare: spare.resolve(&packs) };
         Ok((packs, live))
     }
 
@@ -131,6 +146,23 @@ impl Node {
     }
 }
 
+impl Roots {
+    fn add(&mut self, objects: Vec<Object>) {
+        for object in objects {
+            match object.home {
+                Home::Pack { pack, .. } => _ = self.packs.insert(pack),
+                Home::Unknown => _ = self.handles.insert(object.handle),
+                Home::Inline(_) => {}
+            }
+        }
+    }
+
+    fn resolve(mut self, packs: &Packs) -> HashSet<PackId> {
+        self.packs.extend(named(packs, &self.handles));
+        self.packs
+    }
+}
+
 /// The packs that `handles` lead to.
 fn named<'a>(packs: &'a Packs, handles: &'a HashSet<Handle>) -> impl Iterator<Item = PackId> + 'a {
     let names = packs.values().flat_map(|it| &it.names);
@@ -145,5 +177,22 @@ fn named<'a>(packs: &'a Packs, handles: &'a HashSet<Handle>) -> impl Iterator<It
 fn remove_reachable(packs: &mut Packs, mut roots: Vec<PackId>) {
     while let Some(pack) = roots.pop() {
         roots.extend(packs.remove(&pack).into_iter().flat_map(|scanned| scanned.refs));
+    }
+}
+
+/// Only a hostile client's packs refer to each other. None of them would ever be the first to go.
+fn break_cycles(garbage: &mut Packs) {
+    let (mut seen, mut on_path) = (HashSet::new(), HashSet::new());
+    // Each pack is visited on the way down, and again on the way up.
+    let mut stack: Vec<_> = garbage.keys().map(|&pack| (pack, true)).collect();
+    while let Some((pack, is_going_down)) = stack.pop() {
+        if !is_going_down {
+            on_path.remove(&pack);
+        } else if let Some(scanned) = garbage.get_mut(&pack).filter(|_| seen.insert(pack)) {
+            on_path.insert(pack);
+            scanned.refs.retain(|other| !on_path.contains(other));
+            stack.push((pack, false));
+            stack.extend(scanned.refs.iter().map(|&other| (other, true)));
+        }
     }
 }

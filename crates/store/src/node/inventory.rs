@@ -57,6 +57,8 @@ pub(super) struct Inventory {
     unreported: Worklist<Added>,
     damaged: Worklist<()>,
     scrub_wanted: Notify,
+    /// Held while telling the catalog of copies, so that no report crosses a release.
+    pub telling: tokio::sync::Mutex<()>,
 }
 
 impl Inventory {
@@ -120,6 +122,7 @@ impl Node {
         loop {
             let batch =
                 self.inventory.unreported.take_after(self.cluster.tuning.report_delay()).await;
+            let _telling = self.inventory.telling.lock().await;
             let vouch = |mut added: Added| {
                 let is_sound = self.disk.has_sound(added.facts.id);
                 added.holders.retain(|&holder| is_sound || holder != self.me.node);

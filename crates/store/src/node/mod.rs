@@ -9,8 +9,10 @@ mod receive;
 mod repair;
 mod scratch;
 mod serve;
+mod shed;
 mod spread;
 mod take_up;
+mod trim;
 mod vet;
 
 use std::{

@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use futures::{StreamExt, future::join_all, stream};
+use futures::{StreamExt, future::{join, join_all}, stream};
 use kiln_catalog::{Census, Holder, Shortfall};
 use kiln_types::{NodeInfo, PackId, ShardId};
 use tokio::{
@@ -43,7 +43,8 @@ impl Node {
         loop {
             let shards = leading.borrow_and_update().clone();
             let repairs = async {
-                join_all(shards.into_iter().map(|shard| self.repair_forever(shard))).await;
+                let tend = |shard| join(self.repair_forever(shard), self.trim_forever(shard));
+                join_all(shards.into_iter().map(tend)).await;
                 std::future::pending().await
             };
             tokio::select! {

@@ -29,6 +29,7 @@ pub(super) fn add_routes(node: &Arc<Node>, router: &mut Router) {
     route(node, router, |node, _, follow| node.on_follow(follow));
     route(node, router, |node, _, Describe(pack)| async move { node.on_describe(pack) });
     route(node, router, |node, _, Adopt(pack)| node.obtain(pack));
+    route(node, router, |node, _, release| node.on_release(release));
     route(node, router, |node, _, ReadThrough(blob)| node.on_read_through(blob));
     route(node, router, |node, _, GetStats| async move { node.stats() });
     route(node, router, |node, _, IsSettled| async move { node.is_settled().await });

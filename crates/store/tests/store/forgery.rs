@@ -193,3 +193,14 @@ async fn a_tree_that_repeats_itself_without_end_is_checked_at_once() {
     store(&rig, &packer.take_sealed()).await;
     assert_eq!(commit(&rig, root.handle(), root.pack).await, Ok(()));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn packs_that_refer_to_each_other_are_collected() {
+    let rig = Rig::new(2, COLLECTING);
+    let [mut a, mut b] = [1, 2].map(|series| pack_blob(packer(series), b"bytes").1.remove(0));
+    (a.manifest.refs, b.manifest.refs) = (vec![b.manifest.id], vec![a.manifest.id, b.manifest.id]);
+    for pack in [a, b] {
+        offer(&rig, 0, &pack).await.unwrap();
+    }
+    eventually("both are gone", async || rig.total(|it| it.packs) == 0).await;
+}

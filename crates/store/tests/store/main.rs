@@ -7,4 +7,5 @@ mod hostile;
 mod keeping;
 mod objects;
 mod rig;
+mod room;
 mod spreading;

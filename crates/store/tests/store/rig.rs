@@ -11,7 +11,7 @@ use kiln_net::{
     testing::{Endpoint, Hub},
 };
 use kiln_store::{
-    Client, Config, Durability, Scratch, Shards, Stats, Store, StoreError, Tuning, Wiring,
+    Client, Config, Durability, Referred, Scratch, Shards, Stats, Store, StoreError, Tuning, Wiring,
 };
 use kiln_types::{Home, Incarnation, NodeId, NodeInfo, NodeRef, Object, PackId, ShardId};
 use parking_lot::Mutex;
@@ -35,6 +35,7 @@ pub struct Ledger {
     pub catalogs: [Mutex<Catalog>; 3],
     pub roster: Mutex<Vec<(NodeInfo, bool)>>,
     pub live: Mutex<Vec<Object>>,
+    pub spare: Mutex<Vec<Object>>,
 }
 
 #[async_trait::async_trait]
@@ -57,8 +58,9 @@ impl Shards for Ledger {
         Ok(self.roster.lock().clone())
     }
 
-    async fn live_objects(&self, shard: ShardId) -> Result<Vec<Object>, StoreError> {
-        Ok(if shard.0 == 1 { self.live.lock().clone() } else { Vec::new() })
+    async fn live_objects(&self, shard: ShardId) -> Result<Referred, StoreError> {
+        let (needed, spare) = (self.live.lock().clone(), self.spare.lock().clone());
+        Ok(if shard.0 == 1 { Referred { needed, spare } } else { Referred::default() })
     }
 }
 
@@ -84,7 +86,7 @@ impl Shards for AsUser {
         self.0.roster().await
     }
 
-    async fn live_objects(&self, _: ShardId) -> Result<Vec<Object>, StoreError> {
+    async fn live_objects(&self, _: ShardId) -> Result<Referred, StoreError> {
         unimplemented!()
     }
 }
