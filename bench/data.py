@@ -11,6 +11,7 @@ blob      stores a generated 40 GB blob, and reads it back
 tree      the same for 40 GB in 500,000 files, and then again with 1% of the files changed
 pack      stores an 8 GB blob, and then again with ten small inserts
 file      `kiln put` of a real 8 GB file, beside writing it to this disk three times
+folder    `kiln put` of a real folder of 8 GB in 500,000 files, beside the same
 locality  tasks that each read 64 MB of their own, with half the slots free
 hot       generate.py's `hot`
 spread    every node reads all of a cold 1 GB blob, beside one plain TCP copy of it to --sink
@@ -43,7 +44,7 @@ BLOCK = os.urandom(4 << 20)
 class Kiln:
     def __init__(self, args, folder):
         self.args, self.folder, self.env = args, folder, dict(os.environ)
-        self.peak_mb = 0
+        self.peak_mb = self.cpu_s = 0
 
     def __call__(self, *words):
         """Runs a command, notes its peak memory, and returns its JSON."""
@@ -55,6 +56,7 @@ class Kiln:
         if process.returncode:
             sys.exit(f"data.py: {command} failed")
         self.peak_mb = round(usage.ru_maxrss * 1024 / MB)
+        self.cpu_s = round(usage.ru_utime + usage.ru_stime, 2)
         return json.loads(printed)
 
     def put(self, full_bytes, *flags):
@@ -107,33 +109,56 @@ def pack(kiln):
     return {**first, **resent(kiln.put(8 * GB, "--check", "--inserts", 10))}
 
 
-def file(kiln):
+def write_blocks(path, count, block):
+    with path.open("wb") as out:
+        for _ in range(count):
+            out.write(block())
+        os.fsync(out.fileno())
+
+
+def put_beside_disk(kiln, make):
+    """Times three copies written straight to this disk, and then a put of what `make` makes."""
     block_count = round(8 * GB * kiln.args.scale / len(BLOCK))
-    size_mb = block_count * len(BLOCK) / MB
-
-    def write(path, block):
-        with path.open("wb") as out:
-            for _ in range(block_count):
-                out.write(block())
-            os.fsync(out.fileno())
-
     copies = [kiln.folder / f"copy-{number}" for number in range(3)]
-    writers = [threading.Thread(target=write, args=(path, lambda: BLOCK)) for path in copies]
+    writers = [
+        threading.Thread(target=write_blocks, args=(path, block_count, lambda: BLOCK))
+        for path in copies
+    ]
     began = time.monotonic()
     for step in (threading.Thread.start, threading.Thread.join):
         list(map(step, writers))
     disk_s = time.monotonic() - began
     list(map(Path.unlink, copies))
-    write(copies[0], lambda: os.urandom(len(BLOCK)))
-    began = time.monotonic()
-    kiln("put", copies[0])
-    put_s = time.monotonic() - began
-    copies[0].unlink()
+    with tempfile.TemporaryDirectory(dir=kiln.folder) as source:
+        make(Path(source) / "source", block_count)
+        os.sync()
+        began = time.monotonic()
+        put = kiln("put", Path(source) / "source")
+        put_s = time.monotonic() - began
     return {
-        "put_mb_s": round(size_mb / put_s),
-        "three_copies_mb_s": round(size_mb / disk_s),
+        "put_mb_s": round(put["bytes"] / MB / put_s),
+        "three_copies_mb_s": round(block_count * len(BLOCK) / MB / disk_s),
+        "client_cpu_s": kiln.cpu_s,
         "client_peak_mb": kiln.peak_mb,
     }
+
+
+def file(kiln):
+    def make(path, block_count):
+        write_blocks(path, block_count, lambda: os.urandom(len(BLOCK)))
+
+    return put_beside_disk(kiln, make)
+
+
+def folder(kiln):
+    def make(root, block_count):
+        count = kiln.args.files or round(500_000 * kiln.args.scale)
+        for number in range(count):
+            path = root / f"{number // 100}/{number % 100}"
+            path.parent.mkdir(parents=True, exist_ok=True)
+            path.write_bytes(os.urandom(block_count * len(BLOCK) // count))
+
+    return put_beside_disk(kiln, make)
 
 
 def locality(kiln):
@@ -205,7 +230,7 @@ def node_peak_mb(folder=""):
     return round(max(peaks) * 1024 / MB)
 
 
-FIGURES = {it.__name__: it for it in (blob, tree, pack, file, locality, hot, spread)}
+FIGURES = {it.__name__: it for it in (blob, tree, pack, file, folder, locality, hot, spread)}
 
 
 @contextlib.contextmanager

@@ -86,7 +86,8 @@ impl Catalog {
         let is_quiet = self.packs.get(&pack).is_some_and(|entry| self.is_quiet(entry));
         let Some(entry) = self.packs.get_mut(&pack).filter(|_| is_quiet) else { return false };
         let stays = |it: &&Holder| it.sound && it.node.id != holder && keepers.contains(&it.node);
-        let staying: BTreeSet<_> = entry.holders.iter().filter(stays).map(|it| it.node.id).collect();
+        let staying: BTreeSet<_> =
+            entry.holders.iter().filter(stays).map(|it| it.node.id).collect();
         let is_enough = staying.len() >= keepers.len().max(entry.least_copies().into());
         entry.holders.retain(|it| !is_enough || it.node.id != holder);
         is_enough

@@ -40,35 +40,47 @@ impl Chunk {
 #[derive(Debug, Default)]
 pub struct Chunker {
     uncut: BytesMut,
-    has_cut: bool,
+    boundaries: Boundaries,
 }
 
 impl Chunker {
     /// Adds the next bytes, and returns the chunks that they complete.
     pub fn push(&mut self, bytes: &[u8]) -> Vec<Bytes> {
         self.uncut.extend_from_slice(bytes);
-        self.has_cut |= self.uncut.len() > MAX_CHUNK_BYTES;
-        match self.has_cut {
-            true => self.cut_while_more_than(MAX_CUT_BYTES),
-            false => Vec::new(),
-        }
+        self.take(false)
     }
 
     /// Returns the last chunks. There is always one, even for an empty blob.
     pub fn finish(mut self) -> Vec<Bytes> {
-        match self.has_cut {
-            true => self.cut_while_more_than(0),
-            false => vec![self.uncut.freeze()],
-        }
+        self.take(true)
     }
 
-    fn cut_while_more_than(&mut self, keep_bytes: usize) -> Vec<Bytes> {
-        let mut chunks = Vec::new();
-        while self.uncut.len() > keep_bytes {
-            let cutter = FastCDC::new(&self.uncut, MIN_CUT_BYTES, MEAN_CUT_BYTES, MAX_CUT_BYTES);
-            let (_, end) = cutter.cut(0, self.uncut.len());
-            chunks.push(self.uncut.split_to(end).freeze());
+    fn take(&mut self, is_ended: bool) -> Vec<Bytes> {
+        let next = || {
+            let len_bytes = self.boundaries.next_len_bytes(&self.uncut, is_ended)?;
+            Some(self.uncut.split_to(len_bytes).freeze())
+        };
+        std::iter::from_fn(next).collect()
+    }
+}
+
+/// Says where one blob is cut, for a caller that keeps the bytes itself.
+#[derive(Debug, Default)]
+pub struct Boundaries {
+    has_cut: bool,
+}
+
+impl Boundaries {
+    /// The length of the chunk that `uncut` starts with, if that is certain. No more than
+    /// [`MAX_CHUNK_BYTES`] are ever left uncut.
+    pub fn next_len_bytes(&mut self, uncut: &[u8], is_ended: bool) -> Option<usize> {
+        if !self.has_cut && uncut.len() <= MAX_CHUNK_BYTES {
+            self.has_cut = is_ended;
+            return is_ended.then_some(uncut.len());
         }
-        chunks
+        self.has_cut = true;
+        let cutter = || FastCDC::new(uncut, MIN_CUT_BYTES, MEAN_CUT_BYTES, MAX_CUT_BYTES);
+        let least_bytes = if is_ended { 0 } else { MAX_CUT_BYTES };
+        (uncut.len() > least_bytes).then(|| cutter().cut(0, uncut.len()).1)
     }
 }

@@ -17,7 +17,7 @@ mod record;
 mod tests;
 
 pub use builder::{BlobBuilder, TreeBuilder};
-pub use chunker::{Chunk, Chunker, MAX_CHUNK_BYTES};
+pub use chunker::{Boundaries, Chunk, Chunker, MAX_CHUNK_BYTES};
 pub use excerpt::{Cut, Excerpt};
 pub use node::{Link, Linked, Listed, Node, Part, Shape, Target};
 pub use pack::{MAX_PACK_BYTES, Manifest, Pack, Slot};

@@ -107,6 +107,9 @@ impl Packer {
         if let Some(&mut pack) = self.known.get(&(hash, links_sum)) {
             return pack;
         }
+        // A writer that has filled one pack will likely fill the next, and growing it would copy it.
+        let room_bytes =
+            if self.keeps_nodes_apart && !apart { 2 * FULL_BYTES + MAX_RECORD_BYTES } else { 0 };
         let open = if apart { &mut self.nodes } else { &mut self.chunks };
         let open = open.get_or_insert_with(|| {
             self.last_id =
@@ -115,7 +118,7 @@ impl Packer {
                 id: self.last_id,
                 slots: BTreeMap::new(),
                 refs: BTreeSet::new(),
-                data: vec![],
+                data: Vec::with_capacity(room_bytes),
             }
         });
         let id = open.id;

@@ -32,7 +32,9 @@ pub(crate) fn page(ledger: &Ledger, from: Option<LiveObjectsCursor>) -> LiveObje
             }
         }
     }
-    let those = |are_spare| objects.values().filter(|it| it.1 == are_spare).map(|it| it.0.clone()).collect();
+    let those = |are_spare| {
+        objects.values().filter(|it| it.1 == are_spare).map(|it| it.0.clone()).collect()
+    };
     LiveObjectsPage { objects: those(false), spare: those(true), next }
 }
 

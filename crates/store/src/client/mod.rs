@@ -1,5 +1,6 @@
 //! Puts objects into a cluster, and gets them out, from a process that is not a node.
 
+mod block;
 mod get;
 mod layout;
 mod put;
@@ -24,7 +25,7 @@ use crate::{Reader, Shards, Tuning, cluster::Cluster, error::Result, read::Recor
 const COPIES: u8 = 3;
 
 /// The most that all of a client's uploads have on their way. Each copy is buffered again.
-const SHIPPING_BYTES: usize = 48 << 20;
+const SHIPPING_BYTES: usize = 64 << 20;
 
 /// A cluster's objects. It dereferences to its [`Reader`], and must be used inside Tokio.
 #[derive(Clone)]

@@ -47,7 +47,7 @@ pub struct Stored {
 impl Client {
     /// Stores a file or a folder. If it is interrupted, doing it again sends only what is missing.
     pub async fn put_path(&self, path: &Path, progress: impl Fn(Progress)) -> Result<Stored> {
-        self.put_items(source::walk(path.into()), progress).await
+        self.put_items(source::walk_ahead(path.into()), progress).await
     }
 
     /// Stores all that `bytes` yields, as a blob.
@@ -116,11 +116,7 @@ fn stage<T, U: Send + 'static>(
 }
 
 fn hash(batch: Batch<Bytes>) -> Batch<Chunk> {
-    let hash = |step| match step {
-        Step::Chunk(bytes) => Step::Chunk(Chunk::new(bytes)),
-        Step::Mark(mark) => Step::Mark(mark),
-    };
-    batch.into_iter().map(hash).collect()
+    batch.into_iter().map(|step| step.map(Chunk::new)).collect()
 }
 
 async fn pack_and_ship(

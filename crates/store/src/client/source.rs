@@ -3,20 +3,23 @@
 use std::{
     fs::{self, File},
     io::{self, Read},
+    ops::Range,
     os::unix::fs::PermissionsExt,
     path::{Path, PathBuf},
 };
 
 use bytes::Bytes;
-use kiln_format::Chunker;
+use kiln_format::Boundaries;
 use kiln_types::Object;
 use tokio::sync::mpsc;
 
+use super::block::Block;
 use crate::{StoreError, error::Result, read::inline_bytes};
 
-const READ_BYTES: usize = 1 << 20;
-const BATCH_BYTES: usize = 4 << 20;
 const BATCH_STEPS: usize = 8192;
+
+/// Up to three times this many files are open at once.
+const FILES_AHEAD: usize = 48;
 
 /// One step of a walk over what is to be stored. The first piece is the root, whose name is
 /// ignored. A folder's contents follow it, in byte order of name.
@@ -49,6 +52,15 @@ pub(super) enum Step<C> {
     Mark(Mark),
 }
 
+impl<C> Step<C> {
+    pub fn map<D>(self, change: impl FnOnce(C) -> D) -> Step<D> {
+        match self {
+            Self::Chunk(chunk) => Step::Chunk(change(chunk)),
+            Self::Mark(mark) => Step::Mark(mark),
+        }
+    }
+}
+
 pub(super) enum Mark {
     Stored { name: String, executable: bool, object: Object },
     EndFile { name: String, executable: bool },
@@ -65,20 +77,21 @@ pub(super) fn cut(
 ) -> mpsc::Receiver<Result<Batch<Bytes>>> {
     let (batches, receiver) = mpsc::channel(1);
     tokio::task::spawn_blocking(move || {
-        let mut cutter =
-            Cutter { batches, batch: Vec::new(), batch_bytes: 0, buffer: vec![0; READ_BYTES] };
+        let block = Block::default();
+        let mut cutter = Cutter { batches, steps: Vec::new(), block };
         let outcome = pieces.into_iter().try_for_each(|piece| cutter.add(piece?));
-        let last = outcome.map(|()| cutter.batch).map_err(|it| StoreError::Local(it.to_string()));
-        _ = cutter.batches.blocking_send(last);
+        if let Err(error) = outcome.and_then(|()| cutter.send()) {
+            _ = cutter.batches.blocking_send(Err(StoreError::Local(error.to_string())));
+        }
     });
     receiver
 }
 
 struct Cutter {
     batches: mpsc::Sender<Result<Batch<Bytes>>>,
-    batch: Batch<Bytes>,
-    batch_bytes: usize,
-    buffer: Vec<u8>,
+    /// The next batch. Its chunks lie in `block`.
+    steps: Batch<Range<usize>>,
+    block: Block,
 }
 
 impl Cutter {
@@ -98,37 +111,46 @@ impl Cutter {
                 None => Mark::Stored { name, executable, object },
             },
         };
-        self.push(Step::Mark(mark))
+        self.steps.push(Step::Mark(mark));
+        if self.steps.len() >= BATCH_STEPS { self.send() } else { Ok(()) }
     }
 
     fn add_file(&mut self, mut bytes: impl Read) -> io::Result<()> {
-        let mut chunker = Chunker::default();
-        loop {
-            let chunks = match bytes.read(&mut self.buffer) {
-                Ok(0) => break,
-                Ok(len_bytes) => chunker.push(&self.buffer[..len_bytes]),
-                Err(error) if error.kind() == io::ErrorKind::Interrupted => continue,
-                Err(error) => return Err(error),
-            };
-            chunks.into_iter().try_for_each(|chunk| self.push(Step::Chunk(chunk)))?;
-        }
-        chunker.finish().into_iter().try_for_each(|chunk| self.push(Step::Chunk(chunk)))
-    }
-
-    fn push(&mut self, step: Step<Bytes>) -> io::Result<()> {
-        self.batch_bytes += if let Step::Chunk(chunk) = &step { chunk.len() } else { 0 };
-        self.batch.push(step);
-        if self.batch_bytes >= BATCH_BYTES || self.batch.len() >= BATCH_STEPS {
-            self.batch_bytes = 0;
-            let sent = self.batches.blocking_send(Ok(std::mem::take(&mut self.batch)));
-            sent.or(Err(io::ErrorKind::BrokenPipe))?;
+        let (mut boundaries, mut is_ended) = (Boundaries::default(), false);
+        while !is_ended {
+            if self.block.is_full() {
+                self.send()?;
+            }
+            is_ended = self.block.read_from(&mut bytes)? == 0;
+            while let Some(len_bytes) = boundaries.next_len_bytes(self.block.uncut(), is_ended) {
+                self.steps.push(Step::Chunk(self.block.cut(len_bytes)));
+            }
         }
         Ok(())
     }
+
+    fn send(&mut self) -> io::Result<()> {
+        let bytes = self.block.take_cut();
+        let batch = self.steps.drain(..).map(|step| step.map(|range| bytes.slice(range))).collect();
+        self.batches.blocking_send(Ok(batch)).or(Err(io::ErrorKind::BrokenPipe.into()))
+    }
+}
+
+/// Like [`walk`], on a thread of its own, so that opening files does not hold up reading them.
+pub(super) fn walk_ahead(root: PathBuf) -> impl Iterator<Item = io::Result<Piece>> {
+    let (groups, mut receiver) = mpsc::channel(1);
+    tokio::task::spawn_blocking(move || {
+        let mut pieces = walk(root).peekable();
+        while pieces.peek().is_some()
+            && groups.blocking_send(Vec::from_iter(pieces.by_ref().take(FILES_AHEAD))).is_ok()
+        {
+        }
+    });
+    std::iter::from_fn(move || receiver.blocking_recv()).flatten()
 }
 
 /// Walks a file or a folder. Only `root` itself is followed if it is a symlink.
-pub(super) fn walk(root: PathBuf) -> impl Iterator<Item = io::Result<Piece>> {
+fn walk(root: PathBuf) -> impl Iterator<Item = io::Result<Piece>> {
     // `None` ends a folder.
     let mut stack = vec![Some(root)];
     let mut is_root = true;

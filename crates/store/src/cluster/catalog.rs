@@ -223,7 +223,11 @@ impl Catalog {
         self.select(shard, |after| Query::Surplus { census: census.clone(), after }).await
     }
 
-    async fn select(&self, shard: ShardId, page: impl Fn(Option<PackId>) -> Query) -> Result<Vec<Shortfall>> {
+    async fn select(
+        &self,
+        shard: ShardId,
+        page: impl Fn(Option<PackId>) -> Query,
+    ) -> Result<Vec<Shortfall>> {
         let (mut all, mut after) = (Vec::new(), None);
         loop {
             let answer = self.read(shard, page(after)).await?;

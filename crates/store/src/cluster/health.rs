@@ -29,6 +29,10 @@ impl Health {
         self.suspects.lock().insert(peer, Instant::now());
     }
 
+    pub fn clear(&self, peer: SocketAddr) {
+        self.suspects.lock().remove(&peer);
+    }
+
     pub fn is_suspect(&self, peer: SocketAddr) -> bool {
         self.suspects.lock().get(&peer).is_some_and(|since| since.elapsed() < SUSPICION)
     }

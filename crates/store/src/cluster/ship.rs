@@ -130,6 +130,11 @@ impl<'a> Shipment<'a> {
                 Ok(None) => break,
                 Ok(Some((info, outcome))) => {
                     hopeful.retain(|other| other.node != info.node);
+                    // A stall of the uploader's own makes every node look slow, and the packs that
+                    // went elsewhere for it would break up the stripes that placement relies on.
+                    if is_patient && outcome.is_ok() {
+                        health.clear(info.node.address);
+                    }
                     match outcome {
                         Ok(holder) => kept.push((holder, info.machine.clone())),
                         Err(refusal) => refusals.push(refusal),

@@ -78,7 +78,8 @@ impl Node {
             let before = std::mem::replace(&mut last_live, live.clone());
             let since = |pack: &PackId| since_ms.get(usize::from(catalog.shard_of(&pack.0).0));
             let held = packs.iter().filter(|(pack, it)| Some(&it.held_ms) >= since(pack));
-            let roots = held.map(|(&pack, _)| pack).chain(live.needed).chain(before.needed).collect();
+            let roots =
+                held.map(|(&pack, _)| pack).chain(live.needed).chain(before.needed).collect();
             remove_reachable(&mut packs, roots);
             let mut spare = &live.spare | &before.spare;
             self.shed(&mut spare, &packs).await?;

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use futures::future::try_join_all;
+use futures::future::{OptionFuture, join, try_join_all};
 use kiln_catalog::{Census, Command, Query};
 use kiln_format::{Link, Manifest};
 use kiln_net::Role;
@@ -21,10 +21,11 @@ impl Node {
         Keep { pack, key }: Keep,
     ) -> Result<NodeRef, KeepError> {
         let (id, is_from_client) = (pack.manifest.id, role != Role::Node);
-        pack.verify().map_err(|error| KeepError::Failed(error.to_string()))?;
-        if is_from_client {
-            self.check_claim(&pack.manifest, key).await?;
-        }
+        let claim = is_from_client.then(|| self.check_claim(&pack.manifest, key));
+        // The catalog's answer is on its way while the pack is verified.
+        let (claimed, verified) = join(OptionFuture::from(claim), async { pack.verify() }).await;
+        verified.map_err(|error| KeepError::Failed(error.to_string()))?;
+        claimed.transpose()?;
         self.check_open()?;
         self.disk.keep(pack).await?;
         if is_from_client {

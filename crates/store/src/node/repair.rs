@@ -6,7 +6,11 @@ use std::{
     time::Duration,
 };
 
-use futures::{StreamExt, future::{join, join_all}, stream};
+use futures::{
+    StreamExt,
+    future::{join, join_all},
+    stream,
+};
 use kiln_catalog::{Census, Holder, Shortfall};
 use kiln_types::{NodeInfo, PackId, ShardId};
 use tokio::{

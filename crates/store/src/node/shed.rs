@@ -37,7 +37,8 @@ impl Node {
     async fn is_cramped(&self) -> Result<bool> {
         let up = self.cluster.catalog.nodes_up().await?;
         let sample = ranked(PackId(rand::random()), &up).into_iter().take(SAMPLED_NODES);
-        let asks = sample.map(|it| timeout(STATS_TIMEOUT, self.cluster.call(it.node.address, &GetStats)));
+        let asks =
+            sample.map(|it| timeout(STATS_TIMEOUT, self.cluster.call(it.node.address, &GetStats)));
         let (mut used_bytes, mut room_bytes) = (0.0, 0.0);
         for stats in join_all(asks).await.into_iter().flatten().flatten() {
             used_bytes += stats.durable_bytes as f64;

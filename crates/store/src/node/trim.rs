@@ -52,7 +52,9 @@ impl Node {
         let release = async move {
             let (catalog, _telling) = (&self.cluster.catalog, self.inventory.telling.lock().await);
             let command = Command::Release { pack, holder: self.me.node.id, keepers };
-            if catalog.write(catalog.shard_of(&pack.0), command).await == Ok(Reply::Packs(vec![pack])) {
+            if catalog.write(catalog.shard_of(&pack.0), command).await
+                == Ok(Reply::Packs(vec![pack]))
+            {
                 let disk = self.disk.clone();
                 _ = spawn_blocking(move || disk.remove(pack)).await;
             } else {

@@ -134,3 +134,15 @@ async fn a_node_s_calls_work_on_a_thread_with_no_runtime() {
     std::thread::spawn(|| futures::executor::block_on(work));
     outcome.await.unwrap().unwrap();
 }
+
+#[tokio::test]
+async fn a_put_cuts_as_a_task_does_however_its_bytes_arrive() {
+    let rig = Rig::new(1, QUICK);
+    for len_bytes in [0, 1, MIB / 4, MIB / 4 + 1, 4 * MIB, 4 * MIB + 1, 13 * MIB] {
+        let bytes = data(1, len_bytes);
+        let expected = write(&rig.store(0).scratch(), &bytes).await.handle;
+        let (start, end) = (bytes.slice(..len_bytes / 3), bytes.slice(len_bytes / 3..));
+        let source = std::io::Read::chain(std::io::Cursor::new(start), std::io::Cursor::new(end));
+        assert_eq!(rig.client().put_stream(source, |_| {}).await.unwrap().object.handle, expected);
+    }
+}

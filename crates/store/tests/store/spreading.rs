@@ -142,3 +142,21 @@ async fn a_long_range_is_whole_on_the_nearest_node_and_read_ahead_stops_at_its_e
     }
     assert!(store.stats().fetched_bytes < 100_000, "{:?}", store.stats());
 }
+
+#[tokio::test]
+async fn an_upload_that_stands_still_for_a_while_is_still_laid_in_stripes() {
+    let (rig, stall) = (Rig::new(12, QUICK), std::sync::Once::new());
+    // This thread is the whole cluster, so no node is slower than another.
+    let stand_still = || std::thread::sleep(std::time::Duration::from_millis(6500));
+    let progress = |it: kiln_store::Progress| {
+        if it.read_bytes > 12 << 20 {
+            stall.call_once(stand_still);
+        }
+    };
+    let (client, source) = (rig.client(), std::io::Cursor::new(data(1, 150 * MIB)));
+    let object = client.put_stream(source, progress).await.unwrap().object;
+    let reads = [(object, 70 << 20..120 << 20)];
+    let near = || futures::FutureExt::now_or_never(rig.store(0).near(&reads));
+    eventually("it answers at once", async || near().is_some()).await;
+    assert_eq!(near().unwrap()[1].1, 50 << 20, "two nodes should have all of it");
+}
