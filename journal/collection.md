@@ -27,6 +27,17 @@ Each user has their own pin on an object, and only an operator ends everyone's.
 
 The unit is the pack, so one live chunk keeps about 3 MB. Packs are never rewritten to shed dead chunks.
 
+## When disks fill
+
+Finished jobs used to keep all that they referred to for a day, however full the cluster. Expiring jobs early was
+ruled out: it would take results that a join has confirmed. But most of the space is arguments and inner results,
+which are kept only for reuse, and reuse checks each result's copies anyway. So shards list those apart. Each
+period the collector asks 32 nodes, and if their disks are 80% full it treats the least recently held half as
+unreferenced. Holds and the top-down sweep apply as ever, so this adds no race, and the ledger is not changed.
+
+A cluster that is full of pins and jobs' own results still stays full until they lapse or are unpinned. One that
+fills its last fifth within a period refuses writes until the next.
+
 ## Results stay off the catalog's path
 
 A result's hint names its holders, so nobody need ask the catalog. Each holder reports its own copies in a
@@ -38,11 +49,20 @@ its partner still reports. Packs that refer to other packs, and jobs' outputs, a
 A copy counts if it is sound and the incarnation that reported it is up. So a restart needs no protocol:
 the node reads each pack in full and reports it again, and an empty or old disk simply reports less. Each
 shard's leader copies packs that have been short for 10 s, eight at a time, the most endangered first.
-Copies made during a long outage are not trimmed when the node returns; they go with the pack.
+
+Copies made during a long outage are surplus once the node returns. Each period the leader picks one for each
+such pack, has all the others read from their disks, and then asks its holder to *release* it. The holder
+deletes it only if the catalog, as it takes the holder off the list, still has the others on it. So two leaders
+cannot each count on the copy that the other drops. A pack that has been held lately is left alone: its writer may
+still have a receipt from that holder, and would report a copy that had gone. Marking released copies in the
+catalog was ruled out unbuilt, since repair could not then use that node until the mark lapsed.
 
 Every read is verified. A holder that finds damage withdraws its copy and rebuilds it record by record, so
 two copies with different damage mend each other. A scrub reads everything each hour at 50 MB/s, and at once
-after any damage.
+after any damage. It reads with `O_DIRECT`, since the page cache hides rot for as long as it has the bytes.
+
+A read that fails is not bad bytes. At start-up the two were confused, and a segment whose headers could not be
+read was deleted as empty. Such places now keep their file, and each scrub tries them again.
 
 An object is *lost* when every holder says that it lacks it, or has been down for a minute by the cluster's
 own account. If only the reader cannot reach them, the error is transient, and never a task's result.
@@ -77,7 +97,22 @@ Each of these was shown by a failing test before it was fixed.
 - Repair tried the same four nodes for a pack for ever, though they were full.
 - A guest that ignored "full" and wrote on kept every refused pack in its node's memory.
 
-**Still open.** A client's word is taken for its packs' ids, holders and names. A hostile user cannot make a
-read give wrong bytes, nor have an object collected that `kiln pin` or a job already keeps. But they can make
-it hard to find, stall its repair, or spoil an upload that is under way or has only its day's pin. Closing that
-needs nodes to walk an object before it is named, and to vouch for a digest of each pack.
+## Not believing clients
+
+A client's word used to be taken for its packs' ids, holders and names. It could not make a read give wrong bytes,
+but it could hide an object, stall its repair, or have it collected. Each lie is now closed in one place.
+
+| The lie | Why it fails |
+|---|---|
+| "These nodes hold it", "it is called this", "that copy is superseded" | Only nodes may say so. Holders report a client's pack at once, and the client waits to see it listed. |
+| A pack under an id that another writer has used, or will use next | An upload's ids start with the hash of a secret, which goes with each pack. |
+| Other bytes under its own id, once another's upload has reused the first | The catalog keeps a digest of each manifest, and a node looks it up before it stores a client's pack. |
+| A true root with false links, as an upload or as a job's argument | A node has every link followed by a holder before it names or admits the object. That reads nodes, never chunks. |
+| Packs that refer to each other, so that none is the first to go | The collector breaks cycles among garbage. |
+
+Ids that are hashes of their packs would do the work of both the secret and the digest. But a node's links name packs
+that are still being filled, so it would have meant another format. Letting false names stand and having readers try
+each copy was ruled out too: there is no end to how many one user can add.
+
+**Still open.** A user can fill the cluster. If they store a true copy of an object in packs that form a cycle, and
+someone takes it up at the moment that it is collected, that person finds it lost instead of unknown.

@@ -87,7 +87,8 @@ all that one machine's link carries. Many machines do better: see ingest, below.
 The miss was the cluster's first job, when every node also has to compile the module. That may be the cause; it
 was not traced. Another guess was that a spawn's 50 ms to find where its inputs are is too short on a cold
 node. But as the first job of three more fresh clusters of the same shape it had 99.8% each time: once with
-50 ms, and twice with up to 500. The miss did not come back, so the longer wait was not kept.
+50 ms, and twice with up to 500. The miss did not come back, so the longer wait was not kept. A stalled upload
+can cause such a miss: see [spreading](spreading.md).
 
 `spread`: 32 four-core machines each read all of a cold 1 GB blob.
 

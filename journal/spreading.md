@@ -24,6 +24,12 @@ bytes moved against them. The first run had 83.5% local, against a target of 90%
 32 MiB past the end of each range, and packs were assigned to stripes up to 11 MiB off. With both
 fixed: 100.0% in three runs, and in one with 16 nodes.
 
+One run on separate machines had 39%, and no record of why. One way to get there has since been found. If an upload
+stands still for a few seconds, every node with a pack on its way looks slow, which can be most of a small cluster.
+Each was then passed over for ten seconds, so the stripes broke up and the copies piled onto the rest. In a test with
+one such stall, a node that should have had all of a 50 MiB range had 51 to 56% of it, in three runs. A receipt now
+clears a node's name, and the same test has 100%. That this is what happened in that run is not proven.
+
 ## Hot chunks
 
 A holder remembers who has lately fetched each chunk, and once it is busy it points later readers to
