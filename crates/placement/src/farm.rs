@@ -16,6 +16,7 @@ pub struct Farm {
     by_free: BTreeSet<Room>,
     /// Nodes that would take a task, if only to queue it.
     by_credit: BTreeSet<Room>,
+    slow: BTreeSet<NodeId>,
     slots: u64,
     salt: u64,
     last_preempted: NodeId,
@@ -57,6 +58,7 @@ impl Farm {
             nodes: BTreeMap::new(),
             by_free: BTreeSet::new(),
             by_credit: BTreeSet::new(),
+            slow: BTreeSet::new(),
             slots: 0,
             salt,
             last_preempted: NodeId([0; 8]),
@@ -92,6 +94,17 @@ impl Farm {
         self.update(id, |node| node.starts_sent += 1);
     }
 
+    /// Names the nodes whose tasks take far longer than others'. If many do, it is the work that
+    /// differs and not the nodes, and none is taken to be slow.
+    pub fn set_slow(&mut self, slow: BTreeSet<NodeId>) {
+        self.slow = if slow.len() * 3 <= self.nodes.len() { slow } else { BTreeSet::new() };
+    }
+
+    /// Whether the node is kept from work that someone is waiting for.
+    pub fn is_slow(&self, id: NodeId) -> bool {
+        self.slow.contains(&id)
+    }
+
     /// The slots of all nodes together.
     pub fn slots(&self) -> u64 {
         self.slots
@@ -119,11 +132,26 @@ impl Farm {
 
     /// Finds the node that would start the task soonest, and holds room there. A free slot anywhere
     /// beats a queue beside the data: a fetch is short, and the wait for a slot has no bound.
-    pub(crate) fn reserve(&mut self, waiting: &Waiting, standing: &Standing) -> Option<NodeRef> {
-        let id = (self.best(waiting, &self.by_free, Node::free))
-            .or_else(|| self.preemptible(&waiting.needs, standing))
-            .or_else(|| self.best(waiting, &self.by_credit, Node::credit))?;
-        self.hold(id)
+    ///
+    /// A slow node gets a task only if that `is_patient`, or if no other node could ever run it.
+    pub(crate) fn reserve(
+        &mut self,
+        waiting: &Waiting,
+        standing: &Standing,
+        is_patient: bool,
+    ) -> Option<NodeRef> {
+        let is_sound = |node: &Node| !self.is_slow(node.info.node.id);
+        let sound_fit = |node: &Node| node.suits(&waiting.needs) && is_sound(node);
+        let shuns_slow = !is_patient && !self.slow.is_empty() && self.nodes.values().any(sound_fit);
+        let fits = |node: &Node| node.suits(&waiting.needs) && (!shuns_slow || is_sound(node));
+        if let Some(id) = self.best(waiting, &self.by_free, |it| it.free() > 0 && fits(it)) {
+            return self.hold(id);
+        }
+        if let Some(id) = self.preemptible(standing, fits) {
+            self.last_preempted = id;
+            return self.hold(id);
+        }
+        self.hold(self.best(waiting, &self.by_credit, |it| it.credit() > 0 && fits(it))?)
     }
 
     fn hold(&mut self, id: NodeId) -> Option<NodeRef> {
@@ -131,15 +159,13 @@ impl Farm {
         Some(self.nodes.get(&id)?.info.node)
     }
 
-    fn best(&self, task: &Waiting, by: &BTreeSet<Room>, room: fn(&Node) -> i64) -> Option<NodeId> {
+    fn best(&self, task: &Waiting, by: &BTreeSet<Room>, fits: impl Fn(&Node) -> bool) -> Option<NodeId> {
         let roomiest = by.iter().rev().map(|(.., id)| id);
-        task.near.iter().chain(roomiest).copied().find(|id| {
-            self.nodes.get(id).is_some_and(|node| room(node) > 0 && node.suits(&task.needs))
-        })
+        task.near.iter().chain(roomiest).copied().find(|id| self.nodes.get(id).is_some_and(&fits))
     }
 
     /// Goes round the nodes, so that no one of them has all its work suspended.
-    fn preemptible(&mut self, needs: &Needs, standing: &Standing) -> Option<NodeId> {
+    fn preemptible(&self, standing: &Standing, fits: impl Fn(&Node) -> bool) -> Option<NodeId> {
         if !standing.entitled {
             return None;
         }
@@ -148,12 +174,10 @@ impl Farm {
         let victims = round.filter_map(|(&id, node)| {
             let (victim, slots) = node.load.heaviest?;
             let yields = i64::from(slots) > node.unseen() && standing.preempts(&victim);
-            (yields && node.suits(needs)).then_some((victim, id))
+            (yields && fits(node)).then_some((victim, id))
         });
         let heaviest_first = |(victim, _): &(Standing, NodeId)| std::cmp::Reverse(victim.rank());
-        let (_, id) = victims.take(PREEMPT_CHOICES).min_by_key(heaviest_first)?;
-        self.last_preempted = id;
-        Some(id)
+        victims.take(PREEMPT_CHOICES).min_by_key(heaviest_first).map(|(_, id)| id)
     }
 
     fn update(&mut self, id: NodeId, change: impl FnOnce(&mut Node)) {

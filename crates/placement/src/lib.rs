@@ -4,9 +4,9 @@
 //! Tasks bind late. `shares` picks whose turn it is, by user and then by job; `farm` picks a node
 //! that has room for that job's next task; and a task with nowhere to go keeps waiting here.
 
-mod caches;
 mod fairness;
 mod farm;
+mod history;
 mod shares;
 mod standing;
 
@@ -21,9 +21,9 @@ use std::{
 
 use kiln_types::{NodeId, NodeRef, TaskId};
 
-pub use caches::Caches;
 pub use fairness::{Policy, Share, Usage};
 pub use farm::Farm;
+pub use history::{History, Length, Run};
 pub use shares::Shares;
 pub use standing::{Load, Standing};
 
@@ -38,8 +38,10 @@ pub struct Waiting {
     pub needs: Needs,
     /// The nodes that hold enough of its inputs to be worth preferring, best first.
     pub near: Vec<NodeId>,
-    /// Within its job, lower tiers go first, and each tier in order of arrival.
+    /// Within its job, lower tiers go first.
     pub tier: i64,
+    /// Within its tier, the greatest goes first, and equals in order of arrival.
+    pub length: Length,
 }
 
 /// What a task asks of a node.
@@ -67,8 +69,8 @@ impl Needs {
 pub struct Placement {
     /// The nodes.
     pub farm: Farm,
-    /// What they have read.
-    pub caches: Caches,
+    /// What they have run.
+    pub history: History,
     /// The tasks, and who has had how much.
     pub shares: Shares,
 }
@@ -76,7 +78,7 @@ pub struct Placement {
 impl Placement {
     /// `salt` breaks ties between nodes, so that shards that differ in it seldom pick the same one.
     pub fn new(policy: Arc<Policy>, salt: u64) -> Self {
-        Self { farm: Farm::new(salt), caches: Caches::default(), shares: Shares::new(policy) }
+        Self { farm: Farm::new(salt), history: History::default(), shares: Shares::new(policy) }
     }
 
     /// Places up to `limit` tasks. Each holds room on its node until [`Farm::settle`], and counts
@@ -98,9 +100,11 @@ impl Placement {
             // With no room anywhere, only preemption can help, and the first has the best claim.
             let mut candidates = candidates.take(if has_room { usize::MAX } else { 1 });
             let choice = candidates.find_map(|(waiting, standing)| {
-                let key = (waiting.needs.clone(), standing.entitled);
-                let node =
-                    (!unmet.contains(&key)).then(|| self.farm.reserve(waiting, &standing))?;
+                // With so much left to do, its job will not be held up by one task on a slow node.
+                let is_patient = self.shares.waiting_in(waiting) as u64 > self.farm.slots();
+                let key = (waiting.needs.clone(), standing.entitled, is_patient);
+                let reserve = || self.farm.reserve(waiting, &standing, is_patient);
+                let node = (!unmet.contains(&key)).then(reserve)?;
                 unmet.extend(node.is_none().then_some(key));
                 Some((waiting.task, node?))
             });

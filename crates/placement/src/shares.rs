@@ -9,15 +9,15 @@ use std::{
 
 use kiln_types::{JobId, NodeId, ShardId, TaskId};
 
-use crate::{Needs, Policy, Share, Standing, Usage, Waiting, fairness::Level};
+use crate::{Length, Needs, Policy, Share, Standing, Usage, Waiting, fairness::Level};
 
 /// Up to this many users, the fair level is found afresh for every round of placement.
 const FEW_USERS: usize = 32;
 /// A leader tells the others of this many users. Smaller ones are within any share.
 const USERS_REPORTED: usize = 64;
 
-/// A task's tier, then its order of arrival.
-type Place = (i64, u64);
+/// A task's tier, its length, and its order of arrival.
+type Place = (i64, Reverse<Length>, u64);
 
 /// Who waits, and who has what.
 pub struct Shares {
@@ -60,6 +60,12 @@ pub(crate) struct Turn {
     pub(crate) user: Arc<str>,
 }
 
+fn largest(mut users: Vec<Usage>) -> Vec<Usage> {
+    users.sort_by_key(|usage| Reverse(usage.running + usage.waiting));
+    users.truncate(USERS_REPORTED);
+    users
+}
+
 impl Shares {
     pub(crate) fn new(policy: Arc<Policy>) -> Self {
         Self {
@@ -92,6 +98,12 @@ impl Shares {
         counts
     }
 
+    /// How many tasks wait in the same job as `task`.
+    pub(crate) fn waiting_in(&self, task: &Waiting) -> usize {
+        let job = self.users.get(&task.user).and_then(|user| user.jobs.get(&task.task.job));
+        job.map_or(0, |job| job.queues.values().map(BTreeMap::len).sum())
+    }
+
     /// Whether this task waits.
     pub fn is_waiting(&self, task: TaskId) -> bool {
         self.places.contains_key(&task)
@@ -103,7 +115,8 @@ impl Shares {
             return;
         }
         self.arrivals += 1;
-        let (user, place) = (waiting.user.clone(), (waiting.tier, self.arrivals));
+        let user = waiting.user.clone();
+        let place = (waiting.tier, Reverse(waiting.length), self.arrivals);
         self.places.insert(waiting.task, (user.clone(), waiting.needs.class(), place));
         self.update(&user, waiting.task.job, (0, 1), |job| {
             job.queues.entry(waiting.needs.class()).or_default().insert(place, waiting);
@@ -149,10 +162,28 @@ impl Shares {
             running: user.running,
             waiting: user.waiting,
         };
-        let mut largest: Vec<_> = self.users.iter().map(usage).collect();
-        largest.sort_by_key(|usage| Reverse(usage.running + usage.waiting));
-        largest.truncate(USERS_REPORTED);
-        largest
+        largest(self.users.iter().map(usage).collect())
+    }
+
+    /// For each of `shards`, the largest users of all the others together.
+    pub fn usage_besides(
+        &self,
+        shards: impl Iterator<Item = ShardId>,
+    ) -> Vec<(ShardId, Vec<Usage>)> {
+        let (here, mut totals) = (self.usage(), BTreeMap::<_, (u64, u64)>::new());
+        for usage in self.elsewhere.values().flat_map(BTreeMap::values).chain(&here) {
+            let total = totals.entry(&usage.user).or_default();
+            *total = (total.0 + usage.running, total.1 + usage.waiting);
+        }
+        let besides = |shard| {
+            let rest = totals.iter().map(|(&user, &(running, waiting))| {
+                let own = self.elsewhere.get(&shard).and_then(|users| users.get(user));
+                let own = own.map_or((0, 0), |own| (own.running, own.waiting));
+                Usage { user: user.clone(), running: running - own.0, waiting: waiting - own.1 }
+            });
+            (shard, largest(rest.filter(|it| it.running + it.waiting > 0).collect()))
+        };
+        shards.map(besides).collect()
     }
 
     /// Replaces what is known of another shard's users.

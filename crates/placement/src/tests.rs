@@ -1,4 +1,4 @@
-use std::{collections::BTreeMap, num::NonZeroU32};
+use std::{collections::BTreeMap, num::NonZeroU32, time::Duration};
 
 use kiln_types::*;
 
@@ -36,8 +36,8 @@ impl Rig {
         for _ in 0..count {
             self.spawned += 1;
             let task = JobId([job; 16]).root().child(SpecHash([0; 32]), self.spawned);
-            let (needs, near) = Default::default();
-            let mut waiting = Waiting { task, user: user.into(), needs, near, tier: 0 };
+            let (needs, near, length) = Default::default();
+            let mut waiting = Waiting { task, user: user.into(), needs, near, tier: 0, length };
             change(&mut waiting);
             self.placement.shares.enqueue(waiting);
         }
@@ -125,22 +125,66 @@ fn a_task_goes_to_its_data_only_while_a_slot_is_free_there() {
     assert_eq!(nodes, [id(0), id(1)]);
 }
 
-#[test]
-fn a_task_with_the_same_reads_is_sent_where_they_are_cached() {
+fn reading(entrypoint: &str, range: std::ops::Range<u64>) -> Spec {
     let blob = Object::from(Handle { kind: Kind::Blob, len_bytes: 1 << 30, hash: [1; 32] });
-    let reading = |entrypoint: &str, range| Spec {
+    Spec {
         module: blob.clone(),
         entrypoint: entrypoint.into(),
-        args: Payload { objects: vec![blob.clone()], ..Payload::default() },
+        args: Payload { objects: vec![blob], ..Payload::default() },
         caps: Caps::default(),
         grants: Caps::default(),
         options: Options::default(),
         reads: vec![Read { object: 0, range }],
+    }
+}
+
+#[test]
+fn a_task_with_the_same_reads_is_sent_where_they_are_cached() {
+    let mut history = History::default();
+    history.note(Run::new(&reading("compile", 0..1 << 20), id(3), Duration::ZERO).unwrap());
+    assert_eq!(history.recall(&reading("lint", 0..1 << 20)).0, Some(id(3)));
+    assert_eq!(history.recall(&reading("compile", 1 << 20..2 << 20)).0, None);
+}
+
+#[test]
+fn whatever_may_be_longest_starts_first() {
+    let mut rig = Rig::new(&[9], Policy::new());
+    let [parent, large, small, long, short] =
+        [0..0, 0..9_000, 0..90, 0..5, 0..7].map(|range| reading("compile", range));
+    for (spec, took_s) in [(&long, 30), (&short, 2), (&reading("lint", 0..90), 1)] {
+        rig.placement.history.note(Run::new(spec, id(0), Duration::from_secs(took_s)).unwrap());
+    }
+    for spec in [short, long, small, large, parent] {
+        let (_, length) = rig.placement.history.recall(&spec);
+        rig.enqueue("ada", 1, 1, |task| task.length = length);
+    }
+    let placed = rig.placement.place(9).into_iter().map(|(task, _)| task);
+    let spawned = |number| JobId([1; 16]).root().child(SpecHash([0; 32]), number);
+    assert!(placed.eq([5, 4, 3, 2, 1].map(spawned)));
+}
+
+#[test]
+fn a_slow_node_gets_only_a_long_backlog_and_what_no_other_could_run() {
+    let on_slow_node = |count, change: fn(&mut Waiting)| {
+        let mut rig = Rig::new(&[1, 1, 4], Policy::new());
+        rig.placement.farm.set_slow([id(2)].into());
+        rig.enqueue("ada", 1, count, change);
+        rig.placement.place(99).iter().filter(|(_, node)| node.id == id(2)).count()
     };
-    let mut caches = Caches::default();
-    caches.note(&reading("compile", 0..1 << 20), id(3));
-    assert_eq!(caches.last_reader(&reading("lint", 0..1 << 20)), Some(id(3)));
-    assert_eq!(caches.last_reader(&reading("compile", 1 << 20..2 << 20)), None);
+    assert_eq!(on_slow_node(5, |_| ()), 0);
+    assert_eq!(on_slow_node(50, |_| ()), 4);
+    assert_eq!(on_slow_node(1, |task| task.needs.labels = ["gpu".into()].into()), 1);
+}
+
+#[test]
+fn each_shard_is_told_the_sum_of_all_the_others() {
+    let mut rig = Rig::new(&[], Policy::new());
+    rig.enqueue("ada", 1, 1, |_| ());
+    let ada = |running, waiting| vec![Usage { user: "ada".into(), running, waiting }];
+    rig.placement.shares.hear(ShardId(1), ada(10, 0));
+    rig.placement.shares.hear(ShardId(2), ada(100, 0));
+    let told = rig.placement.shares.usage_besides((1..4).map(ShardId));
+    assert!(told.into_iter().map(|(_, usage)| usage).eq([ada(100, 1), ada(10, 1), ada(110, 1)]));
 }
 
 #[test]
@@ -149,7 +193,7 @@ fn a_job_whose_every_task_has_its_own_limit_on_memory_has_few_queues() {
     for number in 0..20_000 {
         let task = JobId([1; 16]).root().child(SpecHash([0; 32]), number);
         let needs = Needs { memory_bytes: u64::from(number) * 50_000, ..Needs::default() };
-        shares.enqueue(Waiting { task, user: "ada".into(), needs, near: Vec::new(), tier: 0 });
+        shares.enqueue(Waiting { task, user: "ada".into(), needs, near: Vec::new(), tier: 0, length: Length::default() });
     }
     assert!(shares.candidates("ada").count() < 200);
 }

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use kiln_ledger::{Effect, Health};
 use kiln_net::{Access, Call, Lane};
-use kiln_placement::Usage;
+use kiln_placement::{Run, Usage};
 use kiln_types::{NodeId, NodeInfo, ShardId};
 use serde::{Deserialize, Serialize};
 
@@ -128,14 +128,18 @@ pub struct NodeStats {
     pub cpu: Duration,
 }
 
-/// One leader tells another what its users have and want, so that fair shares span shards.
+/// One leader tells another what placement needs to know across shards. Shard 0 speaks for all.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ShareUsage {
+pub struct ShareNews {
     /// The sender's shard.
     pub from: ShardId,
     /// The receiver's.
     pub to: ShardId,
-    /// The sender's largest users.
+    /// The largest users.
     pub usage: Vec<Usage>,
+    /// The tasks that have finished since the last call.
+    pub runs: Vec<Run>,
+    /// The nodes that are slow.
+    pub slow: Vec<NodeId>,
 }
-shard_call!(ShareUsage, "shard.usage", Node, (), |this, _| this.to);
+shard_call!(ShareNews, "shard.news", Node, (), |this, _| this.to);

@@ -37,7 +37,7 @@ pub mod session;
 pub mod watch;
 
 pub use cluster::{
-    Drain, DrainStep, GetNodeStats, GetRoster, NodeStats, NodeStatus, RosterView, ShareUsage, Tally,
+    Drain, DrainStep, GetNodeStats, GetRoster, NodeStats, NodeStatus, RosterView, ShareNews, Tally,
 };
 pub use jobs::{
     Cancel, CancelReply, Ended, JOIN_POLL, Join, JoinReply, Overrides, Submit, SubmitError,
@@ -71,7 +71,7 @@ fn no_bytes_from_a_peer_upset_the_decoder() {
     call::<GetRoster>();
     call::<Drain>();
     call::<GetNodeStats>();
-    call::<ShareUsage>();
+    call::<ShareNews>();
     call::<CatalogWrite>();
     call::<CatalogRead>();
     call::<LiveObjects>();

@@ -109,6 +109,8 @@ pub struct Start {
     pub misses: u32,
     /// Its job's claim to slots.
     pub standing: Standing,
+    /// How long it computed for in an earlier build. Zero if that was short, or is unknown.
+    pub expected: Duration,
 }
 
 /// What `message` takes, if that is over [`MAX_LOGGED_BYTES`].

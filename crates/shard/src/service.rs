@@ -6,7 +6,7 @@ use kiln_ledger::Submission;
 use kiln_net::{Peer, Receiver, Role, Router, Sender};
 use kiln_protocol::{
     Cancel, CancelReply, CatalogRead, CatalogWrite, ClaimKeys, Drain, Ended, GetProgress,
-    GetRoster, JOIN_POLL, Join, JoinReply, LiveObjects, NotLeader, ShardCall, ShareUsage, Submit,
+    GetRoster, JOIN_POLL, Join, JoinReply, LiveObjects, NotLeader, ShardCall, ShareNews, Submit,
     SubmitError,
     session::{Order, Request, SUSPECT_AFTER, Session, too_large_to_log},
 };
@@ -34,8 +34,8 @@ impl Shards {
                 .await_answer(move |leader, state, reply| leader.drain(state, node, step, reply))
                 .await
         });
-        self.route(router, |inbox, _, ShareUsage { from, usage, .. }| async move {
-            inbox.ask(move |leader, _| leader.hear_usage(from, usage)).await
+        self.route(router, |inbox, _, news: ShareNews| async move {
+            inbox.ask(move |leader, _| leader.hear_news(news)).await
         });
         self.route(router, |inbox, _, ClaimKeys { claims, .. }| async move {
             inbox.ask(|leader, state| leader.claim_keys(state, claims)).await

@@ -7,7 +7,7 @@ use std::{
 };
 
 use kiln_ledger::Action;
-use kiln_protocol::session::{RUN_LEASE, Standing};
+use kiln_protocol::session::{RUN_LEASE, Start};
 use kiln_types::{AttemptId, Outcome, ShardId, TaskId};
 use tokio::time::Instant;
 
@@ -79,9 +79,10 @@ impl Board {
             .for_each(|link| link.news.notify_one());
     }
 
-    pub(crate) fn admit(&mut self, id: AttemptId, standing: Standing) -> Arc<Signal> {
-        let signal = Arc::<Signal>::default();
-        self.slots.admit(id, signal.clone(), standing);
+    pub(crate) fn admit(&mut self, start: &Start) -> Arc<Signal> {
+        let (id, signal) = (start.attempt, Arc::<Signal>::default());
+        self.slots.admit(id, signal.clone(), start.standing);
+        self.slots.expect(id, start.expected);
         let record = Record {
             signal: signal.clone(),
             received: Instant::now(),

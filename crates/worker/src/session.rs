@@ -164,7 +164,7 @@ impl<'a> Open<'a> {
                 Order::Start(start) => {
                     self.starts_seen += 1;
                     board.link(shard).is_eager = true;
-                    let signal = board.admit(start.attempt, start.standing);
+                    let signal = board.admit(&start);
                     admitted.push(Attempt::new(shared.clone(), shard, start, signal));
                 }
                 Order::Stop(attempt) => board.stop(attempt),

@@ -3,7 +3,7 @@
 use std::{collections::HashSet, sync::Arc, time::Duration};
 
 use kiln_ledger::{Command, Near, Spawn, State as TaskState, Submission};
-use kiln_placement::{Needs, Placement, Policy, Waiting};
+use kiln_placement::{Length, Needs, Placement, Policy, Run, Waiting};
 use kiln_protocol::session::{Order, Start};
 use kiln_types::{AttemptId, JobId, NodeId, NodeRef, ShardId, Spec, TaskId};
 
@@ -54,10 +54,10 @@ impl Dispatch {
     }
 
     fn enqueue(&mut self, mut waiting: Waiting, spec: &Spec, may_reuse: bool) {
-        // A restarted task's last reader is the node that lost it.
-        if waiting.tier != RESTART_TIER {
-            waiting.near.splice(..0, self.placement.caches.last_reader(spec));
-        }
+        let last_reader;
+        (last_reader, waiting.length) = self.placement.history.recall(spec);
+        // A restarted task's last reader may be the node that lost it.
+        waiting.near.splice(..0, last_reader.filter(|_| waiting.tier != RESTART_TIER));
         match self.knows(waiting.task) {
             true => {}
             false if may_reuse && spec.options.cache => self.reuse.seek(spec.reuse_key(), waiting),
@@ -87,7 +87,8 @@ fn needs(spec: &Spec) -> Needs {
 
 fn waiting(task: TaskId, user: &Arc<str>, spec: &Spec, near: &[Near], tier: i64) -> Waiting {
     let near = near.iter().filter(|near| near.bytes >= NEAR_BYTES).map(|near| near.node);
-    Waiting { task, user: user.clone(), needs: needs(spec), near: near.collect(), tier }
+    let length = Length::default();
+    Waiting { task, user: user.clone(), needs: needs(spec), near: near.collect(), tier, length }
 }
 
 impl Leader {
@@ -199,7 +200,9 @@ impl Leader {
         let (Some(job), Some(task)) = (state.ledger.job(id.job), state.ledger.task(id)) else {
             return;
         };
+        let expected = self.dispatch.placement.history.recall(&task.spec).1.expected();
         let start = Start {
+            expected,
             attempt,
             spec: task.spec.clone(),
             disowned: task.disowned().to_vec(),
@@ -208,10 +211,18 @@ impl Leader {
         };
         self.order(node.id, Order::Start(start));
         self.dispatch.placement.farm.sent(node.id);
-        self.dispatch.placement.caches.note(&task.spec, node.id);
         if task.live().len() == 1 {
-            self.dispatch.stragglers.began(attempt, node.id, Instant::now());
+            self.dispatch.stragglers.began(attempt, node.id, expected, Instant::now());
         }
+    }
+
+    /// Learns from an attempt whose result has been accepted, for later ones.
+    pub(super) fn on_finished(&mut self, state: &State, attempt: AttemptId, node: NodeId) {
+        let Some(task) = state.ledger.task(attempt.task) else { return };
+        let record = task.history.attempts.iter().find(|it| it.number == attempt.number);
+        let Some(computed) = record.map(|it| it.phases.running.into()) else { return };
+        self.dispatch.stragglers.finished(attempt, computed, Instant::now());
+        Run::new(&task.spec, node, computed).inspect(|&run| self.note_run(run, true));
     }
 
     /// A parent stops counting towards its user's share when it spawns. Unless it counts again while

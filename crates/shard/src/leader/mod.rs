@@ -4,12 +4,14 @@
 //! The leader changes the ledger only by proposing. Its proposals commit in order, so each is paired
 //! with what to do [`Then`], and the ledger's effects drive the rest.
 
+mod abdication;
 mod clients;
 mod dispatch;
 mod draining;
 mod fences;
 mod lack;
 mod leases;
+mod news;
 mod partners;
 mod reuse;
 mod sessions;
@@ -35,9 +37,11 @@ use tokio::{
 };
 
 use self::{
+    abdication::Abdication,
     dispatch::Dispatch,
     fences::{Acknowledge, Fences},
     leases::Renewals,
+    news::News,
     sessions::{Contact, Orders, SessionId},
     upkeep::Upkeep,
 };
@@ -71,6 +75,8 @@ pub(crate) struct Leader {
     watchers: BTreeMap<TaskId, Watchers>,
     upkeep: Upkeep,
     tally: Tally,
+    news: News,
+    abdication: Abdication,
 }
 
 /// What to do once a proposal has committed, and its effects have been acted on.
@@ -139,6 +145,8 @@ impl Leader {
             watchers: BTreeMap::new(),
             upkeep: Upkeep::new(),
             tally: Tally::default(),
+            news: News::new(),
+            abdication: Abdication::new(),
         };
         leader.summon_nodes(state, predecessor);
         leader.adopt_tasks(state);
@@ -215,7 +223,7 @@ impl Leader {
             Effect::Forked { attempt, node } => self.dispatch.untrack(attempt, node),
             Effect::Retired { attempt, node } => {
                 if state.ledger.outcome(attempt.task).is_some() {
-                    self.dispatch.stragglers.finished(attempt, Instant::now());
+                    self.on_finished(state, attempt, node.id);
                 }
                 self.dispatch.untrack(attempt, node);
             }

@@ -11,12 +11,14 @@ struct Rig {
     stragglers: Stragglers,
     now: Instant,
     attempts: u32,
+    expected: Duration,
 }
 
 impl Rig {
     /// A job that has finished `count` typical tasks.
     fn after(count: u32) -> Self {
-        let mut rig = Self { stragglers: Stragglers::default(), now: Instant::now(), attempts: 0 };
+        let (stragglers, attempts, expected) = Default::default();
+        let mut rig = Self { stragglers, now: Instant::now(), attempts, expected };
         rig.run(count, SOUND, TYPICAL);
         rig
     }
@@ -24,7 +26,7 @@ impl Rig {
     fn begin(&mut self, node: NodeId) -> AttemptId {
         self.attempts += 1;
         let attempt = AttemptId { task: JOB.root(), number: self.attempts };
-        self.stragglers.began(attempt, node, self.now);
+        self.stragglers.began(attempt, node, self.expected, self.now);
         attempt
     }
 
@@ -32,7 +34,7 @@ impl Rig {
         for _ in 0..count {
             let attempt = self.begin(node);
             self.now += took;
-            self.stragglers.finished(attempt, self.now);
+            self.stragglers.finished(attempt, took, self.now);
         }
     }
 
@@ -73,6 +75,24 @@ fn a_node_that_recovers_is_trusted_again() {
     assert!(rig.stragglers.is_slow(SICK));
     rig.run(10, SICK, TYPICAL);
     assert!(!rig.stragglers.is_slow(SICK));
+}
+
+#[test]
+fn a_slow_node_that_is_given_no_work_is_tried_again() {
+    let mut rig = Rig::after(100);
+    rig.run(10, SICK, TYPICAL * 10);
+    assert_eq!(rig.stragglers.slow_nodes(rig.now), [SICK]);
+    assert_eq!(rig.stragglers.slow_nodes(rig.now + SLOW_LASTS), []);
+}
+
+#[test]
+fn tasks_that_were_long_before_make_neither_a_slow_node_nor_a_twin() {
+    let mut rig = Rig::after(100);
+    rig.expected = TYPICAL * 10;
+    rig.begin(SOUND);
+    assert_eq!(rig.found_after(TYPICAL * 12), []);
+    rig.run(10, SOUND, TYPICAL * 10);
+    assert!(!rig.stragglers.is_slow(SOUND));
 }
 
 #[test]
