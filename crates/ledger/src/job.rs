@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
+use bytes::Bytes;
 use indexmap::IndexMap;
 use kiln_types::{NodeRef, Object, Outcome, Publication, Spec, TaskId};
 use serde::{Deserialize, Serialize};
@@ -23,6 +24,8 @@ pub struct Job {
     pub activity: Activity,
     /// Its outputs. Empty until it has succeeded.
     pub published: BTreeMap<String, Object>,
+    /// The encoded results of the tasks that have been trimmed, and that others may reuse.
+    pub(crate) kept: IndexMap<TaskId, Bytes>,
     /// Whether a client has cancelled any of its tasks.
     pub(crate) was_meddled_with: bool,
     /// What accepted attempts have published, in the order that they were accepted.

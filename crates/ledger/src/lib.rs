@@ -8,6 +8,7 @@ mod attempts;
 mod command;
 mod history;
 mod job;
+mod quota;
 mod rerun;
 mod retention;
 mod roster;
@@ -16,10 +17,7 @@ mod tree;
 #[cfg(test)]
 mod tests;
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-};
+use std::{collections::BTreeSet, sync::Arc};
 
 use kiln_types::{AttemptId, JobId, Outcome, TaskId};
 use serde::{Deserialize, Serialize};
@@ -30,12 +28,15 @@ pub use job::{Counts, Job, Live, State, Task};
 pub use rerun::StandIn;
 pub use roster::{Health, Member, Roster};
 
+/// Shared, so that a copy for a snapshot costs only the jobs that change while it is written.
+type Jobs = imbl::OrdMap<JobId, Arc<Job>>;
+
 /// All that one shard knows of its jobs and of the cluster's nodes.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Ledger {
     roster: Roster,
-    /// Shared, so that a copy for a snapshot costs only the jobs that change while it is written.
-    jobs: BTreeMap<JobId, Arc<Job>>,
+    jobs: Jobs,
+    quotas: quota::Quotas,
     retention: retention::Retention,
     /// The jobs that have not ended, by when they were submitted. Only for people who watch.
     live_jobs: BTreeSet<(u64, JobId)>,

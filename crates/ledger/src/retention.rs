@@ -1,83 +1,142 @@
-//! Finished jobs are kept for a while, and within bounds: first whole, then as their result alone.
+//! Finished jobs are kept for a while, and within bounds. A job is first *whole*, then *trimmed* to
+//! its root and the results that other tasks could reuse, then *bare* with its root alone.
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    sync::Arc,
-};
+use std::{collections::VecDeque, sync::Arc};
 
-use kiln_types::JobId;
+use kiln_types::{JobId, Outcome, Payload, TaskId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Job, Ledger};
+use crate::{Job, Jobs, Ledger, Task};
 
-/// Past this many tasks in finished jobs, the oldest keep only their root.
-const MAX_RETAINED_TASKS: u64 = if cfg!(test) { 2_000 } else { 200_000 };
+/// Past this many tasks in whole jobs, the oldest are trimmed.
+const MAX_WHOLE_TASKS: u64 = if cfg!(test) { 200 } else { 200_000 };
 /// The same, for what their specs and results weigh.
-const MAX_RETAINED_BYTES: u64 = 1 << 30;
+const MAX_WHOLE_BYTES: u64 = 1 << 30;
+/// Past this many results in trimmed jobs, the oldest are made bare.
+const MAX_KEPT_RESULTS: u64 = if cfg!(test) { 400 } else { 800_000 };
+const MAX_KEPT_BYTES: u64 = 256 << 20;
 /// Past this many finished jobs, the oldest are forgotten.
 const MAX_RETAINED_JOBS: usize = if cfg!(test) { 10 } else { 200_000 };
+/// A large job is trimmed over many commands, so that none holds the shard up. Each task took a
+/// command to make, so this keeps pace.
+const TRIM_STEP_TASKS: usize = 4;
 
 /// The finished jobs, oldest first.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Retention {
-    trimmed: VecDeque<JobId>,
-    /// Each with its count of tasks, and its weight.
-    whole: VecDeque<(JobId, u64, u64)>,
+    jobs: VecDeque<JobId>,
+    /// How many of the first are bare, and how many are not whole.
+    bare_count: usize,
+    cut_count: usize,
+    /// A job counts as whole until all of it has been trimmed.
     whole_tasks: u64,
     whole_bytes: u64,
+    kept_results: u64,
+    kept_bytes: u64,
     forgotten: u64,
 }
 
 impl Retention {
     pub(crate) fn retain(&mut self, id: JobId, job: &Job) {
-        self.whole.push_back((id, job.counts.tasks, job.size_bytes));
+        self.jobs.push_back(id);
         self.whole_bytes += job.size_bytes;
         self.whole_tasks += job.counts.tasks;
     }
 
-    pub(crate) fn enforce(&mut self, jobs: &mut BTreeMap<JobId, Arc<Job>>) {
+    pub(crate) fn enforce(&mut self, jobs: &mut Jobs) {
         // The latest job stays whole whatever its size, since its owner may want to look into it.
-        while (self.whole_tasks > MAX_RETAINED_TASKS || self.whole_bytes > MAX_RETAINED_BYTES)
-            && self.whole.len() > 1
-        {
-            self.trim_oldest(jobs);
+        let has_older = |this: &Self| this.cut_count + 1 < this.jobs.len();
+        while self.whole_bytes > MAX_WHOLE_BYTES && has_older(self) {
+            self.trim_oldest(jobs, usize::MAX);
         }
-        while self.len() > MAX_RETAINED_JOBS {
+        if self.whole_tasks > MAX_WHOLE_TASKS && has_older(self) {
+            self.trim_oldest(jobs, TRIM_STEP_TASKS);
+        }
+        while (self.kept_results > MAX_KEPT_RESULTS || self.kept_bytes > MAX_KEPT_BYTES)
+            && self.bare_count < self.cut_count
+        {
+            self.strip_oldest(jobs);
+        }
+        while self.jobs.len() > MAX_RETAINED_JOBS {
             self.forget_oldest(jobs);
         }
     }
 
-    fn len(&self) -> usize {
-        self.trimmed.len() + self.whole.len()
+    /// Takes up to `limit` tasks off the end of the oldest whole job. Parents outlast their children.
+    fn trim_oldest(&mut self, jobs: &mut Jobs, limit: usize) {
+        let job = Arc::make_mut(&mut jobs[&self.jobs[self.cut_count]]);
+        if job.kept.capacity() == 0 {
+            job.kept.reserve_exact(job.tasks.len() - 1);
+        }
+        for _ in 0..limit.min(job.tasks.len() - 1) {
+            let Some((id, task)) = job.tasks.pop() else { break };
+            let Some(result) = task.reusable_result() else { continue };
+            let encoded = postcard::to_stdvec(result).expect("plain data always encodes");
+            self.kept_results += 1;
+            self.kept_bytes += encoded.len() as u64;
+            job.kept.insert(id, encoded.into_boxed_slice().into());
+        }
+        if job.tasks.len() == 1 {
+            job.tasks.shrink_to_fit();
+            job.kept.shrink_to_fit();
+            job.tasks[0].children = Vec::new();
+            self.whole_tasks -= job.counts.tasks;
+            self.whole_bytes -= job.size_bytes;
+            self.cut_count += 1;
+        }
     }
 
-    fn trim_oldest(&mut self, jobs: &mut BTreeMap<JobId, Arc<Job>>) {
-        let Some((id, tasks, size_bytes)) = self.whole.pop_front() else { return };
-        self.whole_tasks -= tasks;
-        self.whole_bytes -= size_bytes;
-        self.trimmed.push_back(id);
-        let Some(job) = jobs.get_mut(&id).map(Arc::make_mut) else { return };
-        job.tasks.truncate(1);
-        job.tasks.shrink_to_fit();
-        job.tasks[0].children = Vec::new();
+    fn strip_oldest(&mut self, jobs: &mut Jobs) {
+        let kept = std::mem::take(&mut Arc::make_mut(&mut jobs[&self.jobs[self.bare_count]]).kept);
+        self.kept_results -= kept.len() as u64;
+        self.kept_bytes -= kept.values().map(|encoded| encoded.len() as u64).sum::<u64>();
+        self.bare_count += 1;
     }
 
-    fn forget_oldest(&mut self, jobs: &mut BTreeMap<JobId, Arc<Job>>) {
-        if self.trimmed.is_empty() {
-            self.trim_oldest(jobs);
+    fn forget_oldest(&mut self, jobs: &mut Jobs) {
+        if self.cut_count == 0 {
+            self.trim_oldest(jobs, usize::MAX);
         }
-        if let Some(id) = self.trimmed.pop_front() {
-            jobs.remove(&id);
-            self.forgotten += 1;
+        if self.bare_count == 0 {
+            self.strip_oldest(jobs);
         }
+        self.jobs.pop_front().and_then(|id| jobs.remove(&id));
+        self.bare_count -= 1;
+        self.cut_count -= 1;
+        self.forgotten += 1;
+    }
+}
+
+impl Task {
+    fn reusable_result(&self) -> Option<&Payload> {
+        let Some(Outcome::Succeeded(result)) = self.outcome() else { return None };
+        (self.spec.options.cache && !self.is_tainted).then_some(result)
+    }
+}
+
+impl Job {
+    /// The results of the tasks that have been trimmed, from the `first` on. More are only ever added
+    /// at the end, until all go together.
+    pub fn kept_results(&self, first: usize) -> impl Iterator<Item = Payload> {
+        self.kept.values().skip(first).filter_map(|encoded| postcard::from_bytes(encoded).ok())
     }
 }
 
 impl Ledger {
+    /// The result of a task that has been trimmed from its job, if it may still be reused.
+    pub fn kept_result(&self, id: TaskId) -> Option<Payload> {
+        postcard::from_bytes(self.job(id.job)?.kept.get(&id)?).ok()
+    }
+
     /// How many jobs have ever finished here. The leader notes this against its own clock, and
     /// later expires the jobs that it counted.
     pub fn finished_jobs(&self) -> u64 {
-        self.retention.forgotten + self.retention.len() as u64
+        self.retention.forgotten + self.retention.jobs.len() as u64
+    }
+
+    /// The finished jobs that are retained, newest first, leaving out the newest `skipped`.
+    pub fn retained_jobs(&self, skipped: usize) -> impl Iterator<Item = JobId> {
+        self.retention.jobs.iter().rev().skip(skipped).copied()
     }
 
     /// The finished jobs that are retained, newest first, leaving out the newest `skipped`.
@@ -88,7 +147,7 @@ impl Ledger {
     }
 
     pub(crate) fn expire(&mut self, finished_before: u64) {
-        while self.retention.forgotten < finished_before && self.retention.len() > 0 {
+        while self.retention.forgotten < finished_before && !self.retention.jobs.is_empty() {
             self.retention.forget_oldest(&mut self.jobs);
         }
     }

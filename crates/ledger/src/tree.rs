@@ -17,24 +17,26 @@ const MAX_CANCELLED_CHILDREN: usize = 250_000;
 
 impl Ledger {
     pub(crate) fn submit(&mut self, submission: Submission) {
-        let Submission { job: id, user, spec, reuse, stand_ins } = submission;
-        if self.jobs.contains_key(&id) || self.roster.check_eligible(&spec.options).is_err() {
+        if self.jobs.contains_key(&submission.job) || self.check_submission(&submission).is_err() {
             return;
         }
+        let Submission { job: id, user, spec, reuse, stand_ins } = submission;
         let mut job = Job {
             user,
             reuse,
+            size_bytes: spec.size_bytes() as u64,
             tasks: IndexMap::from([(id.root(), Task::new(spec))]),
             counts: Counts { tasks: 1, ..Counts::default() },
             activity: Default::default(),
             published: BTreeMap::new(),
+            kept: IndexMap::new(),
             staged: Vec::new(),
             parked_on: BTreeMap::new(),
             was_meddled_with: false,
-            size_bytes: 0,
             staged_bytes: 0,
         };
         self.effects.extend(stand_ins.into_iter().map(|stand_in| job.seat(stand_in)));
+        self.quotas.open(&job);
         self.jobs.insert(id, Arc::new(job));
         self.effects.push(Effect::Ready(id.root()));
     }
@@ -70,8 +72,12 @@ impl Ledger {
             let limit = format!("{MAX_JOB_TASKS} tasks or {MAX_JOB_BYTES} bytes of arguments");
             return self.end(attempt.task, Failure::from(Refusal::JobTooLarge { limit }).into());
         }
+        if let Err(refusal) = self.quotas.check(&job.user, 0) {
+            return self.end(attempt.task, Failure::from(refusal).into());
+        }
         job.counts.tasks += 1;
         job.size_bytes += spec.size_bytes() as u64;
+        self.quotas.add(&job.user, 1, spec.size_bytes() as u64);
 
         let parent = &mut job.tasks[&attempt.task];
         job.counts.parents += u64::from(!parent.has_children());
@@ -130,6 +136,7 @@ impl Ledger {
     pub(crate) fn accept(&mut self, id: TaskId, outcome: Outcome, published: Vec<Publication>) {
         let Some(job) = self.jobs.get_mut(&id.job).map(Arc::make_mut) else { return };
         job.size_bytes += outcome.size_bytes() as u64;
+        self.quotas.add(&job.user, 0, outcome.size_bytes() as u64);
         for staged in published {
             job.staged_bytes += (staged.name.len() + staged.object.size_bytes()) as u64;
             job.staged.push((id, staged));
@@ -183,6 +190,7 @@ impl Ledger {
             }
         } else {
             job.reveal_publications();
+            self.quotas.close(job);
             self.retention.retain(id.job, job);
         }
         for sleeper in sleepers {

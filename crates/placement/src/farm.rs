@@ -159,7 +159,12 @@ impl Farm {
         Some(self.nodes.get(&id)?.info.node)
     }
 
-    fn best(&self, task: &Waiting, by: &BTreeSet<Room>, fits: impl Fn(&Node) -> bool) -> Option<NodeId> {
+    fn best(
+        &self,
+        task: &Waiting,
+        by: &BTreeSet<Room>,
+        fits: impl Fn(&Node) -> bool,
+    ) -> Option<NodeId> {
         let roomiest = by.iter().rev().map(|(.., id)| id);
         task.near.iter().chain(roomiest).copied().find(|id| self.nodes.get(id).is_some_and(&fits))
     }

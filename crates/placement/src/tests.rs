@@ -193,7 +193,14 @@ fn a_job_whose_every_task_has_its_own_limit_on_memory_has_few_queues() {
     for number in 0..20_000 {
         let task = JobId([1; 16]).root().child(SpecHash([0; 32]), number);
         let needs = Needs { memory_bytes: u64::from(number) * 50_000, ..Needs::default() };
-        shares.enqueue(Waiting { task, user: "ada".into(), needs, near: Vec::new(), tier: 0, length: Length::default() });
+        shares.enqueue(Waiting {
+            task,
+            user: "ada".into(),
+            needs,
+            near: Vec::new(),
+            tier: 0,
+            length: Length::default(),
+        });
     }
     assert!(shares.candidates("ada").count() < 200);
 }

@@ -63,9 +63,11 @@ pub enum ErrorKind {
     TooManyChildren,
     /// Refused: the job has reached a limit.
     JobTooLarge,
+    /// Refused: the live jobs of this job's user have reached a limit together.
+    TooMuchLiveWork,
 }
 
-const CODES: [(ErrorKind, &str); 21] = [
+const CODES: [(ErrorKind, &str); 22] = [
     (ErrorKind::Error, "error"),
     (ErrorKind::Data, "data"),
     (ErrorKind::Cancelled, "cancelled"),
@@ -87,6 +89,7 @@ const CODES: [(ErrorKind, &str); 21] = [
     (ErrorKind::CachedPublisher, "cached_publisher"),
     (ErrorKind::TooManyChildren, "too_many_children"),
     (ErrorKind::JobTooLarge, "job_too_large"),
+    (ErrorKind::TooMuchLiveWork, "too_much_live_work"),
 ];
 
 impl ErrorKind {

@@ -1,6 +1,6 @@
 //! The task that owns one replica's state.
 
-use std::{sync::Arc, time::Duration};
+use std::{mem, sync::Arc, time::Duration};
 
 use kiln_consensus::{Event, Replica};
 use kiln_ledger::Effect;
@@ -105,7 +105,7 @@ impl Actor {
                     Ok(())
                 }
                 event = events.recv() => match event {
-                    Some(event) => self.on_event(event),
+                    Some(event) => self.on_event(event).await,
                     None => break,
                 },
                 Some(errand) = errands.recv() => {
@@ -135,7 +135,7 @@ impl Actor {
         }
     }
 
-    fn on_event(&mut self, event: Event<Entry>) -> postcard::Result<()> {
+    async fn on_event(&mut self, event: Event<Entry>) -> postcard::Result<()> {
         match event {
             Event::Committed(entries) => entries.into_iter().for_each(|entry| self.apply(entry)),
             Event::Snapshot(reply) => {
@@ -144,7 +144,12 @@ impl Actor {
             }
             Event::Restore(snapshot) => {
                 self.set_leader(None);
-                self.state = State::restore(&snapshot)?;
+                let (stale, (reply, restored)) = (mem::take(&mut self.state), oneshot::channel());
+                self.outside.set_aside(Box::new(move || {
+                    drop(stale);
+                    _ = reply.send(State::restore(&snapshot));
+                }));
+                self.state = restored.await.or(Err(postcard::Error::SerdeDeCustom))??;
             }
             Event::Lead(reign) => {
                 let (context, inbox) = (self.shards.context(), self.inbox.clone());

@@ -5,6 +5,7 @@ use kiln_catalog::Catalog;
 use kiln_ledger::{Command, Effect, Ledger};
 use kiln_protocol::session::MAX_LOGGED_BYTES;
 use kiln_types::{SpecHash, TaskId};
+use postcard::experimental::serialized_size;
 use serde::{Deserialize, Serialize};
 
 use crate::index::Index;
@@ -66,7 +67,9 @@ impl State {
     }
 
     pub(crate) fn snapshot(&self) -> Bytes {
-        postcard::to_stdvec(self).expect("plain data always encodes").into()
+        // A buffer that grew as it went would for a moment take up to three times the room.
+        let buffer = Vec::with_capacity(serialized_size(self).unwrap_or_default());
+        postcard::to_io(self, buffer).expect("plain data always encodes").into()
     }
 
     pub(crate) fn restore(snapshot: &[u8]) -> postcard::Result<Self> {

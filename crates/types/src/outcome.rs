@@ -168,6 +168,8 @@ pub enum Refusal {
     ForeignTask,
     #[error("the job has reached its limit of {limit}; split the work into several jobs")]
     JobTooLarge { limit: String },
+    #[error("the user has reached a shard's limit of {limit}; wait for some jobs, or cancel them")]
+    TooMuchLiveWork { limit: String },
 }
 
 impl Refusal {
@@ -184,6 +186,7 @@ impl Refusal {
             Self::TooManyChildren { .. } => "too_many_children",
             Self::ForeignTask => "foreign_task",
             Self::JobTooLarge { .. } => "job_too_large",
+            Self::TooMuchLiveWork { .. } => "too_much_live_work",
         }
     }
 }

@@ -55,3 +55,57 @@ fn finished_jobs_are_trimmed_by_weight_as_well_as_by_count() {
     assert_eq!(jobs.map(|job| rig.ledger.job(job).unwrap().tasks.len()), [1, 151]);
     assert_eq!(rig.ledger.outcome(jobs[0].root()), Some(&value(0)));
 }
+
+#[test]
+fn a_trimmed_job_keeps_its_reusable_results_until_too_many_come_after_them() {
+    let mut rig = Rig::new();
+    let run_job = |rig: &mut Rig, byte| {
+        rig.submit(JobId([byte; 16]), spec("root"));
+        let root = rig.assign(JobId([byte; 16]).root(), 0);
+        let run_child = |number: u8| {
+            let mut spec = spec(&number.to_string());
+            spec.options.cache = number > 0;
+            let (child, _) = rig.spawn_spec(root, spec);
+            let attempt = rig.assign(child, 1);
+            rig.finish(attempt, value(number));
+            child
+        };
+        let children: Vec<_> = (0..150).map(run_child).collect();
+        rig.finish(root, value(0));
+        children
+    };
+    let first = run_job(&mut rig, 2);
+    (3..6).for_each(|byte| drop(run_job(&mut rig, byte)));
+    let kept = |rig: &Rig, id| rig.ledger.kept_result(id).map(|it| Outcome::Succeeded(it.into()));
+    assert!(rig.ledger.task(first[7]).is_none());
+    assert_eq!([first[0], first[7]].map(|id| kept(&rig, id)), [None, Some(value(7))]);
+    run_job(&mut rig, 6);
+    assert_eq!(kept(&rig, first[7]), None);
+    assert_eq!(rig.ledger.outcome(first[7].job.root()), Some(&value(0)));
+}
+
+#[test]
+fn a_user_at_the_limit_of_live_jobs_is_refused_until_one_ends() {
+    let mut rig = Rig::new();
+    let accepted = (2..100).filter(|&byte| !rig.submit(JobId([byte; 16]), spec("a")).is_empty());
+    assert_eq!(accepted.count(), 49);
+    assert!(rig.ledger.quotas.check("bob", 1).is_ok());
+    rig.apply(Command::Cancel { task: JOB.root() });
+    assert!(!rig.submit(JobId([200; 16]), spec("a")).is_empty());
+}
+
+#[test]
+fn a_user_cannot_get_round_the_limit_on_a_job_by_having_several() {
+    let mut rig = Rig::new();
+    let roots = [2, 3, 4].map(|byte| {
+        rig.submit(JobId([byte; 16]), spec("root"));
+        let root = rig.assign(JobId([byte; 16]).root(), 0);
+        (0..900).for_each(|number| _ = rig.spawn(root, &number.to_string()));
+        root.task
+    });
+    let code = |root| match rig.ledger.outcome(root)? {
+        Outcome::Failed(failure) => Some(failure.kind.code()),
+        _ => None,
+    };
+    assert_eq!(roots.map(code), [None, None, Some("too_much_live_work")]);
+}

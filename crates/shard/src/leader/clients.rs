@@ -82,7 +82,7 @@ impl Leader {
 pub(super) fn verdict(state: &State, job: &Submission) -> Result<(), SubmitError> {
     let (Some(found), Some(root)) = (state.ledger.job(job.job), state.ledger.task(job.job.root()))
     else {
-        let refusal = state.ledger.roster().check_eligible(&job.spec.options).err();
+        let refusal = state.ledger.check_submission(job).err();
         return Err(refusal.expect("the ledger drops a submit for no other reason").into());
     };
     let is_same = found.user == job.user && root.spec.hash() == job.spec.hash();

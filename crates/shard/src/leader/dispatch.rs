@@ -139,9 +139,7 @@ impl Leader {
 
     /// The same for a job's root.
     pub(super) fn expect_root(&mut self, state: &State, job: &Submission) {
-        if state.ledger.job(job.job).is_none()
-            && state.ledger.roster().check_eligible(&job.spec.options).is_ok()
-        {
+        if state.ledger.job(job.job).is_none() && state.ledger.check_submission(job).is_ok() {
             let waiting = waiting(job.job.root(), &job.user, &job.spec, &[], 0);
             self.dispatch.enqueue(waiting, &job.spec, job.reuse);
         }

@@ -101,7 +101,9 @@ impl Leader {
                 Some(TaskState::Running(_) | TaskState::Parked) => Progress::Running,
                 Some(TaskState::Waiting) => queued,
                 None if self.dispatch.knows(id) => queued,
-                None | Some(TaskState::Ended(_)) => Progress::Gone,
+                None => (state.ledger.kept_result(id))
+                    .map_or(Progress::Gone, |result| Progress::Succeeded(result.into())),
+                Some(TaskState::Ended(_)) => Progress::Gone,
             }
         };
         let mut answers: Vec<_> = tasks.into_iter().map(progress).collect();

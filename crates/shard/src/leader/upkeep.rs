@@ -1,9 +1,6 @@
 //! What the leader does by the clock.
 
-use std::{
-    collections::VecDeque,
-    time::Duration,
-};
+use std::{collections::VecDeque, time::Duration};
 
 use kiln_ledger::Command;
 use kiln_types::ShardId;
@@ -27,11 +24,7 @@ pub(super) struct Upkeep {
 
 impl Upkeep {
     pub(super) fn new() -> Self {
-        Self {
-            last_tick: Instant::now(),
-            roster_is_news: true,
-            finished_by: VecDeque::new(),
-        }
+        Self { last_tick: Instant::now(), roster_is_news: true, finished_by: VecDeque::new() }
     }
 
     pub(super) fn roster_changed(&mut self) {
