@@ -139,13 +139,6 @@ impl Ledger {
         self.retention.jobs.iter().rev().skip(skipped).copied()
     }
 
-    /// The finished jobs that are retained, newest first, leaving out the newest `skipped`.
-    pub fn retained_jobs(&self, skipped: usize) -> impl Iterator<Item = JobId> {
-        let Retention { trimmed, whole, .. } = &self.retention;
-        let at = |i: usize| trimmed.get(i).copied().unwrap_or_else(|| whole[i - trimmed.len()].0);
-        (0..self.retention.len().saturating_sub(skipped)).rev().map(at)
-    }
-
     pub(crate) fn expire(&mut self, finished_before: u64) {
         while self.retention.forgotten < finished_before && !self.retention.jobs.is_empty() {
             self.retention.forget_oldest(&mut self.jobs);

@@ -1,6 +1,7 @@
 //! Who may compute. A slot goes to the job with the best standing, which may preempt another.
 
 use std::{
+    cmp::Reverse,
     collections::{BTreeMap, BTreeSet, HashMap},
     sync::Arc,
     time::Duration,
@@ -57,6 +58,8 @@ struct Seat {
     since: Instant,
     /// Its time in earlier places.
     spent: Phases<Duration>,
+    /// How long it held a slot in an earlier build, or zero.
+    expected: Duration,
     has_held: bool,
     /// When it came, until it first asks for a slot.
     fetching_since: Option<Instant>,
@@ -85,10 +88,11 @@ impl Place {
     }
 }
 
-/// Orders a job's queue: by reason, and then by the order of asking.
+/// Orders a job's queue: by reason, then the longest first, and then by the order of asking.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Ticket {
     reason: Reason,
+    expected: Reverse<Duration>,
     number: u64,
 }
 
@@ -129,11 +133,17 @@ impl Slots {
     pub(crate) fn admit(&mut self, id: AttemptId, signal: Arc<Signal>, standing: Standing) {
         let (place, since) = (Place::Absent(Absence::Brief), Instant::now());
         let (spent, fetching_since) = (Phases::default(), Some(since));
-        self.seats
-            .insert(id, Seat { signal, place, since, spent, has_held: false, fetching_since });
+        let (expected, has_held) = Default::default();
+        let seat = Seat { signal, place, since, spent, expected, has_held, fetching_since };
+        self.seats.insert(id, seat);
         self.demand += 1;
         self.jobs.entry(id.task.job).or_default().seats += 1;
         self.note_standing(id.task.job, standing);
+    }
+
+    /// Within its job, an attempt that is known to be long is the first to run and the last to wait.
+    pub(crate) fn expect(&mut self, id: AttemptId, expected: Duration) {
+        self.seats.entry(id).and_modify(|seat| seat.expected = expected);
     }
 
     pub(crate) fn set_standing(&mut self, job: JobId, standing: Standing) {
@@ -165,7 +175,8 @@ impl Slots {
                 _ if seat.has_held => Reason::Woken,
                 _ => Reason::Fresh,
             };
-            self.reseat(id, Place::Queued(Ticket { reason, number: self.tickets }));
+            let ticket = Ticket { reason, expected: Reverse(seat.expected), number: self.tickets };
+            self.reseat(id, Place::Queued(ticket));
             self.share_out();
         }
     }
@@ -301,13 +312,13 @@ impl Slots {
         }
     }
 
-    /// Of the heaviest job's attempts, the one that has run least: a long one is likelier to be
-    /// what its job is waiting for.
+    /// Of the heaviest job's attempts, the one that has run least and is not known to be long: a
+    /// long one is likelier to be what its job is waiting for.
     fn victim(&self) -> Option<AttemptId> {
         let holders = self.preemptible();
         let youngest = |&(id, since): &(AttemptId, Instant)| {
             let held = self.seats[&id].spent[Phase::Computing] + since.elapsed();
-            (self.standing(id).rank(), std::cmp::Reverse(held))
+            (self.standing(id).rank(), Reverse(held.max(self.seats[&id].expected)))
         };
         let (victim, _) = holders.max_by_key(youngest)?;
         let queue = self.jobs[&victim.task.job].queue.keys();

@@ -5,7 +5,7 @@ use std::{collections::HashSet, sync::Arc, time::Duration};
 use kiln_ledger::{Command, Near, Spawn, State as TaskState, Submission};
 use kiln_placement::{Length, Needs, Placement, Policy, Run, Waiting};
 use kiln_protocol::session::{Order, Start};
-use kiln_types::{AttemptId, JobId, NodeId, NodeRef, ShardId, Spec, TaskId};
+use kiln_types::{AttemptId, JobId, NodeId, NodeRef, Phase, ShardId, Spec, TaskId};
 
 use tokio::time::Instant;
 
@@ -218,7 +218,7 @@ impl Leader {
     pub(super) fn on_finished(&mut self, state: &State, attempt: AttemptId, node: NodeId) {
         let Some(task) = state.ledger.task(attempt.task) else { return };
         let record = task.history.attempts.iter().find(|it| it.number == attempt.number);
-        let Some(computed) = record.map(|it| it.phases.running.into()) else { return };
+        let Some(computed) = record.map(|it| it.phases[Phase::Computing].into()) else { return };
         self.dispatch.stragglers.finished(attempt, computed, Instant::now());
         Run::new(&task.spec, node, computed).inspect(|&run| self.note_run(run, true));
     }
