@@ -18,6 +18,8 @@ const WINDOW_BYTES: usize = 8 << 20;
 const JOB_WINDOW_BYTES: usize = 192 << 10;
 /// A parent earns this much more for each child, so that one with very many is not held back.
 const EARNED_BYTES: usize = 256;
+/// But only up to this, which keeps a leader busy for tens of milliseconds.
+const MAX_EARNED_BYTES: usize = 1 << 20;
 /// What an act counts for, besides its spec.
 const ACT_BYTES: usize = 1 << 10;
 
@@ -73,7 +75,7 @@ impl Link {
     pub(crate) fn has_room(&self, job: JobId, child_count: usize) -> bool {
         let job_bytes = self.bytes_by_job.get(&job).copied().unwrap_or(0);
         self.unapplied_bytes < WINDOW_BYTES
-            && job_bytes < JOB_WINDOW_BYTES + EARNED_BYTES * child_count
+            && job_bytes < JOB_WINDOW_BYTES + MAX_EARNED_BYTES.min(EARNED_BYTES * child_count)
     }
 
     /// The attempts that have acts on their way.

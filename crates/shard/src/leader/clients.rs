@@ -20,7 +20,8 @@ impl Leader {
         reply: oneshot::Sender<Result<(), SubmitError>>,
     ) {
         self.expect_root(state, &job);
-        self.propose(vec![Command::Submit(job.clone())], Then::Submitted(job, reply));
+        let commands = vec![Command::Submit(job.clone())];
+        self.propose_making(job.job.root(), commands, Then::Submitted(job, reply));
     }
 
     /// Replies once there is no end to wait for: the task has ended, or does not exist.

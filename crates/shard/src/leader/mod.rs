@@ -65,6 +65,8 @@ pub(crate) struct Leader {
     inbox: Inbox,
     /// One for each proposal that has not committed, in order.
     pending: VecDeque<Then>,
+    /// The only pending proposal, if it is being held back until this task has been looked up.
+    held: Option<(TaskId, Entry)>,
     contacts: BTreeMap<NodeId, Contact>,
     /// The nodes that have orders to be sent.
     unflushed: Vec<NodeId>,
@@ -136,6 +138,7 @@ impl Leader {
             outside,
             inbox,
             pending: VecDeque::new(),
+            held: None,
             contacts: BTreeMap::new(),
             unflushed: Vec::new(),
             sessions_opened: 0,
@@ -175,8 +178,31 @@ impl Leader {
     }
 
     fn propose_change(&mut self, change: Change, then: Then) {
+        self.release_held();
+        let entry = self.enter(change, then);
+        self.reign.propose(entry);
+    }
+
+    /// Proposes commands that do nothing but make tasks, the first of which is `task`.
+    ///
+    /// If that is being looked up, an fsync begun now would only be in the way of its assignment. So
+    /// on an idle log the commands wait for the answer, or for any other proposal, or for a tick.
+    fn propose_making(&mut self, task: TaskId, commands: Vec<Command>, then: Then) {
+        if !self.pending.is_empty() || !self.dispatch.reuse.is_seeking(task) {
+            return self.propose(commands, then);
+        }
+        self.held = Some((task, self.enter(Change::Ledger(commands), then)));
+    }
+
+    fn release_held(&mut self) {
+        if let Some((_, entry)) = self.held.take() {
+            self.reign.propose(entry);
+        }
+    }
+
+    fn enter(&mut self, change: Change, then: Then) -> Entry {
         self.pending.push_back(then);
-        self.reign.propose(Entry { term: self.me.term, stamp_unix_us: self.unix_us(), change });
+        Entry { term: self.me.term, stamp_unix_us: self.unix_us(), change }
     }
 
     /// The oldest pending proposal has been applied to `state`.
@@ -251,6 +277,9 @@ impl Leader {
     pub(crate) fn flush(&mut self) {
         self.send_searches();
         self.assign();
+        if self.held.as_ref().is_some_and(|&(task, _)| !self.dispatch.reuse.is_seeking(task)) {
+            self.release_held();
+        }
         while let Some(acknowledge) = self.fences.next_due() {
             match acknowledge {
                 Acknowledge::Client(reply) => _ = reply.send(()),

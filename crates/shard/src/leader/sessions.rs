@@ -176,8 +176,13 @@ impl Leader {
                 _ => {}
             }
         }
+        let first_child = children.first().copied().filter(|_| children.len() == acts.len());
         let commands = acts.into_iter().map(Command::Act).collect();
-        self.propose(commands, Then::Applied { node, session, through, children, cancels });
+        let then = Then::Applied { node, session, through, children, cancels };
+        match first_child {
+            Some(child) => self.propose_making(child, commands, then),
+            None => self.propose(commands, then),
+        }
     }
 
     /// An unknown task is a child whose spawn is still to come, and that will tell its parent.

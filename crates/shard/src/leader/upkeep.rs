@@ -39,6 +39,7 @@ impl Leader {
         if gap > STALL {
             self.contacts.values_mut().flat_map(|it| &mut it.suspect_at).for_each(|at| *at += gap);
         }
+        self.release_held();
         self.suspect_silent_nodes(now);
         self.confirm_renewals();
         self.fences.lapse(now);
