@@ -15,6 +15,7 @@ mod operating;
 mod refusals;
 mod replay;
 mod reuse;
+mod scaling;
 mod sharing;
 mod storage;
 mod trace;
