@@ -274,9 +274,9 @@ impl Leader {
     }
 
     /// Acts on all that has been taken in since the last call.
-    pub(crate) fn flush(&mut self) {
+    pub(crate) fn flush(&mut self, state: &State) {
         self.send_searches();
-        self.assign();
+        self.assign(state);
         if self.held.as_ref().is_some_and(|&(task, _)| !self.dispatch.reuse.is_seeking(task)) {
             self.release_held();
         }
