@@ -121,7 +121,7 @@ impl Actor {
                 self.on_errand(errand);
             }
             if let Some(leader) = &mut self.leader {
-                leader.flush(&self.state);
+                leader.flush();
             }
             // Lets what was just proposed or sent leave, before the next round begins.
             tokio::task::yield_now().await;

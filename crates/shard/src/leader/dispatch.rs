@@ -2,7 +2,7 @@
 
 use std::{collections::HashSet, sync::Arc, time::Duration};
 
-use kiln_ledger::{Act, Action, Command, Near, Spawn, State as TaskState, Submission};
+use kiln_ledger::{Command, Near, Spawn, State as TaskState, Submission};
 use kiln_placement::{Length, Needs, Placement, Policy, Run, Waiting};
 use kiln_protocol::session::{Order, Start};
 use kiln_types::{AttemptId, JobId, NodeId, NodeRef, Phase, ShardId, Spec, TaskId};
@@ -29,8 +29,6 @@ pub(super) struct Dispatch {
     pub(super) placement: Placement,
     /// Tasks whose assignment is proposed and not yet committed.
     assigning: HashSet<TaskId>,
-    /// Those of them whose node has been told already.
-    started_early: HashSet<TaskId>,
     pub(super) stragglers: Stragglers,
     /// When tasks were last left with nowhere to go, if nodes have been told so.
     pub(super) backlog_seen: Option<Instant>,
@@ -44,7 +42,6 @@ impl Dispatch {
             reuse,
             placement: Placement::new(policy, salt),
             assigning,
-            started_early: HashSet::new(),
             stragglers,
             backlog_seen: None,
         }
@@ -156,39 +153,16 @@ impl Leader {
     }
 
     /// Proposes an assignment for every waiting task that has somewhere to go.
-    pub(super) fn assign(&mut self, state: &State) {
+    pub(super) fn assign(&mut self) {
         loop {
             let placed = self.dispatch.placement.place(ASSIGN_BATCH);
             if placed.is_empty() {
                 return self.announce_backlog();
             }
-            placed.iter().for_each(|&(task, node)| self.start_early(state, task, node));
             self.dispatch.assigning.extend(placed.iter().map(|&(task, _)| task));
             let commands = placed.iter().map(|&(task, node)| Command::Assign { task, node });
             self.propose(commands.collect(), Then::Assigned(placed));
         }
-    }
-
-    /// An experiment: starts a child before its spawn and its assignment have committed. No cancel
-    /// can be ahead of them, since the log was idle. It is NOT safe if the leader then changes: the
-    /// next one may give the same attempt's number to another node.
-    fn start_early(&mut self, state: &State, task: TaskId, node: NodeRef) {
-        let Some((_, entry)) = &self.held else { return };
-        let [Command::Act(Act { attempt, action: Action::Spawn(spawn) })] = entry.commands() else {
-            return;
-        };
-        let job = state.ledger.job(task.job).filter(|_| state.ledger.is_live(*attempt));
-        let Some(job) = job.filter(|_| spawn.child == task) else { return };
-        let start = Start {
-            attempt: AttemptId { task, number: 1 },
-            spec: spawn.spec.clone(),
-            disowned: Vec::new(),
-            standing: self.dispatch.placement.shares.standing(&job.user, task.job),
-            expected: Duration::ZERO,
-            misses: 0,
-        };
-        self.order(node.id, Order::Start(start));
-        self.dispatch.started_early.insert(task);
     }
 
     /// Nodes report each free slot at once only to the shards that are waiting for one.
@@ -233,9 +207,7 @@ impl Leader {
             misses: task.misses,
             standing: self.dispatch.placement.shares.standing(&job.user, id.job),
         };
-        if !self.dispatch.started_early.remove(&id) {
-            self.order(node.id, Order::Start(start));
-        }
+        self.order(node.id, Order::Start(start));
         self.dispatch.placement.farm.sent(node.id);
         if task.live().len() == 1 {
             self.dispatch.stragglers.began(attempt, node.id, expected, Instant::now());

@@ -274,9 +274,9 @@ impl Leader {
     }
 
     /// Acts on all that has been taken in since the last call.
-    pub(crate) fn flush(&mut self, state: &State) {
+    pub(crate) fn flush(&mut self) {
         self.send_searches();
-        self.assign(state);
+        self.assign();
         if self.held.as_ref().is_some_and(|&(task, _)| !self.dispatch.reuse.is_seeking(task)) {
             self.release_held();
         }
