@@ -78,7 +78,11 @@ impl Catalog {
     }
 
     fn forget(&mut self, node: NodeId) {
-        self.packs.values_mut().for_each(|entry| entry.holders.retain(|it| it.node.id != node));
+        let is_its = |holder: &Holder| holder.node.id == node;
+        let held = self.packs.iter().filter(|(_, entry)| entry.holders.iter().any(is_its));
+        for pack in Vec::from_iter(held.map(|(&pack, _)| pack)) {
+            self.packs[&pack].holders.retain(|holder| !is_its(holder));
+        }
     }
 
     /// The log orders releases, so two of them can never each count on the other's copy.
@@ -102,16 +106,16 @@ impl Catalog {
     fn name(&mut self, handle: Handle, pack: PackId) {
         let Some(entry) = self.packs.get_mut(&pack) else { return };
         entry.held_ms = self.clock_ms;
-        if self.superseded.remove(&(handle, pack)) {
+        if self.superseded.remove(&(handle, pack)).is_some() {
             self.names.insert((handle, pack));
-        } else if entry.names.len() < MAX_NAMES && self.names.insert((handle, pack)) {
+        } else if entry.names.len() < MAX_NAMES && self.names.insert((handle, pack)).is_none() {
             entry.names.reserve_exact(1);
             entry.names.push(handle);
         }
     }
 
     fn supersede(&mut self, handle: Handle, pack: PackId) {
-        if self.names.remove(&(handle, pack)) {
+        if self.names.remove(&(handle, pack)).is_some() {
             self.superseded.insert((handle, pack));
         }
     }

@@ -1,11 +1,8 @@
 //! Answers queries. Each does a bounded amount of work, since it runs beside the shard's leases.
 
-use std::{
-    cmp::Reverse,
-    collections::{BTreeMap, BTreeSet},
-    ops::Bound,
-};
+use std::{cmp::Reverse, collections::BTreeSet, ops::Bound};
 
+use imbl::OrdSet;
 use kiln_types::{Handle, PackId};
 
 use crate::{Answer, Catalog, Pin, Query, Scanned, Shortfall, state::Entry};
@@ -62,7 +59,7 @@ impl Catalog {
 
     fn scan(&self, after: Option<PackId>) -> Answer {
         let mut weight = 0;
-        let entries = page(&self.packs, after).take_while(|(_, entry)| {
+        let entries = self.packs.range(beyond(after)).take(PAGE_LEN).take_while(|(_, entry)| {
             let fits = weight < 32 * PAGE_LEN;
             weight += entry.refs.len() + entry.names.len();
             fits
@@ -71,7 +68,7 @@ impl Catalog {
     }
 
     fn pins(&self, after: Option<Handle>) -> Answer {
-        let pins = page(&self.pins, after).map(|(&handle, pins)| {
+        let pins = self.pins.range(beyond(after)).take(PAGE_LEN).map(|(&handle, pins)| {
             let until_ms = pins.values().map(|pinned| pinned.until_ms).max().unwrap_or(0);
             let left_ms = (until_ms < u64::MAX).then(|| until_ms.saturating_sub(self.clock_ms));
             Pin { handle, left_ms, packs: pins.values().filter_map(|it| it.pack).collect() }
@@ -81,7 +78,10 @@ impl Catalog {
 
     fn select(&self, after: Option<PackId>, is_wanted: impl Fn(&Entry) -> bool) -> Answer {
         let mut next = None;
-        let packs = page(&self.packs, after)
+        let packs = self
+            .packs
+            .range(beyond(after))
+            .take(PAGE_LEN)
             .inspect(|&(&pack, _)| next = Some(pack))
             .filter(|(_, entry)| is_wanted(entry))
             .map(|(&pack, entry)| Shortfall {
@@ -108,11 +108,11 @@ impl Catalog {
     }
 }
 
-fn page<K: Ord, V>(map: &BTreeMap<K, V>, after: Option<K>) -> impl Iterator<Item = (&K, &V)> {
-    map.range((after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded)).take(PAGE_LEN)
+fn beyond<K>(after: Option<K>) -> (Bound<K>, Bound<K>) {
+    (after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded)
 }
 
-fn matches<K: Ord + Copy>(index: &BTreeSet<(K, PackId)>, key: K) -> impl Iterator<Item = PackId> {
+fn matches<K: Ord + Copy>(index: &OrdSet<(K, PackId)>, key: K) -> impl Iterator<Item = PackId> {
     let all = (key, PackId([0; 16]))..=(key, PackId([0xff; 16]));
     index.range(all).map(|&(_, pack)| pack)
 }

@@ -1,19 +1,21 @@
 //! What a catalog remembers.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
+use imbl::{OrdMap, OrdSet};
 use kiln_types::{Handle, PackId};
 use serde::{Deserialize, Serialize};
 
 use crate::{Holder, Location};
 
-/// One shard's record of packs and pins.
+/// One shard's record of packs and pins. Its large parts are shared, so that a copy for a snapshot
+/// takes no time.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Catalog {
-    pub(crate) packs: BTreeMap<PackId, Entry>,
-    pub(crate) names: BTreeSet<(Handle, PackId)>,
-    pub(crate) superseded: BTreeSet<(Handle, PackId)>,
-    pub(crate) hooks: BTreeSet<(u64, PackId)>,
+    pub(crate) packs: OrdMap<PackId, Entry>,
+    pub(crate) names: OrdSet<(Handle, PackId)>,
+    pub(crate) superseded: OrdSet<(Handle, PackId)>,
+    pub(crate) hooks: OrdSet<(u64, PackId)>,
     /// Each user's pin on each object, since two may store the same bytes without knowing it.
     pub(crate) pins: BTreeMap<Handle, BTreeMap<Option<String>, Pinned>>,
     /// When packs were collected. While one is here, a holder that reports it is told to delete

@@ -105,6 +105,11 @@ impl Farm {
         self.slow.contains(&id)
     }
 
+    /// Whether the node is in service, and not slow.
+    pub fn is_sound(&self, id: NodeId) -> bool {
+        self.nodes.contains_key(&id) && !self.is_slow(id)
+    }
+
     /// The slots of all nodes together.
     pub fn slots(&self) -> u64 {
         self.slots

@@ -19,13 +19,17 @@ use std::{
     sync::Arc,
 };
 
-use kiln_types::{NodeId, NodeRef, TaskId};
+use kiln_types::{NodeId, NodeRef, Spec, TaskId};
 
 pub use fairness::{Policy, Share, Usage};
 pub use farm::Farm;
 pub use history::{History, Length, Run};
 pub use shares::Shares;
 pub use standing::{Load, Standing};
+
+/// Behind this many tasks for each slot, one long task at the end matters little. Guessing would cost
+/// more: it scatters siblings, so that all their parents are left until the end.
+const DEEP_BACKLOG: u64 = 24;
 
 /// A task that needs a node.
 #[derive(Clone, Debug)]
@@ -79,6 +83,15 @@ impl Placement {
     /// `salt` breaks ties between nodes, so that shards that differ in it seldom pick the same one.
     pub fn new(policy: Arc<Policy>, salt: u64) -> Self {
         Self { farm: Farm::new(salt), history: History::default(), shares: Shares::new(policy) }
+    }
+
+    /// Fills in what the history knows of a task, and returns a node that has its inputs cached.
+    pub fn recall(&self, waiting: &mut Waiting, spec: &Spec) -> Option<NodeId> {
+        let (last_reader, length) = self.history.recall(spec);
+        let is_deep = self.shares.waiting_in(waiting) as u64 > DEEP_BACKLOG * self.farm.slots();
+        let is_guess = matches!(length, Length::Guessed { .. });
+        waiting.length = if is_deep && is_guess { Length::Known { took_s: 0 } } else { length };
+        last_reader
     }
 
     /// Places up to `limit` tasks. Each holds room on its node until [`Farm::settle`], and counts

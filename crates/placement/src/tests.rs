@@ -164,6 +164,18 @@ fn whatever_may_be_longest_starts_first() {
 }
 
 #[test]
+fn behind_a_deep_backlog_new_tasks_keep_the_order_in_which_they_were_spawned() {
+    let mut rig = Rig::new(&[1], Policy::new());
+    let (task, (needs, near, length)) = (JobId([1; 16]).root(), Default::default());
+    let mut waiting = Waiting { task, user: "ada".into(), needs, near, tier: 0, length };
+    for expected in [Length::Guessed { size_bits: 10 }, Length::Known { took_s: 0 }] {
+        rig.placement.recall(&mut waiting, &reading("compile", 0..1024));
+        assert_eq!(waiting.length, expected);
+        rig.enqueue("ada", 1, DEEP_BACKLOG as u32 + 1, |_| ());
+    }
+}
+
+#[test]
 fn a_slow_node_gets_only_a_long_backlog_and_what_no_other_could_run() {
     let on_slow_node = |count, change: fn(&mut Waiting)| {
         let mut rig = Rig::new(&[1, 1, 4], Policy::new());

@@ -82,6 +82,8 @@ pub enum Order {
     Confirm(u64),
     /// The node's acts up to this number are in the ledger.
     Applied(u64),
+    /// The same, for acts that nothing waits for. It has waited for another order to travel with.
+    AppliedEarlier(u64),
     /// A task that the node waits for has its outcome.
     Ended(TaskId, Outcome),
     /// The node's cancel of this task is acknowledged.

@@ -19,7 +19,7 @@ const MAX_BACKLOG_BYTES: usize = 8 << 20;
 const MAX_UNANSWERED_RENEWALS: u32 = 2;
 /// A leader pays more for a frame than for an act in it. So a node may send a few frames as fast as
 /// it likes, but in the long run only one in each `FRAME_GAP`.
-const FRAME_GAP: Duration = Duration::from_micros(500);
+const FRAME_GAP: Duration = Duration::from_micros(300);
 const FRAME_BURST: u32 = 6;
 
 /// Keeps a session open with whoever leads `shard`, for ever.
@@ -175,6 +175,7 @@ impl<'a> Open<'a> {
                     }
                     board.evict();
                 }
+                Order::AppliedEarlier(through) => _ = board.link(shard).on_applied(through),
                 Order::Ended(task, outcome) => board.on_ended(shard, task, &outcome),
                 Order::Cancelled(child) => board.on_cancelled(shard, child),
                 Order::Standing(job, standing) => board.slots.set_standing(job, standing),

@@ -9,7 +9,7 @@ use tokio::time::{sleep, timeout};
 
 use super::Running;
 use crate::{
-    config::{ELECTION_MAX, HEARTBEAT},
+    config::{ELECTION_MAX, ELECTION_MIN, HEARTBEAT},
     raft::ReplicaId,
 };
 
@@ -24,7 +24,7 @@ impl Running {
             let heir = |id| {
                 let heard = (*it.heartbeat.as_ref()?.get(&id)?)?;
                 let matched = (*it.replication.as_ref()?.get(&id)?)?;
-                let is_ready = heard.elapsed() < 3 * HEARTBEAT
+                let is_ready = heard.elapsed() < ELECTION_MIN
                     && matched.index + MAX_LAG_ENTRIES >= it.last_log_index?;
                 is_ready.then_some((id, members.get_node(&id)?.node))
             };

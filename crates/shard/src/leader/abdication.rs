@@ -8,7 +8,7 @@ use tokio::time::Instant;
 use super::Leader;
 use crate::state::State;
 
-const CONSIDER_EVERY: Duration = Duration::from_millis(500);
+const CONSIDER_EVERY: Duration = Duration::from_millis(250);
 /// Every node must reconnect after a handover, so one that failed is not tried again in a hurry.
 const RETRY_AFTER: Duration = Duration::from_secs(10);
 /// Leaders are spread only once none has changed for this long.
@@ -56,8 +56,8 @@ impl Leader {
         let stays_slow = std::mem::replace(&mut this.was_slow, is_slow) && is_slow;
         let is_settled = now > this.leaders.1 + SETTLE + STAGGER * self.shard.0.into();
 
-        let heirs = self.reign.heirs().into_iter().filter(|&heir| !farm.is_slow(heir));
-        let heirs = heirs.filter(|&heir| self.has_session(heir)).filter_map(|it| roster.member(it));
+        let heirs = self.reign.heirs().into_iter().filter(|&heir| farm.is_sound(heir));
+        let heirs = heirs.filter_map(|heir| roster.member(heir));
         let heirs = heirs.map(|member| (burden(&member.info, me, &leading), member.info.node.id));
         let Some((least, heir)) = heirs.min() else { return };
         if stays_slow || is_settled && least < burden(me, me, &leading) {

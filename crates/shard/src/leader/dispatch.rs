@@ -54,8 +54,7 @@ impl Dispatch {
     }
 
     fn enqueue(&mut self, mut waiting: Waiting, spec: &Spec, may_reuse: bool) {
-        let last_reader;
-        (last_reader, waiting.length) = self.placement.history.recall(spec);
+        let last_reader = self.placement.recall(&mut waiting, spec);
         // A restarted task's last reader may be the node that lost it.
         waiting.near.splice(..0, last_reader.filter(|_| waiting.tier != RESTART_TIER));
         match self.knows(waiting.task) {

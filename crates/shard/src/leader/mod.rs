@@ -218,8 +218,8 @@ impl Leader {
             Then::Welcome { hello, orders, reply } => self.welcome(state, *hello, orders, reply),
             Then::Lost(node) => self.on_lost(state, node),
             Then::Applied { node, session, through, children, cancels } => {
+                self.tell_applied(node, session, through, !children.is_empty());
                 children.into_iter().for_each(|child| self.forget_if_refused(state, child));
-                self.order_in(node, session, Order::Applied(through));
                 for task in cancels {
                     self.fences.after_all(Acknowledge::Node { node, session, task });
                 }

@@ -14,6 +14,9 @@ use crate::state::State;
 /// Orders wait here, where they share the ledger's memory, once this much is unsent.
 const MAX_BACKLOG_BYTES: usize = 8 << 20;
 
+/// A node is told at once when this many of its acts have been applied, since they fill its window.
+const MAX_UNTOLD_ACTS: u64 = 16;
+
 pub(super) type Orders = Sender<Vec<Order>>;
 
 /// Tells a node's sessions apart, so that nothing from one is taken for the next one's.
@@ -39,6 +42,9 @@ pub(super) struct Session {
     id: SessionId,
     sender: Orders,
     unsent: VecDeque<Order>,
+    /// The number of the node's latest act in the ledger, and of the latest that it has been told of.
+    applied: u64,
+    told_applied: u64,
     owes_confirmation: bool,
     granted: bool,
     pub(super) partners: Vec<NodeRef>,
@@ -106,6 +112,8 @@ impl Leader {
             id,
             sender,
             unsent: VecDeque::new(),
+            applied: 0,
+            told_applied: 0,
             owes_confirmation: true,
             granted: false,
             partners: Vec::new(),
@@ -185,6 +193,25 @@ impl Leader {
         }
     }
 
+    /// A frame costs a leader more than all else that it does for a small task. So unless the node
+    /// `is_waiting` to hear, or times its queue by the answer, the news rides with the next order.
+    pub(super) fn tell_applied(
+        &mut self,
+        node: NodeId,
+        id: SessionId,
+        through: u64,
+        is_waiting: bool,
+    ) {
+        let session = self.contacts.get_mut(&node).and_then(|it| it.session.as_mut());
+        let Some(session) = session.filter(|session| session.id == id) else { return };
+        session.applied = through;
+        let is_due = through > session.told_applied.saturating_add(MAX_UNTOLD_ACTS);
+        if is_waiting || is_due || self.dispatch.backlog_seen.is_some() {
+            session.told_applied = through;
+            self.order(node, Order::Applied(through));
+        }
+    }
+
     /// An unknown task is a child whose spawn is still to come, and that will tell its parent.
     fn watch(&mut self, state: &State, node: NodeId, id: TaskId) {
         let Some(task) = state.ledger.task(id) else { return };
@@ -238,6 +265,9 @@ impl Leader {
             let Some(session) = contact.and_then(|it| it.session.as_mut()) else { continue };
             if std::mem::take(&mut session.owes_confirmation) {
                 session.unsent.push_back(Order::Confirm(self.fences.latest()));
+            }
+            if std::mem::replace(&mut session.told_applied, session.applied) < session.applied {
+                session.unsent.push_back(Order::AppliedEarlier(session.applied));
             }
             while session.sender.backlog_bytes() < MAX_BACKLOG_BYTES
                 && let Some(frame) = next_frame(&mut session.unsent)
