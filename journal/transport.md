@@ -51,6 +51,4 @@ Streams are not pinged. Their one user, the session, renews its lease anyway.
 
 ## Trust
 
-A certificate carries a name and a role, and is checked at a fixed moment, so no clock can split a
-cluster. The price is that certificates never expire. A dialler checks that the listener is a node
-of its cluster, but not which node.
+See [trust.md](trust.md).

@@ -16,7 +16,7 @@ pub struct Context {
     pub cluster: Option<PathBuf>,
     /// A credential to use in place of the cluster folder's.
     #[arg(long, global = true, env = CREDENTIAL_VARIABLE, value_name = "FILE")]
-    credential: Option<PathBuf>,
+    pub credential: Option<PathBuf>,
     /// Gives up after the cluster has been out of reach for this long.
     #[arg(long, global = true, default_value = "60s", value_parser = units::duration, value_name = "TIME")]
     pub timeout: Duration,

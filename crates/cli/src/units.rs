@@ -5,11 +5,11 @@ use std::time::Duration;
 pub use kiln_node::parse_size as bytes;
 use kiln_types::{Cap, Caps};
 
-/// `250ms`, `30s`, `5m` or `1h`. A bare number is seconds.
+/// `250ms`, `30s`, `5m`, `1h` or `30d`. A bare number is seconds.
 pub fn duration(text: &str) -> Result<Duration, String> {
     let parse = || {
         let (number, unit) = split(text)?;
-        let units = [("ms", 0.001), ("", 1.), ("s", 1.), ("m", 60.), ("h", 3600.)];
+        let units = [("ms", 0.001), ("", 1.), ("s", 1.), ("m", 60.), ("h", 3600.), ("d", 86400.)];
         let (_, unit_s) = units.iter().find(|(known, _)| *known == unit)?;
         Duration::try_from_secs_f64(number * unit_s).ok()
     };

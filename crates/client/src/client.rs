@@ -8,7 +8,7 @@ use std::{
 };
 
 use futures::{StreamExt, stream::FuturesUnordered};
-use kiln_net::{Credential, NetError, Network, Role, Runtimes, Tls};
+use kiln_net::{Credential, NetError, Network, Runtimes, Tls};
 use kiln_protocol::{
     Cancel, CancelReply, Counts, GetNodeStats, Join, JoinReply, Leaders, NodeStats,
 };
@@ -57,8 +57,7 @@ impl Settings {
 /// A connection to a cluster. Clones are cheap. Jobs go on when it is dropped.
 #[derive(Clone)]
 pub struct Client {
-    user: String,
-    pub(crate) role: Role,
+    pub(crate) credential: Credential,
     contacts: Arc<[SocketAddr]>,
     leaders: Leaders,
     pub(crate) store: Arc<kiln_store::Client>,
@@ -81,18 +80,12 @@ impl Client {
         let leaders =
             Leaders::new(network.clone(), contacts.clone(), shards).with_patience(patience);
         let store = Arc::new(kiln_store::Client::new(network, Arc::new(leaders.clone())));
-        Ok(Self {
-            user: credential.holder().name.clone(),
-            role: credential.holder().role,
-            contacts: contacts.into(),
-            leaders,
-            store,
-        })
+        Ok(Self { credential, contacts: contacts.into(), leaders, store })
     }
 
     /// The id that `job` has, or will have.
     pub fn id_of(&self, job: &Job) -> JobId {
-        JobId::from_key(job.user.as_ref().unwrap_or(&self.user), &job.key)
+        JobId::from_key(job.user.as_ref().unwrap_or(&self.credential.holder().name), &job.key)
     }
 
     /// Returns once the job is in the ledger. If this fails with [`Error::NoQuorum`], it may be
@@ -123,6 +116,7 @@ impl Client {
             match self.leaders.call(&Join { task }).await? {
                 JoinReply::Ended(ended) => return Ok(ended.into()),
                 JoinReply::Pending(counts) => progress(counts),
+                JoinReply::Forbidden => return Err(Error::NotOwner),
                 JoinReply::Unknown => return Err(Error::UnknownTask(task)),
             }
         }
@@ -174,6 +168,7 @@ async fn probe(network: &Network, contacts: &[SocketAddr]) -> Result<(), NetErro
             Err(error @ (NetError::Untrusted(_) | NetError::Version { .. })) => {
                 verdict = Err(error)
             }
+            Err(error) if error.is_dismissal() => return Err(error),
             Err(_) => {}
         }
     }

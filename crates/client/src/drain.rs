@@ -11,7 +11,7 @@ impl Client {
     /// Has every shard take `step` for the node of this name. If it fails, some may have: repeat it.
     pub async fn drain(&self, node: &str, step: DrainStep) -> Result<(), Error> {
         // The shards check this too, but a call that they turn away would be tried again.
-        if self.role == Role::User {
+        if self.credential.holder().role == Role::User {
             return Err(NetError::Denied(Drain::METHOD.into()).into());
         }
         let (leaders, node) = (self.leaders(), NodeId::from_name(node));

@@ -3,7 +3,7 @@
 use std::{path::PathBuf, sync::Arc};
 
 use kiln_net::{CredentialError, NetError};
-use kiln_protocol::{NoLeader, SubmitError};
+use kiln_protocol::{NoLeader, SubmitError, trust::TrustError};
 use kiln_store::StoreError;
 use kiln_types::{Failure, Handle, Refusal, TaskId};
 
@@ -24,7 +24,13 @@ pub enum Error {
     #[error(transparent)]
     Net(#[from] NetError),
     #[error(transparent)]
-    NoQuorum(#[from] NoLeader),
+    NoQuorum(NoLeader),
+    #[error(transparent)]
+    Trust(#[from] TrustError),
+    #[error("that is not a token; copy all that `kiln cluster invite` printed")]
+    BadToken,
+    #[error("the node did not take its new certificate: {0}")]
+    NotRenewed(String),
     #[error(transparent)]
     Submit(#[from] SubmitError),
     #[error(transparent)]
@@ -45,6 +51,12 @@ pub enum Error {
     Cancelled,
 }
 
+impl From<NoLeader> for Error {
+    fn from(error: NoLeader) -> Self {
+        error.refusal.clone().map_or(Self::NoQuorum(error), Self::Net)
+    }
+}
+
 impl From<Refusal> for Error {
     fn from(refusal: Refusal) -> Self {
         Self::Submit(refusal.into())
@@ -56,7 +68,10 @@ impl Error {
     pub fn code(&self) -> &'static str {
         match self {
             Self::NotConfigured | Self::BadClusterFile { .. } | Self::NotFounded => "no_cluster",
-            Self::Credential(_) => "bad_credential",
+            Self::Credential(_) | Self::BadToken | Self::NotRenewed(_) => "bad_credential",
+            Self::Trust(error) => error.code(),
+            Self::Net(NetError::Revoked(_)) => "revoked",
+            Self::Net(NetError::Expired(_)) => "expired",
             Self::Net(NetError::Untrusted(_)) => "untrusted",
             Self::Net(NetError::Version { .. }) => "version_mismatch",
             Self::Net(NetError::Denied(_))

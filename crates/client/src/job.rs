@@ -50,7 +50,8 @@ impl Job {
         }
     }
 
-    pub(crate) fn request(&self, job: JobId) -> Submit {
+    /// The call that submits it under the id `job`.
+    pub fn request(&self, job: JobId) -> Submit {
         let Self { module, entrypoint, args, key: _, user, allow, overrides, reuse } = self.clone();
         Submit { job, user, module, entrypoint, args, allow, overrides, reuse }
     }

@@ -20,6 +20,7 @@ mod job;
 pub mod json;
 mod objects;
 mod status;
+mod trust;
 mod value;
 
 pub use client::{Client, Settings};
@@ -28,4 +29,5 @@ pub use error::Error;
 pub use job::{Job, Joined};
 pub use kiln_protocol::{Counts, DrainStep, NodeStats, Overrides, Tally};
 pub use status::{Demand, NodeStatus, ShardStatus, Status};
+pub use trust::Token;
 pub use value::{Blob, Tree, decode, encode_args};

@@ -32,6 +32,14 @@ pub enum NetError {
     Oversized { size_bytes: u64 },
     #[error("a message was malformed: {0}")]
     Malformed(String),
+    #[error("the credential of `{0}` has been revoked; ask an operator for a new one")]
+    Revoked(String),
+    #[error("the credential of `{0}` has expired; ask an operator to renew it")]
+    Expired(String),
+    #[error("the node has not yet heard from shard 0 which credentials are revoked")]
+    Starting,
+    #[error("the node has too many connections, from this user or from all")]
+    TooManyConnections,
 }
 
 impl NetError {
@@ -40,6 +48,12 @@ impl NetError {
         use NetError::*;
         // A node that is starting may not serve every method yet.
         matches!(self, Refused | Unreachable(_) | Closed | Silent | Overloaded | UnknownMethod(_))
+            || matches!(self, Starting | TooManyConnections)
+    }
+
+    /// Whether this side's credential no longer counts, so that no node will take it.
+    pub fn is_dismissal(&self) -> bool {
+        matches!(self, Self::Revoked(_) | Self::Expired(_))
     }
 }
 

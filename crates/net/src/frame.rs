@@ -107,6 +107,20 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
         }
     }
 
+    /// The size of the next frame's body, once its header has come. Cancel-safe.
+    pub async fn next_body_bytes(&mut self) -> Result<usize, NetError> {
+        while self.buffer.len() < HEADER_BYTES {
+            self.buffer.reserve(READ_BYTES / 4);
+            if self.pipe.read_buf(&mut self.buffer).await? == 0 {
+                return Err(NetError::Closed);
+            }
+        }
+        match (&self.buffer[..]).get_u32_le() as usize {
+            size_bytes @ ..=MAX_FRAME_BYTES => Ok(size_bytes),
+            size_bytes => Err(NetError::Oversized { size_bytes: size_bytes as u64 }),
+        }
+    }
+
     fn take(&mut self) -> Result<Option<Frame>, NetError> {
         let Some(mut header) = self.buffer.get(..HEADER_BYTES) else { return Ok(None) };
         let (body_bytes, kind, id) = (header.get_u32_le(), header.get_u8(), header.get_u64_le());

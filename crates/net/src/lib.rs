@@ -4,6 +4,7 @@
 //! any ordered byte pipe. The [`Transport`] supplies the pipes: [`Tls`] in production, and
 //! [`testing`] or a simulator elsewhere.
 
+mod allowance;
 mod caller;
 mod error;
 mod frame;
@@ -18,6 +19,7 @@ mod tls;
 
 use std::net::SocketAddr;
 
+pub use allowance::Limits;
 pub use error::NetError;
 pub use frame::MAX_FRAME_BYTES;
 use futures::future::BoxFuture;
@@ -26,11 +28,14 @@ pub use network::Network;
 pub use router::Router;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 pub use stream::{Receiver, Sender};
-pub use tls::{Authority, Credential, CredentialError, Listener, Runtimes, Server, Tls};
+pub use tls::{
+    Authority, Certified, Credential, CredentialError, Identity, Invitation, Listener, Revocations,
+    Revoked, Runtimes, Server, Share, Subject, Tls,
+};
 use tokio::io::{AsyncRead, AsyncWrite};
 
 /// Each lane has its own connections and its own runtime, so that a lease never waits for a pack.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Lane {
     /// Small and urgent.
     Control,
@@ -47,6 +52,25 @@ pub enum Role {
     Operator,
     /// A node. Only nodes may listen.
     Node,
+    /// Whoever holds a token with which a new node may join.
+    Invitee,
+}
+
+impl Role {
+    fn as_str(self) -> &'static str {
+        match self {
+            Self::User => "user",
+            Self::Operator => "operator",
+            Self::Node => "node",
+            Self::Invitee => "invitee",
+        }
+    }
+}
+
+impl std::fmt::Display for Role {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        f.write_str(self.as_str())
+    }
 }
 
 /// Who is at the other end of a connection.
@@ -61,10 +85,14 @@ pub struct Peer {
 /// Who may use a method.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Access {
+    /// Anyone with a credential, or with a token.
+    Invitee,
     /// Anyone with a credential.
     Anyone,
     /// Operators and nodes.
     Operator,
+    /// Operators, and not nodes.
+    OperatorOnly,
     /// Nodes alone.
     Node,
 }
@@ -72,8 +100,10 @@ pub enum Access {
 impl Access {
     fn admits(self, role: Role) -> bool {
         match self {
-            Self::Anyone => true,
-            Self::Operator => role != Role::User,
+            Self::Invitee => true,
+            Self::Anyone => role != Role::Invitee,
+            Self::Operator => matches!(role, Role::Operator | Role::Node),
+            Self::OperatorOnly => role == Role::Operator,
             Self::Node => role == Role::Node,
         }
     }

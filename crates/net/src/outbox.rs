@@ -5,7 +5,7 @@ use std::{collections::VecDeque, pin::pin, time::Duration};
 use parking_lot::Mutex;
 use tokio::{
     io::{AsyncWrite, AsyncWriteExt},
-    sync::Notify,
+    sync::{Notify, OwnedSemaphorePermit},
     time::timeout,
 };
 
@@ -29,6 +29,9 @@ struct State {
     batches: VecDeque<Vec<u8>>,
     backlog_bytes: usize,
     finished: bool,
+    written_bytes: u64,
+    /// Each is let go once that many bytes have been written.
+    held: VecDeque<(u64, OwnedSemaphorePermit)>,
 }
 
 impl Outbox {
@@ -41,6 +44,13 @@ impl Outbox {
         }
         drop(state);
         self.filled.notify_one();
+    }
+
+    /// Keeps `room` until all that has been pushed so far is written.
+    pub fn hold(&self, room: OwnedSemaphorePermit) {
+        let mut state = self.state.lock();
+        let until_bytes = state.written_bytes + state.backlog_bytes as u64;
+        state.held.push_back((until_bytes, room));
     }
 
     pub fn backlog_bytes(&self) -> usize {
@@ -89,7 +99,12 @@ impl Outbox {
         for piece in batch.chunks(WRITE_BYTES) {
             patiently(pipe.write_all(piece)).await?;
         }
-        self.state.lock().backlog_bytes -= batch.len();
+        let mut state = self.state.lock();
+        let written_bytes = state.written_bytes + batch.len() as u64;
+        (state.written_bytes, state.backlog_bytes) =
+            (written_bytes, state.backlog_bytes - batch.len());
+        while state.held.pop_front_if(|(until_bytes, _)| *until_bytes <= written_bytes).is_some() {}
+        drop(state);
         self.drained.notify_waiters();
         Ok(())
     }

@@ -6,6 +6,7 @@ use futures::{FutureExt, future::BoxFuture};
 
 use crate::{
     Access, Call, Lane, NetError, Peer, Pipe, Receiver, Sender, Stream,
+    allowance::Allowance,
     frame::{Encoded, Kind},
     hello::{self, Purpose, Verdict},
     responder, stream,
@@ -59,20 +60,28 @@ impl Router {
         assert!(earlier.is_none(), "`{}` has two handlers", S::METHOD);
     }
 
+    /// Every method so far, with its lane. A stream has none.
+    pub fn methods(&self) -> Vec<(String, Option<Lane>)> {
+        let calls = self.calls.iter().map(|(&method, route)| (method.into(), Some(route.0)));
+        calls.chain(self.streams.keys().map(|&method| (method.into(), None))).collect()
+    }
+
     /// Serves one connection from `peer` until it closes. For transports with a single runtime.
     pub async fn serve(self: Arc<Self>, mut pipe: impl Pipe, peer: Peer) {
-        if let Ok(purpose) = self.greet(&mut pipe, &peer).await {
-            self.serve_greeted(Box::new(pipe), peer, purpose).await;
+        if let Ok(purpose) = self.greet(&mut pipe, &peer, Ok(())).await {
+            self.serve_greeted(Box::new(pipe), peer, purpose, None).await;
         }
     }
 
-    /// The listener's half of the preamble.
+    /// The listener's half of the preamble. `verdict` is on the peer's credential.
     pub(crate) async fn greet(
         &self,
         pipe: &mut impl Pipe,
         peer: &Peer,
+        verdict: Verdict,
     ) -> Result<Purpose, NetError> {
         let purpose = hello::read(pipe).await.and_then(|purpose| {
+            verdict?;
             if let Purpose::Stream { method } = &purpose {
                 admit(self.streams.get(&**method).map(|(access, _)| *access), method, peer)?;
             }
@@ -82,11 +91,19 @@ impl Router {
         purpose
     }
 
-    pub(crate) async fn serve_greeted(&self, pipe: Box<dyn Pipe>, peer: Peer, purpose: Purpose) {
+    pub(crate) async fn serve_greeted(
+        &self,
+        pipe: Box<dyn Pipe>,
+        peer: Peer,
+        purpose: Purpose,
+        allowance: Option<Allowance>,
+    ) {
         let peer = Arc::new(peer);
         match purpose {
-            Purpose::ControlCalls => responder::serve(self, pipe, peer, Lane::Control).await,
-            Purpose::BulkCalls => responder::serve(self, pipe, peer, Lane::Bulk).await,
+            Purpose::ControlCalls => {
+                responder::serve(self, pipe, peer, Lane::Control, allowance).await
+            }
+            Purpose::BulkCalls => responder::serve(self, pipe, peer, Lane::Bulk, allowance).await,
             Purpose::Stream { method } => {
                 if let Some((_, handler)) = self.streams.get(&*method) {
                     handler(peer, pipe).await;

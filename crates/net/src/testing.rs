@@ -69,6 +69,11 @@ impl Endpoint {
         self.address
     }
 
+    /// The same address, with another's credential.
+    pub fn renamed(&self, name: &str) -> Self {
+        Self { peer: Peer { name: name.into(), ..self.peer }, ..self.clone() }
+    }
+
     /// A new pool of connections that are made in this endpoint's name.
     pub fn network(&self) -> Network {
         Network::new(Arc::new(self.clone()))

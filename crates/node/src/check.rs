@@ -23,6 +23,8 @@ impl Checked {
     pub(crate) fn of(config: &Config) -> Result<Self> {
         let credential = Credential::load(&config.credential)?;
         let (holder, path) = (credential.holder(), config.credential.display());
+        let has_expired = credential.certified().identity.time_left().is_zero();
+        ensure!(!has_expired, "`credential`: {path} has expired; run `kiln cluster renew` on it");
         ensure!(holder.role == Role::Node, "`credential`: {path} is a person's, not a node's");
         ensure!(
             holder.name == config.name,

@@ -15,7 +15,9 @@ mod runner;
 mod setbacks;
 mod stop;
 mod trace;
+mod trust;
 
 pub use check::check;
 pub use config::{Config, ConfigError, Log, LogFormat, parse_size};
 pub use run::run;
+pub use trust::write_private;

@@ -23,7 +23,7 @@ use tokio::{
 
 use crate::{
     Config, check::Checked, folder, logs::Logs, modules::Modules, outside::Outside, runner::Runner,
-    stop, trace::Trace,
+    stop, trace::Trace, trust,
 };
 
 /// Room in the sandbox for guests that are not waiting parents: running, preempted, idle or just woken.
@@ -90,7 +90,10 @@ async fn serve(config: Config, compiler: Vec<OsString>, runtimes: Runtimes) -> R
     let logs = Logs::default();
     logs.serve(&mut router, worker.clone());
     serve_stats(&mut router, worker.clone(), store.clone());
-    let _server = listener.serve(&credential, router, runtimes.clone())?;
+    trust::follow_revocations(credential.revocations().clone(), &config.dir, worker.revoked());
+    trust::serve(&mut router, credential.clone(), config.credential.clone());
+    let _server =
+        listener.with_limits(config.limits).serve(&credential, router, runtimes.clone())?;
 
     let trace = Trace::open(config.attempt_trace.as_deref(), &config.name)?;
     shards.start(opened, Arc::new(Outside { modules: modules.clone(), store: store.clone() }));

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 /// Starts a job. The answer comes once the job is in the ledger, whether or not it already was.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Submit {
-    /// Random, or from [`JobId::from_key`].
+    /// From [`JobId::from_key`]. Only an operator may choose it freely.
     pub job: JobId,
     /// Whose job it is, if not the caller's. Only an operator may say.
     pub user: Option<String>,
@@ -64,7 +64,7 @@ pub enum SubmitError {
     #[error("this key already names a job that runs something else; use another key")]
     KeyInUse,
     /// The caller may not act for that user.
-    #[error("only an operator may submit for another user; leave the user out")]
+    #[error("only an operator may submit for another user, or under their id; leave the user out")]
     Forbidden,
 }
 
@@ -88,6 +88,8 @@ pub enum JoinReply {
     Pending(Counts),
     /// There is no such task, or its job has expired.
     Unknown,
+    /// Only the job's owner or an operator may join it.
+    Forbidden,
 }
 
 /// A task's outcome, and what goes with it.

@@ -54,7 +54,7 @@ pub(crate) struct WhoLeads;
 impl Call for WhoLeads {
     const METHOD: &'static str = "leaders.who";
     const LANE: Lane = Lane::Control;
-    const ACCESS: Access = Access::Anyone;
+    const ACCESS: Access = Access::Invitee;
     type Reply = Vec<Option<Leader>>;
 }
 
@@ -71,6 +71,8 @@ pub struct NoLeader {
     pub waited: Duration,
     /// What went wrong last.
     pub last_error: String,
+    /// Set if there is a leader, and it turned the caller away for good.
+    pub refusal: Option<NetError>,
 }
 
 /// The way to every shard's leader.
@@ -161,8 +163,8 @@ impl Leaders {
     pub async fn call<C: ShardCall>(&self, request: &C) -> Result<C::Answer, NoLeader> {
         let shard = request.shard(self.shard_count());
         let (mut known, began) = (self.watch(shard), Instant::now());
-        let mut last_error = None;
-        while began.elapsed() < self.patience {
+        let (mut last_error, mut refusal) = (None, None);
+        while refusal.is_none() && began.elapsed() < self.patience {
             let leader = *known.borrow_and_update();
             if let Some(leader) = leader {
                 let limit = CALL_TIMEOUT.min(self.patience.max(JOIN_POLL + DOUBT_EVERY));
@@ -175,7 +177,11 @@ impl Leaders {
                 last_error = Some(match reply {
                     Ok(Ok(Ok(answer))) => return Ok(answer),
                     Ok(Ok(Err(_))) => format!("{} no longer leads", leader.address),
-                    Ok(Err(error)) => format!("{}: {error}", leader.address),
+                    Ok(Err(error)) => {
+                        let is_final = error.is_dismissal() || matches!(error, NetError::Denied(_));
+                        refusal = is_final.then(|| error.clone());
+                        format!("{}: {error}", leader.address)
+                    }
                     Err(_) => format!("{} did not answer", leader.address),
                 });
             }
@@ -183,7 +189,7 @@ impl Leaders {
         }
         let search_error = self.search.lock().await.last_error.clone();
         let last_error = last_error.or(search_error).unwrap_or("none was elected".into());
-        Err(NoLeader { shard, waited: began.elapsed(), last_error })
+        Err(NoLeader { shard, waited: began.elapsed(), last_error, refusal })
     }
 
     /// After a failure: waits until another leader is known, or it is time to try the same again.

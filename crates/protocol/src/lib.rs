@@ -34,6 +34,7 @@ mod leaders;
 mod objects;
 mod reuse;
 pub mod session;
+pub mod trust;
 pub mod watch;
 
 pub use cluster::{
@@ -84,5 +85,10 @@ fn no_bytes_from_a_peer_upset_the_decoder() {
     call::<watch::Peek>();
     call::<watch::Rerun>();
     call::<Announce>();
+    call::<trust::Enrol>();
+    call::<trust::Revoke>();
+    call::<trust::Invite>();
+    call::<trust::Redeem>();
+    call::<trust::Renew>();
     call::<leaders::WhoLeads>();
 }

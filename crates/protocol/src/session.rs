@@ -6,7 +6,7 @@
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use kiln_ledger::Act;
-use kiln_net::{Access, Stream};
+use kiln_net::{Access, Revoked, Stream};
 pub use kiln_placement::{Load, Standing};
 use kiln_types::{AttemptId, JobId, NodeInfo, Outcome, ShardId, Spec, TaskId};
 use serde::{Deserialize, Serialize};
@@ -96,6 +96,8 @@ pub enum Order {
     Partners(Vec<NodeInfo>),
     /// Whether the node is draining, and so must take no more copies. Only shard 0 sends these.
     Draining(bool),
+    /// More credentials to turn away. Only shard 0 sends these, and its first has all that there are.
+    Revoked(Revoked),
 }
 
 /// An attempt for a node to run.

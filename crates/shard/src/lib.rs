@@ -8,9 +8,11 @@ mod actor;
 mod index;
 mod leader;
 mod live_objects;
+mod registry;
 mod search;
 mod service;
 mod state;
+mod trust;
 mod watchers;
 
 use std::{

@@ -10,7 +10,7 @@ use kiln_protocol::{
     SubmitError,
     session::{Order, Request, SUSPECT_AFTER, Session, too_large_to_log},
 };
-use kiln_types::{Refusal, TaskId};
+use kiln_types::{NodeId, Refusal, TaskId};
 use tokio::time::timeout;
 
 use crate::{NotAdmitted, Shards, actor::Inbox, live_objects, state::State};
@@ -23,8 +23,9 @@ impl Shards {
             this.clone().run_session(peer, orders, requests)
         });
         self.serve_watchers(router);
+        crate::trust::add_routes(self, router);
         self.route(router, submit);
-        self.route(router, |inbox, _, Join { task }| join(inbox, task));
+        self.route(router, |inbox, peer, Join { task }| join(inbox, peer, task));
         self.route(router, |inbox, peer, Cancel { task }| cancel(inbox, peer, task));
         self.route(router, |inbox, _, GetRoster { .. }| async move {
             inbox.ask_confirmed(|leader, state| leader.roster_view(state)).await
@@ -87,7 +88,7 @@ impl Shards {
         let first = timeout(SUSPECT_AFTER, requests.recv()).await.ok().flatten();
         let Some(Request::Hello(hello)) = first.and_then(|mut first| first.pop()) else { return };
         let (node, Ok(inbox)) = (hello.info.node.id, self.inbox(hello.shard)) else { return };
-        if hello.info.name != peer.name {
+        if hello.info.name != peer.name || node != NodeId::from_name(&peer.name) {
             return tracing::warn!(
                 peer.name,
                 claimed = hello.info.name,
@@ -110,7 +111,8 @@ async fn submit(
     submit: Submit,
 ) -> Result<Result<(), SubmitError>, NotLeader> {
     let user = submit.user.as_deref().unwrap_or(&peer.name);
-    if !may_act_for(&peer, user) {
+    let is_anothers_id = peer.role == Role::User && submit.job != submit.job.marked_for(user);
+    if is_anothers_id || !may_act_for(&peer, user) {
         return Ok(Err(SubmitError::Forbidden));
     }
     let outside = inbox.ask(|leader, _| leader.outside()).await?;
@@ -132,18 +134,34 @@ pub(crate) fn may_act_for(peer: &Peer, user: &str) -> bool {
 }
 
 /// An outcome never changes, so even a deposed leader may give one. Only "unknown" needs a quorum.
-async fn join(inbox: Inbox, task: TaskId) -> Result<JoinReply, NotLeader> {
-    let wait = inbox.await_answer(move |leader, state, reply| leader.await_end(state, task, reply));
+async fn join(inbox: Inbox, peer: Arc<Peer>, task: TaskId) -> Result<JoinReply, NotLeader> {
+    let asker = peer.clone();
+    let wait =
+        inbox.await_answer(move |leader, state, reply| match is_hidden(state, &asker, task) {
+            true => _ = reply.send(()),
+            false => leader.await_end(state, task, reply),
+        });
+    let asker = peer.clone();
     if let Ok(Err(NotLeader)) = timeout(JOIN_POLL, wait).await {
         return Err(NotLeader);
     }
-    match inbox.ask(move |_, state| join_reply(state, task)).await? {
-        JoinReply::Unknown => inbox.ask_confirmed(move |_, state| join_reply(state, task)).await,
+    match inbox.ask(move |_, state| join_reply(state, &asker, task)).await? {
+        JoinReply::Unknown => {
+            inbox.ask_confirmed(move |_, state| join_reply(state, &peer, task)).await
+        }
         known => Ok(known),
     }
 }
 
-fn join_reply(state: &State, id: TaskId) -> JoinReply {
+/// A result's handles let whoever knows them read it, so a job is its owner's secret.
+fn is_hidden(state: &State, peer: &Peer, task: TaskId) -> bool {
+    state.ledger.job(task.job).is_some_and(|job| !may_act_for(peer, &job.user))
+}
+
+fn join_reply(state: &State, peer: &Peer, id: TaskId) -> JoinReply {
+    if is_hidden(state, peer, id) {
+        return JoinReply::Forbidden;
+    }
     let (Some(job), Some(task)) = (state.ledger.job(id.job), state.ledger.task(id)) else {
         return JoinReply::Unknown;
     };

@@ -8,7 +8,10 @@ use kiln_types::{SpecHash, TaskId};
 use postcard::experimental::serialized_size;
 use serde::{Deserialize, Serialize};
 
-use crate::index::Index;
+use crate::{
+    index::Index,
+    registry::{self, Registry},
+};
 
 // An entry of acts holds a frame's worth, and then one more.
 const _: () = assert!(MAX_LOGGED_BYTES + (1 << 20) <= kiln_consensus::MAX_COMMAND_BYTES);
@@ -38,6 +41,7 @@ pub(crate) enum Change {
     Ledger(Vec<Command>),
     Catalog(kiln_catalog::Command),
     Index(Vec<(SpecHash, TaskId)>),
+    Registry(registry::Command),
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -45,6 +49,7 @@ pub(crate) struct State {
     pub(crate) ledger: Ledger,
     pub(crate) catalog: Catalog,
     pub(crate) index: Index,
+    pub(crate) registry: Registry,
 }
 
 impl State {
@@ -55,11 +60,18 @@ impl State {
     ) -> Option<kiln_catalog::Reply> {
         match change {
             Change::Ledger(commands) => {
+                if let [Command::Join(node)] = &commands[..] {
+                    self.registry.on_join(&node.name);
+                }
                 commands.into_iter().for_each(|command| self.ledger.apply(command, effects));
                 None
             }
             Change::Index(owners) => {
                 self.index.record(owners);
+                None
+            }
+            Change::Registry(command) => {
+                self.registry.apply(command);
                 None
             }
             Change::Catalog(command) => Some(self.catalog.apply(command)),

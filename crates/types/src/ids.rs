@@ -30,7 +30,15 @@ pub struct JobId(pub [u8; 16]);
 impl JobId {
     /// The job that `user` calls `key`.
     pub fn from_key(user: &str, key: &str) -> Self {
-        Self(derive("kiln job", &[user.as_bytes(), key.as_bytes()]))
+        Self(derive("kiln job", &[user.as_bytes(), key.as_bytes()])).marked_for(user)
+    }
+
+    /// This id, with its last four bytes made from the rest and `user`. A user may submit only under
+    /// ids that bear their mark, so they cannot take one that another will need.
+    pub fn marked_for(mut self, user: &str) -> Self {
+        let (chosen, mark) = self.0.split_at_mut(12);
+        mark.copy_from_slice(&derive::<4>("kiln job owner", &[user.as_bytes(), chosen]));
+        self
     }
 
     /// The task at the top of the job's tree.

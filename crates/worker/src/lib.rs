@@ -16,6 +16,7 @@ mod slots;
 
 use std::{sync::Arc, time::Duration};
 
+use kiln_net::Revoked;
 use kiln_protocol::Leaders;
 use kiln_types::{AttemptId, NodeInfo, Phase, ShardId};
 use parking_lot::Mutex;
@@ -71,6 +72,7 @@ struct Shared {
     room_to_idle: Semaphore,
     partners: watch::Sender<Vec<NodeInfo>>,
     draining: watch::Sender<bool>,
+    revoked: watch::Sender<Revoked>,
 }
 
 impl Worker {
@@ -84,6 +86,7 @@ impl Worker {
             room_to_idle: Semaphore::new(MAX_IDLE_GUESTS),
             partners: watch::Sender::default(),
             draining: watch::Sender::default(),
+            revoked: watch::Sender::default(),
             began: Instant::now(),
             config,
             leaders,
@@ -122,6 +125,11 @@ impl Worker {
             }
             sleep(HAND_BACK_EVERY).await;
         }
+    }
+
+    /// Follows all that shard 0 has said is revoked. It first changes when shard 0 first speaks.
+    pub fn revoked(&self) -> watch::Receiver<Revoked> {
+        self.0.revoked.subscribe()
     }
 
     /// The most slots ever held at once. With `reset`, counting starts again from the present.

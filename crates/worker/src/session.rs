@@ -183,6 +183,7 @@ impl<'a> Open<'a> {
                     self.has_backlog = has_backlog;
                     board.link(shard).is_eager |= has_backlog;
                 }
+                Order::Revoked(news) => shared.revoked.send_modify(|all| all.extend(news)),
                 Order::Partners(partners) => drop(shared.partners.send_replace(partners)),
                 Order::Draining(draining) => _ = shared.draining.send_replace(draining),
             }

@@ -11,15 +11,15 @@
 
 use std::{
     fs::{self, File},
-    io::Write,
     path::{Path, PathBuf},
 };
 
 use anyhow::{Context, Result, anyhow};
 use kiln_client::ClusterFile;
-use kiln_net::{Authority, Role};
-use kiln_node::Config;
+use kiln_net::{Authority, Identity, Role};
+use kiln_node::{Config, write_private};
 
+pub const FIRST_OPERATOR: &str = "operator";
 pub const OPERATOR_FILE: &str = "operator.pem";
 pub const CREDENTIAL_FILE: &str = "credential.pem";
 const AUTHORITY_FILE: &str = "authority.pem";
@@ -75,7 +75,8 @@ impl Folder {
     pub fn new_authority(&self) -> Result<Authority> {
         let authority = Authority::generate()?;
         write_private(&self.path.join(AUTHORITY_FILE), &authority.to_pem())?;
-        let operator = authority.issue("operator", Role::Operator)?;
+        let operator = Identity::new(FIRST_OPERATOR, Role::Operator)?;
+        let operator = authority.issue_for(&operator.lasting(Some(Identity::NODE_LASTS)))?;
         write_private(&self.path.join(OPERATOR_FILE), operator.pem())?;
         Ok(authority)
     }
@@ -88,25 +89,15 @@ impl Folder {
     }
 
     /// Writes a node's configuration and a new credential for it.
-    pub fn write_node(&self, authority: &Authority, config: &Config) -> Result<()> {
+    pub fn write_node(
+        &self,
+        authority: &Authority,
+        node: &Identity,
+        config: &Config,
+    ) -> Result<()> {
         config.check_values().map_err(|reason| anyhow!("for {}, {reason}", config.name))?;
-        let (credential, path) =
-            (authority.issue(&config.name, Role::Node)?, self.config(&config.name));
+        let (credential, path) = (authority.issue_for(node)?, self.config(&config.name));
         write_private(&path.with_file_name(CREDENTIAL_FILE), credential.pem())?;
         write_private(&path, &toml::to_string(config)?)
     }
-}
-
-/// Replaces `path`, all at once and durably, with a file that only its owner can read.
-pub fn write_private(path: &Path, text: &str) -> Result<()> {
-    let write = || {
-        let dir = path.parent().unwrap_or(path);
-        fs::create_dir_all(dir)?;
-        let mut file = tempfile::NamedTempFile::new_in(dir)?;
-        file.write_all(text.as_bytes())?;
-        file.as_file().sync_all()?;
-        file.persist(path)?;
-        File::open(dir)?.sync_all()
-    };
-    write().with_context(|| format!("cannot write {}", path.display()))
 }

@@ -1,19 +1,20 @@
 //! `kiln cluster add-node`, `add-user` and `vouch`.
 
-use std::path::PathBuf;
+use std::{path::PathBuf, time::Duration};
 
 use anyhow::{Context as _, Result, ensure};
 use kiln_client::{ClusterFile, Settings, resolve};
-use kiln_net::{Role, Runtimes, Tls};
-use kiln_node::Config;
+use kiln_net::{Identity, Role, Runtimes, Tls};
+use kiln_node::{Config, write_private};
 use kiln_types::ShardId;
 use serde_json::json;
 
 use super::{
-    folder::{CREDENTIAL_FILE, Folder, write_private},
+    folder::{CREDENTIAL_FILE, Folder},
     plan::{self, Remote, Setting},
+    trust::connect,
 };
-use crate::Context;
+use crate::{Context, units};
 
 #[derive(clap::Args)]
 pub struct NodeArgs {
@@ -29,9 +30,12 @@ pub struct NodeArgs {
 pub struct UserArgs {
     /// The name that their jobs go by.
     name: String,
-    /// Lets them cancel anyone's jobs, and submit for others.
+    /// Lets them see and cancel anyone's jobs, submit for others, and revoke.
     #[arg(long)]
     operator: bool,
+    /// How long their credential works for. Default: a year.
+    #[arg(long, value_parser = units::duration, value_name = "TIME")]
+    valid_for: Option<Duration>,
     /// The folder to write, at which they point KILN_CLUSTER.
     #[arg(short, long, value_name = "DIR")]
     output: PathBuf,
@@ -60,8 +64,9 @@ pub async fn vouch(
         .print(json!({ "node": node, "shard": shard }), format!("{node} may vote in shard {shard}"))
 }
 
-pub fn add_node(context: &Context, folder: &Folder, args: NodeArgs) -> Result<()> {
-    let mut file = folder.read()?;
+/// The configuration of a node that is new to the cluster.
+pub fn new_config(folder: &Folder, args: &NodeArgs) -> Result<Config> {
+    let file = folder.read()?;
     let first = Config::read(
         &folder.config(&file.nodes.first().context("the cluster has no nodes")?.name),
     )?;
@@ -70,15 +75,25 @@ pub fn add_node(context: &Context, folder: &Folder, args: NodeArgs) -> Result<()
         contacts: file.contacts.clone(),
         shards: first.shards,
         users: first.users,
+        limits: first.limits,
         ..plan::template(first.slots, first.memory_bytes, first.disk_bytes)?
     };
-    let config = plan::apply(&args.set, &args.node.config(&like))?;
+    plan::apply(&args.set, &args.node.config(&like))
+}
+
+pub async fn add_node(context: &Context, folder: &Folder, args: NodeArgs) -> Result<()> {
+    let (mut file, config) = (folder.read()?, new_config(folder, &args)?);
     let name = &config.name;
     ensure!(
         file.nodes.iter().all(|node| node.name != *name),
         "`{name}` is taken; choose another name"
     );
-    folder.write_node(&folder.authority()?, &config)?;
+    let authority = folder.authority()?;
+    let identity = match file.founded {
+        true => connect(context, folder.path()).await?.enrol(name, Role::Node).await?,
+        false => Identity::new(name, Role::Node)?,
+    };
+    folder.write_node(&authority, &identity, &config)?;
     let entry = plan::entry(folder, &config);
     file.nodes.push(entry.clone());
     folder.write(&file)?;
@@ -90,13 +105,14 @@ pub fn add_node(context: &Context, folder: &Folder, args: NodeArgs) -> Result<()
     context.print(serde_json::to_value(entry)?, next)
 }
 
-pub fn add_user(context: &Context, folder: &Folder, args: UserArgs) -> Result<()> {
-    let UserArgs { name, operator, output } = args;
+pub async fn add_user(context: &Context, folder: &Folder, args: UserArgs) -> Result<()> {
+    let UserArgs { name, operator, valid_for, output } = args;
     let (file, dir) = (folder.read()?, output.display());
-    ensure!(file.founded, kiln_client::Error::NotFounded);
     ensure!(!ClusterFile::path(&output).exists(), "{dir} is in use; choose another folder");
-    let credential =
-        folder.authority()?.issue(&name, if operator { Role::Operator } else { Role::User })?;
+    let (authority, role) =
+        (folder.authority()?, if operator { Role::Operator } else { Role::User });
+    let identity = connect(context, folder.path()).await?.enrol(&name, role).await?;
+    let credential = authority.issue_for(&identity.lasting(valid_for))?;
     let file = ClusterFile { credential: CREDENTIAL_FILE.into(), nodes: Vec::new(), ..file };
     write_private(&output.join(CREDENTIAL_FILE), credential.pem())?;
     write_private(&ClusterFile::path(&output), &serde_json::to_string_pretty(&file)?)?;

@@ -9,6 +9,7 @@ mod plan;
 mod ports;
 pub mod process;
 mod remove;
+mod trust;
 mod up;
 
 use std::path::PathBuf;
@@ -49,6 +50,16 @@ pub enum Command {
     AddNode(In<members::NodeArgs>),
     /// Writes a folder with which a user can reach the cluster.
     AddUser(In<members::UserArgs>),
+    /// Prints a token with which one new node can join, once, before it expires.
+    Invite(In<trust::InviteArgs>),
+    /// On a new node's machine: makes its key, and turns a token into its credential.
+    Join(trust::JoinArgs),
+    /// Lists the users and the operators.
+    Users(In<NoArgs>),
+    /// Ends all of a person's or a node's credentials, and their open connections.
+    Revoke(In<trust::RevokeArgs>),
+    /// Puts off the day when credentials expire. Nodes need no restart.
+    Renew(In<trust::RenewArgs>),
 }
 
 #[derive(clap::Args)]
@@ -91,10 +102,19 @@ impl Command {
                 members::vouch(context, &Folder::open(&it.path(context)?)?, it.args).await
             }
             Self::AddNode(it) => {
-                members::add_node(context, &Folder::open(&it.path(context)?)?, it.args)
+                members::add_node(context, &Folder::open(&it.path(context)?)?, it.args).await
             }
             Self::AddUser(it) => {
-                members::add_user(context, &Folder::open(&it.path(context)?)?, it.args)
+                members::add_user(context, &Folder::open(&it.path(context)?)?, it.args).await
+            }
+            Self::Invite(it) => {
+                trust::invite(context, &Folder::open(&it.path(context)?)?, it.args).await
+            }
+            Self::Join(args) => trust::join(context, args).await,
+            Self::Users(it) => trust::users(context, &it.path(context)?).await,
+            Self::Revoke(it) => trust::revoke(context, &it.path(context)?, it.args).await,
+            Self::Renew(it) => {
+                trust::renew(context, &Folder::open(&it.path(context)?)?, it.args).await
             }
         }
     }

@@ -8,6 +8,7 @@ use std::{
 
 use anyhow::{Context as _, Result, ensure};
 use kiln_client::{ClusterFile, NodeEntry};
+use kiln_net::{Identity, Role};
 use kiln_node::Config;
 use serde_json::json;
 
@@ -182,7 +183,12 @@ pub fn write(
     let authority = folder.new_authority()?;
     in_parallel(&nodes, |node| {
         let contacts = if node.contacts.is_empty() { &contacts } else { &node.contacts }.clone();
-        folder.write_node(&authority, &Config { contacts, shards, alone, ..node.clone() })
+        let identity = Identity::new(&node.name, Role::Node)?;
+        folder.write_node(
+            &authority,
+            &identity,
+            &Config { contacts, shards, alone, ..node.clone() },
+        )
     })?;
     let names = |shard: &Vec<usize>| shard.iter().map(|&node| nodes[node].name.clone()).collect();
     let file = ClusterFile {

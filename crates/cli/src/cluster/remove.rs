@@ -3,9 +3,10 @@
 use std::fs;
 
 use anyhow::Result;
+use kiln_node::write_private;
 use serde_json::json;
 
-use super::folder::{Folder, write_private};
+use super::folder::Folder;
 use crate::{
     Context,
     operate::drain::{self, RemoveArgs},

@@ -18,5 +18,6 @@ mod reuse;
 mod scaling;
 mod sharing;
 mod storage;
+mod strangers;
 mod trace;
 mod wild;

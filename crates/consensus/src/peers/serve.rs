@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use futures::{StreamExt, stream};
-use kiln_net::{Call, Receiver, Router, Sender};
+use kiln_net::{Call, Peer, Receiver, Router, Sender};
+use kiln_types::NodeId;
 use openraft::raft::{SnapshotResponse, TransferLeaderResponse, VoteResponse};
 
 use super::wire::{
@@ -12,7 +13,7 @@ use super::wire::{
 };
 use crate::{
     Command, Replicas,
-    raft::{ReplicaId, Runtime, Snapshot, Types},
+    raft::{Member, ReplicaId, Runtime, Snapshot, Types},
     replica::Running,
     storage::Image,
 };
@@ -20,20 +21,24 @@ use crate::{
 impl<C: Command> Replicas<C> {
     /// Answers other nodes' replicas, and operators.
     pub fn serve(&self, router: &mut Router) {
-        self.route(router, Self::on_ballot);
-        self.route(router, Self::on_succession);
-        self.route(router, Self::on_heartbeat);
-        self.route(router, Self::on_piece);
-        self.route(router, Self::on_install);
-        self.route(router, Self::on_probe);
+        self.route_from_sender(router, |it| &it.envelope, Self::on_ballot);
+        self.route_from_sender(router, |it| &it.envelope, Self::on_succession);
+        self.route_from_sender(router, |it| &it.envelope, Self::on_heartbeat);
+        self.route_from_sender(router, |it| &it.envelope, Self::on_piece);
+        self.route_from_sender(router, |it| &it.envelope, Self::on_install);
+        let this = self.clone();
+        router.on_call(move |peer, Probe { shard, from }| {
+            let from = from.filter(|(_, member)| is_sender(&peer, member));
+            this.clone().on_probe(Probe { shard, from })
+        });
         self.route(router, Self::on_initialize);
         self.route(router, Self::on_host);
         self.route(router, Self::on_vouch);
         self.route(router, Self::on_status);
         let this = self.clone();
-        router.on_stream::<Appends, _>(move |_, answers, appends| {
+        router.on_stream::<Appends, _>(move |peer, answers, appends| {
             let this = this.clone();
-            Runtime::scope(0, async move { _ = this.on_appends(answers, appends).await })
+            Runtime::scope(0, async move { _ = this.on_appends(&peer, answers, appends).await })
         });
     }
 
@@ -43,6 +48,23 @@ impl<C: Command> Replicas<C> {
     {
         let this = self.clone();
         router.on_call(move |_, request| handler(this.clone(), request));
+    }
+
+    /// Like [`Self::route`], but a request that names another node as its sender gets `None`.
+    fn route_from_sender<R: Call<Reply = Option<T>>, T, F>(
+        &self,
+        router: &mut Router,
+        envelope: fn(&R) -> &Envelope,
+        handler: fn(Self, R) -> F,
+    ) where
+        F: Future<Output = Option<T>> + Send + 'static,
+    {
+        let this = self.clone();
+        router.on_call(move |peer, request| {
+            let answer =
+                is_sender(&peer, &envelope(&request).from).then(|| handler(this.clone(), request));
+            async { answer?.await }
+        });
     }
 
     fn addressee(&self, envelope: &Envelope) -> Option<Arc<Running>> {
@@ -75,10 +97,11 @@ impl<C: Command> Replicas<C> {
 
     async fn on_appends(
         self,
+        peer: &Peer,
         answers: Sender<Appended>,
         mut appends: Receiver<Append>,
     ) -> Option<()> {
-        let first = appends.recv().await?;
+        let first = appends.recv().await.filter(|first| is_sender(peer, &first.envelope.from))?;
         let running = self.addressee(&first.envelope)?;
         let rest =
             stream::unfold(appends, async |mut appends| Some((appends.recv().await?, appends)));
@@ -146,4 +169,8 @@ impl<C: Command> Replicas<C> {
         let running = running.ok_or("its new replica has stopped")?;
         running.raft.initialize(request.members).await.map_err(|error| error.to_string())
     }
+}
+
+fn is_sender(peer: &Peer, member: &Member) -> bool {
+    member.node == NodeId::from_name(&peer.name)
 }

@@ -137,3 +137,17 @@ async fn a_leader_hands_over_at_once_and_only_to_a_replica_that_answers() {
     assert_eq!(reign.confirm().await, Err(Deposed));
     assert_eq!(cluster.list(2), ["a", "b"]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_node_with_anothers_disk_is_not_heard_in_its_name() {
+    let mut cluster = Cluster::new(3, 3).await;
+    cluster.commit("a").await;
+    for node in 0..3 {
+        cluster.kill(node).await;
+    }
+    for node in 0..3 {
+        cluster.nodes[node].endpoint = cluster.nodes[node].endpoint.renamed("impostor");
+        cluster.start(node).await;
+    }
+    cluster.stays_leaderless().await;
+}

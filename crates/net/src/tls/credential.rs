@@ -1,14 +1,8 @@
-//! The cluster's certificate authority, and the credentials that it issues.
-//!
-//! A certificate names its holder in the URI `kiln:ROLE:NAME`. Only a node's also has the DNS name
-//! that diallers check, so nobody else can pose as a listener.
+//! A credential: what a node or a person shows to be let in, and whom it then trusts.
 
 use std::{path::Path, sync::Arc, time::Duration};
 
-use rcgen::{
-    BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
-    KeyUsagePurpose, PKCS_ED25519, SanType,
-};
+use parking_lot::RwLock;
 use rustls::{
     ClientConfig, RootCertStore, ServerConfig,
     client::Resumption,
@@ -18,11 +12,10 @@ use rustls::{
     version::TLS13,
 };
 
-use crate::{Peer, Role};
+use super::{Certified, Identity, Revocations};
+use crate::{NetError, Peer};
 
 pub(super) const NODE_DNS_NAME: &str = "node.kiln";
-const ROLES: [(Role, &str); 3] =
-    [(Role::User, "user"), (Role::Operator, "operator"), (Role::Node, "node")];
 
 /// A credential or an authority that cannot be made or used.
 #[derive(Debug, thiserror::Error)]
@@ -38,80 +31,20 @@ pub enum CredentialError {
     BadName(String),
 }
 
-fn damaged(error: impl ToString) -> CredentialError {
+pub(super) fn damaged(error: impl ToString) -> CredentialError {
     CredentialError::Damaged(error.to_string())
 }
 
-/// The key that a cluster's trust rests on. Nodes and clients never need it.
-pub struct Authority {
-    certificate_pem: String,
-    issuer: Issuer<'static, KeyPair>,
-}
-
-impl Authority {
-    /// The authority of a new cluster.
-    pub fn generate() -> Result<Self, CredentialError> {
-        let key = KeyPair::generate_for(&PKCS_ED25519).map_err(damaged)?;
-        let certificate_pem = Self::params().self_signed(&key).map_err(damaged)?.pem();
-        Ok(Self { certificate_pem, issuer: Issuer::new(Self::params(), key) })
-    }
-
-    /// Reads what [`Self::to_pem`] wrote.
-    pub fn from_pem(pem: &str) -> Result<Self, CredentialError> {
-        let key_at = pem.find("-----BEGIN PRIVATE KEY").ok_or_else(|| damaged("it has no key"))?;
-        let (certificate_pem, key) = pem.split_at(key_at);
-        let issuer = Issuer::new(Self::params(), KeyPair::from_pem(key).map_err(damaged)?);
-        Ok(Self { certificate_pem: certificate_pem.into(), issuer })
-    }
-
-    /// Its certificate and its secret key.
-    pub fn to_pem(&self) -> String {
-        self.certificate_pem.clone() + &self.issuer.key().serialize_pem()
-    }
-
-    /// A credential, with a new key, for the `role` called `name`.
-    pub fn issue(&self, name: &str, role: Role) -> Result<Credential, CredentialError> {
-        let is_plain = |c: char| c.is_ascii_alphanumeric() || "-_.@".contains(c);
-        if name.len() > 64
-            || !name.starts_with(char::is_alphanumeric)
-            || !name.chars().all(is_plain)
-        {
-            return Err(CredentialError::BadName(name.into()));
-        }
-        let mut params = CertificateParams::default();
-        params.distinguished_name.push(DnType::CommonName, name);
-        params.extended_key_usages.push(ExtendedKeyUsagePurpose::ClientAuth);
-        let uri = format!("kiln:{}:{name}", ROLES[role as usize].1);
-        params.subject_alt_names.push(SanType::URI(uri.try_into().map_err(damaged)?));
-        if role == Role::Node {
-            params.extended_key_usages.push(ExtendedKeyUsagePurpose::ServerAuth);
-            params
-                .subject_alt_names
-                .push(SanType::DnsName(NODE_DNS_NAME.try_into().map_err(damaged)?));
-        }
-        let key = KeyPair::generate_for(&PKCS_ED25519).map_err(damaged)?;
-        let certificate = params.signed_by(&key, &self.issuer).map_err(damaged)?;
-        Credential::from_pem(
-            &(self.certificate_pem.clone() + &certificate.pem() + &key.serialize_pem()),
-        )
-    }
-
-    fn params() -> CertificateParams {
-        let mut params = CertificateParams::default();
-        params.distinguished_name.push(DnType::CommonName, "Kiln cluster authority");
-        params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
-        params.key_usages.push(KeyUsagePurpose::KeyCertSign);
-        params
-    }
-}
-
-/// One PEM file: the authority's certificate, the holder's certificate and the holder's key.
+/// One PEM file: the authority's certificate, the holder's, the invitation's if the holder joined
+/// by one, and the holder's key. Clones share their revocations, and are renewed together.
 #[derive(Clone)]
 pub struct Credential {
     pem: String,
-    holder: Peer,
-    pub(super) client: Arc<ClientConfig>,
-    pub(super) server: Arc<ServerConfig>,
+    own: Arc<Certified>,
+    /// The subject of the authority's certificate.
+    authority: Arc<[u8]>,
+    configs: Arc<RwLock<(Arc<ClientConfig>, Arc<ServerConfig>)>>,
+    revocations: Revocations,
 }
 
 impl Credential {
@@ -126,16 +59,19 @@ impl Credential {
     pub fn from_pem(pem: &str) -> Result<Self, CredentialError> {
         let certificates: Result<Vec<_>, _> =
             CertificateDer::pem_slice_iter(pem.as_bytes()).collect();
-        let [authority, own] = <[_; 2]>::try_from(certificates.map_err(damaged)?)
-            .map_err(|_| damaged("it should hold two certificates"))?;
+        let mut chain = certificates.map_err(damaged)?;
+        if chain.len() < 2 {
+            return Err(damaged("it should hold two certificates"));
+        }
         let key = PrivateKeyDer::from_pem_slice(pem.as_bytes()).map_err(damaged)?;
-        let holder = holder_of(&own).ok_or_else(|| damaged("it names nobody"))?;
         let mut roots = RootCertStore::empty();
-        roots.add(authority).map_err(damaged)?;
-        let roots = Arc::new(roots);
-        let client = client_config(roots.clone(), own.clone(), key.clone_key()).map_err(damaged)?;
-        let server = server_config(roots, own, key)?;
-        Ok(Self { pem: pem.into(), holder, client: client.into(), server: server.into() })
+        roots.add(chain.remove(0)).map_err(damaged)?;
+        let (authority, roots) = (Arc::<[u8]>::from(&*roots.roots[0].subject), Arc::new(roots));
+        let own = certified(&chain, &authority).ok_or_else(|| damaged("it names nobody"))?.into();
+        let client = client_config(roots.clone(), chain.clone(), key.clone_key());
+        let configs = (client.map_err(damaged)?.into(), server_config(roots, chain, key)?.into());
+        let (configs, revocations) = (Arc::new(configs.into()), Revocations::default());
+        Ok(Self { pem: pem.into(), own, authority, configs, revocations })
     }
 
     /// The file's text, which is a secret.
@@ -145,24 +81,78 @@ impl Credential {
 
     /// Whom it was issued to.
     pub fn holder(&self) -> &Peer {
-        &self.holder
+        &self.own.identity.holder
+    }
+
+    /// What its certificate says.
+    pub fn certified(&self) -> &Certified {
+        &self.own
+    }
+
+    /// Whom connections that are made or accepted with it must turn away.
+    pub fn revocations(&self) -> &Revocations {
+        &self.revocations
+    }
+
+    /// The same key, with what [`Authority::renew`](super::Authority::renew) made for it.
+    pub fn renewed(&self, certificates_pem: &str) -> Result<Self, CredentialError> {
+        let authority = |pem: &str| CertificateDer::from_pem_slice(pem.as_bytes()).ok();
+        let renewed = Self::from_pem(&[certificates_pem, split_key(&self.pem)?.1].concat())?;
+        if authority(&renewed.pem) != authority(&self.pem) || renewed.holder() != self.holder() {
+            return Err(damaged("its renewal is for another holder or cluster"));
+        }
+        Ok(renewed)
+    }
+
+    /// Makes and accepts later connections with `renewed`'s certificate.
+    pub fn switch_to(&self, renewed: &Self) {
+        let configs = renewed.configs.read().clone();
+        *self.configs.write() = configs;
+    }
+
+    pub(super) fn client(&self) -> Arc<ClientConfig> {
+        self.configs.read().0.clone()
+    }
+
+    pub(super) fn server(&self) -> Arc<ServerConfig> {
+        self.configs.read().1.clone()
+    }
+
+    /// Who is at the far end of a connection that was made or accepted with it.
+    pub(super) fn far_end(&self, tls: &rustls::CommonState) -> Result<Certified, NetError> {
+        let found = tls.peer_certificates().and_then(|chain| certified(chain, &self.authority));
+        found.ok_or_else(|| NetError::Untrusted("the certificate names nobody".into()))
     }
 }
 
-pub(super) fn holder_of(certificate: &CertificateDer) -> Option<Peer> {
-    let certificate = webpki::EndEntityCert::try_from(certificate).ok()?;
-    let (role, name) =
-        certificate.valid_uri_names().next()?.strip_prefix("kiln:")?.split_once(':')?;
-    Some(Peer { name: name.into(), role: ROLES.iter().find(|(_, word)| *word == role)?.0 })
+fn certified(chain: &[CertificateDer], authority: &[u8]) -> Option<Certified> {
+    let key_info = webpki::EndEntityCert::try_from(chain.first()?).ok()?.subject_public_key_info();
+    Some(Certified {
+        identity: Identity::of_chain(chain, authority)?,
+        key: *key_info.last_chunk()?,
+    })
 }
 
-/// Certificates are checked at one fixed moment, so that a wrong clock cannot split a cluster.
+/// The certificates of a PEM file, and its key.
+pub(super) fn split_key(pem: &str) -> Result<(&str, &str), CredentialError> {
+    let key_at = pem.find("-----BEGIN PRIVATE KEY").ok_or_else(|| damaged("it has no key"))?;
+    Ok(pem.split_at(key_at))
+}
+
+pub(super) fn random<const N: usize>() -> Result<[u8; N], CredentialError> {
+    let mut bytes = [0; N];
+    provider().secure_random.fill(&mut bytes).or(Err(damaged("the system has no randomness")))?;
+    Ok(bytes)
+}
+
+/// TLS checks certificates at one fixed moment in the past. Expiry is checked after the handshake,
+/// where a refusal can say why, and a resumed session cannot skip it.
 #[derive(Debug)]
 struct FixedTime;
 
 impl TimeProvider for FixedTime {
     fn current_time(&self) -> Option<UnixTime> {
-        Some(UnixTime::since_unix_epoch(Duration::from_secs(1_800_000_000)))
+        Some(UnixTime::since_unix_epoch(Duration::from_secs(1_000_000_000)))
     }
 }
 
@@ -176,20 +166,20 @@ fn provider() -> Arc<rustls::crypto::CryptoProvider> {
 
 fn client_config(
     roots: Arc<RootCertStore>,
-    own: CertificateDer<'static>,
+    chain: Vec<CertificateDer<'static>>,
     key: PrivateKeyDer<'static>,
 ) -> Result<ClientConfig, rustls::Error> {
     let mut config = ClientConfig::builder_with_details(provider(), Arc::new(FixedTime))
         .with_protocol_versions(&[&TLS13])?
         .with_root_certificates(roots)
-        .with_client_auth_cert(vec![own], key)?;
+        .with_client_auth_cert(chain, key)?;
     config.resumption = Resumption::disabled();
     Ok(config)
 }
 
 fn server_config(
     roots: Arc<RootCertStore>,
-    own: CertificateDer<'static>,
+    chain: Vec<CertificateDer<'static>>,
     key: PrivateKeyDer<'static>,
 ) -> Result<ServerConfig, CredentialError> {
     let verifier = WebPkiClientVerifier::builder_with_provider(roots, provider()).build();
@@ -197,7 +187,7 @@ fn server_config(
         .with_protocol_versions(&[&TLS13])
         .map_err(damaged)?
         .with_client_cert_verifier(verifier.map_err(damaged)?)
-        .with_single_cert(vec![own], key)
+        .with_single_cert(chain, key)
         .map_err(damaged)?;
     config.session_storage = Arc::new(NoServerSessionStorage {});
     config.send_tls13_tickets = 0;

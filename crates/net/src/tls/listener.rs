@@ -6,22 +6,27 @@ use std::{collections::VecDeque, io, net::SocketAddr, sync::Arc, time::Duration}
 use socket2::{Domain, Socket, Type};
 use tokio::{
     net::{TcpListener, TcpStream},
-    sync::Semaphore,
+    sync::{OwnedSemaphorePermit, Semaphore},
     task::AbortHandle,
     time::{sleep, timeout},
 };
 use tokio_rustls::{TlsAcceptor, server::TlsStream};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
-use super::{Credential, Runtimes, credential::holder_of, socket};
-use crate::{Lane, NetError, Peer, Role, Router, hello::Purpose};
+use super::{Credential, Identity, Runtimes, revocations::Admission, socket};
+use crate::{
+    Lane, Limits, NetError, Role, Router,
+    allowance::{Accounts, Allowance},
+    hello::Purpose,
+};
 
 const BACKLOG: i32 = 4096;
 const HANDSHAKES: usize = 2048;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
-/// Nodes and people are counted apart, so that no user can lock the nodes out.
+/// Each role is counted apart, so that no user can lock out the nodes or the operators.
 const NODE_CONNECTIONS: usize = 16_384;
-const CLIENT_CONNECTIONS: usize = 8192;
+const OPERATOR_CONNECTIONS: usize = 2048;
+const USER_CONNECTIONS: usize = 8192;
 /// The pause after `accept` fails, usually for want of file descriptors.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 
@@ -29,6 +34,7 @@ const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 pub struct Listener {
     socket: std::net::TcpListener,
     address: SocketAddr,
+    limits: Limits,
 }
 
 /// Closes the port and its connections when it is dropped.
@@ -46,7 +52,12 @@ impl Listener {
         socket.bind(&address.into())?;
         socket.listen(BACKLOG)?;
         let socket = std::net::TcpListener::from(socket);
-        Ok(Self { address: socket.local_addr()?, socket })
+        Ok(Self { address: socket.local_addr()?, socket, limits: Limits::default() })
+    }
+
+    /// Holds each user to `limits`, in place of the usual ones.
+    pub fn with_limits(self, limits: Limits) -> Self {
+        Self { limits, ..self }
     }
 
     /// The address, with the port that was chosen if 0 was asked for.
@@ -66,11 +77,13 @@ impl Listener {
         let listener = TcpListener::from_std(self.socket)?;
         let stop = CancellationToken::new();
         let gate = Gate {
-            acceptor: credential.server.clone().into(),
+            credential: credential.clone(),
             router,
             runtimes,
-            nodes: Semaphore::new(NODE_CONNECTIONS),
-            clients: Semaphore::new(CLIENT_CONNECTIONS),
+            nodes: Semaphore::new(NODE_CONNECTIONS).into(),
+            operators: Semaphore::new(OPERATOR_CONNECTIONS).into(),
+            users: Semaphore::new(USER_CONNECTIONS).into(),
+            accounts: Accounts::new(self.limits),
             stop: stop.clone(),
         };
         bulk.spawn(stop.clone().run_until_cancelled_owned(Arc::new(gate).accept(listener)));
@@ -79,12 +92,29 @@ impl Listener {
 }
 
 struct Gate {
-    acceptor: TlsAcceptor,
+    credential: Credential,
     router: Router,
     runtimes: Runtimes,
-    nodes: Semaphore,
-    clients: Semaphore,
+    nodes: Arc<Semaphore>,
+    operators: Arc<Semaphore>,
+    users: Arc<Semaphore>,
+    accounts: Accounts,
     stop: CancellationToken,
+}
+
+/// A connection that has been let in.
+struct Greeted {
+    pipe: TlsStream<TcpStream>,
+    who: Identity,
+    purpose: Purpose,
+    entry: Entry,
+}
+
+/// What a connection holds for as long as it is open.
+struct Entry {
+    admission: Admission,
+    allowance: Option<Allowance>,
+    place: OwnedSemaphorePermit,
 }
 
 impl Gate {
@@ -112,22 +142,20 @@ impl Gate {
 
     async fn admit(self: Arc<Self>, socket: TcpStream, from: SocketAddr) {
         let greeted = timeout(HANDSHAKE_TIMEOUT, self.handshake(socket)).await;
-        let (pipe, peer, purpose) = match greeted.unwrap_or(Err(NetError::Silent)) {
+        let greeted = match greeted.unwrap_or(Err(NetError::Silent)) {
             Ok(greeted) => greeted,
             Err(error) => return tracing::debug!(%from, %error, "turned a connection away"),
         };
-        let lane = if matches!(purpose, Purpose::BulkCalls) { Lane::Bulk } else { Lane::Control };
-        let serve =
-            self.stop.clone().run_until_cancelled_owned(self.clone().serve(pipe, peer, purpose));
+        let is_bulk = matches!(greeted.purpose, Purpose::BulkCalls);
+        let lane = if is_bulk { Lane::Bulk } else { Lane::Control };
+        let serve = self.stop.clone().run_until_cancelled_owned(self.clone().serve(greeted));
         self.runtimes.of(lane).spawn(serve);
     }
 
-    async fn handshake(
-        &self,
-        socket: TcpStream,
-    ) -> Result<(Box<TlsStream<TcpStream>>, Peer, Purpose), NetError> {
-        let mut pipe = match self.acceptor.accept(socket::tune(socket)?).into_fallible().await {
-            Ok(pipe) => Box::new(pipe),
+    async fn handshake(&self, socket: TcpStream) -> Result<Greeted, NetError> {
+        let acceptor = TlsAcceptor::from(self.credential.server());
+        let mut pipe = match acceptor.accept(socket::tune(socket)?).into_fallible().await {
+            Ok(pipe) => pipe,
             Err((error, mut socket)) => {
                 // Closing with bytes unread would reset the connection, and lose the alert that says why.
                 let _ = tokio::io::copy(
@@ -138,25 +166,35 @@ impl Gate {
                 return Err(error.into());
             }
         };
-        let peer = pipe.get_ref().1.peer_certificates().and_then(|chain| holder_of(chain.first()?));
-        let peer =
-            peer.ok_or_else(|| NetError::Untrusted("the certificate names nobody".into()))?;
-        let purpose = self.router.greet(&mut pipe, &peer).await?;
-        Ok((pipe, peer, purpose))
+        let who = self.credential.far_end(pipe.get_ref().1)?.identity;
+        let entry = self.enter(&who);
+        let verdict = entry.as_ref().map(drop).map_err(NetError::clone);
+        let purpose = self.router.greet(&mut pipe, &who.holder, verdict).await?;
+        Ok(Greeted { pipe, who, purpose, entry: entry? })
     }
 
-    async fn serve(
-        self: Arc<Self>,
-        mut pipe: Box<TlsStream<TcpStream>>,
-        peer: Peer,
-        purpose: Purpose,
-    ) {
-        let places = if peer.role == Role::Node { &self.nodes } else { &self.clients };
-        let Ok(_place) = places.try_acquire() else {
-            return tracing::warn!(peer.name, "too many connections; closing this one");
+    fn enter(&self, who: &Identity) -> Result<Entry, NetError> {
+        let admission = self.credential.revocations().admit(who)?;
+        let (places, allowance) = match who.holder.role {
+            Role::Node => (&self.nodes, None),
+            Role::Operator => (&self.operators, None),
+            Role::User | Role::Invitee => {
+                (&self.users, Some(self.accounts.open(&who.holder.name)?))
+            }
         };
-        if socket::adopt(pipe.get_mut().0).is_ok() {
-            self.router.serve_greeted(pipe, peer, purpose).await;
+        let place = places.clone().try_acquire_owned().or(Err(NetError::TooManyConnections))?;
+        Ok(Entry { admission, allowance, place })
+    }
+
+    async fn serve(self: Arc<Self>, Greeted { mut pipe, who, purpose, entry }: Greeted) {
+        let Entry { admission, allowance, place: _place } = entry;
+        if socket::adopt(pipe.get_mut().0).is_err() {
+            return;
         }
+        // A node's credential is renewed under its open connections, so only a person's ends them.
+        let lasts = if who.holder.role == Role::Node { Duration::MAX } else { who.time_left() };
+        let pipe = admission.guard(pipe);
+        let _ =
+            timeout(lasts, self.router.serve_greeted(pipe, who.holder, purpose, allowance)).await;
     }
 }

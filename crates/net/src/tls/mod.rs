@@ -1,17 +1,25 @@
 //! The production transport: mutual TLS 1.3 over TCP.
 
+mod authority;
 mod credential;
+mod identity;
+mod invitation;
 mod listener;
+mod revocations;
 mod socket;
 
 use std::{net::SocketAddr, sync::Arc};
 
-pub use credential::{Authority, Credential, CredentialError};
+pub use authority::{Authority, Certified};
+pub use credential::{Credential, CredentialError};
 use futures::future::BoxFuture;
+pub use identity::Identity;
+pub use invitation::{Invitation, Share};
 pub use listener::{Listener, Server};
+pub use revocations::{Revocations, Revoked, Subject};
 use rustls::pki_types::ServerName;
-use tokio::runtime::Handle;
-use tokio_rustls::TlsConnector;
+use tokio::{net::TcpStream, runtime::Handle};
+use tokio_rustls::{TlsConnector, client::TlsStream};
 
 use crate::{Lane, NetError, Network, Pipe, Transport};
 
@@ -40,22 +48,41 @@ impl Runtimes {
 
 /// Dials nodes, and accepts no listener but a node of the credential's cluster.
 pub struct Tls {
-    connector: TlsConnector,
+    credential: Credential,
     runtimes: Runtimes,
 }
 
 impl Tls {
-    /// A network whose connections are made with `credential`.
+    /// A transport whose connections are made with `credential`.
+    pub fn new(credential: &Credential, runtimes: Runtimes) -> Self {
+        Self { credential: credential.clone(), runtimes }
+    }
+
+    /// A network over [`Self::new`].
     pub fn network(credential: &Credential, runtimes: Runtimes) -> Network {
-        Network::new(Arc::new(Self { connector: credential.client.clone().into(), runtimes }))
+        Network::new(Arc::new(Self::new(credential, runtimes)))
+    }
+
+    /// Whom the node at `to` proves itself to be, even if its credential has expired.
+    pub async fn certified_at(&self, to: SocketAddr) -> Result<Certified, NetError> {
+        self.credential.far_end(self.handshake(to).await?.get_ref().1)
+    }
+
+    async fn handshake(&self, to: SocketAddr) -> Result<TlsStream<TcpStream>, NetError> {
+        let name = ServerName::try_from(credential::NODE_DNS_NAME).expect("it is a DNS name");
+        let connector = TlsConnector::from(self.credential.client());
+        Ok(connector.connect(name, socket::connect(to).await?).await?)
     }
 }
 
 #[async_trait::async_trait]
 impl Transport for Tls {
     async fn connect(&self, to: SocketAddr) -> Result<Box<dyn Pipe>, NetError> {
-        let name = ServerName::try_from(credential::NODE_DNS_NAME).expect("it is a DNS name");
-        Ok(Box::new(self.connector.connect(name, socket::connect(to).await?).await?))
+        let pipe = self.handshake(to).await?;
+        let node = self.credential.far_end(pipe.get_ref().1)?.identity;
+        // Passed on as it is, the error would seem to be about this side's credential.
+        let distrust = |error: NetError| NetError::Untrusted(error.to_string());
+        Ok(self.credential.revocations().admit(&node).map_err(distrust)?.guard(pipe))
     }
 
     fn spawn(&self, lane: Lane, task: BoxFuture<'static, ()>) {

@@ -60,6 +60,9 @@ pub struct Config {
     /// Users whose share of the farm is not the default. The same on every node.
     #[serde(default)]
     pub users: Policy,
+    /// What one user may take of this node.
+    #[serde(default)]
+    pub limits: kiln_net::Limits,
     /// The store's timings. The same on every node.
     #[serde(default)]
     pub store: kiln_store::Tuning,

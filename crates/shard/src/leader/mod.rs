@@ -14,6 +14,7 @@ mod leases;
 mod news;
 mod partners;
 mod reuse;
+mod revocations;
 mod sessions;
 mod stragglers;
 mod upkeep;
@@ -105,6 +106,10 @@ enum Then {
     Submitted(Submission, oneshot::Sender<Result<(), SubmitError>>),
     Cancelled(oneshot::Sender<()>),
     Drained(NodeId, oneshot::Sender<()>),
+    Registered {
+        revoked: Option<kiln_net::Subject>,
+        reply: oneshot::Sender<()>,
+    },
     CatalogWritten(oneshot::Sender<kiln_catalog::Reply>),
 }
 
@@ -234,6 +239,10 @@ impl Leader {
             Then::Submitted(job, reply) => {
                 self.forget_if_refused(state, job.job.root());
                 _ = reply.send(clients::verdict(state, &job));
+            }
+            Then::Registered { revoked, reply } => {
+                revoked.into_iter().for_each(|subject| self.spread_revocation(state, subject));
+                _ = reply.send(());
             }
             Then::Cancelled(reply) => self.fences.after_all(Acknowledge::Client(reply)),
             Then::Drained(node, reply) => self.on_drained(node, reply),

@@ -119,6 +119,7 @@ impl Leader {
             partners: Vec::new(),
         });
         self.order(node.id, Order::Welcome { term: self.term() });
+        self.tell_all_revocations(state, node.id);
         self.order(node.id, Order::Backlog(self.dispatch.backlog_seen.is_some()));
         self.put_in_service(member);
         self.upkeep.roster_changed();
@@ -185,7 +186,8 @@ impl Leader {
             }
         }
         let first_child = children.first().copied().filter(|_| children.len() == acts.len());
-        let commands = acts.into_iter().map(Command::Act).collect();
+        let own = acts.into_iter().filter(|act| !is_anothers(state, node, act.attempt));
+        let commands = own.map(Command::Act).collect();
         let then = Then::Applied { node, session, through, children, cancels };
         match first_child {
             Some(child) => self.propose_making(child, commands, then),
@@ -302,4 +304,14 @@ impl Leader {
             *at = Instant::now() + SUSPECT_AFTER;
         }
     }
+}
+
+/// Whether `attempt` is another node's, or might become so before an act in its name commits. One
+/// that is over is left for the ledger to refuse.
+fn is_anothers(state: &State, node: NodeId, attempt: AttemptId) -> bool {
+    state.ledger.task(attempt.task).is_none_or(|task| {
+        let is_theirs =
+            |live: &kiln_ledger::Live| live.number == attempt.number && live.node.id != node;
+        attempt.number > task.attempts || task.live().iter().any(is_theirs)
+    })
 }

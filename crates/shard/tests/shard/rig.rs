@@ -29,7 +29,7 @@ pub fn spec(entrypoint: &str) -> Spec {
 
 pub fn submit(job: u8, entrypoint: &str) -> Submit {
     let (user, args, allow, overrides) = Default::default();
-    let (job, entrypoint) = (JobId([job; 16]), entrypoint.into());
+    let (job, entrypoint) = (JobId([job; 16]).marked_for("ada"), entrypoint.into());
     Submit { job, user, module: ANY_HANDLE, entrypoint, args, allow, overrides, reuse: true }
 }
 
@@ -94,6 +94,7 @@ pub struct Rig {
     pub peer: Leaders,
     host: Endpoint,
     worker: Endpoint,
+    hub: Hub,
     pub followers: Vec<Endpoint>,
     _replicas: Vec<Replicas<Entry>>,
 }
@@ -116,7 +117,7 @@ impl Rig {
         worker.serve(Router::new());
         let members = Vec::from_iter([&host].into_iter().chain(&followers).map(Endpoint::address));
         kiln_consensus::found(&host.network(), SHARD, &members).await.unwrap();
-        let rig = Self { user, peer, host, worker, followers, _replicas: replicas };
+        let rig = Self { user, peer, host, worker, hub, followers, _replicas: replicas };
         rig.call(&GetRoster { shard: SHARD }).await;
         rig
     }
@@ -127,7 +128,7 @@ impl Rig {
 
     pub async fn submit(&self, job: u8, entrypoint: &str) -> TaskId {
         self.call(&submit(job, entrypoint)).await.unwrap();
-        JobId([job; 16]).root()
+        JobId([job; 16]).marked_for("ada").root()
     }
 
     pub async fn join(&self, task: TaskId) -> Ended {
@@ -144,10 +145,21 @@ impl Rig {
 
     /// Sends the worker's hello, and does not wait for the answer.
     pub async fn hello(&self, attempts: &[AttemptId]) -> Worker {
-        let opened = self.worker.network().open::<Session>(self.host.address()).await;
+        self.hello_from("worker", &self.worker, attempts).await
+    }
+
+    /// The session of another node, which asks for no work.
+    pub async fn bystander(&self) -> Worker {
+        let endpoint = self.hub.endpoint("bystander", Role::Node);
+        let mut node = self.hello_from("bystander", &endpoint, &[]).await;
+        node.next(|order| matches!(order, Order::Welcome { .. }).then_some(())).await;
+        node
+    }
+
+    async fn hello_from(&self, name: &str, from: &Endpoint, attempts: &[AttemptId]) -> Worker {
+        let opened = from.network().open::<Session>(self.host.address()).await;
         let (requests, orders) = opened.unwrap();
-        let hello =
-            Hello { shard: SHARD, info: info("worker", &self.worker), attempts: attempts.into() };
+        let hello = Hello { shard: SHARD, info: info(name, from), attempts: attempts.into() };
         requests.send(&vec![Request::Hello(Box::new(hello))]).unwrap();
         Worker { requests, orders, unread: VecDeque::new(), acts: 0 }
     }

@@ -139,6 +139,7 @@ impl Client {
             match self.call(Join { task }).await {
                 JoinReply::Ended(ended) => break ended,
                 JoinReply::Pending(_) => {}
+                JoinReply::Forbidden => return self.history.complain(format!("{task} is hidden")),
                 JoinReply::Unknown if !self.is_known(task) => return,
                 JoinReply::Unknown => {
                     return self.history.complain(format!("promise 5: {task} is lost"));

@@ -1,0 +1,166 @@
+//! `kiln cluster invite`, `join`, `users`, `revoke` and `renew`.
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use anyhow::{Context as _, Result, ensure};
+use futures::{StreamExt, stream};
+use kiln_client::{Client, ClusterFile, Settings, Token};
+use kiln_net::{Authority, Credential, Subject};
+use kiln_node::{Config, write_private};
+use serde_json::json;
+use tokio::time::timeout;
+
+use super::{
+    folder::{CREDENTIAL_FILE, FIRST_OPERATOR, Folder},
+    members::{self, NodeArgs},
+};
+use crate::{Context, units};
+
+const RENEWED_AT_ONCE: usize = 32;
+
+#[derive(clap::Args)]
+pub struct InviteArgs {
+    #[command(flatten)]
+    node: NodeArgs,
+    /// How long the token works for.
+    #[arg(long, default_value = "1h", value_parser = units::duration, value_name = "TIME")]
+    valid_for: Duration,
+}
+
+#[derive(clap::Args)]
+pub struct JoinArgs {
+    /// What `kiln cluster invite` printed. Others on this machine can read a command's arguments,
+    /// so prefer the variable.
+    #[arg(env = "KILN_JOIN_TOKEN", hide_env_values = true)]
+    token: String,
+    /// The folder to write the node's configuration and credential to.
+    #[arg(short, long, value_name = "DIR")]
+    output: PathBuf,
+}
+
+#[derive(clap::Args)]
+pub struct RevokeArgs {
+    /// A user or an operator.
+    name: String,
+    /// The name is a node's. Drain it first, if it can still be trusted.
+    #[arg(long)]
+    node: bool,
+}
+
+#[derive(clap::Args)]
+pub struct RenewArgs {
+    /// Credentials to renew in place, even expired ones; no node need be running. Default: the
+    /// folder's own, and every node's.
+    files: Vec<PathBuf>,
+    /// How long they then work for. Default: a year, or five for a node.
+    #[arg(long, value_parser = units::duration, value_name = "TIME")]
+    valid_for: Option<Duration>,
+}
+
+/// Connects to the cluster in `dir`, which `--dir` may have named.
+pub async fn connect(context: &Context, dir: &Path) -> Result<Client> {
+    let settings = Settings::read(dir, context.credential.as_deref())?;
+    Ok(Client::connect(Settings { patience: context.timeout, ..settings }).await?)
+}
+
+pub async fn invite(context: &Context, folder: &Folder, args: InviteArgs) -> Result<()> {
+    let (config, authority) = (members::new_config(folder, &args.node)?, folder.authority()?);
+    let client = connect(context, folder.path()).await?;
+    let token = Token {
+        invitation: client.invite(&authority, &config.name, args.valid_for).await?,
+        contacts: config.contacts.clone(),
+        shards: config.shards,
+        config: toml::to_string(&config)?,
+    };
+    context.print(json!({ "node": config.name, "token": token.to_string() }), token)
+}
+
+pub async fn join(context: &Context, JoinArgs { token, output }: JoinArgs) -> Result<()> {
+    let (token, config_path) = (token.parse::<Token>()?, output.join("node.toml"));
+    let credential_path = output.join(CREDENTIAL_FILE);
+    ensure!(!credential_path.exists(), "{} is in use; choose another folder", output.display());
+    // First, so that a folder that cannot be written does not use the token up.
+    write_private(&config_path, &token.config)?;
+    let redeemed = token.redeem(context.timeout).await;
+    let credential = redeemed.inspect_err(|_| drop(fs::remove_file(&config_path)))?;
+    write_private(&Config::read(&config_path)?.credential, credential.pem())?;
+    let (name, path) = (&credential.holder().name, config_path.to_string_lossy());
+    let next = format!("{name} is admitted. Start it with `kiln node --config {path}`.");
+    context.print(json!({ "node": name, "config": path }), next)
+}
+
+pub async fn users(context: &Context, dir: &Path) -> Result<()> {
+    let mut people = connect(context, dir).await?.people().await?;
+    if people.iter().all(|(name, _)| name != FIRST_OPERATOR) {
+        people.insert(0, (FIRST_OPERATOR.into(), Some(kiln_net::Role::Operator)));
+    }
+    let rows = people
+        .iter()
+        .map(|(name, role)| (name, role.map_or("revoked".into(), |it| it.to_string())));
+    let json =
+        Vec::from_iter(rows.clone().map(|(name, role)| json!({ "name": name, "role": role })));
+    let lines = Vec::from_iter(rows.map(|(name, role)| format!("{role:<9} {name}")));
+    context.print(json!({ "users": json }), lines.join("\n"))
+}
+
+pub async fn revoke(context: &Context, dir: &Path, args: RevokeArgs) -> Result<()> {
+    let RevokeArgs { name, node } = args;
+    let (subject, was_planned) = match node {
+        true => (
+            Subject::Node(name.clone()),
+            ClusterFile::read(dir)?.nodes.iter().any(|it| it.name == name),
+        ),
+        false => (Subject::Person(name.clone()), name == FIRST_OPERATOR),
+    };
+    let was_known = connect(context, dir).await?.revoke(subject).await?;
+    ensure!(
+        was_known || was_planned,
+        "the cluster knew no `{name}`, so check the name, and add --node if it is a node's"
+    );
+    let note =
+        format!("{name} is revoked; a node that is out of reach hears of it when it returns");
+    context.print(json!({ "revoked": name }), note)
+}
+
+pub async fn renew(context: &Context, folder: &Folder, args: RenewArgs) -> Result<()> {
+    let (RenewArgs { files, valid_for }, authority) = (args, folder.authority()?);
+    let own = [folder.path().join(folder.read()?.credential)];
+    let mut renewed = Vec::new();
+    for path in if files.is_empty() { &own[..] } else { &files } {
+        let old = Credential::load(path)?;
+        let new = old.renewed(&authority.renew(old.certified(), valid_for)?)?;
+        write_private(path, new.pem())?;
+        renewed.push(new.holder().name.clone());
+    }
+    if files.is_empty() {
+        let client = connect(context, folder.path()).await?;
+        renewed.extend(renew_nodes(context, &client, &authority, valid_for).await?);
+    }
+    context.print(json!({ "renewed": renewed }), format!("renewed {} credentials", renewed.len()))
+}
+
+async fn renew_nodes(
+    context: &Context,
+    client: &Client,
+    authority: &Authority,
+    time: Option<Duration>,
+) -> Result<Vec<String>> {
+    let renew = async |node: kiln_client::NodeStatus| {
+        let done = timeout(context.timeout, client.renew_node(authority, node.address, time)).await;
+        let done = done.context("it did not answer").and_then(|done| Ok(done?));
+        done.map_err(|error| format!("{}: {error}", node.name)).map(|()| node.name)
+    };
+    let nodes = stream::iter(client.status().await?.nodes);
+    let results: Vec<_> = nodes.map(renew).buffered(RENEWED_AT_ONCE).collect().await;
+    let failures = Vec::from_iter(results.iter().filter_map(|result| result.clone().err()));
+    ensure!(
+        failures.is_empty(),
+        "the other nodes are renewed, but not these; run this again when they are up:\n{}",
+        failures.join("\n")
+    );
+    Ok(results.into_iter().flatten().collect())
+}

@@ -1,0 +1,97 @@
+//! New nodes, their tokens, and credentials that run out.
+
+use std::{fs, net::TcpListener};
+
+use kiln_client::Token;
+use kiln_net::{Lane, NetError, Runtimes, Tls};
+
+use super::*;
+use crate::harness::{Running, text, wait_until};
+
+/// Gives the token. The address is the test's own, so that no other test can take the port.
+fn invite(cluster: &Cluster, name: &str, flags: &str) -> String {
+    let host = format!("127.{}.{}.9", rand::random_range(1..255), rand::random::<u8>());
+    let at = TcpListener::bind((host, 0)).unwrap().local_addr().unwrap();
+    let command = format!("cluster invite {name}={at} --set listen={at} {flags}");
+    text(&cluster.kiln(&words(&command)).ok()["token"])
+}
+
+/// As on a new machine, which has no cluster folder.
+fn join(cluster: &Cluster, token: &str, dir: &str) -> Running {
+    let mut command = cluster.command(&["cluster", "join", "-o", &cluster.path(dir), "--json"]);
+    Running::start(command.env("KILN_JOIN_TOKEN", token).env("KILN_CLUSTER", "/nowhere"))
+}
+
+#[test]
+fn a_token_lets_one_node_join_a_running_cluster_once() {
+    let cluster = Cluster::start();
+    let token = invite(&cluster, "n3", r#"--set labels=["gpu"]"#);
+    let config = text(&join(&cluster, &token, "n3").ok()["config"]);
+    join(&cluster, &token, "thief").fails("token_used");
+    assert!(!Path::new(&cluster.path("thief/node.toml")).exists());
+
+    let _node = cluster.kiln(&["node", "--config", &config]);
+    wait_until("n3 has joined", || cluster.status().nodes.get(3).is_some_and(|node| node.ready));
+    assert_eq!(cluster.result("add_on gpu 1 2"), 3);
+    join(&cluster, &token, "thief").fails("token_used");
+    cluster.kiln(&words("cluster invite n3=localhost:1")).fails("name_in_use");
+
+    cluster.kiln(&["cluster", "renew"]).ok();
+    let renewed = fs::read_to_string(cluster.path("n3/credential.pem")).unwrap();
+    assert_eq!(renewed.matches("BEGIN CERTIFICATE").count(), 2, "it still leans on its invitation");
+}
+
+#[test]
+fn a_token_that_is_expired_replaced_withdrawn_or_mangled_is_refused_and_says_which() {
+    let cluster = Cluster::start();
+    let token = invite(&cluster, "late", "--valid-for 1s");
+    let pass = token.parse::<Token>().unwrap().invitation.pass().unwrap();
+    wait_until("it expires", || pass.certified().identity.time_left().is_zero());
+    join(&cluster, &token, "late").fails("token_expired");
+
+    let [first, second] = [(); 2].map(|()| invite(&cluster, "n3", ""));
+    join(&cluster, &first, "n3").fails("token_withdrawn");
+    join(&cluster, &second[..second.len() / 2], "n3").fails("bad_credential");
+    cluster.kiln(&words("cluster revoke n3 --node")).ok();
+    join(&cluster, &second, "n3").fails("token_withdrawn");
+    join(&cluster, &invite(&cluster, "n3", ""), "n3").ok();
+}
+
+#[test]
+fn a_new_node_trusts_only_the_cluster_that_invited_it() {
+    let [cluster, impostor] = [(); 2].map(|()| Cluster::start_with("--nodes 2 --slots 0"));
+    let mut token: Token = invite(&cluster, "n3", "").parse().unwrap();
+    token.contacts = vec![impostor.node("n0").address];
+    let report = join(&cluster, &token.to_string(), "n3").fails("untrusted");
+    assert!(text(&report["error"]["message"]).contains("invalid peer certificate"), "{report}");
+}
+
+#[tokio::test]
+async fn an_expired_credential_loses_its_connections_and_is_refused_until_it_is_renewed() {
+    let cluster = Cluster::start();
+    let Person { dir, credential } = add_user(&cluster, "ada --valid-for 5s");
+    // On a very slow machine it has expired already.
+    match raw::connect(&credential, address(&cluster, "n0"), Lane::Control).await {
+        Ok(mut pipe) => raw::until_closed(&mut pipe).await,
+        Err(error) => assert_eq!(error, NetError::Expired("ada".into())),
+    }
+    cluster.kiln(&["status", "--cluster", &dir]).fails("expired");
+    cluster.kiln(&["cluster", "renew", &format!("{dir}/credential.pem")]).ok();
+    cluster.kiln(&["status", "--cluster", &dir]).ok();
+}
+
+#[tokio::test]
+async fn running_nodes_are_renewed_in_place_and_keep_their_keys() {
+    let cluster = Cluster::start();
+    let key =
+        || credential_of(&cluster, "n1").pem().split("PRIVATE KEY").nth(1).unwrap().to_owned();
+    let (old_key, old) = (key(), credential_of(&cluster, "n1").certified().identity.clone());
+    let report = cluster.kiln(&words("cluster renew --valid-for 3650d")).ok();
+    assert_eq!(report["renewed"], serde_json::json!(["operator", "n0", "n1", "n2"]));
+
+    let dialler = Tls::new(&credential_of(&cluster, "n0"), Runtimes::current());
+    let shown = dialler.certified_at(address(&cluster, "n1")).await.unwrap().identity;
+    assert!(shown.expires_s > old.expires_s && key() == old_key);
+    assert_eq!(shown, credential_of(&cluster, "n1").certified().identity);
+    assert_eq!(cluster.result("add 1 2"), 3);
+}

@@ -1,0 +1,105 @@
+//! Revocation reaches every node, ends open connections and lasts.
+
+use std::fs;
+
+use kiln_net::{Lane, NetError};
+use rustix::process::{Pid, Signal, kill_process};
+
+use super::*;
+use crate::harness::wait_until;
+
+async fn until_revoked_at(cluster: &Cluster, node: &str, who: &Credential) {
+    let verdict = Err(NetError::Revoked(who.holder().name.clone()));
+    raw::until_verdict(who, address(cluster, node), verdict).await;
+}
+
+#[tokio::test]
+async fn revoking_a_user_ends_their_connections_and_touches_nobody_else() {
+    let cluster = Cluster::start();
+    let [ada, bob] = ["ada", "bob"].map(|name| add_user(&cluster, name));
+    let waiting = cluster.run(&format!("timer 1000000 --cluster {}", ada.dir));
+    wait_until("her job runs", || cluster.running() == 1);
+    let mut pipes = Vec::new();
+    for (node, lane) in NODES.into_iter().zip([Lane::Control, Lane::Bulk, Lane::Control]) {
+        pipes.push(raw::connect(&ada.credential, address(&cluster, node), lane).await.unwrap());
+    }
+
+    cluster.kiln(&words("cluster revoke ada")).ok();
+    for pipe in &mut pipes {
+        raw::until_closed(pipe).await;
+    }
+    waiting.fails("revoked");
+    assert_eq!(cluster.result(&format!("add 1 2 --cluster {}", bob.dir)), 3);
+    let users = cluster.kiln(&["cluster", "users"]).ok();
+    assert_eq!(users["users"][1], serde_json::json!({ "name": "ada", "role": "revoked" }));
+
+    let again = add_user(&cluster, "ada");
+    assert_eq!(cluster.result(&format!("add 1 2 --cluster {}", again.dir)), 3);
+    cluster.kiln(&["status", "--cluster", &ada.dir]).fails("revoked");
+    cluster.kiln(&words("cluster revoke operator")).fails("forbidden");
+    cluster.kiln(&words("cluster revoke nobody")).fails("other");
+}
+
+#[tokio::test]
+async fn nodes_that_were_cut_off_or_down_and_emptied_hear_when_they_return() {
+    let cluster = Cluster::start_with("--nodes 4 --slots 1");
+    let ada = add_user(&cluster, "ada").credential;
+    let mut pipe = raw::connect(&ada, address(&cluster, "n3"), Lane::Control).await.unwrap();
+    let paused = Pid::from_raw(cluster.node("n3").pid.unwrap() as i32).unwrap();
+    kill_process(paused, Signal::STOP).unwrap();
+    wait_until("n3 has lost its session", || !cluster.status().nodes[3].up);
+    cluster.kiln(&words("cluster revoke ada")).ok();
+    kill_process(paused, Signal::CONT).unwrap();
+    raw::until_closed(&mut pipe).await;
+    until_revoked_at(&cluster, "n3", &ada).await;
+
+    let bob = add_user(&cluster, "bob").credential;
+    cluster.kill("n2");
+    fs::remove_dir_all(cluster.node("n2").dir.unwrap()).unwrap();
+    cluster.kiln(&words("cluster revoke bob")).ok();
+    cluster.up();
+    for who in [&ada, &bob] {
+        until_revoked_at(&cluster, "n2", who).await;
+    }
+}
+
+#[tokio::test]
+async fn a_node_that_restarts_out_of_shard_zeros_reach_remembers_and_admits_no_user() {
+    let cluster = Cluster::start();
+    let [boss, ada] = ["boss --operator", "ada"].map(|it| add_user(&cluster, it).credential);
+    cluster.kiln(&words("cluster revoke boss")).ok();
+    let (node, to) = (cluster.node("n1"), address(&cluster, "n1"));
+    wait_until("n1 has saved it", || node.dir.as_ref().unwrap().join("revocations.json").exists());
+    cluster.kiln(&["cluster", "down"]).ok();
+
+    let _alone = cluster.kiln(&["node", "--config", node.config.to_str().unwrap()]);
+    raw::until_verdict(&ada, to, Err(NetError::Starting)).await;
+    until_revoked_at(&cluster, "n1", &boss).await;
+    fs::remove_file(cluster.node("n0").dir.unwrap().join("revocations.json")).ok();
+    cluster.up();
+    raw::until_verdict(&ada, to, Ok(())).await;
+    until_revoked_at(&cluster, "n0", &boss).await;
+}
+
+#[tokio::test]
+async fn a_revoked_node_is_out_though_it_runs_on_and_led_shard_zero() {
+    let cluster = Cluster::start();
+    let client = cluster.client().await;
+    let nodes = client.status().await.unwrap().nodes;
+    let leader = client.leaders().watch(kiln_types::ShardId(0)).borrow().unwrap().address;
+    let index = nodes.iter().position(|node| node.address == leader).unwrap();
+    let (name, other) = (NODES[index], NODES[(index + 1) % 3]);
+    // A second process with this credential dials the revoked node, as the cluster's nodes do.
+    let dialler = credential_of(&cluster, other);
+    let mut dialled = raw::connect(&dialler, leader, Lane::Control).await.unwrap();
+
+    cluster.kiln(&["cluster", "revoke", name, "--node"]).ok();
+    until_revoked_at(&cluster, other, &credential_of(&cluster, name)).await;
+    wait_until("it is seen to be down", || !cluster.status().nodes[index].up);
+    assert_eq!(cluster.result("fan 20"), 190);
+
+    dialler.revocations().merge(&[(kiln_net::Subject::Node(name.into()), 1)].into());
+    raw::until_closed(&mut dialled).await;
+    let refused = raw::connect(&dialler, leader, Lane::Control).await.err();
+    assert!(matches!(refused, Some(NetError::Untrusted(_))), "{refused:?}");
+}

@@ -1,0 +1,121 @@
+//! The cluster's certificate authority, and the certificates that it signs.
+//!
+//! Only a node's has the DNS name that diallers check, so nobody else can pose as a listener.
+
+use std::time::Duration;
+
+use rcgen::{
+    BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
+    KeyUsagePurpose, PKCS_ED25519, PublicKeyData, SanType, SignatureAlgorithm,
+};
+
+use super::{
+    Credential, CredentialError, Identity,
+    credential::{NODE_DNS_NAME, damaged, split_key},
+};
+use crate::Role;
+
+const AUTHORITY_NAME: &str = "Kiln cluster authority";
+
+/// The key that a cluster's trust rests on. Nodes and clients never have it.
+pub struct Authority {
+    pub(super) certificate_pem: String,
+    pub(super) issuer: Issuer<'static, KeyPair>,
+}
+
+/// An identity, and the public key that the authority has bound to it.
+pub struct Certified {
+    /// Whom the key belongs to.
+    pub identity: Identity,
+    pub(super) key: [u8; 32],
+}
+
+impl PublicKeyData for Certified {
+    fn der_bytes(&self) -> &[u8] {
+        &self.key
+    }
+
+    fn algorithm(&self) -> &'static SignatureAlgorithm {
+        &PKCS_ED25519
+    }
+}
+
+impl Authority {
+    /// The authority of a new cluster.
+    pub fn generate() -> Result<Self, CredentialError> {
+        let (key, params) = (new_key()?, signer_params(AUTHORITY_NAME, 1));
+        let certificate_pem = params.self_signed(&key).map_err(damaged)?.pem();
+        Ok(Self { certificate_pem, issuer: Issuer::new(params, key) })
+    }
+
+    /// Reads what [`Self::to_pem`] wrote.
+    pub fn from_pem(pem: &str) -> Result<Self, CredentialError> {
+        let (certificate_pem, key) = split_key(pem)?;
+        let key = KeyPair::from_pem(key).map_err(damaged)?;
+        let issuer = Issuer::new(signer_params(AUTHORITY_NAME, 1), key);
+        Ok(Self { certificate_pem: certificate_pem.into(), issuer })
+    }
+
+    /// Its certificate and its secret key.
+    pub fn to_pem(&self) -> String {
+        self.certificate_pem.clone() + &self.issuer.key().serialize_pem()
+    }
+
+    /// A credential, with a new key, for the `role` called `name`. See [`Identity::new`].
+    pub fn issue(&self, name: &str, role: Role) -> Result<Credential, CredentialError> {
+        self.issue_for(&Identity::new(name, role)?)
+    }
+
+    /// A credential, with a new key, for `identity`.
+    pub fn issue_for(&self, identity: &Identity) -> Result<Credential, CredentialError> {
+        let key = new_key()?;
+        Credential::from_pem(&(self.sign(identity, &key)? + &key.serialize_pem()))
+    }
+
+    /// What [`Credential::renewed`] takes: the same holder and key, for `time` from now.
+    pub fn renew(
+        &self,
+        old: &Certified,
+        time: Option<Duration>,
+    ) -> Result<String, CredentialError> {
+        self.sign(&old.identity.clone().lasting(time), old)
+    }
+
+    /// The authority's certificate, and then the holder's.
+    fn sign(&self, who: &Identity, key: &impl PublicKeyData) -> Result<String, CredentialError> {
+        let certificate = holder_params(who)?.signed_by(key, &self.issuer).map_err(damaged)?;
+        Ok(self.certificate_pem.clone() + &certificate.pem())
+    }
+}
+
+pub(super) fn new_key() -> Result<KeyPair, CredentialError> {
+    KeyPair::generate_for(&PKCS_ED25519).map_err(damaged)
+}
+
+/// For a key that signs certificates, with at most `signers_below` more such keys under it.
+pub(super) fn signer_params(name: &str, signers_below: u8) -> CertificateParams {
+    let mut params = CertificateParams::default();
+    params.distinguished_name.push(DnType::CommonName, name);
+    params.is_ca = IsCa::Ca(BasicConstraints::Constrained(signers_below));
+    params.key_usages.push(KeyUsagePurpose::KeyCertSign);
+    params
+}
+
+pub(super) fn holder_params(who: &Identity) -> Result<CertificateParams, CredentialError> {
+    let mut params = CertificateParams::default();
+    params.distinguished_name.push(DnType::CommonName, &who.holder.name);
+    params.extended_key_usages.push(ExtendedKeyUsagePurpose::ClientAuth);
+    name(&mut params, who)?;
+    if who.holder.role == Role::Node {
+        params.extended_key_usages.push(ExtendedKeyUsagePurpose::ServerAuth);
+        params.subject_alt_names.push(SanType::DnsName(NODE_DNS_NAME.try_into().map_err(damaged)?));
+    }
+    Ok(params)
+}
+
+/// Kiln reads only the URI. The date is repeated where other tools look for it.
+pub(super) fn name(params: &mut CertificateParams, who: &Identity) -> Result<(), CredentialError> {
+    params.not_after = rcgen::date_time_ymd(1970, 1, 1) + Duration::from_secs(who.expires_s);
+    params.subject_alt_names.push(SanType::URI(who.to_uri().try_into().map_err(damaged)?));
+    Ok(())
+}

@@ -1,0 +1,94 @@
+//! What a certificate says of its holder, in the URI `kiln:ROLE:NAME:GENERATION:EXPIRES`.
+//!
+//! This is the one place in Kiln where the wall clock decides anything.
+
+use std::time::{Duration, SystemTime};
+
+use rustls::pki_types::CertificateDer;
+use webpki::EndEntityCert;
+
+use super::CredentialError;
+use crate::{Peer, Role};
+
+const ROLES: [Role; 4] = [Role::User, Role::Operator, Role::Node, Role::Invitee];
+const MAX_NAME_BYTES: usize = 64;
+const DAY: Duration = Duration::from_secs(24 * 3600);
+
+/// Whom a credential is for, and until when.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Identity {
+    /// Its name and role.
+    pub holder: Peer,
+    /// How many times that name had been revoked when this was issued.
+    pub generation: u32,
+    /// When it stops working, in seconds since 1970.
+    pub expires_s: u64,
+}
+
+impl Identity {
+    /// How long a person's credential lasts, unless its issuer says otherwise.
+    pub const PERSON_LASTS: Duration = DAY.saturating_mul(365);
+    /// How long a node's does.
+    pub const NODE_LASTS: Duration = DAY.saturating_mul(5 * 365);
+
+    /// An identity of the first generation, which lasts the usual time.
+    pub fn new(name: &str, role: Role) -> Result<Self, CredentialError> {
+        let is_plain = |c: char| c.is_ascii_alphanumeric() || "-_.@".contains(c);
+        if name.len() > MAX_NAME_BYTES
+            || !name.starts_with(char::is_alphanumeric)
+            || !name.chars().all(is_plain)
+        {
+            return Err(CredentialError::BadName(name.into()));
+        }
+        let holder = Peer { name: name.into(), role };
+        Ok(Self { holder, generation: 0, expires_s: 0 }.lasting(None))
+    }
+
+    /// The same, but expiring `time` from now, or after the usual time for its role.
+    pub fn lasting(self, time: Option<Duration>) -> Self {
+        let usual = match self.holder.role {
+            Role::Node => Self::NODE_LASTS,
+            _ => Self::PERSON_LASTS,
+        };
+        // No date in a certificate is much later than this.
+        let time = time.unwrap_or(usual).min(DAY * 365 * 100);
+        Self { expires_s: (since_1970() + time).as_secs(), ..self }
+    }
+
+    /// Zero once it has expired.
+    pub fn time_left(&self) -> Duration {
+        Duration::from_secs(self.expires_s).saturating_sub(since_1970())
+    }
+
+    pub(super) fn to_uri(&self) -> String {
+        let Self { holder: Peer { name, role }, generation, expires_s } = self;
+        format!("kiln:{role}:{name}:{generation}:{expires_s}")
+    }
+
+    fn from_uri(uri: &str) -> Option<Self> {
+        let ["kiln", role, name, generation, expires_s] = Vec::from_iter(uri.split(':'))[..] else {
+            return None;
+        };
+        let role = ROLES.into_iter().find(|known| known.as_str() == role)?;
+        let (generation, expires_s) = (generation.parse().ok()?, expires_s.parse().ok()?);
+        Some(Self { holder: Peer { name: name.into(), role }, generation, expires_s })
+    }
+
+    /// Reads a chain that TLS has verified against the authority whose subject is `authority`.
+    ///
+    /// Only what the authority itself signed is believed. A node that joined by invitation signed
+    /// its own certificate, so it goes by the invitation's.
+    pub(super) fn of_chain(chain: &[CertificateDer], authority: &[u8]) -> Option<Self> {
+        let own = EndEntityCert::try_from(chain.first()?).ok()?;
+        let signed = match chain {
+            _ if own.issuer() == authority => own,
+            [_, invitation] => EndEntityCert::try_from(invitation).ok()?,
+            _ => return None,
+        };
+        Self::from_uri(signed.valid_uri_names().next()?)
+    }
+}
+
+fn since_1970() -> Duration {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
+}

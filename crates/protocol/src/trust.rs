@@ -1,0 +1,112 @@
+//! Who may be in the cluster. Shard 0 keeps the record.
+
+use kiln_net::{Access, Call, Lane, Role, Share, Subject};
+use kiln_types::ShardId;
+use serde::{Deserialize, Serialize};
+
+/// The shard that knows who is enrolled, invited and revoked.
+pub const REGISTRY_SHARD: ShardId = ShardId(0);
+
+/// Records that a credential is about to be issued. The answer is the generation to issue it in.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Enrol {
+    /// Its holder's name.
+    pub name: String,
+    /// Its holder's role.
+    pub role: Role,
+}
+shard_call!(Enrol, "trust.enrol", OperatorOnly, Result<u32, TrustError>, |_, _| REGISTRY_SHARD);
+
+/// Makes every credential that has been issued to a subject worthless. The answer says whether the
+/// cluster knew of any.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Revoke(pub Subject);
+shard_call!(Revoke, "trust.revoke", OperatorOnly, Result<bool, TrustError>, |_, _| REGISTRY_SHARD);
+
+/// Lists the people who have been enrolled, with their roles. One who is revoked has none.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListPeople;
+shard_call!(ListPeople, "trust.people", OperatorOnly, Vec<(String, Option<Role>)>, |_, _| {
+    REGISTRY_SHARD
+});
+
+/// Leaves the cluster its half of an invitation, in place of any earlier one for that node.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Invite {
+    /// The node's name. It has been enrolled.
+    pub name: String,
+    /// The invitation's.
+    pub id: [u8; 16],
+    /// The half.
+    pub share: Share,
+}
+shard_call!(Invite, "trust.invite", OperatorOnly, (), |_, _| REGISTRY_SHARD);
+
+/// Asks for the cluster's half of the caller's invitation. Only the first to ask gets it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Redeem {
+    /// The invitation's.
+    pub id: [u8; 16],
+    /// Random. It tells a repeat of this call from a second use of the token.
+    pub claim: [u8; 16],
+}
+shard_call!(Redeem, "trust.redeem", Invitee, Result<Share, TrustError>, |_, _| REGISTRY_SHARD);
+
+/// Gives one node a later certificate for the key that it has.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Renew {
+    /// From [`Authority::renew`](kiln_net::Authority::renew).
+    pub certificates_pem: String,
+}
+
+impl Call for Renew {
+    const METHOD: &'static str = "trust.renew";
+    const LANE: Lane = Lane::Bulk;
+    const ACCESS: Access = Access::OperatorOnly;
+    type Reply = Result<(), String>;
+}
+
+/// Asks one node for all that it serves, as [`Router::methods`](kiln_net::Router::methods) gives it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListMethods;
+
+impl Call for ListMethods {
+    const METHOD: &'static str = "trust.methods";
+    const LANE: Lane = Lane::Control;
+    const ACCESS: Access = Access::OperatorOnly;
+    type Reply = Vec<(String, Option<Lane>)>;
+}
+
+/// Why shard 0 would not change who is in the cluster.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[allow(missing_docs, reason = "each variant's message documents it")]
+pub enum TrustError {
+    #[error(
+        "that name is taken; choose another, or first end its credentials with `kiln cluster revoke`"
+    )]
+    NameInUse,
+    #[error("the cluster has as many names as it can record; use a revoked one again")]
+    TooManyNames,
+    #[error("you cannot revoke yourself; add another operator, and have them do it")]
+    OwnCredential,
+    #[error("this token has been used; ask for a new one from `kiln cluster invite`")]
+    TokenUsed,
+    #[error("this token was replaced or withdrawn; ask for a new one from `kiln cluster invite`")]
+    TokenWithdrawn,
+    #[error("this token has expired; ask for a new one from `kiln cluster invite`")]
+    TokenExpired,
+}
+
+impl TrustError {
+    /// A stable name, for scripts.
+    pub fn code(&self) -> &'static str {
+        match self {
+            Self::NameInUse => "name_in_use",
+            Self::TooManyNames => "too_many_names",
+            Self::OwnCredential => "forbidden",
+            Self::TokenUsed => "token_used",
+            Self::TokenWithdrawn => "token_withdrawn",
+            Self::TokenExpired => "token_expired",
+        }
+    }
+}

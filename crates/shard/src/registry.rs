@@ -1,0 +1,125 @@
+//! Who is enrolled, invited and revoked. It is replicated, and only shard 0's is ever changed.
+
+use std::collections::BTreeMap;
+
+use kiln_net::{Revoked, Role, Share, Subject};
+use kiln_protocol::trust::{Invite, Redeem, TrustError};
+use serde::{Deserialize, Serialize};
+
+/// Bounds the list of the revoked, which every node is sent whole when it joins.
+const MAX_NAMES: usize = 50_000;
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Registry {
+    /// Those who were given a credential, and have not been revoked since. Those that a cluster was
+    /// planned with are not here.
+    enrolled: BTreeMap<Subject, Role>,
+    revoked: Revoked,
+    /// Each node's latest, by its name.
+    invitations: BTreeMap<String, Invitation>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Invitation {
+    id: [u8; 16],
+    claim: Option<[u8; 16]>,
+    /// Forgotten once its node has joined.
+    share: Option<Share>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Command {
+    Enrol(Subject, Role),
+    Revoke(Subject),
+    Invite(Invite),
+    Redeem(String, Redeem),
+}
+
+impl Registry {
+    pub(crate) fn apply(&mut self, command: Command) {
+        match command {
+            Command::Enrol(subject, role) => _ = self.enrolled.entry(subject).or_insert(role),
+            Command::Revoke(subject) if self.is_revoked(&subject) => {}
+            Command::Revoke(subject) => {
+                self.enrolled.remove(&subject);
+                if let Subject::Node(name) = &subject {
+                    self.invitations.remove(name);
+                }
+                *self.revoked.entry(subject).or_default() += 1;
+            }
+            Command::Invite(Invite { name, id, share }) => {
+                if self.invitations.get(&name).is_none_or(|known| known.id != id) {
+                    self.invitations
+                        .insert(name, Invitation { id, claim: None, share: Some(share) });
+                }
+            }
+            Command::Redeem(name, Redeem { id, claim }) => {
+                if let Some(invitation) = self.invitations.get_mut(&name).filter(|it| it.id == id) {
+                    invitation.claim.get_or_insert(claim);
+                }
+            }
+        }
+    }
+
+    /// The node has joined, so whoever claimed its invitation will not ask again.
+    pub(crate) fn on_join(&mut self, node: &str) {
+        if let Some(invitation) = self.invitations.get_mut(node).filter(|it| it.claim.is_some()) {
+            invitation.share = None;
+        }
+    }
+
+    /// A person may have several credentials, but all in one role. A node that has joined has one.
+    pub(crate) fn may_enrol(
+        &self,
+        subject: &Subject,
+        role: Role,
+        has_joined: bool,
+    ) -> Result<(), TrustError> {
+        match self.enrolled.get(subject) {
+            _ if self.is_revoked(subject) => Ok(()),
+            _ if has_joined => Err(TrustError::NameInUse),
+            Some(&known) if known != role => Err(TrustError::NameInUse),
+            None if self.enrolled.len() + self.revoked.len() >= MAX_NAMES => {
+                Err(TrustError::TooManyNames)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// The share, unless another has claimed it.
+    pub(crate) fn share_for(&self, node: &str, redeem: &Redeem) -> Result<Share, TrustError> {
+        let invitation = self.invitations.get(node).filter(|it| it.id == redeem.id);
+        let Invitation { claim, share, .. } = invitation.ok_or(TrustError::TokenWithdrawn)?;
+        let is_theirs = claim.is_none_or(|claim| claim == redeem.claim);
+        share.clone().filter(|_| is_theirs).ok_or(TrustError::TokenUsed)
+    }
+
+    /// The generation of credentials that counts.
+    pub(crate) fn generation(&self, subject: &Subject) -> u32 {
+        self.revoked.get(subject).copied().unwrap_or(0)
+    }
+
+    pub(crate) fn knows(&self, subject: &Subject) -> bool {
+        self.enrolled.contains_key(subject) || self.revoked.contains_key(subject)
+    }
+
+    pub(crate) fn revoked(&self) -> &Revoked {
+        &self.revoked
+    }
+
+    pub(crate) fn people(&self) -> Vec<(String, Option<Role>)> {
+        let revoked = self.revoked.keys().map(|subject| (subject, None));
+        let enrolled = self.enrolled.iter().map(|(subject, &role)| (subject, Some(role)));
+        let mut latest = BTreeMap::from_iter(revoked);
+        latest.extend(enrolled);
+        let person = |(subject, role): (&Subject, _)| match subject {
+            Subject::Person(name) => Some((name.clone(), role)),
+            Subject::Node(_) => None,
+        };
+        latest.into_iter().filter_map(person).collect()
+    }
+
+    fn is_revoked(&self, subject: &Subject) -> bool {
+        self.revoked.contains_key(subject) && !self.enrolled.contains_key(subject)
+    }
+}
