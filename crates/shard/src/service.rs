@@ -10,7 +10,7 @@ use kiln_protocol::{
     SubmitError,
     session::{Order, Request, SUSPECT_AFTER, Session, too_large_to_log},
 };
-use kiln_types::{NodeId, Refusal, TaskId};
+use kiln_types::{JobId, NodeId, Refusal, TaskId};
 use tokio::time::timeout;
 
 use crate::{NotAdmitted, Shards, actor::Inbox, live_objects, state::State};
@@ -111,8 +111,7 @@ async fn submit(
     submit: Submit,
 ) -> Result<Result<(), SubmitError>, NotLeader> {
     let user = submit.user.as_deref().unwrap_or(&peer.name);
-    let is_anothers_id = peer.role == Role::User && submit.job != submit.job.marked_for(user);
-    if is_anothers_id || !may_act_for(&peer, user) {
+    if !may_act_for(&peer, user) || !may_take_id(&peer, submit.job) {
         return Ok(Err(SubmitError::Forbidden));
     }
     let outside = inbox.ask(|leader, _| leader.outside()).await?;
@@ -131,6 +130,10 @@ async fn submit(
 
 pub(crate) fn may_act_for(peer: &Peer, user: &str) -> bool {
     peer.role != Role::User || peer.name == user
+}
+
+pub(crate) fn may_take_id(peer: &Peer, job: JobId) -> bool {
+    peer.role != Role::User || job == job.marked_for(&peer.name)
 }
 
 /// An outcome never changes, so even a deposed leader may give one. Only "unknown" needs a quorum.

@@ -14,7 +14,13 @@ use kiln_protocol::{
 use kiln_types::{JobId, Refusal};
 use tokio::time::timeout;
 
-use crate::{Shards, actor::Inbox, leader::Leader, service::may_act_for, state::State};
+use crate::{
+    Shards,
+    actor::Inbox,
+    leader::Leader,
+    service::{may_act_for, may_take_id},
+    state::State,
+};
 
 const PEEK_WITHIN: Duration = Duration::from_secs(2);
 
@@ -91,6 +97,9 @@ async fn peek(
 /// The spec is taken from the ledger, because an inner task's arguments cannot be found by their
 /// handles alone.
 async fn rerun(inbox: Inbox, peer: Arc<Peer>, call: Rerun) -> Seen<Result<(), SubmitError>> {
+    if !may_take_id(&peer, call.job) {
+        return Ok(Ok(Err(SubmitError::Forbidden)));
+    }
     let user: Arc<str> = peer.name.as_str().into();
     let submission = look(&inbox, peer, call.task.job, move |_, _, job| {
         Submission::rerun(job, call.task, call.job, user)

@@ -8,6 +8,7 @@ use kiln_protocol::{
     Submit, SubmitError,
     session::{Hello, Request, Session},
     trust::ListMethods,
+    watch::Rerun,
 };
 use kiln_types::{JobId, NodeId, ShardId};
 use tokio::io::AsyncWriteExt;
@@ -113,6 +114,8 @@ async fn a_user_cannot_take_the_id_of_a_job_that_another_will_submit() {
     let job = Job::new(cluster.put(&PROBES).parse().unwrap(), "add", &(2, 2)).unwrap();
     let squat = Submit { job: JobId::from_key("ada", "nightly"), ..job.request(eve.id_of(&job)) };
     assert_eq!(eve.leaders().call(&squat).await.unwrap(), Err(SubmitError::Forbidden));
+    let rerun = Rerun { task: eve.submit(&job).await.unwrap().root(), job: squat.job };
+    assert_eq!(eve.leaders().call(&rerun).await.unwrap(), Ok(Err(SubmitError::Forbidden)));
     assert_eq!(cluster.result(&format!("add 1 2 --key nightly --cluster {ada}")), 3);
 }
 
