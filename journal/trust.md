@@ -47,3 +47,8 @@ four bytes of an id are a mark made from the user's name, which changes no messa
 Refusing a call costs nearly as much as answering a cheap one, on the thread that keeps leases. So a user
 over their pace is not refused: the node stops reading their socket. Bounds on each connection were there
 already, but they multiplied by the number of connections, so the new ones are for each user.
+
+**Wrong guess:** that a pace was enough. With 4,000 calls a second allowed, on a 32-core machine at a load
+of over 100 and in a debug build, both the flood of calls and the flood of submissions made leaders
+suspect their nodes. A leader that is slower than the pace builds a queue, and renewals wait in it. So a
+user may now have only 16 calls under way at a leader, which holds at any speed.

@@ -13,6 +13,7 @@ mod search;
 mod service;
 mod state;
 mod trust;
+mod turns;
 mod watchers;
 
 use std::{
@@ -74,14 +75,22 @@ struct Context {
     leaders: Leaders,
     policy: Arc<Policy>,
     inboxes: Mutex<BTreeMap<ShardId, Inbox>>,
+    turns: turns::Turns,
     leading: watch::Sender<BTreeSet<ShardId>>,
 }
 
 impl Shards {
     /// `address` is where other nodes reach this one. `leaders` learns when a replica here leads.
     pub fn new(address: SocketAddr, leaders: Leaders, policy: Policy) -> Self {
-        let (inboxes, leading) = Default::default();
-        Self(Arc::new(Context { address, leaders, policy: Arc::new(policy), inboxes, leading }))
+        let (inboxes, turns, leading) = Default::default();
+        Self(Arc::new(Context {
+            address,
+            leaders,
+            policy: Arc::new(policy),
+            inboxes,
+            turns,
+            leading,
+        }))
     }
 
     /// Runs each replica that `replicas` yields, on the current runtime.

@@ -25,7 +25,8 @@ impl Shards {
         self.serve_watchers(router);
         crate::trust::add_routes(self, router);
         self.route(router, submit);
-        self.route(router, |inbox, peer, Join { task }| join(inbox, peer, task));
+        let this = self.clone();
+        router.on_call(move |peer, call| join(this.clone(), peer, call));
         self.route(router, |inbox, peer, Cancel { task }| cancel(inbox, peer, task));
         self.route(router, |inbox, _, GetRoster { .. }| async move {
             inbox.ask_confirmed(|leader, state| leader.roster_view(state)).await
@@ -72,10 +73,14 @@ impl Shards {
         F: Future<Output = C::Reply> + Send + 'static,
     {
         let this = self.clone();
-        router.on_call(move |peer, call: C| {
+        router.on_call(move |peer: Arc<Peer>, call: C| {
             let inbox = this.inbox(call.shard(this.context().leaders.shard_count()));
-            let answer = inbox.map(|inbox| handler(inbox, peer, call));
-            async move { answer?.await }
+            let (answer, this) =
+                (inbox.map(|inbox| handler(inbox, peer.clone(), call)), this.clone());
+            async move {
+                let (answer, _turn) = (answer?, this.context().turns.take(&peer).await);
+                answer.await
+            }
         });
     }
 
@@ -137,17 +142,21 @@ pub(crate) fn may_take_id(peer: &Peer, job: JobId) -> bool {
 }
 
 /// An outcome never changes, so even a deposed leader may give one. Only "unknown" needs a quorum.
-async fn join(inbox: Inbox, peer: Arc<Peer>, task: TaskId) -> Result<JoinReply, NotLeader> {
+///
+/// It waits for the end without a turn, or a user could join only a few jobs at once.
+async fn join(shards: Shards, peer: Arc<Peer>, call: Join) -> Result<JoinReply, NotLeader> {
+    let (inbox, task) =
+        (shards.inbox(call.shard(shards.context().leaders.shard_count()))?, call.task);
     let asker = peer.clone();
     let wait =
         inbox.await_answer(move |leader, state, reply| match is_hidden(state, &asker, task) {
             true => _ = reply.send(()),
             false => leader.await_end(state, task, reply),
         });
-    let asker = peer.clone();
     if let Ok(Err(NotLeader)) = timeout(JOIN_POLL, wait).await {
         return Err(NotLeader);
     }
+    let (asker, _turn) = (peer.clone(), shards.context().turns.take(&peer).await);
     match inbox.ask(move |_, state| join_reply(state, &asker, task)).await? {
         JoinReply::Unknown => {
             inbox.ask_confirmed(move |_, state| join_reply(state, &peer, task)).await
