@@ -99,7 +99,7 @@ ROWS = {
     "cancel": replays(f"cancel {THOUSAND}"),
     "cancel-cut-off": replays(f"cancel {THOUSAND} --pause plain --victims 10 --after-s 6"),
     "small-jobs": soaks(THOUSAND),
-    "soak": soaks("--seconds 250 --tasks-per-s 20000 --compute sleep"),
+    "soak": soaks("--profile box"),
     "wide": shapes(*(f"wide {size}" for size in (50_000, 100_000, 200_000))),
     "deep": shapes(*(f"deep {size}" for size in (250, 500, 1_000))),
     "beside-wide": shapes("beside 75000"),

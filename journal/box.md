@@ -41,13 +41,23 @@ look-up are commits. After each, openraft sent both followers an append with no 
 the last had committed, and each answered. That notice now waits 10 ms for a real append, which replaces it.
 With the changes above, a step went from 2.74 and 3.02 ms to 2.43 and 2.34 ms.
 
-What is left is the three commits, at about 0.6 ms each with two overlapping, on replicas that share one
-disk. Two designs were thought through and not built.
-- *Starting a child before its assignment commits* would take one commit off the path. But a cancel could
-  then be acknowledged while an attempt that the ledger never heard of is on its way to a node, and a new
-  leader could give the same attempt's number to another node. Both promises would need a second mechanism.
-- *Holding the spawn until the look-up answers* would merge two commits, and save perhaps 0.2 ms. It would
-  hold up every other job in the shard meanwhile.
+What was left was the three commits, at about 0.6 ms each with two overlapping, on replicas that share one
+disk. Two designs were then built. Each figure is a warm run, in ms a step, and all are from one quiet machine.
+
+| | `chain` | `chain --apart` | Processor time a step |
+|---|---|---|---|
+| Before | 2.33, 2.43, 2.49 | 2.59, 2.41, 2.29 | 3.5 to 3.9 ms |
+| **The spawn waits for its look-up** | 2.22, 2.25, 2.20 | 2.43, 2.32, 2.19 | 2.9 to 3.3 ms |
+| And no limit on a node's frames | 2.02, 2.09, 2.09 | 2.21, 2.07, 2.07 | 2.6 to 3.0 ms |
+| The spawn waits, and the child starts before it commits (`9d3cafb`) | 1.69, 1.65, 1.69 | 1.62, 1.53, 1.65 | 2.7 to 2.9 ms |
+
+- *Holding the spawn* lets it share one fsync with its assignment. It was once rejected for holding up every other
+  job, but it need not: it is done only on an idle log, and any other proposal ends it.
+- The limit on frames was meant for floods, yet a chain reached it. It is now one every 0.3 ms.
+- *The early start* is the fastest, and **was taken out again**. Cancels are safe, since the log is idle when it is
+  done. But if the leader falls before the commit, the next may give the same attempt's number to another node, and
+  would then accept the first node's result under it. A cure needs numbers that name their reign, which changes what
+  every trace and checker means by an attempt. That is too much for half a millisecond a step.
 
 ## Slots stood idle in `release`
 
@@ -103,4 +113,4 @@ use it. With a later version of that allocator in the SDK, three runs of `tiny` 
 With one node stopped for 18 ms in every 20, a build is no slower than without that node, since a node's
 queue follows its own pace. If the node leads a shard, it took 40.5 s with waits counted up to 60 ms and
 39.1 s with up to 150 ms, against 35.3 s on seven nodes: one run each, and other changes lay between them.
-Handing leadership away was not tried, since on an overloaded machine every leader would look slow.
+Such a leader now hands its shard over: see [leaders](leaders.md).

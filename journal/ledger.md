@@ -74,8 +74,22 @@ it, and trees are also trimmed once they weigh 1 GiB together. A job's published
 the leader, and was sent again to each next one: one guest left its shard without a leader for good.
 Whatever is to be logged is now measured first.
 
-**Left.** All of this is in memory: a node with a replica of both shards held about 780 MB after five
-million tasks. Retention is also how long results can be reused (`reuse.md`).
+A user could still fill a shard with many jobs. Each may now have 20,000 live jobs there, with twice what one job may
+hold among them (`quota.rs`). A submit past that is refused, and a spawn fails its task.
+
+## What finished jobs keep
+
+Reuse reached back only as far as whole trees were kept: 200,000 tasks a shard. Most of a task's memory is its spec
+and its history, and reuse needs neither. So trimming a job now keeps its reusable results, encoded, up to 800,000 a
+shard or 256 MiB. The index grew to match, and forgets a key at a time rather than half of all at once. A million
+results is about 13 hours of the studio's load on four shards. A day's would need them on disk.
+
+A snapshot is encoded on another thread, but the state was first copied on the one that keeps leases: every retained
+job's pointer, the whole index and the whole catalog. All three are now shared with the copy, and a change copies only
+the part that it touches. A snapshot is also decoded on another thread, and a large job is trimmed four tasks at a time.
+
+**Left.** A *live* job that changes while a snapshot is being written is still copied whole, once, on that thread. The
+log since the last snapshot is in memory, and may be as large as the snapshot. Bare jobs are bounded by count, not by weight.
 
 ## A wide job's spawns held up small jobs
 
@@ -85,5 +99,12 @@ about 8,000 spawns, be on their way to a leader, and every other job's acts queu
 
 With 1 MiB it is 0.38, 0.39 and 0.59 s, and the wide job takes as long as before (6.2 to 7.9 s, against
 6.6 to 7.2). What remains was not traced. That limit was then replaced by one for each job (see
-[box](box.md)), under the old 8 MiB for all. A lone parent of 75,000 earns the whole 8 MiB back as it goes, and
-this case has not been measured since.
+[box](box.md)), which a parent could raise to the whole 8 MiB by spawning. What it may earn is now capped. On a quiet machine:
+
+| A parent may earn | `table.py beside-wide`: small jobs' p99, ms | `tiny`, warm, ms |
+|---|---|---|
+| 8 MB | 631, 529 | 620, 615, 647 |
+| **1 MB** | 275, 319 | 711, 519, 543 |
+| 250 KB | 140, 162 | 789, 848, 679 |
+
+A leader is one thread, and takes what it is sent in order. Doing better at both would need it to take jobs in turn.

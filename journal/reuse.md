@@ -15,7 +15,7 @@ are wanted at once should run once, and cancelling one job must not touch anothe
 | What the index holds | Against |
 |---|---|
 | Key → result, with claims for tasks under way | Every result is logged twice. Claims need releasing when a task fails, is cancelled or loses its leader. Entries outlive their bytes. |
-| **Key → the task that owns it** | A hit takes two calls, not one. A result can be reused only while its job's tree is retained. |
+| **Key → the task that owns it** | A hit takes two calls, not one. A result can be reused only while its job is retained. |
 
 The second has no insert and no release. A task claims its key when it is spawned. Whoever finds a key
 owned asks the owner's shard how far it has got: succeeded (take the result), under way (look again
@@ -35,8 +35,8 @@ roots: a job's id can be used again once it has expired, and the index then led 
 result*. The owner's shard now checks the key. And a root that took a child's result had handles that
 `kiln get` could not find, since only outputs are stored by handle; such a hit now stores them first.
 
-**Left.** The window of reuse is 200,000 finished tasks a shard: about 80 minutes of the studio's load
-on two shards. That is too short for tomorrow's build to reuse today's.
+**Left.** The window of reuse is a million finished tasks a shard ([ledger](ledger.md)): about 13 hours of the
+studio's load on four shards. That is still too short for tomorrow night's build to reuse tonight's.
 
 ## Fair share
 

@@ -85,19 +85,34 @@ In the three plain runs the everyday p99 was 1.0 to 2.3 s, and the median 40 ms.
 that the release's first 6,000 tasks take one to two seconds to get their inputs, and the likely cause
 is that everyday jobs that come then fetch from the same holders.
 
-**The busy farm's miss is a choice.** Everyday jobs take about 4,300 of the slots for 20 s. The free
+**The busy farm's miss was a choice.** Everyday jobs take about 4,300 of the slots for 20 s. The free
 farm serves the release first, because it came first, and lets them wait. Kiln serves them first, so the
 release's last tasks start after 20 s, and one of those may take 30 s. Meeting both targets needs the
-longest tasks to start first, and nothing in this workload says which they are.
+longest tasks to start first, which they now do: see [order](order.md).
+
+## Shards
+
+`bench/table.py shards one-job`: 200,000 empty tasks on 24 nodes of one slot, on one quiet machine. One run each.
+
+| Shards | 1 | 2 | 4 | 8 | 1, and all in one job |
+|---|---|---|---|---|---|
+| Thousand tasks a second, in 400 jobs | 17 | 24 | 43 | 66 | 31 |
+
+Those tasks travel in large batches, and the leader's profile is flat: no function of Kiln's has over 3%. Small jobs
+that arrive one by one do not batch. At 4,150 tasks a second for each shard, on 100 nodes, a leader's thread was full, and
+half of its time was in the kernel, sending frames and waking their readers. So a node is no longer told at once that a
+*result* is in the ledger. That rides with its next order, unless the shard has a backlog.
 
 ## On paper: 10,000 nodes
 
-1. **A leader's one thread.** With 1,000 idle nodes each leader uses 0.11 cores, all on renewals, and the
-   busiest node used 0.5 cores over the 100,000-task build. Every node has a session with every shard,
-   so adding shards does not divide this. At 10,000 nodes renewals alone fill the thread. Nodes would
-   have to serve a few shards each, or renew through a relay.
-2. **An election.** The new leader takes 10,000 handshakes, about 7 s of processor time, and gives nodes
-   2 s to reconnect. It would restart healthy work.
-3. **Shards × nodes.** At one shard for every 250 nodes, that is 400,000 sessions, and each leader tells 39
-   others of its users five times a second. This does grow with the square of the node count.
-4. **One job** is limited to one leader, whatever the cluster's size.
+An earlier estimate took one shard for every 250 nodes. The default stops at 16, so sessions grow as the square only up
+to 4,000 nodes, and there would be 160,000. Leaders no longer each call every other ([leaders](leaders.md)).
+
+1. **A leader's one thread, on renewals.** With 1,000 idle nodes each leader uses 0.11 cores, and a node with work
+   renews twice as often. Every node has a session with every shard, so adding shards does not divide this. It fills
+   the thread at about 4,500 busy nodes, or 9,000 idle ones. Nodes would have to serve a few shards each, or renew through a relay.
+2. **An election, or a handover.** The new leader takes 10,000 handshakes, about 7 s of processor time, and gives
+   nodes 2 s to reconnect. It would restart healthy work. That begins at about 3,000 nodes.
+3. **One job** is limited to one leader. 60,000 slots of 2.6-second tasks need 23,000 tasks a second. A leader manages
+   31,000 in large batches, but on that many nodes each task has frames of its own, and it would manage under 10,000.
+4. **Many jobs** are not a limit. The same 23,000 a second is 1,400 for each of 16 shards.
