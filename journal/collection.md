@@ -97,6 +97,17 @@ Each of these was shown by a failing test before it was fixed.
 - Repair tried the same four nodes for a pack for ever, though they were full.
 - A guest that ignored "full" and wrote on kept every refused pack in its node's memory.
 
+## Checked under faults
+
+With trimming, shedding and the checks below in place, on a machine whose load was 100 to 150, each run once:
+`cargo xtask faults scenarios` passed all 33, and `cargo xtask faults --seed S --duration 90s` held every promise for
+seeds 8101 (27 faults, 9,104 reads) and 8102 (23 faults, 7,387 reads). Those runs repair, evict and collect. Nothing
+in them requires that a copy be trimmed or a result shed, so only directed tests hold those two. On five real
+processes, a 157 MB upload took 473 MB, then 562 when a node came back after repair, and 473 again 2 s later.
+
+The catalog's size follows from what is retained, plus three periods of garbage and five of collected ids. That it
+levels off over millions of tasks has not been measured.
+
 ## Not believing clients
 
 A client's word used to be taken for its packs' ids, holders and names. It could not make a read give wrong bytes,

@@ -61,8 +61,25 @@ reach 70% of the disk, one only just, but others were using that disk. With the 
 made 400 MB/s under the same load, so 500 has not been seen. One thread reads and cuts, which is the first
 thing to suspect on a quiet machine.
 
+## Profiling a put
+
+`perf record` of an unoptimised build on a crowded machine put the client's two serial stages, cutting and packing,
+at about 2 s a gigabyte, much of it in copying and page faults. So files are now read straight into blocks that are
+used again, a pack's memory is not grown, files are opened on a thread of their own, 64 MiB are on their way instead
+of 48, and a node starts each pack on its way to the disk before the fsync.
+
+**That was a wrong guess.** On a quiet machine `file` went from 434, 594 and 516 MB/s to 541, 636 and 554, and
+`folder` from 547, 615 and 537 to 534, 554 and 526. Neither is more than noise. The client took 5 to 6 s of processor
+time in both, and about 55 MB more memory. The later commit also has a node check the object before it is named, and
+none of these changes was measured alone. The commands are in [performance](../docs/performance.md).
+
+The likelier limit is the stripes. A node gets 128 MiB in a row over one connection, and one task decrypts and copies
+all of it. A second profile had nodes' bulk threads at about 2 s a gigabyte. If one node takes `r`, a window of `W`
+should give about `r * (1 + W / 128 MiB)`, so 9% more for 64 MiB than for 48; the medians differed by 7%. Not yet
+tried: a window of 128 MiB, with packs encoded only when their connection has room, or two connections to a node.
+
 ## What went wrong
 
 - The first client gave each upload its own 24 packs in flight and 8 MiB batches, and peaked at 318 to
-  358 MB. A replay runs six uploads at once. They now share 48 MiB, and batches are 4 MiB.
+  358 MB. A replay runs six uploads at once. They then shared 48 MiB, and batches are 4 MiB.
 - An upload of many small objects, one `put` each, is slow: each takes several commits. One tree is better.
