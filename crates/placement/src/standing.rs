@@ -45,3 +45,17 @@ pub struct Load {
     /// The job that it would preempt first, and how many slots that job could give up.
     pub heaviest: Option<(Standing, u32)>,
 }
+
+impl Load {
+    /// Whether a leader that last heard this, and has counted its own assignments since, would
+    /// place tasks otherwise than if it heard `now`. If not, the news can wait for a lift.
+    pub fn misleads(&self, now: &Self) -> bool {
+        let unseen = now.starts_seen - self.starts_seen;
+        let victim = |load: &Self, unseen| {
+            load.heaviest.filter(|&(_, slots)| u64::from(slots) > unseen).map(|(job, _)| job.user)
+        };
+        i64::from(self.free) - unseen as i64 != i64::from(now.free)
+            || self.ahead != now.ahead
+            || now.free <= 0 && victim(self, unseen) != victim(now, 0)
+    }
+}

@@ -216,3 +216,16 @@ fn a_job_whose_every_task_has_its_own_limit_on_memory_has_few_queues() {
     }
     assert!(shares.candidates("ada").count() < 200);
 }
+
+#[test]
+fn a_load_is_news_only_if_the_leader_could_not_have_worked_it_out() {
+    let job = |user, slots| Some((Standing { user, ..Standing::default() }, slots));
+    let told = Load { starts_seen: 7, free: 1, ahead: 0, heaviest: job(1, 5) };
+    let full = Load { starts_seen: 8, free: 0, heaviest: job(1, 6), ..told };
+    assert!(!told.misleads(&full));
+    // A slot was freed, another shard took one, or there is someone else to preempt.
+    assert!(told.misleads(&Load { free: 1, ..full }));
+    assert!(told.misleads(&Load { starts_seen: 7, ..full }));
+    assert!(told.misleads(&Load { heaviest: job(2, 1), ..full }));
+    assert!(Load { heaviest: None, ..told }.misleads(&full));
+}

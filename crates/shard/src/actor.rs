@@ -15,9 +15,9 @@ use crate::{Entry, Outside, Shards, leader::Leader, state::State};
 
 const TICK: Duration = Duration::from_millis(50);
 /// A full inbox slows down the sessions and clients that fill it.
-const INBOX_DEPTH: usize = 1024;
-/// How much is taken in before the leader acts on it, so that its answers are batched.
-const ROUND: usize = 64;
+const INBOX_DEPTH: usize = 8192;
+/// The most events in one round.
+const ROUND_EVENTS: usize = 64;
 
 type Errand = Box<dyn FnOnce(&mut Leader, &State) + Send>;
 
@@ -97,6 +97,7 @@ impl Actor {
     ) {
         let mut ticks = interval(TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut happened = Vec::new();
         loop {
             let outcome = tokio::select! {
                 biased;
@@ -104,9 +105,9 @@ impl Actor {
                     self.on_errand(Box::new(Leader::tick));
                     Ok(())
                 }
-                event = events.recv() => match event {
-                    Some(event) => self.on_event(event).await,
-                    None => break,
+                count = events.recv_many(&mut happened, ROUND_EVENTS) => match count {
+                    0 => break,
+                    _ => self.on_events(&mut happened).await,
                 },
                 Some(errand) = errands.recv() => {
                     self.on_errand(errand);
@@ -117,7 +118,9 @@ impl Actor {
                 tracing::error!(shard = %self.shard, %error, "cannot read a snapshot; this replica stops");
                 break;
             }
-            for errand in std::iter::from_fn(|| errands.try_recv().ok()).take(ROUND) {
+            // The next round comes only when every ready connection has had its turn, and each may
+            // have left an errand. To take fewer than are here would be to fall ever further behind.
+            for errand in std::iter::from_fn(|| errands.try_recv().ok()).take(INBOX_DEPTH) {
                 self.on_errand(errand);
             }
             if let Some(leader) = &mut self.leader {
@@ -133,6 +136,13 @@ impl Actor {
         if let Some(leader) = &mut self.leader {
             errand(leader, &self.state);
         }
+    }
+
+    async fn on_events(&mut self, events: &mut Vec<Event<Entry>>) -> postcard::Result<()> {
+        for event in events.drain(..) {
+            self.on_event(event).await?;
+        }
+        Ok(())
     }
 
     async fn on_event(&mut self, event: Event<Entry>) -> postcard::Result<()> {

@@ -22,7 +22,7 @@ use kiln_types::{AttemptId, NodeInfo, Phase, ShardId};
 use parking_lot::Mutex;
 use tokio::{
     sync::{Notify, Semaphore, watch},
-    time::{Instant, sleep},
+    time::{Instant, sleep, sleep_until},
 };
 
 pub use crate::{
@@ -146,12 +146,18 @@ impl Shared {
             let is_slack = within != Some(TEND_QUEUE_EVERY);
             tokio::select! {
                 biased;
-                () = sleep(within.unwrap_or_default()), if within.is_some() => {}
+                () = sleep_until(self.next_beat(within.unwrap_or(TEND_QUEUE_EVERY))), if within.is_some() => {}
                 () = self.busy.notified(), if is_slack => {}
             }
             let now = self.config.clock.now();
             self.board.lock().tend(|shard| !self.lease(shard).lets_run(now));
         }
+    }
+
+    /// The next whole number of periods from the node's start. Timers that keep to it fire together.
+    fn next_beat(&self, period: Duration) -> Instant {
+        let into_ns = self.began.elapsed().as_nanos() % period.as_nanos();
+        Instant::now() + period - Duration::from_nanos(into_ns as u64)
     }
 
     fn lease(&self, shard: ShardId) -> &Lease {

@@ -149,8 +149,7 @@ impl<'a> Open<'a> {
         self.starts_at_renewal = self.starts_seen;
         board.link(self.shard).is_eager = is_eager;
         let beats = if is_eager || board.has_attempts_in(self.shard) { 1 } else { 2 };
-        let (period, began) = (RENEW_EVERY * beats, self.shared.began);
-        began + period * (began.elapsed().div_duration_f64(period) as u32 + 1)
+        self.shared.next_beat(RENEW_EVERY * beats)
     }
 
     fn obey(&mut self, orders: Vec<Order>, runner: &dyn Runner) {
@@ -202,7 +201,8 @@ impl<'a> Open<'a> {
             let load = board.slots.load(self.starts_seen);
             let link = board.link(self.shard);
             self.unsent.extend(has_room.then(|| link.next_request()).flatten());
-            let may_report = link.wants_load(load.free) || !self.unsent.is_empty();
+            let is_news = self.reported.is_none_or(|reported| reported.misleads(&load));
+            let may_report = is_news && link.wants_load(load.free) || !self.unsent.is_empty();
             if may_report && self.reported.replace(load) != Some(load) {
                 link.was_offered_slot = load.free > 0;
                 self.unsent.push(Request::Load(load));

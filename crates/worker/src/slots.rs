@@ -242,7 +242,7 @@ impl Slots {
             return Load { starts_seen, ..Load::default() };
         }
         let free = self.free();
-        let heaviest = self.victim().filter(|_| free <= 0).map(|victim| {
+        let heaviest = self.victim().map(|victim| {
             let of_job = self.preemptible().filter(|(id, _)| id.task.job == victim.task.job);
             (self.standing(victim), of_job.count() as u32)
         });
