@@ -1,6 +1,11 @@
 //! The flags that every command takes: which cluster, as whom, and how to print.
 
-use std::{fmt::Display, path::PathBuf, time::Duration};
+use std::{
+    fmt::Display,
+    io,
+    path::{PathBuf, absolute},
+    time::Duration,
+};
 
 use anyhow::Result;
 use kiln_client::{CLUSTER_VARIABLE, CREDENTIAL_VARIABLE, Client, ClusterFile, Error, Settings};
@@ -25,12 +30,31 @@ pub struct Context {
     pub json: bool,
 }
 
+/// Where Kiln keeps what it starts for this user.
+pub fn state_dir() -> Option<PathBuf> {
+    let state = std::env::var_os("XDG_STATE_HOME").map(PathBuf::from);
+    Some(state.or_else(|| Some(std::env::home_dir()?.join(".local/state")))?.join("kiln"))
+}
+
 impl Context {
     /// The folder of the cluster that is configured, or else that of the user's local one.
     pub fn cluster_dir(&self) -> Result<PathBuf, Error> {
-        let state = std::env::var_os("XDG_STATE_HOME").map(PathBuf::from);
-        let state = state.or_else(|| Some(std::env::home_dir()?.join(".local/state")));
-        self.cluster.clone().or_else(|| Some(state?.join("kiln/local"))).ok_or(Error::NotConfigured)
+        self.cluster
+            .clone()
+            .or_else(|| Some(state_dir()?.join("local")))
+            .ok_or(Error::NotConfigured)
+    }
+
+    /// What takes another command to the same cluster as the same user, from any folder. Each is a
+    /// flag, the variable that can stand for it, and a path.
+    pub fn flags(&self) -> io::Result<Vec<(&'static str, &'static str, PathBuf)>> {
+        let all = [
+            ("--cluster", CLUSTER_VARIABLE, &self.cluster),
+            ("--credential", CREDENTIAL_VARIABLE, &self.credential),
+        ];
+        let given =
+            all.into_iter().filter_map(|(flag, name, path)| Some((flag, name, path.as_ref()?)));
+        given.map(|(flag, variable, path)| Ok((flag, variable, absolute(path)?))).collect()
     }
 
     pub async fn connect(&self) -> Result<Client, Error> {

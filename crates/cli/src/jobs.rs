@@ -8,7 +8,7 @@ use kiln_sandbox::MAX_MEMORY_BYTES;
 use kiln_types::{Caps, TaskId};
 use serde_json::json;
 
-use crate::{Context, arguments::CallArgs, output::note, units};
+use crate::{Context, arguments::CallArgs, output::note, units, watch::{Target, web}};
 
 #[derive(clap::Args)]
 pub struct SubmitArgs {
@@ -66,6 +66,7 @@ pub async fn submit(context: &Context, SubmitArgs { call, options }: SubmitArgs)
     let call = call.prepare()?;
     let client = context.connect().await?;
     let id = submit_job(&client, &options.apply(call.store(&client).await?)).await?;
+    web::link(context, &client, id.job);
     context.print(json!({ "job": id.to_string() }), id)
 }
 
@@ -80,8 +81,10 @@ pub async fn submit_job(client: &Client, job: &Job) -> Result<TaskId> {
     Ok(submitted?.root())
 }
 
-pub async fn cancel(context: &Context, task: TaskId) -> Result<()> {
-    context.connect().await?.cancel(task).await?;
+pub async fn cancel(context: &Context, task: Target) -> Result<()> {
+    let client = context.connect().await?;
+    let task = task.resolve(&client).await?;
+    client.cancel(task).await?;
     let json = json!({ "job": task.job.to_string(), "acknowledged": true });
     context.print(json, format!("nothing more of {task} will start"))
 }

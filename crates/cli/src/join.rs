@@ -8,10 +8,11 @@ use serde_json::{Value, json};
 use crate::{
     Context,
     output::{self, WithFields, note},
+    watch::{failure, live},
 };
 
 pub async fn join(context: &Context, client: &Client, task: TaskId) -> Result<()> {
-    let Report { json, text } = wait(client, task).await?.1;
+    let Report { json, text } = wait(context, client, task).await?.1;
     context.print(json, text)
 }
 
@@ -22,15 +23,23 @@ pub struct Report {
 }
 
 /// Shows progress until `task` ends. It is an error unless the task succeeded.
-pub async fn wait(client: &Client, task: TaskId) -> Result<(Joined, Report)> {
-    let progress =
-        |Counts { ended, tasks, .. }| note(format!("{ended} of {tasks} tasks have ended"));
-    let joined = client.join_watching(task, progress).await?;
-    show_log(client, &joined).await;
+pub async fn wait(context: &Context, client: &Client, task: TaskId) -> Result<(Joined, Report)> {
+    let joined = live::follow(client, task).await?;
     let mut fields = describe(task, &joined);
+    let report = match &joined.outcome {
+        Outcome::Failed(it) => failure::report(context, client, task, it).await.ok(),
+        _ => None,
+    };
+    if report.as_ref().is_none_or(|report| report.origin != task) {
+        show_log(client, &joined).await;
+    }
+    let details = report.map(|report| {
+        fields["failure"] = report.json;
+        report.text
+    });
     let result = match joined.payload().and_then(json::decode) {
         Ok(result) => result,
-        Err(error) => return Err(WithFields { error, fields }.into()),
+        Err(error) => return Err(WithFields { error, fields, details }.into()),
     };
     let published = joined.published.iter();
     let published = published.map(|(name, object)| format!("\npublished {name} {}", object.handle));
@@ -65,7 +74,7 @@ async fn show_log(client: &Client, joined: &Joined) {
     let Some(log) = &joined.log else { return };
     let len_bytes = log.handle.len_bytes;
     if len_bytes > SHOWN_BYTES {
-        note(format!("the end of the log follows; `kiln get {}` has all of it", log.handle));
+        note("the end of the log follows; `kiln logs` has all of it");
     }
     match client.store().read(log, len_bytes.saturating_sub(SHOWN_BYTES)..len_bytes).await {
         Ok(text) => note(output::printable(String::from_utf8_lossy(&text).trim_end())),

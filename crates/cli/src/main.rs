@@ -17,14 +17,16 @@ mod replicas;
 mod run;
 mod storage;
 mod units;
+mod watch;
 
 use std::{ffi::OsString, process::ExitCode};
 
 use anyhow::Result;
 use clap::{Parser, Subcommand};
 use context::Context;
-use kiln_types::{Handle, TaskId};
+use kiln_types::Handle;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use watch::Target;
 
 /// glibc gives large buffers back to the kernel at once, and faulting them in again slows transfers.
 #[global_allocator]
@@ -66,14 +68,16 @@ enum ClientCommand {
     Submit(jobs::SubmitArgs),
     /// Waits for a job or a task, and prints its result.
     Join {
-        /// A job's id, or JOB/KEY for one of its tasks.
-        task: TaskId,
+        /// A job's id, JOB/KEY, or JOB/NUMBER as `kiln tasks` lists it.
+        task: Target,
     },
     /// Stops a job or a task, and all below it.
     Cancel {
-        /// A job's id, or JOB/KEY for one of its tasks.
-        task: TaskId,
+        /// A job's id, JOB/KEY, or JOB/NUMBER as `kiln tasks` lists it.
+        task: Target,
     },
+    #[command(flatten)]
+    Watch(watch::Command),
     /// Stores a file or a folder, and prints its handle.
     Put(objects::PutArgs),
     /// Writes a stored file or folder back, or fails and leaves nothing.
@@ -120,7 +124,11 @@ impl ClientCommand {
         match self {
             Self::Run(args) => run::run(context, args).await,
             Self::Submit(args) => jobs::submit(context, args).await,
-            Self::Join { task } => join::join(context, &context.connect().await?, task).await,
+            Self::Join { task } => {
+                let client = context.connect().await?;
+                join::join(context, &client, task.resolve(&client).await?).await
+            }
+            Self::Watch(command) => command.run(context).await,
             Self::Cancel { task } => jobs::cancel(context, task).await,
             Self::Put(args) => objects::put(context, args).await,
             Self::Get(args) => objects::get(context, args).await,

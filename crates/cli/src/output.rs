@@ -29,17 +29,31 @@ pub fn printable(text: &str) -> String {
     text.replace(|c: char| c.is_control() && !matches!(c, '\n' | '\t'), "\u{fffd}")
 }
 
+/// Columns that line up.
+pub fn table<const N: usize>(header: [&str; N], rows: impl Iterator<Item = [String; N]>) -> String {
+    let rows: Vec<_> = std::iter::once(header.map(String::from)).chain(rows).collect();
+    let widths: [usize; N] =
+        std::array::from_fn(|i| rows.iter().map(|row| row[i].chars().count()).max().unwrap_or(0));
+    let line = |row: &[String; N]| {
+        let cells: String =
+            row.iter().zip(widths).map(|(cell, width)| format!("{cell:width$}  ")).collect();
+        cells.trim_end().to_owned()
+    };
+    Vec::from_iter(rows.iter().map(line)).join("\n")
+}
+
 /// A count of bytes moved, which shows only on a terminal and is cleared when it is dropped.
 pub fn byte_counter(verb: &'static str) -> ProgressBar {
     let style = ProgressStyle::with_template("{msg} {bytes} ({bytes_per_sec})");
     ProgressBar::no_length().with_style(style.expect("the template is valid")).with_message(verb)
 }
 
-/// An error that has more to say in JSON: `fields` are printed beside `error`.
+/// An error that has more to say: `fields` beside it in JSON, and `details` in place of its backtrace.
 #[derive(Debug)]
 pub struct WithFields {
     pub error: Error,
     pub fields: Value,
+    pub details: Option<String>,
 }
 
 impl Display for WithFields {
@@ -60,7 +74,10 @@ pub fn fail(error: &anyhow::Error, as_json: bool) -> ExitCode {
     };
     let message = format!("{error:#}");
     note(format!("error: {}", printable(&message)));
-    backtrace.iter().for_each(|frame| note(format!("    at {}", printable(frame))));
+    match with_fields.and_then(|with| with.details.as_ref()) {
+        Some(details) => note(printable(details)),
+        None => backtrace.iter().for_each(|frame| note(format!("    at {}", printable(frame)))),
+    }
     if as_json {
         let is_io = error.chain().any(|cause| cause.is::<io::Error>());
         let code = typed.map_or(if is_io { "io" } else { "other" }, Error::code);

@@ -10,6 +10,7 @@ use crate::{
     join::{Report, wait},
     output::{note, printable},
     outputs::OutputArgs,
+    watch::web,
 };
 
 #[derive(clap::Args)]
@@ -31,7 +32,7 @@ pub async fn run(context: &Context, RunArgs { submit, outputs, detach }: RunArgs
     }
     let client = context.connect().await?;
     let job = submit.options.apply(call.store(&client).await?);
-    let (joined, Report { mut json, text }) = run_until_interrupted(&client, &job, detach).await?;
+    let (joined, Report { mut json, text }) = run_until_interrupted(context, &client, &job, detach).await?;
     let paths = outputs.fetch(&client, &joined).await.with_context(|| {
         let advice = format!("`kiln join {}` lists them for `kiln get`", client.id_of(&job));
         format!("the job succeeded, but its outputs were not fetched ({advice})")
@@ -45,6 +46,7 @@ pub async fn run(context: &Context, RunArgs { submit, outputs, detach }: RunArgs
 }
 
 async fn run_until_interrupted(
+    context: &Context,
     client: &Client,
     job: &Job,
     detach: bool,
@@ -52,7 +54,8 @@ async fn run_until_interrupted(
     let run = async {
         let task = submit_job(client, job).await?;
         note(format!("job {task}"));
-        wait(client, task).await
+        web::link(context, client, task.job);
+        wait(context, client, task).await
     };
     let mut interrupts = signal(SignalKind::interrupt())?;
     tokio::select! {
@@ -65,7 +68,7 @@ async fn run_until_interrupted(
         // The first submit may still be on its way, and would land after the cancel.
         let task = submit_job(client, job).await?;
         client.cancel(task).await?;
-        wait(client, task).await
+        wait(context, client, task).await
     };
     tokio::select! {
         cancelled = cancel => cancelled,

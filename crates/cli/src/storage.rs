@@ -8,7 +8,7 @@ use indicatif::{DecimalBytes, HumanDuration};
 use kiln_client::{Client, Error, NodeStatus};
 use kiln_store::{GetStats, Pin, Stats};
 use kiln_types::{Handle, Refusal};
-use serde_json::json;
+use serde_json::{Value, json};
 use tokio::time::timeout;
 
 use crate::{Context, units};
@@ -58,7 +58,7 @@ pub async fn ask_nodes(
     nodes: Vec<NodeStatus>,
     patience: Duration,
 ) -> Vec<(NodeStatus, Stats)> {
-    let ask = async |node: NodeStatus| {
+    let ask = |node: NodeStatus| async move {
         let call = client.leaders().network().call(node.address, &GetStats);
         Some((node, timeout(patience, call).await.ok()?.ok()?))
     };
@@ -67,8 +67,13 @@ pub async fn ask_nodes(
 }
 
 pub async fn show(context: &Context) -> Result<()> {
-    let client = context.connect().await?;
-    let nodes = survey(&client).await?;
+    let (json, text) = report(&context.connect().await?).await?;
+    context.print(json, text)
+}
+
+/// As JSON, which the web page shows too, and as text.
+pub async fn report(client: &Client) -> Result<(Value, String)> {
+    let nodes = survey(client).await?;
     let short_packs = client.store().count_short_packs().await.map_err(Error::from)?;
     let json = |(node, stats): &(NodeStatus, Stats)| {
         let mut json = json!(stats);
@@ -89,5 +94,5 @@ pub async fn show(context: &Context) -> Result<()> {
     }
     lines.push(format!("\n{short_packs} packs are short of copies"));
     let nodes = Vec::from_iter(nodes.iter().map(json));
-    context.print(json!({ "nodes": nodes, "short_packs": short_packs }), lines.join("\n"))
+    Ok((json!({ "nodes": nodes, "short_packs": short_packs }), lines.join("\n")))
 }

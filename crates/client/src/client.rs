@@ -83,6 +83,11 @@ impl Client {
         Ok(Self { credential, contacts: contacts.into(), leaders, store })
     }
 
+    /// The name in its credential.
+    pub fn user(&self) -> &str {
+        &self.user
+    }
+
     /// The id that `job` has, or will have.
     pub fn id_of(&self, job: &Job) -> JobId {
         JobId::from_key(job.user.as_ref().unwrap_or(&self.credential.holder().name), &job.key)

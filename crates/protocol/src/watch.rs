@@ -95,6 +95,14 @@ pub struct TaskView {
     pub history: History,
 }
 
+impl TaskView {
+    /// The attempt that counts: the accepted one, or else the latest.
+    pub fn attempt(&self) -> Option<&AttemptRecord> {
+        let attempts = &self.history.attempts;
+        attempts.iter().find(|attempt| attempt.fate == Fate::Accepted).or(attempts.last())
+    }
+}
+
 /// Some of a job's tasks.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct TasksPage {

@@ -1,9 +1,11 @@
 //! The calls to leaders.
 
+use std::collections::BTreeMap;
+
 use futures::future::try_join_all;
 use kiln_client::{Client, Error};
 use kiln_protocol::watch::{
-    GetTasks, Glimpse, JobView, ListJobs, Peek, PeekVia, Rerun, Select, TasksPage, Unseen,
+    GetTasks, Glimpse, JobView, ListJobs, Peek, PeekVia, Rerun, Select, TaskView, TasksPage, Unseen,
 };
 use kiln_types::{AttemptId, JobId, NodeId, ShardId, TaskId};
 
@@ -54,10 +56,13 @@ pub async fn page(
     seen(client.leaders().call(&GetTasks { job, select, since, from }).await?, job.root())
 }
 
-/// A page with one task on it, and that task's logs.
-pub async fn one_task(client: &Client, task: TaskId) -> Result<TasksPage, Error> {
-    let page = page(client, task.job, Select::One(task), 0, 0).await?;
-    if page.tasks.is_empty() { Err(Error::UnknownTask(task)) } else { Ok(page) }
+/// One task with its logs, and the names of the nodes that it mentions.
+pub async fn one_task(
+    client: &Client,
+    task: TaskId,
+) -> Result<(TaskView, BTreeMap<NodeId, String>), Error> {
+    let mut page = page(client, task.job, Select::One(task), 0, 0).await?;
+    Ok((page.tasks.pop().ok_or(Error::UnknownTask(task))?, page.nodes))
 }
 
 /// What a node knows of some attempts of `job`, if it answers.

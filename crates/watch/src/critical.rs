@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use kiln_protocol::watch::{Fate, Status, TaskView};
+use kiln_protocol::watch::{Status, TaskView};
 use kiln_types::{Phase, Span};
 
 use crate::Tasks;
@@ -117,8 +117,7 @@ fn split(task: &TaskView, stretches: &[(Span, Span)]) -> Split {
     };
     let (history, mut split) = (&task.history, Split::default());
     let total = within(Span::default(), Span::MAX);
-    let accepted = history.attempts.iter().find(|it| it.fate == Fate::Accepted);
-    let Some(last) = accepted.or(history.attempts.last()) else {
+    let Some(last) = task.attempt() else {
         *if history.status == Status::Reused { &mut split.other } else { &mut split.queueing } =
             total;
         return split;
@@ -142,6 +141,8 @@ fn split(task: &TaskView, stretches: &[(Span, Span)]) -> Split {
 
 #[cfg(test)]
 mod tests {
+    use kiln_protocol::watch::Fate;
+
     use super::*;
     use crate::testing::{job, ms, task};
 

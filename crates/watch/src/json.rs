@@ -7,7 +7,7 @@ use kiln_protocol::watch::{AttemptRecord, Fate, JobView, TaskView};
 use kiln_types::{NodeId, Phase, Phases};
 use serde_json::{Value, json};
 
-use crate::{Split, Step, fate_word, label, status_word};
+use crate::{Split, Step, fate_word, job_word, label, status_word};
 
 /// A job at a glance.
 pub fn job(job: &JobView) -> Value {
@@ -15,7 +15,7 @@ pub fn job(job: &JobView) -> Value {
         "job": job.id.to_string(),
         "user": job.user,
         "label": label(&job.call),
-        "state": status_word(job.status),
+        "state": job_word(job),
         "submitted_unix_ms": job.submitted_unix_us / 1000,
         "elapsed_ms": job.elapsed.ms(),
         "tasks": job.counts.tasks,

@@ -1,6 +1,6 @@
 //! Short words for calls, states and times.
 
-use kiln_protocol::watch::{CallView, Fate, Status};
+use kiln_protocol::watch::{CallView, Fate, JobView, Status};
 use kiln_types::Span;
 use rmp::{Marker, decode};
 
@@ -82,6 +82,12 @@ pub fn status_word(status: Status) -> &'static str {
         Status::Failed => "failed",
         Status::Cancelled => "cancelled",
     }
+}
+
+/// The same for a job, which is running even while its root only waits.
+pub fn job_word(job: &JobView) -> &'static str {
+    let has_begun = job.counts.attempts > 0 && !job.status.has_ended();
+    if has_begun { "running" } else { status_word(job.status) }
 }
 
 /// The same for an attempt.

@@ -22,7 +22,7 @@ pub use ask::{jobs, one_task, page, rerun};
 pub use critical::{Split, Step, critical_path};
 pub use failure::failure_path;
 pub use kiln_protocol::watch::{AttemptRecord, Fate, JobView, Select, Status, TaskView, TasksPage};
-pub use label::{fate_word, label, status_word, time};
+pub use label::{fate_word, job_word, label, status_word, time};
 pub use logs::{Line, Logs, log_tail};
 pub use tasks::Tasks;
 pub use trace::write_trace;

@@ -1,5 +1,7 @@
 //! What a task is waiting for, right now.
 
+use std::collections::BTreeMap;
+
 use kiln_client::{Client, Error};
 use kiln_protocol::watch::{Fate, Lack, Status, TaskView, WhyQueued};
 use kiln_types::{AttemptId, NodeId, Phase, Span};
@@ -24,10 +26,10 @@ fn because(waits_for: &'static str, text: impl Into<String>) -> Reason {
 }
 
 /// Asks the task's leader or, if it has a live attempt, that attempt's node.
-pub async fn reason<'a>(
+pub async fn reason(
     client: &Client,
     task: &TaskView,
-    node_name: impl Fn(NodeId) -> &'a str,
+    nodes: &BTreeMap<NodeId, String>,
 ) -> Result<Reason, Error> {
     let live = task.history.attempts.iter().find(|attempt| attempt.fate == Fate::Live);
     Ok(match (task.history.status, live) {
@@ -42,7 +44,7 @@ pub async fn reason<'a>(
         (_, Some(live)) => {
             let attempt = AttemptId { task: task.id, number: live.number };
             let glimpses = peek(client, task.id.job, live.node, vec![(attempt, u64::MAX)]).await?;
-            let node = node_name(live.node);
+            let node = nodes.get(&live.node).map_or("a node", String::as_str);
             match glimpses.map(|mut all| all.pop().and_then(|it| it.phase)) {
                 Some(Some((phase, lasted))) => on_node(task, phase, lasted, node),
                 Some(None) => because("ledger", format!("is on its way to or from {node}")),

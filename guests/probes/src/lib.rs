@@ -8,6 +8,7 @@ mod raw;
 mod refusals;
 mod reuse;
 mod rules;
+mod watching;
 
 use kiln::Result;
 use serde::{Deserialize, Serialize};

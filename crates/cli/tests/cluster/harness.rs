@@ -57,6 +57,10 @@ impl Running {
         Self { child: command.spawn().unwrap(), words, output }
     }
 
+    pub fn stdout(&self) -> String {
+        String::from_utf8_lossy(&fs::read(self.output.path().join("stdout")).unwrap()).into()
+    }
+
     pub fn stderr(&self) -> String {
         fs::read_to_string(self.output.path().join("stderr")).unwrap()
     }
@@ -68,8 +72,7 @@ impl Running {
     /// Waits for the end, and gives whether it succeeded and its standard output.
     pub fn finish(&mut self) -> (bool, String) {
         wait_until(&format!("{} ends", self.words), || self.child.try_wait().unwrap().is_some());
-        let stdout = fs::read_to_string(self.output.path().join("stdout")).unwrap();
-        (self.child.wait().unwrap().success(), stdout)
+        (self.child.wait().unwrap().success(), self.stdout())
     }
 
     /// The JSON of a command that must succeed.

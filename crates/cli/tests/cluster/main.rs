@@ -2,6 +2,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod configuration;
+mod browser;
 mod crashes;
 mod handles;
 mod harness;
@@ -20,4 +21,6 @@ mod sharing;
 mod storage;
 mod strangers;
 mod trace;
+mod watching;
+mod web;
 mod wild;

@@ -1,0 +1,89 @@
+//! Says where a failure began, and how to see it again.
+
+use std::{env, path::absolute};
+
+use kiln_client::{Client, Error};
+use kiln_types::{Failure, Outcome, TaskId};
+use kiln_watch::{Select, TaskView, Tasks, failure_path, label, log_tail, one_task};
+use serde_json::{Value, json};
+
+use crate::Context;
+
+const LOG_LINES: usize = 20;
+/// Of a longer path, both ends are shown.
+const SHOWN_AT_EACH_END: usize = 6;
+
+pub struct Report {
+    /// The task that the failure began in.
+    pub origin: TaskId,
+    pub json: Value,
+    pub text: String,
+}
+
+/// `task` has ended with `failure`.
+pub async fn report(
+    context: &Context,
+    client: &Client,
+    task: TaskId,
+    failure: &Failure,
+) -> Result<Report, Error> {
+    let tasks = Tasks::fetch(client, task.job, Select::Failures).await?;
+    let path = failure_path(&tasks, tasks.find(task)?, &failure.message);
+    let origin = path.last().map_or(task, |origin| origin.id);
+    let Outcome::Failed(first) = client.join(origin).await?.outcome else {
+        return Err(Error::UnknownTask(origin));
+    };
+    let (view, _) = one_task(client, origin).await?;
+    let log = log_tail(client, &view, LOG_LINES).await.unwrap_or_default();
+    let rerun = rerun_command(context, origin);
+
+    let mut lines = vec!["\nThe task that failed first, from the root:".into()];
+    lines.extend(draw(&tasks, &path));
+    lines.push(format!("\n{first}"));
+    lines.extend(first.backtrace.iter().map(|frame| format!("    at {frame}")));
+    lines.extend((!log.is_empty()).then(|| "\nThe end of its log:".into()));
+    lines.extend(log.iter().map(|line| format!("  | {line}")));
+    lines.push(format!("\nTo run it again alone:\n  {rerun}"));
+    let step =
+        |task: &&TaskView| json!({ "task": task.id.to_string(), "label": label(&task.call) });
+    let json = json!({
+        "task": origin.to_string(),
+        "path": Vec::from_iter(path.iter().map(step)),
+        "code": first.kind.code(),
+        "message": first.message,
+        "backtrace": first.backtrace,
+        "log": log,
+        "rerun": rerun,
+    });
+    Ok(Report { origin, json, text: lines.join("\n") })
+}
+
+/// It can be pasted into the shell that this command was run in.
+fn rerun_command(context: &Context, task: TaskId) -> String {
+    let mut command = format!("kiln rerun {task}");
+    for (flag, variable, path) in context.flags().unwrap_or_default() {
+        if env::var_os(variable).and_then(|set| absolute(set).ok()).as_ref() != Some(&path) {
+            command += &format!(" {flag} '{}'", path.to_string_lossy().replace('\'', r"'\''"));
+        }
+    }
+    command
+}
+
+fn draw(tasks: &Tasks, path: &[&TaskView]) -> Vec<String> {
+    let line = |task: &&TaskView| {
+        let place = task.attempt().map(|attempt| {
+            format!(", attempt {} on {}", attempt.number, tasks.node_name(attempt.node))
+        });
+        format!("{}  (task {}{})", label(&task.call), task.index, place.unwrap_or_default())
+    };
+    let mut lines = Vec::from_iter(path.iter().map(line));
+    if let Some(skipped @ 2..) = lines.len().checked_sub(2 * SHOWN_AT_EACH_END) {
+        let middle = SHOWN_AT_EACH_END..SHOWN_AT_EACH_END + skipped;
+        lines.splice(middle, [format!("… {skipped} more")]);
+    }
+    let indent = |(depth, line): (usize, String)| match depth {
+        0 => format!("  {line}"),
+        _ => format!("{}└ {line}", "  ".repeat(depth)),
+    };
+    lines.into_iter().enumerate().map(indent).collect()
+}

@@ -1,0 +1,109 @@
+//! `kiln jobs` and `kiln tasks`.
+
+use std::time::{Duration, UNIX_EPOCH};
+
+use anyhow::Result;
+use indicatif::HumanDuration;
+use kiln_types::Span;
+use kiln_watch::{JobView, Select, Status, TaskView, Tasks, job_word, label, status_word, time};
+use serde_json::json;
+
+use super::{target, warn_if_trimmed};
+use crate::{
+    Context,
+    output::{printable, table},
+};
+
+const STATES: [&str; 7] =
+    ["queued", "running", "waiting", "succeeded", "reused", "failed", "cancelled"];
+
+#[derive(clap::Args)]
+pub struct JobsArgs {
+    /// Only this user's. Users see only their own anyway, and operators see everyone's.
+    #[arg(long)]
+    user: Option<String>,
+    /// How many to list.
+    #[arg(short = 'n', long, default_value = "20", value_name = "N")]
+    limit: usize,
+}
+
+#[derive(clap::Args)]
+pub struct TasksArgs {
+    #[command(flatten)]
+    target: target::Args,
+    /// Only those in this state. May be repeated.
+    #[arg(long, value_parser = STATES)]
+    state: Vec<String>,
+    /// Lists those that took longest first, and not those that were spawned first.
+    #[arg(long)]
+    slowest: bool,
+    /// How many to list. Default: all.
+    #[arg(short = 'n', long, value_name = "N")]
+    limit: Option<usize>,
+}
+
+pub async fn jobs(context: &Context, JobsArgs { user, limit }: JobsArgs) -> Result<()> {
+    let jobs = kiln_watch::jobs(&context.connect().await?, user.as_deref(), limit).await?;
+    let header = ["JOB", "USER", "STATE", "TASKS", "REUSED", "TIME", "SUBMITTED", "CALL"];
+    let json = json!({ "jobs": Vec::from_iter(jobs.iter().map(kiln_watch::json::job)) });
+    context.print(json, printable(&table(header, jobs.iter().map(job_row))))
+}
+
+fn job_row(job: &JobView) -> [String; 8] {
+    let now = UNIX_EPOCH.elapsed().unwrap_or_default();
+    let ago = now.saturating_sub(Duration::from_micros(job.submitted_unix_us));
+    [
+        job.id.to_string(),
+        job.user.clone(),
+        job_word(job).into(),
+        format!("{}/{}", job.counts.ended, job.counts.tasks),
+        job.counts.reused.to_string(),
+        time(job.elapsed),
+        format!("{:#} ago", HumanDuration(ago)),
+        label(&job.call),
+    ]
+}
+
+pub async fn tasks(context: &Context, args: TasksArgs) -> Result<()> {
+    let client = context.connect().await?;
+    let top = args.target.resolve(&client).await?;
+    let tasks = Tasks::fetch(&client, top.job, Select::All).await?;
+    warn_if_trimmed(&tasks.job);
+    let mut listed = tasks.subtree(tasks.find(top)?);
+    if !args.state.is_empty() {
+        listed.retain(|task| args.state.iter().any(|it| it == status_word(task.history.status)));
+    }
+    if args.slowest {
+        listed.sort_by_key(|task| std::cmp::Reverse(time_on_node(task, &tasks.job)));
+    }
+    listed.truncate(args.limit.unwrap_or(usize::MAX));
+    let describe = |task: &&TaskView| kiln_watch::json::task(task, tasks.nodes());
+    let described = Vec::from_iter(listed.iter().filter(|_| context.json).map(describe));
+    let header = ["TASK", "PARENT", "STATE", "TIME", "NODE", "ATTEMPTS", "CALL"];
+    let text = table(header, listed.iter().map(|task| task_row(&tasks, task)));
+    context.print(
+        json!({ "job": kiln_watch::json::job(&tasks.job), "tasks": described }),
+        printable(&text),
+    )
+}
+
+/// Since its last attempt was assigned.
+fn time_on_node(task: &TaskView, job: &JobView) -> Option<Span> {
+    let history = &task.history;
+    let until = if history.status.has_ended() { history.ended } else { job.elapsed };
+    task.attempt().filter(|_| history.status != Status::Queued).map(|it| until - it.began)
+}
+
+fn task_row(tasks: &Tasks, task: &TaskView) -> [String; 7] {
+    let or_dash = |cell: Option<String>| cell.unwrap_or("-".into());
+    let error = task.error.iter().flat_map(|error| error.lines().next());
+    [
+        task.index.to_string(),
+        or_dash(task.parent.map(|parent| parent.to_string())),
+        status_word(task.history.status).into(),
+        or_dash(time_on_node(task, &tasks.job).map(time)),
+        or_dash(task.attempt().map(|attempt| tasks.node_name(attempt.node).into())),
+        task.history.attempts.last().map_or(0, |attempt| attempt.number).to_string(),
+        error.fold(label(&task.call), |call, error| format!("{call}: {error}")),
+    ]
+}

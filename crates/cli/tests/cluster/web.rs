@@ -1,0 +1,122 @@
+//! The web page, in a real browser.
+
+use std::net::TcpStream;
+
+use serde_json::json;
+
+use crate::{
+    browser::Browser,
+    harness::{Cluster, PROBES, Running, text, wait_until},
+};
+
+/// Submits as a person would, and gives the link that is printed.
+fn submit_for_link(cluster: &Cluster, call: &[&str]) -> String {
+    let mut submit = Running::start(&mut cluster.command(&[&["submit", &PROBES], call].concat()));
+    assert!(submit.finish().0, "{}", submit.stderr());
+    let stderr = submit.stderr();
+    stderr.lines().find_map(|line| line.strip_prefix("watch it at ")).expect(&stderr).into()
+}
+
+/// Its `HOST:PORT`.
+fn address(link: &str) -> &str {
+    link.split('/').nth(2).unwrap()
+}
+
+#[test]
+fn the_link_shows_a_job_as_it_runs_and_the_cluster_to_nobody_else() {
+    let (cluster, mut browser) = (Cluster::start(), Browser::start());
+    let link = submit_for_link(&cluster, &["child_says", "hello", "goodbye"]);
+    let job = link.rsplit('/').next().unwrap();
+    browser.open(&link);
+    browser.wait_for(".title .pill", "running");
+    browser.wait_for(".columns", "timer(3600000)");
+    browser.wait_for(".columns", "It waits for other tasks");
+    cluster.kiln(&["cancel", &format!("{job}/2")]).ok();
+    browser.wait_for(".title .pill", "succeeded");
+    browser.wait_for(".columns", "through 3 tasks");
+
+    browser.click("nav a[href='#/nodes']", [0.5; 2]);
+    browser.wait_for(".tiles", "3 of 3");
+    browser.click("nav a[href='#/storage']", [0.5; 2]);
+    browser.wait_for("tbody", "n2");
+    browser.click("nav a[href='#/jobs']", [0.5; 2]);
+    browser.wait_for("tbody", r#"child_says("hello", "goodbye")"#);
+    assert_eq!(browser.errors, [""; 0]);
+
+    for path in ["", "api/jobs", "main.js", "0123456789abcdef0123456789abcdef/api/jobs"] {
+        browser.open(&format!("http://{}/{path}", address(&link)));
+        browser.wait_for("body", "This needs a token");
+    }
+    let again = submit_for_link(&cluster, &["nothing"]);
+    assert_eq!(address(&again), address(&link), "one process serves every job");
+    cluster.kiln(&["cluster", "down"]).ok();
+    wait_until("the page ends with its cluster", || TcpStream::connect(address(&link)).is_err());
+}
+
+#[test]
+fn what_a_guest_wrote_is_shown_as_text() {
+    const MARKUP: &str = "<img id=planted src=x onerror=alert(1)>";
+    let (cluster, mut browser) = (Cluster::start(), Browser::start());
+    browser.open(&submit_for_link(&cluster, &["say_and_fail", MARKUP]));
+    for place in ["h1", ".failure", "pre.error", "pre.log"] {
+        browser.wait_for(place, MARKUP);
+    }
+    assert_eq!(browser.evaluate("document.querySelectorAll('#planted').length"), 0);
+    assert_eq!(browser.errors, [""; 0]);
+}
+
+#[test]
+fn a_users_page_shows_no_job_of_another() {
+    let (cluster, mut browser) = (Cluster::start(), Browser::start());
+    let folder = cluster.path("ada");
+    cluster.kiln(&["cluster", "add-user", "ada", "-o", &folder]).ok();
+    let others = text(&cluster.run("echo secret").ok()["job"]);
+    let link = submit_for_link(&cluster, &["echo", "mine", "--cluster", &folder]);
+    let page = link.split('#').next().unwrap();
+    browser.open(page);
+    browser.wait_for("tbody", "mine");
+    assert!(!browser.text("main").contains("secret"));
+    browser.open(&format!("{page}#/job/{others}"));
+    browser.wait_for("#trouble", "owner");
+}
+
+/// How smooth it is depends on the machine. What it depends on here is that a frame never draws
+/// more than fits in its pixels, and that zooming in draws less and not more.
+#[test]
+fn a_timeline_of_20000_tasks_draws_only_what_is_in_view() {
+    const COUNT_RECTANGLES: &str = "{
+        const pen = CanvasRenderingContext2D.prototype, { fillRect, clearRect } = pen;
+        pen.clearRect = function (...all) { window.drawn = 0; clearRect.apply(this, all) };
+        pen.fillRect = function (...all) { window.drawn++; fillRect.apply(this, all) };
+    }";
+    const AFTER_A_FRAME: &str = "new Promise(requestAnimationFrame)
+        .then(() => new Promise(requestAnimationFrame)).then(() => window.drawn)";
+    let (cluster, mut browser) = (Cluster::start(), Browser::start());
+    browser.open(&submit_for_link(&cluster, &["fan", "20000"]));
+    browser.wait_for(".tiles", "20,001 / 20,001");
+    browser.wait_for(".columns", "Critical path");
+    browser.evaluate(COUNT_RECTANGLES);
+    let mut drawn_after = |scrolled: i32| {
+        let wheel = json!({ "type": "mouseWheel", "deltaX": 0, "deltaY": scrolled });
+        browser.evaluate("window.drawn = 0");
+        browser.mouse("canvas", [0.6, 0.5], wheel);
+        let mut drawn = 0;
+        wait_until("a frame is drawn", || {
+            drawn = browser.evaluate(AFTER_A_FRAME).as_u64().unwrap();
+            drawn > 0
+        });
+        drawn
+    };
+    let (whole, close) = (drawn_after(100), drawn_after(-1800));
+    assert!(whole > 1_000 && close < whole / 5, "{whole} rectangles, then {close}");
+
+    drawn_after(4000);
+    let mut places =
+        (0..).map(|step| [0.2 + 0.1 * f64::from(step % 7), 0.11 + 0.01 * f64::from(step % 88)]);
+    wait_until("a click picks a task", || {
+        browser.click("canvas", places.next().unwrap());
+        browser.evaluate(AFTER_A_FRAME);
+        browser.text(".columns > :last-child").contains("add(")
+    });
+    assert_eq!(browser.errors, [""; 0]);
+}

@@ -1,0 +1,149 @@
+// The view of one job: its totals, its timeline, its critical path and the task that is picked.
+
+import { ask, bar, card, count, element, keepFresh, legend, pill, showTrouble, sum, table, tiles, time } from "./common.js";
+import { layOut } from "./layout.js";
+import { progress, submitted } from "./lists.js";
+import { Timeline } from "./timeline.js";
+
+const PARTS = ["queueing", "fetching", "compute", "storing", "restarts", "other"];
+const SHOWN_ROWS = 10;
+const HINT = "Scroll to zoom, drag to move, click for a task, double-click to see all.";
+
+export function showJob(view, id) {
+  const [summary, failure, key, path, picked] = Array.from({ length: 5 }, () => element("div"));
+  const tasks = [];
+  const pick = (task) => showTask(picked, timeline, task);
+  const timeline = new Timeline(pick);
+  const chart = card("Timeline", timeline.element, element("p.legend", HINT));
+  chart.firstChild.append(key);
+  key.className = "legend";
+  failure.hidden = true;
+  view.append(element("div"), summary, failure, chart, element("div.columns", path, picked));
+
+  let version = 0;
+  keepFresh(view, 1000, async () => {
+    const first = await ask("tasks", { job: id, since: version, from: 0 });
+    let page = first;
+    for (;;) {
+      for (const task of page.tasks) tasks[task.index] = task;
+      if (page.next === null || !view.isConnected) break;
+      page = await ask("tasks", { job: id, since: version, from: page.next });
+    }
+    // What changed during the pass may be behind it, so only the first page's version is sure.
+    if (first.version !== version) timeline.setLayout(layOut(tasks));
+    version = first.version;
+    timeline.setNow(page.job.elapsed_ms);
+    view.firstChild.replaceWith(heading(page.job));
+    summary.replaceChildren(totals(page.job));
+    key.replaceChildren(colourKey(timeline.layout));
+    if (first.job.ended < first.job.tasks) {
+      path.replaceChildren(longestRunning(tasks, page.job, pick));
+      if (!picked.task) pick(tasks[0]);
+      return false;
+    }
+    const ending = await ask("ending", { job: id });
+    timeline.setPath(ending.critical_path.steps, tasks);
+    path.replaceChildren(criticalPath(ending.critical_path, (step) => pick(tasks[step.index])));
+    const blamed = ending.failure_path.map((index) => tasks[index]);
+    failure.hidden = blamed.length === 0;
+    failure.replaceChildren(failurePath(blamed, pick));
+    if (!picked.task || picked.task.index === 0) pick(blamed.at(-1) ?? tasks[0]);
+    return true;
+  });
+}
+
+function heading(job) {
+  const note = job.is_whole ? "" : " · its inner tasks are no longer kept";
+  const about = element("span.faint", `${job.user} · ${submitted(job)} · `, element("span.mono", job.job), note);
+  return element("div.title", element("h1.mono", job.label), pill(job.state), about);
+}
+
+function totals(job) {
+  const made = tiles([
+    ["Time", time(job.elapsed_ms)],
+    ["Tasks ended", `${count(job.ended)} / ${count(job.tasks)}`],
+    ["Running", count(job.running)],
+    ["Queued", count(job.queued)],
+    ["Reused", count(job.reused)],
+    ["Failed", count(job.failed)],
+  ]);
+  made.children[1].append(progress(job));
+  return made;
+}
+
+function colourKey({ colours }) {
+  const phases = ["fetching", "queueing", "storing", "waiting", "restarts", "failed"];
+  const named = [...colours].slice(0, 6).map(([entrypoint, colour]) => [colour, entrypoint]);
+  return legend([...named, ...phases.map((phase) => [phase, phase])]);
+}
+
+const call = (task) => element("span.mono", task.label);
+
+function longestRunning(tasks, job, pick) {
+  const last = (task) => task.attempts.at(-1);
+  const running = tasks.filter((task) => task.state === "running");
+  running.sort((a, b) => last(a).began_ms - last(b).began_ms);
+  const columns = { Task: call, Node: (task) => last(task).node, Time: (task) => time(job.elapsed_ms - last(task).began_ms) };
+  return card("Running for longest", table(columns, running.slice(0, SHOWN_ROWS), pick));
+}
+
+function criticalPath({ total_ms, split_ms, steps }, pick) {
+  const total = (step) => sum(PARTS, (part) => step.split_ms[part]);
+  const split = (parts, whole) => bar(PARTS.map((part) => [part, parts[part]]), whole);
+  const longest = steps.toSorted((a, b) => total(b) - total(a)).slice(0, SHOWN_ROWS);
+  const columns = {
+    Task: call,
+    From: (step) => time(step.stretches_ms[0][0]),
+    Time: (step) => time(total(step)),
+    "": (step) => split(step.split_ms, total(longest[0])),
+  };
+  return card(
+    `Critical path: ${time(total_ms)} through ${count(steps.length)} ${steps.length > 1 ? "tasks" : "task"}`,
+    split(split_ms, total_ms),
+    legend(PARTS.map((part) => [part, `${part} ${time(split_ms[part])}`])),
+    table(columns, steps.filter((step) => longest.includes(step)), pick),
+  );
+}
+
+function failurePath(path, pick) {
+  const columns = { Task: call, Error: (task) => task.error ?? "" };
+  const made = card("Where it failed, from the root", table(columns, path.slice(-SHOWN_ROWS), pick));
+  made.classList.add("failure");
+  return made;
+}
+
+function showTask(place, timeline, task) {
+  const panel = element("div");
+  place.task = task;
+  place.replaceChildren(panel);
+  timeline.select(task);
+  keepFresh(panel, 1000, async () => {
+    const detail = await ask("task", { task: task.task });
+    panel.replaceChildren(taskCard(detail));
+    return detail.task.ended_ms !== null;
+  }).catch(showTrouble);
+}
+
+function taskCard({ task, reason, failure, log }) {
+  const phase = (name) => (attempt) => (attempt.phases_ms[name] ? time(attempt.phases_ms[name]) : "–");
+  const columns = {
+    Attempt: (attempt) => `${attempt.number}, ${attempt.fate}`,
+    Node: (attempt) => attempt.node,
+    From: (attempt) => time(attempt.began_ms),
+    Fetching: phase("fetching"),
+    Queueing: phase("queueing"),
+    Compute: phase("compute"),
+    Storing: phase("storing"),
+  };
+  const made = card(
+    `Task ${task.index}`,
+    call(task),
+    task.ended_ms === null ? element("p", `It ${reason}.`) : null,
+    task.attempts.length ? table(columns, task.attempts) : null,
+    failure && element("pre.error", [failure.message, ...failure.backtrace].join("\n    at ")),
+    log.length ? element("pre.log", log.join("\n")) : null,
+    element("pre.faint", `kiln rerun ${task.task}`),
+  );
+  made.firstChild.append(pill(task.state));
+  return made;
+}

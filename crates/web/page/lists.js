@@ -1,0 +1,101 @@
+// The views of all jobs, of the nodes and of storage.
+
+import { ask, bar, card, count, element, keepFresh, legend, pill, size, sum, table, tiles, time } from "./common.js";
+
+/** How much of a job has ended, and how. */
+export function progress(job) {
+  const ran = job.ended - job.reused - job.failed - job.cancelled;
+  const parts = { succeeded: ran, reused: job.reused, failed: job.failed, queueing: job.cancelled, running: job.running };
+  return bar(Object.entries(parts), job.tasks);
+}
+
+export const submitted = (job) =>
+  new Date(job.submitted_unix_ms).toLocaleString(undefined, { dateStyle: "medium", timeStyle: "medium" });
+
+export function showJobs(view) {
+  const address = (job) => `#/job/${job.job}`;
+  const columns = {
+    Call: (job) => Object.assign(element("a.mono", job.label), { href: address(job) }),
+    State: (job) => pill(job.state),
+    Progress: progress,
+    Tasks: (job) => count(job.tasks),
+    Reused: (job) => count(job.reused),
+    Time: (job) => time(job.elapsed_ms),
+    User: (job) => job.user,
+    Submitted: submitted,
+    Job: (job) => element("span.mono.faint", job.job.slice(0, 8)),
+  };
+  keepFresh(view, 2000, async () => {
+    const jobs = await ask("jobs");
+    const live = jobs.filter((job) => job.ended < job.tasks);
+    view.replaceChildren(
+      tiles([
+        ["Live jobs", count(live.length)],
+        ["Their tasks running", count(sum(live, (job) => job.running))],
+        ["Their tasks queued", count(sum(live, (job) => job.queued))],
+      ]),
+      card("Live jobs, then the latest", jobs.length
+        ? table(columns, jobs, (job) => (location.hash = address(job)))
+        : element("p.faint", "There are none yet. `kiln run` starts one.")),
+    );
+  });
+}
+
+export function showNodes(view) {
+  const columns = {
+    Node: (node) => node.name,
+    State: (node) => pill(node.up ? (node.leader ? "leader" : "up") : "down"),
+    Load: (node) => bar([["running", Math.min(node.running, node.slots)]], node.slots),
+    Attempts: (node) => count(node.running),
+    Slots: (node) => count(node.slots),
+    Memory: (node) => size(node.memory_bytes),
+    Labels: (node) => node.labels.join(", "),
+    Machine: (node) => node.machine,
+    Address: (node) => element("span.mono.faint", node.address),
+  };
+  const shardColumns = {
+    Shard: (shard) => shard.shard,
+    Leader: (shard) => shard.leader ?? pill("down"),
+    "Tasks queued": (shard) => count(shard.waiting),
+  };
+  keepFresh(view, 3000, async () => {
+    const { nodes, shards } = await ask("nodes");
+    const up = nodes.filter((node) => node.up);
+    view.replaceChildren(
+      tiles([
+        ["Nodes up", `${count(up.length)} of ${count(nodes.length)}`],
+        ["Slots", count(sum(up, (node) => node.slots))],
+        ["Live attempts", count(sum(up, (node) => node.running))],
+        ["Tasks queued", count(sum(shards, (shard) => shard.waiting))],
+      ]),
+      card("Shards", table(shardColumns, shards)),
+      card("Nodes", table(columns, nodes)),
+    );
+  });
+}
+
+export function showStorage(view) {
+  const columns = {
+    Node: (node) => node.name,
+    Use: (node) => bar([["compute", node.durable_bytes], ["queueing", node.cache_bytes]], node.budget_bytes),
+    Copies: (node) => size(node.durable_bytes),
+    Cache: (node) => size(node.cache_bytes),
+    Budget: (node) => size(node.budget_bytes),
+    Packs: (node) => count(node.packs),
+    Damaged: (node) => count(node.damaged_packs),
+    Sent: (node) => size(node.sent_bytes),
+    Fetched: (node) => size(node.fetched_bytes),
+  };
+  keepFresh(view, 15000, async () => {
+    const { nodes, short_packs } = await ask("storage");
+    view.replaceChildren(
+      tiles([
+        ["Copies", size(sum(nodes, (node) => node.durable_bytes))],
+        ["Caches", size(sum(nodes, (node) => node.cache_bytes))],
+        ["Budget", size(sum(nodes, (node) => node.budget_bytes))],
+        ["Packs short of copies", count(short_packs)],
+      ]),
+      card("Stores", legend([["compute", "copies"], ["queueing", "cache"]]), table(columns, nodes)),
+    );
+  });
+}

@@ -1,0 +1,134 @@
+//! The page's files, and the calls that its scripts make. Nothing here changes anything.
+
+use axum::{
+    Json, Router,
+    extract::{Query, State},
+    http::{StatusCode, header::CONTENT_TYPE},
+    response::{IntoResponse, Response},
+    routing::get,
+};
+use kiln_client::{Client, Error};
+use kiln_types::{JobId, Outcome, ParseError, TaskId};
+use kiln_watch::{Select, Status, Tasks, critical_path, failure_path, json as describe};
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+const SCRIPT: &str = "text/javascript; charset=utf-8";
+const FILES: [(&str, &str, &str); 10] = [
+    ("/", "text/html; charset=utf-8", include_str!("../page/index.html")),
+    ("/icon.svg", "image/svg+xml", include_str!("../page/icon.svg")),
+    ("/style.css", "text/css; charset=utf-8", include_str!("../page/style.css")),
+    ("/common.js", SCRIPT, include_str!("../page/common.js")),
+    ("/job.js", SCRIPT, include_str!("../page/job.js")),
+    ("/layout.js", SCRIPT, include_str!("../page/layout.js")),
+    ("/lists.js", SCRIPT, include_str!("../page/lists.js")),
+    ("/main.js", SCRIPT, include_str!("../page/main.js")),
+    ("/paint.js", SCRIPT, include_str!("../page/paint.js")),
+    ("/timeline.js", SCRIPT, include_str!("../page/timeline.js")),
+];
+
+const LISTED_JOBS: usize = 100;
+const LOG_LINES: usize = 200;
+
+/// The page, showing what `client` may see. Its caller adds `/api/storage`.
+pub fn page(client: Client) -> Router {
+    let calls = Router::new()
+        .route("/api/jobs", get(jobs))
+        .route("/api/tasks", get(tasks))
+        .route("/api/task", get(task))
+        .route("/api/ending", get(ending))
+        .route("/api/nodes", get(nodes));
+    let with_file = |routes: Router, (path, kind, text)| {
+        routes.route(path, get(async move || ([(CONTENT_TYPE, kind)], text)))
+    };
+    FILES.into_iter().fold(calls.with_state(client), with_file)
+}
+
+/// Why a call has no answer, in a sentence that the page shows.
+struct Trouble(StatusCode, String);
+
+type Answer = Result<Json<Value>, Trouble>;
+
+impl From<Error> for Trouble {
+    fn from(error: Error) -> Self {
+        let status = match error {
+            Error::UnknownTask(_) => StatusCode::NOT_FOUND,
+            Error::NotOwner => StatusCode::FORBIDDEN,
+            _ => StatusCode::BAD_GATEWAY,
+        };
+        Self(status, error.to_string())
+    }
+}
+
+impl From<ParseError> for Trouble {
+    fn from(error: ParseError) -> Self {
+        Self(StatusCode::BAD_REQUEST, error.to_string())
+    }
+}
+
+impl IntoResponse for Trouble {
+    fn into_response(self) -> Response {
+        (self.0, self.1).into_response()
+    }
+}
+
+/// What a call is about.
+#[derive(Default, Deserialize)]
+#[serde(default)]
+struct About {
+    job: String,
+    task: String,
+    since: u32,
+    from: u32,
+}
+
+async fn jobs(State(client): State<Client>) -> Answer {
+    Ok(Json(
+        kiln_watch::jobs(&client, None, LISTED_JOBS).await?.iter().map(describe::job).collect(),
+    ))
+}
+
+async fn tasks(State(client): State<Client>, Query(about): Query<About>) -> Answer {
+    let page =
+        kiln_watch::page(&client, about.job.parse()?, Select::All, about.since, about.from).await?;
+    let tasks = Vec::from_iter(page.tasks.iter().map(|task| describe::task(task, &page.nodes)));
+    let (job, version) = (describe::job(&page.job), page.job.version);
+    Ok(Json(json!({ "job": job, "version": version, "tasks": tasks, "next": page.next })))
+}
+
+async fn task(State(client): State<Client>, Query(about): Query<About>) -> Answer {
+    let id: TaskId = about.task.parse()?;
+    let (task, nodes) = kiln_watch::one_task(&client, id).await?;
+    let reason = kiln_watch::reason(&client, &task, &nodes).await?;
+    let log = kiln_watch::log_tail(&client, &task, LOG_LINES).await;
+    let log = log.unwrap_or_else(|error| vec![format!("(cannot read its log: {error})")]);
+    let mut answer =
+        json!({ "task": describe::task(&task, &nodes), "reason": reason.text, "log": log });
+    if task.history.status == Status::Failed
+        && let Outcome::Failed(failure) = client.join(id).await?.outcome
+    {
+        answer["failure"] =
+            json!({ "message": failure.to_string(), "backtrace": failure.backtrace });
+    }
+    Ok(Json(answer))
+}
+
+/// Waits for the job to end.
+async fn ending(State(client): State<Client>, Query(about): Query<About>) -> Answer {
+    let job: JobId = about.job.parse()?;
+    let outcome = client.join(job.root()).await?.outcome;
+    let tasks = Tasks::fetch(&client, job, Select::All).await?;
+    let root = tasks.find(job.root())?;
+    let blamed = match outcome {
+        Outcome::Failed(failure) => failure_path(&tasks, root, &failure.message),
+        _ => Vec::new(),
+    };
+    Ok(Json(json!({
+        "critical_path": describe::critical_path(&critical_path(&tasks, root)),
+        "failure_path": Vec::from_iter(blamed.iter().map(|task| task.index)),
+    })))
+}
+
+async fn nodes(State(client): State<Client>) -> Answer {
+    Ok(Json(json!(client.status().await?)))
+}
