@@ -47,7 +47,7 @@ fn build() -> Result {
 /// Goes on after a step fails, so that one run shows all that is wrong.
 fn test() -> Result {
     set_up_python()?;
-    let mut failures = Vec::new();
+    let mut failures = Vec::from_iter(set_up_browser().err());
     for step in [
         "fmt --all --check",
         "clippy --workspace --all-targets -- -D warnings",
@@ -110,6 +110,18 @@ fn set_up_python() -> Result {
         .args(["-m", "pip", "install", "--quiet", "--upgrade", "--target=target/python"])
         .arg("--requirement=bench/requirements.txt"))
     .map_err(|error| format!("{error}; install pip, or Python's blake3 package"))
+}
+
+/// The web page is tested in Chromium. Only root can install it, so others are told how.
+fn set_up_browser() -> Result {
+    let browser = env::var_os("KILN_BROWSER").unwrap_or("chromium".into());
+    if Command::new(browser).arg("--version").output().is_ok() {
+        return Ok(());
+    }
+    let install = "apt-get update -qq && apt-get install -qq -y --no-install-recommends chromium";
+    run(Command::new("sh").args(["-c", install]).env("DEBIAN_FRONTEND", "noninteractive")).map_err(
+        |error| format!("{error}; install Chromium, or name such a browser in KILN_BROWSER"),
+    )
 }
 
 fn root() -> PathBuf {

@@ -8,7 +8,13 @@ use kiln_sandbox::MAX_MEMORY_BYTES;
 use kiln_types::{Caps, TaskId};
 use serde_json::json;
 
-use crate::{Context, arguments::CallArgs, output::note, units, watch::{Target, web}};
+use crate::{
+    Context,
+    arguments::CallArgs,
+    output::note,
+    units,
+    watch::{Target, web},
+};
 
 #[derive(clap::Args)]
 pub struct SubmitArgs {

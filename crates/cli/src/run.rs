@@ -32,7 +32,8 @@ pub async fn run(context: &Context, RunArgs { submit, outputs, detach }: RunArgs
     }
     let client = context.connect().await?;
     let job = submit.options.apply(call.store(&client).await?);
-    let (joined, Report { mut json, text }) = run_until_interrupted(context, &client, &job, detach).await?;
+    let (joined, Report { mut json, text }) =
+        run_until_interrupted(context, &client, &job, detach).await?;
     let paths = outputs.fetch(&client, &joined).await.with_context(|| {
         let advice = format!("`kiln join {}` lists them for `kiln get`", client.id_of(&job));
         format!("the job succeeded, but its outputs were not fetched ({advice})")

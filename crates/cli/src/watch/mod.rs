@@ -11,9 +11,11 @@ mod why;
 use std::{fs::File, io::BufWriter, path::PathBuf};
 
 use anyhow::{Context as _, Result};
+use kiln_client::Error;
 use kiln_watch::{JobView, Select, Tasks};
 use serde_json::json;
 pub use target::Target;
+use tokio::signal::ctrl_c;
 
 use crate::{Context, join::join, output::note};
 
@@ -75,7 +77,13 @@ async fn rerun(context: &Context, task: Target) -> Result<()> {
     let job = kiln_watch::rerun(&client, task.resolve(&client).await?).await?;
     note(format!("job {job}"));
     web::link(context, &client, job);
-    join(context, &client, job.root()).await
+    tokio::select! {
+        joined = join(context, &client, job.root()) => joined,
+        Ok(()) = ctrl_c() => {
+            client.cancel(job.root()).await?;
+            Err(Error::Cancelled.into())
+        }
+    }
 }
 
 fn warn_if_trimmed(job: &JobView) {

@@ -1,8 +1,8 @@
 //! Drives real node processes through the real command and the client library.
 #![allow(clippy::unwrap_used)]
 
-mod configuration;
 mod browser;
+mod configuration;
 mod crashes;
 mod handles;
 mod harness;
