@@ -73,7 +73,8 @@ pub fn fail(error: &anyhow::Error, as_json: bool) -> ExitCode {
         _ => &[],
     };
     let message = format!("{error:#}");
-    note(format!("error: {}", printable(&message)));
+    // A failure's message begins with its kind, which may be just this.
+    note(format!("error: {}", printable(message.strip_prefix("error: ").unwrap_or(&message))));
     match with_fields.and_then(|with| with.details.as_ref()) {
         Some(details) => note(printable(details)),
         None => backtrace.iter().for_each(|frame| note(format!("    at {}", printable(frame)))),

@@ -94,7 +94,7 @@ pub enum Fate {
     Released,
     /// Its node was lost, or its twin won.
     Fenced,
-    /// Its task was cancelled.
+    /// Its task was ended under it: by a cancel, or by one of the ledger's limits.
     Cancelled,
 }
 
@@ -196,7 +196,7 @@ impl Job {
             Effect::Assigned { attempt, node } => task.history.begin(attempt, node.id, now),
             Effect::Retired { attempt, .. } => retire(task, attempt, note, now),
             Effect::Fenced { attempt, .. } => {
-                let is_cancelled = task.outcome() == Some(&Outcome::Cancelled);
+                let is_cancelled = task.outcome().is_some() && task.accepted.is_none();
                 let fate = if is_cancelled { Fate::Cancelled } else { Fate::Fenced };
                 task.history.end(attempt, fate, now);
             }

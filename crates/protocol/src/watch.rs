@@ -163,7 +163,7 @@ shard_call!(ListJobs, "job.list", Anyone, JobsPage, |this, _| this.shard);
 pub enum JobsCursor {
     /// After the live job that was submitted then.
     Live(u64, JobId),
-    /// At the finished job that has this many before it, since the shard was founded.
+    /// After the finished job that has this many before it, since the shard was founded.
     Finished(u64),
 }
 

@@ -16,21 +16,24 @@ pub(crate) fn seen<T>(answer: Result<T, Unseen>, task: TaskId) -> Result<T, Erro
     })
 }
 
-/// At most `limit` of the jobs that the client may see: the live ones and then the finished, each
-/// newest first.
+/// The jobs that the client may see: the live ones and then the finished, each newest first.
+///
+/// One user's few jobs may be spread over a hundred pages of other people's. So each shard is read
+/// only until `is_enough` says so, of the jobs and the number of pages so far.
 pub async fn jobs(
     client: &Client,
     user: Option<&str>,
-    limit: usize,
+    is_enough: impl Fn(&[JobView], usize) -> bool,
 ) -> Result<Vec<JobView>, Error> {
-    let list = async |shard| {
+    let is_enough = &is_enough;
+    let list = |shard| async move {
         let mut call = ListJobs { shard, user: user.map(String::from), from: None };
-        let mut jobs = Vec::new();
+        let (mut jobs, mut pages) = (Vec::new(), 0);
         loop {
             let page = client.leaders().call(&call).await?;
             jobs.extend(page.jobs);
-            call.from = page.next;
-            if call.from.is_none() || jobs.len() >= limit {
+            (call.from, pages) = (page.next, pages + 1);
+            if call.from.is_none() || is_enough(&jobs, pages) {
                 return Ok::<_, Error>(jobs);
             }
         }
@@ -41,7 +44,6 @@ pub async fn jobs(
     jobs.sort_by_key(|job| (job.id, u32::MAX - job.version));
     jobs.dedup_by_key(|job| job.id);
     jobs.sort_by_key(|job| (job.status.has_ended(), u64::MAX - job.submitted_unix_us));
-    jobs.truncate(limit);
     Ok(jobs)
 }
 

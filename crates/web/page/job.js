@@ -1,6 +1,6 @@
 // The view of one job: its totals, its timeline, its critical path and the task that is picked.
 
-import { ask, bar, card, count, element, keepFresh, legend, pill, showTrouble, sum, table, tiles, time } from "./common.js";
+import { ask, bar, card, count, element, keepFresh, legend, pill, sum, table, tiles, time } from "./common.js";
 import { layOut } from "./layout.js";
 import { progress, submitted } from "./lists.js";
 import { Timeline } from "./timeline.js";
@@ -120,8 +120,9 @@ function showTask(place, timeline, task) {
   keepFresh(panel, 1000, async () => {
     const detail = await ask("task", { task: task.task });
     panel.replaceChildren(taskCard(detail));
+    panel.querySelector("pre.log")?.scrollTo(0, 1e9);
     return detail.task.ended_ms !== null;
-  }).catch(showTrouble);
+  });
 }
 
 function taskCard({ task, reason, failure, log }) {

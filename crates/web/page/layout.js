@@ -42,7 +42,7 @@ function toBar(task, attempt, colour) {
     ["queueing", from + fetching, from + fetching + queueing],
     ["storing", until - storing, until],
   ];
-  return { task, attempt, from, until, waits, main, parts: parts.filter(([, a, b]) => a < b) };
+  return { task, attempt, from, until, waits, main, parts: parts.filter(([, a, b]) => a < b && main !== "failed") };
 }
 
 /** Each bar takes the first row that is free. `bars` are in order of their starts. */

@@ -44,7 +44,7 @@ export function showJobs(view) {
 export function showNodes(view) {
   const columns = {
     Node: (node) => node.name,
-    State: (node) => pill(node.up ? (node.leader ? "leader" : "up") : "down"),
+    State: (node) => pill(!node.up ? "down" : node.draining ? "draining" : node.leader ? "leader" : "up"),
     Load: (node) => bar([["running", Math.min(node.running, node.slots)]], node.slots),
     Attempts: (node) => count(node.running),
     Slots: (node) => count(node.slots),

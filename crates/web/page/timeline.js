@@ -29,6 +29,7 @@ export class Timeline {
 
   setLayout(layout) {
     this.layout = layout;
+    this.canvas.style.maxHeight = `${TOP_PX + ROW_PX.most * Math.max(layout.rows.length, 4)}px`;
     this.#redraw();
   }
 

@@ -9,7 +9,7 @@ use axum::{
 };
 use kiln_client::{Client, Error};
 use kiln_types::{JobId, Outcome, ParseError, TaskId};
-use kiln_watch::{Select, Status, Tasks, critical_path, failure_path, json as describe};
+use kiln_watch::{JobView, Select, Status, Tasks, critical_path, failure_path, json as describe};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -28,6 +28,8 @@ const FILES: [(&str, &str, &str); 10] = [
 ];
 
 const LISTED_JOBS: usize = 100;
+/// Every open page asks again and again, so it does not look as far back as `kiln jobs`.
+const JOB_PAGES: usize = 4;
 const LOG_LINES: usize = 200;
 
 /// The page, showing what `client` may see. Its caller adds `/api/storage`.
@@ -83,9 +85,9 @@ struct About {
 }
 
 async fn jobs(State(client): State<Client>) -> Answer {
-    Ok(Json(
-        kiln_watch::jobs(&client, None, LISTED_JOBS).await?.iter().map(describe::job).collect(),
-    ))
+    let is_enough = |jobs: &[JobView], pages| jobs.len() >= LISTED_JOBS || pages == JOB_PAGES;
+    let jobs = kiln_watch::jobs(&client, None, is_enough).await?;
+    Ok(Json(jobs.iter().take(LISTED_JOBS).map(describe::job).collect()))
 }
 
 async fn tasks(State(client): State<Client>, Query(about): Query<About>) -> Answer {

@@ -79,17 +79,8 @@ fn replicas_json(status: &Status, survey: &Survey, shard: ShardId) -> Value {
 }
 
 fn table(nodes: &[NodeStatus]) -> Vec<String> {
-    let header =
-        ["NODE", "STATE", "RUNNING", "SLOTS", "MACHINE", "ADDRESS", "LABELS"].map(String::from);
-    let rows: Vec<_> = std::iter::once(header).chain(nodes.iter().map(node_row)).collect();
-    let widths: [usize; 7] =
-        std::array::from_fn(|i| rows.iter().map(|row| row[i].len()).max().unwrap_or(0));
-    let line = |row: &[String; 7]| {
-        let cells: String =
-            row.iter().zip(widths).map(|(cell, width)| format!("{cell:width$}  ")).collect();
-        cells.trim_end().to_owned()
-    };
-    rows.iter().map(line).collect()
+    let header = ["NODE", "STATE", "RUNNING", "SLOTS", "MACHINE", "ADDRESS", "LABELS"];
+    vec![crate::output::table(header, nodes.iter().map(node_row))]
 }
 
 fn node_row(node: &NodeStatus) -> [String; 7] {

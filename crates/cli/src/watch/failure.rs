@@ -37,7 +37,7 @@ pub async fn report(
     let log = log_tail(client, &view, LOG_LINES).await.unwrap_or_default();
     let rerun = rerun_command(context, origin);
 
-    let mut lines = vec!["\nThe task that failed first, from the root:".into()];
+    let mut lines = vec!["\nWhere it began, from the root:".into()];
     lines.extend(draw(&tasks, &path));
     lines.push(format!("\n{first}"));
     lines.extend(first.backtrace.iter().map(|frame| format!("    at {frame}")));

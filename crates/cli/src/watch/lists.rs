@@ -43,7 +43,10 @@ pub struct TasksArgs {
 }
 
 pub async fn jobs(context: &Context, JobsArgs { user, limit }: JobsArgs) -> Result<()> {
-    let jobs = kiln_watch::jobs(&context.connect().await?, user.as_deref(), limit).await?;
+    let client = context.connect().await?;
+    let mut jobs =
+        kiln_watch::jobs(&client, user.as_deref(), |jobs, _| jobs.len() >= limit).await?;
+    jobs.truncate(limit);
     let header = ["JOB", "USER", "STATE", "TASKS", "REUSED", "TIME", "SUBMITTED", "CALL"];
     let json = json!({ "jobs": Vec::from_iter(jobs.iter().map(kiln_watch::json::job)) });
     context.print(json, printable(&table(header, jobs.iter().map(job_row))))
@@ -96,7 +99,7 @@ fn time_on_node(task: &TaskView, job: &JobView) -> Option<Span> {
 
 fn task_row(tasks: &Tasks, task: &TaskView) -> [String; 7] {
     let or_dash = |cell: Option<String>| cell.unwrap_or("-".into());
-    let error = task.error.iter().flat_map(|error| error.lines().next());
+    let error = task.error.iter().map(|error| error.replace('\n', " "));
     [
         task.index.to_string(),
         or_dash(task.parent.map(|parent| parent.to_string())),

@@ -126,7 +126,7 @@ impl Pace {
         let (then, ran_then) = self.0.front().copied().unwrap_or_default();
         self.0.push_back((now, ran));
         let each_s = (now - then).ms() / 1e3 / ran.saturating_sub(ran_then) as f64;
-        Duration::try_from_secs_f64(each_s * open as f64).ok().map(Span::from)
+        Duration::try_from_secs_f64((each_s * open as f64).ceil()).ok().map(Span::from)
     }
 }
 

@@ -5,10 +5,7 @@ use std::str::FromStr;
 use anyhow::{Context, Result};
 use kiln_client::Client;
 use kiln_types::{JobId, ParseError, TaskId};
-use kiln_watch::Select;
-
-/// How many live jobs are looked past to find one that is newer and has ended.
-const RECENT_JOBS: usize = 200;
+use kiln_watch::{JobView, Select};
 
 #[derive(Clone, Copy)]
 pub enum Target {
@@ -56,7 +53,8 @@ impl Args {
         if let Some(task) = self.task {
             return task.resolve(client).await;
         }
-        let jobs = kiln_watch::jobs(client, Some(client.user()), RECENT_JOBS).await?;
+        let is_enough = |jobs: &[JobView], _| jobs.last().is_some_and(|job| job.status.has_ended());
+        let jobs = kiln_watch::jobs(client, Some(client.user()), is_enough).await?;
         let latest = jobs.iter().max_by_key(|job| job.submitted_unix_us);
         Ok(latest.context("you have no jobs; name one, or start one with `kiln run`")?.id.root())
     }

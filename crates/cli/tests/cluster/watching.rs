@@ -122,7 +122,7 @@ fn a_failure_shows_where_it_began_and_a_command_that_repeats_it() {
     let report = run.stderr();
     let mut rest = &report[..];
     for part in [
-        "error: error: cooking: ",
+        "\nerror: cooking: ",
         "broken_build()",
         "└ cook_all(blob, task)",
         "└ cook(\"sky.png\", blob, task)",
@@ -167,7 +167,9 @@ fn why_tells_data_from_a_second_copy() {
     let blob = cluster.put(&cluster.write("blob", noise(64 << 20)));
     let reader = cluster.submit(&format!("read_after_gate {blob} --label reads"));
     let writer = cluster.submit("write_after_gate 3000000 --label writes");
-    [&reader, &writer].map(|job| wait_for_chain(&cluster, job, &["child", "timer"]));
+    for job in [&reader, &writer] {
+        wait_for_chain(&cluster, job, &["child", "timer"]);
+    }
     signal(&cluster, "n4", Signal::STOP);
     ask(&cluster, &format!("cancel {writer}/1"));
     wait_for_chain(&cluster, &writer, &["second_copy"]);

@@ -19,15 +19,15 @@ impl Leader {
         }
         let options = &task.spec.options;
         let (labels, memory_bytes) = (options.labels.clone(), options.limits.memory_bytes);
-        let nodes = state.ledger.roster().members().map(|member| &member.info);
+        let nodes = state.ledger.roster().members();
         let (up, away): (Vec<_>, Vec<_>) = nodes
-            .filter(|node| node.suits(&labels, memory_bytes))
-            .partition(|node| self.has_session(node.node.id));
+            .filter(|node| node.info.suits(&labels, memory_bytes))
+            .partition(|node| node.is_in_service() && self.has_session(node.info.node.id));
         if up.is_empty() {
-            let away = away.iter().take(NAMED_NODES).map(|node| node.name.clone()).collect();
+            let away = away.iter().take(NAMED_NODES).map(|node| node.info.name.clone()).collect();
             return Some(Lack::Node { labels, memory_bytes, away });
         }
-        let slots = up.iter().map(|node| u64::from(node.slots)).sum();
+        let slots = up.iter().map(|node| u64::from(node.info.slots)).sum();
         Some(Lack::Slot { slots, queued: self.dispatch.placement.shares.waiting() as u64 })
     }
 }
