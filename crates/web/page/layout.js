@@ -3,28 +3,27 @@
 const PALETTE = ["#4c9be8", "#45b99a", "#8f86f0", "#5fc4e0", "#86bd5c", "#3f73cf"];
 const NATURAL_ORDER = new Intl.Collator("en", { numeric: true });
 
-/** Gives the rows, the nodes with their first rows, a colour for each entrypoint, and every bar. */
+/** Gives the rows, the named groups of them, and a colour for each entrypoint. */
 export function layOut(tasks) {
-  const [byNode, colours] = [new Map(), new Map()];
+  const [byNode, parents, colours] = [new Map(), [], new Map()];
   for (const task of tasks) {
     if (!task) continue;
     if (!colours.has(task.entrypoint)) colours.set(task.entrypoint, PALETTE[colours.size % PALETTE.length]);
     for (const attempt of task.attempts) {
-      if (!byNode.has(attempt.node)) byNode.set(attempt.node, []);
-      byNode.get(attempt.node).push(toBar(task, attempt, colours.get(task.entrypoint)));
+      const bar = toBar(task, attempt, colours.get(task.entrypoint));
+      if (!bar.waits && !byNode.has(attempt.node)) byNode.set(attempt.node, []);
+      // Those that mostly wait would break up the rows of those that work, so they go last.
+      (bar.waits ? parents : byNode.get(attempt.node)).push(bar);
     }
   }
-  const [rows, nodes] = [[], []];
-  for (const name of [...byNode.keys()].sort(NATURAL_ORDER.compare)) {
+  const nodes = [...byNode].sort(([a], [b]) => NATURAL_ORDER.compare(a, b));
+  const [rows, groups] = [[], []];
+  for (const [name, bars] of [...nodes, ["waiting", parents]]) {
     const first = rows.length;
-    const bars = byNode.get(name).sort((a, b) => a.from - b.from);
-    // Parents mostly wait, and would break up the rows of those that work.
-    for (const waits of [false, true]) {
-      for (const row of pack(bars.filter((bar) => bar.waits === waits))) rows.push(row);
-    }
-    nodes.push({ name, first, count: rows.length - first });
+    for (const row of pack(bars.sort((a, b) => a.from - b.from))) rows.push(row);
+    groups.push({ name, first, count: rows.length - first });
   }
-  return { rows, nodes, colours };
+  return { rows, groups, colours };
 }
 
 /** Only the phases' totals are known, so they are drawn in the order that they usually come in. */

@@ -1,5 +1,5 @@
-// Draws a timeline. A frame costs no more than the pixels in view, however many tasks there are:
-// each row is searched for its first bar in view, and bars within one pixel are drawn as one.
+// Draws a timeline. The bars are written straight into an image, since a call to the canvas for each
+// of 20,000 takes several frames' time. Each row is searched for its first bar in view.
 
 import { time } from "./common.js";
 import { firstAfter } from "./layout.js";
@@ -9,6 +9,10 @@ export const TOP_PX = 46;
 const PATH = { topPx: 22, heightPx: 16 };
 const LABELLED = { widthPx: 44, heightPx: 12, charPx: 6.1 };
 const TICK_PX = 110;
+/** A narrower bar shows no phases. */
+const DETAILED_PX = 12;
+
+const sheet = { canvas: document.createElement("canvas"), image: new ImageData(300, 150) };
 
 export function paint(timeline) {
   const { canvas, frame, layout } = timeline;
@@ -16,31 +20,24 @@ export function paint(timeline) {
   if (canvas.width !== width || canvas.height !== height) Object.assign(canvas, { width, height });
   const context = canvas.getContext("2d");
   const style = getComputedStyle(canvas);
-  const known = new Map();
-  const colour = (name) => {
-    if (!known.has(name)) known.set(name, name.startsWith("#") ? name : style.getPropertyValue(`--${name}`));
-    return known.get(name);
-  };
-  const pen = { ...frame, context, colour, now: timeline.now, selected: timeline.selected };
+  const colour = remembered((name) => (name.startsWith("#") ? name : style.getPropertyValue(`--${name}`).trim()));
+  const shades = remembered((name) => toPixels(colour(name)));
+  const { now, selected, path } = timeline;
+  const pen = { ...frame, context, colour, pixel: (name, shade) => shades(name)[shade], now, selected, path };
   context.setTransform(devicePixelRatio, 0, 0, devicePixelRatio, 0, 0);
   context.clearRect(0, 0, frame.width, frame.height);
   context.font = `10px ${style.getPropertyValue("--mono")}`;
   context.textBaseline = "middle";
 
-  paintAxis(pen);
-  paintRows(pen, [[timeline.path, PATH.topPx]], PATH.heightPx);
-  if (timeline.path.length) caption(pen, "critical", 0, PATH.topPx + PATH.heightPx / 2);
-  context.save();
-  context.beginPath();
-  context.rect(0, TOP_PX, frame.width, frame.height);
-  context.clip();
   const top = (row) => Math.round(TOP_PX + row * frame.rowPx - frame.scrollPx);
+  const gapPx = frame.rowPx >= 5 ? 1 : 0;
   const first = Math.floor(frame.scrollPx / frame.rowPx);
   const inView = layout.rows.slice(first, first + Math.ceil(frame.height / frame.rowPx));
-  const heightPx = Math.floor(frame.rowPx) - (frame.rowPx >= 4 ? 1 : 0);
-  paintRows(pen, inView.map((row, index) => [row, top(first + index)]), heightPx);
-  paintNodes(pen, layout.nodes, top);
-  context.restore();
+  const rows = inView.map((bars, at) => [bars, top(first + at), top(first + at + 1) - top(first + at) - gapPx]);
+  paintAxis(pen);
+  paintRows(pen, [[path, PATH.topPx, PATH.heightPx], ...rows]);
+  if (path.length) caption(pen, "critical", 0, PATH.topPx + PATH.heightPx / 2);
+  paintGroups(pen, layout.groups, top);
 }
 
 function caption({ context, colour }, text, x, y) {
@@ -61,55 +58,80 @@ function paintAxis(pen) {
   }
 }
 
-function paintNodes(pen, nodes, top) {
+function paintGroups(pen, groups, top) {
   let freeFrom = TOP_PX;
-  for (const { name, first, count } of nodes) {
+  for (const { name, first, count } of groups) {
     const [from, until] = [Math.max(TOP_PX, top(first)), Math.min(pen.height, top(first + count))];
     if (from >= until || from < freeFrom) continue;
     pen.context.fillStyle = pen.colour("line");
-    pen.context.fillRect(0, top(first) - 1, GUTTER_PX, 1);
+    pen.context.fillRect(0, from - 1, GUTTER_PX, 1);
     caption(pen, name.slice(0, 13), 0, from + 8);
     freeFrom = from + 14;
   }
 }
 
-/** `rows` are [bars, top] pairs. Rectangles are gathered by colour, since changing it is what costs. */
-function paintRows(pen, rows, heightPx) {
-  const layers = [new Map(), new Map()];
-  const [labels, outlines] = [[], []];
-  const x = (ms) => GUTTER_PX + (Math.max(pen.from, Math.min(ms, pen.until, pen.now)) - pen.from) * pen.pxPerMs;
-  const add = (layer, colour, left, y, widthPx) => {
-    if (!layer.has(colour)) layer.set(colour, []);
-    layer.get(colour).push(left, y, widthPx);
-  };
-  for (const [row, y] of rows) {
-    let paintedTo = 0;
-    for (let at = firstAfter(row, pen.from); at < row.length && row[at].from < pen.until; at++) {
-      const bar = row[at];
-      const [left, right] = [Math.round(x(bar.from)), Math.round(x(bar.until))];
-      const widthPx = Math.max(1, right - left - (right - left > 3 ? 1 : 0));
-      if (bar.task.index === pen.selected) outlines.push([left, y, widthPx]);
-      if (right <= paintedTo && bar.main !== "failed") continue;
-      paintedTo = Math.max(right, left + 1);
-      add(layers[bar.main === "failed" ? 1 : 0], bar.main, left, y, widthPx);
-      let textLeft = left;
-      for (const [phase, from, until] of bar.parts) {
-        const [start, end] = [Math.round(x(from)), Math.min(Math.round(x(until)), left + widthPx)];
-        if (end > start) add(layers[1], phase, start, y, end - start);
-        if (end > start && start <= textLeft) textLeft = end;
-      }
-      if (heightPx >= LABELLED.heightPx && right - textLeft >= LABELLED.widthPx) labels.push([bar, textLeft, y, right - textLeft]);
+/** `rows` are [bars, top, height]. Each is worked out as one line of pixels, and copied down. */
+function paintRows(pen, rows) {
+  const { context, width, height } = pen;
+  if (sheet.canvas.width !== width || sheet.canvas.height !== height) {
+    Object.assign(sheet.canvas, { width, height });
+    sheet.image = new ImageData(width, height);
+  }
+  const [pixels, line] = [new Uint32Array(sheet.image.data.buffer).fill(0), new Uint32Array(width)];
+  const marks = { labels: [], outlines: [] };
+  for (const [bars, top, heightPx] of rows) {
+    paintLine(pen, line.fill(0), bars, top, heightPx, marks);
+    const first = bars === pen.path ? top : Math.max(top, TOP_PX);
+    for (let y = first; y < Math.min(top + heightPx, height); y++) pixels.set(line, y * width);
+  }
+  sheet.canvas.getContext("2d").putImageData(sheet.image, 0, 0);
+  context.imageSmoothingEnabled = false;
+  context.drawImage(sheet.canvas, 0, 0);
+  for (const [bar, left, y, widthPx] of marks.labels) {
+    context.fillStyle = bar.main === "waiting" ? pen.colour("faint") : "#0c1016";
+    context.fillText(bar.task.label.slice(0, (widthPx - 6) / LABELLED.charPx), left + 3, y);
+  }
+  context.strokeStyle = pen.colour("text");
+  for (const outline of marks.outlines) context.strokeRect(...outline);
+}
+
+function paintLine(pen, line, bars, top, heightPx, marks) {
+  const { from, pxPerMs, pixel } = pen;
+  const until = Math.min(pen.until, pen.now);
+  const x = (ms) => Math.round(GUTTER_PX + (Math.max(from, Math.min(ms, until)) - from) * pxPerMs);
+  const isClear = top >= TOP_PX || bars === pen.path;
+  const failed = pixel("failed", 0);
+  for (let at = firstAfter(bars, from); at < bars.length && bars[at].from < until; at++) {
+    const bar = bars[at];
+    const left = x(bar.from);
+    const widthPx = x(bar.until) - left;
+    const isWide = widthPx >= DETAILED_PX;
+    const right = left + Math.max(1, isWide ? widthPx - 1 : widthPx);
+    // Narrow bars have no gap between them, so their shades differ. A failure is never covered.
+    const fill = pixel(bar.main, isWide || bar.main === "failed" ? 0 : at % 3);
+    for (let column = left; column < right; column++) if (line[column] !== failed) line[column] = fill;
+    if (bar.task.index === pen.selected && isClear) marks.outlines.push([left - 0.5, top - 0.5, right - left + 1, heightPx + 1]);
+    if (!isWide) continue;
+    let textLeft = left;
+    for (const [phase, began, ended] of bar.parts) {
+      line.fill(pixel(phase, 0), x(began), Math.min(x(ended), right));
+      if (x(began) <= textLeft) textLeft = x(ended);
+    }
+    if (isClear && heightPx >= LABELLED.heightPx && right - textLeft >= LABELLED.widthPx) {
+      marks.labels.push([bar, textLeft, top + heightPx / 2 + 1, right - textLeft]);
     }
   }
-  const { context, colour } = pen;
-  for (const [name, places] of layers.flatMap((layer) => [...layer])) {
-    context.fillStyle = colour(name);
-    for (let at = 0; at < places.length; at += 3) context.fillRect(places[at], places[at + 1], places[at + 2], heightPx);
-  }
-  for (const [bar, left, y, widthPx] of labels) {
-    context.fillStyle = bar.main === "waiting" ? colour("faint") : "#0c1016";
-    context.fillText(bar.task.label.slice(0, (widthPx - 6) / LABELLED.charPx), left + 3, y + heightPx / 2 + 1);
-  }
-  context.strokeStyle = colour("text");
-  for (const [left, y, widthPx] of outlines) context.strokeRect(left - 0.5, y - 0.5, widthPx + 1, heightPx + 1);
+}
+
+/** A `#rrggbb` colour in three shades, each as a pixel of an image. */
+function toPixels(colour) {
+  const channels = [1, 3, 5].map((at) => parseInt(colour.slice(at, at + 2), 16));
+  const shade = (light) => new Uint32Array(Uint8Array.of(...channels.map((it) => it * light), 255).buffer)[0];
+  return [1, 0.86, 0.72].map(shade);
+}
+
+/** `make`, called only once for each name. */
+function remembered(make) {
+  const known = new Map();
+  return (name) => known.get(name) ?? known.set(name, make(name)).get(name);
 }

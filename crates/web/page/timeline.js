@@ -6,10 +6,12 @@ import { GUTTER_PX, TOP_PX, paint } from "./paint.js";
 
 const ROW_PX = { least: 2, most: 18 };
 const NARROWEST_MS = 1;
+/** The rest of the parents are below the edge. */
+const WAITING_IN_VIEW = 12;
 const DRAG_PX = 4;
 
 export class Timeline {
-  layout = { rows: [], nodes: [], colours: new Map() };
+  layout = { rows: [], groups: [], colours: new Map() };
   /** The critical path, as one more row. */
   path = [];
   selected = null;
@@ -54,7 +56,8 @@ export class Timeline {
   get frame() {
     const [from, until] = this.window ?? [0, this.now];
     const [width, height] = [this.canvas.clientWidth, this.canvas.clientHeight];
-    const fitting = (height - TOP_PX) / this.layout.rows.length;
+    const waiting = this.layout.groups.at(-1)?.count ?? 0;
+    const fitting = (height - TOP_PX) / (this.layout.rows.length - Math.max(0, waiting - WAITING_IN_VIEW));
     // Zooming in makes rows taller too, until labels fit in them.
     const rowPx = Math.min(ROW_PX.most, Math.max(ROW_PX.least, fitting) * (this.now / (until - from)) ** 0.3);
     const scrollPx = Math.max(0, Math.min(this.scrollPx, rowPx * this.layout.rows.length - (height - TOP_PX)));

@@ -41,11 +41,13 @@ async fn read_after_gate(blob: Blob) -> Result<usize> {
     Ok(blob.bytes().await?.len())
 }
 
-/// Writes a result of `len_bytes` once it is through a gate.
+/// Writes a result of `len_bytes` that do not repeat once it is through a gate.
 #[kiln::task(caps(spawn, clock, write))]
 async fn write_after_gate(len_bytes: usize) -> Result<Blob> {
     gate().await;
-    Blob::from_bytes(&vec![7; len_bytes])
+    let noise =
+        (0..len_bytes as u64).map(|i| (i.pow(2).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 56) as u8);
+    Blob::from_bytes(&Vec::from_iter(noise))
 }
 
 /// Runs each stage's children side by side, each of which sleeps.

@@ -157,23 +157,23 @@ fn why_tells_a_slot_from_a_child_and_from_computing() {
     assert!(say(&cluster, "why").contains("the oldest of 20 is\n  └ task 1 spin() "));
 }
 
-/// Only n3 and n4 have room for large objects, and neither has a replica.
+/// Only n6 and n7 have room for large objects, and neither has a replica.
 #[test]
 fn why_tells_data_from_a_second_copy() {
     let small =
-        ["n0", "n1", "n2"].map(|node| format!("--set {node}:disk_bytes=16000000")).join(" ");
-    let labels = "--set n0:labels=[\"reads\"] --set n3:labels=[\"writes\"] --set n4:slots=0";
-    let cluster = Cluster::start_with(&format!("--nodes 5 --slots 2 --shards 1 {small} {labels}"));
-    let blob = cluster.put(&cluster.write("blob", noise(64 << 20)));
+        [0, 1, 2, 3, 4, 5].map(|node| format!("--set n{node}:disk_bytes=2000000")).join(" ");
+    let labels = "--set n0:labels=[\"reads\"] --set n6:labels=[\"writes\"] --set n7:slots=0";
+    let cluster = Cluster::start_with(&format!("--nodes 8 --slots 2 {small} {labels}"));
+    let blob = cluster.put(&cluster.write("blob", noise(32 << 20)));
     let reader = cluster.submit(&format!("read_after_gate {blob} --label reads"));
     let writer = cluster.submit("write_after_gate 3000000 --label writes");
     for job in [&reader, &writer] {
         wait_for_chain(&cluster, job, &["child", "timer"]);
     }
-    signal(&cluster, "n4", Signal::STOP);
+    signal(&cluster, "n7", Signal::STOP);
     ask(&cluster, &format!("cancel {writer}/1"));
     wait_for_chain(&cluster, &writer, &["second_copy"]);
-    signal(&cluster, "n3", Signal::STOP);
+    signal(&cluster, "n6", Signal::STOP);
     ask(&cluster, &format!("cancel {reader}/1"));
     wait_for_chain(&cluster, &reader, &["data"]);
 }

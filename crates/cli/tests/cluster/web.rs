@@ -80,42 +80,37 @@ fn a_users_page_shows_no_job_of_another() {
     browser.wait_for("#trouble", "owner");
 }
 
-/// How smooth it is depends on the machine. What it depends on here is that a frame never draws
-/// more than fits in its pixels, and that zooming in draws less and not more.
+/// How smooth it is depends on the machine. What it depends on here is that a frame makes a few
+/// calls to the canvas, and not one for each task.
 #[test]
-fn a_timeline_of_20000_tasks_draws_only_what_is_in_view() {
-    const COUNT_RECTANGLES: &str = "{
-        const pen = CanvasRenderingContext2D.prototype, { fillRect, clearRect } = pen;
-        pen.clearRect = function (...all) { window.drawn = 0; clearRect.apply(this, all) };
-        pen.fillRect = function (...all) { window.drawn++; fillRect.apply(this, all) };
+fn a_timeline_of_20000_tasks_is_drawn_in_a_few_calls_and_answers_the_mouse() {
+    const COUNT_CALLS: &str =
+        "for (const name of ['fillRect', 'strokeRect', 'fillText', 'clearRect']) {
+        const pen = CanvasRenderingContext2D.prototype, plain = pen[name];
+        pen[name] = function (...all) {
+            window.calls = name === 'clearRect' ? 0 : window.calls + 1;
+            plain.apply(this, all);
+        };
     }";
-    const AFTER_A_FRAME: &str = "new Promise(requestAnimationFrame)
-        .then(() => new Promise(requestAnimationFrame)).then(() => window.drawn)";
+    const PICTURE: &str = "document.querySelector('canvas').toDataURL()";
     let (cluster, mut browser) = (Cluster::start(), Browser::start());
     browser.open(&submit_for_link(&cluster, &["fan", "20000"]));
     browser.wait_for(".tiles", "20,001 / 20,001");
     browser.wait_for(".columns", "Critical path");
-    browser.evaluate(COUNT_RECTANGLES);
-    let mut drawn_after = |scrolled: i32| {
+    browser.evaluate(COUNT_CALLS);
+    for scrolled in [-900, 4000] {
+        let before = browser.evaluate(PICTURE);
         let wheel = json!({ "type": "mouseWheel", "deltaX": 0, "deltaY": scrolled });
-        browser.evaluate("window.drawn = 0");
         browser.mouse("canvas", [0.6, 0.5], wheel);
-        let mut drawn = 0;
-        wait_until("a frame is drawn", || {
-            drawn = browser.evaluate(AFTER_A_FRAME).as_u64().unwrap();
-            drawn > 0
-        });
-        drawn
-    };
-    let (whole, close) = (drawn_after(100), drawn_after(-1800));
-    assert!(whole > 1_000 && close < whole / 5, "{whole} rectangles, then {close}");
+        wait_until("the wheel zooms", || browser.evaluate(PICTURE) != before);
+    }
+    assert!((1..500).contains(&browser.evaluate("window.calls").as_u64().unwrap()));
 
-    drawn_after(4000);
     let mut places =
         (0..).map(|step| [0.2 + 0.1 * f64::from(step % 7), 0.11 + 0.01 * f64::from(step % 88)]);
     wait_until("a click picks a task", || {
         browser.click("canvas", places.next().unwrap());
-        browser.evaluate(AFTER_A_FRAME);
+        browser.evaluate("new Promise(requestAnimationFrame)");
         browser.text(".columns > :last-child").contains("add(")
     });
     assert_eq!(browser.errors, [""; 0]);
