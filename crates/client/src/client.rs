@@ -85,12 +85,12 @@ impl Client {
 
     /// The name in its credential.
     pub fn user(&self) -> &str {
-        &self.user
+        &self.credential.holder().name
     }
 
     /// The id that `job` has, or will have.
     pub fn id_of(&self, job: &Job) -> JobId {
-        JobId::from_key(job.user.as_ref().unwrap_or(&self.credential.holder().name), &job.key)
+        JobId::from_key(job.user.as_deref().unwrap_or(self.user()), &job.key)
     }
 
     /// Returns once the job is in the ledger. If this fails with [`Error::NoQuorum`], it may be

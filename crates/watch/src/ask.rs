@@ -84,6 +84,7 @@ pub async fn rerun(client: &Client, task: TaskId) -> Result<JobId, Error> {
     while shard(job) != shard(task.job) {
         job = JobId(rand::random());
     }
+    let job = job.marked_for(client.user());
     seen(client.leaders().call(&Rerun { task, job }).await?, task)??;
     Ok(job)
 }

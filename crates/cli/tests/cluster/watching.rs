@@ -63,7 +63,7 @@ fn jobs_and_tasks_are_listed_whole_across_pages_and_after_their_leader_dies() {
 }
 
 #[test]
-fn a_user_can_look_at_no_job_of_another() {
+fn a_user_can_look_at_and_rerun_only_their_own_jobs() {
     let (cluster, secret) = (Cluster::start(), "say [\"secret\"]");
     let (job, folder) = (text(&cluster.run(secret).ok()["job"]), cluster.path("ada"));
     cluster.kiln(&["cluster", "add-user", "ada", "-o", &folder]).ok();
@@ -71,6 +71,8 @@ fn a_user_can_look_at_no_job_of_another() {
     for command in ["tasks", "logs", "why", "trace", "rerun"] {
         cluster.kiln(&[command, &job, "--cluster", &folder]).fails("forbidden");
     }
+    let own = text(&cluster.run(&format!("add 1 2 --cluster {folder}")).ok()["job"]);
+    assert_eq!(ask(&cluster, &format!("rerun {own} --cluster {folder}"))["result"], 3);
 }
 
 #[test]
