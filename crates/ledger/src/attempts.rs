@@ -27,7 +27,13 @@ impl Ledger {
         if let Some(known) = known.filter(|known| known.incarnation != info.node.incarnation) {
             self.lose(known, Health::Crashed);
         }
+        let offers_less = self.roster.member(info.node.id).is_some_and(|known| {
+            known.info.slots > 0 && !info.suits(&known.info.labels, known.info.memory_bytes)
+        });
         self.roster.admit(info);
+        if offers_less {
+            self.refuse_unplaceable();
+        }
     }
 
     /// Promise 5: the tasks of a lost node start again from their specs.

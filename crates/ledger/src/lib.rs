@@ -6,6 +6,7 @@
 
 mod attempts;
 mod command;
+mod eligibility;
 mod history;
 mod job;
 mod quota;

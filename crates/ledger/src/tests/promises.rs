@@ -242,3 +242,24 @@ fn only_results_from_after_a_clients_cancel_are_tainted() {
     rig.finish(root, value(2));
     assert_eq!([early, root.task].map(|id| rig.ledger.task(id).unwrap().is_tainted), [false, true]);
 }
+
+#[test]
+fn a_task_fails_and_says_why_once_the_last_node_with_its_label_returns_without_it() {
+    let (mut rig, labels) = (Rig::new(), BTreeSet::from(["gpu".to_string()]));
+    for number in [3, 4] {
+        rig.apply(Command::Join(NodeInfo { labels: labels.clone(), ..node(number) }));
+    }
+    let root = rig.assign(JOB.root(), 0);
+    let mut render = spec("render");
+    render.options.labels = labels.clone();
+    let (child, plain) = (rig.spawn_spec(root, render).0, rig.spawn(root, "plain"));
+    rig.assign(child, 3);
+    rig.lose(4);
+
+    rig.apply(Command::Join(restarted(node(3), 1)));
+    assert_eq!(rig.state(child), &State::Waiting, "the other may yet come back with it");
+    rig.apply(Command::Join(restarted(node(4), 1)));
+    let refusal = Failure::from(Refusal::NoNodeWithLabels { labels });
+    assert_eq!(rig.state(child), &State::Ended(refusal.into()));
+    assert_eq!(rig.state(plain), &State::Waiting);
+}

@@ -1,0 +1,20 @@
+//! A task that no member of the cluster could run any more fails as its spawn would have.
+
+use kiln_types::Failure;
+
+use crate::Ledger;
+
+impl Ledger {
+    /// Promise 5: no accepted task waits for a node that will never come. Call this when a member
+    /// leaves, or offers less than it did. It looks at every unfinished task.
+    pub(crate) fn refuse_unplaceable(&mut self) {
+        let live_jobs = self.jobs.values().filter(|job| job.outcome().is_none());
+        let tasks = live_jobs.flat_map(|job| &job.tasks).filter(|(_, it)| it.outcome().is_none());
+        let refused: Vec<_> = tasks
+            .filter_map(|(&id, it)| Some((id, self.roster.check_eligible(&it.spec.options).err()?)))
+            .collect();
+        for (id, refusal) in refused {
+            self.end(id, Failure::from(refusal).into());
+        }
+    }
+}
