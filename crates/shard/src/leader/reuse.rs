@@ -25,6 +25,8 @@ const SEARCH_BATCH: usize = 1_000;
 const LOOK_AGAIN_WITHIN: Duration = Duration::from_millis(250);
 /// Two tasks could each wait for an ancestor of the other. This ends that.
 const SHARE_AT_MOST: Duration = Duration::from_secs(600);
+/// Equal tasks that all fail would otherwise each wait for all before it.
+const MAX_OWNERS_AWAITED: usize = 2;
 /// A task does not wait for one that is queued in a job this many times the size of its own.
 const MUCH_LARGER: u64 = 16;
 
@@ -45,12 +47,25 @@ struct Seeker {
     key: SpecHash,
     waiting: Waiting,
     since: Instant,
+    /// The equal tasks that it has waited for. All but the last ended with no result to share.
+    awaited: Vec<TaskId>,
+}
+
+impl Seeker {
+    /// Notes that it would wait for `owner`, and says whether it still has the patience.
+    fn awaits(&mut self, owner: TaskId) -> bool {
+        if self.awaited.last() != Some(&owner) {
+            self.awaited.push(owner);
+        }
+        self.awaited.len() <= MAX_OWNERS_AWAITED && self.since.elapsed() < SHARE_AT_MOST
+    }
 }
 
 impl Reuse {
     pub(super) fn seek(&mut self, key: SpecHash, waiting: Waiting) {
         self.unsent.push(Claim { key, task: waiting.task, displaces: None });
-        self.seekers.insert(waiting.task, Seeker { key, waiting, since: Instant::now() });
+        let (since, awaited) = (Instant::now(), Vec::new());
+        self.seekers.insert(waiting.task, Seeker { key, waiting, since, awaited });
     }
 
     pub(super) fn is_seeking(&self, task: TaskId) -> bool {
@@ -127,7 +142,7 @@ impl Leader {
     fn on_found(&mut self, state: &State, found: Vec<(Claim, Found)>) {
         let now = Instant::now();
         for (claim, found) in found {
-            let Some(seeker) = self.dispatch.reuse.seekers.get(&claim.task) else { continue };
+            let Some(seeker) = self.dispatch.reuse.seekers.get_mut(&claim.task) else { continue };
             let waited = now - seeker.since;
             match found {
                 Found::Owner(owner, Progress::Succeeded(result)) => {
@@ -141,8 +156,8 @@ impl Leader {
                     self.dispatch.reuse.unsent.push(Claim { displaces: Some(owner), ..claim });
                 }
                 Found::Owner(owner, progress)
-                    if waited < SHARE_AT_MOST
-                        && is_worth_waiting(state, claim.task, owner, &progress) =>
+                    if is_worth_waiting(state, claim.task, owner, &progress)
+                        && seeker.awaits(owner) =>
                 {
                     let at = now + (waited / 8).min(LOOK_AGAIN_WITHIN);
                     self.dispatch.reuse.later.insert((at, claim.task));

@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
+use kiln_ledger::Action;
 use kiln_protocol::{GetRoster, Join, JoinReply};
-use kiln_types::{AttemptId, TaskId};
+use kiln_types::{AttemptId, Failure, FailureKind, Outcome, TaskId};
 use tokio::time::{advance, sleep};
 
 use crate::rig::{Rig, SHARD, spec, value};
@@ -64,4 +65,22 @@ async fn a_spawn_that_is_refused_leaves_nothing_waiting() {
     worker.spawn(AttemptId { task: root, number: 1 }, spec("child"));
     sleep(SETTLE).await;
     assert_eq!(rig.call(&GetRoster { shard: SHARD }).await.waiting, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn equal_tasks_that_keep_failing_do_not_run_one_by_one() {
+    let rig = Rig::start().await;
+    let mut worker = rig.worker().await;
+    for job in 0..10 {
+        rig.submit(job, "cached").await;
+    }
+    for _ in 0..2 {
+        let attempt = worker.next_start().await;
+        sleep(SETTLE).await;
+        let failure = Outcome::from(Failure::new(FailureKind::Error, "no"));
+        worker.act(attempt, Action::Finish(failure.into()));
+    }
+    for _ in 2..10 {
+        worker.next_start().await;
+    }
 }
