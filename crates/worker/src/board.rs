@@ -28,7 +28,7 @@ pub(crate) struct Board {
 
 pub(crate) struct Record {
     pub(crate) signal: Arc<Signal>,
-    received: Instant,
+    pub(crate) received: Instant,
     pub(crate) started: bool,
     is_parent: bool,
     /// The tasks that it waits for, each with whether it is a child.

@@ -3,11 +3,15 @@
 //!
 //! A cap that made new guests wait instead could deadlock, since they may be the very children that
 //! the waiting parents need.
+//!
+//! A guest's timers start again with it. So those that have set one go last, and the *youngest*
+//! first: the oldest stay until their timers fire, or none ever would.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use kiln_ledger::Action;
 use kiln_types::AttemptId;
+use tokio::time::Instant;
 
 use crate::board::Board;
 
@@ -15,8 +19,10 @@ use crate::board::Board;
 const CANDIDATES: usize = 64;
 
 pub(crate) struct Waiters {
-    /// In the order that they began to wait, each with whether it has set a timer.
-    line: BTreeMap<u64, (AttemptId, bool)>,
+    /// Those with no timer, in the order that they began to wait.
+    line: BTreeMap<u64, AttemptId>,
+    /// The others, in the order that they came to the node.
+    timed: BTreeSet<(Instant, AttemptId)>,
     arrivals: u64,
     max_count: usize,
     /// Of all guests, waiting or not.
@@ -26,7 +32,12 @@ pub(crate) struct Waiters {
 
 impl Waiters {
     pub(crate) fn new(max_count: usize, max_memory_bytes: u64) -> Self {
-        Self { line: BTreeMap::new(), arrivals: 0, max_count, memory_bytes: 0, max_memory_bytes }
+        let (line, timed) = Default::default();
+        Self { line, timed, arrivals: 0, max_count, memory_bytes: 0, max_memory_bytes }
+    }
+
+    fn are_too_many(&self) -> bool {
+        self.line.len() + self.timed.len() > self.max_count || self.memory_is_full()
     }
 
     fn memory_is_full(&self) -> bool {
@@ -40,14 +51,19 @@ impl Board {
         if record.waiting.is_none() && !record.open.is_empty() {
             self.waiters.arrivals += 1;
             record.waiting = Some(self.waiters.arrivals);
-            self.waiters.line.insert(self.waiters.arrivals, (id, has_timer));
+            match has_timer {
+                true => _ = self.waiters.timed.insert((record.received, id)),
+                false => _ = self.waiters.line.insert(self.waiters.arrivals, id),
+            }
             self.evict();
         }
     }
 
     pub(crate) fn stop_waiting(&mut self, id: AttemptId) {
-        if let Some(place) = self.attempts.get_mut(&id).and_then(|record| record.waiting.take()) {
+        let Some(record) = self.attempts.get_mut(&id) else { return };
+        if let Some(place) = record.waiting.take() {
             self.waiters.line.remove(&place);
+            self.waiters.timed.remove(&(record.received, id));
         }
     }
 
@@ -59,7 +75,7 @@ impl Board {
     }
 
     pub(crate) fn evict(&mut self) {
-        while (self.waiters.line.len() > self.waiters.max_count || self.waiters.memory_is_full())
+        while self.waiters.are_too_many()
             && let Some((id, has_timer)) = self.next_to_evict()
         {
             let open = &self.attempts[&id].open;
@@ -76,8 +92,14 @@ impl Board {
     /// A parent whose spawns are still on their way may be about to hear of finished children, and
     /// evicting it then could keep it from ever getting further.
     fn next_to_evict(&mut self) -> Option<(AttemptId, bool)> {
-        let mut oldest: Vec<_> = self.waiters.line.values().take(CANDIDATES).copied().collect();
-        oldest.sort_by_key(|&(_, has_timer)| has_timer);
-        oldest.into_iter().find(|&(id, _)| self.attempts[&id].last_act <= self.link_of(id).applied)
+        let Waiters { line, timed, max_count, .. } = &self.waiters;
+        let spared = if self.waiters.memory_is_full() { 1 } else { 1.max(*max_count) };
+        let youngest = timed.iter().rev().take(timed.len().saturating_sub(spared));
+        let mut candidates: Vec<_> =
+            line.values().take(CANDIDATES).map(|&id| (id, false)).collect();
+        candidates.extend(youngest.take(CANDIDATES).map(|&(_, id)| (id, true)));
+        candidates
+            .into_iter()
+            .find(|&(id, _)| self.attempts[&id].last_act <= self.link_of(id).applied)
     }
 }
