@@ -163,6 +163,11 @@ impl Task {
         !self.children.is_empty()
     }
 
+    /// Whether any of its children has no outcome yet.
+    pub fn has_open_children(&self) -> bool {
+        self.open_children > 0
+    }
+
     /// The children that earlier attempts cancelled. A new attempt skips these ids, and so starts
     /// such a child afresh; otherwise a superseded attempt's cancel would show.
     pub fn disowned(&self) -> &[TaskId] {

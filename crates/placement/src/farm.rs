@@ -131,6 +131,14 @@ impl Farm {
         self.hold(id)
     }
 
+    /// Holds a place on this node though it has no room, until [`Self::settle`], unless as many
+    /// attempts wait for a slot there as it has slots.
+    pub fn reserve_busy(&mut self, id: NodeId, needs: &Needs) -> Option<NodeRef> {
+        let node = self.nodes.get(&id)?;
+        let takes_it = node.suits(needs) && node.free() + i64::from(node.info.slots) > 0;
+        takes_it.then(|| self.hold(id))?
+    }
+
     pub(crate) fn has_room(&self) -> bool {
         !self.by_credit.is_empty()
     }

@@ -111,6 +111,8 @@ pub struct Start {
     pub disowned: Vec<TaskId>,
     /// How many earlier attempts could not find some data, since the task last made progress.
     pub misses: u32,
+    /// Whether earlier attempts left children that have not ended.
+    pub has_open_children: bool,
     /// Its job's claim to slots.
     pub standing: Standing,
     /// How long it computed for in an earlier build. Zero if that was short, or is unknown.

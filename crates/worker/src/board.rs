@@ -83,6 +83,9 @@ impl Board {
         let (id, signal) = (start.attempt, Arc::<Signal>::default());
         self.slots.admit(id, signal.clone(), start.standing);
         self.slots.expect(id, start.expected);
+        if start.has_open_children {
+            self.slots.note_resuming(id);
+        }
         let record = Record {
             signal: signal.clone(),
             received: Instant::now(),

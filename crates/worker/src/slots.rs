@@ -61,6 +61,8 @@ struct Seat {
     /// How long it held a slot in an earlier build, or zero.
     expected: Duration,
     has_held: bool,
+    /// It carries on from an earlier attempt, whose children have not all ended.
+    resumes: bool,
     /// When it came, until it first asks for a slot.
     fetching_since: Option<Instant>,
 }
@@ -133,8 +135,9 @@ impl Slots {
     pub(crate) fn admit(&mut self, id: AttemptId, signal: Arc<Signal>, standing: Standing) {
         let (place, since) = (Place::Absent(Absence::Brief), Instant::now());
         let (spent, fetching_since) = (Phases::default(), Some(since));
-        let (expected, has_held) = Default::default();
-        let seat = Seat { signal, place, since, spent, expected, has_held, fetching_since };
+        let (expected, has_held, resumes) = Default::default();
+        let seat =
+            Seat { signal, place, since, spent, expected, has_held, resumes, fetching_since };
         self.seats.insert(id, seat);
         self.demand += 1;
         self.jobs.entry(id.task.job).or_default().seats += 1;
@@ -144,6 +147,11 @@ impl Slots {
     /// Within its job, an attempt that is known to be long is the first to run and the last to wait.
     pub(crate) fn expect(&mut self, id: AttemptId, expected: Duration) {
         self.seats.entry(id).and_modify(|seat| seat.expected = expected);
+    }
+
+    /// Says that the attempt is a parent that starts again. It then asks as a woken one does.
+    pub(crate) fn note_resuming(&mut self, id: AttemptId) {
+        self.seats.entry(id).and_modify(|seat| seat.resumes = true);
     }
 
     pub(crate) fn set_standing(&mut self, job: JobId, standing: Standing) {
@@ -172,7 +180,7 @@ impl Slots {
             self.tickets += 1;
             let reason = match seat.place {
                 Place::Holding => Reason::Preempted,
-                _ if seat.has_held => Reason::Woken,
+                _ if seat.has_held || seat.resumes => Reason::Woken,
                 _ => Reason::Fresh,
             };
             let ticket = Ticket { reason, expected: Reverse(seat.expected), number: self.tickets };
@@ -254,12 +262,18 @@ impl Slots {
         self.free() < 0 || self.load(0).ahead > 0
     }
 
-    /// The attempts that have never run and have queued for too long.
+    /// The attempts that have never run and have queued for too long. A parent that can take a
+    /// slot from its own job stays.
     pub(crate) fn overdue(&self) -> Vec<AttemptId> {
         let queues = self.asking.iter().flat_map(|job| &self.jobs[job].queue);
         let is_overdue = |since: Instant| since.elapsed() > self.pace.memory();
-        let overdue = queues
-            .filter(|(ticket, (_, since))| ticket.reason == Reason::Fresh && is_overdue(*since));
+        let may_leave = |ticket: &Ticket, id: AttemptId| {
+            ticket.reason == Reason::Fresh
+                || !self.seats[&id].has_held
+                    && self.holders.keys().all(|holder| holder.task.job != id.task.job)
+        };
+        let overdue =
+            queues.filter(|(ticket, (id, since))| is_overdue(*since) && may_leave(ticket, *id));
         overdue.map(|(_, &(id, _))| id).collect()
     }
 

@@ -49,6 +49,15 @@ async fn first(delays_ms: Vec<u64>) -> usize {
     futures::future::select_all(delays_ms.into_iter().map(|ms| kiln::spawn(timer(ms)))).await.1
 }
 
+/// Spawns a child that holds a slot for ever on a node with one label, and a short one on a node
+/// with another. It ends when either does.
+#[kiln::task(caps(spawn, clock))]
+async fn outlast(endless_label: String, short_label: String) {
+    let endless = kiln::spawn(crate::clocks::sleep(u32::MAX.into()).label(endless_label));
+    let short = kiln::spawn(timer(1_000).label(short_label));
+    futures::future::select(endless, short).await;
+}
+
 /// Polls a child in a loop that never waits.
 #[kiln::task(caps(spawn))]
 async fn busy_join() -> Result<u64> {

@@ -27,6 +27,23 @@ fn nesting_never_deadlocks_with_more_waiting_parents_than_a_node_keeps() {
 }
 
 #[test]
+fn a_parent_that_starts_again_takes_a_slot_from_its_endless_child() {
+    let labels = r#"--set labels=["other"] --set n0:labels=["only"]"#;
+    let flags = format!("--nodes 3 --slots 1 --set max_waiting_guests=0 {labels}");
+    let report = Cluster::start_with(&flags).run("outlast only other --label only").ok();
+    assert!(report["attempts"].as_u64() > Some(3), "the parent was never put out: {report}");
+}
+
+#[test]
+fn deadlines_pass_with_more_waiting_parents_than_a_node_keeps() {
+    let flags = "--nodes 3 --slots 0 --set n1:slots=1 --set max_waiting_guests=2";
+    let cluster = Cluster::start_with(flags);
+    let races: Vec<_> =
+        (0..6).map(|i| cluster.run(&format!("race 100000000 {}", 3000 + i))).collect();
+    races.into_iter().for_each(|race| assert_eq!(race.ok()["result"], "cancelled"));
+}
+
+#[test]
 fn select_and_streams_work() {
     let cluster = Cluster::start();
     assert_eq!(cluster.result("streamed 200 8"), 19_900);

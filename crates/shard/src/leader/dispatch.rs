@@ -80,7 +80,7 @@ impl Dispatch {
     }
 }
 
-fn needs(spec: &Spec) -> Needs {
+pub(super) fn needs(spec: &Spec) -> Needs {
     Needs { labels: spec.options.labels.clone(), memory_bytes: spec.options.limits.memory_bytes }
 }
 
@@ -118,6 +118,9 @@ impl Leader {
             0 => -(i64::from(task.depth) << 32),
             _ => RESTART_TIER,
         };
+        if task.has_open_children() {
+            self.parents.note_waiting(id);
+        }
         let waiting = waiting(id, &job.user, &task.spec, &task.near, tier);
         self.dispatch.enqueue(waiting, &task.spec, job.reuse && task.attempts == 0);
     }
@@ -158,10 +161,14 @@ impl Leader {
             if placed.is_empty() {
                 return self.announce_backlog();
             }
-            self.dispatch.assigning.extend(placed.iter().map(|&(task, _)| task));
-            let commands = placed.iter().map(|&(task, node)| Command::Assign { task, node });
-            self.propose(commands.collect(), Then::Assigned(placed));
+            self.propose_assignments(placed);
         }
+    }
+
+    pub(super) fn propose_assignments(&mut self, placed: Vec<(TaskId, NodeRef)>) {
+        self.dispatch.assigning.extend(placed.iter().map(|&(task, _)| task));
+        let commands = placed.iter().map(|&(task, node)| Command::Assign { task, node });
+        self.propose(commands.collect(), Then::Assigned(placed));
     }
 
     /// Nodes report each free slot at once only to the shards that are waiting for one.
@@ -204,6 +211,7 @@ impl Leader {
             spec: task.spec.clone(),
             disowned: task.disowned().to_vec(),
             misses: task.misses,
+            has_open_children: task.has_open_children(),
             standing: self.dispatch.placement.shares.standing(&job.user, id.job),
         };
         self.order(node.id, Order::Start(start));

@@ -12,6 +12,7 @@ mod fences;
 mod lack;
 mod leases;
 mod news;
+mod parents;
 mod partners;
 mod reuse;
 mod revocations;
@@ -43,6 +44,7 @@ use self::{
     fences::{Acknowledge, Fences},
     leases::Renewals,
     news::News,
+    parents::Parents,
     sessions::{Contact, Orders, SessionId},
     upkeep::Upkeep,
 };
@@ -75,6 +77,7 @@ pub(crate) struct Leader {
     renewals: Renewals,
     fences: Fences,
     dispatch: Dispatch,
+    parents: Parents,
     watchers: BTreeMap<TaskId, Watchers>,
     upkeep: Upkeep,
     tally: Tally,
@@ -150,6 +153,7 @@ impl Leader {
             renewals: Renewals::default(),
             fences: Fences::default(),
             dispatch: Dispatch::new(context.policy.clone(), shard),
+            parents: Parents::default(),
             watchers: BTreeMap::new(),
             upkeep: Upkeep::new(),
             tally: Tally::default(),

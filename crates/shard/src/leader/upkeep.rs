@@ -47,6 +47,7 @@ impl Leader {
             self.spread_roster(state);
         }
         self.tend_reuse(now);
+        self.place_stuck_parents(state, now);
         self.twin_stragglers(state, now);
         self.share_news(now);
         self.consider_abdicating(state, now);
