@@ -5,6 +5,8 @@
 //! voter. So before it takes any part in Raft it asks *every* other voter how far it has got,
 //! twice over, and takes the furthest answers as its [`Floor`]. Replicas answer even while they
 //! are recovering themselves, so all of them can restart at once.
+//!
+//! A shard of four may do without one answer: see [`may_be_silent`].
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -26,6 +28,7 @@ use crate::{
 };
 
 const SURVEY_PATIENCE: Duration = Duration::from_secs(1);
+const LAST_ANSWER_PATIENCE: Duration = Duration::from_millis(250);
 
 /// The most that a replica can have promised before it restarted.
 #[derive(Clone, Copy, Debug, Default)]
@@ -131,7 +134,7 @@ impl Round {
         self.standings().map(floor).fold(Floor::default(), Floor::max)
     }
 
-    /// The furthest of the answers, provided that every voter has given one. A node that has lost
+    /// The furthest of the answers, provided that enough voters have given one. A node that has lost
     /// its replica counts as having answered: that is the one bad disk allowed for.
     pub fn floor(&self, own: &Standing) -> Result<Floor, Doubt> {
         let newest = self.standings().max_by_key(|it| it.last).unwrap_or(own);
@@ -158,18 +161,44 @@ impl Round {
         Ok(floor)
     }
 
-    /// The voters whose node no longer has them, provided that every voter's node has answered.
+    /// The voters whose node no longer has them, provided that enough voters' nodes have answered.
     fn lost(&self, members: &Membership) -> Result<BTreeSet<ReplicaId>, Doubt> {
-        let voters: BTreeSet<_> = members.voter_ids().collect();
         let mut lost = BTreeSet::new();
-        for (&id, member) in members.nodes().filter(|(id, _)| voters.contains(id)) {
-            match self.answers.get(&member.node) {
-                None | Some(Holding::Unknown) => return Err(Doubt::Silent(member.address)),
-                Some(holding) => lost.extend(holding.lacks(id).then_some(id)),
+        for voters in members.get_joint_config() {
+            let mut silent = Vec::new();
+            for (&id, member) in members.nodes().filter(|(id, _)| voters.contains(id)) {
+                match self.holding(member) {
+                    None => silent.push(member.address),
+                    Some(holding) => lost.extend(holding.lacks(id).then_some(id)),
+                }
+            }
+            // One that has erased itself might have been the only other to know of its replacement.
+            let allowed = if voters.is_disjoint(&lost) { may_be_silent(voters.len()) } else { 0 };
+            if let Some(&address) = silent.get(allowed) {
+                return Err(Doubt::Silent(address));
             }
         }
         Ok(lost)
     }
+
+    fn holding(&self, member: &Member) -> Option<&Holding> {
+        self.answers.get(&member.node).filter(|holding| !matches!(holding, Holding::Unknown))
+    }
+
+    /// Whether every voter that any answer names has answered too, or is dead.
+    fn is_whole(&self) -> bool {
+        self.standings().all(|Standing { members, .. }| {
+            let mut voters = members.voter_ids().filter_map(|id| members.get_node(&id));
+            voters.all(|it| self.holding(it).is_some() || self.refused.contains(&it.node))
+        })
+    }
+}
+
+/// Of an even number of voters, any two majorities share two. So one that has forgotten a promise
+/// is never the only link between them, and each commit is on a sound replica that did answer.
+/// Of an odd number they may share just one, and no answer can be spared.
+fn may_be_silent(voter_count: usize) -> usize {
+    usize::from(voter_count >= 4 && voter_count.is_multiple_of(2))
 }
 
 /// Finds out which nodes are at the configured contacts' addresses now.
@@ -212,8 +241,7 @@ pub(crate) enum Survey {
 pub(crate) async fn survey(seat: &Seat, own: &Standing, contacts: &[Member]) -> Survey {
     let mut floor = Floor::default();
     for _ in 0..2 {
-        let round =
-            Round::ask(seat, own, contacts, SURVEY_PATIENCE, |it| it.floor(own).is_ok()).await;
+        let round = ask_for_floor(seat, own, contacts).await;
         match round.floor(own) {
             _ if round.dismissed => return Survey::Dismissed,
             Ok(found) => floor = floor.max(found),
@@ -221,6 +249,16 @@ pub(crate) async fn survey(seat: &Seat, own: &Standing, contacts: &[Member]) -> 
         }
     }
     Survey::Floor(floor)
+}
+
+/// An answer that could be spared is still worth a short wait: see the journal's assumptions.
+async fn ask_for_floor(seat: &Seat, own: &Standing, contacts: &[Member]) -> Round {
+    let has_floor = |round: &Round| round.floor(own).is_ok();
+    let has_all = |round: &Round| round.is_whole() && has_floor(round);
+    match Round::ask(seat, own, contacts, LAST_ANSWER_PATIENCE, has_all).await {
+        round if round.dismissed || has_floor(&round) => round,
+        _ => Round::ask(seat, own, contacts, SURVEY_PATIENCE, has_floor).await,
+    }
 }
 
 #[cfg(test)]

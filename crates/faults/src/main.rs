@@ -86,6 +86,9 @@ struct RunArgs {
     nodes: usize,
     #[arg(long, default_value_t = 2)]
     shards: u16,
+    /// Of each shard. Default: as many as Kiln chooses.
+    #[arg(long)]
+    replicas: Option<u8>,
     /// Each node's. Most tasks sleep, so there can be more than there are cores.
     #[arg(long, default_value_t = 24)]
     slots: u32,
@@ -177,10 +180,10 @@ impl Local {
 }
 
 async fn run(args: RunArgs) -> Result<()> {
-    let RunArgs { mix: Mix { seed, duration }, nodes, shards, slots, set, local } = args;
+    let RunArgs { mix: Mix { seed, duration }, nodes, shards, replicas, slots, set, local } = args;
     // One node's store is always full, so its cache evicts and it turns copies away.
     let cramped = format!("{}:disk_bytes={CRAMPED_DISK_BYTES}", cluster::name(nodes.max(1) - 1));
-    let shape = Shape { nodes, shards, slots, settings: [vec![cramped], set].concat() };
+    let shape = Shape { nodes, shards, replicas, slots, settings: [vec![cramped], set].concat() };
     let (kiln, dir) = local.prepare()?;
     let outcome = seeded::run(&kiln, &dir, &shape, seed, duration).await.and_then(announce);
     local.tidy(&dir, outcome.with_context(|| format!("seed {seed} failed")))

@@ -46,7 +46,7 @@ fn random_shape(rng: &mut Rng) -> Shape {
     Shape {
         contacts: (0..node_count).map(|machine| address(machine, FIRST_PORT)).collect(),
         shard_count: rng.random_range(1..=2),
-        replica_count: if node_count >= 5 && rng.random_bool(0.15) { 5 } else { 3 },
+        replica_count: pick(rng, &[3, 3, 3, 4, 4, 4, 5]).min(node_count),
         slots: rng.random_range(1..=4),
         max_waiting_guests: pick(rng, &[1, 4, 1000, 1000]),
         consensus: kiln_consensus::Config {

@@ -75,6 +75,9 @@ pub fn run(seed: u64) -> Result<Passed, String> {
     cluster.run_until("every guest stops", |it| it.now() > quiet_at && it.history.all_ended())?;
 
     cluster.lose_power(Duration::ZERO);
+    if cluster.shape.replica_count == 4 {
+        cluster.power_off(rng.random_range(0..cluster.nodes.len()), 2 * LAST_PATIENCE);
+    }
     cluster.run_client("the cluster recovers from power loss", client::Client::audit)?;
     let mut record = cluster.history.lock();
     let mut totals = check::all(&record)?;

@@ -46,6 +46,9 @@ pub struct Shape {
     /// How many shards jobs are spread over, for good. Default: 2, or one for every 250 nodes.
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..=256))]
     shards: Option<u16>,
+    /// How many replicas each shard has, for good. Default: 4, or 3 on fewer than four machines.
+    #[arg(long, value_parser = clap::value_parser!(u8).range(3..=6))]
+    replicas: Option<u8>,
     /// Sets a field of every node's configuration, or of one's: `slots=0`, `n1:labels=["gpu"]`.
     #[arg(long, value_name = "[NODE:]FIELD=VALUE")]
     set: Vec<Setting>,
@@ -171,8 +174,9 @@ pub fn write(
     check_names(&nodes, &shape.set)?;
     let nodes = nodes.iter().map(|node| apply(&shape.set, node)).collect::<Result<Vec<_>>>()?;
     let shards = shape.shards.unwrap_or(layout::default_shards(nodes.len()));
-    let replicas =
-        layout::replicas(&Vec::from_iter(nodes.iter().map(|node| &*node.machine)), shards);
+    let machines = Vec::from_iter(nodes.iter().map(|node| &*node.machine));
+    let replica_count = shape.replicas.unwrap_or(layout::default_replicas(&machines));
+    let replicas = layout::replicas(&machines, shards, replica_count);
     let (founders, others): (Vec<_>, Vec<_>) =
         (0..nodes.len()).partition(|node| replicas.iter().any(|shard| shard.contains(node)));
     let contacts = founders.iter().chain(others.iter().take(SPARE_CONTACTS));

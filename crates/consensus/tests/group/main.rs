@@ -3,5 +3,6 @@
 
 mod bad_disks;
 mod cluster;
+mod four;
 mod leading;
 mod replacing;

@@ -1,4 +1,4 @@
-//! Raft on three replicas, with restarts, old disks and the recovery rule.
+//! Raft on `N` replicas, with restarts, old disks and the recovery rule.
 //!
 //! An entry is just its term. A leader's appends stay deliverable for ever, in any order, even
 //! after it has died. Votes and acknowledgements are counted in a later step than they are given,
@@ -6,7 +6,6 @@
 
 use stateright::{Model, Property};
 
-const REPLICAS: usize = 3;
 const MAX_TERM: usize = 3;
 
 /// The rule, or the rule with one part taken out.
@@ -18,17 +17,21 @@ pub enum Rule {
     NoTermFloor,
     NoLogFloor,
     AskOnce,
-    AskOnlyAMajority,
+    /// Of three, that is to ask only a majority.
+    SpareOneOfAnOddNumber,
+    /// An old disk that did without an answer counts as sound as soon as it reaches its floor.
+    SoundAtItsFloor,
     /// A replica does not answer while it is asking.
     SilentWhileAsking,
 }
 
-pub struct Raft {
+#[derive(Clone, Copy)]
+pub struct Raft<const N: usize> {
     pub rule: Rule,
     pub max_term: u8,
     pub max_entries: usize,
     pub max_restarts: u8,
-    /// Whether all three may restart at once, which counts as one restart.
+    /// Whether all may restart at once, which counts as one restart.
     pub power_loss: bool,
 }
 
@@ -57,44 +60,42 @@ impl Log {
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-enum Role {
+enum Role<const N: usize> {
     #[default]
     Follower,
-    Candidate {
-        granted: bool,
-    },
+    /// Who has voted for it. Once a majority has, all are marked.
+    Candidate { granted: [bool; N] },
     /// How much of its log each replica has said is fsynced, itself included.
-    Leader {
-        fsynced: [u8; REPLICAS],
-    },
+    Leader { fsynced: [u8; N] },
     /// Restarted. `heard` marks who has answered in this round.
-    Asking {
-        second_round: bool,
-        heard: [bool; REPLICAS],
-        floor_term: u8,
-    },
+    Asking { second_round: bool, heard: [bool; N], floor_term: u8 },
+    /// It never came back after the power loss.
+    Gone,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-struct Replica {
+struct Replica<const N: usize> {
     term: u8,
     voted: bool,
     log: Log,
-    role: Role,
+    role: Role<N>,
     floor_log: (u8, u8),
     /// Its disk is old and it has not caught up. Only the checker knows this.
     bad: bool,
+    /// Its disk is old and it did without an answer. It is then bad until it holds a commit that
+    /// was proposed since: this is the first such entry, or zeros until there is one.
+    awaited: Option<(u8, u8)>,
 }
 
-impl Replica {
-    fn is_asking(&self) -> bool {
-        matches!(self.role, Role::Asking { .. })
+impl<const N: usize> Replica<N> {
+    fn is_out(&self) -> bool {
+        matches!(self.role, Role::Asking { .. } | Role::Gone)
     }
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
-pub struct State {
-    replicas: [Replica; REPLICAS],
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct State<const N: usize> {
+    replicas: [Replica<N>; N],
     /// The log of each term's leader, and who that was.
     sent: [Option<(u8, Log)>; MAX_TERM + 1],
     committed: Log,
@@ -122,6 +123,7 @@ pub enum Action {
     },
     Commit(usize),
     Restart(usize),
+    /// Where the rule allows for it, the last replica never comes back.
     LosePower,
     /// A restart from a disk that has only this term and this much of the log.
     RollBack {
@@ -133,35 +135,46 @@ pub enum Action {
         asker: usize,
         other: usize,
     },
+    /// Ends a round of asking with one answer missing.
+    Spare(usize),
+}
+
+fn count(marks: &[bool]) -> usize {
+    marks.iter().filter(|&&mark| mark).count()
 }
 
 fn require(condition: bool) -> Option<()> {
     condition.then_some(())
 }
 
-impl State {
+impl<const N: usize> State<N> {
     fn campaign(&mut self, index: usize, max_term: u8) -> Option<()> {
         let me = &mut self.replicas[index];
         require(matches!(me.role, Role::Follower | Role::Candidate { .. }))?;
         require(me.term < max_term && me.log.last() >= me.floor_log)?;
-        (me.term, me.voted, me.role) = (me.term + 1, true, Role::Candidate { granted: false });
+        let granted = std::array::from_fn(|voter| voter == index);
+        (me.term, me.voted, me.role) = (me.term + 1, true, Role::Candidate { granted });
         Some(())
     }
 
     fn vote(&mut self, voter: usize, candidate: usize) -> Option<()> {
         let [me, other] = self.replicas.get_disjoint_mut([voter, candidate]).ok()?;
-        require(other.role == Role::Candidate { granted: false } && !me.is_asking())?;
+        let Role::Candidate { granted } = &mut other.role else { return None };
+        require(!granted[voter] && !me.is_out())?;
         require(other.term > me.term || other.term == me.term && !me.voted)?;
         require(other.log.last() >= me.log.last().max(me.floor_log))?;
         (me.term, me.voted, me.role) = (other.term, true, Role::Follower);
-        other.role = Role::Candidate { granted: true };
+        granted[voter] = true;
+        if count(granted) > N / 2 {
+            *granted = [true; N];
+        }
         Some(())
     }
 
     fn win(&mut self, index: usize) -> Option<()> {
         let me = &mut self.replicas[index];
-        require(me.role == Role::Candidate { granted: true })?;
-        let mut fsynced = [0; REPLICAS];
+        require(me.role == Role::Candidate { granted: [true; N] })?;
+        let mut fsynced = [0; N];
         fsynced[index] = me.log.len() as u8;
         me.role = Role::Leader { fsynced };
         let earlier = self.sent[usize::from(me.term)].replace((index as u8, me.log));
@@ -179,6 +192,10 @@ impl State {
         me.log.0[me.log.len()] = me.term;
         let earlier = self.sent[usize::from(me.term)].replace((index as u8, me.log));
         self.two_leaders |= earlier.is_some_and(|(leader, _)| usize::from(leader) != index);
+        let entry = me.log.last();
+        let waiting =
+            self.replicas.iter_mut().filter(|it| !it.is_out() && it.awaited == Some((0, 0)));
+        waiting.for_each(|it| it.awaited = Some(entry));
         Some(())
     }
 
@@ -191,7 +208,7 @@ impl State {
     fn append(&mut self, to: usize, term: u8, length: usize) -> Option<()> {
         let (leader, log) = self.sent[usize::from(term)]?;
         let (leader, me) = (usize::from(leader), &mut self.replicas[to]);
-        require(to != leader && length <= log.len() && term >= me.term && !me.is_asking())?;
+        require(to != leader && length <= log.len() && term >= me.term && !me.is_out())?;
         (me.term, me.voted, me.role) = (term, true, Role::Follower);
         if !me.log.starts_with(log.prefix(length)) {
             me.log = log.prefix(length);
@@ -206,7 +223,7 @@ impl State {
         let me = self.replicas[index];
         let Role::Leader { mut fsynced } = me.role else { return None };
         fsynced.sort();
-        let agreed = me.log.prefix(fsynced[REPLICAS / 2].into());
+        let agreed = me.log.prefix(fsynced[(N - 1) / 2].into());
         require(agreed.last().0 == me.term && !self.committed.starts_with(agreed))?;
         self.lost_commit |= !agreed.starts_with(self.committed);
         self.committed = agreed;
@@ -220,16 +237,18 @@ impl State {
         }
         me.floor_log = (0, 0);
         me.role = match rule {
+            _ if me.role == Role::Gone => Role::Gone,
             Rule::NoFloor => Role::Follower,
-            _ => Role::Asking { second_round: false, heard: [false; REPLICAS], floor_term: 0 },
+            _ => Role::Asking { second_round: false, heard: [false; N], floor_term: 0 },
         };
     }
 
     fn roll_back(&mut self, index: usize, term: u8, length: usize, rule: Rule) -> Option<()> {
         // The assumption: one bad disk at a time.
-        require((0..REPLICAS).all(|other| other == index || !self.replicas[other].bad))?;
+        require((0..N).all(|other| other == index || !self.replicas[other].bad))?;
         self.restart(index, rule);
         let me = &mut self.replicas[index];
+        me.awaited = None;
         require(length <= me.log.len() && term <= me.term)?;
         me.log = me.log.prefix(length);
         require(me.log.last().0 <= term)?;
@@ -239,19 +258,27 @@ impl State {
 
     fn ask(&mut self, asker: usize, from: usize, rule: Rule) -> Option<()> {
         let [me, other] = self.replicas.get_disjoint_mut([asker, from]).ok()?;
-        let Role::Asking { second_round, heard, floor_term } = &mut me.role else { return None };
-        require(!(heard[from] || rule == Rule::SilentWhileAsking && other.is_asking()))?;
+        let Role::Asking { heard, floor_term, .. } = &mut me.role else { return None };
+        require(other.role != Role::Gone)?;
+        require(!(heard[from] || rule == Rule::SilentWhileAsking && other.is_out()))?;
         heard[from] = true;
         *floor_term = other.term.max(*floor_term);
         if rule != Rule::NoLogFloor {
             me.floor_log = other.log.last().max(me.floor_log);
         }
-        let needed = if rule == Rule::AskOnlyAMajority { REPLICAS / 2 } else { REPLICAS - 1 };
-        if heard.iter().filter(|&&heard| heard).count() < needed {
-            return Some(());
+        if count(heard) == N - 1 { self.end_round(asker, rule) } else { Some(()) }
+    }
+
+    fn end_round(&mut self, asker: usize, rule: Rule) -> Option<()> {
+        let me = &mut self.replicas[asker];
+        let Role::Asking { second_round, heard, floor_term } = &mut me.role else { return None };
+        let may_spare_one = N.is_multiple_of(2) || rule == Rule::SpareOneOfAnOddNumber;
+        require(count(heard) + usize::from(may_spare_one) >= N - 1)?;
+        if me.bad && count(heard) < N - 1 && rule != Rule::SoundAtItsFloor {
+            me.awaited = Some((0, 0));
         }
         if !*second_round && rule != Rule::AskOnce {
-            (*second_round, *heard) = (true, [false; REPLICAS]);
+            (*second_round, *heard) = (true, [false; N]);
             return Some(());
         }
         if *floor_term >= me.term && rule != Rule::NoTermFloor {
@@ -261,7 +288,7 @@ impl State {
         Some(())
     }
 
-    fn step(&mut self, action: Action, model: &Raft) -> Option<()> {
+    fn step(&mut self, action: Action, model: &Raft<N>) -> Option<()> {
         if matches!(action, Action::Restart(_) | Action::LosePower | Action::RollBack { .. }) {
             require(self.restarts < model.max_restarts)?;
             self.restarts += 1;
@@ -278,23 +305,64 @@ impl State {
             Action::Commit(index) => self.commit(index)?,
             Action::Restart(index) => self.restart(index, model.rule),
             Action::LosePower => {
-                (0..REPLICAS).for_each(|index| self.restart(index, model.rule));
+                (0..N).for_each(|index| self.restart(index, model.rule));
                 self.lost_power = true;
+                if N.is_multiple_of(2) {
+                    self.replicas[N - 1].role = Role::Gone;
+                }
             }
             Action::RollBack { replica, term, length } => {
                 self.roll_back(replica, term, length, model.rule)?;
             }
             Action::Ask { asker, other } => self.ask(asker, other, model.rule)?,
+            Action::Spare(asker) => self.end_round(asker, model.rule)?,
         }
         // A replica without the whole rule has no honest way to tell that it has caught up.
         let can_tell = !matches!(model.rule, Rule::NoFloor | Rule::NoLogFloor | Rule::NoTermFloor);
         for me in &mut self.replicas {
-            if !me.is_asking() && me.log.last() >= me.floor_log {
+            if !me.is_out() && me.log.last() >= me.floor_log {
                 me.floor_log = (0, 0);
-                me.bad &= !can_tell;
+                let held = me.log.starts_with(self.committed).then(|| self.committed.last());
+                me.awaited.take_if(|entry| *entry > (0, 0) && held >= Some(*entry));
+                me.bad &= !can_tell || me.awaited.is_some();
             }
         }
         Some(())
+    }
+
+    /// The same state with its replicas renamed into order, so that most renamings are met once.
+    pub fn sorted(&self) -> Self {
+        let mut order: [usize; N] = std::array::from_fn(|index| index);
+        order.sort_by_key(|&index| {
+            let Replica { term, voted, log, role, floor_log, bad, .. } = self.replicas[index];
+            let role = match role {
+                Role::Follower => 0,
+                Role::Candidate { .. } => 1,
+                Role::Leader { .. } => 2,
+                Role::Asking { second_round, .. } => 3 + u8::from(second_round),
+                Role::Gone => 5,
+            };
+            let led = self.sent.map(|sent| sent.is_some_and(|it| usize::from(it.0) == index));
+            (role, term, voted, log.0, floor_log, bad, led)
+        });
+        let mut sorted = Self { replicas: order.map(|old| self.replicas[old]), ..*self };
+        for replica in &mut sorted.replicas {
+            match &mut replica.role {
+                Role::Candidate { granted: marks } | Role::Asking { heard: marks, .. } => {
+                    *marks = order.map(|old| marks[old]);
+                }
+                Role::Leader { fsynced } => *fsynced = order.map(|old| fsynced[old]),
+                Role::Follower | Role::Gone => {}
+            }
+        }
+        for (leader, _) in sorted.sent.iter_mut().flatten() {
+            *leader = order.iter().position(|&old| old == usize::from(*leader)).unwrap_or(0) as u8;
+        }
+        sorted
+    }
+
+    pub fn has_lost_a_commit(&self) -> bool {
+        self.lost_commit
     }
 }
 
@@ -303,20 +371,31 @@ pub const NOTHING_LOST: &str = "what was committed stays committed";
 pub const NO_DEADLOCK: &str = "someone leads after all restart at once";
 pub const BAD_DISK_MATTERS: &str = "an old disk is behind what was committed";
 
-impl Model for Raft {
-    type State = State;
+impl<const N: usize> Model for Raft<N> {
+    type State = State<N>;
     type Action = Action;
 
-    fn init_states(&self) -> Vec<State> {
-        vec![State::default()]
+    fn init_states(&self) -> Vec<State<N>> {
+        vec![State {
+            replicas: [Replica::default(); N],
+            sent: Default::default(),
+            committed: Log::default(),
+            restarts: 0,
+            lost_power: false,
+            led_after_power_loss: false,
+            two_leaders: false,
+            lost_commit: false,
+        }]
     }
 
-    fn actions(&self, _: &State, actions: &mut Vec<Action>) {
+    fn actions(&self, _: &State<N>, actions: &mut Vec<Action>) {
         use Action::*;
         actions.extend(self.power_loss.then_some(LosePower));
-        for me in 0..REPLICAS {
-            actions.extend([Campaign, Win, Propose, Fsync, Commit, Restart].map(|make| make(me)));
-            for other in 0..REPLICAS {
+        for me in 0..N {
+            actions.extend(
+                [Campaign, Win, Propose, Fsync, Commit, Restart, Spare].map(|make| make(me)),
+            );
+            for other in 0..N {
                 actions.extend([Vote { voter: me, candidate: other }, Ask { asker: me, other }]);
             }
             for term in 0..=self.max_term {
@@ -328,7 +407,7 @@ impl Model for Raft {
         }
     }
 
-    fn next_state(&self, state: &State, action: Action) -> Option<State> {
+    fn next_state(&self, state: &State<N>, action: Action) -> Option<State<N>> {
         let mut next = state.clone();
         next.step(action, self)?;
         (next != *state).then_some(next)
@@ -336,12 +415,12 @@ impl Model for Raft {
 
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
-            Property::always(ONE_LEADER, |_, state: &State| !state.two_leaders),
-            Property::always(NOTHING_LOST, |_, state: &State| !state.lost_commit),
-            Property::sometimes(NO_DEADLOCK, |model: &Self, state: &State| {
+            Property::always(ONE_LEADER, |_, state: &State<N>| !state.two_leaders),
+            Property::always(NOTHING_LOST, |_, state: &State<N>| !state.lost_commit),
+            Property::sometimes(NO_DEADLOCK, |model: &Self, state: &State<N>| {
                 state.led_after_power_loss || !model.power_loss
             }),
-            Property::sometimes(BAD_DISK_MATTERS, |_, state: &State| {
+            Property::sometimes(BAD_DISK_MATTERS, |_, state: &State<N>| {
                 state.replicas.iter().any(|it| it.bad && !it.log.starts_with(state.committed))
             }),
         ]

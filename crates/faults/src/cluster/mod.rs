@@ -40,6 +40,8 @@ pub struct Kiln {
 pub struct Shape {
     pub nodes: usize,
     pub shards: u16,
+    /// Of each shard. `None` leaves it to Kiln.
+    pub replicas: Option<u8>,
     pub slots: u32,
     /// More for `kiln cluster plan --set`.
     pub settings: Vec<String>,
@@ -103,6 +105,7 @@ impl Cluster {
         settings.extend(BUSY_STORE.map(String::from));
         let mut args =
             vec![format!("--slots={}", shape.slots), format!("--shards={}", shape.shards)];
+        args.extend(shape.replicas.map(|count| format!("--replicas={count}")));
         for Node { name, front, back, .. } in &self.nodes {
             args.push(format!("{name}={front}"));
             settings

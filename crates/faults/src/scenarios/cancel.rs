@@ -25,7 +25,8 @@ const REACHABLE: &[&str] = &["stops on reachable nodes"];
 const UNREACHABLE: &[&str] = &["stops on reachable nodes", "stops on unreachable nodes"];
 
 pub fn all() -> Vec<Scenario> {
-    let shape = |slots| Shape { nodes: 8, shards: 2, slots, settings: Vec::new() };
+    let shape =
+        |slots| Shape { nodes: 8, shards: 2, replicas: Some(3), slots, settings: Vec::new() };
     // With too many slots for its parents, the job would be run as fast as it is spawned.
     let slots = (cores() as u32 / 2).clamp(3, 16);
     let huge = Scenario::new("a_huge_job_is_cancelled_while_it_spawns", shape(slots), huge);

@@ -9,6 +9,7 @@ use kiln_types::TaskId;
 
 use super::{Scenario, one_shard};
 use crate::{
+    cluster::Shape,
     record::Kind,
     trial::{Trial, until},
 };
@@ -21,8 +22,15 @@ pub fn all() -> Vec<Scenario> {
         let script = async move |trial: &mut Trial| beside_a_stale_replica(trial, kind).await;
         Scenario::new(name, one_shard(), script).needs(&["repeated joins", "reads"])
     };
+    let by_default = Shape { replicas: None, ..one_shard() };
     vec![
         Scenario::new("a_replica_that_is_gone_for_good_is_replaced", one_shard(), gone_for_good),
+        Scenario::new(
+            "a_shard_restarts_without_one_replica_and_replaces_it",
+            by_default,
+            without_one,
+        )
+        .needs(&["repeated joins", "reads"]),
         bad_disk("a_replica_with_an_old_disk_catches_up_before_it_votes", Kind::RollBack),
         bad_disk("a_replica_with_an_empty_disk_catches_up_before_it_votes", Kind::Wipe),
         bad_disk("a_replica_with_a_corrupt_disk_catches_up_before_it_votes", Kind::CorruptLedger),
@@ -101,18 +109,49 @@ async fn gone_for_good(trial: &mut Trial) -> Result<()> {
     let (cluster, [gone, next, _]) = (&trial.cluster, replicas(trial).await?);
     let tops = run_jobs(trial).await?;
     let wiped = cluster.inflict(Kind::Wipe, gone).await?;
-    let is_whole = async || {
-        let replicas = cluster.replicas(0).await?;
-        let votes = |(node, role): &(usize, String)| {
-            *node != gone && ["leader", "voter"].contains(&&**role)
-        };
-        Ok((replicas.len() == 3 && replicas.iter().all(votes)).then_some(()))
-    };
-    until("the replica to be replaced", is_whole).await?;
+    until_replaced(trial, gone, 3).await?;
     let dead = cluster.inflict(Kind::Kill, next).await?;
     trial.join_all(&tops).await?;
     run_jobs(trial).await?;
     cluster.heal(dead).await?;
     cluster.leave(wiped);
     Ok(())
+}
+
+/// Jobs commit on A, B and C alone. Then all four die, A for good, and B returns without the jobs.
+async fn without_one(trial: &mut Trial) -> Result<()> {
+    let cluster = &trial.cluster;
+    let [(a, _), (b, _), (c, _), (d, _)] = cluster.replicas(0).await?[..] else {
+        bail!("on five machines, a shard should have four replicas");
+    };
+    cluster.back_up(b)?;
+    let cut = cluster.inflict(Kind::Isolate, d).await?;
+    let tops = run_jobs(trial).await?;
+    let gone = cluster.inflict(Kind::Kill, a).await?;
+    let mut dead = vec![cluster.inflict(Kind::RollBack, b).await?];
+    dead.extend([
+        cluster.inflict(Kind::Kill, c).await?,
+        cluster.inflict(Kind::Kill, d).await?,
+        cut,
+    ]);
+    for fault in dead {
+        cluster.heal(fault).await?;
+    }
+    trial.join_all(&tops).await?;
+    run_jobs(trial).await?;
+    until_replaced(trial, a, 4).await?;
+    // Some results had their only copies on A and B.
+    cluster.heal(gone).await?;
+    cluster.until_well().await
+}
+
+async fn until_replaced(trial: &Trial, gone: usize, replica_count: usize) -> Result<()> {
+    let is_whole = async || {
+        let replicas = trial.cluster.replicas(0).await?;
+        let votes = |(node, role): &(usize, String)| {
+            *node != gone && ["leader", "voter"].contains(&&**role)
+        };
+        Ok((replicas.len() == replica_count && replicas.iter().all(votes)).then_some(()))
+    };
+    until("the replica to be replaced", is_whole).await
 }

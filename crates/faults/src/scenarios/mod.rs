@@ -152,12 +152,12 @@ fn with_jumping_clock(kiln: &Kiln, dir: &Path) -> Result<Kiln> {
 /// Eight nodes and two shards, with the label [`PAIR`] on `pair`.
 fn with_pair(pair: [usize; 2]) -> Shape {
     let label = |node| format!(r#"{0}:labels=["{0}", "{PAIR}"]"#, name(node));
-    Shape { nodes: 8, shards: 2, slots: 48, settings: pair.map(label).into() }
+    Shape { nodes: 8, shards: 2, replicas: Some(3), slots: 48, settings: pair.map(label).into() }
 }
 
 /// Five nodes, and one shard on the first three.
 fn one_shard() -> Shape {
-    Shape { nodes: 5, shards: 1, slots: 16, settings: Vec::new() }
+    Shape { nodes: 5, shards: 1, replicas: Some(3), slots: 16, settings: Vec::new() }
 }
 
 fn on_pair(plan: Plan) -> Plan {
