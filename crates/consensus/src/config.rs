@@ -32,6 +32,8 @@ pub(crate) const ELECTION_MIN: Duration = Duration::from_millis(600);
 pub(crate) const ELECTION_MAX: Duration = Duration::from_millis(1200);
 /// A leader that has heard from no quorum for this long ends its reign.
 pub(crate) const QUORUM_PATIENCE: Duration = Duration::from_secs(2);
+/// A replica stops once a small write to its log has taken this long.
+pub(crate) const WRITE_PATIENCE_S: usize = 10;
 /// The most that one log entry or one append holds, unless a single command is larger.
 pub(crate) const BATCH_BYTES: usize = 1 << 20;
 

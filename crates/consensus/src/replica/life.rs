@@ -191,7 +191,14 @@ impl<C: Command> Life<C> {
             never = throne::run(seat, &running, &outbox) => match never {},
             never = trim::run(seat, &running) => match never {},
         };
-        seat.enter(Phase::Loading);
+        // What follows waits for the disk, which may hang for ever.
+        seat.enter(match &step {
+            Step::Fail(reason) => {
+                tracing::error!(shard = %seat.shard(), "a replica is stopping: {reason}");
+                Phase::Failed(reason.clone(), Holding::Replica(running.last_standing()))
+            }
+            _ => Phase::Loading,
+        });
         outbox.close();
         running.log.close();
         _ = running.raft.shutdown().await;

@@ -107,6 +107,13 @@ impl Running {
         standing.await.ok()
     }
 
+    /// All that it can have promised, once Raft has stopped. It needs nothing of the disk.
+    pub fn last_standing(&self) -> Standing {
+        let (snapshot, members) = self.metric(|it| (it.snapshot, it.membership_config.clone()));
+        let (last, members) = (self.log.last_durable().max(snapshot), members.membership().clone());
+        Standing { id: self.id(), vote: self.log.vote(), last, floor: None, members, led: false }
+    }
+
     /// The term in which a quorum, asked now, says that this replica leads.
     pub async fn confirmed_term(&self) -> Option<u64> {
         let confirmed = self.raft.get_read_linearizer(ReadPolicy::ReadIndex).await.ok()?;

@@ -4,7 +4,9 @@ use std::{
     borrow::Cow,
     io,
     ops::{Bound, RangeBounds},
+    pin::pin,
     sync::Arc,
+    time::Duration,
 };
 
 use openraft::{
@@ -15,6 +17,7 @@ use parking_lot::Mutex;
 use tokio::{
     sync::{Notify, oneshot},
     task::JoinHandle,
+    time::sleep,
 };
 
 use super::{
@@ -22,9 +25,12 @@ use super::{
     log_file::{LogFile, Record},
 };
 use crate::{
-    config::BATCH_BYTES,
+    config::{BATCH_BYTES, WRITE_PATIENCE_S},
     raft::{Entry, LogId, Types, Vote, entry_bytes},
 };
+
+/// A write has one more second for each this much that it holds.
+const SLOW_BYTES_PER_S: usize = 10 << 20;
 
 type Waiter = Box<dyn FnOnce(io::Result<()>) + Send>;
 
@@ -69,6 +75,11 @@ impl Log {
         self.0.state.lock().last_durable
     }
 
+    /// Its latest vote, fsynced or not.
+    pub fn vote(&self) -> Option<Vote> {
+        self.0.state.lock().contents.vote
+    }
+
     /// The newest entry that has more than `kept_bytes` of the log from it up to `index`.
     pub fn index_behind(&self, index: u64, kept_bytes: u64) -> Option<u64> {
         let contents = &self.0.state.lock().contents;
@@ -90,26 +101,45 @@ impl Log {
                 let waiters = std::mem::take(&mut state.waiters);
                 (records, waiters, whole, state.contents.last(), state.closed)
             };
-            let result = match whole {
-                _ if closed => Err(stopped()),
-                Some(contents) => LogFile::create(&files, &contents).await.map(|new| file = new),
-                None if records.is_empty() => Ok(()),
-                None => file.append(&records).await,
-            };
-            // An fsync that failed is never retried: the kernel may have dropped the data, and
-            // would call the second try a success.
-            if let Err(error) = result {
-                let late = {
-                    let mut state = self.0.state.lock();
-                    state.closed = true;
-                    std::mem::take(&mut state.waiters)
-                };
-                waiters.into_iter().chain(late).for_each(|waiter| waiter(Err(stopped())));
-                return if closed { Ok(()) } else { Err(error) };
+            let rewritten = whole.iter().flat_map(|contents| &contents.entries).map(entry_bytes);
+            let size_bytes = records.len() + rewritten.sum::<usize>();
+            let mut write = pin!(async {
+                match whole {
+                    _ if closed => Err(stopped()),
+                    Some(contents) => {
+                        LogFile::create(&files, &contents).await.map(|new| file = new)
+                    }
+                    None if records.is_empty() => Ok(()),
+                    None => file.append(&records).await,
+                }
+            });
+            tokio::select! {
+                biased;
+                // An fsync that failed is never retried: the kernel may have dropped the data, and
+                // would call the second try a success.
+                result = &mut write => if let Err(error) = result {
+                    self.stop(waiters);
+                    return if closed { Ok(()) } else { Err(error) };
+                },
+                () = until_hung(size_bytes) => {
+                    self.stop(waiters);
+                    // It may yet land, so the files must not be used again before it is over.
+                    return write.await.and(Err(io::Error::other("a write hung")));
+                }
             }
             self.0.state.lock().last_durable = last;
             waiters.into_iter().for_each(|waiter| waiter(Ok(())));
         }
+    }
+
+    /// Fails every change that is not durable yet, which stops Raft.
+    fn stop(&self, waiters: Vec<Waiter>) {
+        let late = {
+            let mut state = self.0.state.lock();
+            state.closed = true;
+            std::mem::take(&mut state.waiters)
+        };
+        waiters.into_iter().chain(late).for_each(|waiter| waiter(Err(stopped())));
     }
 
     fn change<'a>(
@@ -144,8 +174,15 @@ impl Log {
     }
 }
 
+/// Counts seconds one by one, so that a pause of the whole process counts as just one.
+async fn until_hung(size_bytes: usize) {
+    for _ in 0..WRITE_PATIENCE_S + size_bytes / SLOW_BYTES_PER_S {
+        sleep(Duration::from_secs(1)).await;
+    }
+}
+
 fn stopped() -> io::Error {
-    io::Error::other("the log has stopped")
+    io::Error::other("a write to its log failed or hangs")
 }
 
 impl RaftLogReader<Types> for Log {
@@ -171,7 +208,7 @@ impl RaftLogReader<Types> for Log {
     }
 
     async fn read_vote(&mut self) -> io::Result<Option<Vote>> {
-        Ok(self.0.state.lock().contents.vote)
+        Ok(self.vote())
     }
 }
 

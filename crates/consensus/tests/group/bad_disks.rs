@@ -157,3 +157,20 @@ async fn a_replica_whose_disk_is_full_does_not_keep_the_others_from_restarting()
     cluster.commit("c").await;
     assert!(began.elapsed() < std::time::Duration::from_secs(1));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_whose_fsync_hangs_steps_down_and_does_not_keep_the_others_from_restarting() {
+    let mut cluster = Cluster::new(3, 3).await;
+    cluster.commit("a").await;
+    cluster.nodes[0].disk.set_sync_time(12 * A_WHILE);
+    cluster.leader().await.1.propose("b".into());
+    cluster.until("another leads", |it| it.reign().is_some_and(|(node, _)| node != 0)).await;
+    assert!(cluster.status(0).unwrap().trouble.unwrap().contains("hangs"));
+    cluster.nodes[0].disk.set_sync_time(Default::default());
+    cluster.kill(1).await;
+    cluster.start(1).await;
+    cluster.commit("c").await;
+    assert_eq!(cluster.role(0), Some(ReplicaRole::Failed), "its first fsync has not returned");
+    sleep(12 * A_WHILE).await;
+    cluster.settle(&[0, 1, 2], &cluster.list(cluster.leader().await.0)).await;
+}
