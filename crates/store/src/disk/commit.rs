@@ -34,6 +34,9 @@ impl Disk {
         if self.copy(pack.manifest.id).is_some_and(is_same) && self.has_sound(pack.manifest.id) {
             return Ok(());
         }
+        if self.health.has_failed() {
+            return Err(KeepError::Failed("its disk has failed, or hangs".into()));
+        }
         let stopped = || KeepError::Failed("its writer has stopped".into());
         let queue = self.committer.get_or_init(|| start(Arc::downgrade(self)));
         let queue = queue.as_ref().ok_or_else(stopped)?;
@@ -45,7 +48,8 @@ impl Disk {
     }
 
     pub fn has_sound(&self, pack: PackId) -> bool {
-        self.copy(pack).is_some_and(|copy| copy.condition() == Condition::Sound)
+        !self.health.has_failed()
+            && self.copy(pack).is_some_and(|copy| copy.condition() == Condition::Sound)
     }
 
     fn commit(&self, appender: &mut Option<Appender>, waiting: Vec<Write>) {
@@ -69,10 +73,10 @@ impl Disk {
             return;
         }
         self.cache.shrink_to(spare_bytes);
-        let mut appended = self.append(appender, &batch);
+        let mut appended = self.health.watch(|| self.append(appender, &batch));
         if appended.as_ref().is_err_and(is_full) && self.cache.size_bytes() > 0 {
             self.cache.shrink_to(0);
-            appended = self.append(appender, &batch);
+            appended = self.health.watch(|| self.append(appender, &batch));
         }
         let outcome = appended.map(|copies| self.announce(copies)).map_err(|error| {
             tracing::warn!(%error, "could not write packs");

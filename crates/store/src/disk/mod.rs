@@ -2,6 +2,7 @@
 
 mod cache;
 mod commit;
+mod health;
 mod recover;
 mod segment;
 #[cfg(test)]
@@ -51,6 +52,7 @@ pub(crate) struct Disk {
     /// Started by the first write.
     committer: OnceLock<Option<commit::Queue>>,
     cache: cache::Cache,
+    pub health: health::Health,
 }
 
 impl Disk {
@@ -80,6 +82,7 @@ impl Disk {
             unread: Mutex::default(),
             durable_bytes: AtomicU64::new(0),
             committer: OnceLock::new(),
+            health: health::Health::default(),
         };
         let paths = entries(&disk.packs_dir).map(|entry| entry.path());
         disk.unread.lock().segments.extend(paths);

@@ -80,6 +80,10 @@ impl Inventory {
         self.unreported.hurried.notify_one();
     }
 
+    pub fn scrub_soon(&self) {
+        self.scrub_wanted.notify_one();
+    }
+
     fn mend_soon(&self, pack: PackId) {
         self.damaged.items.lock().insert(pack, ());
         self.damaged.added.notify_one();
@@ -95,11 +99,11 @@ impl Node {
             while let Some(event) = events.recv().await {
                 match event {
                     Event::Kept(pack) => self.report_copy(pack),
-                    Event::Disturbed => self.inventory.scrub_wanted.notify_one(),
+                    Event::Disturbed => self.inventory.scrub_soon(),
                     Event::Damaged(pack) => {
                         self.inventory.mend_soon(pack);
                         // Damage seldom comes alone.
-                        self.inventory.scrub_wanted.notify_one();
+                        self.inventory.scrub_soon();
                     }
                 }
             }
@@ -123,6 +127,7 @@ impl Node {
             let batch =
                 self.inventory.unreported.take_after(self.cluster.tuning.report_delay()).await;
             let _telling = self.inventory.telling.lock().await;
+            self.withdraw_if_failed(batch.keys().copied().collect()).await;
             let vouch = |mut added: Added| {
                 let is_sound = self.disk.has_sound(added.facts.id);
                 added.holders.retain(|&holder| is_sound || holder != self.me.node);

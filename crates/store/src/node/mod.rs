@@ -3,6 +3,7 @@
 mod collect;
 mod directory;
 mod draining;
+mod failure;
 mod inventory;
 mod persist;
 mod receive;
@@ -86,6 +87,7 @@ impl Store {
         let mut upkeep = JoinSet::new();
         upkeep.spawn_on(node.clone().keep_inventory(disk_events), &runtime);
         upkeep.spawn_on(node.clone().renew_holds(), &runtime);
+        upkeep.spawn_on(node.clone().watch_disk(), &runtime);
         upkeep.spawn_on(node.clone().repair_while_leading(leading.clone()), &runtime);
         upkeep.spawn_on(node.clone().collect_while_leading(leading), &runtime);
         Ok(Self { node, _upkeep: Arc::new(upkeep) })

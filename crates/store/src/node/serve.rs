@@ -12,7 +12,6 @@ use kiln_types::{NodeRef, Object, PackId};
 use super::Node;
 use crate::{
     GetStats, IsSettled, ReadThrough,
-    disk::Condition,
     wire::{
         Adopt, Describe, Description, Fetch, FetchExcerpts, Fetched, MAX_DIRECTIONS,
         MAX_EXCERPT_BYTES, MAX_EXCERPTS, MAX_FETCH_RECORDS, Manner, Passage, Recheck, Served,
@@ -141,7 +140,7 @@ impl Node {
 
     fn on_describe(&self, pack: PackId) -> Option<Description> {
         let copy = self.disk.copy(pack)?;
-        let voucher = (copy.condition() == Condition::Sound).then_some(self.me.node);
+        let voucher = self.disk.has_sound(pack).then_some(self.me.node);
         Some(Description { manifest: copy.manifest.clone(), voucher })
     }
 }

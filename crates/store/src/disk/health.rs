@@ -1,0 +1,76 @@
+//! Notices that a disk has failed or hangs. Until it works again, nothing on it counts as a copy.
+
+use std::{
+    fs::{self, File},
+    io::{self, Write},
+    sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
+    time::Duration,
+};
+
+use rustix::io::Errno;
+use tokio::{sync::Notify, time::sleep};
+
+use super::Disk;
+
+/// A hang is counted in this many steps, so that a pause of the whole process counts as just one.
+const LOOKS: u32 = 15;
+/// What a broken disk or file system says. A full one is sound.
+const BROKEN: [Errno; 4] = [Errno::IO, Errno::ROFS, Errno::UCLEAN, Errno::NXIO];
+
+#[derive(Default)]
+pub(crate) struct Health {
+    /// Goes up when a write begins and when it ends, so it is odd during one.
+    progress: AtomicU64,
+    began: Notify,
+    has_failed: AtomicBool,
+}
+
+impl Health {
+    /// Runs one of the committer's writes.
+    pub fn watch<T>(&self, write: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
+        self.progress.fetch_add(1, SeqCst);
+        self.began.notify_one();
+        let written = write();
+        let errno = written.as_ref().err().and_then(Errno::from_io_error);
+        self.has_failed.fetch_or(errno.is_some_and(|errno| BROKEN.contains(&errno)), SeqCst);
+        self.progress.fetch_add(1, SeqCst);
+        written
+    }
+
+    pub fn has_failed(&self) -> bool {
+        self.has_failed.load(SeqCst)
+    }
+
+    /// Returns once a write has failed, or has taken `patience`. It sleeps while nothing is written.
+    pub async fn until_failed(&self, patience: Duration) {
+        let (mut seen, mut looks) = (0, 0);
+        while looks < LOOKS && !self.has_failed() {
+            if looks == 0 {
+                self.began.notified().await;
+            }
+            sleep(patience / LOOKS).await;
+            let before = std::mem::replace(&mut seen, self.progress.load(SeqCst));
+            looks = if seen == before { looks + 1 } else { 1 } * u32::from(is_writing(seen));
+        }
+        self.has_failed.store(true, SeqCst);
+    }
+}
+
+fn is_writing(progress: u64) -> bool {
+    progress % 2 == 1
+}
+
+impl Disk {
+    /// Clears a failure if no write still hangs and a new one can be fsynced. It blocks.
+    pub fn try_again(&self) {
+        let path = self.packs_dir.with_file_name("trial");
+        let write = || {
+            let mut file = File::create(&path)?;
+            file.write_all(b"kiln").and_then(|()| file.sync_all())?;
+            fs::remove_file(&path)
+        };
+        if !is_writing(self.health.progress.load(SeqCst)) && write().is_ok() {
+            self.health.has_failed.store(false, SeqCst);
+        }
+    }
+}
