@@ -6,6 +6,7 @@ mod check;
 mod cluster;
 mod history;
 mod load;
+mod packs;
 mod record;
 mod sabotage;
 mod scenarios;

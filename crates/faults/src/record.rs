@@ -1,7 +1,13 @@
 //! The record: what clients sent and got back, and the faults, as one line of JSON each.
 
 use std::{
-    collections::BTreeMap, fs::File, io::Write, ops::Range, path::Path, sync::Arc, time::SystemTime,
+    collections::{BTreeMap, BTreeSet},
+    fs::File,
+    io::Write,
+    ops::Range,
+    path::Path,
+    sync::Arc,
+    time::SystemTime,
 };
 
 use anyhow::{Context, Result};
@@ -79,8 +85,22 @@ pub enum Event {
     Stalled {
         on_disk: bool,
     },
+    /// Repair has left these packs short of copies, when the nodes' stores had this much room.
+    Short {
+        packs: Vec<ShortPack>,
+        spare_bytes: BTreeMap<String, u64>,
+    },
     /// Every fault is over and the cluster says that it is well. Nothing may fail after this.
     Settled,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ShortPack {
+    pub pack: String,
+    /// How many it asks for.
+    pub copies: u8,
+    /// The nodes whose copies count.
+    pub holders: BTreeSet<String>,
 }
 
 pub type Answer<T> = Result<T, Problem>;

@@ -76,7 +76,7 @@ pub async fn run(
         };
         until("an unused upload to be collected", is_collected).await?;
         trial.load.wind_down();
-        until("repair", async || Ok((store.count_short_packs().await? == 0).then_some(()))).await
+        trial.until_repaired().await
     };
     let outcome = outcome.await;
     let (history, mut verdict) = trial.judge(outcome).await?;

@@ -18,6 +18,7 @@ use crate::{
     cluster::{Cluster, Kiln, Shape},
     history::History,
     load::Load,
+    packs::Packs,
     record::{Event, Recorder, now_s},
 };
 
@@ -50,6 +51,25 @@ impl Trial {
     /// Waits until `found` finds something in the history so far.
     pub async fn until<T>(&self, what: &str, found: impl Fn(&History) -> Option<T>) -> Result<T> {
         until(what, async || Ok(found(&self.history()?))).await
+    }
+
+    /// Waits until no pack is short of copies. If some stay so, the record says which.
+    pub async fn until_repaired(&self) -> Result<()> {
+        let is_done = async || Ok(self.packs().await?.short().await?.is_empty().then_some(()));
+        let repaired = until("repair", is_done).await;
+        if repaired.is_err() {
+            self.note_shortage().await?;
+        }
+        repaired
+    }
+
+    pub async fn note_shortage(&self) -> Result<()> {
+        self.cluster.recorder.note(now_s(), self.packs().await?.explain_shortage().await?);
+        Ok(())
+    }
+
+    pub async fn packs(&self) -> Result<Packs<'_>> {
+        Packs::now(&self.load.caller.client).await
     }
 
     /// Ends the run, and checks it. `outcome` says how its faults went.

@@ -56,7 +56,7 @@ async fn make_results(trial: &Trial, node: usize) -> Result<()> {
 
 /// By the end every copy has been destroyed once, so only repair can have kept anything.
 async fn damage_each_in_turn(trial: &mut Trial, kind: Kind) -> Result<()> {
-    let (cluster, store) = (&trial.cluster, trial.load.caller.client.store());
+    let cluster = &trial.cluster;
     for node in 0..cluster.len() {
         make_results(trial, node).await?;
     }
@@ -65,7 +65,7 @@ async fn damage_each_in_turn(trial: &mut Trial, kind: Kind) -> Result<()> {
         let wait = if kind == Kind::CorruptStore { SCRUB_TIME } else { Duration::ZERO };
         tokio::join!(trial.load.sweep(), sleep(wait)).0?;
         cluster.until_well().await?;
-        until("repair", async || Ok((store.count_short_packs().await? == 0).then_some(()))).await?;
+        trial.until_repaired().await?;
     }
     Ok(())
 }
