@@ -185,6 +185,10 @@ pub enum Kind {
     CorruptStore,
     CorruptLedger,
     Fill,
+    /// Its fsyncs give an error. This and the next need `failing_disk.c`.
+    FailDisk,
+    /// Its fsyncs do not return.
+    HangDisk,
 }
 
 impl Kind {

@@ -77,11 +77,12 @@ fn stops_after(history: &History, attempt: &Attempt, cancel: Range<f64>, verdict
         return;
     }
     let mut faults = history.faults_on(&attempt.node, at_s - RECONNECT_S..at_s + REACHABLE_S);
-    let (what, limit_s) =
-        match faults.any(|(_, it)| !matches!(it.kind, Kind::Fill | Kind::CorruptStore)) {
-            true => ("stops on unreachable nodes", UNREACHABLE_S),
-            false => ("stops on reachable nodes", REACHABLE_S),
-        };
+    let (what, limit_s) = match faults.any(|(_, it)| {
+        !matches!(it.kind, Kind::Fill | Kind::FailDisk | Kind::HangDisk | Kind::CorruptStore)
+    }) {
+        true => ("stops on unreachable nodes", UNREACHABLE_S),
+        false => ("stops on reachable nodes", REACHABLE_S),
+    };
     verdict.timed(what, end_s - at_s);
     if end_s > deadline_s(history, attempt, at_s, limit_s) {
         let (took_s, at) = (end_s - at_s, history.clock(at_s));

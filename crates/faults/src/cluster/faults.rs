@@ -85,6 +85,7 @@ impl Cluster {
             match kind {
                 Kind::Pause => self.with_process(node, |it| it.signal(Signal::STOP))?,
                 Kind::Fill => self.with_process(node, |it| it.set_disk_full(true))?,
+                Kind::FailDisk | Kind::HangDisk => fs::write(self.disk_mark(kind, node), "")?,
                 Kind::Wipe => disk::remove(&data)?,
                 Kind::RollBack => {
                     disk::remove(&data)?;
@@ -107,6 +108,9 @@ impl Cluster {
             match fault.kind {
                 Kind::Pause => self.with_process(node, |it| it.signal(Signal::CONT))?,
                 Kind::Fill => self.with_process(node, |it| it.set_disk_full(false))?,
+                Kind::FailDisk | Kind::HangDisk => {
+                    fs::remove_file(self.disk_mark(fault.kind, node))?
+                }
                 kind if kind.kills() => self.start_node(node).await?,
                 _ => {}
             }
@@ -124,6 +128,11 @@ impl Cluster {
     /// Keeps a copy of the node's disk, to roll back to.
     pub fn back_up(&self, node: usize) -> Result<()> {
         block_in_place(|| disk::copy(&self.data(node), &self.backup(node)))
+    }
+
+    fn disk_mark(&self, kind: Kind, node: usize) -> PathBuf {
+        let name = if kind == Kind::HangDisk { "disk-hangs" } else { "disk-fails" };
+        self.data(node).with_file_name(name)
     }
 
     fn backup(&self, node: usize) -> PathBuf {

@@ -4,7 +4,9 @@ use anyhow::{Context, Result, ensure};
 use kiln_audit_plan::Plan;
 use kiln_types::TaskId;
 
-use super::{LEADER_AND_WORKER, Scenario, WORKERS, on_pair, one_shard, running, with_pair};
+use super::{
+    JUMPING_CLOCK, LEADER_AND_WORKER, Scenario, WORKERS, on_pair, one_shard, running, with_pair,
+};
 use crate::{
     cluster::name,
     history::History,
@@ -25,7 +27,7 @@ pub fn all() -> Vec<Scenario> {
         Scenario::new("jobs_and_results_survive_killing_every_node", with_pair(WORKERS), all_die)
             .needs(&["repeated joins", "reads"]),
         Scenario::new("running_tasks_survive_elections", with_pair(WORKERS), elections),
-        Scenario { clocks_jump: true, ..clocks },
+        Scenario { preload: Some(JUMPING_CLOCK), ..clocks },
         restart("a_silent_nodes_tasks_restart_in_time", Kind::Pause, WORKERS),
         restart("a_silent_leaders_tasks_restart_in_time", Kind::Pause, LEADER_AND_WORKER),
         restart("a_killed_nodes_tasks_restart_in_time", Kind::Kill, WORKERS),

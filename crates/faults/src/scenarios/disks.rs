@@ -1,12 +1,12 @@
-//! Stores that are lost, corrupt or full.
+//! Stores that are lost, corrupt, full or failing.
 
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use kiln_audit_plan::{Plan, Work};
 use tokio::time::sleep;
 
-use super::{Scenario, one_shard};
+use super::{FAILING_DISK, Scenario, one_shard};
 use crate::{
     cluster::name,
     record::Kind,
@@ -25,7 +25,14 @@ pub fn all() -> Vec<Scenario> {
     no_repair
         .settings
         .extend(["store.repair_delay_ms=600000", "store.patience_ms=10000"].map(String::from));
+    let failing = |name, kind| {
+        let script = async move |trial: &mut Trial| leaders_disk_fails(trial, kind).await;
+        Scenario { preload: Some(FAILING_DISK), ..Scenario::new(name, one_shard(), script) }
+            .needs(&["reads"])
+    };
     vec![
+        failing("a_node_whose_fsync_hangs_stops_leading_and_holding", Kind::HangDisk),
+        failing("a_node_whose_fsync_fails_stops_leading_and_holding", Kind::FailDisk),
         in_turn("corrupt_copies_are_repaired", Kind::CorruptStore),
         in_turn("lost_copies_are_made_again", Kind::Wipe),
         Scenario::new(
@@ -107,4 +114,25 @@ async fn full_disks(trial: &mut Trial) -> Result<()> {
     let swept = trial.load.sweep().await;
     cluster.heal(wiped).await?;
     swept.and(cluster.until_well().await)
+}
+
+/// The node stays up and goes on computing. Its copies are made again, and count again once it is well.
+async fn leaders_disk_fails(trial: &mut Trial, kind: Kind) -> Result<()> {
+    let (cluster, victim) = (&trial.cluster, trial.cluster.leader(0).await?);
+    let holds = async |wanted: bool| {
+        let count = trial.packs().await?.count_on(&name(victim)).await?;
+        Ok(((count > 0) == wanted).then_some(()))
+    };
+    make_results(trial, victim).await?;
+    until("its copies to count", async || holds(true).await).await?;
+    let fault = cluster.inflict(kind, victim).await?;
+    make_results(trial, victim).await?;
+    until("its copies not to count", async || holds(false).await).await?;
+    trial.until_repaired().await?;
+    let replicas = cluster.replicas(0).await?;
+    ensure!(replicas.contains(&(victim, "failed".into())), "the replicas are {replicas:?}");
+    make_results(trial, victim).await?;
+    cluster.heal(fault).await?;
+    until("its copies to count again", async || holds(true).await).await?;
+    cluster.until_well().await
 }

@@ -38,6 +38,7 @@ const LEADER_AND_WORKER: [usize; 2] = [0, 7];
 /// Most of a scenario's time is spent waiting, but each needs a core at once when a deadline runs.
 const CORES_PER_SCENARIO: usize = 4;
 const JUMPING_CLOCK: &str = include_str!("../../jumping_clock.c");
+const FAILING_DISK: &str = include_str!("../../failing_disk.c");
 
 type Script = Box<dyn for<'a> Fn(&'a mut Trial) -> LocalBoxFuture<'a, Result<()>> + Sync>;
 
@@ -50,7 +51,8 @@ pub struct Scenario {
     needs: &'static [&'static str],
     /// Whether it needs the whole machine.
     alone: bool,
-    clocks_jump: bool,
+    /// The source of a library to load into each node.
+    preload: Option<&'static str>,
 }
 
 impl Scenario {
@@ -60,7 +62,7 @@ impl Scenario {
         script: impl AsyncFn(&mut Trial) -> Result<()> + Copy + Sync + 'static,
     ) -> Self {
         let script: Script = Box::new(move |trial| Box::pin(async move { script(trial).await }));
-        Self { name, shape, script, needs: &[], alone: false, clocks_jump: false }
+        Self { name, shape, script, needs: &[], alone: false, preload: None }
     }
 
     fn needs(self, needs: &'static [&'static str]) -> Self {
@@ -69,7 +71,7 @@ impl Scenario {
 
     /// On a runtime of its own, so that no other scenario can hold up its proxies.
     pub fn run(&self, kiln: &Kiln, dir: &Path) -> Result<Verdict> {
-        let kiln = if self.clocks_jump { &with_jumping_clock(kiln, dir)? } else { kiln };
+        let kiln = &self.preload.map_or(Ok(kiln.clone()), |code| with_library(kiln, dir, code))?;
         let mut runtime = tokio::runtime::Builder::new_multi_thread();
         runtime.worker_threads(cores().min(8)).enable_all().build()?.block_on(async {
             let mut trial = Trial::start(kiln, dir, &self.shape, 0).await?;
@@ -137,10 +139,10 @@ pub fn side_by_side<T: Sync>(items: &[T], run: impl Fn(&T) + Sync) {
     });
 }
 
-fn with_jumping_clock(kiln: &Kiln, dir: &Path) -> Result<Kiln> {
-    let (source, library) = (dir.join("clock.c"), dir.join("clock.so"));
+fn with_library(kiln: &Kiln, dir: &Path, code: &str) -> Result<Kiln> {
+    let (source, library) = (dir.join("preload.c"), dir.join("preload.so"));
     fs::create_dir_all(dir)?;
-    fs::write(&source, JUMPING_CLOCK)?;
+    fs::write(&source, code)?;
     let built =
         Command::new("cc").args(["-shared", "-fPIC", "-o"]).args([&library, &source]).status()?;
     ensure!(built.success(), "cc cannot build {}", source.display());
