@@ -31,8 +31,6 @@ use load::Load;
 use record::{Recorder, now_s};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
-const CRAMPED_DISK_BYTES: u64 = 24 << 20;
-
 /// Runs Kiln under load and faults, and checks each of its promises.
 #[derive(Parser)]
 enum Command {
@@ -182,8 +180,8 @@ impl Local {
 
 async fn run(args: RunArgs) -> Result<()> {
     let RunArgs { mix: Mix { seed, duration }, nodes, shards, replicas, slots, set, local } = args;
-    // One node's store is always full, so its cache evicts and it turns copies away.
-    let cramped = format!("{}:disk_bytes={CRAMPED_DISK_BYTES}", cluster::name(nodes.max(1) - 1));
+    let cramped =
+        format!("{}:disk_bytes={}", cluster::name(nodes.max(1) - 1), seeded::CRAMPED_BYTES);
     let shape = Shape { nodes, shards, replicas, slots, settings: [vec![cramped], set].concat() };
     let (kiln, dir) = local.prepare()?;
     let outcome = seeded::run(&kiln, &dir, &shape, seed, duration).await.and_then(announce);

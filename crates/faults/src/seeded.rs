@@ -10,8 +10,8 @@ use rand::{Rng, SeedableRng, rngs::StdRng, seq::SliceRandom};
 
 use crate::{
     check::{self, Least, Verdict},
-    cluster::{Cluster, Kiln, Shape},
-    record::{Kind, now_s},
+    cluster::{Cluster, Kiln, Shape, name},
+    record::{Kind, ShortPack, now_s},
     trial::{Trial, cores, sleep_until, until},
 };
 
@@ -36,6 +36,9 @@ const KINDS: [Kind; 14] = [
 const COMPANIONS: [Kind; 5] = [Kind::Kill, Kind::Pause, Kind::Isolate, Kind::Mute, Kind::Deafen];
 /// Shorter than a permit, around the time to suspicion, and longer than a lease.
 const SILENCES_S: [f64; 6] = [0.7, 2.0, 3.5, 5.5, 5.5, 10.5];
+/// The last node's store is always full, so its cache evicts and it turns copies away.
+pub const CRAMPED_BYTES: u64 = 24 << 20;
+const ROOMY_BYTES: u64 = 100 << 30;
 const WARM_UP_S: f64 = 2.0;
 const GARBAGE_BYTES: usize = 100_000;
 
@@ -76,15 +79,37 @@ pub async fn run(
         };
         until("an unused upload to be collected", is_collected).await?;
         trial.load.wind_down();
-        trial.until_repaired().await
+        repair(&trial).await
     };
     let outcome = outcome.await;
-    let (history, mut verdict) = trial.judge(outcome).await?;
+    let restarts = outcome.as_ref().map_or(0, |&restarts| restarts);
+    let (history, mut verdict) = trial.judge(outcome.map(drop)).await?;
     // A cut may have nothing to hold back, if it strikes while the cluster is down.
     let faults = (steps.len() * 3).div_ceil(4).max(3);
-    let least = Least { duration_s, faults, kinds_of_fault: faults.min(KINDS.len() - 1) };
+    let least = Least {
+        duration_s,
+        faults: faults + restarts,
+        kinds_of_fault: faults.min(KINDS.len() - 1),
+    };
     check::enough(&history, &least, &mut verdict);
     Ok(verdict)
+}
+
+/// Waits until no pack is short of copies. Among three nodes a third copy can go only to the cramped
+/// one, so once all the others have theirs it is restarted with room. Returns how many restarts it made.
+async fn repair(trial: &Trial) -> Result<usize> {
+    let (cluster, cramped) = (&trial.cluster, trial.cluster.len() - 1);
+    let has_nowhere_to_go =
+        |pack: &ShortPack| (0..cramped).all(|node| pack.holders.contains(&name(node)));
+    if trial.until_short_only(has_nowhere_to_go).await?.is_empty() {
+        return Ok(0);
+    }
+    trial.note_shortage().await?;
+    let dead = cluster.inflict(Kind::Kill, cramped).await?;
+    cluster.set_disk_bytes(cramped, ROOMY_BYTES)?;
+    cluster.heal(dead).await?;
+    cluster.until_well().await?;
+    trial.until_repaired().await.map(|()| 1)
 }
 
 /// Only one node, the victim, ever has its disk damaged. So no fault destroys a second copy, or a

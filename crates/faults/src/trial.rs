@@ -19,7 +19,7 @@ use crate::{
     history::History,
     load::Load,
     packs::Packs,
-    record::{Event, Recorder, now_s},
+    record::{Event, Recorder, ShortPack, now_s},
 };
 
 /// Only a bound on the wait for something that has no deadline of its own.
@@ -53,9 +53,20 @@ impl Trial {
         until(what, async || Ok(found(&self.history()?))).await
     }
 
-    /// Waits until no pack is short of copies. If some stay so, the record says which.
+    /// Waits until no pack is short of copies.
     pub async fn until_repaired(&self) -> Result<()> {
-        let is_done = async || Ok(self.packs().await?.short().await?.is_empty().then_some(()));
+        self.until_short_only(|_| false).await.map(drop)
+    }
+
+    /// Waits until every short pack is `excused`, and gives those. Failing that, the record says which.
+    pub async fn until_short_only(
+        &self,
+        excused: impl Fn(&ShortPack) -> bool,
+    ) -> Result<Vec<ShortPack>> {
+        let is_done = async || {
+            let short = self.packs().await?.short().await?;
+            Ok(short.iter().all(&excused).then_some(short))
+        };
         let repaired = until("repair", is_done).await;
         if repaired.is_err() {
             self.note_shortage().await?;

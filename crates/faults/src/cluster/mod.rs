@@ -179,6 +179,17 @@ impl Cluster {
         Ok(())
     }
 
+    /// Changes a node's budget for its store, from its next start.
+    pub fn set_disk_bytes(&self, index: usize, disk_bytes: u64) -> Result<()> {
+        let config = fs::read_to_string(self.config(index))?;
+        let old =
+            config.lines().find(|line| line.starts_with("disk_bytes")).context("no budget")?;
+        Ok(fs::write(
+            self.config(index),
+            config.replace(old, &format!("disk_bytes = {disk_bytes}")),
+        )?)
+    }
+
     fn config(&self, index: usize) -> PathBuf {
         self.folder().join("config").join(name(index)).join("node.toml")
     }
