@@ -87,3 +87,14 @@ pub(crate) fn entry_bytes(entry: &Entry) -> usize {
             _ => 0,
         }
 }
+
+/// Voters 1, 2 and 3, and learners up to `count`. Each is on the node whose id is its own.
+#[cfg(test)]
+pub(crate) fn members_for_tests(count: ReplicaId) -> Membership {
+    let address = ([10, 0, 0, 1], 7000).into();
+    let member = |id: ReplicaId| {
+        (id, Member { node: NodeId(id.to_le_bytes()), address, machine: String::new() })
+    };
+    let nodes: std::collections::BTreeMap<_, _> = (1..=count).map(member).collect();
+    Membership::new(vec![[1, 2, 3].into()], nodes).unwrap()
+}

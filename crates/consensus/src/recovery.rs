@@ -266,15 +266,12 @@ mod tests {
     use openraft::type_config::alias::CommittedLeaderIdOf;
 
     use super::*;
-    use crate::raft::Types;
+    use crate::raft::{Types, members_for_tests};
 
     #[test]
     fn a_learner_that_is_ahead_of_every_voter_does_not_raise_the_floor() {
         let node = |id: u64| NodeId(id.to_le_bytes());
-        let address = ([10, 0, 0, 1], 7000).into();
-        let member = |id| (id, Member { node: node(id), address, machine: String::new() });
-        let nodes: BTreeMap<_, _> = (1..=4).map(member).collect();
-        let members = Membership::new(vec![[1, 2, 3].into()], nodes).unwrap();
+        let members = members_for_tests(4);
         let standing = |id| {
             let last = Some(LogId::new(CommittedLeaderIdOf::<Types>::new(1), id));
             Standing { id, vote: None, last, floor: None, members: members.clone(), led: false }

@@ -12,6 +12,7 @@ use super::{Running, Seat};
 use crate::{
     config::{ELECTION_MAX, HEARTBEAT, QUORUM_PATIENCE},
     peers::wire::Standing,
+    raft::Vote,
     recovery::{Round, Survey, seek, survey},
 };
 
@@ -76,15 +77,13 @@ async fn hasten_election(
     if voters.len() * 2 <= own.members.voter_ids().count() || voters.iter().any(|it| it.led) {
         return;
     }
-    // The last leader wins ties, which keeps leaders spread as they were founded.
-    let leader = vote.leader_id.voted_for;
-    let rivals = voters.iter().filter(|it| !vote.committed || it.vote == own.vote);
-    if rivals.max_by_key(|it| (it.last, it.id == leader, it.id)).map(|it| it.id) != Some(own.id) {
+    if !is_best_placed(own, vote, &voters) {
         return;
     }
+    let leader = vote.leader_id.voted_for;
     if !vote.committed {
         // Once a campaign is under way, starting another would only cut it short.
-        if first_term == Some(term(own)) {
+        if first_term == Some(term(own)) || is_split(own, &voters) {
             _ = running.raft.trigger().elect(true).await;
         }
     } else if own.members.get_node(&leader).is_some_and(|member| {
@@ -93,5 +92,55 @@ async fn hasten_election(
         // Acting as the dead leader's heir frees its followers from waiting for it.
         let heir = TransferLeaderRequest::new(vote, own.id, None);
         _ = running.raft.handle_transfer_leader(heir).await;
+    }
+}
+
+/// The longest log wins. The last leader wins ties, which keeps leaders spread as they were founded.
+fn is_best_placed(own: &Standing, vote: Vote, voters: &[&Standing]) -> bool {
+    // Its ballot may be just behind its answer.
+    let has_begun = |it: &&Standing| term(it) > term(own) && it.last >= own.last;
+    let rivals = voters.iter().filter(|it| !vote.committed || it.vote == own.vote);
+    let leader = (!is_split(own, voters)).then_some(vote.leader_id.voted_for);
+    let best = rivals.max_by_key(|it| (it.last, Some(it.id) == leader, it.id));
+    best.is_some_and(|it| it.id == own.id) && !voters.iter().any(has_begun)
+}
+
+/// Whether all who answered have voted in this term, and no candidate has a majority of the votes.
+fn is_split(own: &Standing, voters: &[&Standing]) -> bool {
+    let ballot = |it: &Standing| it.vote.map(|vote| vote.leader_id);
+    let support =
+        |it: &&Standing| voters.iter().filter(|other| ballot(other) == ballot(it)).count();
+    voters
+        .iter()
+        .all(|it| term(it) == term(own) && support(it) * 2 <= own.members.voter_ids().count())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::raft::{ReplicaId, members_for_tests};
+
+    fn standing(id: ReplicaId, vote: Vote) -> Standing {
+        let members = members_for_tests(3);
+        Standing { id, vote: Some(vote), last: None, floor: None, members, led: false }
+    }
+
+    #[test]
+    fn a_replica_does_not_campaign_against_an_heir_that_has_begun() {
+        let led = Vote::new_committed(3, 1);
+        let own = standing(3, led);
+        assert!(is_best_placed(&own, led, &[&own, &standing(2, led)]));
+        assert!(!is_best_placed(&own, led, &[&own, &standing(2, Vote::new(4, 2))]));
+    }
+
+    #[test]
+    fn a_split_vote_is_told_from_a_campaign_that_is_under_way() {
+        let own = standing(3, Vote::new(4, 3));
+        let other = standing(2, Vote::new(4, 2));
+        assert!(is_split(&own, &[&own, &other]));
+        assert!(is_best_placed(&own, Vote::new(4, 3), &[&own, &other]));
+        assert!(!is_best_placed(&other, Vote::new(4, 2), &[&own, &other]));
+        assert!(!is_split(&own, &[&own, &standing(2, Vote::new(4, 3))]));
+        assert!(!is_split(&own, &[&own, &standing(2, Vote::new_committed(3, 1))]));
     }
 }
