@@ -63,7 +63,10 @@ impl Ledger {
             Command::Cancel { task } => self.cancel_for_client(task),
             Command::Expire { finished_before } => self.expire(finished_before),
             Command::Drain { node, draining } => self.roster.set_draining(node, draining),
-            Command::Forget(node) => self.roster.forget(node),
+            Command::Forget(node) => {
+                self.roster.forget(node);
+                self.refuse_unplaceable();
+            }
         }
         self.chronicle(note);
         self.retention.enforce(&mut self.jobs);

@@ -263,3 +263,16 @@ fn a_task_fails_and_says_why_once_the_last_node_with_its_label_returns_without_i
     assert_eq!(rig.state(child), &State::Ended(refusal.into()));
     assert_eq!(rig.state(plain), &State::Waiting);
 }
+
+#[test]
+fn a_task_fails_and_says_why_once_the_last_node_with_its_label_is_removed() {
+    let (mut rig, labels) = (Rig::new(), BTreeSet::from(["gpu".to_string()]));
+    rig.apply(Command::Join(NodeInfo { labels: labels.clone(), ..node(3) }));
+    let (job, mut render) = (JobId([2; 16]), spec("render"));
+    render.options.labels = labels.clone();
+    rig.submit(job, render);
+    rig.lose(3);
+    rig.apply(Command::Forget(node(3).node.id));
+    let refusal = Failure::from(Refusal::NoNodeWithLabels { labels });
+    assert_eq!(rig.state(job.root()), &State::Ended(refusal.into()));
+}
