@@ -111,7 +111,7 @@ impl Cluster {
         &mut self,
         most: Duration,
         what: &str,
-        holds: impl Fn(&Self) -> bool,
+        mut holds: impl FnMut(&Self) -> bool,
     ) -> Result<(), String> {
         tracing::info!("waiting until {what}");
         let (mut deadline, last_deadline) = (now() + PATIENCE, now() + most);

@@ -31,6 +31,8 @@ pub(crate) struct Record {
     pub present: BTreeMap<AttemptId, Machine>,
     /// Those of them that are taking time of their own, not waiting for Kiln.
     pub working: BTreeSet<AttemptId>,
+    /// How many tasks waited for a node, when the leaders were last asked.
+    pub tasks_waiting: u64,
     /// The jobs whose submit was accepted.
     pub jobs: Vec<JobId>,
     /// Every outcome that anyone was given.

@@ -6,6 +6,7 @@
 //! - `cluster` runs the nodes, and `faults` harms them.
 //! - `history` is what clients and guests saw, and `check` holds it against the promises.
 
+mod backlog;
 mod check;
 mod cluster;
 mod faults;
@@ -20,7 +21,7 @@ use std::time::Duration;
 
 use rand::{Rng as _, SeedableRng};
 
-use crate::{cluster::Cluster, faults::Faults, workload::client};
+use crate::{backlog::Backlog, cluster::Cluster, faults::Faults, workload::client};
 pub use crate::{
     history::Totals,
     machine::process::now,
@@ -67,8 +68,13 @@ pub fn run(seed: u64) -> Result<Passed, String> {
         let rest = rest.map(node::Node::address).collect();
         cluster.run_client("an operator vouches", move |client| client.vouch_for(rest))?;
     }
-    cluster
-        .run_within(BACKLOG_PATIENCE, "promise 5: every job finishes", |_| jobs.is_finished())?;
+    let (mut backlog, counting) = (Backlog::default(), cluster.start_client(client::count_waiting));
+    cluster.run_within(BACKLOG_PATIENCE, "promise 5: every job finishes", |cluster| {
+        backlog.sample(cluster);
+        jobs.is_finished()
+    })?;
+    counting.abort();
+    backlog.check()?;
     cluster.run_until("every shard returns to full strength", Cluster::is_sound)?;
     // Long enough for the last cancel's deadline for reachable nodes.
     let quiet_at = cluster.now() + Duration::from_secs(3);

@@ -37,6 +37,15 @@ pub(crate) async fn found(client: Client) {
     }
 }
 
+pub(crate) async fn count_waiting(client: Client) {
+    loop {
+        let ask = |shard| client.call(GetRoster { shard });
+        let views = join_all(ShardId::all(client.leaders.shard_count()).map(ask)).await;
+        client.history.lock().tasks_waiting = views.iter().map(|view| view.waiting).sum();
+        sleep(Duration::from_millis(100)).await;
+    }
+}
+
 impl Client {
     async fn call<C: ShardCall>(&self, request: C) -> C::Answer {
         loop {
