@@ -97,8 +97,8 @@ preempted meanwhile.
 
 The same reasoning showed an older hole: a parent that woke behind endless children of its own never ran
 again. It now takes a slot from its own job after 250 ms. A test of `child_flood` had hung once on a very
-busy machine; this may be why, but 60 tries did not repeat it. A parent that *restarts* behind endless
-children still waits for one to end.
+busy machine; this may be why, but 60 tries did not repeat it. A parent that *restarts* is
+[sent to a node where its job computes](ledger.md#a-parent-behind-its-own-children).
 
 ## Every guest remapped its memory
 

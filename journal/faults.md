@@ -88,6 +88,20 @@ The same check found two promises with no test. Nothing fuzzed the wire decoder;
 every call and stream, both ways. And the store's test of a failed fsync never reached an fsync; now a seccomp
 filter makes the real one fail. Neither found a bug, and each failed when the code under it was broken on purpose.
 
+## Seed 7013
+
+On three nodes it gave up waiting for repair. The record now lists the packs that stay short, and each node's room. Run again
+unchanged, it left 1,917 packs short. Every one asked for three copies, and had one on each of n0 and n1. The cramped n2 had 4,096
+bytes to spare, which is less than any pack takes. So Kiln was right, and the test asked for the impossible.
+
+The test now first requires a copy of each short pack on every node but the cramped one. With four nodes or more that is the
+old rule, since no pack asks for more than three. If any are still short, it restarts that node with room, and then requires that none is.
+
+That second run also found a late restart: 2.31 s after a leader was killed, at a load of about 100. The term rose by two, so
+the quick election had failed and a timeout followed. The logs do not show the ballots. But reading found a way: a follower left
+out of its rivals any that had *already* begun to campaign, and so could campaign against it. It now stands back, and after
+a split vote the best placed tries again at once. Simulated fsyncs of 0 to 98 ms did not bring the split about, so the cause is likely but not proven.
+
 ## Figures
 
 From development builds on 32 cores that other work kept at a load of 40 to 170.

@@ -55,6 +55,36 @@ reattaches. Two details are needed for progress:
 
 A job with over 2,000 waiting parents also switches to depth-first order, so that they stop growing.
 
+A guest's timers start again with it. When the longest waiter always went, more parents with deadlines than fit put
+each other out in turn, and no deadline ever came. Now those with a timer go last, and the youngest first, so the oldest stay
+until theirs fire. The others' fire late. Carrying the time already waited into the next attempt would be more exact, but the node
+cannot tell which of the guest's timers that time belongs to, and one that fires early changes the answer.
+
+## A parent behind its own children
+
+A job's new tasks never preempt its running ones. So a parent that started again, while endless children held every slot,
+never ran to cancel them. After a second of waiting it is now sent to a node where its job computes, room or not, and takes a slot as a
+woken parent does. A node takes only as many such as it has slots.
+
+## A task that no node can run
+
+A spawn is refused unless some member, up or down, could run it. But a member can come back without its label. Every
+unfinished task is then checked again, and fails as its spawn would have. To move a label, give it to the new node first.
+
+## A lost result
+
+If both copies of a finished child's result are lost, its job fails. Running the child again, and accepting only the same
+handle, would keep promise 1. It was weighed, and not built:
+
+- A reader knows the handle that it lacks, not the task that made it. That may be a file inside a tree, an argument that a parent wrote, or a result
+  reused from a job that has expired. The ledger sees none of those.
+- An ended task never changes, and joins, reuse and retention all lean on that. So the second run must be a new task, with its effects
+  suppressed. If it has children they need new ids too, and its own inputs may be lost or collected, so this recurses.
+- Only a deterministic task gives the same handle, and only `cache` hints at that.
+- For those, submitting the job again already does it: every result that still has two holders is reused, and only the lost are computed.
+
+It takes two disks on two machines, lost within the 10 s or so that repair waits, which the promises do not cover.
+
 ## Receipts that have gone stale
 
 A holder may restart between storing a result and the result's commit. The ledger could ask the

@@ -10,7 +10,8 @@ it up was safe, but then restarting a majority deadlocked.
 
 Whatever a replica promised, a vote or an acknowledgement, it promised to another voter. So before a
 restarted replica takes any part in Raft, it asks **every** other voter for its term and the end of its log,
-**twice over**. The highest answers are its *floor*. A learner's log is left out.
+**twice over**. The highest answers are its *floor*. A learner's log is left out. In a shard of
+[four](#doing-without-one), one answer may be missing.
 
 1. It starts as if it had already voted in the floor's term. So it cannot vote twice in a term, or follow a
    leader that it helped to depose.
@@ -28,13 +29,46 @@ what makes that safe.
 | old | The rule. |
 | empty | The node says that it has no such replica. That counts as its answer. The leader makes a new replica there under a new id, fills it as a learner, and swaps it in through a joint membership. Messages name the replica that they are for, so the new one never speaks for the old. |
 | damaged | As for empty. The files are kept until a leader asks for their place, or has replaced the replica elsewhere. |
-| full, or failing fsync | The replica stops without acknowledging, and tries again every 2 s as a restart. Meanwhile it still answers its restarting peers. An fsync that hangs for ever is not noticed. |
+| full, or failing fsync | The replica stops without acknowledging, and tries again every 2 s as a restart. Meanwhile it still answers its restarting peers. |
+| hung | The same, once a write has taken 10 s, and 1 s more for each 10 MiB. Seconds are counted one by one, so a pause of the process is not taken for a hang. The write may yet land, so the replica starts again only after it has returned. |
 | on a node that stays silent | After 45 s the leader replaces it, on a machine with no replica if there is one. If it returns, it erases itself once a leader that a quorum has just confirmed says that it is no member. |
+
+## Doing without one
+
+**Problem.** On [real machines](separate-machines.md) a shard of three lost power with one replica out of reach, and had
+no leader for 100 s. With one dead for good it needs a person.
+
+**Three replicas cannot do better.** Say that a shard commits while any one replica is away, and that C is away.
+In one history, C has been away all along. In the other, B was away while C and A committed an entry, and then A's disk
+went back to before it. After a power loss A and B hold the same bytes in both. If they carry on in the first, they lose
+the entry in the second. Only something that was told of the commit *before it was acknowledged* can tell the two
+apart, and that is a fourth replica, whatever it is called. In general a commit reaches n − 1 replicas at most, a restart
+hears n − 1 at most, and the two must share two, as one may have forgotten. So n is 4 or more.
+
+| Option | Trouble |
+|---|---|
+| Witnesses that are told of the log's end now and then | A disk that went back by less than that interval passes. The simulation's ambush goes back by 0.45 s. |
+| Witnesses that are told before each acknowledgement | A fourth replica, but with a protocol of its own and no log to repair from. |
+| Commit on all three, and record with witnesses who is left out | Every commit waits for the slowest disk, and it needs a second commit rule beside openraft's. |
+| Inode numbers, or a mark of a clean stop | A snapshot of the block device keeps both. |
+| Replacing a silent replica sooner | No help when all lose power together, or when there is no spare node. |
+| Five replicas, hearing three of the four others | **Unsafe.** The absent leader may still count an acknowledgement that the restarted replica has forgotten, and commit with it and one more. The restarted one and the last two then elect a leader without that entry. Mending this needs every replica to fence the absent one first. |
+| **Four replicas, hearing two of the three others** | A third more ledger, a commit waits for the third fsync of four, and a split into two and two has no leader. |
+
+Any two majorities of four share *two* replicas. So one that has forgotten a promise is never the only link, even if the
+absent one counts that promise later. And each commit is on three, so the floor still covers all of them: a replica
+catches up before it votes, as promised. The code is `may_be_silent`. A replica waits 250 ms a round for the last answer,
+and spares none if a peer has lost its replica.
+
+`kiln cluster plan` gives a shard four replicas where there are four machines. With fewer, two would share a machine
+and be lost together, so it keeps three. `--replicas 6` also spares one answer, and survives two deaths while it runs.
+The first idea was five. Working through the late acknowledgement showed it to be wrong, and a test now replays that history.
 
 ## Assumptions
 
 - **One bad disk in a shard at a time.** A disk counts as bad until its replica has reached its floor or been
-  replaced. If most are known to be empty or damaged, the shard refuses and `status` says why. Two *old* disks,
+  replaced. One that did without an answer stays bad until it holds a commit made since it came back, which the
+  first node to join supplies. If most are known to be empty or damaged, the shard refuses and `status` says why. Two *old* disks,
   or an old and an empty one, cannot be noticed and may lose commits.
 - A disk goes back in time only while its process is stopped. Restoring a virtual machine's memory is not covered.
 - A disk is not older than two replacements of its peers. One that is could form a majority with a replaced
@@ -42,17 +76,16 @@ what makes that safe.
 
 ## What it costs
 
-- **A replica that restarts while another is away waits for that one.** With three replicas the shard is then
-  down, though two are up; plain Raft would carry on. This cannot be avoided by any rule that consults only the
-  replicas: the two that are up cannot tell this from the case where the absent one led, and committed with the
-  restarted one, whose disk has since gone back.
-- So after power loss on all of them, **all** must come back, though one may be empty.
+- With four replicas, any three that can talk carry on, whichever of them have restarted. One away *and* one empty
+  leave no majority, as with three.
+- **With three, a replica that restarts while another is away waits for that one.** The shard is then down, though
+  two are up; plain Raft would carry on. So after power loss **all** must come back, though one may be empty. A shard
+  keeps its number of replicas for life, even if the cluster grows.
 - If the absent one never returns, an operator must `vouch` for the waiting disks. That is the only guess, and a
   person makes it. The window for this is the 45 s before a dead replica is replaced, or for ever on a cluster
   with no spare node.
 - With five replicas a restarted one also waits for all four, but the other three carry on and replace the absent
-  one. The first experiments guessed that 4 of 5 would do. It would not: a forgotten vote may be known only to
-  the candidate that it went to.
+  one.
 - A shard of two survives an old disk but not an empty one, since replacing needs a majority of the two. A shard
   of one has nobody to ask.
 - A node may change its address, since it calls its peers when it starts. If several move at once, they
@@ -61,18 +94,23 @@ what makes that safe.
 
 ## The model
 
-`cargo test -p kiln-consensus --test model` checks the rule with stateright, on three replicas with any
+`cargo test -p kiln-consensus --test model` checks the rule with stateright, on three and four replicas with any
 interleaving of elections, delayed appends, restarts and rollbacks of log, term and vote. It checks that a term
 has one leader, that a commit is never lost, and that someone can lead after all restart at once. It is a model of
 the rule, not the code, and has no membership changes; the [simulation](simulation.md) runs the code, with those.
 
-| Terms | Entries | Restarts | All at once too | States | Run |
-|---|---|---|---|---|---|
-| 2 | 1 | 2 | no | 3,074,568 | always |
-| 2 | 1 | 1 | yes | 506,440 | always |
-| 2 | 1 | 3 | no | 22,927,004 | with `--ignored` |
-| 3 | 1 | 2 | no | 32,285,008 | with `--ignored` |
-| 2 | 2 | 2 | yes | 92,280,763 | with `--ignored` |
+| Replicas | Terms | Entries | Restarts | All at once too | States | Run |
+|---|---|---|---|---|---|---|
+| 3 | 2 | 1 | 2 | no | 514,973 | always |
+| 3 | 2 | 1 | 1 | yes | 87,310 | always |
+| 4 | 2 | 1 | 1 | yes, and one never returns | 463,773 | always |
+| 4 | 2 | 1 | 2 | no | 17,629,116 | with `--ignored` |
+| 4 | 2 | 1 | 2 | yes, and one never returns | 25,693,063 | with `--ignored` |
+| 3 | 2 | 1 | 3 | no | 22,927,004* | with `--ignored` |
+| 3 | 3 | 1 | 2 | no | 32,285,008* | with `--ignored` |
+| 3 | 2 | 2 | 2 | yes | 92,280,763* | with `--ignored` |
+
+\* Counted before states that differ only in the replicas' names were merged.
 
 Each part was taken out in turn, and the tests require the checker to catch it.
 
@@ -81,7 +119,8 @@ Each part was taken out in turn, and the tests require the checker to catch it.
 | any floor | a lost commit |
 | the floor's term | two leaders in a term, and a lost commit |
 | the floor's log | a lost commit |
-| asking everyone | a lost commit |
+| asking everyone, of three or of five | a lost commit |
+| counting a disk as bad until it holds a new commit | a lost commit, after two old disks |
 | asking twice | a lost commit |
 | answering while asking | no leader after power loss |
 

@@ -26,6 +26,7 @@ ledger. Sharing is just waiting, so a cancel needs no special case.
   waited for. Either can only cause a miss.
 - A task does not wait for an owner that is still queued in a job 16 times the size of its own, or a
   small job would wait behind a release after all.
+- A task waits for two owners at most. Failures are not shared, so equal tasks that all failed used to run one by one.
 - A result accepted after a client cancelled any task of its job is never reused. It may be a fallback
   for the cancelled child, and would otherwise be served to everyone.
 - Before a hit commits, the store checks that two live nodes hold its bytes, and holds them.
