@@ -102,6 +102,9 @@ the quick election had failed and a timeout followed. The logs do not show the b
 out of its rivals any that had *already* begun to campaign, and so could campaign against it. It now stands back, and after
 a split vote the best placed tries again at once. Simulated fsyncs of 0 to 98 ms did not bring the split about, so the cause is likely but not proven.
 
+A third run, of 50 s, reported a restart after 13 s, and there the checker was wrong. The killed attempt was a twin. The first attempt
+ran on, on another node, until a later fault. Now no restart is due if another attempt runs from before the fault until past its deadline.
+
 ## Figures
 
 From development builds on 32 cores that other work kept at a load of 40 to 170.

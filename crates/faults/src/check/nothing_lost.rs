@@ -89,6 +89,14 @@ fn restarts_are_prompt(history: &History, verdict: &mut Verdict) {
                 && history.end_s(attempt) >= from_s
         });
         for attempt in interrupted.filter(|it| !history.was_cancelled_by_guest(&it.task)) {
+            let carries_on = |twin: &Attempt| {
+                twin.node != attempt.node
+                    && twin.start_s < from_s
+                    && history.end_s(twin) > deadline_s
+            };
+            if history.attempts_of(&attempt.task).any(carries_on) {
+                continue;
+            }
             // A task that never restarts, and is still wanted, keeps its job from ending.
             let mut later =
                 history.attempts_of(&attempt.task).filter(|it| it.number > attempt.number);

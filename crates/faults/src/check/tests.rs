@@ -162,3 +162,20 @@ fn a_lost_job_or_a_repeated_task_is_caught() {
     check(&[NothingLost], |lines, _| lines.push(submit("another")));
     check(&[NothingLost], |_, attempts| attempts.push(attempt("/mark", 2, 5.0, 5.1)));
 }
+
+#[test]
+fn a_killed_twin_needs_no_restart_only_if_the_other_runs_past_the_deadline() {
+    let other_stops_at = |stop_s, broken| {
+        check(broken, |lines, attempts| {
+            lines.extend([fault("kill", 4.0, 5.0), fault("fill", 7.0, 7.1)]);
+            attempts.push(Attempt { node: "n1".into(), ..attempt("/child", 1, 1.5, stop_s) });
+            attempts.push(Attempt { stop_s: None, ..attempt("/child", 2, 3.0, 0.0) });
+            attempts.push(attempt("/child", 3, 8.0, 8.1));
+            lines[2] = join(9.0, |_| ());
+            attempts[0].stop_s = Some(8.5);
+            attempts[0].node = "n1".into();
+        });
+    };
+    other_stops_at(7.0, &[]);
+    other_stops_at(5.5, &[NothingLost]);
+}
