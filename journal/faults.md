@@ -76,7 +76,7 @@ A wrong test may only be replaced by one as strict. Each of these was checked in
 | The huge cancel's slots follow the cores. | Yes: its set-up could not finish on two. | Yes. The limits, and the size of the job, are as before. |
 | Three cancel scenarios have 10 slots, not 4. | Yes; see below. | Yes. More guests must stop. |
 | Stops are counted from when a cancel is sent. | It decides only what is counted as seen. | Yes. Deadlines still run from the acknowledgement, and what ended before that cannot be late. |
-| The simulation's 90 s became 15 s with no guest at work, and 400 s in all. | For jobs, yes: nothing bounds a backlog, and 17 of 2,400 seeds needed longer. | A stall is caught six times sooner. But the 400 s applied to every wait; all but that for jobs have 90 s again. Slow progress in jobs, short of 400 s, goes unseen. |
+| The simulation's 90 s became 15 s with no guest at work, and 400 s in all. | For jobs, yes: nothing bounds a backlog, and 17 of 2,400 seeds needed longer. | A stall is caught six times sooner. But the 400 s applied to every wait; all but that for jobs have 90 s again. Slow progress in jobs, short of 400 s, went unseen; now [idle slots are counted](simulation.md#was-the-backlog-kilns-fault). |
 | The simulation never moves a node that has lost its disk (seed 2). | In part: it expected progress where Kiln says that it waits for an operator. | **No.** Dropping the fault dropped the checks of safety too. It is back, and an operator vouches. 800 seeds passed, 31 of them with it. |
 | The simulation counts replacements that never started, and checks replicas' addresses. | It was too lax. | Stricter. |
 

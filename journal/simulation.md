@@ -77,3 +77,18 @@ directed test in `consensus` holds `confirm` itself, and one in `shard` that no 
   an old disk beside a dead leader and a lagging peer, and power loss amid slow fsyncs.
 - "Every job finishes within 90 s of healing" failed 17 of 2,400 seeds that were only working through a backlog on a
   few slots. The limit is now 15 s in which no guest is at work, and 400 s in all. Other waits keep 90 s in all.
+
+## Was the backlog Kiln's fault?
+
+The longer limit could have hidden slowness. The seeds that missed the old one no longer replay, so 600 others (1,000 to 1,599)
+were run with the time after healing sorted by what the slots were doing (`--log kiln_sim::backlog=info`).
+
+| Seed | Seconds in all | Every slot at work | A slot idle while a task waited for a node | Idle while another node had too many | Nothing to run |
+|---|---|---|---|---|---|
+| 1517, the only one over 90 s | 101.5 | 84.6 | 2.3 | 0.1 | 14.5 |
+| 1435, the next | 88.2 | 75.6 | 4.0 | 0.0 | 8.6 |
+| 1128, the most idle with tasks waiting | 70.3 | 60.9 | 5.0 | 0.0 | 4.4 |
+| 1082, the most uneven | 35.5 | 8.9 | 0.9 | 14.8 | 10.9 |
+
+So the slow seeds are slow for lack of slots. The queue is sampled every 100 ms, which overstates the fourth column. A seed now fails if that
+column passes 15 s. The fifth is a real cost that is left: a guest that has started cannot move to an idle node.
