@@ -20,10 +20,12 @@ gives the phases. The history is worked out from each command's effects, so no r
 |---|---|---|
 | `bench/run.py tiny`, nodes' processor time a task: median of 30 runs, taken in turn | 354 µs | 372 µs |
 | The same: mean, and standard deviation | 355, 42 | 377, 48 |
+| The same on 14 more runs, at a load average of 25 to 55: mean, and standard deviation | 300, 59 | 319, 64 |
+| Their median latency | 1.52 s | 1.63 s |
 | Two followers' memory after one job of 100,000 tasks (one run) | 131, 137 MB | 144, 147 MB |
 
-So an empty task costs about 5% more, give or take 3. The load average was 60 to 160 on 32 cores throughout, and a quiet
-machine would say more. The release build was not measured before and after.
+So an empty task costs about 20 µs or 6% more, give or take 3%. The load average was 60 to 160 on 32 cores for the first 30,
+and a quiet machine would tell more exactly. Where it goes has not been profiled. The release build was not measured before and after.
 
 Reading all 200,001 tasks of one job took 201 pages, and about 0.3 s of control threads' time above idle: 1.6 ms
 a page (one run).

@@ -66,7 +66,7 @@ fn what_a_guest_wrote_is_shown_as_text() {
 }
 
 #[test]
-fn a_users_page_shows_no_job_of_another() {
+fn a_users_page_shows_no_job_of_another_and_none_once_they_are_revoked() {
     let (cluster, mut browser) = (Cluster::start(), Browser::start());
     let folder = cluster.path("ada");
     cluster.kiln(&["cluster", "add-user", "ada", "-o", &folder]).ok();
@@ -78,6 +78,10 @@ fn a_users_page_shows_no_job_of_another() {
     assert!(!browser.text("main").contains("secret"));
     browser.open(&format!("{page}#/job/{others}"));
     browser.wait_for("#trouble", "owner");
+
+    cluster.kiln(&["cluster", "revoke", "ada"]).ok();
+    let ask = "fetch('api/jobs').then((answer) => answer.ok, () => false)";
+    wait_until("the page has no more answers", || browser.evaluate(ask) == false);
 }
 
 /// How smooth it is depends on the machine. What it depends on here is that a frame makes a few

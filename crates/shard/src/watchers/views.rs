@@ -9,7 +9,7 @@ use kiln_protocol::{
 use kiln_types::{Cap, JobId, Outcome, Spec};
 
 /// A page ends after this many tasks or jobs have been looked at, whether or not they were wanted.
-/// That keeps the leader's pause to about a millisecond.
+/// That keeps the leader's pause to a millisecond or two.
 const TASK_STEPS: usize = 10_000;
 const JOB_STEPS: usize = 2_000;
 const PAGE_TASKS: usize = 1_000;
