@@ -5,6 +5,7 @@
 
 mod check;
 mod config;
+mod contacts;
 mod folder;
 mod host;
 mod logs;

@@ -22,8 +22,8 @@ use tokio::{
 };
 
 use crate::{
-    Config, check::Checked, folder, logs::Logs, modules::Modules, outside::Outside, runner::Runner,
-    stop, trace::Trace, trust,
+    Config, check::Checked, contacts, folder, logs::Logs, modules::Modules, outside::Outside,
+    runner::Runner, stop, trace::Trace, trust,
 };
 
 /// Room in the sandbox for guests that are not waiting parents: running, preempted, idle or just woken.
@@ -52,7 +52,7 @@ pub fn run(config: Config, compiler: Vec<OsString>) -> Result<()> {
 }
 
 async fn serve(config: Config, compiler: Vec<OsString>, runtimes: Runtimes) -> Result<()> {
-    let Checked { credential, advertise, contacts } = Checked::of(&config)?;
+    let Checked { credential, advertise, contacts: configured } = Checked::of(&config)?;
     let _folder = folder::claim(&config.dir)?;
     let listener = Listener::bind(config.listen)
         .with_context(|| format!("cannot listen on {}", config.listen))?;
@@ -60,8 +60,10 @@ async fn serve(config: Config, compiler: Vec<OsString>, runtimes: Runtimes) -> R
     let info = describe(&config, address);
 
     let network = Tls::network(&credential, runtimes.clone());
+    let contacts = [configured.clone(), contacts::recall(&config.dir)].concat();
     let consensus = kiln_consensus::Config { contacts, ..Default::default() };
     let leaders = Leaders::new(network.clone(), consensus.contacts.clone(), config.shards);
+    runtimes.bulk.spawn(contacts::remember(config.dir.clone(), leaders.clone(), configured));
     let (max_waiting_guests, clock) = (config.max_waiting_guests, Box::new(BootClock));
     let worker_config = kiln_worker::Config { info: info.clone(), max_waiting_guests, clock };
     let worker = Worker::new(worker_config, leaders.clone());

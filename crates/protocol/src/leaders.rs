@@ -240,7 +240,7 @@ impl Leaders {
                         "{contact} has {theirs} shards, and this side's `shards` is {ours}"
                     ));
                 }
-                Ok(Err(error @ (NetError::Version { .. } | NetError::Untrusted(_)))) => {
+                Ok(Err(error)) if !error.is_transient() => {
                     search.mismatch(format!("{contact}: {error}"));
                 }
                 Ok(Ok(leaders)) => (ShardId::all(self.shard_count()).zip(leaders))

@@ -8,7 +8,7 @@ mod members;
 mod plan;
 mod ports;
 pub mod process;
-mod remove;
+mod retire;
 mod trust;
 mod up;
 
@@ -95,9 +95,9 @@ impl Command {
             Self::Plan(it) => plan::run(context, &Folder::create(&it.path(context)?)?, it.args),
             Self::Found(it) => found::run(context, &Folder::open(&it.path(context)?)?).await,
             Self::Wait(it) => wait::run(&it.context(context), it.args).await,
-            Self::Drain(it) => drain::drain(&it.context(context), it.args).await,
+            Self::Drain(it) => retire::drain(&it.context(context), it.args).await,
             Self::Undrain(it) => drain::undrain(&it.context(context), it.args).await,
-            Self::Remove(it) => remove::run(&it.context(context), it.args).await,
+            Self::Remove(it) => retire::remove(&it.context(context), it.args).await,
             Self::Vouch(it) => {
                 members::vouch(context, &Folder::open(&it.path(context)?)?, it.args).await
             }

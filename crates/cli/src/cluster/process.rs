@@ -18,6 +18,8 @@ use rustix::{
     process::{Flock, FlockType, Pid, Signal, fcntl_getlk, kill_process},
 };
 
+/// A process can look dead to a script while its last thread is still letting go of its files.
+const EXIT_PATIENCE: Duration = Duration::from_secs(2);
 const KILL_TIMEOUT: Duration = Duration::from_secs(30);
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
@@ -25,8 +27,12 @@ const POLL_INTERVAL: Duration = Duration::from_millis(10);
 pub fn claim(config: &Path) -> Result<Option<File>> {
     // A configuration in a read-only folder is not one that `kiln cluster` looks after.
     let Ok(lock) = append_to(&config.with_extension("lock")) else { return Ok(None) };
-    if fcntl_lock(&lock, FlockOperation::NonBlockingLockExclusive).is_err() {
-        bail!("the node of {} is already running; stop it first", config.display());
+    let deadline = Instant::now() + EXIT_PATIENCE;
+    while fcntl_lock(&lock, FlockOperation::NonBlockingLockExclusive).is_err() {
+        if Instant::now() > deadline {
+            bail!("the node of {} is already running; stop it first", config.display());
+        }
+        std::thread::sleep(POLL_INTERVAL);
     }
     Ok(Some(lock))
 }

@@ -3,16 +3,18 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use kiln_client::{Client, NodeStatus, Status};
+use kiln_client::{Client, Demand, NodeStatus, Status};
 use kiln_store::{ShortPack, Stats};
 use serde::Serialize;
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep, timeout};
 
 use super::some_of;
-use crate::replicas::Survey;
+use crate::{output::printable, replicas::Survey};
 
-/// A store that is fuller than this is a problem.
-const FULL_PERCENT: u64 = 90;
+/// A store is nearly full when its copies take this many times the room that is left.
+const FULL_RATIO: u64 = 9;
+const LEAST_PAUSE: Duration = Duration::from_millis(250);
+const LONGEST_PAUSE: Duration = Duration::from_secs(5);
 
 pub struct Checkup {
     pub status: Status,
@@ -21,6 +23,7 @@ pub struct Checkup {
     pub short: Option<Vec<ShortPack>>,
     /// The nodes that were asked about their stores, and answered.
     pub stores: Vec<(NodeStatus, Stats)>,
+    pub took: Duration,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize)]
@@ -55,16 +58,22 @@ pub struct Packs {
 impl Checkup {
     /// Adds to `status` what the replicas say and, within `patience`, what the catalog does.
     pub async fn of(client: &Client, status: Status, patience: Duration) -> Self {
+        let began = Instant::now();
         let count = async {
             status.shards.iter().try_for_each(|shard| shard.leader.as_ref().map(drop))?;
             timeout(patience, client.store().short_packs()).await.ok()?.ok()
         };
         let (survey, short) = tokio::join!(Survey::take(client), count);
-        Self { status, survey, short, stores: Vec::new() }
+        Self { status, survey, short, stores: Vec::new(), took: began.elapsed() }
     }
 
     pub async fn take(client: &Client, patience: Duration) -> Result<Self> {
         Ok(Self::of(client, client.status().await?, patience).await)
+    }
+
+    /// Waits until the next look is due. One at a large catalog is work for the leaders.
+    pub async fn pause(&self) {
+        sleep((self.took * 2).clamp(LEAST_PAUSE, LONGEST_PAUSE)).await;
     }
 
     pub fn capacity(&self) -> Capacity {
@@ -101,7 +110,7 @@ impl Checkup {
         let full = self
             .stores
             .iter()
-            .filter(|(_, store)| store.durable_bytes / FULL_PERCENT > store.budget_bytes / 100);
+            .filter(|(_, store)| store.room_bytes < store.durable_bytes / FULL_RATIO);
         let full = Vec::from_iter(full.map(|(node, _)| &*node.name));
         let nodes = [
             (down, "down; start or remove them"),
@@ -142,9 +151,9 @@ impl Checkup {
     }
 }
 
-pub fn kind_of_node(demand: &kiln_client::Demand) -> String {
+pub fn kind_of_node(demand: &Demand) -> String {
     match &Vec::from_iter(demand.labels.iter().map(String::as_str))[..] {
         [] => "any node with slots".into(),
-        labels => format!("a node labelled {}", crate::output::printable(&labels.join(","))),
+        labels => format!("a node labelled {}", printable(&labels.join(","))),
     }
 }

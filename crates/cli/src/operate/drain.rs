@@ -3,17 +3,23 @@
 //! The shards do the moving, and go on with it if the command is interrupted. The command watches,
 //! ends the attempts' grace, and judges when nothing rests on a node any more.
 
-use std::time::Duration;
+use std::{
+    collections::BTreeSet,
+    fmt::{self, Display},
+    net::SocketAddr,
+    time::Duration,
+};
 
 use anyhow::{Result, ensure};
 use futures::future::{join_all, try_join_all};
 use kiln_client::{Client, DrainStep, NodeStatus};
+use kiln_net::Subject;
 use kiln_store::{IsSettled, ShortPack};
 use kiln_types::{NodeId, ShardId};
 use serde_json::json;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, timeout};
 
-use super::{POLL_INTERVAL, checkup::Checkup, find, some_of};
+use super::{checkup::Checkup, find, some_of};
 use crate::{Context, output::note, units};
 
 const REPORT_EVERY: Duration = Duration::from_secs(2);
@@ -25,10 +31,16 @@ pub struct Nodes {
     pub names: Vec<String>,
 }
 
+impl Display for Nodes {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str(&some_of(&Vec::from_iter(self.names.iter().map(String::as_str))))
+    }
+}
+
 #[derive(clap::Args)]
 pub struct DrainArgs {
     #[command(flatten)]
-    nodes: Nodes,
+    pub nodes: Nodes,
     /// How long their attempts have to finish. The rest then start again on other nodes.
     #[arg(long, default_value = "1m", value_parser = units::duration, value_name = "TIME")]
     grace: Duration,
@@ -51,49 +63,49 @@ struct Drain<'a> {
     abandon_data: bool,
 }
 
-pub async fn drain(context: &Context, DrainArgs { nodes, grace }: DrainArgs) -> Result<()> {
-    let drain = Drain::new(context, &nodes).await?;
+/// Where some nodes that hold nothing any more are, and where the shards' replicas are now.
+pub struct Emptied {
+    pub nodes: BTreeSet<SocketAddr>,
+    pub replicas: BTreeSet<SocketAddr>,
+}
+
+pub async fn drain(context: &Context, DrainArgs { nodes, grace }: &DrainArgs) -> Result<Emptied> {
+    let drain = Drain::new(context, nodes).await?;
     drain.begin(&drain.look().await?).await?;
-    drain.until_empty(grace).await?;
-    let text = format!("{}: safe to stop and remove", drain.shown());
-    context.print(json!({ "nodes": nodes.names, "safe_to_remove": true }), text)
+    drain.until_empty(*grace).await
 }
 
 pub async fn undrain(context: &Context, nodes: Nodes) -> Result<()> {
     let drain = Drain::new(context, &nodes).await?;
     drain.nodes(&drain.look().await?)?;
     drain.take(DrainStep::Undo).await?;
-    context.print(json!({ "nodes": nodes.names }), format!("{}: back in service", drain.shown()))
+    context.print(json!({ "nodes": nodes.names }), format!("{nodes}: back in service"))
 }
 
-/// Returns once no shard knows the nodes. Gives the addresses of the shards' replicas.
-pub async fn remove(context: &Context, args: &RemoveArgs) -> Result<Vec<String>> {
+/// Returns once the nodes are revoked, and no shard knows them.
+pub async fn remove(context: &Context, args: &RemoveArgs) -> Result<Emptied> {
     let drain =
         Drain { abandon_data: args.abandon_data, ..Drain::new(context, &args.nodes).await? };
     let mut checkup = drain.look().await?;
     drain.ensure_down(&checkup)?;
     drain.begin(&checkup).await?;
-    drain.until_empty(Duration::ZERO).await?;
+    let emptied = drain.until_empty(Duration::ZERO).await?;
+    let revoke = |name: &String| drain.client.revoke(Subject::Node(name.clone()));
+    try_join_all(drain.names.iter().map(revoke)).await?;
     // A shard that has yet to see a node go does not forget it.
     while checkup.status.nodes.iter().any(|node| drain.names.contains(&node.name)) {
         drain.take(DrainStep::Forget).await?;
-        sleep(POLL_INTERVAL).await;
+        checkup.pause().await;
         checkup = drain.look().await?;
         drain.ensure_down(&checkup)?;
     }
-    let replicas =
-        checkup.status.shards.iter().flat_map(|it| checkup.survey.of(it.shard).into_keys());
-    Ok(replicas.map(|address| address.to_string()).collect())
+    Ok(emptied)
 }
 
 impl<'a> Drain<'a> {
     async fn new(context: &Context, Nodes { names }: &'a Nodes) -> Result<Self> {
         let client = context.connect().await?;
         Ok(Self { client, names, patience: context.timeout, abandon_data: false })
-    }
-
-    fn shown(&self) -> String {
-        some_of(&Vec::from_iter(self.names.iter().map(String::as_str)))
     }
 
     async fn look(&self) -> Result<Checkup> {
@@ -134,18 +146,23 @@ impl<'a> Drain<'a> {
         self.take(DrainStep::Begin).await
     }
 
-    async fn until_empty(&self, grace: Duration) -> Result<()> {
+    async fn until_empty(&self, grace: Duration) -> Result<Emptied> {
         let (began, mut said, mut said_at) = (Instant::now(), String::new(), Instant::now());
         // Only packs that are counted after the stores have settled can be believed.
         let mut is_settled = false;
         loop {
-            sleep(POLL_INTERVAL).await;
             let checkup = self.look().await?;
             let nodes = self.nodes(&checkup)?;
             ensure!(nodes.iter().all(|it| it.draining), "someone has put them back in service");
             let mut left = self.load_left(&checkup, &nodes);
             if left.is_empty() && is_settled {
-                return Ok(());
+                let shards = checkup.status.shards.iter();
+                let replicas =
+                    shards.flat_map(|it| checkup.survey.of(it.shard).into_keys()).collect();
+                return Ok(Emptied {
+                    nodes: nodes.iter().map(|it| it.address).collect(),
+                    replicas,
+                });
             }
             if began.elapsed() >= grace && nodes.iter().any(|node| node.running > 0) {
                 self.take(DrainStep::Evict).await?;
@@ -157,6 +174,7 @@ impl<'a> Drain<'a> {
                 note(&news);
                 (said, said_at) = (news, Instant::now());
             }
+            checkup.pause().await;
         }
     }
 

@@ -12,6 +12,8 @@ use tokio::time::timeout;
 use super::checkup::{Checkup, Health};
 use crate::{Context, output, storage};
 
+pub const CONTENT_TYPE: &str = "text/plain; version=0.0.4; charset=utf-8";
+
 /// The roster and then the rest, within the ten seconds that Prometheus waits by default.
 const ROSTER_PATIENCE: Duration = Duration::from_secs(5);
 const PATIENCE: Duration = Duration::from_secs(3);
@@ -29,6 +31,7 @@ const OF_NODES: &[Metric<NodeStatus>] = &[
 const OF_STORES: &[Metric<Stats>] = &[
     ("store_budget_bytes", "What copies and cache may take together.", |it| it.budget_bytes),
     ("store_copies_bytes", "What the node's packs take.", |it| it.durable_bytes),
+    ("store_room_bytes", "How much more they could take.", |it| it.room_bytes),
     ("store_cache_bytes", "What the node's cache takes.", |it| it.cache_bytes),
     ("store_damaged_packs", "The node's packs that await mending.", |it| it.damaged_packs),
     ("store_sent_bytes_total", "Object data sent to other nodes.", |it| it.sent_bytes),

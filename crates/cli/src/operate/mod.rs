@@ -6,13 +6,9 @@ pub mod metrics;
 pub mod status;
 pub mod wait;
 
-use std::time::Duration;
-
 use anyhow::{Context as _, Result};
 use kiln_client::{NodeStatus, Status};
 
-/// Between two looks at a cluster that is being waited for.
-const POLL_INTERVAL: Duration = Duration::from_millis(250);
 const NAMES_SHOWN: usize = 8;
 
 fn find<'a>(status: &'a Status, name: &str) -> Result<&'a NodeStatus> {

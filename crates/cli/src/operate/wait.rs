@@ -6,9 +6,9 @@ use anyhow::{Result, bail};
 use kiln_store::ShortPack;
 use kiln_types::PackId;
 use serde_json::json;
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 
-use super::{POLL_INTERVAL, checkup::Checkup, some_of};
+use super::{checkup::Checkup, some_of};
 use crate::Context;
 
 #[derive(clap::Args)]
@@ -25,9 +25,10 @@ pub async fn run(context: &Context, Args { nodes }: Args) -> Result<()> {
         let mut awaited = checkup.shard_problems();
         awaited.extend(absent(&checkup, &nodes));
         // A node's copies stop counting when it goes, so packs are looked at only once it is back.
-        match checkup.short.filter(|_| awaited.is_empty()) {
-            Some(short) => awaited.extend(still_thin(&mut thin, &short)),
-            None => (thin, awaited) = (None, or_uncounted(awaited)),
+        match &checkup.short {
+            _ if !awaited.is_empty() => thin = None,
+            Some(short) => awaited.extend(still_thin(&mut thin, short)),
+            None => awaited.push("the packs could not be counted".into()),
         }
         if awaited.is_empty() {
             return context.print(json!({ "ready": true }), "ready: another machine may go");
@@ -38,12 +39,8 @@ pub async fn run(context: &Context, Args { nodes }: Args) -> Result<()> {
                 awaited.join("; ")
             );
         }
-        sleep(POLL_INTERVAL).await;
+        checkup.pause().await;
     }
-}
-
-fn or_uncounted(awaited: Vec<String>) -> Vec<String> {
-    if awaited.is_empty() { vec!["the packs could not be counted".into()] } else { awaited }
 }
 
 fn absent(checkup: &Checkup, named: &[String]) -> Option<String> {

@@ -17,7 +17,11 @@ use std::{
 };
 
 use anyhow::{Context as _, Result};
-use axum::{Json, Router, http::StatusCode, routing::get};
+use axum::{
+    Json, Router,
+    http::{StatusCode, header},
+    routing::get,
+};
 use kiln_client::{Client, Error};
 use kiln_net::NetError;
 use kiln_types::JobId;
@@ -25,7 +29,7 @@ use kiln_web::Token;
 use serde_json::json;
 use tokio::time::{sleep, timeout};
 
-use crate::{Context, context::state_dir, output::note, storage};
+use crate::{Context, context::state_dir, operate::metrics, output::note, storage};
 
 /// Set to `off`, it keeps `kiln run` from starting the page.
 const SWITCH_VARIABLE: &str = "KILN_WEB";
@@ -64,11 +68,15 @@ pub async fn run(context: &Context, args: Args) -> Result<()> {
 
 fn routes(client: Client) -> Router {
     let page = kiln_web::page(client.clone());
+    let scraped = client.clone();
+    let metrics = async move || {
+        ([(header::CONTENT_TYPE, metrics::CONTENT_TYPE)], metrics::gather(&scraped).await)
+    };
     let storage = async move || match storage::report(&client).await {
         Ok((json, _)) => Ok(Json(json)),
         Err(error) => Err((StatusCode::BAD_GATEWAY, format!("{error:#}"))),
     };
-    page.route("/api/storage", get(storage))
+    page.route("/api/storage", get(storage)).route("/metrics", get(metrics))
 }
 
 fn read_token(path: &Path) -> Result<Token> {

@@ -10,6 +10,7 @@ mod hostile;
 mod jobs;
 mod load;
 mod maintenance;
+mod metrics;
 mod nesting;
 mod objects;
 mod operating;

@@ -39,11 +39,17 @@ fn await_health(cluster: &Cluster, health: &str) -> Value {
 
 #[test]
 fn after_a_drain_under_load_more_folders_than_there_are_copies_can_go_at_once() {
-    let cluster = Cluster::start_with(&format!("--nodes 8 --slots 2 {QUICK_REPAIR}"));
+    let cluster = Cluster::start_with(&format!(
+        r#"--nodes 8 --slots 2 --set n7:labels=["gate"] {QUICK_REPAIR}"#
+    ));
     // All of shard 0's replicas, and one of shard 1's.
     let leaving = ["n0", "n1", "n2", "n3"];
     assert_eq!(ClusterFile::read(&cluster.dir).unwrap().shards[0], leaving[..3]);
     let waiters: Vec<_> = (0..16).map(|_| cluster.submit("timer 100000000")).collect();
+    // Results of two copies, which are never computed again, and are read only once n7 is back.
+    cluster.kill("n7");
+    let gated = cluster.submit("order 40 100000 true");
+    wait_until("they are made", || cluster.status().demand.iter().any(|it| it.slots == 0));
 
     let load = Load::during(&cluster, |load| {
         let drained = cluster_command(&cluster, "drain n0 n1 n2 n3 --grace 1s").ok();
@@ -58,9 +64,11 @@ fn after_a_drain_under_load_more_folders_than_there_are_copies_can_go_at_once() 
         load.await_progress();
     });
     load.read_everything_back();
+    cluster_command(&cluster, "remove n0 n1 n2 n3").ok();
+    cluster.up();
+    assert_eq!(cluster.kiln(&["join", &gated]).ok()["result"][1], 40 * 100_000);
     wait_until("the endless tasks run elsewhere", || cluster.running() == waiters.len() as u32);
 
-    cluster_command(&cluster, "remove n0 n1 n2 n3").ok();
     assert_eq!(await_health(&cluster, "healthy")["nodes"].as_array().unwrap().len(), 4);
     cluster_command(&cluster, "down").ok();
     cluster.up();
@@ -95,13 +103,43 @@ fn a_drained_node_gets_no_work_even_after_a_restart_until_it_is_undrained() {
 }
 
 #[test]
+fn the_operator_and_a_restarted_node_find_the_cluster_after_every_contact_is_retired() {
+    let cluster = Cluster::start_with("--nodes 14 --slots 1");
+    let first: Vec<_> = (0..10).map(|index| format!("n{index}")).collect();
+    let addresses: Vec<_> = first.iter().map(|name| cluster.node(name).address).collect();
+    assert_eq!(ClusterFile::read(&cluster.dir).unwrap().contacts, addresses);
+    let config = cluster.node("n13").config;
+    let stale = fs::read(&config).unwrap();
+
+    cluster_command(&cluster, &format!("drain {}", first.join(" "))).ok();
+    first.iter().for_each(|name| terminate(&cluster, name));
+    wait_until("they are seen to be down", || cluster.status().nodes[..10].iter().all(|it| !it.up));
+    cluster_command(&cluster, &format!("remove {}", first.join(" "))).ok();
+    terminate(&cluster, "n13");
+    fs::write(config, stale).unwrap();
+    wait_until("n13 is seen to be down", || !cluster.status().nodes[3].up);
+    cluster.up();
+}
+
+#[test]
 fn a_dead_node_is_removed_once_its_copies_and_replicas_are_replaced() {
     let cluster = Cluster::start_with(&format!("--nodes 4 --slots 1 {QUICK_REPAIR}"));
     let put = |len_bytes| cluster.put(&cluster.write("file", noise(len_bytes)));
     let blobs: Vec<_> = (100_000..100_012).map(|len_bytes| (put(len_bytes), len_bytes)).collect();
     cluster.kill("n0");
     wait_until("n0 is seen to be down", || !cluster.status().nodes[0].up);
+    let config = cluster.node("n0").config;
+    let copy = |name: &str| {
+        cluster.write(
+            &format!("kiln/local/config/copy/{name}"),
+            fs::read(config.with_file_name(name)).unwrap(),
+        )
+    };
+    let [copied_config, _] = ["node.toml", "credential.pem"].map(copy);
     cluster_command(&cluster, "remove n0").ok();
+    let ghost = cluster.kiln(&["node", "--config", &copied_config]);
+    wait_until("the removed node is turned away", || ghost.stderr().contains("revoked"));
+    drop(ghost);
     assert_eq!(await_health(&cluster, "healthy")["packs"]["short"], 0);
 
     // Each upload is on all three of the others, and two of them are a quorum.

@@ -27,7 +27,11 @@ pub(super) fn add_routes(node: &Arc<Node>, router: &mut Router) {
     route(node, router, |node, _, commit| node.on_commit(commit));
     route(node, router, |node, _, follow| node.on_follow(follow));
     route(node, router, |node, _, Describe(pack)| async move { node.on_describe(pack) });
-    route(node, router, |node, _, Adopt(pack)| node.obtain(pack));
+    route(node, router, |node, _, Adopt(pack)| async move {
+        // Trimming asks this of the holders that are to stay, and its plan may predate a drain.
+        node.check_open()?;
+        node.obtain(pack).await
+    });
     route(node, router, |node, _, release| node.on_release(release));
     route(node, router, |node, _, ReadThrough(blob)| node.on_read_through(blob));
     route(node, router, |node, _, GetStats| async move { node.stats() });

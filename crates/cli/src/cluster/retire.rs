@@ -1,0 +1,73 @@
+//! `kiln cluster drain` and `remove`, as far as they change the cluster's folder.
+
+use std::fs;
+
+use anyhow::Result;
+use kiln_client::{ClusterFile, resolve};
+use kiln_node::write_private;
+use serde_json::json;
+
+use super::folder::Folder;
+use crate::{
+    Context,
+    operate::drain::{self, DrainArgs, Emptied, RemoveArgs},
+    output::note,
+};
+
+pub async fn drain(context: &Context, args: DrainArgs) -> Result<()> {
+    let emptied = drain::drain(context, &args).await?;
+    let folder = Folder::open(&context.cluster_dir()?)?;
+    let mut file = folder.read()?;
+    replace_contacts(&folder, &mut file, &emptied)?;
+    let report =
+        json!({ "nodes": args.nodes.names, "safe_to_remove": true, "contacts": file.contacts });
+    context.print(report, format!("{}: safe to stop and remove", args.nodes))
+}
+
+pub async fn remove(context: &Context, args: RemoveArgs) -> Result<()> {
+    let emptied = drain::remove(context, &args).await?;
+    let (folder, names) = (Folder::open(&context.cluster_dir()?)?, &args.nodes.names);
+    let mut file = folder.read()?;
+    let gone = Vec::from_iter(file.nodes.extract_if(.., |node| names.contains(&node.name)));
+    replace_contacts(&folder, &mut file, &emptied)?;
+    folder.write(&file)?;
+    for node in &gone {
+        let _ = fs::remove_dir_all(folder.config(&node.name).with_file_name(""));
+    }
+    context.print(
+        json!({ "removed": names, "contacts": file.contacts }),
+        format!("{}: removed", args.nodes),
+    )
+}
+
+/// This is done before the nodes stop, since they may be the only contacts that the folder has.
+fn replace_contacts(folder: &Folder, file: &mut ClusterFile, emptied: &Emptied) -> Result<()> {
+    let stays = |contact: &String| resolve(contact).is_ok_and(|it| !emptied.nodes.contains(&it));
+    let count = file.contacts.len();
+    file.contacts.retain(stays);
+    let left = file.contacts.len();
+    if left == count {
+        return Ok(());
+    }
+    let known = Vec::from_iter(file.contacts.iter().filter_map(|contact| resolve(contact).ok()));
+    let new = emptied.replicas.iter().filter(|address| !known.contains(address));
+    file.contacts.extend(new.map(ToString::to_string));
+    file.nodes.iter().try_for_each(|node| set_contacts(folder, &node.name, &file.contacts))?;
+    let advice = match left {
+        0 => "WARNING: no contact is staying, so users will be cut off. FIRST put these",
+        _ => "some contacts are going. Before the last one does, put these",
+    };
+    note(format!(
+        "{advice} in each user's cluster.json and each node's node.toml: {:?}",
+        file.contacts
+    ));
+    folder.write(file)
+}
+
+fn set_contacts(folder: &Folder, name: &str, contacts: &[String]) -> Result<()> {
+    let path = folder.config(name);
+    let Ok(text) = fs::read_to_string(&path) else { return Ok(()) };
+    let mut config: toml::Table = text.parse()?;
+    config.insert("contacts".into(), contacts.to_vec().into());
+    write_private(&path, &config.to_string())
+}
