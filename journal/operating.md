@@ -1,0 +1,70 @@
+# Draining, stopping and watching nodes
+
+**Problem.** The only way to take a node out was to kill it. Its tasks each counted a crash, its shards waited for an
+election, and its packs were a copy short until repair came round. Retiring more machines than there are copies lost
+data, and the roster kept every node for ever.
+
+## Draining
+
+A drain is one flag on a member of each shard's roster, so it outlasts restarts and elections. The parts that already
+mend a loss do the rest, each by leaving the node out:
+
+| What moves | Because |
+|---|---|
+| Tasks | The ledger begins no attempt there, and placement is not told of the node. |
+| Packs | The census leaves it out, so its packs are short. Repair copies them, and may read from it. |
+| Replicas | The keeper replaces it as it would a lost one. A leader does the others first, and then hands over. |
+
+The other design was for the node to push its own packs out. That would be faster, since repair waits 10 s and makes
+only a few copies at once for each shard. It was not built: it is a second mover, and a dead node needs the first anyway.
+
+**When is it safe?** "No pack in the catalog is short" is not enough. A client or a partner with an old roster can
+still store a pack there, and a holder reports its packs seconds after it gives a receipt. So the store first closes,
+and gives no receipt after that. Then it checks that the catalog lists every pack on its disk. Only a count that is
+taken after this is believed.
+
+The command, not the leader, ends the attempts' grace. That keeps a clock out of the ledger. The price is that an
+interrupted drain leaves long attempts where they are until it is run again.
+
+**What was missed.** On 200 nodes of one machine holding 200 MiB, draining the first 100 took 22 s (a debug build, at a
+load average of 160). They were then killed, and no client could find the cluster: they had been all of its contacts.
+Contacts were being replaced only by `remove`, which could not connect either. Now `drain` replaces them and warns,
+and nodes note leaders that are not among their contacts.
+
+## Stopping
+
+SIGTERM needs no new message. The worker offers no slots and releases its attempts, as it does when its queue is too
+long. The replicas hand over, and the process exits. Leaders then find it gone, with no attempt to count a crash for.
+
+Attempts get no grace. One that is cut short costs its progress, but a stop that waits for a ten-minute task would be
+killed by systemd anyway. `drain` is the way to wait.
+
+`kiln cluster down` now kills. With every node going there is nobody to hand over to, and each would wait 5 s to
+find that out.
+
+`kiln cluster wait` cannot wait for the count of short packs to be zero: under load there are always new packs whose
+second holder has yet to report. It waits until no pack has been short at every look.
+
+Six restarts in turn of three nodes on loopback, under one client's jobs, with a debug build at a load average of 88:
+each stop took 121 to 173 ms, each `wait` 2.6 to 3.2 s, and no job failed. Most of the wait is the 2.5 s for which a
+node gathers news of its packs.
+
+A wrong guess: the first try at that started each node as soon as the last process showed as a zombie. Its other
+threads still held the lock, so the new one refused to start. `wait` said so, but the script went on and stopped the
+next node too, and the shards were down until they came back. A node now waits 2 s for the lock, and the guide's loop
+ends when `wait` fails.
+
+## Metrics
+
+A port on each node would be a thousand more listeners, each with its own way to check a credential. Instead a client
+asks the leaders and the nodes over the one port that they have. An idle node does nothing more than before. On
+the 200 nodes above, `kiln metrics` took 0.23 s and printed 78 kB, which `promtool check metrics` accepts.
+
+## Versions
+
+Postcard writes no names, so a changed type is misread and not refused. `xtask/tests/formats.rs` hashes the source of
+every type that is sent or stored. Tracing the types through serde would be exact, but it needs each private type
+to be named and exported, and a forgotten one passes unseen. Reading the source errs the other way: a rename
+trips it. It does not see openraft's own types, or frames that are written by hand.
+
+A folder's version is the name of an empty file, so that a flipped bit cannot keep a node from starting.
