@@ -1,0 +1,178 @@
+//! Fails when a type that is sent or stored changes, so that nobody forgets to raise its version.
+//!
+//! Postcard writes no names and no shapes, so a reader with another idea of a type gets nonsense and
+//! not an error. `formats.txt` records a hash of the source of each such type. This sees private
+//! types too, but not those of libraries, nor bytes that are written by hand.
+#![allow(clippy::unwrap_used)]
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fs,
+    path::Path,
+};
+
+use proc_macro2::{Delimiter, TokenStream, TokenTree};
+use quote::ToTokens;
+use syn::Item;
+
+const CRATES: [&str; 10] = [
+    "catalog",
+    "consensus",
+    "format",
+    "ledger",
+    "net",
+    "placement",
+    "protocol",
+    "shard",
+    "store",
+    "types",
+];
+
+/// All that is stored is one of these, or is named by one that is.
+const STORED: [&str; 7] = [
+    "consensus::Header",
+    "consensus::Identity",
+    "consensus::Proposal",
+    "consensus::Record",
+    "format::Manifest",
+    "shard::Entry",
+    "shard::State",
+];
+
+/// The items that decide an encoding, by `crate::Name`.
+type Items = BTreeMap<String, Source>;
+
+#[derive(Default)]
+struct Source {
+    words: Vec<String>,
+    /// Those of them that are in the types of fields.
+    types: Vec<String>,
+    /// An alias counts only if something that is encoded names it.
+    is_alias: bool,
+}
+
+#[test]
+fn no_type_that_is_sent_or_stored_changes_unless_its_version_is_raised() {
+    let here = Path::new(env!("CARGO_MANIFEST_DIR"));
+    let mut items = Items::new();
+    CRATES.iter().for_each(|name| {
+        read_folder(&here.join("../crates").join(name).join("src"), name, &mut items)
+    });
+    let (now, path) = (describe(&items), here.join("tests/formats.txt"));
+    if std::env::var_os("KILN_BLESS").is_some() {
+        fs::write(&path, &now).unwrap();
+    }
+    let recorded = fs::read_to_string(path).unwrap();
+    let (now, recorded) = (BTreeSet::from_iter(now.lines()), BTreeSet::from_iter(recorded.lines()));
+    let changed = now.symmetric_difference(&recorded).map(|line| line.rsplit_once(' ').unwrap().0);
+    let changed = Vec::from_iter(BTreeSet::from_iter(changed)).join("\n    ");
+    assert!(
+        changed.is_empty(),
+        "\nThese have changed:\n    {changed}\n\
+         Unless only names did, or it is already raised since the last release, raise WIRE_VERSION, \
+         and for any marked `disk` DISK_VERSION too. Then run:\n    \
+         KILN_BLESS=1 cargo test -p xtask --test formats\n"
+    );
+}
+
+fn describe(items: &Items) -> String {
+    let encoded = items.iter().filter(|(_, source)| !source.is_alias).map(|(name, _)| &**name);
+    let (all, stored) = (reach(items, encoded.collect()), reach(items, STORED.to_vec()));
+    let line = |(name, Source { words, .. }): (&String, &Source)| {
+        if name.ends_with("_VERSION") {
+            return format!("version {name} {}\n", words.iter().nth_back(1).unwrap());
+        }
+        let kind = if stored.contains(name.as_str()) { "disk" } else { "wire" };
+        format!("{kind} {name} {}\n", &blake3::hash(words.join(" ").as_bytes()).to_hex()[..12])
+    };
+    items.iter().filter(|(name, _)| all.contains(name.as_str())).map(line).collect()
+}
+
+/// The items in `unread`, and all that they name. It goes by names alone,
+/// so it may take in a namesake from another crate.
+fn reach<'a>(items: &'a Items, mut unread: Vec<&'a str>) -> BTreeSet<&'a str> {
+    let mut found = BTreeSet::new();
+    while let Some(name) = unread.pop() {
+        if found.insert(name) {
+            let types = &items.get(name).unwrap_or_else(|| panic!("{name} has gone")).types;
+            let is_named =
+                |other: &&String| types.iter().any(|it| other.ends_with(&format!("::{it}")));
+            unread.extend(items.keys().filter(is_named).map(String::as_str));
+        }
+    }
+    found
+}
+
+fn read_folder(dir: &Path, krate: &str, items: &mut Items) {
+    let paths = BTreeSet::from_iter(fs::read_dir(dir).unwrap().map(|it| it.unwrap().path()));
+    for path in paths.iter().filter(|path| path.file_stem().unwrap() != "tests") {
+        if path.is_dir() {
+            read_folder(path, krate, items);
+        } else if path.extension().is_some_and(|it| it == "rs") {
+            for item in syn::parse_file(&fs::read_to_string(path).unwrap()).unwrap().items {
+                if let Some(name) = name_if_encoded(&item) {
+                    let source = items.entry(format!("{krate}::{name}")).or_default();
+                    add_words(item.to_token_stream(), &mut source.words);
+                    source.is_alias = matches!(item, Item::Type(_)) && source.types.is_empty();
+                    for named in types(&item) {
+                        add_words(named.to_token_stream(), &mut source.types);
+                    }
+                }
+            }
+        }
+    }
+}
+
+fn types(item: &Item) -> Vec<&syn::Type> {
+    match item {
+        Item::Struct(it) => it.fields.iter().map(|field| &field.ty).collect(),
+        Item::Enum(it) => it.variants.iter().flat_map(|it| &it.fields).map(|it| &it.ty).collect(),
+        Item::Type(it) => vec![&it.ty],
+        _ => Vec::new(),
+    }
+}
+
+fn name_if_encoded(item: &Item) -> Option<String> {
+    let text = |tokens: &dyn ToTokens| tokens.to_token_stream().to_string().replace(' ', "");
+    let is_serialized = |attributes: &[syn::Attribute]| {
+        let all = String::from_iter(attributes.iter().map(|it| text(it)));
+        // Configuration is TOML, which names its fields.
+        all.contains("Serialize") && !all.contains("deny_unknown_fields")
+    };
+    match item {
+        Item::Struct(it) if is_serialized(&it.attrs) => Some(text(&it.ident)),
+        Item::Enum(it) if is_serialized(&it.attrs) => Some(text(&it.ident)),
+        Item::Impl(it) => {
+            let name = it.trait_.as_ref()?.1.segments.last()?.ident.to_string();
+            ["Serialize", "Call", "Stream"].contains(&&*name).then(|| text(&it.self_ty))
+        }
+        Item::Type(it) => Some(text(&it.ident)),
+        Item::Const(it) => Some(text(&it.ident)).filter(|name| name.ends_with("_VERSION")),
+        // Calls and ids are declared through macros.
+        Item::Macro(it) => Some(it.ident.as_ref().map_or(text(&it.mac.path), |it| text(it)) + "!"),
+        _ => None,
+    }
+}
+
+/// Leaves out what changes no encoding: comments, commas, visibility and all attributes but serde's.
+fn add_words(tokens: TokenStream, words: &mut Vec<String>) {
+    let mut last = String::new();
+    for token in tokens {
+        match &token {
+            TokenTree::Group(group) => {
+                let is_attribute = last == "#" && !group.stream().to_string().starts_with("serde");
+                let is_visibility = last == "pub"
+                    && group.delimiter() == Delimiter::Parenthesis
+                    && ["crate", "super"].contains(&&*group.stream().to_string());
+                if !is_attribute && !is_visibility {
+                    words.push(format!("{:?}", group.delimiter()).to_lowercase());
+                    add_words(group.stream(), words);
+                    words.push("end".into());
+                }
+            }
+            _ if ["#", ",", "pub"].contains(&&*token.to_string()) => {}
+            _ => words.push(token.to_string()),
+        }
+        last = token.to_string();
+    }
+}
