@@ -29,7 +29,8 @@ interrupted drain leaves long attempts where they are until it is run again.
 **What was missed.** On 200 nodes of one machine holding 200 MiB, draining the first 100 took 22 s (a debug build, at a
 load average of 160). They were then killed, and no client could find the cluster: they had been all of its contacts.
 Contacts were being replaced only by `remove`, which could not connect either. Now `drain` replaces them and warns,
-and nodes note leaders that are not among their contacts.
+and a node notes the leaders and its partners once a leader is not among its contacts. The leaders alone were tried
+first, and the test failed once in two runs: a node may itself lead every shard.
 
 ## Stopping
 
@@ -51,7 +52,7 @@ node gathers news of its packs.
 
 A wrong guess: the first try at that started each node as soon as the last process showed as a zombie. Its other
 threads still held the lock, so the new one refused to start. `wait` said so, but the script went on and stopped the
-next node too, and the shards were down until they came back. A node now waits 2 s for the lock, and the guide's loop
+next node too, and the shards were down until they came back. A node now waits 2 s for its locks, and the guide's loop
 ends when `wait` fails.
 
 ## Metrics

@@ -1,13 +1,18 @@
-//! Remembers where the leaders are, once that is not among the configured contacts. So a node still
-//! finds its cluster after the machines that it was told of have been retired.
+//! Remembers some live nodes, once a shard is led from outside the configured contacts. So a node
+//! still finds its cluster after the machines that it was told of have been retired.
 
-use std::{fs, net::SocketAddr, path::Path};
+use std::{
+    fs,
+    net::SocketAddr,
+    path::{Path, PathBuf},
+};
 
 use futures::future::select_all;
 use kiln_protocol::Leaders;
-use kiln_types::ShardId;
+use kiln_types::{NodeInfo, ShardId};
+use tokio::sync::watch;
 
-const FILE: &str = "leaders";
+const FILE: &str = "contacts";
 
 /// They are only hints, so whatever cannot be read is left out.
 pub(crate) fn recall(dir: &Path) -> Vec<SocketAddr> {
@@ -15,18 +20,27 @@ pub(crate) fn recall(dir: &Path) -> Vec<SocketAddr> {
     text.lines().filter_map(|line| line.parse().ok()).collect()
 }
 
-/// It blocks while it writes, which is only when a leader has moved.
-pub(crate) async fn remember(dir: impl AsRef<Path>, leaders: Leaders, configured: Vec<SocketAddr>) {
+/// The leaders alone would not do: this node may be the only one. It blocks while it writes.
+pub(crate) async fn remember(
+    dir: PathBuf,
+    configured: Vec<SocketAddr>,
+    leaders: Leaders,
+    mut partners: watch::Receiver<Vec<NodeInfo>>,
+) {
     let mut known = Vec::from_iter(ShardId::all(leaders.shard_count()).map(|it| leaders.watch(it)));
     loop {
-        let all = known.iter_mut().filter_map(|leader| *leader.borrow_and_update());
-        let others = all.map(|leader| leader.address).filter(|it| !configured.contains(it));
-        let text = String::from_iter(others.map(|address| format!("{address}\n")));
-        if !text.is_empty()
-            && let Err(error) = fs::write(dir.as_ref().join(FILE), text)
-        {
-            tracing::debug!(%error, "cannot note where the leaders are");
+        let leading = known.iter_mut().filter_map(|leader| *leader.borrow_and_update());
+        let leading = Vec::from_iter(leading.map(|leader| leader.address));
+        let others = Vec::from_iter(partners.borrow_and_update().iter().map(|it| it.node.address));
+        if !others.is_empty() && leading.iter().any(|address| !configured.contains(address)) {
+            let text = String::from_iter(leading.iter().chain(&others).map(|it| format!("{it}\n")));
+            if let Err(error) = fs::write(dir.join(FILE), text) {
+                tracing::debug!(%error, "cannot note where other nodes are");
+            }
         }
-        _ = select_all(known.iter_mut().map(|leader| Box::pin(leader.changed()))).await;
+        tokio::select! {
+            _ = select_all(known.iter_mut().map(|leader| Box::pin(leader.changed()))) => {}
+            Ok(()) = partners.changed() => {}
+        }
     }
 }

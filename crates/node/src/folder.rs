@@ -5,12 +5,15 @@
 use std::{
     fs::{self, File, TryLockError},
     path::Path,
+    time::{Duration, Instant},
 };
 
-use anyhow::{Context as _, Result, bail, ensure};
+use anyhow::{Context as _, Result, ensure};
 use kiln_types::DISK_VERSION;
 
 const MARK: &str = "format-v";
+/// The kernel lets go of a lock a moment after its process is seen to have ended.
+const EXIT_PATIENCE: Duration = Duration::from_secs(2);
 
 /// Refuses a folder that another release wrote in another format. An empty one is in any format.
 pub(crate) fn check_format(dir: &Path) -> Result<()> {
@@ -31,8 +34,13 @@ pub(crate) fn check_format(dir: &Path) -> Result<()> {
 pub(crate) fn claim(dir: &Path) -> Result<File> {
     let open = fs::create_dir_all(dir).and_then(|()| File::open(dir));
     let lock = open.with_context(|| format!("`dir`: cannot use {}", dir.display()))?;
-    if let Err(TryLockError::WouldBlock) = lock.try_lock() {
-        bail!("`dir`: another node is running in {}; give each its own", dir.display());
+    let (deadline, shown) = (Instant::now() + EXIT_PATIENCE, dir.display());
+    while let Err(TryLockError::WouldBlock) = lock.try_lock() {
+        ensure!(
+            Instant::now() < deadline,
+            "`dir`: another node is running in {shown}; give each its own"
+        );
+        std::thread::sleep(EXIT_PATIENCE / 100);
     }
     // A node with a full or failing disk can still compute.
     if let Err(error) = File::create(dir.join(format!("{MARK}{DISK_VERSION}"))) {

@@ -63,10 +63,11 @@ async fn serve(config: Config, compiler: Vec<OsString>, runtimes: Runtimes) -> R
     let contacts = [configured.clone(), contacts::recall(&config.dir)].concat();
     let consensus = kiln_consensus::Config { contacts, ..Default::default() };
     let leaders = Leaders::new(network.clone(), consensus.contacts.clone(), config.shards);
-    runtimes.bulk.spawn(contacts::remember(config.dir.clone(), leaders.clone(), configured));
     let (max_waiting_guests, clock) = (config.max_waiting_guests, Box::new(BootClock));
     let worker_config = kiln_worker::Config { info: info.clone(), max_waiting_guests, clock };
     let worker = Worker::new(worker_config, leaders.clone());
+    let dir = config.dir.clone();
+    runtimes.bulk.spawn(contacts::remember(dir, configured, leaders.clone(), worker.partners()));
     let shards = Shards::new(address, leaders.clone(), config.users.clone());
 
     let wiring = Wiring {
