@@ -71,7 +71,8 @@ of 48, and a node starts each pack on its way to the disk before the fsync.
 **That was a wrong guess.** On a quiet machine `file` went from 434, 594 and 516 MB/s to 541, 636 and 554, and
 `folder` from 547, 615 and 537 to 534, 554 and 526. Neither is more than noise. The client took 5 to 6 s of processor
 time in both, and about 55 MB more memory. The later commit also has a node check the object before it is named, and
-none of these changes was measured alone. The commands are in [performance](../docs/performance.md).
+none of these changes was measured alone. The early start on the way to the disk needed `unsafe`, so it was taken out
+again (it is in `87911c9`). The commands are in [performance](../docs/performance.md).
 
 The likelier limit is the stripes. A node gets 128 MiB in a row over one connection, and one task decrypts and copies
 all of it. A second profile had nodes' bulk threads at about 2 s a gigabyte. If one node takes `r`, a window of `W`

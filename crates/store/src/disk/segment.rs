@@ -9,7 +9,6 @@ use std::{
     fs::{self, File},
     io,
     num::NonZeroU64,
-    os::fd::AsRawFd,
     os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt},
     path::{Path, PathBuf},
     sync::Arc,
@@ -25,8 +24,6 @@ use super::{Extent, create_file};
 const BLOCK_BYTES: u64 = 4096;
 const MAGIC: [u8; 4] = *b"PACK";
 const PREFIX_BYTES: usize = 24;
-/// A pack this large is sent to the disk while the next is being written to memory.
-const EAGER_BYTES: usize = 1 << 20;
 const MAX_MANIFEST_BYTES: usize = 1 << 20;
 
 struct Segment {
@@ -301,18 +298,8 @@ impl Appender {
             self.segment.file.write_all_at(part, self.len_bytes)?;
             self.len_bytes += part.len() as u64;
         }
-        if pack.data.len() >= EAGER_BYTES {
-            start_writing_back(&self.segment.file, offset);
-        }
         Ok(Copy::new(&self.segment, offset, (pack.manifest.clone(), data_offset)))
     }
-}
-
-/// It does not wait, and so takes no error away from the fsync that follows.
-#[allow(unsafe_code, reason = "no safe wrapper has this call")]
-fn start_writing_back(file: &File, offset: u64) {
-    // SAFETY: the call is given no memory, and the file is open.
-    unsafe { libc::sync_file_range(file.as_raw_fd(), offset as _, 0, libc::SYNC_FILE_RANGE_WRITE) };
 }
 
 impl Drop for Appender {
