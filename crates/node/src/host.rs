@@ -11,25 +11,19 @@ use std::{
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use kiln_ledger::Near;
 use kiln_sandbox::{Content, Entry, HostError, Stopped};
 use kiln_store::{BlobWriter, Durability, Item, Scratch, StoreError};
 use kiln_types::{Manifest, Object, Outcome, Publication, Refusal, Spec, TaskId};
 use kiln_worker::Attempt;
 use parking_lot::Mutex;
-use tokio::time::timeout;
 
 use crate::{
     logs::Log,
-    runner::{Facilities, inputs},
+    nearness::Nearness,
+    runner::Facilities,
     setbacks::{believe, believe_of_module, unstorable},
 };
 
-/// A spawn does without a hint for placement that takes longer than this to work out.
-const NEAR_WAIT: Duration = Duration::from_millis(50);
-/// Inputs smaller than this together are fetched faster than they are worth looking for.
-const NEAR_MIN_BYTES: u64 = 256 << 10;
-const NEAR_NODES: usize = 3;
 /// An attempt's further hints are dropped while this many are being fetched.
 const MAX_PREFETCHES: usize = 1024;
 
@@ -40,6 +34,7 @@ pub(crate) struct Host {
     pub(crate) scratch: Scratch,
     published: Mutex<Vec<Publication>>,
     log: Log,
+    nearness: Nearness,
     prefetches: Arc<AtomicUsize>,
     started: OnceLock<()>,
 }
@@ -52,6 +47,7 @@ impl Host {
             node,
             attempt: Arc::new(attempt),
             published: Mutex::default(),
+            nearness: Nearness::new(),
             prefetches: Arc::default(),
             started: OnceLock::new(),
         }
@@ -59,17 +55,6 @@ impl Host {
 
     pub(crate) fn take_effects(&self) -> (Vec<Publication>, Vec<u8>) {
         (std::mem::take(&mut self.published.lock()), self.log.report())
-    }
-
-    async fn near(&self, spec: &Spec) -> Vec<Near> {
-        let inputs = inputs(spec);
-        let lengths = inputs.iter().map(|(_, range)| range.end - range.start);
-        if lengths.fold(0, u64::saturating_add) < NEAR_MIN_BYTES {
-            return Vec::new();
-        }
-        let mut near = timeout(NEAR_WAIT, self.node.store.near(&inputs)).await.unwrap_or_default();
-        near.sort_by_key(|&(_, bytes)| std::cmp::Reverse(bytes));
-        near.into_iter().take(NEAR_NODES).map(|(node, bytes)| Near { node, bytes }).collect()
     }
 }
 
@@ -117,7 +102,7 @@ impl kiln_sandbox::Host for Host {
                 self.scratch.persist(&objects, Durability::Result).await?;
             spec.module = objects.remove(0);
             spec.args.objects = objects;
-            Ok((self.near(&spec).await, receipts))
+            Ok((self.nearness.of(&self.node.store, &spec).await, receipts))
         };
         let (near, receipts) = in_store(&self.attempt, prepare).await.map_err(|error| {
             if let HostError::Data(reason) = error {

@@ -10,6 +10,7 @@ mod folder;
 mod host;
 mod logs;
 mod modules;
+mod nearness;
 mod outside;
 mod run;
 mod runner;

@@ -1,25 +1,49 @@
 //! Says which nodes hold what a task will read, for placement.
 
-use std::{cmp::Reverse, collections::BTreeMap, ops::Range, time::Duration};
+use std::{cmp::Reverse, collections::BTreeMap, ops::Range};
 
 use futures::{FutureExt, future::join_all};
-use kiln_format::Link;
+use kiln_format::{Hash, Link, Recent};
 use kiln_types::{Kind, NodeId, Object, PackId};
+use parking_lot::Mutex;
 
 use super::{Reader, blob::clamp};
 
 /// For less than this, finding out would take about as long as moving the bytes.
 const WORTH_ASKING_BYTES: u64 = 1 << 20;
-const MAX_WAIT: Duration = Duration::from_millis(500);
+
+/// After this many lookups in one blob, all its upper nodes are fetched at once: about 100 KB for
+/// each gigabyte. A parent that hands out pieces of it then waits a few times, not once a piece.
+const MISSES_BEFORE_WHOLE: u8 = 3;
+/// The upper nodes of more would not stay in memory.
+const MAX_WHOLE_BYTES: u64 = 64 << 30;
 
 /// Of a longer range, only the start is looked at.
 const MAX_RANGE_BYTES: u64 = 1 << 30;
 const MAX_NODES: usize = 8;
 
+/// How often each blob's upper nodes were not at hand, in a count that goes round.
+pub(super) struct Misses(Mutex<Recent<Hash, u8>>);
+
+impl Default for Misses {
+    fn default() -> Self {
+        Self(Mutex::new(Recent::new(256)))
+    }
+}
+
+impl Misses {
+    fn count(&self, root: Link) -> u8 {
+        let mut misses = self.0.lock();
+        let count = misses.remove(&root.part.hash).unwrap_or(0).wrapping_add(1);
+        *misses.insert(root.part.hash, count)
+    }
+}
+
 impl Reader {
     /// The nodes that hold the most of `reads`, most first, with how many bytes each holds.
     ///
-    /// It is an estimate. Once the objects' upper nodes are cached, it is ready at once.
+    /// It is an estimate. Once the objects' upper nodes are cached, it is ready at once. Until
+    /// then it may take as long as a read, so callers give it a limit.
     pub async fn near(&self, reads: &[(Object, Range<u64>)]) -> Vec<(NodeId, u64)> {
         let mut totals = BTreeMap::<NodeId, u64>::new();
         let shares = join_all(reads.iter().map(|(object, range)| self.shares(object, range))).await;
@@ -49,9 +73,13 @@ impl Reader {
             return warm;
         }
         // It goes on if the caller gives up, so that the next spawn finds it warm.
-        let (this, cluster) = (self.clone(), self.cluster());
-        let survey = cluster.runtime.spawn(async move { this.survey(root, range).await });
-        cluster.within(MAX_WAIT, survey).await?.ok()?
+        let (this, runtime) = (self.clone(), &self.cluster().runtime);
+        let survey = runtime.spawn(async move { this.survey(root, range).await });
+        if self.memory.misses.count(root) == MISSES_BEFORE_WHOLE {
+            let (this, whole) = (self.clone(), 0..root.part.len_bytes.min(MAX_WHOLE_BYTES));
+            runtime.spawn(async move { this.descend(root, &whole, 1).await.map(drop) });
+        }
+        survey.await.ok()?
     }
 
     async fn survey(&self, root: Link, range: Range<u64>) -> Option<Vec<(PackId, u64)>> {
