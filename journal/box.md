@@ -53,7 +53,8 @@ disk. Two designs were then built. Each figure is a warm run, in ms a step, and 
 
 - *Holding the spawn* lets it share one fsync with its assignment. It was once rejected for holding up every other
   job, but it need not: it is done only on an idle log, and any other proposal ends it.
-- The limit on frames was meant for floods, yet a chain reached it. It is now one every 0.3 ms.
+- The limit on frames was meant for floods, yet a chain reached it. It is now one every 0.3 ms. One later run, at
+  `e6cacc9` on another machine, took 2.81 ms a step and 3.5 ms of processor time. Why is not known.
 - *The early start* is the fastest, and **was taken out again**. Cancels are safe, since the log is idle when it is
   done. But if the leader falls before the commit, the next may give the same attempt's number to another node, and
   would then accept the first node's result under it. A cure needs numbers that name their reign, which changes what

@@ -39,4 +39,18 @@ Each told every other of its users, five times a second, which grows with the sq
 shard 0, and shard 0 tells each the sum of the rest. News takes two hops of up to 150 ms instead of one of 200.
 While shard 0 has no leader, shares hold only within each shard.
 
-FIGURES
+## What it measured
+
+`bench/run.py release --seed 2` on `box`. On seven sound nodes it had taken 35.3 s.
+
+| | s | Everyday p99 over bound, s |
+|---|---|---|
+| `--slow plain`, before | 34.7, 34.8, 36.6 | 1.06, 1.04, 1.35 |
+| Now | 35.4 | **0.29** |
+| A slow leader, before | 39.1 | 2.7 |
+| `--slow job-leader`, now | **40.1, 40.5** | 2.2, 2.2 |
+
+**The slow leader is still a miss.** It did hand over in both runs, but in the one that was timed only after 10 s, when
+the harm was done. The likely cause is that the evidence must pass through the slow leader, behind the release's 20,000
+spawns. So preferring tasks' times to the leader's own timers was probably wrong for this case. Next to try: followers
+compare the time that the leader takes to answer them with the time that they take to answer each other.

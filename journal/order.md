@@ -47,6 +47,11 @@ is new, though its last version would be a good guess.
 **A wrong guess:** that the order could do no harm where it does no good. On `box` the release took 1.113x cold and
 1.128x warm (one run each, on a noisy host), where it had taken 1.06x. The likely cause is that sorting by size
 scatters siblings, so that every parent's own work is left until the end. Sizes are now ignored behind a backlog of
-24 tasks a slot.
+24 tasks a slot. With that it took 1.090x cold (one run, at `e6cacc9`).
 
-FIGURES
+## What it measured
+
+`bench/table.py thousand-busy`, one run at `e6cacc9`, with all 1,000 nodes on one quiet machine. Warm, the release took
+**0.99x** the free farm. Cold it took **1.56x**, a miss. Everyday p99 was 3.9 s warm and 17.7 s cold, both misses. The
+nodes spent 14 ms on each task of the cold run, so the machine's processors are the likely limit, and whether sizes help
+a cold build is shown only by the simulation. The earlier 1.39x was warm, and on 16 machines.
