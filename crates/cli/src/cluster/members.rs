@@ -57,8 +57,8 @@ pub async fn vouch(
 ) -> Result<()> {
     let named = folder.read()?.nodes.into_iter().find(|entry| entry.name == node);
     let address = resolve(named.as_ref().map_or(&node, |entry| &entry.address))?;
-    let network =
-        Tls::network(&Settings::read(folder.path(), None)?.credential, Runtimes::current());
+    let settings = Settings::read(folder.path(), context.credential.as_deref())?;
+    let network = Tls::network(&settings.credential, Runtimes::current());
     kiln_consensus::vouch(&network, ShardId(shard), address).await?;
     context
         .print(json!({ "node": node, "shard": shard }), format!("{node} may vote in shard {shard}"))
