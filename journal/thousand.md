@@ -63,9 +63,30 @@ over a third of that in the kernel.
 A wrong guess: that handshakes were most of the cost. Cutting them gained a fifth, not the 2.5 times
 that is needed.
 
-Not tried: one call that returns a Merkle node together with the chunks under it, which would nearly
-halve the calls; smaller chunks; resuming TLS sessions across nodes; and less eager hedging when
-everything is slow.
+## The second pass
+
+**Reads.** [Excerpts](excerpts.md) halved the processor time and the bytes, and brought the release to 1.19 to 1.25x cold and
+1.06 to 1.13x warm. Everyday jobs' p99 was still 8 to 12 s cold, and 2.8 to 6.5 s warm, though in the warm runs threads
+hardly waited for a processor. So something was serial.
+
+**The leader's round.** Timing every step that took over 150 ms showed acts taking up to 6.5 s to be applied, and only some
+everyday jobs suffering. The first pass was wrong to say that the ledger keeps up. The leader's actor took 64 errands and
+then yielded, and its next turn came only after every ready connection had had one, each leaving an errand. With more than
+64 busy nodes, it fell further behind each round. No run with few nodes could show this. It now takes all that has come.
+
+In the same commit, a node reports its load by itself only if the leader would otherwise place tasks differently, and its
+timers share one beat. Together, one run: 1.09x cold and 1.04x warm, with an everyday p99 of 3.5 s and 1.4 s. What is left of
+the cold p99 is the first three seconds, in which 1,000 nodes all dial the three holders of a snapshot's top.
+
+| Also tried | Result | Kept |
+|---|---|---|
+| Thin link-time optimisation | 89, 93, 90, 94 s of processor time in the [model](excerpts.md); 89 and 90 without | No |
+| That, and a binary at a fixed address, so that nodes share its tables | 84, 78, 87, 89 s: about 8% less | No. It gives up address randomisation in the process that hosts guests. |
+| mimalloc keeps freed memory for 20 s | One run, on another machine: no sign of a gain | No |
+| One thread for the store | One run: the cold p99 was 9.1 s, against 2.8 and 5.7 s. Hot holders need two. | No |
+
+These were flags or constants, so they have no commits. Not tried: P-256 certificates, worth perhaps 3%; and resuming TLS
+sessions across nodes, which would let one node forge any user's ticket.
 
 ## The other runs, on the 16 machines
 

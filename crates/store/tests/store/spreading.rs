@@ -160,3 +160,16 @@ async fn an_upload_that_stands_still_for_a_while_is_still_laid_in_stripes() {
     eventually("it answers at once", async || near().is_some()).await;
     assert_eq!(near().unwrap()[1].1, 50 << 20, "two nodes should have all of it");
 }
+
+#[tokio::test]
+async fn a_node_that_keeps_asking_where_pieces_of_a_blob_are_learns_where_all_of_it_is() {
+    let mut rig = Rig::new(5, Tuning { repair_delay_ms: 600_000, ..QUICK });
+    (3..5).for_each(|index| rig.stop(index));
+    let object = rig.client().put_bytes(data(1, 150 * MIB)).await.unwrap().object;
+    (3..5).for_each(|index| rig.start(index));
+    rig.store(3).near(&[(object.clone(), 0..u64::MAX)]).await;
+    let top_bytes = rig.store(3).stats().fetched_bytes;
+    let start = [(object, 0..2 * MIB as u64)];
+    join_all((0..3).map(|_| rig.store(4).near(&start))).await;
+    eventually("it has the top", async || rig.store(4).stats().fetched_bytes == top_bytes).await;
+}
