@@ -82,3 +82,9 @@ does not give that: it refuses writes while its quorum is 1.2 s stale, and accep
 term. So a reign starts with a `Begin` entry and is numbered by that entry's index, each batch carries its
 place in the reign, and every replica skips a batch that is out of place. The leader can then send refused
 batches again, or end its reign and start another, with no election.
+
+## Snapshots and the log share a disk
+
+Ten minutes of small jobs had stalls of up to 0.9 s, and a p99 of 394 ms. They were not traced, but snapshots were the suspect.
+In a script that writes 300 MB while it fsyncs a small file, the worst of those fsyncs took 132 and 202 ms. With an fsync
+after every 2 MiB of the large file it took 10 and 25 ms, and the large file no longer. So snapshots are now written that way.

@@ -48,9 +48,17 @@ fn make_durably(folder: &Path) -> io::Result<()> {
     readable.take(3).try_for_each(|above| above.sync_all())
 }
 
+/// A snapshot reaches the disk this much at a time, so that no fsync of a log queues behind all of it.
+const SYNC_EVERY_BYTES: usize = 2 << 20;
+
 fn write_new(path: &Path, parts: &[Bytes]) -> io::Result<File> {
     let mut file = File::create(path)?;
-    parts.iter().try_for_each(|part| file.write_all(part))?;
+    for piece in parts.iter().flat_map(|part| part.chunks(SYNC_EVERY_BYTES)) {
+        file.write_all(piece)?;
+        if piece.len() == SYNC_EVERY_BYTES {
+            file.sync_data()?;
+        }
+    }
     file.sync_all()?;
     Ok(file)
 }
