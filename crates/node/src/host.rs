@@ -11,9 +11,9 @@ use std::{
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use kiln_sandbox::{Content, Entry, HostError, Stopped};
-use kiln_store::{BlobWriter, Durability, Item, Scratch, StoreError};
-use kiln_types::{Manifest, Object, Outcome, Publication, Refusal, Spec, TaskId};
+use kiln_sandbox::HostError;
+use kiln_store::{BlobWriter, Durability, Scratch, StoreError};
+use kiln_types::{Entry, Manifest, Object, Outcome, Publication, Refusal, Spec, Stopped, TaskId};
 use kiln_worker::Attempt;
 use parking_lot::Mutex;
 
@@ -63,7 +63,7 @@ async fn in_store<T>(
     attempt: &Attempt,
     work: impl Future<Output = Result<T, StoreError>>,
 ) -> Result<T, HostError> {
-    attempt.without_slot(work).await.or(Err(Stopped))?.map_err(|error| {
+    attempt.without_slot(work).await?.map_err(|error| {
         believe(attempt, error).map_or(Stopped.into(), |error| HostError::Data(error.to_string()))
     })
 }
@@ -71,13 +71,13 @@ async fn in_store<T>(
 #[async_trait]
 impl kiln_sandbox::Host for Host {
     async fn start(&self) -> Result<(), Stopped> {
-        let at = self.attempt.start().await.or(Err(Stopped))?;
+        let at = self.attempt.start().await?;
         self.started.get_or_init(|| self.node.trace.started(&self.attempt, at));
         Ok(())
     }
 
     async fn checkpoint(&self) -> Result<(), Stopped> {
-        self.attempt.checkpoint().await.or(Err(Stopped))
+        self.attempt.checkpoint().await
     }
 
     fn slot_time(&self) -> Duration {
@@ -110,7 +110,7 @@ impl kiln_sandbox::Host for Host {
             }
             Stopped
         })?;
-        let child = self.attempt.spawn(spec, near, receipts).await.or(Err(Stopped))?;
+        let child = self.attempt.spawn(spec, near, receipts).await?;
         self.node.trace.spawned(&self.attempt, child);
         Ok(child)
     }
@@ -120,20 +120,19 @@ impl kiln_sandbox::Host for Host {
     }
 
     async fn wait(&self, limit: Option<Duration>) -> Result<Vec<(TaskId, Outcome)>, Stopped> {
-        self.attempt.wait(limit).await.or(Err(Stopped))
+        self.attempt.wait(limit).await
     }
 
     async fn cancel(&self, child: TaskId) -> Result<(), Stopped> {
-        self.attempt.cancel(child).await.or(Err(Stopped))?;
+        self.attempt.cancel(child).await?;
         self.node.trace.cancelled(&self.attempt, child);
         Ok(())
     }
 
     async fn manifest(&self, module: &Object) -> Result<Result<Arc<Manifest>, Refusal>, Stopped> {
-        let found = self.attempt.without_slot(self.node.modules.manifest(module)).await;
-        match found.or(Err(Stopped))? {
+        match self.attempt.without_slot(self.node.modules.manifest(module)).await? {
             Ok(manifest) => Ok(Ok(manifest)),
-            Err(error) => believe_of_module(&self.attempt, error).map(Err).or(Err(Stopped)),
+            Err(error) => believe_of_module(&self.attempt, error).map(Err),
         }
     }
 
@@ -155,7 +154,7 @@ impl kiln_sandbox::Host for Host {
     }
 
     async fn lookup(&self, tree: &Object, path: &str) -> Result<Option<Entry>, HostError> {
-        Ok(in_store(&self.attempt, self.node.store.lookup(tree, path)).await?.map(to_guest))
+        in_store(&self.attempt, self.node.store.lookup(tree, path)).await
     }
 
     async fn list(
@@ -164,8 +163,7 @@ impl kiln_sandbox::Host for Host {
         after: Option<&str>,
         limit: usize,
     ) -> Result<Vec<Entry>, HostError> {
-        let entries = in_store(&self.attempt, self.node.store.list(tree, after, limit)).await?;
-        Ok(entries.into_iter().map(to_guest).collect())
+        in_store(&self.attempt, self.node.store.list(tree, after, limit)).await
     }
 
     async fn create(&self) -> Result<Box<dyn kiln_sandbox::Writer>, HostError> {
@@ -173,7 +171,6 @@ impl kiln_sandbox::Host for Host {
     }
 
     async fn make_tree(&self, entries: Vec<Entry>) -> Result<Object, HostError> {
-        let entries = entries.into_iter().map(from_guest).collect();
         in_store(&self.attempt, self.scratch.make_tree(entries)).await
     }
 
@@ -186,7 +183,7 @@ impl kiln_sandbox::Host for Host {
     }
 
     async fn sleep(&self, duration: Duration) -> Result<(), Stopped> {
-        self.attempt.sleep(duration).await.or(Err(Stopped))
+        self.attempt.sleep(duration).await
     }
 }
 
@@ -204,22 +201,4 @@ impl kiln_sandbox::Writer for Writer {
     async fn finish(self: Box<Self>) -> Result<Object, HostError> {
         in_store(&self.attempt, self.blob.finish()).await
     }
-}
-
-fn to_guest(kiln_store::Entry { name, item }: kiln_store::Entry) -> Entry {
-    let content = match item {
-        Item::File { object, executable } => Content::File { blob: object, executable },
-        Item::Folder(tree) => Content::Folder(tree),
-        Item::Symlink(target) => Content::Symlink(target),
-    };
-    Entry { name, content }
-}
-
-fn from_guest(Entry { name, content }: Entry) -> kiln_store::Entry {
-    let item = match content {
-        Content::File { blob, executable } => Item::File { object: blob, executable },
-        Content::Folder(tree) => Item::Folder(tree),
-        Content::Symlink(target) => Item::Symlink(target),
-    };
-    kiln_store::Entry { name, item }
 }

@@ -1,8 +1,8 @@
 //! What a failure of the store means for an attempt. Every path from the store leads through here.
 
 use kiln_store::StoreError;
-use kiln_types::{Failure, FailureKind, Outcome, Refusal};
-use kiln_worker::{Attempt, Stopped};
+use kiln_types::{Failure, FailureKind, Outcome, Refusal, Stopped};
+use kiln_worker::Attempt;
 
 use crate::modules::ModuleError;
 

@@ -8,7 +8,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 use indexmap::IndexSet;
 use kiln_client::{Blob, Client, Tree};
 use kiln_replay_plan::{Inputs, MAX_LISTED_INPUTS, input_name};
-use kiln_store::{Entry, Item, Stored};
+use kiln_store::Stored;
+use kiln_types::{Entry, Item};
 
 use crate::{
     Error, memo,

@@ -4,12 +4,7 @@ use std::{ops::Range, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use kiln_types::{Manifest, Object, Outcome, Refusal, Spec, TaskId};
-
-/// The attempt is over and has no outcome: it was cancelled, fenced or evicted.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("the attempt was stopped")]
-pub struct Stopped;
+use kiln_types::{Entry, Manifest, Object, Outcome, Refusal, Spec, Stopped, TaskId};
 
 /// Why the host did not read or write.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -20,31 +15,6 @@ pub enum HostError {
     /// Shown to the guest, so it must be definite: another node would say the same.
     #[error("{0}")]
     Data(String),
-}
-
-/// One name in a tree.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Entry {
-    /// Never empty, `.` or `..`, and without `/` or NUL.
-    pub name: String,
-    /// What the name stands for.
-    pub content: Content,
-}
-
-/// What a tree's entry stands for.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Content {
-    /// A file.
-    File {
-        /// Its bytes.
-        blob: Object,
-        /// Whether it may be run.
-        executable: bool,
-    },
-    /// Another tree.
-    Folder(Object),
-    /// A link to this path.
-    Symlink(String),
 }
 
 /// One attempt's view of its node: slots, leases, the ledger and the store.

@@ -16,8 +16,8 @@ use std::{ffi::OsString, path::PathBuf, sync::Arc};
 
 pub use async_task::Task;
 use bytes::Bytes;
-pub use host::{Content, Entry, Host, HostError, Stopped, Writer};
-use kiln_types::{Handle, Manifest, Outcome, Refusal, Spec};
+pub use host::{Host, HostError, Writer};
+use kiln_types::{Handle, Manifest, Outcome, Refusal, Spec, Stopped};
 pub use module::{LoadError, Module, compile_main};
 use tokio::{runtime, sync::Semaphore};
 

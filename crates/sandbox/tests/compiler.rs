@@ -4,8 +4,8 @@
 use std::{env, ffi::OsString, process::ExitCode};
 
 use bytes::Bytes;
-use kiln_sandbox::{Config, LoadError, Module, Sandbox, Stopped};
-use kiln_types::{Handle, Kind};
+use kiln_sandbox::{Config, LoadError, Module, Sandbox};
+use kiln_types::{Handle, Kind, Stopped};
 
 fn main() -> ExitCode {
     if env::args().nth(1).is_some_and(|argument| argument == "compile") {

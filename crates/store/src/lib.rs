@@ -24,6 +24,7 @@ pub use cluster::{Referred, Shards};
 pub use config::{Config, Tuning, Wiring};
 pub use error::StoreError;
 pub use kiln_catalog::Pin;
+pub use kiln_types::{Entry, Item};
 pub use node::{BlobWriter, Durability, Scratch, Store};
-pub use read::{Entry, Item, Reader};
+pub use read::Reader;
 pub use wire::{GetStats, IsSettled, ReadThrough, Stats};

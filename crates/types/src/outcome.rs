@@ -6,6 +6,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Cap, Handle, MAX_PAYLOAD_BYTES, Object, Payload};
 
+/// The attempt is over and has no outcome: it was fenced or evicted, or its lease lapsed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the attempt was stopped")]
+pub struct Stopped;
+
 /// How a task ended. Once the ledger has recorded it, it never changes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Outcome {

@@ -12,7 +12,8 @@ use std::{
 use kiln_ledger::{Action, Near, Report, Spawn};
 use kiln_protocol::session::{MAX_LOGGED_BYTES, Start, too_large_to_log};
 use kiln_types::{
-    AttemptId, Failure, FailureKind, Outcome, Receipt, ShardId, Span, Spec, SpecHash, TaskId,
+    AttemptId, Failure, FailureKind, Outcome, Receipt, ShardId, Span, Spec, SpecHash, Stopped,
+    TaskId,
 };
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
@@ -33,11 +34,6 @@ const SPAWN_HOLDS_SLOT_FOR: Duration = Duration::from_millis(250);
 
 /// A task is told that data is lost only once this many of its attempts have found it so.
 const MISSES_TO_BELIEVE: u32 = 6;
-
-/// The attempt is over and has no outcome: it was fenced or evicted, or its lease lapsed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("the attempt was stopped")]
-pub struct Stopped;
 
 /// One attempt on this node. Dropped before it has finished, it is handed back to run elsewhere.
 ///

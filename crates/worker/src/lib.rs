@@ -18,6 +18,7 @@ use std::{sync::Arc, time::Duration};
 
 use kiln_net::Revoked;
 use kiln_protocol::Leaders;
+pub use kiln_types::Stopped;
 use kiln_types::{AttemptId, NodeInfo, Phase, ShardId};
 use parking_lot::Mutex;
 use tokio::{
@@ -26,7 +27,7 @@ use tokio::{
 };
 
 pub use crate::{
-    attempt::{Attempt, Stopped},
+    attempt::Attempt,
     lease::{BootClock, Clock},
 };
 use crate::{

@@ -5,8 +5,8 @@ use std::{collections::HashMap, io::Read, time::Instant};
 use anyhow::{Context as _, Result, anyhow, bail, ensure};
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use kiln_client::{Client, Error, NodeStatus};
-use kiln_store::{Item, ReadThrough};
-use kiln_types::{Handle, Object};
+use kiln_store::ReadThrough;
+use kiln_types::{Handle, Item, Object};
 use rand::seq::SliceRandom;
 use serde_json::json;
 

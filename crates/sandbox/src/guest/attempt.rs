@@ -2,7 +2,7 @@
 
 use std::{future::poll_fn, pin::pin, sync::Arc, task::Poll};
 
-use kiln_types::{Failure, MAX_PAYLOAD_BYTES, Outcome, Payload, Spec};
+use kiln_types::{Failure, MAX_PAYLOAD_BYTES, Outcome, Payload, Spec, Stopped};
 use wasmtime::{Result, Store};
 
 use super::{
@@ -14,7 +14,7 @@ use super::{
     tasks::size_bytes,
     wit,
 };
-use crate::{Host, Module, Stopped, threads};
+use crate::{Host, Module, threads};
 
 /// The most that one host call may copy out of the guest.
 const MAX_CALL_BYTES: usize = 64 << 20;

@@ -11,11 +11,11 @@ use std::{
     time::{Duration, Instant},
 };
 
-use kiln_types::{Failure, FailureKind};
+use kiln_types::{Failure, FailureKind, Stopped};
 use rustix::time::{ClockId, clock_gettime};
 use wasmtime::{Result, UpdateDeadline};
 
-use crate::{Host, Stopped};
+use crate::Host;
 
 /// Its atomics are touched by one thread at a time; they only make it shareable.
 pub(super) struct Gate {

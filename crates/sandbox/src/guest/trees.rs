@@ -1,9 +1,8 @@
 //! The calls that look into trees, and make them.
 
-use kiln_types::{Failure, Kind};
+use kiln_types::{Entry, Failure, Item, Kind};
 
 use super::{Guest, Reply, data::reply, failure::shorten, wit};
-use crate::{Content, Entry};
 
 const PAGE_LEN: usize = 1024;
 const MAX_NAME_BYTES: usize = 255;
@@ -37,13 +36,13 @@ impl Guest {
 
     /// Holding a tree grants what is found in it.
     fn found(&mut self, entry: Entry) -> Result<wit::Entry, Failure> {
-        let content = match entry.content {
-            Content::File { blob, executable: false } => {
+        let content = match entry.item {
+            Item::File { object: blob, executable: false } => {
                 wit::Content::File(self.handles.grant(blob)?)
             }
-            Content::File { blob, .. } => wit::Content::Executable(self.handles.grant(blob)?),
-            Content::Folder(tree) => wit::Content::Folder(self.handles.grant(tree)?),
-            Content::Symlink(target) => wit::Content::Symlink(target),
+            Item::File { object: blob, .. } => wit::Content::Executable(self.handles.grant(blob)?),
+            Item::Folder(tree) => wit::Content::Folder(self.handles.grant(tree)?),
+            Item::Symlink(target) => wit::Content::Symlink(target),
         };
         Ok(wit::Entry { name: entry.name, content })
     }
@@ -62,17 +61,17 @@ impl Guest {
     fn offered(&self, entry: wit::Entry) -> Result<Entry, Failure> {
         let file = |blob: wit::Object, executable| {
             let blob = self.handles.object_of(Kind::Blob, blob.id);
-            blob.map(|blob| Content::File { blob, executable })
+            blob.map(|blob| Item::File { object: blob, executable })
         };
-        let content = match entry.content {
+        let item = match entry.content {
             wit::Content::File(blob) => file(blob, false)?,
             wit::Content::Executable(blob) => file(blob, true)?,
             wit::Content::Folder(tree) => {
-                Content::Folder(self.handles.object_of(Kind::Tree, tree.id)?)
+                Item::Folder(self.handles.object_of(Kind::Tree, tree.id)?)
             }
-            wit::Content::Symlink(target) => Content::Symlink(target),
+            wit::Content::Symlink(target) => Item::Symlink(target),
         };
-        Ok(Entry { name: entry.name, content })
+        Ok(Entry { name: entry.name, item })
     }
 }
 
@@ -81,16 +80,16 @@ fn check_entries(sorted: &[Entry]) -> Result<(), String> {
         return Err(format!("the tree has two entries called `{}`", pair[0].name));
     }
     let mut total_bytes = 0u64;
-    for Entry { name, content } in sorted {
+    for Entry { name, item } in sorted {
         if !is_valid_name(name) {
             return Err(format!("{name:?} cannot be the name of a file"));
         }
-        match content {
-            Content::File { blob: object, .. } | Content::Folder(object) => {
+        match item {
+            Item::File { object, .. } | Item::Folder(object) => {
                 let total = total_bytes.checked_add(object.handle.len_bytes);
                 total_bytes = total.ok_or("the tree is too large to measure")?;
             }
-            Content::Symlink(target) => {
+            Item::Symlink(target) => {
                 if !(1..=MAX_PATH_BYTES).contains(&target.len()) || target.contains('\0') {
                     return Err(format!("the symlink `{name}` does not lead to a path"));
                 }

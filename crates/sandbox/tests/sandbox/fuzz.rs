@@ -5,8 +5,8 @@
 
 use std::{collections::BTreeMap, ops::Range};
 
-use kiln_sandbox::{Config, Content, Entry, Sandbox};
-use kiln_types::{JobId, Outcome, Payload};
+use kiln_sandbox::{Config, Sandbox};
+use kiln_types::{Entry, Item, JobId, Outcome, Payload};
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use serde::Serialize;
 
@@ -156,8 +156,8 @@ async fn any_host_calls_end_in_an_outcome_and_keep_the_hosts_rules() {
     for seed in seeds() {
         let (_case, mut rng, farm) = (Case(seed), StdRng::seed_from_u64(seed), Farm::new());
         let blob = farm.store.put(vec![7; 1000]);
-        let content = Content::File { blob: farm.store.put("inside"), executable: false };
-        let tree = farm.store.put_tree(vec![Entry { name: "file".into(), content }]);
+        let item = Item::File { object: farm.store.put("inside"), executable: false };
+        let tree = farm.store.put_tree(vec![Entry { name: "file".into(), item }]);
         let mut steps: Vec<_> = (0..rng.random_range(1..12)).map(|_| step(&mut rng)).collect();
         steps.insert(0, Step { call: "create", ..step(&mut rng) });
         // The given task never ends, so no wait may be endless.

@@ -7,8 +7,8 @@ use std::{
 };
 
 use bytes::Bytes;
-use kiln_sandbox::{Config, LoadError, Sandbox, Stopped};
-use kiln_types::{Cap, Caps, FailureKind, Handle, Outcome, Payload, Refusal};
+use kiln_sandbox::{Config, LoadError, Sandbox};
+use kiln_types::{Cap, Caps, FailureKind, Handle, Outcome, Payload, Refusal, Stopped};
 use tempfile::TempDir;
 
 use crate::fake::{FakeStore, Farm, PROBES, config, failure, until};

@@ -1,6 +1,7 @@
 //! The host decides when a guest starts, runs and stops.
 
-use kiln_sandbox::{Config, Sandbox, Stopped};
+use kiln_sandbox::{Config, Sandbox};
+use kiln_types::Stopped;
 
 use crate::fake::{Farm, NONE, config, until, value};
 

@@ -15,12 +15,12 @@ use std::{
 };
 
 use futures::{Stream, StreamExt, TryStreamExt, stream};
-use kiln_types::{Kind, Object};
+use kiln_types::{Item, Kind, Object};
 use parking_lot::{Mutex, RwLock};
 use tempfile::TempDir;
 
 use super::{Client, local_error};
-use crate::{Item, StoreError, error::Result, read::inline_handle};
+use crate::{StoreError, error::Result, read::inline_handle};
 
 const FILES_AT_ONCE: usize = 32;
 const PAGE_LEN: usize = 1024;

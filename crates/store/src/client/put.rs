@@ -10,7 +10,7 @@ use std::{
 use bytes::Bytes;
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt, stream};
 use kiln_format::{BlobBuilder, Chunk, FormatError, Link, Pack, Packer, TreeBuilder};
-use kiln_types::{Home, Object};
+use kiln_types::{Entry, Home, Item, Object};
 use tokio::{
     sync::Semaphore,
     task::{JoinHandle, JoinSet, spawn_blocking},
@@ -21,7 +21,7 @@ use super::{
     source::{self, Batch, Mark, Step},
     upload::{Matched, Upload},
 };
-use crate::{Entry, Item, StoreError, error::Result};
+use crate::{StoreError, error::Result};
 
 /// Each stage has at most this many batches of 4 MiB.
 const STAGE_BATCHES: usize = 4;

@@ -14,13 +14,13 @@ use kiln_catalog::PackFacts;
 use kiln_format::{
     BlobBuilder, Chunk, Chunker, FormatError, Hash, Link, Pack, Packer, TreeBuilder,
 };
-use kiln_types::{Home, Kind, MAX_INLINE_BYTES, NodeRef, Object, PackId};
+use kiln_types::{Entry, Home, Item, Kind, MAX_INLINE_BYTES, NodeRef, Object, PackId};
 use parking_lot::Mutex;
 use tokio::{sync::Notify, time::Instant};
 
 use super::Node;
 use crate::{
-    Entry, Item, StoreError,
+    StoreError,
     cluster::{Goal, Shipment, facts, ranked},
     error::Result,
     read::{Unsaved, inline_bytes, inline_handle},

@@ -13,7 +13,6 @@ use kiln_format::{FormatError, Hash, Link, Linked, Recent, chunk_hash};
 use kiln_types::{Handle, Home, Kind, Object, PackId};
 use parking_lot::Mutex;
 pub(crate) use records::{Records, Unsaved};
-pub use tree::{Entry, Item};
 
 use crate::{
     StoreError,

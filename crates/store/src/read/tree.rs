@@ -3,37 +3,12 @@
 use std::sync::Arc;
 
 use kiln_format::{FormatError, Link, Linked, Listed, Node, Target};
-use kiln_types::{Kind, Object};
+use kiln_types::{Entry, Item, Kind, Object};
 
 use super::Reader;
 use crate::{cluster::Gone, error::Result};
 
 const MAX_PAGE_LEN: usize = 16_384;
-
-/// One name in a folder.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Entry {
-    /// One component of a path.
-    pub name: String,
-    /// What it stands for.
-    pub item: Item,
-}
-
-/// What a name stands for.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Item {
-    /// A blob.
-    File {
-        /// Its bytes.
-        object: Object,
-        /// Its executable bit.
-        executable: bool,
-    },
-    /// Another tree.
-    Folder(Object),
-    /// A path, which Kiln itself never follows.
-    Symlink(String),
-}
 
 impl Reader {
     /// What is at `path`, whose components are joined by `/`.

@@ -5,7 +5,8 @@ use std::{
     io::{self, Read},
 };
 
-use kiln_store::{Durability, Entry, Item, StoreError, Tuning};
+use kiln_store::{Durability, StoreError, Tuning};
+use kiln_types::{Entry, Item};
 use seccompiler::{BpfProgram, SeccompAction, SeccompFilter};
 
 use crate::rig::*;

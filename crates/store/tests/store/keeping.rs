@@ -3,7 +3,8 @@
 use std::io::{self, Read};
 
 use bytes::Bytes;
-use kiln_store::{Durability, Entry, Item, StoreError};
+use kiln_store::{Durability, StoreError};
+use kiln_types::{Entry, Item};
 
 use crate::rig::*;
 

@@ -6,8 +6,8 @@ use std::{
 };
 
 use futures::TryStreamExt;
-use kiln_store::{Durability, Entry, Item};
-use kiln_types::Home;
+use kiln_store::Durability;
+use kiln_types::{Entry, Home, Item};
 
 use crate::rig::*;
 

@@ -10,8 +10,10 @@ use std::{
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use kiln_sandbox::{Entry, Host, HostError, MAX_TRANSFER_BYTES, Stopped, Writer};
-use kiln_types::{Failure, Manifest, Object, Outcome, Refusal, Spec, SpecHash, TaskId};
+use kiln_sandbox::{Host, HostError, MAX_TRANSFER_BYTES, Writer};
+use kiln_types::{
+    Entry, Failure, Manifest, Object, Outcome, Refusal, Spec, SpecHash, Stopped, TaskId,
+};
 use parking_lot::Mutex;
 use tokio::{
     sync::{RwLock, Semaphore, mpsc, watch},

@@ -4,8 +4,8 @@ use std::{collections::HashMap, sync::Arc};
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use kiln_sandbox::{Content, Entry, HostError, MAX_TRANSFER_BYTES, Writer};
-use kiln_types::{Handle, Kind, Object};
+use kiln_sandbox::{HostError, MAX_TRANSFER_BYTES, Writer};
+use kiln_types::{Entry, Handle, Item, Kind, Object};
 use parking_lot::Mutex;
 
 #[derive(Default)]
@@ -54,9 +54,9 @@ impl FakeStore {
         let (name, rest) = path.split_once('/').map_or((path, None), |(a, b)| (a, Some(b)));
         assert_valid_name(name);
         let entry = self.entries(tree).iter().find(|entry| entry.name == name)?.clone();
-        match (rest, &entry.content) {
+        match (rest, &entry.item) {
             (None, _) => Some(entry),
-            (Some(rest), Content::Folder(folder)) => self.lookup(folder, rest),
+            (Some(rest), Item::Folder(folder)) => self.lookup(folder, rest),
             (Some(_), _) => None,
         }
     }
