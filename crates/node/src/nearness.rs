@@ -15,7 +15,6 @@ use crate::runner::inputs;
 
 /// Inputs smaller than this together are fetched faster than they are worth looking for.
 const MIN_INPUT_BYTES: u64 = 256 << 10;
-const NODES: usize = 3;
 /// What a parent may wait in all. It earns more by its children's inputs, but far less than it
 /// would take to move them.
 const MAX_SPARE: Duration = Duration::from_millis(250);
@@ -46,7 +45,6 @@ impl Nearness {
             false => timeout(spare, store.near(&inputs)).await.ok(),
         };
         *self.0.lock() = spare.saturating_sub(began.elapsed());
-        let best = found.into_iter().flatten().take(NODES);
-        best.map(|(node, bytes)| Near { node, bytes }).collect()
+        found.into_iter().flatten().map(|(node, bytes)| Near { node, bytes }).collect()
     }
 }

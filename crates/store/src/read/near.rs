@@ -20,7 +20,8 @@ const MAX_WHOLE_BYTES: u64 = 64 << 30;
 
 /// Of a longer range, only the start is looked at.
 const MAX_RANGE_BYTES: u64 = 1 << 30;
-const MAX_NODES: usize = 8;
+/// Each of them is written in the log with the spawn.
+const MAX_NODES: usize = 3;
 
 /// How often each blob's upper nodes were not at hand, in a count that goes round.
 pub(super) struct Misses(Mutex<Recent<Hash, u8>>);
