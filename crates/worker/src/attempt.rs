@@ -1,19 +1,17 @@
-//! What a running attempt can ask of its node.
+//! What a running attempt can ask of its node: a slot, a permit to run, and to take its result.
+
+mod children;
 
 use std::{
     collections::{HashMap, HashSet},
-    sync::{
-        Arc,
-        atomic::{AtomicUsize, Ordering::Relaxed},
-    },
+    sync::{Arc, atomic::AtomicUsize},
     time::Duration,
 };
 
-use kiln_ledger::{Action, Near, Report, Spawn};
+use kiln_ledger::{Action, Report};
 use kiln_protocol::session::{MAX_LOGGED_BYTES, Start, too_large_to_log};
 use kiln_types::{
-    AttemptId, Failure, FailureKind, Outcome, Receipt, ShardId, Span, Spec, SpecHash, Stopped,
-    TaskId,
+    AttemptId, Failure, FailureKind, Outcome, ShardId, Span, Spec, SpecHash, Stopped, TaskId,
 };
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
@@ -24,13 +22,6 @@ use crate::{
     signal::{Hold, Signal},
     slots::Absence,
 };
-
-/// A parent that polls for its children, and never waits, would keep them from the only slot. So
-/// for each `POLLING_TURN` of slot time, one of its polls becomes a wait of `POLLING_REST`.
-const POLLING_TURN: Duration = Duration::from_millis(250);
-const POLLING_REST: Duration = Duration::from_millis(25);
-/// A spawn that waits longer than this for the ledger gives up its slot.
-const SPAWN_HOLDS_SLOT_FOR: Duration = Duration::from_millis(250);
 
 /// A task is told that data is lost only once this many of its attempts have found it so.
 const MISSES_TO_BELIEVE: u32 = 6;
@@ -182,83 +173,6 @@ impl Attempt {
         self.checkpoint().await.map(|()| value)
     }
 
-    /// Starts a child, or reattaches to it. Waits only if the ledger is behind with its job.
-    pub async fn spawn(
-        &self,
-        spec: Spec,
-        near: Vec<Near>,
-        receipts: Vec<Receipt>,
-    ) -> Result<TaskId, Stopped> {
-        self.await_room_in_link().await?;
-        let child = self.next_child(spec.hash());
-        let spawn = Spawn { child, spec: Arc::new(spec), near, receipts, awake: self.awake() };
-        let mut board = self.shared.board.lock();
-        board.expect(self.id, child, true);
-        board.act(self.id, Action::Spawn(spawn));
-        self.check_live().map(|()| child)
-    }
-
-    /// Adds a task from the arguments to those that [`Self::wait`] reports.
-    pub fn watch(&self, task: TaskId) {
-        let mut board = self.shared.board.lock();
-        board.expect(self.id, task, false);
-        board.link(self.shard).watch(task);
-    }
-
-    /// The spawned and watched tasks that have ended since the last call: at least one, unless
-    /// `limit` passes.
-    pub async fn wait(&self, limit: Option<Duration>) -> Result<Vec<(TaskId, Outcome)>, Stopped> {
-        let limit = if limit == Some(Duration::ZERO) { Some(self.rest_due()) } else { limit };
-        let has_news =
-            |board: &Board| board.attempts.get(&self.id).is_none_or(|it| !it.ended.is_empty());
-        if limit != Some(Duration::ZERO) && !has_news(&self.shared.board.lock()) {
-            let awaits_none = |board: &Board| {
-                board
-                    .attempts
-                    .get(&self.id)
-                    .is_some_and(|it| it.open.is_empty() && it.ended.is_empty())
-            };
-            if let Some(limit) = limit.filter(|_| awaits_none(&self.shared.board.lock())) {
-                return self.idle(limit).await.map(|()| Vec::new());
-            }
-            self.leave(Absence::Long);
-            let news = self.signal.until(|| {
-                let mut board = self.shared.board.lock();
-                if !has_news(&board) {
-                    board.begin_waiting(self.id, limit.is_some());
-                }
-                has_news(&board).then_some(())
-            });
-            let news = async {
-                news.await;
-                *self.woke.lock() = Some(Instant::now());
-            };
-            match limit {
-                Some(limit) => _ = timeout(limit, news).await,
-                None => news.await,
-            }
-            self.shared.board.lock().stop_waiting(self.id);
-            self.checkpoint().await?;
-        }
-        let mut board = self.shared.board.lock();
-        Ok(std::mem::take(&mut board.attempts.get_mut(&self.id).ok_or(Stopped)?.ended))
-    }
-
-    /// Cancels a child, and returns once that is acknowledged.
-    pub async fn cancel(&self, child: TaskId) -> Result<(), Stopped> {
-        self.with_board(|board| {
-            if board.attempts.contains_key(&self.id) {
-                board.link(self.shard).cancelling.insert(child, self.id);
-                board.act(self.id, Action::Cancel(child));
-            }
-        });
-        self.leave(Absence::Long);
-        let is_pending =
-            || self.shared.board.lock().link(self.shard).cancelling.get(&child) == Some(&self.id);
-        self.signal.until(|| (!is_pending()).then_some(())).await;
-        self.checkpoint().await
-    }
-
     /// Some data seems lost. This ends the attempt, so that another can look again, unless enough
     /// have looked already. Attempts that ended for other reasons do not count.
     pub fn miss_data(&self) -> Result<(), Stopped> {
@@ -290,76 +204,8 @@ impl Attempt {
         });
     }
 
-    /// Waits for a timer alone. Such a guest cannot be evicted, so only so many may give their slots
-    /// up. The rest keep theirs, which keeps more from coming, and can be preempted.
-    async fn idle(&self, limit: Duration) -> Result<(), Stopped> {
-        let slot_time = self.slot_time();
-        let rest = async {
-            let _room = tokio::select! {
-                biased;
-                room = self.shared.room_to_idle.acquire() => room,
-                _ = self.sleep(Duration::MAX) => return,
-            };
-            self.leave(Absence::Long);
-            self.stopped().await;
-        };
-        _ = timeout(limit, rest).await;
-        self.checkpoint().await?;
-        *self.tenure.lock() = self.shared.board.lock().slots.tenure(self.id);
-        let held = self.slot_time().saturating_sub(slot_time);
-        *self.excused.lock() += held;
-        Ok(())
-    }
-
     fn awake(&self) -> Option<Span> {
         self.woke.lock().map(|woke| woke.elapsed().into())
-    }
-
-    fn rest_due(&self) -> Duration {
-        let (slot_time, mut rested_at) = (self.slot_time(), self.rested_at.lock());
-        if slot_time < *rested_at + POLLING_TURN {
-            return Duration::ZERO;
-        }
-        *rested_at = slot_time;
-        POLLING_REST
-    }
-
-    fn next_child(&self, spec: SpecHash) -> TaskId {
-        let mut occurrences = self.occurrences.lock();
-        let occurrence = occurrences.entry(spec).or_default();
-        loop {
-            let child = self.id.task.child(spec, *occurrence);
-            *occurrence += 1;
-            if !self.disowned.contains(&child) {
-                return child;
-            }
-        }
-    }
-
-    /// A short wait keeps the slot, unless it is preempted. If its own long children took the slot,
-    /// the parent could not spawn the rest however many other nodes stood idle.
-    async fn await_room_in_link(&self) -> Result<(), Stopped> {
-        let (job, child_count) = (self.id.task.job, self.child_count.fetch_add(1, Relaxed));
-        let has_room = || self.shared.board.lock().link(self.shard).has_room(job, child_count);
-        if has_room() {
-            return Ok(());
-        }
-        let drained = self.shared.board.lock().link(self.shard).drained.clone();
-        let room = async || {
-            loop {
-                let drained = drained.notified();
-                if has_room() {
-                    return;
-                }
-                drained.await;
-            }
-        };
-        tokio::select! {
-            biased;
-            _ = timeout(SPAWN_HOLDS_SLOT_FOR, room()) => {}
-            () = self.disturbed() => self.checkpoint().await?,
-        }
-        self.without_slot(room()).await
     }
 
     /// Returns when the attempt must stop, or give up its slot.

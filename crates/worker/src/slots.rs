@@ -1,5 +1,8 @@
 //! Who may compute. A slot goes to the job with the best standing, which may preempt another.
 
+mod preemption;
+mod seat;
+
 use std::{
     cmp::Reverse,
     collections::{BTreeMap, BTreeSet, HashMap},
@@ -11,26 +14,12 @@ use kiln_protocol::session::{Load, Standing};
 use kiln_types::{AttemptId, JobId, Phase, Phases};
 use tokio::time::Instant;
 
+pub(crate) use self::seat::Absence;
+use self::seat::{Place, Reason, Seat, Ticket};
 use crate::{
     pace::Pace,
     signal::{Hold, Signal},
 };
-
-/// How long a woken attempt waits for a slot before it takes one from its own job.
-const WOKEN_WAITS: Duration = Duration::from_millis(250);
-/// Preemption stops once this many started guests for each slot wait to resume.
-const MAX_SUSPENDED_PER_SLOT: usize = 4;
-
-/// Why an attempt does not hold a slot, and is not asking for one.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Absence {
-    /// It waits for data, so the node should not be sent other work in its place.
-    Brief,
-    /// It waits for other tasks, or has been stopped.
-    Long,
-    /// Its guest has ended.
-    Done,
-}
 
 pub(crate) struct Slots {
     count: usize,
@@ -49,62 +38,6 @@ pub(crate) struct Slots {
     pub(crate) memory_is_full: bool,
     /// Set once the node is stopping, and so offers no room.
     pub(crate) is_closed: bool,
-}
-
-struct Seat {
-    signal: Arc<Signal>,
-    place: Place,
-    /// When it took that place.
-    since: Instant,
-    /// Its time in earlier places.
-    spent: Phases<Duration>,
-    /// How long it held a slot in an earlier build, or zero.
-    expected: Duration,
-    has_held: bool,
-    /// It carries on from an earlier attempt, whose children have not all ended.
-    resumes: bool,
-    /// When it came, until it first asks for a slot.
-    fetching_since: Option<Instant>,
-}
-
-#[derive(Clone, Copy, PartialEq)]
-enum Place {
-    Absent(Absence),
-    Queued(Ticket),
-    Holding,
-}
-
-impl Place {
-    fn phase(self) -> Phase {
-        match self {
-            Self::Absent(Absence::Brief) => Phase::Fetching,
-            Self::Absent(Absence::Long) => Phase::Waiting,
-            Self::Absent(Absence::Done) => Phase::Storing,
-            Self::Queued(_) => Phase::Queueing,
-            Self::Holding => Phase::Computing,
-        }
-    }
-
-    fn is_demand(self) -> bool {
-        !matches!(self, Self::Absent(Absence::Long | Absence::Done))
-    }
-}
-
-/// Orders a job's queue: by reason, then the longest first, and then by the order of asking.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-struct Ticket {
-    reason: Reason,
-    expected: Reverse<Duration>,
-    number: u64,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Reason {
-    /// It gave up its slot to wait, and the wait is over.
-    Woken,
-    Preempted,
-    /// It has never run.
-    Fresh,
 }
 
 #[derive(Default)]
@@ -277,23 +210,6 @@ impl Slots {
         overdue.map(|(_, &(id, _))| id).collect()
     }
 
-    /// A woken parent must not wait behind its own children for ever: it may be about to cancel
-    /// them, or to spawn work for idle nodes.
-    pub(crate) fn make_way_for_woken(&self) {
-        for job in &self.asking {
-            let Some((ticket, (_, since))) = self.jobs[job].queue.first_key_value() else {
-                continue;
-            };
-            let of_job = self.preemptible().filter(|(id, _)| id.task.job == *job);
-            if ticket.reason == Reason::Woken
-                && since.elapsed() > WOKEN_WAITS
-                && let Some((victim, _)) = of_job.max_by_key(|&(_, since)| since)
-            {
-                self.seats[&victim].signal.set_hold(Hold::Wanted);
-            }
-        }
-    }
-
     fn share_out(&mut self) {
         while self.holders.len() < self.count
             && let Some(next) = self.next_in_line()
@@ -309,42 +225,6 @@ impl Slots {
         let heads = self.asking.iter().filter_map(|job| self.jobs[job].queue.first_key_value());
         let first = heads.min_by_key(|&(ticket, &(id, _))| (self.standing(id).rank(), ticket));
         first.map(|(_, &(id, _))| id)
-    }
-
-    /// Asks one holder to make way for each queued attempt that outranks it.
-    fn preempt(&mut self) {
-        let mut jobs: Vec<_> = self.asking.iter().map(|job| &self.jobs[job]).collect();
-        jobs.retain(|job| job.standing.entitled);
-        jobs.sort_by_key(|job| job.standing.rank());
-        let claims = jobs.iter().flat_map(|job| job.queue.keys().map(|_| job.standing));
-        let making_way = self.holders.len() - self.preemptible().count();
-        for claim in claims.skip(making_way) {
-            match self.victim().filter(|&victim| claim.preempts(&self.standing(victim))) {
-                Some(victim) => self.seats[&victim].signal.set_hold(Hold::Wanted),
-                None => return,
-            }
-        }
-    }
-
-    /// Of the heaviest job's attempts, the one that has run least and is not known to be long: a
-    /// long one is likelier to be what its job is waiting for.
-    fn victim(&self) -> Option<AttemptId> {
-        let holders = self.preemptible();
-        let youngest = |&(id, since): &(AttemptId, Instant)| {
-            let held = self.seats[&id].spent[Phase::Computing] + since.elapsed();
-            (self.standing(id).rank(), Reverse(held.max(self.seats[&id].expected)))
-        };
-        let (victim, _) = holders.max_by_key(youngest)?;
-        let queue = self.jobs[&victim.task.job].queue.keys();
-        let limit = MAX_SUSPENDED_PER_SLOT * self.count;
-        let suspended =
-            queue.take(limit).take_while(|ticket| ticket.reason != Reason::Fresh).count();
-        (suspended < limit && !self.memory_is_full).then_some(victim)
-    }
-
-    fn preemptible(&self) -> impl Iterator<Item = (AttemptId, Instant)> {
-        let holders = self.holders.iter().map(|(&id, &since)| (id, since));
-        holders.filter(|(id, _)| self.seats[id].signal.is(Hold::Held))
     }
 
     fn standing(&self, id: AttemptId) -> Standing {
