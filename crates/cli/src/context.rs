@@ -3,7 +3,7 @@
 use std::{
     fmt::Display,
     io,
-    path::{PathBuf, absolute},
+    path::{Path, PathBuf, absolute},
     time::Duration,
 };
 
@@ -62,7 +62,12 @@ impl Context {
         if self.cluster.is_none() && !ClusterFile::path(&dir).exists() {
             return Err(Error::NotConfigured);
         }
-        let settings = Settings::read(&dir, self.credential.as_deref())?;
+        self.connect_to(&dir).await
+    }
+
+    /// Connects to the cluster in `dir`, which a command's own `--dir` may have named.
+    pub async fn connect_to(&self, dir: &Path) -> Result<Client, Error> {
+        let settings = Settings::read(dir, self.credential.as_deref())?;
         Client::connect(Settings { patience: self.timeout, ..settings }).await
     }
 

@@ -12,7 +12,6 @@ use serde_json::json;
 use super::{
     folder::{CREDENTIAL_FILE, Folder},
     plan::{self, Remote, Setting},
-    trust::connect,
 };
 use crate::{Context, units};
 
@@ -90,7 +89,7 @@ pub async fn add_node(context: &Context, folder: &Folder, args: NodeArgs) -> Res
     );
     let authority = folder.authority()?;
     let identity = match file.founded {
-        true => connect(context, folder.path()).await?.enrol(name, Role::Node).await?,
+        true => context.connect_to(folder.path()).await?.enrol(name, Role::Node).await?,
         false => Identity::new(name, Role::Node)?,
     };
     folder.write_node(&authority, &identity, &config)?;
@@ -111,7 +110,7 @@ pub async fn add_user(context: &Context, folder: &Folder, args: UserArgs) -> Res
     ensure!(!ClusterFile::path(&output).exists(), "{dir} is in use; choose another folder");
     let (authority, role) =
         (folder.authority()?, if operator { Role::Operator } else { Role::User });
-    let identity = connect(context, folder.path()).await?.enrol(&name, role).await?;
+    let identity = context.connect_to(folder.path()).await?.enrol(&name, role).await?;
     let credential = authority.issue_for(&identity.lasting(valid_for))?;
     let file = ClusterFile { credential: CREDENTIAL_FILE.into(), nodes: Vec::new(), ..file };
     write_private(&output.join(CREDENTIAL_FILE), credential.pem())?;

@@ -8,7 +8,7 @@ use std::{
 
 use anyhow::{Context as _, Result, ensure};
 use futures::{StreamExt, stream};
-use kiln_client::{Client, ClusterFile, Settings, Token};
+use kiln_client::{Client, ClusterFile, Token};
 use kiln_net::{Authority, Credential, Subject};
 use kiln_node::{Config, write_private};
 use serde_json::json;
@@ -61,15 +61,9 @@ pub struct RenewArgs {
     valid_for: Option<Duration>,
 }
 
-/// Connects to the cluster in `dir`, which `--dir` may have named.
-pub async fn connect(context: &Context, dir: &Path) -> Result<Client> {
-    let settings = Settings::read(dir, context.credential.as_deref())?;
-    Ok(Client::connect(Settings { patience: context.timeout, ..settings }).await?)
-}
-
 pub async fn invite(context: &Context, folder: &Folder, args: InviteArgs) -> Result<()> {
     let (config, authority) = (members::new_config(folder, &args.node)?, folder.authority()?);
-    let client = connect(context, folder.path()).await?;
+    let client = context.connect_to(folder.path()).await?;
     let token = Token {
         invitation: client.invite(&authority, &config.name, args.valid_for).await?,
         contacts: config.contacts.clone(),
@@ -94,7 +88,7 @@ pub async fn join(context: &Context, JoinArgs { token, output }: JoinArgs) -> Re
 }
 
 pub async fn users(context: &Context, dir: &Path) -> Result<()> {
-    let mut people = connect(context, dir).await?.people().await?;
+    let mut people = context.connect_to(dir).await?.people().await?;
     if people.iter().all(|(name, _)| name != FIRST_OPERATOR) {
         people.insert(0, (FIRST_OPERATOR.into(), Some(kiln_net::Role::Operator)));
     }
@@ -116,7 +110,7 @@ pub async fn revoke(context: &Context, dir: &Path, args: RevokeArgs) -> Result<(
         ),
         false => (Subject::Person(name.clone()), name == FIRST_OPERATOR),
     };
-    let was_known = connect(context, dir).await?.revoke(subject).await?;
+    let was_known = context.connect_to(dir).await?.revoke(subject).await?;
     ensure!(
         was_known || was_planned,
         "the cluster knew no `{name}`, so check the name, and add --node if it is a node's"
@@ -137,7 +131,7 @@ pub async fn renew(context: &Context, folder: &Folder, args: RenewArgs) -> Resul
         renewed.push(new.holder().name.clone());
     }
     if files.is_empty() {
-        let client = connect(context, folder.path()).await?;
+        let client = context.connect_to(folder.path()).await?;
         renewed.extend(renew_nodes(context, &client, &authority, valid_for).await?);
     }
     context.print(json!({ "renewed": renewed }), format!("renewed {} credentials", renewed.len()))
