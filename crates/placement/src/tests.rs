@@ -1,3 +1,5 @@
+//! Whose task goes next, and to which node.
+
 use std::{collections::BTreeMap, num::NonZeroU32, time::Duration};
 
 use kiln_types::*;

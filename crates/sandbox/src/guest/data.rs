@@ -6,19 +6,10 @@ use bytes::Bytes;
 use kiln_types::{Failure, Kind, Object};
 use wasmtime::Result;
 
-use super::{Guest, Reply, failure::misuse, handles::forged, trees::check_path, wit};
+use super::{Guest, Reply, failure::misuse, handles::forged, reply, trees::check_path, wit};
 use crate::{HostError, MAX_TRANSFER_BYTES, MAX_WRITERS, Writer};
 
 const MAX_PUBLISHED: usize = 1024;
-
-/// Shows the guest a definite error, and nothing else.
-pub(super) fn reply<T>(result: Result<T, HostError>) -> Reply<T> {
-    match result {
-        Ok(value) => Ok(Ok(value)),
-        Err(HostError::Data(message)) => Ok(Err(message)),
-        Err(HostError::Stopped(stopped)) => Err(stopped.into()),
-    }
-}
 
 impl Guest {
     pub(super) async fn describe(&mut self, object: u32) -> Result<String> {

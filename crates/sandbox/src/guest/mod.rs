@@ -27,7 +27,7 @@ pub(crate) use tasks::{LABEL_RULE, are_valid_labels};
 use wasmtime::Result;
 
 use self::{gate::Gate, handles::Handles};
-use crate::{Host, MAX_WRITERS, Writer};
+use crate::{Host, HostError, MAX_WRITERS, Writer};
 
 /// The boundary's types. Its calls are linked by hand, in `link`.
 mod wit {
@@ -39,6 +39,15 @@ mod wit {
 
 /// The reply to a call that can fail without failing the task.
 type Reply<T> = Result<Result<T, String>>;
+
+/// Shows the guest a definite error, and nothing else.
+fn reply<T>(result: Result<T, HostError>) -> Reply<T> {
+    match result {
+        Ok(value) => Ok(Ok(value)),
+        Err(HostError::Data(message)) => Ok(Err(message)),
+        Err(HostError::Stopped(stopped)) => Err(stopped.into()),
+    }
+}
 
 /// What the node keeps for one guest.
 struct Guest {

@@ -2,7 +2,7 @@
 
 use kiln_types::{Entry, Failure, Item, Kind};
 
-use super::{Guest, Reply, data::reply, failure::shorten, wit};
+use super::{Guest, Reply, failure::shorten, reply, wit};
 
 const PAGE_LEN: usize = 1024;
 const MAX_NAME_BYTES: usize = 255;
