@@ -18,9 +18,9 @@ use kiln_worker::Attempt;
 use parking_lot::Mutex;
 
 use crate::{
+    facilities::Facilities,
     logs::Log,
     nearness::Nearness,
-    runner::Facilities,
     setbacks::{believe, believe_of_module, unstorable},
 };
 

@@ -6,8 +6,10 @@
 mod check;
 mod config;
 mod contacts;
+mod facilities;
 mod folder;
 mod host;
+mod inputs;
 mod logs;
 mod modules;
 mod nearness;

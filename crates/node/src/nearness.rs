@@ -11,7 +11,7 @@ use kiln_types::Spec;
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
-use crate::runner::inputs;
+use crate::inputs::inputs;
 
 /// Inputs smaller than this together are fetched faster than they are worth looking for.
 const MIN_INPUT_BYTES: u64 = 256 << 10;

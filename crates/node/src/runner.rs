@@ -6,7 +6,7 @@ use futures::FutureExt;
 use kiln_ledger::Report;
 use kiln_sandbox::Module;
 use kiln_store::{Durability, Store, StoreError};
-use kiln_types::{Failure, Home, Kind, Object, Outcome, Payload, Publication, Receipt, Spec};
+use kiln_types::{Failure, Object, Outcome, Payload, Publication, Receipt};
 use kiln_worker::Attempt;
 use tokio::{
     runtime,
@@ -14,7 +14,9 @@ use tokio::{
 };
 
 use crate::{
+    facilities::Facilities,
     host::Host,
+    inputs::inputs_to_prefetch,
     logs::Logs,
     modules::Modules,
     setbacks::{believe, believe_of_module, unstorable},
@@ -23,19 +25,8 @@ use crate::{
 
 /// A task starts after this long even if its inputs are still on their way.
 const PREFETCH_WAIT: Duration = Duration::from_secs(2);
-/// Without a hint, a larger argument is not fetched ahead: the task may only pass it on.
-const UNHINTED_PREFETCH_BYTES: u64 = 1 << 20;
 /// A node that cannot run an attempt waits this long to hand it back, in case it is chosen again.
 const GIVE_UP_PAUSE: Duration = Duration::from_millis(250);
-
-/// What all of a node's attempts share.
-pub(crate) struct Facilities {
-    pub(crate) modules: Modules,
-    pub(crate) store: Store,
-    pub(crate) trace: Trace,
-    pub(crate) logs: Logs,
-    pub(crate) bulk: runtime::Handle,
-}
 
 pub(crate) struct Runner(Arc<Facilities>);
 
@@ -70,15 +61,6 @@ async fn until_stopped<F: Future>(host: Arc<Host>, work: impl FnOnce(Arc<Host>) 
         _ = host.attempt.stopped() => {}
         _ = work(host.clone()) => {}
     }
-}
-
-fn inputs_to_prefetch(spec: &Spec) -> Vec<(Object, Range<u64>)> {
-    let mut inputs = inputs(spec);
-    inputs.retain(|(object, range)| {
-        !matches!(object.home, Home::Inline(_))
-            && (!spec.reads.is_empty() || range.end <= UNHINTED_PREFETCH_BYTES)
-    });
-    inputs
 }
 
 async fn prepare(host: Arc<Host>, inputs: Vec<(Object, Range<u64>)>) {
@@ -116,19 +98,6 @@ async fn report(host: Arc<Host>, outcome: Outcome) {
             Err(_) => sleep(GIVE_UP_PAUSE).await,
         },
     }
-}
-
-/// The ranges that a task says it will read or, if it does not say, the whole of its blobs.
-pub(crate) fn inputs(spec: &Spec) -> Vec<(Object, Range<u64>)> {
-    let objects = &spec.args.objects;
-    if spec.reads.is_empty() {
-        let blobs = objects.iter().filter(|object| object.handle.kind == Kind::Blob);
-        return blobs.map(|blob| (blob.clone(), 0..blob.handle.len_bytes)).collect();
-    }
-    let reads = spec.reads.iter().filter(|read| !read.range.is_empty());
-    reads
-        .filter_map(|it| Some((objects.get(it.object as usize)?.clone(), it.range.clone())))
-        .collect()
 }
 
 /// Promise 1, on the node: all that a report refers to is on two disks before it is sent.
