@@ -2,9 +2,13 @@
 
 use std::{
     fs,
+    net::TcpListener,
     path::{Path, PathBuf},
     process::{Child, Command, Stdio},
-    sync::LazyLock,
+    sync::{
+        LazyLock,
+        atomic::{AtomicU16, Ordering},
+    },
     time::{Duration, Instant},
 };
 
@@ -230,6 +234,18 @@ impl Drop for Cluster {
             );
         }
     }
+}
+
+/// `NAME=HOST:PORT` for each of `names`, on one host.
+///
+/// A planned node listens on every address, so a host of its own does not keep it apart from other
+/// tests. Its port is one that no other test is given, below those that local clusters pick.
+pub fn places<const N: usize>(names: [&str; N]) -> [String; N] {
+    static NEXT_PORT: LazyLock<AtomicU16> = LazyLock::new(|| rand::random_range(2000..9000).into());
+    let host = format!("127.{}.{}.9", rand::random_range(1..255), rand::random::<u8>());
+    let mut free = std::iter::repeat_with(|| NEXT_PORT.fetch_add(1, Ordering::Relaxed))
+        .filter(|&port| TcpListener::bind(("0.0.0.0", port)).is_ok());
+    names.map(|name| format!("{name}={host}:{}", free.next().unwrap()))
 }
 
 /// A zombie is not alive.

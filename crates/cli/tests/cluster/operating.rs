@@ -1,10 +1,10 @@
 //! Starting and stopping clusters, and who may use them.
 
-use std::{fs, net::TcpListener};
+use std::fs;
 
 use kiln_net::{Authority, Role};
 
-use crate::harness::{Cluster, PROBES, Running, is_alive, text, wait_until, words};
+use crate::harness::{Cluster, PROBES, Running, is_alive, places, text, wait_until, words};
 
 const NAMES: [&str; 3] = ["n0", "n1", "n2"];
 
@@ -77,12 +77,7 @@ fn one_node_works_and_warns_that_it_keeps_one_copy() {
 #[test]
 fn a_planned_cluster_runs_from_copied_folders_and_can_grow() {
     let cluster = Cluster::unmade();
-    // An address of the test's own, so that no other test can take the ports.
-    let host = format!("127.{}.{}.9", rand::random_range(1..255), rand::random::<u8>());
-    let mut free = (rand::random_range(10_000..30_000)..)
-        .filter(|&port: &u16| TcpListener::bind(("0.0.0.0", port)).is_ok());
-    let [a, b, c, d] =
-        ["a", "b", "c", "d"].map(|name| format!("{name}={host}:{}", free.next().unwrap()));
+    let [a, b, c, d] = places(["a", "b", "c", "d"]);
     let start = |name: &str| {
         let copy = |file| fs::read(cluster.dir.join("config").join(name).join(file)).unwrap();
         cluster.write(&format!("{name}/credential.pem"), copy("credential.pem"));

@@ -1,8 +1,6 @@
 //! Nodes come and go under load, and leaders spread out again afterwards.
 
-use std::net::TcpListener;
-
-use crate::harness::{Cluster, text, wait_until};
+use crate::harness::{Cluster, places, text, wait_until};
 
 fn leaders(cluster: &Cluster) -> Option<Vec<String>> {
     cluster.status().shards.into_iter().map(|shard| shard.leader).collect()
@@ -30,13 +28,8 @@ fn leaders_that_failures_have_put_on_one_node_spread_out_again() {
 #[test]
 fn jobs_end_rightly_while_every_worker_is_replaced_by_a_new_one() {
     let cluster = Cluster::start_with("--nodes 3 --slots 0");
-    // An address of the test's own, so that no other test can take the ports.
-    let host = format!("127.{}.{}.7", rand::random_range(1..255), rand::random::<u8>());
-    let mut ports = (rand::random_range(10_000..30_000)..)
-        .filter(|&port: &u16| TcpListener::bind(("0.0.0.0", port)).is_ok());
-    let (mut jobs, mut worker) = (Vec::new(), None);
-    for name in ["a", "b", "c", "d"] {
-        let place = format!("{name}={host}:{}", ports.next().unwrap());
+    let (names, mut jobs, mut worker) = (["a", "b", "c", "d"], Vec::new(), None);
+    for (name, place) in names.into_iter().zip(places(names)) {
         let added = cluster.kiln(&["cluster", "add-node", &place, "--set", "slots=8"]).ok();
         let newcomer = cluster.kiln(&["node", "--config", &text(&added["config"])]);
         let node = || cluster.status().nodes.into_iter().find(|node| node.name == name);
