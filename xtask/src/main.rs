@@ -2,11 +2,16 @@
 //!
 //! The guests' compilers are set up by the first build script or test that needs them: see `crates/toolchain`.
 
+mod step;
+mod suite;
+
 use std::{
     env,
     path::{Path, PathBuf},
     process::{Command, ExitCode, Stdio},
 };
+
+use step::run;
 
 const USAGE: &str = "usage: cargo xtask COMMAND
   build   leaves target/release/kiln ready to use
@@ -26,7 +31,7 @@ fn main() -> ExitCode {
     let args: Vec<_> = env::args().skip(1).collect();
     let result = match args.iter().map(String::as_str).collect::<Vec<_>>()[..] {
         ["build"] => build(),
-        ["test"] => test(),
+        ["test"] => suite::test(),
         ["faults", ref flags @ ..] => faults(flags),
         ["demo", ref flags @ ..] => demo(flags),
         _ => Err(USAGE.into()),
@@ -42,26 +47,6 @@ fn build() -> Result {
         eprintln!("warning: kiln is built, but the scripts in bench/ will not run: {error}");
     }
     Ok(())
-}
-
-/// Goes on after a step fails, so that one run shows all that is wrong.
-fn test() -> Result {
-    set_up_python()?;
-    let mut failures = Vec::from_iter(set_up_browser().err());
-    for step in [
-        "fmt --all --check",
-        "clippy --workspace --all-targets -- -D warnings",
-        "test --workspace --no-fail-fast",
-    ] {
-        for workspace in [root(), root().join("guests"), root().join("examples")] {
-            failures.extend(run(cargo(step).current_dir(workspace)).err());
-        }
-    }
-    // These have deadlines, so they run when nothing else does.
-    for flags in [&["scenarios"][..], &["sabotage"], &["--seed=1", "--duration=45s"]] {
-        failures.extend(faults(flags).err());
-    }
-    if failures.is_empty() { Ok(()) } else { Err(failures.join("\n")) }
 }
 
 /// Runs `crates/faults`. Flags alone make a seeded run.
@@ -112,18 +97,6 @@ fn set_up_python() -> Result {
     .map_err(|error| format!("{error}; install pip, or Python's blake3 package"))
 }
 
-/// The web page is tested in Chromium. Only root can install it, so others are told how.
-fn set_up_browser() -> Result {
-    let browser = env::var_os("KILN_BROWSER").unwrap_or("chromium".into());
-    if Command::new(browser).arg("--version").output().is_ok() {
-        return Ok(());
-    }
-    let install = "apt-get update -qq && apt-get install -qq -y --no-install-recommends chromium";
-    run(Command::new("sh").args(["-c", install]).env("DEBIAN_FRONTEND", "noninteractive")).map_err(
-        |error| format!("{error}; install Chromium, or name such a browser in KILN_BROWSER"),
-    )
-}
-
 fn root() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).with_file_name("")
 }
@@ -147,19 +120,5 @@ fn forget_own_package(command: &mut Command) {
         if text.starts_with("CARGO_PKG_") || text.starts_with("CARGO_MANIFEST_") {
             command.env_remove(name);
         }
-    }
-}
-
-fn run(command: &mut Command) -> Result {
-    let program = Path::new(command.get_program()).file_name().unwrap_or_default();
-    let words: Vec<_> =
-        [program].into_iter().chain(command.get_args()).map(|it| it.to_string_lossy()).collect();
-    let folder = command.get_current_dir().unwrap_or(Path::new("."));
-    let step = format!("`{}` in {}", words.join(" "), folder.display());
-    eprintln!("xtask: {step}");
-    match command.status() {
-        Ok(status) if status.success() => Ok(()),
-        Ok(status) => Err(format!("{step} failed ({status})")),
-        Err(error) => Err(format!("{step} did not start: {error}")),
     }
 }
