@@ -39,7 +39,8 @@ fn start_log(log: &Log) -> Result<()> {
     let filter: Targets = filter
         .parse()
         .context("`log.filter` or KILN_LOG: give something like `warn,kiln=debug`")?;
-    let lines = fmt::layer().with_writer(std::io::stderr);
+    // Otherwise colours depend on which other crates were built with this one.
+    let lines = fmt::layer().with_ansi(false).with_writer(std::io::stderr);
     let lines = match log.format {
         LogFormat::Text => lines.boxed(),
         LogFormat::Json => lines.json().flatten_event(true).boxed(),
