@@ -77,6 +77,7 @@ On 100 machines with full-size data, the release was held up by something else: 
 child after 11 s, and `hot`'s root after 14.5 s. Each spawn waited about 17 ms for the Merkle nodes that say where the child's
 range is. No run on one machine showed it, because there such reads are under the 1 MiB for which it is worth asking.
 
-Now a parent has 250 ms for that in all, and earns 1 ms more for each 4 MB of inputs (`node/nearness.rs`). After three
-lookups in one blob, its node fetches all the blob's upper nodes in one go. The figures are in
+Now a parent has 250 ms for that in all, and earns a quarter of a millisecond with each child (`node/nearness.rs`). After three
+lookups in one blob, its node fetches all the blob's upper nodes in one go. It first earned by the size of
+its children's inputs, which did nothing for `hot`: they all name the same 64 MB. The figures are in
 [separate machines](separate-machines.md).

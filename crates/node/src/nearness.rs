@@ -15,10 +15,9 @@ use crate::inputs::inputs;
 
 /// Inputs smaller than this together are fetched faster than they are worth looking for.
 const MIN_INPUT_BYTES: u64 = 256 << 10;
-/// What a parent may wait in all. It earns more by its children's inputs, but far less than it
-/// would take to move them.
+/// What a parent may wait in all, and how much more it earns with each child.
 const MAX_SPARE: Duration = Duration::from_millis(250);
-const EARNING_BYTES_PER_S: f64 = 4e9;
+const EARNED: Duration = Duration::from_micros(250);
 /// A wait shorter than this would seldom see an answer.
 const MIN_WAIT: Duration = Duration::from_millis(10);
 
@@ -34,12 +33,10 @@ impl Nearness {
     pub(crate) async fn of(&self, store: &Store, spec: &Spec) -> Vec<Near> {
         let inputs = inputs(spec);
         let lengths = inputs.iter().map(|(_, range)| range.end - range.start);
-        let input_bytes = lengths.fold(0, u64::saturating_add);
-        if input_bytes < MIN_INPUT_BYTES {
+        if lengths.fold(0, u64::saturating_add) < MIN_INPUT_BYTES {
             return Vec::new();
         }
-        let earned = Duration::from_secs_f64(input_bytes as f64 / EARNING_BYTES_PER_S);
-        let (spare, began) = ((*self.0.lock() + earned).min(MAX_SPARE), Instant::now());
+        let (spare, began) = ((*self.0.lock() + EARNED).min(MAX_SPARE), Instant::now());
         let found = match spare < MIN_WAIT {
             true => store.near(&inputs).now_or_never(),
             false => timeout(spare, store.near(&inputs)).await.ok(),

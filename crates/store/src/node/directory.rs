@@ -16,6 +16,8 @@ use tokio::time::{Instant, timeout_at};
 use crate::cluster::Cluster;
 
 const FRESH_FOR: Duration = Duration::from_secs(30);
+/// A listing has gaps if it was made before all of an upload was reported.
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(600);
 /// Readers do without directions that take longer.
 const MAX_WAIT: Duration = Duration::from_millis(500);
 
@@ -36,16 +38,28 @@ impl Directory {
         &self,
         cluster: &Arc<Cluster>,
         pack: PackId,
-        wanted: impl IntoIterator<Item = PackId>,
+        wanted: &[PackId],
     ) -> Vec<(PackId, Vec<NodeRef>)> {
-        let (asked, listing) = self.listing(cluster, pack);
-        let listing = timeout_at(asked + MAX_WAIT, listing).await.unwrap_or_default();
-        wanted.into_iter().filter_map(|it| Some((it, listing.get(&it)?.clone()))).collect()
+        let mut found = Vec::new();
+        for max_age in [FRESH_FOR, ASK_AGAIN_AFTER] {
+            let (asked, listing) = self.listing(cluster, pack, max_age);
+            let listing = timeout_at(asked + MAX_WAIT, listing).await.unwrap_or_default();
+            found = wanted.iter().filter_map(|it| Some((*it, listing.get(it)?.clone()))).collect();
+            if found.len() == wanted.len() {
+                break;
+            }
+        }
+        found
     }
 
-    fn listing(&self, cluster: &Arc<Cluster>, pack: PackId) -> (Instant, Listing) {
+    fn listing(
+        &self,
+        cluster: &Arc<Cluster>,
+        pack: PackId,
+        max_age: Duration,
+    ) -> (Instant, Listing) {
         let mut listings = self.0.lock();
-        if let Some(known) = listings.get(&pack).filter(|(asked, _)| asked.elapsed() < FRESH_FOR) {
+        if let Some(known) = listings.get(&pack).filter(|(asked, _)| asked.elapsed() < max_age) {
             return known.clone();
         }
         let cluster = cluster.clone();

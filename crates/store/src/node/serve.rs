@@ -105,9 +105,8 @@ impl Node {
         if linked.is_empty() {
             return Vec::new();
         }
-        self.directory
-            .directions(&self.cluster, pack, linked.into_iter().take(MAX_DIRECTIONS))
-            .await
+        let linked: Vec<_> = linked.into_iter().take(MAX_DIRECTIONS).collect();
+        self.directory.directions(&self.cluster, pack, &linked).await
     }
 
     async fn on_fetch_excerpts(self: Arc<Self>, passages: Vec<Passage>) -> Vec<Option<Excerpt>> {
