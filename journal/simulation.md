@@ -26,6 +26,10 @@ each seed, as the first experiments did. A test compares a hash of every byte de
 A seed replays only on the same commit: a change to any message's timing gives it another history. So a kept seed
 soon stops meeting its bug, and most have a directed test as well.
 
+**Not explained.** On a very busy machine that test failed twice in 39 runs, once on seed 1 and once on seed 5, because the
+two runs differed. Seed 5 alone in its process delivered the same bytes at the same times in all of 948 runs. The test runs
+seven simulations at once in one process, so the suspect is something that threads share, such as Tokio's task ids.
+
 ## What it found
 
 | Seed | Bug | Fix | Also held by |
