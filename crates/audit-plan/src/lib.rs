@@ -6,6 +6,9 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
+/// From this length on, a node fetches a short read of a blob as an excerpt, and not by its chunks.
+pub const LARGE_BYTES: u64 = 8 << 20;
+
 /// Bytes that either side can make again from two numbers, and so check without trusting a hash.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Content {

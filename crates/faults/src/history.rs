@@ -69,7 +69,9 @@ impl History {
             }
         }
         for (span, fault) in &mut this.faults {
-            if fault.nodes.iter().any(|node| may_have_led(&lines, node, span)) {
+            if !fault.cut_from.is_empty()
+                && fault.nodes.iter().any(|node| may_have_led(&lines, node, span))
+            {
                 fault.nodes.append(&mut fault.cut_from);
             }
         }

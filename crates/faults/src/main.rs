@@ -17,6 +17,7 @@ mod trial;
 use std::{
     ffi::OsString,
     fs,
+    net::SocketAddrV4,
     path::{Path, PathBuf},
     process::ExitCode,
 };
@@ -24,7 +25,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use check::{Least, Verdict};
 use clap::Parser;
-use cluster::{Kiln, Shape, process};
+use cluster::{Kiln, Shape, process, relay};
 use history::{History, Outside};
 use kiln_client::ClusterFile;
 use load::Load;
@@ -55,6 +56,8 @@ enum Command {
         #[arg(trailing_var_arg = true, allow_hyphen_values = true)]
         program: Vec<OsString>,
     },
+    #[command(name = relay::COMMAND, hide = true)]
+    Relay { front: SocketAddrV4, back: SocketAddrV4 },
 }
 
 #[derive(clap::Args)]
@@ -91,6 +94,9 @@ struct RunArgs {
     /// Each node's. Most tasks sleep, so there can be more than there are cores.
     #[arg(long, default_value_t = 24)]
     slots: u32,
+    /// Also stops and drains nodes, and makes their fsyncs fail or hang. It needs six nodes.
+    #[arg(long)]
+    every_kind: bool,
     /// As for `kiln cluster plan`.
     #[arg(long, value_name = "[NODE:]FIELD=VALUE")]
     set: Vec<String>,
@@ -122,7 +128,7 @@ struct CheckArgs {
     traces: Option<PathBuf>,
     /// For faults from outside: a file of `KIND FROM UNTIL NODE...` lines, in Unix seconds. Each span
     /// must cover its fault. Kinds: kill, kill-all, pause, isolate, isolate-leader, mute, deafen,
-    /// cut-from-ledger, split, wipe, roll-back, corrupt-store, corrupt-ledger, fill.
+    /// cut-from-ledger, split, wipe, roll-back, corrupt-store, corrupt-ledger, fill, stop.
     #[arg(long)]
     timeline: Option<PathBuf>,
     /// With a timeline: how far two machines' clocks may disagree.
@@ -139,7 +145,7 @@ fn main() -> ExitCode {
 }
 
 fn execute(command: Command) -> Result<()> {
-    // Every connection of every node passes through this process.
+    // Each of the load's clients may have connections to every node.
     let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
     let runtime = tokio::runtime::Runtime::new;
@@ -156,6 +162,7 @@ fn execute(command: Command) -> Result<()> {
         Command::Load(args) => runtime()?.block_on(load(args)),
         Command::Check(args) => check(args),
         Command::Launch { program } => process::launch(&program),
+        Command::Relay { front, back } => relay::run(front, back),
     }
 }
 
@@ -166,7 +173,7 @@ impl Local {
         let program =
             program.context("there is no kiln binary; build it, or name it with --kiln")?;
         let dir = tempfile::Builder::new().prefix("kiln-faults-").tempdir()?.keep();
-        Ok((Kiln { program, environment: Vec::new() }, dir))
+        Ok((Kiln { program, environment: Vec::new(), libraries: Vec::new() }, dir))
     }
 
     fn tidy(&self, dir: &Path, outcome: Result<()>) -> Result<()> {
@@ -179,12 +186,22 @@ impl Local {
 }
 
 async fn run(args: RunArgs) -> Result<()> {
-    let RunArgs { mix: Mix { seed, duration }, nodes, shards, replicas, slots, set, local } = args;
+    let RunArgs {
+        mix: Mix { seed, duration },
+        nodes,
+        shards,
+        replicas,
+        slots,
+        every_kind,
+        set,
+        local,
+    } = args;
     let cramped =
         format!("{}:disk_bytes={}", cluster::name(nodes.max(1) - 1), seeded::CRAMPED_BYTES);
     let shape = Shape { nodes, shards, replicas, slots, settings: [vec![cramped], set].concat() };
     let (kiln, dir) = local.prepare()?;
-    let outcome = seeded::run(&kiln, &dir, &shape, seed, duration).await.and_then(announce);
+    let outcome =
+        seeded::run(&kiln, &dir, &shape, seed, duration, every_kind).await.and_then(announce);
     local.tidy(&dir, outcome.with_context(|| format!("seed {seed} failed")))
 }
 

@@ -1,6 +1,9 @@
 //! What the catalog says of each pack's copies.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use anyhow::{Result, bail};
 use kiln_catalog::{Answer, Census, Location, Query};
@@ -9,8 +12,11 @@ use kiln_ledger::Health;
 use kiln_protocol::{CatalogRead, GetRoster};
 use kiln_store::GetStats;
 use kiln_types::{NodeInfo, ShardId};
+use tokio::time::sleep;
 
-use crate::record::{Event, ShortPack};
+use crate::record::{Event, Recorder, ShortPack, now_s};
+
+const SAMPLE_INTERVAL: Duration = Duration::from_secs(2);
 
 pub struct Packs<'a> {
     client: &'a Client,
@@ -65,11 +71,16 @@ impl<'a> Packs<'a> {
 
     /// Of the first page of shard 0's packs, how many have a copy on `node` that counts.
     pub async fn count_on(&self, node: &str) -> Result<usize> {
+        Ok(self.sample().await?.iter().filter(|it| self.holders(it).contains(node)).count())
+    }
+
+    /// The first page of shard 0's packs, in order.
+    async fn sample(&self) -> Result<Vec<Location>> {
         let Answer::Scanned(packs) = self.ask(ShardId(0), Query::Scan { after: None }).await?
         else {
             bail!("the catalog answered another question");
         };
-        Ok(packs.iter().filter(|it| self.holders(&it.location).contains(node)).count())
+        Ok(packs.into_iter().map(|it| it.location).collect())
     }
 
     async fn ask(&self, shard: ShardId, query: Query) -> Result<Answer> {
@@ -81,5 +92,26 @@ impl<'a> Packs<'a> {
         let infos =
             counted.filter_map(|holder| self.up.iter().find(|it| it.node.id == holder.node.id));
         infos.map(|info| info.name.clone()).collect()
+    }
+}
+
+/// Records that collection and trimming are at work, so that a run can show that it raced with them.
+pub async fn watch_tidying(client: Client, recorder: Recorder) {
+    let mut before = Vec::<Location>::new();
+    loop {
+        let from_s = now_s();
+        sleep(SAMPLE_INTERVAL).await;
+        let Ok(now) = async { Packs::now(&client).await?.sample().await }.await else { continue };
+        let (mut collected, mut trimmed) = (0, 0);
+        for old in &before {
+            let nodes = |it: &Location| BTreeSet::from_iter(it.holders.iter().map(|it| it.node.id));
+            match now.binary_search_by_key(&old.pack, |it| it.pack) {
+                Ok(index) => trimmed += usize::from(!nodes(old).is_subset(&nodes(&now[index]))),
+                // One past the end may only have been pushed off the page.
+                Err(index) => collected += usize::from(index < now.len()),
+            }
+        }
+        recorder.note(from_s, Event::Tidied { collected, trimmed });
+        before = now;
     }
 }

@@ -90,6 +90,11 @@ pub enum Event {
         packs: Vec<ShortPack>,
         spare_bytes: BTreeMap<String, u64>,
     },
+    /// Of a sample of packs, so many were collected, and so many lost a surplus copy.
+    Tidied {
+        collected: usize,
+        trimmed: usize,
+    },
     /// Every fault is over and the cluster says that it is well. Nothing may fail after this.
     Settled,
 }
@@ -189,13 +194,28 @@ pub enum Kind {
     FailDisk,
     /// Its fsyncs do not return.
     HangDisk,
+    /// SIGTERM, and a restart.
+    Stop,
+    /// The same for a shard's leader, which hands the shard over.
+    StopLeader,
+    /// Nodes are emptied by `kiln cluster drain`.
+    Drain,
+    /// Nodes that have been drained are wiped together, and start again. That must cost nothing.
+    Retire,
 }
 
 impl Kind {
     pub fn kills(self) -> bool {
         matches!(
             self,
-            Self::Kill | Self::KillAll | Self::Wipe | Self::RollBack | Self::CorruptLedger
+            Self::Kill
+                | Self::KillAll
+                | Self::Wipe
+                | Self::RollBack
+                | Self::CorruptLedger
+                | Self::Stop
+                | Self::StopLeader
+                | Self::Retire
         )
     }
 

@@ -98,7 +98,7 @@ impl Sabotage {
     fn catch(&self, program: &Path, dir: &Path) -> Result<String> {
         let environment = vec![(VARIABLE.into(), self.name.into())];
         let scenario = scenarios::all().into_iter().find(|it| it.name == self.scenario);
-        let kiln = Kiln { program: program.into(), environment };
+        let kiln = Kiln { program: program.into(), environment, libraries: Vec::new() };
         let verdict = scenario.context("no such scenario")?.run(&kiln, &dir.join(self.scenario))?;
         // A scenario that was cut short leaves jobs unfinished, whatever is broken.
         let is_whole = !verdict.violations.contains_key(&Promise::Enough);

@@ -5,12 +5,12 @@
 
 use std::path::Path;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::SliceRandom};
 
 use crate::{
     check::{self, Least, Verdict},
-    cluster::{Cluster, Kiln, Shape, name},
+    cluster::{Cluster, Kiln, Shape, name, preload::FAILING_DISK},
     record::{Kind, ShortPack, now_s},
     trial::{Trial, cores, sleep_until, until},
 };
@@ -32,6 +32,9 @@ const KINDS: [Kind; 14] = [
     Kind::CorruptLedger,
     Kind::Fill,
 ];
+/// Added by `--every-kind`. They are apart so that a seed's faults stay as they were without it.
+const MORE_KINDS: [Kind; 5] =
+    [Kind::Stop, Kind::StopLeader, Kind::Drain, Kind::FailDisk, Kind::HangDisk];
 /// What may strike a second node while another fault is in force.
 const COMPANIONS: [Kind; 5] = [Kind::Kill, Kind::Pause, Kind::Isolate, Kind::Mute, Kind::Deafen];
 /// Shorter than a permit, around the time to suspicion, and longer than a lease.
@@ -39,6 +42,12 @@ const SILENCES_S: [f64; 6] = [0.7, 2.0, 3.5, 5.5, 5.5, 10.5];
 /// The last node's store is always full, so its cache evicts and it turns copies away.
 pub const CRAMPED_BYTES: u64 = 24 << 20;
 const ROOMY_BYTES: u64 = 100 << 30;
+/// Long enough for a replica to give up on its disk, and for a store to.
+const HANGS_S: [f64; 3] = [2.0, 11.5, 17.0];
+/// In a larger cluster half the faults go to this many first nodes, where the shards are founded.
+const FOUNDERS: usize = 16;
+/// What a drain must leave: a shard's replicas, and the cramped node.
+const LEAST_IN_SERVICE: usize = 5;
 const WARM_UP_S: f64 = 2.0;
 const GARBAGE_BYTES: usize = 100_000;
 
@@ -57,8 +66,12 @@ pub async fn run(
     shape: &Shape,
     seed: u64,
     duration_s: f64,
+    every_kind: bool,
 ) -> Result<Verdict> {
-    let (victim, steps) = schedule(seed, shape.nodes, duration_s);
+    ensure!(!every_kind || shape.nodes > LEAST_IN_SERVICE, "too few nodes to drain one");
+    let kinds = [&KINDS[..], if every_kind { &MORE_KINDS } else { &[] }].concat();
+    let (victim, mut steps) = schedule(seed, shape.nodes, duration_s, &kinds);
+    let kiln = &kiln.with_library(dir, FAILING_DISK)?;
     let mut trial = Trial::start(kiln, dir, shape, seed).await?;
     trial.load.mix(seed, (cores() / 3).clamp(3, 12), true).await?;
     let outcome = async {
@@ -68,9 +81,14 @@ pub async fn run(
         sleep_until(now_s() + WARM_UP_S / 2.0).await;
         trial.cluster.back_up(victim)?;
         sleep_until(now_s() + WARM_UP_S / 2.0).await;
-        for step in &steps {
-            take(&trial.cluster, step, shape.shards).await?;
+        // A drain takes as long as it takes, so with drains the clock ends the run.
+        let end_s = if every_kind { now_s() + duration_s } else { f64::INFINITY };
+        let mut taken = 0;
+        while let Some(step) = steps.get(taken).filter(|_| now_s() < end_s) {
+            take(&trial.cluster, step, shape.shards, victim).await?;
+            taken += 1;
         }
+        steps.truncate(taken);
         trial.cluster.until_well().await?;
         // The load is still running, so this shows that collection has had its chance to race with it.
         let is_collected = async || {
@@ -89,9 +107,13 @@ pub async fn run(
     let least = Least {
         duration_s,
         faults: faults + restarts,
-        kinds_of_fault: faults.min(KINDS.len() - 1),
+        kinds_of_fault: faults.min(kinds.len() - 1),
     };
     check::enough(&history, &least, &mut verdict);
+    if every_kind {
+        verdict.require("packs seen collected", 1);
+        verdict.require("packs seen trimmed", 1);
+    }
     Ok(verdict)
 }
 
@@ -114,20 +136,22 @@ async fn repair(trial: &Trial) -> Result<usize> {
 
 /// Only one node, the victim, ever has its disk damaged. So no fault destroys a second copy, or a
 /// second replica of a shard, however slow repair is.
-fn schedule(seed: u64, node_count: usize, duration_s: f64) -> (usize, Vec<Step>) {
+fn schedule(seed: u64, node_count: usize, duration_s: f64, kinds: &[Kind]) -> (usize, Vec<Step>) {
     let mut rng = StdRng::seed_from_u64(seed);
     // Shard 0 is founded on the first three.
     let victim = rng.random_range(0..3);
     let (mut steps, mut deck, mut at_s) = (Vec::new(), Vec::new(), WARM_UP_S);
     while at_s < duration_s {
         if deck.is_empty() {
-            deck = KINDS.into();
+            deck = kinds.into();
             deck.shuffle(&mut rng);
         }
         let kind = deck.swap_remove(0);
-        let node = if kind.destroys() { victim } else { rng.random_range(0..node_count) };
+        let among = if node_count > FOUNDERS && rng.random() { FOUNDERS } else { node_count };
+        let node = if kind.destroys() { victim } else { rng.random_range(0..among) };
         let hold_s = match kind.silences() || kind == Kind::CutFromLedger {
             true => SILENCES_S[rng.random_range(0..SILENCES_S.len())],
+            false if kind == Kind::HangDisk => HANGS_S[rng.random_range(0..HANGS_S.len())],
             false => rng.random_range(0.1..3.0),
         };
         let other = (node + rng.random_range(1..node_count)) % node_count;
@@ -140,10 +164,11 @@ fn schedule(seed: u64, node_count: usize, duration_s: f64) -> (usize, Vec<Step>)
     (victim, steps)
 }
 
-async fn take(cluster: &Cluster, step: &Step, shards: u16) -> Result<()> {
+async fn take(cluster: &Cluster, step: &Step, shards: u16, victim: usize) -> Result<()> {
     cluster.revive_dead().await?;
     let node = match step.kind {
-        Kind::IsolateLeader => cluster.leader(step.node as u16 % shards).await?,
+        Kind::IsolateLeader | Kind::StopLeader => cluster.leader(step.node as u16 % shards).await?,
+        Kind::Drain => return drain(cluster, step, shards, victim).await,
         _ => step.node,
     };
     let mut faults = vec![cluster.inflict(step.kind, node).await?];
@@ -163,14 +188,34 @@ async fn take(cluster: &Cluster, step: &Step, shards: u16) -> Result<()> {
     Ok(())
 }
 
+/// Drains a leader and one more node, if two can be spared. The victim keeps its replicas.
+async fn drain(cluster: &Cluster, step: &Step, shards: u16, victim: usize) -> Result<()> {
+    let leader = cluster.leader(step.node as u16 % shards).await?;
+    let others = (step.node..cluster.len()).chain(0..step.node).filter(|&it| it != leader);
+    let nodes = [leader].into_iter().chain(others).filter(|&it| it != victim);
+    let nodes = Vec::from_iter(nodes.take((cluster.len() - LEAST_IN_SERVICE).min(2)));
+    let companion = async {
+        let Some((kind, other)) = step.companion.filter(|it| !nodes.contains(&it.1)) else {
+            return Ok(());
+        };
+        sleep_until(now_s() + step.hold_s / 3.0).await;
+        let fault = cluster.inflict(kind, other).await?;
+        sleep_until(fault.from_s + step.hold_s).await;
+        cluster.heal(fault).await
+    };
+    let (retired, healed) = tokio::join!(cluster.retire(&nodes), companion);
+    sleep_until(now_s() + step.calm_s).await;
+    retired.and(healed)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
 
     #[test]
     fn a_seed_fixes_the_faults_and_only_one_disk_is_damaged() {
-        let (victim, steps) = schedule(7, 7, 600.0);
-        assert_eq!(steps, schedule(7, 7, 600.0).1);
+        let (victim, steps) = schedule(7, 7, 600.0, &KINDS);
+        assert_eq!(steps, schedule(7, 7, 600.0, &KINDS).1);
         assert!(KINDS.iter().all(|kind| steps.iter().any(|step| step.kind == *kind)));
         assert!(steps.iter().all(|step| !step.kind.destroys() || step.node == victim));
     }

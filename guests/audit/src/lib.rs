@@ -6,9 +6,11 @@ mod swarm;
 use std::time::Duration;
 
 use kiln::{Blob, Result, time};
-use kiln_audit_plan::{Known, Work, mix};
+use kiln_audit_plan::{Known, LARGE_BYTES, Work, mix};
 
 const READ_BYTES: u64 = 64 * 1024;
+/// A little more than the longest excerpt.
+const MAX_SHORT_BYTES: u64 = 36 * 1024;
 
 /// A number that no other attempt has. A guest has no randomness, but its clocks jitter.
 fn nonce(salt: &str) -> u64 {
@@ -20,8 +22,10 @@ fn nonce(salt: &str) -> u64 {
 /// Whether a piece of `known`, chosen by `choice`, reads as it should.
 async fn reads_true(known: &Known<Blob>, choice: u64) -> Result<bool> {
     let len_bytes = known.content.len_bytes;
-    let start = choice % (len_bytes.saturating_sub(READ_BYTES) + 1);
-    let range = start..len_bytes.min(start + READ_BYTES);
+    let read_bytes =
+        if len_bytes < LARGE_BYTES { READ_BYTES } else { 1 + mix(choice, 0) % MAX_SHORT_BYTES };
+    let start = choice % (len_bytes.saturating_sub(read_bytes) + 1);
+    let range = start..len_bytes.min(start + read_bytes);
     Ok(known.blob.read(range.clone()).await? == known.content.slice(range))
 }
 

@@ -44,9 +44,17 @@ pub fn all(history: &History) -> Verdict {
     bounded_cancel::check(history, &mut verdict);
     nothing_lost::check(history, &mut verdict);
     for line in &history.lines {
-        if let Event::Stalled { on_disk } = line.event {
-            let what = if on_disk { "stalls of the disk" } else { "stalls of the processors" };
-            verdict.timed(what, line.until_s - line.from_s);
+        match line.event {
+            Event::Stalled { on_disk } => {
+                let what = if on_disk { "stalls of the disk" } else { "stalls of the processors" };
+                verdict.timed(what, line.until_s - line.from_s);
+            }
+            Event::Tidied { collected, trimmed } => {
+                (0..collected).for_each(|_| verdict.saw("packs seen collected"));
+                (0..trimmed).for_each(|_| verdict.saw("packs seen trimmed"));
+            }
+            Event::Led { .. } => verdict.saw("leaders"),
+            _ => {}
         }
     }
     verdict

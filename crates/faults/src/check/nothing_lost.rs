@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use super::{Promise::NothingLost, Verdict};
 use crate::{
     history::History,
-    record::{Event, Line, Outcome},
+    record::{Event, Kind, Line, Outcome},
     traces::Attempt,
 };
 
@@ -19,6 +19,7 @@ const COMMIT_S: f64 = 2.0;
 pub fn check(history: &History, verdict: &mut Verdict) {
     jobs_finish(history, verdict);
     restarts_are_prompt(history, verdict);
+    drained_nodes_start_nothing(history, verdict);
     for attempt in &history.attempts {
         finished_tasks_are_not_repeated(history, attempt, verdict);
     }
@@ -72,6 +73,9 @@ fn jobs_finish(history: &History, verdict: &mut Verdict) {
 fn restarts_are_prompt(history: &History, verdict: &mut Verdict) {
     for (span, fault) in &history.faults {
         let (what, limit_s) = match &fault.nodes[..] {
+            [_] if matches!(fault.kind, Kind::Stop | Kind::StopLeader) => {
+                ("restarts after SIGTERM", KILLED_RESTART_S)
+            }
             [_] if fault.kind.kills() => ("restarts after a kill", KILLED_RESTART_S),
             [_] if fault.kind.silences() => ("restarts after silence", SILENT_RESTART_S),
             _ => continue,
@@ -107,6 +111,16 @@ fn restarts_are_prompt(history: &History, verdict: &mut Verdict) {
                 let how = format!("{attempt} restarted {took_s:.3} s after {kind:?} at {at}");
                 verdict.broken(NothingLost, how);
             }
+        }
+    }
+}
+
+fn drained_nodes_start_nothing(history: &History, verdict: &mut Verdict) {
+    for (span, fault) in history.faults.iter().filter(|(_, fault)| fault.kind == Kind::Retire) {
+        fault.nodes.iter().for_each(|_| verdict.saw("nodes drained and wiped"));
+        let is_late = |it: &&Attempt| span.contains(&it.start_s) && fault.nodes.contains(&it.node);
+        for attempt in history.attempts.iter().filter(is_late) {
+            verdict.broken(NothingLost, format!("{attempt} started after its node was drained"));
         }
     }
 }

@@ -1,15 +1,12 @@
 //! Beginning and ending each kind of fault, and recording it.
 
-use std::{collections::BTreeSet, fs, path::PathBuf, sync::Arc};
+use std::{collections::BTreeSet, fs, path::PathBuf};
 
 use anyhow::{Context, Result};
 use rustix::process::Signal;
 use tokio::task::block_in_place;
 
-use super::{
-    Cluster, disk, name,
-    wires::{Cut, Link},
-};
+use super::{Cluster, disk, name, relay::Link, wires::Cut};
 use crate::record::{Event, Fault, Kind, now_s};
 
 /// A fault that is in force. It is recorded when it ends.
@@ -18,7 +15,7 @@ pub struct Active {
     kind: Kind,
     nodes: Vec<usize>,
     cut_from: Vec<usize>,
-    cut: Option<Arc<Cut>>,
+    cut: Option<Cut>,
     bit: bool,
     pub from_s: f64,
 }
@@ -69,12 +66,15 @@ impl Cluster {
     }
 
     fn cut(&self, kind: Kind, nodes: Vec<usize>, links: BTreeSet<Link>) -> Active {
-        let (from_s, cut) = (now_s(), Some(self.wires.cut(links)));
+        let (from_s, cut) = (now_s(), Some(self.wires.cut(&links)));
         Active { kind, nodes, cut_from: Vec::new(), from_s, cut, bit: false }
     }
 
-    async fn harm(&self, kind: Kind, nodes: Vec<usize>) -> Result<Active> {
+    pub(super) async fn harm(&self, kind: Kind, nodes: Vec<usize>) -> Result<Active> {
         let (from_s, node) = (now_s(), nodes[0]);
+        if matches!(kind, Kind::Stop | Kind::StopLeader) {
+            self.terminate(node).await?;
+        }
         if kind.kills() {
             // All stop at one moment, so that none sees another go.
             nodes.iter().try_for_each(|&it| self.with_process(it, |it| it.signal(Signal::STOP)))?;
@@ -86,7 +86,9 @@ impl Cluster {
                 Kind::Pause => self.with_process(node, |it| it.signal(Signal::STOP))?,
                 Kind::Fill => self.with_process(node, |it| it.set_disk_full(true))?,
                 Kind::FailDisk | Kind::HangDisk => fs::write(self.disk_mark(kind, node), "")?,
-                Kind::Wipe => disk::remove(&data)?,
+                Kind::Wipe | Kind::Retire => {
+                    nodes.iter().try_for_each(|&it| disk::remove(&self.data(it)))?
+                }
                 Kind::RollBack => {
                     disk::remove(&data)?;
                     fs::rename(self.backup(node), &data).context("there is no backup")?;
@@ -101,7 +103,7 @@ impl Cluster {
 
     /// Ends a fault. Damage to a disk stays, for Kiln to deal with.
     pub async fn heal(&self, mut fault: Active) -> Result<()> {
-        if let Some(cut) = &fault.cut {
+        if let Some(cut) = fault.cut {
             fault.bit = self.wires.heal(cut);
         }
         for &node in &fault.nodes {

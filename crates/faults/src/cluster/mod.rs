@@ -1,17 +1,18 @@
 //! A cluster of real node processes on this machine, made with the `kiln` command.
 
+mod chores;
 mod disk;
 mod faults;
-mod owner;
+pub mod preload;
 pub mod process;
+pub mod relay;
 mod wires;
 
 use std::{
     fs,
     net::{Ipv4Addr, SocketAddrV4},
     path::{Path, PathBuf},
-    process::Stdio,
-    sync::Arc,
+    process::{ExitStatus, Stdio},
     time::Duration,
 };
 
@@ -21,7 +22,7 @@ use process::Process;
 use rand::{SeedableRng, random_range, rngs::StdRng};
 use rustix::process::Signal;
 use serde_json::Value;
-use tokio::{process::Command, task::JoinHandle};
+use tokio::process::Command;
 use wires::Wires;
 
 use crate::{
@@ -34,6 +35,8 @@ use crate::{
 pub struct Kiln {
     pub program: PathBuf,
     pub environment: Vec<(String, String)>,
+    /// To preload into each node.
+    pub libraries: Vec<PathBuf>,
 }
 
 #[derive(Clone)]
@@ -57,7 +60,13 @@ struct Node {
     front: SocketAddrV4,
     /// Where it listens.
     back: SocketAddrV4,
-    running: Mutex<Option<(Process, JoinHandle<()>)>>,
+    running: Mutex<Option<Process>>,
+}
+
+impl Node {
+    fn exit_status(&self) -> Option<ExitStatus> {
+        self.running.lock().as_mut()?.exit_status()
+    }
 }
 
 /// Its processes end when it is dropped. Each node has its own name as a label, and its own machine.
@@ -66,7 +75,7 @@ pub struct Cluster {
     dir: PathBuf,
     shards: u16,
     nodes: Vec<Node>,
-    wires: Arc<Wires>,
+    wires: Wires,
     rng: Mutex<StdRng>,
     pub recorder: Recorder,
 }
@@ -81,12 +90,13 @@ impl Cluster {
             let at = |port| SocketAddrV4::new(Ipv4Addr::new(127, a, b, index as u8 + 1), port);
             Node { name: name(index), front: at(port), back: at(port + 1), running: None.into() }
         };
+        let nodes = Vec::from_iter((0..shape.nodes).map(node));
         let this = Self {
-            kiln: kiln.clone(),
+            kiln: kiln.with_library(dir, preload::OWN_ADDRESS)?,
             dir: dir.into(),
             shards: shape.shards,
-            nodes: (0..shape.nodes).map(node).collect(),
-            wires: Wires::new(),
+            wires: Wires::new(nodes.iter().map(|node| [node.front, node.back]))?,
+            nodes,
             rng: StdRng::seed_from_u64(seed).into(),
             recorder: Recorder::create(dir, shape.shards)?,
         };
@@ -134,7 +144,6 @@ impl Cluster {
             .stderr(Stdio::piped())
             .spawn()
             .context("cannot run kiln")?;
-        self.wires.admit(child.id().context("kiln has no pid")?, None);
         let output = child.wait_with_output().await?;
         let complaint = String::from_utf8_lossy(&output.stderr);
         ensure!(output.status.success(), "`kiln {}` failed: {complaint}", args.join(" "));
@@ -168,8 +177,7 @@ impl Cluster {
     /// Records and restarts the nodes that ended by themselves.
     pub async fn revive_dead(&self) -> Result<()> {
         for (index, node) in self.nodes.iter().enumerate() {
-            let status = node.running.lock().as_mut().and_then(|it| it.0.exit_status());
-            if let Some(status) = status {
+            if let Some(status) = node.exit_status() {
                 let (node, status) = (node.name.clone(), status.to_string());
                 self.recorder.note(now_s(), Event::Died { node, status });
                 self.kill_node(index).await;
@@ -199,27 +207,29 @@ impl Cluster {
     }
 
     async fn start_node(&self, index: usize) -> Result<()> {
-        let Node { name, front, back, running } = &self.nodes[index];
-        let proxy = self.wires.clone().proxy(index, *front, *back).await?;
+        let Node { name, front, running, .. } = &self.nodes[index];
+        self.wires.set_open(index, true);
         let file = |extension| self.dir.join("logs").join(name).with_extension(extension);
         let (trace, log) = (file(traces::EXTENSION), file("log"));
-        let process = Process::start(&self.kiln, &self.config(index), &trace, &log)?;
-        self.wires.admit(process.pid(), Some(index));
-        *running.lock() = Some((process, proxy));
+        let process = Process::start(&self.kiln, *front.ip(), &self.config(index), &trace, &log)?;
+        *running.lock() = Some(process);
         Ok(())
     }
 
     /// As with a real crash, its address refuses connections just when it runs no more.
     async fn kill_node(&self, index: usize) {
-        let Some((process, proxy)) = self.nodes[index].running.lock().take() else { return };
+        let Some(mut process) = self.nodes[index].running.lock().take() else { return };
         let _ = process.signal(Signal::STOP);
-        proxy.abort();
-        let _ = proxy.await;
+        self.wires.set_open(index, false);
         let _ = tokio::task::spawn_blocking(|| drop(process)).await;
     }
 
-    fn with_process(&self, index: usize, act: impl FnOnce(&Process) -> Result<()>) -> Result<()> {
-        act(&self.nodes[index].running.lock().as_ref().context("the node is not running")?.0)
+    fn with_process(
+        &self,
+        index: usize,
+        act: impl FnOnce(&mut Process) -> Result<()>,
+    ) -> Result<()> {
+        act(self.nodes[index].running.lock().as_mut().context("the node is not running")?)
     }
 
     /// Ends every node, and deletes their data. The record, traces and logs stay.

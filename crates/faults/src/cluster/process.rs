@@ -6,6 +6,7 @@ use std::{
     ffi::OsString,
     fs::File,
     io::{self, Read},
+    net::Ipv4Addr,
     os::unix::process::CommandExt,
     path::Path,
     process::{Child, Command, ExitStatus, Stdio},
@@ -25,10 +26,18 @@ pub const LAUNCH_COMMAND: &str = "launch";
 pub struct Process(Child);
 
 impl Process {
-    pub fn start(kiln: &Kiln, config: &Path, trace: &Path, log: &Path) -> Result<Self> {
+    pub fn start(
+        kiln: &Kiln,
+        address: Ipv4Addr,
+        config: &Path,
+        trace: &Path,
+        log: &Path,
+    ) -> Result<Self> {
         let mut command = Command::new("/proc/self/exe");
         command.arg(LAUNCH_COMMAND).arg(&kiln.program).args(["node", "--config"]).arg(config);
         command.envs(kiln.environment.iter().cloned());
+        command.env("LD_PRELOAD", std::env::join_paths(&kiln.libraries)?);
+        command.env("KILN_FAULTS_ADDRESS", address.to_string());
         command.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(Stdio::piped());
         let mut this = Self(command.spawn().context("cannot start a node")?);
         append(this.0.stdout.take().context("no pipe")?, trace)?;
@@ -36,12 +45,12 @@ impl Process {
         Ok(this)
     }
 
-    pub fn pid(&self) -> u32 {
-        self.0.id()
-    }
-
-    pub fn signal(&self, signal: Signal) -> Result<()> {
-        Ok(kill_process(Pid::from_child(&self.0), signal)?)
+    pub fn signal(&mut self, signal: Signal) -> Result<()> {
+        // Once it has been reaped, its id may be another's.
+        if self.exit_status().is_none() {
+            kill_process(Pid::from_child(&self.0), signal)?;
+        }
+        Ok(())
     }
 
     /// While its disk is full, every write to a file fails.

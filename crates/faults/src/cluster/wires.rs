@@ -1,156 +1,95 @@
-//! The network: each node advertises a proxy here, which can hold back what one node sends another.
+//! The network: each node advertises a relay, which can hold back what one node sends another.
 //!
-//! Held bytes arrive when the cut heals, as TCP's would. Clients are never cut off, so they still
-//! reach a leader that has been deposed.
+//! Each relay is a process, since a hundred nodes have more connections than one process may hold.
 
 use std::{
     collections::BTreeSet,
-    io,
-    net::{SocketAddr, SocketAddrV4},
-    path::Path,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering},
-    },
-    time::Duration,
+    io::{BufRead, BufReader, Write},
+    net::SocketAddrV4,
+    process::{Child, ChildStdout, Command, Stdio},
 };
 
+use anyhow::{Context, Result};
 use parking_lot::Mutex;
-use tokio::{
-    io::{AsyncReadExt, AsyncWriteExt},
-    net::{
-        TcpListener, TcpStream,
-        tcp::{OwnedReadHalf, OwnedWriteHalf},
-    },
-    sync::watch,
-    task::{JoinHandle, spawn_blocking},
-    time::sleep,
-};
+use tokio::task::block_in_place;
 
-use super::owner;
+use super::relay::{self, Link, Order};
 
-const BUFFER_BYTES: usize = 64 * 1024;
-const RETRY_PAUSE: Duration = Duration::from_millis(5);
-const LOOKUPS: usize = 3;
-const RETRIES: usize = 1_000;
+#[derive(Clone, Copy)]
+pub struct Cut(u64);
 
-/// From one node to another, by their indices.
-pub type Link = (usize, usize);
+pub struct Wires(Mutex<Vec<Relay>>);
 
-pub struct Cut {
-    links: BTreeSet<Link>,
-    held_bytes: AtomicBool,
-}
-
-pub struct Wires {
-    cuts: watch::Sender<Vec<Arc<Cut>>>,
-    /// The processes that may connect, each with its node unless it is a client.
-    pids: Mutex<Vec<(u32, Option<usize>)>>,
+/// Killed when it is dropped.
+struct Relay {
+    process: Child,
+    answers: BufReader<ChildStdout>,
 }
 
 impl Wires {
-    pub fn new() -> Arc<Self> {
-        Arc::new(Self {
-            cuts: watch::Sender::default(),
-            pids: Mutex::new(vec![(std::process::id(), None)]),
-        })
+    /// Takes each node's advertised address and the one where it listens.
+    pub fn new(nodes: impl Iterator<Item = [SocketAddrV4; 2]>) -> Result<Self> {
+        Ok(Self(Mutex::new(nodes.map(Relay::start).collect::<Result<_>>()?)))
     }
 
-    /// Lets a process connect: a node's, or else a client's.
-    pub fn admit(&self, pid: u32, node: Option<usize>) {
-        let mut pids = self.pids.lock();
-        pids.retain(|&(known, _)| known != pid && Path::new(&format!("/proc/{known}")).exists());
-        pids.insert(0, (pid, node));
+    /// Whether the node's address takes connections, or refuses them.
+    pub fn set_open(&self, node: usize, is_open: bool) {
+        self.tell(|index| (index == node).then_some(Order::Open(is_open)));
     }
 
-    pub fn cut(&self, links: BTreeSet<Link>) -> Arc<Cut> {
-        let cut = Arc::new(Cut { links, held_bytes: false.into() });
-        self.cuts.send_modify(|cuts| cuts.push(cut.clone()));
-        cut
+    pub fn cut(&self, links: &BTreeSet<Link>) -> Cut {
+        let id = rand::random();
+        self.tell(|node| {
+            let own = links.iter().filter(|(from, to)| *from == node || *to == node);
+            Some(Order::Cut(id, own.copied().collect()))
+        });
+        Cut(id)
     }
 
     /// Says whether the cut held anything back.
-    pub fn heal(&self, cut: &Arc<Cut>) -> bool {
-        self.cuts.send_modify(|cuts| cuts.retain(|other| !Arc::ptr_eq(other, cut)));
-        cut.held_bytes.load(Ordering::Relaxed)
+    pub fn heal(&self, Cut(id): Cut) -> bool {
+        self.tell(|_| Some(Order::Heal(id)))
     }
 
-    /// Passes connections from `front` on to `back`. Once the task is aborted they are refused.
-    pub async fn proxy(
-        self: Arc<Self>,
-        node: usize,
-        front: SocketAddrV4,
-        back: SocketAddrV4,
-    ) -> io::Result<JoinHandle<()>> {
-        let listener = retry(|| TcpListener::bind(front)).await?;
-        Ok(tokio::spawn(async move {
-            loop {
-                if let Ok((caller, SocketAddr::V4(from))) = listener.accept().await {
-                    tokio::spawn(self.clone().connect(caller, from, front, back, node));
+    /// Returns once the relays have obeyed, and says whether any answered yes.
+    fn tell(&self, order: impl Fn(usize) -> Option<Order>) -> bool {
+        let answers = block_in_place(|| {
+            let (mut relays, mut told) = (self.0.lock(), Vec::new());
+            for (node, relay) in relays.iter_mut().enumerate() {
+                if let Some(order) = order(node) {
+                    relay.send(&order)?;
+                    told.push(relay);
                 }
             }
-        }))
-    }
-
-    async fn connect(
-        self: Arc<Self>,
-        caller: TcpStream,
-        from: SocketAddrV4,
-        front: SocketAddrV4,
-        back: SocketAddrV4,
-        node: usize,
-    ) -> io::Result<()> {
-        let source = self.source(from, front).await?;
-        // The node may be starting.
-        let callee = retry(|| TcpStream::connect(back)).await?;
-        caller.set_nodelay(true).and(callee.set_nodelay(true))?;
-        let (caller, callee) = (caller.into_split(), callee.into_split());
-        tokio::join!(
-            self.pump(caller.0, callee.1, source.map(|source| (source, node))),
-            self.pump(callee.0, caller.1, source.map(|source| (node, source))),
-        );
-        Ok(())
-    }
-
-    /// A connection whose source is not certain is never let through, or it would escape every cut.
-    async fn source(&self, from: SocketAddrV4, to: SocketAddrV4) -> io::Result<Option<usize>> {
-        for _ in 0..LOOKUPS {
-            let pids = self.pids.lock().clone();
-            if let Some(source) = spawn_blocking(move || owner::find(from, to, &pids)).await? {
-                return Ok(source);
-            }
-            // Its process may be about to be admitted.
-            sleep(RETRY_PAUSE).await;
-        }
-        Err(io::ErrorKind::NotFound.into())
-    }
-
-    async fn pump(&self, mut from: OwnedReadHalf, mut to: OwnedWriteHalf, link: Option<Link>) {
-        let (mut buffer, mut cuts) = (Vec::with_capacity(BUFFER_BYTES), self.cuts.subscribe());
-        let is_open = |cuts: &Vec<Arc<Cut>>| {
-            let across = cuts.iter().filter(|cut| link.is_some_and(|it| cut.links.contains(&it)));
-            across.inspect(|cut| cut.held_bytes.store(true, Ordering::Relaxed)).count() == 0
-        };
-        loop {
-            buffer.clear();
-            let ended = !matches!(from.read_buf(&mut buffer).await, Ok(1..));
-            // The end of a connection crosses a cut no better than its bytes do.
-            if cuts.wait_for(is_open).await.is_err() || ended {
-                return;
-            }
-            if to.write_all(&buffer).await.is_err() {
-                return;
-            }
-        }
+            told.into_iter().map(Relay::answer).collect::<Result<Vec<_>>>()
+        });
+        answers.expect("a run without its network proves nothing").contains(&true)
     }
 }
 
-async fn retry<T, F: Future<Output = io::Result<T>>>(once: impl Fn() -> F) -> io::Result<T> {
-    for _ in 0..RETRIES {
-        match once().await {
-            Ok(done) => return Ok(done),
-            Err(_) => sleep(RETRY_PAUSE).await,
-        }
+impl Relay {
+    fn start(addresses: [SocketAddrV4; 2]) -> Result<Self> {
+        let mut command = Command::new("/proc/self/exe");
+        command.arg(relay::COMMAND).args(addresses.map(|it| it.to_string()));
+        let mut process = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?;
+        let answers = BufReader::new(process.stdout.take().context("no pipe")?);
+        Ok(Self { process, answers })
     }
-    once().await
+
+    fn send(&mut self, order: &Order) -> Result<()> {
+        let line = serde_json::to_string(order)? + "\n";
+        Ok(self.process.stdin.as_mut().context("no pipe")?.write_all(line.as_bytes())?)
+    }
+
+    fn answer(&mut self) -> Result<bool> {
+        let mut line = String::new();
+        self.answers.read_line(&mut line)?;
+        line.trim().parse().context("a relay has ended")
+    }
+}
+
+impl Drop for Relay {
+    fn drop(&mut self) {
+        let _ = self.process.kill().and_then(|()| self.process.wait());
+    }
 }

@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use kiln_audit_plan::{Content, Known, Plan, Swarm, Work};
+use kiln_audit_plan::{Content, Known, LARGE_BYTES, Plan, Swarm, Work};
 use kiln_client::{Blob, Job};
 use kiln_types::TaskId;
 use parking_lot::Mutex;
@@ -23,6 +23,9 @@ const RECENT_JOBS: usize = 12;
 const FLOOD_GAP: Duration = Duration::from_secs(15);
 /// A result can name only so many outputs.
 const MAX_FLOOD: u32 = 300;
+/// A node soon has the chunks of a blob that it reads often, and then needs no excerpts of it.
+const LARGE_BLOB_TURN_S: f64 = 30.0;
+const BROWSE_GAP: Duration = Duration::from_millis(700);
 
 #[derive(Clone, Copy)]
 pub enum Habit {
@@ -32,6 +35,8 @@ pub enum Habit {
     Patient,
     /// Now and then wants every slot twice over, so that others must preempt it.
     Greedy { slots: u32 },
+    /// Uploads a large blob now and then, and has many tasks read short pieces of it.
+    Browser,
     /// Joins and reads what others have joined, mostly the newest.
     Reader,
 }
@@ -78,6 +83,7 @@ impl User {
                 self.run(&plan, &self.caller.input.clone(), true).await;
                 let _ = timeout(FLOOD_GAP, self.stopping.wait_for(|&stopping| stopping)).await;
             }
+            Habit::Browser => self.browse().await,
             Habit::Reader => self.reread().await,
         }
     }
@@ -141,6 +147,20 @@ impl User {
         let _ = self.caller.client.store().unpin(input.blob.handle()).await;
         if let Some(top) = top {
             self.join(top).await;
+        }
+    }
+
+    async fn browse(&mut self) {
+        let len_bytes = LARGE_BYTES + self.rng.random_range(0..1_000_000);
+        let Some(input) = self.caller.put(Content { seed: rand::random(), len_bytes }).await else {
+            return sleep(BROWSE_GAP).await;
+        };
+        let until_s = now_s() + LARGE_BLOB_TURN_S;
+        while now_s() < until_s && !*self.stopping.borrow() {
+            self.run(&Plan { depth: 1, width: 3, ..Plan::default() }, &input, false).await;
+            let start = self.rng.random_range(0..len_bytes);
+            self.caller.read(&input, start..len_bytes.min(start + 20_000)).await;
+            sleep(BROWSE_GAP).await;
         }
     }
 

@@ -5,7 +5,7 @@ mod mixed;
 
 use std::{collections::BTreeMap, path::Path, sync::Arc, time::Duration};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 pub use caller::Caller;
 use futures::{StreamExt, stream};
 use kiln_audit_plan::{Plan, mix};
@@ -21,13 +21,18 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use crate::record::{Event, Recorder, now_s};
+use crate::{
+    packs::watch_tidying,
+    record::{Event, Recorder, now_s},
+};
 
 /// Only the newest jobs are joined again, since a shard lets old ones expire.
-const RETAINED_JOBS: usize = 2_000;
+const RETAINED_JOBS: usize = 150_000;
 /// Far longer than any job takes. One that has not ended by then is lost.
 const FINISH_TIMEOUT: Duration = Duration::from_secs(40);
+/// For each [`SWEEP_JOBS`] jobs.
 const SWEEP_TIMEOUT: Duration = Duration::from_secs(150);
+const SWEEP_JOBS: usize = 2_000;
 const SWEEP_WIDTH: usize = 16;
 const WATCH_INTERVAL: Duration = Duration::from_millis(100);
 const USER_NAMES: [&str; 4] = ["ada", "grace", "linus", "margaret"];
@@ -36,7 +41,7 @@ pub struct Load {
     pub caller: Caller,
     stopping: watch::Sender<bool>,
     users: JoinSet<()>,
-    _watchers: JoinSet<()>,
+    watchers: JoinSet<()>,
 }
 
 impl Load {
@@ -50,7 +55,7 @@ impl Load {
         let width = 2 * caller.client.status().await?.nodes.len().min(100) as u32;
         let plan = Plan { depth: 1, width, leaf_ms: 100, ..Plan::default() };
         caller.join(caller.submit(&caller.steps(&plan, &caller.input), false).await).await;
-        Ok(Self { caller, stopping: <_>::default(), users: JoinSet::new(), _watchers: watchers })
+        Ok(Self { caller, stopping: <_>::default(), users: JoinSet::new(), watchers })
     }
 
     /// Starts the mixed load, with `everyday` users of short jobs and a few others in proportion.
@@ -61,7 +66,10 @@ impl Load {
             vec![Habit::Patient; everyday.div_ceil(4)],
             vec![Habit::Reader; everyday.div_ceil(3)],
             vec![Habit::Greedy { slots }; floods.into()],
+            vec![Habit::Browser; floods.into()],
         ];
+        let watcher = self.caller.afresh().await?;
+        self.watchers.spawn(watch_tidying(watcher.client, watcher.recorder));
         let joined = Arc::default();
         for (index, habit) in habits.concat().into_iter().enumerate() {
             let name = match habit {
@@ -89,22 +97,23 @@ impl Load {
         let users = async { while self.users.join_next().await.is_some() {} };
         let _ = timeout(FINISH_TIMEOUT, users).await;
         self.users.abort_all();
-        timeout(SWEEP_TIMEOUT, self.sweep()).await.unwrap_or_else(|_| {
-            anyhow::bail!("the results could not all be read in {SWEEP_TIMEOUT:?}")
-        })
+        self.sweep().await
     }
 
     /// Joins the jobs that were accepted, and reads their results.
     pub async fn sweep(&self) -> Result<()> {
         let (caller, accepted) =
             (&self.caller.afresh().await?, self.caller.accepted.lock().clone());
-        let newest = stream::iter(accepted.into_iter().rev().take(RETAINED_JOBS));
         let visit = |top| async move {
             if let Ok(Some(report)) = timeout(FINISH_TIMEOUT, caller.join(top)).await {
                 caller.read_all(&report).await;
             }
         };
-        newest.for_each_concurrent(SWEEP_WIDTH, visit).await;
+        for jobs in accepted[accepted.len().saturating_sub(RETAINED_JOBS)..].rchunks(SWEEP_JOBS) {
+            let newest = stream::iter(jobs.iter().rev().copied());
+            let swept = timeout(SWEEP_TIMEOUT, newest.for_each_concurrent(SWEEP_WIDTH, visit));
+            swept.await.context("the results could not all be read in time")?;
+        }
         Ok(())
     }
 }

@@ -4,11 +4,9 @@ use anyhow::{Context, Result, ensure};
 use kiln_audit_plan::Plan;
 use kiln_types::TaskId;
 
-use super::{
-    JUMPING_CLOCK, LEADER_AND_WORKER, Scenario, WORKERS, on_pair, one_shard, running, with_pair,
-};
+use super::{LEADER_AND_WORKER, Scenario, WORKERS, on_pair, one_shard, running, with_pair};
 use crate::{
-    cluster::name,
+    cluster::{name, preload::JUMPING_CLOCK},
     history::History,
     record::{Event, Kind, now_s},
     traces::Attempt,

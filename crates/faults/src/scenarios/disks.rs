@@ -6,9 +6,9 @@ use anyhow::{Context, Result, ensure};
 use kiln_audit_plan::{Plan, Work};
 use tokio::time::sleep;
 
-use super::{FAILING_DISK, Scenario, one_shard};
+use super::{Scenario, one_shard};
 use crate::{
-    cluster::name,
+    cluster::{name, preload::FAILING_DISK},
     record::Kind,
     trial::{Trial, until},
 };

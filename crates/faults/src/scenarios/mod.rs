@@ -7,9 +7,7 @@ mod ledger;
 mod zombies;
 
 use std::{
-    fs,
     path::Path,
-    process::Command,
     sync::atomic::{AtomicUsize, Ordering},
     thread,
 };
@@ -37,8 +35,6 @@ const WORKERS: [usize; 2] = [6, 7];
 const LEADER_AND_WORKER: [usize; 2] = [0, 7];
 /// Most of a scenario's time is spent waiting, but each needs a core at once when a deadline runs.
 const CORES_PER_SCENARIO: usize = 4;
-const JUMPING_CLOCK: &str = include_str!("../../jumping_clock.c");
-const FAILING_DISK: &str = include_str!("../../failing_disk.c");
 
 type Script = Box<dyn for<'a> Fn(&'a mut Trial) -> LocalBoxFuture<'a, Result<()>> + Sync>;
 
@@ -71,7 +67,7 @@ impl Scenario {
 
     /// On a runtime of its own, so that no other scenario can hold up its proxies.
     pub fn run(&self, kiln: &Kiln, dir: &Path) -> Result<Verdict> {
-        let kiln = &self.preload.map_or(Ok(kiln.clone()), |code| with_library(kiln, dir, code))?;
+        let kiln = &self.preload.map_or(Ok(kiln.clone()), |code| kiln.with_library(dir, code))?;
         let mut runtime = tokio::runtime::Builder::new_multi_thread();
         runtime.worker_threads(cores().min(8)).enable_all().build()?.block_on(async {
             let mut trial = Trial::start(kiln, dir, &self.shape, 0).await?;
@@ -137,18 +133,6 @@ pub fn side_by_side<T: Sync>(items: &[T], run: impl Fn(&T) + Sync) {
             });
         }
     });
-}
-
-fn with_library(kiln: &Kiln, dir: &Path, code: &str) -> Result<Kiln> {
-    let (source, library) = (dir.join("preload.c"), dir.join("preload.so"));
-    fs::create_dir_all(dir)?;
-    fs::write(&source, code)?;
-    let built =
-        Command::new("cc").args(["-shared", "-fPIC", "-o"]).args([&library, &source]).status()?;
-    ensure!(built.success(), "cc cannot build {}", source.display());
-    let mut kiln = kiln.clone();
-    kiln.environment.push(("LD_PRELOAD".into(), library.display().to_string()));
-    Ok(kiln)
 }
 
 /// Eight nodes and two shards, with the label [`PAIR`] on `pair`.

@@ -6,13 +6,18 @@ use crate::rig::*;
 
 /// A result on nodes 0 and 1, and on node 2 too, since node 1 was away for a while.
 async fn result_with_a_surplus_copy(rig: &mut Rig) -> kiln_types::Object {
+    let object = result_with_a_copy_away(rig).await;
+    rig.start(1);
+    object
+}
+
+async fn result_with_a_copy_away(rig: &mut Rig) -> kiln_types::Object {
     rig.stop(2);
     let object = rig.result(0, &data(1, MIB)).await;
     rig.ledger.live.lock().push(object.clone());
     rig.stop(1);
     rig.start(2);
     rig.await_report(2, pack_of(&object)).await;
-    rig.start(1);
     object
 }
 
@@ -41,6 +46,20 @@ async fn no_copy_is_trimmed_on_the_strength_of_others_that_have_rotted_unseen() 
         eventually("one is trimmed", async || rig.total(|it| it.packs) == 2).await;
         assert!(rig.client().read(&object, 0..u64::MAX).await.unwrap() == data(1, MIB));
     }
+}
+
+/// The roster does not say that they drain, as for a pass of trimming that began before they did.
+#[tokio::test(flavor = "multi_thread")]
+async fn no_copy_is_trimmed_on_the_strength_of_one_that_is_being_drained() {
+    let mut rig = Rig::new(3, COLLECTING);
+    let object = result_with_a_copy_away(&mut rig).await;
+    [0, 2].into_iter().for_each(|index| rig.store(index).set_closed(true));
+    rig.start(1);
+    rig.await_report(1, pack_of(&object)).await;
+    await_collections(&rig).await;
+    assert_eq!(rig.holders().len(), 3);
+    [0, 2].into_iter().for_each(|index| rig.store(index).set_closed(false));
+    eventually("one is trimmed", async || rig.total(|it| it.packs) == 2).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
