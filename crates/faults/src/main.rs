@@ -78,6 +78,9 @@ struct Mix {
     /// Such as 60s or 10m.
     #[arg(long, default_value = "60s", value_parser = seconds)]
     duration: f64,
+    /// Every result is kept, so this sets how fast a long run fills the disk.
+    #[arg(long, default_value_t = load::LARGEST_RESULT_BYTES)]
+    largest_result_bytes: u64,
 }
 
 #[derive(clap::Args)]
@@ -186,28 +189,19 @@ impl Local {
 }
 
 async fn run(args: RunArgs) -> Result<()> {
-    let RunArgs {
-        mix: Mix { seed, duration },
-        nodes,
-        shards,
-        replicas,
-        slots,
-        every_kind,
-        set,
-        local,
-    } = args;
+    let RunArgs { mix, nodes, shards, replicas, slots, every_kind, set, local } = args;
     let cramped =
         format!("{}:disk_bytes={}", cluster::name(nodes.max(1) - 1), seeded::CRAMPED_BYTES);
     let shape = Shape { nodes, shards, replicas, slots, settings: [vec![cramped], set].concat() };
     let (kiln, dir) = local.prepare()?;
-    let outcome =
-        seeded::run(&kiln, &dir, &shape, seed, duration, every_kind).await.and_then(announce);
-    local.tidy(&dir, outcome.with_context(|| format!("seed {seed} failed")))
+    let outcome = seeded::run(&kiln, &dir, &shape, &mix, every_kind).await.and_then(announce);
+    local.tidy(&dir, outcome.with_context(|| format!("seed {} failed", mix.seed)))
 }
 
 async fn load(LoadArgs { cluster, out, users, mix }: LoadArgs) -> Result<()> {
     let recorder = Recorder::create(&out, ClusterFile::read(&cluster)?.shards.len() as u16)?;
     let mut load = Load::connect(&cluster, recorder).await?;
+    load.largest_result_bytes = mix.largest_result_bytes;
     load.mix(mix.seed, users, true).await?;
     eprintln!("the load is running; end every fault within {} s", mix.duration);
     trial::sleep_until(now_s() + mix.duration).await;

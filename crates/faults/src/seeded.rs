@@ -9,6 +9,7 @@ use anyhow::{Result, ensure};
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::SliceRandom};
 
 use crate::{
+    Mix,
     check::{self, Least, Verdict},
     cluster::{Cluster, Kiln, Shape, name, preload::FAILING_DISK},
     record::{Kind, ShortPack, now_s},
@@ -64,8 +65,7 @@ pub async fn run(
     kiln: &Kiln,
     dir: &Path,
     shape: &Shape,
-    seed: u64,
-    duration_s: f64,
+    &Mix { seed, duration: duration_s, largest_result_bytes }: &Mix,
     every_kind: bool,
 ) -> Result<Verdict> {
     ensure!(!every_kind || shape.nodes > LEAST_IN_SERVICE, "too few nodes to drain one");
@@ -73,6 +73,7 @@ pub async fn run(
     let (victim, mut steps) = schedule(seed, shape.nodes, duration_s, &kinds);
     let kiln = &kiln.with_library(dir, FAILING_DISK)?;
     let mut trial = Trial::start(kiln, dir, shape, seed).await?;
+    trial.load.largest_result_bytes = largest_result_bytes;
     trial.load.mix(seed, (cores() / 3).clamp(3, 12), true).await?;
     let outcome = async {
         let store = trial.load.caller.client.store();

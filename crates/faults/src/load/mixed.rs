@@ -45,6 +45,7 @@ pub struct User {
     pub caller: Caller,
     pub name: String,
     pub rng: StdRng,
+    pub largest_result_bytes: u64,
     pub stopping: watch::Receiver<bool>,
     pub joined: Arc<Mutex<Vec<TaskId>>>,
 }
@@ -123,7 +124,7 @@ impl User {
 
     async fn large_result(&mut self) {
         let plan = Plan {
-            output_bytes: self.rng.random_range(200_000..3_000_000),
+            output_bytes: self.rng.random_range(200_000..self.largest_result_bytes.max(200_001)),
             quiet_leaves: self.rng.random(),
             ..Plan::default()
         };

@@ -26,6 +26,7 @@ use crate::{
     record::{Event, Recorder, now_s},
 };
 
+pub const LARGEST_RESULT_BYTES: u64 = 3_000_000;
 /// Only the newest jobs are joined again, since a shard lets old ones expire.
 const RETAINED_JOBS: usize = 150_000;
 /// Far longer than any job takes. One that has not ended by then is lost.
@@ -39,6 +40,7 @@ const USER_NAMES: [&str; 4] = ["ada", "grace", "linus", "margaret"];
 
 pub struct Load {
     pub caller: Caller,
+    pub largest_result_bytes: u64,
     stopping: watch::Sender<bool>,
     users: JoinSet<()>,
     watchers: JoinSet<()>,
@@ -55,7 +57,13 @@ impl Load {
         let width = 2 * caller.client.status().await?.nodes.len().min(100) as u32;
         let plan = Plan { depth: 1, width, leaf_ms: 100, ..Plan::default() };
         caller.join(caller.submit(&caller.steps(&plan, &caller.input), false).await).await;
-        Ok(Self { caller, stopping: <_>::default(), users: JoinSet::new(), watchers })
+        Ok(Self {
+            caller,
+            largest_result_bytes: LARGEST_RESULT_BYTES,
+            stopping: <_>::default(),
+            users: JoinSet::new(),
+            watchers,
+        })
     }
 
     /// Starts the mixed load, with `everyday` users of short jobs and a few others in proportion.
@@ -78,8 +86,14 @@ impl Load {
             };
             let (caller, stopping) = (self.caller.afresh().await?, self.stopping.subscribe());
             let rng = StdRng::seed_from_u64(mix(seed, index as u64));
-            let user =
-                User { caller, name: name.into(), rng, stopping, joined: Arc::clone(&joined) };
+            let user = User {
+                caller,
+                name: name.into(),
+                rng,
+                stopping,
+                largest_result_bytes: self.largest_result_bytes,
+                joined: Arc::clone(&joined),
+            };
             self.users.spawn(user.live(habit));
         }
         Ok(())
