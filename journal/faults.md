@@ -8,9 +8,10 @@ public interface; Kiln's own code was read only after the checkers were done, to
 
 ## Choices
 
-**Cuts are made by proxies.** Network namespaces give real TCP behaviour, but need rights that a fresh machine
-may not grant. So each node advertises a proxy inside the harness, which asks the kernel which process made
-each connection, and holds its bytes back while a cut lasts. A one-way cut is then harsher than a real one,
+**Cuts are made by relays.** Network namespaces give real TCP behaviour, but need rights that a fresh machine
+may not grant. So each node advertises a relay, which holds its bytes back while a cut lasts. At first all relays were in the
+harness's process, and searched `/proc` for who had made each connection. A hundred nodes have up to 9,900 connections among them, so
+now each relay is a process, and a preloaded library makes each node dial from its own address. A one-way cut is then harsher than a real one,
 in which the missing acknowledgements soon stall both directions. What is lost is TCP's own backoff; a run on
 several machines covers that.
 

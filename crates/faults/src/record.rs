@@ -90,6 +90,10 @@ pub enum Event {
         packs: Vec<ShortPack>,
         spare_bytes: BTreeMap<String, u64>,
     },
+    /// Something took too long. That fails the run, which goes on so that the rest is still checked.
+    GaveUp {
+        why: String,
+    },
     /// Of a sample of packs, so many were collected, and so many lost a surplus copy.
     Tidied {
         collected: usize,

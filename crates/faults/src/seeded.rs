@@ -13,7 +13,7 @@ use crate::{
     check::{self, Least, Verdict},
     cluster::{Cluster, Kiln, Shape, name, preload::FAILING_DISK},
     record::{Kind, ShortPack, now_s},
-    trial::{Trial, cores, sleep_until, until},
+    trial::{Trial, cores, sleep_until, until, within_patience},
 };
 
 /// Dealt like cards, so that a run has every kind before it has any twice.
@@ -101,6 +101,9 @@ pub async fn run(
         repair(&trial).await
     };
     let outcome = outcome.await;
+    if outcome.is_err() {
+        _ = within_patience("the catalog", trial.note_shortage()).await;
+    }
     let restarts = outcome.as_ref().map_or(0, |&restarts| restarts);
     let (history, mut verdict) = trial.judge(outcome.map(drop)).await?;
     // A cut may have nothing to hold back, if it strikes while the cluster is down.

@@ -13,7 +13,10 @@ use std::{collections::BTreeMap, fmt};
 
 pub use enough::{Least, enough};
 
-use crate::{history::History, record::Event};
+use crate::{
+    history::History,
+    record::{Event, Fault, Kind},
+};
 
 const SHOWN_PER_PROMISE: usize = 6;
 
@@ -52,6 +55,10 @@ pub fn all(history: &History) -> Verdict {
             Event::Tidied { collected, trimmed } => {
                 (0..collected).for_each(|_| verdict.saw("packs seen collected"));
                 (0..trimmed).for_each(|_| verdict.saw("packs seen trimmed"));
+            }
+            Event::GaveUp { ref why } => verdict.broken(Promise::Enough, why.clone()),
+            Event::Fault(Fault { kind: Kind::Drain, .. }) => {
+                verdict.timed("drains", line.until_s - line.from_s)
             }
             Event::Led { .. } => verdict.saw("leaders"),
             _ => {}

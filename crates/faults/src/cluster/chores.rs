@@ -38,14 +38,21 @@ impl Cluster {
         // Draining keeps no node from anything, so it names none.
         let drain = Fault { kind: Kind::Drain, nodes: Vec::new(), cut_from: Vec::new(), bit: true };
         self.recorder.note(from_s, Event::Fault(drain));
-        drained?;
+        match drained {
+            Ok(()) => self.wipe_drained(nodes).await?,
+            Err(error) => self.recorder.note(from_s, Event::GaveUp { why: error.to_string() }),
+        }
+        self.repeat(&["cluster", "undrain"], &names).await
+    }
+
+    async fn wipe_drained(&self, nodes: &[usize]) -> Result<()> {
         let wiped = self.harm(Kind::Retire, nodes.into()).await?;
         for &node in nodes {
             self.start_node(node).await?;
         }
         sleep(IDLE_TIME).await;
         self.leave(wiped);
-        self.repeat(&["cluster", "undrain"], &names).await
+        Ok(())
     }
 
     /// Another fault may interrupt the command, and then the guide says to run it again.

@@ -10,6 +10,7 @@ mod wires;
 
 use std::{
     fs,
+    io::Write,
     net::{Ipv4Addr, SocketAddrV4},
     path::{Path, PathBuf},
     process::{ExitStatus, Stdio},
@@ -22,7 +23,10 @@ use process::Process;
 use rand::{SeedableRng, random_range, rngs::StdRng};
 use rustix::process::Signal;
 use serde_json::Value;
-use tokio::process::Command;
+use tokio::{
+    io::{AsyncBufReadExt, BufReader},
+    process::Command,
+};
 use wires::Wires;
 
 use crate::{
@@ -139,14 +143,24 @@ impl Cluster {
     pub async fn command(&self, args: &[&str]) -> Result<String> {
         let mut command = Command::new(&self.kiln.program);
         command.args(args).env("KILN_CLUSTER", self.folder()).kill_on_drop(true);
-        let child = command
+        let mut child = command
             .stdout(Stdio::piped())
             .stderr(Stdio::piped())
             .spawn()
             .context("cannot run kiln")?;
-        let output = child.wait_with_output().await?;
-        let complaint = String::from_utf8_lossy(&output.stderr);
-        ensure!(output.status.success(), "`kiln {}` failed: {complaint}", args.join(" "));
+        // It is logged as it comes, since a command that never ends says what it waits for.
+        let mut log =
+            fs::File::options().create(true).append(true).open(self.dir.join("commands.log"))?;
+        let mut lines = BufReader::new(child.stderr.take().context("no pipe")?).lines();
+        let (args, mut complaint) = (args.join(" "), String::new());
+        let listen = async {
+            while let Ok(Some(line)) = lines.next_line().await {
+                _ = writeln!(log, "{:.3} {line}", now_s());
+                complaint += &line;
+            }
+        };
+        let output = tokio::join!(child.wait_with_output(), listen).0?;
+        ensure!(output.status.success(), "`kiln {args}` failed: {complaint}");
         Ok(String::from_utf8(output.stdout)?)
     }
 

@@ -65,7 +65,7 @@ impl Scenario {
         Self { needs, ..self }
     }
 
-    /// On a runtime of its own, so that no other scenario can hold up its proxies.
+    /// On a runtime of its own, so that no other scenario can hold up its clients.
     pub fn run(&self, kiln: &Kiln, dir: &Path) -> Result<Verdict> {
         let kiln = &self.preload.map_or(Ok(kiln.clone()), |code| kiln.with_library(dir, code))?;
         let mut runtime = tokio::runtime::Builder::new_multi_thread();
