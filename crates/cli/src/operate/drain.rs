@@ -14,7 +14,7 @@ use anyhow::{Result, ensure};
 use futures::future::{join_all, try_join_all};
 use kiln_client::{Client, DrainStep, NodeStatus};
 use kiln_net::Subject;
-use kiln_store::{IsSettled, ShortPack};
+use kiln_store::{IsSettled, Shards, ShortPack};
 use kiln_types::{NodeId, ShardId};
 use serde_json::json;
 use tokio::time::{Instant, timeout};
@@ -108,8 +108,22 @@ impl<'a> Drain<'a> {
         Ok(Self { client, names, patience: context.timeout, abandon_data: false })
     }
 
+    /// Each step closes the nodes' sessions for a moment, and that must not pass for their being
+    /// down. So this waits until each has a session again, or shard 0 has given it up.
     async fn look(&self) -> Result<Checkup> {
-        Checkup::take(&self.client, self.patience).await
+        loop {
+            let checkup = Checkup::take(&self.client, self.patience).await?;
+            let alive = self.client.leaders().sources().await.unwrap_or_default();
+            let is_between_sessions = |node: &NodeStatus| {
+                !node.up
+                    && self.names.contains(&node.name)
+                    && alive.iter().any(|it| it.name == node.name)
+            };
+            if !checkup.status.nodes.iter().any(is_between_sessions) {
+                return Ok(checkup);
+            }
+            checkup.pause().await;
+        }
     }
 
     fn nodes<'c>(&self, checkup: &'c Checkup) -> Result<Vec<&'c NodeStatus>> {

@@ -99,6 +99,8 @@ fn a_drained_node_gets_no_work_even_after_a_restart_until_it_is_undrained() {
     let by_user = cluster_command(&cluster, &format!("undrain n3 --dir {folder} --timeout 2s"));
     by_user.fails("forbidden");
     cluster_command(&cluster, "undrain n3").ok();
+    // Its sessions have only just been closed.
+    assert!(refusal(&cluster, "remove n3").contains("n3 is running"));
     assert_eq!(cluster.kiln(&["join", &job]).ok()["result"], 3);
 }
 
