@@ -23,6 +23,8 @@ use crate::{cluster::ranked, error::Result, wire::Adopt};
 
 /// For each shard. This is what keeps repair from starving builds.
 const COPIES_AT_ONCE: usize = 8;
+/// Someone is waiting for a drain, and most packs are so small that round trips are all they cost.
+const COPIES_AT_ONCE_IN_A_DRAIN: usize = 32;
 const TARGETS_TRIED: usize = 4;
 
 /// After this a pass looks at the roster again, so that it does not work from a stale one.
@@ -95,8 +97,10 @@ impl Node {
         short.sort_by_cached_key(|it| (counted(it), rand::random::<u32>()));
         *watch = Watch { census: census.clone(), short_since, quiet_turns: 0 };
 
+        let is_drain = !short.is_empty() && self.cluster.catalog.sources().await?.len() > up.len();
+        let at_once = if is_drain { COPIES_AT_ONCE_IN_A_DRAIN } else { COPIES_AT_ONCE };
         let due = stream::iter(&short).take_until(sleep(MAX_PASS));
-        due.for_each_concurrent(COPIES_AT_ONCE, |it| self.add_copy(it, &census, &up)).await;
+        due.for_each_concurrent(at_once, |it| self.add_copy(it, &census, &up)).await;
         Ok(())
     }
 
