@@ -7,7 +7,8 @@ use std::{
 };
 
 use kiln_net::{
-    Call, Lane, NetError, Network, Peer, Pipe, Role, Router, Stream, Transport, WIRE_VERSION,
+    Access, Call, Lane, NetError, Network, Peer, Pipe, Role, Router, Stream, Transport,
+    WIRE_VERSION,
 };
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use serde::{Serialize, de::DeserializeOwned};
@@ -39,7 +40,7 @@ pub fn call<C: Call>() {
             std::future::pending()
         });
         let sent = Sent::new::<C>(rng, &purpose, REQUEST, &encode(&C::METHOD));
-        serve(router, &sent.bytes).await;
+        serve(router, C::ACCESS, &sent.bytes).await;
         sent.judge(hear.try_recv().ok())
     });
     fuzz(C::METHOD, async |rng| {
@@ -67,7 +68,7 @@ pub fn stream<S: Stream>() {
             }
         });
         let sent = Sent::new::<S::Up>(rng, &purpose, MESSAGE, &[]);
-        serve(router, &sent.bytes).await;
+        serve(router, S::ACCESS, &sent.bytes).await;
         sent.judge(hear.try_recv().ok())
     });
     fuzz(S::METHOD, async |rng| {
@@ -153,8 +154,10 @@ impl Transport for Sent {
     }
 }
 
-async fn serve(router: Router, bytes: &[u8]) {
-    let ((near, far), peer) = (duplex(PIPE_BYTES), Peer { name: "n0".into(), role: Role::Node });
+/// The peer is one that `access` admits, or its bytes would never reach the decoder.
+async fn serve(router: Router, access: Access, bytes: &[u8]) {
+    let role = if access == Access::OperatorOnly { Role::Operator } else { Role::Node };
+    let ((near, far), peer) = (duplex(PIPE_BYTES), Peer { name: "n0".into(), role });
     tokio::spawn(speak(far, bytes.into()));
     Arc::new(router).serve(near, peer).await;
 }
