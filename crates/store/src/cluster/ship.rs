@@ -126,12 +126,12 @@ impl<'a> Shipment<'a> {
             if is_durable(kept) && !hopeful.iter().any(is_awaited) {
                 break;
             }
-            match timeout(health.keeps.hedge_delay() + allowance, calls.next()).await {
-                Ok(None) => break,
-                Ok(Some((info, outcome))) => {
+            match within(health.keeps.hedge_delay() + allowance, calls.next()).await {
+                Some(None) => break,
+                Some(Some((info, outcome))) => {
                     hopeful.retain(|other| other.node != info.node);
-                    // A stall of the uploader's own makes every node look slow, and the packs that
-                    // went elsewhere for it would break up the stripes that placement relies on.
+                    // Packs that went round a suspect would break up the stripes that placement
+                    // relies on.
                     if is_patient && outcome.is_ok() {
                         health.clear(info.node.address);
                     }
@@ -140,7 +140,7 @@ impl<'a> Shipment<'a> {
                         Err(refusal) => refusals.push(refusal),
                     }
                 }
-                Err(_) => {
+                None => {
                     hopeful.drain(..).for_each(|slow| health.suspect(slow.node.address));
                     if !is_patient && is_durable(kept) {
                         break;
@@ -150,6 +150,18 @@ impl<'a> Shipment<'a> {
         }
         is_durable(kept)
     }
+}
+
+/// Waits in parts, so that a stall of this process's own uses up only one of them, and does not
+/// make every node look slow.
+async fn within<T>(limit: Duration, mut future: impl Future<Output = T> + Unpin) -> Option<T> {
+    const PARTS: u32 = 4;
+    for _ in 0..PARTS {
+        if let Ok(output) = timeout(limit / PARTS, &mut future).await {
+            return Some(output);
+        }
+    }
+    None
 }
 
 /// The next node to ask, if another is needed: the first on a machine that has no copy yet.
