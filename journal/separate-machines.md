@@ -102,7 +102,7 @@ The target is 1.8 times one copy between two machines, and here it depends on th
 median stream (7.9 s) the default is 0.6. Against all that a machine's link carries (2.6 s) it is 1.7 to 1.9.
 Pointing readers to each other gained nothing: with 32 nodes the blob's copies are on all of them already.
 
-## The farm: 1,000 nodes on 100 four-core machines
+## The farm, first runs: 1,000 nodes on 100 four-core machines
 
 Ten nodes a machine, with `--slots 6 --disk 700MB --memory 1GiB`, traces on, and an eight-core client.
 Compute is `sleep`. `check.py` found every answer right in every run. All these runs came before 9049af3,
@@ -139,7 +139,7 @@ longest interrupted task, and the aim 3 s. It was not noted which shard held the
 The busiest machine, always a shard leader's, used up to 67% of its cores over half a minute (five samples), and
 the median one under a third. None held more than 39% of its 16 GiB, page cache included. The largest node peaked at 417 MB.
 
-What the misses show:
+What the misses seemed to show. The bytes were blamed, and [the second runs](#the-farm-again) found that mostly wrong.
 
 - **Warm is hardly warm.** It moves three quarters or more of what cold does. Tasks read 81 GB, of which 42 GB
   are distinct, and each of 1,000 caches has seen a thousandth of that. The ten nodes of a machine each keep their own.
@@ -166,7 +166,102 @@ nodes' traces, counted from the acknowledgement. Its time is that of the line `i
 | ce6ab9c, one machine cut off 2 s before: the other 99 | 94 ms | -46 ms | 41 ms |
 | That machine | | -1.9 s | 6.1 s |
 
+## The farm again
+
+The same shape and commands on another 100 machines, with `--disk 2GB`. These were faster: eight streams made 371, 505
+and 704 MB/s (slowest, median, fastest), and BLAKE3 26, 33 and 38 GB/s. Overlapping ranges now count once, which leaves 23 GB
+distinct in `release` and 4 GB in `hot`. So *adjusted* adds less: 0.6 s cold, and 0.2 s warm or for `hot`.
+
+Every answer was right, by `check.py` or, for the two runs of 14abc45, by having the digest of a run that it had checked.
+A star marks a fresh cluster's first job.
+
+| Run | Commit, seed | Time, s | Plain ratio | Adjusted | Everyday p99 over bound | Moved, GB | Nodes' processor time, s |
+|---|---|---|---|---|---|---|---|
+| `release`, cold | f2e12eb, 21 | 43.4 | 1.25 | 1.23 | 2.0 s | 81 | 1,127 |
+| | f2e12eb, 23* | 42.8 | 1.19 | 1.17 | 1.6 s | 80 | 955 |
+| | b291014, 21 | 38.3 | 1.10 | 1.08 | 1.6 s | 84 | 901 |
+| | b291014, 23 | 39.1 | 1.09 | 1.07 | 1.8 s | 85 | 873 |
+| | b291014, 27* | 40.7 | 1.08 | 1.06 | 1.4 s | 83 | 871 |
+| `release`, warm | f2e12eb, 21 | 42.8 | 1.23 | **1.22** | 1.5 s | 59 | 813 |
+| | f2e12eb, 23 | 39.9 | 1.11 | **1.11** | 0.5 s | 61 | 859 |
+| | b291014, 21 | 33.7 | 0.97 | 0.97 | 0.7 s | 61 | 689 |
+| | b291014, 23 | 33.8 | 0.94 | 0.94 | 1.1 s | 62 | 755 |
+| | b291014, 27 | 35.2 | 0.93 | 0.93 | 0.4 s | 62 | 658 |
+| `hot`, cold | f2e12eb, 22* | 35.4 | 1.74 | **1.72** | | 84 | 1,157 |
+| | f2e12eb, 24 | 34.9 | 1.71 | **1.69** | | 89 | 1,188 |
+| | b291014, 22* | 34.4 | 1.69 | **1.67** | | 85 | 1,001 |
+| | b291014, 24 | 39.4 | 1.93 | **1.91** | | 87 | 1,109 |
+| Earning 0.7 ms a child, not 17 | b291014, 22* | 27.7 | 1.36 | **1.34** | | 98 | 1,237 |
+| | b291014, 24 | 28.9 | 1.41 | **1.40** | | 102 | 1,193 |
+| Earning 0.25 ms a child | 14abc45, 22* | 28.6 | 1.40 | **1.39** | | 103 | 1,278 |
+| And `store.spread_fan_out=0` | 14abc45, 22* | 28.3 | 1.39 | **1.37** | | 101 | 939 |
+
+In six samples of half a minute, the busiest machine used up to 55% of its cores and the median one up to 26%. The busiest
+was always a shard leader's, or the client. None held more than 48% of its 16 GiB, page cache included. The largest
+node seen peaked at 431 MB.
+
+**The time went in spawning, not in bytes.** The traces were matched to the workload by each task's salt, to follow the
+last task to end back to its spawn.
+
+- At f2e12eb a parent waited up to 50 ms to learn where each child's inputs were, one child at a time. A parent of 618
+  textures spawned its 30.6 s child at 11.2 s cold and 10.5 s warm. That child started within 10 ms. `hot`'s root took
+  14.5 s to spawn 5,000. Meanwhile the median machine received at most 120 MB/s of its 505.
+- b291014 [bounded the wait](excerpts.md). The release spawned all its tasks within 2 s. Cold, what is left is that the longest
+  tasks wait their turn for 4 to 6 s. Warm, they are known and go first.
+- It did nothing for `hot`. A parent earned waiting time by its children's inputs, and 68 MB earned 17 ms, which is just what
+  a lookup cost. Changing that constant alone, in a copy of the binary, showed it. 14abc45 earns by the child.
+- **`hot` is now short of processors.** With the changed constant the median machine was 71% to 93% busy for six seconds, and the
+  root, which shares those cores, took 6 to 7 s to spawn. Guests hash 350 GB, and every node still fetches the common part for
+  itself. *Adjusted* counts the hashing at native speed, as 0.1 s, but the nodes' processor time alone is 3 s of all
+  400 cores. One cache for each machine was not tried.
+- Not pointing readers to each other took the same time, in one run. It saved a quarter of the processor time, and the
+  busiest node sent 3.4 GB instead of 0.4.
+
+**Everyday jobs wait in a cold build's first two seconds.** At b291014 the worst of those took 1.6 to 2.5 s over its bound.
+No later one took 1 s.
+
+### `thousand`, with processors to spare
+
+At f2e12eb, seed 31, one run each, on a cluster that had run `farm`. The last three have a new salt.
+
+    bench/generate.py release --profile thousand --seed 31 --salt N [--tasks 100000 | --background-per-s 2000]
+
+| | Time, s | Against the free farm | Everyday p99 over bound | Moved, GB | Nodes' processor time, s |
+|---|---|---|---|---|---|
+| Cold | 39.1 | 1.07 | 0.09 s | 4.6 | 232 |
+| Warm | 33.8 | 0.92 | 0.15 s | 3.8 | 210 |
+| `--tasks 100000` | 72.1 | 0.96 | 0.40 s | 19.4 | 848 |
+| `--background-per-s 2000` | 41.8 | **1.14** | **1.01 s** | 6.6 | 501 |
+
+The last run's traces were not read, so its miss has no measured cause.
+
+### With the promise checkers
+
+One run at f2e12eb, whose shards had three replicas. Six replays ran in turn beside the checkers' load.
+
+    kiln-faults load --cluster PLAN --out RECORD --duration 245s --seed 7
+    kiln-faults check RECORD --traces TRACES --timeline TIMELINE --skew 50ms
+
+Every machine sent every other a datagram four times a second, and the timeline is from those. Each cut began and ended
+within half a second of its schedule, and no other link was silent for 1.5 s. The two mass cancels were added to the record,
+so that the checker judged them too.
+
+| Replay | Fault | Result |
+|---|---|---|
+| `hot`, cold, seed 25 | | 35.8 s, 1.75x |
+| `release`, warm, seed 23 | | 42.3 s; everyday p99 1.0 s |
+| `cancel` | | acknowledged in 173 ms; last start -47 ms, last stop -13 ms |
+| `cancel` | three machines cut off 3 s before, for 15 s | 141 ms; in reach -107 and -31 ms; on those three, -3.1 and 5.5 s |
+| `release`, warm | a plain machine cut off 7 s in, for 30 s | 41.7 s; 1.2 s |
+| `release`, warm | the same for shard 0's leader's machine | 39.9 s; 2.9 s |
+
+**Every promise held**, over 2,071 jobs that succeeded, 16,057 accepted attempts, 39,113 reads, 474 cancels by clients,
+1,246 by guests, and 43 zombie attempts. Shard 0 had a new leader 2.7 s after its cut.
+
+The cuts added less than runs differ by. That flatters them: the build's root and its shard's leader were elsewhere, and
+the slow spawns left the other tasks some slack.
+
 ## Not run
 
-`release` and `cancel` on 800 or more machines. The promise checkers on the 100 machines, where only `check.py` and
-the cancels' traces were read. Killing the root's node or a data holder there. A warm `hot`. `data.py file`.
+`release` and `cancel` on 800 or more machines. On the 100 machines: the checkers or any fault since b291014; killing or
+cutting off the root's node, its shard's leader or a chosen data holder; and a warm `hot`. `data.py file`.
