@@ -78,6 +78,26 @@ In the same commit, a node reports its load by itself only if the leader would o
 timers share one beat. Together, one run: 1.09x cold and 1.04x warm, with an everyday p99 of 3.5 s and 1.4 s. What is left of
 the cold p99 is the first three seconds, in which 1,000 nodes all dial the three holders of a snapshot's top.
 
+**Crowding.** That first burst is some 100 s of processor time that cannot be avoided. Left to the kernel, all 6,000 attempts
+share the cores and are ready together, at the end, and an everyday job takes as long as they do. So a node now holds back a
+large job's new attempts while its machine has over three runnable threads a core (`node/crowding.rs`), as `make -l` does. The
+store's threads and the guests also rank five steps lower against control threads. Three seeds, each without and then with:
+
+| | Cold | Everyday p99, s | Warm | Everyday p99, s |
+|---|---|---|---|---|
+| Without | 1.50, 1.11, 1.17 | 20.9, 5.8, 6.1 | 0.97, 0.96, 0.92 | 3.1, 3.0, 2.1 |
+| **With** | 1.24, 1.15, 1.16 | 3.3, 0.87, 1.2 | 0.92, 0.94, 0.96 | 0.59, 1.8, 1.2 |
+
+The first seed ran on a contended host, and its run without was the machine's first. The version without is the parent of
+the commit that added the file.
+
+- The first try let every node wait 3 s at most. All gave up together, and the stampede was as bad as the burst. Each now picks
+  a limit between 4 and 10 s.
+- **The cost** is on a machine that someone else crowds. There a large job starts up to 10 s late, and then loses up to 5%.
+  The one such run took 1.32x at a load of 116; one without took 1.17x at a load of 35, so they do not compare.
+- Pacing at the leader was rejected on paper. A fixed ramp would cost every real farm a second or more, and one that follows
+  latency cannot tell a crowded machine from large inputs.
+
 | Also tried | Result | Kept |
 |---|---|---|
 | Thin link-time optimisation | 89, 93, 90, 94 s of processor time in the [model](excerpts.md); 89 and 90 without | No |

@@ -3,7 +3,7 @@
 use kiln_store::Store;
 use tokio::runtime;
 
-use crate::{logs::Logs, modules::Modules, trace::Trace};
+use crate::{crowding::Crowding, logs::Logs, modules::Modules, trace::Trace};
 
 /// What all of a node's attempts share.
 pub(crate) struct Facilities {
@@ -11,5 +11,6 @@ pub(crate) struct Facilities {
     pub(crate) store: Store,
     pub(crate) trace: Trace,
     pub(crate) logs: Logs,
+    pub(crate) crowding: Crowding,
     pub(crate) bulk: runtime::Handle,
 }

@@ -6,6 +6,7 @@
 mod check;
 mod config;
 mod contacts;
+mod crowding;
 mod facilities;
 mod folder;
 mod host;

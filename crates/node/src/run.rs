@@ -30,7 +30,7 @@ use crate::{
 const SPARE_GUESTS: usize = 1_000;
 
 /// On a busy machine, moving data yields to leases and consensus, and guests yield to both.
-const BULK_NICENESS: i32 = 5;
+const BULK_NICENESS: i32 = 10;
 
 /// Runs a node, and ends the process after a SIGTERM. `compiler` is the command that runs
 /// [`kiln_sandbox::compile_main`].

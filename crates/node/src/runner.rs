@@ -14,6 +14,7 @@ use tokio::{
 };
 
 use crate::{
+    crowding::Crowding,
     facilities::Facilities,
     host::Host,
     inputs::inputs_to_prefetch,
@@ -38,7 +39,8 @@ impl Runner {
         logs: Logs,
         bulk: runtime::Handle,
     ) -> Arc<Self> {
-        Arc::new(Self(Arc::new(Facilities { modules, store, trace, logs, bulk })))
+        let crowding = Crowding::new();
+        Arc::new(Self(Arc::new(Facilities { modules, store, trace, logs, crowding, bulk })))
     }
 }
 
@@ -65,6 +67,10 @@ async fn until_stopped<F: Future>(host: Arc<Host>, work: impl FnOnce(Arc<Host>) 
 
 async fn prepare(host: Arc<Host>, inputs: Vec<(Object, Range<u64>)>) {
     let (node, spec) = (&host.node, host.attempt.spec());
+    // A task that has lost an attempt has waited its turn once already.
+    if !inputs.is_empty() && host.attempt.id().number == 1 {
+        node.crowding.await_room(host.attempt.job_attempts()).await;
+    }
     let prefetch = timeout(PREFETCH_WAIT, node.store.prefetch(&inputs));
     match tokio::join!(node.modules.load(&spec.module), prefetch).0 {
         Ok(module) => compute(host, module),

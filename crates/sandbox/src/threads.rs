@@ -18,8 +18,8 @@ use rustix::process::{getpriority_process, setpriority_process};
 use tokio::runtime;
 
 const IDLE_BEFORE_EXIT: Duration = Duration::from_secs(30);
-/// Against one spinning guest, a thread that keeps leases gets nine tenths of a core.
-const NICENESS: i32 = 10;
+/// Against one spinning guest, a thread that keeps leases gets 97% of a core.
+const NICENESS: i32 = 15;
 
 thread_local! {
     static IS_ABOUT_TO_BE_FREE: Cell<bool> = const { Cell::new(false) };

@@ -37,6 +37,7 @@ pub struct Attempt {
     signal: Arc<Signal>,
     disowned: HashSet<TaskId>,
     earlier_misses: u32,
+    job_attempts: u32,
     /// How many ids have been used for each spec.
     occurrences: Mutex<HashMap<SpecHash, u32>>,
     child_count: AtomicUsize,
@@ -64,6 +65,7 @@ impl Attempt {
             spec: start.spec,
             signal,
             disowned: start.disowned.into_iter().collect(),
+            job_attempts: start.standing.job_load,
             earlier_misses: start.misses,
             occurrences: Mutex::default(),
             child_count: AtomicUsize::new(0),
@@ -82,6 +84,11 @@ impl Attempt {
     /// What it runs.
     pub fn spec(&self) -> &Arc<Spec> {
         &self.spec
+    }
+
+    /// How many attempts its job had under way in the whole cluster when this one was assigned.
+    pub fn job_attempts(&self) -> u32 {
+        self.job_attempts
     }
 
     /// Returns when the attempt is stopped. A runner races this against all its own work.
