@@ -17,7 +17,7 @@ const MAX_HOOKS: usize = 4;
 const MAX_NAMES: usize = 8192;
 
 /// How many of the collector's periods a collected pack is remembered for.
-const COLLECTED_PERIODS: u64 = 5;
+pub const COLLECTED_PERIODS: u64 = 5;
 
 impl Catalog {
     /// Makes one change. The outcome depends only on the commands applied so far.

@@ -12,6 +12,7 @@ mod state;
 #[cfg(test)]
 mod tests;
 
+pub use apply::COLLECTED_PERIODS;
 pub use messages::{
     Added, Answer, Census, Command, Holder, Location, PackFacts, Pin, Query, Reply, Scanned,
     Shortfall,

@@ -5,8 +5,9 @@ use std::{
     sync::Arc,
 };
 
-use kiln_catalog::Added;
+use kiln_catalog::{Added, COLLECTED_PERIODS};
 use kiln_types::{Handle, Home, Object, PackId, Receipt};
+use tokio::time::Instant;
 
 use super::{Scratch, scratch::Sealed};
 use crate::{StoreError, cluster::Cluster, error::Result, read::inline_bytes};
@@ -25,8 +26,8 @@ pub enum Durability {
 /// What the catalog must know before the ledger does.
 struct News {
     own: Vec<Added>,
-    /// Own packs so old that only renewed holds have kept them.
-    aged: Vec<PackId>,
+    /// Own packs so old that only renewed holds have kept them, and when each was sealed.
+    aged: BTreeMap<PackId, Instant>,
     /// Others' packs that own ones refer to.
     borrowed: BTreeSet<PackId>,
     /// Outputs that others wrote.
@@ -85,15 +86,16 @@ impl Scratch {
     async fn await_packs(&self, roots: &[(Handle, PackId)], copies: u8) -> Result<News> {
         let (needed, borrowed) = self.seal(roots, copies);
         let names = roots.iter().copied().filter(|&(_, pack)| !self.owns(pack)).collect();
-        let mut news = News { own: Vec::new(), aged: Vec::new(), borrowed, names };
+        let mut news = News { own: Vec::new(), aged: BTreeMap::new(), borrowed, names };
         let mut names_by_pack = BTreeMap::<_, Vec<_>>::new();
         roots
             .iter()
             .for_each(|&(handle, pack)| names_by_pack.entry(pack).or_default().push(handle));
         for (pack, Sealed { facts, at, receipts }) in needed {
             let holders = receipts.await?;
-            news.aged
-                .extend((at.elapsed() > self.0.node.cluster.tuning.hold() / 2).then_some(pack));
+            if at.elapsed() > self.0.node.cluster.tuning.hold() / 2 {
+                news.aged.insert(pack, at);
+            }
             news.own.push(Added {
                 facts,
                 holders,
@@ -139,13 +141,13 @@ impl News {
         }
         borrowed.extend(names.iter().map(|&(_, pack)| pack));
         let hold_borrowed = async {
-            let deadline = tokio::time::Instant::now() + cluster.tuning.patience();
+            let deadline = Instant::now() + cluster.tuning.patience();
             let mut unfound: Vec<_> = borrowed.into_iter().collect();
             loop {
                 unfound = cluster.hold_hinted(unfound).await?;
                 match unfound.first() {
                     None => return Ok(()),
-                    Some(pack) if tokio::time::Instant::now() > deadline => {
+                    Some(pack) if Instant::now() > deadline => {
                         return Err(StoreError::Unavailable(format!(
                             "no holder of pack {pack} answers"
                         )));
@@ -154,8 +156,13 @@ impl News {
                 }
             }
         };
-        let (held, ()) = futures::try_join!(catalog.hold(aged), hold_borrowed)?;
-        if !held.missing.is_empty()
+        let hold_aged = catalog.hold(aged.keys().copied().collect());
+        let (held, ()) = futures::try_join!(hold_aged, hold_borrowed)?;
+        // A missing pack may only have been slow to reach a disk. If it was collected, `add` says
+        // so for as long as the catalog remembers. Two periods of that are left as slack.
+        let remembered = cluster.tuning.hold() * (COLLECTED_PERIODS as u32 - 2);
+        let may_be_forgotten = |pack| aged.get(pack).is_none_or(|at| at.elapsed() > remembered);
+        if held.missing.iter().any(may_be_forgotten)
             || !catalog.add(own).await?.is_empty()
             || !catalog.name(names).await?.is_empty()
         {

@@ -1,8 +1,12 @@
 //! What is stored once, what is kept, and what is dropped.
 
-use std::io::{self, Read};
+use std::{
+    io::{self, Read},
+    time::Duration,
+};
 
 use bytes::Bytes;
+use kiln_catalog::Command;
 use kiln_store::{Durability, StoreError};
 use kiln_types::{Entry, Item};
 
@@ -81,6 +85,37 @@ async fn jobs_pins_and_running_attempts_keep_their_objects_and_nothing_else_does
 }
 
 /// Each racer leaves an object alone for another length of time, so some meet the collector.
+#[tokio::test]
+async fn a_result_that_is_slow_to_reach_a_disk_is_not_taken_for_collected() {
+    let rig = Rig::new(3, COLLECTING);
+    let scratch = rig.store(0).scratch();
+    let objects = [write(&scratch, &data(1, 9000)).await];
+    // This thread is the whole cluster, so the sealed pack goes nowhere meanwhile.
+    let stand_still =
+        async { std::thread::sleep(Duration::from_millis(COLLECTING.hold_ms * 3 / 5)) };
+    futures::join!(scratch.persist(&objects, Durability::Result), stand_still).0.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_result_that_was_collected_gets_no_receipt_even_once_the_catalog_has_forgotten_it() {
+    let rig = Rig::new(2, COLLECTING);
+    let scratch = rig.store(0).scratch();
+    let objects = [write(&scratch, &data(1, 9000)).await];
+    scratch.persist(&objects, Durability::Result).await.unwrap();
+    await_collections(&rig).await;
+    let fresh = [write(&scratch, &data(2, 9000)).await];
+    scratch.persist(&fresh, Durability::Output).await.unwrap();
+    let packs = vec![pack_of(&objects[0]), pack_of(&fresh[0])];
+    for catalog in &rig.ledger.catalogs {
+        catalog.lock().apply(Command::Collect { packs: packs.clone(), since_ms: u64::MAX });
+    }
+    tokio::time::sleep(Duration::from_millis(COLLECTING.hold_ms)).await;
+    assert!(scratch.persist(&fresh, Durability::Result).await.is_err());
+    await_collections(&rig).await;
+    await_collections(&rig).await;
+    assert!(scratch.persist(&objects, Durability::Result).await.is_err());
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn whoever_takes_up_an_object_as_it_is_collected_gets_all_of_it_or_none() {
     let rig = Rig::new(3, COLLECTING);
@@ -88,7 +123,7 @@ async fn whoever_takes_up_an_object_as_it_is_collected_gets_all_of_it_or_none() 
         let (client, bytes) = (rig.client(), data(seed, 4 * MIB));
         let handle = client.put_bytes(bytes.clone()).await.unwrap().object.handle;
         client.unpin(handle).await.unwrap();
-        tokio::time::sleep(std::time::Duration::from_millis(seed * 200)).await;
+        tokio::time::sleep(Duration::from_millis(seed * 200)).await;
         let taken = match seed % 2 {
             0 => rig.store(1).resolve(handle).await.unwrap(),
             _ => Some(client.put_bytes(bytes.clone()).await.unwrap().object),
