@@ -11,7 +11,7 @@ use anyhow::Result;
 use kiln_client::{CLUSTER_VARIABLE, CREDENTIAL_VARIABLE, Client, ClusterFile, Error, Settings};
 use serde_json::Value;
 
-use crate::{output, units};
+use crate::{cluster::process, output, units};
 
 #[derive(Clone, clap::Args)]
 #[command(next_help_heading = "Options of every command")]
@@ -34,6 +34,12 @@ pub struct Context {
 pub fn state_dir() -> Option<PathBuf> {
     let state = std::env::var_os("XDG_STATE_HOME").map(PathBuf::from);
     Some(state.or_else(|| Some(std::env::home_dir()?.join(".local/state")))?.join("kiln"))
+}
+
+/// Whether all its nodes are this machine's and none runs, so that waiting for it is of no use.
+fn is_stopped(file: &ClusterFile) -> bool {
+    let is_idle = |config: &PathBuf| config.exists() && process::find(config).is_none();
+    file.nodes.iter().all(|node| node.dir.is_some() && is_idle(&node.config))
 }
 
 impl Context {
@@ -60,6 +66,10 @@ impl Context {
     pub async fn connect(&self) -> Result<Client, Error> {
         let dir = self.cluster_dir()?;
         if self.cluster.is_none() && !ClusterFile::path(&dir).exists() {
+            return Err(Error::NotConfigured);
+        }
+        if self.cluster.is_none() && is_stopped(&ClusterFile::read(&dir)?) {
+            output::note("the local cluster is stopped");
             return Err(Error::NotConfigured);
         }
         self.connect_to(&dir).await

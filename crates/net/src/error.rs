@@ -22,7 +22,7 @@ pub enum NetError {
     Untrusted(String),
     #[error("this side speaks wire version {ours} and the peer {theirs}; run one release on both")]
     Version { ours: u16, theirs: u16 },
-    #[error("this credential's role may not use `{0}`")]
+    #[error("this credential's role may not use `{0}`; ask an operator")]
     Denied(String),
     #[error("the peer does not serve `{0}`")]
     UnknownMethod(String),

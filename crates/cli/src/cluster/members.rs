@@ -20,7 +20,8 @@ pub struct NodeArgs {
     /// Its name, and where the others reach it.
     #[arg(value_name = "NAME=HOST:PORT")]
     node: Remote,
-    /// Sets a field of its configuration. Slots, memory and disk start out as the first node's.
+    /// Sets a field of its configuration. Slots, memory, disk, log, users, limits and store start
+    /// out as planned for the first node.
     #[arg(long, value_name = "FIELD=VALUE")]
     set: Vec<Setting>,
 }
@@ -66,15 +67,19 @@ pub async fn vouch(
 /// The configuration of a node that is new to the cluster.
 pub fn new_config(folder: &Folder, args: &NodeArgs) -> Result<Config> {
     let file = folder.read()?;
-    let first = Config::read(
-        &folder.config(&file.nodes.first().context("the cluster has no nodes")?.name),
-    )?;
+    let first = file
+        .nodes
+        .first()
+        .context("this is a user's folder; run this where the cluster was made")?;
+    let first = Config::read(&folder.config(&first.name))?;
     ensure!(!first.alone, "a cluster of one node cannot grow; make a new one of three or more");
     let like = Config {
         contacts: file.contacts.clone(),
         shards: first.shards,
         users: first.users,
         limits: first.limits,
+        store: first.store,
+        log: first.log,
         ..plan::template(first.slots, first.memory_bytes, first.disk_bytes)?
     };
     plan::apply(&args.set, &args.node.config(&like))

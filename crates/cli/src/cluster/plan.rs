@@ -173,6 +173,7 @@ pub fn write(
 ) -> Result<ClusterFile> {
     check_names(&nodes, &shape.set)?;
     let nodes = nodes.iter().map(|node| apply(&shape.set, node)).collect::<Result<Vec<_>>>()?;
+    check_addresses(&nodes)?;
     let shards = shape.shards.unwrap_or(layout::default_shards(nodes.len()));
     let machines = Vec::from_iter(nodes.iter().map(|node| &*node.machine));
     let replica_count = shape.replicas.unwrap_or(layout::default_replicas(&machines));
@@ -226,6 +227,15 @@ fn check_names(nodes: &[Config], settings: &[Setting]) -> Result<()> {
     }
     for name in settings.iter().filter_map(|setting| setting.node.as_ref()) {
         ensure!(names.contains(name), "--set names `{name}`, which is not one of the nodes");
+    }
+    Ok(())
+}
+
+fn check_addresses(nodes: &[Config]) -> Result<()> {
+    let mut addresses = std::collections::BTreeSet::new();
+    for address in nodes.iter().map(address) {
+        ensure!(!addresses.contains(&address), "two nodes are at {address}; give each its own");
+        addresses.insert(address);
     }
     Ok(())
 }

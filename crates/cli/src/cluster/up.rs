@@ -54,9 +54,14 @@ pub async fn run(context: &Context, folder: &Folder, args: &Args) -> Result<()> 
 }
 
 pub fn down(context: &Context, folder: &Folder) -> Result<()> {
-    let configs: Vec<_> =
-        folder.read()?.nodes.iter().map(|node| folder.config(&node.name)).collect();
+    let file = folder.read()?;
+    let configs: Vec<_> = file.nodes.iter().map(|node| folder.config(&node.name)).collect();
     let stopped = process::stop(&configs)?;
+    if stopped == 0 && local(&file).next().is_none() {
+        note(
+            "warning: its nodes are not this machine's, and may be running; stop each where it is",
+        );
+    }
     context.print(json!({ "stopped": stopped }), format!("stopped {stopped} nodes"))
 }
 

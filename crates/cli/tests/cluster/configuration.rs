@@ -48,6 +48,25 @@ fn each_mistake_in_a_configuration_is_named_without_starting_the_node() {
 }
 
 #[test]
+fn two_nodes_cannot_be_planned_at_one_address() {
+    let plan = words("cluster plan a=localhost:1 b=localhost:1 c=localhost:3 --slots 1");
+    let said = text(&Cluster::unmade().kiln(&plan).fails("other")["error"]["message"]);
+    assert!(said.contains("two nodes are at localhost:1"), "{said}");
+}
+
+#[test]
+fn a_node_that_is_added_later_logs_and_stores_as_the_planned_ones_do() {
+    let cluster = Cluster::unmade();
+    let plan = "cluster plan a=localhost:1 b=localhost:2 c=localhost:3 --slots 1 \
+        --set log.format=json --set store.repair_delay_ms=30000";
+    cluster.kiln(&words(plan)).ok();
+    cluster.kiln(&words("cluster add-node d=localhost:4")).ok();
+    let [first, added]: [toml::Table; 2] = ["a", "d"]
+        .map(|name| fs::read_to_string(cluster.node(name).config).unwrap().parse().unwrap());
+    assert_eq!((&added["log"], &added["store"]), (&first["log"], &first["store"]));
+}
+
+#[test]
 fn a_folder_or_a_store_in_another_format_is_refused_and_left_as_it_is() {
     let cluster = Cluster::start();
     let blob = cluster.result("write_pattern 100000");
