@@ -26,9 +26,10 @@ each seed, as the first experiments did. A test compares a hash of every byte de
 A seed replays only on the same commit: a change to any message's timing gives it another history. So a kept seed
 soon stops meeting its bug, and most have a directed test as well.
 
-**Not explained.** On a very busy machine that test failed twice in 39 runs, once on seed 1 and once on seed 5, because the
-two runs differed. Seed 5 alone in its process delivered the same bytes at the same times in all of 948 runs. The test runs
-seven simulations at once in one process, so the suspect is something that threads share, such as Tokio's task ids.
+On a very busy machine that test failed twice in 39 runs, because two runs of a seed differed. Tokio's task ids were a wrong
+guess. Keeping every delivery of hundreds of runs, and printing the first that differed, showed a client's ping 6 ms early.
+The client's `Network` was made just before its runtime, so the origin of its ticks came from the real clock, and a thread
+that was descheduled between the two moved them. It is now made inside.
 
 ## What it found
 

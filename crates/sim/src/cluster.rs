@@ -69,16 +69,16 @@ impl Cluster {
             Node { machine, port: FIRST_PORT, disk, idle_until, process: None }
         };
         let nodes: Vec<_> = (0..shape.contacts.len()).map(node).collect();
-        let calls =
-            dialer(&network, nodes.len(), Peer { name: "ada".into(), role: Role::Operator });
+        let process = Process::new("client", rng.random());
+        let peer = Peer { name: "ada".into(), role: Role::Operator };
+        let calls = process.within(|| dialer(&network, nodes.len(), peer));
         let client = Client {
             leaders: Leaders::new(calls, shape.contacts.clone(), shape.shard_count),
             nodes: shape.contacts.clone(),
             replica_count: shape.replica_count,
             history: history.clone(),
         };
-        let client = (Process::new("client", rng.random()), client);
-        let mut cluster = Self { nodes, network, history, shape, client, rng };
+        let mut cluster = Self { nodes, network, history, shape, client: (process, client), rng };
         cluster.heal();
         cluster.step();
         cluster

@@ -56,6 +56,12 @@ impl Process {
         self.runtime.spawn(task)
     }
 
+    /// Calls `make` on this process's clock. Anywhere else, it would read the real one.
+    pub fn within<T>(&self, make: impl FnOnce() -> T) -> T {
+        let _entered = self.runtime.enter();
+        make()
+    }
+
     /// Runs from now until `end`. A process that was not run for a while has been paused: it finds
     /// that its clock has jumped, and that all its timers are due at once.
     pub fn run_until(&self, end: Duration) {
