@@ -60,6 +60,18 @@ now stays entitled while any lower priority has work, which then finishes 2 to 4
 **Left.** Weights are blurred in the same way. On a busy machine, three to one gave 71 to 73% with 24
 slots and tasks of 900 ms, but once only 62% with eight slots and tasks of 300 ms.
 
+Slow commits make it worse, since nodes then queue further ahead. `weights_hold_across_shards` once gave
+61% at a load average of 200. These are its cluster and jobs with every fsync delayed, three runs each,
+on that busy machine:
+
+| Added to each fsync | Users share the slots | Users share the slots and the queues |
+|---|---|---|
+| 0 | 69 to 72% | 69 to 76% |
+| 40 ms | 59 to 64% | 69 to 74% |
+| 100 ms | 52 to 54% | 61 to 65% |
+
+With both jobs in one shard, it stayed at 72 to 75%.
+
 ## Stragglers
 
 The runtime is not told how long a task should take, and the longest compile takes 12 times the median.
