@@ -18,6 +18,8 @@ pub struct Farm {
     by_credit: BTreeSet<Room>,
     slow: BTreeSet<NodeId>,
     slots: u64,
+    /// The sum of [`Node::queue`].
+    queues: u64,
     salt: u64,
     last_preempted: NodeId,
 }
@@ -47,6 +49,11 @@ impl Node {
         self.free() + i64::from(self.load.ahead)
     }
 
+    /// How many tasks it queues, as far as shares take notice.
+    fn queue(&self) -> u64 {
+        self.load.ahead.min(self.info.slots).into()
+    }
+
     fn suits(&self, needs: &Needs) -> bool {
         self.info.suits(&needs.labels, needs.memory_bytes)
     }
@@ -60,6 +67,7 @@ impl Farm {
             by_credit: BTreeSet::new(),
             slow: BTreeSet::new(),
             slots: 0,
+            queues: 0,
             salt,
             last_preempted: NodeId([0; 8]),
         }
@@ -113,6 +121,11 @@ impl Farm {
     /// The slots of all nodes together.
     pub fn slots(&self) -> u64 {
         self.slots
+    }
+
+    /// What users share. Their counts take in tasks that are queued ahead, so this must too.
+    pub fn places(&self) -> u64 {
+        self.slots + self.queues
     }
 
     /// Whether any node has a slot that nothing wants.
@@ -203,7 +216,9 @@ impl Farm {
         let tie = u64::from_le_bytes(id.0).wrapping_mul(self.salt.wrapping_mul(2) | 1);
         self.by_free.remove(&(node.free(), tie, id));
         self.by_credit.remove(&(node.credit(), tie, id));
+        self.queues -= node.queue();
         change(node);
+        self.queues += node.queue();
         self.by_free.extend((node.free() > 0).then_some((node.free(), tie, id)));
         self.by_credit.extend((node.credit() > 0).then_some((node.credit(), tie, id)));
     }

@@ -101,7 +101,7 @@ impl Placement {
         if self.shares.waiting() == 0 {
             return placed;
         }
-        self.shares.refresh(self.farm.slots());
+        self.shares.refresh(self.farm.places());
         let mut turns: BinaryHeap<_> = self.shares.turns().map(Reverse).collect();
         // Needs that no node can meet now, without preempting and with.
         let mut unmet = BTreeSet::new();

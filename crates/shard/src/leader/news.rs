@@ -54,7 +54,7 @@ impl Leader {
         for (shard, _) in news.heard.extract_if(.., |_, (at, _)| *at + LASTS < now) {
             placement.shares.hear(shard, Vec::new());
         }
-        placement.shares.tick(placement.farm.slots());
+        placement.shares.tick(placement.farm.places());
         if now < news.shared_at + SHARE_EVERY {
             return;
         }
