@@ -126,5 +126,5 @@ two seeded runs and a compiler started beside it, the huge cancel was once ackno
 
 - Power loss. A killed process keeps its page cache, so only a run on several machines tests fsync.
 - A receipt that goes stale between its making and the commit is met only by chance.
-- A seeded run requires that collection and repair ran, but has no proof that a cache evicted.
+- A seeded run requires that collection and repair ran, and with `--every-kind` trimming, but has no proof that a cache evicted.
 - The seed does not fix how processes interleave, so a failure may not repeat. Its record always does.
