@@ -263,5 +263,6 @@ the slow spawns left the other tasks some slack.
 
 ## Not run
 
-`release` and `cancel` on 800 or more machines. On the 100 machines: the checkers or any fault since b291014; killing or
+`release` and `cancel` on 800 or more machines: 813 were asked for once, and could not be had. On the 100 machines:
+anything after 14abc45; `release` after b291014; the checkers or any fault after f2e12eb; killing or
 cutting off the root's node, its shard's leader or a chosen data holder; and a warm `hot`. `data.py file`.
