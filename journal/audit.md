@@ -17,7 +17,7 @@ Done by someone who had written none of Kiln. [The guarantees](../docs/guarantee
 
     kiln-faults run --seed SEED --nodes NODES --shards SHARDS --every-kind --duration TIME
 
-With 100 nodes add `--slots 2`, so that the flood does fill them, with 24 `--slots 6`, and with 12 `--slots 10`. Seeds 9003, 9011 and 9014 had
+With 100 nodes add `--slots 2`, so that the flood does fill them, with 24 `--slots 6`, and with 12, or seed 9015, `--slots 10`. Seeds 9003, 9011 and 9014 had
 `--largest-result-bytes` of 600,000, 400,000 and 1,000,000, to fit on the disk. Other work kept the 32 cores at a load of 100 to 340.
 
 | Commit | Seed | Nodes, shards | Time | Faults | Jobs | Verdict |
@@ -35,6 +35,7 @@ With 100 nodes add `--slots 2`, so that the flood does fill them, with 24 `--slo
 | 3d86b94 | 9012 | 12, 3 | 5 min | 87 | 2,493 | held |
 | 3d86b94 | 9013, without `--every-kind` | 3, 2 | 90 s | 31 | 424 | held |
 | 3d86b94 | 9014 | 24, 4 | 8 min | 120 | 3,871 | held |
+| 5c5071c | 9015 | 10, 3 | 1 min | 13 | 394 | held |
 
 The load differed between the runs of seed 9005, so they do not measure what the fix gained. No promise bounds a drain: 75 s is the
 harness's limit for any wait. The scenarios were run once, at b14e49d and a load of 340, and three failed: `a_huge_job_is_cancelled_while_it_spawns`,
