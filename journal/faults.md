@@ -128,3 +128,12 @@ two seeded runs and a compiler started beside it, the huge cancel was once ackno
 - A receipt that goes stale between its making and the commit is met only by chance.
 - A seeded run requires that collection and repair ran, and with `--every-kind` trimming, but has no proof that a cache evicted.
 - The seed does not fix how processes interleave, so a failure may not repeat. Its record always does.
+
+## The fence's sabotage can go unnoticed
+
+At `5c5071c`, `cargo xtask test` failed because nothing noticed the lack of the fence. It was noticed in the run before, at
+`3d86b94`, and in one more run that was made to see whether the failure was steady. So the check is unreliable, and is not mended.
+
+It needs a zombie's result to reach the ledger before its replacement's does, and only the quiet leaves can manage that. In the
+failed run few of the victim's attempts ended during the cut: seven, against sixteen that were stopped after it. The likely cause
+is that placement put no quiet leaf on the victim, which the scenario neither arranges nor checks. It should pin one there.
