@@ -129,11 +129,16 @@ two seeded runs and a compiler started beside it, the huge cancel was once ackno
 - A seeded run requires that collection and repair ran, and with `--every-kind` trimming, but has no proof that a cache evicted.
 - The seed does not fix how processes interleave, so a failure may not repeat. Its record always does.
 
-## The fence's sabotage can go unnoticed
+## The fence's sabotage went unnoticed
 
-At `5c5071c`, `cargo xtask test` failed because nothing noticed the lack of the fence. It was noticed in the run before, at
-`3d86b94`, and in one more run that was made to see whether the failure was steady. So the check is unreliable, and is not mended.
+At `5c5071c` nothing noticed the lack of the fence in about half the runs. To be noticed, a zombie's result must reach the ledger
+before its replacement's does, and only a quiet leaf's can. The traces of a failed run showed that all 90 children had been placed
+on the spare, and none on the victim. The checker was not blind: it had nothing to see.
 
-It needs a zombie's result to reach the ledger before its replacement's does, and only the quiet leaves can manage that. In the
-failed run few of the victim's attempts ended during the cut: seven, against sixteen that were stopped after it. The likely cause
-is that placement put no quiet leaf on the victim, which the scenario neither arranges nor checks. It should pin one there.
+That scenario is unchanged, and the sabotage has a new one, `a_zombies_result_is_refused_even_if_it_comes_first`. It drains the spare
+while the leaves are placed, times the cut from their traces, and heals it once they have offered their results. It fails unless
+each leaf was on the victim, was replaced while it ran, offered its result within its lease, and had it delivered before the
+replacement could end. A later result from the victim proves the delivery, since a shard applies a node's acts in order.
+
+**A wrong guess.** The first version made the leaves jobs of their own, and took a guest's stop for its result. It passed, and
+noticed nothing: a job's result is an output, which needs peers however small it is. So the trace now has `offer`.

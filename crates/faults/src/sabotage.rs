@@ -35,7 +35,7 @@ const ALL: [Sabotage; 5] = [
                 && self.task(attempt.task).is_some_and(|task| task.outcome().is_none())
             { return self.finish(attempt, report.clone()) }",
         )],
-        scenario: "zombies_that_return_before_their_replacements_end_never_show",
+        scenario: "a_zombies_result_is_refused_even_if_it_comes_first",
         breaks: Promise::OneAttempt,
     },
     Sabotage {

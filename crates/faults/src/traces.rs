@@ -36,6 +36,8 @@ pub struct Attempt {
     /// Its node's wall clock at its start.
     pub unix_s: f64,
     pub stop_s: Option<f64>,
+    /// When its result was stored, and handed over for the ledger.
+    pub offer_s: Option<f64>,
     /// When it spawned each child.
     pub spawns: Vec<(f64, String)>,
     /// When each of its cancels was acknowledged.
@@ -107,6 +109,7 @@ fn parse(text: &str, clocks: Clocks, attempts: &mut Vec<Attempt>) -> Result<()> 
             let attempt = &mut attempts[index];
             match (line.event.as_str(), line.child) {
                 ("stop", _) => attempt.stop_s = Some(at_s),
+                ("offer", _) => attempt.offer_s = Some(at_s),
                 ("spawn", Some(child)) => attempt.spawns.push((at_s, child)),
                 ("cancelled", Some(child)) => attempt.cancels.push((at_s, child)),
                 _ => {}

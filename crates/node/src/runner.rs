@@ -98,7 +98,10 @@ fn compute(host: Arc<Host>, module: Module) {
 
 async fn report(host: Arc<Host>, outcome: Outcome) {
     match store_results(&host, outcome).await {
-        Ok(report) => host.attempt.finish(report),
+        Ok(report) => {
+            host.node.trace.offered(&host.attempt);
+            host.attempt.finish(report);
+        }
         Err(error) => match believe(&host.attempt, error) {
             Ok(error) => host.attempt.finish(unstorable("its result", error).into()),
             Err(_) => sleep(GIVE_UP_PAUSE).await,

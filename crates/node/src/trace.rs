@@ -1,9 +1,9 @@
 //! An optional record of when guests start and stop, taken on the node and not from the ledger, so
 //! that the deadlines of a cancel can be checked.
 //!
-//! Each line is a JSON object with `event` (`start`, `stop`, `spawn` or `cancelled`), `node`, `task`,
-//! `attempt`, `entrypoint`, `boot_ns` (the machine's boot clock) and `unix_ns`. A `start` also has
-//! `args`, in hex. A `spawn`, and a guest's acknowledged cancel, also have `child`.
+//! Each line is a JSON object with `event` (`start`, `stop`, `offer`, `spawn` or `cancelled`), `node`,
+//! `task`, `attempt`, `entrypoint`, `boot_ns` (the machine's boot clock) and `unix_ns`. A `start` also
+//! has `args`, in hex. A `spawn`, and a guest's acknowledged cancel, also have `child`.
 
 use std::{
     fs::File,
@@ -42,6 +42,11 @@ impl Trace {
 
     pub(crate) fn stopped(&self, attempt: &Attempt) {
         self.record("stop", attempt, None, || json!({}));
+    }
+
+    /// Its result is stored, and is handed over for the ledger.
+    pub(crate) fn offered(&self, attempt: &Attempt) {
+        self.record("offer", attempt, None, || json!({}));
     }
 
     pub(crate) fn spawned(&self, attempt: &Attempt, child: TaskId) {

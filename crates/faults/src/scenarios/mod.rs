@@ -3,6 +3,7 @@
 mod cancel;
 mod crashes;
 mod disks;
+mod fence;
 mod ledger;
 mod zombies;
 
@@ -85,7 +86,7 @@ impl Scenario {
 
 /// The longest are first.
 pub fn all() -> Vec<Scenario> {
-    [ledger::all, zombies::all, disks::all, cancel::all, crashes::all]
+    [ledger::all, zombies::all, fence::all, disks::all, cancel::all, crashes::all]
         .iter()
         .flat_map(|all| all())
         .collect()
