@@ -12,6 +12,7 @@ tree      the same for 40 GB in 500,000 files, and then again with 1% of the fil
 pack      stores an 8 GB blob, and then again with ten small inserts
 file      `kiln put` of a real 8 GB file, beside writing it to this disk three times
 folder    `kiln put` of a real folder of 8 GB in 500,000 files, beside the same
+cost      processor seconds a gigabyte: to put a real 8 GB file, get it, and have every node read it
 locality  tasks that each read 64 MB of their own, with half the slots free
 hot       generate.py's `hot`
 spread    every node reads all of a cold 1 GB blob, beside one plain TCP copy of it to --sink
@@ -143,11 +144,44 @@ def put_beside_disk(kiln, make):
     }
 
 
-def file(kiln):
-    def make(path, block_count):
-        write_blocks(path, block_count, lambda: os.urandom(len(BLOCK)))
+def write_random(path, block_count):
+    write_blocks(path, block_count, lambda: os.urandom(len(BLOCK)))
 
-    return put_beside_disk(kiln, make)
+
+def file(kiln):
+    return put_beside_disk(kiln, write_random)
+
+
+def cost(kiln):
+    """Needs a local cluster, since it asks the kernel what the nodes have used."""
+    nodes = json.loads((kiln.folder / "cluster/cluster.json").read_text())["nodes"]
+
+    def nodes_s():
+        stats = (Path(f"/proc/{node['pid']}/stat").read_text().split() for node in nodes)
+        return sum(int(it[13]) + int(it[14]) for it in stats) / os.sysconf("SC_CLK_TCK")
+
+    def timed(*words):
+        before_s = nodes_s()
+        return kiln(*words), nodes_s() - before_s, kiln.cpu_s
+
+    source, copy = kiln.folder / "source", kiln.folder / "copy"
+    write_random(source, round(8 * GB * kiln.args.scale / len(BLOCK)))
+    kiln("bench", "spread", kiln.put(MB)["handle"])  # compiles the readers' module
+    put, put_nodes_s, put_client_s = timed("put", source)
+    _, get_nodes_s, get_client_s = timed("get", put["handle"], "--output", copy)
+    read, read_nodes_s, _ = timed("bench", "spread", put["handle"])
+    list(map(Path.unlink, (source, copy)))
+    gb = put["bytes"] / GB
+    figures = {
+        "gb": gb,
+        "put_client_s_gb": put_client_s / gb,
+        "put_nodes_s_gb": put_nodes_s / gb,
+        "get_client_s_gb": get_client_s / gb,
+        "get_nodes_s_gb": get_nodes_s / gb,
+        "moved_gb": read["bytes_moved"] / GB,
+        "moved_nodes_s_gb": read_nodes_s / (read["bytes_moved"] / GB),
+    }
+    return {key: round(value, 2) for key, value in figures.items()}
 
 
 def folder(kiln):
@@ -230,7 +264,7 @@ def node_peak_mb(folder=""):
     return round(max(peaks) * 1024 / MB)
 
 
-FIGURES = {it.__name__: it for it in (blob, tree, pack, file, folder, locality, hot, spread)}
+FIGURES = {it.__name__: it for it in (blob, tree, pack, file, folder, cost, locality, hot, spread)}
 
 
 @contextlib.contextmanager

@@ -26,6 +26,10 @@ def say(message):
     print(f"bench: {message}", file=sys.stderr, flush=True)
 
 
+def boot_s():
+    return time.clock_gettime(time.CLOCK_BOOTTIME)
+
+
 def size_bytes(folder):
     du = subprocess.run(["du", "-sb", folder], capture_output=True).stdout
     return int(du.split()[0]) if du else 0
@@ -39,11 +43,14 @@ def send(number, pids):
 class Cluster:
     """It is stopped and deleted however the block ends. `args` are run.py's."""
 
-    def __init__(self, args, folder):
+    def __init__(self, args, folder, traced=False):
         self.args, self.folder = args, folder
         self.env = {**os.environ, "KILN_CLUSTER": str(folder)}
         self.victim = args.kill or args.pause or args.slow or args.churn
         self.trace = folder.with_name("attempts.jsonl")
+        self.traced = traced or self.victim in ("root", "job-leader")
+        # Of the last replay, on the trace's clock.
+        self.ingested_s, self.woken_s, self.disturbed = 0, 0, []
 
     def kiln(self, *words):
         command = [self.args.kiln, *map(str, words)]
@@ -54,7 +61,7 @@ class Cluster:
         flags = ["--nodes", args.nodes, "--slots", args.slots]
         flags += ["--shards", args.shards] if args.shards else []
         flags += ['--set=labels=["odd"]', '--set=n1:labels=["even"]'] if args.apart else []
-        if self.victim in ("root", "job-leader"):
+        if self.traced:
             flags.append(f'--set=attempt_trace="{self.trace}"')
         self.kiln("cluster", "up", "--dir", self.folder, *([] if self.folder.exists() else flags))
 
@@ -78,10 +85,13 @@ class Cluster:
                     shutil.copy(log, self.args.keep)
             shutil.rmtree(self.folder)
 
+    def events(self):
+        return map(json.loads, self.trace.read_text().split("\n")[:-1])
+
     def widest_root(self):
         """The id and the node of the root that has spawned most, once it has spawned a few."""
         while True:
-            events = map(json.loads, self.trace.read_text().split("\n")[:-1])
+            events = self.events()
             spawns = [it for it in events if it["event"] == "spawn" and "/" not in it["task"]]
             roots = collections.Counter((it["task"], it["node"]) for it in spawns)
             if max(roots.values(), default=0) > 10:
@@ -112,7 +122,7 @@ class Cluster:
         args = self.args
         if not self.victim or not args.slow and ended.wait(args.after_s):
             return None
-        names = self.choose()
+        names = self.disturbed = self.choose()
         if ended.is_set():
             return None
         kind = next(kind for kind in ("kill", "pause", "slow", "churn") if getattr(args, kind))
@@ -132,6 +142,7 @@ class Cluster:
         send(signal.SIGSTOP, pids)
         ended.wait(self.args.pause_s)
         send(signal.SIGCONT, pids)
+        self.woken_s = boot_s()
 
     def slow(self, pids, ended):
         """Lets them run for only a tenth of the time."""
@@ -170,6 +181,7 @@ class Cluster:
             try:
                 for line in process.stderr:
                     if line.strip() == b"ingested":
+                        self.ingested_s = boot_s()
                         sides = {key: pool.submit(it, ended) for key, it in wanted.items() if it}
                     sys.stderr.buffer.write(line)
                     sys.stderr.flush()

@@ -14,6 +14,7 @@ from pathlib import Path
 
 import run  # first, since it finds blake3
 
+import cancel
 import local
 import scale
 import soak
@@ -22,7 +23,8 @@ import threads
 SHOWN = (
     "row run system cluster shards seed check tasks latency_ms ratio everyday_p99_ms cancel_ack_ms "
     "p50_ms p99_ms max_ms memory_mb ledger_mb task_cpu_us ready_s cores pss_mb most_pss_mb fault "
-    "threads"
+    "attempts last_start_ms last_stop_ms paused_attempts woken_ms paused_stop_ms moved_mb "
+    "node_cpu_s threads"
 ).split()
 THOUSAND = "--profile thousand"
 IDLE_S = 10
@@ -56,8 +58,8 @@ def shapes(*runs):
     return row
 
 
-def soaks(command):
-    return lambda flags: soak.results(command.split() + flags)
+def script(module, command):
+    return lambda flags: module.results(command.split() + flags)
 
 
 def idle(flags):
@@ -96,10 +98,10 @@ ROWS = {
     "cut-off": replays("release --pause job-leader --pause-s 30"),
     "slow": replays("release --nodes 7", "release --slow plain", "release --slow job-leader"),
     "churn": replays("release --churn random --after-s 3"),
-    "cancel": replays(f"cancel {THOUSAND}"),
-    "cancel-cut-off": replays(f"cancel {THOUSAND} --pause plain --victims 10 --after-s 6"),
-    "small-jobs": soaks(THOUSAND),
-    "soak": soaks("--profile box"),
+    "cancel": script(cancel, THOUSAND),
+    "cancel-cut-off": script(cancel, f"{THOUSAND} --pause plain --victims 10 --after-s 5"),
+    "small-jobs": script(soak, THOUSAND),
+    "soak": script(soak, "--profile box"),
     "wide": shapes(*(f"wide {size}" for size in (50_000, 100_000, 200_000))),
     "deep": shapes(*(f"deep {size}" for size in (250, 500, 1_000))),
     "beside-wide": shapes("beside 75000"),
