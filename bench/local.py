@@ -52,8 +52,8 @@ class Cluster:
         # Of the last replay, on the trace's clock.
         self.ingested_s, self.woken_s, self.disturbed = 0, 0, []
 
-    def kiln(self, *words):
-        command = [self.args.kiln, *map(str, words)]
+    def kiln(self, *words, cpus=None):
+        command = [*(["taskset", "-c", cpus] if cpus else []), self.args.kiln, *map(str, words)]
         return subprocess.run(command, env=self.env, check=True, stdout=subprocess.PIPE).stdout
 
     def up(self):
@@ -63,7 +63,8 @@ class Cluster:
         flags += ['--set=labels=["odd"]', '--set=n1:labels=["even"]'] if args.apart else []
         if self.traced:
             flags.append(f'--set=attempt_trace="{self.trace}"')
-        self.kiln("cluster", "up", "--dir", self.folder, *([] if self.folder.exists() else flags))
+        flags = [] if self.folder.exists() else flags
+        self.kiln("cluster", "up", "--dir", self.folder, *flags, cpus=args.cpus)
 
     def nodes(self):
         return json.loads((self.folder / "cluster.json").read_text())["nodes"]

@@ -186,6 +186,7 @@ def parse_args(words=None):
     add("--nodes", type=int, help="default: the profile's")
     add("--slots", type=int, help="on each node; default: the profile's")
     add("--shards", type=int, help="default: Kiln's own choice")
+    add("--cpus", help="confines the nodes to these processors, as in 0-1")
     add("--compute", choices=("burn", "sleep"), help="default: the profile's")
     add("--seed", type=int, default=random.randrange(1_000, 1_000_000), help="default: a new one")
     add("--tasks", type=int, help="see generate.py")

@@ -4,10 +4,14 @@
     soak.py --seconds 600 --tasks-per-s 8300 --profile thousand
 
 Other flags are run.py's. Prints a JSON line for each tenth of the run, and one for all of it.
-Latencies are a whole job's, from when it was due to its join. Every answer is checked.
+Latencies are a whole job's, from when it was due to its join, and only of those that succeeded.
+Every answer is checked. A job that the cluster turned away as overloaded is `refused`, and is no fault.
+
+    soak.py --seconds 60 --cpus 0-1      several times more than those nodes can do
 """
 
 import argparse
+import collections
 import json
 import sys
 from pathlib import Path
@@ -42,13 +46,23 @@ def sizes(nodes):
     return max(pages) * 4096 // 10**6, max(map(local.size_bytes, ledgers)) // 10**6
 
 
+def fate(job, digest):
+    if job["state"] == "succeeded":
+        return "right" if job["digest"] == digest else "wrong"
+    return "refused" if job.get("error_code") == "overloaded" else "failed"
+
+
 def summary(jobs, digests, samples):
-    wrong = sum(job["digest"] != digest for job, digest in zip(jobs, digests, strict=True))
-    latencies = sorted(job["latency_ms"] for job in jobs)
+    fates = [fate(job, digest) for job, digest in zip(jobs, digests, strict=True)]
+    counts = collections.Counter(fates)
+    latencies = sorted(job["latency_ms"] for job in jobs if job["state"] == "succeeded") or [0]
+    errors = (job.get("error") for job, its_fate in zip(jobs, fates) if its_fate == "failed")
     return {
-        "check": f"WRONG({wrong})" if wrong else "ok",
-        "p50_ms": round(latencies[len(jobs) // 2], 1),
-        "p99_ms": round(latencies[len(jobs) * 99 // 100], 1),
+        "check": "WRONG" if counts["wrong"] else "FAILED" if counts["failed"] else "ok",
+        **counts,
+        **({"first_error": next(errors)} if counts["failed"] else {}),
+        "p50_ms": round(latencies[len(latencies) // 2], 1),
+        "p99_ms": round(latencies[len(latencies) * 99 // 100], 1),
         "max_ms": round(latencies[-1]),
         "memory_mb": max((memory for memory, _ in samples), default=None),
         "ledger_mb": max((ledger for _, ledger in samples), default=None),

@@ -102,6 +102,7 @@ ROWS = {
     "cancel-cut-off": script(cancel, f"{THOUSAND} --pause plain --victims 10 --after-s 5"),
     "small-jobs": script(soak, THOUSAND),
     "soak": script(soak, "--profile box"),
+    "overload": script(soak, "--profile box --cpus 0-1 --seconds 100 --tasks-per-s 30000"),
     "wide": shapes(*(f"wide {size}" for size in (50_000, 100_000, 200_000))),
     "deep": shapes(*(f"deep {size}" for size in (250, 500, 1_000))),
     "beside-wide": shapes("beside 75000"),

@@ -10,14 +10,15 @@ use std::{
 use futures::{StreamExt, stream::FuturesUnordered};
 use kiln_net::{Credential, NetError, Network, Runtimes, Tls};
 use kiln_protocol::{
-    Cancel, CancelReply, Counts, GetNodeStats, Join, JoinReply, Leaders, NodeStats,
+    Cancel, CancelReply, Counts, GetNodeStats, Join, JoinReply, Leaders, NodeStats, SubmitError,
 };
 use kiln_types::{JobId, MAX_PAYLOAD_BYTES, Refusal, TaskId};
 use serde::de::DeserializeOwned;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use crate::{
     CLUSTER_VARIABLE, CREDENTIAL_VARIABLE, ClusterFile, Error, Job, Joined, Status, resolve,
+    window::Window,
 };
 
 const PROBED_CONTACTS: usize = 3;
@@ -32,7 +33,7 @@ pub struct Settings {
     pub shards: u16,
     /// Who the client is.
     pub credential: Credential,
-    /// How long a call goes on trying while its shard is out of reach.
+    /// How long a call goes on trying while its shard is out of reach, or overloaded.
     pub patience: Duration,
 }
 
@@ -60,6 +61,8 @@ pub struct Client {
     pub(crate) credential: Credential,
     contacts: Arc<[SocketAddr]>,
     leaders: Leaders,
+    /// One for each shard.
+    windows: Arc<[Window]>,
     pub(crate) store: Arc<kiln_store::Client>,
 }
 
@@ -80,7 +83,8 @@ impl Client {
         let leaders =
             Leaders::new(network.clone(), contacts.clone(), shards).with_patience(patience);
         let store = Arc::new(kiln_store::Client::new(network, Arc::new(leaders.clone())));
-        Ok(Self { credential, contacts: contacts.into(), leaders, store })
+        let windows = (0..leaders.shard_count()).map(|_| Window::default()).collect();
+        Ok(Self { credential, contacts: contacts.into(), leaders, windows, store })
     }
 
     /// The name in its credential.
@@ -95,6 +99,8 @@ impl Client {
 
     /// Returns once the job is in the ledger. If this fails with [`Error::NoQuorum`], it may be
     /// there all the same: submit the same job again.
+    ///
+    /// While the cluster is overloaded this waits, for as long as [`Settings::patience`].
     pub async fn submit(&self, job: &Job) -> Result<JobId, Error> {
         // The shard checks this too, but the largest would not fit in a frame to get there.
         let size_bytes = job.args.size_bytes();
@@ -102,8 +108,16 @@ impl Client {
             return Err(Refusal::OversizedArguments { size_bytes: size_bytes as u64 }.into());
         }
         let id = self.id_of(job);
-        self.leaders.call(&job.request(id)).await??;
-        Ok(id)
+        let window = &self.windows[usize::from(id.shard(self.leaders.shard_count()).0)];
+        let (began, patience) = (Instant::now(), self.leaders.patience());
+        let _place = timeout(patience, window.enter()).await.or(Err(SubmitError::Overloaded))?;
+        loop {
+            // Boxed, so that the many that may be waiting above stay small.
+            match Box::pin(self.leaders.call(&job.request(id))).await? {
+                Err(SubmitError::Overloaded) if began.elapsed() < patience => {}
+                verdict => return Ok(verdict.map(|()| id)?),
+            }
+        }
     }
 
     /// Waits for a task to end. A job's own task is [`JobId::root`].

@@ -81,6 +81,7 @@ impl Error {
             Self::NoQuorum(_) => "no_quorum",
             Self::Submit(SubmitError::Refused(refusal)) => refusal.code(),
             Self::Submit(SubmitError::KeyInUse) => "key_in_use",
+            Self::Submit(SubmitError::Overloaded) => "overloaded",
             Self::Store(StoreError::Lost { .. }) => "object_lost",
             Self::Store(StoreError::Full) => "store_full",
             Self::Store(StoreError::Unavailable(_)) => "store_unavailable",

@@ -22,6 +22,7 @@ mod objects;
 mod status;
 mod trust;
 mod value;
+mod window;
 
 pub use client::{Client, Settings};
 pub use cluster_file::{CLUSTER_VARIABLE, CREDENTIAL_VARIABLE, ClusterFile, NodeEntry, resolve};

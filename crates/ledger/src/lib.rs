@@ -39,9 +39,9 @@ pub struct Ledger {
     jobs: Jobs,
     quotas: quota::Quotas,
     retention: retention::Retention,
-    /// The jobs that have not ended, by when they were submitted. Only for people who watch.
+    /// The jobs that have not ended, by when they were submitted. No rule reads the order.
     live_jobs: BTreeSet<(u64, JobId)>,
-    /// The same: no rule reads it.
+    /// Only for people who watch.
     stamp_unix_us: u64,
     /// Empty between commands.
     #[serde(skip)]

@@ -61,6 +61,21 @@ impl Quotas {
 }
 
 impl Ledger {
+    /// How many jobs have not ended.
+    pub fn live_job_count(&self) -> u64 {
+        self.live_jobs.len() as u64
+    }
+
+    /// How many of them are this user's.
+    pub fn live_job_count_of(&self, user: &str) -> u64 {
+        self.quotas.0.get(user).map_or(0, |used| used.jobs)
+    }
+
+    /// How many tasks they have. This goes through every user.
+    pub fn live_task_count(&self) -> u64 {
+        self.quotas.0.values().map(|used| used.tasks).sum()
+    }
+
     /// Why a new job would be refused now, if it would.
     pub fn check_submission(&self, job: &Submission) -> Result<(), Refusal> {
         self.roster.check_eligible(&job.spec.options)?;

@@ -66,9 +66,16 @@ pub enum SubmitError {
     /// The caller may not act for that user.
     #[error("only an operator may submit for another user, or under their id; leave the user out")]
     Forbidden,
+    /// It waited for too long behind other submits.
+    #[error(
+        "jobs are being submitted faster than the cluster can finish them, and this one was not \
+         accepted; submit it again later, or add nodes"
+    )]
+    Overloaded,
 }
 
-/// How long a [`Join`] waits before it answers [`JoinReply::Pending`].
+/// How long a [`Join`] waits before it answers [`JoinReply::Pending`], and a [`Submit`] before it
+/// answers [`SubmitError::Overloaded`].
 pub const JOIN_POLL: Duration = Duration::from_secs(5);
 
 /// Waits for a task's outcome.

@@ -121,6 +121,11 @@ impl Leaders {
         Self { patience, ..self }
     }
 
+    /// How long a call goes on trying.
+    pub fn patience(&self) -> Duration {
+        self.patience
+    }
+
     /// How many shards the cluster has.
     pub fn shard_count(&self) -> u16 {
         self.known.len() as u16

@@ -51,6 +51,9 @@ pub struct JobReport {
     /// Why it failed.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub error: Option<String>,
+    /// That error's stable name.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub error_code: Option<&'static str>,
 }
 
 /// Returns a report for each job, in the order given. Times count from `start`.
@@ -110,7 +113,7 @@ async fn replay(
     };
     if let Err(error) = run.await {
         report.latency_ms = milliseconds(due.elapsed());
-        report.error = Some(error.to_string());
+        (report.error, report.error_code) = (Some(error.to_string()), Some(error.code()));
     }
     report
 }

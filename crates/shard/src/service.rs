@@ -24,7 +24,8 @@ impl Shards {
         });
         self.serve_watchers(router);
         crate::trust::add_routes(self, router);
-        self.route(router, submit);
+        let this = self.clone();
+        router.on_call(move |peer, call| submit(this.clone(), peer, call));
         let this = self.clone();
         router.on_call(move |peer, call| join(this.clone(), peer, call));
         self.route(router, |inbox, peer, Cancel { task }| cancel(inbox, peer, task));
@@ -110,23 +111,30 @@ impl Shards {
 }
 
 /// Promise 5: a job is either refused here with a reason, or is in the ledger before we answer.
+///
+/// It waits for its ticket without a turn, or a user's submits would hold up their cancels.
 async fn submit(
-    inbox: Inbox,
+    shards: Shards,
     peer: Arc<Peer>,
     submit: Submit,
 ) -> Result<Result<(), SubmitError>, NotLeader> {
-    let user = submit.user.as_deref().unwrap_or(&peer.name);
-    if !may_act_for(&peer, user) || !may_take_id(&peer, submit.job) {
+    let inbox = shards.inbox(submit.shard(shards.context().leaders.shard_count()))?;
+    let user: Arc<str> = submit.user.as_deref().unwrap_or(&peer.name).into();
+    if !may_act_for(&peer, &user) || !may_take_id(&peer, submit.job) {
         return Ok(Err(SubmitError::Forbidden));
     }
+    let (applicant, id) = (user.clone(), submit.job);
+    let ticket = inbox
+        .await_answer(move |leader, state, reply| leader.await_ticket(state, applicant, id, reply));
+    let Some(_ticket) = ticket.await? else { return Ok(Err(SubmitError::Overloaded)) };
+    let _turn = shards.context().turns.take(&peer).await;
     let outside = inbox.ask(|leader, _| leader.outside()).await?;
     let spec = match outside.admit(&submit).await {
         Ok(spec) => Arc::new(spec),
         Err(NotAdmitted::Refused(refusal)) => return Ok(Err(refusal.into())),
         Err(NotAdmitted::Unavailable) => return Err(NotLeader),
     };
-    let (user, stand_ins) = (user.into(), Vec::new());
-    let job = Submission { job: submit.job, user, spec, reuse: submit.reuse, stand_ins };
+    let job = Submission { job: id, user, spec, reuse: submit.reuse, stand_ins: Vec::new() };
     if let Some(size_bytes) = too_large_to_log(&job) {
         return Ok(Err(Refusal::OversizedArguments { size_bytes: size_bytes as u64 }.into()));
     }

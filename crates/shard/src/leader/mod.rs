@@ -9,6 +9,7 @@ mod clients;
 mod dispatch;
 mod draining;
 mod fences;
+mod intake;
 mod lack;
 mod leases;
 mod news;
@@ -42,6 +43,7 @@ use self::{
     abdication::Abdication,
     dispatch::Dispatch,
     fences::{Acknowledge, Fences},
+    intake::Intake,
     leases::Renewals,
     news::News,
     parents::Parents,
@@ -76,6 +78,7 @@ pub(crate) struct Leader {
     sessions_opened: u64,
     renewals: Renewals,
     fences: Fences,
+    intake: Intake,
     dispatch: Dispatch,
     parents: Parents,
     watchers: BTreeMap<TaskId, Watchers>,
@@ -152,6 +155,7 @@ impl Leader {
             sessions_opened: 0,
             renewals: Renewals::default(),
             fences: Fences::default(),
+            intake: Intake::default(),
             dispatch: Dispatch::new(context.policy.clone(), shard),
             parents: Parents::default(),
             watchers: BTreeMap::new(),
@@ -252,6 +256,7 @@ impl Leader {
             Then::Drained(node, reply) => self.on_drained(node, reply),
             Then::CatalogWritten(reply) => drop(catalog_reply.map(|it| reply.send(it))),
         }
+        self.fill_room(state);
     }
 
     fn on_effect(&mut self, state: &State, effect: Effect) {

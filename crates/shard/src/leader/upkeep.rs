@@ -46,6 +46,7 @@ impl Leader {
         if std::mem::take(&mut self.upkeep.roster_is_news) {
             self.spread_roster(state);
         }
+        self.tend_intake(state, now);
         self.tend_reuse(now);
         self.place_stuck_parents(state, now);
         self.twin_stragglers(state, now);

@@ -2,6 +2,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod clients;
+mod overload;
 mod reuse;
 mod rig;
 mod sessions;
