@@ -1,6 +1,7 @@
 //! Tells a reader of a Merkle node where its children are, so that it need not ask the catalog.
 //!
 //! All of an upload is in one shard, whose leader would otherwise answer every reader of every pack.
+//! What `Cluster::holders` remembers will not do here: it only grows, and may name former holders.
 
 use std::{collections::HashMap, sync::Arc, time::Duration};
 

@@ -49,8 +49,8 @@ struct Streak {
     named_end: Option<u64>,
 }
 
-/// A chunk or a node, and the offset of its first byte in the blob.
-pub(super) type Placed = (u64, Link);
+/// A chunk or a node, and the range of its own bytes that is wanted.
+pub(super) type Touched = (Link, Range<u64>);
 
 impl Reader {
     /// The part of `range` that lies within the blob.
@@ -114,7 +114,7 @@ impl Reader {
         if self.excerpt(root, &range).await.is_ok_and(|excerpt| excerpt.is_none())
             && let Ok(chunks) = self.descend(root, &range, 0).await
         {
-            for flight in self.records.warm(chunks.into_iter().map(|(_, link)| link)) {
+            for flight in self.records.warm(chunks.into_iter().map(|(link, _)| link)) {
                 _ = flight.await;
             }
         }
@@ -151,13 +151,10 @@ impl Reader {
         let len_bytes = (range.end - range.start) as usize;
         let mut bytes = Vec::new();
         for window in split(range, WINDOW_BYTES) {
-            let (offsets, links): (Vec<_>, Vec<_>) =
+            let (links, ranges): (Vec<_>, Vec<_>) =
                 self.descend(root, &window, 0).await?.into_iter().unzip();
-            let chunks = self.records.get(&links).await?;
-            for (offset, chunk) in offsets.into_iter().zip(chunks) {
-                let start = window.start.saturating_sub(offset) as usize;
-                let piece =
-                    chunk.slice(start..(window.end - offset).min(chunk.len() as u64) as usize);
+            for (chunk, within) in self.records.get(&links).await?.into_iter().zip(ranges) {
+                let piece = chunk.slice(within.start as usize..within.end as usize);
                 if piece.len() == len_bytes {
                     return Ok(piece);
                 }
@@ -174,8 +171,9 @@ impl Reader {
         if root.part.len_bytes < MIN_EXCERPTED_BYTES || !excerpts.suits(range) {
             return Ok(None);
         }
-        let [(offset, node)] = self.descend(root, range, 1).await?[..] else { return Ok(None) };
-        let within = range.start - offset..range.end - offset;
+        let Ok([(node, within)]) = <[_; 1]>::try_from(self.descend(root, range, 1).await?) else {
+            return Ok(None);
+        };
         let has_chunks = |node: &kiln_format::Linked| {
             node.overlapping(within.clone()).all(|(chunk, _)| self.records.has(&chunk))
         };
@@ -193,18 +191,12 @@ impl Reader {
         root: Link,
         range: &Range<u64>,
         level: u8,
-    ) -> Result<Vec<Placed>, Gone> {
-        let mut parts = vec![(0, root)];
-        while parts.first().is_some_and(|(_, link)| link.shape.level.is_none_or(|at| at > level)) {
-            let (offsets, links): (Vec<_>, Vec<_>) = parts.drain(..).unzip();
-            for (mut offset, node) in offsets.into_iter().zip(self.nodes(&links).await?) {
-                for child in node.children() {
-                    let end = offset + child.part.len_bytes;
-                    parts.extend(
-                        (offset < range.end && end > range.start).then_some((offset, child)),
-                    );
-                    offset = end;
-                }
+    ) -> Result<Vec<Touched>, Gone> {
+        let mut parts = vec![(root, range.clone())];
+        while parts.first().is_some_and(|(link, _)| link.shape.level.is_none_or(|at| at > level)) {
+            let (links, ranges): (Vec<_>, Vec<_>) = parts.drain(..).unzip();
+            for (node, within) in self.nodes(&links).await?.into_iter().zip(ranges) {
+                parts.extend(node.overlapping(within));
             }
         }
         Ok(parts)

@@ -1,11 +1,12 @@
 //! Says which nodes hold what a task will read, for placement.
 
-use std::{cmp::Reverse, collections::BTreeMap, ops::Range};
+use std::{cmp::Reverse, collections::BTreeMap, ops::Range, sync::Arc};
 
 use futures::{FutureExt, future::join_all};
 use kiln_format::{Hash, Link, Recent};
 use kiln_types::{Kind, NodeId, Object, PackId};
 use parking_lot::Mutex;
+use tokio::sync::Semaphore;
 
 use super::{Reader, blob::clamp};
 
@@ -22,21 +23,28 @@ const MAX_WHOLE_BYTES: u64 = 64 << 30;
 const MAX_RANGE_BYTES: u64 = 1 << 30;
 /// Each of them is written in the log with the spawn.
 const MAX_NODES: usize = 3;
+/// Further surveys end when their callers give up.
+const MAX_BACKGROUND_SURVEYS: usize = 4_096;
 
-/// How often each blob's upper nodes were not at hand, in a count that goes round.
-pub(super) struct Misses(Mutex<Recent<Hash, u8>>);
+/// What is kept about the lookups that could not be answered at once.
+pub(super) struct Misses {
+    /// How often each blob's upper nodes were not at hand, in a count that goes round.
+    counts: Mutex<Recent<Hash, u8>>,
+    background_surveys: Arc<Semaphore>,
+}
 
 impl Default for Misses {
     fn default() -> Self {
-        Self(Mutex::new(Recent::new(256)))
+        let background_surveys = Arc::new(Semaphore::new(MAX_BACKGROUND_SURVEYS));
+        Self { counts: Mutex::new(Recent::new(256)), background_surveys }
     }
 }
 
 impl Misses {
     fn count(&self, root: Link) -> u8 {
-        let mut misses = self.0.lock();
-        let count = misses.remove(&root.part.hash).unwrap_or(0).wrapping_add(1);
-        *misses.insert(root.part.hash, count)
+        let mut counts = self.counts.lock();
+        let count = counts.remove(&root.part.hash).unwrap_or(0).wrapping_add(1);
+        *counts.insert(root.part.hash, count)
     }
 }
 
@@ -73,9 +81,15 @@ impl Reader {
         if let Some(warm) = self.survey(root, range.clone()).now_or_never() {
             return warm;
         }
+        let Ok(turn) = self.memory.misses.background_surveys.clone().try_acquire_owned() else {
+            return self.survey(root, range).await;
+        };
         // It goes on if the caller gives up, so that the next spawn finds it warm.
         let (this, runtime) = (self.clone(), &self.cluster().runtime);
-        let survey = runtime.spawn(async move { this.survey(root, range).await });
+        let survey = runtime.spawn(async move {
+            let _turn = turn;
+            this.survey(root, range).await
+        });
         if self.memory.misses.count(root) == MISSES_BEFORE_WHOLE {
             let (this, whole) = (self.clone(), 0..root.part.len_bytes.min(MAX_WHOLE_BYTES));
             runtime.spawn(async move { this.descend(root, &whole, 1).await.map(drop) });
@@ -85,15 +99,14 @@ impl Reader {
 
     async fn survey(&self, root: Link, range: Range<u64>) -> Option<Vec<(PackId, u64)>> {
         let mut shares = Vec::new();
-        for (offset, link) in self.descend(root, &range, 1).await.ok()? {
+        for (link, within) in self.descend(root, &range, 1).await.ok()? {
             // One answer brings the locations of all that the root's pack refers to.
             for pack in [root.pack, link.pack] {
                 if self.cluster().holders(link.pack).is_empty() {
                     self.cluster().look_up(pack).await.ok()?;
                 }
             }
-            let end = range.end.min(offset + link.part.len_bytes);
-            shares.push((link.pack, end - offset.max(range.start)));
+            shares.push((link.pack, within.end - within.start));
         }
         Some(shares)
     }
