@@ -6,7 +6,7 @@ use futures::FutureExt;
 use kiln_ledger::Report;
 use kiln_sandbox::Module;
 use kiln_store::{Durability, Store, StoreError};
-use kiln_types::{Failure, Object, Outcome, Payload, Publication, Receipt};
+use kiln_types::{Failure, Object, Outcome, Payload, Publication, Receipt, Stopped};
 use kiln_worker::Attempt;
 use tokio::{
     runtime,
@@ -74,10 +74,10 @@ async fn prepare(host: Arc<Host>, inputs: Vec<(Object, Range<u64>)>) {
     let prefetch = timeout(PREFETCH_WAIT, node.store.prefetch(&inputs));
     match tokio::join!(node.modules.load(&spec.module), prefetch).0 {
         Ok(module) => compute(host, module),
-        Err(error) => match believe_of_module(&host.attempt, error) {
-            Ok(refusal) => host.attempt.finish(Outcome::from(Failure::from(refusal)).into()),
-            Err(_) => sleep(GIVE_UP_PAUSE).await,
-        },
+        Err(error) => {
+            let refusal = believe_of_module(&host.attempt, error);
+            fail_or_give_up(&host.attempt, refusal.map(|it| Failure::from(it).into())).await
+        }
     }
 }
 
@@ -102,10 +102,18 @@ async fn report(host: Arc<Host>, outcome: Outcome) {
             host.node.trace.offered(&host.attempt);
             host.attempt.finish(report);
         }
-        Err(error) => match believe(&host.attempt, error) {
-            Ok(error) => host.attempt.finish(unstorable("its result", error).into()),
-            Err(_) => sleep(GIVE_UP_PAUSE).await,
-        },
+        Err(error) => {
+            let error = believe(&host.attempt, error);
+            fail_or_give_up(&host.attempt, error.map(|it| unstorable("its result", it))).await
+        }
+    }
+}
+
+/// An attempt that is dropped without an outcome goes back to its leader.
+async fn fail_or_give_up(attempt: &Attempt, failure: Result<Outcome, Stopped>) {
+    match failure {
+        Ok(outcome) => attempt.finish(outcome.into()),
+        Err(Stopped) => sleep(GIVE_UP_PAUSE).await,
     }
 }
 

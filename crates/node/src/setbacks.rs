@@ -23,9 +23,10 @@ pub(crate) fn believe(attempt: &Attempt, error: StoreError) -> Result<StoreError
 pub(crate) fn believe_of_module(attempt: &Attempt, error: ModuleError) -> Result<Refusal, Stopped> {
     match error {
         ModuleError::Refused(refusal) => Ok(refusal),
-        ModuleError::Store(error) => {
-            ModuleError::Store(believe(attempt, error)?).into_refusal().or(Err(Stopped))
-        }
+        ModuleError::Store(error) => match believe(attempt, error)? {
+            StoreError::Lost { handle } => Ok(Refusal::UnknownObject { handle }),
+            _ => Err(Stopped),
+        },
     }
 }
 
