@@ -28,6 +28,8 @@ impl Leader {
                 Vec::new()
             }
             DrainStep::Forget if member.is_some_and(|it| it.health == Health::Up) => Vec::new(),
+            // If a join is pending, the ledger will keep the node and the catalog will not. That is
+            // safe: it is still draining, so its copies do not count, and its scrub reports them again.
             DrainStep::Forget => {
                 let forget = Change::Catalog(kiln_catalog::Command::Forget(node));
                 self.propose_change(forget, Then::Nothing);
