@@ -24,6 +24,11 @@ impl<K: Hash + Eq + Copy, V> Recent<K, V> {
         self.young.get_mut(key)
     }
 
+    /// The value for `key`, which does not count as used.
+    pub fn peek(&self, key: &K) -> Option<&V> {
+        self.young.get(key).or_else(|| self.old.get(key))
+    }
+
     /// Sets the value for `key`.
     pub fn insert(&mut self, key: K, value: V) -> &mut V {
         if self.young.len() >= self.capacity {

@@ -3,14 +3,12 @@
 //! That says which node has them cached, and which of a job's tasks to start first. It is only ever
 //! a hint: a wrong guess costs one fetch, or a worse order.
 
-use std::{
-    collections::HashMap,
-    hash::{DefaultHasher, Hash, Hasher},
-    time::Duration,
-};
+use std::{hash::Hasher, time::Duration};
 
+use kiln_format::Recent;
 use kiln_types::{NodeId, Spec};
 use serde::{Deserialize, Serialize};
+use siphasher::sip::SipHasher13;
 
 /// The history holds between one and two generations of this many runs: 17 MB at most.
 const GENERATION_RUNS: usize = 200_000;
@@ -18,6 +16,7 @@ const GENERATION_RUNS: usize = 200_000;
 const MIN_CACHED_BYTES: u64 = 64 << 10;
 
 /// One task that has finished. Leaders swap these, since the next build may be in another shard.
+/// So its keys are not hashed with the standard library's hasher, which may change between releases.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Run {
     inputs: u64,
@@ -56,10 +55,12 @@ impl Length {
 }
 
 /// The latest run of each set of inputs.
-#[derive(Default)]
-pub struct History {
-    young: HashMap<u64, Run>,
-    old: HashMap<u64, Run>,
+pub struct History(Recent<u64, Run>);
+
+impl Default for History {
+    fn default() -> Self {
+        Self(Recent::new(GENERATION_RUNS))
+    }
 }
 
 impl Run {
@@ -74,16 +75,13 @@ impl Run {
 impl History {
     /// Replaces any earlier run of the same inputs.
     pub fn note(&mut self, run: Run) {
-        if self.young.len() >= GENERATION_RUNS {
-            self.old = std::mem::take(&mut self.young);
-        }
-        self.young.insert(run.inputs, run);
+        self.0.insert(run.inputs, run);
     }
 
     /// A node that has the task's inputs cached, and how long the task may be.
     pub fn recall(&self, spec: &Spec) -> (Option<NodeId>, Length) {
         let Some(inputs) = Inputs::of(spec) else { return (None, Length::Unbounded) };
-        let last = self.young.get(&inputs.key).or_else(|| self.old.get(&inputs.key));
+        let last = self.0.peek(&inputs.key);
         let length = match last.filter(|run| run.entrypoint == entrypoint_key(spec)) {
             Some(run) => Length::Known { took_s: run.took_s },
             None => Length::Guessed { size_bits: inputs.largest_bytes.ilog2() },
@@ -107,19 +105,19 @@ impl Inputs {
             .filter_map(|it| Some((objects.get(it.object as usize)?, it.range.clone())));
         let whole =
             objects.iter().filter(|_| spec.reads.is_empty()).map(|it| (it, 0..it.handle.len_bytes));
-        let (mut hasher, mut total_bytes, mut largest_bytes) = (DefaultHasher::new(), 0_u64, 0);
+        let (mut hasher, mut total_bytes, mut largest_bytes) = (SipHasher13::new(), 0_u64, 0);
         for (object, range) in named.chain(whole) {
             let len_bytes = range.end.saturating_sub(range.start);
             total_bytes = total_bytes.saturating_add(len_bytes);
             largest_bytes = len_bytes.max(largest_bytes);
-            (&object.handle.hash[..8], range).hash(&mut hasher);
+            hasher.write(&object.handle.hash[..8]);
+            hasher.write(&range.start.to_le_bytes());
+            hasher.write(&range.end.to_le_bytes());
         }
         (total_bytes > 0).then(|| Self { key: hasher.finish(), total_bytes, largest_bytes })
     }
 }
 
 fn entrypoint_key(spec: &Spec) -> u32 {
-    let mut hasher = DefaultHasher::new();
-    spec.entrypoint.hash(&mut hasher);
-    hasher.finish() as u32
+    SipHasher13::new().hash(spec.entrypoint.as_bytes()) as u32
 }

@@ -3,11 +3,11 @@
 use std::{
     cmp::Reverse,
     collections::{BTreeMap, BTreeSet, HashMap},
-    hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
     sync::Arc,
 };
 
 use kiln_types::{JobId, NodeId, ShardId, TaskId};
+use siphasher::sip::SipHasher13;
 
 use crate::{Length, Needs, Policy, Share, Standing, Usage, Waiting, fairness::Level};
 
@@ -251,7 +251,7 @@ impl Shares {
             priority: share.priority,
             user_load: share.load(user_slots),
             job_load,
-            user: BuildHasherDefault::<DefaultHasher>::default().hash_one(name),
+            user: SipHasher13::new().hash(name.as_bytes()),
             // A user that is over its share may still move slots from its large job to its small one.
             // And its count takes in tasks that are only queued, so a lower priority may hold a slot
             // even when it seems to have them all.
