@@ -12,6 +12,7 @@ use kiln_net::{Credential, NetError, Network, Runtimes, Tls};
 use kiln_protocol::{
     Cancel, CancelReply, Counts, GetNodeStats, Join, JoinReply, Leaders, NodeStats, SubmitError,
 };
+use kiln_store::Client as Store;
 use kiln_types::{JobId, MAX_PAYLOAD_BYTES, Refusal, TaskId};
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, timeout};
@@ -33,7 +34,8 @@ pub struct Settings {
     pub shards: u16,
     /// Who the client is.
     pub credential: Credential,
-    /// How long a call goes on trying while its shard is out of reach, or overloaded.
+    /// How long a call goes on trying while its shard is out of reach, or overloaded. A transfer
+    /// waits no longer than this either, and 45 s at most.
     pub patience: Duration,
 }
 
@@ -63,7 +65,7 @@ pub struct Client {
     leaders: Leaders,
     /// One for each shard.
     windows: Arc<[Window]>,
-    pub(crate) store: Arc<kiln_store::Client>,
+    pub(crate) store: Arc<Store>,
 }
 
 impl Client {
@@ -82,7 +84,8 @@ impl Client {
         timeout(PROBE_TIMEOUT, probe(&network, &contacts)).await.unwrap_or(Ok(()))?;
         let leaders =
             Leaders::new(network.clone(), contacts.clone(), shards).with_patience(patience);
-        let store = Arc::new(kiln_store::Client::new(network, Arc::new(leaders.clone())));
+        let patience_ms = patience.as_millis().min(Store::PATIENCE_MS.into()) as u64;
+        let store = Store::with_patience_ms(network, Arc::new(leaders.clone()), patience_ms).into();
         let windows = (0..leaders.shard_count()).map(|_| Window::default()).collect();
         Ok(Self { credential, contacts: contacts.into(), leaders, windows, store })
     }

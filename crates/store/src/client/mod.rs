@@ -35,9 +35,12 @@ pub struct Client {
 }
 
 impl Client {
+    /// How long [`Self::new`]'s client waits for holders or the catalog.
+    pub const PATIENCE_MS: u64 = 45_000;
+
     /// A client that works on the current runtime.
     pub fn new(network: Network, shards: Arc<dyn Shards>) -> Self {
-        Self::with_patience_ms(network, shards, 45_000)
+        Self::with_patience_ms(network, shards, Self::PATIENCE_MS)
     }
 
     /// A client that waits this long for holders or the catalog before it fails.
