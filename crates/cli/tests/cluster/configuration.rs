@@ -23,13 +23,14 @@ fn complaint(cluster: &Cluster, args: &[&str]) -> String {
 fn each_mistake_in_a_configuration_is_named_without_starting_the_node() {
     let (cluster, config) = planned();
     let sound = fs::read_to_string(&config).unwrap();
-    let cases: [(&str, &str, &[&str]); 11] = [
+    let cases: [(&str, &str, &[&str]); 12] = [
         ("\nslots = 1", "\nslot = 1", &["line", "unknown field `slot`", "`slots`"]),
         ("\nslots = 1", "", &["missing field `slots`"]),
         ("\nslots = 1", "\nslots = -1", &["slots = -1", "expected u32"]),
         ("\nhold_ms", "\nhold", &["unknown field `hold`"]),
         ("\ndisk_bytes = ", "\ndisk_bytes = \"lots\" # ", &["disk_bytes", "such as \"512MiB\""]),
         ("\nadvertise = ", "\n# ", &["`advertise`: give the HOST:PORT"]),
+        ("\nadvertise = ", "\nadvertise = \"0.0.0.0:1\" # ", &["`advertise`: give the HOST:PORT"]),
         ("\nshards = 2\nslots = 1", "\nshards = 0\nslots = 9999", &["`shards`", "`slots`"]),
         ("\"localhost:2\"", "\"localhost\"", &["`contacts`"]),
         ("name = \"a\"", "name = \"b\"", &["is for `a`, not `b`"]),

@@ -1,5 +1,7 @@
 //! Values that are of the right type, but that no node could run with.
 
+use std::net::SocketAddr;
+
 use super::Config;
 
 /// A slot is a thread.
@@ -23,7 +25,7 @@ impl Config {
             ),
             (
                 "advertise",
-                advertise.as_ref().map_or(!listen.ip().is_unspecified(), |it| is_host_and_port(it)),
+                is_reachable(advertise.as_ref().unwrap_or(&listen.to_string())),
                 format!("give the HOST:PORT at which other machines reach {listen}"),
             ),
             (
@@ -64,6 +66,11 @@ impl Config {
             broken.map(|(key, _, advice)| format!("\n  `{key}`: {advice}")).collect();
         if lines.is_empty() { Ok(()) } else { Err(format!("some values will not do:{lines}")) }
     }
+}
+
+/// A node may listen at 0.0.0.0, but whoever dialled that would reach their own machine.
+fn is_reachable(text: &str) -> bool {
+    is_host_and_port(text) && !text.parse().is_ok_and(|it: SocketAddr| it.ip().is_unspecified())
 }
 
 fn is_host_and_port(text: &str) -> bool {
