@@ -1,6 +1,6 @@
 //! Founding a cluster's shards, and waiting until its nodes are ready.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeSet, path::Path, time::Duration};
 
 use anyhow::{Result, anyhow};
 use futures::future::try_join_all;
@@ -23,29 +23,30 @@ pub async fn run(context: &Context, folder: &Folder) -> Result<()> {
     }
     let names = Vec::from_iter(file.nodes.iter().map(|node| node.name.clone()));
     let mut awaited = String::new();
-    let ready =
-        timeout(context.timeout, until_ready(folder, &mut file, &names, &mut awaited)).await;
-    ready.map_err(|_| {
+    let ready = until_ready(folder, context.credential.as_deref(), &mut file, &names, &mut awaited);
+    timeout(context.timeout, ready).await.map_err(|_| {
         anyhow!("gave up waiting for {awaited}; check that the nodes run and can reach each other")
     })??;
     context.print(serde_json::to_value(&file)?, format!("{} nodes are ready", file.nodes.len()))
 }
 
-/// Founds the shards if that was never done, then waits until every replica can vote and
-/// every shard can give work to each
-/// of `names`. It waits without limit, and keeps `awaited` saying what for.
+/// Founds the shards if that was never done, then waits until every replica can vote and every shard
+/// can give work to each of `names`. It waits without limit, and keeps `awaited` saying what for.
+/// It uses the folder's credential unless another is named.
 ///
 /// Founding a shard again after its founders lost their disks would fork its history. So `founded`
 /// is recorded before any client can use the cluster, and nothing is founded after that.
 pub async fn until_ready(
     folder: &Folder,
+    credential: Option<&Path>,
     file: &mut ClusterFile,
     names: &[String],
     awaited: &mut String,
 ) -> Result<()> {
     if !file.founded {
         *awaited = "the shards to be founded".into();
-        let credential = Credential::load(&folder.path().join(&file.credential))?;
+        let credential =
+            Credential::load(credential.unwrap_or(&folder.path().join(&file.credential)))?;
         let network = Tls::network(&credential, Runtimes::current());
         while let Err(error) = found_all(&network, file).await {
             *awaited = format!("the shards to be founded ({error:#})");
@@ -55,7 +56,7 @@ pub async fn until_ready(
         folder.write(file)?;
     }
     *awaited = "the shards to elect leaders".into();
-    let client = Client::connect(Settings::read(folder.path(), None)?).await?;
+    let client = Client::connect(Settings::read(folder.path(), credential)?).await?;
     while let Some(lacking) = lacking(&client, names).await {
         *awaited = lacking;
         sleep(POLL_INTERVAL).await;

@@ -86,7 +86,7 @@ pub async fn bring_up(context: &Context, folder: &Folder, args: &Args) -> Result
         loop {
             start_missing(folder, &mut nodes)?;
             tokio::select! {
-                ready = found::until_ready(folder, &mut file, &names, &mut awaited) => ready?,
+                ready = found::until_ready(folder, None, &mut file, &names, &mut awaited) => ready?,
                 error = keep_started(folder, &mut nodes) => return Err(error),
             }
             // A shard may not yet have noticed that a node was killed a moment ago.
