@@ -39,7 +39,11 @@ pub async fn report(
 
     let mut lines = vec!["\nWhere it began, from the root:".into()];
     lines.extend(draw(&tasks, &path));
-    lines.push(format!("\n{first}"));
+    // The error that this report follows has usually said it already.
+    if !failure.message.contains(&first.message) {
+        lines.push(format!("\n{first}"));
+    }
+    lines.extend((!first.backtrace.is_empty()).then(|| "\nIts backtrace:".into()));
     lines.extend(first.backtrace.iter().map(|frame| format!("    at {frame}")));
     lines.extend((!log.is_empty()).then(|| "\nThe end of its log:".into()));
     lines.extend(log.iter().map(|line| format!("  | {line}")));

@@ -11,9 +11,10 @@ use serde_json::json;
 use super::{target, warn_if_trimmed};
 use crate::{
     Context,
-    output::{printable, table},
+    output::{note, printable, table},
 };
 
+const SHOWN_TASKS: usize = 100;
 const STATES: [&str; 7] =
     ["queued", "running", "waiting", "succeeded", "reused", "failed", "cancelled"];
 
@@ -37,7 +38,7 @@ pub struct TasksArgs {
     /// Lists those that took longest first, and not those that were spawned first.
     #[arg(long)]
     slowest: bool,
-    /// How many to list. Default: all.
+    /// How many to list. Default: 100, or all with `--json`.
     #[arg(short = 'n', long, value_name = "N")]
     limit: Option<usize>,
 }
@@ -79,7 +80,8 @@ pub async fn tasks(context: &Context, args: TasksArgs) -> Result<()> {
     if args.slowest {
         listed.sort_by_key(|task| std::cmp::Reverse(time_on_node(task, &tasks.job)));
     }
-    listed.truncate(args.limit.unwrap_or(usize::MAX));
+    let count = listed.len();
+    listed.truncate(args.limit.unwrap_or(if context.json { count } else { SHOWN_TASKS }));
     let describe = |task: &&TaskView| kiln_watch::json::task(task, tasks.nodes());
     let described = Vec::from_iter(listed.iter().filter(|_| context.json).map(describe));
     let header = ["TASK", "PARENT", "STATE", "TIME", "NODE", "ATTEMPTS", "CALL"];
@@ -87,7 +89,11 @@ pub async fn tasks(context: &Context, args: TasksArgs) -> Result<()> {
     context.print(
         json!({ "job": kiln_watch::json::job(&tasks.job), "tasks": described }),
         printable(&text),
-    )
+    )?;
+    if args.limit.is_none() && listed.len() < count {
+        note(format!("these are the first {SHOWN_TASKS}; `-n {count}` lists all"));
+    }
+    Ok(())
 }
 
 /// Since its last attempt was assigned.

@@ -2,16 +2,24 @@
 
 use std::str::FromStr;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use kiln_client::Client;
 use kiln_types::{JobId, ParseError, TaskId};
 use kiln_watch::{JobView, Select};
 
-#[derive(Clone, Copy)]
+/// As many of a job's digits as the web page shows.
+const MIN_PREFIX_DIGITS: usize = 8;
+
+#[derive(Clone)]
 pub enum Target {
     Id(TaskId),
     /// By its place in its job, which is short enough for a table.
     Numbered(JobId, u32),
+    /// The start of a job's id, and what followed it: nothing, `/KEY` or `/NUMBER`.
+    Shortened {
+        prefix: String,
+        rest: String,
+    },
 }
 
 #[derive(clap::Args)]
@@ -25,15 +33,25 @@ impl FromStr for Target {
     type Err = ParseError;
 
     fn from_str(text: &str) -> Result<Self, ParseError> {
+        let shortened = || {
+            let (prefix, rest) = text.split_at(text.find('/').unwrap_or(text.len()));
+            Self::in_full(&format!("{prefix:0<32}{rest}")).ok()?;
+            let target = Self::Shortened { prefix: prefix.to_lowercase(), rest: rest.into() };
+            (prefix.len() >= MIN_PREFIX_DIGITS).then_some(target)
+        };
+        Self::in_full(text).or_else(|error| shortened().ok_or(error))
+    }
+}
+
+impl Target {
+    fn in_full(text: &str) -> Result<Self, ParseError> {
         let numbered = || {
             let (job, number) = text.split_once('/')?;
             Some(Self::Numbered(job.parse().ok()?, number.parse().ok()?))
         };
         text.parse().map(Self::Id).or_else(|error| numbered().ok_or(error))
     }
-}
 
-impl Target {
     pub async fn resolve(self, client: &Client) -> Result<TaskId> {
         match self {
             Self::Id(task) => Ok(task),
@@ -44,7 +62,20 @@ impl Target {
                     format!("there is no task {number}; `kiln tasks {job}` lists them")
                 })
             }
+            Self::Shortened { prefix, rest } => {
+                let jobs = kiln_watch::jobs(client, None, |_, _| false).await?;
+                let job = only_one_with(&prefix, jobs.iter().map(|job| job.id))?;
+                Box::pin(Self::in_full(&format!("{job}{rest}"))?.resolve(client)).await
+            }
         }
+    }
+}
+
+fn only_one_with(prefix: &str, jobs: impl Iterator<Item = JobId>) -> Result<JobId> {
+    match Vec::from_iter(jobs.filter(|job| job.to_string().starts_with(prefix)))[..] {
+        [job] => Ok(job),
+        [] => bail!("no job that you can see begins with {prefix}; `kiln jobs` lists them"),
+        [one, other, ..] => bail!("both {one} and {other} begin with {prefix}; give more digits"),
     }
 }
 
@@ -57,5 +88,24 @@ impl Args {
         let jobs = kiln_watch::jobs(client, Some(client.user()), is_enough).await?;
         let latest = jobs.iter().max_by_key(|job| job.submitted_unix_us);
         Ok(latest.context("you have no jobs; name one, or start one with `kiln run`")?.id.root())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_shortened_id_must_be_long_enough_and_fit_only_one_job() {
+        for (text, is_valid) in
+            [("0a0a0a0a", true), ("0a0a0a0a/7", true), ("0a0a0a0", false), ("0a0a0a0x", false)]
+        {
+            assert_eq!(text.parse::<Target>().is_ok(), is_valid, "{text}");
+        }
+        let mut jobs = [JobId([10; 16]); 2];
+        jobs[1].0[4] = 11;
+        let found = ["0a0a0a0a", "0a0a0a0a0b", "0a0a0a0b"]
+            .map(|prefix| only_one_with(prefix, jobs.into_iter()).ok());
+        assert_eq!(found, [None, Some(jobs[1]), None]);
     }
 }

@@ -54,6 +54,8 @@ fn jobs_and_tasks_are_listed_whole_across_pages_and_after_their_leader_dies() {
         (&tasks[8]["label"], &tasks[8]["state"]),
         (&json!("add(7, 0)"), &json!("succeeded"))
     );
+    assert_eq!(say(&cluster, "tasks").lines().count(), 1 + 100);
+    assert_eq!(ask(&cluster, &format!("tasks {}/8", &finished[3][..8]))["tasks"][0], tasks[8]);
     assert_eq!(say(&cluster, "tasks --state failed").lines().count(), 1);
     assert!(say(&cluster, "tasks --slowest -n 1").ends_with("fan(2500)\n"));
 
@@ -125,11 +127,10 @@ fn a_failure_shows_where_it_began_and_a_command_that_repeats_it() {
     let mut rest = &report[..];
     for part in [
         "\nerror: cooking: ",
+        "100000 bytes are too blue",
         "broken_build()",
         "└ cook_all(blob, task)",
         "└ cook(\"sky.png\", blob, task)",
-        "panic: ",
-        "100000 bytes are too blue",
         "at probes::watching::compress",
         "| sky.png: level 11\n",
         "| sky.png: level 30\n",
@@ -138,6 +139,7 @@ fn a_failure_shows_where_it_began_and_a_command_that_repeats_it() {
         rest =
             rest.split_once(part).unwrap_or_else(|| panic!("no {part} in its place: {report}")).1;
     }
+    assert_eq!(report.matches("too blue").count(), 1, "{report}");
     assert!(!report.contains("worry") && !report.contains("level 10"), "{report}");
 
     let mut shell = Command::new("sh");
