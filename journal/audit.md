@@ -69,7 +69,7 @@ Checked independently, from 1aa3b02 on.
 | No restart is due while a twin runs on | Yes. The twin must be on another node, and run from before the fault until past the deadline. A zombie could pass for one only beside a second fault, when no deadline is judged anyway. |
 | A failing or hung disk does not make a node unreachable | Yes: its guests must stop in 2 s, not 10. |
 | Scenarios ask for three replicas | Yes, they are as they were. But so only one of them, and the seeded runs, test the four that a farm now has. |
-| The simulation has three, four or five replicas, counts idle slots, and ends with one of four away | Stricter. But it draws its numbers differently, so `the_seeds_that_found_bugs_pass` no longer replays the histories that found them. |
+| The simulation has three, four or five replicas, counts idle slots, and ends with one of four away | Stricter. But it draws its numbers differently, so the seeds that found bugs no longer replay the histories that found them. |
 | The simulation's client is made on the simulated clock | Yes. No check changed. |
 | The store's test of other bytes under a pack's id | It moved to `forgery`. |
 

@@ -44,7 +44,8 @@ that was descheduled between the two moved them. It is now made inside.
 | 10873, 11024 | A replaced replica kept asking a leader that had moved at its old address, and never learnt to erase itself. | It asks at the log's address too. | |
 | 20152 | A replaced replica whose old peers had all been replaced too never learnt of it, and kept a damaged one from erasing itself. The shard was sound. | After 10 s without a leader it asks its configured contacts. | |
 
-None of them gave a wrong answer.
+None of them gave a wrong answer. The simulation has changed since, so these seeds now give other histories. Only the
+last column guards against each bug.
 
 ## The long run
 

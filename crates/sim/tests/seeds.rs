@@ -29,9 +29,10 @@ fn the_promises_hold_under_faults() {
     }
 }
 
-/// `journal/simulation.md` says what each found.
+/// Each once found a bug (`journal/simulation.md`). The simulation has drawn its numbers differently
+/// since, so they now give other histories, and do not guard against those bugs.
 #[test]
-fn the_seeds_that_found_bugs_pass() {
+fn the_promises_hold_on_a_few_more_seeds() {
     check(&[1, 2, 5, 6, 9, 46, 4708, 6314, 10873, 11024, 20152]);
 }
 
