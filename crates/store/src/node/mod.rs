@@ -1,19 +1,16 @@
 //! The store of one node.
 
-mod collect;
 mod directory;
 mod draining;
 mod failure;
 mod inventory;
+mod leading;
 mod persist;
 mod receive;
-mod repair;
 mod scratch;
 mod serve;
-mod shed;
 mod spread;
 mod take_up;
-mod trim;
 mod vet;
 
 use std::{

@@ -9,8 +9,8 @@ use futures::future::join_all;
 use kiln_types::PackId;
 use tokio::time::timeout;
 
-use super::{Node, collect::Packs};
-use crate::{GetStats, cluster::ranked, error::Result};
+use super::collect::Packs;
+use crate::{GetStats, cluster::ranked, error::Result, node::Node};
 
 /// The rest is slack for what is written before the next collection.
 const CRAMPED_SHARE: f64 = 0.8;

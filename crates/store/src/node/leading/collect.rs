@@ -21,8 +21,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use super::Node;
-use crate::{error::Result, wire::Recheck};
+use crate::{error::Result, node::Node, wire::Recheck};
 
 const NUDGE_TIMEOUT: Duration = Duration::from_secs(2);
 const NUDGE_PACKS: usize = 65_536;
@@ -45,7 +44,7 @@ struct Live {
 }
 
 impl Node {
-    pub(super) async fn collect_while_leading(
+    pub(in crate::node) async fn collect_while_leading(
         self: Arc<Self>,
         mut leading: watch::Receiver<BTreeSet<ShardId>>,
     ) {

@@ -18,8 +18,7 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-use super::Node;
-use crate::{cluster::ranked, error::Result, wire::Adopt};
+use crate::{cluster::ranked, error::Result, node::Node, wire::Adopt};
 
 /// For each shard. This is what keeps repair from starving builds.
 const COPIES_AT_ONCE: usize = 8;
@@ -42,7 +41,7 @@ struct Watch {
 }
 
 impl Node {
-    pub(super) async fn repair_while_leading(
+    pub(in crate::node) async fn repair_while_leading(
         self: Arc<Self>,
         mut leading: watch::Receiver<BTreeSet<ShardId>>,
     ) {

@@ -10,10 +10,10 @@ use kiln_catalog::{Census, Command, Holder, Reply, Shortfall};
 use kiln_types::{NodeRef, ShardId};
 use tokio::{task::spawn_blocking, time::sleep};
 
-use super::Node;
 use crate::{
     cluster::rank,
     error::Result,
+    node::Node,
     wire::{Adopt, Release},
 };
 
@@ -47,7 +47,7 @@ impl Node {
         }
     }
 
-    pub(super) async fn on_release(self: Arc<Self>, Release { pack, keepers }: Release) {
+    pub(in crate::node) async fn on_release(self: Arc<Self>, Release { pack, keepers }: Release) {
         // A task of its own, which goes on to the end even if the caller hangs up.
         let release = async move {
             let (catalog, _telling) = (&self.cluster.catalog, self.inventory.telling.lock().await);
