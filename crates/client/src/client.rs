@@ -10,7 +10,7 @@ use std::{
 use futures::{StreamExt, stream::FuturesUnordered};
 use kiln_net::{Credential, NetError, Network, Runtimes, Tls};
 use kiln_protocol::{
-    Cancel, CancelReply, Counts, GetNodeStats, Join, JoinReply, Leaders, NodeStats, SubmitError,
+    Cancel, CancelReply, GetNodeStats, Join, JoinReply, Leaders, NodeStats, SubmitError,
 };
 use kiln_store::Client as Store;
 use kiln_types::{JobId, MAX_PAYLOAD_BYTES, Refusal, TaskId};
@@ -125,19 +125,10 @@ impl Client {
 
     /// Waits for a task to end. A job's own task is [`JobId::root`].
     pub async fn join(&self, task: TaskId) -> Result<Joined, Error> {
-        self.join_watching(task, |_| ()).await
-    }
-
-    /// Like [`Self::join`], and reports the job's totals every few seconds.
-    pub async fn join_watching(
-        &self,
-        task: TaskId,
-        mut progress: impl FnMut(Counts),
-    ) -> Result<Joined, Error> {
         loop {
             match self.leaders.call(&Join { task }).await? {
                 JoinReply::Ended(ended) => return Ok(ended.into()),
-                JoinReply::Pending(counts) => progress(counts),
+                JoinReply::Pending(_) => {}
                 JoinReply::Forbidden => return Err(Error::NotOwner),
                 JoinReply::Unknown => return Err(Error::UnknownTask(task)),
             }
