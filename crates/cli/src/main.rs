@@ -1,21 +1,15 @@
 //! The `kiln` command. Results go to standard output, and progress to standard error.
 
-mod arguments;
 mod bench;
 mod cluster;
 mod context;
 mod jobs;
-mod join;
 mod module;
 mod new;
 mod node;
 mod objects;
 mod operate;
 mod output;
-mod outputs;
-mod replicas;
-mod run;
-mod storage;
 mod units;
 mod watch;
 
@@ -24,7 +18,9 @@ use std::{ffi::OsString, process::ExitCode};
 use anyhow::Result;
 use clap::{Parser, Subcommand};
 use context::Context;
+use jobs::{join, run, submit};
 use kiln_types::Handle;
+use objects::pins;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use watch::Target;
 
@@ -65,7 +61,7 @@ enum ClientCommand {
     /// Builds a project, runs a job, and fetches its outputs. Starts a local cluster if none is configured.
     Run(run::RunArgs),
     /// Starts a job and prints its id. The job goes on after this returns.
-    Submit(jobs::SubmitArgs),
+    Submit(submit::SubmitArgs),
     /// Waits for a job or a task, and prints its result.
     Join {
         /// A job's id, JOB/KEY, or JOB/NUMBER as `kiln tasks` lists it.
@@ -83,7 +79,7 @@ enum ClientCommand {
     /// Writes a stored file or folder back, or fails and leaves nothing.
     Get(objects::GetArgs),
     /// Keeps an object from being collected. `put` does so for a day.
-    Pin(storage::PinArgs),
+    Pin(pins::PinArgs),
     /// Ends your pin on an object (an operator ends everyone's). It goes some minutes after no pin
     /// or job refers to it.
     Unpin {
@@ -123,19 +119,19 @@ impl ClientCommand {
     async fn run(self, context: &Context) -> Result<()> {
         match self {
             Self::Run(args) => run::run(context, args).await,
-            Self::Submit(args) => jobs::submit(context, args).await,
+            Self::Submit(args) => submit::submit(context, args).await,
             Self::Join { task } => {
                 let client = context.connect().await?;
                 join::join(context, &client, task.resolve(&client).await?).await
             }
             Self::Watch(command) => command.run(context).await,
-            Self::Cancel { task } => jobs::cancel(context, task).await,
+            Self::Cancel { task } => submit::cancel(context, task).await,
             Self::Put(args) => objects::put(context, args).await,
             Self::Get(args) => objects::get(context, args).await,
-            Self::Pin(args) => storage::pin(context, args).await,
-            Self::Unpin { handle } => storage::unpin(context, handle).await,
-            Self::Pins => storage::pins(context).await,
-            Self::Storage => storage::show(context).await,
+            Self::Pin(args) => pins::pin(context, args).await,
+            Self::Unpin { handle } => pins::unpin(context, handle).await,
+            Self::Pins => pins::list(context).await,
+            Self::Storage => operate::storage::show(context).await,
             Self::Status => operate::status::show(context).await,
             Self::Metrics => operate::metrics::show(context).await,
             Self::Cluster(command) => command.run(context).await,

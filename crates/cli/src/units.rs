@@ -8,9 +8,10 @@ use kiln_types::{Cap, Caps};
 /// `250ms`, `30s`, `5m`, `1h` or `30d`. A bare number is seconds.
 pub fn duration(text: &str) -> Result<Duration, String> {
     let parse = || {
-        let (number, unit) = split(text)?;
+        let (number, unit) = text.split_at(text.find(char::is_alphabetic).unwrap_or(text.len()));
+        let number: f64 = number.trim().parse().ok()?;
         let units = [("ms", 0.001), ("", 1.), ("s", 1.), ("m", 60.), ("h", 3600.), ("d", 86400.)];
-        let (_, unit_s) = units.iter().find(|(known, _)| *known == unit)?;
+        let (_, unit_s) = units.iter().find(|(known, _)| known.eq_ignore_ascii_case(unit))?;
         Duration::try_from_secs_f64(number * unit_s).ok()
     };
     parse().ok_or_else(|| "give a time such as 250ms, 30s, 5m or 1h".into())
@@ -27,11 +28,6 @@ pub fn caps(text: &str) -> Result<Caps, String> {
         "none" | "" => Ok(Caps::default()),
         _ => text.split(',').map(cap).collect(),
     }
-}
-
-fn split(text: &str) -> Option<(f64, String)> {
-    let (number, unit) = text.split_at(text.find(char::is_alphabetic).unwrap_or(text.len()));
-    Some((number.trim().parse().ok().filter(|number| *number >= 0.)?, unit.to_lowercase()))
 }
 
 #[cfg(test)]

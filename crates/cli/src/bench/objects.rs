@@ -11,7 +11,7 @@ use rand::seq::SliceRandom;
 use serde_json::json;
 
 use super::generated::{Shape, file_name};
-use crate::{Context, output, storage::survey};
+use crate::{Context, operate::storage::survey, output};
 
 const CHECKS_AT_ONCE: usize = 128;
 

@@ -10,11 +10,14 @@ use kiln_types::ShardId;
 use tokio::time::{sleep, timeout};
 
 use super::folder::Folder;
-use crate::{Context, output::note, replicas::Survey};
+use crate::{
+    Context,
+    operate::{replicas::Survey, some_of},
+    output::note,
+};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const FOUND_TIMEOUT: Duration = Duration::from_secs(10);
-const NAMES_SHOWN: usize = 8;
 
 pub async fn run(context: &Context, folder: &Folder) -> Result<()> {
     let mut file = folder.read()?;
@@ -93,6 +96,5 @@ async fn lacking(client: &Client, names: &[String]) -> Option<String> {
         nodes.iter().filter(|node| node.ready).map(|node| &node.name).collect();
     let absent: Vec<_> =
         names.iter().filter(|name| !ready.contains(name)).map(String::as_str).collect();
-    let shown = absent[..absent.len().min(NAMES_SHOWN)].join(", ");
-    (!absent.is_empty()).then(|| format!("{} of the nodes to join ({shown})", absent.len()))
+    (!absent.is_empty()).then(|| format!("{} to join", some_of(&absent)))
 }

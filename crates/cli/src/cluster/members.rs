@@ -10,8 +10,9 @@ use kiln_types::ShardId;
 use serde_json::json;
 
 use super::{
+    config::{Remote, Setting, apply, template},
     folder::{CREDENTIAL_FILE, Folder},
-    plan::{self, Remote, Setting},
+    plan,
 };
 use crate::{Context, units};
 
@@ -80,9 +81,9 @@ pub fn new_config(folder: &Folder, args: &NodeArgs) -> Result<Config> {
         limits: first.limits,
         store: first.store,
         log: first.log,
-        ..plan::template(first.slots, first.memory_bytes, first.disk_bytes)?
+        ..template(first.slots, first.memory_bytes, first.disk_bytes)?
     };
-    plan::apply(&args.set, &args.node.config(&like))
+    apply(&args.set, &args.node.config(&like))
 }
 
 pub async fn add_node(context: &Context, folder: &Folder, args: NodeArgs) -> Result<()> {

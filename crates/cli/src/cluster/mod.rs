@@ -1,6 +1,7 @@
 //! `kiln cluster`: makes a cluster's keys and configurations, founds its shards, and looks after
 //! its processes if they are on this machine.
 
+mod config;
 mod folder;
 mod found;
 mod layout;
@@ -79,6 +80,15 @@ impl<T: clap::Args> In<T> {
         Ok(self.dir.clone().map_or_else(|| context.cluster_dir(), Ok)?)
     }
 
+    /// The folder, which need not hold a cluster yet.
+    fn create(&self, context: &Context) -> Result<Folder> {
+        Folder::create(&self.path(context)?)
+    }
+
+    fn open(&self, context: &Context) -> Result<Folder> {
+        Folder::open(&self.path(context)?)
+    }
+
     /// `context`, pointed at this folder.
     fn context(&self, context: &Context) -> Context {
         let mut context = context.clone();
@@ -90,32 +100,22 @@ impl<T: clap::Args> In<T> {
 impl Command {
     pub async fn run(self, context: &Context) -> Result<()> {
         match self {
-            Self::Up(it) => up::run(context, &Folder::create(&it.path(context)?)?, &it.args).await,
-            Self::Down(it) => up::down(context, &Folder::open(&it.path(context)?)?),
-            Self::Plan(it) => plan::run(context, &Folder::create(&it.path(context)?)?, it.args),
-            Self::Found(it) => found::run(context, &Folder::open(&it.path(context)?)?).await,
+            Self::Up(it) => up::run(context, &it.create(context)?, &it.args).await,
+            Self::Down(it) => up::down(context, &it.open(context)?),
+            Self::Plan(it) => plan::run(context, &it.create(context)?, it.args),
+            Self::Found(it) => found::run(context, &it.open(context)?).await,
             Self::Wait(it) => wait::run(&it.context(context), it.args).await,
             Self::Drain(it) => retire::drain(&it.context(context), it.args).await,
             Self::Undrain(it) => drain::undrain(&it.context(context), it.args).await,
             Self::Remove(it) => retire::remove(&it.context(context), it.args).await,
-            Self::Vouch(it) => {
-                members::vouch(context, &Folder::open(&it.path(context)?)?, it.args).await
-            }
-            Self::AddNode(it) => {
-                members::add_node(context, &Folder::open(&it.path(context)?)?, it.args).await
-            }
-            Self::AddUser(it) => {
-                members::add_user(context, &Folder::open(&it.path(context)?)?, it.args).await
-            }
-            Self::Invite(it) => {
-                trust::invite(context, &Folder::open(&it.path(context)?)?, it.args).await
-            }
+            Self::Vouch(it) => members::vouch(context, &it.open(context)?, it.args).await,
+            Self::AddNode(it) => members::add_node(context, &it.open(context)?, it.args).await,
+            Self::AddUser(it) => members::add_user(context, &it.open(context)?, it.args).await,
+            Self::Invite(it) => trust::invite(context, &it.open(context)?, it.args).await,
             Self::Join(args) => trust::join(context, args).await,
             Self::Users(it) => trust::users(context, &it.path(context)?).await,
             Self::Revoke(it) => trust::revoke(context, &it.path(context)?, it.args).await,
-            Self::Renew(it) => {
-                trust::renew(context, &Folder::open(&it.path(context)?)?, it.args).await
-            }
+            Self::Renew(it) => trust::renew(context, &it.open(context)?, it.args).await,
         }
     }
 }

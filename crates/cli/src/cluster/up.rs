@@ -9,6 +9,7 @@ use serde_json::json;
 use tokio::time::{sleep, timeout};
 
 use super::{
+    config::template,
     folder::Folder,
     found,
     plan::{self, Shape},
@@ -116,7 +117,7 @@ fn create(folder: &Folder, args: &Args) -> Result<ClusterFile> {
     let memory_share_bytes = machine.totalram * u64::from(machine.mem_unit) / count as u64;
     let disk = rustix::fs::statvfs(folder.path())?;
     let budget_bytes = args.disk_budget.unwrap_or(disk.f_bavail * disk.f_frsize / 2);
-    let like = plan::template(
+    let like = template(
         args.slots.unwrap_or(cores.div_ceil(count) as u32),
         args.memory.unwrap_or(memory_share_bytes.max(LEAST_DEFAULT_MEMORY_BYTES)),
         budget_bytes / 100 * STORE_PERCENT / count as u64,

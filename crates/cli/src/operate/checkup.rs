@@ -8,8 +8,8 @@ use kiln_store::{ShortPack, Stats};
 use serde::Serialize;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::some_of;
-use crate::{output::printable, replicas::Survey};
+use super::{replicas::Survey, some_of};
+use crate::output::printable;
 
 /// A store is nearly full when its copies take this many times the room that is left.
 const FULL_RATIO: u64 = 9;

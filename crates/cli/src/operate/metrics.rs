@@ -9,8 +9,11 @@ use kiln_client::{Client, NodeStatus, ShardStatus};
 use kiln_store::Stats;
 use tokio::time::timeout;
 
-use super::checkup::{Checkup, Health};
-use crate::{Context, output, storage};
+use super::{
+    checkup::{Checkup, Health},
+    storage,
+};
+use crate::{Context, output};
 
 pub const CONTENT_TYPE: &str = "text/plain; version=0.0.4; charset=utf-8";
 

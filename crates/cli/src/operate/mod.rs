@@ -3,7 +3,9 @@
 mod checkup;
 pub mod drain;
 pub mod metrics;
+pub mod replicas;
 pub mod status;
+pub mod storage;
 pub mod wait;
 
 use anyhow::{Context as _, Result};
@@ -17,7 +19,7 @@ fn find<'a>(status: &'a Status, name: &str) -> Result<&'a NodeStatus> {
 }
 
 /// The first few of `names`, and how many more there are.
-fn some_of(names: &[&str]) -> String {
+pub fn some_of(names: &[&str]) -> String {
     let (shown, rest) = names.split_at(names.len().min(NAMES_SHOWN));
     match rest.len() {
         0 => shown.join(", "),

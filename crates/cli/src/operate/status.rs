@@ -10,8 +10,15 @@ use kiln_types::ShardId;
 use serde_json::{Value, json};
 use tokio::time::sleep;
 
-use super::checkup::{Checkup, Health, kind_of_node};
-use crate::{Context, output::note, replicas::Survey, storage};
+use super::{
+    checkup::{Checkup, Health, kind_of_node},
+    replicas::Survey,
+    storage,
+};
+use crate::{
+    Context,
+    output::{note, table},
+};
 
 /// Longer than an election.
 const EXPLAIN_AFTER: Duration = Duration::from_secs(2);
@@ -40,8 +47,10 @@ pub async fn show(context: &Context) -> Result<()> {
         storage::ask_nodes(&client, asked, STORE_PATIENCE),
     );
     let checkup = Checkup { stores, ..checkup };
-    let text = [table(&checkup.status.nodes), summary(&checkup), verdict(&checkup)];
-    context.print(to_json(&checkup)?, text.map(|lines| lines.join("\n")).join("\n\n"))
+    let header = ["NODE", "STATE", "RUNNING", "SLOTS", "MACHINE", "ADDRESS", "LABELS"];
+    let nodes = table(header, checkup.status.nodes.iter().map(node_row));
+    let text = [nodes, summary(&checkup).join("\n"), verdict(&checkup).join("\n")];
+    context.print(to_json(&checkup)?, text.join("\n\n"))
 }
 
 fn to_json(checkup: &Checkup) -> Result<Value> {
@@ -76,11 +85,6 @@ fn replicas_json(status: &Status, survey: &Survey, shard: ShardId) -> Value {
         })
     };
     survey.of(shard).into_iter().map(describe).collect()
-}
-
-fn table(nodes: &[NodeStatus]) -> Vec<String> {
-    let header = ["NODE", "STATE", "RUNNING", "SLOTS", "MACHINE", "ADDRESS", "LABELS"];
-    vec![crate::output::table(header, nodes.iter().map(node_row))]
 }
 
 fn node_row(node: &NodeStatus) -> [String; 7] {

@@ -17,7 +17,7 @@ use serde_json::json;
 pub use target::Target;
 use tokio::signal::ctrl_c;
 
-use crate::{Context, join::join, output::note};
+use crate::{Context, jobs::join::join, output::note};
 
 #[derive(clap::Subcommand)]
 pub enum Command {

@@ -29,7 +29,12 @@ use kiln_web::Token;
 use serde_json::json;
 use tokio::time::{sleep, timeout};
 
-use crate::{Context, context::state_dir, operate::metrics, output::note, storage};
+use crate::{
+    Context,
+    context::state_dir,
+    operate::{metrics, storage},
+    output::note,
+};
 
 /// Set to `off`, it keeps `kiln run` from starting the page.
 const SWITCH_VARIABLE: &str = "KILN_WEB";

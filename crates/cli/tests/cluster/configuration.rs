@@ -56,6 +56,13 @@ fn two_nodes_cannot_be_planned_at_one_address() {
 }
 
 #[test]
+fn founding_uses_the_credential_that_it_is_given() {
+    let (cluster, _) = planned();
+    let mut found = cluster.kiln(&words("cluster found --credential absent.pem"));
+    assert!(!found.finish().0 && found.stderr().contains("absent.pem"), "{}", found.stderr());
+}
+
+#[test]
 fn a_node_that_is_added_later_logs_and_stores_as_the_planned_ones_do() {
     let cluster = Cluster::unmade();
     let plan = "cluster plan a=localhost:1 b=localhost:2 c=localhost:3 --slots 1 \

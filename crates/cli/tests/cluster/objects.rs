@@ -1,6 +1,6 @@
 //! `kiln put` and `kiln get`.
 
-use std::{fs, os::unix::fs::PermissionsExt, path::Path, process::Command};
+use std::{fs, os::unix::fs::PermissionsExt, path::Path, process::Command, time::Instant};
 
 use rustix::process::Signal;
 
@@ -63,6 +63,16 @@ fn a_get_that_fails_leaves_nothing() {
         assert!(!cluster.kiln(&["get", &handle, "-o", &target, "--timeout", "5s"]).finish().0);
     }
     assert_eq!(fs::read_dir(out).unwrap().count(), 0);
+}
+
+#[test]
+fn a_get_from_a_stopped_cluster_gives_up_when_it_was_told_to() {
+    let cluster = Cluster::start_with("--nodes 1 --slots 1");
+    let blob = cluster.put(&cluster.write("large", noise(100_000)));
+    cluster.kiln(&["cluster", "down"]).ok();
+    let (target, began) = (cluster.path("target"), Instant::now());
+    cluster.kiln(&["get", &blob, "-o", &target, "--timeout", "1s"]).fails("store_unavailable");
+    assert!(began.elapsed().as_millis() < kiln_store::Client::PATIENCE_MS.into());
 }
 
 #[test]

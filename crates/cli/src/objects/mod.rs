@@ -1,5 +1,7 @@
 //! `kiln put` and `kiln get`.
 
+pub mod pins;
+
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, Result};

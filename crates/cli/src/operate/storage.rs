@@ -1,51 +1,18 @@
-//! `kiln pin`, `unpin`, `pins` and `storage`: what the cluster keeps, and how much room is left.
+//! `kiln storage`: how full each node's store is.
 
 use std::time::Duration;
 
 use anyhow::Result;
 use futures::{StreamExt, stream};
-use indicatif::{DecimalBytes, HumanDuration};
+use indicatif::DecimalBytes;
 use kiln_client::{Client, Error, NodeStatus};
-use kiln_store::{GetStats, Pin, Stats};
-use kiln_types::{Handle, Refusal};
+use kiln_store::{GetStats, Stats};
 use serde_json::{Value, json};
 use tokio::time::timeout;
 
-use crate::{Context, units};
+use crate::Context;
 
 const STATS_TIMEOUT: Duration = Duration::from_secs(5);
-
-#[derive(clap::Args)]
-pub struct PinArgs {
-    /// What `kiln put` or a job gave.
-    handle: Handle,
-    /// Keeps it for at least this long. Default: until `kiln unpin`.
-    #[arg(long = "for", value_parser = units::duration, value_name = "TIME")]
-    duration: Option<Duration>,
-}
-
-pub async fn pin(context: &Context, PinArgs { handle, duration }: PinArgs) -> Result<()> {
-    if !context.connect().await?.store().pin(handle, duration).await.map_err(Error::from)? {
-        return Err(Error::from(Refusal::UnknownObject { handle }).into());
-    }
-    context.print(json!({ "handle": handle.to_string(), "pinned": true }), "pinned")
-}
-
-pub async fn unpin(context: &Context, handle: Handle) -> Result<()> {
-    context.connect().await?.store().unpin(handle).await.map_err(Error::from)?;
-    context.print(json!({ "handle": handle.to_string(), "pinned": false }), "unpinned")
-}
-
-pub async fn pins(context: &Context) -> Result<()> {
-    let pins = context.connect().await?.store().pins().await.map_err(Error::from)?;
-    let json = |pin: &Pin| json!({ "handle": pin.handle.to_string(), "left_ms": pin.left_ms });
-    let line = |pin: &Pin| match pin.left_ms.map(Duration::from_millis) {
-        Some(left) => format!("{}  for {}", pin.handle, HumanDuration(left)),
-        None => format!("{}  until unpinned", pin.handle),
-    };
-    let text = Vec::from_iter(pins.iter().map(line)).join("\n");
-    context.print(json!({ "pins": Vec::from_iter(pins.iter().map(json)) }), text)
-}
 
 /// The figures of each node that is up and answers.
 pub async fn survey(client: &Client) -> Result<Vec<(NodeStatus, Stats)>> {
@@ -53,7 +20,7 @@ pub async fn survey(client: &Client) -> Result<Vec<(NodeStatus, Stats)>> {
 }
 
 /// The figures of each of `nodes` that is up and answers within `patience`.
-pub async fn ask_nodes(
+pub(super) async fn ask_nodes(
     client: &Client,
     nodes: Vec<NodeStatus>,
     patience: Duration,

@@ -8,9 +8,9 @@ use kiln_sandbox::MAX_MEMORY_BYTES;
 use kiln_types::{Caps, TaskId};
 use serde_json::json;
 
+use super::arguments::CallArgs;
 use crate::{
     Context,
-    arguments::CallArgs,
     output::note,
     units,
     watch::{Target, web},

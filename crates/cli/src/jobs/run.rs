@@ -4,12 +4,14 @@ use anyhow::{Context as _, Result, bail, ensure};
 use kiln_client::{Client, Job, Joined};
 use tokio::signal::unix::{SignalKind, signal};
 
+use super::{
+    join::{Report, wait},
+    outputs::OutputArgs,
+    submit::{SubmitArgs, submit_job},
+};
 use crate::{
     Context, cluster,
-    jobs::{SubmitArgs, submit_job},
-    join::{Report, wait},
     output::{note, printable},
-    outputs::OutputArgs,
     watch::web,
 };
 
