@@ -32,6 +32,11 @@ Contacts were being replaced only by `remove`, which could not connect either. N
 and a node notes the leaders and its partners once a leader is not among its contacts. The leaders alone were tried
 first, and the test failed once in two runs: a node may itself lead every shard.
 
+**A node that returns while it is being removed** was considered by reading, and not tested. `remove` drains, then revokes,
+then forgets. If the node's join commits just before the forgetting, the ledger keeps the node and the catalog drops its copies.
+It is still draining, so those copies did not count, and all had been replaced. If the join commits just after, in a shard that
+has yet to hear of the revocation, the node may be given attempts, which restart when it is cut off. Neither loses data.
+
 ## Stopping
 
 SIGTERM needs no new message. The worker offers no slots and releases its attempts, as it does when its queue is too
