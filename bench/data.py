@@ -166,7 +166,6 @@ def cost(kiln):
 
     source, copy = kiln.folder / "source", kiln.folder / "copy"
     write_random(source, round(8 * GB * kiln.args.scale / len(BLOCK)))
-    kiln("bench", "spread", kiln.put(MB)["handle"])  # compiles the readers' module
     put, put_nodes_s, put_client_s = timed("put", source)
     _, get_nodes_s, get_client_s = timed("get", put["handle"], "--output", copy)
     read, read_nodes_s, _ = timed("bench", "spread", put["handle"])
