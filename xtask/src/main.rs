@@ -2,6 +2,7 @@
 //!
 //! The guests' compilers are set up by the first build script or test that needs them: see `crates/toolchain`.
 
+mod harness;
 mod step;
 mod suite;
 
@@ -32,7 +33,7 @@ fn main() -> ExitCode {
     let result = match args.iter().map(String::as_str).collect::<Vec<_>>()[..] {
         ["build"] => build(),
         ["test"] => suite::test(),
-        ["faults", ref flags @ ..] => faults(flags),
+        ["faults", ref flags @ ..] => harness::faults(flags),
         ["demo", ref flags @ ..] => demo(flags),
         _ => Err(USAGE.into()),
     };
@@ -49,20 +50,10 @@ fn build() -> Result {
     Ok(())
 }
 
-/// Runs `crates/faults`. Flags alone make a seeded run.
-fn faults(flags: &[&str]) -> Result {
-    let is_run = flags.first().is_none_or(|first| first.starts_with('-') && *first != "--help");
-    let target = root().join("target");
-    run(cargo("build --package kiln-cli --package kiln-faults").env("CARGO_TARGET_DIR", &target))?;
-    let mut harness = Command::new(target.join("debug/kiln-faults"));
-    forget_own_package(&mut harness);
-    run(harness.current_dir(root()).args(is_run.then_some("run")).args(flags))
-}
-
 fn demo(flags: &[&str]) -> Result {
     set_up_python()?;
     build()?;
-    let cores = std::thread::available_parallelism().map_or(2, usize::from);
+    let cores = cores();
     // Three nodes are the fewest that survive a loss. A quarter of the cores is left for Kiln.
     let nodes = (cores / 4).clamp(3, 8);
     let slots = (cores * 3 / 4 / nodes).max(1);
@@ -95,6 +86,10 @@ fn set_up_python() -> Result {
         .args(["-m", "pip", "install", "--quiet", "--upgrade", "--target=target/python"])
         .arg("--requirement=bench/requirements.txt"))
     .map_err(|error| format!("{error}; install pip, or Python's blake3 package"))
+}
+
+fn cores() -> usize {
+    std::thread::available_parallelism().map_or(2, usize::from)
 }
 
 fn root() -> PathBuf {

@@ -1,39 +1,86 @@
 //! `cargo xtask test`: what has no deadline runs side by side, and then the rest, a step at a time.
 
-use std::{env, process::Command, thread};
+use std::{collections::BTreeSet, env, fs, path::Path, process::Command, thread};
 
 use crate::{
-    Result, cargo, faults, root, set_up_python,
+    Result, cargo, cores, harness, root, set_up_python,
     step::{run, run_aside},
 };
 
 const FORMAT: &str = "fmt --all --check";
 const LINT: &str = "clippy --workspace --all-targets -- -D warnings";
 const TEST: &str = "test --workspace --no-fail-fast";
+/// The long integration tests that only compile or compute, and so may share the machine.
+const PATIENT_TESTS: [&str; 3] = ["writing", "model", "seeds"];
+/// Four for each sabotaged cluster, which mostly waits, and twelve for the seeded run.
+const CORES_FOR_SABOTAGE_BESIDE_A_RUN: usize = 32;
+
+type Failures = Vec<String>;
 
 /// Goes on after a step fails, so that one run shows all that is wrong.
 pub fn test() -> Result {
     set_up_python()?;
-    let mut failures = Vec::from_iter(set_up_browser().err());
-    failures.extend(side_by_side([
-        vec![cargo("test --workspace --no-run")],
-        vec![cargo(FORMAT), lint_apart()],
-        every_check_of("guests"),
-        every_check_of("examples"),
-    ]));
-    failures.extend(run(&mut cargo(TEST)).err());
-    for flags in [&["scenarios"][..], &["sabotage"], &["--seed=1", "--duration=45s"]] {
-        failures.extend(faults(flags).err());
-    }
+    // Cargo locks a target folder, and this build has other features than the tests'.
+    let apart = root().join("target/faults");
+    let build_sabotaged = || harness::command(&apart, &["sabotage", "--only-build"]);
+    let lanes: [&(dyn Fn() -> Failures + Sync); 6] = [
+        &build_and_run_patient_tests,
+        &|| in_turn([harness::build(&apart), build_sabotaged()]),
+        &|| in_turn([cargo(FORMAT), lint_apart()]),
+        &|| in_turn(every_check_of("guests")),
+        &|| in_turn(every_check_of("examples")),
+        &|| Vec::from_iter(set_up_browser().err()),
+    ];
+    let mut failures = side_by_side(lanes, |lane| lane());
+    failures.extend(run(&mut other_tests()).err());
+    failures.extend(fault_tests(&apart));
     if failures.is_empty() { Ok(()) } else { Err(failures.join("\n")) }
 }
 
-/// Runs each list in order, on a thread of its own. Gives the failures.
-fn side_by_side<const N: usize>(lists: [Vec<Command>; N]) -> Vec<String> {
-    let run_all =
-        |mut list: Vec<_>| Vec::from_iter(list.iter_mut().filter_map(|it| run_aside(it).err()));
-    let threads = lists.map(|list| thread::spawn(move || run_all(list)));
-    threads.into_iter().flat_map(|it| it.join().expect("running a step does not panic")).collect()
+fn side_by_side<T: Send>(
+    items: impl IntoIterator<Item = T>,
+    run: impl Fn(T) -> Failures + Sync,
+) -> Failures {
+    thread::scope(|scope| {
+        let threads = Vec::from_iter(items.into_iter().map(|item| scope.spawn(|| run(item))));
+        threads.into_iter().flat_map(|it| it.join().expect("a step does not panic")).collect()
+    })
+}
+
+fn in_turn(commands: impl IntoIterator<Item = Command>) -> Failures {
+    commands.into_iter().filter_map(|mut command| run_aside(&mut command).err()).collect()
+}
+
+fn build_and_run_patient_tests() -> Failures {
+    let built = in_turn([cargo("test --workspace --no-run")]);
+    let targets = PATIENT_TESTS.map(|name| format!("--test={name}")).into_iter();
+    let tests = targets.chain(["--doc".into()]).map(|target| cargo(&format!("{TEST} {target}")));
+    [built, side_by_side(tests, |test| in_turn([test]))].concat()
+}
+
+/// All unit tests, and the integration tests that are not patient. Cargo cannot be told to leave one
+/// out, so they are found as it finds them.
+fn other_tests() -> Command {
+    let entries = |folder| fs::read_dir(folder).into_iter().flatten().flatten().map(|it| it.path());
+    let paths = entries(root().join("crates")).flat_map(|member| entries(member.join("tests")));
+    let tests =
+        paths.filter(|it| it.extension() == Some("rs".as_ref()) || it.join("main.rs").exists());
+    let names: BTreeSet<_> =
+        tests.filter_map(|it| Some(it.file_stem()?.to_str()?.into())).collect();
+    let names = names.into_iter().filter(|name: &String| !PATIENT_TESTS.contains(&name.as_str()));
+    let mut command = cargo(&format!("{TEST} --lib --bins"));
+    command.args(names.map(|name| format!("--test={name}")));
+    command
+}
+
+/// With the harness that was built in `target`.
+fn fault_tests(target: &Path) -> Failures {
+    let scenarios = Vec::from_iter(run(&mut harness::command(target, &["scenarios"])).err());
+    let last = [&["sabotage"][..], &["run", "--seed=1", "--duration=45s"]];
+    let last = last.map(|args| harness::command(target, args));
+    let has_room = cores() >= CORES_FOR_SABOTAGE_BESIDE_A_RUN;
+    [scenarios, if has_room { side_by_side(last, |it| in_turn([it])) } else { in_turn(last) }]
+        .concat()
 }
 
 /// Cargo locks a target folder, so this has its own. Nothing in it is worth optimising.
@@ -44,12 +91,12 @@ fn lint_apart() -> Command {
     command
 }
 
-fn every_check_of(workspace: &str) -> Vec<Command> {
+fn every_check_of(workspace: &str) -> [Command; 3] {
     let mut commands = [FORMAT, LINT, TEST].map(cargo);
     for command in &mut commands {
         command.current_dir(root().join(workspace));
     }
-    commands.into()
+    commands
 }
 
 /// The web page is tested in Chromium. Only root can install it, so others are told how.
@@ -59,7 +106,8 @@ fn set_up_browser() -> Result {
         return Ok(());
     }
     let install = "apt-get update -qq && apt-get install -qq -y --no-install-recommends chromium";
-    run(Command::new("sh").args(["-c", install]).env("DEBIAN_FRONTEND", "noninteractive")).map_err(
-        |error| format!("{error}; install Chromium, or name such a browser in KILN_BROWSER"),
-    )
+    run_aside(Command::new("sh").args(["-c", install]).env("DEBIAN_FRONTEND", "noninteractive"))
+        .map_err(|error| {
+            format!("{error}; install Chromium, or name such a browser in KILN_BROWSER")
+        })
 }

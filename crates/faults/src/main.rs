@@ -46,7 +46,13 @@ enum Command {
         local: Local,
     },
     /// Breaks one mechanism of a scratch copy of Kiln at a time, and sees that a checker notices.
-    Sabotage(Local),
+    Sabotage {
+        /// Builds the copy, and runs nothing.
+        #[arg(long)]
+        only_build: bool,
+        #[command(flatten)]
+        local: Local,
+    },
     /// Runs the mixed load against a cluster whose faults come from outside, and records it.
     Load(LoadArgs),
     /// Checks a record against the nodes' traces.
@@ -158,7 +164,8 @@ fn execute(command: Command) -> Result<()> {
             let (kiln, dir) = local.prepare()?;
             local.tidy(&dir, scenarios::run_all(&kiln, &dir, &filter))
         }
-        Command::Sabotage(local) => {
+        Command::Sabotage { only_build: true, .. } => sabotage::build().map(drop),
+        Command::Sabotage { local, .. } => {
             let (_, dir) = local.prepare()?;
             local.tidy(&dir, sabotage::run_all(&dir))
         }

@@ -108,10 +108,11 @@ impl Sabotage {
     }
 }
 
-/// Shares the repository's `target`, so that only Kiln's own crates are compiled again.
-fn build() -> Result<PathBuf> {
+/// Shares the real build's target folder, so that only Kiln's own crates are compiled again.
+pub fn build() -> Result<PathBuf> {
     let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..").canonicalize()?;
-    let (target, copy) = (root.join("target"), root.join("target/sabotaged"));
+    let target = std::env::var_os("CARGO_TARGET_DIR").map_or(root.join("target"), PathBuf::from);
+    let (target, copy) = (std::path::absolute(target)?, root.join("target/sabotaged"));
     let mut sources =
         ["crates", "xtask", "wit", "docs"].map(|it| files_in(&root.join(it))).concat();
     sources.extend(["Cargo.toml", "Cargo.lock", "README.md"].map(|it| root.join(it)));
