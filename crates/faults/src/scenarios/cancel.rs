@@ -211,9 +211,11 @@ async fn paused(trial: &mut Trial) -> Result<()> {
 /// The assignments reach the node's socket, and the cancel does not. Only the permit can stop them.
 async fn in_flight(trial: &mut Trial) -> Result<()> {
     let (cluster, caller, victim) = (&trial.cluster, &trial.load.caller, WORKERS[0]);
+    let plans = [Plan { label: Some(name(victim)), ..Plan::default() }];
+    // A leader that still had to fetch the guest might ask the victim, and wait until it was given up.
+    trial.join_all(&trial.submit_each(&plans, 2).await).await?;
     let pause = cluster.inflict(Kind::Pause, victim).await?;
-    let plan = Plan { label: Some(name(victim)), ..Plan::default() };
-    let tops = trial.submit_each(&[plan], 4).await;
+    let tops = trial.submit_each(&plans, 4).await;
     let are_assigned = async || {
         let nodes = caller.client.status().await?.nodes;
         Ok(nodes.iter().any(|it| it.name == name(victim) && it.running > 0).then_some(()))
