@@ -43,6 +43,13 @@ pub fn find(config: &Path) -> Option<Pid> {
     fcntl_getlk(&lock, &Flock::from(FlockType::WriteLock)).ok()??.pid
 }
 
+/// Whether the node of `config` runs. One whose main thread has ended does not, though it keeps its
+/// lock and its sessions until its last thread has.
+pub fn runs(config: &Path) -> bool {
+    let stat = |pid: Pid| fs::read_to_string(format!("/proc/{}/stat", pid.as_raw_pid()));
+    find(config).is_some_and(|pid| !stat(pid).is_ok_and(|stat| stat.contains(") Z ")))
+}
+
 /// Starts a node that shares no terminal, pipe or working folder with this process.
 pub fn start(config: &Path, log: &Path) -> Result<Child> {
     // Whoever reads a pipe that this process inherited would otherwise wait for the node to end.

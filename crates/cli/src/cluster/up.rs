@@ -67,7 +67,7 @@ pub fn down(context: &Context, folder: &Folder) -> Result<()> {
 }
 
 pub fn is_running(folder: &Folder) -> bool {
-    let runs = |node: &NodeEntry| process::find(&folder.config(&node.name)).is_some();
+    let runs = |node: &NodeEntry| process::runs(&folder.config(&node.name));
     folder.read().is_ok_and(|file| file.founded && local(&file).all(runs))
 }
 
@@ -91,7 +91,7 @@ pub async fn bring_up(context: &Context, folder: &Folder, args: &Args) -> Result
                 error = keep_started(folder, &mut nodes) => return Err(error),
             }
             // A shard may not yet have noticed that a node was killed a moment ago.
-            if names.iter().all(|name| process::find(&folder.config(name)).is_some()) {
+            if names.iter().all(|name| process::runs(&folder.config(name))) {
                 return Ok(());
             }
             sleep(WATCH_INTERVAL).await;
@@ -169,7 +169,7 @@ fn start_missing(folder: &Folder, nodes: &mut [Watched]) -> Result<()> {
     for Watched { name, child, starts } in nodes {
         let (config, log) = (folder.config(name), folder.log(name));
         let is_starting = child.as_mut().is_some_and(|child| matches!(child.try_wait(), Ok(None)));
-        if is_starting || process::find(&config).is_some() {
+        if is_starting || process::runs(&config) {
             continue;
         }
         if *starts == STARTS_PER_NODE {
