@@ -1,6 +1,6 @@
 //! `cargo xtask test`: what has no deadline runs side by side, and then the rest, a step at a time.
 
-use std::{collections::BTreeSet, env, fs, path::Path, process::Command, thread};
+use std::{collections::BTreeSet, env, path::Path, process::Command, thread};
 
 use crate::{
     Result, cargo, cores, harness, root, set_up_python,
@@ -32,7 +32,7 @@ pub fn test() -> Result {
         &|| Vec::from_iter(set_up_browser().err()),
     ];
     let mut failures = side_by_side(lanes, |lane| lane());
-    failures.extend(run(&mut other_tests()).err());
+    failures.extend(other_tests().err());
     failures.extend(fault_tests(&apart));
     if failures.is_empty() { Ok(()) } else { Err(failures.join("\n")) }
 }
@@ -59,18 +59,22 @@ fn build_and_run_patient_tests() -> Failures {
 }
 
 /// All unit tests, and the integration tests that are not patient. Cargo cannot be told to leave one
-/// out, so they are found as it finds them.
-fn other_tests() -> Command {
-    let entries = |folder| fs::read_dir(folder).into_iter().flatten().flatten().map(|it| it.path());
-    let paths = entries(root().join("crates")).flat_map(|member| entries(member.join("tests")));
-    let tests =
-        paths.filter(|it| it.extension() == Some("rs".as_ref()) || it.join("main.rs").exists());
-    let names: BTreeSet<_> =
-        tests.filter_map(|it| Some(it.file_stem()?.to_str()?.into())).collect();
-    let names = names.into_iter().filter(|name: &String| !PATIENT_TESTS.contains(&name.as_str()));
-    let mut command = cargo(&format!("{TEST} --lib --bins"));
-    command.args(names.map(|name| format!("--test={name}")));
-    command
+/// out, so the rest are named.
+fn other_tests() -> Result {
+    const BEFORE_NAME: &str = r#""kind":["test"],"crate_types":["bin"],"name":""#;
+    let metadata = cargo("metadata --no-deps --format-version=1").output();
+    let metadata = metadata.map_err(|error| format!("cargo metadata: {error}"))?.stdout;
+    let metadata = String::from_utf8_lossy(&metadata);
+    let mut names: BTreeSet<_> =
+        metadata.split(BEFORE_NAME).skip(1).filter_map(|it| it.split('"').next()).collect();
+    if !PATIENT_TESTS.iter().all(|name| names.remove(name)) {
+        return Err(format!(
+            "`cargo metadata` does not list {PATIENT_TESTS:?}; update {}",
+            file!()
+        ));
+    }
+    let targets = names.iter().map(|name| format!("--test={name}"));
+    run(cargo(&format!("{TEST} --lib --bins")).args(targets))
 }
 
 /// With the harness that was built in `target`.
