@@ -13,6 +13,7 @@ mod quota;
 mod rerun;
 mod retention;
 mod roster;
+mod sealed;
 mod tree;
 
 #[cfg(test)]
@@ -78,22 +79,22 @@ impl Ledger {
         &self.roster
     }
 
-    /// Every job that is live or retained, from `first` on.
-    pub fn jobs_from(&self, first: JobId) -> impl Iterator<Item = (JobId, &Job)> {
-        self.jobs.range(first..).map(|(&id, job)| (id, &**job))
+    /// Every job that has not ended, in order of id.
+    pub fn unfinished_jobs(&self) -> impl Iterator<Item = &Job> {
+        self.jobs.values().map(Arc::as_ref).filter(|job| job.outcome().is_none())
     }
 
-    /// A job that is live or retained.
+    /// A job that is live, or has only just ended. To answer for an older one, use [`Self::recall`].
     pub fn job(&self, id: JobId) -> Option<&Job> {
         self.jobs.get(&id).map(Arc::as_ref)
     }
 
-    /// A task of a job that is live or retained.
+    /// A task of such a job.
     pub fn task(&self, id: TaskId) -> Option<&Task> {
         self.jobs.get(&id.job)?.tasks.get(&id)
     }
 
-    /// How a task ended, if it has.
+    /// How such a task ended, if it has.
     pub fn outcome(&self, id: TaskId) -> Option<&Outcome> {
         self.task(id)?.outcome()
     }

@@ -1,12 +1,12 @@
 //! Finished jobs are kept for a while, and within bounds. A job is first *whole*, then *trimmed* to
 //! its root and the results that other tasks could reuse, then *bare* with its root alone.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::collections::VecDeque;
 
 use kiln_types::{JobId, Outcome, Payload, TaskId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Job, Jobs, Ledger, Task};
+use crate::{Job, Jobs, Ledger, Task, sealed::Sealed};
 
 /// Past this many tasks in whole jobs, the oldest are trimmed.
 const MAX_WHOLE_TASKS: u64 = if cfg!(test) { 200 } else { 200_000 };
@@ -17,6 +17,10 @@ const MAX_KEPT_RESULTS: u64 = if cfg!(test) { 400 } else { 800_000 };
 const MAX_KEPT_BYTES: u64 = 256 << 20;
 /// Past this many finished jobs, the oldest are forgotten.
 const MAX_RETAINED_JOBS: usize = if cfg!(test) { 10 } else { 200_000 };
+/// The same, for what they would weigh if they were bare.
+const MAX_BARE_BYTES: u64 = if cfg!(test) { 16 << 20 } else { 1 << 30 };
+/// The latest this many are not sealed, since their joins are about to be answered.
+const FRESH_JOBS: usize = if cfg!(test) { 2 } else { 256 };
 /// A large job is trimmed over many commands, so that none holds the shard up. Each task took a
 /// command to make, so this keeps pace.
 const TRIM_STEP_TASKS: usize = 4;
@@ -28,11 +32,15 @@ pub(crate) struct Retention {
     /// How many of the first are bare, and how many are not whole.
     bare_count: usize,
     cut_count: usize,
+    /// How many of the first are no longer fresh.
+    aged_count: usize,
+    pub(crate) sealed: Sealed,
     /// A job counts as whole until all of it has been trimmed.
     whole_tasks: u64,
     whole_bytes: u64,
     kept_results: u64,
     kept_bytes: u64,
+    bare_bytes: u64,
     forgotten: u64,
 }
 
@@ -41,9 +49,14 @@ impl Retention {
         self.jobs.push_back(id);
         self.whole_bytes += job.size_bytes;
         self.whole_tasks += job.counts.tasks;
+        self.bare_bytes += job.bare_bytes();
     }
 
     pub(crate) fn enforce(&mut self, jobs: &mut Jobs) {
+        while self.aged_count + FRESH_JOBS < self.jobs.len() {
+            self.aged_count += 1;
+            self.seal(jobs, self.aged_count - 1);
+        }
         // The latest job stays whole whatever its size, since its owner may want to look into it.
         let has_older = |this: &Self| this.cut_count + 1 < this.jobs.len();
         while self.whole_bytes > MAX_WHOLE_BYTES && has_older(self) {
@@ -57,14 +70,20 @@ impl Retention {
         {
             self.strip_oldest(jobs);
         }
-        while self.jobs.len() > MAX_RETAINED_JOBS {
+        while self.jobs.len() > MAX_RETAINED_JOBS || self.bare_bytes > MAX_BARE_BYTES {
             self.forget_oldest(jobs);
+        }
+    }
+
+    fn seal(&mut self, jobs: &mut Jobs, place: usize) {
+        if place < self.aged_count {
+            self.sealed.seal(jobs, self.jobs[place]);
         }
     }
 
     /// Takes up to `limit` tasks off the end of the oldest whole job. Parents outlast their children.
     fn trim_oldest(&mut self, jobs: &mut Jobs, limit: usize) {
-        let job = Arc::make_mut(&mut jobs[&self.jobs[self.cut_count]]);
+        let job = self.sealed.unseal(jobs, self.jobs[self.cut_count]);
         if job.kept.capacity() == 0 {
             job.kept.reserve_exact(job.tasks.len() - 1);
         }
@@ -82,14 +101,16 @@ impl Retention {
             job.tasks[0].children = Vec::new();
             self.whole_tasks -= job.counts.tasks;
             self.whole_bytes -= job.size_bytes;
+            self.seal(jobs, self.cut_count);
             self.cut_count += 1;
         }
     }
 
     fn strip_oldest(&mut self, jobs: &mut Jobs) {
-        let kept = std::mem::take(&mut Arc::make_mut(&mut jobs[&self.jobs[self.bare_count]]).kept);
+        let kept = std::mem::take(&mut self.sealed.unseal(jobs, self.jobs[self.bare_count]).kept);
         self.kept_results -= kept.len() as u64;
         self.kept_bytes -= kept.values().map(|encoded| encoded.len() as u64).sum::<u64>();
+        self.seal(jobs, self.bare_count);
         self.bare_count += 1;
     }
 
@@ -100,7 +121,10 @@ impl Retention {
         if self.bare_count == 0 {
             self.strip_oldest(jobs);
         }
-        self.jobs.pop_front().and_then(|id| jobs.remove(&id));
+        let Some(id) = self.jobs.pop_front() else { return };
+        self.bare_bytes -= self.sealed.unseal(jobs, id).bare_bytes();
+        jobs.remove(&id);
+        self.aged_count = self.aged_count.saturating_sub(1);
         self.bare_count -= 1;
         self.cut_count -= 1;
         self.forgotten += 1;
@@ -120,14 +144,19 @@ impl Job {
     pub fn kept_results(&self, first: usize) -> impl Iterator<Item = Payload> {
         self.kept.values().skip(first).filter_map(|encoded| postcard::from_bytes(encoded).ok())
     }
+
+    /// The result of a task that has been trimmed, if it may still be reused.
+    pub fn kept_result(&self, id: TaskId) -> Option<Payload> {
+        postcard::from_bytes(self.kept.get(&id)?).ok()
+    }
+
+    fn bare_bytes(&self) -> u64 {
+        let outcome_bytes = self.outcome().map_or(0, Outcome::size_bytes);
+        (self.tasks[0].spec.size_bytes() + outcome_bytes) as u64 + self.staged_bytes
+    }
 }
 
 impl Ledger {
-    /// The result of a task that has been trimmed from its job, if it may still be reused.
-    pub fn kept_result(&self, id: TaskId) -> Option<Payload> {
-        postcard::from_bytes(self.job(id.job)?.kept.get(&id)?).ok()
-    }
-
     /// How many jobs have ever finished here. The leader notes this against its own clock, and
     /// later expires the jobs that it counted.
     pub fn finished_jobs(&self) -> u64 {

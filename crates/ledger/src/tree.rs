@@ -17,7 +17,7 @@ const MAX_CANCELLED_CHILDREN: usize = 250_000;
 
 impl Ledger {
     pub(crate) fn submit(&mut self, submission: Submission) {
-        if self.jobs.contains_key(&submission.job) || self.check_submission(&submission).is_err() {
+        if self.has_job(submission.job) || self.check_submission(&submission).is_err() {
             return;
         }
         let Submission { job: id, user, spec, reuse, stand_ins } = submission;

@@ -6,8 +6,8 @@ use kiln_ledger::{Job, Ledger, Task};
 use kiln_protocol::{LiveObjectsCursor, LiveObjectsPage};
 use kiln_types::{Home, JobId, Object, Outcome};
 
-/// Keeps a page well inside a frame, and the leader's pause short.
-const PAGE_STEPS: usize = 10_000;
+/// Keeps a page well inside a frame, and the leader's pause to about a millisecond.
+const PAGE_STEPS: usize = 1_000;
 /// A job's kept results are numbered from here. Trimming moves a task's objects to them, and so never
 /// to behind a cursor.
 const FIRST_KEPT: u64 = 1 << 32;
@@ -15,9 +15,9 @@ const FIRST_KEPT: u64 = 1 << 32;
 pub(crate) fn page(ledger: &Ledger, from: Option<LiveObjectsCursor>) -> LiveObjectsPage {
     let from = from.unwrap_or(LiveObjectsCursor { job: JobId([0; 16]), tasks_done: 0 });
     let (mut objects, mut steps, mut next) = (BTreeMap::new(), 0, None);
-    'jobs: for (id, job) in ledger.jobs_from(from.job) {
+    'jobs: for (id, job) in ledger.recall_from(from.job) {
         let first = if id == from.job { from.tasks_done } else { 0 };
-        for (index, of_task) in by_task(job, first) {
+        for (index, of_task) in by_task(&job, first) {
             if steps >= PAGE_STEPS {
                 next = Some(LiveObjectsCursor { job: id, tasks_done: index });
                 break 'jobs;
@@ -26,13 +26,13 @@ pub(crate) fn page(ledger: &Ledger, from: Option<LiveObjectsCursor>) -> LiveObje
             for (object, is_spare) in of_task {
                 if !matches!(object.home, Home::Inline(_)) {
                     let key = (object.handle, postcard::to_stdvec(&object.home).ok());
-                    objects.entry(key).or_insert((object, true)).1 &= is_spare;
+                    objects.entry(key).or_insert_with(|| (object.into_owned(), true)).1 &= is_spare;
                 }
             }
         }
     }
     let those = |are_spare| {
-        objects.values().filter(|it| it.1 == are_spare).map(|it| Object::clone(&it.0)).collect()
+        objects.values().filter(|it| it.1 == are_spare).map(|it| it.0.clone()).collect()
     };
     LiveObjectsPage { objects: those(false), spare: those(true), next }
 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use kiln_ledger::Submission;
+use kiln_ledger::{Job, Submission};
 use kiln_net::{Peer, Receiver, Role, Router, Sender};
 use kiln_protocol::{
     Cancel, CancelReply, CatalogRead, CatalogWrite, ClaimKeys, Drain, Ended, GetProgress,
@@ -156,11 +156,12 @@ async fn join(shards: Shards, peer: Arc<Peer>, call: Join) -> Result<JoinReply, 
     let (inbox, task) =
         (shards.inbox(call.shard(shards.context().leaders.shard_count()))?, call.task);
     let asker = peer.clone();
-    let wait =
-        inbox.await_answer(move |leader, state, reply| match is_hidden(state, &asker, task) {
+    let wait = inbox.await_answer(move |leader, state, reply| {
+        match state.ledger.job(task.job).is_some_and(|job| is_hidden(job, &asker)) {
             true => _ = reply.send(()),
             false => leader.await_end(state, task, reply),
-        });
+        }
+    });
     if let Ok(Err(NotLeader)) = timeout(JOIN_POLL, wait).await {
         return Err(NotLeader);
     }
@@ -174,17 +175,16 @@ async fn join(shards: Shards, peer: Arc<Peer>, call: Join) -> Result<JoinReply, 
 }
 
 /// A result's handles let whoever knows them read it, so a job is its owner's secret.
-fn is_hidden(state: &State, peer: &Peer, task: TaskId) -> bool {
-    state.ledger.job(task.job).is_some_and(|job| !may_act_for(peer, &job.user))
+fn is_hidden(job: &Job, peer: &Peer) -> bool {
+    !may_act_for(peer, &job.user)
 }
 
 fn join_reply(state: &State, peer: &Peer, id: TaskId) -> JoinReply {
-    if is_hidden(state, peer, id) {
+    let Some(job) = state.ledger.recall(id.job) else { return JoinReply::Unknown };
+    if is_hidden(&job, peer) {
         return JoinReply::Forbidden;
     }
-    let (Some(job), Some(task)) = (state.ledger.job(id.job), state.ledger.task(id)) else {
-        return JoinReply::Unknown;
-    };
+    let Some(task) = job.tasks.get(&id) else { return JoinReply::Unknown };
     let Some(outcome) = task.outcome().cloned() else { return JoinReply::Pending(job.counts) };
     let (published, log) = (job.published.clone(), task.log.as_deref().cloned());
     JoinReply::Ended(Ended { outcome, published, log, counts: job.counts })
@@ -192,7 +192,8 @@ fn join_reply(state: &State, peer: &Peer, id: TaskId) -> JoinReply {
 
 async fn cancel(inbox: Inbox, peer: Arc<Peer>, task: TaskId) -> Result<CancelReply, NotLeader> {
     let owner = move |state: &State| {
-        state.ledger.task(task).and(state.ledger.job(task.job)).map(|job| job.user.clone())
+        let job = state.ledger.recall(task.job)?;
+        job.tasks.contains_key(&task).then(|| job.user.clone())
     };
     let Some(owner) = inbox.ask_confirmed(move |_, state| owner(state)).await? else {
         return Ok(CancelReply::Unknown);

@@ -76,12 +76,43 @@ fn a_trimmed_job_keeps_its_reusable_results_until_too_many_come_after_them() {
     };
     let first = run_job(&mut rig, 2);
     (3..6).for_each(|byte| drop(run_job(&mut rig, byte)));
-    let kept = |rig: &Rig, id| rig.ledger.kept_result(id).map(|it| Outcome::Succeeded(it.into()));
+    let kept = |rig: &Rig, id: TaskId| {
+        let result = rig.ledger.recall(id.job)?.kept_result(id)?;
+        Some(Outcome::Succeeded(result.into()))
+    };
     assert!(rig.ledger.task(first[7]).is_none());
     assert_eq!([first[0], first[7]].map(|id| kept(&rig, id)), [None, Some(value(7))]);
     run_job(&mut rig, 6);
     assert_eq!(kept(&rig, first[7]), None);
-    assert_eq!(rig.ledger.outcome(first[7].job.root()), Some(&value(0)));
+    assert_eq!(rig.ledger.recall(first[7].job).unwrap().outcome(), Some(&value(0)));
+}
+
+#[test]
+fn finished_jobs_are_forgotten_by_weight_as_well_as_by_count() {
+    let (mut rig, jobs) = (Rig::new(), [2, 3, 4, 5].map(|byte| JobId([byte; 16])));
+    for job in jobs {
+        rig.submit(job, spec("root"));
+        let root = rig.assign(job.root(), 0);
+        rig.finish(root, Outcome::Succeeded(Arc::new(heavy())));
+    }
+    assert_eq!(jobs.map(|job| rig.ledger.has_job(job)), [false, true, true, true]);
+}
+
+#[test]
+fn a_sealed_job_is_recalled_as_it_was_and_is_not_run_again() {
+    let (mut rig, mut ended) = (Rig::new(), std::collections::BTreeMap::new());
+    for job in [9, 2, 7, 3, 8, 4].map(|byte| JobId([byte; 16])) {
+        rig.submit(job, spec("root"));
+        run_children(&mut rig, job, 3, &value(job.0[0]).into());
+        ended.insert(job, format!("{:?}", rig.ledger.job(job).unwrap()));
+    }
+    rig.ledger = postcard::from_bytes(&postcard::to_stdvec(&rig.ledger).unwrap()).unwrap();
+    assert_eq!(ended.keys().filter(|&&job| rig.ledger.job(job).is_none()).count(), 4);
+    assert!(ended.keys().all(|&job| rig.submit(job, spec("root")).is_empty()));
+    let recalled = rig.ledger.recall_from(JobId([2; 16])).map(|(id, job)| (id, format!("{job:?}")));
+    assert_eq!(Vec::from_iter(recalled), Vec::from_iter(ended));
+    rig.apply(Command::Expire { finished_before: 6 });
+    assert_eq!(Vec::from_iter(rig.ledger.recall_from(JOB).map(|(id, _)| id)), [JOB]);
 }
 
 #[test]

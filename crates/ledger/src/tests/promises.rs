@@ -225,7 +225,7 @@ fn finished_jobs_are_forgotten_oldest_first_and_live_ones_never() {
         rig.submit(job, spec("root"));
         rig.apply(Command::Cancel { task: job.root() });
     }
-    let kept = |rig: &Rig| Vec::from_iter(rig.ledger.jobs.keys().copied());
+    let kept = |rig: &Rig| Vec::from_iter(rig.ledger.recall_from(JOB).map(|(id, _)| id));
     assert_eq!(kept(&rig), [&[JOB], &jobs[8..]].concat());
     rig.apply(Command::Expire { finished_before: rig.ledger.finished_jobs() - 1 });
     assert_eq!(kept(&rig), [JOB, jobs[17]]);

@@ -81,11 +81,10 @@ impl Leader {
 
 /// What to tell the client whose submit has just been applied.
 pub(super) fn verdict(state: &State, job: &Submission) -> Result<(), SubmitError> {
-    let (Some(found), Some(root)) = (state.ledger.job(job.job), state.ledger.task(job.job.root()))
-    else {
+    let Some(found) = state.ledger.recall(job.job) else {
         let refusal = state.ledger.check_submission(job).err();
         return Err(refusal.expect("the ledger drops a submit for no other reason").into());
     };
-    let is_same = found.user == job.user && root.spec.hash() == job.spec.hash();
+    let is_same = found.user == job.user && found.tasks[0].spec.hash() == job.spec.hash();
     if is_same { Ok(()) } else { Err(SubmitError::KeyInUse) }
 }

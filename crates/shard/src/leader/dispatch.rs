@@ -5,7 +5,7 @@ use std::{collections::HashSet, sync::Arc, time::Duration};
 use kiln_ledger::{Command, Near, Spawn, State as TaskState, Submission};
 use kiln_placement::{Length, Needs, Placement, Policy, Run, Waiting};
 use kiln_protocol::session::{Order, Start};
-use kiln_types::{AttemptId, JobId, NodeId, NodeRef, Phase, ShardId, Spec, TaskId};
+use kiln_types::{AttemptId, NodeId, NodeRef, Phase, ShardId, Spec, TaskId};
 
 use tokio::time::Instant;
 
@@ -93,8 +93,7 @@ fn waiting(task: TaskId, user: &Arc<str>, spec: &Spec, near: &[Near], tier: i64)
 impl Leader {
     /// Picks up the tasks that the last leader left waiting or running.
     pub(super) fn adopt_tasks(&mut self, state: &State) {
-        let jobs = state.ledger.jobs_from(JobId([0; 16]));
-        for (_, job) in jobs.filter(|(_, job)| job.outcome().is_none()) {
+        for job in state.ledger.unfinished_jobs() {
             for (&id, task) in &job.tasks {
                 self.on_ready(state, id);
                 for live in task.live().iter().filter(|_| !task.has_children()) {
@@ -141,7 +140,7 @@ impl Leader {
 
     /// The same for a job's root.
     pub(super) fn expect_root(&mut self, state: &State, job: &Submission) {
-        if state.ledger.job(job.job).is_none() && state.ledger.check_submission(job).is_ok() {
+        if !state.ledger.has_job(job.job) && state.ledger.check_submission(job).is_ok() {
             let waiting = waiting(job.job.root(), &job.user, &job.spec, &[], 0);
             self.dispatch.enqueue(waiting, &job.spec, job.reuse);
         }

@@ -114,6 +114,6 @@ impl Leader {
 
     /// Promise 5: a job that is in the ledger, or has been proposed, is never said to be turned away.
     fn has_taken(&self, state: &State, job: JobId) -> bool {
-        state.ledger.job(job).is_some() || self.dispatch.knows(job.root())
+        state.ledger.has_job(job) || self.dispatch.knows(job.root())
     }
 }

@@ -103,20 +103,22 @@ impl Leader {
     /// As the owners' shard: answers how far each has got.
     pub(crate) fn progress(&self, state: &State, tasks: Vec<(SpecHash, TaskId)>) -> Vec<Progress> {
         let progress = |(key, id): (SpecHash, TaskId)| {
+            let job = state.ledger.recall(id.job);
+            let task = job.as_ref().and_then(|job| job.tasks.get(&id));
             // A child's id follows from its spec, but a job's can be used again once it has expired.
-            let root = state.ledger.task(id).filter(|_| id.is_root());
+            let root = task.filter(|_| id.is_root());
             if root.is_some_and(|root| root.spec.reuse_key() != key) {
                 return Progress::Gone;
             }
-            let is_tainted = state.ledger.task(id).is_some_and(|task| task.is_tainted);
+            let is_tainted = task.is_some_and(|task| task.is_tainted);
             let queued = Progress::Queued { job_tasks: open_tasks(state, id) };
-            match state.ledger.task(id).map(|task| &task.state) {
+            match task.map(|task| &task.state) {
                 Some(_) if is_tainted => Progress::Gone,
                 Some(TaskState::Ended(Outcome::Succeeded(it))) => Progress::Succeeded(it.clone()),
                 Some(TaskState::Running(_) | TaskState::Parked) => Progress::Running,
                 Some(TaskState::Waiting) => queued,
                 None if self.dispatch.knows(id) => queued,
-                None => (state.ledger.kept_result(id))
+                None => (job.as_ref().and_then(|job| job.kept_result(id)))
                     .map_or(Progress::Gone, |result| Progress::Succeeded(result.into())),
                 Some(TaskState::Ended(_)) => Progress::Gone,
             }

@@ -63,11 +63,11 @@ async fn look<T: Send + 'static>(
     view: impl FnOnce(&Leader, &State, &Job) -> Option<T> + Clone + Send + 'static,
 ) -> Seen<T> {
     let errand = move |leader: &mut Leader, state: &State| {
-        let job = state.ledger.job(job).ok_or(Unseen::Unknown)?;
+        let job = state.ledger.recall(job).ok_or(Unseen::Unknown)?;
         if !may_act_for(&peer, &job.user) {
             return Err(Unseen::Forbidden);
         }
-        view(leader, state, job).ok_or(Unseen::Unknown)
+        view(leader, state, &job).ok_or(Unseen::Unknown)
     };
     match inbox.ask(errand.clone()).await? {
         Err(Unseen::Unknown) => inbox.ask_confirmed(errand).await,

@@ -11,7 +11,7 @@ use kiln_types::{Cap, JobId, Outcome, Spec};
 /// A page ends after this many tasks or jobs have been looked at, whether or not they were wanted.
 /// That keeps the leader's pause to a millisecond or two.
 const TASK_STEPS: usize = 10_000;
-const JOB_STEPS: usize = 2_000;
+const JOB_STEPS: usize = 500;
 const PAGE_TASKS: usize = 1_000;
 /// A page of tasks that were given many handles ends sooner.
 const PAGE_HANDLES: usize = 10_000;
@@ -37,8 +37,8 @@ pub(super) fn jobs(
     let mut all = live.chain(ledger.retained_jobs(skipped as usize).zip(cursors)).enumerate();
     let mut jobs = Vec::new();
     let next = all.find_map(|(step, (id, cursor))| {
-        let job = ledger.job(id).filter(|job| is_wanted(&job.user));
-        jobs.extend(job.map(|job| job_view(id, job, unix_us)));
+        let job = ledger.recall(id).filter(|job| is_wanted(&job.user));
+        jobs.extend(job.map(|job| job_view(id, &job, unix_us)));
         (jobs.len() == PAGE_JOBS || step == JOB_STEPS).then_some(cursor)
     });
     JobsPage { jobs, next }
