@@ -32,7 +32,7 @@ async fn next(events: &mut Events) -> Result<usize, Reign<Bytes>> {
         match events.recv().await.unwrap() {
             Event::Committed(commands) => return Ok(commands.len()),
             Event::Lead(reign) => return Err(reign),
-            Event::Snapshot(reply) => _ = reply.send(Bytes::new()),
+            Event::Snapshot(reply) => _ = reply.send(Bytes::new().into()),
             Event::Restore(_) | Event::Follow => {}
         }
     }

@@ -10,7 +10,7 @@ pub struct Config {
     /// How long a replica may be silent before its leader replaces it. One whose node says that it
     /// is gone is replaced at once.
     pub replace_after: Duration,
-    /// A snapshot is taken when the log has grown by this much, or by the size of the last
+    /// A snapshot is taken when the log has grown by this much, or by about the size of the last
     /// snapshot if that is more. The log since the last snapshot is also held in memory.
     pub snapshot_after_bytes: u64,
 }

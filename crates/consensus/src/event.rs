@@ -5,7 +5,7 @@ use kiln_types::ShardId;
 use serde::{Serialize, de::DeserializeOwned};
 use tokio::sync::{mpsc, oneshot};
 
-use crate::Reign;
+use crate::{Reign, Source};
 
 /// What a log can hold. It is stored as postcard, so its encoding is part of the disk format.
 pub trait Command: Serialize + DeserializeOwned + Send + 'static {}
@@ -28,7 +28,7 @@ pub enum Event<C> {
     /// Replace the state with this snapshot.
     Restore(Bytes),
     /// Send the state as of the events before this one. The answer may come later.
-    Snapshot(oneshot::Sender<Bytes>),
+    Snapshot(oneshot::Sender<Source>),
     /// This replica leads, and everything that earlier reigns committed has been delivered. Until
     /// [`Event::Follow`], what is committed is exactly what this reign proposed, in order.
     Lead(Reign<C>),

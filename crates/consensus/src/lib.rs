@@ -22,7 +22,7 @@ mod status;
 mod storage;
 
 pub use config::Config;
-pub use disk::{Disk, DiskFile, Folder, MemoryDisk, MemoryImage};
+pub use disk::{Disk, DiskFile, Folder, MemoryDisk, MemoryImage, NewFile, Source};
 pub use event::{Command, Event, Replica};
 pub use operator::{OperatorError, found, status_at, vouch};
 pub use replica::reign::{Deposed, MAX_COMMAND_BYTES, Reign};

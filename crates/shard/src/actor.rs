@@ -148,10 +148,7 @@ impl Actor {
     async fn on_event(&mut self, event: Event<Entry>) -> postcard::Result<()> {
         match event {
             Event::Committed(entries) => entries.into_iter().for_each(|entry| self.apply(entry)),
-            Event::Snapshot(reply) => {
-                let state = self.state.clone();
-                self.outside.set_aside(Box::new(move || drop(reply.send(state.snapshot()))));
-            }
+            Event::Snapshot(reply) => _ = reply.send(self.state.snapshot()),
             Event::Restore(snapshot) => {
                 self.set_leader(None);
                 let (stale, (reply, restored)) = (mem::take(&mut self.state), oneshot::channel());

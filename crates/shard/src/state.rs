@@ -1,11 +1,12 @@
 //! What a shard's replicas agree on, and the entries of its log.
 
-use bytes::Bytes;
+use std::io::{self, BufWriter, Write};
+
 use kiln_catalog::Catalog;
+use kiln_consensus::Source;
 use kiln_ledger::{Command, Effect, Ledger};
 use kiln_protocol::session::MAX_LOGGED_BYTES;
 use kiln_types::{SpecHash, TaskId};
-use postcard::experimental::serialized_size;
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -15,6 +16,8 @@ use crate::{
 
 // An entry of acts holds a frame's worth, and then one more.
 const _: () = assert!(MAX_LOGGED_BYTES + (1 << 20) <= kiln_consensus::MAX_COMMAND_BYTES);
+
+const SNAPSHOT_BUFFER_BYTES: usize = 256 << 10;
 
 /// One entry of a shard's log.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -78,10 +81,15 @@ impl State {
         }
     }
 
-    pub(crate) fn snapshot(&self) -> Bytes {
-        // A buffer that grew as it went would for a moment take up to three times the room.
-        let buffer = Vec::with_capacity(serialized_size(self).unwrap_or_default());
-        postcard::to_io(self, buffer).expect("plain data always encodes").into()
+    /// This costs only a copy, which shares nearly all its memory with the state.
+    pub(crate) fn snapshot(&self) -> Source {
+        let state = self.clone();
+        Source::new(move |out| {
+            let mut buffered = BufWriter::with_capacity(SNAPSHOT_BUFFER_BYTES, out);
+            let encoded = postcard::to_io(&state, &mut buffered).map(drop);
+            // Postcard hides why a write failed, and the flush does not.
+            buffered.flush().and(encoded.map_err(io::Error::other))
+        })
     }
 
     pub(crate) fn restore(snapshot: &[u8]) -> postcard::Result<Self> {

@@ -93,7 +93,7 @@ impl Tap {
     async fn state(&self) -> Option<Bytes> {
         let (reply, state) = oneshot::channel();
         self.sink.send(Event::Snapshot(reply)).await.ok()?;
-        let state = state.await.ok()?;
+        let state = Bytes::from(state.await.ok()?.to_vec().ok()?);
         self.compare("states", hash(&state), |record| &mut record.states);
         Some(state)
     }

@@ -11,7 +11,7 @@ use std::{
 use async_trait::async_trait;
 use bytes::Bytes;
 
-use super::{Disk, DiskFile};
+use super::{Disk, DiskFile, NewFile, Source};
 
 /// A folder that holds nothing but a node's replicas.
 pub struct Folder(PathBuf);
@@ -51,16 +51,33 @@ fn make_durably(folder: &Path) -> io::Result<()> {
 /// A snapshot reaches the disk this much at a time, so that no fsync of a log queues behind all of it.
 const SYNC_EVERY_BYTES: usize = 2 << 20;
 
-fn write_new(path: &Path, parts: &[Bytes]) -> io::Result<File> {
-    let mut file = File::create(path)?;
-    for piece in parts.iter().flat_map(|part| part.chunks(SYNC_EVERY_BYTES)) {
-        file.write_all(piece)?;
-        if piece.len() == SYNC_EVERY_BYTES {
-            file.sync_data()?;
+/// A file that is fsynced as it grows.
+struct Draft {
+    file: File,
+    length_bytes: usize,
+}
+
+impl Write for Draft {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let room_bytes = SYNC_EVERY_BYTES - self.length_bytes % SYNC_EVERY_BYTES;
+        let written_bytes = self.file.write(&bytes[..bytes.len().min(room_bytes)])?;
+        self.length_bytes += written_bytes;
+        if written_bytes == room_bytes {
+            self.file.sync_data()?;
         }
+        Ok(written_bytes)
     }
-    file.sync_all()?;
-    Ok(file)
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+fn write_new(path: &Path, source: Source) -> io::Result<Draft> {
+    let mut draft = Draft { file: File::create(path)?, length_bytes: 0 };
+    source.write_to(&mut draft)?;
+    draft.file.sync_all()?;
+    Ok(draft)
 }
 
 #[async_trait]
@@ -76,16 +93,16 @@ impl Disk for Folder {
         blocking(move || if_present(fs::read(path).map(Bytes::from))).await
     }
 
-    async fn replace(&self, name: &str, parts: Vec<Bytes>) -> io::Result<Box<dyn DiskFile>> {
+    async fn replace(&self, name: &str, source: Source) -> io::Result<NewFile> {
         let (folder, path) = (self.0.clone(), self.0.join(name));
         let draft = self.0.join(format!("{name}.draft"));
-        let length_bytes = parts.iter().map(|part| part.len() as u64).sum();
         blocking(move || {
             make_durably(&folder)?;
-            let file = write_new(&draft, &parts).inspect_err(|_| _ = fs::remove_file(&draft))?;
+            let new = write_new(&draft, source).inspect_err(|_| _ = fs::remove_file(&draft))?;
             fs::rename(&draft, path)?;
             File::open(folder)?.sync_all()?;
-            Ok(Box::new(OpenFile { file: Arc::new(file), length_bytes }) as Box<dyn DiskFile>)
+            let (file, length_bytes) = (Some(Arc::new(new.file)), new.length_bytes as u64);
+            Ok(NewFile { file: Box::new(OpenFile { file, length_bytes }), length_bytes })
         })
         .await
     }
@@ -106,14 +123,25 @@ const PADDING_BYTES: usize = 256 << 10;
 const PAGE_BYTES: usize = 4096;
 
 struct OpenFile {
-    file: Arc<File>,
+    /// `None` only as it is dropped.
+    file: Option<Arc<File>>,
     length_bytes: u64,
+}
+
+/// Closing a log that has been replaced frees all its pages and blocks, which takes a long time.
+impl Drop for OpenFile {
+    fn drop(&mut self) {
+        if let (file, Ok(runtime)) = (self.file.take(), tokio::runtime::Handle::try_current()) {
+            runtime.spawn_blocking(move || drop(file));
+        }
+    }
 }
 
 #[async_trait]
 impl DiskFile for OpenFile {
     async fn write(&mut self, offset: u64, data: Bytes, seal: Bytes) -> io::Result<()> {
-        let (file, end) = (self.file.clone(), offset + data.len() as u64);
+        let file = self.file.clone().ok_or(ErrorKind::NotFound)?;
+        let end = offset + data.len() as u64;
         let pads = end + seal.len() as u64 > self.length_bytes && data.len() < PADDING_BYTES / 4;
         if pads {
             self.length_bytes = end + PADDING_BYTES as u64;

@@ -6,7 +6,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
 
-use super::{Disk, DiskFile};
+use super::{Disk, DiskFile, NewFile, Source};
 
 /// A disk that takes time to fsync, and forgets what was not fsynced when it loses power.
 #[derive(Clone, Default)]
@@ -103,11 +103,13 @@ impl Disk for MemoryDisk {
         }))
     }
 
-    async fn replace(&self, name: &str, parts: Vec<Bytes>) -> io::Result<Box<dyn DiskFile>> {
+    async fn replace(&self, name: &str, source: Source) -> io::Result<NewFile> {
         self.sync().await?;
-        let file = Stored { durable: parts.concat(), unsynced: Vec::new() };
-        self.0.lock().files.insert(name.into(), file);
-        Ok(Box::new(OpenFile { disk: self.clone(), name: name.into() }))
+        let durable = source.to_vec()?;
+        let length_bytes = durable.len() as u64;
+        self.0.lock().files.insert(name.into(), Stored { durable, unsynced: Vec::new() });
+        let file = Box::new(OpenFile { disk: self.clone(), name: name.into() });
+        Ok(NewFile { file, length_bytes })
     }
 
     async fn remove(&self, name: &str) -> io::Result<()> {

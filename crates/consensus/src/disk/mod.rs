@@ -2,6 +2,7 @@
 
 mod folder;
 mod memory;
+mod source;
 
 use std::io;
 
@@ -10,6 +11,7 @@ use bytes::Bytes;
 
 pub use folder::Folder;
 pub use memory::{MemoryDisk, MemoryImage};
+pub use source::Source;
 
 /// A flat set of named files.
 #[async_trait]
@@ -20,11 +22,19 @@ pub trait Disk: Send + Sync + 'static {
     /// A whole file, if there is one. What is read may not be durable.
     async fn read(&self, name: &str) -> io::Result<Option<Bytes>>;
 
-    /// Makes `name` hold `parts`, durably. A crash leaves either the old file or the new.
-    async fn replace(&self, name: &str, parts: Vec<Bytes>) -> io::Result<Box<dyn DiskFile>>;
+    /// Makes `name` hold `source`, durably. A crash leaves either the old file or the new.
+    async fn replace(&self, name: &str, source: Source) -> io::Result<NewFile>;
 
     /// Removes a file durably, if there is one.
     async fn remove(&self, name: &str) -> io::Result<()>;
+}
+
+/// What [`Disk::replace`] has made.
+pub struct NewFile {
+    /// For writing more to it.
+    pub file: Box<dyn DiskFile>,
+    /// How much it holds.
+    pub length_bytes: u64,
 }
 
 /// A file that is open for writing. It may be padded with zeros past the last write.

@@ -13,7 +13,7 @@ use tokio::sync::{Notify, oneshot};
 
 use super::outbox::Deliver;
 use crate::{
-    Config,
+    Config, Source,
     raft::{Entry, LogId, Place, Proposal, Snapshot, SnapshotMeta, Types, entry_bytes},
     storage::{Image, Snapshots},
 };
@@ -98,8 +98,7 @@ impl RaftStateMachine<Types> for Machine {
                 responder.send(());
             }
         }
-        // A snapshot then costs no more to write than the log that it replaces did.
-        if self.grown_bytes >= self.least_growth_bytes.max(self.snapshots.size_bytes()) {
+        if self.grown_bytes >= self.least_growth_bytes.max(self.snapshots.next_after_bytes()) {
             self.growth.notify_one();
         }
         Ok(())
@@ -130,7 +129,7 @@ pub(crate) struct Builder {
     snapshots: Arc<Snapshots>,
     meta: SnapshotMeta,
     due: Place,
-    state: Option<oneshot::Receiver<Bytes>>,
+    state: Option<oneshot::Receiver<Source>>,
 }
 
 impl RaftSnapshotBuilder<Types> for Builder {
@@ -139,8 +138,8 @@ impl RaftSnapshotBuilder<Types> for Builder {
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
         let unanswered = || io::Error::other("the state machine gave no snapshot");
         let state = self.state.take().ok_or_else(unanswered)?.await.map_err(|_| unanswered())?;
-        let image = Image { meta: self.meta.clone(), due: self.due, state };
-        self.snapshots.save(&image).await?;
-        Ok(image.into())
+        self.snapshots.save_from(self.meta.clone(), self.due, state).await?;
+        // Raft takes only `meta` from this. To send a snapshot, it asks for the current one.
+        Ok(Image { meta: self.meta.clone(), due: self.due, state: Bytes::new() }.into())
     }
 }

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 
 use super::reign::Office;
-use crate::{Command, Event, Reign};
+use crate::{Command, Event, Reign, Source};
 
 /// An [`Outbox`] without its type of command, so that Raft is compiled only once.
 #[async_trait]
@@ -17,7 +17,7 @@ pub(crate) trait Deliver: Send + Sync {
     async fn begin(&self, reign: u64) -> io::Result<()>;
     async fn commit(&self, commands: &[u8]) -> io::Result<()>;
     async fn restore(&self, state: Bytes) -> io::Result<()>;
-    async fn snapshot(&self) -> io::Result<oneshot::Receiver<Bytes>>;
+    async fn snapshot(&self) -> io::Result<oneshot::Receiver<Source>>;
 }
 
 pub(super) struct Outbox<C>(Mutex<State<C>>);
@@ -108,7 +108,7 @@ impl<C: Command> Deliver for Outbox<C> {
         self.send(|_| Some(Event::Restore(state))).await
     }
 
-    async fn snapshot(&self) -> io::Result<oneshot::Receiver<Bytes>> {
+    async fn snapshot(&self) -> io::Result<oneshot::Receiver<Source>> {
         let (reply, state) = oneshot::channel();
         self.send(|_| Some(Event::Snapshot(reply))).await.map(|()| state)
     }

@@ -8,7 +8,7 @@ use std::io;
 use bytes::Bytes;
 
 const MARK: [u8; 4] = *b"KILN";
-const HEAD_BYTES: usize = 16;
+pub(super) const HEAD_BYTES: usize = 16;
 
 fn head(salt: u64, offset: usize, length: u32, checksum: u32) -> [u8; HEAD_BYTES] {
     let mut head = [0; HEAD_BYTES];

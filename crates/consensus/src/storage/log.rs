@@ -2,6 +2,7 @@
 
 use std::{
     borrow::Cow,
+    collections::VecDeque,
     io,
     ops::{Bound, RangeBounds},
     pin::pin,
@@ -32,6 +33,8 @@ use crate::{
 /// A write has one more second for each this much that it holds.
 const SLOW_BYTES_PER_S: usize = 10 << 20;
 
+const FREE_BATCH_EVERY: Duration = Duration::from_millis(20);
+
 type Waiter = Box<dyn FnOnce(io::Result<()>) + Send>;
 
 #[derive(Clone)]
@@ -58,7 +61,7 @@ impl Log {
         files: &Files,
         contents: Contents,
     ) -> io::Result<(Self, JoinHandle<io::Result<()>>)> {
-        let file = LogFile::create(files, &contents).await?;
+        let file = LogFile::create(files, contents.clone()).await?;
         let (records, waiters) = Default::default();
         let (last_durable, rewrite, closed) = (contents.last(), false, false);
         let state = Mutex::new(State { contents, last_durable, records, waiters, rewrite, closed });
@@ -106,9 +109,7 @@ impl Log {
             let mut write = pin!(async {
                 match whole {
                     _ if closed => Err(stopped()),
-                    Some(contents) => {
-                        LogFile::create(&files, &contents).await.map(|new| file = new)
-                    }
+                    Some(contents) => LogFile::create(&files, contents).await.map(|new| file = new),
                     None if records.is_empty() => Ok(()),
                     None => file.append(&records).await,
                 }
@@ -181,6 +182,18 @@ async fn until_hung(size_bytes: usize) {
     }
 }
 
+/// The allocator gives freed memory back to the kernel on whichever thread next calls it, and that is
+/// the one that keeps leases. A whole log at once would take it a tenth of a second.
+async fn free_slowly(entries: VecDeque<Entry>) {
+    let mut freed_bytes = 0;
+    for entry in entries {
+        freed_bytes += entry_bytes(&entry);
+        if freed_bytes > BATCH_BYTES {
+            sleep(FREE_BATCH_EVERY * (std::mem::take(&mut freed_bytes) / BATCH_BYTES) as u32).await;
+        }
+    }
+}
+
 fn stopped() -> io::Error {
     io::Error::other("a write to its log failed or hangs")
 }
@@ -243,6 +256,7 @@ impl RaftLogStorage<Types> for Log {
     }
 
     async fn purge(&mut self, last: LogId) -> io::Result<()> {
+        tokio::spawn(free_slowly(self.0.state.lock().contents.purge(last)));
         self.change([Record::Purge(last)], None)
     }
 }

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Files, LoadError, damaged, decode_header, encode_header, frame};
 use crate::{
-    DiskFile,
+    DiskFile, NewFile, Source,
     raft::{Entry, LogId, Member, ReplicaId, Vote},
 };
 
@@ -77,12 +77,29 @@ impl Contents {
             }
             Record::Append(entry) => self.entries.push_back(entry.into_owned()),
             Record::Truncate(index) => self.entries.truncate(self.count_before(index)),
-            Record::Purge(id) => {
-                self.entries.drain(..self.count_before(id.index.saturating_add(1)));
-                self.purged = self.purged.max(Some(id));
-            }
+            Record::Purge(id) => drop(self.purge(id)),
         }
         Ok(())
+    }
+
+    /// Takes out the entries up to and including `id`.
+    pub(super) fn purge(&mut self, id: LogId) -> VecDeque<Entry> {
+        let kept = self.entries.split_off(self.count_before(id.index.saturating_add(1)));
+        self.purged = self.purged.max(Some(id));
+        std::mem::replace(&mut self.entries, kept)
+    }
+
+    /// Writes a header, one frame and a seal.
+    fn encode(&self, out: &mut dyn io::Write) -> io::Result<()> {
+        let mut records = Vec::new();
+        let start = [self.vote.map(Record::Vote), self.purged.map(Record::Purge)];
+        let entries = self.entries.iter().map(|entry| Record::Append(Cow::Borrowed(entry)));
+        start.into_iter().flatten().chain(entries).try_for_each(|it| it.encode(&mut records))?;
+
+        let header = encode_header(&self.identity)?;
+        let body = frame::encode(self.identity.id, header.len(), &records)?;
+        let seal = frame::encode(self.identity.id, header.len() + body.len(), &[])?;
+        [header, body, seal].iter().try_for_each(|part| out.write_all(part))
     }
 
     pub(super) fn decode(file: &[u8]) -> Result<Self, LoadError> {
@@ -117,18 +134,10 @@ pub(super) struct LogFile {
 impl LogFile {
     /// Writes `contents` as a new file. An old one is never appended to: after a crash or a failed
     /// fsync, some of what can be read from it may be only in the kernel's cache.
-    pub async fn create(files: &Files, contents: &Contents) -> io::Result<Self> {
-        let mut records = Vec::new();
-        let start = [contents.vote.map(Record::Vote), contents.purged.map(Record::Purge)];
-        let entries = contents.entries.iter().map(|entry| Record::Append(Cow::Borrowed(entry)));
-        start.into_iter().flatten().chain(entries).try_for_each(|it| it.encode(&mut records))?;
-
-        let salt = contents.identity.id;
-        let header = encode_header(&contents.identity)?;
-        let body = frame::encode(salt, header.len(), &records)?;
-        let end = header.len() + body.len();
-        let parts = vec![header, body, frame::encode(salt, end, &[])?];
-        Ok(Self { file: files.disk.replace(&files.log_name(), parts).await?, salt, end })
+    pub async fn create(files: &Files, contents: Contents) -> io::Result<Self> {
+        let (salt, source) = (contents.identity.id, Source::new(move |out| contents.encode(out)));
+        let NewFile { file, length_bytes } = files.disk.replace(&files.log_name(), source).await?;
+        Ok(Self { file, salt, end: length_bytes as usize - frame::HEAD_BYTES })
     }
 
     pub async fn append(&mut self, records: &[u8]) -> io::Result<()> {

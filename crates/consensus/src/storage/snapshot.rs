@@ -1,7 +1,7 @@
 //! The snapshot's file: a header with the state's length and checksum, then the state.
 
 use std::{
-    io,
+    io::{self, Write},
     sync::atomic::{AtomicU64, Ordering::Relaxed},
 };
 
@@ -11,6 +11,7 @@ use tokio::sync::Mutex;
 
 use super::{Files, LoadError, damaged, decode_header, encode_header};
 use crate::{
+    Source,
     config::BATCH_BYTES,
     raft::{LogId, Place, ReplicaId, SnapshotMeta},
 };
@@ -41,6 +42,25 @@ async fn checksum(state: &[u8]) -> u32 {
         tokio::task::yield_now().await;
     }
     hasher.finalize()
+}
+
+/// Measures what is written to it.
+#[derive(Default)]
+struct Gauge {
+    hasher: crc32fast::Hasher,
+    size_bytes: u64,
+}
+
+impl Write for Gauge {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.hasher.update(bytes);
+        self.size_bytes += bytes.len() as u64;
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
 }
 
 impl Image {
@@ -77,31 +97,39 @@ impl Snapshots {
         Self { files, owner, newest: Mutex::new(Newest::Covers(None)), size_bytes: 0.into() }
     }
 
-    pub fn size_bytes(&self) -> u64 {
-        self.size_bytes.load(Relaxed)
+    /// How much the log should grow before the next: three to four quarters of this one's size, so
+    /// that a snapshot costs about what the log that it replaces did. It differs between replicas,
+    /// so that a quorum of them are seldom busy with one at once.
+    pub fn next_after_bytes(&self) -> u64 {
+        self.size_bytes.load(Relaxed) / 64 * (64 - self.owner % 17)
     }
 
     pub async fn read(&self) -> io::Result<Option<Image>> {
         Image::read(&self.files, self.owner).await.map_err(io::Error::other)
     }
 
-    /// Makes `image` durable, unless a later one has overtaken it.
     pub async fn save(&self, image: &Image) -> io::Result<()> {
+        self.save_from(image.meta.clone(), image.due, image.state.clone().into()).await
+    }
+
+    /// Makes a snapshot durable, unless a later one has overtaken it.
+    pub async fn save_from(&self, meta: SnapshotMeta, due: Place, state: Source) -> io::Result<()> {
         let Newest::Covers(covered) = &mut *self.newest.lock().await else {
             return Err(io::Error::other("the replica has stopped"));
         };
-        if image.meta.last_log_id > *covered {
-            let header = encode_header(&Header {
-                owner: self.owner,
-                meta: image.meta.clone(),
-                due: image.due,
-                state_bytes: image.state.len() as u64,
-                checksum: checksum(&image.state).await,
-            })?;
-            let parts = vec![header, image.state.clone()];
-            self.files.disk.replace(&self.files.snapshot_name(), parts).await?;
-            *covered = image.meta.last_log_id;
-            self.size_bytes.store(image.state.len() as u64, Relaxed);
+        let (owner, covers) = (self.owner, meta.last_log_id);
+        if covers > *covered {
+            let file = Source::new(move |out| {
+                let mut gauge = Gauge::default();
+                state.write_to(&mut gauge)?;
+                let (state_bytes, checksum) = (gauge.size_bytes, gauge.hasher.finalize());
+                let header = Header { owner, meta: meta.clone(), due, state_bytes, checksum };
+                out.write_all(&encode_header(&header)?)?;
+                state.write_to(out)
+            });
+            let new = self.files.disk.replace(&self.files.snapshot_name(), file).await?;
+            *covered = covers;
+            self.size_bytes.store(new.length_bytes, Relaxed);
         }
         Ok(())
     }

@@ -28,7 +28,7 @@ fn files(disk: impl Disk) -> Files {
 async fn log_of(files: &Files, count: u64) -> Vec<u8> {
     let mut contents = Contents::new(Identity { id: OWNER, contacts: Vec::new() });
     contents.vote = Some(Vote::new(1, OWNER));
-    let mut file = LogFile::create(files, &contents).await.unwrap();
+    let mut file = LogFile::create(files, contents).await.unwrap();
     for index in 0..count {
         let mut records = Vec::new();
         Record::Append(Cow::Owned(entry(index))).encode(&mut records).unwrap();
@@ -86,7 +86,7 @@ async fn every_flipped_bit_in_a_snapshot_is_noticed() {
     assert_eq!(files.load().await.unwrap().unwrap().snapshot.unwrap().state, image.state);
     let file = files.disk.read(&files.snapshot_name()).await.unwrap().unwrap();
     for flipped in flips(&file) {
-        files.disk.replace(&files.snapshot_name(), vec![flipped.into()]).await.unwrap();
+        files.disk.replace(&files.snapshot_name(), flipped.into()).await.unwrap();
         assert!(matches!(files.load().await, Err(LoadError::Damaged(_))));
     }
 }
@@ -98,7 +98,7 @@ async fn a_log_or_a_snapshot_in_a_later_format_is_refused_by_number_and_not_take
     let files = files(Folder::new(parent.path()));
     log_of(&files, 3).await;
     for name in [files.snapshot_name(), files.log_name()] {
-        files.disk.replace(&name, vec![file.clone()]).await.unwrap();
+        files.disk.replace(&name, file.clone().into()).await.unwrap();
         assert!(matches!(files.load().await, Err(LoadError::Version(found)) if found == later));
         files.disk.remove(&name).await.unwrap();
     }
