@@ -4,20 +4,21 @@
 //! owes an answer and gives none is first pinged, then passed over for new calls, then closed.
 //! Silence is counted in ticks, not read off a clock, so that a stall on this side accuses nobody.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, future::pending, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::{
     io::AsyncRead,
     sync::{Notify, Semaphore, oneshot},
-    time::{Instant, sleep_until, timeout},
+    time::{Instant, timeout, timeout_at},
 };
 use tokio_util::sync::CancellationToken;
 
 use crate::{
     Lane, NetError, Pipe,
     frame::{Encoded, FrameReader, IN_FLIGHT_BYTES, Kind, call_cost_bytes},
+    hello,
     outbox::Outbox,
 };
 
@@ -39,6 +40,8 @@ struct Link {
     budget_bytes: Semaphore,
     state: Mutex<State>,
     used: Notify,
+    /// The last call that was waiting has had its reply.
+    answered: Notify,
     closed: CancellationToken,
 }
 
@@ -67,6 +70,7 @@ impl Caller {
             budget_bytes: Semaphore::new(IN_FLIGHT_BYTES),
             state: Mutex::default(),
             used: Notify::new(),
+            answered: Notify::new(),
             closed: CancellationToken::new(),
         });
         // The guard also fires if the runtime drops the future.
@@ -137,16 +141,30 @@ impl Link {
     }
 
     async fn drive(&self, pipe: Box<dyn Pipe>) {
-        let (reader, writer) = tokio::io::split(pipe);
+        let (mut reader, writer) = tokio::io::split(pipe);
+        let write = async {
+            match self.outbox.write_to(writer).await {
+                Err(NetError::Silent) => Some(NetError::Silent),
+                // The listener may have hung up with a refusal, which is still to be read.
+                _ => pending().await,
+            }
+        };
+        let read = async {
+            if let Err(refusal) = hello::verdict(&mut reader).await {
+                return Some(refusal);
+            }
+            // A broken record in mid-connection says nothing about credentials.
+            _ = self.read(FrameReader::new(reader)).await;
+            None
+        };
         let ending = tokio::select! {
             biased;
-            () = self.closed.cancelled() => Ok(()),
-            ending = self.outbox.write_to(writer) => ending,
-            ending = self.read(FrameReader::new(reader)) => ending,
-            ending = self.watch() => ending,
+            () = self.closed.cancelled() => None,
+            ending = write => ending,
+            ending = read => ending,
+            ending = self.watch() => ending.err(),
         };
-        // A broken record in mid-connection says nothing about credentials.
-        self.state.lock().ending = ending.err().filter(|error| *error == NetError::Silent);
+        self.state.lock().ending = ending;
     }
 
     async fn read(&self, mut reader: FrameReader<impl AsyncRead + Unpin>) -> Result<(), NetError> {
@@ -164,29 +182,35 @@ impl Link {
             if let Some(answer) = state.waiting.remove(&frame.id) {
                 let _ = answer.send(reply);
             }
+            if state.waiting.is_empty() {
+                self.answered.notify_waiters();
+            }
         }
     }
 
     /// Returns when the connection has been idle, or silent, for too long.
     async fn watch(&self) -> Result<(), NetError> {
         while timeout(IDLE_TIMEOUT, self.used.notified()).await.is_ok() {
-            loop {
+            // A tick is called off once it is not needed, since it would wake the process.
+            while self.is_owed() {
                 let ticks = self.epoch.elapsed().div_duration_f64(TICK).round() + 1.0;
-                sleep_until(self.epoch + TICK.mul_f64(ticks)).await;
-                if !self.tick()? {
-                    break;
+                let next_tick = self.epoch + TICK.mul_f64(ticks);
+                if timeout_at(next_tick, self.answered.notified()).await.is_err() && self.is_owed()
+                {
+                    self.tick()?;
                 }
             }
         }
         Ok(())
     }
 
-    /// Whether the peer still owes anything.
-    fn tick(&self) -> Result<bool, NetError> {
+    fn is_owed(&self) -> bool {
+        let state = self.state.lock();
+        state.unheard || !state.waiting.is_empty()
+    }
+
+    fn tick(&self) -> Result<(), NetError> {
         let mut state = self.state.lock();
-        if state.waiting.is_empty() && !state.unheard {
-            return Ok(false);
-        }
         state.silent_ticks += 1;
         if state.silent_ticks == PING_TICKS {
             state.unheard = true;
@@ -196,7 +220,7 @@ impl Link {
             (Lane::Control, DEAD_CONTROL_TICKS..) | (Lane::Bulk, DEAD_BULK_TICKS..) => {
                 Err(NetError::Silent)
             }
-            _ => Ok(true),
+            _ => Ok(()),
         }
     }
 }

@@ -2,7 +2,7 @@
 //! what the connection is for, and the listener whether it agrees.
 
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 
 use crate::{NetError, Pipe};
 
@@ -20,9 +20,8 @@ pub(crate) enum Purpose {
 
 pub(crate) type Verdict = Result<(), NetError>;
 
-/// The dialler's half.
-pub(crate) async fn propose(pipe: &mut impl Pipe, purpose: &Purpose) -> Verdict {
-    write(pipe, purpose).await?;
+/// The listener's answer to the dialler's [`Purpose`].
+pub(crate) async fn verdict(pipe: &mut (impl AsyncRead + Unpin)) -> Verdict {
     read::<Verdict>(pipe).await?
 }
 
@@ -35,7 +34,9 @@ pub(crate) async fn write(pipe: &mut impl Pipe, message: &impl Serialize) -> Res
     Ok(pipe.flush().await?)
 }
 
-pub(crate) async fn read<T: DeserializeOwned>(pipe: &mut impl Pipe) -> Result<T, NetError> {
+pub(crate) async fn read<T: DeserializeOwned>(
+    pipe: &mut (impl AsyncRead + Unpin),
+) -> Result<T, NetError> {
     if pipe.read_u32().await?.to_be_bytes() != MAGIC {
         return Err(NetError::Malformed("the peer does not speak Kiln's protocol".into()));
     }
@@ -56,7 +57,7 @@ mod tests {
     async fn another_wire_version_is_refused_by_number() {
         let (mut near, mut far) = tokio::io::duplex(64);
         far.write_all(b"KILN\xff\x00").await.unwrap();
-        let verdict = propose(&mut near, &Purpose::BulkCalls).await;
+        let verdict = verdict(&mut near).await;
         assert_eq!(verdict, Err(NetError::Version { ours: WIRE_VERSION, theirs: 255 }));
     }
 }

@@ -156,7 +156,12 @@ async fn dial(
 ) -> Result<Box<dyn Pipe>, NetError> {
     let dial = async {
         let mut pipe = transport.connect(to).await?;
-        hello::propose(&mut pipe, &purpose).await.map(|()| pipe)
+        hello::write(&mut pipe, &purpose).await?;
+        // Calls go out behind the hello, which saves a round trip, and their `Caller` reads the verdict.
+        if let Purpose::Stream { .. } = purpose {
+            hello::verdict(&mut pipe).await?;
+        }
+        Ok(pipe)
     };
     let timed_out = |_| NetError::Unreachable("the handshake timed out".into());
     timeout(DIAL_TIMEOUT, dial).await.map_err(timed_out)?

@@ -188,7 +188,7 @@ impl Gate {
 
     async fn serve(self: Arc<Self>, Greeted { mut pipe, who, purpose, entry }: Greeted) {
         let Entry { admission, allowance, place: _place } = entry;
-        if socket::adopt(pipe.get_mut().0).is_err() {
+        if !matches!(purpose, Purpose::BulkCalls) && socket::adopt(pipe.get_mut().0).is_err() {
             return;
         }
         // A node's credential is renewed under its open connections, so only a person's ends them.
