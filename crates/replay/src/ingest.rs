@@ -20,6 +20,9 @@ use crate::{
 
 const MODULE: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/replay.wasm"));
 const PUTS_AT_ONCE: usize = 6;
+/// A put of less than this mostly waits for round trips, so far more of them can be under way.
+const SMALL_BYTES: u64 = 1 << 20;
+const SMALL_PUTS_AT_ONCE: usize = 96;
 /// As long as a put pins what it stores. Nothing else keeps a late job's inputs until its submit.
 const PIN_FOR: Duration = Duration::from_secs(24 * 3600);
 
@@ -76,7 +79,14 @@ impl Ingested {
             };
             Ok::<_, Error>((input, stored))
         };
-        let mut puts = stream::iter(inputs).map(put).buffer_unordered(PUTS_AT_ONCE);
+        let (small, large): (Vec<_>, _) = inputs.into_iter().partition(|input| match input {
+            Input::Object(id) => workload.objects[id].len_bytes < SMALL_BYTES,
+            Input::Rest(rest) => (rest.bytes.len() as u64) < SMALL_BYTES,
+        });
+        let mut puts = stream::select(
+            stream::iter(small).map(put).buffer_unordered(SMALL_PUTS_AT_ONCE),
+            stream::iter(large).map(put).buffer_unordered(PUTS_AT_ONCE),
+        );
         while let Some((input, Stored { object, sent_bytes })) = puts.try_next().await? {
             self.sent_bytes += sent_bytes;
             self.blobs.insert(input, object.try_into()?);
