@@ -12,7 +12,7 @@ use std::{
 use async_trait::async_trait;
 use bytes::Bytes;
 use kiln_sandbox::HostError;
-use kiln_store::{BlobWriter, Durability, Scratch, StoreError};
+use kiln_store::{BlobWriter, Scratch, StoreError};
 use kiln_types::{Entry, Manifest, Object, Outcome, Publication, Refusal, Spec, Stopped, TaskId};
 use kiln_worker::Attempt;
 use parking_lot::Mutex;
@@ -20,8 +20,8 @@ use parking_lot::Mutex;
 use crate::{
     facilities::Facilities,
     logs::Log,
-    nearness::Nearness,
-    setbacks::{believe, believe_of_module, unstorable},
+    setbacks::{believe, believe_of_module},
+    spawns::Spawns,
 };
 
 /// An attempt's further hints are dropped while this many are being fetched.
@@ -32,22 +32,23 @@ pub(crate) struct Host {
     pub(crate) node: Arc<Facilities>,
     pub(crate) attempt: Arc<Attempt>,
     pub(crate) scratch: Scratch,
+    pub(crate) spawns: Arc<Spawns>,
     published: Mutex<Vec<Publication>>,
     log: Log,
-    nearness: Nearness,
     prefetches: Arc<AtomicUsize>,
     started: OnceLock<()>,
 }
 
 impl Host {
     pub(crate) fn new(node: Arc<Facilities>, attempt: Attempt) -> Self {
+        let (attempt, scratch) = (Arc::new(attempt), node.store.scratch());
         Self {
-            scratch: node.store.scratch(),
+            spawns: Spawns::new(node.clone(), attempt.clone(), scratch.clone()),
             log: node.logs.open(attempt.id()),
             node,
-            attempt: Arc::new(attempt),
+            attempt,
+            scratch,
             published: Mutex::default(),
-            nearness: Nearness::new(),
             prefetches: Arc::default(),
             started: OnceLock::new(),
         }
@@ -95,24 +96,8 @@ impl kiln_sandbox::Host for Host {
         self.attempt.done_computing();
     }
 
-    async fn spawn(&self, mut spec: Spec) -> Result<TaskId, Stopped> {
-        let prepare = async {
-            let objects: Vec<_> = spec.objects().cloned().collect();
-            let (mut objects, receipts) =
-                self.scratch.persist(&objects, Durability::Result).await?;
-            spec.module = objects.remove(0);
-            spec.args.objects = objects;
-            Ok((self.nearness.of(&self.node.store, &spec).await, receipts))
-        };
-        let (near, receipts) = in_store(&self.attempt, prepare).await.map_err(|error| {
-            if let HostError::Data(reason) = error {
-                self.attempt.finish(unstorable("a child's arguments", reason).into());
-            }
-            Stopped
-        })?;
-        let child = self.attempt.spawn(spec, near, receipts).await?;
-        self.node.trace.spawned(&self.attempt, child);
-        Ok(child)
+    async fn spawn(&self, spec: Spec) -> Result<TaskId, Stopped> {
+        self.spawns.spawn(spec).await
     }
 
     fn watch(&self, task: TaskId) {
@@ -120,10 +105,12 @@ impl kiln_sandbox::Host for Host {
     }
 
     async fn wait(&self, limit: Option<Duration>) -> Result<Vec<(TaskId, Outcome)>, Stopped> {
+        self.attempt.without_slot(self.spawns.sent()).await?;
         self.attempt.wait(limit).await
     }
 
     async fn cancel(&self, child: TaskId) -> Result<(), Stopped> {
+        self.attempt.without_slot(self.spawns.sent()).await?;
         self.attempt.cancel(child).await?;
         self.node.trace.cancelled(&self.attempt, child);
         Ok(())

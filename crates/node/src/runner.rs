@@ -97,6 +97,7 @@ fn compute(host: Arc<Host>, module: Module) {
 }
 
 async fn report(host: Arc<Host>, outcome: Outcome) {
+    host.spawns.sent().await;
     match store_results(&host, outcome).await {
         Ok(report) => {
             host.node.trace.offered(&host.attempt);

@@ -132,6 +132,11 @@ impl Spec {
         std::iter::once(&self.module).chain(&self.args.objects)
     }
 
+    /// The same, so that their hints can be changed.
+    pub fn objects_mut(&mut self) -> impl Iterator<Item = &mut Object> {
+        std::iter::once(&mut self.module).chain(&mut self.args.objects)
+    }
+
     /// The most that any descendant may do.
     pub fn grantable(&self) -> Caps {
         self.caps | self.grants

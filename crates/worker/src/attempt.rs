@@ -136,7 +136,7 @@ impl Attempt {
     pub async fn checkpoint(&self) -> Result<(), Stopped> {
         self.take_slot().await?;
         if !self.shared.lease(self.shard).lets_run(self.shared.config.clock.now()) {
-            self.with_board(|board| board.retire(self.id, Action::Release));
+            self.give_up();
         }
         self.check_live()
     }
@@ -178,6 +178,11 @@ impl Attempt {
         self.leave(Absence::Brief);
         let value = self.unless_stopped(work).await?;
         self.checkpoint().await.map(|()| value)
+    }
+
+    /// Stops the attempt, and hands its task back to run again.
+    pub fn give_up(&self) {
+        self.with_board(|board| board.retire(self.id, Action::Release));
     }
 
     /// Some data seems lost. This ends the attempt, so that another can look again, unless enough
@@ -241,7 +246,8 @@ impl Attempt {
         if self.signal.is_stopped() { Err(Stopped) } else { Ok(()) }
     }
 
-    async fn unless_stopped<T>(&self, work: impl Future<Output = T>) -> Result<T, Stopped> {
+    /// Awaits `work`, or drops it if the attempt is stopped first.
+    pub async fn unless_stopped<T>(&self, work: impl Future<Output = T>) -> Result<T, Stopped> {
         tokio::select! {
             biased;
             stopped = self.stopped() => Err(stopped),

@@ -176,7 +176,8 @@ impl Guest {
         self.compute().await?;
         let spec = spec(plan.args(sibling));
         let hash = spec.hash();
-        let child = self.attempt.spawn(spec, Vec::new(), Vec::new()).await?;
+        let child = self.attempt.name_child(&spec).await?;
+        self.attempt.spawn(child, spec, Vec::new(), Vec::new())?;
         self.host.history.lock().parents.insert(child, self.attempt.id().task);
         if plan.is_common() {
             self.host.history.lock().cached.insert(child, hash);

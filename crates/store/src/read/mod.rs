@@ -41,7 +41,6 @@ struct Memory {
     nodes: Nodes,
     large_nodes: Nodes,
     streaks: Mutex<blob::Streaks>,
-    misses: near::Misses,
     excerpts: Arc<excerpts::Excerpts>,
 }
 
@@ -51,7 +50,6 @@ impl Reader {
             nodes: Recent::new(CACHED_NODES).into(),
             large_nodes: Recent::new(CACHED_LARGE_NODES).into(),
             streaks: Mutex::default(),
-            misses: near::Misses::default(),
             excerpts: excerpts::Excerpts::new(records.clone()),
         };
         Self { records, memory: Arc::new(memory) }

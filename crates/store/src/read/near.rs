@@ -1,52 +1,20 @@
 //! Says which nodes hold what a task will read, for placement.
 
-use std::{cmp::Reverse, collections::BTreeMap, ops::Range, sync::Arc};
+use std::{cmp::Reverse, collections::BTreeMap, ops::Range};
 
-use futures::{FutureExt, future::join_all};
-use kiln_format::{Hash, Link, Recent};
+use futures::future::join_all;
+use kiln_format::Link;
 use kiln_types::{Kind, NodeId, Object, PackId};
-use parking_lot::Mutex;
-use tokio::sync::Semaphore;
 
 use super::{Reader, blob::clamp};
 
 /// For less than this, finding out would take about as long as moving the bytes.
 const WORTH_ASKING_BYTES: u64 = 1 << 20;
 
-/// After this many lookups in one blob, all its upper nodes are fetched at once: about 100 KB for
-/// each gigabyte. A parent that hands out pieces of it then waits a few times, not once a piece.
-const MISSES_BEFORE_WHOLE: u8 = 3;
-/// The upper nodes of more would not stay in memory.
-const MAX_WHOLE_BYTES: u64 = 64 << 30;
-
 /// Of a longer range, only the start is looked at.
 const MAX_RANGE_BYTES: u64 = 1 << 30;
 /// Each of them is written in the log with the spawn.
 const MAX_NODES: usize = 3;
-/// Further surveys end when their callers give up.
-const MAX_BACKGROUND_SURVEYS: usize = 4_096;
-
-/// What is kept about the lookups that could not be answered at once.
-pub(super) struct Misses {
-    /// How often each blob's upper nodes were not at hand, in a count that goes round.
-    counts: Mutex<Recent<Hash, u8>>,
-    background_surveys: Arc<Semaphore>,
-}
-
-impl Default for Misses {
-    fn default() -> Self {
-        let background_surveys = Arc::new(Semaphore::new(MAX_BACKGROUND_SURVEYS));
-        Self { counts: Mutex::new(Recent::new(256)), background_surveys }
-    }
-}
-
-impl Misses {
-    fn count(&self, root: Link) -> u8 {
-        let mut counts = self.counts.lock();
-        let count = counts.remove(&root.part.hash).unwrap_or(0).wrapping_add(1);
-        *counts.insert(root.part.hash, count)
-    }
-}
 
 impl Reader {
     /// The nodes that hold the most of `reads`, most first, with how many bytes each holds.
@@ -78,23 +46,7 @@ impl Reader {
         if end - start < WORTH_ASKING_BYTES {
             return None;
         }
-        if let Some(warm) = self.survey(root, range.clone()).now_or_never() {
-            return warm;
-        }
-        let Ok(turn) = self.memory.misses.background_surveys.clone().try_acquire_owned() else {
-            return self.survey(root, range).await;
-        };
-        // It goes on if the caller gives up, so that the next spawn finds it warm.
-        let (this, runtime) = (self.clone(), &self.cluster().runtime);
-        let survey = runtime.spawn(async move {
-            let _turn = turn;
-            this.survey(root, range).await
-        });
-        if self.memory.misses.count(root) == MISSES_BEFORE_WHOLE {
-            let (this, whole) = (self.clone(), 0..root.part.len_bytes.min(MAX_WHOLE_BYTES));
-            runtime.spawn(async move { this.descend(root, &whole, 1).await.map(drop) });
-        }
-        survey.await.ok()?
+        self.survey(root, range).await
     }
 
     async fn survey(&self, root: Link, range: Range<u64>) -> Option<Vec<(PackId, u64)>> {

@@ -131,9 +131,10 @@ async fn a_long_range_is_whole_on_the_nearest_node_and_read_ahead_stops_at_its_e
     let rig = Rig::new(12, QUICK);
     let object = rig.client().put_bytes(data(1, 150 * MIB)).await.unwrap().object;
     let reads = [(object.clone(), 40 << 20..100 << 20)];
-    let near = || futures::FutureExt::now_or_never(rig.store(0).near(&reads));
-    eventually("it answers at once", async || near().is_some()).await;
-    let nearest = near().unwrap()[0].0;
+    rig.store(0).near(&reads).await;
+    let near = futures::FutureExt::now_or_never(rig.store(0).near(&reads));
+    let near = near.expect("the second answer should come at once");
+    let nearest = near[0].0;
     let store = rig.store((0..12).find(|&index| rig.info(index).node.id == nearest).unwrap());
     store.prefetch(&reads).await;
     for at in 40..100 {
@@ -156,20 +157,8 @@ async fn an_upload_that_stands_still_for_a_while_is_still_laid_in_stripes() {
     let (client, source) = (rig.client(), std::io::Cursor::new(data(1, 150 * MIB)));
     let object = client.put_stream(source, progress).await.unwrap().object;
     let reads = [(object, 70 << 20..120 << 20)];
-    let near = || futures::FutureExt::now_or_never(rig.store(0).near(&reads));
-    eventually("it answers at once", async || near().is_some()).await;
-    assert_eq!(near().unwrap()[1].1, 50 << 20, "two nodes should have all of it");
-}
-
-#[tokio::test]
-async fn a_node_that_keeps_asking_where_pieces_of_a_blob_are_learns_where_all_of_it_is() {
-    let mut rig = Rig::new(5, Tuning { repair_delay_ms: 600_000, ..QUICK });
-    (3..5).for_each(|index| rig.stop(index));
-    let object = rig.client().put_bytes(data(1, 150 * MIB)).await.unwrap().object;
-    (3..5).for_each(|index| rig.start(index));
-    rig.store(3).near(&[(object.clone(), 0..u64::MAX)]).await;
-    let top_bytes = rig.store(3).stats().fetched_bytes;
-    let start = [(object, 0..2 * MIB as u64)];
-    join_all((0..3).map(|_| rig.store(4).near(&start))).await;
-    eventually("it has the top", async || rig.store(4).stats().fetched_bytes == top_bytes).await;
+    rig.store(0).near(&reads).await;
+    let near = futures::FutureExt::now_or_never(rig.store(0).near(&reads));
+    let near = near.expect("the second answer should come at once");
+    assert_eq!(near[1].1, 50 << 20, "two nodes should have all of it");
 }

@@ -20,20 +20,25 @@ const POLLING_REST: Duration = Duration::from_millis(25);
 const SPAWN_HOLDS_SLOT_FOR: Duration = Duration::from_millis(250);
 
 impl Attempt {
-    /// Starts a child, or reattaches to it. Waits only if the ledger is behind with its job.
-    pub async fn spawn(
+    /// The id of the next child with this spec. Waits only if the ledger is behind with its job.
+    pub async fn name_child(&self, spec: &Spec) -> Result<TaskId, Stopped> {
+        self.await_room_in_link().await?;
+        self.check_live().map(|()| self.next_child(spec.hash()))
+    }
+
+    /// Starts a child that has been named, or reattaches to it.
+    pub fn spawn(
         &self,
+        child: TaskId,
         spec: Spec,
         near: Vec<Near>,
         receipts: Vec<Receipt>,
-    ) -> Result<TaskId, Stopped> {
-        self.await_room_in_link().await?;
-        let child = self.next_child(spec.hash());
+    ) -> Result<(), Stopped> {
         let spawn = Spawn { child, spec: Arc::new(spec), near, receipts, awake: self.awake() };
         let mut board = self.shared.board.lock();
         board.expect(self.id, child, true);
         board.act(self.id, Action::Spawn(spawn));
-        self.check_live().map(|()| child)
+        self.check_live()
     }
 
     /// Adds a task from the arguments to those that [`Self::wait`] reports.
