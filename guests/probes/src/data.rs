@@ -1,9 +1,12 @@
 //! Blobs, trees and published names.
 
-use std::io::{self, Read, Seek, SeekFrom, Write};
+use std::{
+    io::{self, Read, Seek, SeekFrom, Write},
+    time::Duration,
+};
 
 use futures::future::try_join_all;
-use kiln::{Blob, BlobWriter, Content, Context, Result, Tree};
+use kiln::{Blob, BlobWriter, Content, Context, Result, Task, Tree};
 
 #[kiln::task(caps(write))]
 pub async fn write_text(text: String) -> Result<Blob> {
@@ -179,4 +182,29 @@ async fn skim(blob: Blob) -> Result<u64> {
         io::BufRead::consume(&mut reader, len_bytes);
     }
     Ok(reader.stream_position()?)
+}
+
+#[kiln::task(caps(join))]
+async fn pass_on(task: Task<u64>) -> Result<u64> {
+    task.await
+}
+
+/// Writes an argument for each child, too large to ride in the log, and has a sibling join that
+/// child. One more is cancelled as soon as it is spawned. Gives the sums, and whether it was.
+#[kiln::task(caps(spawn, write), grants(read, clock))]
+async fn hand_out(count: u64) -> Result<(Vec<u64>, bool)> {
+    let hand = |n| {
+        let blob = Blob::from_bytes(&vec![1; 5_000 + n as usize])?;
+        Ok(kiln::spawn(pass_on(kiln::spawn(sum_range(blob, 0, blob.len())))))
+    };
+    let sums = (0..count).map(hand).collect::<Result<Vec<_>>>()?;
+    let unwanted = kiln::spawn(keep(Blob::from_bytes(&[2; 5_000])?));
+    unwanted.cancel();
+    let was_cancelled = unwanted.await.is_err_and(|error| error.kind().code() == "cancelled");
+    Ok((try_join_all(sums).await?, was_cancelled))
+}
+
+#[kiln::task(caps(clock))]
+async fn keep(_blob: Blob) {
+    kiln::time::sleep(Duration::from_secs(3_600));
 }

@@ -31,6 +31,12 @@ fn blobs_go_in_by_handle_are_read_by_range_and_come_out_as_streams() {
 }
 
 #[test]
+fn children_whose_arguments_are_still_being_stored_can_be_joined_passed_on_and_cancelled() {
+    let sums: Vec<_> = (5_000..5_700).collect();
+    assert_eq!(Cluster::start().result("hand_out 700"), json!([sums, true]));
+}
+
+#[test]
 fn a_tree_grants_what_is_inside_it() {
     let cluster = Cluster::start();
     cluster.write("in/a.txt", "one");
