@@ -130,6 +130,8 @@ pub enum Complaint {
     WantedChildCancelled(String),
     /// The cached task at this path gave another task's result.
     WrongReuse(String),
+    /// A call that must be refused, or must fail, did something else.
+    WrongError(String),
 }
 
 /// A task's result: its own output, then those of all the descendants that it joined.
@@ -139,6 +141,8 @@ pub struct Report<B, T> {
     pub outputs: Vec<Output<B>>,
     /// From a parent: a tree that holds each output at [`file_name`].
     pub bundle: Option<T>,
+    /// The nonces of the children whose failures it joined.
+    pub failures: Vec<u64>,
     /// From the whole subtree.
     pub complaints: Vec<Complaint>,
 }
@@ -156,6 +160,23 @@ pub fn own_name(path: &str, nonce: u64) -> String {
 /// The name published by a child that only one attempt spawns.
 pub fn child_name(path: &str, nonce: u64) -> String {
     format!("{path}/for-{nonce:016x}")
+}
+
+const FAILURE: &str = "failed on purpose, with nonce ";
+
+/// Whether an attempt of a task that sometimes fails on purpose does so.
+pub fn fails(nonce: u64) -> bool {
+    nonce % 2 == 1
+}
+
+/// The message of an attempt that fails on purpose.
+pub fn failure(nonce: u64) -> String {
+    format!("{FAILURE}{nonce:016x}")
+}
+
+/// The nonce in a message that has a [`failure`] in it.
+pub fn failed_nonce(message: &str) -> Option<u64> {
+    u64::from_str_radix(message.split_once(FAILURE)?.1.get(..16)?, 16).ok()
 }
 
 /// The shape of a job that spawns until it is cancelled.

@@ -177,6 +177,15 @@ impl Ended {
         }
     }
 
+    /// The nonces of the attempts whose failures were accepted.
+    pub fn failures(&self) -> Vec<u64> {
+        match &self.outcome {
+            Outcome::Succeeded { failures, .. } => failures.clone(),
+            Outcome::Failed(why) => Vec::from_iter(kiln_audit_plan::failed_nonce(why)),
+            Outcome::Cancelled => Vec::new(),
+        }
+    }
+
     pub fn complaints(&self) -> &[kiln_audit_plan::Complaint] {
         match &self.outcome {
             Outcome::Succeeded { complaints, .. } => complaints,

@@ -11,7 +11,7 @@ use kiln_client::Client;
 use kiln_ledger::Health;
 use kiln_protocol::{CatalogRead, GetRoster};
 use kiln_store::GetStats;
-use kiln_types::{NodeInfo, ShardId};
+use kiln_types::{NodeId, NodeInfo, ShardId};
 use tokio::time::sleep;
 
 use crate::record::{Event, Recorder, ShortPack, now_s};
@@ -21,6 +21,7 @@ const SAMPLE_INTERVAL: Duration = Duration::from_secs(2);
 pub struct Packs<'a> {
     client: &'a Client,
     up: Vec<NodeInfo>,
+    draining: BTreeSet<NodeId>,
     census: Census,
 }
 
@@ -28,10 +29,11 @@ impl<'a> Packs<'a> {
     /// Counts the copies of the nodes that are up now.
     pub async fn now(client: &'a Client) -> Result<Self> {
         let roster = client.leaders().call(&GetRoster { shard: ShardId(0) }).await?.nodes;
+        let draining = roster.iter().filter(|it| it.draining).map(|it| it.info.node.id).collect();
         let up = Vec::from_iter(
             roster.into_iter().filter(|it| it.health == Health::Up).map(|it| it.info),
         );
-        Ok(Self { client, census: Census::of(&up), up })
+        Ok(Self { client, census: Census::of(&up), up, draining })
     }
 
     /// The packs that have fewer copies than they ask for.
@@ -83,6 +85,15 @@ impl<'a> Packs<'a> {
         Ok(packs.into_iter().map(|it| it.location).collect())
     }
 
+    /// Whether a node in service gave up a copy that it had checked, and two are left. A drain or a wipe
+    /// does not count, though a copy that was found corrupt may.
+    fn was_trimmed(&self, old: &Location, new: &Location) -> bool {
+        let mut gone =
+            old.holders.iter().filter(|old| new.holders.iter().all(|it| it.node.id != old.node.id));
+        (2..old.holders.len()).contains(&new.holders.len())
+            && gone.any(|it| self.census.counts(it) && !self.draining.contains(&it.node.id))
+    }
+
     async fn ask(&self, shard: ShardId, query: Query) -> Result<Answer> {
         Ok(self.client.leaders().call(&CatalogRead { shard, query }).await?)
     }
@@ -101,12 +112,12 @@ pub async fn watch_tidying(client: Client, recorder: Recorder) {
     loop {
         let from_s = now_s();
         sleep(SAMPLE_INTERVAL).await;
-        let Ok(now) = async { Packs::now(&client).await?.sample().await }.await else { continue };
+        let Ok(packs) = Packs::now(&client).await else { continue };
+        let Ok(now) = packs.sample().await else { continue };
         let (mut collected, mut trimmed) = (0, 0);
         for old in &before {
-            let nodes = |it: &Location| BTreeSet::from_iter(it.holders.iter().map(|it| it.node.id));
             match now.binary_search_by_key(&old.pack, |it| it.pack) {
-                Ok(index) => trimmed += usize::from(!nodes(old).is_subset(&nodes(&now[index]))),
+                Ok(index) => trimmed += usize::from(packs.was_trimmed(old, &now[index])),
                 // One past the end may only have been pushed off the page.
                 Err(index) => collected += usize::from(index < now.len()),
             }

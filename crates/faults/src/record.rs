@@ -40,10 +40,12 @@ pub enum Event {
         unix_s: f64,
         shards: u16,
     },
-    /// `floods` marks a job that is meant to want more slots than there are.
+    /// `floods` marks a job that is meant to want more slots than there are, and `doomed` one that must fail.
     Submit {
         job: String,
         floods: bool,
+        #[serde(default)]
+        doomed: bool,
         answer: Answer<()>,
     },
     Join {
@@ -64,6 +66,11 @@ pub enum Event {
         range: Range<u64>,
         answer: Answer<String>,
     },
+    /// The log that came with a join.
+    Log {
+        task: String,
+        answer: Answer<String>,
+    },
     /// A shard called the node up after `from_s`, and lost before `until_s`.
     Suspected {
         shard: u16,
@@ -79,6 +86,10 @@ pub enum Event {
     Died {
         node: String,
         status: String,
+    },
+    /// The kernel took that long to end a killed node, and so to close its sockets.
+    Lingered {
+        node: String,
     },
     /// This machine took that long to wake a task, or to sync a byte. It explains a missed deadline,
     /// and never excuses one.
@@ -145,7 +156,13 @@ pub struct Ended {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Outcome {
-    Succeeded { outputs: Vec<Made>, bundle: Option<String>, complaints: Vec<Complaint> },
+    Succeeded {
+        outputs: Vec<Made>,
+        bundle: Option<String>,
+        #[serde(default)]
+        failures: Vec<u64>,
+        complaints: Vec<Complaint>,
+    },
     Failed(String),
     Cancelled,
 }

@@ -49,6 +49,8 @@ const HANGS_S: [f64; 3] = [2.0, 11.5, 17.0];
 const FOUNDERS: usize = 16;
 /// What a drain must leave: a shard's replicas, and the cramped node.
 const LEAST_IN_SERVICE: usize = 5;
+/// A run that has dealt each kind this often must have seen every kind take effect.
+const LONG_RUN_DECKS: usize = 3;
 const WARM_UP_S: f64 = 2.0;
 const GARBAGE_BYTES: usize = 100_000;
 
@@ -71,6 +73,7 @@ pub async fn run(
     ensure!(!every_kind || shape.nodes > LEAST_IN_SERVICE, "too few nodes to drain one");
     let kinds = [&KINDS[..], if every_kind { &MORE_KINDS } else { &[] }].concat();
     let (victim, mut steps) = schedule(seed, shape.nodes, duration_s, &kinds);
+    let planned = steps.len();
     let kiln = &kiln.with_library(dir, FAILING_DISK)?;
     let mut trial = Trial::start(kiln, dir, shape, seed).await?;
     trial.load.largest_result_bytes = largest_result_bytes;
@@ -107,11 +110,15 @@ pub async fn run(
     let restarts = outcome.as_ref().map_or(0, |&restarts| restarts);
     let (history, mut verdict) = trial.judge(outcome.map(drop)).await?;
     // A cut may have nothing to hold back, if it strikes while the cluster is down.
-    let faults = (steps.len() * 3).div_ceil(4).max(3);
+    // Slow drains may crowd out some steps, but not nearly all.
+    let faults = (steps.len().max(planned / 3) * 3).div_ceil(4).max(3);
+    // With the wipe after a drain there is one kind more.
+    let all_kinds = kinds.len() + usize::from(every_kind);
+    let is_long = steps.len() >= LONG_RUN_DECKS * kinds.len();
     let least = Least {
         duration_s,
         faults: faults + restarts,
-        kinds_of_fault: faults.min(kinds.len() - 1),
+        kinds_of_fault: if is_long { all_kinds } else { faults.min(kinds.len() - 1) },
     };
     check::enough(&history, &least, &mut verdict);
     if every_kind {

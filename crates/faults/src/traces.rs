@@ -48,6 +48,12 @@ impl Attempt {
     pub fn job(&self) -> &str {
         self.task.split('/').next().unwrap_or_default()
     }
+
+    /// If it is a mark, the nonce of the attempt that spawned it.
+    pub fn marked_nonce(&self) -> Option<u64> {
+        let args = self.entrypoint.ends_with("mark").then_some(&self.args)?;
+        rmp_serde::from_slice::<(u64, String)>(args).ok().map(|(nonce, _path)| nonce)
+    }
 }
 
 impl fmt::Display for Attempt {

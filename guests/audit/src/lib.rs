@@ -1,5 +1,6 @@
 //! The fault harness's tasks. Every attempt's output differs, so a result says which attempt made it.
 
+mod mishaps;
 mod step;
 mod swarm;
 
@@ -8,6 +9,7 @@ use std::time::Duration;
 use kiln::{Blob, Result, time};
 use kiln_audit_plan::{Known, LARGE_BYTES, Work, mix};
 
+const FOR_EVER_MS: u64 = 3_000_000;
 const READ_BYTES: u64 = 64 * 1024;
 /// A little more than the longest excerpt.
 const MAX_SHORT_BYTES: u64 = 36 * 1024;

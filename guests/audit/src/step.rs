@@ -9,7 +9,7 @@ use kiln_audit_plan::{
 
 use crate::{nonce, reads_true, work};
 
-type Report = kiln_audit_plan::Report<Blob, Tree>;
+pub(crate) type Report = kiln_audit_plan::Report<Blob, Tree>;
 
 const CACHED_BYTES: u64 = 20_000;
 const CACHED_MS: u64 = 300;
@@ -42,13 +42,13 @@ async fn step(path: String, plan: Plan, input: Known<Blob>) -> Result<Report> {
 
 /// A child that only one attempt spawns.
 #[kiln::task(caps(write, publish), memory = "16 MiB")]
-async fn mark(nonce: u64, path: String) -> Result<()> {
+pub(crate) async fn mark(nonce: u64, path: String) -> Result<()> {
     kiln::publish(&child_name(&path, nonce), &Blob::from_bytes(&nonce.to_le_bytes())?)
 }
 
 /// Like `mark`, and publishes nothing.
 #[kiln::task(memory = "16 MiB")]
-async fn quiet_mark(_nonce: u64, _path: String) {}
+pub(crate) async fn quiet_mark(_nonce: u64, _path: String) {}
 
 #[kiln::task(caps(spawn, write, clock), cache, memory = "16 MiB")]
 async fn cached(path: String) -> Result<Report> {
@@ -74,14 +74,14 @@ async fn witness(sibling: Task<Report>) -> Result<u64> {
     Ok(sibling.await?.outputs[0].made.content.seed)
 }
 
-fn write(path: &str, content: Content, signs: Signs) -> Result<Report> {
+pub(crate) fn write(path: &str, content: Content, signs: Signs) -> Result<Report> {
     let made = Known { blob: Blob::from_bytes(&content.bytes())?, content };
     if signs != Signs::Mark {
         kiln::publish(&file_name(path), &made.blob)?;
         kiln::publish(&own_name(path, content.seed), &made.blob)?;
     }
     let outputs = vec![Output { path: path.into(), made, signs }];
-    Ok(Report { outputs, bundle: None, complaints: Vec::new() })
+    Ok(Report { outputs, bundle: None, failures: Vec::new(), complaints: Vec::new() })
 }
 
 type Child = (String, Task<Report>);

@@ -5,9 +5,8 @@ use std::time::Duration;
 use kiln::{Blob, Result, time};
 use kiln_audit_plan::{Known, Swarm, Work};
 
-use crate::work;
+use crate::{FOR_EVER_MS, work};
 
-const FOR_EVER_MS: u64 = 3_000_000;
 /// Lets all the parents get slots before their children want them.
 const HEAD_START: Duration = Duration::from_millis(300);
 
@@ -38,7 +37,7 @@ async fn spawner(_index: u32, shape: Swarm, input: Known<Blob>) {
 }
 
 #[kiln::task(caps(clock), memory = "16 MiB")]
-async fn nap(_index: u32, ms: u64) {
+pub(crate) async fn nap(_index: u32, ms: u64) {
     time::sleep(Duration::from_millis(ms));
 }
 

@@ -68,7 +68,9 @@ fn names_agree(history: &History, verdict: &mut Verdict) {
 }
 
 fn results_are_readable(history: &History, line: &Line, verdict: &mut Verdict) {
-    let Event::Read { what, answer, .. } = &line.event else { return };
+    let (Event::Read { what, answer, .. } | Event::Log { task: what, answer }) = &line.event else {
+        return;
+    };
     let Err(problem) = answer else {
         if history.faults_during(line.from_s..line.from_s).any(|(_, fault)| fault.kind.kills()) {
             verdict.saw("reads while a node was dead");

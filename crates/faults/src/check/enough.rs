@@ -22,6 +22,9 @@ pub fn enough(history: &History, least: &Least, verdict: &mut Verdict) {
     verdict.require("cancels by clients", per_minute(3.0));
     verdict.require("cancels by guests", per_minute(5.0));
     verdict.require("results reused from another job", per_minute(5.0));
+    verdict.require("uploads", per_minute(3.0));
+    verdict.require("accepted failures", 1);
+    verdict.require("logs", 1);
     verdict.require("twins of stragglers", 1);
     verdict.require("jobs that flooded the farm", 1);
     if history.faults.iter().any(|(_, fault)| fault.kind.kills()) {

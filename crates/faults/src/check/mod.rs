@@ -60,6 +60,8 @@ pub fn all(history: &History) -> Verdict {
             Event::Fault(Fault { kind: Kind::Drain, .. }) => {
                 verdict.timed("drains", line.until_s - line.from_s)
             }
+            Event::Lingered { .. } => verdict.timed("deaths", line.until_s - line.from_s),
+            Event::Put { answer: Ok(_) } => verdict.saw("uploads"),
             Event::Led { .. } => verdict.saw("leaders"),
             _ => {}
         }

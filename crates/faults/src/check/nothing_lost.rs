@@ -2,6 +2,8 @@
 
 use std::collections::BTreeSet;
 
+use kiln_audit_plan::{Complaint, failed_nonce, fails};
+
 use super::{Promise::NothingLost, Verdict};
 use crate::{
     history::History,
@@ -18,6 +20,7 @@ const COMMIT_S: f64 = 2.0;
 
 pub fn check(history: &History, verdict: &mut Verdict) {
     jobs_finish(history, verdict);
+    errors_are_the_right_ones(history, verdict);
     restarts_are_prompt(history, verdict);
     drained_nodes_start_nothing(history, verdict);
     for attempt in &history.attempts {
@@ -39,13 +42,23 @@ fn jobs_finish(history: &History, verdict: &mut Verdict) {
             _ => None,
         })
         .collect();
+    let mut accepted = BTreeSet::new();
     for line in &history.lines {
+        let is_settled = history.settled_s.is_some_and(|settled_s| settled_s < line.from_s);
         let how = match &line.event {
-            Event::Submit { job, floods, answer: Ok(()) } => {
+            Event::Submit { job, answer: Ok(()), .. } if !accepted.insert(job) => {
+                verdict.saw("repeated submits");
+                continue;
+            }
+            Event::Submit { job, floods, doomed, answer: Ok(()) } => {
                 if *floods {
                     verdict.saw("jobs that flooded the farm");
                 }
                 match joins.get(job.as_str()).map(|(_, ended)| &ended.outcome) {
+                    Some(Outcome::Succeeded { .. }) if *doomed => format!("{job} did not fail"),
+                    Some(Outcome::Failed(why)) if *doomed && failed_nonce(why).is_some() => {
+                        continue;
+                    }
                     Some(Outcome::Succeeded { .. }) => {
                         verdict.saw("jobs that succeeded");
                         continue;
@@ -59,13 +72,22 @@ fn jobs_finish(history: &History, verdict: &mut Verdict) {
             Event::Submit { job: task, answer: Err(problem), .. }
             | Event::Cancel { task, answer: Err(problem) }
             | Event::Join { task, answer: Err(problem) }
-                if !problem.is_outage() =>
+                if is_settled || !problem.is_outage() =>
             {
                 format!("a call about {task} was refused: {}", problem.message)
             }
             _ => continue,
         };
         verdict.broken(NothingLost, format!("{how} (at {})", history.clock(line.until_s)));
+    }
+}
+
+fn errors_are_the_right_ones(history: &History, verdict: &mut Verdict) {
+    for (task, (_, ended)) in history.first_joins() {
+        let is_wrong = |it: &&Complaint| matches!(it, Complaint::WrongError(_));
+        for complaint in ended.complaints().iter().filter(is_wrong) {
+            verdict.broken(NothingLost, format!("in {task}, a guest saw {complaint:?}"));
+        }
     }
 }
 
@@ -141,8 +163,16 @@ fn finished_tasks_are_not_repeated(history: &History, attempt: &Attempt, verdict
         return;
     }
     let again = history.attempts_of(&attempt.task).find(|other| other.start_s > committed_s);
-    if again.is_some() && !history.was_cancelled_by_guest(&attempt.task) {
+    if again.is_some()
+        && !history.was_cancelled_by_guest(&attempt.task)
+        && !asked_for_a_retry(history, attempt)
+    {
         let at = history.clock(stop_s);
         verdict.broken(NothingLost, format!("{attempt} finished at {at}, and was run again"));
     }
+}
+
+fn asked_for_a_retry(history: &History, attempt: &Attempt) -> bool {
+    let children = attempt.spawns.iter().flat_map(|(_, child)| history.attempts_of(child));
+    attempt.entrypoint == "fickle" && children.filter_map(Attempt::marked_nonce).any(fails)
 }

@@ -28,17 +28,21 @@ pub fn check(history: &History, verdict: &mut Verdict) {
                 verdict.broken(OneAttempt, format!("in {task}, a guest saw {complaint:?}"));
             }
         }
-        for made in ended.outputs().iter().filter(|made| made.signs != Signs::Names) {
-            let Some(author) = authors.get(&made.nonce) else {
-                verdict
-                    .broken(OneAttempt, format!("no traced attempt made {} of {task}", made.path));
+        let (marked, failures) =
+            (ended.outputs().iter().filter(|made| made.signs != Signs::Names), ended.failures());
+        for nonce in marked.map(|made| made.nonce).chain(failures.iter().copied()) {
+            let Some(author) = authors.get(&nonce) else {
+                verdict.broken(OneAttempt, format!("no traced attempt made {nonce} of {task}"));
                 continue;
             };
             verdict.saw("accepted attempts");
-            if !task.starts_with(author.job()) {
-                verdict.saw("results reused from another job");
+            match (failures.contains(&nonce), task.starts_with(author.job())) {
+                (false, true) => {}
+                (false, false) => verdict.saw("results reused from another job"),
+                (true, true) => verdict.saw("accepted failures"),
+                (true, false) => verdict.broken(OneAttempt, format!("{task} reused {author}")),
             }
-            if *accepted.entry(&author.task).or_insert(made.nonce) != made.nonce {
+            if *accepted.entry(&author.task).or_insert(nonce) != nonce {
                 verdict.broken(OneAttempt, format!("{author} was accepted, and so was another"));
             }
             if zombies.contains(&(&author.task, author.number)) {
@@ -46,6 +50,7 @@ pub fn check(history: &History, verdict: &mut Verdict) {
             }
         }
     }
+    logs_are_the_accepted_attempts(history, verdict);
     let mut seen = BTreeSet::new();
     for attempt in &history.attempts {
         let has_twin = |other: &Attempt| {
@@ -64,12 +69,22 @@ pub fn check(history: &History, verdict: &mut Verdict) {
 
 /// The attempt that each nonce belongs to: the one that spawned a mark with it.
 fn authors(history: &History) -> BTreeMap<u64, &Attempt> {
-    let marks = history.attempts.iter().filter(|attempt| attempt.entrypoint.ends_with("mark"));
-    let author = |mark: &Attempt| {
-        let (nonce, _path): (u64, String) = rmp_serde::from_slice(&mark.args).ok()?;
-        Some((nonce, history.spawners_of(&mark.task).next()?.0))
-    };
-    marks.filter_map(author).collect()
+    let author =
+        |mark: &Attempt| Some((mark.marked_nonce()?, history.spawners_of(&mark.task).next()?.0));
+    history.attempts.iter().filter_map(author).collect()
+}
+
+/// An attempt that logs writes its nonce, and nothing else.
+fn logs_are_the_accepted_attempts(history: &History, verdict: &mut Verdict) {
+    let joins = history.first_joins();
+    for line in &history.lines {
+        let Event::Log { task, answer: Ok(text) } = &line.event else { continue };
+        verdict.saw("logs");
+        let made = joins.get(task.as_str()).and_then(|(_, ended)| ended.outputs().first());
+        if made.is_none_or(|made| made.nonce.to_string() != text.trim()) {
+            verdict.broken(OneAttempt, format!("{task} came with another attempt's log: {text}"));
+        }
+    }
 }
 
 /// Attempts that were still running when they were certainly no longer live. That a later attempt

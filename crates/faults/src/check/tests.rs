@@ -1,5 +1,6 @@
 //! Histories made by hand, for the rules that no sabotage reaches.
 
+use kiln_audit_plan::failure;
 use serde_json::{Value, json};
 
 use super::{Promise::*, *};
@@ -178,4 +179,77 @@ fn a_killed_twin_needs_no_restart_only_if_the_other_runs_past_the_deadline() {
     };
     other_stops_at(7.0, &[]);
     other_stops_at(5.5, &[NothingLost]);
+}
+
+#[test]
+fn once_all_is_well_a_join_that_gets_no_answer_is_caught() {
+    let unanswered = |at_s, code: &str, broken| {
+        let answer = json!({"Err": {"code": code, "message": ""}});
+        let join = at(at_s, json!({"event": "join", "task": JOB, "answer": answer}));
+        check(broken, |lines, _| lines.extend([at(5.0, json!({"event": "settled"})), join]));
+    };
+    unanswered(4.0, "no_quorum", &[]);
+    unanswered(6.0, "no_quorum", &[NothingLost]);
+    unanswered(6.0, "no_answer", &[DurableJoin, NothingLost]);
+}
+
+#[test]
+fn a_drained_node_starts_nothing_and_its_wipe_excuses_no_read() {
+    check(&[NothingLost], |lines, _| lines.push(fault("retire", 1.05, 1.5)));
+    let unreadable_after = |kind, broken| {
+        let (mut wipe, answer) =
+            (fault(kind, 3.5, 4.5), json!({"Err": {"code": "", "message": ""}}));
+        wipe["nodes"] = json!(["n1", "n2"]);
+        let (content, range) = (json!({"seed": 0, "len_bytes": 1}), json!({"start": 0, "end": 1}));
+        let read = json!({"event": "read", "what": "h", "content": content, "range": range, "answer": answer});
+        check(broken, |lines, _| lines.extend([wipe, at(4.0, read)]));
+    };
+    unreadable_after("kill", &[]);
+    unreadable_after("retire", &[DurableJoin]);
+}
+
+#[test]
+fn a_late_restart_after_sigterm_and_a_drain_that_never_ends_are_caught() {
+    for (start_s, broken) in [(3.4, &[][..]), (3.6, &[NothingLost])] {
+        check(broken, |lines, attempts| {
+            lines.push(fault("stop", 1.5, 2.5));
+            attempts.extend([attempt("/child", 1, 1.2, 1.6), attempt("/child", 2, start_s, 3.7)]);
+        });
+    }
+    check(&[Enough], |lines, _| lines.push(at(4.0, json!({"event": "gave_up", "why": ""}))));
+}
+
+#[test]
+fn only_a_doomed_job_fails_and_then_it_shows_no_names() {
+    let fails = |doomed: bool, why: String, names: Value, broken| {
+        check(broken, |lines, _| {
+            lines[1]["doomed"] = doomed.into();
+            lines[2] =
+                join(3.0, |it| (it["outcome"], it["published"]) = (json!({"failed": why}), names));
+        });
+    };
+    fails(true, failure(NONCE), json!({}), &[]);
+    fails(true, failure(NONCE), json!({"top/output": "h"}), &[OneAttempt]);
+    fails(true, "a node was lost".into(), json!({}), &[NothingLost]);
+    fails(false, failure(NONCE), json!({}), &[NothingLost]);
+    check(&[NothingLost], |lines, _| lines[1]["doomed"] = true.into());
+}
+
+#[test]
+fn a_reused_failure_a_wrong_error_or_another_attempts_log_is_caught() {
+    check(&[OneAttempt], |lines, _| {
+        let mut other = join(4.0, |it| {
+            (it["outcome"], it["published"]) = (json!({"failed": failure(NONCE)}), json!({}));
+        });
+        other["task"] = "another".into();
+        lines.push(other);
+    });
+    check(&[NothingLost], |lines, _| {
+        lines[2] =
+            join(3.0, |it| it["outcome"]["succeeded"]["complaints"] = json!([{"WrongError": ""}]));
+    });
+    for (text, broken) in [("7\n", &[][..]), ("9\n", &[OneAttempt]), ("9\n7\n", &[OneAttempt])] {
+        let log = json!({"event": "log", "task": JOB, "answer": {"Ok": text}});
+        check(broken, |lines, _| lines.push(at(4.0, log)));
+    }
 }

@@ -233,9 +233,11 @@ impl Cluster {
     /// As with a real crash, its address refuses connections just when it runs no more.
     async fn kill_node(&self, index: usize) {
         let Some(mut process) = self.nodes[index].running.lock().take() else { return };
+        let from_s = now_s();
         let _ = process.signal(Signal::STOP);
         self.wires.set_open(index, false);
         let _ = tokio::task::spawn_blocking(|| drop(process)).await;
+        self.recorder.note(from_s, Event::Lingered { node: name(index) });
     }
 
     fn with_process(

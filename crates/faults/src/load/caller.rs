@@ -31,6 +31,8 @@ pub struct Caller {
     module: Handle,
     /// Every job that was accepted, in order.
     pub accepted: Arc<Mutex<Vec<TaskId>>>,
+    /// The uploads that stay pinned, and so must never be lost.
+    pub kept: Arc<Mutex<Vec<Known<Blob>>>>,
 }
 
 impl Caller {
@@ -39,7 +41,8 @@ impl Caller {
         let module = client.put_bytes(GUEST).await?.handle();
         let content = Content { seed: rand::random(), len_bytes: INPUT_BYTES };
         let input = Known { blob: client.put_bytes(content.bytes()).await?, content };
-        Ok(Self { client, recorder, input, settings, module, accepted: Arc::default() })
+        let (accepted, kept) = Default::default();
+        Ok(Self { client, recorder, input, settings, module, accepted, kept })
     }
 
     /// The same caller with a new client, which has nothing cached.
@@ -75,6 +78,7 @@ impl Caller {
         let event = |answer: Answer<&_>| Event::Submit {
             job: top.to_string(),
             floods,
+            doomed: job.entrypoint == "doomed",
             answer: answer.map(drop),
         };
         if self.persist(|| self.client.submit(job), event).await.is_some() {
@@ -87,7 +91,25 @@ impl Caller {
     pub async fn join(&self, task: TaskId) -> Option<Report> {
         let event =
             |answer: Answer<&_>| Event::Join { task: task.to_string(), answer: answer.map(ended) };
-        self.persist(|| self.client.join(task), event).await?.value().ok()
+        let joined = self.persist(|| self.client.join(task), event).await?;
+        if let Some(log) = &joined.log {
+            let from_s = now_s();
+            let bytes = self.client.read(log).await.map_err(Problem::from);
+            let answer = bytes.map(|bytes| String::from_utf8_lossy(&bytes).into());
+            self.recorder.note(from_s, Event::Log { task: task.to_string(), answer });
+        }
+        joined.value().ok()
+    }
+
+    /// The same, for a task that should have ended. To get no answer within `limit` is an error.
+    pub async fn join_within(&self, task: TaskId, limit: Duration) -> Option<Report> {
+        let from_s = now_s();
+        tokio::time::timeout(limit, self.join(task)).await.unwrap_or_else(|_| {
+            let message = format!("the join got no answer in {limit:?}");
+            let answer = Err(Problem { code: "no_answer".into(), message });
+            self.recorder.note(from_s, Event::Join { task: task.to_string(), answer });
+            None
+        })
     }
 
     /// Gives how long it took.
@@ -167,7 +189,7 @@ impl Caller {
 
 fn ended(joined: &Joined) -> Ended {
     let outcome = match joined.value::<Report>() {
-        Ok(Report { outputs, bundle, complaints }) => {
+        Ok(Report { outputs, bundle, failures, complaints }) => {
             let made = |output: kiln_audit_plan::Output<Blob>| Made {
                 path: output.path,
                 signs: output.signs,
@@ -178,6 +200,7 @@ fn ended(joined: &Joined) -> Ended {
             Outcome::Succeeded {
                 outputs: outputs.into_iter().map(made).collect(),
                 bundle,
+                failures,
                 complaints,
             }
         }

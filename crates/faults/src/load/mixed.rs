@@ -25,6 +25,7 @@ const FLOOD_GAP: Duration = Duration::from_secs(15);
 const MAX_FLOOD: u32 = 300;
 /// A node soon has the chunks of a blob that it reads often, and then needs no excerpts of it.
 const LARGE_BLOB_TURN_S: f64 = 30.0;
+const DEEP_LEVELS: u32 = 8;
 const BROWSE_GAP: Duration = Duration::from_millis(700);
 
 #[derive(Clone, Copy)]
@@ -37,6 +38,8 @@ pub enum Habit {
     Greedy { slots: u32 },
     /// Uploads a large blob now and then, and has many tasks read short pieces of it.
     Browser,
+    /// Jobs whose tasks fail, are retried or refused; deep jobs, submitted twice; uploads that it keeps.
+    Unlucky,
     /// Joins and reads what others have joined, mostly the newest.
     Reader,
 }
@@ -85,6 +88,7 @@ impl User {
                 let _ = timeout(FLOOD_GAP, self.stopping.wait_for(|&stopping| stopping)).await;
             }
             Habit::Browser => self.browse().await,
+            Habit::Unlucky => self.tempt_fate().await,
             Habit::Reader => self.reread().await,
         }
     }
@@ -156,12 +160,51 @@ impl User {
         let Some(input) = self.caller.put(Content { seed: rand::random(), len_bytes }).await else {
             return sleep(BROWSE_GAP).await;
         };
+        self.caller.kept.lock().push(input.clone());
         let until_s = now_s() + LARGE_BLOB_TURN_S;
         while now_s() < until_s && !*self.stopping.borrow() {
             self.run(&Plan { depth: 1, width: 3, ..Plan::default() }, &input, false).await;
             let start = self.rng.random_range(0..len_bytes);
             self.caller.read(&input, start..len_bytes.min(start + 20_000)).await;
             sleep(BROWSE_GAP).await;
+        }
+    }
+
+    /// Each in turn, so that even a short run has them all.
+    async fn tempt_fate(&mut self) {
+        let top = self.submit(self.caller.job("fickle", &("top",)), false).await;
+        self.join(top).await;
+        for entrypoint in ["doomed", "hapless"] {
+            let turn = (now_s() / CACHE_TURN_S) as u64;
+            let top = self.submit(self.caller.job(entrypoint, &("top", turn)), false).await;
+            self.join(top).await;
+        }
+        self.keep_upload().await;
+        self.deep_job_twice().await;
+    }
+
+    /// Uploads one blob, and reads one from any time before.
+    async fn keep_upload(&mut self) {
+        let content =
+            Content { seed: rand::random(), len_bytes: pick(&mut self.rng, &OUTPUT_BYTES) };
+        let upload = self.caller.put(content).await;
+        let old = {
+            let mut kept = self.caller.kept.lock();
+            kept.extend(upload);
+            kept.choose(&mut self.rng).cloned()
+        };
+        if let (Some(old), Ok(caller)) = (old, self.caller.afresh().await) {
+            caller.read_by_handle(&old).await;
+        }
+    }
+
+    /// The second submit must find the first one's job, and so its result.
+    async fn deep_job_twice(&mut self) {
+        let plan = Plan { depth: DEEP_LEVELS, width: 1, rivals: false, ..self.tree() };
+        let job = self.caller.steps(&plan, &self.caller.input);
+        for job in [job.clone(), job] {
+            let top = self.submit(job, false).await;
+            self.join(top).await;
         }
     }
 

@@ -75,6 +75,7 @@ impl Load {
             vec![Habit::Reader; everyday.div_ceil(3)],
             vec![Habit::Greedy { slots }; floods.into()],
             vec![Habit::Browser; floods.into()],
+            vec![Habit::Unlucky; if floods { everyday.div_ceil(4) } else { 0 }],
         ];
         let watcher = self.caller.afresh().await?;
         self.watchers.spawn(watch_tidying(watcher.client, watcher.recorder));
@@ -109,17 +110,20 @@ impl Load {
         self.wind_down();
         self.caller.recorder.note(now_s(), Event::Settled);
         let users = async { while self.users.join_next().await.is_some() {} };
-        let _ = timeout(FINISH_TIMEOUT, users).await;
+        if timeout(FINISH_TIMEOUT, users).await.is_err() {
+            let why = format!("{} users still waited for a call to end", self.users.len());
+            self.caller.recorder.note(now_s(), Event::GaveUp { why });
+        }
         self.users.abort_all();
         self.sweep().await
     }
 
-    /// Joins the jobs that were accepted, and reads their results.
+    /// Joins the jobs that were accepted, and reads their results and the uploads that were kept.
     pub async fn sweep(&self) -> Result<()> {
         let (caller, accepted) =
             (&self.caller.afresh().await?, self.caller.accepted.lock().clone());
         let visit = |top| async move {
-            if let Ok(Some(report)) = timeout(FINISH_TIMEOUT, caller.join(top)).await {
+            if let Some(report) = caller.join_within(top, FINISH_TIMEOUT).await {
                 caller.read_all(&report).await;
             }
         };
@@ -128,7 +132,10 @@ impl Load {
             let swept = timeout(SWEEP_TIMEOUT, newest.for_each_concurrent(SWEEP_WIDTH, visit));
             swept.await.context("the results could not all be read in time")?;
         }
-        Ok(())
+        let kept = caller.kept.lock().clone();
+        let reads =
+            stream::iter(&kept).for_each_concurrent(SWEEP_WIDTH, |it| caller.read_by_handle(it));
+        timeout(SWEEP_TIMEOUT, reads).await.context("the uploads could not all be read in time")
     }
 }
 
