@@ -35,6 +35,7 @@ Entries say what was measured at the time. For today's figures, read [performanc
 | [earlier-figures](earlier-figures.md) | Runs that later ones have replaced, and a slowdown that was not real |
 | [box](box.md) | 8 nodes on one machine |
 | [thousand](thousand.md) | 1,000 nodes, and 10,000 on paper |
+| [overload](overload.md) | Too many submits, stalls at snapshots, and memory in a long run |
 | [separate-machines](separate-machines.md) | Power loss, full-size data and the farm, on separate machines |
 
 | Using it | |

@@ -1,5 +1,6 @@
 //! Finished jobs are kept for a while, and within bounds. A job is first *whole*, then *trimmed* to
 //! its root and the results that other tasks could reuse, then *bare* with its root alone.
+//! At each of these steps it is [`Sealed`] if it is small.
 
 use std::collections::VecDeque;
 
@@ -161,6 +162,11 @@ impl Ledger {
     /// later expires the jobs that it counted.
     pub fn finished_jobs(&self) -> u64 {
         self.retention.forgotten + self.retention.jobs.len() as u64
+    }
+
+    /// How many of those have been forgotten.
+    pub fn forgotten_jobs(&self) -> u64 {
+        self.retention.forgotten
     }
 
     /// The finished jobs that are retained, newest first, leaving out the newest `skipped`.

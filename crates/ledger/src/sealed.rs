@@ -1,7 +1,7 @@
 //! A small finished job is *sealed*: kept encoded, and decoded for whoever asks about it.
 //!
-//! That takes a third of the room, in one allocation instead of dozens, and a snapshot has only to
-//! copy it. No command can change a finished job, so the rules never look here.
+//! That is one allocation instead of dozens, and a snapshot has only to copy it.
+//! No command can change a finished job, so the rules never look here.
 
 use std::{borrow::Cow, sync::Arc};
 

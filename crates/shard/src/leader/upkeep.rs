@@ -14,6 +14,8 @@ const STALL: Duration = Duration::from_millis(500);
 /// A finished job is kept for at least this long, unless too many finish after it.
 const RETAIN_FOR: Duration = Duration::from_secs(24 * 3600);
 const NOTE_FINISHED_EVERY: Duration = Duration::from_secs(600);
+/// All that finished in one busy spell would hold every replica up for seconds.
+const EXPIRE_STEP_JOBS: u64 = 200;
 
 pub(super) struct Upkeep {
     last_tick: Instant,
@@ -71,8 +73,11 @@ impl Leader {
         if notes.back().is_none_or(|&(at, _)| at + NOTE_FINISHED_EVERY <= now) {
             notes.push_back((now, state.ledger.finished_jobs()));
         }
-        if let Some((_, finished_before)) = notes.pop_front_if(|(at, _)| *at + RETAIN_FOR <= now) {
-            self.propose(vec![Command::Expire { finished_before }], Then::Nothing);
-        }
+        let Some(&(_, due)) = notes.front().filter(|(at, _)| *at + RETAIN_FOR <= now) else {
+            return;
+        };
+        let finished_before = due.min(state.ledger.forgotten_jobs() + EXPIRE_STEP_JOBS);
+        notes.pop_front_if(|_| finished_before == due);
+        self.propose(vec![Command::Expire { finished_before }], Then::Nothing);
     }
 }

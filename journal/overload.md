@@ -1,0 +1,79 @@
+# Overload, stalls and the soak
+
+Three things that a long run of small jobs showed. Unless it says otherwise, each figure is one run on a machine that
+others kept at a load average of 50 to 300. So trust the counts and the sizes, and not the milliseconds.
+
+## The collapse
+
+**Problem.** A soak on a starved machine failed 90% of its jobs, and said that a shard had no leader. Eight nodes confined
+to two processors do the same in a minute.
+
+    bench/soak.py --seconds 50 --tasks-per-s 30000 --cpus 0-1
+
+**Cause.** Nothing limited submits but each user's 20,000 live jobs, and the soak has 100 users. The control thread outranks
+guests, so taking a job in came before running one. Every waiting job also kept a call open, and a connection carries 16,384.
+The rest timed out behind those and were sent again. So "no leader in reach" was mostly a leader that had not got round to the
+call. Reigns did end too, 49 times, but they were soon replaced.
+
+The log's watchdog, snapshots and the depth of the actor's inbox were suspects. No replica stopped, and the cure touched none of them.
+
+| Option | |
+|---|---|
+| Refuse past a fixed number of live jobs | A small number refuses a farm that is only full of long tasks. A large one is minutes of backlog. |
+| Refuse when jobs have queued for too long | Queueing for hours is right when the slots are busy. |
+| Refuse when the leader's ticks are late | It outranks guests, so they starve while it is still on time. |
+| **Past 1,000 live jobs more than the slots, let one in as one ends, and otherwise only 100 a second** | It needs no verdict on why the shard is full. The studio's whole load is 83 tasks a second. |
+
+Those were weighed by argument, and only the last was built (`shard/leader/intake.rs`). Users take turns, so one's flood costs another a
+tick. A client keeps at most 256 submits on their way to a shard (`client/window.rs`), and the rest wait where they cost the
+cluster nothing. The newest of those goes first: in order of arrival, every submit would wait for nearly the whole timeout.
+
+| 300,000 jobs in 50 s, on two processors | Right | Refused | Failed | Reigns ended | Largest node, MB |
+|---|---|---|---|---|---|
+| Before | 1,729 | | 298,271 | 49 | 1,301 |
+| After | 43,393 | 256,607 | 0 | 0 | 300 |
+| After, 166,000 in 100 s on one processor | 63,904 | 102,096 | 0 | 0 | 232 |
+
+After 20 s of that flood, the same client went on at 50 jobs a second. Those took a median of 1.3 to 1.7 s while its waiting submits
+were worked off, which took 47 s, and 11 to 41 ms from then on. None of them was refused.
+
+**Left.** A shard that finishes under 100 jobs a second still gains jobs, up to 50,000. Jobs that are in already may grow to each
+user's limit. A burst of thousands of long jobs at once, which used to be accepted, now goes in at 100 a second, and what is left at the
+timeout is refused. Overload by a slow disk was not tried.
+
+## Stalls at each snapshot
+
+**Problem.** Ten minutes of small jobs had a p99 of 394 ms. A trial build logged each poll of the control thread that took over
+20 ms, and each slow write. Nearly all that were long by the thread's own clock came within a second or two of a snapshot.
+
+| What | At 160 to 240 MB | Now |
+|---|---|---|
+| The log was written afresh after the snapshot. Its tail was encoded on the control thread, and the old file was closed there, which frees its pages and blocks. Appends waited. | 119 to 398 ms | Both are on the disk's thread: 18 to 43 ms |
+| The snapshot's buffer and the trimmed entries were freed at once. Soon after, some unrelated task would stall, which we put down to the allocator handing the pages back. | 56 to 96 ms | A snapshot is encoded straight to its file, and entries are freed at 50 MB/s. Not seen again. |
+| Every replica had the same threshold, so a quorum stalled together. | | Each has its own |
+
+The first guesses were wrong: copying the state for a snapshot, and fsyncs that queue behind it, did not stand out.
+Collection's scan also held the leader for 10,000 tasks at a time, and now for 1,000.
+
+## Memory
+
+**Problem.** The largest node reached 1.6 GB: the state as structs, the log since the last snapshot, and the snapshot's buffer.
+
+The buffer is gone, as above. A finished job of up to 32 tasks is now *sealed*: kept as its encoding, and decoded for whoever asks.
+Large jobs stay as they were, since a rebuild looks their tasks up one at a time. Lower limits would have levelled off sooner, but they
+are also how far back a rebuild can reuse, so they stayed. Bare jobs had no bound on their weight, and now have 1 GiB.
+
+    bench/soak.py --shards 1 --tasks-per-s 6000 --seconds 417
+
+| Million tasks on one shard | 0.25 | 0.5 | 0.75 | 1 | 1.25 | 1.5 | 1.75 | 2 | 2.25 | 2.5 |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Largest node, MB | 234 | 424 | 585 | 780 | 856 | 840 | 882 | 834 | 908 | 891 |
+| Largest ledger on disk, MB | 91 | 381 | 468 | 400 | 743 | 575 | 703 | 601 | 637 | 782 |
+
+It levels off at about 1.2 million tasks a shard, where the limits on jobs, results and the index are all reached. That is 2.4 million
+on two shards, and nearly 5 million on four. Over the first 1.2 million the peak was 1,316 MB before and 758 MB after. The ledger on disk is
+no smaller. It is a snapshot, a log of up to the same size, and for a second or so the next snapshot.
+
+Forgetting a sealed job means decoding it, so a day's expiry now goes 200 jobs at a tick and not all at once.
+
+**Left.** The log since the last snapshot is still in memory, and is about a third of the total.
