@@ -60,6 +60,8 @@ pub enum Request {
 pub struct Hello {
     /// The shard.
     pub shard: ShardId,
+    /// How many shards the node believes there are.
+    pub shard_count: u16,
     /// The node.
     pub info: NodeInfo,
     /// Its attempts, and those whose last act is not yet known to be applied.

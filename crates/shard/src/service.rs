@@ -101,6 +101,10 @@ impl Shards {
                 "a node used another's name"
             );
         }
+        // It would send acts to the wrong shards. It logs why when it next looks for a leader.
+        if hello.shard_count != self.context().leaders.shard_count() {
+            return;
+        }
         let welcome = inbox.await_answer(|leader, _, reply| leader.on_hello(*hello, orders, reply));
         let Ok(session) = welcome.await else { return };
         while let Some(batch) = requests.recv().await {

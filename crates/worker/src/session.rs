@@ -89,7 +89,8 @@ impl<'a> Open<'a> {
         };
 
         let attempts = shared.board.lock().attempts_in(shard);
-        let hello = Hello { shard, info: shared.config.info.clone(), attempts };
+        let shard_count = shared.leaders.shard_count();
+        let hello = Hello { shard, shard_count, info: shared.config.info.clone(), attempts };
         open.requests.send(&vec![Request::Hello(Box::new(hello))])?;
         let answer = timeout(SUSPECT_AFTER, open.orders.recv()).await.or(Err(NetError::Silent))?;
         open.first_orders = answer.unwrap_or_default();

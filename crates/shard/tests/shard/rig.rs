@@ -159,7 +159,12 @@ impl Rig {
     async fn hello_from(&self, name: &str, from: &Endpoint, attempts: &[AttemptId]) -> Worker {
         let opened = from.network().open::<Session>(self.host.address()).await;
         let (requests, orders) = opened.unwrap();
-        let hello = Hello { shard: SHARD, info: info(name, from), attempts: attempts.into() };
+        let hello = Hello {
+            shard: SHARD,
+            shard_count: 1,
+            info: info(name, from),
+            attempts: attempts.into(),
+        };
         requests.send(&vec![Request::Hello(Box::new(hello))]).unwrap();
         Worker { requests, orders, unread: VecDeque::new(), acts: 0 }
     }

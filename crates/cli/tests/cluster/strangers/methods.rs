@@ -120,19 +120,24 @@ async fn a_user_cannot_take_the_id_of_a_job_that_another_will_submit() {
 }
 
 #[tokio::test]
-async fn a_node_gets_no_session_under_anothers_name_or_id() {
+async fn a_node_gets_no_session_under_anothers_name_or_id_or_with_the_wrong_number_of_shards() {
     let cluster = Cluster::start();
     let client = cluster.client().await;
     let roster =
         client.leaders().call(&kiln_protocol::GetRoster { shard: ShardId(0) }).await.unwrap();
     let leader = client.leaders().watch(ShardId(0)).borrow().unwrap().address;
     let network = Tls::network(&credential_of(&cluster, "n1"), Runtimes::current());
-    for (name, id, is_welcome) in [("n2", "n2", false), ("n1", "n2", false), ("n1", "n1", true)] {
+    for (name, id, shard_count, is_welcome) in [
+        ("n2", "n2", 2, false),
+        ("n1", "n2", 2, false),
+        ("n1", "n1", 3, false),
+        ("n1", "n1", 2, true),
+    ] {
         let mut nodes = roster.nodes.iter().map(|node| node.info.clone());
         let mut info = nodes.find(|info| info.node.id == NodeId::from_name(id)).unwrap();
         info.name = name.into();
         let (requests, mut orders) = network.open::<Session>(leader).await.unwrap();
-        let hello = Hello { shard: ShardId(0), info, attempts: Vec::new() };
+        let hello = Hello { shard: ShardId(0), shard_count, info, attempts: Vec::new() };
         requests.send(&vec![Request::Hello(Box::new(hello))]).unwrap();
         assert_eq!(orders.recv().await.is_some(), is_welcome, "as {name}, with the id of {id}");
     }
