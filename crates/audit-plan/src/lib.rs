@@ -83,6 +83,8 @@ pub struct Plan {
     pub quiet_leaves: bool,
     /// The keys of cached tasks that the top task also runs.
     pub cached: Vec<u64>,
+    /// If set, a parent writes each child an input of its own, of this length and from this seed.
+    pub gift: Option<Content>,
     /// A label that every step needs.
     pub label: Option<String>,
 }

@@ -16,9 +16,12 @@ const MAX_SHORT_BYTES: u64 = 36 * 1024;
 
 /// A number that no other attempt has. A guest has no randomness, but its clocks jitter.
 fn nonce(salt: &str) -> u64 {
-    let salt = salt.bytes().fold(0, |sum, byte| mix(sum, byte.into()));
     let clocks = (0..32).flat_map(|_| [time::monotonic(), time::processor()]);
-    clocks.fold(salt, |sum, reading| mix(sum, reading.as_nanos() as u64))
+    clocks.fold(salted(0, salt), |sum, reading| mix(sum, reading.as_nanos() as u64))
+}
+
+fn salted(seed: u64, salt: &str) -> u64 {
+    salt.bytes().fold(seed, |sum, byte| mix(sum, byte.into()))
 }
 
 /// Whether a piece of `known`, chosen by `choice`, reads as it should.

@@ -7,7 +7,7 @@ use kiln_audit_plan::{
     Complaint, Content, Known, Output, Plan, Signs, child_name, file_name, own_name,
 };
 
-use crate::{nonce, reads_true, work};
+use crate::{nonce, reads_true, salted, work};
 
 pub(crate) type Report = kiln_audit_plan::Report<Blob, Tree>;
 
@@ -25,7 +25,7 @@ async fn step(path: String, plan: Plan, input: Known<Blob>) -> Result<Report> {
     if is_last_mark { publishing_mark() } else { quiet_mark(nonce, path.clone()) }.await?;
     let mut report = write(&path, Content { seed: nonce, len_bytes: plan.output_bytes }, signs)?;
 
-    let children = Children::spawn(&path, &plan, &input);
+    let children = Children::spawn(&path, &plan, &input)?;
     let ms = if is_leaf { plan.leaf_ms } else { plan.parent_ms };
     if !(reads_true(&input, nonce).await? && work(plan.work, ms, &input).await?) {
         report.complaints.push(Complaint::WrongBytes(format!("the input of {path}")));
@@ -84,6 +84,12 @@ pub(crate) fn write(path: &str, content: Content, signs: Signs) -> Result<Report
     Ok(Report { outputs, bundle: None, failures: Vec::new(), complaints: Vec::new() })
 }
 
+/// The same in every attempt, so that a restart still finds its child.
+fn write_gift(gift: Content, path: &str) -> Result<Known<Blob>> {
+    let content = Content { seed: salted(gift.seed, path), ..gift };
+    Ok(Known { blob: Blob::from_bytes(&content.bytes())?, content })
+}
+
 type Child = (String, Task<Report>);
 
 /// The children whose specs are the same in every attempt, so that a restart reattaches to them.
@@ -95,28 +101,30 @@ struct Children {
 }
 
 impl Children {
-    fn spawn(path: &str, plan: &Plan, input: &Known<Blob>) -> Self {
-        let Some(depth) = plan.depth.checked_sub(1) else { return Self::default() };
+    fn spawn(path: &str, plan: &Plan, input: &Known<Blob>) -> Result<Self> {
+        let Some(depth) = plan.depth.checked_sub(1) else { return Ok(Self::default()) };
         let spawn = |path: String, call: Call<Report>| match &plan.label {
             Some(label) => (path, kiln::spawn(call.label(label))),
             None => (path, kiln::spawn(call)),
         };
         let child = |name: String| {
             let (path, below) = (format!("{path}/{name}"), Plan { depth, ..plan.clone() });
-            spawn(path.clone(), step(path, Plan { cached: Vec::new(), ..below }, input.clone()))
+            let input = plan.gift.map_or(Ok(input.clone()), |gift| write_gift(gift, &path))?;
+            Ok(spawn(path.clone(), step(path, Plan { cached: Vec::new(), ..below }, input)))
         };
-        let mut wanted: Vec<_> = (0..plan.width).map(|index| child(index.to_string())).collect();
+        let wanted = (0..plan.width).map(|index| child(index.to_string()));
+        let mut wanted: Vec<_> = wanted.collect::<Result<_>>()?;
         let slow = (0..plan.stragglers).map(|index| format!("{path}/slow-{index}"));
         wanted.extend(slow.map(|path| spawn(path.clone(), straggler(path))));
         let watched = wanted.first().filter(|_| plan.witness).cloned();
         let keys = plan.cached.iter().map(|key| format!("cached/{key}"));
         wanted.extend(keys.map(|path| spawn(path.clone(), cached(path))));
         let rivals = ["left", "right"].into_iter().filter(|_| plan.rivals);
-        Self {
+        Ok(Self {
             wanted,
-            rivals: rivals.map(|name| child(name.into())).collect(),
+            rivals: rivals.map(|name| child(name.into())).collect::<Result<_>>()?,
             witness: watched.map(|child| (child.clone(), kiln::spawn(witness(child.1)))),
-        }
+        })
     }
 
     async fn join(mut self, nonce: u64, report: &mut Report) -> Result<()> {

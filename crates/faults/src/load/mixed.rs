@@ -25,6 +25,8 @@ const FLOOD_GAP: Duration = Duration::from_secs(15);
 const MAX_FLOOD: u32 = 300;
 /// A node soon has the chunks of a blob that it reads often, and then needs no excerpts of it.
 const LARGE_BLOB_TURN_S: f64 = 30.0;
+/// Small enough to ride in the log, too large for that, and worth looking for.
+const GIFT_BYTES: [u64; 3] = [900, 12_000, 270_000];
 const DEEP_LEVELS: u32 = 8;
 const BROWSE_GAP: Duration = Duration::from_millis(700);
 
@@ -38,7 +40,8 @@ pub enum Habit {
     Greedy { slots: u32 },
     /// Uploads a large blob now and then, and has many tasks read short pieces of it.
     Browser,
-    /// Jobs whose tasks fail, are retried or refused; deep jobs, submitted twice; uploads that it keeps.
+    /// Jobs whose tasks fail, are retried or refused; deep jobs, submitted twice; uploads that it
+    /// keeps; parents that write their children's inputs.
     Unlucky,
     /// Joins and reads what others have joined, mostly the newest.
     Reader,
@@ -78,7 +81,9 @@ impl User {
             },
             Habit::Patient => self.long_job().await,
             Habit::Greedy { slots } => {
+                let gift = Content { seed: rand::random(), len_bytes: GIFT_BYTES[1] };
                 let plan = Plan {
+                    gift: self.rng.random::<bool>().then_some(gift),
                     depth: 1,
                     width: (2 * slots).min(MAX_FLOOD),
                     leaf_ms: 900,
@@ -181,6 +186,7 @@ impl User {
         }
         self.keep_upload().await;
         self.deep_job_twice().await;
+        self.give_inputs().await;
     }
 
     /// Uploads one blob, and reads one from any time before.
@@ -196,6 +202,15 @@ impl User {
         if let (Some(old), Ok(caller)) = (old, self.caller.afresh().await) {
             caller.read_by_handle(&old).await;
         }
+    }
+
+    /// Parents write their children's inputs. Some cancel a child while that is still being stored.
+    async fn give_inputs(&mut self) {
+        let gift = Content { seed: rand::random(), len_bytes: pick(&mut self.rng, &GIFT_BYTES) };
+        let tree = self.tree();
+        let parent_ms = pick(&mut self.rng, &[0, tree.parent_ms]);
+        let plan = Plan { gift: Some(gift), rivals: true, parent_ms, ..tree };
+        self.run(&plan, &self.caller.input.clone(), false).await;
     }
 
     /// The second submit must find the first one's job, and so its result.
