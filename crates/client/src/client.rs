@@ -111,12 +111,16 @@ impl Client {
             return Err(Refusal::OversizedArguments { size_bytes: size_bytes as u64 }.into());
         }
         let id = self.id_of(job);
-        let window = &self.windows[usize::from(id.shard(self.leaders.shard_count()).0)];
+        let shard = id.shard(self.leaders.shard_count());
+        let window = &self.windows[usize::from(shard.0)];
         let (began, patience) = (Instant::now(), self.leaders.patience());
-        let _place = timeout(patience, window.enter()).await.or(Err(SubmitError::Overloaded))?;
+        let place = timeout(patience, window.enter()).await;
+        let _place = place.map_err(|_| window.why_full(shard, patience))?;
         loop {
             // Boxed, so that the many that may be waiting above stay small.
-            match Box::pin(self.leaders.call(&job.request(id))).await? {
+            let verdict = Box::pin(self.leaders.call(&job.request(id))).await?;
+            window.note_answer();
+            match verdict {
                 Err(SubmitError::Overloaded) if began.elapsed() < patience => {}
                 verdict => return Ok(verdict.map(|()| id)?),
             }
@@ -186,4 +190,20 @@ async fn probe(network: &Network, contacts: &[SocketAddr]) -> Result<(), NetErro
         }
     }
     verdict
+}
+
+#[tokio::test]
+async fn a_shard_that_is_out_of_reach_is_not_said_to_be_overloaded_however_many_submits_wait() {
+    use kiln_net::{Authority, Role};
+    use kiln_types::{Handle, Kind};
+
+    let credential = Authority::generate().unwrap().issue("ada", Role::User).unwrap();
+    let (contacts, patience) = (Vec::new(), Duration::from_millis(150));
+    let client = Client::connect(Settings { contacts, shards: 1, credential, patience });
+    let client = client.await.unwrap();
+    let module = Handle { kind: Kind::Blob, len_bytes: 0, hash: [0; 32] };
+    let jobs = Vec::from_iter((0..1_000).map(|_| Job::new(module, "root", &()).unwrap()));
+    for verdict in futures::future::join_all(jobs.iter().map(|job| client.submit(job))).await {
+        assert_eq!(verdict.unwrap_err().code(), "no_quorum");
+    }
 }

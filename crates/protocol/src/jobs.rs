@@ -68,8 +68,8 @@ pub enum SubmitError {
     Forbidden,
     /// It waited for too long behind other submits.
     #[error(
-        "jobs are being submitted faster than the cluster can finish them, and this one was not \
-         accepted; submit it again later, or add nodes"
+        "jobs are being submitted faster than the cluster can finish them, and this submit started \
+         nothing; submit again later with the same key, or add nodes"
     )]
     Overloaded,
 }
