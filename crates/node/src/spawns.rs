@@ -22,6 +22,9 @@ use crate::{
 
 /// A parent waits once this many of its children do.
 const MAX_WAITING: usize = 256;
+/// Or once their specs weigh this much. They will all be queued for the ledger at once, in front of
+/// other jobs' acts, and one spec's tiny blobs can take megabytes.
+const MAX_WAITING_BYTES: usize = 1 << 20;
 /// Inputs smaller than this together are fetched faster than they are worth looking for.
 const MIN_LOCATED_BYTES: u64 = 256 << 10;
 /// A child whose inputs are not found in this time may go to any node.
@@ -39,7 +42,27 @@ pub(crate) struct Spawns {
 #[derive(Default)]
 struct Queue {
     waiting: Vec<(TaskId, Spec)>,
+    waiting_bytes: usize,
     is_sending: bool,
+}
+
+impl Queue {
+    fn has_room(&self) -> bool {
+        self.waiting.len() < MAX_WAITING && self.waiting_bytes < MAX_WAITING_BYTES
+    }
+
+    /// Says whether the caller must start the sending.
+    fn push(&mut self, child: TaskId, spec: Spec) -> bool {
+        self.waiting_bytes += spec.size_bytes();
+        self.waiting.push((child, spec));
+        !mem::replace(&mut self.is_sending, true)
+    }
+
+    /// Takes all that wait. If none does, the sending is over.
+    fn next_batch(&mut self) -> Option<Vec<(TaskId, Spec)>> {
+        (self.is_sending, self.waiting_bytes) = (!self.waiting.is_empty(), 0);
+        self.is_sending.then(|| mem::take(&mut self.waiting))
+    }
 }
 
 impl Spawns {
@@ -48,14 +71,10 @@ impl Spawns {
     }
 
     pub(crate) async fn spawn(self: &Arc<Self>, spec: Spec) -> Result<TaskId, Stopped> {
-        self.attempt.without_slot(self.until(|queue| queue.waiting.len() < MAX_WAITING)).await?;
+        self.attempt.without_slot(self.until(Queue::has_room)).await?;
         let child = self.attempt.name_child(&spec).await?;
-        let was_sending = {
-            let mut queue = self.queue.lock();
-            queue.waiting.push((child, spec));
-            mem::replace(&mut queue.is_sending, true)
-        };
-        if !was_sending {
+        let is_first = self.queue.lock().push(child, spec);
+        if is_first {
             // Most children need no wait, and so no other thread.
             let mut sending = Box::pin(self.clone().send_all());
             if sending.as_mut().now_or_never().is_none() {
@@ -94,10 +113,9 @@ impl Spawns {
     }
 
     fn next_batch(&self) -> Option<Vec<(TaskId, Spec)>> {
-        let mut queue = self.queue.lock();
-        queue.is_sending = !queue.waiting.is_empty();
+        let batch = self.queue.lock().next_batch();
         self.shortened.notify_waiters();
-        queue.is_sending.then(|| mem::take(&mut queue.waiting))
+        batch
     }
 
     async fn send(&self, mut batch: Vec<(TaskId, Spec)>) -> Result<(), StoreError> {
@@ -124,4 +142,22 @@ async fn locate(store: &Store, spec: &Spec) -> Vec<Near> {
     }
     let found = timeout(LOCATE_WAIT, store.near(&inputs)).await.unwrap_or_default();
     found.into_iter().map(|(node, bytes)| Near { node, bytes }).collect()
+}
+
+#[test]
+fn children_with_heavy_arguments_fill_the_queue_long_before_their_number_would() {
+    use kiln_types::{Entrypoint, Handle, Home, JobId, Kind, MAX_INLINE_BYTES, Object, Payload};
+
+    let handle = Handle { kind: Kind::Blob, len_bytes: MAX_INLINE_BYTES as u64, hash: [0; 32] };
+    let tiny = Object { handle, home: Home::Inline(vec![0; MAX_INLINE_BYTES].into()) };
+    let (name, params, caps, grants, options) = Default::default();
+    let spec = Entrypoint { name, params, caps, grants, options }
+        .spec(handle.into(), Payload { objects: vec![tiny; 100], ..Payload::default() });
+    let mut queue = Queue::default();
+    for _ in 0..2 {
+        while queue.has_room() {
+            queue.push(JobId([0; 16]).root(), spec.clone());
+        }
+        assert_eq!(queue.next_batch().map(|batch| batch.len()), Some(3));
+    }
 }
