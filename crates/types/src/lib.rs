@@ -22,4 +22,4 @@ pub use tree::{Entry, Item};
 
 /// The format of a node's folder, and of the ledger's logs and snapshots in it. Raise it whenever
 /// anything that is stored changes its encoding.
-pub const DISK_VERSION: u32 = 1;
+pub const DISK_VERSION: u32 = 2;
