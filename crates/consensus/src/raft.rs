@@ -79,6 +79,11 @@ pub(crate) type Snapshot = alias::SnapshotOf<Types, Image>;
 pub(crate) type SnapshotMeta = alias::SnapshotMetaOf<Types>;
 pub(crate) type Vote = alias::VoteOf<Types>;
 
+/// Whether the replica `id` counts towards a majority of `members`.
+pub(crate) fn is_voter(members: &Membership, id: ReplicaId) -> bool {
+    members.voter_ids().any(|voter| voter == id)
+}
+
 /// Roughly what `entry` takes in memory.
 pub(crate) fn entry_bytes(entry: &Entry) -> usize {
     size_of::<Entry>()

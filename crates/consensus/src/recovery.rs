@@ -23,7 +23,7 @@ use crate::{
         self, CallError,
         wire::{Holding, Probe, Standing},
     },
-    raft::{LogId, Member, Membership, ReplicaId, Vote},
+    raft::{LogId, Member, Membership, ReplicaId, Vote, is_voter},
     replica::Seat,
 };
 
@@ -127,9 +127,9 @@ impl Round {
     /// The furthest of the answers, whether or not they are all there.
     pub fn furthest(&self) -> Floor {
         let floor = |standing: &Standing| Floor {
-            term: standing.vote.map_or(0, |vote| vote.leader_id.term),
+            term: standing.term(),
             // No commit rests on a learner's log, and a learner could never be elected for it.
-            log: standing.last.filter(|_| standing.members.voter_ids().any(|id| id == standing.id)),
+            log: standing.last.filter(|_| is_voter(&standing.members, standing.id)),
         };
         self.standings().map(floor).fold(Floor::default(), Floor::max)
     }
@@ -154,7 +154,7 @@ impl Round {
         // A voter that is still in an earlier membership could elect a member of that one, unless
         // its own floor forbids it.
         for other in self.standings().filter(|it| it.id != own.id && it.floor < floor.log) {
-            if members.voter_ids().any(|id| id == other.id) {
+            if is_voter(members, other.id) {
                 self.lost(&other.members)?;
             }
         }

@@ -1,6 +1,6 @@
 //! All the replicas on one node.
 
-use std::{collections::BTreeMap, io, net::SocketAddr, sync::Arc};
+use std::{collections::BTreeMap, io, sync::Arc};
 
 use kiln_net::Network;
 use kiln_types::{Incarnation, NodeInfo, ShardId};
@@ -64,11 +64,6 @@ impl<C: Command> Replicas<C> {
     /// Each replica here, by shard.
     pub fn status(&self) -> Vec<ReplicaStatus> {
         self.0.seats.lock().values().filter_map(|seat| seat.status()).collect()
-    }
-
-    /// Who this node's replica of `shard`, if it has one, believes leads it.
-    pub fn leader(&self, shard: ShardId) -> Option<SocketAddr> {
-        self.seat(shard)?.status()?.leader
     }
 
     /// Passes on each shard that is led here and has an heir, so that stopping costs no election.

@@ -8,11 +8,11 @@ use kiln_types::NodeId;
 use openraft::raft::{SnapshotResponse, TransferLeaderResponse, VoteResponse};
 
 use super::wire::{
-    Append, Appended, Appends, Ballot, Envelope, Holding, Host, Initialize, Install, Piece, Probe,
-    Report, Succession, Vouch,
+    Append, Appended, Appends, Ballot, Envelope, GetStatus, Holding, Host, Initialize, Install,
+    Piece, Probe, Report, Succession, Vouch,
 };
 use crate::{
-    Command, Replicas,
+    Command, ReplicaStatus, Replicas,
     raft::{Member, ReplicaId, Runtime, Snapshot, Types},
     replica::Running,
     storage::Image,
@@ -154,7 +154,7 @@ impl<C: Command> Replicas<C> {
         self.seat_for(host.shard).host(host).await
     }
 
-    async fn on_status(self, _: super::wire::GetStatus) -> Vec<crate::ReplicaStatus> {
+    async fn on_status(self, _: GetStatus) -> Vec<ReplicaStatus> {
         self.status()
     }
 

@@ -173,6 +173,13 @@ pub(crate) struct Standing {
     pub led: bool,
 }
 
+impl Standing {
+    /// The latest term that it has heard of.
+    pub fn term(&self) -> u64 {
+        self.vote.map_or(0, |vote| vote.leader_id.term)
+    }
+}
+
 impl Holding {
     pub fn standing(&self) -> Option<&Standing> {
         match self {

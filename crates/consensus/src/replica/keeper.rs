@@ -61,14 +61,10 @@ impl Keeper<'_> {
             }
             let emptied = self.probe(member).await.is_ok_and(|holding| holding.lacks(id));
             let overdue = self.silence(id, self.began) > self.seat.config.replace_after;
-            let hosts = match emptied || overdue {
-                true => self.hosts(&members, member, emptied),
-                false => continue,
-            };
-            if let Some(host) = hosts.get(self.failures % hosts.len().max(1)) {
-                self.replace(&members, id, host.clone()).await?;
-                self.failures = 0;
-                return Ok(());
+            if (emptied || overdue)
+                && let Some(host) = self.next_host(&members, member, emptied)
+            {
+                return self.replace(&members, id, host).await;
             }
         }
         self.evacuate(&members).await
@@ -79,10 +75,8 @@ impl Keeper<'_> {
         let is_leaving = |it: &Member| self.office.leaving.lock().contains(&it.node);
         let mut others = members.nodes().filter(|(id, _)| **id != self.office.running.id());
         if let Some((&id, member)) = others.find(|(_, member)| is_leaving(member)) {
-            let hosts = self.hosts(members, member, false);
-            if let Some(host) = hosts.get(self.failures % hosts.len().max(1)) {
-                self.replace(members, id, host.clone()).await?;
-                self.failures = 0;
+            if let Some(host) = self.next_host(members, member, false) {
+                self.replace(members, id, host).await?;
             }
         } else if is_leaving(&self.seat.peers.me)
             && let Some(&(heir, _)) = self.office.running.heirs().first()
@@ -113,8 +107,8 @@ impl Keeper<'_> {
         self.seat.peers.address(member)
     }
 
-    /// Where `lost` could be replaced, best first: where it was, then on a machine with no replica.
-    fn hosts(&self, members: &Membership, lost: &Member, emptied: bool) -> Vec<Member> {
+    /// Where to try replacing `lost`: where it was, then on a machine with no replica.
+    fn next_host(&self, members: &Membership, lost: &Member, emptied: bool) -> Option<Member> {
         let staying = || members.nodes().map(|(_, it)| it).filter(|it| it.node != lost.node);
         let mut hosts = self.office.hosts.lock().clone();
         hosts.retain(|host| host.node != lost.node && staying().all(|it| it.node != host.node));
@@ -128,11 +122,11 @@ impl Keeper<'_> {
         if emptied {
             hosts.insert(0, lost.clone());
         }
-        hosts
+        hosts.get(self.failures % hosts.len().max(1)).cloned()
     }
 
     async fn replace(
-        &self,
+        &mut self,
         members: &Membership,
         lost: ReplicaId,
         host: Member,
@@ -155,7 +149,9 @@ impl Keeper<'_> {
         self.change(ChangeMembers::AddNodes([(id, host.clone())].into())).await?;
         self.fill(id, &host).await?;
         let voters = members.voter_ids().filter(|&voter| voter != lost).chain([id]);
-        self.change(ChangeMembers::ReplaceAllVoters(voters.collect())).await
+        self.change(ChangeMembers::ReplaceAllVoters(voters.collect())).await?;
+        self.failures = 0;
+        Ok(())
     }
 
     /// Waits until the learner `id` has what the log holds now.

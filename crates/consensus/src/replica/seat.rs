@@ -17,7 +17,7 @@ use crate::{
         Peers,
         wire::{Holding, Host, Standing},
     },
-    raft::{Member, Membership, ReplicaId},
+    raft::{Member, Membership, ReplicaId, is_voter},
     storage::Files,
 };
 
@@ -184,7 +184,7 @@ fn describe(members: &Membership) -> Vec<MemberStatus> {
     let describe = |(id, member): (&ReplicaId, &Member)| MemberStatus {
         node: member.node,
         address: member.address,
-        voter: members.voter_ids().any(|voter| voter == *id),
+        voter: is_voter(members, *id),
     };
     members.nodes().map(describe).collect()
 }

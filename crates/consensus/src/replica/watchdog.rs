@@ -12,7 +12,7 @@ use super::{Running, Seat};
 use crate::{
     config::{ELECTION_MAX, HEARTBEAT, QUORUM_PATIENCE},
     peers::wire::Standing,
-    raft::Vote,
+    raft::{Vote, is_voter},
     recovery::{Round, Survey, seek, survey},
 };
 
@@ -23,7 +23,7 @@ const PROBE_PATIENCE: Duration = Duration::from_millis(500);
 
 /// Returns if the replica turns out to have been replaced.
 pub(super) async fn until_dismissed(seat: &Seat, running: &Running) {
-    let first_term = running.standing().await.as_ref().map(term);
+    let first_term = running.standing().await.as_ref().map(Standing::term);
     let mut last_calm = Instant::now();
     let mut next_mute = Instant::now();
     loop {
@@ -59,10 +59,6 @@ pub(super) async fn until_dismissed(seat: &Seat, running: &Running) {
     }
 }
 
-fn term(standing: &Standing) -> u64 {
-    standing.vote.map_or(0, |vote| vote.leader_id.term)
-}
-
 /// Campaigns at once if nobody leads and this replica is best placed to. It is only a shortcut:
 /// the election itself is Raft's.
 async fn hasten_election(
@@ -72,8 +68,7 @@ async fn hasten_election(
     first_term: Option<u64>,
 ) {
     let Some(vote) = own.vote else { return };
-    let is_voter = |id| own.members.voter_ids().any(|voter| voter == id);
-    let voters: Vec<_> = round.standings().filter(|it| is_voter(it.id)).collect();
+    let voters: Vec<_> = round.standings().filter(|it| is_voter(&own.members, it.id)).collect();
     if voters.len() * 2 <= own.members.voter_ids().count() || voters.iter().any(|it| it.led) {
         return;
     }
@@ -83,7 +78,7 @@ async fn hasten_election(
     let leader = vote.leader_id.voted_for;
     if !vote.committed {
         // Once a campaign is under way, starting another would only cut it short.
-        if first_term == Some(term(own)) || is_split(own, &voters) {
+        if first_term == Some(own.term()) || is_split(own, &voters) {
             _ = running.raft.trigger().elect(true).await;
         }
     } else if own.members.get_node(&leader).is_some_and(|member| {
@@ -98,7 +93,7 @@ async fn hasten_election(
 /// The longest log wins. The last leader wins ties, which keeps leaders spread as they were founded.
 fn is_best_placed(own: &Standing, vote: Vote, voters: &[&Standing]) -> bool {
     // Its ballot may be just behind its answer.
-    let has_begun = |it: &&Standing| term(it) > term(own) && it.last >= own.last;
+    let has_begun = |it: &&Standing| it.term() > own.term() && it.last >= own.last;
     let rivals = voters.iter().filter(|it| !vote.committed || it.vote == own.vote);
     let leader = (!is_split(own, voters)).then_some(vote.leader_id.voted_for);
     let best = rivals.max_by_key(|it| (it.last, Some(it.id) == leader, it.id));
@@ -112,7 +107,7 @@ fn is_split(own: &Standing, voters: &[&Standing]) -> bool {
         |it: &&Standing| voters.iter().filter(|other| ballot(other) == ballot(it)).count();
     voters
         .iter()
-        .all(|it| term(it) == term(own) && support(it) * 2 <= own.members.voter_ids().count())
+        .all(|it| it.term() == own.term() && support(it) * 2 <= own.members.voter_ids().count())
 }
 
 #[cfg(test)]
