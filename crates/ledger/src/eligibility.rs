@@ -8,9 +8,9 @@ impl Ledger {
     /// Promise 5: no accepted task waits for a node that will never come. Call this when a member
     /// leaves, or offers less than it did. It looks at every unfinished task.
     pub(crate) fn refuse_unplaceable(&mut self) {
-        let live_jobs = self.jobs.values().filter(|job| job.outcome().is_none());
-        let tasks = live_jobs.flat_map(|job| &job.tasks).filter(|(_, it)| it.outcome().is_none());
+        let tasks = self.unfinished_jobs().flat_map(|job| &job.tasks);
         let refused: Vec<_> = tasks
+            .filter(|(_, it)| it.outcome().is_none())
             .filter_map(|(&id, it)| Some((id, self.roster.check_eligible(&it.spec.options).err()?)))
             .collect();
         for (id, refusal) in refused {
