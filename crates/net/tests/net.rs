@@ -111,6 +111,19 @@ async fn a_stranger_is_refused_even_if_it_trusts_the_cluster() {
     }
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_refusal_is_heard_however_much_was_sent_behind_the_hello() {
+    let authority = Authority::generate().unwrap();
+    let starting = authority.issue("n0", Role::Node).unwrap();
+    starting.revocations().doubt();
+    let (_server, to) = listen(&starting, router(), Runtimes::current());
+    for size_bytes in (0..=22).map(|bits| 1 << bits) {
+        let (ada, call) =
+            (network(&authority, "ada", Role::User), Echo(vec![0; size_bytes].into()));
+        assert_eq!(ada.call(to, &call).await, Err(NetError::Starting), "{size_bytes} bytes");
+    }
+}
+
 #[tokio::test]
 async fn a_closed_port_is_reported_as_refused() {
     let (authority, server, to) = cluster();
