@@ -12,6 +12,7 @@ Entries say what was measured at the time. For today's figures, read [performanc
 | [simulation](simulation.md) | Testing on simulated time, and what that found |
 | [faults](faults.md) | Testing real processes under faults, and what that found |
 | [audit](audit.md) | Checking each promise independently |
+| [checks](checks.md) | Making the whole suite short and steady |
 
 | Data | |
 |---|---|
