@@ -13,6 +13,9 @@ use std::{
 use wasmtime::Engine;
 
 const EPOCH: Duration = Duration::from_millis(4);
+/// A guest that has not yielded since the last tick is waiting for a processor, and needs no other.
+/// It gets one this often all the same, in case it took its deadline just after that tick.
+const IDLE_EPOCH: Duration = Duration::from_millis(100);
 
 pub(crate) struct Ticker {
     shared: Arc<Shared>,
@@ -34,8 +37,9 @@ impl Ticker {
         let theirs = shared.clone();
         let thread = thread::Builder::new().name("kiln-epoch".into()).spawn(move || {
             while !theirs.closed.load(SeqCst) {
-                if theirs.executing.load(SeqCst) == 0 {
-                    thread::park();
+                match theirs.executing.load(SeqCst) {
+                    0 => thread::park(),
+                    _ => thread::park_timeout(IDLE_EPOCH),
                 }
                 // Sleeping out a whole epoch means that a burst of short tasks wakes it only once.
                 thread::sleep(EPOCH);
@@ -46,9 +50,8 @@ impl Ticker {
     }
 
     pub(crate) fn executing(&self) -> Executing<'_> {
-        if self.shared.executing.fetch_add(1, SeqCst) == 0 {
-            self.thread.unpark();
-        }
+        self.shared.executing.fetch_add(1, SeqCst);
+        self.thread.unpark();
         Executing(&self.shared)
     }
 }

@@ -156,7 +156,7 @@ impl TimeProvider for FixedTime {
     }
 }
 
-#[allow(deprecated, reason = "ring lacks post-quantum key exchange, but builds without CMake")]
+/// One suite and one group, so that a handshake computes no key share in vain.
 fn provider() -> Arc<rustls::crypto::CryptoProvider> {
     let mut provider = rustls::crypto::aws_lc_rs::default_provider();
     provider.cipher_suites = vec![rustls::crypto::aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256];
