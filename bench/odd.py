@@ -102,6 +102,13 @@ def scattered(size):
     return objects, [job("scattered", task(reads(objects), [children]))]
 
 
+def handfuls(size):
+    """`size` children that each read 300 objects, for which their parent must write each a tree"""
+    rng, objects = random.Random(1), [blob(f"o{n}", 6_000, n) for n in range(1_000)]
+    children = [task([[it["id"], 0, 10] for it in rng.sample(objects, 300)]) for _ in range(size)]
+    return objects, [job("handfuls", task(stages=[children]))]
+
+
 def small(build):
     def shape(size):
         box = generate.PROFILES["box"]
@@ -115,7 +122,7 @@ def small(build):
     return shape
 
 
-SHAPES = [edges, endless, occupied, wide, deep, staged, scattered]
+SHAPES = [edges, endless, occupied, wide, deep, staged, scattered, handfuls]
 SHAPES = {it.__name__: it for it in [*SHAPES, small(generate.release), small(generate.rebuild)]}
 
 
