@@ -26,6 +26,7 @@ Entries say what was measured at the time. For today's figures, read [performanc
 |---|---|
 | [sandbox](sandbox.md) | Starting, preempting and compiling guests |
 | [reuse](reuse.md) | Reusing results, fair share and stragglers |
+| [spawning](spawning.md) | Why a parent does not wait for its spawns |
 | [order](order.md) | Which of a job's tasks starts first |
 | [leaders](leaders.md) | Slow nodes, and where leaders are |
 

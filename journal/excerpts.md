@@ -71,13 +71,4 @@ These were measured together, not one by one.
 - A node that reads a little of a chunk and later all of it fetches that little twice.
 - A holder hashes a chunk twice for each excerpt: once to check it, and once to cut it.
 
-## Where a child's inputs are
-
-On 100 machines with full-size data, the release was held up by something else: a parent of 618 textures spawned its last
-child after 11 s, and `hot`'s root after 14.5 s. Each spawn waited about 17 ms for the Merkle nodes that say where the child's
-range is. No run on one machine showed it, because there such reads are under the 1 MiB for which it is worth asking.
-
-Now a parent has 250 ms for that in all, and earns a quarter of a millisecond with each child (`node/nearness.rs`). After three
-lookups in one blob, its node fetches all the blob's upper nodes in one go. It first earned by the size of
-its children's inputs, which did nothing for `hot`: they all name the same 64 MB. The figures are in
-[separate machines](separate-machines.md).
+Finding where a child's inputs are is in [spawning](spawning.md).
