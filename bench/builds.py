@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Prints a build of another shape than `release`, so that Kiln is not tuned for that one alone.
 
-Each keeps the profile's slots busy for about as long as 400 compiles on `box`, or 4 on `thousand`.
+On `box` each takes 5 to 20 s. On `thousand`, `layers` and `assets` take minutes.
 """
 
 import argparse

@@ -37,6 +37,7 @@ const BULK_NICENESS: i32 = 10;
 ///
 /// The calling thread keeps leases and consensus, and nothing that blocks or computes runs on it.
 pub fn run(config: Config, compiler: Vec<OsString>) -> Result<()> {
+    wake_without_preempting();
     let control = Builder::new_current_thread().thread_name("ledger-disk").enable_all().build()?;
     let bulk_priority = getpriority_process(None).unwrap_or(0) + BULK_NICENESS;
     let bulk = Builder::new_multi_thread()
@@ -49,6 +50,15 @@ pub fn run(config: Config, compiler: Vec<OsString>) -> Result<()> {
         .build()?;
     let runtimes = Runtimes { control: control.handle().clone(), bulk: bulk.handle().clone() };
     control.block_on(serve(config, compiler, runtimes))
+}
+
+/// Has this thread, and all that it starts, wait for a running thread's turn to end when it wakes.
+/// That matters only when no processor is idle, and then it saves many switches between threads.
+#[allow(unsafe_code, reason = "rustix does not have this call")]
+fn wake_without_preempting() {
+    let param = libc::sched_param { sched_priority: 0 };
+    // SAFETY: the call only reads `param`. If it fails, the thread is scheduled as it was.
+    unsafe { libc::sched_setscheduler(0, libc::SCHED_BATCH, &param) };
 }
 
 async fn serve(config: Config, compiler: Vec<OsString>, runtimes: Runtimes) -> Result<()> {

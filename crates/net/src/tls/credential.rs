@@ -159,7 +159,8 @@ impl TimeProvider for FixedTime {
 /// One suite and one group, so that a handshake computes no key share in vain.
 fn provider() -> Arc<rustls::crypto::CryptoProvider> {
     let mut provider = rustls::crypto::aws_lc_rs::default_provider();
-    provider.cipher_suites = vec![rustls::crypto::aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256];
+    provider.cipher_suites =
+        vec![rustls::crypto::aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256];
     provider.kx_groups = vec![rustls::crypto::aws_lc_rs::kx_group::X25519];
     Arc::new(provider)
 }
