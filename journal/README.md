@@ -38,6 +38,7 @@ Entries say what was measured at the time. For today's figures, read [performanc
 | [box](box.md) | 8 nodes on one machine |
 | [thousand](thousand.md) | 1,000 nodes, and 10,000 on paper |
 | [overload](overload.md) | Too many submits, stalls at snapshots, and memory in a long run |
+| [shapes](shapes.md) | Builds of other shapes than the release |
 | [separate-machines](separate-machines.md) | Power loss, full-size data and the farm, on separate machines |
 
 | Using it | |

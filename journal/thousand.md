@@ -105,8 +105,50 @@ the commit that added the file.
 | mimalloc keeps freed memory for 20 s | One run, on another machine: no sign of a gain | No |
 | One thread for the store | One run: the cold p99 was 9.1 s, against 2.8 and 5.7 s. Hot holders need two. | No |
 
-These were flags or constants, so they have no commits. Not tried: P-256 certificates, worth perhaps 3%; and resuming TLS
-sessions across nodes, which would let one node forge any user's ticket.
+These were flags or constants, so they have no commits. Not tried: resuming TLS sessions across nodes, which would let one
+node forge any user's ticket.
+
+## The third pass
+
+**What a task costs.** Counting calls in the model gave, for each task: 3.8 for excerpts, 3.2 for other records, one to keep
+its result, 1.3 to the catalog, and 3 new connections. No one kind is a third of the whole. But a profile with call stacks
+of all 1,000 nodes, on a contended host, showed what the flat one had hidden. 12% of the samples were the interrupts with which
+a waking thread throws a running one off its processor, and 10% were `madvise` waiting for the other processors.
+
+The trials used `release` with its tasks cut to 5 s and its everyday jobs to the first 12, so that the time is not hidden by
+the longest task. The free farm then takes 11.6 s. Three seeds, with the variants in turn on a quiet machine. Each row adds to
+the last one in bold.
+
+| | Processor time, s | Release, s | Everyday p99, s |
+|---|---|---|---|
+| **Before** (`640d299`) | 313, 328, 329 | 17.0, 18.1, 18.6 | 0.71, 0.95, 0.87 |
+| **mimalloc never gives memory back** | 334, 323, 315 | 18.1, 17.9, 17.3 | 0.63, 0.54, 0.56 |
+| **Guests and the store wake without preempting; no epochs for a guest that is not running** | 295, 300, 310 | 17.0, 17.3, 17.4 | 0.39, 0.36, 0.59 |
+| One thread for the store | 280, 297, 297 | 15.6, 17.7, 17.3 | 0.72, 1.6, 3.5 |
+| **Calls go out behind the hello; a connection's tick is called off** | 293, 307, 303 | 16.9, 17.2, 16.9 | 0.42, 0.60, 0.58 |
+| **AWS-LC in place of ring** | 294, 288, 292 | 16.6, 16.6, 16.8 | 0.63, 0.65, 0.54 |
+| **The control thread too wakes without preempting** | 287, 287, 297 | 16.1, 16.7, 16.6 | 0.18, 0.47, 0.30 |
+
+Together that is a tenth of the processor time, and no single step is clearly outside the noise. All the rows in bold were kept
+but mimalloc's, whose gain is the least sure, and which would leave every node at its peak size for good.
+
+- **A wrong guess:** that a thread which cannot preempt would be slower on a real farm, where guests fill every core. On
+  `box` squeezed into 24 cores, 5,000 tasks took 1.30, 1.34 and 1.28x with only the guests under `SCHED_BATCH`, and 1.26,
+  1.28 and 1.24x with every thread. Everyday p99 was 110, 193 and 111 ms, against 138, 116 and 130.
+- **AWS-LC's cost** is three minutes of processor time in a fresh build. As it comes, it also spends 36 ms of every command
+  on timing the processor for entropy, so `.cargo/config.toml` turns that off.
+- The hello's change cut the store's wake-ups by 9%, and saves a round trip on a real network, but no processor time that shows.
+- **Crowding at eight runnable threads a core, not three.** The machine is still a fifth idle in the first seconds, and this
+  fills it. The release took 16.9, 17.4 and 16.3 s against 17.2, 17.9 and 17.5. But everyday p99 went from 0.29, 0.40 and
+  0.41 s to 1.5, 2.5 and 1.9. Not kept. It is one constant, so there is no commit.
+
+Weighed and not built, for the connection that a parent opens to each child's node, which is a third or more of them all:
+
+| Design | Against |
+|---|---|
+| A result's second copy goes to the parent's node | The same connection, opened sooner. A wide parent's disk would take everything. |
+| It goes to where the child's row meets the parent's column, in a grid of nodes | 62 connections a node, where this build needs 20. It would pay only from about 60,000 tasks. |
+| Siblings run one after another on few nodes | Every parent's own work is left to the end, which cost `box` 5% when [order](order.md) did it by accident. |
 
 ## The other runs, on the 16 machines
 

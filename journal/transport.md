@@ -38,6 +38,9 @@ with a load of about 13, so trust the ratios. Each column is one run.
 - Besides what TLS copies, a `Bytes` is copied once into its frame and once out. Removing those needs
   a body outside postcard, which was not tried.
 
+TLS has since moved from ring to AWS-LC, and a call no longer waits for the listener's answer to the hello. The figures are in
+[thousand](thousand.md#the-third-pass).
+
 ## Silence
 
 After a partition TCP backs off, and a connection can stay mute long after the path is back. One
