@@ -34,7 +34,7 @@ frame is then damaged. That is logged, and treated as an old disk.
 
 The log since the last snapshot is also in memory. Trimming writes a new file, and so does every start,
 along with the snapshot: after a crash or a failed fsync, what can be read may be only in the kernel's
-cache. A snapshot is taken once the log has grown by 8 MiB, or by the last snapshot's size if that is more.
+cache. A snapshot is taken once the log has grown by 8 MiB, or by about the last snapshot's size if that is more.
 
 ## What it measures
 
@@ -88,3 +88,4 @@ batches again, or end its reign and start another, with no election.
 Ten minutes of small jobs had stalls of up to 0.9 s, and a p99 of 394 ms. They were not traced, but snapshots were the suspect.
 In a script that writes 300 MB while it fsyncs a small file, the worst of those fsyncs took 132 and 202 ms. With an fsync
 after every 2 MiB of the large file it took 10 and 25 ms, and the large file no longer. So snapshots are now written that way.
+That did not mend the p99: see [overload](overload.md#stalls-at-each-snapshot).

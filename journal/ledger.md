@@ -119,11 +119,10 @@ job's pointer, the whole index and the whole catalog. All three are now shared w
 the part that it touches. A snapshot is also decoded on another thread, and a large job is trimmed four tasks at a time.
 
 **Left.** A *live* job that changes while a snapshot is being written is still copied whole, once, on that thread. The
-log since the last snapshot is in memory, and may be as large as the snapshot. Bare jobs are bounded by count, not by weight.
+log since the last snapshot is in memory, and may be as large as the snapshot.
 
-**It has not been seen to level off.** Five million tasks on four shards reach the bounds only at four million. The largest
-node held 1,242, 1,143, 1,244 and then 1,616 MB over the last two million, and the last figure probably includes a snapshot.
-That is twice what it was before results and histories were kept. A run on two shards (`table.py soak`) would tell.
+Five million tasks on four shards reached the bounds only at four million, and the largest node held 1,242, 1,143, 1,244 and then
+1,616 MB over the last two million. [Overload](overload.md#memory) has what was done about that.
 
 ## A wide job's spawns held up small jobs
 

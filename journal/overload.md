@@ -55,6 +55,19 @@ timeout is refused. Overload by a slow disk was not tried.
 The first guesses were wrong: copying the state for a snapshot, and fsyncs that queue behind it, did not stand out.
 Collection's scan also held the leader for 10,000 tasks at a time, and now for 1,000.
 
+**That was not what makes the p99 on 1,000 nodes, which is still a miss.** Those stalls were found on eight nodes and one shard. The same
+trial build then ran `bench/soak.py --profile thousand --seconds 240` once, on a quiet machine. Every answer was right. The
+median was 17 ms, **the p99 487 ms** and the worst 1.5 s, with 1.7 ms of processor time a task.
+
+- 3.5% of the jobs took over 100 ms. A quarter of those were in the first five seconds, on cold nodes. Most of the rest came in about
+  thirty bursts of a second or two, many with no snapshot near.
+- No poll of a shard's actor took over 33 ms, none of Raft's over 54, and only nine appends over 40. No reign ended, and the client kept time.
+- Workers' sessions had 532 polls of over 20 ms, the longest 304 ms, and used 24 ms of processor time in all of them. So they were blocked, or
+  not being run. Guests' threads ran for 573 s and were kept waiting for 795 s, though the machine was only about half busy.
+
+The likeliest cause is that guests' threads, at their low priority, are left waiting behind control threads, at times while they hold a lock that
+their session needs. That was not tested. Next to try: the same run with guests at ordinary priority, and on separate machines.
+
 ## Memory
 
 **Problem.** The largest node reached 1.6 GB: the state as structs, the log since the last snapshot, and the snapshot's buffer.
