@@ -76,7 +76,7 @@ def results(words):
     parser.add_argument("--seconds", type=float, default=603)
     parser.add_argument("--tasks-per-s", type=float, default=8_300)
     own, rest = parser.parse_known_args(words)
-    args, job_count = run.parse_args(rest), int(own.seconds * own.tasks_per_s / JOB_TASKS)
+    args, job_count = run.parse_args([*rest, "--replay-flag=--give-up"]), int(own.seconds * own.tasks_per_s / JOB_TASKS)
     with local.scratch(args.keep) as folder, local.Cluster(args, folder / "cluster") as cluster:
 
         def sample(ended):

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::future::OptionFuture;
 use kiln_client::{Blob, Client, Joined};
-use kiln_types::{Outcome, TaskId};
+use kiln_types::{JobId, Outcome, TaskId};
 use serde::Serialize;
 use serde_bytes::ByteArray;
 use tokio::{
@@ -61,6 +61,7 @@ pub async fn replay_all(
     client: &Client,
     jobs: Vec<workload::Job>,
     start: Instant,
+    gives_up: bool,
     to_submit: impl Fn(&workload::Job) -> Result<kiln_client::Job, Error>,
 ) -> Result<Vec<JobReport>, Error> {
     let mut reports: Vec<_> = jobs.iter().map(|_| JobReport::default()).collect();
@@ -72,9 +73,10 @@ pub async fn replay_all(
         let due = start + job.at;
         let cancel_due = job.cancel_at.map(|cancel_at| due.max(start + cancel_at));
         wait_until(due).await;
-        running.spawn(
-            async move { (index, replay(client, job.id, submitted, due, cancel_due).await) },
-        );
+        running.spawn(async move {
+            let submit = submit(&client, &submitted, gives_up);
+            (index, replay(&client, job.id, submit, due, cancel_due).await)
+        });
         // A finished Tokio task keeps all its memory until it is joined.
         while let Some(ended) = running.try_join_next() {
             let (index, report) = ended?;
@@ -95,18 +97,31 @@ async fn wait_until(due: Instant) {
     }
 }
 
+async fn submit(
+    client: &Client,
+    job: &kiln_client::Job,
+    gives_up: bool,
+) -> Result<JobId, kiln_client::Error> {
+    loop {
+        match client.submit(job).await {
+            Err(error) if error.code() == "overloaded" && !gives_up => {}
+            verdict => return verdict,
+        }
+    }
+}
+
 async fn replay(
-    client: Client,
+    client: &Client,
     id: String,
-    job: kiln_client::Job,
+    submit: impl Future<Output = Result<JobId, kiln_client::Error>>,
     due: Instant,
     cancel_due: Option<Instant>,
 ) -> JobReport {
     let submit_lag_ms = milliseconds(due.elapsed());
     let mut report = JobReport { id, submit_lag_ms, ..JobReport::default() };
     let run = async {
-        let root = client.submit(&job).await?.root();
-        let (joined, joined_at, cancel_ack) = join_or_cancel(&client, root, cancel_due).await?;
+        let root = submit.await?.root();
+        let (joined, joined_at, cancel_ack) = join_or_cancel(client, root, cancel_due).await?;
         report.latency_ms = milliseconds(joined_at - due);
         report.cancel_ack_ms = milliseconds(cancel_ack);
         report.record(&joined)

@@ -39,6 +39,9 @@ pub struct Args {
     /// Runs each task on another node than its parent's. Nodes need the label `even` or `odd`.
     #[arg(long)]
     pub apart: bool,
+    /// Fails a job that an overloaded cluster turns away, instead of submitting it again.
+    #[arg(long)]
+    pub give_up: bool,
     /// Stores the data, and runs no job.
     #[arg(long)]
     pub ingest_only: bool,
@@ -76,7 +79,7 @@ pub async fn replay(
     args: Args,
     clock_started: impl FnOnce(),
 ) -> Result<Report, Error> {
-    let Args { file, compute, no_cache, apart, ingest_only, ingest_part } = args;
+    let Args { file, compute, no_cache, apart, give_up, ingest_only, ingest_part } = args;
     let workload = tokio::task::spawn_blocking(move || Workload::read(&file)).await??;
     let began = Instant::now();
     if let Some(part) = ingest_part {
@@ -101,7 +104,7 @@ pub async fn replay(
     clock_started();
     let jobs = tokio::select! {
         biased;
-        jobs = jobs::replay_all(client, workload.jobs, Instant::now(), to_submit) => jobs?,
+        jobs = jobs::replay_all(client, workload.jobs, Instant::now(), give_up, to_submit) => jobs?,
         never = counters.follow() => match never {},
     };
     Ok(report.with_run(counters.finish().await, jobs))
