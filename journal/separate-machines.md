@@ -213,7 +213,7 @@ last task to end back to its spawn.
 - **`hot` is now short of processors.** With the changed constant the median machine was 71% to 93% busy for six seconds, and the
   root, which shares those cores, took 6 to 7 s to spawn. Guests hash 350 GB, and every node still fetches the common part for
   itself. *Adjusted* counts the hashing at native speed, as 0.1 s, but the nodes' processor time alone is 3 s of all
-  400 cores. One cache for each machine was not tried.
+  400 cores. [The third runs](#the-farm-a-third-time) fetch it once for each machine.
 - Not pointing readers to each other took the same time, in one run. It saved a quarter of the processor time, and the
   busiest node sent 3.4 GB instead of 0.4.
 
@@ -261,8 +261,77 @@ so that the checker judged them too.
 The cuts added less than runs differ by. That flatters them: the build's root and its shard's leader were elsewhere, and
 the slow spawns left the other tasks some slack.
 
+## The farm, a third time
+
+The same shape on another 100 machines, with `--disk 2GB` and traces on, at 4acfe87 with the change that became 10017a9.
+Their links and hashing were not timed, so only plain ratios are given. `check.py` found every answer right.
+
+Each of three fresh clusters ran a cold `release`, a warm one and a `hot`. Those were joined into one workload, each starting
+some seconds after the last had ended, so that the client hashed the data once. The report was split again for `check.py`.
+*Moved* is from `kiln metrics`. *Network* is all that the machines' interfaces received.
+
+| Run | Seed | Time, s | Ratio | Everyday p99 over bound, s | Moved, GB | Network, GB | Busiest machine's cores, and the median's |
+|---|---|---|---|---|---|---|---|
+| `release`, cold | 41 | 40.4 | 1.05 | 0.82 | 82 | 73 | 41%, 15% |
+| | 43 | 36.4 | 0.99 | **1.52** | 78 | 70 | 36%, 15% |
+| | 47 | 37.8 | 1.03 | **1.74** | 81 | 74 | 39%, 14% |
+| `release`, warm | 41 | 35.5 | 0.92 | 0.57 | 64 | 59 | 30%, 14% |
+| | 43 | 33.9 | 0.92 | 0.78 | 61 | 57 | 37%, 13% |
+| | 47 | 35.9 | 0.98 | 0.74 | 64 | 60 | 40%, 12% |
+| `hot`, cold | 42 | 26.7 | **1.31** | | 108 | 37 | 46%, 20% |
+| | 44 | 27.0 | **1.32** | | 115 | 40 | 36%, 20% |
+| | 48 | 25.7 | **1.26** | | 109 | 39 | 35%, 20% |
+| `thousand`, `--tasks 100000`, cold | 31 | 75.0 | 1.00 | 0.27 | 21 | 22 | 39%, 8% |
+| `thousand`, `--background-per-s 2000`, cold | 32 | 45.0 | 1.23 | **1.19** | 8.6 | 9.6 | 42%, 9% |
+| The same, warm | 32 | 39.8 | 1.09 | **1.11** | 6.5 | | |
+
+- **`hot` is still short of processors.** Its root now spawns all 5,000 in 2.8 to 4.6 s. The median machine is 84% to 95% busy
+  for four or five seconds, and the last tasks start after 7 s. Some tasks sleep for 20.4 s, so the run ends that long after the
+  last of those has read its bytes. [Spreading](spreading.md#once-for-each-machine) has what was changed, and a profile.
+- **The busy farm's p99 is not a matter of processors:** the median machine was 9% busy. Its cause was not traced. In the cold run, 5,885
+  of the build's tasks first started on a second or later attempt, one on its 23rd. No task started twice.
+
+### Cutting off the root, and the leader
+
+The first cluster went on to these, beside `kiln-faults load --duration 150s --seed 7`. The timeline is from datagrams between
+all machines, as before. No link was silent but those that were cut. Both mass cancels were added to the record.
+
+| Replay | Fault | Result |
+|---|---|---|
+| `release`, warm | its root's machine cut off 8.9 s in, for 30 s | 35.5 s; everyday p99 0.96 s. The root started again 3.1 s after the cut, and its zombie stopped after 8.0 s. |
+| `release`, warm | the same for its shard's leader's machine, 13.3 s in | 39.7 s; 3.2 s. A new leader was seen 4.1 s after the cut. |
+| `cancel` | three machines cut off 2.6 s before, for 15 s | acknowledged in 179 ms; in reach, last start -160 ms and last stop -3 ms; on those three, -2.6 and 5.8 s |
+| `cancel` | | 80 ms; -56 and 1 ms |
+
+The same build took 35.5 s with no cut and no other load. So the root's cut added nothing. The leader's added 4.3 s, which is
+within the limit and misses the aim of 3 s. Cutting off the root may be flattered: it had spawned all its children, and was only waiting.
+
+**Every promise held**, over 1,701 jobs that succeeded, 12,094 accepted attempts, 30,273 reads, 298 cancels by clients,
+782 by guests, and 23 zombie attempts.
+
+### Locality with many blobs
+
+Eight four-core machines had ten nodes each. One parent spawned 40 children, each of which read a 64 MB blob of its own.
+It was a fresh cluster's first job, run once with each build.
+
+| | Moved, of 2.56 GB | Local, at least (90%) | Time, s |
+|---|---|---|---|
+| 640d299: a parent waits 250 ms in all for locations | 1.60 GB | **37%** | 4.2 |
+| With fc982d9: its children are located together, while it goes on | 0.00 GB | 100% | 2.9 |
+
+So the cap had broken locality on a real network, which no run on one machine had shown.
+
+## 800 machines
+
+`release` and `cancel` were never run on 800 or more machines. The first request, for 813, was refused. For the second, a cluster
+of 13 was rehearsed and 800 one-core machines were to be added to it. After 28 minutes none could be used, and the whole cluster was
+closed. Kiln never ran on them, so this says nothing about it.
+
+That cost 449 core-hours, which left enough for one more run on 100 machines and for nothing larger. The mistake was to ask for all 800 in
+one step, counting only on the price of a quick refusal. Adding 100 at a time would have bounded the loss, and found the largest size on offer.
+
 ## Not run
 
-`release` and `cancel` on 800 or more machines: 813 were asked for once, and could not be had. On the 100 machines:
-anything after 14abc45; `release` after b291014; the checkers or any fault after f2e12eb; killing or
-cutting off the root's node, its shard's leader or a chosen data holder; and a warm `hot`. `data.py file`.
+On the 100 machines: the change of TLS library and of threads' scheduling, which came after these runs; killing a node, or cutting off a
+chosen data holder; a warm `hot`, or one with the checkers since f2e12eb; a warm `--tasks 100000` since then; and three runs of
+the `thousand` rows, the cuts and the cancels. `data.py file`.

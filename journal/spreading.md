@@ -51,6 +51,32 @@ Scattering over all nodes is best here, but a reader needs a connection to each 
 nodes on one machine the handshakes cost more than the bytes. For the same reason, the last three rows
 serve small reads directly for longer before pointing elsewhere.
 
+## Once for each machine
+
+With ten nodes on each of 100 machines, `hot` moved 103 GB, nearly all of it over links that cost processor time too. Every node
+fetched the common 64 MB from wherever it was pointed. Now a holder points a reader to an earlier one with the same IP address, if
+there is one. Only a node that brought the chunk to its machine is offered to other machines. Nothing new is sent or configured.
+A cache that a machine's nodes share would also save the copies between them, but they would have to agree on eviction and on whose
+budget it is. That was not tried.
+
+| `hot --profile farm` | Before | After |
+|---|---|---|
+| 400 tasks on 8 machines, one run each: time, s | 28.3 | 26.7 |
+| Over the network, GB | 8.4 | 3.3, with the end of the ingest |
+| 5,000 tasks on 100 machines, not the same ones: time, s | 28.6 | 26.7, 27.0, 25.7 |
+| Moved between nodes, GB | 103 | 108, 115, 109 |
+| Over the network, GB | not measured | 37, 40, 39 |
+
+*After* also has parents that do not wait for their spawns, so the gain in time is the two changes' together.
+
+What is left is spread thin. In a profile of 50 such readers on ten nodes, the guests' own hashing took 36% of the nodes' processor
+time, the kernel 26%, checking chunks' hashes 13%, and copying and clearing memory 7%.
+
+On one machine all nodes share an address, so the tree should be as it was. `bench/run.py hot --profile thousand --nodes 200` moved 1.27 to
+1.43 GB in four runs with the change, and 1.27 to 1.41 GB without, in turn, at a load average of 60 to 100. The busiest node sent 4.97, 4.3,
+3.9 and 3.9% with it, and 4.6, 4.2, 4.7 and 4.6% without. Three runs of `data.py hot` with it had 4.6, **7.2** and 3.2%. **That one is over
+the limit of 5%, and why is not known.** The limit has little margin on a crowded machine.
+
 ## Everyone reads everything
 
 Loopback cannot show this, since it has no line to fill. `bench/slow-lan.sh` gives each of 32 nodes a
