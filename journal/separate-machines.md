@@ -288,7 +288,7 @@ some seconds after the last had ended, so that the client hashed the data once. 
 - **`hot` is still short of processors.** Its root now spawns all 5,000 in 2.8 to 4.6 s. The median machine is 84% to 95% busy
   for four or five seconds, and the last tasks start after 7 s. Some tasks sleep for 20.4 s, so the run ends that long after the
   last of those has read its bytes. [Spreading](spreading.md#once-for-each-machine) has what was changed, and a profile.
-- **The busy farm's p99 is not a matter of processors:** the median machine was 9% busy. Its cause was not traced. In the cold run, 5,885
+- **The busy farm's p99 misses, though the median machine was only 9% busy.** Its cause was not traced. In the cold run, 5,885
   of the build's tasks first started on a second or later attempt, one on its 23rd. No task started twice.
 
 ### Cutting off the root, and the leader
@@ -328,7 +328,7 @@ of 13 was rehearsed and 800 one-core machines were to be added to it. After 28 m
 closed. Kiln never ran on them, so this says nothing about it.
 
 That cost 449 core-hours, which left enough for one more run on 100 machines and for nothing larger. The mistake was to ask for all 800 in
-one step, counting only on the price of a quick refusal. Adding 100 at a time would have bounded the loss, and found the largest size on offer.
+one step, counting only on the price of a quick refusal. Adding 100 at a time might have lost less, and found the largest size on offer.
 
 ## Not run
 
