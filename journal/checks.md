@@ -19,7 +19,8 @@ that were also doing other work. That is one run.
 
 - **The harness is built in `target/faults`.** Cargo locks a target folder, so that is the price of building side by side: the libraries
   are compiled twice, into 4 GB. Using the tests' `kiln` would have saved that, but it has Tokio's test features and the real one does not.
-- **Sabotage mostly waits.** Without the second copy, a read takes 46 s to give up, and some do so twice.
+- **Sabotage mostly waits.** Without the second copy, a read takes 46 s to give up, and some do so twice. It ran beside the seeded
+  run for a while, as above. That saved a minute, and put five clusters beside a test with deadlines, so they take turns again.
 - **A mistake.** The first list of the other tests came from the folders under `crates`, and left out `xtask`'s. Comparing the names of
   the tests that ran, before and after, showed it. Now the list is Cargo's own.
 

@@ -53,7 +53,7 @@ fn build() -> Result {
 fn demo(flags: &[&str]) -> Result {
     set_up_python()?;
     build()?;
-    let cores = cores();
+    let cores = std::thread::available_parallelism().map_or(2, usize::from);
     // Three nodes are the fewest that survive a loss. A quarter of the cores is left for Kiln.
     let nodes = (cores / 4).clamp(3, 8);
     let slots = (cores * 3 / 4 / nodes).max(1);
@@ -86,10 +86,6 @@ fn set_up_python() -> Result {
         .args(["-m", "pip", "install", "--quiet", "--upgrade", "--target=target/python"])
         .arg("--requirement=bench/requirements.txt"))
     .map_err(|error| format!("{error}; install pip, or Python's blake3 package"))
-}
-
-fn cores() -> usize {
-    std::thread::available_parallelism().map_or(2, usize::from)
 }
 
 fn root() -> PathBuf {

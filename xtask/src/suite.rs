@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, env, path::Path, process::Command, thread};
 
 use crate::{
-    Result, cargo, cores, harness, root, set_up_python,
+    Result, cargo, harness, root, set_up_python,
     step::{run, run_aside},
 };
 
@@ -12,8 +12,6 @@ const LINT: &str = "clippy --workspace --all-targets -- -D warnings";
 const TEST: &str = "test --workspace --no-fail-fast";
 /// The long integration tests that only compile or compute, and so may share the machine.
 const PATIENT_TESTS: [&str; 3] = ["writing", "model", "seeds"];
-/// Four for each sabotaged cluster, which mostly waits, and twelve for the seeded run.
-const CORES_FOR_SABOTAGE_BESIDE_A_RUN: usize = 32;
 
 type Failures = Vec<String>;
 
@@ -77,14 +75,10 @@ fn other_tests() -> Result {
     run(cargo(&format!("{TEST} --lib --bins")).args(targets))
 }
 
-/// With the harness that was built in `target`.
+/// With the harness that was built in `target`. They have deadlines, so they take turns.
 fn fault_tests(target: &Path) -> Failures {
-    let scenarios = Vec::from_iter(run(&mut harness::command(target, &["scenarios"])).err());
-    let last = [&["sabotage"][..], &["run", "--seed=1", "--duration=45s"]];
-    let last = last.map(|args| harness::command(target, args));
-    let has_room = cores() >= CORES_FOR_SABOTAGE_BESIDE_A_RUN;
-    [scenarios, if has_room { side_by_side(last, |it| in_turn([it])) } else { in_turn(last) }]
-        .concat()
+    let steps = [&["scenarios"][..], &["sabotage"], &["run", "--seed=1", "--duration=45s"]];
+    steps.iter().filter_map(|args| run(&mut harness::command(target, args)).err()).collect()
 }
 
 /// Cargo locks a target folder, so this has its own. Nothing in it is worth optimising.

@@ -58,12 +58,15 @@ pub struct User {
 
 impl User {
     pub async fn live(mut self, habit: Habit) {
-        while !*self.stopping.borrow() {
-            self.act(habit).await;
+        for turn in 0.. {
+            if *self.stopping.borrow() {
+                break;
+            }
+            self.act(habit, turn).await;
         }
     }
 
-    async fn act(&mut self, habit: Habit) {
+    async fn act(&mut self, habit: Habit, turn: u64) {
         match habit {
             Habit::Everyday => match self.rng.random_range(0..10) {
                 0 => self.cancel_swarm().await,
@@ -83,7 +86,7 @@ impl User {
             Habit::Greedy { slots } => {
                 let gift = Content { seed: rand::random(), len_bytes: GIFT_BYTES[1] };
                 let plan = Plan {
-                    gift: self.rng.random::<bool>().then_some(gift),
+                    gift: (turn % 2 == 1).then_some(gift),
                     depth: 1,
                     width: (2 * slots).min(MAX_FLOOD),
                     leaf_ms: 900,
