@@ -11,7 +11,7 @@ Entries say what was measured at the time. For today's figures, read [performanc
 | [recovery](recovery.md) | How a replica comes back with an old or empty disk |
 | [simulation](simulation.md) | Testing on simulated time, and what that found |
 | [faults](faults.md) | Testing real processes under faults, and what that found |
-| [audit](audit.md) | Checking each promise independently |
+| [audit](audit.md) | The first long audit of each promise |
 | [checks](checks.md) | Making the whole suite short and steady |
 
 | Data | |

@@ -1,6 +1,43 @@
-# The last audit
+# The first long audit
 
-Done by someone who had written none of Kiln. [The guarantees](../docs/guarantees.md#the-last-audit) have the two long runs and what was found.
+Done by someone who had written none of Kiln. A later audit replaced it: see [the guarantees](../docs/guarantees.md#the-last-audit)
+and [its history](faults.md#the-last-audit).
+
+## The two long runs
+
+| | One machine | Separate machines |
+|---|---|---|
+| Commit | 54ad471 | a7f5cb7 |
+| Nodes, shards | 100, 4 | 12, on 12 virtual machines; 3 |
+| Seed, minutes | 9011, 30 | 9020, 15.5 |
+| Faults | 438, of all 20 kinds: kills of one node and of all, pauses, cuts, SIGTERMs, and disks that were wiped, old, corrupt, full, failing or hung. In 18 drains, 36 nodes were emptied and wiped. | 41: 7 power losses of all machines at once and 10 of one, with 3 old and 3 empty disks among them; 13 cuts of up to 55 s, 6 of them one-way; 7 pauses; 4 SIGTERMs |
+| 1. Durable join | 58,219 repeated joins; 15,489 reads while a node was dead; 458 packs seen collected and 2,862 trimmed | 47,458 repeated joins; 6,757 reads while a node was dead; 413 packs seen collected and 6,744 trimmed |
+| 2. One attempt | 87,046 accepted attempts, 14,124 of them reused; 200,508 names; 46 zombies; 1,948 twins | 64,856 accepted attempts, 13,045 of them reused; 140,271 names; 67 zombies; 1,826 twins |
+| 3. True bytes | 235,149 reads by clients, and every guest's | 189,448 reads by clients, and every guest's |
+| 4. Bounded cancel | 2,375 cancels by clients and 6,469 by guests; slowest stop 0.34 s in reach, 4.5 s out of reach | 1,990 cancels by clients and 5,396 by guests; slowest stop 0.04 s in reach, 9.6 s out of reach |
+| 5. Nothing lost | 11,411 jobs; of the 14 restarts that were judged, the slowest took 0.05 s after SIGTERM, 0.25 s after a kill, 4.0 s after silence | 9,980 jobs; slowest restart 0.05 s after SIGTERM, 3.1 s after power loss, 3.5 s after other silence |
+| Violations | none | none |
+
+**Neither was the last commit.** 54ad471 adds only the holding back of large jobs on a crowded machine, and lower priorities for guests
+and the store. 3d86b94 then changed how a slow fsync of a result is judged. On it ran only four shorter runs on one machine, with 3 to 24 nodes:
+18 minutes, 285 faults and 8,663 jobs in all, and every promise held. 5c5071c, which changes how users' shares are counted, came later, and had one run of a minute, which held.
+
+**Found and fixed**
+
+| Promise | What was wrong | Found by | Test |
+|---|---|---|---|
+| 1 | Trimming could count on a copy that was being drained, and leave a pack one copy short. | reading | store `no_copy_is_trimmed_on_the_strength_of_one_that_is_being_drained` |
+| 1, drains | `drain` and `remove` took a node that was between sessions for one that is down. `remove` could then revoke a live node, and `drain` skip its wait for the last packs. | a new user's trial | cli `a_drained_node_gets_no_work_*`, for `remove` only |
+| drains | Draining two of seven nodes took over 75 s, at a load of 200 or more. A drain now copies 32 packs at once in each shard, not 8. | seed 9005 | the same seed then held, with a drain of 42 s |
+
+**Failed, and not cleared.** Both were at a load of about 300 on 32 cores.
+
+- Promise 5, seed 9006: one task restarted 2.86 s after a kill, where 2 s is promised. No leader saw the node's sockets close, so all
+  waited for silence. Probably the starved process was slow to die.
+- Three of the scenarios. A cancel took 1.2 s to acknowledge, where 0.5 s is required. With no fault, a node was suspected in one, and two
+  attempts were given up before they had started in another.
+
+No run gave wrong bytes, changed a result, showed a superseded attempt, started a cancelled task or lost a job.
 
 ## What the harness lacked
 
@@ -73,4 +110,4 @@ Checked independently, from 1aa3b02 on.
 | The simulation's client is made on the simulated clock | Yes. No check changed. |
 | The store's test of other bytes under a pack's id | It moved to `forgery`. |
 
-This audit's own changes to the harness have been checked by nobody else.
+This audit's own changes to the harness [were checked later](faults.md#the-harness-checked-again).

@@ -142,3 +142,98 @@ replacement could end. A later result from the victim proves the delivery, since
 
 **A wrong guess.** The first version made the leaves jobs of their own, and took a guest's stop for its result. It passed, and
 noticed nothing: a job's result is an output, which needs peers however small it is. So the trace now has `offer`.
+
+## The last audit
+
+Done by someone who had written none of Kiln or of the harness. [The guarantees](../docs/guarantees.md#the-last-audit) have its two
+long runs. [The audit before it](audit.md) has its own page.
+
+### The harness, checked again
+
+Nobody had checked what that earlier audit added: `--every-kind`, relays as processes, and excerpts. None of it loosened an older rule.
+Under the relays, each node was seen to dial from its own address, so none escapes a cut. Four things could not fail, or hardly.
+
+| Hole | Now |
+|---|---|
+| At the end each job is joined again. If that join hung, or met an outage for 40 s, it was dropped in silence. So one lost result could have passed. This hole was older. | It is a violation. So is any failed submit, join or cancel once the cluster is well. |
+| So was a user that was still stuck in a read, a submit or a cancel. | It fails the run. |
+| With `--every-kind` the clock ends the run, and only the faults that had been reached were required. Three would have done, and two kinds could always be missing. | A quarter of the planned steps must take effect. A long run must see all 20 kinds do so. |
+| A pack counted as trimmed if it lost any holder, so a drain or a wipe met that requirement. | The node must still be in service, on the same disk, and two copies must be left. |
+
+The rules for drains and SIGTERM had no test that they can fail, and now have.
+
+**The load never failed on purpose**, so nothing checked errors, retries or refusals under faults. It now has:
+
+- tasks that log and publish, fail half the time, and are retried; and cached tasks that fail half the time;
+- jobs that fail after all below them has published, and parents that end while a child runs on;
+- calls that must be refused, panic, or pass their limit on time;
+- chains of nine tasks, submitted twice, and pinned uploads that are read again at the end;
+- parents that write each child's input, up to 300 of them, and cancel a child while that is being stored.
+
+With the ledger changed to keep a failed attempt's log, a run of 15 s reported 3 wrong logs. With retries taken out, it reported 23 failed jobs.
+The other new rules were seen to fail only on histories made by hand.
+
+Someone else then checked these changes, and found nothing looser, with two exceptions. The new jobs count towards the old least amounts of
+work. And a short run might have had no flood of the old sort; since 276a598 the two sorts take turns.
+
+### Fault tests that others changed
+
+| Change | As strict? |
+|---|---|
+| The fence's sabotage has a new scenario (75e24e5) | Stricter. The old one still runs, and the new one fails if a step of its race does not happen. A separate build without the fence was caught in 3 runs of 3, with 8 zombies accepted each time. |
+| `attempts_in_flight_to_a_paused_node_never_start` first runs a job on each shard (d9b90df) | Yes. Only its set-up changed. It does avoid a real delay: a leader that must fetch the module may ask a paused node for it. |
+| Floods take turns, and the sabotage no longer runs beside the seeded run (276a598) | Yes. |
+| The simulation's fixed seeds have a new name, and it reads snapshots in a new form; the harness is built apart | Yes. No seed, limit or rule changed. |
+
+### Seed 9006
+
+At b14e49d and a load of 300, a task restarted 2.86 s after its node was killed. The record shows that all four leaders called the node
+silent, 2.6 to 3.1 s after the kill, and that none saw it crash. Each then acted as it should: the task restarted 0.23 s after its leader's
+verdict. The node was not started again until 3.3 s after the kill, though the seed holds that fault for 2.4 s. So the harness was itself still
+waiting for the process to end, or damaging its files. The record does not say which, and now notes how long each death takes.
+
+A process's sockets close only when its last thread has exited, and a thread must be scheduled to exit. On one core with nine busy rivals,
+a small program with two busy threads was killed four times at each priority:
+
+| The threads' niceness | 0 | 10, as guests had then | 15, as they have now |
+|---|---|---|---|
+| From the kill until its socket closed, s | 0.02 to 0.04 | 0.06 to 0.33 | 1.09 to 1.18 |
+
+That is the likely cause, and it is not proven. It is not mended either: the low priority is what keeps leases alive on such a machine.
+The guarantees now state the assumption. The checker's limit is still 2 s.
+
+### Every run
+
+    kiln-faults run --seed SEED --nodes NODES --shards SHARDS --every-kind --duration TIME
+
+All were release builds. With 40 nodes add `--slots 4`, with 100 `--slots 2`, and with either `--largest-result-bytes 400000`.
+The trials had 24 cores, on a machine that other work kept at a load of 35 to 190.
+
+| Kiln at | Seed | Nodes, shards | Time | Faults | Jobs | Verdict |
+|---|---|---|---|---|---|---|
+| 75e24e5 | 9101 | 8, 2 | 50 s | 16 | 562 | **failed**: the new guest had not declared `clock`, and Kiln rightly denied it |
+| 75e24e5 | 9101, with the guest mended | 8, 2 | 50 s | 16 | 414 | held |
+| 9d60d7c | 9102 | 40, 4 | 5 min | 83 | 3,556 | **failed**: see below |
+| 9d60d7c | 9103, faults from outside | 7, 3 | 55 s | 14 | 337 | held |
+| 9220599 | 9102 | 40, 4 | 5 min | 74 | 2,369 | held |
+| 54104c0 | 9105 | 100, 4 | 150 s | 41 | 1,527 | held |
+| 10017a9 | 9106 | 40, 4 | 4 min | 66 | 2,569 | held |
+| 594a9ef, on all 32 cores | 9111 | 100, 4 | 30 min | 509 | 23,985 | held; the slowest drain took 17 s, and the slowest death 0.7 s |
+
+In the first run of seed 9102 a paused node died of SIGHUP, and the three attempts on it were never seen to stop. The shell that had
+started the run had exited during that pause. Two `sleep` processes showed the same: only the paused one died. Later runs were started differently.
+
+### On fourteen machines
+
+At 594a9ef. Each had two cores and one node, with `--shards 3 --slots 10 --disk 6GiB --memory 4GiB --set store.repair_delay_ms=1000
+--set store.hold_ms=5000 --set store.scrub_pause_ms=10000`. A power loss dropped every write that was not fsynced.
+
+    kiln-faults load --cluster PLAN --out RECORD --duration 990s --seed 9120 --users 10 --largest-result-bytes 1500000
+    kiln-faults check RECORD --traces TRACES --timeline TIMELINE --skew 50ms
+
+The timeline came from the machines. Each noted twenty times a second that it ran, and sent every other a datagram ten times a second.
+They saw each planned fault, ending within half a second of its schedule, and no other.
+
+Of the power losses of all machines, one came while a replica was cut off, one in the middle of a drain, one with an old disk and one with an
+empty one. One cut made two halves, and one three parts. Two of the five drains overlapped, and the slowest took 26 s. All the old and empty
+disks, but for the drained ones, were one machine's. No client's call gave an error, and at the end no pack was short of copies.
