@@ -39,7 +39,7 @@ were worked off, which took 47 s, and 11 to 41 ms from then on. None of them was
 
 **Left.** A shard that finishes under 100 jobs a second still gains jobs, up to 50,000. Jobs that are in already may grow to each
 user's limit. A burst of thousands of long jobs at once, which used to be accepted, now goes in at 100 a second, and what is left at the
-timeout is refused. Overload by a slow disk was not tried.
+timeout is refused. The replay submits those again. Overload by a slow disk was not tried.
 
 ## Stalls at each snapshot
 
@@ -66,7 +66,13 @@ median was 17 ms, **the p99 487 ms** and the worst 1.5 s, with 1.7 ms of process
   not being run. Guests' threads ran for 573 s and were kept waiting for 795 s, though the machine was only about half busy.
 
 The likeliest cause is that guests' threads, at their low priority, are left waiting behind control threads, at times while they hold a lock that
-their session needs. That was not tested. Next to try: the same run with guests at ordinary priority, and on separate machines.
+their session needs. That was not tested.
+
+**On separate machines it is a miss too, and there the bottleneck is the leaders.** The same 1,000 nodes ran at `594a9ef` on ten eight-core
+virtual machines, with the client on an eleventh, for 603 s, once. Every answer was right. The median was 42 ms, **the p99 154 ms** and the worst
+350 ms. By tenths the p99 was 60, 70, 69, 96, 110, 86, 125, 177, 175 and 171 ms. Each of the four leaders' control threads had run for 453 to
+516 s, which is three quarters of the time or more. Why the p99 rose was not traced. Collection scans every retained job on those
+same threads, and that work grows until the limits are reached. Next to try: eight shards, and a scan that skips jobs with no stored object.
 
 ## Memory
 
@@ -86,6 +92,16 @@ are also how far back a rebuild can reuse, so they stayed. Bare jobs had no boun
 It levels off at about 1.2 million tasks a shard, where the limits on jobs, results and the index are all reached. That is 2.4 million
 on two shards, and nearly 5 million on four. Over the first 1.2 million the peak was 1,316 MB before and 758 MB after. The ledger on disk is
 no smaller. It is a snapshot, a log of up to the same size, and for a second or so the next snapshot.
+
+The whole soak at `594a9ef`, on eight nodes and two shards, on each of three eight-core virtual machines. Every answer was right.
+
+    bench/soak.py --profile box --tasks-per-s 5000 --seconds 1000
+
+| Million tasks | 0.5 | 1 | 2 | 2.5 | 3 | 4 | 5 |
+|---|---|---|---|---|---|---|---|
+| Largest node, MB | 268, 264, 271 | 411, 409, 395 | 657, 679, 680 | 798, 804, 764 | 806, 768, 808 | 835, 766, 857 | 842, 835, 854 |
+| Largest ledger, MB | 180, 198, 156 | 243, 241, 336 | 599, 635, 532 | 788, 792, 587 | 760, 754, 701 | 911, 875, 871 | 814, 862, 631 |
+| p99, ms | 536, 466, 545 | 44, 37, 62 | 39, 37, 56 | 34, 31, 42 | 39, 37, 57 | 31, 38, 58 | 33, 30, 59 |
 
 Forgetting a sealed job means decoding it, so a day's expiry now goes 200 jobs at a tick and not all at once.
 
