@@ -37,6 +37,7 @@ BENCH = Path(__file__).resolve().parent
 sys.path.append(str(BENCH.parent / "target/python"))  # where `cargo xtask` installs blake3
 
 import check
+import threads
 
 MB, GB = 10**6, 10**9
 BLOCK = os.urandom(4 << 20)
@@ -155,14 +156,11 @@ def file(kiln):
 def cost(kiln):
     """Needs a local cluster, since it asks the kernel what the nodes have used."""
     nodes = json.loads((kiln.folder / "cluster/cluster.json").read_text())["nodes"]
-
-    def nodes_s():
-        stats = (Path(f"/proc/{node['pid']}/stat").read_text().split() for node in nodes)
-        return sum(int(it[13]) + int(it[14]) for it in stats) / os.sysconf("SC_CLK_TCK")
+    pids = [node["pid"] for node in nodes]
 
     def timed(*words):
-        before_s = nodes_s()
-        return kiln(*words), nodes_s() - before_s, kiln.cpu_s
+        before_s = threads.used_s(pids)
+        return kiln(*words), threads.used_s(pids) - before_s, kiln.cpu_s
 
     source, copy = kiln.folder / "source", kiln.folder / "copy"
     write_random(source, round(8 * GB * kiln.args.scale / len(BLOCK)))

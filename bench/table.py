@@ -68,11 +68,10 @@ def idle(flags):
         began = time.monotonic()
         cluster.up()
         ready_s, pids = time.monotonic() - began, cluster.pids().values()
-        run_s = lambda: sum(counts[0] for _, counts in threads.sample(pids).values()) / 1e9
-        before_s, began = run_s(), time.monotonic()
+        before_s, began = threads.used_s(pids), time.monotonic()
         time.sleep(IDLE_S)
         elapsed_s = time.monotonic() - began
-        cores = (run_s() - before_s) / elapsed_s
+        cores = (threads.used_s(pids) - before_s) / elapsed_s
         rollups = (Path(f"/proc/{pid}/smaps_rollup").read_text().split() for pid in pids)
         pss_mb = [int(words[words.index("Pss:") + 1]) * 1024 / 1e6 for words in rollups]
         down = sum(not node["up"] for node in cluster.status()["nodes"])

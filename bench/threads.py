@@ -1,8 +1,15 @@
 """Where a local cluster's threads spend their time, by name, from the kernel's own counts."""
 
 import contextlib
+import os
 from collections import defaultdict
 from pathlib import Path
+
+
+def used_s(pids):
+    """The processes' processor time, with that of their threads that have ended."""
+    stats = (Path(f"/proc/{pid}/stat").read_text().split() for pid in pids)
+    return sum(int(it[13]) + int(it[14]) for it in stats) / os.sysconf("SC_CLK_TCK")
 
 
 def sample(pids):
