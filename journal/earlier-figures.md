@@ -33,7 +33,7 @@ ran nothing else, with every answer right. † marks runs during which the host 
 | Their cores in all | 2 | 0.28, 0.42, 0.65 | | | `5c5071c` | `idle` |
 | Their memory, MB: mean; largest | 30 each | 3.7, 3.7, 3.7; **67, 66, 65** | | | `5c5071c` | `idle` |
 
-These `cancel` rows checked only the acknowledgement, and their pause began 0.4 s before the cancel. The cold `thousand` rows ran
+These `cancel` rows checked only the acknowledgement, and their pause began 0.4 s before the cancel. The `thousand` rows ran
 `b291014` with a trial of what became `54ad471`, on seeds 25550, 26109 and 7415.
 
 | At `d3ec74d` | Target | Kiln | Baseline | Ray |
@@ -61,6 +61,9 @@ The ten minutes of small jobs at `e6cacc9` had a median of 14 ms, and cost the n
 | p99, ms | 334 | 161 | 313 | 466 | 582 | 395 | 378 | 256 | 442 | 395 |
 | Largest node at its peak, MB | 318 | 522 | 709 | 932 | 803 | 1,048 | 1,242 | 1,143 | 1,244 | 1,616 |
 | Largest ledger on disk, MB | 93 | 130 | 174 | 406 | 257 | 329 | 331 | 387 | 460 | 539 |
+
+The idle nodes' cores above are too low. The script summed the times of living threads, and so lost those of any that ended. That showed when
+three runs at `594a9ef` gave 0.17, -0.05 and 0.40. It now asks for each process's time.
 
 ## `box` only seemed to have slowed
 
