@@ -54,7 +54,7 @@ def judge(spans, paused, acknowledged_s, woken_s):
 def results(words):
     args = run.parse_args(["cancel", *words])
     with local.scratch(args.keep) as folder:
-        [(_, workload)] = run.write_workloads(args, folder)
+        [(_, workload, _)] = run.write_workloads(args, folder)
         with local.Cluster(args, folder / "cluster", traced=True) as cluster:
             cluster.up()
             report = cluster.replay(workload)

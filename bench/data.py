@@ -10,8 +10,12 @@
 blob      stores a generated 40 GB blob, and reads it back
 tree      the same for 40 GB in 500,000 files, and then again with 1% of the files changed
 pack      stores an 8 GB blob, and then again with ten small inserts
+edits     stores a 200 MB file 1,500 times with ten small edits each, and keeps only the newest;
+          with --files, a folder of that size
 file      `kiln put` of a real 8 GB file, beside writing it to this disk three times
 folder    `kiln put` of a real folder of 8 GB in 500,000 files, beside the same
+reput     `kiln put` of 500,000 small files again, unchanged and with one changed, beside `find`
+refetch   `kiln run` of a job that publishes 1 GB in 20,000 files, into a folder that has last time's
 cost      processor seconds a gigabyte: to put a real 8 GB file, get it, and have every node read it
 locality  tasks that each read 64 MB of their own, with half the slots free
 hot       generate.py's `hot`
@@ -38,9 +42,16 @@ sys.path.append(str(BENCH.parent / "target/python"))  # where `cargo xtask` inst
 
 import check
 import threads
+from edits import Editor
 
 MB, GB = 10**6, 10**9
 BLOCK = os.urandom(4 << 20)
+PUBLISHER = """
+#[kiln::task(caps(publish))]
+async fn copy(files: kiln::Tree) -> kiln::Result<()> {
+    kiln::publish("files", &files)
+}
+"""
 
 
 class Kiln:
@@ -56,7 +67,7 @@ class Kiln:
             _, status, usage = os.wait4(process.pid, 0)
             process.returncode = os.waitstatus_to_exitcode(status)
         if process.returncode:
-            sys.exit(f"data.py: {command} failed")
+            sys.exit(f"data.py: {command} failed: {printed.decode()}")
         self.peak_mb = round(usage.ru_maxrss * 1024 / MB)
         self.cpu_s = round(usage.ru_utime + usage.ru_stime, 2)
         return json.loads(printed)
@@ -111,6 +122,30 @@ def pack(kiln):
     return {**first, **resent(kiln.put(8 * GB, "--check", "--inserts", 10))}
 
 
+def edits(kiln):
+    """Gives what is stored as a multiple of three copies of the file. Garbage lasts some periods of
+    the collector, so set store.hold_ms to what a few uploads take, as it is at a studio."""
+    path, size = kiln.folder / "edited", round(200 * MB * kiln.args.scale)
+    kiln.env["XDG_CACHE_HOME"], before = f"{kiln.folder}/cache", kiln.stored_bytes()
+    editor = Editor(kiln, path, size, kiln.args.edit_bytes, kiln.args.files)
+    editor.upload()
+    began, ratios, sent_bytes = time.monotonic(), [], 0
+    for _ in range(kiln.args.uploads):
+        sent_bytes += editor.upload()
+        ratios.append((kiln.stored_bytes() - before) / (3 * size))
+    upload_s = (time.monotonic() - began) / len(ratios)
+    kiln("get", editor.handle, "-o", kiln.folder / "copy")
+    if subprocess.run(["diff", "-rq", path, kiln.folder / "copy"]).returncode:
+        sys.exit("data.py: the newest file came back wrong")
+    tenth = max(1, len(ratios) // 10)
+    peaks = (max(ratios[at : at + tenth]) for at in range(0, len(ratios), tenth))
+    return {
+        "peak_by_tenth": ",".join(f"{peak:.2f}" for peak in peaks),
+        "edit_sent_percent": round(100 * sent_bytes / size / len(ratios), 2),
+        "upload_s": round(upload_s, 2),
+    }
+
+
 def write_blocks(path, count, block):
     with path.open("wb") as out:
         for _ in range(count):
@@ -151,6 +186,69 @@ def write_random(path, block_count):
 
 def file(kiln):
     return put_beside_disk(kiln, write_random)
+
+
+def timed(action):
+    began = time.monotonic()
+    action()
+    return round(time.monotonic() - began, 2)
+
+
+def reput(kiln):
+    """Gives three runs of each. The edits keep the file's size and its modification time."""
+    with tempfile.TemporaryDirectory(dir=kiln.folder) as scratch:
+        kiln.env["XDG_CACHE_HOME"], source = f"{scratch}/cache", Path(scratch) / "source"
+        count = kiln.args.files or round(500_000 * kiln.args.scale)
+        paths = [source / f"{n // 2_500}/{n // 25 % 100}/file-{n}.h" for n in range(count)]
+        for path in paths:
+            path.parent.mkdir(parents=True, exist_ok=True)
+            path.write_bytes(os.urandom(random.randrange(2_000)))
+        command = ["find", source, "-printf", "%s %T@"]
+        find = lambda: subprocess.run(command, stdout=subprocess.DEVNULL, check=True)
+        handles = []
+        put = lambda: handles.append(kiln("put", source)["handle"])
+        first_s, runs = timed(put), {"find_s": [], "unchanged_s": [], "one_changed_s": []}
+        for path in random.sample([it for it in paths[::97] if it.stat().st_size > 8], 3):
+            runs["find_s"].append(timed(find))
+            runs["unchanged_s"].append(timed(put))
+            old = path.stat()
+            path.write_bytes(os.urandom(old.st_size))
+            os.utime(path, ns=(old.st_atime_ns, old.st_mtime_ns))
+            time.sleep(0.1)
+            runs["one_changed_s"].append(timed(put))
+            if handles[-3] != handles[-2] or handles[-2] == handles[-1]:
+                sys.exit("data.py: a put gave the wrong handle")
+    figures = {name: ",".join(map(str, times)) for name, times in runs.items()}
+    return {"files": count, "first_s": first_s, **figures, "client_peak_mb": kiln.peak_mb}
+
+
+def refetch(kiln):
+    """Gives three runs of each, and how many files each one wrote."""
+    with tempfile.TemporaryDirectory(dir=kiln.folder) as scratch:
+        kiln.env["XDG_CACHE_HOME"] = f"{scratch}/cache"
+        project, source, out = (Path(scratch) / name for name in ("project", "source", "out"))
+        kiln("new", project)
+        (project / "src/lib.rs").write_text(PUBLISHER)
+        count = kiln.args.files or round(20_000 * kiln.args.scale)
+        paths = [source / f"{n // 100}/{n % 100}.o" for n in range(count)]
+        for path in paths:
+            path.parent.mkdir(parents=True, exist_ok=True)
+            path.write_bytes(os.urandom(50_000))
+        stamps = lambda: {(it, it.stat().st_ctime_ns) for it in out.rglob("*.o")}
+
+        def fetch():
+            tree, before = kiln("put", source)["handle"], stamps()
+            took_s = timed(lambda: kiln("run", project, "copy", tree, "-o", out))
+            subprocess.run(["diff", "-r", source, out / "files"], check=True)
+            return f"{took_s}s/{len(stamps() - before)}"
+
+        fetch()
+        unchanged, one_changed = [], []
+        for path in random.sample(paths, 3):
+            unchanged.append(fetch())
+            path.write_bytes(os.urandom(50_000))
+            one_changed.append(fetch())
+    return {"files": count, "unchanged": ",".join(unchanged), "one_changed": ",".join(one_changed)}
 
 
 def cost(kiln):
@@ -261,7 +359,8 @@ def node_peak_mb(folder=""):
     return round(max(peaks) * 1024 / MB)
 
 
-FIGURES = {it.__name__: it for it in (blob, tree, pack, file, folder, cost, locality, hot, spread)}
+FIGURES = blob, tree, pack, edits, file, folder, reput, refetch, cost, locality, hot, spread
+FIGURES = {it.__name__: it for it in FIGURES}
 
 
 @contextlib.contextmanager
@@ -303,6 +402,8 @@ def main():
     add("figures", nargs="+", choices=[*FIGURES, "sink", "memory"])
     add("--scale", type=float, default=1, help="of the sizes above")
     add("--files", type=int, help="in the tree; default: 500,000 times the scale")
+    add("--uploads", type=int, default=1_500, help="for `edits`")
+    add("--edit-bytes", type=int, default=100, help="of each edit, for `edits`")
     add("--nodes", type=int, help="starts a local cluster; default: use KILN_CLUSTER")
     add("--slots", type=int, default=3, help="of each node of a local cluster")
     add("--set", action="append", default=[], help="for `kiln cluster up`")

@@ -3,7 +3,7 @@
 #
 #   farm.sh plan PLAN NODES_EACH HOST... [-- FLAGS]   here; FLAGS go to `kiln cluster plan`
 #   farm.sh start PLAN HOST DATA LOGS                 on each machine; again to restart its nodes
-#   kiln cluster found --dir PLAN                     once, on any machine
+#   kiln cluster bootstrap --dir PLAN                     once, on any machine
 #   farm.sh stop DATA                                 on each machine
 #
 # KILN names the binary. With TRACE=1, each node records its attempts in LOGS.

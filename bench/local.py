@@ -61,6 +61,7 @@ class Cluster:
         flags = ["--nodes", args.nodes, "--slots", args.slots]
         flags += ["--shards", args.shards] if args.shards else []
         flags += ['--set=labels=["odd"]', '--set=n1:labels=["even"]'] if args.apart else []
+        flags += [f"--set={setting}" for setting in args.set]
         if self.traced:
             flags.append(f'--set=attempt_trace="{self.trace}"')
         flags = [] if self.folder.exists() else flags

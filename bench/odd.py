@@ -53,6 +53,40 @@ def edges(_size):
     return objects, jobs + [job("ends-before-its-cancel", task(), cancel_at_ms=3_600_000)]
 
 
+def includes(_size):
+    """compiles in trees with shadowed, deleted, missing and circular includes, and odd paths"""
+    chain = {f"deep/d{n}.h": [n % 3, n, [f"d{n + 1}.h"]] for n in range(2_000)}
+    files = {
+        "src/a.cpp": [5_000, 1, ["x.h", "gone.h", "sub", "../src/a.cpp", "x.h/y.h", "x.h", "d0.h"]],
+        "src/empty.cpp": [0, 2, []],
+        "src.cpp": [5_000_001, 3, ["sub/y.h", "x.h"]],
+        "first/sub/y.h": [70_000, 4, ["x.h", "sub/y.h"]],
+        "first-not/x.h": [1, 5, []],
+        "second/x.h": [10, 6, ["sub/y.h"]],
+        "second/gone.h": [10, 7, []],
+        "second/sub": [10, 8, []],
+        **chain,
+    }
+    objects = [
+        {"id": "c", "base": "b", "files": {"second/gone.h": [11, 7, []], "first/sub/y.h": None}},
+        {"id": "b", "base": "a", "files": {"first/x.h": [3, 9, []], "second/gone.h": None}},
+        {"id": "a", "files": files},
+        {"id": "none", "files": {}},
+        *(blob(f"o{n}", 9, n) for n in range(300)),
+    ]
+    search = ["nowhere", "first", "", "second", "deep"]
+
+    def units(tree):
+        paths = ("src/a.cpp", "src/empty.cpp", "src.cpp")
+        unit = lambda path: {"tree": tree, "path": path, "search": search}
+        return [task(compiles=unit(path), salt=7, out_bytes=50) for path in paths]
+
+    # With this many inputs, a task's trees travel inside another.
+    crowded = task([[f"o{n}", 0, 9] for n in range(300)], [units("c")])
+    root = task(stages=[units("a"), units("b"), units("c"), [crowded]], reads_children=True)
+    return objects, [job("includes", root), job("alone", units("b")[0])]
+
+
 def endless(_size):
     """jobs that end only because they are cancelled"""
     return [], [
@@ -68,6 +102,11 @@ def occupied(size):
     root = task(stages=[[task(cpu_ms=600_000) for _ in range(size)]])
     everyday = [{**it, "at_ms": it["at_ms"] + 1_000} for it in studio.jobs[1:]]
     return studio.objects[:1], [job("occupied", root, cancel_at_ms=22_000), *everyday]
+
+
+def crowd(size):
+    """`size` jobs at once, each of one task that computes for two seconds"""
+    return [], [job(f"crowd-{number}", task(cpu_ms=2_000)) for number in range(size)]
 
 
 def wide(size):
@@ -109,27 +148,29 @@ def handfuls(size):
     return objects, [job("handfuls", task(stages=[children]))]
 
 
-def small(build):
+def small(name):
     def shape(size):
         box = generate.PROFILES["box"]
         profile = replace(box, median_ms=1, data=0.0005, tasks=size, background_per_s=20)
         studio = generate.Studio(profile, seed=1, salt=1)
-        build(studio)
+        generate.WORKLOADS[name](studio)
         return studio.objects, [it for it in studio.jobs if it["at_ms"] < 2_000]
 
-    shape.__name__ = build.__name__
-    shape.__doc__ = f"generate.py's `{build.__name__}`, with `size` tasks and 27 MB of data"
+    shape.__name__ = name
+    shape.__doc__ = f"generate.py's `{name}`, with `size` short tasks and little data"
     return shape
 
 
-SHAPES = [edges, endless, occupied, wide, deep, staged, scattered, handfuls]
-SHAPES = {it.__name__: it for it in [*SHAPES, small(generate.release), small(generate.rebuild)]}
+SHAPES = [edges, includes, endless, occupied, crowd, wide, deep, staged, scattered, handfuls]
+BUILDS = "release", "rebuild", "commit", "sources", "sources-commit"
+SHAPES += [small(name) for name in BUILDS]
+SHAPES = {it.__name__: it for it in SHAPES}
 
 
 def main():
     parser = argparse.ArgumentParser(
         description=__doc__,
-        epilog="\n".join(f"{name:10} {shape.__doc__}" for name, shape in SHAPES.items()),
+        epilog="\n".join(f"{name:15} {shape.__doc__}" for name, shape in SHAPES.items()),
         formatter_class=argparse.RawDescriptionHelpFormatter,
     )
     parser.add_argument("shape", choices=SHAPES)

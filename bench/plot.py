@@ -53,7 +53,7 @@ def draw(series, axis, title):
     y = lambda value: round(HEIGHT - BOTTOM - value / up[-1] * (HEIGHT - TOP - BOTTOM), 1)
     yield f'<svg xmlns="http://www.w3.org/2000/svg" width="{WIDTH}" height="{HEIGHT}"'
     yield ' font-family="sans-serif" font-size="13"><rect width="100%" height="100%" fill="#fff"/>'
-    yield text(LEFT, TOP / 2, f"{escape(title)}: seconds against {axis}", "start")
+    yield text(LEFT, TOP / 2, escape(title), "start")
     yield text(x(across[-1] / 2), HEIGHT - 10, axis)
     for value in across:
         yield text(x(value), y(0) + 18, f"{value:,g}")
@@ -73,4 +73,5 @@ def draw(series, axis, title):
 if __name__ == "__main__":
     if len(sys.argv) != 3 or sys.argv[1] not in AXES:
         sys.exit(__doc__)
-    print(*draw(read_series(sys.stdin, sys.argv[1]), *sys.argv[1:]), sep="\n")
+    axis, title = sys.argv[1:]
+    print(*draw(read_series(sys.stdin, axis), axis, f"{title}: seconds against {axis}"), sep="\n")

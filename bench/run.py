@@ -1,19 +1,25 @@
 #!/usr/bin/env python3
 """Replays workloads on a fresh local cluster, checks them, and prints one RESULT line for each.
 
-    run.py release warm rebuild again     four runs, one after another, on one `box` cluster
+    run.py release commit warm again      four runs, one after another, on one `box` cluster
+    run.py sources sources-commit --restart    with every node restarted between the two
+    run.py release warm restart warm --jitter 0.2    with a restart before the last run only
+    run.py sources edit edit unread       two commits to `sources`, then one that no task reads
     run.py release --profile thousand --tasks 100000
     run.py release --kill leader --after-s 5
     run.py tiny chain --system kiln ray   the same files on both
 
 A workload is one of generate.py's names, a JSON file, `warm` (the last name again with a new salt)
-or `again` (the last file, unchanged). Only Kiln's stable commands are used, so this script can
-measure any commit: see --kiln. Exits with 1 if an answer is wrong or a run fails.
+`again` (the last file, unchanged), `edit` (`sources` with another 1% of its files changed) or
+`unread` (`sources` with a file that no task reads). `restart` stops and starts every node. Only
+Kiln's stable commands are used, so this script can measure any commit: see --kiln. Exits with 1 if an answer is wrong or a run fails.
 """
 
 import argparse
 import contextlib
+import heapq
 import json
+import math
 import random
 import shutil
 import subprocess
@@ -27,25 +33,45 @@ sys.path.append(str(BENCH.parent / "target/python"))  # where `cargo xtask` inst
 
 import check
 import generate
+from edits import editing
 from local import VICTIMS, Cluster, say, scratch
 
 PROFILES = {"box": (8, 3, "burn"), "thousand": (1_000, 6, "sleep")}
+# Each of these is the last run of another workload again, after a change.
+REBUILDS = {"rebuild": "release", "commit": "release", "sources-commit": "sources"}
+REBUILDS |= {"edit": "sources", "unread": "sources"}
+
+
+def edited(workload, number, is_read):
+    """Makes `sources` build an edited tree. Each `number` gives another edit of the first tree."""
+    files = next(it for it in workload["objects"] if it["id"] == "sources")["files"]
+    changes = {"README": [1_000, number, []]}
+    if is_read:
+        paths = random.Random(number).sample(sorted(files), len(files) // 100)
+        changes = {path: [files[path][0], number, files[path][2]] for path in paths}
+    workload["objects"].append({"id": "edited", "base": "sources", "files": changes})
+    job = next(it for it in workload["jobs"] if it["id"] == "sources")
+    for group in job["root"]["stages"][0]:
+        for unit in group["stages"][0]:
+            unit["compiles"]["tree"] = "edited"
+    return workload
 
 
 def write_workloads(args, folder):
-    """Returns a label and a file for each run."""
-    runs, name, salt, release_salt = [], None, -1, 0
+    """Returns for each run a label, a file, and the file of the build that it rebuilds, if any."""
+    runs, name, salt, salts, files = [], None, -1, {}, {}
     for number, label in enumerate(args.workloads):
         path = folder / f"{number}-{Path(label).stem}.json"
         if label in generate.WORKLOADS or (label == "warm" and name):
             # Workloads share tasks, so only a new salt keeps one from reusing another's results.
             name, salt = name if label == "warm" else label, salt + 1
-            release_salt = salt if name == "release" else release_salt
+            salts[name] = salt
             options = {
                 "profile": args.profile,
                 "seed": args.seed,
-                "salt": release_salt if label == "rebuild" else salt,
+                "salt": salts.get(REBUILDS.get(label), salt),
                 "tasks": args.tasks,
+                "jitter": args.jitter,
                 "background-per-s": args.background_per_s,
             }
             flags = [f"--{key}={value}" for key, value in options.items() if value is not None]
@@ -53,20 +79,29 @@ def write_workloads(args, folder):
                 command = [sys.executable, BENCH / "generate.py", name, *flags]
                 subprocess.run(command, stdout=file, check=True)
             label = f"{name}-warm" if label == "warm" else label
+        elif label in ("edit", "unread") and "sources" in files:
+            workload = json.loads(files["sources"].read_text())
+            path.write_text(json.dumps(edited(workload, number, is_read=label == "edit")))
         elif label == "again" and runs:
             label, path = f"{runs[-1][0]}-again", runs[-1][1]
         else:
             label, path = Path(label).stem, Path(label).resolve(strict=True)
-        runs.append((label, path))
+        runs.append((label, path, files.get(REBUILDS.get(label))))
+        files[label.removesuffix("-warm")] = path
     return runs
 
 
 def on_kiln(args, folder, workloads):
     with Cluster(args, folder / "cluster") as cluster:
         for number, workload in enumerate(workloads):
-            if number == 0 or args.kill:
+            restarts = args.restart or number in args.restarts
+            if number and restarts:
+                cluster.kiln("cluster", "down", "--dir", cluster.folder)
+            if number == 0 or args.kill or restarts:
                 cluster.up()
-            yield cluster.replay(workload)
+            with editing(cluster, folder / "edited") if args.edits else contextlib.nullcontext():
+                report = cluster.replay(workload)
+            yield report
 
 
 def on_ray(args, _folder, workloads):
@@ -88,12 +123,49 @@ def on_ray(args, _folder, workloads):
 SYSTEMS = {"kiln": on_kiln, "ray": on_ray}
 
 
-def check_deeply(workload, report, slots):
+def fits_slots(workload, report, slots):
+    """Whether so many slots could have done all jobs' computing between their submits and joins.
+
+    It rests on the workload and the client's clock, and on nothing that nodes say of their slots.
+    It gives all slots to the job that was joined first, which succeeds if any order does.
+    """
+    results, jobs = {it["id"]: it for it in report["jobs"]}, []
+    for job in workload["jobs"]:
+        result = results.get(job["id"], {})
+        if result.get("state") == "succeeded" and not result.get("tasks_reused"):
+            jobs.append((job["at_ms"], job["at_ms"] + result["latency_ms"], work_ms(job["root"]) / slots))
+    now_ms, unfinished = 0, []
+    for submit_ms, join_ms, length_ms in [*sorted(jobs), (math.inf, math.inf, 0)]:
+        while unfinished and now_ms < submit_ms:
+            due_ms, left_ms = heapq.heappop(unfinished)
+            if now_ms + left_ms > due_ms:
+                return False
+            if now_ms + left_ms > submit_ms:
+                heapq.heappush(unfinished, (due_ms, now_ms + left_ms - submit_ms))
+            now_ms += left_ms
+        now_ms = submit_ms
+        heapq.heappush(unfinished, (join_ms, length_ms))
+    return True
+
+
+def work_ms(task):
+    return task["cpu_ms"] + sum(work_ms(child) for stage in task["stages"] for child in stage)
+
+
+def check_all(workload, report, slots, earlier):
+    verdict = check.check(workload, report, slots, earlier)
+    if not fits_slots(workload, report, slots):
+        verdict["wrong"].append("the jobs together computed more than the slots allow")
+    return verdict
+
+
+def check_deeply(workload, report, slots, earlier=None):
     """check.py, with room for tasks that nest thousands deep."""
     sys.setrecursionlimit(1_000_000)
     threading.stack_size(512 << 20)
     with ThreadPoolExecutor(1) as pool:
-        verdict = pool.submit(lambda: check.check(json.loads(workload.read_text()), report, slots))
+        read = lambda path: path and json.loads(path.read_text())
+        verdict = pool.submit(lambda: check_all(read(workload), report, slots, read(earlier)))
         threading.stack_size(0)
         return verdict.result()
 
@@ -115,9 +187,13 @@ def figures(report, verdict):
         "last_ms": over(max(known("latency_ms"), default=None), 1, 1),
         "free_farm_ms": largest.get("free_farm_ms"),
         "ratio": over(largest.get("latency_ms"), largest.get("free_farm_ms"), 3),
+        "to_bound": over(largest.get("latency_ms"), largest.get("bound_ms"), 3),
+        "rework_ms": verdict.get("rework", {}).get("free_farm_ms"),
+        "rework_tasks": verdict.get("rework", {}).get("tasks"),
         "everyday_p99_ms": verdict.get("other_jobs_over_bound_ms", {}).get("p99"),
         "cancel_ack_ms": over(max(known("cancel_ack_ms"), default=0) or None, 1, 1),
         "moved_mb": over(report.get("bytes_moved"), 1e6, 1),
+        "never_read_mb": over(report.get("bytes_never_read"), 1e6, 1),
         "busiest_mb": over(report.get("busiest_sender_bytes"), 1e6, 1),
         "node_cpu_s": over(report.get("node_cpu_ms"), 1e3, 1),
         "task_cpu_us": over(report.get("node_cpu_ms"), (tasks or 0) / 1e3, None),
@@ -134,13 +210,12 @@ def figures(report, verdict):
 
 def measure(args, system, runs, folder):
     """Yields the figures of each run."""
-    with contextlib.closing(SYSTEMS[system](args, folder, [path for _, path in runs])) as reports:
+    latencies_ms = {}
+    with contextlib.closing(SYSTEMS[system](args, folder, [run[1] for run in runs])) as reports:
         for number, report in enumerate(reports):
-            label, workload = runs[number]
+            label, workload, earlier = runs[number]
             (folder / f"{number}-{label}.{system}.json").write_text(json.dumps(report))
-            verdict = check_deeply(workload, report, args.nodes * args.slots)
-            if report.get("peak_slots_held_on_one_node", 0) > args.slots:
-                verdict["wrong"].append("a node held more slots than it has")
+            verdict = check_deeply(workload, report, args.nodes * args.slots, earlier)
             if verdict["wrong"]:
                 say(f"wrong, missing or impossibly fast: {verdict['wrong'][:10]}")
             fields = {
@@ -152,6 +227,9 @@ def measure(args, system, runs, folder):
                 "seed": args.seed,
                 **figures(report, verdict),
             }
+            latencies_ms[workload] = fields["latency_ms"]
+            if fields["rework_ms"] is not None and latencies_ms.get(earlier):
+                fields["target_ms"] = round(fields["rework_ms"] + 0.04 * latencies_ms[earlier])
             yield {key: value for key, value in fields.items() if value is not None}
 
 
@@ -191,6 +269,8 @@ def parse_args(words=None):
     add("--seed", type=int, default=random.randrange(1_000, 1_000_000), help="default: a new one")
     add("--tasks", type=int, help="see generate.py")
     add("--background-per-s", type=float, help="see generate.py")
+    add("--jitter", type=float, help="see generate.py")
+    add("--restart", action="store_true", help="stops and starts every node between the runs")
     fault = parser.add_mutually_exclusive_group()
     fault.add_argument("--kill", choices=VICTIMS, help="a node in each run; restarted for the next")
     fault.add_argument("--pause", choices=VICTIMS, help="a node in each run")
@@ -198,6 +278,8 @@ def parse_args(words=None):
     fault.add_argument("--churn", choices=VICTIMS, help="kills and restarts a node, again and again")
     add("--victims", type=int, default=1, help="how many nodes a fault hits")
     add("--apart", action="store_true", help="runs each task on another node than its parent's")
+    add("--edits", action="store_true", help="uploads an edited 200 MB file each second meanwhile")
+    add("--set", action="append", default=[], help="for `kiln cluster up`")
     add("--threads", action="store_true", help="adds threads' seconds run, kept waiting, and turns")
     add("--after-s", type=float, default=5, help="from `ingested` to the fault")
     add("--pause-s", type=float, default=30, help="how long a pause lasts")
@@ -206,6 +288,10 @@ def parse_args(words=None):
     add("--replay-flag", action="append", default=[], help="as in --replay-flag=--no-cache")
     add("--keep", type=Path, help="a folder in which to keep workloads, reports and nodes' logs")
     args = parser.parse_args(words)
+    # The numbers of the runs that follow a restart.
+    places = [at for at, word in enumerate(args.workloads) if word == "restart"]
+    args.restarts = {at - earlier for earlier, at in enumerate(places)}
+    args.workloads = [word for word in args.workloads if word != "restart"]
     nodes, slots, compute = PROFILES.get(args.profile, PROFILES["thousand"])
     args.nodes, args.slots = args.nodes or nodes, args.slots or slots
     args.compute = args.compute or compute

@@ -42,5 +42,5 @@ for ((n = 0; n < count; n++)); do
     "${inside[@]}" "$kiln" node --config "$KILN_CLUSTER/config/n$n/node.toml" 2>"$KILN_CLUSTER/n$n.log" &
     if ((n == 0)); then "${inside[@]}" "$bench/data.py" sink & fi
 done
-"$kiln" cluster found --dir "$KILN_CLUSTER" >/dev/null
+"$kiln" cluster bootstrap --dir "$KILN_CLUSTER" >/dev/null
 "$@"

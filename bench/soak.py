@@ -5,14 +5,17 @@
 
 Other flags are run.py's. Prints a JSON line for each tenth of the run, and one for all of it.
 Latencies are a whole job's, from when it was due to its join, and only of those that succeeded.
+Under overload that includes its wait to be admitted, which ends at the client's --timeout. `accepted_p99_ms` leaves the wait out.
 Every answer is checked. A job that the cluster turned away as overloaded is `refused`, and is no fault.
 
     soak.py --seconds 60 --cpus 0-1      several times more than those nodes can do
+    soak.py --cluster PLAN --keep DIR    on a cluster that is up already; slowest.py can read what DIR keeps
 """
 
 import argparse
 import collections
 import json
+import subprocess
 import sys
 from pathlib import Path
 
@@ -27,12 +30,13 @@ JOB_TASKS, PARTS = 5, 10
 
 def write_workload(path, job_count, seconds):
     """Returns each job's digest. The jobs themselves are too many to keep."""
-    oracle, digests = check.Oracle([]), []
+    digests = []
     with path.open("w") as file:
         file.write('{"name": "soak", "objects": [], "jobs": [')
         for number in range(job_count):
             job = scale.job(number, scale.parent(JOB_TASKS - 1), 1e3 * seconds * number / job_count)
-            digests.append(oracle.digest(job["root"]).hex())
+            # An oracle knows a task by its address, which a later job's may have once this one is freed.
+            digests.append(check.Oracle([]).digest(job["root"]).hex())
             file.write(("," if number else "") + json.dumps(job))
         file.write("]}")
     return digests
@@ -56,6 +60,10 @@ def summary(jobs, digests, samples):
     fates = [fate(job, digest) for job, digest in zip(jobs, digests, strict=True)]
     counts = collections.Counter(fates)
     latencies = sorted(job["latency_ms"] for job in jobs if job["state"] == "succeeded") or [0]
+    # Older builds do not say when a job was accepted.
+    once_accepted = sorted(
+        job["latency_ms"] - job["accepted_ms"] for job in jobs if job["state"] == "succeeded" and "accepted_ms" in job
+    )
     errors = (job.get("error") for job, its_fate in zip(jobs, fates) if its_fate == "failed")
     return {
         "check": "WRONG" if counts["wrong"] else "FAILED" if counts["failed"] else "ok",
@@ -64,9 +72,32 @@ def summary(jobs, digests, samples):
         "p50_ms": round(latencies[len(latencies) // 2], 1),
         "p99_ms": round(latencies[len(latencies) * 99 // 100], 1),
         "max_ms": round(latencies[-1]),
+        "accepted_p99_ms": round(once_accepted[len(once_accepted) * 99 // 100], 1) if once_accepted else None,
         "memory_mb": max((memory for memory, _ in samples), default=None),
         "ledger_mb": max((ledger for _, ledger in samples), default=None),
     }
+
+
+def on_new_cluster(args, folder, seconds):
+    with local.Cluster(args, folder / "cluster") as cluster:
+
+        def sample(ended):
+            nodes, samples = cluster.nodes(), []
+            while not ended.wait(min(2, seconds / PARTS / 2)):
+                samples.append(sizes(nodes))
+            return samples
+
+        cluster.up()
+        cluster.replay(folder / "compile.json")
+        return cluster.replay(folder / "soak.json", sample)
+
+
+def on_running_cluster(args, folder, plan):
+    for name in "compile", "soak":
+        command = [args.kiln, "bench", "replay", folder / f"{name}.json", "--cluster", plan, "--json"]
+        with (folder / "report.json").open("w") as report:
+            subprocess.run(command + args.replay_flag, stdout=report)
+    return json.loads((folder / "report.json").read_text()) | {"meanwhile": []}
 
 
 def results(words):
@@ -75,28 +106,23 @@ def results(words):
     )
     parser.add_argument("--seconds", type=float, default=603)
     parser.add_argument("--tasks-per-s", type=float, default=8_300)
+    parser.add_argument("--cluster", help="the folder of a cluster that is up")
     own, rest = parser.parse_known_args(words)
     args, job_count = run.parse_args([*rest, "--replay-flag=--give-up"]), int(own.seconds * own.tasks_per_s / JOB_TASKS)
-    with local.scratch(args.keep) as folder, local.Cluster(args, folder / "cluster") as cluster:
-
-        def sample(ended):
-            nodes, samples = cluster.nodes(), []
-            while not ended.wait(min(2, own.seconds / PARTS / 2)):
-                samples.append(sizes(nodes))
-            return samples
-
+    with local.scratch(args.keep) as folder:
         digests = write_workload(folder / "soak.json", job_count, own.seconds)
         write_workload(folder / "compile.json", 1, 0)
-        cluster.up()
-        cluster.replay(folder / "compile.json")
-        report = cluster.replay(folder / "soak.json", sample)
+        if own.cluster:
+            report = on_running_cluster(args, folder, own.cluster)
+        else:
+            report = on_new_cluster(args, folder, own.seconds)
     columns = report["jobs"], digests, report["meanwhile"]
     for part in range(PARTS):
         slices = (it[len(it) * part // PARTS : len(it) * (part + 1) // PARTS] for it in columns)
         yield {"tasks": job_count * JOB_TASKS * (part + 1) // PARTS, **summary(*slices)}
     tasks = job_count * JOB_TASKS
     cpu_us = round(1e3 * report["node_cpu_ms"] / tasks)
-    whole = {"cluster": f"{args.nodes}x{args.slots}", "tasks": tasks, **summary(*columns)}
+    whole = {"cluster": own.cluster or f"{args.nodes}x{args.slots}", "tasks": tasks, **summary(*columns)}
     yield whole | {"task_cpu_us": cpu_us} | {key: report[key] for key in report if key == "threads"}
 
 

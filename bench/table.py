@@ -21,12 +21,13 @@ import soak
 import threads
 
 SHOWN = (
-    "row run system cluster shards seed check tasks latency_ms ratio everyday_p99_ms cancel_ack_ms "
+    "row run system cluster shards seed check tasks latency_ms ratio to_bound everyday_p99_ms cancel_ack_ms "
     "p50_ms p99_ms max_ms memory_mb ledger_mb task_cpu_us ready_s cores pss_mb most_pss_mb fault "
     "attempts last_start_ms last_stop_ms paused_attempts woken_ms paused_stop_ms moved_mb "
-    "node_cpu_s threads"
+    "node_cpu_s threads target_ms rework_tasks"
 ).split()
 THOUSAND = "--profile thousand"
+HINTS = ("", "--replay-flag=--no-hints")
 IDLE_S = 10
 
 
@@ -87,12 +88,18 @@ def idle(flags):
 
 ROWS = {
     "release": replays("release warm rebuild again"),
+    "commit": replays("release commit", "release restart commit"),
+    "sources": replays("sources sources-commit unread", "sources restart sources-commit"),
+    "no-cache": replays("release --replay-flag=--no-cache", "sources --replay-flag=--no-cache"),
+    "old-snapshot": replays(f"sources {'edit ' * 20} unread --tasks 1000"),
     "tiny": replays("tiny warm chain"),
     "apart": replays("tiny warm chain --apart"),
     "ray": replays("release tiny chain --system kiln ray"),
     "thousand": replays(f"release warm {THOUSAND}"),
     "thousand-large": replays(f"release warm {THOUSAND} --tasks 100000"),
     "thousand-busy": replays(f"release warm {THOUSAND} --background-per-s 2000"),
+    "order": replays(*(f"release warm restart warm {THOUSAND} --jitter 0.2 {it}" for it in HINTS)),
+    "order-sources": replays(f"sources warm {THOUSAND} --jitter 0.2"),
     "kill": replays("release", *(f"release --kill {it}" for it in ("root", "holder", "job-leader"))),
     "cut-off": replays("release --pause job-leader --pause-s 30"),
     "slow": replays("release --nodes 7", "release --slow plain", "release --slow job-leader"),

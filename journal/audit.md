@@ -1,9 +1,296 @@
-# The first long audit
+# The audits
 
-Done by someone who had written none of Kiln. A later audit replaced it: see [the guarantees](../docs/guarantees.md#the-last-audit)
-and [its history](faults.md#the-last-audit).
+Each was done by someone who had written none of the code. The newest comes first. [The guarantees](../docs/guarantees.md) say what they cannot check.
 
-## The two long runs
+## The audit of 1ca3d52
+
+Release builds, on new seeds. The runs on separate machines and the seeded runs were made independently. The author of the last two fixes started the runs on 100 nodes, the simulation, the fuzzers
+and the repeat of seed 20223, with the same checkers. The audit began at 3d64195, and began again after seed 20223 failed. NEW and ALL are [as below](#the-runs).
+
+| | 100 nodes on one machine | Restarts | Power loss | 1,000 nodes |
+|---|---|---|---|---|
+| Seed | 20231 | 20226 | 20202 | 20210 |
+| Machines | 13 cores of a busy one | One of 6 cores | 5, of three cores | 100, of which 83 had two cores |
+| Minutes | 30 | 5.5 | 15 | 2.4 |
+| Faults | 452, of 22 kinds | 51 | 46 | 2 |
+| 1. Repeated joins; reads while a node was dead | 56,643; 21,783 | 6,776; 2,444 | 23,329; 7,528 | 6,263; none |
+| 2. Accepted attempts; zombies | 89,199; 27 | 13,286; 98 | 40,401; 56 | 11,540; 161 |
+| Rebuilds compared with and without reuse | 3,108 | none | 915 | 234 |
+| 3. Reads by clients | 287,047 | 28,604 | 117,070 | 31,829 |
+| 4. Cancels by clients; by guests | 1,580; 4,353 | 182; 557 | 633; 1,817 | 224; 702 |
+| Slowest stop in reach; out of reach, s | 1.43; 9.0 | 0.73; 3.2 | 0.75; 8.4 | 0.12; 4.5 |
+| 5. Jobs that succeeded; restart deadlines judged | 11,776; 4 | 1,789; 142 | 7,002; none | 1,609; none |
+| WASI commands that ran; guests near 4 GiB | 2,362; 238 | 393; 43 | 869; 86 | 147; none |
+| Writes held to a quota; refused. None is excused. | 1,332; 8,157 | 224; 1,503 | 243; 4,028 | 8; 824 |
+| Small jobs beside an attack, and the slowest, s | none | none | 711; 1.8 | none |
+| Violations | none | none | none | none |
+
+    kiln-faults run --seed 20231 NEW --rebuilds --edits --every-kind --slow --nodes 100 --shards 4 --slots 2 --largest-result-bytes 400000 --duration 30m
+    kiln-faults run --seed 20226 NEW --restarts --nodes 5 --duration 330s
+    kiln-faults load --cluster PLAN --out RECORD --seed 20202 --duration 925s --users 4 --largest-result-bytes 1000000 \
+        --hostile --rebuilds --edits --commands --large-guests --quotas --archives
+    kiln-faults load --cluster PLAN --out RECORD --seed 20210 --duration 145s --largest-result-bytes 1000000 --rebuilds --edits --commands --quotas --archives
+    kiln-sim --seed 4100000 --count 102000      # in parts; every seed passed
+
+The power losses and cuts came in the same order as in the last audit, with other victims. Beside the load on 1,000 nodes, four replays ran in turn, and every answer was right:
+
+| Replay | Fault | Result |
+|---|---|---|
+| A cold `release` of `thousand`, with 293 everyday jobs | Two machines, one with shard 0's leader, were cut off for 31.5 s. | 1.27x the free farm, and an everyday p99 of 3.1 s. Its 66 zombies had stopped 8.7 s after the cut. |
+| `cancel`: 32,101 tasks | none | Acknowledged in 248 ms. The last attempt stopped 1 ms later. |
+| `cancel`: 30,821 tasks | Three machines were cut off 3 s before it. | Acknowledged in **1,014 ms**, against 285 before a cancel waited for probes. The 388 attempts that were cut off had stopped 4.5 s later. |
+| `hot` | none | No second attempt, and no node lost. **2.24x** the free farm, on 236 cores where the last audit had 372. |
+
+Each fuzzer ran for an hour at 3d64195, and found nothing. In millions of inputs: `records` 351, `packs` 130, `observations` 101, `replica_files` 100, `consensus_wire` 44, `kv_wire` 42,
+`store_wire` 41, `protocol_wire` 39, `wasi_calls` 21, `segments` 13, `modules` 3.7 and `wasi_files` 0.8.
+
+Just before the last fix these held too: seeds 20201 (power loss on 7 machines), 20220 to 20222, 20224, 20225 and 20230 (100 nodes), and 8,000 simulated ones. Every changed test was checked independently, and none was loosened.
+
+### What failed on the way
+
+| At | Failure | Since |
+|---|---|---|
+| 3d64195 | Seed 20223 (`ALL --nodes 9 --shards 3 --duration 6m`), isolation: a small job took 5.12 s beside a flood of the log. | [Lessened, and not bounded](fair-shares.md#a-flood-from-many-nodes). The seed held once at 1ca3d52, but on another machine, and its faults may not have met the flood again. |
+| ad82dd6 | A rehearsal on 50 nodes: three tasks finished, and were run again. Just after a cut healed, their results were not offered for over 2.6 s. No answer was wrong. | **Not traced, and not known to be mended.** |
+| While quotas were changed | Seeds 20102, 20104 and 20110 missed deadlines for a cancel, restarts and a small job, at a load average of 70 to 360. | **Not cleared.** The load is the likely cause, which was not shown. |
+| 82dee5b to 1ca3d52 | The test of a guest that copies 4 GB stopped 2.2, 7.3 and 2.8 s after its cancel, in three of nine runs beside compilers or fuzzers. | **Not changed.** Guests' threads have a low priority, so other programs probably starve them. |
+| 4f85729 | `kiln cluster up` gave up after 0.3 s on a port that was still held, and the start permit's sabotage went unnoticed. | Both are mended. |
+
+The README's commands were last run in a fresh clone at d79d927.
+
+## The audit of 451174d
+
+It was done independently, on release builds of **451174d**, with seeds that had never been used. No run gave wrong bytes, changed a result, showed a superseded
+attempt, started a cancelled task or lost a job. Every run on real processes held. **Two simulated seeds of 102,000 failed, and one of them broke the 2 s of promise 4.**
+Both were mended in **723199f, which has had [only part of an audit](#what-723199f-has-been-through).**
+
+| | 100 nodes on one machine | Seven seeded runs | Power loss | 1,001 nodes |
+|---|---|---|---|---|
+| Machines | 32 cores, at a median load of 99 | Each alone on 8 cores | 7, with one node each | 91, with 11 nodes each |
+| Minutes | 30 | 48 | 17, with faults for 15 | 3.6 |
+| Faults | 444, of 22 kinds | 555 | 36 | 2 |
+| 1. Repeated joins; reads while a node was dead | 119,545; 38,335 | 57,869; 15,280 | 32,688; 8,618 | 9,915; none |
+| Packs seen collected; trimmed; pruned | 995; 1,178; 2,713 | 3,238; 7,218; 2,049 | 424; 2,361; 1,146 | not checked |
+| Joins of archived jobs; of deleted ones | 4,977; 2,834 | 6,180; 3,519 | 2,172; 1,238 | 630; 365 |
+| 2. Accepted attempts; names | 166,698; 360,450 | 129,914; 322,680 | 66,863; 155,505 | 18,374; 41,871 |
+| Zombies; speculative attempts; repeated submits | 53; 3,185; 990 | 721; 889; 445 | 95; 509; 321 | 146; 385; 83 |
+| Rebuilds compared with and without reuse | 4,084 | 3,311 | 1,416 | 392 |
+| 3. Reads by clients, besides every guest's | 522,818 | 305,195 | 174,897 | 50,303 |
+| 4. Cancels by clients; by guests | 4,023; 11,697 | 1,765; 4,831 | 1,176; 3,699 | 415; 1,189 |
+| Slowest stop in reach; out of reach, s | 0.98; 6.2 | 0.82; 6.4 | 0.53; 6.5 | 0.09; 6.95 |
+| Slowest acknowledgement, which has no deadline under faults, s | 6.2 | 13.7 | 14.1 | 0.77 |
+| 5. Jobs that succeeded | 25,406 | 18,304 | 11,130 | 2,602 |
+| Restart deadlines judged | 14 | 532 | none | none |
+| Slowest restart after SIGTERM; a kill; silence, s | 0.05; 0.10; 3.9 | 0.08; 0.66; 4.0 | | |
+| WASI commands that ran; were reused | 2,509; 622 | 2,924; 674 | 1,127; 236 | 240; 61 |
+| Guests near 4 GiB that finished; were stopped | 181; 95 | 203; 172 | 62; 28 | none |
+| Writes held to a quota; refused; excused by a fault | 533; 8,290; 781 | 489; 11,622; 887 | 202; 4,827; 98 | 8; 1,258; 5 |
+| Damaged or old caches; reuse stores | 752; 395 | 99; 161 | with their disks | none |
+| Attacks; small jobs judged beside one alone | none | 472; 90 | 317; 971 | none |
+| Sick nodes quarantined; small jobs beside one | none | 22; 1,091 | none | none |
+| Violations | none | none | none | none |
+
+`kiln-sim --seed 2200000 --count 102000`, run in parts, had 2,043,514 faults, 2,517,150 jobs and 2,465,583 cancels.
+
+### The runs
+
+Each seeded run is `kiln-faults run --seed SEED FLAGS`. NEW stands for `--commands --large-guests --quotas --archives --caches`, and ALL for
+`NEW --hostile --rebuilds --edits --every-kind --slow`. The audit began at 6b6c07f, and began again after its one failure. No seed was run twice on the same code, except to read a failed simulation's log.
+
+| Flags | At 6b6c07f | At 451174d | At 723199f, for 8 minutes |
+|---|---|---|---|
+| `NEW --rebuilds --edits --every-kind --slow --nodes 100 --shards 4 --slots 2 --largest-result-bytes 400000 --duration 30m` | 19101, abandoned | 19201 | |
+| `NEW --restarts --nodes 5 --duration 12m` | 19111 | 19211 | 19311 |
+| `ALL --duration 6m` | 19112, 19115 | 19212, 19215 | 19312 |
+| `ALL --nodes 9 --shards 3 --duration 6m` | 19113 | 19213 | 19313 |
+| `NEW --slow --rebuilds --edits --nodes 4 --shards 3 --duration 6m` | 19114 | 19214 | 19314 |
+| `NEW --restarts --rebuilds --nodes 5 --shards 3 --duration 6m` | 19116 | 19216 | |
+| `--hostile --rebuilds --edits --every-kind --nodes 9 --shards 3 --duration 6m` | 19117, 19002 | 19217 | |
+| `NEW --slow --hostile --rebuilds --edits --duration 5m` | 19017 | | |
+| Power loss | 19120 | 19121 | |
+| 1,001 nodes | | 19130 | |
+
+All that ended held. The nine short runs at 6b6c07f had 741 faults and 24,122 jobs, and judged 643 restart deadlines. Seed 19101 was killed after 13.5 minutes and 198 faults, because its code had been superseded.
+Its record fails the check: 20 jobs were still open, all from its last 15 s, and the cluster had not settled. It shows nothing else.
+
+**Power loss.** Each machine had four cores, and its node `--shards 3 --slots 16 --disk 6GiB --memory 8GiB`. A power loss dropped all that was not fsynced. A probe on each machine measured the timeline.
+
+    kiln-faults load --cluster PLAN --out RECORD --seed 19121 --duration 1020s --users 6 --largest-result-bytes 1000000 \
+        --hostile --rebuilds --edits --commands --large-guests --quotas --archives
+
+All seven machines lost power at once 8 times, and one machine 10 times. Three times it came back with an old disk, and three times with an empty one. There were also 4 cuts of up to 55 s, 4 one-way cuts, and two each of splits,
+pauses, SIGTERMs, slow links and slow disks. Seed 19120 had the same faults in the same order, and 10,577 jobs. Its slowest stop out of reach took 9.95 s, where 10 s is promised.
+
+**1,001 nodes,** on four-core virtual machines, with 4 shards and 6 slots a node. Four replays ran in turn, with `--compute sleep`, beside this load. Every answer was right.
+
+    kiln-faults load --cluster PLAN --out RECORD --seed 19130 --duration 215s --largest-result-bytes 1000000 --rebuilds --edits --commands --quotas --archives
+
+| Replay | Fault | Result |
+|---|---|---|
+| `hot`: 5,000 tasks on a cold 8 GB snapshot | none | No second attempt, and no node lost. It took 1.49 times as long as on the free farm, which misses the target of 1.25. |
+| `cancel`: 27,301 tasks | none | Acknowledged in 363 ms. Every attempt had stopped by then. |
+| `cancel`: 24,221 tasks | Three machines were cut off 3.4 s before it. | Acknowledged in 285 ms, with no later start. The 360 attempts that were cut off had stopped 5.1 s later. |
+| A cold `release`, with 338 everyday jobs | Two machines, one with shard 0's leader, were cut off for 30.6 s. | Its 40 zombies had stopped 8.7 s after the cut. They publish no names, so only the answers and their stops judge them. |
+
+**Fuzzers,** built at 6b6c07f. None of them links the scheduler, which is all that 451174d changed.
+
+| Time | Millions of inputs | Found |
+|---|---|---|
+| An hour each | `records` 382, `observations` 140, `replica_files` 102, `kv_wire` 78, `store_wire` 46, `segments` 20, `wasi_files` 2.1 | nothing |
+| 30 minutes each, in two processes. A first try was lost with its machine after 35 minutes, for no known reason. | `packs` 94, `consensus_wire` 41, `protocol_wire` 36, `wasi_calls` 22 | nothing |
+| 2.5 minutes, and then 75 over eight processes that were restarted after each panic | `modules` 3.8 | 9 panics, all in the test's own code |
+
+**Sabotage.** At 6b6c07f all 15 sabotages were caught, each by its promise's checker. Six are new, and cover each new checker: reads of mounted files (`TrueCommands`), the quota (`Quotas`),
+the archive's index (`DurableJoin`), the observation of reads (`TrueReuse`), and the reopening of the cache and of the reuse store (`WarmRestart`). No sabotage aims at large guests, at an archived job's key or at a deleted job.
+
+### What failed
+
+| At | Failure | Cause | Since |
+|---|---|---|---|
+| 451174d | Simulated seed 2281069, **promise 4**: a guest on a node in reach stopped 2.58 s after the acknowledgement. | A new leader's fsyncs were slow, so the node's session could not open, and no stop could reach it. The guest ran until its lease ended. | [Mended](leases.md#a-node-that-is-in-reach-and-has-no-session) in 723199f. The seed now acknowledges at 14.6 s, after the stop. |
+| 451174d | Simulated seed 2238491: slots stood idle for 15.5 s, where 15 s is allowed. | A node that had led both shards moved to a new address. Three times in a row it asked its own old address who leads, and so was out of service for 16 s. | 723199f asks each address once in a round. The seed wastes 1.7 s, but its history may have diverged. |
+| 6b6c07f | Simulated seed 2021546, the only one of 102,000 from 2000000: slots stood idle for just over 15 s. | A healthy node of five was taken for slow, and got no work for the last 24 s. | [Mended](leaders.md#waiting-beside-a-node-that-is-only-taken-for-slow) in 451174d. The seed wastes 5.0 s. |
+| 6b6c07f | `fuzz_modules` panicked. | The test took the first entrypoint of a module that had only embedded modules. | The test was mended in 723199f, and has not had a long run since. |
+| 7aa9a23 | Seed 19002: a drain took over 75 s. | Copies that the catalog did not list were reported only by the next scrub. | Mended in 43a95b3. The seed held at ca38ecf and at 6b6c07f. |
+| 7aa9a23 | Seed 19017, isolation: one small job of 291 took 6.26 s, and was 0.2 s late. | Its put took 3.3 s beside a half-connected node. Puts ignored quarantine, which is the likely cause but was not shown. | Changed in 872fba3. The seed held at 6b6c07f. |
+
+Before the audit, 15 other seeded runs and 24,000 simulated seeds held, from 7aa9a23 on. Of two short trials of power loss, the first showed four violations because the probe had missed the start of a cut.
+It held once that span was added from the faults' own log, and the second held with a mended probe.
+
+### What 723199f has been through
+
+- `kiln-sim --seed 2400000 --count 102000`, run in parts: every seed passed, with 2,043,958 faults and 2,468,356 cancels. The three failures above came from 204,000 seeds, so this alone says little about the fixes.
+- The four seeded runs above held. They had 361 faults, 12,450 jobs and 4,436 cancels, and judged 262 restart deadlines. The slowest stop took 0.82 s in reach, and 9.5 s out of reach.
+- CI passed, and caught all 15 sabotages.
+
+It has **not** had the run on 100 nodes, power loss, the run on 1,001 nodes or the fuzzers. Its two changes were read independently, and three limits were found:
+
+- A cancel waits for a node only once the leader has that node's hello. A healthy node that is still looking for the leader, as in seed 2238491, stops its guests only when their lease ends.
+- A node that sends a hello and then dies holds up every cancel in the shard, for up to 8 s instead of 1.5 s.
+- The new test covers only the table of fences. No test fails if the leader ignores a hello again, or if a search asks one address twice.
+
+All three were [mended in eb34f87](leases.md#a-node-that-is-in-reach-and-has-no-session).
+
+### What was not checked
+
+[The guarantees](../docs/guarantees.md#what-the-fault-harness-cannot-check) list the promises that no record can show. Besides those:
+
+- The run on 100 nodes had no hostile user, crash loop or half-connected node. Separate machines had no drain, crash loop or half-connected node.
+- The run on 1,001 nodes was on 91 machines, not 100. It had only cuts: no kill, power loss, damaged disk or hostile user.
+- The quota's checker excused most accepted writes, because a fault was near. In the short runs at 6b6c07f, one user kept 3.1 times their quota.
+- **The promise about quotas was narrowed during this audit,** in a649799, after a reading of the code. It allowed an overshoot while shard 0 has no leader. That edit allowed one through any node that cannot reach that leader, which is what the code does. It has been undone: the promise stands, and [the code has since been changed to keep it](quotas.md#while-shard-0-is-out-of-reach).
+  Eight of the records were also checked by the older wording, and showed no violation.
+
+### Fault tests that others changed
+
+Checked independently, from 7aa9a23 to 723199f. No limit, workload, seed or checker was loosened.
+
+| Change | As strict? |
+|---|---|
+| The simulation and the crates' tests | Yes. Compared token by token, they differ in names, labels, moved code and added tests. |
+| The harness's new flags | Yes. Without them a seed draws the same faults and users. `load --editors N` became `--edits`, with the three users that seeded runs always had. |
+| Slow disks and links | Yes. They excuse no failed read and no late stop. Like any other fault, they keep a nearby restart or small job from being judged. |
+| `fuzz_modules` skips the run of a module that has no entrypoint | Yes. The module is still inspected and loaded, and the same outcomes are required. |
+
+## Checks at 14b12ad
+
+These were done independently, on release builds of **14b12ad**. Each run was `kiln-faults run --seed SEED --duration 6m`, alone on an
+eight-core virtual machine. All seeds but 73117 were new, and none was run twice. No run gave wrong bytes, changed a result, showed a superseded
+attempt, started a cancelled task or lost a job. **Three runs of 13 failed, and four seeds of the simulation. All four causes have been
+mended since.**
+
+| Seed | Flags | Faults | |
+|---|---|---|---|
+| 73117 | `--hostile --rebuilds --every-kind` | 74 | Held |
+| 18211 | `--hostile --rebuilds --edits --every-kind` | 76 | **Failed** |
+| 18212 | `--rebuilds --edits --every-kind` | 89 | Held |
+| 18213 | `--hostile --edits` | 97 | Held |
+| 18214 | `--edits --every-kind --nodes 12 --shards 4 --slots 12` | 106 | Held |
+| 18215 | `--rebuilds --edits --nodes 5 --shards 1` | 116 | Held |
+| 18216 | `--rebuilds --edits --nodes 4 --shards 3` | 110 | **Failed** |
+| 18217 | `--edits --every-kind --set store.hold_ms=2000` | 90 | Held |
+| 18218 | `--hostile --rebuilds --edits --every-kind --nodes 9 --shards 3` | 76 | Held |
+| 18219 | `--every-kind` | 112 | Held |
+| 18220 | `--hostile --rebuilds` | 91 | Held |
+| 18221 | `--hostile --edits --every-kind` | 93 | Held |
+| 18222 | As 18211, for 5 minutes, with compaction logged | 64 | **Failed** |
+
+| Promise | Checked in those runs | Violations |
+|---|---|---|
+| 1. Durable join | 79,730 repeated joins; 21,345 reads while a node was dead; 7,523 packs seen collected, 8,941 trimmed and 3,092 pruned; 4,951 rebuilds compared | none |
+| 2. One attempt | 195,340 accepted attempts; 500,907 names; 984 zombies; 1,360 twins; 733 repeated submits | none |
+| 3. True bytes | 497,960 reads by clients, and every guest's | none |
+| 4. Bounded cancel | 2,507 cancels by clients and 8,030 by guests; slowest stop 0.67 s in reach, 9.8 s out of reach | none |
+| 5. Nothing lost | 25,569 jobs that succeeded; 93 restarts after a kill or SIGTERM, the slowest in 0.25 s; 75 after silence | one late restart |
+| Isolation and quarantine | 827 attacks; 2,383 small jobs; 44 sick nodes | none |
+
+`kiln-sim --seed 1840000 --count 20000` had 399,914 faults and 493,865 jobs.
+
+| Failure | Cause |
+|---|---|
+| Seed 18216: a task restarted 5.44 s after its node went deaf, where 5 s is promised. | Its leader handed the shard over, only to spread leaders, 0.6 s before it would have suspected the node. The successor waited 2 s afresh. Any transfer now waits while a node is overdue. One for slowness waits for at most 1.75 s, since to a starved leader some node may always be overdue. |
+| Seeds 18211 and 18222: only 3 and 4 packs were pruned, where a run needs 5. | Beside the hostile and the greedy user, a round of compaction grew from 5 s to 37 s in seed 18222. Pruning takes two rounds under one leader, and after the first none lasted that long. Timing its phases showed that nine tenths of a round went to listing jobs and packs, a page at a time, and little to marking. A new leader now completes the last one's round, and shards are listed at once. With only the first change, seed 18211 pruned 132 packs. That run failed isolation 59 times, on a shared machine whose disk hung for over 10 s with no fault injected. |
+| Simulation, seeds 1846474, 1847680 and 1847829: slots stood idle for 32 to 54 s, until the jobs had ended on one node. | The leader had moved to an address that is not among the `contacts`, and then the other contacts restarted. A leader announced itself only at first, so they never found it. It now reminds them, and the three seeds pass. |
+| Simulation, seed 1853473: slots stood idle for 19 s, where 15 s is allowed. | One node of three was taken for slow, and got no work while dozens of tasks waited. Only a backlog within one job counted as a reason to use it. The jobs that go before a task's own now count too, and the seed wastes 0.5 s. |
+
+**Earlier**
+
+- At e4083c7, nine seeds and one run on seven machines held. Seed 73117 failed isolation nine times: after all nodes were killed, there was no leader
+  for 8.4 to 9.7 s. [Restarts are faster now](restarts.md).
+- Seed 16103, with `--hostile --edits` at a load of over 100, failed in two ways. A crash loop interrupted tasks four times, where three are allowed, because
+  [a shard was handed to the sick node](sick-nodes.md#seed-16103). That is fixed. And 13 small jobs took up to 10 s, while fsyncs took up to 0.7 s.
+  The disk is the likely cause, but jobs were slow from 2 s before its first stall, so this is not cleared.
+- At 6661353, seed 18202 and 2,000 seeds of the simulation held.
+- No job of the mixed load or the simulation is large enough to be cancelled or adopted in steps. So a scratch build took steps of 2 to 4 tasks. Seed 18201 held
+  on it, as did 4,999 of 5,000 seeds of the simulation. In seed 1821712 the simulation was wrong: it damaged a second disk while the shard was still replacing the
+  first. It now waits for that, which was checked independently.
+
+**Not checked at 14b12ad:** separate machines, and so real power loss; more than 12 nodes; runs of more than eight minutes; and a job of over 32,768 tasks
+that is known to have been cancelled or adopted during a fault. Nothing in a record shows that a cache was used after a restart, or that data was
+read ahead; it shows only that every read was right. What the last audit's record could not check, these cannot either.
+
+## The audit of 594a9ef
+
+It was done independently, on release builds of **594a9ef**, with seeds that had never been used. Much code has changed since: see the [later checks](#checks-at-14b12ad).
+Reuse, twins, a job that floods the slots, collection, trimming, short reads of large blobs, and tasks that fail, retry or are
+refused were on in both runs. [The harness's entry](faults.md#the-last-audit) has the commands, the trials and the earlier audits.
+
+| | One machine | Separate machines |
+|---|---|---|
+| Nodes, shards | 100, 4 | 14, on 14 virtual machines; 3 |
+| Seed, minutes | 9111, 30 | 9120, 16.5 |
+| Load; time stolen by the host | 69 at the median, on 32 cores; none | 5.2 at most, on 2 cores; 0.3 to 2.7% |
+| Faults | 509, of all 20 kinds: kills of one node and of all, pauses, cuts, SIGTERMs, and disks that were wiped, old, corrupt, full, failing or hung. In 21 drains, 42 nodes were emptied and wiped. | 48: 7 power losses of all machines at once and 10 of one, with 3 old and 3 empty disks among them; 13 cuts of up to 55 s, 4 of them one-way; 8 pauses; 3 SIGTERMs; 2 kills; 5 nodes drained and wiped |
+
+| Promise | Checked on one machine | Checked on separate machines | Violations |
+|---|---|---|---|
+| 1. Durable join | 119,072 repeated joins; 38,378 reads while a node was dead; 820 packs seen collected and 4,824 trimmed | 60,378 repeated joins; 13,814 reads while a node was dead; 497 packs seen collected and 7,452 trimmed | none |
+| 2. One attempt | 161,643 accepted attempts, of which 30,236 were reused and 1,420 had failed; 350,136 names; 5,721 logs; 52 zombies; 3,380 twins; 1,107 repeated submits | 92,274 accepted attempts, of which 17,821 were reused and 853 had failed; 198,174 names; 3,138 logs; 98 zombies; 2,066 twins; 672 repeated submits | none |
+| 3. True bytes | 464,523 reads by clients, and every guest's | 247,422 reads by clients, and every guest's | none |
+| 4. Bounded cancel | 4,137 cancels by clients and 12,405 by guests; slowest stop 0.02 s in reach, 8.2 s out of reach | 2,380 cancels by clients and 7,198 by guests; slowest stop 0.04 s in reach, 4.1 s out of reach. A paused node stopped a guest as it woke, after 10.6 s. | none |
+| 5. Nothing lost | 23,985 jobs that succeeded. Of only 13 restarts that were judged, the slowest took 0.07 s after SIGTERM or a kill, and 3.8 s after silence. | 14,023 jobs that succeeded. Of 69 restarts that were timed, the slowest took 0.02 s after SIGTERM, 1.9 s after a kill or power loss, and 3.4 s after silence. | none |
+
+This audit found no violation, so it fixed nothing in Kiln. It did close [four holes in the harness](faults.md#the-harness-checked-again).
+
+**Found and fixed before it.** No run has given wrong bytes, changed a result, showed a superseded attempt, started a cancelled task or lost a job.
+
+| Promise | What was wrong | Test |
+|---|---|---|
+| 1 | Trimming could count on a copy that was being drained, and leave a pack one copy short. | store `no_copy_is_trimmed_on_the_strength_of_one_that_is_being_drained` |
+| 1 | `drain` and `remove` took a node that was between sessions for one that is down. | cli `a_drained_node_gets_no_work_*`, for `remove` only |
+| 5 | Restarts were late [in three ways](faults.md#what-it-found-in-kiln), and probably [a fourth](faults.md#seed-7013). | scenarios `zombies_of_a_node_that_only_speaks_never_show`, `*_restart_in_time` |
+
+**Failed before it, and not cleared.** The first two were at b14e49d, at a load of about 300 on 32 cores.
+
+- Promise 5, [seed 9006](faults.md#seed-9006): one task restarted 2.86 s after a kill, where 2 s is promised. The starved process was probably slow to die.
+- Three of the scenarios. A cancel took 1.2 s to acknowledge, where 0.5 s is required. With no fault, a node was suspected in one, and two
+  attempts were given up before they had started in another.
+- The [first run on separate machines](separate-machines.md#power-loss-and-partitions), at fb80d6d. Its timeline and traces were
+  incomplete, so its record cannot clear it.
+
+## The first long audit
+
+Done by someone who had written none of Kiln.
 
 | | One machine | Separate machines |
 |---|---|---|
@@ -39,7 +326,7 @@ and the store. 3d86b94 then changed how a slow fsync of a result is judged. On i
 
 No run gave wrong bytes, changed a result, showed a superseded attempt, started a cancelled task or lost a job.
 
-## What the harness lacked
+### What the harness lacked
 
 | Gap | Now |
 |---|---|
@@ -50,7 +337,7 @@ No run gave wrong bytes, changed a result, showed a superseded attempt, started 
 | Among 100 nodes a fault would seldom hit a replica. | Half of those that choose a node go to the first 16. |
 | One process relayed every connection. | [One for each node](faults.md#choices). |
 
-## Every run
+### Every run
 
     kiln-faults run --seed SEED --nodes NODES --shards SHARDS --every-kind --duration TIME
 
@@ -80,7 +367,7 @@ harness's limit for any wait. The scenarios were run once, at b14e49d and a load
 
 The audit before this one, at 699da7b and 4e06722, had six runs of 90 s. Five held, and the sixth was [seed 7013](faults.md#seed-7013).
 
-## On twelve machines
+### On twelve machines
 
 Each had two cores and one node, with `--shards 3 --slots 10 --disk 6GiB --set store.repair_delay_ms=1000 --set store.hold_ms=5000
 --set store.scrub_pause_ms=10000`. A power loss dropped every write that was not fsynced. Cuts kept the client away too.
@@ -96,7 +383,7 @@ were planned, but the script gave them the wrong folder, so no node was drained 
 
 In four of ten power losses of one machine, a task took 2.2 to 3.1 s to restart. A leader that gets no reset has only silence to go by.
 
-## Fault tests that others changed
+### Fault tests that others changed
 
 Checked independently, from 1aa3b02 on.
 

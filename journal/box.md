@@ -70,7 +70,7 @@ as many attempts as it gets through in 25 ms, which is 2, and those two included
 fetching and parents that had just woken.
 
 **What changed.** A node measures how long its acts take to reach the ledger, and how long its attempts take
-to fetch their inputs, and queues for 25 ms plus twice those (`worker/pace.rs`). A larger constant would do
+to fetch their inputs, and queues for 25 ms plus twice those (`worker/slots/queue_depth.rs`). A larger constant would do
 on this machine, but not with a slow disk or a real network, and it would leave long tasks queued behind
 others while nodes stand idle. An attempt is handed back once it has queued for four times that horizon.
 

@@ -34,7 +34,16 @@ that were also doing other work. That is one run.
 | `a_node_with_the_wrong_number_of_shards…` | once | A leader's announcement skipped the only check of that number, so the node got a session. | The leader checks it. |
 
 The causes in the last two rows were read from logs and code, and not reproduced. `an_upload_that_stands_still…`, which once failed
-1 run in 48, passed 160 in a row, 64 of them with eight at once on two cores. Its cause is not known.
+1 run in 48, passed 160 in a row, 64 of them with eight at once on two cores. Later, with twelve at once on two cores, it failed 4 times in 144.
+Each time 3 to 8 MB of the 50 were not on the stripe's second node. The cause is that a starved holder is passed over as slow, which is by design. With 24 runs at once
+on one core and repair off, it failed 17 times in 24, and each time the bytes were still missing 20 s later; in two of those, some copies had also been listed late. The test's clock now stands still
+but for the stall. In that same trial it passed 24 times in 24, while the old test passed twice. With both of the shipment's defences against a stall removed, it passed in none of 12 runs:
+five failed on the stripes, and seven were stopped while they waited for copies to be listed, a wait that now has a limit.
+
+On a machine with a load of 100 to 200, a dozen other tests have each failed once or twice, and none has on a quiet one. All have a deadline or a share of time in them, but
+for two. `floods_of_handshakes…` had found a real fault: the listener did not wait for an aborted handshake to close its socket. `a_results_objects_outlive…` waits for
+stored bytes to fall to an earlier figure, which they cannot once a minute has passed and its first job has been archived. With archiving every 3 s it waited in vain,
+and 280 bytes of that job remained. It now archives nothing.
 
 The fence's sabotage was then caught in 15 runs of 15. In runs of their own, the hash check's was in 60 of 60, the restart's in 10 of 10, and
 the second copy's in 8 of 8.

@@ -25,7 +25,7 @@ only when the collector says. A cluster that is switched off for a week loses no
 A `put` pins its object for a day, since nothing else refers to it yet. `kiln unpin` ends that early.
 Each user has their own pin on an object, and only an operator ends everyone's.
 
-The unit is the pack, so one live chunk keeps about 3 MB. Packs are never rewritten to shed dead chunks.
+The collector's unit is the pack. [Compaction](compaction.md), which came later, drops dead records from live packs.
 
 ## When disks fill
 

@@ -32,8 +32,8 @@ write. The tests flip each of a small log's 3,008 bits: all are reported but the
 no data. One case cannot be told apart: power is lost before the seal is written back, *and* the last
 frame is then damaged. That is logged, and treated as an old disk.
 
-The log since the last snapshot is also in memory. Trimming writes a new file, and so does every start,
-along with the snapshot: after a crash or a failed fsync, what can be read may be only in the kernel's
+The log since the last snapshot is also in memory. Trimming writes a new file. A start [writes only the last frame
+again](restarts.md), since after a crash or a failed fsync that one may be only in the kernel's
 cache. A snapshot is taken once the log has grown by 8 MiB, or by about the last snapshot's size if that is more.
 
 ## What it measures
@@ -70,6 +70,7 @@ well under that. The two are separate cases.
   says that it does not lead, the follower with the longest log campaigns at once. It does so through
   openraft's leadership transfer, which sets aside the followers' wait. That is safe because Kiln never
   relies on that wait: `confirm` always asks a quorum.
+- It does the same after about 0.7 s if the leader's machine [accepts no connection](failover.md).
 - After a restart the last leader wins ties, so leaders stay spread as they were founded. They are not
   moved back after a failover.
 - A leader that has heard no quorum for 2 s also stops sending for a while. Otherwise one that can send but

@@ -2,7 +2,7 @@
 
 **Problem.** The simulation runs the real ledger and leases, but fakes disks, sockets, the store and the
 sandbox, and it was written by people who knew the code. The promises also need a test of the shipped binary,
-by someone who knows only what is promised. `crates/faults` was written independently, from the design and the
+by someone who knows only what is promised. `testing/faults` was written independently, from the design and the
 public interface; Kiln's own code was read only after the checkers were done, to sabotage it and to diagnose.
 [The guarantees](../docs/guarantees.md) say how to run it.
 
@@ -79,13 +79,16 @@ A wrong test may only be replaced by one as strict. Each of these was checked in
 | Stops are counted from when a cancel is sent. | It decides only what is counted as seen. | Yes. Deadlines still run from the acknowledgement, and what ended before that cannot be late. |
 | The simulation's 90 s became 15 s with no guest at work, and 400 s in all. | For jobs, yes: nothing bounds a backlog, and 17 of 2,400 seeds needed longer. | A stall is caught six times sooner. But the 400 s applied to every wait; all but that for jobs have 90 s again. Slow progress in jobs, short of 400 s, went unseen; now [idle slots are counted](simulation.md#was-the-backlog-kilns-fault). |
 | The simulation never moves a node that has lost its disk (seed 2). | In part: it expected progress where Kiln says that it waits for an operator. | **No.** Dropping the fault dropped the checks of safety too. It is back, and an operator vouches. 800 seeds passed, 31 of them with it. |
+| `spinning_on_every_slot_*` checks each attempt's fate and counts the guests' starts, not attempts. | Yes. Two shards can give away one slot, and the attempt that is then released unstarted was taken for a lost lease. | Yes. Every node must now run exactly one spinner, too. |
+| `attempts_in_flight_*` has the victim's address refuse the leader. | Yes. Once a cancel waited for a probe, the node woke too late to read its assignments, and the start permit's sabotage went unnoticed. | Yes, with the same checks. The sabotage was then caught six times in six. |
+| The tests of equal tasks wait for the election that their set-up causes. | Yes. A claim that is made during an election is lost, by design. | Yes. No assertion changed. |
 | The simulation counts replacements that never started, and checks replicas' addresses. | It was too lax. | Stricter. |
 
 **The stall with 4 slots hid no bug.** It came back in 2 of 15 runs with 4 slots. In both, the traces show all 32
 slots busy, and a victim's four held by tasks that never end. No nap could start there, since a job's
 new tasks do not preempt its running ones. The job has eight such tasks, which cannot fill 10 slots.
 
-The same check found two promises with no test. Nothing fuzzed the wire decoder; `crates/fuzz` now does, with
+The same check found two promises with no test. Nothing fuzzed the wire decoder; `testing/fuzz` now does, with
 every call and stream, both ways. And the store's test of a failed fsync never reached an fsync; now a seccomp
 filter makes the real one fail. Neither found a bug, and each failed when the code under it was broken on purpose.
 
@@ -145,7 +148,7 @@ noticed nothing: a job's result is an output, which needs peers however small it
 
 ## The last audit
 
-Done by someone who had written none of Kiln or of the harness. [The guarantees](../docs/guarantees.md#the-last-audit) have its two
+Done by someone who had written none of Kiln or of the harness. [The audits](audit.md#the-audit-of-594a9ef) have its two
 long runs. [The audit before it](audit.md) has its own page.
 
 ### The harness, checked again

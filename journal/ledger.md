@@ -74,7 +74,7 @@ unfinished task is then checked again, and fails as its spawn would have. To mov
 ## A lost result
 
 If both copies of a finished child's result are lost, its job fails. Running the child again, and accepting only the same
-handle, would keep promise 1. It was weighed, and not built:
+handle, would keep promise 1. [That has since been built](borrowed-bytes.md). At first it was weighed and left, for these reasons:
 
 - A reader knows the handle that it lacks, not the task that made it. That may be a file inside a tree, an argument that a parent wrote, or a result
   reused from a job that has expired. The ledger sees none of those.
@@ -94,8 +94,7 @@ attempt instead, and the task runs again.
 ## Bounds
 
 A job may have 1,000,000 tasks and 1 GiB of arguments. Past that the *spawning* task fails, since a
-record of each refused child would itself grow without end. Finished jobs keep their trees until a
-shard has 200,000 such tasks, and their results for a day or until it has 200,000 such jobs.
+record of each refused child would itself grow without end. [Retention](retention.md) says how long finished jobs are kept.
 
 Those bounds counted tasks and arguments only, and an independent review got past them. A result can
 hold 1,300 inline blobs, or 5 MB, so results now count towards the 1 GiB and fail the job when they pass
@@ -108,6 +107,8 @@ A user could still fill a shard with many jobs. Each may now have 20,000 live jo
 hold among them (`quota.rs`). A submit past that is refused, and a spawn fails its task.
 
 ## What finished jobs keep
+
+The kept results of the next paragraph have since been removed, when [retention](retention.md) became each user's own.
 
 Reuse reached back only as far as whole trees were kept: 200,000 tasks a shard. Most of a task's memory is its spec
 and its history, and reuse needs neither. So trimming a job now keeps its reusable results, encoded, up to 800,000 a

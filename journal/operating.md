@@ -74,3 +74,19 @@ to be named and exported, and a forgotten one passes unseen. Reading the source 
 trips it. It does not see openraft's own types, or frames that are written by hand.
 
 A folder's version is the name of an empty file, so that a flipped bit cannot keep a node from starting.
+
+## Explaining a lost quorum
+
+With one of three nodes dead and another restarted, commands said only to restart the nodes that were down. If the dead one was gone for
+good, nothing named the way out. `kiln status --json` gave an error and no more, since all that it knew came from a leader.
+
+Replicas answer questions about themselves with no quorum. So any command that fails for want of a leader now asks them, and
+`cli/operate/quorum.rs` turns the answers into advice. It offers `force-recover` only if that would give a majority. Names come from the
+cluster's folder, since there is no roster to ask.
+
+`kiln status` still waits until its timeout, and then fails. Ending at once was considered, but scripts poll it while nodes
+restart, and a restart looks just like this for a moment.
+
+An upload that stalled before the catalog had confirmed its packs could not tell "collected" from "not reported yet", and in the end blamed
+the nodes. It now checks whether the nodes that gave it receipts are still up, as the same processes. It does not time the stall,
+because the monotonic clock stops while a laptop sleeps.

@@ -28,9 +28,9 @@ meet both targets. The total size of a task's inputs says nothing, since most of
 all share. Its largest input is usually its own subject. Longest first leaves no slot free for seconds, so it
 needs preemption, which Kiln has and the simulation does not.
 
-## What was built
+## The first version
 
-`placement/history.rs`. Nothing in it knows the workload's format, or sees an argument's value.
+It has since been replaced by [hints](hints.md). It was `placement/history.rs`. Nothing in it knows the workload's format, or sees an argument's value.
 
 - A finished task leaves a *run*: a hash of the handles and ranges that it said it would read, its entrypoint,
   its node, and the whole seconds for which it held a slot. The module and the other arguments are left out,

@@ -24,7 +24,7 @@ The log's watchdog, snapshots and the depth of the actor's inbox were suspects. 
 | Refuse when the leader's ticks are late | It outranks guests, so they starve while it is still on time. |
 | **Past 1,000 live jobs more than the slots, let one in as one ends, and otherwise only 100 a second** | It needs no verdict on why the shard is full. The studio's whole load is 83 tasks a second. |
 
-Those were weighed by argument, and only the last was built (`shard/leader/intake.rs`). Users take turns, so one's flood costs another a
+Those were weighed by argument, and only the last was built (`shard/leader/admission.rs`). Users take turns, so one's flood costs another a
 tick. A client keeps at most 256 submits on their way to a shard (`client/window.rs`), and the rest wait where they cost the
 cluster nothing. The newest of those goes first: in order of arrival, every submit would wait for nearly the whole timeout.
 
@@ -40,6 +40,49 @@ were worked off, which took 47 s, and 11 to 41 ms from then on. None of them was
 **Left.** A shard that finishes under 100 jobs a second still gains jobs, up to 50,000. Jobs that are in already may grow to each
 user's limit. A burst of thousands of long jobs at once, which used to be accepted, now goes in at 100 a second, and what is left at the
 timeout is refused. The replay submits those again. Overload by a slow disk was not tried.
+
+## Healthy nodes taken for lost
+
+**Problem.** [Ten minutes of overload](slowest-jobs.md#ten-minutes-on-four-core-machines) made leaders declare healthy nodes lost. So does this, on six processors:
+
+    bench/soak.py --nodes 100 --slots 60 --shards 4 --cpus 0-5 --seconds 20 --tasks-per-s 30000 --replay-flag=--timeout=10s
+
+**The cause seen here is a priority inversion.** Control threads slept on a futex for 1.2 to 2 s. Of eight that a debugger caught, seven waited for the lock on
+the guests' run queue, and one for the worker's state. Guests' threads take both at a low priority, and on a saturated machine wait seconds for a processor.
+The mutex woke its waiters one at a time, so a session also waited for every guest ahead of it. Where that thread led a shard, Raft stalled with it.
+
+| Option | |
+|---|---|
+| Priority inheritance | Not built. Linux lends only real-time priorities, and an unprivileged process cannot take back a niceness. |
+| A watchdog thread that vouches for a stalled node | Not built. It hides the stall, and stops and elections would still wait. |
+| **A run queue with no lock** (`sandbox/threads.rs`); **waiters that poll, and wake-ups after unlocking** (`worker/state/lock.rs`) | A session waits only for a thread that holds the state's lock. |
+| **A thread for a node's sessions** (`node/process/mod.rs`) | A saturated leader cannot silence its own node, and a guest cannot stall Raft through those locks. |
+
+Reading the detector showed two more ways, which were not seen in these runs. A node that waited for its welcome or its grant sent nothing, and was timed all the same.
+And a tick judged deadlines before it read the renewals in the inbox. Both are mended, and the first has a test. No lease, permit or limit on silence changed.
+
+**Where jobs waited.** The 50 s was mostly the wait *for* admission, which a client keeps up until its timeout of 60 s. The soak now also reports `accepted_p99_ms`, which leaves that out.
+The median of 7.3 s matches the queue inside: 2,500 live jobs a shard, at 335 a second. That limit assumes that jobs fill slots, which small ones never do.
+
+| Option | |
+|---|---|
+| At most 200 live jobs that were admitted in the last second (`5f5b403`) | It lets 200 a second in whatever happens, and the accepted p99 was still 7.5 to 9 s. It would also hold back longer jobs beside free slots. |
+| **While a shard ends 50 jobs a second, 200 more than its part of the slots in use** | Jobs that take slots raise the limit themselves. |
+
+These ran in turn, on processors whose host was busy with other builds. Every answer was right. The last row had the replicas' nodes confined to one processor, and the rest to five.
+
+| | Nodes lost | Median, s | p99, s | Accepted p99, s | Jobs finished |
+|---|---|---|---|---|---|
+| The command above, at `ad82dd6` | 7, 4 | 6.7, 7.5 | 14.6, 14.5 | Not reported | 41,509, 43,719 |
+| Now | 0, 0 | 3.1, 3.8 | 11.7, 11.4 | 3.6, 5.2 | **29,960, 30,832** |
+| 160 nodes and one shard: before; now | 0; 0 | 3.6; 1.2 | 11.4; 10.3 | 1.4 | 36,399; 37,231 |
+| 140 nodes and two starved shards: before; now | 10; 0 | 9.1; 3.4 | 20.2; 12.5 | 3.7 | 27,786; **22,738** |
+
+**The shorter queue costs throughput under overload.** Part of the difference is the old queue, which was worked off after the last submit. But in the first two rows a finished job
+also cost a fifth more processor time, probably because batches are smaller.
+
+**Left.** A guest that is preempted while it holds the state's lock still stalls its node's sessions. The inversion has no deterministic test. The ten minutes on
+separate machines were not run again, so it is not proven that those 860 losses had this cause.
 
 ## Stalls at each snapshot
 
@@ -66,7 +109,7 @@ median was 17 ms, **the p99 487 ms** and the worst 1.5 s, with 1.7 ms of process
   not being run. Guests' threads ran for 573 s and were kept waiting for 795 s, though the machine was only about half busy.
 
 The likeliest cause is that guests' threads, at their low priority, are left waiting behind control threads, at times while they hold a lock that
-their session needs. That was not tested.
+their session needs. That was [later seen under overload](#healthy-nodes-taken-for-lost).
 
 **On separate machines it is a miss too, and there the bottleneck is the leaders.** The same 1,000 nodes ran at `594a9ef` on ten eight-core
 virtual machines, with the client on an eleventh, for 603 s, once. Every answer was right. The median was 42 ms, **the p99 154 ms** and the worst

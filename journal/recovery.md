@@ -19,7 +19,7 @@ restarted replica takes any part in Raft, it asks **every** other voter for its 
 3. It answers these questions even while it is asking them. So when all restart at once, all get a floor, the
    one with the longest log is already at its floor, and the others may vote for it.
 
-Nothing is written for this, and it costs two round trips. It is in `crates/consensus/src/recovery.rs`.
+Nothing is written for this, and it costs two round trips. It is in `crates/consensus/src/recovery/`.
 "Every voter" means those of the newest membership in any answer, and of any older one that one of those is
 still in, unless its own floor keeps it from voting there. openraft's `allow_log_reversion` is on, so that a leader refills a log that has shrunk; the floor is
 what makes that safe.
@@ -96,8 +96,9 @@ The first idea was five. Working through the late acknowledgement showed it to b
 
 `cargo test -p kiln-consensus --test model` checks the rule with stateright, on three and four replicas with any
 interleaving of elections, delayed appends, restarts and rollbacks of log, term and vote. It checks that a term
-has one leader, that a commit is never lost, and that someone can lead after all restart at once. It is a model of
-the rule, not the code, and has no membership changes; the [simulation](simulation.md) runs the code, with those.
+has one leader, that a commit is never lost, and that someone can lead after all restart at once. Raft is only modelled, but the
+rule's decisions are made by `recovery/rule.rs`, the file that nodes run. The model has no membership changes, and none of the code that
+asks and waits; the [simulation](simulation.md) runs those.
 
 | Replicas | Terms | Entries | Restarts | All at once too | States | Run |
 |---|---|---|---|---|---|---|
@@ -128,3 +129,14 @@ A wrong guess: asking twice was meant to cover a leader that counts an old ackno
 answers, and then crashes before its own fsync. With one rollback the checker found no fault in asking once,
 because that leader's own floor protects the entry. But the first replica then believes that it has caught up,
 with the entry on one disk only, and a later rollback of that disk loses it.
+
+## "Ready" came too early during a replacement
+
+`a_replica_with_a_corrupt_disk_catches_up_before_it_votes` failed once on a busy machine. `kiln cluster found` said that
+the shard was ready 0.3 s after its leader began to replace the damaged replica; the test killed the leader, and nobody
+was elected. Nothing was lost, but `kiln cluster wait` would have told an operator the same.
+
+A newcomer calls itself a voter as soon as it has the joint membership, and a replacement on the same node hides the lost
+member, since the survey lists replicas by address. While the membership is joint, an election needs a majority of the old
+members too: two of three, of whom one is lost and one was just killed. A leader now reports a change of members until
+it has committed. `the_leader_may_die_as_soon_as_no_replica_gives_a_reason_to_wait` failed before that, and passes now.

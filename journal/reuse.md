@@ -4,6 +4,8 @@ Figures for all three are in `box.md`. The alternatives here were weighed by arg
 
 ## Reuse
 
+The index that this section chose has since been replaced by [a store outside the log](result-store.md). The rules for sharing still hold.
+
 **Problem.** Most builds repeat 90% of an earlier one. A hit must keep every promise, equal tasks that
 are wanted at once should run once, and cancelling one job must not touch another.
 
@@ -27,8 +29,8 @@ ledger. Sharing is just waiting, so a cancel needs no special case.
 - A task does not wait for an owner that is still queued in a job 16 times the size of its own, or a
   small job would wait behind a release after all.
 - A task waits for two owners at most. Failures are not shared, so equal tasks that all failed used to run one by one.
-- A result accepted after a client cancelled any task of its job is never reused. It may be a fallback
-  for the cancelled child, and would otherwise be served to everyone.
+- A result accepted after a client cancelled any task of its job was never reused. It may be a fallback
+  for the cancelled child. [A wider rule](observation.md#circumstances-first) has since replaced this one.
 - Before a hit commits, the store checks that two live nodes hold its bytes, and holds them.
 
 **Wrong guesses**, found by an independent review. "A stale entry costs only a miss" was false for
@@ -71,6 +73,17 @@ on that busy machine:
 | 100 ms | 52 to 54% | 61 to 65% |
 
 With both jobs in one shard, it stayed at 72 to 75%.
+
+**Counting the queues then erred the other way,** and the same test failed with 87%. Its tasks end in waves. For a moment after each wave, every node offers a queue of one,
+so the heavier user was entitled to 21 of 28 places just as her tasks were placed. She took them by preemption, and so held 21 of the 24 slots.
+Queues now count by their average over a second. The test's limits did not change. These are its jobs on a busy machine, with no delay added to fsync, which was not tried again:
+
+| | Three to one, 36 runs | Equal users, 24 runs |
+|---|---|---|
+| The queues as they are now | 74 to 88%, median 82 | 46 to 53% |
+| Their average | 69 to 74%, median 72 | 44 to 51% |
+
+The few points that are now missing are probably the time in which a user's task is on its way to a node, and counts without holding a slot.
 
 ## Stragglers
 

@@ -67,8 +67,8 @@ Guests have their own threads, niced by 10, started only when all are busy and e
 runtime would start them all at once. *Early*, with 100 spinning guests on a shared runtime, a 1 ms timer
 took over 500 ms. Now it takes 2.1 ms (median, with Tokio's rounding) and 10 ms at worst.
 
-One `memory.fill` cannot be interrupted (*early*: 0.6 s for 1 GiB, 4 to 6 s for 4 GB), so no guest gets
-over 1 GiB.
+One `memory.fill` cannot be interrupted (*early*: 0.6 s for 1 GiB, 4 to 6 s for 4 GB), so at first no guest got
+over 1 GiB. [That has changed](native-speed.md), and so have canonical NaNs and [compiling](compiling.md).
 
 ## Determinism
 

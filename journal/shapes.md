@@ -28,6 +28,8 @@ One cold run each, after those two changes, on a machine whose host was busy. Ev
 
 ## What is left
 
+[cost](cost.md) has later work on the first two.
+
 - **`short` is bound by processors.** Each task cost the nodes 2.1 ms beyond its own 3, for five reads and a durable result, and
   `box` has eight cores to spare for that. The profile is flat.
 - **`files` on 1,000 nodes** cost 24 ms a task, where `release` costs about 15. The likely cause is that each object was its own upload, so

@@ -3,7 +3,7 @@
 **Problem.** The promises fail, if they do, when several faults meet within a few milliseconds. Tests of real
 processes meet that rarely and cannot repeat it.
 
-`crates/sim` runs the real net, consensus, ledger, placement, shard and worker crates on simulated time. Fake guests
+`testing/sim` runs the real net, consensus, ledger, placement, shard and worker crates on simulated time. Fake guests
 spawn, join, cancel, publish, sleep and fail, with a different output on every attempt. A seed picks 3 to 6 nodes,
 one or two shards and a set of faults; runs 30 s of jobs under them; heals; and then cuts all power and joins every
 task again. The store, the sandbox, TLS and clock drift are not simulated, so neither is promise 3, nor the part of
@@ -54,6 +54,31 @@ Seeds 0 to 9,999 took 15 minutes on 12 cores of a busy machine. All passed but 6
 kind of bad disk. After the last fixes above, and with one more fault added, seeds 10,000 to 11,499 all passed.
 
 At `699da7b`, seeds 20,000 to 29,999 passed but for 20152. With that fixed, 20,000 to 39,999 all passed.
+
+## Making rare failures come sooner
+
+An audit's seeds failed about once in 100,000. So a scratch build, which is not kept, biased the faults towards those failures and printed near misses.
+It ran on five commits, from just before eb34f87 landed to 886dfd5. All have the [present rule for cancels](leases.md#a-node-that-is-in-reach-and-has-no-session). No seed failed.
+
+| Faults | Seeds | Wasted 8 s or more | The most, where 15 s fails |
+|---|---|---|---|
+| As usual | 35,500, of which 13,000 at 886dfd5 | 18 | 11.6 s |
+| Twice as often, and mostly kills, pauses, resets and slow fsyncs; cancels on any node | 21,500 | 34 | 11.9 s |
+| Twice as often for half as long, with more kills and moves | 12,000 | none | |
+| Slow fsyncs on every node at once, long guests and many cancels | 3,500 | 4 in this row and the next | 10.5 s |
+| The same, with fsyncs of 1.2 to 2 s that begin just as the leaders die or a node's connections break | 17,000, of which 8,000 at 886dfd5 | | |
+
+**Only the last bias was shown to work.** A build that waits only for permits, as Kiln did before 723199f, broke promise 4 in 4 of its 1,500 seeds, and in none of 1,000 with the bias before it.
+With the present rule, the slowest stop in reach came 0.4 s after its acknowledgement. The code of 723199f was tried only with the first bias, and passed its 1,500 seeds.
+
+Sixteen of the seeds that wasted most were read. One, with 8.4 s, was not explained. The rest had three causes:
+
+- **A node that had moved, and so was told of no leader.** It asked one contact every 4 s, and its own old address used up a turn. Seed 3405505 left it idle for 8 s.
+  Since 933c6ee a refusal costs no turn. One gap between searches remains, which was 6 s in the worst seed seen.
+- **A crash loop's quarantine,** in most of them. It lasts 10 s by design, and the check counts it as waste.
+- **Probably the [wait beside a slow node](leaders.md#waiting-beside-a-node-that-is-only-taken-for-slow),** in one. Each of two shards allows 4 s.
+
+A quarantine and such a wait in one seed could pass 15 s. None was seen, and the check is unchanged.
 
 ## Can the checks fail?
 

@@ -16,7 +16,7 @@ The standard workloads hid this, since their arguments are small and their objec
 | Wait for each | The two cases above. |
 | Give a parent a budget for locating: 250 ms, and 0.25 ms more with each child. Lookups go on in the background, and after three in one blob all its upper nodes are fetched (`640d299`) | It cured the textures, and nothing else. **A parent of 40 separate 64 MB blobs ran out of budget**, and on eight machines only 37% of its children's bytes were local. |
 | Let the leader locate | Not built. It would put reads of the store on the one thread that a shard has. |
-| **Name the child at once, and store and locate in the background** (`node/spawns.rs`, `fc982d9`) | Below. |
+| **Name the child at once, and store and locate in the background** (`node/attempt/spawns.rs`, `fc982d9`) | Below. |
 
 A child's id follows from its spec's handles, which are known before the bytes are durable. So the parent gets the id and
 goes on. All the children that it spawns during one wait share the next: one pack, one fsync, and their lookups side by side.

@@ -16,8 +16,7 @@ node that comes before the stripes' in that order.
 A result stays on the node that made it, and goes to a partner on another machine.
 
 A spawn asks the store which nodes hold its ranges. That needs only the nodes above level 1, since a
-level-1 node is stored with its chunks. A shard's leader also remembers where each set of inputs was last
-read, which is all that it knows of caches. That has a unit test, but its gain has not been measured.
+level-1 node is stored with its chunks. [Locality](locality.md) says how placement uses the answer, and what it knows of caches.
 
 `bench/data.py locality --nodes 8` has tasks read 64 MB each with half the slots free, and counts all
 bytes moved against them. The first run had 83.5% local, against a target of 90%. Read-ahead ran up to

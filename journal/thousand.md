@@ -80,7 +80,7 @@ the cold p99 is the first three seconds, in which 1,000 nodes all dial the three
 
 **Crowding.** That first burst is some 100 s of processor time that cannot be avoided. Left to the kernel, all 6,000 attempts
 share the cores and are ready together, at the end, and an everyday job takes as long as they do. So a node now holds back a
-large job's new attempts while its machine has over three runnable threads a core (`node/crowding.rs`), as `make -l` does. The
+large job's new attempts while its machine has over three runnable threads a core (`node/attempt/throttle.rs`), as `make -l` does. The
 store's threads and the guests also rank five steps lower against control threads. Three seeds, each without and then with:
 
 | | Cold | Everyday p99, s | Warm | Everyday p99, s |

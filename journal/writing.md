@@ -23,7 +23,7 @@ texture example is also a library for its native program, and this lets it be bo
 - **Chosen:** a stand-in behind the same host calls, with a thread for each attempt. Everything above
   `sys.rs` is the code that a guest runs.
 
-The stand-in repeats the sandbox's rules, since it cannot depend on that crate. `guests/probes/src/rules.rs` keeps
+The stand-in repeats the sandbox's rules, since it cannot depend on that crate. `testing/guests/probes/src/rules.rs` keeps
 them in step: one task asserts the rules, and it runs both natively and on a cluster.
 
 Two first tries were wrong.

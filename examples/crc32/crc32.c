@@ -1,4 +1,4 @@
-// A task in C, with no SDK. `module.h` is what wit-bindgen generates from wit/kiln.wit.
+// A task in C, with no SDK. `module.h` is what wit-bindgen generates from sdk/wit/kiln.wit.
 
 #include <stdlib.h>
 #include <string.h>
@@ -25,9 +25,10 @@ bool exports_module_run(module_string_t *entrypoint, module_received_t *args, mo
     return false;
   }
   kiln_task_host_object_t file = args->objects.ptr[0];
+  uint64_t len_bytes = kiln_task_host_length(file.id, UINT64_MAX);
 
   uint32_t crc = ~0u;
-  for (uint64_t start = 0; start < file.len_bytes; start += READ_BYTES) {
+  for (uint64_t start = 0; start < len_bytes; start += READ_BYTES) {
     module_list_list_u8_t pieces;
     if (!kiln_task_host_read(file.id, start, start + READ_BYTES, &pieces, &error->message)) {
       return false;

@@ -1,4 +1,4 @@
-//! Builds and runs the fault harness, `crates/faults`.
+//! Builds and runs the fault harness, `testing/faults`.
 
 use std::{path::Path, process::Command};
 

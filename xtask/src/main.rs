@@ -1,24 +1,30 @@
-//! `cargo xtask build | test | faults | demo`. Each does all its own set-up.
+//! `cargo xtask build | test | quick | lint | faults | fuzz | demo`. Each does all its own set-up.
 //!
 //! The guests' compilers are set up by the first build script or test that needs them: see `crates/toolchain`.
 
+mod fuzz;
 mod harness;
 mod step;
 mod suite;
+mod tools;
 
 use std::{
     env,
     path::{Path, PathBuf},
-    process::{Command, ExitCode, Stdio},
+    process::{Command, ExitCode},
 };
 
 use step::run;
 
 const USAGE: &str = "usage: cargo xtask COMMAND
   build   leaves target/release/kiln ready to use
-  test    runs rustfmt, clippy and every test
+  test    runs every lint and every test
+  quick   runs each crate's own tests, which start no cluster; further flags go to nextest
+  lint    runs rustfmt, clippy, rustdoc, cargo-deny and ruff
   faults  runs a cluster under load and seeded faults: --seed S --duration 60s [--nodes N --shards K];
           `faults --help` shows the directed tests and the rest
+  fuzz    TARGET [libFuzzer's flags]: fuzzes for five minutes, and renews the kept corpus;
+          `fuzz list` names the targets
   demo    runs and checks a release build on a local cluster; further flags go to bench/run.py";
 
 /// About twenty seconds' work.
@@ -33,7 +39,10 @@ fn main() -> ExitCode {
     let result = match args.iter().map(String::as_str).collect::<Vec<_>>()[..] {
         ["build"] => build(),
         ["test"] => suite::test(),
+        ["quick", ref flags @ ..] => suite::quick(flags),
+        ["lint"] => suite::lint(),
         ["faults", ref flags @ ..] => harness::faults(flags),
+        ["fuzz", target, ref flags @ ..] => fuzz::fuzz(target, flags),
         ["demo", ref flags @ ..] => demo(flags),
         _ => Err(USAGE.into()),
     };
@@ -44,14 +53,14 @@ fn main() -> ExitCode {
 
 fn build() -> Result {
     run(cargo("build --release --package kiln-cli").env("CARGO_TARGET_DIR", root().join("target")))?;
-    if let Err(error) = set_up_python() {
+    if let Err(error) = tools::set_up_python() {
         eprintln!("warning: kiln is built, but the scripts in bench/ will not run: {error}");
     }
     Ok(())
 }
 
 fn demo(flags: &[&str]) -> Result {
-    set_up_python()?;
+    tools::set_up_python()?;
     build()?;
     let cores = std::thread::available_parallelism().map_or(2, usize::from);
     // Three nodes are the fewest that survive a loss. A quarter of the cores is left for Kiln.
@@ -76,18 +85,6 @@ fn demo(flags: &[&str]) -> Result {
     Ok(())
 }
 
-/// Installs what `bench/check.py` imports under `target/`, unless Python has it already.
-fn set_up_python() -> Result {
-    let check = python().args(["-c", "import blake3"]).stderr(Stdio::null()).status();
-    if check.map_err(|error| format!("python3: {error}; install Python 3.9 or later"))?.success() {
-        return Ok(());
-    }
-    run(python()
-        .args(["-m", "pip", "install", "--quiet", "--upgrade", "--target=target/python"])
-        .arg("--requirement=bench/requirements.txt"))
-    .map_err(|error| format!("{error}; install pip, or Python's blake3 package"))
-}
-
 fn root() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).with_file_name("")
 }
@@ -100,7 +97,8 @@ fn python() -> Command {
 
 fn cargo(words: &str) -> Command {
     let mut command = Command::new(env::var_os("CARGO").unwrap_or("cargo".into()));
-    forget_own_package(command.current_dir(root()).args(words.split(' ')));
+    command.current_dir(root()).env("PATH", tools::search_path()).args(words.split(' '));
+    forget_own_package(&mut command);
     command
 }
 

@@ -15,28 +15,31 @@ use proc_macro2::{Delimiter, TokenStream, TokenTree};
 use quote::ToTokens;
 use syn::Item;
 
-const CRATES: [&str; 10] = [
+const CRATES: [&str; 12] = [
     "catalog",
     "consensus",
     "format",
+    "hints",
+    "kv",
     "ledger",
     "net",
-    "placement",
     "protocol",
+    "scheduler",
     "shard",
     "store",
     "types",
 ];
 
 /// All that is stored is one of these, or is named by one that is.
-const STORED: [&str; 7] = [
+const STORED: [&str; 8] = [
     "consensus::Header",
-    "consensus::Identity",
+    "consensus::ReplicaIdentity",
+    "consensus::LogRecord",
     "consensus::Proposal",
-    "consensus::Record",
-    "format::Manifest",
-    "shard::Entry",
-    "shard::State",
+    "format::PackManifest",
+    "kv::ValueSet",
+    "shard::ShardEntry",
+    "shard::ShardState",
 ];
 
 /// The items that decide an encoding, by `crate::Name`.

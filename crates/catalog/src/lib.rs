@@ -1,20 +1,30 @@
-//! Where packs are, and what keeps them alive: a pure state machine, one in each shard's log.
+//! Records where packs are and what keeps them alive. It is a pure state machine, with one instance
+//! in each shard's log.
 //!
-//! A pack, and the names and hooks that lead to it, live in the shard that its id hashes to. A pin
-//! lives in the shard of its handle. Every command is safe to repeat.
+//! A pack's entry lives in the shard that its id hashes to. So do its *names*, the handles of the
+//! objects whose roots it has, and its *hooks*, a sample of its chunks' hashes for deduplication. A
+//! pin lives in the shard of its handle. A *hold* keeps a pack from being collected for one period
+//! of the garbage collector. Every command is safe to repeat.
 //!
-//! The catalog's clock is logical. Only the collector advances it, after waiting that long.
+//! The catalog's clock is logical. Only the collector advances it, after it has waited that long.
 
+mod access;
+mod accounts;
 mod apply;
 mod messages;
+mod pruning;
 mod query;
 mod state;
 #[cfg(test)]
 mod tests;
 
+pub use accounts::{
+    AccountCommand, Allowances, OverQuota, Statement, StorageUsage, UNLIMITED_BYTES,
+};
 pub use apply::COLLECTED_PERIODS;
 pub use messages::{
-    Added, Answer, Census, Command, Holder, Location, PackFacts, Pin, Query, Reply, Scanned,
-    Shortfall,
+    Answer, Command, Holder, LiveNodes, Location, MAX_BATCH_LEN, MisreplicatedPack, PackFacts,
+    PackReport, PackSummary, Pin, PinNote, Query, Reply, ShortCounts, UserPin,
 };
+pub use pruning::{PackPart, PackParts, Pruning, UnusedParts};
 pub use state::Catalog;

@@ -1,40 +1,61 @@
 //! The commands and queries that a catalog takes, and what it says back.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::AddAssign,
+    sync::Arc,
+};
 
-use kiln_types::{Handle, Incarnation, NodeId, NodeInfo, NodeRef, PackId};
+use kiln_types::{Handle, Incarnation, NodeId, NodeInfo, NodeRef, PackId, RecordSet};
 use serde::{Deserialize, Serialize};
 
-/// What is true of a pack wherever it is.
+use crate::{AccountCommand, Allowances, OverQuota, PackPart, Pruning, Statement, UnusedParts};
+
+/// The most items in one command. Commands are applied on the thread that also renews leases, so
+/// each must be quick.
+pub const MAX_BATCH_LEN: usize = 512;
+
+/// What a holder reports about a pack. All copies agree on it, except that some may not have been
+/// pruned yet.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PackFacts {
     /// Which pack.
     pub id: PackId,
-    /// Of its manifest. The first to be reported under an id is the only one that counts.
+    /// The digest of the manifest that it was written with. The first digest to be reported under
+    /// an id is the only one accepted.
     pub digest: [u8; 16],
     /// How many holders it should have.
     pub copies: u8,
+    /// What one copy counts for against a quota.
+    pub size_bytes: u32,
+    /// The user who wrote it, if the reporter knows.
+    pub writer: Option<Arc<str>>,
+    /// Whether the reporter knows that a client wrote it, and not a task.
+    pub is_upload: bool,
     /// The other packs that its nodes link to.
     pub refs: Vec<PackId>,
-    /// The start of a few of its chunks' hashes, by which an upload of like data finds it.
+    /// Prefixes of a few of its chunks' hashes, by which an upload of similar data finds it.
     pub hooks: Vec<u64>,
+    /// The records that have been pruned from this copy. Its size, references and hooks are the rest's.
+    pub dropped: RecordSet,
 }
 
-/// News of a pack.
+/// A node's report of a pack and its holders.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Added {
+pub struct PackReport {
     /// The pack.
     pub facts: PackFacts,
     /// Nodes that have fsynced it.
     pub holders: Vec<NodeRef>,
-    /// Objects whose roots are in it, and which are durable in full.
+    /// Objects whose roots are in the pack, and which are wholly durable.
     pub names: Vec<Handle>,
 }
 
 /// A node that has, or had, a copy.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Holder {
-    /// The run of the node that vouched for the copy. A later run must vouch again.
+    /// The incarnation of the node that reported the copy. After a restart, the node must report it
+    /// again.
     pub node: NodeRef,
     /// False once the node has found damage. The copy is still worth reading, but does not count.
     pub sound: bool,
@@ -64,6 +85,43 @@ pub struct Pin {
     pub left_ms: Option<u64>,
     /// Copies of its root that are kept even once they are superseded.
     pub packs: Vec<PackId>,
+    /// How many of its bytes are in packs that other users wrote.
+    pub shared_bytes: u64,
+    /// Its description, for listings.
+    pub note: Arc<PinNote>,
+}
+
+/// What was pinned, by whom and when. Only its user and operators see it, and it decides nothing.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PinNote {
+    /// Usually the path that was put. If it is empty, a pin that is renewed keeps its earlier one.
+    pub label: String,
+    /// The name on the credential that last put or pinned the object.
+    pub by: String,
+    /// When that was.
+    pub unix_ms: u64,
+}
+
+impl PinNote {
+    /// The most bytes in a label.
+    pub const MAX_LABEL_BYTES: usize = 200;
+
+    /// A longer label loses its start, since a path's end says most.
+    pub fn new(label: &str, by: &str, unix_ms: u64) -> Self {
+        let start = label.ceil_char_boundary(label.len().saturating_sub(Self::MAX_LABEL_BYTES));
+        Self { label: label[start..].into(), by: by.into(), unix_ms }
+    }
+}
+
+/// One user's pin.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UserPin {
+    /// The object.
+    pub handle: Handle,
+    /// `None` is the operators.
+    pub user: Option<String>,
+    /// A copy of its root that is kept even once it is superseded.
+    pub pack: Option<PackId>,
 }
 
 /// A change to the catalog.
@@ -72,23 +130,30 @@ pub struct Pin {
 pub enum Command {
     /// Records packs and their holders. A new pack starts out held. Replies with [`Reply::Packs`]:
     /// those that have been collected, or whose id another pack has. Their holders should delete them.
-    Add(Vec<Added>),
-    /// Says that `holder`'s copy is damaged.
+    Add(Vec<PackReport>),
+    /// Says that `holder`'s copy is damaged, so that it no longer counts.
     Withdraw { pack: PackId, holder: NodeRef },
-    /// Takes `holder` off the pack's list, if the `keepers` are enough and are all still on it, and
-    /// nobody has held the pack lately. Replies with [`Reply::Packs`]: the pack, if it may be deleted.
-    Release { pack: PackId, holder: NodeId, keepers: Vec<NodeRef> },
-    /// Keeps packs, and all that they refer to, for a while. Replies with [`Reply::Held`].
+    /// Removes `holder` from the pack's list, if the `remaining` holders are enough and are all
+    /// still listed, and nobody has held the pack recently. Replies with [`Reply::Packs`], which
+    /// has the pack if the copy may be deleted.
+    Release { pack: PackId, holder: NodeId, remaining: Vec<NodeRef> },
+    /// Keeps packs, and all that they refer to, from being collected for a while. Their unused parts
+    /// may still be pruned. Replies with [`Reply::Held`].
     Hold(Vec<PackId>),
+    /// Like `Hold`, and also keeps these parts from being pruned. A pack that no longer has its
+    /// part counts as missing. `user` pays for the parts that no job or pin needs.
+    HoldParts { parts: Vec<(PackId, PackPart)>, user: Option<Arc<str>> },
     /// Makes objects findable by handle, and holds their packs. Replies with [`Reply::Held`].
     Name(Vec<(Handle, PackId)>),
-    /// Says that `handle` has a better copy than the one in `pack`. That one is then found, and
-    /// kept by pins, only while the object has no other, so this can never leave it with none.
+    /// Says that `handle` has a better copy than the one in `pack`. The superseded copy is then
+    /// found, and kept by pins, only while the object has no other. So this can never leave the
+    /// object without a copy.
     Supersede { handle: Handle, pack: PackId },
-    /// Asks for at least `copies` holders. Replies with [`Reply::Packs`]: what the packs that had
-    /// asked for fewer refer to.
+    /// Raises the replication factor of packs to at least `copies`. Replies with [`Reply::Packs`]:
+    /// the references of each pack whose factor changed.
     Raise { packs: Vec<PackId>, copies: u8 },
     /// Pins an object, unless `user` has pinned it for longer already. `None` is the operators.
+    /// Replies with [`Reply::Pinned`].
     Pin { pin: Pin, user: Option<String> },
     /// Removes the pin that `user` has on an object or, with `None`, everyone's.
     Unpin { handle: Handle, user: Option<String> },
@@ -99,22 +164,45 @@ pub enum Command {
     /// Collects those of `packs` that nobody has held since the clock read `since_ms`. Replies with
     /// [`Reply::Packs`]: those that are gone.
     Collect { packs: Vec<PackId>, since_ms: u64 },
+    /// Marks these parts, and no others of their packs, to be pruned by the round after `round`.
+    /// Replies with [`Reply::Packs`]: the packs for which it was refused.
+    Condemn { unused: Vec<UnusedParts>, round: u64 },
+    /// Drops those of these parts that are still condemned. Replies with [`Reply::Packs`]: those that
+    /// may have kept some.
+    Prune(Vec<UnusedParts>),
     /// Takes a node that has been removed out of every pack's holders.
     Forget(NodeId),
+    /// Says that a reusable result of `user`'s leads to these packs, so that they are archived when
+    /// they are collected.
+    MarkReusable { packs: Vec<PackId>, user: Arc<str> },
+    /// Changes users' accounts, on shard 0.
+    Account(AccountCommand),
 }
 
 impl Command {
-    /// Whether only nodes may send it. A client may ask for things to be kept, but is not believed
-    /// about what exists or where.
-    pub fn is_for_nodes(&self) -> bool {
-        !matches!(self, Self::Hold(_) | Self::Raise { .. } | Self::Pin { .. } | Self::Unpin { .. })
-    }
-
-    /// Makes it act only on the pins of the user who sent it.
-    pub fn confine_to(&mut self, sender: &str) {
-        if let Self::Pin { user, .. } | Self::Unpin { user, .. } = self {
-            *user = Some(sender.into());
-        }
+    /// Whether it has more items than a shard will apply in one go.
+    pub fn is_oversized(&self) -> bool {
+        let len = match self {
+            Self::Add(packs) => packs.len(),
+            Self::Name(names) => names.len(),
+            Self::HoldParts { parts, .. } => {
+                let is_oversized =
+                    |part: &_| matches!(part, PackPart::Records(it) if it.is_oversized());
+                if parts.iter().any(|(_, part)| is_oversized(part)) {
+                    usize::MAX
+                } else {
+                    parts.len()
+                }
+            }
+            Self::Condemn { unused, .. } | Self::Prune(unused) => unused.len(),
+            Self::Hold(packs)
+            | Self::MarkReusable { packs, .. }
+            | Self::Raise { packs, .. }
+            | Self::Collect { packs, .. }
+            | Self::Pin { pin: Pin { packs, .. }, .. } => packs.len(),
+            _ => 0,
+        };
+        len > MAX_BATCH_LEN
     }
 }
 
@@ -129,12 +217,23 @@ pub enum Reply {
     Held {
         /// Packs that the catalog does not have, and so could not hold.
         missing: Vec<PackId>,
-        /// How long the rest are safe for. Zero until the collector has said.
+        /// How long the other packs are held for. It is zero until the collector has announced its
+        /// period.
         valid_ms: u64,
+    },
+    /// The object is pinned.
+    Pinned {
+        /// Whether that user had no pin on it before.
+        is_new: bool,
     },
     /// The clock's new reading, in milliseconds.
     Clock(u64),
-    /// The shard would not log it, because it is too large or only nodes may send it.
+    /// The write may go ahead. The node may write this many more bytes for the user before it asks again.
+    Allowance(u64),
+    /// The user may store no more.
+    OverQuota(OverQuota),
+    /// The shard would not log it, because it is too large or only nodes may send it. Or it is a pin,
+    /// and its user has too many.
     Denied,
 }
 
@@ -149,18 +248,29 @@ pub enum Query {
     Named(Handle),
     /// The same, for the copies that have been superseded.
     Superseded(Handle),
-    /// The packs that have any of these hooks. Gives [`Answer::Locations`].
+    /// The packs that have any of these hooks, each with one that it has. Gives [`Answer::Hooked`].
     Hooked(Vec<u64>),
     /// A page of all packs. Gives [`Answer::Scanned`], which is empty at the end.
     Scan { after: Option<PackId> },
-    /// Those of these packs that it has: 2,048 at most. Gives [`Answer::Scanned`].
+    /// Those of these packs that it has, in order of id and without their names. Gives
+    /// [`Answer::Scanned`]. If that is cut, there may be more after its last.
     Inspect(Vec<PackId>),
-    /// A page of pins. Gives [`Answer::Pins`], which is empty at the end.
-    Pins { after: Option<Handle> },
+    /// A page of one user's pins, or of each user's. Gives [`Answer::Pins`], which is empty at the end.
+    Pins { user: Option<String>, after: Option<Handle> },
+    /// Everyone's, with only what the collector needs. Gives [`Answer::UserPins`].
+    UserPins { after: Option<Handle> },
+    /// The sum of [`Pin::shared_bytes`] over one user's pins. Gives [`Answer::Bytes`].
+    SharedBytes(String),
+    /// One user's account, or everyone's. Gives [`Answer::Accounts`].
+    Accounts(Option<Arc<str>>),
+    /// Every user's allowance. Gives [`Answer::Allowances`].
+    Allowances,
     /// A page of the packs that are short of copies. Gives [`Answer::Short`].
-    Short { census: Census, after: Option<PackId> },
-    /// The same, for those that have more than they need and that nobody has held lately.
-    Surplus { census: Census, after: Option<PackId> },
+    Short { live_nodes: LiveNodes, after: Option<PackId> },
+    /// Counts a page of them. `readable` also has the nodes that are draining. Gives [`Answer::Counts`].
+    CountShort { live_nodes: Arc<LiveNodes>, readable: Arc<LiveNodes>, after: Option<PackId> },
+    /// Like [`Self::Short`], for those that have more than they need and that nobody has held recently.
+    Surplus { live_nodes: LiveNodes, after: Option<PackId> },
 }
 
 /// What a [`Query`] gives back.
@@ -168,47 +278,106 @@ pub enum Query {
 #[allow(missing_docs, reason = "the queries document these")]
 pub enum Answer {
     Locations(Vec<Location>),
-    Scanned(Vec<Scanned>),
+    Hooked(Vec<(u64, Location)>),
+    Scanned {
+        packs: Vec<PackSummary>,
+        is_truncated: bool,
+    },
     Pins(Vec<Pin>),
-    Short { packs: Vec<Shortfall>, next: Option<PackId> },
+    UserPins(Vec<UserPin>),
+    Bytes(u64),
+    Accounts(Vec<Statement>),
+    Allowances(Allowances),
+    Short {
+        packs: Vec<MisreplicatedPack>,
+        next: Option<PackId>,
+    },
+    Counts {
+        counts: ShortCounts,
+        next: Option<PackId>,
+    },
+    /// Users may not ask that.
+    Denied,
 }
 
 /// What the collector needs to know of a pack.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Scanned {
+pub struct PackSummary {
     /// Which pack, and where.
     pub location: Location,
-    /// Of its manifest.
+    /// The digest of its manifest.
     pub digest: [u8; 16],
+    /// What it counts for against a quota: one copy, unless its writer made more than three.
+    pub size_bytes: u32,
+    /// The user who wrote it.
+    pub writer: Option<Arc<str>>,
+    /// Whether a client wrote it, and not a task.
+    pub is_upload: bool,
+    /// A user whose reusable result leads to it.
+    pub reused_by: Option<Arc<str>>,
     /// The packs that it refers to.
     pub refs: Vec<PackId>,
-    /// The objects that lead to it.
+    /// The objects whose roots it has.
     pub names: Vec<Handle>,
-    /// The objects that lead to it only if they lead nowhere else.
+    /// The objects whose roots it has, but for which it is used only if no other copy exists.
     pub superseded: Vec<Handle>,
     /// The clock's reading when it was last held.
     pub held_ms: u64,
+    /// What has been pruned from it or condemned, if anything ever was.
+    pub pruning: Option<Box<Pruning>>,
+}
+
+impl PackSummary {
+    /// The records that have been pruned from it, or may be within a period.
+    pub fn dropped_or_condemned(&self) -> RecordSet {
+        let both = |it: &Pruning| it.dropped.union(&it.condemned.records);
+        self.pruning.as_deref().map(both).unwrap_or_default()
+    }
+
+    /// The records that have been pruned from it.
+    pub fn dropped(&self) -> RecordSet {
+        self.pruning.as_ref().map(|pruning| pruning.dropped.clone()).unwrap_or_default()
+    }
 }
 
 /// A pack with too few copies that count, or too many.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Shortfall {
+pub struct MisreplicatedPack {
     /// Which pack, and where.
     pub location: Location,
     /// How many it should have.
     pub copies: u8,
 }
 
-/// The nodes that are up, which decides whose copies count.
+/// How many packs are short of copies.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShortCounts {
+    /// With fewer copies than they should have, if only because they are new.
+    pub short: u64,
+    /// Of those, the ones that have lost a copy or are being moved.
+    pub in_repair: u64,
+    /// Of those, the ones of which no node that is up has a checked copy.
+    pub unreadable: u64,
+}
+
+impl AddAssign for ShortCounts {
+    fn add_assign(&mut self, more: Self) {
+        self.short += more.short;
+        self.in_repair += more.in_repair;
+        self.unreadable += more.unreadable;
+    }
+}
+
+/// The nodes that are up. Only their copies count toward durability.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Census {
-    /// Each node's current run, and a number for its machine.
+pub struct LiveNodes {
+    /// Each node's current incarnation, and a number for its machine.
     nodes: BTreeMap<NodeId, (Incarnation, u32)>,
     machine_count: usize,
 }
 
-impl Census {
-    /// The census in which just these nodes are up.
+impl LiveNodes {
+    /// Builds the set from the nodes that are up.
     pub fn of<'a>(up: impl IntoIterator<Item = &'a NodeInfo>) -> Self {
         let mut machines = BTreeMap::new();
         let mut nodes = BTreeMap::new();
@@ -220,7 +389,8 @@ impl Census {
         Self { nodes, machine_count: machines.len() }
     }
 
-    /// Whether a copy counts: it is sound, and the run that vouched for it is still up.
+    /// Whether a copy counts toward durability: it is sound, and the incarnation that reported it
+    /// is still up.
     pub fn counts(&self, holder: &Holder) -> bool {
         self.machine_of(holder).is_some()
     }
@@ -230,12 +400,20 @@ impl Census {
         self.nodes.len() >= usize::from(least) && self.satisfies(holders, least)
     }
 
-    /// Whether `holders` make `copies` on as many machines, as far as the cluster's size allows.
+    /// Whether `holders` have `copies` counted copies on as many machines, or as many as the
+    /// cluster's size allows.
     pub fn satisfies(&self, holders: &[Holder], copies: u8) -> bool {
         let machines: Vec<_> = holders.iter().filter_map(|it| self.machine_of(it)).collect();
         let distinct = machines.iter().collect::<BTreeSet<_>>().len();
         let copies = usize::from(copies);
         machines.len() >= copies.min(self.nodes.len()) && distinct >= copies.min(self.machine_count)
+    }
+
+    /// Those of `holders` that have no copy that counts: they are down, draining or damaged, or have
+    /// restarted and not yet checked.
+    pub fn lapsed(&self, holders: &[Holder]) -> BTreeSet<NodeId> {
+        let counts = |id| holders.iter().any(|it| it.node.id == id && self.counts(it));
+        holders.iter().map(|it| it.node.id).filter(|&id| !counts(id)).collect()
     }
 
     fn machine_of(&self, holder: &Holder) -> Option<u32> {

@@ -1,17 +1,34 @@
-//! Answers queries. Each does a bounded amount of work, since it runs beside the shard's leases.
+//! Answers queries. Each does a bounded amount of work, since it runs on the thread that also
+//! renews leases.
 
-use std::{cmp::Reverse, collections::BTreeSet, ops::Bound};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+    ops::Bound,
+};
 
 use imbl::OrdSet;
 use kiln_types::{Handle, PackId};
 
-use crate::{Answer, Catalog, Pin, Query, Scanned, Shortfall, state::Entry};
+use crate::{
+    Answer, Catalog, LiveNodes, MisreplicatedPack, PackSummary, Pin, Query, ShortCounts, UserPin,
+    accounts::COPIES,
+    state::{PackEntry, Pinned},
+};
 
 /// The most entries that one query looks at.
 const PAGE_LEN: usize = 2048;
+/// A page of packs ends once it takes this much memory. Its last may take 1.2 MB more.
+const PAGE_BYTES: usize = 512 << 10;
+
+/// With their notes, these take about as much as a page of packs.
+const PINS_PAGE_LEN: usize = 1024;
 
 /// The most packs that one name or hook gives.
 const MAX_MATCHES: usize = 4;
+
+/// The packs that were wanted from a page, and where the next page starts.
+type Selection = (Vec<MisreplicatedPack>, Option<PackId>);
 
 impl Catalog {
     /// Answers one question.
@@ -23,27 +40,40 @@ impl Catalog {
             }
             Query::Named(handle) => self.last_held(matches(&self.names, handle)),
             Query::Superseded(handle) => self.last_held(matches(&self.superseded, handle)),
-            Query::Hooked(hooks) => {
-                let hooks = hooks.into_iter().take(8 * PAGE_LEN);
-                let packs: BTreeSet<_> =
-                    hooks.flat_map(|hook| matches(&self.hooks, hook).take(MAX_MATCHES)).collect();
-                self.locations(packs.into_iter())
-            }
+            Query::Hooked(hooks) => self.hooked(hooks),
             Query::Scan { after } => self.scan(after),
-            Query::Inspect(packs) => {
-                let found =
-                    packs.iter().take(PAGE_LEN).filter_map(|it| self.packs.get_key_value(it));
-                Answer::Scanned(found.map(|it| self.scanned(it)).collect())
+            Query::Inspect(packs) => self.inspect(packs),
+            Query::Pins { user, after } => self.pins(user, after),
+            Query::UserPins { after } => self.user_pins(after),
+            Query::SharedBytes(user) => {
+                Answer::Bytes(self.pins_by_user.get(&user).map_or(0, |it| it.shared_bytes))
             }
-            Query::Pins { after } => self.pins(after),
-            Query::Short { census, after } => {
-                self.select(after, |entry| !census.satisfies(&entry.holders, entry.copies))
+            Query::Accounts(user) => Answer::Accounts(self.accounts.statements(user)),
+            Query::Allowances => Answer::Allowances(self.accounts.allowances()),
+            Query::Short { live_nodes, after } => {
+                let (packs, next) = self.short(&live_nodes, after);
+                Answer::Short { packs, next }
             }
-            Query::Surplus { census, after } => self.select(after, |entry| {
-                let counted = entry.holders.iter().filter(|holder| census.counts(holder));
-                self.is_quiet(entry) && counted.count() > entry.least_copies().into()
-            }),
+            Query::CountShort { live_nodes, readable, after } => {
+                let (packs, next) = self.short(&live_nodes, after);
+                Answer::Counts { counts: count(&packs, &live_nodes, &readable), next }
+            }
+            Query::Surplus { live_nodes, after } => {
+                let (packs, next) = self.select(after, |entry| {
+                    let counted = entry.holders.iter().filter(|holder| live_nodes.counts(holder));
+                    self.holds_have_lapsed(entry) && counted.count() > entry.least_copies().into()
+                });
+                Answer::Short { packs, next }
+            }
         }
+    }
+
+    fn hooked(&self, hooks: Vec<u64>) -> Answer {
+        let packs_with = |hook| matches(&self.hooks, hook).map(move |pack| (pack, hook));
+        let hooks = hooks.into_iter().take(8 * PAGE_LEN);
+        let found = BTreeMap::from_iter(hooks.flat_map(|hook| packs_with(hook).take(MAX_MATCHES)));
+        let locate = |(pack, hook)| Some((hook, self.packs.get(&pack)?.location(pack)));
+        Answer::Hooked(found.into_iter().take(PAGE_LEN).filter_map(locate).collect())
     }
 
     fn last_held(&self, packs: impl Iterator<Item = PackId>) -> Answer {
@@ -58,54 +88,143 @@ impl Catalog {
     }
 
     fn scan(&self, after: Option<PackId>) -> Answer {
-        let mut weight = 0;
-        let entries = self.packs.range(beyond(after)).take(PAGE_LEN).take_while(|(_, entry)| {
-            let fits = weight < 32 * PAGE_LEN;
-            weight += entry.refs.len() + entry.names.len();
-            fits
-        });
-        Answer::Scanned(entries.map(|it| self.scanned(it)).collect())
+        page(self.packs.range(beyond(after)).map(|(&pack, entry)| {
+            let (superseded, names) =
+                entry.names.iter().partition(|&&handle| self.superseded.contains(&(handle, pack)));
+            PackSummary { names, superseded, ..entry.summary(pack) }
+        }))
     }
 
-    fn pins(&self, after: Option<Handle>) -> Answer {
-        let pins = self.pins.range(beyond(after)).take(PAGE_LEN).map(|(&handle, pins)| {
-            let until_ms = pins.values().map(|pinned| pinned.until_ms).max().unwrap_or(0);
-            let left_ms = (until_ms < u64::MAX).then(|| until_ms.saturating_sub(self.clock_ms));
-            Pin { handle, left_ms, packs: pins.values().filter_map(|it| it.pack).collect() }
-        });
-        Answer::Pins(pins.collect())
+    fn inspect(&self, packs: Vec<PackId>) -> Answer {
+        let packs: BTreeSet<_> = packs.into_iter().take(PAGE_LEN).collect();
+        page(packs.into_iter().filter_map(|pack| Some(self.packs.get(&pack)?.summary(pack))))
     }
 
-    fn select(&self, after: Option<PackId>, is_wanted: impl Fn(&Entry) -> bool) -> Answer {
+    fn pins(&self, user: Option<String>, after: Option<Handle>) -> Answer {
+        let handles: Box<dyn Iterator<Item = &Handle>> = match &user {
+            None => Box::new(self.pins.range(beyond(after)).map(|(handle, _)| handle)),
+            Some(user) => {
+                let own = self.pins_by_user.get(user).into_iter();
+                Box::new(own.flat_map(|it| it.handles.range(beyond(after))))
+            }
+        };
+        let mut page = Vec::new();
+        for &handle in handles {
+            let pins = self.pins.get(&handle).into_iter().flatten();
+            let wanted = pins.filter(|(owner, _)| user.is_none() || **owner == user);
+            page.extend(wanted.map(|(_, pinned)| pinned.describe(handle, self.clock_ms)));
+            if page.len() >= PINS_PAGE_LEN {
+                break;
+            }
+        }
+        Answer::Pins(page)
+    }
+
+    fn user_pins(&self, after: Option<Handle>) -> Answer {
+        let mut page = Vec::new();
+        for (&handle, pins) in self.pins.range(beyond(after)) {
+            page.extend(pins.iter().map(|(user, it)| UserPin {
+                handle,
+                user: user.clone(),
+                pack: it.pack,
+            }));
+            if page.len() >= PAGE_LEN {
+                break;
+            }
+        }
+        Answer::UserPins(page)
+    }
+
+    fn short(&self, live_nodes: &LiveNodes, after: Option<PackId>) -> Selection {
+        self.select(after, |entry| !live_nodes.satisfies(&entry.holders, entry.copies))
+    }
+
+    fn select(&self, after: Option<PackId>, is_wanted: impl Fn(&PackEntry) -> bool) -> Selection {
         let mut next = None;
-        let packs = self
-            .packs
-            .range(beyond(after))
-            .take(PAGE_LEN)
-            .inspect(|&(&pack, _)| next = Some(pack))
-            .filter(|(_, entry)| is_wanted(entry))
-            .map(|(&pack, entry)| Shortfall {
-                location: entry.location(pack),
-                copies: entry.copies,
-            })
-            .collect();
-        Answer::Short { packs, next }
+        let mut packs = Vec::new();
+        for (&pack, entry) in self.packs.range(beyond(after)).take(PAGE_LEN) {
+            next = Some(pack);
+            if is_wanted(entry) {
+                packs.push(MisreplicatedPack {
+                    location: entry.location(pack),
+                    copies: entry.copies,
+                });
+            }
+        }
+        (packs, next)
     }
+}
 
-    fn scanned(&self, (&pack, entry): (&PackId, &Entry)) -> Scanned {
-        let Entry { digest, refs, names, held_ms, .. } = entry;
-        let (superseded, names) =
-            names.iter().partition(|&&handle| self.superseded.contains(&(handle, pack)));
-        let location = entry.location(pack);
-        Scanned {
-            location,
-            digest: *digest,
-            refs: refs.clone(),
-            names,
-            superseded,
-            held_ms: *held_ms,
+impl Pinned {
+    fn describe(&self, handle: Handle, clock_ms: u64) -> Pin {
+        Pin {
+            handle,
+            left_ms: (self.until_ms < u64::MAX).then(|| self.until_ms.saturating_sub(clock_ms)),
+            packs: Vec::from_iter(self.pack),
+            shared_bytes: self.shared_bytes,
+            note: self.note.clone(),
         }
     }
+}
+
+impl PackEntry {
+    /// What the pack counts for against a quota. Extra copies that its writer made are included,
+    /// because a client could send a pack to every node and keep holding it so that it is never
+    /// trimmed.
+    fn cost_bytes(&self) -> u32 {
+        let total_bytes = u64::from(self.size_bytes) * COPIES.max(self.written_copies.into());
+        (total_bytes / COPIES).try_into().unwrap_or(u32::MAX)
+    }
+
+    fn summary(&self, pack: PackId) -> PackSummary {
+        PackSummary {
+            location: self.location(pack),
+            digest: self.digest,
+            size_bytes: self.cost_bytes(),
+            writer: self.writer.clone(),
+            reused_by: self.reused_by.clone(),
+            refs: self.refs.clone(),
+            names: Vec::new(),
+            superseded: Vec::new(),
+            is_upload: self.is_upload,
+            held_ms: self.held_ms,
+            pruning: self.pruning.clone(),
+        }
+    }
+}
+
+fn count(short: &[MisreplicatedPack], live_nodes: &LiveNodes, readable: &LiveNodes) -> ShortCounts {
+    let holders = short.iter().map(|pack| &pack.location.holders);
+    let in_repair =
+        Vec::from_iter(holders.filter(|holders| !live_nodes.lapsed(holders).is_empty()));
+    let unreadable = in_repair.iter().filter(|all| !all.iter().any(|it| readable.counts(it)));
+    ShortCounts {
+        short: short.len() as u64,
+        in_repair: in_repair.len() as u64,
+        unreadable: unreadable.count() as u64,
+    }
+}
+
+/// Takes packs until the page is full. It builds none that it leaves out.
+fn page(mut packs: impl Iterator<Item = PackSummary>) -> Answer {
+    let (mut page, mut total_bytes) = (Vec::new(), 0);
+    while total_bytes < PAGE_BYTES
+        && let Some(pack) = packs.next()
+    {
+        total_bytes += size_bytes(&pack);
+        page.push(pack);
+    }
+    Answer::Scanned { packs: page, is_truncated: total_bytes >= PAGE_BYTES }
+}
+
+fn size_bytes(
+    PackSummary { location, refs, names, superseded, pruning, .. }: &PackSummary,
+) -> usize {
+    size_of::<PackSummary>()
+        + size_of_val(&location.holders[..])
+        + size_of_val(&refs[..])
+        + size_of::<Handle>() * (names.len() + superseded.len())
+        + pruning.as_ref().map_or(0, |pruning| pruning.size_bytes())
 }
 
 fn beyond<K>(after: Option<K>) -> (Bound<K>, Bound<K>) {

@@ -1,51 +1,72 @@
 //! What a catalog remembers.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
 use imbl::{OrdMap, OrdSet};
 use kiln_types::{Handle, PackId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Holder, Location};
+use crate::{Holder, Location, PinNote, Pruning, accounts::StorageAccounts};
 
 /// One shard's record of packs and pins. Its large parts are shared, so that a copy for a snapshot
 /// takes no time.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Catalog {
-    pub(crate) packs: OrdMap<PackId, Entry>,
+    pub(crate) packs: OrdMap<PackId, PackEntry>,
     pub(crate) names: OrdSet<(Handle, PackId)>,
     pub(crate) superseded: OrdSet<(Handle, PackId)>,
     pub(crate) hooks: OrdSet<(u64, PackId)>,
     /// Each user's pin on each object, since two may store the same bytes without knowing it.
     pub(crate) pins: BTreeMap<Handle, BTreeMap<Option<String>, Pinned>>,
-    /// When packs were collected. While one is here, a holder that reports it is told to delete
-    /// it, so a pack cannot come back to life while its copies are being deleted.
+    pub(crate) pins_by_user: BTreeMap<String, OwnPins>,
+    /// When each recently collected pack was collected. A holder that reports one of these is told
+    /// to delete it, so a pack cannot reappear while its copies are being deleted.
     pub(crate) collected: BTreeMap<PackId, u64>,
+    pub(crate) accounts: StorageAccounts,
     pub(crate) clock_ms: u64,
     pub(crate) period_ms: u64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Entry {
+pub(crate) struct PackEntry {
     pub digest: [u8; 16],
     pub copies: u8,
+    pub size_bytes: u32,
+    pub writer: Option<Arc<str>>,
+    pub is_upload: bool,
+    /// How many copies its writer has had made, less those trimmed since. Repair's do not count.
+    pub written_copies: u32,
+    pub reused_by: Option<Arc<str>>,
     pub refs: Vec<PackId>,
     pub hooks: Vec<u64>,
-    /// Superseded ones too.
+    /// The objects whose roots are in the pack, including superseded ones.
     pub names: Vec<Handle>,
     pub holders: Vec<Holder>,
     pub held_ms: u64,
+    /// This is boxed because most packs are never pruned.
+    pub pruning: Option<Box<Pruning>>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Pinned {
-    /// `u64::MAX` is never.
+    /// When the pin expires, by the catalog's clock. `u64::MAX` means never.
     pub until_ms: u64,
     pub pack: Option<PackId>,
+    pub shared_bytes: u64,
+    pub note: Arc<PinNote>,
 }
 
-impl Entry {
-    /// How many copies are never given up. A client's pack may ask for none.
+/// What one user has pinned.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct OwnPins {
+    pub handles: OrdSet<Handle>,
+    /// The sum over those pins.
+    pub shared_bytes: u64,
+}
+
+impl PackEntry {
+    /// The number of copies below which trimming never goes. It is at least two, even if a client's
+    /// pack asks for fewer.
     pub fn least_copies(&self) -> u8 {
         self.copies.max(2)
     }
@@ -56,9 +77,20 @@ impl Entry {
 }
 
 impl Catalog {
-    /// Whether every hold on the pack has lapsed. Until then its writer may have receipts for it.
-    pub(crate) fn is_quiet(&self, entry: &Entry) -> bool {
+    /// Whether every hold on the pack has lapsed. Until then, its writer may still present receipts
+    /// that name any of its holders.
+    pub(crate) fn holds_have_lapsed(&self, entry: &PackEntry) -> bool {
         self.clock_ms - entry.held_ms > self.period_ms
+    }
+
+    /// Says what each node may store, from which users' default quotas follow.
+    pub fn set_disks(&mut self, budgets_bytes: impl Iterator<Item = u64>) {
+        self.accounts.set_disks(budgets_bytes);
+    }
+
+    /// The users who have a pin on an object. Operators are not among them.
+    pub fn users_pinning(&self, handle: &Handle) -> impl Iterator<Item = &str> {
+        self.pins.get(handle).into_iter().flatten().filter_map(|(user, _)| user.as_deref())
     }
 
     /// How many packs it knows.

@@ -1,11 +1,11 @@
 //! The catalog's rules, one at a time.
 
-use kiln_types::{Handle, Incarnation, Kind, NodeId, NodeInfo, NodeRef, PackId};
+use kiln_types::{Handle, Incarnation, NodeId, NodeInfo, NodeRef, ObjectKind, PackId, RecordSet};
 
 use crate::*;
 
 const PACK: PackId = PackId([1; 16]);
-const HANDLE: Handle = Handle { kind: Kind::Blob, len_bytes: 9, hash: [9; 32] };
+const HANDLE: Handle = Handle { kind: ObjectKind::Blob, len_bytes: 9, hash: [9; 32] };
 
 fn node(name: &str, machine: &str, incarnation: u64) -> NodeInfo {
     let (id, address) = (NodeId::from_name(name), ([127, 0, 0, 1], 1).into());
@@ -15,18 +15,29 @@ fn node(name: &str, machine: &str, incarnation: u64) -> NodeInfo {
         machine: machine.into(),
         slots: 1,
         memory_bytes: 0,
+        disk_bytes: 0,
         labels: Default::default(),
     }
 }
 
 fn add(holders: &[&NodeInfo]) -> Command {
-    let facts = PackFacts { id: PACK, digest: [0; 16], copies: 2, refs: vec![], hooks: vec![7] };
+    let facts = PackFacts {
+        id: PACK,
+        digest: [0; 16],
+        copies: 2,
+        size_bytes: 1,
+        writer: None,
+        refs: vec![],
+        hooks: vec![7],
+        dropped: Default::default(),
+        is_upload: false,
+    };
     let holders = holders.iter().map(|info| info.node).collect();
-    Command::Add(vec![Added { facts, holders, names: vec![] }])
+    Command::Add(vec![PackReport { facts, holders, names: vec![] }])
 }
 
 fn is_short(catalog: &Catalog, up: &[&NodeInfo]) -> bool {
-    let query = Query::Short { census: Census::of(up.iter().copied()), after: None };
+    let query = Query::Short { live_nodes: LiveNodes::of(up.iter().copied()), after: None };
     matches!(catalog.query(query), Answer::Short { packs, .. } if !packs.is_empty())
 }
 
@@ -54,7 +65,7 @@ fn a_hold_before_collection_wins_and_one_after_it_fails() {
 }
 
 #[test]
-fn a_restarted_or_damaged_holder_counts_only_once_it_vouches_again() {
+fn a_restarted_or_damaged_holder_counts_only_once_it_reports_its_copy_again() {
     let (a, b, b_again) = (node("a", "x", 1), node("b", "y", 1), node("b", "y", 2));
     let mut catalog = Catalog::default();
     catalog.apply(add(&[&a, &b]));
@@ -79,15 +90,27 @@ fn copies_on_one_machine_are_enough_only_while_there_is_no_other() {
 #[test]
 fn a_timed_pin_lapses_but_never_shortens_a_lasting_one() {
     let mut catalog = Catalog::default();
-    let lasting = Pin { handle: HANDLE, left_ms: None, packs: vec![] };
+    let lasting = Pin {
+        handle: HANDLE,
+        left_ms: None,
+        packs: vec![],
+        shared_bytes: 0,
+        note: Default::default(),
+    };
     let other = Handle { len_bytes: 1, ..HANDLE };
     catalog.apply(Command::Pin { pin: lasting.clone(), user: None });
     for handle in [HANDLE, other] {
-        let pin = Pin { handle, left_ms: Some(5), packs: vec![] };
+        let pin = Pin {
+            handle,
+            left_ms: Some(5),
+            packs: vec![],
+            shared_bytes: 0,
+            note: Default::default(),
+        };
         catalog.apply(Command::Pin { pin, user: None });
     }
     catalog.apply(Command::Advance { period_ms: 10 });
-    assert_eq!(catalog.query(Query::Pins { after: None }), Answer::Pins(vec![lasting]));
+    assert_eq!(catalog.query(Query::Pins { user: None, after: None }), Answer::Pins(vec![lasting]));
 }
 
 #[test]
@@ -105,9 +128,10 @@ fn a_holder_of_other_bytes_under_a_pack_s_id_is_told_to_delete_them_and_does_not
 fn a_copy_is_released_only_once_holds_have_lapsed_and_never_by_counting_on_a_released_one() {
     let (a, b, c) = (node("a", "x", 1), node("b", "y", 1), node("c", "z", 1));
     let mut catalog = Catalog::default();
-    let release = |catalog: &mut Catalog, holder: &NodeInfo, keepers: &[&NodeInfo]| {
-        let (holder, keepers) = (holder.node.id, keepers.iter().map(|it| it.node).collect());
-        catalog.apply(Command::Release { pack: PACK, holder, keepers }) == Reply::Packs(vec![PACK])
+    let release = |catalog: &mut Catalog, holder: &NodeInfo, remaining: &[&NodeInfo]| {
+        let (holder, remaining) = (holder.node.id, remaining.iter().map(|it| it.node).collect());
+        catalog.apply(Command::Release { pack: PACK, holder, remaining })
+            == Reply::Packs(vec![PACK])
     };
     catalog.apply(add(&[&a, &b, &c]));
     for _ in 0..2 {
@@ -118,4 +142,168 @@ fn a_copy_is_released_only_once_holds_have_lapsed_and_never_by_counting_on_a_rel
     assert!(release(&mut catalog, &a, &[&b, &c]));
     assert!(!release(&mut catalog, &b, &[&a, &c]));
     assert!(!is_short(&catalog, &[&a, &b, &c]));
+}
+
+fn numbered(number: usize) -> [u8; 32] {
+    std::array::from_fn(|at| number.to_be_bytes().get(at).copied().unwrap_or(0))
+}
+
+#[test]
+fn no_question_about_heavy_packs_gets_a_heavy_answer() {
+    let mut catalog = Catalog::default();
+    let pack = |number| PackId(std::array::from_fn(|at| numbered(number)[at]));
+    for number in 0..200 {
+        let refs = (0..1024).map(pack).collect();
+        let facts = PackFacts {
+            id: pack(number),
+            digest: [0; 16],
+            copies: 2,
+            size_bytes: 1,
+            writer: None,
+            refs,
+            hooks: vec![],
+            dropped: Default::default(),
+            is_upload: false,
+        };
+        let name_count = if number < 3 { 8000 } else { 0 };
+        let names = (0..name_count).map(|it| Handle { hash: numbered(it), ..HANDLE }).collect();
+        catalog.apply(Command::Add(vec![PackReport { facts, holders: vec![], names }]));
+    }
+    let same = Query::Inspect(vec![pack(0); 100]);
+    for query in [same, Query::Inspect((0..200).map(pack).collect()), Query::Scan { after: None }] {
+        let Answer::Scanned { packs: page, .. } = catalog.query(query) else { panic!() };
+        let size_bytes: usize =
+            page.iter().map(|it| 16 * it.refs.len() + 48 * it.names.len()).sum();
+        assert!((1..1 << 20).contains(&size_bytes), "{size_bytes}");
+    }
+}
+
+#[test]
+fn one_user_can_have_only_so_many_pins_and_gets_them_back_as_they_end() {
+    let mut catalog = Catalog::default();
+    let handle = |number| Handle { hash: numbered(number), ..HANDLE };
+    let pin = |number, user: &str| {
+        let pin = Pin {
+            handle: handle(number),
+            left_ms: Some(5),
+            packs: vec![],
+            shared_bytes: 0,
+            note: Default::default(),
+        };
+        Command::Pin { pin, user: Some(user.into()) }
+    };
+    let limit = apply::MAX_USER_PINS;
+    for _ in 0..2 {
+        assert!(
+            (0..limit)
+                .all(|it| catalog.apply(pin(it, "mallory")) == Reply::Pinned { is_new: true })
+        );
+        assert_eq!(catalog.apply(pin(limit, "mallory")), Reply::Denied);
+        assert_eq!(
+            catalog.apply(pin(0, "mallory")),
+            Reply::Pinned { is_new: false },
+            "it only renews"
+        );
+        assert_eq!(catalog.apply(pin(limit, "alice")), Reply::Pinned { is_new: true });
+        catalog.apply(Command::Unpin { handle: handle(0), user: None });
+        assert_eq!(catalog.apply(pin(limit, "mallory")), Reply::Pinned { is_new: true });
+        catalog.apply(Command::Advance { period_ms: 10 });
+    }
+}
+
+#[test]
+fn copies_past_the_third_cost_their_writer_more_and_those_of_repair_do_not() {
+    let mut catalog = Catalog::default();
+    let mut cost_after = |names: std::ops::Range<u32>, writer: Option<&str>| {
+        for name in names {
+            let Command::Add(mut added) = add(&[&node(&name.to_string(), "m", 1)]) else {
+                panic!()
+            };
+            (added[0].facts.size_bytes, added[0].facts.writer) = (300, writer.map(Into::into));
+            (0..2).for_each(|_| _ = catalog.apply(Command::Add(added.clone())));
+        }
+        let Answer::Scanned { packs, .. } = catalog.query(Query::Inspect(vec![PACK])) else {
+            panic!()
+        };
+        packs[0].size_bytes
+    };
+    assert_eq!(cost_after(0..3, Some("mallory")), 300);
+    assert_eq!(cost_after(3..6, None), 300);
+    assert_eq!(cost_after(6..33, Some("mallory")), 3_000);
+}
+
+fn records(numbers: &[u16]) -> RecordSet {
+    numbers.iter().copied().collect()
+}
+
+fn unused(seen_round: u64, numbers: &[u16]) -> Vec<UnusedParts> {
+    let parts = PackParts { records: records(numbers), names: Vec::new() };
+    vec![UnusedParts { pack: PACK, seen_round, parts }]
+}
+
+/// Returns whether it was held.
+fn hold_part(catalog: &mut Catalog, part: PackPart) -> bool {
+    let reply = catalog.apply(Command::HoldParts { parts: vec![(PACK, part)], user: None });
+    matches!(reply, Reply::Held { missing, .. } if missing.is_empty())
+}
+
+fn summary(catalog: &Catalog) -> PackSummary {
+    let Answer::Scanned { packs: mut page, .. } = catalog.query(Query::Scan { after: None }) else {
+        panic!()
+    };
+    page.remove(0)
+}
+
+#[test]
+fn a_hold_before_pruning_wins_and_one_after_it_fails() {
+    let mut catalog = Catalog::default();
+    catalog.apply(add(&[]));
+    catalog.apply(Command::Condemn { unused: unused(0, &[1, 2]), round: 7 });
+    assert!(hold_part(&mut catalog, PackPart::Records(records(&[0, 1]))));
+    assert_eq!(catalog.apply(Command::Prune(unused(7, &[0, 1, 2]))), Reply::Packs(vec![PACK]));
+    assert_eq!(summary(&catalog).dropped(), records(&[2]));
+    assert!(hold_part(&mut catalog, PackPart::Records(records(&[0, 1]))));
+    assert!(!hold_part(&mut catalog, PackPart::Records(records(&[1, 2]))));
+    assert!(!hold_part(&mut catalog, PackPart::All));
+}
+
+#[test]
+fn no_repeated_or_delayed_command_undoes_a_rescue() {
+    let mut catalog = Catalog::default();
+    catalog.apply(add(&[]));
+    let first = Command::Condemn { unused: unused(0, &[1]), round: 7 };
+    catalog.apply(first.clone());
+    hold_part(&mut catalog, PackPart::All);
+    let (prune, again) = (unused(7, &[1]), Command::Condemn { unused: unused(7, &[1]), round: 8 });
+    for command in [first, Command::Prune(prune.clone()), again, Command::Prune(prune)] {
+        catalog.apply(command);
+    }
+    assert!(summary(&catalog).dropped().is_empty());
+}
+
+#[test]
+fn a_copy_that_lacks_more_than_it_should_is_kept_and_counts_only_if_it_was_listed() {
+    let (mut catalog, [listed, other]) =
+        (Catalog::default(), ["a", "b"].map(|it| node(it, "m", 1)));
+    catalog.apply(add(&[&listed]));
+    for (holder, dropped) in [(&other, records(&[])), (&listed, records(&[3]))] {
+        let Command::Add(mut added) = add(&[holder]) else { panic!() };
+        added[0].facts.dropped = records(&[3]);
+        assert_eq!(catalog.apply(Command::Add(added)), Reply::Packs(vec![]));
+        let summary = summary(&catalog);
+        assert_eq!((summary.dropped(), summary.location.holders.len()), (dropped, 1));
+    }
+}
+
+#[test]
+fn a_rescue_that_comes_between_a_scan_and_the_next_condemnation_is_seen_by_one_scan() {
+    let mut catalog = Catalog::default();
+    catalog.apply(add(&[]));
+    catalog.apply(Command::Condemn { unused: unused(0, &[1]), round: 7 });
+    catalog
+        .apply(Command::HoldParts { parts: vec![(PACK, PackPart::All)], user: Some("eve".into()) });
+    for (round, is_seen) in [(8, true), (9, false)] {
+        catalog.apply(Command::Condemn { unused: unused(round - 1, &[1]), round });
+        assert_eq!(summary(&catalog).pruning.unwrap().rescues().contains_key("eve"), is_seen);
+    }
 }

@@ -4,6 +4,7 @@ use std::{
     fmt::Display,
     io,
     path::{Path, PathBuf, absolute},
+    sync::{Arc, OnceLock},
     time::Duration,
 };
 
@@ -11,7 +12,7 @@ use anyhow::Result;
 use kiln_client::{CLUSTER_VARIABLE, CREDENTIAL_VARIABLE, Client, ClusterFile, Error, Settings};
 use serde_json::Value;
 
-use crate::{cluster::process, output, units};
+use crate::{output, process, units};
 
 #[derive(Clone, clap::Args)]
 #[command(next_help_heading = "Options of every command")]
@@ -22,21 +23,33 @@ pub struct Context {
     /// A credential to use in place of the cluster folder's.
     #[arg(long, global = true, env = CREDENTIAL_VARIABLE, value_name = "FILE")]
     pub credential: Option<PathBuf>,
-    /// Gives up after the cluster has been out of reach for this long.
+    /// Gives up after the cluster has been unreachable for this long.
     #[arg(long, global = true, default_value = "60s", value_parser = units::duration, value_name = "TIME")]
     pub timeout: Duration,
     /// Prints the result, or the error, as JSON.
     #[arg(long, global = true)]
     pub json: bool,
+    /// The cluster that the command has connected to, so that a failure can be explained.
+    #[arg(skip)]
+    connected: Arc<OnceLock<Connected>>,
 }
 
-/// Where Kiln keeps what it starts for this user.
+/// A command's client, and what its cluster's folder says.
+pub struct Connected {
+    pub client: Client,
+    /// The names of the nodes in the folder. They label replicas when no leader can supply the
+    /// roster.
+    pub node_names: Vec<String>,
+}
+
+/// The folder in which Kiln keeps this user's local cluster and web servers.
 pub fn state_dir() -> Option<PathBuf> {
     let state = std::env::var_os("XDG_STATE_HOME").map(PathBuf::from);
     Some(state.or_else(|| Some(std::env::home_dir()?.join(".local/state")))?.join("kiln"))
 }
 
-/// Whether all its nodes are this machine's and none runs, so that waiting for it is of no use.
+/// Whether the cluster is entirely local and none of its nodes is running. Waiting for such a
+/// cluster is pointless.
 fn is_stopped(file: &ClusterFile) -> bool {
     let is_idle = |config: &PathBuf| config.exists() && process::find(config).is_none();
     file.nodes.iter().all(|node| node.dir.is_some() && is_idle(&node.config))
@@ -51,8 +64,8 @@ impl Context {
             .ok_or(Error::NotConfigured)
     }
 
-    /// What takes another command to the same cluster as the same user, from any folder. Each is a
-    /// flag, the variable that can stand for it, and a path.
+    /// The options that point another command at the same cluster, as the same user, from any
+    /// working folder. Each is a flag, its equivalent environment variable, and an absolute path.
     pub fn flags(&self) -> io::Result<Vec<(&'static str, &'static str, PathBuf)>> {
         let all = [
             ("--cluster", CLUSTER_VARIABLE, &self.cluster),
@@ -78,7 +91,15 @@ impl Context {
     /// Connects to the cluster in `dir`, which a command's own `--dir` may have named.
     pub async fn connect_to(&self, dir: &Path) -> Result<Client, Error> {
         let settings = Settings::read(dir, self.credential.as_deref())?;
-        Client::connect(Settings { patience: self.timeout, ..settings }).await
+        let client = Client::connect(Settings { max_wait: self.timeout, ..settings }).await?;
+        let ClusterFile { shards, nodes, .. } = ClusterFile::read(dir)?;
+        let node_names = nodes.into_iter().map(|node| node.name).chain(shards.concat()).collect();
+        _ = self.connected.set(Connected { client: client.clone(), node_names });
+        Ok(client)
+    }
+
+    pub fn connected(&self) -> Option<&Connected> {
+        self.connected.get()
     }
 
     /// Prints a command's result in the form that was asked for.

@@ -3,28 +3,33 @@
 mod bench;
 mod cluster;
 mod context;
+mod errors;
 mod jobs;
+mod log_limit;
 mod module;
 mod new;
 mod node;
 mod objects;
 mod operate;
 mod output;
+mod process;
 mod units;
 mod watch;
 
-use std::{ffi::OsString, process::ExitCode};
+use std::{ffi::OsString, io::Write, process::ExitCode};
 
 use anyhow::Result;
-use clap::{Parser, Subcommand};
+use clap::{CommandFactory, Parser, Subcommand};
 use context::Context;
-use jobs::{join, run, submit};
+use futures::TryFutureExt;
+use jobs::{delete, exec, join, rerun, run, submit};
 use kiln_types::Handle;
-use objects::pins;
+use objects::{pins, quota};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use watch::Target;
+use watch::TaskSelector;
 
-/// glibc gives large buffers back to the kernel at once, and faulting them in again slows transfers.
+/// glibc's allocator returns large buffers to the kernel at once, and faulting them in again slows
+/// transfers.
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
@@ -33,21 +38,28 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 #[command(name = "kiln", version)]
 struct Cli {
     #[command(subcommand)]
-    command: Command,
+    command: CliCommand,
     #[command(flatten)]
     context: Context,
 }
 
 #[derive(Subcommand)]
-enum Command {
+enum CliCommand {
     /// Makes a project of tasks, ready to test and run.
     New(new::NewArgs),
     /// Builds a project into a module, and lists its entrypoints.
     Build(module::BuildArgs),
+    /// Runs a WASI program on the cluster, with its streams and exit code as if it ran here.
+    Exec(exec::ExecArgs),
     #[command(flatten)]
     Client(ClientCommand),
-    /// Runs one node until it is stopped. On SIGTERM it first hands its work over.
-    Node(node::Args),
+    /// Runs one node until it is stopped. On SIGTERM it first hands its work to other nodes.
+    Node(node::NodeArgs),
+    /// Prints a shell completion script. Load it with `source <(kiln completions bash)`.
+    Completions {
+        /// The shell that the script is for.
+        shell: clap_complete::Shell,
+    },
     /// Compiles a module for a node, in a process of its own.
     #[command(name = node::COMPILE_COMMAND, hide = true)]
     Compile {
@@ -65,54 +77,89 @@ enum ClientCommand {
     /// Waits for a job or a task, and prints its result.
     Join {
         /// A job's id, JOB/KEY, or JOB/NUMBER as `kiln tasks` lists it.
-        task: Target,
+        task: TaskSelector,
     },
-    /// Stops a job or a task, and all below it.
+    /// Cancels a job or a task, and all its descendants.
     Cancel {
         /// A job's id, JOB/KEY, or JOB/NUMBER as `kiln tasks` lists it.
-        task: Target,
+        task: TaskSelector,
     },
+    /// Runs one task again as a job of its own, with the same module and arguments.
+    Rerun {
+        /// JOB/KEY, or JOB/NUMBER as `kiln tasks` lists it.
+        task: TaskSelector,
+    },
+    /// Deletes finished jobs, which frees their storage and their keys.
+    Delete(delete::DeleteArgs),
     #[command(flatten)]
-    Watch(watch::Command),
+    Watch(watch::WatchCommand),
     /// Stores a file or a folder, and prints its handle.
     Put(objects::PutArgs),
-    /// Writes a stored file or folder back, or fails and leaves nothing.
+    /// Downloads a stored file or folder. If that fails, it leaves nothing behind.
     Get(objects::GetArgs),
-    /// Keeps an object from being collected. `put` does so for a day.
+    /// Keeps an object from being garbage-collected. `put` pins what it stores for a day.
     Pin(pins::PinArgs),
-    /// Ends your pin on an object (an operator ends everyone's). It goes some minutes after no pin
-    /// or job refers to it.
+    /// Removes your pin on an object; an operator removes everyone's. The object is collected some
+    /// minutes after no pin or job refers to it.
     Unpin {
-        /// What `kiln pins` lists.
+        /// The object's handle, as `kiln pins` lists it.
         handle: Handle,
     },
-    /// Lists the pinned objects.
+    /// Lists what you have put or pinned, with sizes and dates. An operator sees everyone's pins.
     Pins,
-    /// Shows how full each node's store is, and whether any pack is short of copies.
+    /// Shows what each user stores, and their quota. Users see only their own.
+    Usage,
+    /// Sets a user's storage quota. Needs an operator's credential.
+    Quota(quota::QuotaArgs),
+    /// Shows how full each node's store is, and whether any pack is under-replicated.
     Storage,
-    /// Shows the cluster's health, its nodes and capacity, and what waits or is short of copies.
+    /// Shows the cluster's health, nodes, capacity, waiting tasks and under-replicated packs.
     Status,
-    /// Prints the cluster's figures for Prometheus. `kiln web` serves the same at /metrics.
+    /// Shows the audit log: who did what to credentials, quotas, nodes and other users' jobs. For
+    /// operators.
+    Audit(operate::audit::AuditArgs),
+    /// Prints the cluster's metrics for Prometheus. `kiln web` serves the same at /metrics.
     Metrics,
     /// Makes, starts and stops clusters.
     #[command(subcommand)]
-    Cluster(cluster::Command),
+    Cluster(cluster::ClusterCommand),
     /// Measures a cluster.
     #[command(subcommand)]
-    Bench(bench::Command),
+    Bench(bench::BenchCommand),
 }
 
 fn main() -> ExitCode {
     let Cli { command, context } = Cli::parse();
     raise_open_file_limit();
+    let succeeded = |()| ExitCode::SUCCESS;
     let result = match command {
-        Command::New(args) => new::new(&context, args),
-        Command::Build(args) => module::build(&context, args),
-        Command::Client(command) => block_on(command.run(&context)),
-        Command::Node(args) => node::run(args),
-        Command::Compile { args } => return kiln_sandbox::compile_main(args),
+        CliCommand::New(args) => new::new(&context, args).map(succeeded),
+        CliCommand::Build(args) => module::build(&context, args).map(succeeded),
+        CliCommand::Exec(args) => run_client(&context, exec::exec(&context, args)),
+        CliCommand::Client(command) => {
+            run_client(&context, command.run(&context).map_ok(succeeded))
+        }
+        CliCommand::Node(args) => node::run(args).map(succeeded),
+        CliCommand::Completions { shell } => print_completions(shell).map(succeeded),
+        CliCommand::Compile { args } => Ok(kiln_sandbox::compile_main(args)),
     };
-    result.map_or_else(|error| output::fail(&error, context.json), |()| ExitCode::SUCCESS)
+    result.unwrap_or_else(|error| errors::report(&error, None, context.json))
+}
+
+/// Runs a command that talks to a cluster. If it fails because a shard has no quorum, this asks the
+/// replicas why.
+fn run_client(
+    context: &Context,
+    command: impl Future<Output = Result<ExitCode>>,
+) -> Result<ExitCode> {
+    block_on(async {
+        Ok(match command.await {
+            Ok(code) => code,
+            Err(error) => {
+                errors::report(&error, errors::outage_behind(context, &error).await, context.json)
+            }
+        })
+    })
 }
 
 impl ClientCommand {
@@ -126,13 +173,18 @@ impl ClientCommand {
             }
             Self::Watch(command) => command.run(context).await,
             Self::Cancel { task } => submit::cancel(context, task).await,
+            Self::Rerun { task } => rerun::rerun(context, task).await,
+            Self::Delete(args) => delete::delete(context, args).await,
             Self::Put(args) => objects::put(context, args).await,
             Self::Get(args) => objects::get(context, args).await,
             Self::Pin(args) => pins::pin(context, args).await,
             Self::Unpin { handle } => pins::unpin(context, handle).await,
             Self::Pins => pins::list(context).await,
+            Self::Usage => quota::usage(context).await,
+            Self::Quota(args) => quota::set(context, args).await,
             Self::Storage => operate::storage::show(context).await,
             Self::Status => operate::status::show(context).await,
+            Self::Audit(args) => operate::audit::show(context, args).await,
             Self::Metrics => operate::metrics::show(context).await,
             Self::Cluster(command) => command.run(context).await,
             Self::Bench(command) => command.run(context).await,
@@ -140,7 +192,14 @@ impl ClientCommand {
     }
 }
 
-fn block_on(command: impl Future<Output = Result<()>>) -> Result<()> {
+fn print_completions(shell: clap_complete::Shell) -> Result<()> {
+    // Given standard output itself, the generator would panic if that were a closed pipe.
+    let mut script = Vec::new();
+    clap_complete::generate(shell, &mut Cli::command(), "kiln", &mut script);
+    Ok(std::io::stdout().write_all(&script)?)
+}
+
+fn block_on<T>(command: impl Future<Output = Result<T>>) -> Result<T> {
     let threads = std::thread::available_parallelism().map_or(1, usize::from).min(8);
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;

@@ -1,4 +1,5 @@
-//! `kiln new`: a project that needs nothing of Kiln's but this program, since it carries the SDK.
+//! `kiln new`: makes a project that contains a copy of the SDK, so that it needs nothing from Kiln
+//! except this program.
 
 use std::{
     fs, io,
@@ -12,14 +13,17 @@ use serde_json::json;
 use crate::Context;
 
 static TEMPLATE: Dir = include_dir!("$CARGO_MANIFEST_DIR/template");
-static SDK: Dir = include_dir!("$CARGO_MANIFEST_DIR/../sdk/src");
-static MACROS: Dir = include_dir!("$CARGO_MANIFEST_DIR/../sdk-macros/src");
+static SDK: Dir = include_dir!("$CARGO_MANIFEST_DIR/../../sdk/rust/kiln/src");
+static MACROS: Dir = include_dir!("$CARGO_MANIFEST_DIR/../../sdk/rust/macros/src");
 
-/// Laid out as in Kiln's repository, since these files name each other by relative paths.
+/// The crate that has the template's costly tasks.
+const INNER_CRATE: &str = "counting";
+/// Where the SDK goes in a project, which depends on `crates/sdk` inside it. The other files are
+/// placed where the SDK's relative paths expect them.
 const SDK_FOLDER: &str = "vendor/kiln";
 const SDK_FILES: [(&str, &str); 3] = [
-    ("crates/sdk/Cargo.toml", include_str!("../../sdk/Cargo.toml")),
-    ("crates/sdk-macros/Cargo.toml", include_str!("../../sdk-macros/Cargo.toml")),
+    ("crates/sdk/Cargo.toml", include_str!("../../../sdk/rust/kiln/Cargo.toml")),
+    ("crates/macros/Cargo.toml", include_str!("../../../sdk/rust/macros/Cargo.toml")),
     ("wit/kiln.wit", kiln_toolchain::WIT),
 ];
 
@@ -33,7 +37,8 @@ pub struct NewArgs {
 }
 
 pub fn new(context: &Context, NewArgs { folder, sdk_only }: NewArgs) -> Result<()> {
-    let (shown, sdk) = (folder.display(), folder.join(SDK_FOLDER));
+    let shown = folder.display();
+    let sdk = folder.join(SDK_FOLDER);
     let unwritable = || format!("cannot write in {shown}");
     let text = if sdk_only {
         ensure!(folder.join("Cargo.toml").exists(), "{shown} has no Cargo.toml; drop --sdk-only");
@@ -57,22 +62,27 @@ fn package_name(folder: &Path) -> Result<String> {
         is_valid,
         "`{name}` cannot name a project; use a letter, then letters, digits, - and _"
     );
-    let is_taken = ["kiln", "kiln-sdk", "kiln-sdk-macros", "futures", "serde"].contains(&&*name);
+    let is_taken =
+        ["kiln", "kiln-sdk", "kiln-sdk-macros", "futures", "serde", INNER_CRATE].contains(&&*name);
     ensure!(!is_taken, "the project will depend on a crate called `{name}`; choose another name");
     Ok(name.into())
 }
 
 fn write_template(folder: &Path, name: &str) -> io::Result<()> {
     extract(&TEMPLATE, folder)?;
-    // Under its own name, Cargo would take it for a package of Kiln's.
-    let (template, manifest) = (folder.join("Cargo.toml.in"), folder.join("Cargo.toml"));
-    fs::write(manifest, fs::read_to_string(&template)?.replace("{name}", name))?;
-    fs::remove_file(template)
+    [folder, &folder.join(INNER_CRATE)].into_iter().try_for_each(|folder| {
+        // The template's manifest has an `.in` suffix, or Cargo would take it for one of Kiln's
+        // packages.
+        let template = folder.join("Cargo.toml.in");
+        let manifest = folder.join("Cargo.toml");
+        fs::write(manifest, fs::read_to_string(&template)?.replace("{name}", name))?;
+        fs::remove_file(template)
+    })
 }
 
 fn write_sdk(folder: &Path) -> io::Result<()> {
     extract(&SDK, &folder.join("crates/sdk/src"))?;
-    extract(&MACROS, &folder.join("crates/sdk-macros/src"))?;
+    extract(&MACROS, &folder.join("crates/macros/src"))?;
     fs::create_dir_all(folder.join("wit"))?;
     SDK_FILES.iter().try_for_each(|(path, text)| fs::write(folder.join(path), text))
 }

@@ -3,15 +3,16 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
-use kiln_node::{Config, Log, LogFormat};
+use kiln_node::{LogConfig, LogFormat, NodeConfig};
+use kiln_sandbox::Compiler;
 use tracing_subscriber::{filter::Targets, fmt, prelude::*};
 
-use crate::{cluster::process, output};
+use crate::{log_limit::LogLimit, output, process};
 
 pub const COMPILE_COMMAND: &str = "compile-module";
 
 #[derive(clap::Args)]
-pub struct Args {
+pub struct NodeArgs {
     /// The node's configuration, as `kiln cluster plan` writes it. docs/operating.md lists its keys.
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
@@ -20,21 +21,28 @@ pub struct Args {
     check: bool,
 }
 
-pub fn run(args: Args) -> Result<()> {
-    let config = Config::read(&args.config)?;
+pub fn run(args: NodeArgs) -> Result<()> {
+    let config = NodeConfig::read(&args.config)?;
     start_log(&config.log)?;
     if args.check {
         kiln_node::check(&config)?;
-        return output::line(format!("{} is fit to start {}", args.config.display(), config.name));
+        return output::line(format!(
+            "{} is valid for the node {}",
+            args.config.display(),
+            config.name
+        ));
     }
-    let _claim = process::claim(&args.config)?;
-    // This names the running binary even after an upgrade has replaced its file.
-    let own = PathBuf::from("/proc/self/exe");
-    let program = if own.exists() { own } else { std::env::current_exe()? };
-    kiln_node::run(config, vec![program.into(), COMPILE_COMMAND.into()])
+    let _lock = process::lock_node(&args.config)?;
+    kiln_node::run(config, compiler())
 }
 
-fn start_log(log: &Log) -> Result<()> {
+/// The compiler for modules, which is this same program run as a child process.
+pub fn compiler() -> Compiler {
+    // This names the running binary even after an upgrade has replaced its file.
+    Compiler::Child("/proc/self/exe".into(), vec![COMPILE_COMMAND.into()])
+}
+
+fn start_log(log: &LogConfig) -> Result<()> {
     let filter = std::env::var("KILN_LOG").unwrap_or(log.filter.clone());
     let filter: Targets = filter
         .parse()
@@ -45,6 +53,6 @@ fn start_log(log: &Log) -> Result<()> {
         LogFormat::Text => lines.boxed(),
         LogFormat::Json => lines.json().flatten_event(true).boxed(),
     };
-    tracing_subscriber::registry().with(lines).with(filter).init();
+    tracing_subscriber::registry().with(lines).with(LogLimit::default()).with(filter).init();
     Ok(())
 }

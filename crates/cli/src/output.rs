@@ -1,15 +1,15 @@
-//! How results, errors and progress are printed.
+//! How results and progress are printed.
 
 use std::{
-    fmt::{self, Display},
+    fmt::Display,
     io::{self, Write},
-    process::ExitCode,
 };
 
 use anyhow::Result;
 use indicatif::{ProgressBar, ProgressStyle};
-use kiln_client::Error;
-use serde_json::{Value, json};
+use time::UtcDateTime;
+
+const NAMES_SHOWN: usize = 8;
 
 /// Writes a line to standard output. A reader that has gone away is not an error.
 pub fn line(text: impl Display) -> Result<()> {
@@ -24,12 +24,19 @@ pub fn note(text: impl Display) {
     let _ = writeln!(io::stderr(), "{text}");
 }
 
-/// Text from a guest, without the control characters that could take a terminal over.
+/// Replaces the control characters in a guest's text, which could otherwise manipulate the
+/// terminal.
 pub fn printable(text: &str) -> String {
     text.replace(|c: char| c.is_control() && !matches!(c, '\n' | '\t'), "\u{fffd}")
 }
 
-/// Columns that line up.
+/// A date and a time of day, in UTC.
+pub fn utc(unix_ms: u64) -> String {
+    let at = UtcDateTime::from_unix_timestamp((unix_ms / 1000) as i64).unwrap_or(UtcDateTime::MAX);
+    format!("{} {:02}:{:02}:{:02}", at.date(), at.hour(), at.minute(), at.second())
+}
+
+/// Formats rows as a table with aligned columns.
 pub fn table<const N: usize>(header: [&str; N], rows: impl Iterator<Item = [String; N]>) -> String {
     let rows: Vec<_> = std::iter::once(header.map(String::from)).chain(rows).collect();
     let widths: [usize; N] =
@@ -48,43 +55,11 @@ pub fn byte_counter(verb: &'static str) -> ProgressBar {
     ProgressBar::no_length().with_style(style.expect("the template is valid")).with_message(verb)
 }
 
-/// An error that has more to say: `fields` beside it in JSON, and `details` in place of its backtrace.
-#[derive(Debug)]
-pub struct WithFields {
-    pub error: Error,
-    pub fields: Value,
-    pub details: Option<String>,
-}
-
-impl Display for WithFields {
-    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        self.error.fmt(f)
+/// The first few of `names`, and how many more there are.
+pub fn name_list(names: &[&str]) -> String {
+    let (shown, rest) = names.split_at(names.len().min(NAMES_SHOWN));
+    match rest.len() {
+        0 => shown.join(", "),
+        more => format!("{} and {more} more", shown.join(", ")),
     }
-}
-
-impl std::error::Error for WithFields {}
-
-/// Says why a command failed. As JSON it is `{"error": {"code", "message", "backtrace"}}`.
-pub fn fail(error: &anyhow::Error, as_json: bool) -> ExitCode {
-    let with_fields = error.downcast_ref::<WithFields>();
-    let typed = with_fields.map(|with| &with.error).or(error.downcast_ref());
-    let backtrace = match typed {
-        Some(Error::Failed(failure)) => &failure.backtrace[..],
-        _ => &[],
-    };
-    let message = format!("{error:#}");
-    // A failure's message begins with its kind, which may be just this.
-    note(format!("error: {}", printable(message.strip_prefix("error: ").unwrap_or(&message))));
-    match with_fields.and_then(|with| with.details.as_ref()) {
-        Some(details) => note(printable(details)),
-        None => backtrace.iter().for_each(|frame| note(format!("    at {}", printable(frame)))),
-    }
-    if as_json {
-        let is_io = error.chain().any(|cause| cause.is::<io::Error>());
-        let code = typed.map_or(if is_io { "io" } else { "other" }, Error::code);
-        let mut report = with_fields.map_or(json!({}), |with| with.fields.clone());
-        report["error"] = json!({ "code": code, "message": message, "backtrace": backtrace });
-        let _ = line(report);
-    }
-    ExitCode::FAILURE
 }

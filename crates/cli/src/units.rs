@@ -7,14 +7,12 @@ use kiln_types::{Cap, Caps};
 
 /// `250ms`, `30s`, `5m`, `1h` or `30d`. A bare number is seconds.
 pub fn duration(text: &str) -> Result<Duration, String> {
-    let parse = || {
-        let (number, unit) = text.split_at(text.find(char::is_alphabetic).unwrap_or(text.len()));
-        let number: f64 = number.trim().parse().ok()?;
-        let units = [("ms", 0.001), ("", 1.), ("s", 1.), ("m", 60.), ("h", 3600.), ("d", 86400.)];
-        let (_, unit_s) = units.iter().find(|(known, _)| known.eq_ignore_ascii_case(unit))?;
-        Duration::try_from_secs_f64(number * unit_s).ok()
+    let time = match text.trim().parse() {
+        Ok(seconds) => Duration::try_from_secs_f64(seconds).ok(),
+        // Lower-case it first, since humantime reads `5M` as five months.
+        Err(_) => humantime::parse_duration(&text.to_lowercase()).ok(),
     };
-    parse().ok_or_else(|| "give a time such as 250ms, 30s, 5m or 1h".into())
+    time.ok_or_else(|| "give a time such as 250ms, 30s, 5m or 1h".into())
 }
 
 /// `read,write`, `all` or `none`.
@@ -41,5 +39,8 @@ mod tests {
         let times_ms =
             ["250ms", "2", "1m", "soon"].map(|text| duration(text).ok().map(|d| d.as_millis()));
         assert_eq!(times_ms, [Some(250), Some(2000), Some(60_000), None]);
+        let times_ms =
+            ["0.5", "1.5h", "0.25s", "5M", "30d"].map(|it| duration(it).unwrap().as_millis());
+        assert_eq!(times_ms, [500, 5_400_000, 250, 300_000, 2_592_000_000]);
     }
 }

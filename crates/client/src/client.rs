@@ -10,16 +10,17 @@ use std::{
 use futures::{StreamExt, stream::FuturesUnordered};
 use kiln_net::{Credential, NetError, Network, Runtimes, Tls};
 use kiln_protocol::{
-    Cancel, CancelReply, GetNodeStats, Join, JoinReply, Leaders, NodeStats, SubmitError,
+    Cancel, CancelReply, Delete, DeleteReply, GetNodeStats, Join, JoinReply, Leaders, NodeStats,
+    SubmitError,
 };
-use kiln_store::Client as Store;
-use kiln_types::{JobId, MAX_PAYLOAD_BYTES, Refusal, TaskId};
+use kiln_store::StoreClient;
+use kiln_types::{JobId, JobKey, MAX_PAYLOAD_BYTES, Refusal, ShardId, TaskId};
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, timeout};
 
 use crate::{
-    CLUSTER_VARIABLE, CREDENTIAL_VARIABLE, ClusterFile, Error, Job, Joined, Status, resolve,
-    window::Window,
+    CLUSTER_VARIABLE, CREDENTIAL_VARIABLE, ClusterFile, ClusterStatus, Error, JobRequest, Joined,
+    resolve, window::SubmitWindow,
 };
 
 const PROBED_CONTACTS: usize = 3;
@@ -32,27 +33,27 @@ pub struct Settings {
     pub contacts: Vec<SocketAddr>,
     /// How many shards the cluster has.
     pub shards: u16,
-    /// Who the client is.
+    /// The credential that identifies the client.
     pub credential: Credential,
-    /// How long a call goes on trying while its shard is out of reach, or overloaded. A transfer
-    /// waits no longer than this either, and 45 s at most.
-    pub patience: Duration,
+    /// How long a call keeps retrying while its shard is unreachable or overloaded. It also bounds
+    /// how long a transfer waits, which is never more than 45 s.
+    pub max_wait: Duration,
 }
 
 impl Settings {
     /// The settings of the cluster in `dir`, with its own credential unless another is named.
     pub fn read(dir: &Path, credential: Option<&Path>) -> Result<Self, Error> {
         let file = ClusterFile::read(dir)?;
-        if !file.founded {
-            return Err(Error::NotFounded);
+        if !file.bootstrapped {
+            return Err(Error::NotBootstrapped);
         }
-        // A machine that was retired may have left DNS too.
+        // Skip contacts that do not resolve: a retired machine may have been removed from DNS.
         let contacts = file.contacts.iter().filter_map(|contact| resolve(contact).ok()).collect();
         Ok(Self {
             contacts,
             shards: file.shards.len() as u16,
             credential: Credential::load(credential.unwrap_or(&dir.join(file.credential)))?,
-            patience: Duration::from_secs(60),
+            max_wait: Duration::from_secs(60),
         })
     }
 }
@@ -63,9 +64,9 @@ pub struct Client {
     pub(crate) credential: Credential,
     contacts: Arc<[SocketAddr]>,
     leaders: Leaders,
-    /// One for each shard.
-    windows: Arc<[Window]>,
-    pub(crate) store: Arc<Store>,
+    /// A submit window for each shard.
+    windows: Arc<[SubmitWindow]>,
+    pub(crate) store: Arc<StoreClient>,
 }
 
 impl Client {
@@ -76,53 +77,77 @@ impl Client {
         Self::connect(Settings::read(&dir, path(CREDENTIAL_VARIABLE).as_deref())?).await
     }
 
-    /// Fails at once if the cluster turns the credential or the version away. A cluster that is
-    /// merely out of reach is left for each call to wait for.
+    /// Connects to a cluster. It fails at once if the cluster rejects the credential or the
+    /// version. An unreachable cluster is not an error here, since each call waits for it.
     pub async fn connect(settings: Settings) -> Result<Self, Error> {
-        let Settings { contacts, shards, credential, patience } = settings;
+        let Settings { contacts, shards, credential, max_wait } = settings;
         let network = Tls::network(&credential, Runtimes::current());
         timeout(PROBE_TIMEOUT, probe(&network, &contacts)).await.unwrap_or(Ok(()))?;
         let leaders =
-            Leaders::new(network.clone(), contacts.clone(), shards).with_patience(patience);
-        let patience_ms = patience.as_millis().min(Store::PATIENCE_MS.into()) as u64;
-        let store = Store::with_patience_ms(network, Arc::new(leaders.clone()), patience_ms).into();
-        let windows = (0..leaders.shard_count()).map(|_| Window::default()).collect();
+            Leaders::new(network.clone(), contacts.clone(), shards).with_patience(max_wait);
+        let patience_ms = max_wait.as_millis().min(StoreClient::PATIENCE_MS.into()) as u64;
+        let store =
+            StoreClient::with_patience_ms(network, Arc::new(leaders.clone()), patience_ms).into();
+        let windows = (0..leaders.shard_count()).map(|_| SubmitWindow::default()).collect();
         Ok(Self { credential, contacts: contacts.into(), leaders, windows, store })
     }
 
-    /// The name in its credential.
+    /// The user's name, from the credential.
     pub fn user(&self) -> &str {
         &self.credential.holder().name
     }
 
-    /// The id that `job` has, or will have.
-    pub fn id_of(&self, job: &Job) -> JobId {
-        JobId::from_key(job.user.as_deref().unwrap_or(self.user()), &job.key)
+    /// Whether the credential may see and change what belongs to other users.
+    pub fn is_operator(&self) -> bool {
+        self.credential.holder().role != kiln_net::Role::User
     }
 
-    /// Returns once the job is in the ledger. If this fails with [`Error::NoQuorum`], it may be
-    /// there all the same: submit the same job again.
+    /// Generates a new id for `job`, in the shard that its key belongs to.
+    pub fn new_id(&self, job: &JobRequest) -> JobId {
+        let user = job.user.as_deref().unwrap_or(self.user());
+        self.new_id_in(user, JobKey::new(user, &job.key).shard(self.leaders.shard_count()))
+    }
+
+    /// A new id for a job of `user`'s in `shard`.
+    pub fn new_id_in(&self, user: &str, shard: ShardId) -> JobId {
+        loop {
+            let id = JobId(rand::random()).marked_for(user);
+            if id.shard(self.leaders.shard_count()) == shard {
+                return id;
+            }
+        }
+    }
+
+    /// Submits `job`, and returns once it is in the ledger. If this fails with [`Error::NoQuorum`],
+    /// the job may still have been accepted. Submit the same job again to find out.
     ///
-    /// While the cluster is overloaded this waits, for as long as [`Settings::patience`].
-    pub async fn submit(&self, job: &Job) -> Result<JobId, Error> {
-        // The shard checks this too, but the largest would not fit in a frame to get there.
+    /// While the cluster is overloaded this waits, for as long as [`Settings::max_wait`].
+    pub async fn submit(&self, job: &JobRequest) -> Result<JobId, Error> {
+        self.submit_as(job, self.new_id(job)).await
+    }
+
+    /// Like [`submit`](Self::submit), with an id from [`new_id`](Self::new_id). If the job's key
+    /// already names a job, that job's id is returned instead.
+    pub async fn submit_as(&self, job: &JobRequest, id: JobId) -> Result<JobId, Error> {
+        // The shard checks this too, but very large arguments would not fit in a frame to get
+        // there.
         let size_bytes = job.args.size_bytes();
         if size_bytes > MAX_PAYLOAD_BYTES {
             return Err(Refusal::OversizedArguments { size_bytes: size_bytes as u64 }.into());
         }
-        let id = self.id_of(job);
         let shard = id.shard(self.leaders.shard_count());
         let window = &self.windows[usize::from(shard.0)];
-        let (began, patience) = (Instant::now(), self.leaders.patience());
-        let place = timeout(patience, window.enter()).await;
-        let _place = place.map_err(|_| window.why_full(shard, patience))?;
+        let began = Instant::now();
+        let max_wait = self.leaders.patience();
+        let permit = timeout(max_wait, window.acquire()).await;
+        let _permit = permit.map_err(|_| window.timeout_error(shard, max_wait))?;
         loop {
-            // Boxed, so that the many that may be waiting above stay small.
-            let verdict = Box::pin(self.leaders.call(&job.request(id))).await?;
+            // The call is boxed to keep this future small, since many may be waiting for a permit.
+            let result = Box::pin(self.leaders.call(&job.request(id))).await?;
             window.note_answer();
-            match verdict {
-                Err(SubmitError::Overloaded) if began.elapsed() < patience => {}
-                verdict => return Ok(verdict.map(|()| id)?),
+            match result {
+                Err(SubmitError::Overloaded) if began.elapsed() < max_wait => {}
+                result => return Ok(result?),
             }
         }
     }
@@ -134,17 +159,18 @@ impl Client {
                 JoinReply::Ended(ended) => return Ok(ended.into()),
                 JoinReply::Pending(_) => {}
                 JoinReply::Forbidden => return Err(Error::NotOwner),
+                JoinReply::Gone(gone) => return Err(Error::Gone(gone)),
                 JoinReply::Unknown => return Err(Error::UnknownTask(task)),
             }
         }
     }
 
     /// Submits, joins and decodes the result.
-    pub async fn run<T: DeserializeOwned>(&self, job: &Job) -> Result<T, Error> {
+    pub async fn run<T: DeserializeOwned>(&self, job: &JobRequest) -> Result<T, Error> {
         self.join(self.submit(job).await?.root()).await?.value()
     }
 
-    /// Cancels a task and all below it. Once this returns, none of them will start.
+    /// Cancels a task and its descendants. Once this returns, none of them will start.
     pub async fn cancel(&self, task: TaskId) -> Result<(), Error> {
         match self.leaders.call(&Cancel { task }).await? {
             CancelReply::Acknowledged => Ok(()),
@@ -153,9 +179,20 @@ impl Client {
         }
     }
 
+    /// Deletes a finished job. Objects that only this job referred to are collected some minutes
+    /// later.
+    pub async fn delete(&self, job: JobId) -> Result<(), Error> {
+        match self.leaders.call(&Delete { job }).await? {
+            DeleteReply::Deleted => Ok(()),
+            DeleteReply::Live => Err(Error::JobIsLive(job)),
+            DeleteReply::Unknown => Err(Error::UnknownTask(job.root())),
+            DeleteReply::Forbidden => Err(Error::NotOwner),
+        }
+    }
+
     /// The cluster's nodes and shards. It fails only if no shard at all is in reach.
-    pub async fn status(&self) -> Result<Status, Error> {
-        Status::gather(&self.leaders).await
+    pub async fn status(&self) -> Result<ClusterStatus, Error> {
+        ClusterStatus::gather(&self.leaders).await
     }
 
     /// Asks one node, once, for its counters. For operators.
@@ -163,47 +200,46 @@ impl Client {
         Ok(self.leaders.network().call(node, &GetNodeStats { reset_peak }).await?)
     }
 
-    /// The nodes that it was told to ask first.
+    /// The nodes that the client contacts first.
     pub fn contacts(&self) -> &[SocketAddr] {
         &self.contacts
     }
 
-    /// The way to the shards, for calls that have no method here.
+    /// The connections to the shards' leaders, for calls that have no method here.
     pub fn leaders(&self) -> &Leaders {
         &self.leaders
     }
 }
 
-/// Fails if a contact turns this client away for good, and none lets it in.
+/// Fails if a contact permanently rejects this client, and none accepts it.
 async fn probe(network: &Network, contacts: &[SocketAddr]) -> Result<(), NetError> {
     let ask = |&to| network.call(to, &GetNodeStats { reset_peak: false });
     let mut replies: FuturesUnordered<_> = contacts.iter().take(PROBED_CONTACTS).map(ask).collect();
-    let mut verdict = Ok(());
+    let mut result = Ok(());
     while let Some(reply) = replies.next().await {
         match reply {
             Ok(_) | Err(NetError::Denied(_)) => return Ok(()),
-            Err(error @ (NetError::Untrusted(_) | NetError::Version { .. })) => {
-                verdict = Err(error)
-            }
-            Err(error) if error.is_dismissal() => return Err(error),
+            Err(error @ (NetError::Untrusted(_) | NetError::Version { .. })) => result = Err(error),
+            Err(error) if error.is_revoked_or_expired() => return Err(error),
             Err(_) => {}
         }
     }
-    verdict
+    result
 }
 
 #[tokio::test]
 async fn a_shard_that_is_out_of_reach_is_not_said_to_be_overloaded_however_many_submits_wait() {
     use kiln_net::{Authority, Role};
-    use kiln_types::{Handle, Kind};
+    use kiln_types::{Handle, ObjectKind};
 
     let credential = Authority::generate().unwrap().issue("ada", Role::User).unwrap();
-    let (contacts, patience) = (Vec::new(), Duration::from_millis(150));
-    let client = Client::connect(Settings { contacts, shards: 1, credential, patience });
+    let contacts = Vec::new();
+    let max_wait = Duration::from_millis(150);
+    let client = Client::connect(Settings { contacts, shards: 1, credential, max_wait });
     let client = client.await.unwrap();
-    let module = Handle { kind: Kind::Blob, len_bytes: 0, hash: [0; 32] };
-    let jobs = Vec::from_iter((0..1_000).map(|_| Job::new(module, "root", &()).unwrap()));
-    for verdict in futures::future::join_all(jobs.iter().map(|job| client.submit(job))).await {
-        assert_eq!(verdict.unwrap_err().code(), "no_quorum");
+    let module = Handle { kind: ObjectKind::Blob, len_bytes: 0, hash: [0; 32] };
+    let jobs = Vec::from_iter((0..1_000).map(|_| JobRequest::new(module, "root", &()).unwrap()));
+    for result in futures::future::join_all(jobs.iter().map(|job| client.submit(job))).await {
+        assert_eq!(result.unwrap_err().code(), "no_quorum");
     }
 }

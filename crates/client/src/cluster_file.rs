@@ -18,10 +18,12 @@ pub const CREDENTIAL_VARIABLE: &str = "KILN_CREDENTIAL";
 /// What `cluster.json` holds. It has no secrets.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ClusterFile {
-    /// For each shard, the names of the nodes that it is founded on.
+    /// For each shard, the names of the nodes that it is bootstrapped on.
     pub shards: Vec<Vec<String>>,
-    /// Set once every shard is founded. No client uses the cluster before, and nothing founds it after.
-    pub founded: bool,
+    /// Set once every shard is bootstrapped. Until then no client uses the cluster, and afterwards
+    /// it is never bootstrapped again.
+    #[serde(rename = "founded")]
+    pub bootstrapped: bool,
     /// The `host:port` of a few nodes, of which one must be up.
     pub contacts: Vec<String>,
     /// The credential that clients use, from the cluster's folder.

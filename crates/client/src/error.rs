@@ -3,11 +3,12 @@
 use std::{path::PathBuf, sync::Arc};
 
 use kiln_net::{CredentialError, NetError};
-use kiln_protocol::{NoLeader, SubmitError, trust::TrustError};
+use kiln_protocol::{JobGone, NoLeader, SubmitError, trust::TrustError};
 use kiln_store::StoreError;
-use kiln_types::{Failure, Handle, Refusal, TaskId};
+use kiln_types::{Failure, Handle, JobId, Refusal, TaskId};
 
-/// Each says what to change, and has a stable [`code`](Self::code).
+/// Why a call failed. Each message says what to change, and each error has a stable
+/// [`code`](Self::code).
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "each variant's message documents it")]
 pub enum Error {
@@ -17,8 +18,10 @@ pub enum Error {
     NotConfigured,
     #[error("cannot use {}: {reason}; point KILN_CLUSTER at a cluster's folder, or make one with `kiln cluster up`", path.display())]
     BadClusterFile { path: PathBuf, reason: String },
-    #[error("the cluster has not been founded; run `kiln cluster up` or `kiln cluster found`")]
-    NotFounded,
+    #[error(
+        "the cluster has not been bootstrapped; run `kiln cluster up` or `kiln cluster bootstrap`"
+    )]
+    NotBootstrapped,
     #[error(transparent)]
     Credential(#[from] CredentialError),
     #[error(transparent)]
@@ -41,10 +44,18 @@ pub enum Error {
     BadResult(String),
     #[error("{0} is the wrong kind of object here")]
     WrongKind(Handle),
-    #[error("the cluster knows no task {0}; check the id, or submit again if its job has expired")]
+    #[error(
+        "the cluster knows no task {0}; check the id, or submit again if its job has expired or was deleted"
+    )]
     UnknownTask(TaskId),
-    #[error("only the job's owner or an operator may see or cancel it")]
+    #[error(transparent)]
+    Gone(JobGone),
+    #[error("job {0} has not finished; wait for it, or `kiln cancel` it first")]
+    JobIsLive(JobId),
+    #[error("only the job's owner or an operator may see, cancel or delete it")]
     NotOwner,
+    #[error("only an operator may do that")]
+    NotOperator,
     #[error("{0}")]
     Failed(Arc<Failure>),
     #[error("the task was cancelled")]
@@ -67,7 +78,9 @@ impl Error {
     /// A stable name, for scripts.
     pub fn code(&self) -> &'static str {
         match self {
-            Self::NotConfigured | Self::BadClusterFile { .. } | Self::NotFounded => "no_cluster",
+            Self::NotConfigured | Self::BadClusterFile { .. } | Self::NotBootstrapped => {
+                "no_cluster"
+            }
             Self::Credential(_) | Self::BadToken | Self::NotRenewed(_) => "bad_credential",
             Self::Trust(error) => error.code(),
             Self::Net(NetError::Revoked(_)) => "revoked",
@@ -76,6 +89,7 @@ impl Error {
             Self::Net(NetError::Version { .. }) => "version_mismatch",
             Self::Net(NetError::Denied(_))
             | Self::Submit(SubmitError::Forbidden)
+            | Self::NotOperator
             | Self::NotOwner => "forbidden",
             Self::Net(_) => "unreachable",
             Self::NoQuorum(_) => "no_quorum",
@@ -84,13 +98,22 @@ impl Error {
             Self::Submit(SubmitError::Overloaded) => "overloaded",
             Self::Store(StoreError::Lost { .. }) => "object_lost",
             Self::Store(StoreError::Full) => "store_full",
-            Self::Store(StoreError::Unavailable(_)) => "store_unavailable",
+            Self::Store(StoreError::OverQuota(_)) => "over_quota",
+            Self::Store(StoreError::Unavailable(_) | StoreError::UploadStalled) => {
+                "store_unavailable"
+            }
             Self::Store(StoreError::Local(_)) => "io",
             Self::Store(_) => "bad_object",
             Self::BadArguments(_) => "bad_arguments",
             Self::BadResult(_) => "bad_result",
             Self::WrongKind(_) => "wrong_kind",
             Self::UnknownTask(_) => "unknown_task",
+            Self::Gone(gone) | Self::Submit(SubmitError::Gone(gone)) => match gone {
+                JobGone::Expired => "job_expired",
+                JobGone::Deleted => "job_deleted",
+                JobGone::Unreadable => "job_unreadable",
+            },
+            Self::JobIsLive(_) => "job_is_live",
             Self::Failed(failure) => failure.kind.code(),
             Self::Cancelled => "cancelled",
         }

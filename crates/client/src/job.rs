@@ -3,35 +3,39 @@
 use std::collections::BTreeMap;
 
 use kiln_protocol::{Counts, Ended, Overrides, Submit};
-use kiln_types::{Caps, Handle, JobId, Object, Outcome, Payload};
+use kiln_types::{Caps, Handle, JobId, NAMED_OBJECTS, Object, Outcome, Payload};
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{Error, decode, encode_args};
 
-/// A job to submit. Submitting the same one twice makes one job.
+/// A job to submit. Submitting it twice makes only one job, as long as the cluster still keeps the
+/// first.
 #[derive(Clone, Debug)]
-pub struct Job {
+pub struct JobRequest {
     /// A stored WebAssembly component.
     pub module: Handle,
     /// The function to run.
     pub entrypoint: String,
     /// Its arguments.
     pub args: Payload,
-    /// Names the job among its user's. It starts out random; choose one to make a submit safe to
-    /// repeat from another process.
+    /// What people are shown for the objects in the arguments, such as the paths that they were read from.
+    pub names: BTreeMap<Handle, String>,
+    /// The idempotency key, which is unique among its user's jobs. It is random by default. Choose
+    /// one to make a submit safe to repeat from another process.
     pub key: String,
-    /// Whose job it is, if not the credential's. Only an operator may say.
+    /// The job's owner, if that is not the credential's user. Only an operator may set this.
     pub user: Option<String>,
-    /// The most that any of its tasks may do. It starts out as everything.
+    /// The capabilities that the job's tasks may have. The default is all of them.
     pub allow: Caps,
     /// Changes to the options that the entrypoint declares.
     pub overrides: Overrides,
-    /// Whether its tasks may reuse earlier results. It starts out true.
+    /// Whether its tasks may reuse earlier results. The default is true.
     pub reuse: bool,
 }
 
-impl Job {
-    /// Calls `entrypoint` with `args`: a tuple with one member for each, or `()` for none.
+impl JobRequest {
+    /// Makes a job that calls `entrypoint` with `args`: a tuple with one member for each parameter,
+    /// or `()` for none.
     pub fn new(module: Handle, entrypoint: &str, args: &impl Serialize) -> Result<Self, Error> {
         Ok(Self::with_payload(module, entrypoint, encode_args(args)?))
     }
@@ -42,6 +46,7 @@ impl Job {
             module,
             entrypoint: entrypoint.into(),
             args,
+            names: BTreeMap::new(),
             key: format!("{:032x}", rand::random::<u128>()),
             user: None,
             allow: Caps::all(),
@@ -52,15 +57,20 @@ impl Job {
 
     /// The call that submits it under the id `job`.
     pub fn request(&self, job: JobId) -> Submit {
-        let Self { module, entrypoint, args, key: _, user, allow, overrides, reuse } = self.clone();
-        Submit { job, user, module, entrypoint, args, allow, overrides, reuse }
+        let Self { module, entrypoint, args, names, key, user, allow, overrides, reuse } =
+            self.clone();
+        let name = |object: &Object| names.get(&object.handle).cloned().unwrap_or_default();
+        let mut paths = Vec::from_iter(args.objects.iter().take(NAMED_OBJECTS).map(name));
+        while paths.pop_if(|path| path.is_empty()).is_some() {}
+        let key = Some(key);
+        Submit { job, key, user, module, entrypoint, args, paths, allow, overrides, reuse }
     }
 }
 
 /// How a task ended.
 #[derive(Clone, Debug)]
 pub struct Joined {
-    /// The same for every join.
+    /// The task's outcome, which is the same for every join.
     pub outcome: Outcome,
     /// The job's outputs. Empty unless the job has succeeded.
     pub published: BTreeMap<String, Object>,

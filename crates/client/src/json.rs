@@ -1,22 +1,25 @@
 //! Arguments and results as JSON, for callers that do not know their types. A handle is a string.
 
-use kiln_types::{Handle, Kind, Object, Param, Payload};
+use kiln_types::{Handle, Object, ObjectKind, Param, Payload};
 use rmpv::Value as Packed;
 use serde_json::{Value, json};
 
 use crate::{Error, value::intern};
 
-/// A guest chooses how deep its result is, and printing it recurses.
+/// The deepest nesting that is decoded. A guest chooses how deep its result is, and printing it
+/// recurses.
 const MAX_DEPTH: usize = 256;
 
 /// Encodes one value for each of `params`, after checking those whose shapes are well known.
 pub fn encode_args(params: &[Param], args: &[Value]) -> Result<Payload, Error> {
     if params.len() != args.len() {
         let params: Vec<_> = params.iter().map(Param::to_string).collect();
-        let (params, given) = (params.join(", "), args.len());
+        let params = params.join(", ");
+        let given = args.len();
         return Err(Error::BadArguments(format!("it takes ({params}), and {given} were given")));
     }
-    let (mut objects, mut values) = (Vec::new(), Vec::new());
+    let mut objects = Vec::new();
+    let mut values = Vec::new();
     for (Param { name, shape }, arg) in params.iter().zip(args) {
         if !fits(shape, arg) {
             return Err(Error::BadArguments(format!(
@@ -48,14 +51,15 @@ fn is_text(shape: &str) -> bool {
     }
 }
 
-/// A shape that is not known here is left for the guest to judge.
+/// Whether `value` has the type `shape`. An unknown type is accepted, and left for the guest to
+/// check.
 fn fits(shape: &str, value: &Value) -> bool {
     let is_handle = |kind| handle_in(value).is_some_and(|handle| handle.kind == kind);
     let is_unsigned = |max: u64| value.as_u64().is_some_and(|number| number <= max);
     let is_signed = |max: i64| value.as_i64().is_some_and(|n| (-max - 1..=max).contains(&n));
     match split_shape(shape) {
-        ("Blob", "") => is_handle(Kind::Blob),
-        ("Tree", "") => is_handle(Kind::Tree),
+        ("Blob", "") => is_handle(ObjectKind::Blob),
+        ("Tree", "") => is_handle(ObjectKind::Tree),
         ("String", _) => value.is_string(),
         ("bool", _) => value.is_boolean(),
         ("f32" | "f64", _) => value.is_number(),
@@ -79,10 +83,10 @@ fn handle_in(value: &Value) -> Option<Handle> {
     value.as_str()?.parse().ok()
 }
 
-fn key_of(kind: Kind) -> &'static str {
+fn key_of(kind: ObjectKind) -> &'static str {
     match kind {
-        Kind::Blob => "$blob",
-        Kind::Tree => "$tree",
+        ObjectKind::Blob => "$blob",
+        ObjectKind::Tree => "$tree",
     }
 }
 
@@ -137,7 +141,7 @@ mod tests {
 
     #[test]
     fn arguments_are_checked_against_their_shapes_and_survive_the_trip() {
-        let blob = Handle { kind: Kind::Blob, len_bytes: 1, hash: [3; 32] }.to_string();
+        let blob = Handle { kind: ObjectKind::Blob, len_bytes: 1, hash: [3; 32] }.to_string();
         // Each case ends with how many handles it holds, or `None` if it does not fit.
         for (shape, arg, handles) in [
             ("u8", json!(255), Some(0)),
@@ -152,7 +156,9 @@ mod tests {
         ] {
             let payload = encode(shape, &arg).ok();
             assert_eq!(payload.as_ref().map(|payload| payload.objects.len()), handles, "{shape}");
-            payload.inspect(|payload| assert_eq!(decode(payload).unwrap(), json!([arg])));
+            if let Some(payload) = payload {
+                assert_eq!(decode(&payload).unwrap(), json!([arg]));
+            }
         }
     }
 

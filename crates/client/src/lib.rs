@@ -2,16 +2,17 @@
 //!
 //! ```no_run
 //! # async fn example(module: kiln_types::Handle) -> Result<(), kiln_client::Error> {
-//! use kiln_client::{Client, Job};
+//! use kiln_client::{Client, JobRequest};
 //!
 //! let client = Client::from_env().await?;
-//! let sum: u32 = client.run(&Job::new(module, "add", &(2, 3))?).await?;
+//! let sum: u32 = client.run(&JobRequest::new(module, "add", &(2, 3))?).await?;
 //! # Ok(()) }
 //! ```
 //!
 //! Every call is retried through elections and restarts. It fails only when a shard has been out of
-//! reach for [`Settings::patience`].
+//! reach for [`Settings::max_wait`].
 
+mod audit;
 mod client;
 mod cluster_file;
 mod drain;
@@ -24,11 +25,16 @@ mod trust;
 mod value;
 mod window;
 
+pub use audit::Audit;
 pub use client::{Client, Settings};
 pub use cluster_file::{CLUSTER_VARIABLE, CREDENTIAL_VARIABLE, ClusterFile, NodeEntry, resolve};
 pub use error::Error;
-pub use job::{Job, Joined};
-pub use kiln_protocol::{Counts, DrainStep, NodeStats, Overrides, Tally};
-pub use status::{Demand, NodeStatus, ShardStatus, Status};
-pub use trust::Token;
+pub use job::{JobRequest, Joined};
+pub use kiln_protocol::{
+    Counts, DrainStep, NodeStats, Overrides, ShardCounters,
+    audit::{AuditAction, AuditRecord},
+};
+pub use objects::{cache_dir, path_label};
+pub use status::{ClusterStatus, Demand, NodeStatus, ShardStatus};
+pub use trust::JoinToken;
 pub use value::{Blob, Tree, decode, encode_args};

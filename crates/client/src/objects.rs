@@ -1,15 +1,30 @@
-//! Storing and reading objects. These are the short forms: [`Client::store`] has the rest.
+//! Convenience methods for storing and reading objects. [`Client::store`] has the full interface.
 
-use std::path::Path;
+use std::{
+    env,
+    path::{Path, PathBuf},
+};
 
 use bytes::Bytes;
+use kiln_store::LocalPath;
 use kiln_types::{Handle, Object, Refusal};
 
 use crate::{Blob, Client, Error};
 
+/// The folder for this user's client-side caches: `$XDG_CACHE_HOME/kiln`.
+pub fn cache_dir() -> Option<PathBuf> {
+    let named = env::var_os("XDG_CACHE_HOME").filter(|folder| !folder.is_empty());
+    Some(named.map(PathBuf::from).or_else(|| Some(env::home_dir()?.join(".cache")))?.join("kiln"))
+}
+
+/// The label under which an uploaded file or folder appears in the list of pins.
+pub fn path_label(path: &Path) -> String {
+    path.canonicalize().as_deref().unwrap_or(path).display().to_string()
+}
+
 impl Client {
-    /// Streams, ranges, trees' entries, progress and pins.
-    pub fn store(&self) -> &kiln_store::Client {
+    /// The store's own client, which offers streams, ranges, tree entries, progress and pins.
+    pub fn store(&self) -> &kiln_store::StoreClient {
         &self.store
     }
 
@@ -18,9 +33,24 @@ impl Client {
         self.store.put_bytes(bytes.into()).await?.object.try_into()
     }
 
-    /// Stores a file as a blob, or a folder as a tree.
+    /// `path` as the `kiln` command treats it: `.kilnignore` files are honoured, and an index in
+    /// [`cache_dir`] spares reading the files that have not changed since the last time.
+    pub fn local_path(&self, path: &Path) -> LocalPath {
+        // The lowest address tells clusters apart well enough: a mix-up costs one full upload.
+        let cluster = self.contacts().iter().min().map(ToString::to_string).unwrap_or_default();
+        let index_prefix = cache_dir().map(|cache| cache.join(format!("indexes/{cluster}-")));
+        LocalPath {
+            path: path.into(),
+            index_prefix,
+            trusts_index: true,
+            honours_ignore_files: true,
+        }
+    }
+
+    /// Stores a file as a blob, or a folder as a tree. See [`Self::local_path`].
     pub async fn put_path(&self, path: &Path) -> Result<Object, Error> {
-        Ok(self.store.put_path(path, |_| ()).await?.object)
+        let store = self.store.labelled(&path_label(path));
+        Ok(store.put_path(self.local_path(path), |_| ()).await?.object)
     }
 
     /// Finds out where `handle` is stored.

@@ -7,19 +7,19 @@ use std::{
 };
 
 use futures::{StreamExt, stream::FuturesUnordered};
-use kiln_protocol::{GetRoster, Leaders, RosterView, Tally};
+use kiln_protocol::{GetRoster, Leaders, RosterView, ShardCounters};
 use kiln_types::{NodeInfo, ShardId};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
 use crate::Error;
 
-/// How long to wait for another shard once one has answered. It outlasts an election.
+/// How long to wait for another shard once one has answered. It is longer than an election takes.
 const STRAGGLER_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The cluster's nodes and shards.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Status {
+pub struct ClusterStatus {
     /// Every node that has joined and has not been removed, in order of name.
     pub nodes: Vec<NodeStatus>,
     /// Every shard, in order.
@@ -31,9 +31,9 @@ pub struct Status {
 /// The tasks that wait for a node with one set of labels.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Demand {
-    /// What a node must have. With none, any will do.
+    /// The labels that a node must have. If there are none, any node will do.
     pub labels: BTreeSet<String>,
-    /// How many tasks.
+    /// How many tasks are waiting.
     pub waiting: u64,
     /// The slots of the nodes in service that have those labels.
     pub slots: u64,
@@ -46,24 +46,29 @@ pub struct NodeStatus {
     pub name: String,
     /// Whether it has a session with any shard's leader.
     pub up: bool,
-    /// Whether it has one with every shard's.
+    /// Whether it has a session with every shard's leader.
     pub ready: bool,
-    /// Whether an operator is emptying it.
+    /// Whether an operator is draining it.
     pub draining: bool,
+    /// Whether it is quarantined, and gets no work until it recovers. Its `problems` say why.
+    pub quarantined: bool,
     /// Whether it leads a shard.
     pub leader: bool,
-    /// Its live attempts.
+    /// How many live attempts it has.
     pub running: u32,
-    /// How many tasks it computes for at once.
+    /// How many tasks it runs at once.
     pub slots: u32,
     /// The memory that it has for guests.
     pub memory_bytes: u64,
-    /// What tasks can ask for it by.
+    /// The labels by which tasks can select it.
     pub labels: BTreeSet<String>,
     /// The machine that it is on.
     pub machine: String,
     /// Where it is reached.
     pub address: SocketAddr,
+    /// Its current problems, such as a retry that keeps failing. Each disappears once it is
+    /// resolved.
+    pub problems: Vec<String>,
 }
 
 /// One shard.
@@ -75,11 +80,16 @@ pub struct ShardStatus {
     pub leader: Option<String>,
     /// How many of its tasks wait for a node.
     pub waiting: u64,
-    /// What has happened in it since its leader began.
-    pub tally: Tally,
+    /// The shard's counters since its current leader was elected.
+    pub tally: ShardCounters,
 }
 
-impl Status {
+impl ClusterStatus {
+    /// The slots of all the nodes that are in service.
+    pub fn slots(&self) -> u64 {
+        self.nodes.iter().filter(|it| it.is_in_service()).map(|it| u64::from(it.slots)).sum()
+    }
+
     pub(crate) async fn gather(leaders: &Leaders) -> Result<Self, Error> {
         let ask = |shard| async move { (shard, leaders.call(&GetRoster { shard }).await) };
         let mut replies: FuturesUnordered<_> =
@@ -106,6 +116,12 @@ impl Status {
                 node.leader |= view.leader == id;
                 node.draining |= seen.draining;
                 node.running += seen.running;
+                // A node reports the same problems to every shard, so one shard's list is enough.
+                // Prefer that of a shard that has quarantined it.
+                if node.problems.is_empty() || seen.quarantined && !node.quarantined {
+                    node.problems.clone_from(&seen.problems);
+                }
+                node.quarantined |= seen.quarantined;
             }
         }
         let shard = |shard| ShardStatus {
@@ -114,7 +130,7 @@ impl Status {
                 .get(&shard)
                 .and_then(|view| Some(nodes.get(&view.leader)?.0.name.clone())),
             waiting: views.get(&shard).map_or(0, |view| view.waiting),
-            tally: views.get(&shard).map(|view| view.tally).unwrap_or_default(),
+            tally: views.get(&shard).map(|view| view.counters).unwrap_or_default(),
         };
         let shards = ShardId::all(shard_count).map(shard).collect();
         let mut nodes: Vec<_> = nodes.into_values().map(|(node, _)| node).collect();
@@ -148,20 +164,21 @@ impl NodeStatus {
     }
 
     fn new(info: &NodeInfo) -> Self {
-        let NodeInfo { node, name, machine, slots, memory_bytes, labels } = info.clone();
-        let (up, ready, leader, running) = (false, false, false, 0);
+        let NodeInfo { node, name, machine, slots, memory_bytes, labels, .. } = info.clone();
         Self {
             name,
-            up,
-            ready,
+            up: false,
+            ready: false,
             draining: false,
-            leader,
-            running,
+            quarantined: false,
+            leader: false,
+            running: 0,
             slots,
             memory_bytes,
             labels,
             machine,
             address: node.address,
+            problems: Vec::new(),
         }
     }
 }

@@ -1,10 +1,11 @@
-//! Letting people and nodes in, and putting them out. All but [`Token::redeem`] is for operators.
+//! Enrols, invites, renews and revokes users and nodes. Everything but [`JoinToken::redeem`] is for
+//! operators.
 
 use std::{fmt, net::SocketAddr, str::FromStr, time::Duration};
 
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
 use kiln_net::{
-    Authority, Credential, Identity, Invitation, NetError, Role, Runtimes, Subject, Tls,
+    Authority, Credential, Identity, Invitation, NetError, Principal, Role, Runtimes, Tls,
 };
 use kiln_protocol::trust::{Enrol, Invite, ListPeople, Redeem, Renew, Revoke, TrustError};
 use serde::{Deserialize, Serialize};
@@ -15,7 +16,7 @@ const TOKEN_PREFIX: &str = "kiln1-";
 
 /// Lets one new node join, once, until it expires.
 #[derive(Clone, Serialize, Deserialize)]
-pub struct Token {
+pub struct JoinToken {
     /// From [`Client::invite`].
     pub invitation: Invitation,
     /// The `host:port` of a few nodes, of which one must be up.
@@ -26,14 +27,15 @@ pub struct Token {
     pub config: String,
 }
 
-impl Token {
-    /// Makes the node's key here, and gives its credential.
-    pub async fn redeem(&self, patience: Duration) -> Result<Credential, Error> {
+impl JoinToken {
+    /// Generates the node's key locally, and exchanges the token for the node's credential.
+    pub async fn redeem(&self, max_wait: Duration) -> Result<Credential, Error> {
         let contacts = self.contacts.iter().filter_map(|contact| resolve(contact).ok()).collect();
-        let (credential, shards) = (self.invitation.pass()?, self.shards);
+        let credential = self.invitation.pass()?;
+        let shards = self.shards;
         let share = async {
             let client =
-                Client::connect(Settings { contacts, shards, credential, patience }).await?;
+                Client::connect(Settings { contacts, shards, credential, max_wait }).await?;
             let redeem = Redeem { id: self.invitation.id, claim: rand::random() };
             Ok(client.leaders().call(&redeem).await??)
         };
@@ -46,14 +48,14 @@ impl Token {
     }
 }
 
-impl fmt::Display for Token {
+impl fmt::Display for JoinToken {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         let bytes = postcard::to_stdvec(self).or(Err(fmt::Error))?;
         write!(f, "{TOKEN_PREFIX}{}", BASE64_URL_SAFE_NO_PAD.encode(bytes))
     }
 }
 
-impl FromStr for Token {
+impl FromStr for JoinToken {
     type Err = Error;
 
     fn from_str(text: &str) -> Result<Self, Error> {
@@ -64,7 +66,7 @@ impl FromStr for Token {
 }
 
 impl Client {
-    /// Records `name`, and gives the identity to issue its credential for.
+    /// Registers `name` with the cluster, and returns the identity to issue its credential for.
     pub async fn enrol(&self, name: &str, role: Role) -> Result<Identity, Error> {
         let first = Identity::new(name, role)?;
         let generation = self.leaders().call(&Enrol { name: name.into(), role }).await??;
@@ -83,18 +85,19 @@ impl Client {
         Ok(invitation)
     }
 
-    /// Ends all of `subject`'s credentials, and says whether the cluster knew of any. Nodes that are
-    /// in reach of shard 0 hear at once, and the rest when they next are.
-    pub async fn revoke(&self, subject: Subject) -> Result<bool, Error> {
+    /// Revokes all the credentials of a user or node, and returns whether the cluster knew of any.
+    /// Nodes that can reach shard 0 learn of it at once, and the others when they next reach it.
+    pub async fn revoke(&self, subject: Principal) -> Result<bool, Error> {
         Ok(self.leaders().call(&Revoke(subject)).await??)
     }
 
-    /// The people who have been enrolled, with their roles. One who is revoked has none.
+    /// The enrolled users and their roles. A revoked user has no role.
     pub async fn people(&self) -> Result<Vec<(String, Option<Role>)>, Error> {
         Ok(self.leaders().call(&ListPeople).await?)
     }
 
-    /// Has the running node at `address` go on for `time` from now, with the key that it has.
+    /// Renews the certificate of the running node at `address`, so that it is valid for `time` from
+    /// now. The node keeps its key.
     pub async fn renew_node(
         &self,
         authority: &Authority,

@@ -1,9 +1,10 @@
-//! Typed arguments and results. A handle is encoded as an index into its payload's table, which
-//! serde gives no way to pass along, so the table of the payload in hand is kept in the thread.
+//! Typed arguments and results. A handle is encoded as an index into its payload's table of
+//! objects. Serde cannot pass that table along, so it is kept in a thread-local while a payload is
+//! encoded or decoded.
 
 use std::cell::RefCell;
 
-use kiln_types::{Handle, Kind, Object, Payload};
+use kiln_types::{Handle, Object, ObjectKind, Payload};
 use serde::{
     Deserialize, Deserializer, Serialize, Serializer,
     de::{DeserializeOwned, Error as _},
@@ -37,7 +38,7 @@ fn with_table<T>(objects: Vec<Object>, code: impl FnOnce() -> T) -> (T, Vec<Obje
     (code(), TABLE.replace(outer).unwrap_or_default())
 }
 
-/// Where `object` is in `table`, after adding it if need be.
+/// Returns the index of `object` in `table`, and first adds it if it is not there.
 pub(crate) fn intern(table: &mut Vec<Object>, object: &Object) -> usize {
     table.iter().position(|known| known.handle == object.handle).unwrap_or_else(|| {
         table.push(object.clone());
@@ -60,7 +61,7 @@ macro_rules! handle_type {
         }
 
         impl $name {
-            /// What names its content.
+            /// The handle that names its content.
             pub fn handle(&self) -> Handle {
                 self.0.handle
             }
@@ -84,7 +85,7 @@ macro_rules! handle_type {
 
             fn try_from(object: Object) -> Result<Self, Error> {
                 match object.handle.kind {
-                    Kind::$name => Ok(Self(object)),
+                    ObjectKind::$name => Ok(Self(object)),
                     _ => Err(Error::WrongKind(object.handle)),
                 }
             }
@@ -121,23 +122,23 @@ handle_type!(
 mod tests {
     use super::*;
 
-    fn object(kind: Kind) -> Object {
+    fn object(kind: ObjectKind) -> Object {
         Handle { kind, len_bytes: 1, hash: [3; 32] }.into()
     }
 
     #[test]
     fn handles_travel_in_the_table_once_each() {
-        let blob = Blob::try_from(object(Kind::Blob)).unwrap();
-        let args = (vec![blob.clone(), blob], Tree::try_from(object(Kind::Tree)).unwrap(), 7);
+        let blob = Blob::try_from(object(ObjectKind::Blob)).unwrap();
+        let args = (vec![blob.clone(), blob], Tree::try_from(object(ObjectKind::Tree)).unwrap(), 7);
         let payload = encode_args(&args).unwrap();
-        assert_eq!(payload.objects, [object(Kind::Blob), object(Kind::Tree)]);
+        assert_eq!(payload.objects, [object(ObjectKind::Blob), object(ObjectKind::Tree)]);
         assert_eq!(decode::<(Vec<Blob>, Tree, i32)>(&payload).unwrap(), args);
     }
 
     #[test]
     fn a_result_cannot_pass_a_tree_off_as_a_blob() {
-        let mut payload = encode_args(&Blob::try_from(object(Kind::Blob)).unwrap()).unwrap();
-        payload.objects = vec![object(Kind::Tree)];
+        let mut payload = encode_args(&Blob::try_from(object(ObjectKind::Blob)).unwrap()).unwrap();
+        payload.objects = vec![object(ObjectKind::Tree)];
         assert!(decode::<Blob>(&payload).is_err());
     }
 }

@@ -10,14 +10,14 @@ use std::{
 };
 
 use bytes::Bytes;
-use kiln_consensus::{Config, Event, Folder, Reign, Replicas, found};
+use kiln_consensus::{ConsensusConfig, FolderDisk, Leadership, ReplicaEvent, Replicas, bootstrap};
 use kiln_net::{Authority, Listener, Role, Router, Runtimes, Tls};
 use kiln_types::{Incarnation, NodeId, NodeInfo, NodeRef, ShardId};
 use parking_lot::Mutex;
 use tokio::sync::mpsc::Receiver;
 
 const COMMAND: Bytes = Bytes::from_static(&[7; 128]);
-type Events = Receiver<Event<Bytes>>;
+type Events = Receiver<ReplicaEvent<Bytes>>;
 
 /// When the first leader stopped. It is `None` until then.
 type Death = Arc<Mutex<Option<Instant>>>;
@@ -26,14 +26,14 @@ fn runtime() -> tokio::runtime::Runtime {
     tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap()
 }
 
-/// The next count of committed commands, or the next reign.
-async fn next(events: &mut Events) -> Result<usize, Reign<Bytes>> {
+/// The next count of committed commands, or the next leadership.
+async fn next(events: &mut Events) -> Result<usize, Leadership<Bytes>> {
     loop {
         match events.recv().await.unwrap() {
-            Event::Committed(commands) => return Ok(commands.len()),
-            Event::Lead(reign) => return Err(reign),
-            Event::Snapshot(reply) => _ = reply.send(Bytes::new().into()),
-            Event::Restore(_) | Event::Follow => {}
+            ReplicaEvent::Committed(commands) => return Ok(commands.len()),
+            ReplicaEvent::Lead(leadership) => return Err(leadership),
+            ReplicaEvent::Snapshot(reply) => _ = reply.send(Bytes::new().into()),
+            ReplicaEvent::Restore(_) | ReplicaEvent::Follow => {}
         }
     }
 }
@@ -49,15 +49,15 @@ async fn latency(name: &str, mut step: impl AsyncFnMut()) {
     println!("{name}: median {:.0?}, p99 {:.0?}", times[1500], times[2970]);
 }
 
-async fn throughput(reign: &Reign<Bytes>, events: &mut Events, outstanding: usize) {
+async fn throughput(leadership: &Leadership<Bytes>, events: &mut Events, outstanding: usize) {
     let (began, mut done) = (Instant::now(), 0);
-    (0..outstanding).for_each(|_| reign.propose(COMMAND));
+    (0..outstanding).for_each(|_| leadership.propose(COMMAND));
     let mut left = outstanding;
     while left > 0 {
         let count = next(events).await.ok().unwrap();
         done += count;
         match began.elapsed() < Duration::from_secs(2) {
-            true => (0..count).for_each(|_| reign.propose(COMMAND)),
+            true => (0..count).for_each(|_| leadership.propose(COMMAND)),
             false => left -= count,
         }
     }
@@ -74,23 +74,24 @@ async fn node(name: String, listener: Listener, authority: &Authority, dir: &Pat
         name,
         slots: 0,
         memory_bytes: 0,
+        disk_bytes: 0,
         labels: Default::default(),
     };
     let (network, disk) = (Tls::network(&credential, Runtimes::current()), dir.join(&info.name));
-    let opened = Replicas::open(Folder::new(disk), &info, network, Config::default());
+    let opened = Replicas::open(FolderDisk::new(disk), &info, network, ConsensusConfig::default());
     let (replicas, mut started) = opened.await.unwrap();
     let mut router = Router::new();
     replicas.serve(&mut router);
     let _server = listener.serve(&credential, router, Runtimes::current()).unwrap();
 
     let events = &mut started.recv().await.unwrap().events;
-    let reign = loop {
-        if let Err(reign) = next(events).await {
-            break reign;
+    let leadership = loop {
+        if let Err(leadership) = next(events).await {
+            break leadership;
         }
     };
     let mut commit = async || {
-        reign.propose(COMMAND);
+        leadership.propose(COMMAND);
         next(events).await.ok().unwrap();
     };
     let died = *death.lock();
@@ -99,9 +100,9 @@ async fn node(name: String, listener: Listener, authority: &Authority, dir: &Pat
         return println!("leader stopped, to next commit: {:.0?}", died.elapsed());
     }
     latency("commit", commit).await;
-    latency("confirm", async || reign.confirm().await.unwrap()).await;
+    latency("confirm", async || leadership.confirm().await.unwrap()).await;
     for outstanding in [128, 2048, 32768] {
-        throughput(&reign, events, outstanding).await;
+        throughput(&leadership, events, outstanding).await;
     }
     *death.lock() = Some(Instant::now());
 }
@@ -123,7 +124,9 @@ fn main() {
     let members = ["a", "b", "c"].map(start);
     runtime().block_on(async {
         let operator = authority.issue("operator", Role::Operator).unwrap();
-        found(&Tls::network(&operator, Runtimes::current()), ShardId(0), &members).await.unwrap();
+        bootstrap(&Tls::network(&operator, Runtimes::current()), ShardId(0), &members)
+            .await
+            .unwrap();
     });
     finished.iter().take(2).count();
 }

@@ -4,7 +4,7 @@ use std::{net::SocketAddr, time::Duration};
 
 /// How a node's replicas behave.
 #[derive(Clone, Debug)]
-pub struct Config {
+pub struct ConsensusConfig {
     /// Nodes to ask when a replica's peers are not where its log says, as after they have all moved.
     pub contacts: Vec<SocketAddr>,
     /// How long a replica may be silent before its leader replaces it. One whose node says that it
@@ -15,7 +15,7 @@ pub struct Config {
     pub snapshot_after_bytes: u64,
 }
 
-impl Default for Config {
+impl Default for ConsensusConfig {
     fn default() -> Self {
         Self {
             contacts: Vec::new(),
@@ -30,10 +30,10 @@ pub(crate) const HEARTBEAT: Duration = Duration::from_millis(100);
 /// between the two.
 pub(crate) const ELECTION_MIN: Duration = Duration::from_millis(600);
 pub(crate) const ELECTION_MAX: Duration = Duration::from_millis(1200);
-/// A leader that has heard from no quorum for this long ends its reign.
-pub(crate) const QUORUM_PATIENCE: Duration = Duration::from_secs(2);
+/// A leader that has heard from no quorum for this long ends its leadership.
+pub(crate) const QUORUM_TIMEOUT: Duration = Duration::from_secs(2);
 /// A replica stops once a small write to its log has taken this long.
-pub(crate) const WRITE_PATIENCE_S: usize = 10;
+pub(crate) const WRITE_TIMEOUT_S: usize = 10;
 /// The most that one log entry or one append holds, unless a single command is larger.
 pub(crate) const BATCH_BYTES: usize = 1 << 20;
 
@@ -47,7 +47,8 @@ pub(crate) fn for_raft() -> openraft::Config {
         enable_elect: false,
         enable_leader_restore: Some(false),
         allow_log_reversion: Some(true),
-        // Both are driven by bytes, not by a count of entries: see `replica::trim`.
+        // Snapshots and log purges are triggered by bytes, not by a count of entries: see
+        // `replica::compaction`.
         snapshot_policy: openraft::SnapshotPolicy::Never,
         max_in_snapshot_log_to_keep: u64::MAX,
         broadcast_submitted_on_append: Some(true),

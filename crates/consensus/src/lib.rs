@@ -1,13 +1,13 @@
 //! Replicates each shard's log of commands with Raft, and survives bad disks.
 //!
-//! A node opens its [`Replicas`] and reads each [`Replica`]'s [`Event`]s. The one that leads is
-//! handed a [`Reign`], through which it proposes commands. An operator makes a shard once, with
-//! [`found`]; from then on its leader replaces the replicas that it loses.
+//! A node opens its [`Replicas`] and reads each [`Replica`]'s [`ReplicaEvent`]s. The one that leads is
+//! handed a [`Leadership`], through which it proposes commands. An operator makes a shard once, with
+//! [`bootstrap`]; from then on its leader replaces the replicas that it loses.
 //!
-//! - `disk` is the seam to the file system, and `storage` the format of what is kept there.
-//! - `peers` is what replicas say to each other.
+//! - `disk` abstracts the file system, and `storage` is the format of the log and the snapshot.
+//! - `peers` has the messages between replicas, and both ends of their transport.
 //! - `recovery` is the rule by which a restarted replica rejoins without trusting its disk.
-//! - `replica` is one replica's life, and `replicas` the node's set of them.
+//! - `replica` runs one replica, and `replicas` is the set of them on a node.
 
 mod config;
 mod disk;
@@ -21,10 +21,10 @@ mod replicas;
 mod status;
 mod storage;
 
-pub use config::Config;
-pub use disk::{Disk, DiskFile, Folder, MemoryDisk, MemoryImage, NewFile, Source};
-pub use event::{Command, Event, Replica};
-pub use operator::{OperatorError, found, status_at, vouch};
-pub use replica::reign::{Deposed, MAX_COMMAND_BYTES, Reign};
+pub use config::ConsensusConfig;
+pub use disk::{DiskFile, FolderDisk, LazyBytes, MemoryDisk, MemoryImage, NewFile, ReplicaDisk};
+pub use event::{LogCommand, Replica, ReplicaEvent};
+pub use operator::{OperatorError, bootstrap, force_recover, status_at};
+pub use replica::leadership::{Leadership, LeadershipLost, MAX_COMMAND_BYTES};
 pub use replicas::Replicas;
 pub use status::{MemberStatus, ReplicaRole, ReplicaStatus};

@@ -1,4 +1,4 @@
-//! The two things that only a person may decide, and what they need to see to decide them.
+//! The operator's commands: bootstrap a shard, force a recovery, and read the status of replicas.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -16,12 +16,15 @@ use crate::{
     config::HEARTBEAT,
     peers::{
         self,
-        wire::{Envelope, GetStatus, Holding, Host, Initialize, Probe, Report, Vouch},
+        wire::{
+            CreateReplica, DiskState, ForceRecover, GetStatus, Initialize, Probe, ProbeReply,
+            RaftEnvelope,
+        },
     },
     raft::Membership,
 };
 
-const PATIENCE: Duration = Duration::from_secs(30);
+const CALL_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Why an operator's request was not carried out. Each may be made again.
 #[derive(Debug, thiserror::Error)]
@@ -52,7 +55,7 @@ async fn ask<C: Call>(
     address: SocketAddr,
     request: C,
 ) -> Result<C::Reply, OperatorError> {
-    let reply = peers::call(network, address, &request, PATIENCE).await;
+    let reply = peers::call(network, address, &request, CALL_TIMEOUT).await;
     reply.map_err(|error| OperatorError::Unreachable { address, reason: error.to_string() })
 }
 
@@ -65,11 +68,11 @@ async fn inspect(
     network: &Network,
     shard: ShardId,
     address: SocketAddr,
-) -> Result<Report, OperatorError> {
+) -> Result<ProbeReply, OperatorError> {
     for _ in 0..50 {
         let report = ask(network, address, Probe { shard, from: None }).await?;
-        match report.holding {
-            Holding::Unknown => sleep(HEARTBEAT).await,
+        match report.disk_state {
+            DiskState::Unknown => sleep(HEARTBEAT).await,
             _ => return Ok(report),
         }
     }
@@ -80,7 +83,7 @@ async fn inspect(
 /// this number of replicas for life.
 ///
 /// If any of them already holds the shard this does nothing, so it may be retried or repeated.
-pub async fn found(
+pub async fn bootstrap(
     network: &Network,
     shard: ShardId,
     members: &[SocketAddr],
@@ -90,22 +93,22 @@ pub async fn found(
     if nodes.is_empty() || nodes.len() != members.len() {
         return Err(OperatorError::BadMembers);
     }
-    if reports.iter().filter_map(|it| it.holding.standing()).any(|it| it.last.is_some()) {
+    if reports.iter().filter_map(|it| it.disk_state.progress()).any(|it| it.last.is_some()) {
         return Ok(());
     }
-    if let Some(report) = reports.iter().find(|it| matches!(it.holding, Holding::Damaged)) {
+    if let Some(report) = reports.iter().find(|it| matches!(it.disk_state, DiskState::Damaged)) {
         return Err(refused(report.from.address, "it holds a damaged replica of this shard"));
     }
 
     let contacts: Vec<_> = reports.iter().map(|report| report.from.clone()).collect();
     let hosts = members.iter().zip(&reports).map(async |(&address, report)| {
-        let replaces = report.holding.standing().map(|standing| standing.id);
-        let host = Host { shard, replaces, contacts: contacts.clone() };
-        ask(network, address, host).await?.map_err(|reason| refused(address, reason))
+        let replaces = report.disk_state.progress().map(|progress| progress.id);
+        let create = CreateReplica { shard, replaces, contacts: contacts.clone() };
+        ask(network, address, create).await?.map_err(|reason| refused(address, reason))
     });
     let ids = try_join_all(hosts.collect::<Vec<_>>()).await?;
 
-    let envelope = Envelope { shard, to: ids[0], from: contacts[0].clone() };
+    let envelope = RaftEnvelope { shard, to: ids[0], from: contacts[0].clone() };
     let replicas: BTreeMap<_, _> = ids.into_iter().zip(contacts).collect();
     let initialize = Initialize { envelope, members: Membership::from(replicas) };
     ask(network, members[0], initialize).await?.map_err(|reason| refused(members[0], reason))
@@ -122,11 +125,11 @@ pub async fn status_at(
 /// Tells the recovering replica of `shard` at `address` that its disk is not an old copy, so that
 /// it stops waiting for replicas that will never answer. If its disk *is* old, commands that were
 /// committed may be lost.
-pub async fn vouch(
+pub async fn force_recover(
     network: &Network,
     shard: ShardId,
     address: SocketAddr,
 ) -> Result<(), OperatorError> {
-    let waiting = ask(network, address, Vouch { shard }).await?;
+    let waiting = ask(network, address, ForceRecover { shard }).await?;
     waiting.then_some(()).ok_or_else(|| refused(address, "it has no replica that is waiting"))
 }

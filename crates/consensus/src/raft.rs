@@ -12,20 +12,19 @@ use openraft::{
 use openraft_rt::deterministic_rng::DeterministicRng;
 use serde::{Deserialize, Serialize};
 
-use crate::{replica::machine::Machine, storage::Image};
-
-/// Names one replica for life. A node that loses its replica is given another, under a new id.
+/// Identifies one replica for as long as it exists. A node that loses its replica is given another,
+/// under a new id.
 pub(crate) type ReplicaId = u64;
 
 /// Where a replica is.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Member {
+pub(crate) struct RaftMember {
     pub node: NodeId,
     pub address: SocketAddr,
     pub machine: String,
 }
 
-impl From<&NodeInfo> for Member {
+impl From<&NodeInfo> for RaftMember {
     fn from(info: &NodeInfo) -> Self {
         Self { node: info.node.id, address: info.node.address, machine: info.machine.clone() }
     }
@@ -34,24 +33,26 @@ impl From<&NodeInfo> for Member {
 /// What a log entry holds, besides Raft's own.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Proposal {
-    /// Starts a reign, which is numbered by this entry's index.
+    /// Starts a leadership, which is numbered by this entry's index.
     Begin,
-    /// An encoded list of commands. They count only if `place` is the one that is due.
-    Batch { place: Place, commands: Bytes },
+    /// An encoded list of commands. They are applied only if `batch_id` is the next in sequence.
+    Batch { batch_id: BatchId, commands: Bytes },
 }
 
-/// Which batch of which reign.
+/// Identifies a batch by its leadership and its position in that leadership's sequence.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Place {
-    pub reign: u64,
-    pub batch: u64,
+pub(crate) struct BatchId {
+    pub leadership_id: u64,
+    pub sequence: u64,
 }
 
 impl fmt::Display for Proposal {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         match self {
             Self::Begin => f.write_str("begin"),
-            Self::Batch { place, commands } => write!(f, "{place:?}, {} bytes", commands.len()),
+            Self::Batch { batch_id, commands } => {
+                write!(f, "{batch_id:?}, {} bytes", commands.len())
+            }
         }
     }
 }
@@ -65,17 +66,15 @@ openraft::declare_raft_types!(
         D = Proposal,
         R = (),
         NodeId = ReplicaId,
-        Node = Member,
+        Node = RaftMember,
         LeaderId = LeaderId<u64, ReplicaId>,
         AsyncRuntime = Runtime,
 );
 
-pub(crate) type Raft = openraft::Raft<Types, Machine>;
-pub(crate) type Entry = alias::EntryOf<Types>;
+pub(crate) type RaftEntry = alias::EntryOf<Types>;
 pub(crate) type LogId = alias::LogIdOf<Types>;
-pub(crate) type Membership = openraft::Membership<ReplicaId, Member>;
+pub(crate) type Membership = openraft::Membership<ReplicaId, RaftMember>;
 pub(crate) type Metrics = openraft::RaftMetrics<Types>;
-pub(crate) type Snapshot = alias::SnapshotOf<Types, Image>;
 pub(crate) type SnapshotMeta = alias::SnapshotMetaOf<Types>;
 pub(crate) type Vote = alias::VoteOf<Types>;
 
@@ -85,8 +84,8 @@ pub(crate) fn is_voter(members: &Membership, id: ReplicaId) -> bool {
 }
 
 /// Roughly what `entry` takes in memory.
-pub(crate) fn entry_bytes(entry: &Entry) -> usize {
-    size_of::<Entry>()
+pub(crate) fn entry_bytes(entry: &RaftEntry) -> usize {
+    size_of::<RaftEntry>()
         + match &entry.payload {
             EntryPayload::Normal(Proposal::Batch { commands, .. }) => commands.len(),
             _ => 0,
@@ -98,7 +97,7 @@ pub(crate) fn entry_bytes(entry: &Entry) -> usize {
 pub(crate) fn members_for_tests(count: ReplicaId) -> Membership {
     let address = ([10, 0, 0, 1], 7000).into();
     let member = |id: ReplicaId| {
-        (id, Member { node: NodeId(id.to_le_bytes()), address, machine: String::new() })
+        (id, RaftMember { node: NodeId(id.to_le_bytes()), address, machine: String::new() })
     };
     let nodes: std::collections::BTreeMap<_, _> = (1..=count).map(member).collect();
     Membership::new(vec![[1, 2, 3].into()], nodes).unwrap()

@@ -8,24 +8,24 @@ use parking_lot::Mutex;
 use tokio::{runtime, sync::mpsc};
 
 use crate::{
-    Command, Config, Disk, Replica, ReplicaStatus,
+    ConsensusConfig, LogCommand, Replica, ReplicaDisk, ReplicaStatus,
     peers::Peers,
-    raft::{Member, Runtime},
-    replica::{Life, Seat},
-    storage::Files,
+    raft::{RaftMember, Runtime},
+    replica::{Lifecycle, ReplicaHandle},
+    storage::ReplicaFiles,
 };
 
 /// All the replicas on this node. They run on the runtime that opened them.
-pub struct Replicas<C>(Arc<Node<C>>);
+pub struct Replicas<C>(Arc<ReplicasInner<C>>);
 
-struct Node<C> {
-    disk: Arc<dyn Disk>,
+struct ReplicasInner<C> {
+    disk: Arc<dyn ReplicaDisk>,
     peers: Arc<Peers>,
-    config: Config,
+    config: ConsensusConfig,
     incarnation: Incarnation,
     runtime: runtime::Handle,
     started: mpsc::Sender<Replica<C>>,
-    seats: Mutex<BTreeMap<ShardId, Arc<Seat>>>,
+    handles: Mutex<BTreeMap<ShardId, Arc<ReplicaHandle>>>,
 }
 
 impl<C> Clone for Replicas<C> {
@@ -34,71 +34,77 @@ impl<C> Clone for Replicas<C> {
     }
 }
 
-impl<C: Command> Replicas<C> {
-    /// Starts the replicas that are on `disk`. The receiver yields each once it has asked its
-    /// peers what it missed, and later each that this node is asked to host. A node never founds
-    /// a shard by itself.
+impl<C: LogCommand> Replicas<C> {
+    /// Starts the replicas that are on `disk`. The receiver yields each one once it has recovered,
+    /// and later each new one that this node is asked to host. A node never bootstraps a shard by
+    /// itself.
     pub async fn open(
-        disk: impl Disk,
+        disk: impl ReplicaDisk,
         info: &NodeInfo,
         network: Network,
-        config: Config,
+        config: ConsensusConfig,
     ) -> io::Result<(Self, mpsc::Receiver<Replica<C>>)> {
         let names = disk.list().await?;
         let (started, replicas) = mpsc::channel(16);
-        let this = Self(Arc::new(Node {
+        let this = Self(Arc::new(ReplicasInner {
             disk: Arc::new(disk),
-            peers: Arc::new(Peers::new(network, info.into())),
+            // Other control calls can carry megabytes, which a vote or a heartbeat must not wait for.
+            peers: Arc::new(Peers::new(network.with_own_connections(), info.into())),
             config,
             incarnation: info.node.incarnation,
             runtime: runtime::Handle::current(),
             started,
-            seats: Mutex::default(),
+            handles: Mutex::default(),
         }));
-        for shard in names.iter().filter_map(|name| Files::shard_of(name)) {
-            this.seat_for(shard);
+        for shard in names.iter().filter_map(|name| ReplicaFiles::shard_of(name)) {
+            this.handle_for(shard);
         }
         Ok((this, replicas))
     }
 
     /// Each replica here, by shard.
     pub fn status(&self) -> Vec<ReplicaStatus> {
-        self.0.seats.lock().values().filter_map(|seat| seat.status()).collect()
+        self.0.handles.lock().values().filter_map(|handle| handle.status()).collect()
     }
 
-    /// Passes on each shard that is led here and has an heir, so that stopping costs no election.
-    pub async fn hand_over(&self) {
-        let running: Vec<_> = self.0.seats.lock().values().filter_map(|it| it.running()).collect();
-        let led = running.iter().filter_map(|it| Some(it.hand_over(it.heirs().first()?.0)));
+    /// Transfers the leadership of each shard that is led here to another voter, so that stopping
+    /// this node does not leave the shard waiting for an election timeout.
+    pub async fn transfer_leaderships(&self) {
+        let running: Vec<_> =
+            self.0.handles.lock().values().filter_map(|it| it.running()).collect();
+        let led = running
+            .iter()
+            .filter_map(|it| Some(it.transfer_leadership(it.transfer_targets().first()?.0)));
         futures::future::join_all(led).await;
     }
 
     /// Stops every replica. A process need not call this before it exits.
     pub async fn stop(&self) {
-        let seats: Vec<_> = self.0.seats.lock().values().cloned().collect();
-        futures::future::join_all(seats.iter().map(|seat| seat.stop())).await;
+        let handles: Vec<_> = self.0.handles.lock().values().cloned().collect();
+        futures::future::join_all(handles.iter().map(|handle| handle.stop())).await;
     }
 
-    pub(crate) fn me(&self) -> &Member {
+    pub(crate) fn me(&self) -> &RaftMember {
         &self.0.peers.me
     }
 
-    pub(crate) fn seat(&self, shard: ShardId) -> Option<Arc<Seat>> {
-        self.0.seats.lock().get(&shard).cloned()
+    pub(crate) fn handle(&self, shard: ShardId) -> Option<Arc<ReplicaHandle>> {
+        self.0.handles.lock().get(&shard).cloned()
     }
 
-    pub(crate) fn seat_for(&self, shard: ShardId) -> Arc<Seat> {
+    pub(crate) fn handle_for(&self, shard: ShardId) -> Arc<ReplicaHandle> {
         let node = &self.0;
         let start = || {
-            let files = Files { disk: node.disk.clone(), shard };
-            let (seat, requests) = Seat::new(files, node.peers.clone(), node.config.clone());
+            let files = ReplicaFiles { disk: node.disk.clone(), shard };
+            let (handle, requests) =
+                ReplicaHandle::new(files, node.peers.clone(), node.config.clone());
             // An incarnation is random, so ids that count up from it do not collide.
             let base = node.incarnation.0 ^ u64::from_le_bytes(node.peers.me.node.0);
             let seed = base.wrapping_add(u64::from(shard.0) << 32);
-            let life = Life::new(seat.clone(), requests, node.started.clone(), seed);
-            node.runtime.spawn(Runtime::scope(seed, life.run()));
-            seat
+            let lifecycle = Lifecycle::new(handle.clone(), requests, node.started.clone(), seed);
+            node.runtime.spawn(Runtime::scope(seed, lifecycle.run()));
+            handle
         };
-        node.seats.lock().entry(shard).or_insert_with(start).clone()
+        node.handles.lock().entry(shard).or_insert_with(start).clone()
     }
 }

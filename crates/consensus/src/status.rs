@@ -16,8 +16,22 @@ pub struct ReplicaStatus {
     pub leader: Option<SocketAddr>,
     /// The shard's replicas, as far as it knows.
     pub members: Vec<MemberStatus>,
+    /// Whether it leads a change of members that has not committed. Until it has, an election may
+    /// need a majority of the old members too, of whom one is already gone.
+    pub is_changing_members: bool,
     /// Why it is recovering or has failed, as a sentence.
     pub trouble: Option<String>,
+}
+
+impl ReplicaStatus {
+    /// Why the shard should not lose another node now, as far as this replica knows.
+    pub fn reason_to_wait(&self) -> Option<&str> {
+        match self.role {
+            _ if self.is_changing_members => Some("it is replacing another replica"),
+            ReplicaRole::Leader | ReplicaRole::Voter => None,
+            _ => Some(self.trouble.as_deref().unwrap_or("it is catching up")),
+        }
+    }
 }
 
 /// What a replica is doing.
@@ -27,7 +41,7 @@ pub enum ReplicaRole {
     Leader,
     /// It follows, and may vote and campaign.
     Voter,
-    /// It is being filled, to replace another.
+    /// It is catching up, in order to replace another replica.
     Learner,
     /// It has restarted, and cannot yet be sure that it holds all that it once acknowledged.
     Recovering,

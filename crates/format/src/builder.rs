@@ -1,15 +1,16 @@
-//! Builds Merkle trees from the bottom up, holding one unfinished node a level.
+//! Builds Merkle trees from the bottom up, keeping one unfinished node for each level.
 //!
-//! Nodes end where their children's hashes say, as chunks end where their bytes say. So an insert
-//! changes only the nodes above it.
+//! Node boundaries are content-defined, like chunk boundaries: they depend on the children's
+//! hashes. So an insertion changes only the nodes above it.
 
-use kiln_types::{Kind, PackId};
+use bytes::Bytes;
+use kiln_types::{Handle, ObjectKind, PackId};
 
 use crate::{
-    Chunk, FormatError, Hash, Link, Listed, Node, Packer, Target, chunk_hash, node::MAX_FAN_OUT,
+    Chunk, Chunker, EntryTarget, FolderEntry, FormatError, Hash, Link, MerkleNode, Packer,
+    chunk_hash,
+    node::{MAX_FAN_OUT, MIN_FAN_OUT},
 };
-
-const MIN_FAN_OUT: usize = 16;
 
 /// Whether a node ends at its `count`th child. The mean is about 31.
 fn ends_node(count: usize, child: &Hash) -> bool {
@@ -42,8 +43,10 @@ impl Levels {
         let packs = children.iter().map(|(_, link)| link.pack).collect();
         let parts = children.into_iter().map(|(name, link)| (name, link.part));
         let node = match first.shape.kind {
-            Kind::Blob => Node::Blob { level, parts: parts.map(|(_, part)| part).collect() },
-            Kind::Tree => Node::Branch { level, parts: parts.collect() },
+            ObjectKind::Blob => {
+                MerkleNode::Blob { level, parts: parts.map(|(_, part)| part).collect() }
+            }
+            ObjectKind::Tree => MerkleNode::Branch { level, parts: parts.collect() },
         };
         let link = packer.add_node(node, packs)?;
         self.push(packer, at + 1, (first_name, link))
@@ -81,10 +84,58 @@ impl BlobBuilder {
     }
 }
 
+/// The handle that `bytes` would have if they were stored as a blob.
+pub fn blob_handle(bytes: &[u8]) -> Result<Handle, FormatError> {
+    const STEP_BYTES: usize = 1 << 20;
+    let mut hasher = BlobHasher::default();
+    for step in bytes.chunks(STEP_BYTES) {
+        hasher.update(step)?;
+    }
+    hasher.finish()
+}
+
+/// Computes a blob's handle from a stream of its bytes, without storing them.
+pub struct BlobHasher {
+    chunker: Chunker,
+    builder: BlobBuilder,
+    packer: Packer,
+}
+
+impl Default for BlobHasher {
+    fn default() -> Self {
+        let packer = Packer::new(PackId([0; 16]), 1);
+        Self { chunker: Chunker::default(), builder: BlobBuilder::default(), packer }
+    }
+}
+
+impl BlobHasher {
+    /// Adds the next bytes.
+    pub fn update(&mut self, bytes: &[u8]) -> Result<(), FormatError> {
+        let chunks = self.chunker.push(bytes);
+        self.add(chunks)
+    }
+
+    /// Returns the handle of all the bytes that were added.
+    pub fn finish(mut self) -> Result<Handle, FormatError> {
+        let chunks = std::mem::take(&mut self.chunker).finish();
+        self.add(chunks)?;
+        Ok(self.builder.finish(&mut self.packer)?.handle())
+    }
+
+    fn add(&mut self, chunks: Vec<Bytes>) -> Result<(), FormatError> {
+        // Discarding full packs keeps memory bounded.
+        self.packer.take_sealed();
+        for chunk in chunks {
+            self.builder.push(&mut self.packer, &Chunk::new(chunk))?;
+        }
+        Ok(())
+    }
+}
+
 /// Builds one folder from its entries, which must come in byte order of name.
 #[derive(Debug, Default)]
 pub struct TreeBuilder {
-    entries: Vec<(Listed, PackId)>,
+    entries: Vec<(FolderEntry, PackId)>,
     last_name: Option<String>,
     levels: Levels,
 }
@@ -99,10 +150,10 @@ impl TreeBuilder {
         executable: bool,
     ) -> Result<(), FormatError> {
         let target = match root.shape.kind {
-            Kind::Blob => Target::File { root: root.part, executable },
-            Kind::Tree => Target::Folder(root.part),
+            ObjectKind::Blob => EntryTarget::File { root: root.part, executable },
+            ObjectKind::Tree => EntryTarget::Folder(root.part),
         };
-        self.push_listed(packer, Listed { name, target }, root.pack)
+        self.push_listed(packer, FolderEntry { name, target }, root.pack)
     }
 
     /// Adds a symlink.
@@ -112,7 +163,11 @@ impl TreeBuilder {
         name: String,
         to: String,
     ) -> Result<(), FormatError> {
-        self.push_listed(packer, Listed { name, target: Target::Symlink(to) }, PackId([0; 16]))
+        self.push_listed(
+            packer,
+            FolderEntry { name, target: EntryTarget::Symlink(to) },
+            PackId([0; 16]),
+        )
     }
 
     /// Returns the folder's root.
@@ -126,7 +181,7 @@ impl TreeBuilder {
     fn push_listed(
         &mut self,
         packer: &mut Packer,
-        listed: Listed,
+        listed: FolderEntry,
         pack: PackId,
     ) -> Result<(), FormatError> {
         listed.check()?;
@@ -140,9 +195,9 @@ impl TreeBuilder {
     }
 
     fn close_leaf(&mut self, packer: &mut Packer) -> Result<(), FormatError> {
-        let (entries, packs): (Vec<Listed>, _) = self.entries.drain(..).unzip();
+        let (entries, packs): (Vec<FolderEntry>, _) = self.entries.drain(..).unzip();
         let first_name = entries.first().map(|listed| listed.name.clone()).unwrap_or_default();
-        let link = packer.add_node(Node::Leaf(entries), packs)?;
+        let link = packer.add_node(MerkleNode::Leaf(entries), packs)?;
         self.levels.push(packer, 0, (first_name, link))
     }
 }

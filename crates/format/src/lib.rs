@@ -7,22 +7,26 @@
 
 mod builder;
 mod chunker;
-mod excerpt;
+mod fingerprint;
+#[cfg(test)]
+mod fuzz;
 mod node;
 mod pack;
 mod packer;
+mod range_proof;
 mod recent;
 mod record;
 #[cfg(test)]
 mod tests;
 
-pub use builder::{BlobBuilder, TreeBuilder};
+pub use builder::{BlobBuilder, BlobHasher, TreeBuilder, blob_handle};
 pub use chunker::{Boundaries, Chunk, Chunker, MAX_CHUNK_BYTES};
-pub use excerpt::{Cut, Excerpt};
-pub use node::{Link, Linked, Listed, Node, Part, Shape, Target};
-pub use pack::{MAX_PACK_BYTES, Manifest, Pack, Slot};
+pub use fingerprint::Fingerprints;
+pub use node::{EntryTarget, FolderEntry, Link, LinkShape, LinkedNode, MerkleNode, Part};
+pub use pack::{MAX_PACK_BYTES, Pack, PackManifest, Pruned, RecordSlot};
 pub use packer::Packer;
-pub use recent::Recent;
+pub use range_proof::{ChunkProof, RangeProof};
+pub use recent::RecentMap;
 pub use record::{RecordKind, chunk_hash};
 
 /// A BLAKE3 hash of a chunk or a node.

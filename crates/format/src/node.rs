@@ -1,12 +1,14 @@
 //! The inner nodes of blobs and trees, and the links between them.
 
-use kiln_types::{Handle, Kind, PackId};
+use kiln_types::{Handle, ObjectKind, PackId};
 use serde::{Deserialize, Serialize};
 
 use crate::{FormatError, Hash, MAX_CHUNK_BYTES, RecordKind, chunker::MIN_CUT_BYTES};
 
 /// The most children or entries in one node.
 pub(crate) const MAX_FAN_OUT: usize = 64;
+/// The fewest in a node that is not the last of its level.
+pub(crate) const MIN_FAN_OUT: usize = 16;
 
 /// More than any object can need. Levels fall on the way down, so this bounds every walk.
 const MAX_LEVEL: u8 = 20;
@@ -14,7 +16,8 @@ const MAX_LEVEL: u8 = 20;
 const MAX_NAME_BYTES: usize = 255;
 const MAX_SYMLINK_BYTES: usize = 4095;
 
-/// A child, as its parent's hash covers it.
+/// A reference to a child, as its parent's hash covers it: the child's hash and length, without its
+/// location.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Part {
     /// The child's hash.
@@ -26,7 +29,7 @@ pub struct Part {
 /// What a name in a folder stands for.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs)]
-pub enum Target {
+pub enum EntryTarget {
     File { root: Part, executable: bool },
     Folder(Part),
     Symlink(String),
@@ -34,31 +37,32 @@ pub enum Target {
 
 /// One name in a folder.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Listed {
+pub struct FolderEntry {
     /// One component of a path.
     pub name: String,
     /// What it stands for.
-    pub target: Target,
+    pub target: EntryTarget,
 }
 
 /// What a node's hash covers. Its encoding starts with its kind, and includes every length.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs)]
-pub enum Node {
+pub enum MerkleNode {
     /// Consecutive parts of a blob. At level 1 they are chunks.
     Blob { level: u8, parts: Vec<Part> },
     /// Consecutive names of a folder, in byte order. This is a tree's level 1.
-    Leaf(Vec<Listed>),
+    Leaf(Vec<FolderEntry>),
     /// Consecutive parts of a large folder, each with its first name.
     Branch { level: u8, parts: Vec<(String, Part)> },
 }
 
-/// What a link's far end must be.
+/// What kind of record a link must lead to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Shape {
+pub struct LinkShape {
     /// Part of a blob, or of a tree.
-    pub kind: Kind,
-    /// Chunks are level 0. A handle does not say its root's level, unless that is a chunk.
+    pub kind: ObjectKind,
+    /// Its height in the Merkle tree, where chunks are level 0. It is `None` for a root that is not
+    /// a chunk, since a handle does not give the level.
     pub level: Option<u8>,
 }
 
@@ -68,16 +72,16 @@ pub struct Link {
     /// Its hash and length.
     pub part: Part,
     /// What it must be.
-    pub shape: Shape,
+    pub shape: LinkShape,
     /// Where it is.
     pub pack: PackId,
 }
 
 /// A node, with the pack that each child is in.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Linked {
-    pub(crate) node: Node,
-    /// One for each part or entry. A symlink's means nothing.
+pub struct LinkedNode {
+    pub(crate) node: MerkleNode,
+    /// The pack of each part or entry. The value for a symlink is unused.
     pub(crate) packs: Vec<PackId>,
 }
 
@@ -85,8 +89,8 @@ impl Link {
     /// The root of the object that `handle` names.
     pub fn root(handle: Handle, pack: PackId) -> Self {
         let Handle { kind, len_bytes, hash } = handle;
-        let is_chunk = kind == Kind::Blob && len_bytes <= MAX_CHUNK_BYTES as u64;
-        let shape = Shape { kind, level: is_chunk.then_some(0) };
+        let is_chunk = kind == ObjectKind::Blob && len_bytes <= MAX_CHUNK_BYTES as u64;
+        let shape = LinkShape { kind, level: is_chunk.then_some(0) };
         Self { part: Part { hash, len_bytes }, shape, pack }
     }
 
@@ -101,7 +105,7 @@ impl Link {
     }
 
     /// Checks that `linked`, which has the right hash, is also what this link says it is.
-    pub fn admit(&self, linked: &Linked) -> Result<(), FormatError> {
+    pub fn admit(&self, linked: &LinkedNode) -> Result<(), FormatError> {
         let node = &linked.node;
         let fits = node.kind() == self.shape.kind
             && self.shape.level.is_none_or(|level| level == node.level())
@@ -110,9 +114,9 @@ impl Link {
     }
 }
 
-impl Linked {
+impl LinkedNode {
     /// The node.
-    pub fn node(&self) -> &Node {
+    pub fn node(&self) -> &MerkleNode {
         &self.node
     }
 
@@ -121,14 +125,16 @@ impl Linked {
         let pack = *self.packs.get(index)?;
         let root =
             |kind, Part { hash, len_bytes }| Link::root(Handle { kind, len_bytes, hash }, pack);
-        let shape = Shape { kind: self.node.kind(), level: self.node.level().checked_sub(1) };
+        let shape = LinkShape { kind: self.node.kind(), level: self.node.level().checked_sub(1) };
         match &self.node {
-            Node::Blob { parts, .. } => Some(Link { part: *parts.get(index)?, shape, pack }),
-            Node::Branch { parts, .. } => Some(Link { part: parts.get(index)?.1, shape, pack }),
-            Node::Leaf(entries) => match entries.get(index)?.target {
-                Target::File { root: part, .. } => Some(root(Kind::Blob, part)),
-                Target::Folder(part) => Some(root(Kind::Tree, part)),
-                Target::Symlink(_) => None,
+            MerkleNode::Blob { parts, .. } => Some(Link { part: *parts.get(index)?, shape, pack }),
+            MerkleNode::Branch { parts, .. } => {
+                Some(Link { part: parts.get(index)?.1, shape, pack })
+            }
+            MerkleNode::Leaf(entries) => match entries.get(index)?.target {
+                EntryTarget::File { root: part, .. } => Some(root(ObjectKind::Blob, part)),
+                EntryTarget::Folder(part) => Some(root(ObjectKind::Tree, part)),
+                EntryTarget::Symlink(_) => None,
             },
         }
     }
@@ -139,10 +145,10 @@ impl Linked {
     }
 }
 
-impl Node {
+impl MerkleNode {
     /// Whether it is part of a blob or of a tree.
-    pub fn kind(&self) -> Kind {
-        if matches!(self, Self::Blob { .. }) { Kind::Blob } else { Kind::Tree }
+    pub fn kind(&self) -> ObjectKind {
+        if matches!(self, Self::Blob { .. }) { ObjectKind::Blob } else { ObjectKind::Tree }
     }
 
     /// How far above the chunks or names it is.
@@ -167,7 +173,7 @@ impl Node {
         match self {
             Self::Blob { parts, .. } => parts.iter().try_fold(0, add),
             Self::Branch { parts, .. } => parts.iter().map(|(_, part)| part).try_fold(0, add),
-            Self::Leaf(entries) => entries.iter().filter_map(Listed::part).try_fold(0, add),
+            Self::Leaf(entries) => entries.iter().filter_map(FolderEntry::part).try_fold(0, add),
         }
     }
 
@@ -176,14 +182,17 @@ impl Node {
         let well_formed = match self {
             Self::Blob { level, parts } => {
                 let max_bytes = if *level == 1 { MAX_CHUNK_BYTES as u64 } else { u64::MAX };
-                // Tiny parts would let a small range cost a huge walk.
+                // Tiny parts, or long chains of single ones, would let a small range cost a huge walk.
+                let min_chunks =
+                    (MIN_FAN_OUT as u64).saturating_pow(level.saturating_sub(1).into());
+                let min_bytes = min_chunks.saturating_mul(MIN_CUT_BYTES as u64);
                 let mut all_but_last = parts.iter().rev().skip(1);
                 *level >= 1
-                    && all_but_last.all(|part| part.len_bytes >= MIN_CUT_BYTES as u64)
+                    && all_but_last.all(|part| part.len_bytes >= min_bytes)
                     && parts.iter().all(|part| (1..=max_bytes).contains(&part.len_bytes))
             }
             Self::Leaf(entries) => {
-                entries.iter().try_for_each(Listed::check)?;
+                entries.iter().try_for_each(FolderEntry::check)?;
                 entries.is_sorted_by(|a, b| a.name < b.name)
             }
             Self::Branch { level, parts } => {
@@ -198,17 +207,17 @@ impl Node {
     }
 }
 
-impl Listed {
+impl FolderEntry {
     fn part(&self) -> Option<&Part> {
         match &self.target {
-            Target::File { root: part, .. } | Target::Folder(part) => Some(part),
-            Target::Symlink(_) => None,
+            EntryTarget::File { root: part, .. } | EntryTarget::Folder(part) => Some(part),
+            EntryTarget::Symlink(_) => None,
         }
     }
 
     pub(crate) fn check(&self) -> Result<(), FormatError> {
         match &self.target {
-            Target::Symlink(to)
+            EntryTarget::Symlink(to)
                 if to.is_empty() || to.len() > MAX_SYMLINK_BYTES || to.contains('\0') =>
             {
                 Err(FormatError::BadSymlink(self.name.clone()))

@@ -7,22 +7,25 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use kiln_types::{Kind, PackId};
+use kiln_types::{MAX_PACK_RECORDS, ObjectKind, PackId, RecordSet};
 
 use crate::{
-    Chunk, FormatError, Hash, Link, Linked, Manifest, Node, Pack, Part, Recent, Shape, Slot,
+    Chunk, Fingerprints, FormatError, Hash, Link, LinkShape, LinkedNode, MerkleNode, Pack,
+    PackManifest, Part, RecentMap, RecordSlot,
+    fingerprint::Fingerprint,
     node::MAX_FAN_OUT,
-    pack::{MAX_PACK_BYTES, MAX_REFS, MAX_SLOTS},
+    pack::{MAX_PACK_BYTES, MAX_REFS},
     record::MAX_RECORD_BYTES,
 };
 
-/// A pack is sealed at the first good place after this.
+/// Once a pack has this much, it is sealed at the next end of a level-1 node or of a file.
 const FULL_BYTES: usize = 2 << 20;
 
 /// Chunks from about the last 8 GB are remembered.
 const KNOWN_RECORDS: usize = 224 << 10;
 
-/// Fills packs, and never stores a record that it knows a place for.
+/// Fills packs with records. A record that it has already written, or knows to be stored, is linked
+/// to and not stored again.
 #[derive(Debug)]
 pub struct Packer {
     last_id: PackId,
@@ -30,14 +33,19 @@ pub struct Packer {
     chunks: Option<OpenPack>,
     nodes: Option<OpenPack>,
     keeps_nodes_apart: bool,
-    known: Recent<(Hash, u64), PackId>,
+    /// The records that it has written.
+    known: RecentMap<(Hash, u64), PackId>,
+    /// The records in other writers' packs, each with its number there.
+    stored: RecentMap<Fingerprint, (PackId, u16)>,
+    reused: BTreeMap<PackId, RecordSet>,
+    avoided: BTreeMap<PackId, RecordSet>,
     sealed: Vec<Pack>,
 }
 
 #[derive(Debug)]
 struct OpenPack {
     id: PackId,
-    slots: BTreeMap<Hash, Slot>,
+    slots: BTreeMap<Hash, RecordSlot>,
     refs: BTreeSet<PackId>,
     data: Vec<u8>,
 }
@@ -45,24 +53,51 @@ struct OpenPack {
 impl Packer {
     /// `seed` must be random. The packs' ids count up from it, and all fall in its shard.
     pub fn new(seed: PackId, copies: u8) -> Self {
-        let known = Recent::new(KNOWN_RECORDS);
-        let (chunks, nodes, sealed) = (None, None, Vec::new());
-        Self { last_id: seed, copies, chunks, nodes, keeps_nodes_apart: false, known, sealed }
+        Self {
+            last_id: seed,
+            copies,
+            chunks: None,
+            nodes: None,
+            keeps_nodes_apart: false,
+            known: RecentMap::new(KNOWN_RECORDS),
+            stored: RecentMap::new(KNOWN_RECORDS),
+            reused: BTreeMap::new(),
+            avoided: BTreeMap::new(),
+            sealed: Vec::new(),
+        }
     }
 
     /// Links to the records of a pack that is stored already, instead of storing them again.
-    pub fn reuse(&mut self, manifest: &Manifest) {
-        for slot in &manifest.slots {
-            let key = (slot.hash, slot.links_sum);
-            if self.known.get(&key).is_none() {
-                self.known.insert(key, manifest.id);
+    pub fn reuse(&mut self, Fingerprints { pack, records, .. }: &Fingerprints) {
+        for &(number, fingerprint) in records {
+            if self.stored.get(&fingerprint).is_none() {
+                self.stored.insert(fingerprint, (*pack, number));
             }
         }
+    }
+
+    /// Stops linking to these records of stored packs. Each set replaces any earlier one for the
+    /// same pack.
+    pub fn avoid(&mut self, records: BTreeMap<PackId, RecordSet>) {
+        self.avoided.extend(records);
+    }
+
+    /// The records of stored packs that it has linked to since the last call.
+    pub fn take_reused(&mut self) -> BTreeMap<PackId, RecordSet> {
+        std::mem::take(&mut self.reused)
     }
 
     /// The packs that have been sealed since the last call.
     pub fn take_sealed(&mut self) -> Vec<Pack> {
         std::mem::take(&mut self.sealed)
+    }
+
+    /// Roughly what its open packs, and its memory of earlier records, take up.
+    pub fn memory_bytes(&self) -> usize {
+        let open = self.chunks.iter().chain(&self.nodes);
+        open.map(|open| open.data.len()).sum::<usize>()
+            + self.known.memory_bytes()
+            + self.stored.memory_bytes()
     }
 
     /// Seals the open packs, however little is in them.
@@ -82,14 +117,18 @@ impl Packer {
     pub(crate) fn add_chunk(&mut self, chunk: &Chunk) -> Link {
         let pack = self.add(false, (chunk.hash, 0), &chunk.bytes, []);
         let part = Part { hash: chunk.hash, len_bytes: chunk.bytes.len() as u64 };
-        Link { part, shape: Shape { kind: Kind::Blob, level: Some(0) }, pack }
+        Link { part, shape: LinkShape { kind: ObjectKind::Blob, level: Some(0) }, pack }
     }
 
-    pub(crate) fn add_node(&mut self, node: Node, packs: Vec<PackId>) -> Result<Link, FormatError> {
+    pub(crate) fn add_node(
+        &mut self,
+        node: MerkleNode,
+        packs: Vec<PackId>,
+    ) -> Result<Link, FormatError> {
         let len_bytes = node.len_bytes().ok_or(FormatError::Malformed("it is too long"))?;
-        let shape = Shape { kind: node.kind(), level: Some(node.level()) };
-        let apart = self.keeps_nodes_apart && !matches!(node, Node::Blob { level: 1, .. });
-        let linked = Linked { node, packs };
+        let shape = LinkShape { kind: node.kind(), level: Some(node.level()) };
+        let apart = self.keeps_nodes_apart && !matches!(node, MerkleNode::Blob { level: 1, .. });
+        let linked = LinkedNode { node, packs };
         let encoded = linked.encode();
         let refs = linked.children().map(|link| link.pack);
         let pack = self.add(apart, (encoded.hash, encoded.links_sum), &encoded.record, refs);
@@ -104,7 +143,8 @@ impl Packer {
         record: &[u8],
         refs: impl IntoIterator<Item = PackId>,
     ) -> PackId {
-        if let Some(&mut pack) = self.known.get(&(hash, links_sum)) {
+        let own = self.known.get(&(hash, links_sum)).copied();
+        if let Some(pack) = own.or_else(|| self.link_to_stored(&hash, links_sum)) {
             return pack;
         }
         // A writer that has filled one pack will likely fill the next, and growing it would copy it.
@@ -127,16 +167,30 @@ impl Packer {
             let (offset_bytes, len_bytes) = (open.data.len() as u32, record.len() as u32);
             open.data.extend_from_slice(record);
             open.refs.extend(refs.into_iter().filter(|&pack| pack != id));
-            Slot { hash, links_sum, offset_bytes, len_bytes }
+            RecordSlot { hash, links_sum, offset_bytes, len_bytes }
         });
         if open.data.len() + MAX_RECORD_BYTES > MAX_PACK_BYTES
-            || open.slots.len() == MAX_SLOTS
+            || open.slots.len() == MAX_PACK_RECORDS
             || open.refs.len() + MAX_FAN_OUT > MAX_REFS
         {
             self.seal(apart);
         }
         self.known.insert((hash, links_sum), id);
         id
+    }
+
+    /// Another writer's pack that has this record, if there is one that may be linked to.
+    fn link_to_stored(&mut self, hash: &Hash, links_sum: u64) -> Option<PackId> {
+        // A task's writer reuses nothing, and so computes no fingerprints.
+        if self.stored.is_empty() {
+            return None;
+        }
+        let &mut (pack, number) = self.stored.get(&Fingerprint::of(hash, links_sum))?;
+        if self.avoided.get(&pack).is_some_and(|records| records.contains(number)) {
+            return None;
+        }
+        self.reused.entry(pack).or_default().insert(number);
+        Some(pack)
     }
 
     /// Called between level-1 nodes, and between files.
@@ -150,12 +204,13 @@ impl Packer {
     fn seal(&mut self, apart: bool) {
         let open = if apart { self.nodes.take() } else { self.chunks.take() };
         let Some(OpenPack { id, slots, refs, data }) = open else { return };
-        let manifest = Manifest {
+        let manifest = PackManifest {
             id,
             copies: self.copies,
             len_bytes: data.len() as u32,
             refs: refs.into_iter().collect(),
             slots: slots.into_values().collect(),
+            pruned: None,
         };
         self.sealed.push(Pack { manifest, data: data.into() });
         self.keeps_nodes_apart = true;

@@ -8,7 +8,7 @@ use std::sync::LazyLock;
 use kiln_types::PackId;
 use serde::{Deserialize, Serialize};
 
-use crate::{FormatError, Hash, Linked, MAX_CHUNK_BYTES, Node};
+use crate::{FormatError, Hash, LinkedNode, MAX_CHUNK_BYTES, MerkleNode};
 
 pub(crate) static CHUNK_KEY: LazyLock<Hash> =
     LazyLock::new(|| blake3::derive_key("kiln 2027-01 chunk", &[]));
@@ -37,7 +37,7 @@ impl RecordKind {
     pub fn verifies(self, hash: &Hash, record: &[u8]) -> bool {
         match self {
             Self::Chunk => record.len() <= MAX_CHUNK_BYTES && chunk_hash(record) == *hash,
-            Self::Node => Linked::decode(hash, record).is_ok(),
+            Self::Node => LinkedNode::decode(hash, record).is_ok(),
         }
     }
 }
@@ -49,14 +49,14 @@ struct Links {
     indexes: Vec<u8>,
 }
 
-pub(crate) struct Encoded {
+pub(crate) struct EncodedRecord {
     pub hash: Hash,
     pub links_sum: u64,
     pub record: Vec<u8>,
 }
 
-impl Linked {
-    pub(crate) fn encode(&self) -> Encoded {
+impl LinkedNode {
+    pub(crate) fn encode(&self) -> EncodedRecord {
         let mut distinct = self.packs.clone();
         distinct.sort_unstable();
         distinct.dedup();
@@ -68,14 +68,14 @@ impl Linked {
         let links = postcard::to_stdvec(&links).expect("plain data always encodes");
         let links_sum = links_sum(&hash, &links);
         record.extend(links.into_iter().chain(links_sum.to_le_bytes()));
-        Encoded { hash, links_sum, record }
+        EncodedRecord { hash, links_sum, record }
     }
 
     /// Reads the record of the node that `hash` names.
     pub fn decode(hash: &Hash, record: &[u8]) -> Result<Self, FormatError> {
         let bounded = Some(record).filter(|record| record.len() <= MAX_RECORD_BYTES);
         let (rest, sum) = bounded.and_then(<[u8]>::split_last_chunk).ok_or(FormatError::Corrupt)?;
-        let (node, links): (Node, _) =
+        let (node, links): (MerkleNode, _) =
             postcard::take_from_bytes(rest).or(Err(FormatError::Corrupt))?;
         let body = &rest[..rest.len() - links.len()];
         if node_hash(&node, body) != *hash || links_sum(hash, links).to_le_bytes() != *sum {
@@ -94,8 +94,8 @@ impl Linked {
     }
 }
 
-fn node_hash(node: &Node, body: &[u8]) -> Hash {
-    let key = if matches!(node, Node::Blob { .. }) { &BLOB_KEY } else { &TREE_KEY };
+pub(crate) fn node_hash(node: &MerkleNode, body: &[u8]) -> Hash {
+    let key = if matches!(node, MerkleNode::Blob { .. }) { &BLOB_KEY } else { &TREE_KEY };
     blake3::keyed_hash(key, body).into()
 }
 

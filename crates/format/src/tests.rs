@@ -1,23 +1,22 @@
-//! The format's fixed points, and seeded fuzzing of all that it decodes.
+//! The format's fixed points.
 
 use std::collections::BTreeMap;
 
-use kiln_types::{Handle, Kind, PackId};
-use rand::{Rng, SeedableRng, rngs::StdRng};
+use kiln_types::{Handle, ObjectKind, PackId};
 
 use crate::*;
 
-fn stream(len_bytes: usize) -> Vec<u8> {
+pub(crate) fn stream(len_bytes: usize) -> Vec<u8> {
     let mut bytes = vec![0; len_bytes];
     blake3::Hasher::new().finalize_xof().fill(&mut bytes);
     bytes
 }
 
-fn packer(seed: u8) -> Packer {
+pub(crate) fn packer(seed: u8) -> Packer {
     Packer::new(PackId([seed; 16]), 2)
 }
 
-fn write_blob(packer: &mut Packer, bytes: &[u8], piece_bytes: usize) -> Link {
+pub(crate) fn write_blob(packer: &mut Packer, bytes: &[u8], piece_bytes: usize) -> Link {
     let (mut chunker, mut blob) = (Chunker::default(), BlobBuilder::default());
     let mut chunks: Vec<_> = bytes.chunks(piece_bytes).flat_map(|it| chunker.push(it)).collect();
     chunks.extend(chunker.finish());
@@ -25,7 +24,7 @@ fn write_blob(packer: &mut Packer, bytes: &[u8], piece_bytes: usize) -> Link {
     blob.finish(packer).unwrap()
 }
 
-fn write_tree(packer: &mut Packer, file_count: usize) -> Link {
+pub(crate) fn write_tree(packer: &mut Packer, file_count: usize) -> Link {
     let mut tree = TreeBuilder::default();
     for index in 0..file_count {
         let file = write_blob(packer, &(index as u64).to_le_bytes(), 8);
@@ -35,7 +34,7 @@ fn write_tree(packer: &mut Packer, file_count: usize) -> Link {
     tree.finish(packer).unwrap()
 }
 
-fn sealed(mut packer: Packer) -> BTreeMap<PackId, Pack> {
+pub(crate) fn sealed(mut packer: Packer) -> BTreeMap<PackId, Pack> {
     packer.flush();
     let packs = packer.take_sealed().into_iter().inspect(|pack| pack.verify().unwrap());
     packs.map(|pack| (pack.manifest.id, pack)).collect()
@@ -46,7 +45,7 @@ fn read(packs: &BTreeMap<PackId, Pack>, link: Link) -> Vec<u8> {
     if link.record_kind() == RecordKind::Chunk {
         return record.into();
     }
-    let linked = Linked::decode(&link.part.hash, &record).unwrap();
+    let linked = LinkedNode::decode(&link.part.hash, &record).unwrap();
     link.admit(&linked).unwrap();
     linked.children().flat_map(|child| read(packs, child)).collect()
 }
@@ -82,7 +81,7 @@ fn an_insert_stores_little_that_is_new() {
     let (mut first, mut second) = (packer(1), packer(2));
     write_blob(&mut first, &bytes, 1 << 20);
     let mut packs = sealed(first);
-    packs.values().for_each(|pack| second.reuse(&pack.manifest));
+    packs.values().for_each(|pack| second.reuse(&pack.manifest.fingerprints()));
     bytes.insert(11 << 20, 7);
     let root = write_blob(&mut second, &bytes, 1 << 20);
     let new = sealed(second);
@@ -110,10 +109,10 @@ fn no_object_can_pass_for_another() {
     let mut packer = packer(1);
     let root = write_tree(&mut packer, 3);
     let record = sealed(packer)[&root.pack].record(&root.part.hash).unwrap();
-    let linked = Linked::decode(&root.part.hash, &record).unwrap();
+    let linked = LinkedNode::decode(&root.part.hash, &record).unwrap();
     assert!((0..=record.len()).all(|end| chunk_hash(&record[..end]) != root.part.hash));
     let handle = root.handle();
-    for forged in [Handle { kind: Kind::Blob, ..handle }, Handle { len_bytes: 1, ..handle }] {
+    for forged in [Handle { kind: ObjectKind::Blob, ..handle }, Handle { len_bytes: 1, ..handle }] {
         assert!(Link::root(forged, root.pack).admit(&linked).is_err());
     }
 }
@@ -124,92 +123,44 @@ fn names_that_could_leave_a_folder_are_refused_when_written_and_when_read() {
         assert!(
             TreeBuilder::default().push_symlink(&mut packer(1), name.into(), "x".into()).is_err()
         );
-        let node =
-            Node::Leaf(vec![Listed { name: name.into(), target: Target::Symlink("x".into()) }]);
-        let encoded = Linked { node, packs: vec![PackId([0; 16])] }.encode();
+        let node = MerkleNode::Leaf(vec![FolderEntry {
+            name: name.into(),
+            target: EntryTarget::Symlink("x".into()),
+        }]);
+        let encoded = LinkedNode { node, packs: vec![PackId([0; 16])] }.encode();
         assert!(matches!(
-            Linked::decode(&encoded.hash, &encoded.record),
+            LinkedNode::decode(&encoded.hash, &encoded.record),
             Err(FormatError::BadName(_))
         ));
-    }
-}
-
-fn mutate(rng: &mut StdRng, bytes: &[u8]) -> Vec<u8> {
-    let mut bytes = bytes.to_vec();
-    for _ in 0..rng.random_range(1..4) {
-        // Counts and kinds are near the start.
-        let reach = if rng.random() { bytes.len() } else { bytes.len().min(48) };
-        let at = rng.random_range(0..=reach);
-        match rng.random_range(0..8) {
-            0 => bytes.truncate(at),
-            1 => drop(bytes.splice(at..at, [0xff; 9])),
-            2 => bytes.insert(at, rng.random()),
-            _ => bytes.iter_mut().skip(at).take(1).for_each(|byte| *byte = rng.random()),
-        }
-    }
-    bytes
-}
-
-/// `KILN_FUZZ_ROUNDS` makes for a longer run.
-fn fuzz_rounds() -> std::ops::Range<u64> {
-    0..std::env::var("KILN_FUZZ_ROUNDS").map_or(20_000, |text| text.parse().unwrap())
-}
-
-#[test]
-fn a_mutated_node_is_refused_under_its_old_hash_and_harmless_under_its_own() {
-    let mut packer = packer(1);
-    write_blob(&mut packer, &stream(3 << 20), 1 << 20);
-    write_tree(&mut packer, 200);
-    let packs = sealed(packer);
-    let slots =
-        packs.values().flat_map(|pack| pack.manifest.slots.iter().map(move |it| (pack, it)));
-    let nodes: Vec<_> = slots.filter(|(_, slot)| slot.kind() == RecordKind::Node).collect();
-    let mut admitted = 0;
-    for seed in fuzz_rounds() {
-        let (pack, slot) = nodes[seed as usize % nodes.len()];
-        let record = &pack.data[slot.range()];
-        let mutated = mutate(&mut StdRng::seed_from_u64(seed), record);
-        assert_eq!(slot.verifies(&mutated), mutated == record, "seed {seed}");
-
-        let Ok(node) = postcard::from_bytes::<Node>(&mutated) else { continue };
-        let encoded = Linked { packs: vec![pack.manifest.id; node.fan_out()], node }.encode();
-        let Ok(linked) = Linked::decode(&encoded.hash, &encoded.record) else { continue };
-        let descends = |link: Link| link.shape.level < Some(linked.node().level());
-        assert!(linked.children().all(descends), "seed {seed}");
-        admitted += 1;
-    }
-    assert!(admitted > 1000, "the mutations hardly reach past the decoder");
-}
-
-#[test]
-fn a_mutated_pack_that_verifies_gives_only_true_records() {
-    let mut packer = packer(1);
-    write_tree(&mut packer, 5);
-    let encoded = postcard::to_stdvec(sealed(packer).values().next().unwrap()).unwrap();
-    for seed in fuzz_rounds() {
-        let mutated = mutate(&mut StdRng::seed_from_u64(seed), &encoded);
-        let Ok(pack) = postcard::from_bytes::<Pack>(&mutated) else { continue };
-        let is_verified = pack.verify().is_ok();
-        pack.manifest.hooks();
-        for slot in &pack.manifest.slots {
-            let is_true =
-                pack.record(&slot.hash).is_some_and(|it| slot.kind().verifies(&slot.hash, &it));
-            assert!(is_true || !is_verified, "seed {seed}");
-        }
     }
 }
 
 /// A reader holds thousands of a blob's nodes at once, and links are outside the hash.
 #[test]
 fn a_node_s_links_cannot_be_padded() {
-    let node = Node::Blob { level: 1, parts: vec![Part { hash: [1; 32], len_bytes: 9 }] };
-    let hash = Linked { node: node.clone(), packs: vec![PackId([1; 16])] }.encode().hash;
+    let node = MerkleNode::Blob { level: 1, parts: vec![Part { hash: [1; 32], len_bytes: 9 }] };
+    let hash = LinkedNode { node: node.clone(), packs: vec![PackId([1; 16])] }.encode().hash;
     let decodes = |distinct_count, padding_bytes| {
         let links = (vec![PackId([1; 16]); distinct_count], vec![0_u8]);
         let links = [postcard::to_stdvec(&links).unwrap(), vec![0; padding_bytes]].concat();
         let sum = record::links_sum(&hash, &links).to_le_bytes();
         let record = [&postcard::to_stdvec(&node).unwrap(), &links, &sum[..]].concat();
-        Linked::decode(&hash, &record).is_ok()
+        LinkedNode::decode(&hash, &record).is_ok()
     };
     assert_eq!([decodes(1, 0), decodes(1, 300_000), decodes(18_000, 0)], [true, false, false]);
+}
+
+#[test]
+fn a_blob_s_node_is_refused_if_its_parts_are_too_short_for_its_level() {
+    let decodes = |level, len_bytes| {
+        let parts = [len_bytes, 1].map(|len_bytes| Part { hash: [1; 32], len_bytes }).to_vec();
+        let encoded =
+            LinkedNode { node: MerkleNode::Blob { level, parts }, packs: vec![PackId([1; 16]); 2] }
+                .encode();
+        LinkedNode::decode(&encoded.hash, &encoded.record).is_ok()
+    };
+    for (level, least_bytes) in [(1, 8 << 10), (2, 128 << 10), (4, 32 << 20)] {
+        assert!(decodes(level, least_bytes) && !decodes(level, least_bytes - 1));
+    }
+    assert!(!decodes(18, 1 << 60));
 }

@@ -1,31 +1,38 @@
-//! How attempts begin, act and end.
+//! Starts attempts, applies their events, and ends them when they finish or their node is lost.
 
 use std::sync::Arc;
 
-use kiln_types::{AttemptId, Failure, FailureKind, NodeInfo, NodeRef, Outcome, TaskId};
+use kiln_protocol::{
+    Liveness,
+    events::{Action, AttemptEvent, AttemptReport},
+};
+use kiln_types::{AttemptId, Failure, FailureKind, NodeInfo, NodeRef, Object, Outcome, TaskId};
 
-use crate::{Act, Action, Effect, Health, Ledger, Live, Member, Report, State};
+use crate::{Effect, Ledger, LiveAttempt, RosterMember, TaskState, history::MAX_RECORDS};
 
 /// A task fails once this many nodes in a row have died under it, with no progress in between.
+/// A node that dies by itself does not get that far with any task, because leaders quarantine it.
 const MAX_CRASHES: u32 = 10;
 
-/// Who knows that an attempt is over.
+/// Why an attempt stopped being live, which decides whether its node must be told.
 #[derive(Clone, Copy)]
-pub(crate) enum Exit {
-    /// Its node asked for it.
+pub(crate) enum AttemptExit {
+    /// The attempt's own node asked to end it.
     Retired,
-    /// Its node must be told.
+    /// The ledger ended it, so its node must be told to stop it.
     Fenced,
 }
 
 impl Ledger {
+    /// Adds a node to the roster. If the node has restarted, its earlier incarnation's attempts are
+    /// lost.
     pub(crate) fn join(&mut self, info: NodeInfo) {
-        if self.roster.is_past(info.node) {
+        if self.roster.is_replaced(info.node) {
             return;
         }
         let known = self.roster.member(info.node.id).map(|member| member.info.node);
         if let Some(known) = known.filter(|known| known.incarnation != info.node.incarnation) {
-            self.lose(known, Health::Crashed);
+            self.lose(known, Liveness::Crashed);
         }
         let offers_less = self.roster.member(info.node.id).is_some_and(|known| {
             known.info.slots > 0 && !info.suits(&known.info.labels, known.info.memory_bytes)
@@ -37,18 +44,22 @@ impl Ledger {
     }
 
     /// Promise 5: the tasks of a lost node start again from their specs.
-    pub(crate) fn lose(&mut self, node: NodeRef, health: Health) {
+    pub(crate) fn lose(&mut self, node: NodeRef, liveness: Liveness) {
         let Some(member) = self.roster.member_mut(node.id) else { return };
         if member.info.node.incarnation != node.incarnation {
             return;
         }
-        member.health = health;
+        member.liveness = liveness;
         for attempt in member.attempts.clone() {
             let Some(task) = self.task_mut(attempt.task) else { continue };
             // A parent that waits for its children is unlikely to be what killed the node.
-            task.crashes += u32::from(health == Health::Crashed && task.open_children == 0);
-            if task.crashes < MAX_CRASHES {
-                self.requeue(attempt, Exit::Fenced);
+            task.crashes += u32::from(liveness == Liveness::Crashed && task.open_children == 0);
+            let crashes = task.crashes;
+            if let (Liveness::Crashed, Some(member)) = (liveness, self.roster.member_mut(node.id)) {
+                member.restarts.note_loss(crashes);
+            }
+            if crashes < MAX_CRASHES {
+                self.requeue(attempt, AttemptExit::Fenced);
             } else {
                 let message = format!("{MAX_CRASHES} nodes in a row died while running this task");
                 self.end(attempt.task, Failure::new(FailureKind::KillsNodes, message).into());
@@ -56,13 +67,14 @@ impl Ledger {
         }
     }
 
+    /// Gives a waiting task its next attempt, with [`Effect::Assigned`].
     pub(crate) fn assign(&mut self, task: TaskId, node: NodeRef) {
-        if self.task(task).is_some_and(|task| task.state == State::Waiting) {
+        if self.task(task).is_some_and(|task| task.state == TaskState::Waiting) {
             self.begin_attempt(task, node);
         }
     }
 
-    pub(crate) fn twin(&mut self, of: AttemptId, node: NodeRef) {
+    pub(crate) fn speculate(&mut self, of: AttemptId, node: NodeRef) {
         let Some(task) = self.task(of.task).filter(|task| !task.has_children()) else { return };
         if matches!(task.live(), [only] if only.number == of.number && only.node.id != node.id) {
             self.begin_attempt(of.task, node);
@@ -70,25 +82,31 @@ impl Ledger {
     }
 
     fn begin_attempt(&mut self, id: TaskId, node: NodeRef) {
-        if !self.roster.current(node).is_some_and(Member::is_in_service) {
+        if !self.roster.current(node).is_some_and(RosterMember::is_in_service)
+            || self.is_ending(id.job)
+        {
             return;
         }
         let Some(job) = self.jobs.get_mut(&id.job).map(Arc::make_mut) else { return };
         let Some(task) = job.tasks.get_mut(&id) else { return };
+        debug_assert!(task.outcome().is_none(), "{id} has ended, and cannot have another attempt");
+        debug_assert!(task.live().len() < 2, "{id} already has a speculative attempt");
         job.counts.attempts += 1;
         task.attempts += 1;
         let attempt = AttemptId { task: id, number: task.attempts };
-        task.state =
-            State::Running([task.live(), &[Live { number: task.attempts, node }]].concat());
+        task.state = TaskState::Running(
+            [task.live(), &[LiveAttempt { number: task.attempts, node }]].concat(),
+        );
         if let Some(member) = self.roster.member_mut(node.id) {
             member.attempts.insert(attempt);
         }
         self.effects.push(Effect::Assigned { attempt, node });
     }
 
-    /// Promise 2: this is the only way in for an attempt, and it is shut unless the attempt is live.
-    pub(crate) fn act(&mut self, Act { attempt, action }: Act) {
-        if !self.is_live(attempt) {
+    /// Promise 2: every change that an attempt makes to the ledger passes through here, and is
+    /// ignored unless the attempt is live.
+    pub(crate) fn apply_event(&mut self, AttemptEvent { attempt, action }: AttemptEvent) {
+        if !self.is_live(attempt) || self.is_ending(attempt.task.job) {
             return;
         }
         let receipts = match &action {
@@ -96,71 +114,98 @@ impl Ledger {
             Action::Finish(report) => &report.receipts[..],
             _ => &[],
         };
-        if !self.roster.honours(receipts) {
-            // A holder went down in the moment since it stored the bytes. That is rare enough for
-            // the simplest cure: compute them again.
-            return self.requeue(attempt, Exit::Fenced);
+        if !self.roster.accepts_receipts(receipts) {
+            // A node that stored the attempt's objects has gone down since. That is rare, so the
+            // task simply runs again.
+            return self.requeue(attempt, AttemptExit::Fenced);
         }
         match action {
             Action::Spawn(spawn) => self.spawn(attempt, spawn),
             Action::Cancel(child) => self.cancel_child(attempt, child),
             Action::Finish(report) => self.finish(attempt, report),
-            Action::Park { open_children, others } => self.park(attempt, open_children, others),
-            Action::Release => self.requeue(attempt, Exit::Retired),
-            Action::Miss => {
-                self.task_mut(attempt.task).into_iter().for_each(|task| task.misses += 1);
-                self.requeue(attempt, Exit::Retired);
+            Action::Park { open_children, others } => {
+                if self.survives_eviction(attempt, 0) {
+                    self.park(attempt, open_children, others);
+                }
+            }
+            Action::Evict { memory_bytes } => {
+                if self.survives_eviction(attempt, memory_bytes) {
+                    self.requeue(attempt, AttemptExit::Retired);
+                }
+            }
+            Action::Release => self.requeue(attempt, AttemptExit::Retired),
+            Action::DataNotFound => {
+                if let Some(task) = self.task_mut(attempt.task) {
+                    task.misses += 1;
+                }
+                self.requeue(attempt, AttemptExit::Retired);
             }
         }
     }
 
-    fn finish(&mut self, attempt: AttemptId, report: Report) {
+    /// Retries a task that has failed and has retries left. Otherwise it accepts the outcome, which leads
+    /// through [`Self::accept`] and [`Self::end`] to [`Self::record_outcome`].
+    fn finish(&mut self, attempt: AttemptId, report: AttemptReport) {
+        let Some(task) = self.task(attempt.task) else { return };
+        let succeeded = matches!(report.outcome, Outcome::Succeeded(_));
+        // A small log is kept in the ledger itself, and so are those of a few failed attempts.
+        let is_log_kept = (task.failures as usize) < MAX_RECORDS;
+        let log_bytes = report.log.as_ref().filter(|_| is_log_kept).map_or(0, Object::size_bytes);
+        if log_bytes > 0 && !self.charge(attempt.task.job, log_bytes as u64) {
+            return;
+        }
         let Some(job) = self.jobs.get_mut(&attempt.task.job).map(Arc::make_mut) else { return };
         let Some(task) = job.tasks.get_mut(&attempt.task) else { return };
-        let succeeded = matches!(report.outcome, Outcome::Succeeded(_));
         if !succeeded && task.failures < task.spec.options.retries {
             task.failures += 1;
-            return self.requeue(attempt, Exit::Retired);
+            return self.requeue(attempt, AttemptExit::Retired);
         }
+        debug_assert!(task.accepted.is_none(), "promise 2: {attempt} is the second to be accepted");
         task.accepted = Some(attempt.number);
-        task.is_tainted = job.was_meddled_with;
+        task.is_tainted = report.is_tainted;
         task.log = report.log.map(Box::new);
-        self.drop_attempt(attempt, Exit::Retired);
+        if let Some(writer) = report.writer.filter(|_| succeeded) {
+            job.note_writer(writer, attempt.task);
+        }
+        self.drop_attempt(attempt, AttemptExit::Retired);
         let published = if succeeded { report.published } else { Vec::new() };
         self.accept(attempt.task, report.outcome, published);
     }
 
+    /// Ends a parent's attempt without queueing its task, until one of the tasks that it waits for
+    /// ends. If one has ended already and the attempt had not heard, the task is queued at once.
     fn park(&mut self, attempt: AttemptId, open_children: u32, others: Vec<TaskId>) {
         let Some(task) = self.task(attempt.task) else { return };
         let is_open = |id: &TaskId| self.task(*id).filter(|task| task.outcome().is_none());
         let children = task.children.iter().filter_map(is_open);
         let open = children.filter(|child| child.spawned_by == attempt.number).count();
-        let missed_news =
+        let has_missed_an_end =
             open != open_children as usize || others.iter().any(|other| is_open(other).is_none());
-        if missed_news || open + others.len() == 0 || task.live().len() > 1 {
-            return self.requeue(attempt, Exit::Retired);
+        if has_missed_an_end || open + others.len() == 0 || task.live().len() > 1 {
+            return self.requeue(attempt, AttemptExit::Retired);
         }
-        self.drop_attempt(attempt, Exit::Retired);
+        self.drop_attempt(attempt, AttemptExit::Retired);
         let Some(job) = self.jobs.get_mut(&attempt.task.job).map(Arc::make_mut) else { return };
-        job.tasks[&attempt.task].state = State::Parked;
+        job.tasks[&attempt.task].state = TaskState::Parked;
         for other in others {
-            job.parked_on.entry(other).or_default().push(attempt.task);
+            job.parked_on.entry(other).or_default().insert(attempt.task);
         }
     }
 
-    /// Ends an attempt without a result. Its task waits again, unless it has a twin.
-    fn requeue(&mut self, attempt: AttemptId, exit: Exit) {
+    /// Ends an attempt without a result. Its task waits again, unless it has another live attempt.
+    fn requeue(&mut self, attempt: AttemptId, exit: AttemptExit) {
         self.drop_attempt(attempt, exit);
         let Some(task) = self.task_mut(attempt.task) else { return };
-        if matches!(&task.state, State::Running(live) if live.is_empty()) {
-            task.state = State::Waiting;
+        if matches!(&task.state, TaskState::Running(live) if live.is_empty()) {
+            task.state = TaskState::Waiting;
             self.effects.push(Effect::Ready(attempt.task));
         }
     }
 
     /// Makes an attempt no longer live. The caller gives the task its next state.
-    pub(crate) fn drop_attempt(&mut self, attempt: AttemptId, exit: Exit) {
-        let Some(State::Running(live)) = self.task_mut(attempt.task).map(|task| &mut task.state)
+    pub(crate) fn drop_attempt(&mut self, attempt: AttemptId, exit: AttemptExit) {
+        let Some(TaskState::Running(live)) =
+            self.task_mut(attempt.task).map(|task| &mut task.state)
         else {
             return;
         };
@@ -169,11 +214,12 @@ impl Ledger {
         };
         let node = live.remove(index).node;
         if let Some(member) = self.roster.member_mut(node.id) {
-            member.attempts.remove(&attempt);
+            let was_listed = member.attempts.remove(&attempt);
+            debug_assert!(was_listed, "{attempt} was live, but its node did not list it");
         }
         self.effects.push(match exit {
-            Exit::Retired => Effect::Retired { attempt, node },
-            Exit::Fenced => Effect::Fenced { attempt, node },
+            AttemptExit::Retired => Effect::Retired { attempt, node },
+            AttemptExit::Fenced => Effect::Fenced { attempt, node },
         });
     }
 }

@@ -1,40 +1,51 @@
-//! What goes into the ledger, and what comes out.
+//! The commands that the ledger applies, and the effects that it returns.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
+use kiln_protocol::{Liveness, events::AttemptEvent};
 use kiln_types::{
-    AttemptId, JobId, NodeId, NodeInfo, NodeRef, Object, Outcome, Payload, Phases, Publication,
-    Receipt, Span, Spec, TaskId,
+    AttemptId, JobId, JobKey, NodeId, NodeInfo, NodeRef, Payload, Spec, TaskId, WriterId,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Health, StandIn};
+use crate::{Archival, StandIn};
 
 /// One change to the ledger. A command that no longer makes sense does nothing.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "each variant's comment covers its fields")]
-pub enum Command {
+pub enum LedgerCommand {
     /// A node is up. If it is a new incarnation, the last one's attempts are lost.
     Join(NodeInfo),
     /// A node is suspected: its attempts are fenced, and their tasks wait again.
-    Lose { node: NodeRef, health: Health },
-    /// Starts a job, unless it exists.
+    Lose { node: NodeRef, liveness: Liveness },
+    /// Starts a job, unless its id has been used or its key names another.
     Submit(Submission),
     /// Gives a waiting task its next attempt.
     Assign { task: TaskId, node: NodeRef },
     /// Starts a second attempt beside a straggler that has no children.
-    Twin { of: AttemptId, node: NodeRef },
-    /// Something that an attempt does.
-    Act(Act),
+    Speculate { of: AttemptId, node: NodeRef },
+    /// Applies an attempt's spawn, cancel, result or other event, if that attempt is still live.
+    Attempt(AttemptEvent),
     /// Ends a waiting task with the result of an equal one.
     Reuse { task: TaskId, result: Arc<Payload> },
+    /// Starts `task`, which repeats the task that wrote `writer`'s packs, because those are lost.
+    Recompute { task: TaskId, writer: WriterId },
     /// A client cancels a task and all below it.
     Cancel { task: TaskId },
-    /// Forgets jobs that ended before [`Ledger::finished_jobs`](crate::Ledger::finished_jobs)
-    /// reached this count.
-    Expire { finished_before: u64 },
+    /// Cancels the next batch of tasks in a large job, after one of their ancestors has ended.
+    Sweep(JobId),
+    /// Replaces some finished jobs by the segment of the store that they have been written to.
+    Archive(Box<Archival>),
+    /// Removes a finished job. The tombstone that records this counts against `user`'s limit.
+    Delete { job: JobId, user: Arc<str> },
+    /// Moves the retention clock on to `now`, and expires the jobs that have been archived for `keep`.
+    Expire { now: Duration, keep: Duration },
     /// Starts or stops draining a node.
     Drain { node: NodeId, draining: bool },
+    /// Counts the restart that began this incarnation towards the node's crash loop.
+    CountRestart(NodeRef),
+    /// This incarnation has stayed up for long, so the node's restarts no longer count against it.
+    ForgetRestarts(NodeRef),
     /// Takes a node that is down off the roster.
     Forget(NodeId),
 }
@@ -44,111 +55,41 @@ pub enum Command {
 pub struct Submission {
     /// The id that the client chose.
     pub job: JobId,
+    /// The hash of the name that the user gave the job, if any. A later submit with the same key
+    /// finds this job.
+    pub key: Option<JobKey>,
     /// Who owns it.
     pub user: Arc<str>,
     /// Its root task. The objects in it are already durable.
     pub spec: Arc<Spec>,
     /// Whether its tasks may reuse earlier results.
     pub reuse: bool,
-    /// Empty unless it is a rerun.
+    /// If the job reruns one task of another job, these replace the tasks whose handles that task
+    /// was given.
     pub stand_ins: Vec<StandIn>,
 }
 
-/// An action, and the attempt that it is fenced by.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Act {
-    /// Unless this is live, the action does nothing.
-    pub attempt: AttemptId,
-    /// What it does.
-    pub action: Action,
-}
-
-/// What an attempt can do.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Action {
-    /// Makes a child, or reattaches to it if an earlier attempt made it.
-    Spawn(Spawn),
-    /// Cancels one of its children.
-    Cancel(TaskId),
-    /// Ends the task.
-    Finish(Report),
-    /// Gives up the attempt, to free its memory, until something that it waits for ends.
-    Park {
-        /// How many of its children the attempt has not seen end.
-        open_children: u32,
-        /// The other tasks that it waits for.
-        others: Vec<TaskId>,
-    },
-    /// Gives up the attempt. The task waits for another.
-    Release,
-    /// Gives up the attempt because some data seems lost. The ledger counts these.
-    Miss,
-}
-
-/// A child to make.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Spawn {
-    /// From [`TaskId::child`].
-    pub child: TaskId,
-    /// What it runs.
-    pub spec: Arc<Spec>,
-    /// Where its inputs are.
-    pub near: Vec<Near>,
-    /// For the objects in the spec that this attempt wrote.
-    pub receipts: Vec<Receipt>,
-    /// As in a [`Report`].
-    pub awake: Option<Span>,
-}
-
-/// A hint that a node holds some of a task's inputs.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Near {
-    /// The node.
-    pub node: NodeId,
-    /// How much it holds.
-    pub bytes: u64,
-}
-
-/// All that an attempt leaves behind.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Report {
-    /// Its result.
-    pub outcome: Outcome,
-    /// The names that it staged.
-    pub published: Vec<Publication>,
-    /// Its log lines, if it wrote any.
-    pub log: Option<Object>,
-    /// For the objects above that it wrote.
-    pub receipts: Vec<Receipt>,
-    /// Where its time went.
-    pub phases: Phases,
-    /// How long ago the end of another task last woke it. The critical path follows from these.
-    pub awake: Option<Span>,
-}
-
-impl From<Outcome> for Report {
-    fn from(outcome: Outcome) -> Self {
-        let (published, log, receipts, phases, awake) = Default::default();
-        Self { outcome, published, log, receipts, phases, awake }
-    }
-}
-
-/// What the leader must act on. Followers drop these.
+/// A consequence of a command that the leader must act on. Followers discard effects.
+///
+/// Each goes to `Leader::on_effect` in `shard/leader/tasks.rs`, and from there to `Scheduler::on_effect`
+/// in `scheduler/tasks.rs`.
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[allow(missing_docs, reason = "each variant's comment covers its fields")]
 pub enum Effect {
-    /// The task waits for a node.
+    /// The task waits for a node, so the scheduler queues it.
     Ready(TaskId),
-    /// The attempt is live, and its node must be told to run it.
+    /// The task still waits, but [`Task::is_wanted`](crate::Task::is_wanted) may have changed.
+    Reranked(TaskId),
+    /// The attempt is live, and its node must be told to run it. The scheduler makes that order.
     Assigned { attempt: AttemptId, node: NodeRef },
     /// The attempt has become a parent, and will mostly wait from now on.
-    Forked { attempt: AttemptId, node: NodeRef },
-    /// The attempt is over by its own action.
+    BecameParent { attempt: AttemptId, node: NodeRef },
+    /// The attempt has ended at its own request, so its node does not need to be told.
     Retired { attempt: AttemptId, node: NodeRef },
-    /// The attempt is over, and its node does not know yet.
+    /// The ledger has ended the attempt, and its node must be told to stop it.
     Fenced { attempt: AttemptId, node: NodeRef },
     /// The task has its outcome.
     Ended(TaskId),
-    /// The parent on `node` waits for this child, which has its outcome.
-    Tell { child: TaskId, node: NodeRef },
+    /// The child has ended, and its parent's attempt on `node` must be told, with `Order::Ended`.
+    NotifyParent { child: TaskId, node: NodeRef },
 }

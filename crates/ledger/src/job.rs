@@ -1,13 +1,19 @@
 //! What the ledger records of a job and of each of its tasks.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
-use bytes::Bytes;
 use indexmap::IndexMap;
-use kiln_types::{NodeRef, Object, Outcome, Publication, Spec, TaskId};
+use kiln_protocol::{Counts, session::RecomputeTarget, watch::TaskHistory};
+use kiln_types::{
+    Hint, JobKey, Near, NodeRef, Object, Outcome, Payload, Publication, Spec, SpecHash, TaskId,
+    WriterId,
+};
 use serde::{Deserialize, Serialize};
 
-use crate::{Activity, History, Near};
+use crate::{Activity, restarts::TaskRestarts};
 
 /// A tree of tasks.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -22,61 +28,54 @@ pub struct Job {
     pub counts: Counts,
     /// What it is doing, for people who watch.
     pub activity: Activity,
-    /// Its outputs. Empty until it has succeeded.
+    /// The named objects that the job has published. It is empty until the job has succeeded.
     pub published: BTreeMap<String, Object>,
-    /// The encoded results of the tasks that have been trimmed, and that others may reuse.
-    pub(crate) kept: IndexMap<TaskId, Bytes>,
-    /// Whether a client has cancelled any of its tasks.
-    pub(crate) was_meddled_with: bool,
-    /// What accepted attempts have published, in the order that they were accepted.
+    pub(crate) key: Option<JobKey>,
+    /// The names that accepted attempts have published, in order of acceptance. They stay hidden
+    /// until the job succeeds.
     pub(crate) staged: Vec<(TaskId, Publication)>,
-    /// For a task, the parked tasks other than its parent that wait for it.
-    pub(crate) parked_on: BTreeMap<TaskId, Vec<TaskId>>,
-    /// What its specs and results weigh together.
+    /// Maps a task to the parked tasks that wait for it, not counting its parent.
+    pub(crate) parked_on: BTreeMap<TaskId, BTreeSet<TaskId>>,
+    /// Maps each writer of packs to the task that would have to run again if those packs were lost.
+    /// It is emptied when the job ends.
+    pub(crate) writers: BTreeMap<WriterId, TaskId>,
+    /// The total size of the job's specs, results, logs and staged names.
     pub(crate) size_bytes: u64,
-    /// What all that it has staged weighs.
+    /// The total size of `staged`.
     pub(crate) staged_bytes: u64,
 }
 
-/// A job's totals.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Counts {
-    /// Tasks accepted.
-    pub tasks: u64,
-    /// Tasks that have an outcome.
-    pub ended: u64,
-    /// Attempts assigned.
-    pub attempts: u64,
-    /// Tasks that took an earlier result.
-    pub reused: u64,
-    /// Tasks that have children and no outcome.
-    pub parents: u64,
-}
-
-/// One node of a job's tree.
+/// All that the ledger records of one task.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Task {
     /// What it runs.
     pub spec: Arc<Spec>,
-    /// Where its inputs were when it was spawned.
+    /// The nodes that held its inputs when it was spawned.
     pub near: Vec<Near>,
+    /// Predictions from an earlier job. The scheduler uses them, and the ledger only stores them.
+    pub hint: Hint,
+    /// The reuse key of an earlier task whose result is valid for this one too, if the spawn named
+    /// one. It is cleared if this task runs after all.
+    pub equivalent: Option<Box<SpecHash>>,
     /// `None` for the root.
     pub parent: Option<TaskId>,
+    /// The task that it runs again, if its only purpose is to bring back a lost result.
+    pub recomputes: Option<Arc<RecomputeTarget>>,
     /// How many ancestors it has.
     pub depth: u32,
     /// How many times its ancestors had waited for all their children before it was spawned.
     pub stage: u32,
-    /// Where it is in its life.
-    pub state: State,
+    /// Whether it is waiting, running or has ended.
+    pub state: TaskState,
     /// The number of its latest attempt.
     pub attempts: u32,
     /// The log of the attempt that ended it.
     pub log: Option<Box<Object>>,
-    /// Whether its result may owe something to a client's cancel of another task, and not to its
-    /// spec alone. Such a result must not be reused.
+    /// Whether its outcome may depend on circumstances, and not on its spec alone. Such an outcome
+    /// is never reused, and taints each task that joins it.
     pub is_tainted: bool,
     /// What has happened to it, for people who watch.
-    pub history: History,
+    pub history: TaskHistory,
     pub(crate) children: Vec<TaskId>,
     pub(crate) open_children: u32,
     /// How many times it has spawned again after all its children had ended.
@@ -87,6 +86,7 @@ pub struct Task {
     pub(crate) accepted: Option<u32>,
     /// Cancelled children that later attempts must not reattach to.
     pub(crate) disowned: Vec<TaskId>,
+    pub(crate) restarts: TaskRestarts,
     /// Attempts that failed and were retried.
     pub(crate) failures: u32,
     /// Nodes that died under it since it last made progress.
@@ -95,22 +95,24 @@ pub struct Task {
     pub misses: u32,
 }
 
-/// Where a task is in its life.
+/// The stages that a task passes through, from its spawn to its outcome.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum State {
+pub enum TaskState {
     /// It needs a node.
     Waiting,
     /// It has one live attempt, or two if the first is a straggler.
-    Running(Vec<Live>),
+    Running(Vec<LiveAttempt>),
     /// It needs no node until something that it waits for ends.
     Parked,
+    /// It is a root that will have this outcome once the rest of its job has been cancelled.
+    Ending(Outcome),
     /// It has its outcome, for good.
     Ended(Outcome),
 }
 
 /// An attempt that has not been fenced.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Live {
+pub struct LiveAttempt {
     /// Its number.
     pub number: u32,
     /// Where it runs.
@@ -122,38 +124,54 @@ impl Task {
         Self {
             spec,
             near: Vec::new(),
+            hint: Hint::default(),
+            equivalent: None,
             parent: None,
+            recomputes: None,
             depth: 0,
             stage: 0,
-            state: State::Waiting,
+            state: TaskState::Waiting,
             attempts: 0,
             log: None,
             is_tainted: false,
-            history: History::default(),
+            history: TaskHistory::default(),
             children: Vec::new(),
             open_children: 0,
             waves: 0,
             spawned_by: 0,
             accepted: None,
             disowned: Vec::new(),
+            restarts: TaskRestarts::default(),
             failures: 0,
             crashes: 0,
             misses: 0,
         }
     }
 
+    /// A child has been spawned or has ended, so earlier crashes and misses no longer count.
+    pub(crate) fn note_progress(&mut self) {
+        self.crashes = 0;
+        self.misses = 0;
+    }
+
     /// How it ended, if it has.
     pub fn outcome(&self) -> Option<&Outcome> {
         match &self.state {
-            State::Ended(outcome) => Some(outcome),
+            TaskState::Ended(outcome) => Some(outcome),
             _ => None,
         }
     }
 
+    /// Its result, if tasks with an equal spec may take it.
+    pub fn reusable_result(&self) -> Option<&Arc<Payload>> {
+        let Some(Outcome::Succeeded(result)) = self.outcome() else { return None };
+        (self.spec.options.cache && !self.is_tainted).then_some(result)
+    }
+
     /// Its live attempts.
-    pub fn live(&self) -> &[Live] {
+    pub fn live(&self) -> &[LiveAttempt] {
         match &self.state {
-            State::Running(live) => live,
+            TaskState::Running(live) => live,
             _ => &[],
         }
     }
@@ -163,7 +181,7 @@ impl Task {
         !self.children.is_empty()
     }
 
-    /// Whether any of its children has no outcome yet.
+    /// Whether any of its children is unfinished.
     pub fn has_open_children(&self) -> bool {
         self.open_children > 0
     }
@@ -176,9 +194,17 @@ impl Task {
 
     /// The objects that its spec, result and logs refer to.
     pub fn objects(&self) -> impl Iterator<Item = &Object> {
-        let result = self.outcome().map_or(&[][..], Outcome::objects);
+        let result = match &self.state {
+            TaskState::Ending(outcome) | TaskState::Ended(outcome) => outcome.objects(),
+            _ => &[],
+        };
+        self.spec.objects().chain(result).chain(self.logs())
+    }
+
+    /// The logs of its accepted attempt, and of those that were retried.
+    pub fn logs(&self) -> impl Iterator<Item = &Object> {
         let retried = self.history.attempts.iter().filter_map(|attempt| attempt.log.as_deref());
-        self.spec.objects().chain(result).chain(self.log.as_deref()).chain(retried)
+        self.log.as_deref().into_iter().chain(retried)
     }
 }
 
@@ -188,7 +214,25 @@ impl Job {
         self.tasks.first()?.1.outcome()
     }
 
-    /// The objects that it has published or staged. With its tasks', these are all that it needs.
+    /// Copies a finished job with only its root task, which is all that a join of the job needs.
+    pub fn without_inner_tasks(&self) -> Self {
+        let root = |(&id, root): (&TaskId, &Task)| {
+            (id, Task { children: Vec::new(), disowned: Vec::new(), ..root.clone() })
+        };
+        Self {
+            user: self.user.clone(),
+            tasks: self.tasks.first().map(root).into_iter().collect(),
+            activity: self.activity.clone(),
+            published: self.published.clone(),
+            staged: Vec::new(),
+            parked_on: BTreeMap::new(),
+            writers: BTreeMap::new(),
+            ..*self
+        }
+    }
+
+    /// The objects that the job has published or staged. Any others that it refers to belong to its
+    /// tasks.
     pub fn outputs(&self) -> impl Iterator<Item = &Object> {
         self.published.values().chain(self.staged.iter().map(|(_, staged)| &staged.object))
     }

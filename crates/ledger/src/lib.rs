@@ -1,4 +1,4 @@
-//! A shard's jobs and their task trees, as a pure state machine: a [`Command`] goes in, and
+//! A shard's jobs and their task trees, as a pure state machine: a [`LedgerCommand`] goes in, and
 //! [`Effect`]s come out. There is no I/O and no clock here, and every replica computes the same.
 //!
 //! Two rules make the rest simple. A task that has ended never changes again. And every command is
@@ -10,10 +10,12 @@ mod eligibility;
 mod history;
 mod job;
 mod quota;
+mod recompute;
 mod rerun;
+mod restarts;
 mod retention;
 mod roster;
-mod sealed;
+mod sweep;
 mod tree;
 
 #[cfg(test)]
@@ -21,16 +23,21 @@ mod tests;
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use kiln_types::{AttemptId, JobId, Outcome, TaskId};
+use kiln_types::{AttemptId, JobId, JobKey, Outcome, TaskId};
 use serde::{Deserialize, Serialize};
 
-pub use command::{Act, Action, Command, Effect, Near, Report, Spawn, Submission};
-pub use history::{Activity, AttemptRecord, Fate, History, Status};
-pub use job::{Counts, Job, Live, State, Task};
+pub use command::{Effect, LedgerCommand, Submission};
+pub use history::Activity;
+pub use job::{Job, LiveAttempt, Task, TaskState};
+pub use recompute::Recomputations;
 pub use rerun::StandIn;
-pub use roster::{Health, Member, Roster};
+pub use retention::{
+    Archival, ArchiveBatch, ArchiveSegment, JobArchive, SegmentBlob, SegmentBlock,
+};
+pub use roster::{Restarts, Roster, RosterMember};
 
-/// Shared, so that a copy for a snapshot costs only the jobs that change while it is written.
+/// Jobs are shared between copies of the ledger, so a snapshot costs memory only for the jobs that
+/// change while it is being written.
 type Jobs = imbl::OrdMap<JobId, Arc<Job>>;
 
 /// All that one shard knows of its jobs and of the cluster's nodes.
@@ -38,39 +45,49 @@ type Jobs = imbl::OrdMap<JobId, Arc<Job>>;
 pub struct Ledger {
     roster: Roster,
     jobs: Jobs,
+    /// The job that each user-chosen key names. A key may outlive its job for a while, and then
+    /// finds nothing.
+    keys: imbl::OrdMap<JobKey, JobId>,
     quotas: quota::Quotas,
-    retention: retention::Retention,
-    /// The jobs that have not ended, by when they were submitted. No rule reads the order.
+    retention: retention::FinishedJobs,
+    sweeps: sweep::Sweeps,
+    /// The jobs that have not ended, in order of submit time. The order is used only for listings.
     live_jobs: BTreeSet<(u64, JobId)>,
-    /// Only for people who watch.
+    /// The time stamp of the log entry that is being applied. It is used only for tasks' histories.
     stamp_unix_us: u64,
-    /// Empty between commands.
+    /// The effects of the command that is being applied. It is empty between commands.
     #[serde(skip)]
     effects: Vec<Effect>,
 }
 
 impl Ledger {
     /// Applies one committed command, and adds what follows from it to `effects`.
-    pub fn apply(&mut self, command: Command, effects: &mut Vec<Effect>) {
-        let note = history::Note::of(&command);
+    pub fn apply(&mut self, command: LedgerCommand, effects: &mut Vec<Effect>) {
+        debug_assert!(self.effects.is_empty());
+        let details = history::CommandDetails::of(&command);
         match command {
-            Command::Join(info) => self.join(info),
-            Command::Lose { node, health } => self.lose(node, health),
-            Command::Submit(submission) => self.submit(submission),
-            Command::Assign { task, node } => self.assign(task, node),
-            Command::Twin { of, node } => self.twin(of, node),
-            Command::Act(act) => self.act(act),
-            Command::Reuse { task, result } => self.reuse(task, result),
-            Command::Cancel { task } => self.cancel_for_client(task),
-            Command::Expire { finished_before } => self.expire(finished_before),
-            Command::Drain { node, draining } => self.roster.set_draining(node, draining),
-            Command::Forget(node) => {
+            LedgerCommand::Join(info) => self.join(info),
+            LedgerCommand::Lose { node, liveness } => self.lose(node, liveness),
+            LedgerCommand::Submit(submission) => self.submit(submission),
+            LedgerCommand::Assign { task, node } => self.assign(task, node),
+            LedgerCommand::Speculate { of, node } => self.speculate(of, node),
+            LedgerCommand::Attempt(event) => self.apply_event(event),
+            LedgerCommand::Reuse { task, result } => self.reuse(task, result),
+            LedgerCommand::Recompute { task, writer } => _ = self.recompute(task, writer),
+            LedgerCommand::Cancel { task } => self.end(task, Outcome::Cancelled),
+            LedgerCommand::Sweep(job) => self.sweep(job),
+            LedgerCommand::Archive(archival) => self.archive_jobs(*archival),
+            LedgerCommand::Delete { job, user } => self.delete(job, user),
+            LedgerCommand::Expire { now, keep } => self.expire(now, keep),
+            LedgerCommand::Drain { node, draining } => self.roster.set_draining(node, draining),
+            LedgerCommand::CountRestart(node) => self.roster.count_restart(node),
+            LedgerCommand::ForgetRestarts(node) => self.roster.forget_restarts(node),
+            LedgerCommand::Forget(node) => {
                 self.roster.forget(node);
                 self.refuse_unplaceable();
             }
         }
-        self.chronicle(note);
-        self.retention.enforce(&mut self.jobs);
+        self.update_history(details);
         effects.append(&mut self.effects);
     }
 
@@ -84,22 +101,40 @@ impl Ledger {
         self.jobs.values().map(Arc::as_ref).filter(|job| job.outcome().is_none())
     }
 
-    /// A job that is live, or has only just ended. To answer for an older one, use [`Self::recall`].
+    /// The jobs that are live or recent, in order of id from `first` on.
+    pub fn jobs_from(&self, first: JobId) -> impl Iterator<Item = (JobId, &Job)> {
+        self.jobs.range(first..).map(|(&id, job)| (id, job.as_ref()))
+    }
+
+    /// A job that is live, or has only just ended. An older one is in the [archive](Self::archive).
     pub fn job(&self, id: JobId) -> Option<&Job> {
         self.jobs.get(&id).map(Arc::as_ref)
     }
 
-    /// A task of such a job.
+    /// Like [`Self::job`], but the result can be read on another thread. If the job changes
+    /// meanwhile, the ledger changes a copy of it.
+    pub fn shared_job(&self, id: JobId) -> Option<Arc<Job>> {
+        self.jobs.get(&id).cloned()
+    }
+
+    /// Returns the existing job that has this id or key. A submit that finds one starts no new job.
+    pub fn find_job(&self, id: JobId, key: Option<JobKey>) -> Option<JobId> {
+        let named = key.and_then(|key| self.keys.get(&key).copied());
+        [id].into_iter().chain(named).find(|&job| self.has_job(job))
+    }
+
+    /// Returns a task, if its job is live or recent.
     pub fn task(&self, id: TaskId) -> Option<&Task> {
         self.jobs.get(&id.job)?.tasks.get(&id)
     }
 
-    /// How such a task ended, if it has.
+    /// Returns a task's outcome, if the task has ended and its job is live or recent.
     pub fn outcome(&self, id: TaskId) -> Option<&Outcome> {
         self.task(id)?.outcome()
     }
 
-    /// Whether the ledger would accept what this attempt does.
+    /// Whether the attempt has been assigned and has not ended or been fenced. The ledger accepts
+    /// events only from a live attempt.
     pub fn is_live(&self, attempt: AttemptId) -> bool {
         self.task(attempt.task)
             .is_some_and(|task| task.live().iter().any(|live| live.number == attempt.number))

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use kiln_types::Refusal;
+use kiln_types::{Failure, JobId, Refusal};
 use serde::{Deserialize, Serialize};
 
 use crate::{Job, Ledger, Submission, tree::MAX_JOB_TASKS};
@@ -11,14 +11,18 @@ const MAX_LIVE_JOBS: u64 = if cfg!(test) { 50 } else { 20_000 };
 /// Room for two jobs of the largest size.
 const MAX_LIVE_TASKS: u64 = 2 * MAX_JOB_TASKS;
 const MAX_LIVE_BYTES: u64 = 2 << 30;
+/// Tasks that were accepted below [`MAX_LIVE_BYTES`] go on to add their results. This higher limit
+/// bounds those too, and also counts the user's recent jobs.
+const MAX_HELD_BYTES: u64 = MAX_LIVE_BYTES + (512 << 20);
 
 /// The users that have a live job.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Quotas(BTreeMap<Arc<str>, Used>);
+pub(crate) struct Quotas(BTreeMap<Arc<str>, LiveUsage>);
 
-/// A job's tasks count until the job ends, since its tree is held until then.
+/// The totals of one user's live jobs. A task counts until its job ends, because the whole tree
+/// stays in memory until then.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-struct Used {
+struct LiveUsage {
     jobs: u64,
     tasks: u64,
     size_bytes: u64,
@@ -46,7 +50,7 @@ impl Quotas {
         }
     }
 
-    /// Whether the user may have another task, and `more_jobs` with it.
+    /// Checks that the user has room for one more task and for `more_jobs` more jobs.
     pub(crate) fn check(&self, user: &str, more_jobs: u64) -> Result<(), Refusal> {
         let used = self.0.get(user).copied().unwrap_or_default();
         let limit = if used.jobs + more_jobs > MAX_LIVE_JOBS {
@@ -61,17 +65,34 @@ impl Quotas {
 }
 
 impl Ledger {
+    /// Charges `size_bytes` to a live job and its user. If the user has no room, this fails the job
+    /// and returns false.
+    pub(crate) fn charge(&mut self, id: JobId, size_bytes: u64) -> bool {
+        let Some(job) = self.jobs.get_mut(&id).map(Arc::make_mut) else { return false };
+        let live_bytes = self.quotas.0.get(&job.user).map_or(0, |used| used.size_bytes);
+        if live_bytes + self.retention.recent.weight_bytes(&job.user) + size_bytes > MAX_HELD_BYTES
+        {
+            let limit =
+                format!("{MAX_HELD_BYTES} bytes in jobs that are live or have only just ended");
+            self.end(id.root(), Failure::from(Refusal::TooMuchLiveWork { limit }).into());
+            return false;
+        }
+        job.size_bytes += size_bytes;
+        self.quotas.add(&job.user, 0, size_bytes);
+        true
+    }
+
     /// How many jobs have not ended.
     pub fn live_job_count(&self) -> u64 {
         self.live_jobs.len() as u64
     }
 
-    /// How many of them are this user's.
+    /// How many of this user's jobs have not ended.
     pub fn live_job_count_of(&self, user: &str) -> u64 {
         self.quotas.0.get(user).map_or(0, |used| used.jobs)
     }
 
-    /// How many tasks they have. This goes through every user.
+    /// How many tasks all live jobs have. It takes time in proportion to the number of users.
     pub fn live_task_count(&self) -> u64 {
         self.quotas.0.values().map(|used| used.tasks).sum()
     }
@@ -79,6 +100,14 @@ impl Ledger {
     /// Why a new job would be refused now, if it would.
     pub fn check_submission(&self, job: &Submission) -> Result<(), Refusal> {
         self.roster.check_eligible(&job.spec.options)?;
+        self.retention.check(&job.user)?;
         self.quotas.check(&job.user, 1)
+    }
+
+    /// Whether a submit would make a new job now.
+    pub fn would_accept(&self, job: &Submission) -> bool {
+        self.find_job(job.job, job.key).is_none()
+            && self.gone(job.job).is_none()
+            && self.check_submission(job).is_ok()
     }
 }

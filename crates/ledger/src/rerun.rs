@@ -5,10 +5,13 @@
 
 use std::sync::Arc;
 
-use kiln_types::{JobId, Outcome, Spec, TaskId};
+use kiln_types::{JobId, Outcome, Refusal, Spec, SpecHash, TaskId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Effect, Job, State, Submission, Task};
+use crate::{Effect, Job, Submission, Task, TaskState};
+
+/// The stand-ins go into the log together, and are gathered on the leader's thread.
+const MAX_STAND_IN_BYTES: usize = 8 << 20;
 
 /// A task that is in a new job only to be joined.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -21,26 +24,35 @@ pub struct StandIn {
 impl Submission {
     /// The job `new`, whose root is the task `id` of `old`. A task that it was given, and that has
     /// not ended, counts as cancelled.
-    pub fn rerun(old: &Job, id: TaskId, new: JobId, user: Arc<str>) -> Option<Self> {
+    pub fn rerun(
+        old: &Job,
+        id: TaskId,
+        new: JobId,
+        user: Arc<str>,
+    ) -> Option<Result<Self, Refusal>> {
         let mut spec = Spec::clone(&old.tasks.get(&id)?.spec);
-        let mut stand_ins = Vec::new();
+        let (mut stand_ins, mut size_bytes) = (Vec::new(), 0);
         // These occurrences are past any that the root's own children could have.
         for (handle, occurrence) in spec.args.tasks.iter_mut().zip((0..=u32::MAX).rev()) {
             let given = old.tasks.get(handle)?;
-            *handle = new.root().child(given.spec.hash(), occurrence);
+            *handle = new.root().child(SpecHash([0; 32]), occurrence);
             let outcome = given.outcome().cloned().unwrap_or(Outcome::Cancelled);
+            size_bytes += given.spec.size_bytes() + outcome.size_bytes();
+            if size_bytes > MAX_STAND_IN_BYTES {
+                return Some(Err(Refusal::OversizedArguments { size_bytes: size_bytes as u64 }));
+            }
             stand_ins.push(StandIn { id: *handle, spec: given.spec.clone(), outcome });
         }
-        Some(Self { job: new, user, spec: Arc::new(spec), reuse: false, stand_ins })
+        Some(Ok(Self { job: new, key: None, user, spec: Arc::new(spec), reuse: false, stand_ins }))
     }
 }
 
 impl Job {
-    pub(crate) fn seat(&mut self, StandIn { id, spec, outcome }: StandIn) -> Effect {
+    pub(crate) fn add_stand_in(&mut self, StandIn { id, spec, outcome }: StandIn) -> Effect {
         self.counts.tasks += 1;
         self.counts.ended += 1;
         self.size_bytes += (spec.size_bytes() + outcome.size_bytes()) as u64;
-        let (parent, state) = (Some(id.job.root()), State::Ended(outcome));
+        let (parent, state) = (Some(id.job.root()), TaskState::Ended(outcome));
         self.tasks
             .insert(id, Task { parent, depth: 1, state, is_tainted: true, ..Task::new(spec) });
         Effect::Ended(id)

@@ -2,74 +2,89 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+use kiln_protocol::Liveness;
 use kiln_types::{AttemptId, Incarnation, NodeId, NodeInfo, NodeRef, Options, Receipt, Refusal};
 use serde::{Deserialize, Serialize};
 
-/// A join can be delayed past this many restarts of its node, and still be seen to be stale.
+/// A process that has been replaced is turned away for this many restarts of its node, even if it is
+/// still alive. One that died before it ever joined is kept out by the leader's challenge instead.
 const REMEMBERED_INCARNATIONS: usize = 16;
 
 /// Every node that has joined, and has not been removed.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Roster {
-    members: BTreeMap<NodeId, Member>,
+    members: BTreeMap<NodeId, RosterMember>,
 }
 
 /// One node.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Member {
+pub struct RosterMember {
     /// What its latest incarnation said of itself.
     pub info: NodeInfo,
-    /// What the shard believes of it.
-    pub health: Health,
+    /// Whether the shard believes that it is up.
+    pub liveness: Liveness,
     /// Whether an operator is emptying it. It then gets no attempts, copies or replicas, even if it
     /// restarts.
     pub draining: bool,
     /// Its live attempts.
     pub attempts: BTreeSet<AttemptId>,
+    /// Its recent restarts.
+    pub restarts: Restarts,
+    /// Its earlier incarnations, newest first. None of them may join again.
     past: VecDeque<Incarnation>,
 }
 
-/// What a shard believes of a node.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Health {
-    /// It has joined, and has not been suspected since.
-    Up,
-    /// It stopped answering. It may be paused or cut off.
-    Silent,
-    /// Its process is gone, and perhaps its disk too.
-    Crashed,
+/// A node's restarts since it last stayed up for long. Leaders find crash loops by them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Restarts {
+    /// How many there have been.
+    pub count: u32,
+    /// The most consecutive attempts that any one task may have lost to these restarts.
+    pub most_lost_by_a_task: u32,
+    /// The incarnation that began with the latest counted restart. It stops a restart from being
+    /// counted twice.
+    latest: Option<Incarnation>,
 }
 
-impl Member {
+impl Restarts {
+    /// Records that the node crashed while running a task which has now lost `lost_attempts` in a
+    /// row, on any nodes.
+    pub(crate) fn note_loss(&mut self, lost_attempts: u32) {
+        let lost_here = lost_attempts.min(self.count.saturating_add(1));
+        self.most_lost_by_a_task = self.most_lost_by_a_task.max(lost_here);
+    }
+}
+
+impl RosterMember {
     /// Whether it may be given attempts, copies and replicas.
     pub fn is_in_service(&self) -> bool {
-        self.health == Health::Up && !self.draining
+        self.liveness == Liveness::Up && !self.draining
     }
 }
 
 impl Roster {
     /// Every member, in order of id.
-    pub fn members(&self) -> impl Iterator<Item = &Member> {
+    pub fn members(&self) -> impl Iterator<Item = &RosterMember> {
         self.members.values()
     }
 
     /// The member with this id, whatever its incarnation.
-    pub fn member(&self, id: NodeId) -> Option<&Member> {
+    pub fn member(&self, id: NodeId) -> Option<&RosterMember> {
         self.members.get(&id)
     }
 
     /// The member, if `node` is its latest incarnation.
-    pub fn current(&self, node: NodeRef) -> Option<&Member> {
+    pub fn current(&self, node: NodeRef) -> Option<&RosterMember> {
         self.member(node.id).filter(|member| member.info.node.incarnation == node.incarnation)
     }
 
     /// Whether `node` is a latest incarnation, and up.
     pub fn is_up(&self, node: NodeRef) -> bool {
-        self.current(node).is_some_and(|member| member.health == Health::Up)
+        self.current(node).is_some_and(|member| member.liveness == Liveness::Up)
     }
 
-    /// Refuses a task that no member could run. Members that are down count: they may come back,
-    /// and a busy or wounded cluster queues work.
+    /// Refuses a task that no member could run. Members that are down count, because they may come
+    /// back and the task can wait for them.
     pub fn check_eligible(&self, options: &Options) -> Result<(), Refusal> {
         let (labels, memory_bytes) = (&options.labels, options.limits.memory_bytes);
         if self.members().any(|member| member.info.suits(labels, memory_bytes)) {
@@ -84,11 +99,11 @@ impl Roster {
 
     /// Promise 1: each receipt must name two nodes that have not restarted or crashed since they
     /// gave it, on two machines where two are up. Only a cluster of one node gets by with one.
-    pub(crate) fn honours(&self, receipts: &[Receipt]) -> bool {
+    pub(crate) fn accepts_receipts(&self, receipts: &[Receipt]) -> bool {
         receipts.iter().all(|receipt| {
             let mut holders = (receipt.holders.iter())
                 .filter_map(|&holder| self.current(holder))
-                .filter(|holder| holder.health != Health::Crashed)
+                .filter(|holder| holder.liveness != Liveness::Crashed)
                 .map(|holder| &holder.info);
             let Some(first) = holders.next() else { return false };
             let mut others = holders.filter(|other| other.node.id != first.node.id).peekable();
@@ -103,16 +118,17 @@ impl Roster {
     }
 
     /// Whether a later incarnation has replaced `node`.
-    pub(crate) fn is_past(&self, node: NodeRef) -> bool {
+    pub(crate) fn is_replaced(&self, node: NodeRef) -> bool {
         self.member(node.id).is_some_and(|member| member.past.contains(&node.incarnation))
     }
 
     pub(crate) fn admit(&mut self, info: NodeInfo) {
-        let member = self.members.entry(info.node.id).or_insert_with(|| Member {
+        let member = self.members.entry(info.node.id).or_insert_with(|| RosterMember {
             info: info.clone(),
-            health: Health::Up,
+            liveness: Liveness::Up,
             draining: false,
             attempts: BTreeSet::new(),
+            restarts: Restarts::default(),
             past: VecDeque::new(),
         });
         if member.info.node.incarnation != info.node.incarnation {
@@ -120,21 +136,37 @@ impl Roster {
             member.past.truncate(REMEMBERED_INCARNATIONS);
         }
         member.info = info;
-        member.health = Health::Up;
+        member.liveness = Liveness::Up;
+    }
+
+    pub(crate) fn count_restart(&mut self, node: NodeRef) {
+        if let Some(member) = self.member_mut(node.id).filter(|member| member.info.node == node)
+            && member.restarts.latest.replace(node.incarnation) != Some(node.incarnation)
+        {
+            member.restarts.count = member.restarts.count.saturating_add(1);
+        }
+    }
+
+    pub(crate) fn forget_restarts(&mut self, node: NodeRef) {
+        if let Some(member) = self.member_mut(node.id).filter(|member| member.info.node == node) {
+            member.restarts = Restarts::default();
+        }
     }
 
     pub(crate) fn set_draining(&mut self, id: NodeId, draining: bool) {
-        self.member_mut(id).into_iter().for_each(|member| member.draining = draining);
+        if let Some(member) = self.member_mut(id) {
+            member.draining = draining;
+        }
     }
 
     /// A member that is down has no attempts, so no task is forgotten with it.
     pub(crate) fn forget(&mut self, id: NodeId) {
-        if self.member(id).is_some_and(|member| member.health != Health::Up) {
+        if self.member(id).is_some_and(|member| member.liveness != Liveness::Up) {
             self.members.remove(&id);
         }
     }
 
-    pub(crate) fn member_mut(&mut self, id: NodeId) -> Option<&mut Member> {
+    pub(crate) fn member_mut(&mut self, id: NodeId) -> Option<&mut RosterMember> {
         self.members.get_mut(&id)
     }
 }

@@ -1,26 +1,28 @@
-//! How a job's tree grows, and how its branches end.
+//! How a job's tree grows, and how its tasks get their outcomes.
 
 use std::{collections::BTreeMap, sync::Arc};
 
 use indexmap::IndexMap;
-use kiln_types::{AttemptId, Failure, Outcome, Payload, Publication, Refusal, TaskId};
+use kiln_protocol::{Counts, events::Spawn};
+use kiln_types::{AttemptId, Failure, Home, Outcome, Payload, Publication, Refusal, TaskId};
 
-use crate::{Counts, Effect, Job, Ledger, Spawn, State, Submission, Task, attempts::Exit};
+use crate::{Effect, Job, Ledger, Submission, Task, TaskState, attempts::AttemptExit};
 
 /// With [`MAX_JOB_BYTES`], keeps a job that spawns without end from filling its shard.
 pub(crate) const MAX_JOB_TASKS: u64 = if cfg!(test) { 1_000 } else { 1_000_000 };
 const MAX_JOB_BYTES: u64 = 1 << 30;
-/// All of a job's names go to whoever joins it, in one message.
+/// A join returns all of a job's published names in one message, so their total size is limited.
 const MAX_STAGED_BYTES: u64 = 8 << 20;
-/// Their ids go to each later attempt of their parent, in one message.
+/// The ids of a task's cancelled children are sent with each of its later attempts in one message,
+/// so their number is limited.
 const MAX_CANCELLED_CHILDREN: usize = 250_000;
 
 impl Ledger {
     pub(crate) fn submit(&mut self, submission: Submission) {
-        if self.has_job(submission.job) || self.check_submission(&submission).is_err() {
+        if !self.would_accept(&submission) {
             return;
         }
-        let Submission { job: id, user, spec, reuse, stand_ins } = submission;
+        let Submission { job: id, key, user, spec, reuse, stand_ins } = submission;
         let mut job = Job {
             user,
             reuse,
@@ -29,42 +31,59 @@ impl Ledger {
             counts: Counts { tasks: 1, ..Counts::default() },
             activity: Default::default(),
             published: BTreeMap::new(),
-            kept: IndexMap::new(),
+            key,
             staged: Vec::new(),
             parked_on: BTreeMap::new(),
-            was_meddled_with: false,
+            writers: BTreeMap::new(),
             staged_bytes: 0,
         };
-        self.effects.extend(stand_ins.into_iter().map(|stand_in| job.seat(stand_in)));
+        self.effects.extend(stand_ins.into_iter().map(|stand_in| job.add_stand_in(stand_in)));
+        self.keys.extend(key.map(|key| (key, id)));
         self.quotas.open(&job);
         self.jobs.insert(id, Arc::new(job));
         self.effects.push(Effect::Ready(id.root()));
     }
 
+    /// Adds a child to the attempt's task, or reattaches to the child if an earlier attempt spawned
+    /// it.
     pub(crate) fn spawn(&mut self, attempt: AttemptId, spawn: Spawn) {
         let Some(parent) = self.task(attempt.task) else { return };
         let Some(&this) = parent.live().iter().find(|live| live.number == attempt.number) else {
             return;
         };
+        let is_recomputation = parent.recomputes.is_some();
         // Only one live attempt ever has children, so no two can disagree about cancelling one.
-        if let Some(twin) = parent.live().iter().find(|&&live| live != this) {
-            self.drop_attempt(AttemptId { number: twin.number, ..attempt }, Exit::Fenced);
+        if let Some(other) = parent.live().iter().find(|&&live| live != this) {
+            self.drop_attempt(AttemptId { number: other.number, ..attempt }, AttemptExit::Fenced);
         }
-        self.effects.push(Effect::Forked { attempt, node: this.node });
+        self.effects.push(Effect::BecameParent { attempt, node: this.node });
 
         match self.task_mut(spawn.child) {
+            // A recomputation has spawned a child of the task that it repeats. It gets that child's
+            // outcome, and the child keeps its parent.
+            Some(child) if is_recomputation && child.parent != Some(attempt.task) => {
+                self.effects.push(Effect::NotifyParent { child: spawn.child, node: this.node });
+            }
             Some(child) if child.parent == Some(attempt.task) => {
                 child.spawned_by = attempt.number;
                 if child.outcome().is_some() {
-                    self.effects.push(Effect::Tell { child: spawn.child, node: this.node });
+                    self.effects.push(Effect::NotifyParent { child: spawn.child, node: this.node });
                 }
+                self.set_orphan(spawn.child, false);
             }
-            None if spawn.child.job == attempt.task.job => self.add_child(attempt, spawn),
+            None if spawn.child.job == attempt.task.job => {
+                self.orphan_unclaimed_children(attempt);
+                self.add_child(attempt, spawn);
+            }
             _ => {}
         }
     }
 
-    fn add_child(&mut self, attempt: AttemptId, Spawn { child: id, spec, near, .. }: Spawn) {
+    pub(crate) fn add_child(
+        &mut self,
+        attempt: AttemptId,
+        Spawn { child: id, spec, near, hint, equivalent, .. }: Spawn,
+    ) {
         let eligible = self.roster.check_eligible(&spec.options);
         let Some(job) = self.jobs.get_mut(&id.job).map(Arc::make_mut) else { return };
         if job.counts.tasks >= MAX_JOB_TASKS || job.size_bytes >= MAX_JOB_BYTES {
@@ -84,28 +103,22 @@ impl Ledger {
         parent.waves += u32::from(parent.has_children() && parent.open_children == 0);
         parent.children.push(id);
         parent.open_children += 1;
-        (parent.crashes, parent.misses) = (0, 0);
+        parent.note_progress();
         let child = Task {
             near,
+            hint,
+            equivalent: equivalent.map(Box::new),
             parent: Some(attempt.task),
             depth: parent.depth + 1,
             stage: parent.stage.saturating_add(parent.waves),
             spawned_by: attempt.number,
+            restarts: parent.restarts.of_child(),
             ..Task::new(spec)
         };
         job.tasks.insert(id, child);
         match eligible {
             Ok(()) => self.effects.push(Effect::Ready(id)),
-            Err(refusal) => self.end(id, Failure::from(refusal).into()),
-        }
-    }
-
-    pub(crate) fn cancel_for_client(&mut self, id: TaskId) {
-        if self.task(id).is_some_and(|task| task.outcome().is_none())
-            && let Some(job) = self.jobs.get_mut(&id.job).map(Arc::make_mut)
-        {
-            job.was_meddled_with = true;
-            self.end(id, Outcome::Cancelled);
+            Err(refusal) => self.accept(id, Failure::from(refusal).into(), Vec::new()),
         }
     }
 
@@ -126,21 +139,27 @@ impl Ledger {
 
     pub(crate) fn reuse(&mut self, id: TaskId, result: Arc<Payload>) {
         let Some(job) = self.jobs.get_mut(&id.job).map(Arc::make_mut) else { return };
-        if job.tasks.get(&id).is_some_and(|task| task.state == State::Waiting) {
+        if job.tasks.get(&id).is_some_and(|task| task.state == TaskState::Waiting) {
             job.counts.reused += 1;
+            for object in &result.objects {
+                if let Home::Pack { pack, .. } = object.home {
+                    job.note_writer(pack.writer(), id);
+                }
+            }
             self.accept(id, Outcome::Succeeded(result), Vec::new());
         }
     }
 
-    /// Ends a task with its result, or its whole job if that has no room for the result.
+    /// Ends a task with its result. If the job or its user has no room for the result, the whole
+    /// job fails instead.
     pub(crate) fn accept(&mut self, id: TaskId, outcome: Outcome, published: Vec<Publication>) {
-        let Some(job) = self.jobs.get_mut(&id.job).map(Arc::make_mut) else { return };
-        job.size_bytes += outcome.size_bytes() as u64;
-        self.quotas.add(&job.user, 0, outcome.size_bytes() as u64);
-        for staged in published {
-            job.staged_bytes += (staged.name.len() + staged.object.size_bytes()) as u64;
-            job.staged.push((id, staged));
+        let staged_bytes = published.iter().map(Publication::size_bytes).sum::<usize>() as u64;
+        if !self.charge(id.job, outcome.size_bytes() as u64 + staged_bytes) {
+            return;
         }
+        let Some(job) = self.jobs.get_mut(&id.job).map(Arc::make_mut) else { return };
+        job.staged_bytes += staged_bytes;
+        job.staged.extend(published.into_iter().map(|staged| (id, staged)));
         let limit = if job.staged_bytes > MAX_STAGED_BYTES {
             format!("{MAX_STAGED_BYTES} bytes of published names and handles")
         } else if job.size_bytes > MAX_JOB_BYTES && !id.is_root() {
@@ -151,52 +170,48 @@ impl Ledger {
         self.end(id.job.root(), Failure::from(Refusal::JobTooLarge { limit }).into());
     }
 
-    /// Gives a task its outcome, unless it has one, and cancels whatever is unfinished below it.
-    /// This is the fence of promise 4: from here on nothing in the subtree can act or be assigned.
-    pub(crate) fn end(&mut self, id: TaskId, outcome: Outcome) {
-        let mut ending = vec![(id, outcome)];
-        while let Some((id, outcome)) = ending.pop() {
-            let Some(task) = self.task(id).filter(|task| task.outcome().is_none()) else {
-                continue;
-            };
-            if task.open_children > 0 {
-                ending.extend(task.children.iter().map(|&child| (child, Outcome::Cancelled)));
-            }
-            for live in task.live().to_vec() {
-                self.drop_attempt(AttemptId { task: id, number: live.number }, Exit::Fenced);
-            }
-            self.record_outcome(id, outcome);
-        }
-    }
-
-    fn record_outcome(&mut self, id: TaskId, outcome: Outcome) {
+    /// Marks one task as ended, and wakes the tasks that wait for it. If it is a root, its job
+    /// becomes recent.
+    pub(crate) fn record_outcome(&mut self, id: TaskId, outcome: Outcome) {
         let Some(job) = self.jobs.get_mut(&id.job).map(Arc::make_mut) else { return };
         let task = &mut job.tasks[&id];
-        task.state = State::Ended(outcome);
+        debug_assert!(task.outcome().is_none(), "promise 1: the outcome of {id} must never change");
+        debug_assert!(task.live().is_empty(), "promise 4: {id} ends with an attempt still live");
+        // If no attempt reported this failure or cancel, the cluster imposed it, so it says nothing
+        // about the task's spec.
+        let is_imposed = task.accepted.is_none() && !matches!(outcome, Outcome::Succeeded(_));
+        task.is_tainted |= is_imposed || outcome.is_circumstantial();
+        task.state = TaskState::Ended(outcome);
         task.near = Vec::new();
+        if task.accepted.is_some() {
+            task.equivalent = None;
+        }
         job.counts.ended += 1;
         job.counts.parents -= u64::from(task.has_children());
         self.effects.push(Effect::Ended(id));
 
-        let mut sleepers = job.parked_on.remove(&id).unwrap_or_default();
+        let mut to_wake = Vec::from_iter(job.parked_on.remove(&id).unwrap_or_default());
         if let (Some(parent_id), spawned_by) = (task.parent, task.spawned_by) {
             let parent = &mut job.tasks[&parent_id];
             parent.open_children -= 1;
-            (parent.crashes, parent.misses) = (0, 0);
+            parent.note_progress();
             let spawner = parent.live().iter().find(|live| live.number == spawned_by);
-            self.effects.extend(spawner.map(|live| Effect::Tell { child: id, node: live.node }));
-            if parent.state == State::Parked {
-                sleepers.push(parent_id);
+            self.effects
+                .extend(spawner.map(|live| Effect::NotifyParent { child: id, node: live.node }));
+            if parent.state == TaskState::Parked {
+                to_wake.push(parent_id);
             }
         } else {
+            debug_assert_eq!(job.counts.ended, job.counts.tasks, "a root must be the last to end");
             job.reveal_publications();
+            job.writers.clear();
             self.quotas.close(job);
-            self.retention.retain(id.job, job);
+            self.retention.recent.add(id.job, job);
         }
-        for sleeper in sleepers {
-            if job.tasks[&sleeper].state == State::Parked {
-                job.tasks[&sleeper].state = State::Waiting;
-                self.effects.push(Effect::Ready(sleeper));
+        for parked in to_wake {
+            if job.tasks[&parked].state == TaskState::Parked {
+                job.tasks[&parked].state = TaskState::Waiting;
+                self.effects.push(Effect::Ready(parked));
             }
         }
     }

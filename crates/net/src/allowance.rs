@@ -1,7 +1,8 @@
-//! What one user may take of a node, over all their connections together.
+//! Per-user limits on connections, call rate and buffered bytes, over all of a user's connections
+//! to a node.
 //!
-//! A user who asks for more is not refused but read more slowly, so a flood costs the node nothing
-//! and fills only the sender's own socket. Operators and nodes are trusted, and are not metered.
+//! A user who exceeds the rate is not refused, but their connection is read more slowly. So a flood
+//! fills only the sender's own socket. Operators and nodes are trusted, and are not limited.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -21,15 +22,17 @@ const BULK_CALL_BYTES: usize = 4 << 20;
 /// What a user's unanswered calls may count for together.
 const CONTROL_BYTES: usize = 64 << 20;
 const BULK_BYTES: usize = 128 << 20;
-/// All users together get this many times what one does.
-const USERS_AT_FULL_PACE: u32 = 4;
-/// How far ahead of their pace users may get.
+/// What a user's control replies may take together, from when they are ready until they are written.
+const REPLY_BYTES: usize = 128 << 20;
+/// The rate limit for all users together is this many times the limit for one.
+const USERS_AT_FULL_RATE: u32 = 4;
+/// A user may send this much time's worth of calls in a burst.
 const BURST: Duration = Duration::from_millis(250);
 
 /// The `[limits]` of a node's configuration. Each is for one user, on this node.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
-pub struct Limits {
+pub struct UserLimitsConfig {
     /// How many connections they may have open.
     pub user_connections: u16,
     /// How many control calls a second are read from them. Each 4 KiB, either way, counts as one.
@@ -38,39 +41,42 @@ pub struct Limits {
     pub idle_s: u32,
 }
 
-impl Default for Limits {
+impl Default for UserLimitsConfig {
     fn default() -> Self {
         let idle_s = 2 * IDLE_TIMEOUT.as_secs() as u32;
         Self { user_connections: 512, user_calls_per_s: 4_000, idle_s }
     }
 }
 
-/// Every user who has connected. Only the authority can make more names.
-pub(crate) struct Accounts {
-    limits: Limits,
-    pace: Arc<Pace>,
-    by_name: Mutex<BTreeMap<String, Arc<Account>>>,
+/// The limiter of every user who has connected. Only the certificate authority can create names,
+/// which bounds their number.
+pub(crate) struct UserLimiters {
+    limits: UserLimitsConfig,
+    rate_limiter: Arc<RateLimiter>,
+    by_name: Mutex<BTreeMap<String, Arc<UserLimiter>>>,
 }
 
-struct Account {
+struct UserLimiter {
     connections: Arc<Semaphore>,
     control_bytes: Arc<Semaphore>,
     bulk_bytes: Arc<Semaphore>,
-    pace: Pace,
+    reply_bytes: Arc<Semaphore>,
+    rate_limiter: RateLimiter,
 }
 
-struct Pace {
+/// A leaky bucket: each call moves `paid_until` forward by its cost.
+struct RateLimiter {
     per_call: Duration,
     paid_until: Mutex<Instant>,
 }
 
-impl Pace {
+impl RateLimiter {
     fn new(calls_per_s: u32) -> Self {
         let per_call = Duration::from_secs(1) / calls_per_s.max(1);
         Self { per_call, paid_until: Mutex::new(Instant::now()) }
     }
 
-    /// Says how long whoever sent these bytes must now wait.
+    /// Charges for `size_bytes`, and returns how long the sender must now wait.
     fn charge(&self, size_bytes: usize, now: Instant) -> Duration {
         let mut paid_until = self.paid_until.lock();
         let cost = self.per_call.mul_f64(size_bytes as f64 / CALL_BYTES as f64);
@@ -79,100 +85,117 @@ impl Pace {
     }
 }
 
-impl Accounts {
-    pub fn new(limits: Limits) -> Self {
-        let pace = Pace::new(limits.user_calls_per_s.saturating_mul(USERS_AT_FULL_PACE));
-        Self { limits, pace: pace.into(), by_name: Mutex::default() }
+impl UserLimiters {
+    pub fn new(limits: UserLimitsConfig) -> Self {
+        let rate_limiter =
+            RateLimiter::new(limits.user_calls_per_s.saturating_mul(USERS_AT_FULL_RATE));
+        Self { limits, rate_limiter: rate_limiter.into(), by_name: Mutex::default() }
     }
 
     /// The allowance for one more connection of `user`'s.
     pub fn open(&self, user: &str) -> Result<Allowance, NetError> {
-        let new = || Account {
+        let new = || UserLimiter {
             connections: Semaphore::new(self.limits.user_connections.into()).into(),
             control_bytes: Semaphore::new(CONTROL_BYTES).into(),
             bulk_bytes: Semaphore::new(BULK_BYTES).into(),
-            pace: Pace::new(self.limits.user_calls_per_s),
+            reply_bytes: Semaphore::new(REPLY_BYTES).into(),
+            rate_limiter: RateLimiter::new(self.limits.user_calls_per_s),
         };
-        let account =
+        let user_limiter =
             self.by_name.lock().entry(user.into()).or_insert_with(|| new().into()).clone();
-        let place = account.connections.clone().try_acquire_owned();
+        let permit = user_limiter.connections.clone().try_acquire_owned();
         Ok(Allowance {
-            _place: place.or(Err(NetError::TooManyConnections))?,
-            account,
-            everyone: self.pace.clone(),
+            _connection_permit: permit.or(Err(NetError::TooManyConnections))?,
+            user_limiter,
+            all_users: self.rate_limiter.clone(),
             idle: Duration::from_secs(self.limits.idle_s.into()),
             paused_until: Instant::now(),
-            next: Next::Unpaid,
+            next: FrameAdmission::Uncharged,
         })
     }
 }
 
-/// One connection's draw on its user's account.
+/// Applies a user's limits to one of their connections.
 pub(crate) struct Allowance {
-    _place: OwnedSemaphorePermit,
-    account: Arc<Account>,
-    everyone: Arc<Pace>,
+    _connection_permit: OwnedSemaphorePermit,
+    user_limiter: Arc<UserLimiter>,
+    all_users: Arc<RateLimiter>,
     /// How long the connection may go without a call.
     pub idle: Duration,
     paused_until: Instant,
-    next: Next,
+    next: FrameAdmission,
 }
 
-/// How far the frame that is coming in has got. Each step is taken once, however often the wait for
-/// it is cancelled.
-enum Next {
-    Unpaid,
-    PaidByUser,
-    PaidByEveryone,
+/// How far the admission of the next frame has got. It is stored so that each charge is made only
+/// once, however often the wait is cancelled.
+enum FrameAdmission {
+    Uncharged,
+    ChargedToUser,
+    ChargedToAll,
     Admitted(OwnedSemaphorePermit),
 }
 
 impl Allowance {
     /// Waits until a frame with a body of this size may be read. Cancel-safe.
     ///
-    /// A user waits out their own pace before they draw on everyone's, or one could use up both.
+    /// A user waits for their own rate limit before they are charged to the shared one. Otherwise
+    /// one user could use up both.
     pub async fn admit(&mut self, lane: Lane, body_bytes: usize) -> Result<(), NetError> {
         let (room, least_bytes) = match lane {
-            Lane::Control => (&self.account.control_bytes, CALL_BYTES),
-            Lane::Bulk => (&self.account.bulk_bytes, BULK_CALL_BYTES),
+            Lane::Control => (&self.user_limiter.control_bytes, CALL_BYTES),
+            Lane::Bulk => (&self.user_limiter.bulk_bytes, BULK_CALL_BYTES),
         };
         let cost_bytes = body_bytes.max(least_bytes);
-        let paced_bytes = if lane == Lane::Control { cost_bytes } else { CALL_BYTES / 4 };
+        let metered_bytes = if lane == Lane::Control { cost_bytes } else { CALL_BYTES / 4 };
         loop {
             if self.paused_until > Instant::now() {
                 sleep_until(self.paused_until).await;
             }
             let now = Instant::now();
             (self.paused_until, self.next) = match self.next {
-                Next::Unpaid => {
-                    (now + self.account.pace.charge(paced_bytes, now), Next::PaidByUser)
+                FrameAdmission::Uncharged => (
+                    now + self.user_limiter.rate_limiter.charge(metered_bytes, now),
+                    FrameAdmission::ChargedToUser,
+                ),
+                FrameAdmission::ChargedToUser => {
+                    (now + self.all_users.charge(metered_bytes, now), FrameAdmission::ChargedToAll)
                 }
-                Next::PaidByUser => {
-                    (now + self.everyone.charge(paced_bytes, now), Next::PaidByEveryone)
-                }
-                Next::PaidByEveryone => {
+                FrameAdmission::ChargedToAll => {
                     // Pings and hang-ups are empty, and need no room.
                     let cost_bytes = if body_bytes == 0 { 0 } else { cost_bytes as u32 };
                     let room = room.clone().acquire_many_owned(cost_bytes).await;
-                    (now, Next::Admitted(room.or(Err(NetError::Closed))?))
+                    (now, FrameAdmission::Admitted(room.or(Err(NetError::Closed))?))
                 }
-                Next::Admitted(_) => return Ok(()),
+                FrameAdmission::Admitted(_) => return Ok(()),
             };
         }
     }
 
-    /// The frame has been read. Gives its room, to be held until its reply has been written.
-    pub fn take_room(&mut self) -> Option<OwnedSemaphorePermit> {
-        match std::mem::replace(&mut self.next, Next::Unpaid) {
-            Next::Admitted(room) => Some(room),
+    /// Takes the permit of the frame that has just been read. Hold it until the reply has been
+    /// written.
+    pub fn take_permit(&mut self) -> Option<OwnedSemaphorePermit> {
+        match std::mem::replace(&mut self.next, FrameAdmission::Uncharged) {
+            FrameAdmission::Admitted(room) => Some(room),
             _ => None,
         }
     }
 
-    /// A large reply slows its user's later calls.
-    pub fn charge_reply(&self, lane: Lane, body_bytes: usize) {
-        if lane == Lane::Control {
-            self.account.pace.charge(body_bytes.saturating_sub(CALL_BYTES), Instant::now());
+    /// Charges a large control reply to its user's rate limit, and returns a permit to hold until
+    /// it has been written. Otherwise many small calls could each leave megabytes of reply in
+    /// memory.
+    pub fn charge_reply(
+        &self,
+        lane: Lane,
+        body_bytes: usize,
+    ) -> Result<Option<OwnedSemaphorePermit>, NetError> {
+        let excess_bytes = body_bytes.saturating_sub(CALL_BYTES);
+        if lane != Lane::Control || excess_bytes == 0 {
+            return Ok(None);
         }
+        let room =
+            self.user_limiter.reply_bytes.clone().try_acquire_many_owned(excess_bytes as u32);
+        let room = room.or(Err(NetError::Overloaded))?;
+        self.user_limiter.rate_limiter.charge(excess_bytes, Instant::now());
+        Ok(Some(room))
     }
 }

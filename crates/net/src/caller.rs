@@ -1,8 +1,9 @@
-//! The dialling end of a connection that carries calls, and the watch that it keeps for silence.
+//! The client end of a connection that carries calls, and its detection of a silent peer.
 //!
-//! After a partition TCP may wait many seconds before it next retransmits. So a connection that
-//! owes an answer and gives none is first pinged, then passed over for new calls, then closed.
-//! Silence is counted in ticks, not read off a clock, so that a stall on this side accuses nobody.
+//! After a partition TCP may wait many seconds before it retransmits. So when an expected reply
+//! does not come, the connection is first pinged, then no longer used for new calls, and then
+//! closed. Silence is counted in ticks, not read from a clock, so that a stall of this process is
+//! not blamed on the peer.
 
 use std::{collections::BTreeMap, future::pending, sync::Arc, time::Duration};
 
@@ -17,9 +18,10 @@ use tokio_util::sync::CancellationToken;
 
 use crate::{
     Lane, NetError, Pipe,
-    frame::{Encoded, FrameReader, IN_FLIGHT_BYTES, Kind, call_cost_bytes},
+    frame::{EncodedFrame, FrameKind, FrameReader, IN_FLIGHT_BYTES, call_cost_bytes},
     hello,
     outbox::Outbox,
+    self_wakes::absorb_self_wakes,
 };
 
 pub(crate) const TICK: Duration = Duration::from_millis(250);
@@ -30,40 +32,40 @@ const SUSPECT_TICKS: u32 = 5;
 const DEAD_CONTROL_TICKS: u32 = 20;
 const DEAD_BULK_TICKS: u32 = 40;
 
-/// Closes the connection when the pool and the last call have let go of it.
-pub(crate) struct Caller(Arc<Link>);
+/// A handle to a connection. The connection closes when the pool and the last call have dropped it.
+pub(crate) struct Caller(Arc<Connection>);
 
-struct Link {
+struct Connection {
     lane: Lane,
     epoch: Instant,
     outbox: Outbox,
     budget_bytes: Semaphore,
-    state: Mutex<State>,
+    state: Mutex<CallerState>,
     used: Notify,
-    /// The last call that was waiting has had its reply.
+    /// Notified when the last pending call has had its reply.
     answered: Notify,
     closed: CancellationToken,
 }
 
 #[derive(Default)]
-struct State {
+struct CallerState {
     next_id: u64,
     waiting: BTreeMap<u64, oneshot::Sender<Result<Bytes, NetError>>>,
     /// A request has gone out since anything last came in, though its caller may have hung up.
-    unheard: bool,
+    has_unanswered_request: bool,
     silent_ticks: u32,
-    ending: Option<NetError>,
+    close_reason: Option<NetError>,
 }
 
 impl Caller {
-    /// Also returns the future that drives the connection until it closes.
-    /// Connections with the same `epoch` tick together, so that their process wakes once for all.
+    /// Returns the caller, and the future that drives the connection until it closes. Connections
+    /// with the same `epoch` tick together, so that their process wakes once for all of them.
     pub fn new(
         pipe: Box<dyn Pipe>,
         lane: Lane,
         epoch: Instant,
     ) -> (Self, impl Future<Output = ()>) {
-        let link = Arc::new(Link {
+        let connection = Arc::new(Connection {
             lane,
             epoch,
             outbox: Outbox::default(),
@@ -74,9 +76,9 @@ impl Caller {
             closed: CancellationToken::new(),
         });
         // The guard also fires if the runtime drops the future.
-        let guard = link.closed.clone().drop_guard();
-        (Self(link.clone()), async move {
-            link.drive(pipe).await;
+        let guard = connection.closed.clone().drop_guard();
+        (Self(connection.clone()), async move {
+            absorb_self_wakes(connection.drive(pipe)).await;
             drop(guard);
         })
     }
@@ -85,20 +87,25 @@ impl Caller {
         self.0.closed.is_cancelled()
     }
 
-    pub fn is_sound(&self) -> bool {
+    pub fn is_healthy(&self) -> bool {
         !self.is_closed() && self.0.state.lock().silent_ticks < SUSPECT_TICKS
+    }
+
+    /// Whether it has been pinged, and a tick has passed with no answer.
+    pub fn is_silent(&self) -> bool {
+        self.0.state.lock().silent_ticks > PING_TICKS
     }
 
     pub fn is_idle(&self) -> bool {
         self.0.state.lock().waiting.is_empty()
     }
 
-    pub async fn call(&self, request: Encoded) -> Result<Bytes, NetError> {
+    pub async fn call(&self, request: EncodedFrame) -> Result<Bytes, NetError> {
         tokio::select! {
             biased;
             reply = self.0.call(request) => reply,
             () = self.0.closed.cancelled() => {
-                Err(self.0.state.lock().ending.clone().unwrap_or(NetError::Closed))
+                Err(self.0.state.lock().close_reason.clone().unwrap_or(NetError::Closed))
             }
         }
     }
@@ -111,18 +118,21 @@ impl Drop for Caller {
 }
 
 /// Tells the peer if a call is dropped before its reply.
-struct Waiting<'a>(&'a Link, u64);
+struct PendingCall<'a> {
+    connection: &'a Connection,
+    id: u64,
+}
 
-impl Drop for Waiting<'_> {
+impl Drop for PendingCall<'_> {
     fn drop(&mut self) {
-        if self.0.state.lock().waiting.remove(&self.1).is_some() {
-            self.0.outbox.push(Encoded::empty(Kind::HangUp).with_id(self.1));
+        if self.connection.state.lock().waiting.remove(&self.id).is_some() {
+            self.connection.outbox.push(EncodedFrame::empty(FrameKind::HangUp).with_id(self.id));
         }
     }
 }
 
-impl Link {
-    async fn call(&self, request: Encoded) -> Result<Bytes, NetError> {
+impl Connection {
+    async fn call(&self, request: EncodedFrame) -> Result<Bytes, NetError> {
         let cost_bytes = call_cost_bytes(self.lane, request.body_bytes()) as u32;
         let _permit = self.budget_bytes.acquire_many(cost_bytes).await;
         self.outbox.room().await;
@@ -130,12 +140,12 @@ impl Link {
         let waiting = {
             let mut state = self.state.lock();
             state.next_id += 1;
-            state.unheard = true;
+            state.has_unanswered_request = true;
             let id = state.next_id;
             state.waiting.insert(id, answer);
-            Waiting(self, id)
+            PendingCall { connection: self, id }
         };
-        self.outbox.push(request.with_id(waiting.1));
+        self.outbox.push(request.with_id(waiting.id));
         self.used.notify_one();
         reply.await.unwrap_or(Err(NetError::Closed))
     }
@@ -153,30 +163,31 @@ impl Link {
             if let Err(refusal) = hello::verdict(&mut reader).await {
                 return Some(refusal);
             }
-            // A broken record in mid-connection says nothing about credentials.
+            // A TLS error after the hello is not a refusal of the credential, so it is reported as
+            // a plain close.
             _ = self.read(FrameReader::new(reader)).await;
             None
         };
-        let ending = tokio::select! {
+        let close_reason = tokio::select! {
             biased;
             () = self.closed.cancelled() => None,
-            ending = write => ending,
-            ending = read => ending,
-            ending = self.watch() => ending.err(),
+            close_reason = write => close_reason,
+            close_reason = read => close_reason,
+            close_reason = self.watch() => close_reason.err(),
         };
-        self.state.lock().ending = ending;
+        self.state.lock().close_reason = close_reason;
     }
 
     async fn read(&self, mut reader: FrameReader<impl AsyncRead + Unpin>) -> Result<(), NetError> {
         loop {
             let frame = reader.advance().await?;
             let mut state = self.state.lock();
-            (state.unheard, state.silent_ticks) = (false, 0);
+            (state.has_unanswered_request, state.silent_ticks) = (false, 0);
             let Some(frame) = frame else { continue };
             let reply = match frame.kind {
-                Kind::Pong => continue,
-                Kind::Reply => Ok(frame.body),
-                Kind::Error => Err(postcard::from_bytes(&frame.body)?),
+                FrameKind::Pong => continue,
+                FrameKind::Reply => Ok(frame.body),
+                FrameKind::Error => Err(postcard::from_bytes(&frame.body)?),
                 kind => return Err(NetError::Malformed(format!("unexpected {kind:?}"))),
             };
             if let Some(answer) = state.waiting.remove(&frame.id) {
@@ -191,11 +202,13 @@ impl Link {
     /// Returns when the connection has been idle, or silent, for too long.
     async fn watch(&self) -> Result<(), NetError> {
         while timeout(IDLE_TIMEOUT, self.used.notified()).await.is_ok() {
-            // A tick is called off once it is not needed, since it would wake the process.
-            while self.is_owed() {
+            // The timer is cancelled as soon as no reply is expected, since it would wake the
+            // process for nothing.
+            while self.expects_traffic() {
                 let ticks = self.epoch.elapsed().div_duration_f64(TICK).round() + 1.0;
                 let next_tick = self.epoch + TICK.mul_f64(ticks);
-                if timeout_at(next_tick, self.answered.notified()).await.is_err() && self.is_owed()
+                if timeout_at(next_tick, self.answered.notified()).await.is_err()
+                    && self.expects_traffic()
                 {
                     self.tick()?;
                 }
@@ -204,17 +217,17 @@ impl Link {
         Ok(())
     }
 
-    fn is_owed(&self) -> bool {
+    fn expects_traffic(&self) -> bool {
         let state = self.state.lock();
-        state.unheard || !state.waiting.is_empty()
+        state.has_unanswered_request || !state.waiting.is_empty()
     }
 
     fn tick(&self) -> Result<(), NetError> {
         let mut state = self.state.lock();
         state.silent_ticks += 1;
         if state.silent_ticks == PING_TICKS {
-            state.unheard = true;
-            self.outbox.push(Encoded::empty(Kind::Ping));
+            state.has_unanswered_request = true;
+            self.outbox.push(EncodedFrame::empty(FrameKind::Ping));
         }
         match (self.lane, state.silent_ticks) {
             (Lane::Control, DEAD_CONTROL_TICKS..) | (Lane::Bulk, DEAD_BULK_TICKS..) => {

@@ -51,8 +51,9 @@ impl NetError {
             || matches!(self, Starting | TooManyConnections)
     }
 
-    /// Whether this side's credential no longer counts, so that no node will take it.
-    pub fn is_dismissal(&self) -> bool {
+    /// Whether this side's credential has been revoked or has expired, so that no node will accept
+    /// it.
+    pub fn is_revoked_or_expired(&self) -> bool {
         matches!(self, Self::Revoked(_) | Self::Expired(_))
     }
 }

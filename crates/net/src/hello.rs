@@ -1,5 +1,5 @@
-//! The preamble. Each side sends `KILN`, its wire version and one short message: the dialler says
-//! what the connection is for, and the listener whether it agrees.
+//! The hello that opens a connection. Each side sends `KILN`, its wire version and one short
+//! message: the client says what the connection is for, and the server whether it accepts.
 
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
@@ -7,7 +7,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 use crate::{NetError, Pipe};
 
 /// Raised whenever any message of any crate changes its encoding.
-pub const WIRE_VERSION: u16 = 2;
+pub const WIRE_VERSION: u16 = 3;
 
 const MAGIC: [u8; 4] = *b"KILN";
 

@@ -5,41 +5,47 @@
 //! [`testing`] or a simulator elsewhere.
 
 mod allowance;
+mod batcher;
 mod caller;
 mod error;
 mod frame;
 mod hello;
 mod network;
 mod outbox;
+mod problems;
 mod responder;
 mod router;
+mod self_wakes;
+pub mod shared_bytes;
 mod stream;
 pub mod testing;
 mod tls;
 
 use std::net::SocketAddr;
 
-pub use allowance::Limits;
+pub use allowance::UserLimitsConfig;
+pub use batcher::Batcher;
 pub use error::NetError;
 pub use frame::MAX_FRAME_BYTES;
 use futures::future::BoxFuture;
 pub use hello::WIRE_VERSION;
 pub use network::Network;
+pub use problems::{MAX_PROBLEM_BYTES, MAX_PROBLEMS, Problem, Problems};
 pub use router::Router;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 pub use stream::{Receiver, Sender};
 pub use tls::{
-    Authority, Certified, Credential, CredentialError, Identity, Invitation, Listener, Revocations,
-    Revoked, Runtimes, Server, Share, Subject, Tls,
+    Authority, Certified, Credential, CredentialError, Identity, Invitation, InvitationShare,
+    Listener, Principal, Revocations, Revoked, Runtimes, Server, Tls,
 };
 use tokio::io::{AsyncRead, AsyncWrite};
 
 /// Each lane has its own connections and its own runtime, so that a lease never waits for a pack.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Lane {
-    /// Small and urgent.
+    /// Small, urgent messages, such as lease renewals and votes.
     Control,
-    /// Objects' bytes.
+    /// The contents of objects.
     Bulk,
 }
 
@@ -52,7 +58,7 @@ pub enum Role {
     Operator,
     /// A node. Only nodes may listen.
     Node,
-    /// Whoever holds a token with which a new node may join.
+    /// The holder of a join token, which lets a new node enrol.
     Invitee,
 }
 
@@ -145,6 +151,10 @@ impl<T: AsyncRead + AsyncWrite + Send + Unpin + 'static> Pipe for T {}
 pub trait Transport: Send + Sync + 'static {
     /// Connects to the node at `to`. It is called from a task that [`Self::spawn`] started.
     async fn connect(&self, to: SocketAddr) -> Result<Box<dyn Pipe>, NetError>;
+
+    /// Returns once the machine at `to` has accepted or refused a bare TCP connection. Its kernel
+    /// answers however busy the node is. A transport that cannot tell returns at once.
+    async fn probe_machine(&self, _to: SocketAddr) {}
 
     /// Runs `task` where `lane`'s connections live.
     fn spawn(&self, _lane: Lane, task: BoxFuture<'static, ()>) {

@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use futures::{FutureExt, future::Shared};
+use futures::{FutureExt, StreamExt, future::Shared, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use tokio::{
     sync::oneshot,
@@ -15,14 +15,17 @@ use tokio::{
 };
 
 use crate::{
-    Call, Lane, NetError, Pipe, Receiver, Sender, Stream, Transport,
+    Call, Lane, NetError, Pipe, Problems, Receiver, Sender, Stream, Transport,
     caller::Caller,
-    frame::{Encoded, Kind},
+    frame::{EncodedFrame, FrameKind},
     hello::{self, Purpose},
-    stream,
+    shared_bytes, stream,
 };
 
 const DIAL_TIMEOUT: Duration = Duration::from_secs(5);
+/// A machine is out of reach if it answers none of this many probes, which are `PROBE_GAP` apart.
+const PROBES: usize = 3;
+const PROBE_GAP: Duration = Duration::from_millis(150);
 /// Beyond this, each new connection closes one that is idle.
 const POOLED_CONNECTIONS: usize = 512;
 
@@ -34,29 +37,48 @@ enum Pooled {
     Open(Arc<Caller>),
 }
 
-/// The way to other nodes. Clones share their connections.
+/// Makes calls and opens streams to other nodes. Clones share their connections.
 #[derive(Clone)]
 pub struct Network {
     transport: Arc<dyn Transport>,
     pool: Arc<Pool>,
     epoch: Instant,
+    problems: Problems,
 }
 
 impl Network {
     /// A network with no connections yet.
     pub fn new(transport: Arc<dyn Transport>) -> Self {
-        Self { transport, pool: Arc::default(), epoch: Instant::now() }
+        Self {
+            transport,
+            pool: Arc::default(),
+            epoch: Instant::now(),
+            problems: Problems::default(),
+        }
+    }
+
+    /// The same network with a pool of its own, for calls that must never wait behind others.
+    pub fn with_own_connections(&self) -> Self {
+        Self { pool: Arc::default(), ..self.clone() }
+    }
+
+    /// What is wrong in this process. The list is kept here because all of a node's parts share
+    /// its network.
+    pub fn problems(&self) -> &Problems {
+        &self.problems
     }
 
     /// Sends `request` once, and waits for as long as the peer shows signs of life. Dropping the
     /// future drops the peer's handler.
     pub async fn call<C: Call>(&self, to: SocketAddr, request: &C) -> Result<C::Reply, NetError> {
+        tracing::trace!(method = C::METHOD, %to, "calling");
         let caller = match self.pooled(to, C::LANE) {
             Pooled::Open(caller) => caller,
             Pooled::Dialling(dial) => dial.await.map_err(|_| NetError::Closed)??,
         };
-        let reply = caller.call(Encoded::new(Kind::Request, &(C::METHOD, request))?).await?;
-        Ok(postcard::from_bytes(&reply)?)
+        let reply =
+            caller.call(EncodedFrame::new(FrameKind::Request, &(C::METHOD, request))?).await?;
+        Ok(shared_bytes::decode(&reply, &reply)?)
     }
 
     /// Whether a call to `to` would find a connection open, or being opened.
@@ -64,7 +86,29 @@ impl Network {
         self.pool.lock().contains_key(&(to, lane))
     }
 
-    /// Opens a stream on a new connection.
+    /// Whether a call to `to` would have to wait: its connection has gone silent, or is being opened.
+    pub fn is_unresponsive(&self, to: SocketAddr, lane: Lane) -> bool {
+        self.pool.lock().get(&(to, lane)).is_some_and(|pooled| match pooled {
+            Pooled::Dialling(_) => true,
+            Pooled::Open(caller) => caller.is_silent(),
+        })
+    }
+
+    /// Whether the machine at `to` is cut off or has lost power, which takes about half a second to
+    /// find out. A machine whose node is merely busy, paused or dead answers in one round trip, and
+    /// is in reach.
+    pub async fn is_out_of_reach(&self, to: SocketAddr) -> bool {
+        let mut probes = FuturesUnordered::new();
+        for _ in 0..PROBES {
+            probes.push(self.transport.probe_machine(to));
+            if timeout(PROBE_GAP, probes.next()).await.is_ok() {
+                return false;
+            }
+        }
+        true
+    }
+
+    /// Opens a stream on a new connection, which is driven on the caller's runtime.
     pub async fn open<S: Stream>(
         &self,
         to: SocketAddr,
@@ -81,14 +125,16 @@ impl Network {
                 Err(error) => drop(answer.send(Err(error))),
             }
         };
-        self.transport.spawn(Lane::Control, task.boxed());
+        tokio::spawn(task);
         opened.await.map_err(|_| NetError::Closed)?
     }
 
     fn pooled(&self, to: SocketAddr, lane: Lane) -> Pooled {
         let mut pool = self.pool.lock();
         match pool.get(&(to, lane)) {
-            Some(Pooled::Open(caller)) if caller.is_sound() => return Pooled::Open(caller.clone()),
+            Some(Pooled::Open(caller)) if caller.is_healthy() => {
+                return Pooled::Open(caller.clone());
+            }
             // A dial that has ended and is still here was dropped by its runtime.
             Some(Pooled::Dialling(dial)) if dial.peek().is_none() => {
                 return Pooled::Dialling(dial.clone());
@@ -116,8 +162,8 @@ impl Network {
     }
 }
 
-/// The whole life of a pooled connection. It is a task of its own, so that callers with short
-/// timeouts cannot keep a slow handshake from ever finishing.
+/// Dials a pooled connection, and drives it until it closes. This is a task of its own, so that
+/// callers with short timeouts cannot keep a slow handshake from ever finishing.
 async fn connect(
     transport: Arc<dyn Transport>,
     pool: Weak<Pool>,
@@ -133,13 +179,18 @@ async fn connect(
     let pipe = match dial(&*transport, to, purpose).await {
         Ok(pipe) => pipe,
         Err(error) => {
-            pool.upgrade().map(|pool| pool.lock().remove(&(to, lane)));
-            return drop(answer.send(Err(error)));
+            if let Some(pool) = pool.upgrade() {
+                pool.lock().remove(&(to, lane));
+            }
+            _ = answer.send(Err(error));
+            return;
         }
     };
     let (caller, drive) = Caller::new(pipe, lane, epoch);
     let caller = Arc::new(caller);
-    pool.upgrade().map(|pool| pool.lock().insert((to, lane), Pooled::Open(caller.clone())));
+    if let Some(pool) = pool.upgrade() {
+        pool.lock().insert((to, lane), Pooled::Open(caller.clone()));
+    }
     let _ = answer.send(Ok(caller));
     drive.await;
     let Some(pool) = pool.upgrade() else { return };
@@ -154,10 +205,12 @@ async fn dial(
     to: SocketAddr,
     purpose: Purpose,
 ) -> Result<Box<dyn Pipe>, NetError> {
+    tracing::trace!(?purpose, %to, "dialling");
     let dial = async {
         let mut pipe = transport.connect(to).await?;
         hello::write(&mut pipe, &purpose).await?;
-        // Calls go out behind the hello, which saves a round trip, and their `Caller` reads the verdict.
+        // Calls are sent right after the hello, which saves a round trip, and their `Caller` reads
+        // the server's answer.
         if let Purpose::Stream { .. } = purpose {
             hello::verdict(&mut pipe).await?;
         }

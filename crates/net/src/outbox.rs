@@ -1,7 +1,8 @@
 //! The frames that wait to be written to one connection. Small ones are written together.
 
-use std::{collections::VecDeque, pin::pin, time::Duration};
+use std::{collections::VecDeque, io::IoSlice, mem::take, pin::pin, time::Duration};
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::{
     io::{AsyncWrite, AsyncWriteExt},
@@ -9,48 +10,82 @@ use tokio::{
     time::timeout,
 };
 
-use crate::{NetError, frame::Encoded};
+use crate::{
+    NetError,
+    frame::{EncodedFrame, MIN_PIECE_BYTES},
+};
 
-const BATCH_BYTES: usize = 64 << 10;
-const ROOMY_BYTES: usize = 8 << 20;
-const WRITE_BYTES: usize = 256 << 10;
-/// A peer that takes nothing for this long has gone.
+const HIGH_WATER_BYTES: usize = 8 << 20;
+const BATCH_BYTES: usize = 256 << 10;
+/// A peer that accepts no bytes for this long is considered dead.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub(crate) struct Outbox {
-    state: Mutex<State>,
+    state: Mutex<OutboxState>,
     filled: Notify,
     drained: Notify,
 }
 
 #[derive(Default)]
-struct State {
-    batches: VecDeque<Vec<u8>>,
+struct OutboxState {
+    pieces: VecDeque<Bytes>,
+    /// The bytes that follow `pieces`. Short pieces are copied together here.
+    gathered: Vec<u8>,
     backlog_bytes: usize,
     finished: bool,
     written_bytes: u64,
-    /// Each is let go once that many bytes have been written.
+    /// Permits, each of which is released once `written_bytes` reaches its number.
     held: VecDeque<(u64, OwnedSemaphorePermit)>,
 }
 
-impl Outbox {
-    pub fn push(&self, Encoded(frame): Encoded) {
-        let mut state = self.state.lock();
-        state.backlog_bytes += frame.len();
-        match state.batches.back_mut() {
-            Some(batch) if batch.len() + frame.len() <= BATCH_BYTES => batch.extend(frame),
-            _ => state.batches.push_back(frame),
+impl OutboxState {
+    fn add(&mut self, piece: Bytes) {
+        self.backlog_bytes += piece.len();
+        if piece.len() >= MIN_PIECE_BYTES {
+            self.end_gathering();
+            return self.pieces.push_back(piece);
         }
+        self.gathered.extend_from_slice(&piece);
+        if self.gathered.len() >= BATCH_BYTES / 4 {
+            self.end_gathering();
+        }
+    }
+
+    fn end_gathering(&mut self) {
+        if !self.gathered.is_empty() {
+            self.pieces.push_back(take(&mut self.gathered).into());
+        }
+    }
+
+    fn next_batch(&mut self) -> Vec<Bytes> {
+        self.end_gathering();
+        let (mut batch, mut size_bytes) = (Vec::new(), 0);
+        while size_bytes < BATCH_BYTES
+            && let Some(piece) = self.pieces.pop_front()
+        {
+            size_bytes += piece.len();
+            batch.push(piece);
+        }
+        batch
+    }
+}
+
+impl Outbox {
+    pub fn push(&self, frame: EncodedFrame) {
+        let ((header, body), mut state) = (frame.into_pieces(), self.state.lock());
+        state.backlog_bytes += header.len();
+        state.gathered.extend_from_slice(&header);
+        body.for_each(|piece| state.add(piece));
         drop(state);
         self.filled.notify_one();
     }
 
-    /// Keeps `room` until all that has been pushed so far is written.
-    pub fn hold(&self, room: OwnedSemaphorePermit) {
+    /// Holds `permit` until everything that has been pushed so far is written.
+    pub fn hold(&self, permit: OwnedSemaphorePermit) {
         let mut state = self.state.lock();
         let until_bytes = state.written_bytes + state.backlog_bytes as u64;
-        state.held.push_back((until_bytes, room));
+        state.held.push_back((until_bytes, permit));
     }
 
     pub fn backlog_bytes(&self) -> usize {
@@ -61,7 +96,7 @@ impl Outbox {
     pub async fn room(&self) {
         loop {
             let drained = pin!(self.drained.notified());
-            if self.backlog_bytes() < ROOMY_BYTES {
+            if self.backlog_bytes() < HIGH_WATER_BYTES {
                 return;
             }
             drained.await;
@@ -78,13 +113,13 @@ impl Outbox {
         loop {
             let (batch, finished) = {
                 let mut state = self.state.lock();
-                (state.batches.pop_front(), state.finished)
+                (state.next_batch(), state.finished)
             };
-            match batch {
-                Some(batch) => self.write_batch(&mut pipe, &batch).await?,
-                None if finished => return patiently(pipe.shutdown()).await,
-                None => {
-                    patiently(pipe.flush()).await?;
+            match batch[..] {
+                [_, ..] => self.write_batch(&mut pipe, &batch).await?,
+                [] if finished => return with_write_timeout(pipe.shutdown()).await,
+                [] => {
+                    with_write_timeout(pipe.flush()).await?;
                     self.filled.notified().await;
                 }
             }
@@ -94,15 +129,21 @@ impl Outbox {
     async fn write_batch(
         &self,
         pipe: &mut (impl AsyncWrite + Unpin),
-        batch: &[u8],
+        batch: &[Bytes],
     ) -> Result<(), NetError> {
-        for piece in batch.chunks(WRITE_BYTES) {
-            patiently(pipe.write_all(piece)).await?;
+        let mut slices = Vec::from_iter(batch.iter().map(|piece| IoSlice::new(piece)));
+        let mut unwritten = &mut slices[..];
+        while !unwritten.is_empty() {
+            match with_write_timeout(pipe.write_vectored(unwritten)).await? {
+                0 => return Err(NetError::Closed),
+                count => IoSlice::advance_slices(&mut unwritten, count),
+            }
         }
+        let size_bytes: usize = batch.iter().map(Bytes::len).sum();
         let mut state = self.state.lock();
-        let written_bytes = state.written_bytes + batch.len() as u64;
-        (state.written_bytes, state.backlog_bytes) =
-            (written_bytes, state.backlog_bytes - batch.len());
+        state.written_bytes += size_bytes as u64;
+        state.backlog_bytes -= size_bytes;
+        let written_bytes = state.written_bytes;
         while state.held.pop_front_if(|(until_bytes, _)| *until_bytes <= written_bytes).is_some() {}
         drop(state);
         self.drained.notify_waiters();
@@ -110,6 +151,8 @@ impl Outbox {
     }
 }
 
-async fn patiently(write: impl Future<Output = std::io::Result<()>>) -> Result<(), NetError> {
+async fn with_write_timeout<T>(
+    write: impl Future<Output = std::io::Result<T>>,
+) -> Result<T, NetError> {
     Ok(timeout(WRITE_TIMEOUT, write).await.map_err(|_| NetError::Silent)??)
 }

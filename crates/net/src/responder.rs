@@ -1,4 +1,4 @@
-//! The listening end of a connection that carries calls.
+//! The server end of a connection that carries calls.
 
 use std::{collections::BTreeMap, panic::AssertUnwindSafe, sync::Arc, time::Duration};
 
@@ -14,8 +14,9 @@ use crate::{
     Lane, NetError, Peer, Pipe, Router,
     allowance::Allowance,
     caller::{IDLE_TIMEOUT, TICK},
-    frame::{Encoded, Frame, FrameReader, IN_FLIGHT_BYTES, Kind, call_cost_bytes},
+    frame::{EncodedFrame, Frame, FrameKind, FrameReader, IN_FLIGHT_BYTES, call_cost_bytes},
     outbox::Outbox,
+    self_wakes::absorb_self_wakes,
 };
 
 pub(crate) async fn serve(
@@ -35,16 +36,19 @@ pub(crate) async fn serve(
         tasks: JoinSet::new(),
         calls: BTreeMap::new(),
         in_flight_bytes: 0,
-        reassured_at: Instant::now(),
+        keepalive_sent_at: Instant::now(),
         allowance,
         answered_at: Instant::now(),
     };
-    let ending = tokio::select! {
-        biased;
-        ending = responder.run(FrameReader::new(reader)) => ending,
-        ending = outbox.write_to(writer) => ending,
-    };
-    tracing::trace!(?ending, "a connection ended");
+    let close_reason = absorb_self_wakes(async {
+        tokio::select! {
+            biased;
+            close_reason = responder.run(FrameReader::new(reader)) => close_reason,
+            close_reason = outbox.write_to(writer) => close_reason,
+        }
+    })
+    .await;
+    tracing::trace!(?close_reason, "a connection ended");
 }
 
 struct Responder<'a> {
@@ -52,20 +56,20 @@ struct Responder<'a> {
     outbox: &'a Outbox,
     peer: Arc<Peer>,
     lane: Lane,
-    tasks: JoinSet<(u64, Result<Encoded, NetError>)>,
-    calls: BTreeMap<u64, Unanswered>,
+    tasks: JoinSet<(u64, Result<EncodedFrame, NetError>)>,
+    calls: BTreeMap<u64, RunningCall>,
     in_flight_bytes: usize,
-    reassured_at: Instant,
-    /// Only a user's connection has one.
+    keepalive_sent_at: Instant,
+    /// The per-user limits. Nodes' and operators' connections have none.
     allowance: Option<Allowance>,
     answered_at: Instant,
 }
 
-struct Unanswered {
+struct RunningCall {
     task: AbortHandle,
     cost_bytes: usize,
-    /// What it takes of its user's allowance.
-    room: Option<OwnedSemaphorePermit>,
+    /// The call's part of its user's budget of bytes.
+    permit: Option<OwnedSemaphorePermit>,
 }
 
 impl Responder<'_> {
@@ -90,27 +94,33 @@ impl Responder<'_> {
                 Some(ended) = self.tasks.join_next() => {
                     if let Ok((id, reply)) = ended && let Some(call) = self.forget(id) {
                         self.reply(id, reply)?;
-                        call.room.into_iter().for_each(|room| outbox.hold(room));
+                        if let Some(permit) = call.permit {
+                            outbox.hold(permit);
+                        }
                     }
                 }
                 frame = next => match frame? {
                     Some(frame) => self.receive(frame)?,
-                    None => self.reassure(),
+                    None => self.send_keepalive(),
                 },
             }
         }
     }
 
     fn receive(&mut self, frame: Frame) -> Result<(), NetError> {
-        let room = self.allowance.as_mut().and_then(Allowance::take_room);
+        let permit = self.allowance.as_mut().and_then(Allowance::take_permit);
         match frame.kind {
-            Kind::Request if !self.calls.contains_key(&frame.id) => {
-                if let Err(error) = self.start(&frame, room) {
+            FrameKind::Request if !self.calls.contains_key(&frame.id) => {
+                if let Err(error) = self.start(&frame, permit) {
                     self.reply(frame.id, Err(error))?;
                 }
             }
-            Kind::HangUp => self.forget(frame.id).iter().for_each(|call| call.task.abort()),
-            Kind::Ping => self.outbox.push(Encoded::empty(Kind::Pong)),
+            FrameKind::HangUp => {
+                if let Some(call) = self.forget(frame.id) {
+                    call.task.abort();
+                }
+            }
+            FrameKind::Ping => self.outbox.push(EncodedFrame::empty(FrameKind::Pong)),
             kind => return Err(NetError::Malformed(format!("unexpected {kind:?}"))),
         }
         Ok(())
@@ -119,7 +129,7 @@ impl Responder<'_> {
     fn start(
         &mut self,
         &Frame { id, ref body, .. }: &Frame,
-        room: Option<OwnedSemaphorePermit>,
+        permit: Option<OwnedSemaphorePermit>,
     ) -> Result<(), NetError> {
         let cost_bytes = call_cost_bytes(self.lane, body.len());
         if self.in_flight_bytes + cost_bytes > IN_FLIGHT_BYTES {
@@ -128,38 +138,48 @@ impl Responder<'_> {
         let answer = AssertUnwindSafe(self.router.answer(&self.peer, self.lane, body)?);
         let task =
             answer.catch_unwind().map(move |reply| (id, reply.unwrap_or(Err(NetError::Closed))));
-        self.calls.insert(id, Unanswered { task: self.tasks.spawn(task), cost_bytes, room });
+        self.calls.insert(id, RunningCall { task: self.tasks.spawn(task), cost_bytes, permit });
         self.in_flight_bytes += cost_bytes;
         Ok(())
     }
 
-    fn forget(&mut self, id: u64) -> Option<Unanswered> {
+    fn forget(&mut self, id: u64) -> Option<RunningCall> {
         let call = self.calls.remove(&id)?;
         self.in_flight_bytes -= call.cost_bytes;
         Some(call)
     }
 
-    fn reply(&mut self, id: u64, reply: Result<Encoded, NetError>) -> Result<(), NetError> {
-        let reply = reply.or_else(|error| Encoded::new(Kind::Error, &error))?;
+    fn reply(&mut self, id: u64, reply: Result<EncodedFrame, NetError>) -> Result<(), NetError> {
+        let mut reply = reply.or_else(|error| EncodedFrame::new(FrameKind::Error, &error))?;
+        let mut permit = None;
         if let Some(allowance) = &self.allowance {
-            allowance.charge_reply(self.lane, reply.body_bytes());
+            match allowance.charge_reply(self.lane, reply.body_bytes()) {
+                Ok(taken) => permit = taken,
+                // Dropping the reply is safe, because every call is idempotent and its caller will
+                // retry.
+                Err(error) => reply = EncodedFrame::new(FrameKind::Error, &error)?,
+            }
             self.answered_at = Instant::now();
         }
         self.outbox.push(reply.with_id(id));
+        if let Some(permit) = permit {
+            self.outbox.hold(permit);
+        }
         Ok(())
     }
 
-    /// On a slow link a ping can be stuck behind a large request, so answer it unasked.
-    fn reassure(&mut self) {
-        if self.reassured_at.elapsed() >= TICK {
-            self.reassured_at = Instant::now();
-            self.outbox.push(Encoded::empty(Kind::Pong));
+    /// Sends a pong without being asked. On a slow link, the peer's ping may be stuck behind a
+    /// large request.
+    fn send_keepalive(&mut self) {
+        if self.keepalive_sent_at.elapsed() >= TICK {
+            self.keepalive_sent_at = Instant::now();
+            self.outbox.push(EncodedFrame::empty(FrameKind::Pong));
         }
     }
 }
 
-/// Reads on only as `allowance` lets it. While it waits, it gives `None` at each tick, so that the
-/// peer is told that the node still lives.
+/// Reads the next frame once `allowance` admits it. While it waits, it returns `None` at each tick,
+/// so that the peer is sent keepalives.
 async fn metered(
     reader: &mut FrameReader<impl AsyncRead + Unpin>,
     allowance: &mut Allowance,

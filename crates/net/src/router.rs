@@ -2,18 +2,19 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
+use bytes::Bytes;
 use futures::{FutureExt, future::BoxFuture};
 
 use crate::{
     Access, Call, Lane, NetError, Peer, Pipe, Receiver, Sender, Stream,
     allowance::Allowance,
-    frame::{Encoded, Kind},
+    frame::{EncodedFrame, FrameKind},
     hello::{self, Purpose, Verdict},
-    responder, stream,
+    responder, shared_bytes, stream,
 };
 
-pub(crate) type Answer = BoxFuture<'static, Result<Encoded, NetError>>;
-type CallHandler = dyn Fn(Arc<Peer>, &[u8]) -> Result<Answer, NetError> + Send + Sync;
+pub(crate) type ReplyFuture = BoxFuture<'static, Result<EncodedFrame, NetError>>;
+type CallHandler = dyn Fn(Arc<Peer>, &Bytes, &[u8]) -> Result<ReplyFuture, NetError> + Send + Sync;
 type StreamHandler = dyn Fn(Arc<Peer>, Box<dyn Pipe>) -> BoxFuture<'static, ()> + Send + Sync;
 
 /// The methods that a node serves.
@@ -36,9 +37,9 @@ impl Router {
     ) where
         F: Future<Output = C::Reply> + Send + 'static,
     {
-        let handler = move |peer, body: &[u8]| {
-            let reply = handler(peer, postcard::from_bytes(body)?);
-            Ok(reply.map(|reply| Encoded::new(Kind::Reply, &reply)).boxed())
+        let handler = move |peer, body: &Bytes, request: &[u8]| {
+            let reply = handler(peer, shared_bytes::decode(body, request)?);
+            Ok(reply.map(|reply| EncodedFrame::new(FrameKind::Reply, &reply)).boxed())
         };
         let earlier = self.calls.insert(C::METHOD, (C::LANE, C::ACCESS, Box::new(handler)));
         assert!(earlier.is_none(), "`{}` has two handlers", C::METHOD);
@@ -68,13 +69,13 @@ impl Router {
 
     /// Serves one connection from `peer` until it closes. For transports with a single runtime.
     pub async fn serve(self: Arc<Self>, mut pipe: impl Pipe, peer: Peer) {
-        if let Ok(purpose) = self.greet(&mut pipe, &peer, Ok(())).await {
-            self.serve_greeted(Box::new(pipe), peer, purpose, None).await;
+        if let Ok(purpose) = self.exchange_hello(&mut pipe, &peer, Ok(())).await {
+            self.serve_after_hello(Box::new(pipe), peer, purpose, None).await;
         }
     }
 
-    /// The listener's half of the preamble. `verdict` is on the peer's credential.
-    pub(crate) async fn greet(
+    /// The server's half of the hello. `verdict` says whether the peer's credential was accepted.
+    pub(crate) async fn exchange_hello(
         &self,
         pipe: &mut impl Pipe,
         peer: &Peer,
@@ -91,7 +92,7 @@ impl Router {
         purpose
     }
 
-    pub(crate) async fn serve_greeted(
+    pub(crate) async fn serve_after_hello(
         &self,
         pipe: Box<dyn Pipe>,
         peer: Peer,
@@ -112,18 +113,18 @@ impl Router {
         }
     }
 
-    /// Starts on the answer to an encoded request.
+    /// Decodes a request, checks the peer's access, and returns the future of its reply.
     pub(crate) fn answer(
         &self,
         peer: &Arc<Peer>,
         lane: Lane,
-        body: &[u8],
-    ) -> Result<Answer, NetError> {
+        body: &Bytes,
+    ) -> Result<ReplyFuture, NetError> {
         let (method, request) = postcard::take_from_bytes::<&str>(body)?;
         let route = self.calls.get(method).filter(|route| route.0 == lane);
         let (_, access, handler) = route.ok_or_else(|| unknown(method))?;
         admit(Some(*access), method, peer)?;
-        handler(peer.clone(), request)
+        handler(peer.clone(), body, request)
     }
 }
 

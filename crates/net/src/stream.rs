@@ -12,7 +12,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::{
     MAX_FRAME_BYTES, NetError, Pipe,
-    frame::{Encoded, FrameReader, Kind},
+    frame::{EncodedFrame, FrameKind, FrameReader},
     outbox::Outbox,
 };
 
@@ -21,7 +21,7 @@ const BACKLOG_BYTES: usize = 64 << 20;
 /// What an unread message counts for, at least.
 const MESSAGE_BYTES: usize = 1024;
 
-type Unread = (Bytes, OwnedSemaphorePermit);
+type UnreadMessage = (Bytes, OwnedSemaphorePermit);
 
 /// Sends messages in order. When its last clone is dropped, what was sent is flushed and the
 /// peer's [`Receiver`] ends.
@@ -50,10 +50,11 @@ impl<T> Clone for Sender<T> {
 impl<T: Serialize> Sender<T> {
     /// Queues `message` without waiting. Any error closes the stream, so it never has a gap.
     pub fn send(&self, message: &T) -> Result<(), NetError> {
+        tracing::trace!(message_type = std::any::type_name::<T>(), "sending");
         let Sending { outbox, broken } = &*self.sending;
         let frame = match broken.is_cancelled() || outbox.backlog_bytes() > BACKLOG_BYTES {
             true => Err(NetError::Closed),
-            false => Encoded::new(Kind::Message, message),
+            false => EncodedFrame::new(FrameKind::Message, message),
         };
         frame.map(|frame| outbox.push(frame)).inspect_err(|_| broken.cancel())
     }
@@ -71,7 +72,7 @@ impl<T: Serialize> Sender<T> {
 
 /// Receives messages in order.
 pub struct Receiver<T> {
-    unread: mpsc::UnboundedReceiver<Unread>,
+    unread: mpsc::UnboundedReceiver<UnreadMessage>,
     broken: CancellationToken,
     malformed: bool,
     message: PhantomData<fn() -> T>,
@@ -101,7 +102,8 @@ impl<T: DeserializeOwned> Receiver<T> {
     }
 }
 
-/// Also returns the future that moves the bytes, until both directions have ended.
+/// Creates the two ends of a stream, and the future that moves its bytes until both directions have
+/// ended.
 pub(crate) fn new<Out, In>(
     pipe: Box<dyn Pipe>,
 ) -> (Sender<Out>, Receiver<In>, impl Future<Output = ()>) {
@@ -128,7 +130,7 @@ pub(crate) fn new<Out, In>(
 
 async fn read(
     mut reader: FrameReader<impl AsyncRead + Unpin>,
-    deliver: mpsc::UnboundedSender<Unread>,
+    deliver: mpsc::UnboundedSender<UnreadMessage>,
 ) -> Option<()> {
     let budget_bytes = Arc::new(Semaphore::new(MAX_FRAME_BYTES));
     loop {
@@ -138,7 +140,7 @@ async fn read(
             frame = reader.advance() => frame.ok()?,
         };
         let Some(frame) = frame else { continue };
-        if frame.kind != Kind::Message {
+        if frame.kind != FrameKind::Message {
             return None;
         }
         let cost_bytes = frame.body.len().max(MESSAGE_BYTES) as u32;

@@ -27,13 +27,14 @@ const CONNECT_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// Joins endpoints together.
 #[derive(Clone, Default)]
-pub struct Hub(Arc<Mutex<BTreeMap<SocketAddr, Host>>>);
+pub struct Hub(Arc<Mutex<BTreeMap<SocketAddr, EndpointState>>>);
 
 #[derive(Clone, Default)]
-struct Host {
+struct EndpointState {
     router: Option<Arc<Router>>,
     stopped: CancellationToken,
     cut: CancellationToken,
+    is_stalled: bool,
 }
 
 impl Hub {
@@ -46,11 +47,11 @@ impl Hub {
     pub fn endpoint(&self, name: &str, role: Role) -> Endpoint {
         let mut hosts = self.0.lock();
         let address = (Ipv4Addr::from(0x0a00_0001 + hosts.len() as u32), 7000).into();
-        hosts.insert(address, Host::default());
+        hosts.insert(address, EndpointState::default());
         Endpoint { hub: self.clone(), address, peer: Peer { name: name.into(), role } }
     }
 
-    fn with_host<T>(&self, address: SocketAddr, change: impl FnOnce(&mut Host) -> T) -> T {
+    fn with_host<T>(&self, address: SocketAddr, change: impl FnOnce(&mut EndpointState) -> T) -> T {
         change(self.0.lock().entry(address).or_default())
     }
 }
@@ -97,9 +98,17 @@ impl Endpoint {
         self.hub.with_host(self.address, |host| host.cut.cancel());
     }
 
+    /// Like [`Self::cut`], but its machine still answers probes, as if only its process were
+    /// paused.
+    pub fn stall(&self) {
+        self.cut();
+        self.hub.with_host(self.address, |host| host.is_stalled = true);
+    }
+
     /// Lets new connections through again.
     pub fn heal(&self) {
         self.hub.with_host(self.address, |host| {
+            host.is_stalled = false;
             if host.cut.is_cancelled() {
                 host.cut = CancellationToken::new();
             }
@@ -130,6 +139,13 @@ impl Transport for Endpoint {
             }
         });
         Ok(Box::new(near))
+    }
+
+    async fn probe_machine(&self, to: SocketAddr) {
+        let is_cut = |at| self.hub.with_host(at, |it| it.cut.is_cancelled() && !it.is_stalled);
+        if is_cut(self.address) || is_cut(to) {
+            pending().await
+        }
     }
 }
 

@@ -115,7 +115,7 @@ async fn a_stranger_is_refused_even_if_it_trusts_the_cluster() {
 async fn a_refusal_is_heard_however_much_was_sent_behind_the_hello() {
     let authority = Authority::generate().unwrap();
     let starting = authority.issue("n0", Role::Node).unwrap();
-    starting.revocations().doubt();
+    starting.revocations().mark_stale();
     let (_server, to) = listen(&starting, router(), Runtimes::current());
     for size_bytes in (0..=22).map(|bits| 1 << bits) {
         let (ada, call) =
@@ -219,10 +219,31 @@ async fn impatient_callers_get_through_soon_after_a_partition_heals() {
             node.heal();
             Instant::now()
         };
-        let patience = Duration::from_millis(100);
+        let time_limit = Duration::from_millis(100);
         let retry =
-            async { while timeout(patience, network.call(to, &NOW)).await != Ok(Ok(())) {} };
+            async { while timeout(time_limit, network.call(to, &NOW)).await != Ok(Ok(())) {} };
         let (healed_at, ()) = tokio::join!(heal, retry);
         assert!(healed_at.elapsed() <= Duration::from_millis(1300), "{:?}", healed_at.elapsed());
     }
+}
+
+#[tokio::test]
+async fn many_streams_are_served_by_more_than_the_control_thread_and_a_few_by_that_alone() {
+    let (mut router, control) = (Router::new(), std::thread::current().id());
+    router.on_stream::<Double, _>(move |_, sender, mut receiver| async move {
+        while receiver.recv().await.is_some() {
+            sender.send(&u64::from(std::thread::current().id() != control)).unwrap();
+        }
+    });
+    let authority = Authority::generate().unwrap();
+    let (_server, to) =
+        listen(&authority.issue("n0", Role::Node).unwrap(), router, Runtimes::current());
+    let (network, mut open, mut moved) = (network(&authority, "n1", Role::Node), vec![], vec![]);
+    for _ in 0..300 {
+        let (sender, mut receiver) = network.open::<Double>(to).await.unwrap();
+        sender.send(&0).unwrap();
+        moved.push(receiver.recv().await.unwrap());
+        open.push((sender, receiver));
+    }
+    assert_eq!((moved[0], moved[200], moved[299]), (0, 0, 1));
 }

@@ -1,28 +1,23 @@
 //! Wires the parts of Kiln into one process.
 //!
-//! `run` builds and connects them. `runner` is an attempt's life on the node, from its inputs to its
-//! durable result, and `host` answers its guest's calls from the worker and the store.
+//! - `process` starts a node from its `config`, and shuts it down.
+//! - `attempt` runs the attempts that the worker is given, and answers their guests' host calls.
+//! - `shard_backend` gives the node's shard replicas access to the store and the sandbox.
+//! - `modules`, `hints`, `observation`, `reuse` and `health` are the services that those two use.
 
-mod check;
+mod attempt;
+mod budget;
 mod config;
-mod contacts;
-mod crowding;
-mod facilities;
-mod folder;
-mod host;
+mod health;
+mod hints;
 mod inputs;
-mod logs;
+mod kv_values;
 mod modules;
-mod outside;
-mod run;
-mod runner;
-mod setbacks;
-mod spawns;
-mod stop;
-mod trace;
-mod trust;
+mod observation;
+mod process;
+mod reuse;
+mod shard_backend;
+mod threads;
 
-pub use check::check;
-pub use config::{Config, ConfigError, Log, LogFormat, parse_size};
-pub use run::run;
-pub use trust::write_private;
+pub use config::{ConfigError, LogConfig, LogFormat, NodeConfig, parse_size};
+pub use process::{check, run, write_private};

@@ -1,10 +1,8 @@
 //! What anyone may ask about the cluster's nodes.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use kiln_ledger::{Effect, Health};
 use kiln_net::{Access, Call, Lane};
-use kiln_placement::{Run, Usage};
 use kiln_types::{NodeId, NodeInfo, ShardId};
 use serde::{Deserialize, Serialize};
 
@@ -22,18 +20,40 @@ pub struct RosterView {
     /// The node that leads the shard.
     pub leader: NodeId,
     /// Every node that has joined, and has not been removed.
-    pub nodes: Vec<NodeStatus>,
+    pub nodes: Vec<RosterEntry>,
     /// How many of the shard's tasks wait for a node.
     pub waiting: u64,
-    /// The same, for the sets of labels that most tasks wait for.
+    /// How many tasks wait for each set of labels, for the sets that most tasks wait for.
     pub waiting_by_labels: Vec<(BTreeSet<String>, u64)>,
     /// What has happened in the shard since this leader began.
-    pub tally: Tally,
+    pub counters: ShardCounters,
+}
+
+impl RosterView {
+    /// Removes ids from the nodes' problems before a user sees them. A problem may quote an error
+    /// that names another user's object.
+    pub fn redacted(mut self) -> Self {
+        for problem in self.nodes.iter_mut().flat_map(|node| &mut node.problems) {
+            *problem = without_ids(problem);
+        }
+        self
+    }
+}
+
+/// Blanks each long run of hexadecimal digits: a hash, or the id of a job or a pack.
+fn without_ids(text: &str) -> String {
+    const MIN_ID_DIGITS: usize = 24;
+    let is_separator = |c: char| !c.is_ascii_hexdigit();
+    let blank = |run: &'_ str| match run.trim_end_matches(is_separator).len() {
+        len @ MIN_ID_DIGITS.. => format!("...{}", &run[len..]),
+        _ => run.into(),
+    };
+    text.split_inclusive(is_separator).map(blank).collect()
 }
 
 /// Counts for metrics. They start from zero with each leader.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct Tally {
+pub struct ShardCounters {
     /// Attempts given to nodes.
     pub attempts_started: u64,
     /// Attempts taken from them: lost, cancelled or overtaken.
@@ -44,39 +64,46 @@ pub struct Tally {
     pub jobs_ended: u64,
 }
 
-impl Tally {
-    /// Counts one of the ledger's effects.
-    pub fn count(&mut self, effect: &Effect) {
-        match effect {
-            Effect::Assigned { .. } => self.attempts_started += 1,
-            Effect::Fenced { .. } => self.attempts_fenced += 1,
-            Effect::Ended(task) => {
-                self.tasks_ended += 1;
-                self.jobs_ended += u64::from(task.is_root());
-            }
-            _ => {}
-        }
-    }
-}
-
 /// A shard's view of one node.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct NodeStatus {
+pub struct RosterEntry {
     /// What it says of itself.
     pub info: NodeInfo,
     /// What the ledger records.
-    pub health: Health,
+    pub liveness: Liveness,
     /// Whether an operator is emptying it.
     pub draining: bool,
+    /// Whether the leader keeps work from it. Its problems say why.
+    pub quarantined: bool,
     /// Whether it is up and has a session with this leader.
     pub connected: bool,
     /// Its live attempts in this shard.
     pub running: u32,
+    /// What it says is wrong with it, if it is connected.
+    pub problems: Vec<String>,
+}
+
+impl RosterEntry {
+    /// Whether the ledger has the node as up, whether or not it is draining or quarantined.
+    pub fn is_up(&self) -> bool {
+        self.liveness == Liveness::Up
+    }
+}
+
+/// What a shard believes of a node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Liveness {
+    /// It has joined, and has not been suspected since.
+    Up,
+    /// It stopped answering. It may be paused or cut off.
+    Silent,
+    /// Its process is gone, and perhaps its disk too.
+    Crashed,
 }
 
 /// Takes a node one step out of a shard's service, or back into it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Drain {
+pub struct DrainNode {
     /// The shard. Each keeps its own roster, so an operator tells them all.
     pub shard: ShardId,
     /// The node. One that the shard does not know is left alone.
@@ -84,9 +111,9 @@ pub struct Drain {
     /// What to do.
     pub step: DrainStep,
 }
-shard_call!(Drain, "shard.drain", Operator, (), |this, _| this.shard);
+shard_call!(DrainNode, "shard.drain", Operator, (), |this, _| this.shard);
 
-/// What a [`Drain`] does.
+/// What a [`DrainNode`] does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum DrainStep {
     /// Gives it nothing more, and starts to move its copies and its replica.
@@ -113,33 +140,71 @@ impl Call for GetNodeStats {
     type Reply = NodeStats;
 }
 
+/// Has a node measure how late its threads typically wake, which takes a quarter of a second. That
+/// shows whether its process is being starved or throttled, and does not depend on how busy it is.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MeasureWakeDelay;
+
+impl Call for MeasureWakeDelay {
+    const METHOD: &'static str = "node.wake_delay";
+    const LANE: Lane = Lane::Control;
+    const ACCESS: Access = Access::Node;
+    type Reply = Option<Duration>;
+}
+
 /// One node's counters, since its process started.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct NodeStats {
     /// Object data sent to other nodes.
     pub sent_bytes: u64,
+    /// Chunks that it fetched before any task asked to read them.
+    pub prefetched_bytes: u64,
+    /// Those of them that no task has read.
+    pub unread_bytes: u64,
     /// Durable copies on its disk.
     pub stored_bytes: u64,
     /// Cached chunks on its disk.
     pub cached_bytes: u64,
+    /// What the records of tasks' observations take while they wait to be stored.
+    pub unsaved_record_bytes: u64,
     /// The most slots that were ever held at once.
     pub peak_slots_held: u32,
     /// Processor time of the whole process, guests included.
     pub cpu: Duration,
 }
 
-/// One leader tells another what placement needs to know across shards. Shard 0 speaks for all.
+/// Tells another shard's leader about users' demand and slow nodes. Each shard reports to shard 0,
+/// which passes on the totals.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ShareNews {
+pub struct Gossip {
     /// The sender's shard.
     pub from: ShardId,
     /// The receiver's.
     pub to: ShardId,
     /// The largest users.
-    pub usage: Vec<Usage>,
-    /// The tasks that have finished since the last call.
-    pub runs: Vec<Run>,
+    pub usage: Vec<UserDemand>,
     /// The nodes that are slow.
     pub slow: Vec<NodeId>,
 }
-shard_call!(ShareNews, "shard.news", Node, (), |this, _| this.to);
+shard_call!(Gossip, "shard.gossip", Node, (), |this, _| this.to);
+
+/// One user's running and waiting tasks. Leaders exchange these, so that fair shares span all
+/// shards.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UserDemand {
+    /// The user.
+    pub user: Arc<str>,
+    /// Its tasks that have a node.
+    pub running: u64,
+    /// Its tasks that want one.
+    pub waiting: u64,
+}
+
+#[test]
+fn a_problem_is_shown_to_users_without_the_handles_in_it() {
+    let handle =
+        kiln_types::Handle { kind: kiln_types::ObjectKind::Blob, len_bytes: 9, hash: [0xab; 32] };
+    let problem =
+        format!("a fade of 12 é: {handle} is lost, as is {}", kiln_types::PackId([1; 16]));
+    assert_eq!(without_ids(&problem), "a fade of 12 é: blob-...-9 is lost, as is ...");
+}

@@ -5,15 +5,19 @@ use std::{
     time::Duration,
 };
 
-use kiln_ledger::Counts;
 use kiln_types::{Caps, Handle, JobId, Object, Options, Outcome, Payload, Refusal, TaskId};
 use serde::{Deserialize, Serialize};
 
-/// Starts a job. The answer comes once the job is in the ledger, whether or not it already was.
+/// Starts a job, unless its key names one. The answer is the job's id, and comes once the job is in
+/// the ledger.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Submit {
-    /// From [`JobId::from_key`]. Only an operator may choose it freely.
+    /// The new job's id. If there is a key, the id must hash to the key's shard. Unless the caller
+    /// is an operator, it must come from [`JobId::marked_for`] with their name.
     pub job: JobId,
+    /// A name for the job. While the job is kept, another submit with this key returns it instead
+    /// of starting a new one.
+    pub key: Option<String>,
     /// Whose job it is, if not the caller's. Only an operator may say.
     pub user: Option<String>,
     /// A stored WebAssembly component.
@@ -22,6 +26,8 @@ pub struct Submit {
     pub entrypoint: String,
     /// Its arguments. The objects must be stored already, or inline.
     pub args: Payload,
+    /// What people are to be shown for the first few objects, as in [`kiln_types::Spec::paths`].
+    pub paths: Vec<String>,
     /// The most that any task of the job may do.
     pub allow: Caps,
     /// Changes to the options that the entrypoint declares.
@@ -29,7 +35,7 @@ pub struct Submit {
     /// Whether the job's tasks may reuse earlier results.
     pub reuse: bool,
 }
-shard_call!(Submit, "job.submit", Anyone, Result<(), SubmitError>, |this, n| this.job.shard(n));
+shard_call!(Submit, "job.submit", Anyone, Result<JobId, SubmitError>, |this, n| this.job.shard(n));
 
 /// Changes to a root task's [`Options`].
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -40,8 +46,12 @@ pub struct Overrides {
     pub memory_bytes: Option<u64>,
     /// Another limit on time.
     pub time: Option<Duration>,
+    /// Another limit on bytes written.
+    pub write_bytes: Option<u64>,
     /// Another number of retries.
     pub retries: Option<u32>,
+    /// Whether its result may be reused.
+    pub cache: Option<bool>,
 }
 
 impl Overrides {
@@ -50,7 +60,9 @@ impl Overrides {
         options.labels.extend(self.labels);
         options.limits.memory_bytes = self.memory_bytes.unwrap_or(options.limits.memory_bytes);
         options.limits.time = self.time.unwrap_or(options.limits.time);
+        options.limits.write_bytes = self.write_bytes.unwrap_or(options.limits.write_bytes);
         options.retries = self.retries.unwrap_or(options.retries);
+        options.cache = self.cache.unwrap_or(options.cache);
     }
 }
 
@@ -60,7 +72,10 @@ pub enum SubmitError {
     /// Something about the job must change.
     #[error(transparent)]
     Refused(#[from] Refusal),
-    /// The id names another job.
+    /// This submit was accepted before, and its job has since gone.
+    #[error(transparent)]
+    Gone(JobGone),
+    /// The key names another job.
     #[error("this key already names a job that runs something else; use another key")]
     KeyInUse,
     /// The caller may not act for that user.
@@ -93,7 +108,9 @@ pub enum JoinReply {
     Ended(Ended),
     /// Not yet: ask again. These are its job's totals so far.
     Pending(Counts),
-    /// There is no such task, or its job has expired.
+    /// Its job is no longer kept.
+    Gone(JobGone),
+    /// There is no such task, or it went long ago.
     Unknown,
     /// Only the job's owner or an operator may join it.
     Forbidden,
@@ -102,7 +119,7 @@ pub enum JoinReply {
 /// A task's outcome, and what goes with it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Ended {
-    /// The same for every join.
+    /// The outcome, which is the same for every join.
     pub outcome: Outcome,
     /// The job's outputs. Empty unless the job has succeeded.
     pub published: BTreeMap<String, Object>,
@@ -110,6 +127,35 @@ pub struct Ended {
     pub log: Option<Object>,
     /// The job's totals.
     pub counts: Counts,
+}
+
+/// A job's totals.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Counts {
+    /// Tasks accepted.
+    pub tasks: u64,
+    /// Tasks that have an outcome.
+    pub ended: u64,
+    /// Attempts assigned.
+    pub attempts: u64,
+    /// Tasks that took an earlier result.
+    pub reused: u64,
+    /// Tasks that have children and no outcome.
+    pub parents: u64,
+}
+
+/// Why a job that had finished cannot be joined or inspected.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum JobGone {
+    /// It finished longer ago than jobs are kept for.
+    #[error("the job has expired; submit it again, or raise `history.keep_ms` for later jobs")]
+    Expired,
+    /// Its owner or an operator deleted it.
+    #[error("the job was deleted; submit it again")]
+    Deleted,
+    /// It is still kept, but no copy of its segment can be read. The ledger itself never says this.
+    #[error("every copy of the job's record is lost; bring their holders back, or submit it again")]
+    Unreadable,
 }
 
 /// Cancels a task and all below it.
@@ -128,5 +174,26 @@ pub enum CancelReply {
     /// There is no such task, or its job has expired.
     Unknown,
     /// Only the job's owner or an operator may cancel it.
+    Forbidden,
+}
+
+/// Removes a finished job, so that its objects can be collected and its key makes a new job.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Delete {
+    /// The job.
+    pub job: JobId,
+}
+shard_call!(Delete, "job.delete", Anyone, DeleteReply, |this, n| this.job.shard(n));
+
+/// The answer to a [`Delete`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum DeleteReply {
+    /// The job has gone, now or earlier.
+    Deleted,
+    /// The job has not finished, and nothing was done.
+    Live,
+    /// There is no such job.
+    Unknown,
+    /// Only the job's owner or an operator may delete it.
     Forbidden,
 }

@@ -1,30 +1,48 @@
 //! Finds each shard's leader, and keeps a call going through elections and restarts.
 
-use std::{net::SocketAddr, sync::Arc, time::Duration};
-
-use futures::{StreamExt, stream::FuturesUnordered};
-use kiln_net::{Access, Call, Lane, NetError, Network, Router};
-use kiln_types::ShardId;
-use serde::{Deserialize, Serialize};
-use tokio::{
-    sync::{Mutex, watch},
-    time::{Instant, sleep, sleep_until, timeout},
+use std::{
+    collections::BTreeSet,
+    net::SocketAddr,
+    sync::{
+        Arc,
+        atomic::{AtomicU32, Ordering::Relaxed},
+    },
+    time::Duration,
 };
 
-use crate::{JOIN_POLL, ShardCall};
+use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
+use kiln_net::{Access, Call, Lane, NetError, Network, Router};
+use kiln_types::{NodeRef, ShardId};
+use serde::{Deserialize, Serialize};
+use tokio::{
+    sync::{Mutex, Notify, watch},
+    time::{Instant, sleep, sleep_until, timeout, timeout_at},
+};
 
-/// Between two searches for a leader that is known to be gone.
+use crate::{CatalogRead, CatalogWrite, JOIN_POLL, ShardCall, session::PROBE_TIMEOUT};
+
+/// The time between two searches for a leader that is known to be gone. It is longer in a large
+/// cluster.
 const SEARCH_EVERY: Duration = Duration::from_millis(100);
-/// Between two searches while a call is merely slow, which is all that a paused leader shows.
-const DOUBT_EVERY: Duration = Duration::from_secs(1);
+/// All of a cluster's nodes together search about once in this time.
+const SEARCH_GAP_PER_NODE: Duration = Duration::from_micros(500);
+/// The gap that a node backs off to while it does not know how large its cluster is.
+const MAX_FIRST_SEARCH_GAP: Duration = Duration::from_secs(3);
+/// The time between two searches while a call is slow. Slowness may be the only sign that a leader
+/// has been replaced.
+const SEARCH_WHILE_SLOW_EVERY: Duration = Duration::from_secs(1);
+const CHECK_SILENCE_EVERY: Duration = Duration::from_millis(200);
 const SEARCH_TIMEOUT: Duration = Duration::from_secs(1);
+/// Once one contact has answered, a silent one holds the next search up for only this long.
+const LATER_ANSWERS_WITHIN: Duration = Duration::from_millis(100);
+const RELAY_ABOVE_NODES: u32 = 2_000;
 const CONTACTS_PER_SEARCH: usize = 3;
 const LOG_MISMATCH_EVERY: Duration = Duration::from_secs(60);
 const CALL_TIMEOUT: Duration = JOIN_POLL.saturating_mul(4);
 
 /// The leader of a shard in one term.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Leader {
+pub struct LeaderRef {
     /// Greater for each later leader.
     pub term: u64,
     /// Where it listens.
@@ -37,7 +55,7 @@ pub struct Announce {
     /// The shard.
     pub shard: ShardId,
     /// The caller.
-    pub leader: Leader,
+    pub leader: LeaderRef,
 }
 
 impl Call for Announce {
@@ -55,14 +73,14 @@ impl Call for WhoLeads {
     const METHOD: &'static str = "leaders.who";
     const LANE: Lane = Lane::Control;
     const ACCESS: Access = Access::Invitee;
-    type Reply = Vec<Option<Leader>>;
+    type Reply = Vec<Option<LeaderRef>>;
 }
 
 /// No leader of the shard answered in time. The call may or may not have taken effect.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error(
     "shard {shard} has had no leader in reach for {waited:.0?} ({last_error}); \
-     it needs a safe quorum of its replicas, so restart or reconnect the nodes that are down"
+     it needs a quorum of its replicas"
 )]
 pub struct NoLeader {
     /// The shard.
@@ -75,14 +93,41 @@ pub struct NoLeader {
     pub refusal: Option<NetError>,
 }
 
-/// The way to every shard's leader.
+/// Tracks the leader of each shard, and sends calls to it. Clones share what they know.
 #[derive(Clone)]
 pub struct Leaders {
     network: Network,
     contacts: Arc<[SocketAddr]>,
-    known: Arc<[watch::Sender<Option<Leader>>]>,
+    known: Arc<[watch::Sender<Option<LeaderRef>>]>,
     search: Arc<Mutex<Search>>,
+    /// Notified by each announcement, even of a leader that is already known. An announcement means
+    /// that the leader has room for this node to connect.
+    announced: Arc<Notify>,
     patience: Duration,
+    /// Set in a node. A client always searches at the full rate, since nobody announces to it.
+    backoff: Option<Arc<Backoff>>,
+}
+
+/// Slows a node's searches in proportion to the cluster's size. All nodes lose a leader at the same
+/// moment, and must not all connect at once.
+struct Backoff {
+    began: Instant,
+    /// How many nodes the cluster has, or zero until a leader has said.
+    roster_size: AtomicU32,
+    /// A random factor between 0.5 and 1.5 for the time between searches.
+    jitter: f64,
+    /// Picks this node's relay among the contacts.
+    relay_turn: AtomicU32,
+}
+
+impl Backoff {
+    fn gap(&self) -> Duration {
+        let gap = match self.roster_size.load(Relaxed) {
+            0 => (self.began.elapsed() / 3).min(MAX_FIRST_SEARCH_GAP),
+            nodes => SEARCH_GAP_PER_NODE * nodes,
+        };
+        gap.mul_f64(self.jitter).max(SEARCH_EVERY)
+    }
 }
 
 #[derive(Default)]
@@ -94,7 +139,8 @@ struct Search {
 }
 
 impl Search {
-    /// Trying again will not cure this, so it is logged too.
+    /// Records an error that retrying will not fix, such as a different number of shards, and logs
+    /// it.
     fn mismatch(&mut self, reason: String) {
         if self.last_mismatch.is_none_or(|at| at.elapsed() > LOG_MISMATCH_EVERY) {
             tracing::error!(reason, "cannot work with a contact");
@@ -112,8 +158,54 @@ impl Leaders {
             contacts: contacts.into(),
             known: ShardId::all(shard_count.max(1)).map(|_| watch::Sender::new(None)).collect(),
             search: Arc::default(),
+            announced: Arc::default(),
             patience: Duration::from_secs(60),
+            backoff: None,
         }
+    }
+
+    /// Makes searches back off as a node's must. `seed` should be random, so that nodes differ in
+    /// when they search and whom they ask.
+    pub fn with_backoff(self, seed: u64) -> Self {
+        let jitter = 0.5 + (seed >> 32) as f64 / f64::from(u32::MAX);
+        let backoff = Backoff {
+            began: Instant::now(),
+            roster_size: AtomicU32::new(0),
+            jitter,
+            relay_turn: u32::from(seed as u16).into(),
+        };
+        let search = Search { next_contact: usize::from(seed as u16), ..Search::default() };
+        Self { backoff: Some(backoff.into()), search: Arc::new(search.into()), ..self }
+    }
+
+    /// Notes how many nodes the cluster has.
+    pub fn set_roster_size(&self, nodes: u32) {
+        if let Some(backoff) = &self.backoff {
+            backoff.roster_size.store(nodes, Relaxed);
+        }
+    }
+
+    /// A contact that leads no shard, if this is a node of a cluster that is large enough to need one.
+    pub(crate) fn relay(&self) -> Option<SocketAddr> {
+        let backoff =
+            self.backoff.as_ref().filter(|it| it.roster_size.load(Relaxed) > RELAY_ABOVE_NODES)?;
+        let leads =
+            |node| self.known.iter().any(|it| it.borrow().is_some_and(|it| it.address == node));
+        let first = backoff.relay_turn.load(Relaxed) as usize;
+        let mut in_turn = (0..self.contacts.len())
+            .map(|step| self.contacts[(first + step) % self.contacts.len()]);
+        in_turn.find(|&contact| !leads(contact))
+    }
+
+    pub(crate) fn abandon_relay(&self, relay: SocketAddr) {
+        let place = self.contacts.iter().position(|&contact| contact == relay);
+        if let Some((backoff, place)) = self.backoff.as_ref().zip(place) {
+            backoff.relay_turn.store(place as u32 + 1, Relaxed);
+        }
+    }
+
+    fn search_gap(&self) -> Duration {
+        self.backoff.as_ref().map_or(SEARCH_EVERY, |backoff| backoff.gap())
     }
 
     /// Makes calls give up after `patience` without a leader, instead of a minute.
@@ -136,11 +228,27 @@ impl Leaders {
         &self.network
     }
 
-    /// Lets a node hear from new leaders, and pass on what it knows.
+    /// Whether the node at `address` answers a trivial call, which never queues behind data.
+    pub async fn ping(&self, address: SocketAddr) -> bool {
+        self.network.call(address, &WhoLeads).await.is_ok()
+    }
+
+    /// Those of `nodes` that do not answer a ping within [`PROBE_TIMEOUT`].
+    pub async fn unreachable_among(&self, nodes: Vec<NodeRef>) -> Vec<NodeRef> {
+        let pings = nodes.iter().map(|node| timeout(PROBE_TIMEOUT, self.ping(node.address)));
+        let answers = join_all(Vec::from_iter(pings)).await;
+        let silent = nodes.into_iter().zip(answers).filter(|(_, answer)| *answer != Ok(true));
+        silent.map(|(node, _)| node).collect()
+    }
+
+    /// Lets a node hear from new leaders, pass on what it knows, and be a relay.
     pub fn serve(&self, router: &mut Router) {
+        self.serve_relay::<CatalogWrite>(router);
+        self.serve_relay::<CatalogRead>(router);
         let this = self.clone();
         router.on_call(move |_, Announce { shard, leader }| {
             this.learn(shard, leader);
+            this.announced.notify_waiters();
             std::future::ready(())
         });
         let known = self.known.clone();
@@ -149,18 +257,31 @@ impl Leaders {
         });
     }
 
+    /// Tells the node at `to` who leads, in the background. If that fails, it will have to search.
+    pub fn announce(&self, to: SocketAddr, shard: ShardId, leader: LeaderRef) {
+        let network = self.network.clone();
+        tokio::spawn(async move { network.call(to, &Announce { shard, leader }).await });
+    }
+
+    /// Tells the contacts who leads, since they are whom nodes and clients ask.
+    pub fn announce_to_contacts(&self, shard: ShardId, leader: LeaderRef) {
+        self.contacts.iter().for_each(|&contact| self.announce(contact, shard, leader));
+    }
+
     /// Notes a leader, unless a later one is known.
-    pub fn learn(&self, shard: ShardId, leader: Leader) {
+    pub fn learn(&self, shard: ShardId, leader: LeaderRef) {
         let Some(known) = self.known.get(usize::from(shard.0)) else { return };
         known.send_if_modified(|known| {
             let is_later = known.is_none_or(|known| known.term < leader.term);
-            *known = if is_later { Some(leader) } else { *known };
+            if is_later {
+                *known = Some(leader);
+            }
             is_later
         });
     }
 
     /// Follows the latest known leader of `shard`.
-    pub fn watch(&self, shard: ShardId) -> watch::Receiver<Option<Leader>> {
+    pub fn watch(&self, shard: ShardId) -> watch::Receiver<Option<LeaderRef>> {
         self.known[usize::from(shard.0) % self.known.len()].subscribe()
     }
 
@@ -172,49 +293,63 @@ impl Leaders {
         while refusal.is_none() && began.elapsed() < self.patience {
             let leader = *known.borrow_and_update();
             if let Some(leader) = leader {
-                let limit = CALL_TIMEOUT.min(self.patience.max(JOIN_POLL + DOUBT_EVERY));
+                let limit =
+                    CALL_TIMEOUT.min(self.patience.max(JOIN_POLL + SEARCH_WHILE_SLOW_EVERY));
                 let reply = tokio::select! {
                     biased;
                     reply = timeout(limit, self.network.call(leader.address, request)) => reply,
                     _ = known.changed() => continue,
-                    never = self.keep_doubting() => never,
+                    never = self.search_while_waiting(leader.address) => never,
                 };
                 last_error = Some(match reply {
                     Ok(Ok(Ok(answer))) => return Ok(answer),
                     Ok(Ok(Err(_))) => format!("{} no longer leads", leader.address),
                     Ok(Err(error)) => {
-                        let is_final = error.is_dismissal() || matches!(error, NetError::Denied(_));
+                        let is_final =
+                            error.is_revoked_or_expired() || matches!(error, NetError::Denied(_));
                         refusal = is_final.then(|| error.clone());
                         format!("{}: {error}", leader.address)
                     }
                     Err(_) => format!("{} did not answer", leader.address),
                 });
             }
-            self.pause_for_news(&mut known).await;
+            self.wait_before_retry(&mut known).await;
         }
         let search_error = self.search.lock().await.last_error.clone();
         let last_error = last_error.or(search_error).unwrap_or("none was elected".into());
         Err(NoLeader { shard, waited: began.elapsed(), last_error, refusal })
     }
 
-    /// After a failure: waits until another leader is known, or it is time to try the same again.
-    pub async fn pause_for_news(&self, known: &mut watch::Receiver<Option<Leader>>) {
-        let earliest_retry = Instant::now() + SEARCH_EVERY;
+    /// Call this after a failed call. It returns when another leader is known, or when it is time
+    /// to try the same one again.
+    pub async fn wait_before_retry(&self, known: &mut watch::Receiver<Option<LeaderRef>>) {
+        let gap = self.search_gap();
+        let earliest_retry = Instant::now() + gap;
         let search = async {
-            self.search(SEARCH_EVERY).await;
+            if gap > SEARCH_EVERY {
+                sleep(gap - SEARCH_EVERY).await;
+            }
+            self.search(gap).await;
             sleep_until(earliest_retry).await;
         };
         tokio::select! {
             biased;
             _ = known.changed() => {}
+            () = self.announced.notified() => {}
             () = search => {}
         }
     }
 
-    async fn keep_doubting<T>(&self) -> T {
+    /// Searches now and then while a call to `leader` is slow, and at the full rate if it is silent.
+    async fn search_while_waiting<T>(&self, leader: SocketAddr) -> T {
+        let began = Instant::now();
         loop {
-            sleep(DOUBT_EVERY).await;
-            self.search(DOUBT_EVERY).await;
+            sleep(CHECK_SILENCE_EVERY).await;
+            if self.network.is_unresponsive(leader, Lane::Control) {
+                self.search(CHECK_SILENCE_EVERY.max(self.search_gap())).await;
+            } else if began.elapsed() >= SEARCH_WHILE_SLOW_EVERY {
+                self.search(SEARCH_WHILE_SLOW_EVERY.max(self.search_gap())).await;
+            }
         }
     }
 
@@ -227,17 +362,34 @@ impl Leaders {
         search.last = Some(Instant::now());
         // Past leaders may outlive every contact that was configured.
         let leaders = self.known.iter().filter_map(|known| Some(known.borrow().as_ref()?.address));
-        let contacts: Vec<_> = self.contacts.iter().copied().chain(leaders).collect();
-        let count = CONTACTS_PER_SEARCH.min(contacts.len());
+        let mut contacts: Vec<_> = self.contacts.iter().copied().chain(leaders).collect();
+        // A dead leader of several shards must not take several turns in a row.
+        let mut seen = BTreeSet::new();
+        contacts.retain(|&contact| seen.insert(contact));
+        let count = if self.search_gap() > SEARCH_EVERY { 1 } else { CONTACTS_PER_SEARCH };
+        let count = count.min(contacts.len());
         let first = search.next_contact % contacts.len().max(1);
-        search.next_contact = first + count;
+        search.next_contact = first + 1;
+        // Nodes of one machine go silent together, so each machine's first goes before any second.
+        let mut machines = BTreeSet::new();
+        let in_turn = contacts[first..].iter().chain(&contacts[..first]);
+        let (firsts, rest): (Vec<&SocketAddr>, Vec<_>) =
+            in_turn.partition(|it| machines.insert(it.ip()));
 
         let ask = |&to| async move {
             (to, timeout(SEARCH_TIMEOUT, self.network.call(to, &WhoLeads)).await)
         };
-        let mut answers: FuturesUnordered<_> =
-            contacts.iter().cycle().skip(first).take(count).map(ask).collect();
-        while let Some((contact, answer)) = answers.next().await {
+        let mut unasked = firsts.into_iter().chain(rest);
+        let mut answers: FuturesUnordered<_> = unasked.by_ref().take(count).map(ask).collect();
+        let mut deadline = Instant::now() + 2 * SEARCH_TIMEOUT;
+        while let Ok(Some((contact, answer))) = timeout_at(deadline, answers.next()).await {
+            match answer {
+                Ok(Ok(_)) => deadline = deadline.min(Instant::now() + LATER_ANSWERS_WITHIN),
+                // The next search may be seconds away. A refusal has cost no node anything, whereas
+                // silence may mean overload. So only after a refusal is another contact asked at once.
+                Ok(Err(NetError::Refused)) => answers.extend(unasked.next().map(ask)),
+                _ => {}
+            }
             match answer {
                 Ok(Ok(leaders)) if leaders.len() != self.known.len() => {
                     let (theirs, ours) = (leaders.len(), self.known.len());

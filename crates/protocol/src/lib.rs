@@ -28,25 +28,39 @@ macro_rules! shard_call {
     };
 }
 
+pub mod audit;
 mod cluster;
+pub mod control;
+pub mod events;
+mod history;
 mod jobs;
 mod leaders;
+mod load;
+mod misses;
 mod objects;
+pub mod outcomes;
+mod relay;
 mod reuse;
 pub mod session;
 pub mod trust;
 pub mod watch;
 
 pub use cluster::{
-    Drain, DrainStep, GetNodeStats, GetRoster, NodeStats, NodeStatus, RosterView, ShareNews, Tally,
+    DrainNode, DrainStep, GetNodeStats, GetRoster, Gossip, Liveness, MeasureWakeDelay, NodeStats,
+    RosterEntry, RosterView, ShardCounters, UserDemand,
 };
 pub use jobs::{
-    Cancel, CancelReply, Ended, JOIN_POLL, Join, JoinReply, Overrides, Submit, SubmitError,
+    Cancel, CancelReply, Counts, Delete, DeleteReply, Ended, JOIN_POLL, JobGone, Join, JoinReply,
+    Overrides, Submit, SubmitError,
 };
-pub use kiln_ledger::{Counts, Health};
-pub use leaders::{Announce, Leader, Leaders, NoLeader};
-pub use objects::{CatalogRead, CatalogWrite, LiveObjects, LiveObjectsCursor, LiveObjectsPage};
-pub use reuse::{Claim, ClaimKeys, GetProgress, Progress};
+pub use leaders::{Announce, LeaderRef, Leaders, NoLeader};
+pub use misses::{CauseTotal, ExplainMisses, MissCause, Misses, PathChange};
+pub use objects::{
+    CatalogRead, CatalogWrite, LiveObjects, LiveObjectsCursor, LiveObjectsPage, LostJobs,
+    MAX_MISSING, MissingPacks, ObjectOwner, Recompute, Recovery,
+};
+pub use relay::Relayable;
+pub use reuse::{ClaimKeys, GetProgress, KeyClaim, TaskProgress};
 
 /// The node asked does not lead the shard, or stopped leading before it could answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -62,33 +76,47 @@ pub trait ShardCall: Call<Reply = Result<Self::Answer, NotLeader>> {
 }
 
 #[test]
-fn no_bytes_from_a_peer_upset_the_decoder() {
+fn fuzz_protocol_wire() {
     use kiln_fuzz::{call, stream};
 
-    stream::<session::Session>();
-    call::<Submit>();
-    call::<Join>();
-    call::<Cancel>();
-    call::<GetRoster>();
-    call::<Drain>();
-    call::<GetNodeStats>();
-    call::<ShareNews>();
-    call::<CatalogWrite>();
-    call::<CatalogRead>();
-    call::<LiveObjects>();
-    call::<ClaimKeys>();
-    call::<GetProgress>();
-    call::<watch::GetTasks>();
-    call::<watch::ListJobs>();
-    call::<watch::WhyQueued>();
-    call::<watch::PeekVia>();
-    call::<watch::Peek>();
-    call::<watch::Rerun>();
-    call::<Announce>();
-    call::<trust::Enrol>();
-    call::<trust::Revoke>();
-    call::<trust::Invite>();
-    call::<trust::Redeem>();
-    call::<trust::Renew>();
-    call::<leaders::WhoLeads>();
+    let methods = [
+        stream::<session::SessionStream>(),
+        stream::<control::ControlStream>(),
+        call::<Submit>(),
+        call::<Join>(),
+        call::<Cancel>(),
+        call::<Delete>(),
+        call::<GetRoster>(),
+        call::<DrainNode>(),
+        call::<GetNodeStats>(),
+        call::<MeasureWakeDelay>(),
+        call::<Gossip>(),
+        call::<CatalogWrite>(),
+        call::<CatalogRead>(),
+        call::<relay::Relayed<CatalogWrite>>(),
+        call::<relay::Relayed<CatalogRead>>(),
+        call::<LiveObjects>(),
+        call::<Recompute>(),
+        call::<ClaimKeys>(),
+        call::<GetProgress>(),
+        call::<ExplainMisses>(),
+        call::<watch::GetTasks>(),
+        call::<watch::ListJobs>(),
+        call::<watch::FindJobs>(),
+        call::<watch::WhyQueued>(),
+        call::<watch::PeekVia>(),
+        call::<watch::Peek>(),
+        call::<watch::Rerun>(),
+        call::<Announce>(),
+        call::<trust::Enrol>(),
+        call::<trust::Revoke>(),
+        call::<trust::Invite>(),
+        call::<trust::Redeem>(),
+        call::<trust::Renew>(),
+        call::<leaders::WhoLeads>(),
+        call::<outcomes::GetOutcomes>(),
+        call::<audit::ReadAudit>(),
+        call::<audit::ReportAction>(),
+    ];
+    kiln_fuzz::wire("protocol_wire", &methods);
 }

@@ -1,7 +1,9 @@
 //! What the store asks of shards.
 
+use std::sync::Arc;
+
 use kiln_catalog::{Answer, Command, Query, Reply};
-use kiln_types::{JobId, Object, ShardId};
+use kiln_types::{JobId, NodeId, Object, PackId, ShardId, TaskId, WriterId};
 use serde::{Deserialize, Serialize};
 
 /// Commits a command to a shard's catalog.
@@ -24,6 +26,44 @@ pub struct CatalogRead {
 }
 shard_call!(CatalogRead, "catalog.read", Anyone, Answer, |this, _| this.shard);
 
+/// The most writers in one [`Recompute`].
+pub const MAX_MISSING: usize = 64;
+
+/// Says that packs cannot be found. If a task of the asker's job wrote them, it is run again.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Recompute {
+    /// A task that may need them.
+    pub asker: TaskId,
+    /// The answer has a [`Recovery`] for each.
+    pub missing: Vec<MissingPacks>,
+}
+shard_call!(Recompute, "shard.recompute", Node, Vec<Recovery>, |this, count| this
+    .asker
+    .job
+    .shard(count));
+
+/// Some packs of one writer.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MissingPacks {
+    /// Who wrote them.
+    pub writer: WriterId,
+    /// The holders that did not answer. The packs are not lost while one of these is up.
+    pub silent: Vec<NodeId>,
+}
+
+/// What is being done about missing packs.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Recovery {
+    /// Nothing.
+    None,
+    /// Their task is being run again.
+    Pending,
+    /// They have just been put back.
+    Restored,
+    /// Their task has been run again, and this is why that did not help.
+    Failed(String),
+}
+
 /// Lists the objects that a shard's live and retained jobs refer to, but for inline ones.
 ///
 /// The pages together hold every reference that was committed before the first page was asked
@@ -35,24 +75,56 @@ pub struct LiveObjects {
     /// The last page's `next`, or `None` to begin.
     pub from: Option<LiveObjectsCursor>,
 }
-shard_call!(LiveObjects, "shard.live_objects", Node, LiveObjectsPage, |this, _| this.shard);
+shard_call!(LiveObjects, "shard.live_objects", Node, Result<LiveObjectsPage, LostJobs>, |this, _| {
+    this.shard
+});
+
+/// Some archived jobs cannot be read, so what they refer to is not known.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[error(
+    "every copy of the records of {job_count} finished jobs is lost; bring their holders back, or \
+     `kiln delete` those jobs, whose ids are in the log of shard {shard}'s leader"
+)]
+pub struct LostJobs {
+    /// Their shard.
+    pub shard: ShardId,
+    /// How many there are. Others may be found once these have been dealt with.
+    pub job_count: u64,
+}
 
 /// Where a page of [`LiveObjects`] begins.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct LiveObjectsCursor {
-    /// The first job.
-    pub job: JobId,
-    /// How many of that job's tasks earlier pages covered.
-    pub tasks_done: u64,
+#[allow(missing_docs, reason = "each variant's comment covers its fields")]
+pub enum LiveObjectsCursor {
+    /// At a job in the ledger, after those of its tasks that earlier pages covered.
+    Job { job: JobId, tasks_done: u64 },
+    /// At a segment of archived jobs, after those of its blocks that earlier pages covered.
+    Segment { number: u32, blocks_done: u32 },
+}
+
+/// The user whose jobs refer to a group of objects.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ObjectOwner {
+    /// The jobs' owner.
+    pub user: Arc<str>,
+    /// Whether the jobs have yet to finish.
+    pub is_live: bool,
 }
 
 /// Part of the answer to [`LiveObjects`].
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct LiveObjectsPage {
-    /// An object may appear on several pages.
-    pub objects: Vec<Object>,
-    /// What finished jobs refer to besides their results. It may go when disks are nearly full.
+    /// The objects that must be kept, grouped by owner. An object may appear on several pages.
+    pub objects: Vec<(ObjectOwner, Vec<Object>)>,
+    /// The arguments and inner results of finished jobs. They may be collected when disks are
+    /// nearly full.
     pub spare: Vec<Object>,
+    /// The packs that have the roots of reusable results, for each user.
+    pub reusable: Vec<(Arc<str>, Vec<PackId>)>,
+    /// Segments that have several users' archived jobs. They are needed, and paid for in `shares_bytes`.
+    pub shared: Vec<Object>,
+    /// How many bytes of the `shared` segments each user is charged for.
+    pub shares_bytes: Vec<(Arc<str>, u64)>,
     /// `None` on the last page.
     pub next: Option<LiveObjectsCursor>,
 }

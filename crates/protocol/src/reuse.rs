@@ -1,28 +1,27 @@
 //! What one shard's leader asks another, so that equal tasks run once.
 
-use std::sync::Arc;
-
-use kiln_types::{Payload, ShardId, SpecHash, TaskId};
+use kiln_types::{ShardId, SpecHash, TaskId};
 use serde::{Deserialize, Serialize};
 
-/// Asks who owns each key in the reuse index. A key with no owner goes to the task that asks.
+/// Asks which task has set out to compute each key. A key with no owner goes to the task that asks.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ClaimKeys {
     /// The shard that the keys hash to.
     pub shard: ShardId,
     /// The answer has the owner of each, in order.
-    pub claims: Vec<Claim>,
+    pub claims: Vec<KeyClaim>,
 }
 shard_call!(ClaimKeys, "reuse.claim", Node, Vec<TaskId>, |this, _| this.shard);
 
-/// One task's bid to be the one that computes a key.
+/// A task's request to be the one that computes the result for a reuse key.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Claim {
+pub struct KeyClaim {
     /// From [`Spec::reuse_key`](kiln_types::Spec::reuse_key).
     pub key: SpecHash,
     /// The task.
     pub task: TaskId,
-    /// An owner that it may take the key from.
+    /// If this task owns the key, it has ended or been given up on, and the claim takes the key
+    /// from it.
     pub displaces: Option<TaskId>,
 }
 
@@ -31,23 +30,28 @@ pub struct Claim {
 pub struct GetProgress {
     /// The shard of the tasks' jobs.
     pub shard: ShardId,
-    /// Each with its key. The answer covers as many of the first of these as fit in a frame.
-    pub tasks: Vec<(SpecHash, TaskId)>,
+    /// Whose tasks would wait for them.
+    pub user: String,
+    /// The answer has the progress of each, in order.
+    pub tasks: Vec<TaskId>,
 }
-shard_call!(GetProgress, "reuse.progress", Node, Vec<Progress>, |this, _| this.shard);
+shard_call!(GetProgress, "reuse.progress", Node, Vec<TaskProgress>, |this, _| this.shard);
 
 /// How far a task has got.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Progress {
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum TaskProgress {
     /// It has not been given a node.
     Queued {
         /// The unfinished tasks in its job, which it may be behind.
         job_tasks: u64,
+        /// Whether it is another user's than the asker's.
+        is_foreign: bool,
     },
-    /// It is under way.
-    Running,
-    /// This is its accepted result.
-    Succeeded(Arc<Payload>),
-    /// It failed, was cancelled or has been forgotten.
+    /// It is under way, or its result is on its way to the result store.
+    Running {
+        /// Whether it is another user's than the asker's.
+        is_foreign: bool,
+    },
+    /// It has ended or been forgotten. If it left a result to reuse, that has been stored.
     Gone,
 }

@@ -1,17 +1,26 @@
 //! The session that every node keeps with every shard's leader.
 //!
-//! It is ordered both ways, and the promise on cancel leans on that: a [`Order::Grant`] always
-//! follows the [`Order::Stop`]s issued before it, so no permit is renewed without its fences.
+//! This stream carries tasks and their results, in order both ways. Leases and stops travel beside it,
+//! on the session's [`control`](crate::control) connection.
 
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    net::SocketAddr,
+    sync::Arc,
+    time::Duration,
+};
 
-use kiln_ledger::Act;
 use kiln_net::{Access, Revoked, Stream};
-pub use kiln_placement::{Load, Standing};
-use kiln_types::{AttemptId, JobId, NodeInfo, Outcome, ShardId, Spec, TaskId};
+use kiln_types::{
+    AttemptId, Hint, NodeInfo, NodeRef, Object, Outcome, ShardId, Spec, TaskId, WriterId,
+};
 use serde::{Deserialize, Serialize};
 
-/// How often a node asks for a grant: twice as seldom of a shard that has no use for it.
+use crate::events::AttemptEvent;
+pub use crate::load::{FairShareRank, NodeLoad};
+
+/// How often a node asks for a grant. It asks half as often if the shard has no work for it, or has
+/// thousands of nodes.
 pub const RENEW_EVERY: Duration = Duration::from_millis(500);
 /// A guest may start until this long after its node *asked* for its latest grant.
 pub const START_PERMIT: Duration = Duration::from_millis(1_500);
@@ -20,39 +29,86 @@ pub const RUN_LEASE: Duration = Duration::from_secs(8);
 /// A leader replaces the attempts of a node that has been silent for this long, and a node looks
 /// for another leader.
 pub const SUSPECT_AFTER: Duration = Duration::from_secs(3);
+/// How long a node has to answer another that probes it for a leader.
+pub const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// The most that an act, a submit or a write to the catalog may take. A larger one could not be
-/// logged, and would depose each leader in turn as it was sent again.
+/// The size limit for an attempt event, a submit or a write to the catalog. A larger one would not
+/// fit in the log, and would make each leader in turn step down as it was sent again.
 pub const MAX_LOGGED_BYTES: usize = 7 << 20;
 
-/// The stream. Each frame carries a batch.
-pub struct Session;
+/// A report up to this size never waits for room on its way to the ledger.
+pub const SMALL_REPORT_BYTES: usize = 16 << 10;
+/// An outcome up to this size is always sent with [`Order::Ended`], because it adds little to that
+/// message.
+pub const SMALL_OUTCOME_BYTES: usize = 256;
 
-impl Stream for Session {
+/// The stream. Each frame carries a batch.
+pub struct SessionStream;
+
+impl Stream for SessionStream {
     const METHOD: &'static str = "shard.session";
     const ACCESS: Access = Access::Node;
-    type Up = Vec<Request>;
+    type Up = Vec<NodeRequest>;
     type Down = Vec<Order>;
 }
 
-/// From a node to a leader.
+/// Tells a node's sessions apart, so that nothing from one is taken for the next one's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SessionId {
+    /// Its leader's term.
+    pub term: u64,
+    /// How many sessions that leader had opened.
+    pub number: u64,
+}
+
+/// From a node to a leader. `Leader::on_requests` in `shard/leader/on_node.rs` routes each one.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "each variant's comment covers its fields")]
-pub enum Request {
-    /// Opens the session. The node sends nothing more until it is welcomed.
+pub enum NodeRequest {
+    /// Opens the session. The node sends nothing more until it is welcomed or challenged.
     Hello(Box<Hello>),
-    /// Asks for a grant. `sent` is the node's own clock, which the leader only echoes.
-    Renew { sent: Duration },
-    /// Acts for the ledger, numbered from the node's first. `through` is the last one's number.
-    Acts { acts: Vec<Act>, through: u64 },
-    /// Asks to be told when these tasks end. A spawn needs no watch.
-    Watch(Vec<TaskId>),
-    /// Answers [`Order::Confirm`]: no attempt that was stopped before it will start.
-    Confirmed(u64),
-    /// All the parents here that are computing and not just waiting, and so use their users' shares.
+    /// Attempt events for the ledger. A node numbers its events consecutively, and `through` is the
+    /// number of the last one here. `Leader::propose_events` in `shard/leader/tasks.rs` proposes them.
+    Events { events: Vec<AttemptEvent>, through: u64 },
+    /// Asks to be told when these tasks end. A spawn needs no watch. `through` is echoed.
+    Watch { tasks: Vec<TaskId>, through: u64 },
+    /// Lists this node's parent tasks that are computing rather than waiting for children. They
+    /// count towards their users' shares.
     Computing(Vec<AttemptId>),
+    /// All the checks of its own health that the node now fails. A session begins with none.
+    FailedChecks(Vec<HealthCheck>),
     /// How much more work the node wants.
-    Load(Load),
+    Load(LoadReport),
+    /// All of the node's current problems. It is sent whenever they change.
+    Problems(Vec<String>),
+    /// The nodes of an [`Order::Probe`] that did not answer.
+    Unreachable(Vec<NodeRef>),
+}
+
+/// A node's load, with a sequence number. Reports travel on both of a session's connections, so one
+/// may overtake another.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct LoadReport {
+    /// Greater for each later report of the session.
+    pub number: u64,
+    /// The load.
+    pub load: NodeLoad,
+}
+
+/// Something that a node needs in order to be of use, and tests for itself. No test involves a
+/// user's task or data, so that no user can make a healthy node fail one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum HealthCheck {
+    /// Other nodes answer it.
+    Peers,
+    /// Its store's disk takes writes.
+    Disk,
+    /// It can start a compiler, and keep what that makes.
+    Compiler,
+    /// It can open more files and connections.
+    Descriptors,
+    /// Its machine gives it the memory that its guests are allowed.
+    Memory,
 }
 
 /// Who a node is, and what it is doing for the shard.
@@ -64,38 +120,53 @@ pub struct Hello {
     pub shard_count: u16,
     /// The node.
     pub info: NodeInfo,
-    /// Its attempts, and those whose last act is not yet known to be applied.
+    /// How long its process has run.
+    pub uptime: Duration,
+    /// The attempts that it is running, and any ended ones whose last event has not been
+    /// acknowledged.
     pub attempts: Vec<AttemptId>,
 }
 
-/// From a leader to a node.
+/// From a leader to a node. `OpenSession::handle_orders` in `worker/session/mod.rs` carries each one out.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "each variant's comment covers its fields")]
 pub enum Order {
+    /// Asks for the hello again, before a welcome. The leader knows another incarnation of the node,
+    /// and an answer shows that this one has outlived it, rather than being a dead one's late message.
+    Challenge,
     /// Accepts the session. A node ignores a leader if it has heard of a later term.
-    Welcome { term: u64 },
-    /// Renews the permit and the lease, counting from `sent`.
-    Grant { sent: Duration },
-    /// Runs an attempt.
+    Welcome(SessionId),
+    /// Asks the node to tell another who leads.
+    AnnounceTo(SocketAddr),
+    /// Asks the node to ping these others, and to report any that do not answer in [`PROBE_TIMEOUT`].
+    Probe(Vec<NodeRef>),
+    /// Runs an attempt. It is made by `Scheduler::start` in `scheduler/tasks.rs`.
     Start(Start),
-    /// The attempt is fenced: it must not start, or must stop.
+    /// Repeats a stop of the control connection, so that no later order here can overtake it. A parent
+    /// that was cancelled with its children would otherwise run on, and see that they were.
     Stop(AttemptId),
-    /// Asks the node to echo this number, once it has taken in all the orders before.
-    Confirm(u64),
-    /// The node's acts up to this number are in the ledger.
+    /// Acknowledges that the node's events up to this number are in the ledger.
     Applied(u64),
-    /// The same, for acts that nothing waits for. It has waited for another order to travel with.
+    /// Like [`Order::Applied`], but it was delayed to share a frame with another order. The node
+    /// must not use it to measure the round trip.
     AppliedEarlier(u64),
-    /// A task that the node waits for has its outcome.
-    Ended(TaskId, Outcome),
+    /// Acknowledges a watch. It follows an [`Order::Ended`] for each watched task that had ended
+    /// already.
+    Watched(u64),
+    /// A task that the node waits for has ended. If its outcome is left out, the node fetches that
+    /// with [`GetOutcomes`](crate::outcomes::GetOutcomes) once a guest is ready to take it.
+    /// `Leader::on_effect` in `shard/leader/tasks.rs` has it sent.
+    Ended { task: TaskId, outcome: Option<Outcome>, is_tainted: bool },
     /// The node's cancel of this task is acknowledged.
     Cancelled(TaskId),
-    /// A job's latest claim to the node's slots.
-    Standing(JobId, Standing),
     /// Whether the shard has tasks with nowhere to go, and so must hear of a free slot at once.
     Backlog(bool),
     /// Live nodes to keep second copies on. Only shard 0 sends these.
     Partners(Vec<NodeInfo>),
+    /// The node to send the small reads of large blobs through. Only shard 0 sends these.
+    Proxy(Option<SocketAddr>),
+    /// The nodes that are down, which are best asked last. Only shard 0 sends these.
+    Down(Arc<BTreeSet<SocketAddr>>),
     /// Whether the node is draining, and so must take no more copies. Only shard 0 sends these.
     Draining(bool),
     /// More credentials to turn away. Only shard 0 sends these, and its first has all that there are.
@@ -105,23 +176,45 @@ pub enum Order {
 /// An attempt for a node to run.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Start {
-    /// Its name in every act.
+    /// The attempt's id.
     pub attempt: AttemptId,
+    /// Its job's owner, who is charged for what it writes.
+    pub owner: Arc<str>,
     /// What it runs.
     pub spec: Arc<Spec>,
+    /// The task that it runs again, if its only purpose is to bring back a lost result.
+    pub recomputes: Option<Arc<RecomputeTarget>>,
+    /// Whether its job's tasks may reuse earlier results, and leave theirs for later ones.
+    pub job_reuses: bool,
     /// Children that earlier attempts cancelled, whose ids this one must skip.
     pub disowned: Vec<TaskId>,
     /// How many earlier attempts could not find some data, since the task last made progress.
     pub misses: u32,
+    /// The memory that the node must reserve before it starts the attempt. It is zero unless an
+    /// earlier attempt was evicted.
+    pub reserved_memory_bytes: u64,
+    /// Whether evicting it would make its children's work be done again.
+    pub is_costly_to_restart: bool,
     /// Whether earlier attempts left children that have not ended.
     pub has_open_children: bool,
-    /// Its job's claim to slots.
-    pub standing: Standing,
-    /// How long it computed for in an earlier build. Zero if that was short, or is unknown.
-    pub expected: Duration,
+    /// Its job's fair-share rank, which decides who gets a slot first on the node.
+    pub share_rank: FairShareRank,
+    /// Predictions about it from an earlier job.
+    pub hint: Hint,
 }
 
-/// What `message` takes, if that is over [`MAX_LOGGED_BYTES`].
+/// The lost result that a recomputation must produce again.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RecomputeTarget {
+    /// The task that ended.
+    pub task: TaskId,
+    /// Who wrote the lost packs.
+    pub writer: WriterId,
+    /// The objects in its result.
+    pub objects: Vec<Object>,
+}
+
+/// Returns the encoded size of `message`, if that is over [`MAX_LOGGED_BYTES`].
 pub fn too_large_to_log(message: &impl Serialize) -> Option<usize> {
     postcard::experimental::serialized_size(message).ok().filter(|&size| size > MAX_LOGGED_BYTES)
 }

@@ -1,6 +1,6 @@
 //! Who may be in the cluster. Shard 0 keeps the record.
 
-use kiln_net::{Access, Call, Lane, Role, Share, Subject};
+use kiln_net::{Access, Call, InvitationShare, Lane, Principal, Role};
 use kiln_types::ShardId;
 use serde::{Deserialize, Serialize};
 
@@ -20,7 +20,7 @@ shard_call!(Enrol, "trust.enrol", OperatorOnly, Result<u32, TrustError>, |_, _| 
 /// Makes every credential that has been issued to a subject worthless. The answer says whether the
 /// cluster knew of any.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Revoke(pub Subject);
+pub struct Revoke(pub Principal);
 shard_call!(Revoke, "trust.revoke", OperatorOnly, Result<bool, TrustError>, |_, _| REGISTRY_SHARD);
 
 /// Lists the people who have been enrolled, with their roles. One who is revoked has none.
@@ -30,27 +30,28 @@ shard_call!(ListPeople, "trust.people", OperatorOnly, Vec<(String, Option<Role>)
     REGISTRY_SHARD
 });
 
-/// Leaves the cluster its half of an invitation, in place of any earlier one for that node.
+/// Stores the cluster's share of an invitation's secret, in place of any earlier invitation for
+/// that node. The token holds the other share.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Invite {
     /// The node's name. It has been enrolled.
     pub name: String,
-    /// The invitation's.
+    /// The invitation's id.
     pub id: [u8; 16],
-    /// The half.
-    pub share: Share,
+    /// The cluster's share of the secret.
+    pub share: InvitationShare,
 }
 shard_call!(Invite, "trust.invite", OperatorOnly, (), |_, _| REGISTRY_SHARD);
 
 /// Asks for the cluster's half of the caller's invitation. Only the first to ask gets it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Redeem {
-    /// The invitation's.
+    /// The invitation's id.
     pub id: [u8; 16],
-    /// Random. It tells a repeat of this call from a second use of the token.
+    /// A random value, which tells a retry of this call from a second use of the token.
     pub claim: [u8; 16],
 }
-shard_call!(Redeem, "trust.redeem", Invitee, Result<Share, TrustError>, |_, _| REGISTRY_SHARD);
+shard_call!(Redeem, "trust.redeem", Invitee, Result<InvitationShare, TrustError>, |_, _| REGISTRY_SHARD);
 
 /// Gives one node a later certificate for the key that it has.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -1,16 +1,15 @@
-//! What people ask in order to watch and explain jobs. Every answer is of a bounded size, and takes
-//! its leader a bounded time.
+//! The calls that list, inspect and explain jobs. Each answer has a bounded size, and takes the
+//! leader a bounded time.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use kiln_ledger::Counts;
-pub use kiln_ledger::{AttemptRecord, Fate, History, Status};
 use kiln_net::{Access, Call, Lane};
-use kiln_types::{AttemptId, JobId, NodeId, Phase, ShardId, Span, TaskId};
+use kiln_types::{AttemptId, Handle, JobId, NodeId, Phase, Phases, ShardId, Span, TaskId};
 use serde::{Deserialize, Serialize};
 
-use crate::SubmitError;
+pub use crate::history::{AttemptRecord, Fate, TaskHistory, TaskStatus};
+use crate::{Counts, JobGone, SubmitError};
 
 /// The most log that one [`Peek`] brings back.
 pub const PEEK_BYTES: usize = 128 << 10;
@@ -19,8 +18,10 @@ pub const PEEK_ATTEMPTS: usize = 256;
 
 /// Why a job cannot be looked at.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Unseen {
-    /// There is no such job or task, or it has expired.
+pub enum JobLookupError {
+    /// The job is no longer kept.
+    Gone(JobGone),
+    /// There is no such job or task, or it went long ago.
     Unknown,
     /// Only its owner or an operator may look.
     Forbidden,
@@ -36,16 +37,16 @@ pub struct JobView {
     /// What its root runs.
     pub call: CallView,
     /// What its root is doing.
-    pub status: Status,
+    pub status: TaskStatus,
     /// When it was submitted, by its leader's wall clock.
     pub submitted_unix_us: u64,
     /// How long it has taken so far, or took.
     pub elapsed: Span,
     /// Its totals.
     pub counts: Counts,
-    /// How many tasks are [`Status::Running`].
+    /// How many tasks are [`TaskStatus::Running`].
     pub running: u64,
-    /// How many are [`Status::Waiting`].
+    /// How many are [`TaskStatus::Waiting`].
     pub waiting: u64,
     /// How many have failed.
     pub failed: u64,
@@ -53,12 +54,10 @@ pub struct JobView {
     pub cancelled: u64,
     /// See [`GetTasks::since`].
     pub version: u32,
-    /// Whether all its tasks are still kept. An old job has only its root.
-    pub is_whole: bool,
 }
 
 impl JobView {
-    /// How many tasks are [`Status::Queued`].
+    /// How many tasks are [`TaskStatus::Queued`].
     pub fn queued(&self) -> u64 {
         self.counts.tasks.saturating_sub(self.counts.ended + self.running + self.waiting)
     }
@@ -71,6 +70,8 @@ pub struct CallView {
     pub entrypoint: String,
     /// The first bytes of its encoded arguments.
     pub args: Bytes,
+    /// The first few objects in them, each with the path under which it was found, if any.
+    pub objects: Vec<(Handle, String)>,
 }
 
 /// One task.
@@ -78,11 +79,11 @@ pub struct CallView {
 pub struct TaskView {
     /// Which task.
     pub id: TaskId,
-    /// Its place in its job, in the order of spawning. The root's is 0.
+    /// Its index in its job, in the order of spawning. The root's is 0.
     pub index: u32,
-    /// Its parent's place.
+    /// Its parent's index.
     pub parent: Option<u32>,
-    /// The places of the tasks whose handles it was given.
+    /// The indexes of the tasks whose handles it was given.
     pub given: Vec<u32>,
     /// What it runs.
     pub call: CallView,
@@ -92,7 +93,7 @@ pub struct TaskView {
     pub error: Option<String>,
     /// What has happened to it. Its attempts have their logs only if those were asked for,
     /// and then the accepted one has too.
-    pub history: History,
+    pub history: TaskHistory,
 }
 
 impl TaskView {
@@ -140,10 +141,10 @@ pub struct GetTasks {
     pub select: Select,
     /// Leaves out those that have not changed since the job had this version.
     pub since: u32,
-    /// The place to start from.
+    /// The index of the first task to consider.
     pub from: u32,
 }
-shard_call!(GetTasks, "job.tasks", Anyone, Result<TasksPage, Unseen>, |this, n| this.job.shard(n));
+shard_call!(GetTasks, "job.tasks", Anyone, Result<TasksPage, JobLookupError>, |this, n| this.job.shard(n));
 
 /// Lists those of a shard's jobs that the caller may see: the live ones and then the finished,
 /// each newest first.
@@ -159,12 +160,14 @@ pub struct ListJobs {
 shard_call!(ListJobs, "job.list", Anyone, JobsPage, |this, _| this.shard);
 
 /// A place in a shard's list of jobs.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum JobsCursor {
-    /// After the live job that was submitted then.
-    Live(u64, JobId),
-    /// After the finished job that has this many before it, since the shard was founded.
+    /// After the live jobs that were submitted then. It names none, since they may be another user's.
+    Live(u64),
+    /// After the finished job that has this number in its shard's order.
     Finished(u64),
+    /// In the segment of archived jobs that has this number, after as many of its newest jobs.
+    Archived(u32, u32),
 }
 
 /// The answer to [`ListJobs`].
@@ -176,20 +179,36 @@ pub struct JobsPage {
     pub next: Option<JobsCursor>,
 }
 
-/// Asks why a task has no node. There is no answer if it is not [`Status::Queued`].
+/// Lists a few of the caller's jobs whose ids are from `first` to `last`, expired ones included. An operator
+/// is given anyone's.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FindJobs {
+    /// The shard.
+    pub shard: ShardId,
+    /// The lowest id.
+    pub first: JobId,
+    /// The highest.
+    pub last: JobId,
+}
+shard_call!(FindJobs, "job.find", Anyone, Vec<JobId>, |this, _| this.shard);
+
+/// Asks why a task has no node. There is no answer if it is not [`TaskStatus::Queued`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct WhyQueued {
     /// The task.
     pub task: TaskId,
 }
-shard_call!(WhyQueued, "job.why", Anyone, Result<Option<Lack>, Unseen>, |this, n| this
-    .task
-    .job
-    .shard(n));
+shard_call!(
+    WhyQueued,
+    "job.why",
+    Anyone,
+    Result<Option<PendingReason>, JobLookupError>,
+    |this, n| this.task.job.shard(n)
+);
 
-/// What a queued task lacks.
+/// Why a queued task has no node yet.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Lack {
+pub enum PendingReason {
     /// An equal task is being looked for, or is under way.
     EqualTask,
     /// Nodes that suit it are up, and busy.
@@ -210,8 +229,8 @@ pub enum Lack {
     },
 }
 
-/// Asks a job's leader, which knows who may look, to ask a node about the job's attempts there.
-/// There is no answer if the node gives none.
+/// Asks a job's leader to pass a [`Peek`] on to a node, since only the leader knows who may see the
+/// job. The answer is `None` if the node does not reply.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PeekVia {
     /// The job. Attempts of others are left out.
@@ -221,11 +240,16 @@ pub struct PeekVia {
     /// What to ask it.
     pub peek: Peek,
 }
-shard_call!(PeekVia, "job.peek", Anyone, Result<Option<Vec<Glimpse>>, Unseen>, |this, n| this
-    .job
-    .shard(n));
+shard_call!(
+    PeekVia,
+    "job.peek",
+    Anyone,
+    Result<Option<Vec<AttemptSnapshot>>, JobLookupError>,
+    |this, n| this.job.shard(n)
+);
 
-/// Asks a node about attempts, each with how many bytes of its log have been seen already.
+/// Asks a node for the state and log of some attempts. Each comes with how many bytes of its log
+/// the caller already has.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Peek(pub Vec<(AttemptId, u64)>);
 
@@ -233,16 +257,20 @@ impl Call for Peek {
     const METHOD: &'static str = "node.peek";
     const LANE: Lane = Lane::Control;
     const ACCESS: Access = Access::Node;
-    type Reply = Vec<Glimpse>;
+    type Reply = Vec<AttemptSnapshot>;
 }
 
 /// What a node knows of an attempt.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Glimpse {
+pub struct AttemptSnapshot {
     /// The attempt.
     pub attempt: AttemptId,
     /// What it is doing and for how long it has been, unless it has left the node.
     pub phase: Option<(Phase, Span)>,
+    /// Where its time went, if it left the node without a report and is still remembered.
+    pub phases: Option<Phases>,
+    /// Whether something that it wrote waits because the cluster's disks are full.
+    pub awaits_disk_space: bool,
     /// Where in the log `log` begins. Later than was asked for, if the node has dropped the start.
     pub log_from: u64,
     /// More of its log.
@@ -257,6 +285,10 @@ pub struct Rerun {
     /// The new job. It must be in the same shard.
     pub job: JobId,
 }
-shard_call!(Rerun, "job.rerun", Anyone, Result<Result<(), SubmitError>, Unseen>, |this, n| this
-    .job
-    .shard(n));
+shard_call!(
+    Rerun,
+    "job.rerun",
+    Anyone,
+    Result<Result<JobId, SubmitError>, JobLookupError>,
+    |this, n| this.job.shard(n)
+);

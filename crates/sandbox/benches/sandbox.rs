@@ -10,17 +10,25 @@ use std::{
     time::{Duration, Instant},
 };
 
-use fake::{Farm, Mention::Blob, NONE, PROBES, config, until};
-use futures::future::join_all;
-use kiln_sandbox::{Config, Sandbox};
-use kiln_types::{Outcome, Spec};
+use fake::{
+    Farm,
+    Mention::{Blob, Tree},
+    NONE, PROBES, config, until,
+};
+use futures::{StreamExt, future::join_all, stream};
+use kiln_sandbox::{Sandbox, SandboxConfig};
+use kiln_types::{Caps, Item, Outcome, Payload, Spec, TreeEntry};
 use rustix::time::{ClockId, clock_gettime};
 
 #[tokio::main(flavor = "current_thread")]
 async fn main() {
     let (cache, size_bytes) = (tempfile::tempdir().unwrap(), PROBES.len());
     let node = || {
-        Farm::on(Sandbox::new(Config { cache_dir: cache.path().into(), threads: 4, ..config() }))
+        Farm::on(Sandbox::new(SandboxConfig {
+            cache_dir: cache.path().into(),
+            threads: 4,
+            ..config()
+        }))
     };
     let (first, farm) = (node(), node());
     let inspect = async { Sandbox::inspect(&PROBES).unwrap() };
@@ -28,6 +36,7 @@ async fn main() {
     report("first load, compiling", 1, first.spec("nothing", NONE, &[])).await;
     report("first load, from the cache", 1, farm.spec("nothing", NONE, &[])).await;
     throughput(&farm).await;
+    commands(&farm).await;
     preemption(&farm).await;
     suspended(&farm).await;
     report("one idle second", 1, tokio::time::sleep(Duration::from_secs(1))).await;
@@ -72,6 +81,37 @@ async fn throughput(farm: &Farm) {
         }
     };
     report("a task that reads 1 MiB", 1000, tasks).await;
+}
+
+/// A compile makes about 5,000 file calls, on paths about this deep.
+async fn commands(farm: &Farm) {
+    const PATH: &str = "/src/include/c++/v1/vector";
+    let tool = farm.store.put(fake::module(kiln_test_modules::FILES_TOOL));
+    let file = Item::File { object: farm.store.put(vec![b'x'; 4096]), executable: false };
+    let nest = |item, name: &str| {
+        Item::Folder(farm.store.put_tree(vec![TreeEntry { name: name.into(), item }]))
+    };
+    let Item::Folder(sources) = PATH.rsplit('/').take(4).fold(file, nest) else { unreachable!() };
+    let module = farm.load(&tool).await.unwrap();
+    let spec = |step: String| {
+        let value = rmp_serde::to_vec(&([step], NONE, (), [("/src", Tree(0))])).unwrap().into();
+        let args = Payload { value, objects: vec![sources.clone()], tasks: Vec::new() };
+        Arc::new(module.manifest().spec("tool", tool.clone(), args, Caps::all()).unwrap())
+    };
+    let empty = spec("repeat 0".into());
+    report(
+        "an empty command",
+        10_000,
+        stream::iter(0..10_000).for_each(|_| run(farm, empty.clone())),
+    )
+    .await;
+    for (name, step) in [
+        ("a command's stat", format!("stat {PATH}")),
+        ("a command's stat that fails", format!("stat {PATH}.h")),
+        ("a command's open and close", format!("open {PATH}")),
+    ] {
+        report(name, 1_000_000, run(farm, spec(format!("repeat 1000000 {step}")))).await;
+    }
 }
 
 async fn preemption(farm: &Farm) {

@@ -16,24 +16,43 @@ pub(crate) const FEATURES: WasmFeatures = WasmFeatures::WASM2
 
 pub(crate) const MAX_TABLES: u32 = 3;
 pub(crate) const MAX_TABLE_ELEMENTS: usize = 100_000;
-const MAX_CORE_INSTANCES: u32 = 64;
+pub(crate) const MAX_CORE_INSTANCES: u32 = 64;
 pub(crate) const CAPTURED_FRAMES: usize = 48;
+
+/// A guest's stack. It is twice Wasmtime's default, which clang overflows on an expression of 333
+/// terms. A deeper stack takes longer to unwind, so `MAX_TAIL` in `sandbox/module/rewrite/gaps.rs` must
+/// shrink as this grows.
+const STACK_BYTES: usize = 1 << 20;
+/// Host calls run on the guest's stack, and have this much more.
+const HOST_STACK_BYTES: usize = 3 << 19;
 
 /// How much of a finished guest's memory is reset in place, rather than given back to the kernel.
 const KEPT_MEMORY_BYTES: usize = 256 << 10;
 
-pub(crate) fn new(max_guests: u32) -> wasmtime::Result<Engine> {
+/// The engine in which a node runs guests.
+pub(crate) fn new(max_guests: u32, canonical_nans: bool) -> wasmtime::Result<Engine> {
+    Engine::new(&config(max_guests, canonical_nans))
+}
+
+/// The engine that compiles one module. An address map tells which instruction each frame of a
+/// backtrace is at. It makes the compiled module larger, and is useless without debug information.
+pub(crate) fn for_compiling(canonical_nans: bool, address_map: bool) -> wasmtime::Result<Engine> {
+    Engine::new(config(1, canonical_nans).generate_address_map(address_map))
+}
+
+fn config(max_guests: u32, canonical_nans: bool) -> Config {
     let mut config = Config::new();
     config
         .wasm_features(WasmFeatures::all(), false)
         .wasm_features(FEATURES, true)
         .epoch_interruption(true)
-        // A reused result must be what any node would have computed.
-        .cranelift_nan_canonicalization(true)
+        .max_wasm_stack(STACK_BYTES)
+        .async_stack_size(STACK_BYTES + HOST_STACK_BYTES)
+        .cranelift_nan_canonicalization(canonical_nans)
         .wasm_backtrace_max_frames(NonZeroUsize::new(CAPTURED_FRAMES))
         .generate_address_map(false)
         .allocation_strategy(pool(max_guests));
-    Engine::new(&config)
+    config
 }
 
 fn pool(max_guests: u32) -> PoolingAllocationConfig {

@@ -4,7 +4,10 @@ use std::{ops::Range, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use kiln_types::{Entry, Manifest, Object, Outcome, Refusal, Spec, Stopped, TaskId};
+use kiln_observation::Recorder;
+use kiln_types::{
+    Ancestors, EmbeddedModule, Manifest, Object, Outcome, Refusal, Spec, Stopped, TaskId, TreeEntry,
+};
 
 /// Why the host did not read or write.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -12,7 +15,8 @@ pub enum HostError {
     /// Ends the run. The guest never learns of it.
     #[error(transparent)]
     Stopped(#[from] Stopped),
-    /// Shown to the guest, so it must be definite: another node would say the same.
+    /// Returned to the guest, so it must be deterministic: any other node would give the same
+    /// error.
     #[error("{0}")]
     Data(String),
 }
@@ -26,22 +30,40 @@ pub enum HostError {
 /// guests' low priority.
 #[async_trait]
 pub trait Host: Send + Sync + 'static {
-    /// Called once, when the guest's first instruction is next. A guest that cannot be
-    /// instantiated fails without ever starting.
+    /// Called once, just before the guest's first instruction. A guest that cannot be instantiated
+    /// fails without ever starting.
     async fn start(&self) -> Result<(), Stopped>;
 
-    /// Called at every epoch, before every host call, and after each one that may have waited.
-    /// The guest stands still until it returns. Must be cheap.
+    /// Called at every epoch, before every host call, and after each call that may have waited. The
+    /// guest is paused until it returns. It must be cheap.
     async fn checkpoint(&self) -> Result<(), Stopped>;
+
+    /// The task that this is an attempt at.
+    fn task(&self) -> TaskId;
 
     /// How long the attempt has held a slot. Read at every checkpoint, for the limit on time.
     fn slot_time(&self) -> Duration;
 
-    /// The guest's memory and handle tables now take this much.
+    /// Reports that the guest's memory and handle tables have grown to this size.
     fn memory_grew(&self, size_bytes: u64);
 
-    /// The guest will never run again and its memory is free. Called once for each run that was
-    /// polled, however it ended, and before `run` returns.
+    /// Reports that the machine refused memory that the guest's limit allows. The run ends as
+    /// [`Stopped`], since another node may have enough.
+    fn memory_refused(&self, _size_bytes: u64) {}
+
+    /// Reports that the guest has seen something that its spec does not determine, so its result
+    /// must not be reused. The host must taint the attempt itself for its own errors, and for the
+    /// outcomes that it reports.
+    fn taint(&self);
+
+    /// Whether the result may be reused, so that what the guest observes is worth recording.
+    fn is_recording(&self) -> bool;
+
+    /// Receives what the guest observed. It is called only when recording, as the attempt succeeds.
+    fn observed(&self, recorder: Recorder);
+
+    /// Reports that the guest will never run again, and that its memory is free. It is called once
+    /// for each run that was polled, however it ended, and before `run` returns.
     fn freed(&self) {}
 
     /// Starts a child without waiting for the ledger. The spec has passed [`Spec::check`].
@@ -51,8 +73,9 @@ pub trait Host: Send + Sync + 'static {
     /// Adds a task from the arguments to those that `wait` reports. Called once for each.
     fn watch(&self, task: TaskId);
 
-    /// The spawned and watched tasks that have ended since the last call: at least one, unless
-    /// the timeout passes. A zero timeout only looks, and should keep the slot.
+    /// Returns the spawned and watched tasks that have ended and not yet been reported, or only the
+    /// first few if they are large. It waits for at least one, unless the timeout passes. A zero
+    /// timeout only polls, and should keep the slot.
     async fn wait(&self, timeout: Option<Duration>) -> Result<Vec<(TaskId, Outcome)>, Stopped>;
 
     /// Cancels a child, and returns once that is acknowledged. `wait` still reports its outcome.
@@ -61,30 +84,47 @@ pub trait Host: Send + Sync + 'static {
     /// The entrypoints of another module, to spawn one of them.
     async fn manifest(&self, module: &Object) -> Result<Result<Arc<Manifest>, Refusal>, Stopped>;
 
-    /// Exactly these bytes, in any number of pieces. The range is inside the blob, not empty, and
-    /// at most [`MAX_TRANSFER_BYTES`](crate::MAX_TRANSFER_BYTES) long.
+    /// Returns a module that is embedded in `outer` as an object of its own. It is called for each
+    /// spawn of one of that module's tasks, so it must usually be cheap.
+    async fn extract(&self, outer: &Object, inner: &EmbeddedModule) -> Result<Object, HostError>;
+
+    /// Reads exactly this range, in any number of pieces. The range is inside the blob, not empty,
+    /// and at most [`MAX_TRANSFER_BYTES`](crate::MAX_TRANSFER_BYTES) long.
     async fn read(&self, blob: &Object, range: Range<u64>) -> Result<Vec<Bytes>, HostError>;
 
-    /// A hint. The range is inside the blob and not empty, but of any length, and a guest may
-    /// send any number of them.
+    /// A hint that the guest will read this range. The range is inside the blob and not empty, but
+    /// may have any length, and a guest may send any number of hints.
     fn prefetch(&self, blob: &Object, range: Range<u64>);
 
-    /// The entry at `path`, which is one or more valid names joined by `/`.
-    async fn lookup(&self, tree: &Object, path: &str) -> Result<Option<Entry>, HostError>;
+    /// A hint that the guest will look up this path, which is valid.
+    fn prefetch_path(&self, _tree: &Object, _path: String) {}
 
-    /// Up to `limit` entries whose names follow `after`, in order. Empty only at the end.
+    /// For read-ahead: the guest is about to read from the start of a blob.
+    fn opening(&self, _blob: &Object, _ancestors: Ancestors) {}
+
+    /// For read-ahead: the guest has listed this page of a folder.
+    fn listed(&self, _folder: &Object, _page: &[TreeEntry], _ancestors: Ancestors) {}
+
+    /// For read-ahead: a result has arrived. Tasks are numbered in the order in which the guest got them.
+    fn joined(&self, _task: u32, _objects: &[Object]) {}
+
+    /// Looks up one name in a folder. The name is valid.
+    async fn lookup(&self, tree: &Object, name: &str) -> Result<Option<TreeEntry>, HostError>;
+
+    /// Lists up to `limit` entries whose names follow `after`, in order. It returns fewer only at
+    /// the end.
     async fn list(
         &self,
         tree: &Object,
         after: Option<&str>,
         limit: usize,
-    ) -> Result<Vec<Entry>, HostError>;
+    ) -> Result<Vec<TreeEntry>, HostError>;
 
     /// Begins a blob. At most [`MAX_WRITERS`](crate::MAX_WRITERS) are open at once.
-    async fn create(&self) -> Result<Box<dyn Writer>, HostError>;
+    async fn create(&self) -> Result<Box<dyn BlobSink>, HostError>;
 
     /// Makes one folder. The names are valid, distinct and in order.
-    async fn make_tree(&self, entries: Vec<Entry>) -> Result<Object, HostError>;
+    async fn make_tree(&self, entries: Vec<TreeEntry>) -> Result<Object, HostError>;
 
     /// Stages an output. The name is a valid path, and new to this attempt.
     fn publish(&self, name: String, object: Object);
@@ -98,7 +138,7 @@ pub trait Host: Send + Sync + 'static {
 
 /// A blob that is being written. Dropping it discards the blob.
 #[async_trait]
-pub trait Writer: Send {
+pub trait BlobSink: Send {
     /// Appends at most [`MAX_TRANSFER_BYTES`](crate::MAX_TRANSFER_BYTES).
     async fn write(&mut self, bytes: Bytes) -> Result<(), HostError>;
 

@@ -1,24 +1,35 @@
-//! The threads that guests run on: one first-come queue, served by as few threads as will do.
+//! The threads that guests run on: one FIFO queue, served by threads that start on demand.
 //!
-//! A Tokio runtime would start all its threads at once, and 1,000 nodes share a machine.
+//! A Tokio runtime would start all its threads at once, which costs too much when 1,000 nodes share
+//! a machine.
+//!
+//! The queue has no lock. A node's sessions add to it, and must not wait for a guest's thread, which on
+//! a saturated machine may itself wait seconds for a processor.
 
 use std::{
     cell::Cell,
-    collections::VecDeque,
     pin::Pin,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicIsize, AtomicU32, AtomicUsize, Ordering::SeqCst},
+    },
     task::{Context, Poll},
     thread,
-    time::Duration,
 };
 
 use async_task::{Runnable, ScheduleInfo, Task, WithInfo};
-use parking_lot::{Condvar, Mutex, MutexGuard};
-use rustix::process::{getpriority_process, setpriority_process};
+use crossbeam_deque::{Injector, Steal};
+use rustix::{
+    io::Errno,
+    process::{getpriority_process, setpriority_process},
+    thread::futex,
+    time::Timespec,
+};
 use tokio::runtime;
 
-const IDLE_BEFORE_EXIT: Duration = Duration::from_secs(30);
-/// Against one spinning guest, a thread that keeps leases gets 97% of a core.
+const IDLE_BEFORE_EXIT: Timespec = Timespec { tv_sec: 30, tv_nsec: 0 };
+/// The niceness of guest threads. Competing with one spinning guest, the thread that renews leases
+/// gets 97% of a core.
 const NICENESS: i32 = 15;
 
 thread_local! {
@@ -27,7 +38,7 @@ thread_local! {
 
 /// Runs `wake` as this thread's guest ends. The first guest that it wakes is left for this thread,
 /// so a slot passes from one guest to the next without waiting for another thread to wake up.
-pub(crate) fn handing_over(wake: impl FnOnce()) {
+pub(crate) fn wake_on_this_thread(wake: impl FnOnce()) {
     IS_ABOUT_TO_BE_FREE.set(true);
     wake();
     IS_ABOUT_TO_BE_FREE.set(false);
@@ -36,16 +47,13 @@ pub(crate) fn handing_over(wake: impl FnOnce()) {
 pub(crate) struct Threads {
     max_count: usize,
     priority: i32,
-    state: Mutex<State>,
-    has_work: Condvar,
-}
-
-#[derive(Default)]
-struct State {
     /// Holds each of the node's attempts at most once.
-    ready: VecDeque<Runnable>,
-    count: usize,
-    busy_count: usize,
+    ready: Injector<Runnable>,
+    count: AtomicUsize,
+    /// The threads that are not running a guest, less the guests that are ready.
+    spare_count: AtomicIsize,
+    /// The futex on which idle threads sleep. It changes whenever one should wake.
+    wakes: AtomicU32,
 }
 
 impl Threads {
@@ -53,8 +61,10 @@ impl Threads {
         Arc::new(Self {
             max_count: max_count.max(1),
             priority: getpriority_process(None).unwrap_or(0) + NICENESS,
-            state: Mutex::default(),
-            has_work: Condvar::new(),
+            ready: Injector::new(),
+            count: AtomicUsize::new(0),
+            spare_count: AtomicIsize::new(0),
+            wakes: AtomicU32::new(0),
         })
     }
 
@@ -74,41 +84,66 @@ impl Threads {
     }
 
     fn schedule(self: &Arc<Self>, runnable: Runnable, info: ScheduleInfo) {
-        let mut state = self.state.lock();
-        state.ready.push_back(runnable);
+        self.ready.push(runnable);
+        let is_short = self.spare_count.fetch_sub(1, SeqCst) <= 0;
         // A guest that has just yielded leaves its own thread free.
         if info.woken_while_running || IS_ABOUT_TO_BE_FREE.take() {
             return;
         }
-        let is_short = state.ready.len() > state.count - state.busy_count;
-        if is_short && state.count < self.max_count {
-            let threads = self.clone();
-            match thread::Builder::new().name("kiln-guest".into()).spawn(move || threads.serve()) {
-                Ok(_) => state.count += 1,
-                Err(error) => tracing::error!(%error, "cannot start a thread for guests"),
+        if is_short {
+            self.start_thread_if_allowed();
+        }
+        self.wakes.fetch_add(1, SeqCst);
+        _ = futex::wake(&self.wakes, futex::Flags::PRIVATE, 1);
+    }
+
+    fn start_thread_if_allowed(self: &Arc<Self>) {
+        let one_more = |count| (count < self.max_count).then_some(count + 1);
+        if self.count.fetch_update(SeqCst, SeqCst, one_more).is_err() {
+            return;
+        }
+        let threads = self.clone();
+        match thread::Builder::new().name("kiln-guest".into()).spawn(move || threads.serve()) {
+            Ok(_) => _ = self.spare_count.fetch_add(1, SeqCst),
+            Err(error) => {
+                self.count.fetch_sub(1, SeqCst);
+                tracing::error!(%error, "cannot start a thread for guests");
             }
         }
-        drop(state);
-        self.has_work.notify_one();
     }
 
     fn serve(&self) {
         if let Err(error) = setpriority_process(Some(rustix::thread::gettid()), self.priority) {
             tracing::warn!(%error, "cannot lower the priority of guests");
         }
-        let mut state = self.state.lock();
         loop {
-            while let Some(runnable) = state.ready.pop_front() {
-                state.busy_count += 1;
-                MutexGuard::unlocked(&mut state, || runnable.run());
-                state.busy_count -= 1;
-            }
-            let timed_out = self.has_work.wait_for(&mut state, IDLE_BEFORE_EXIT).timed_out();
-            if timed_out && state.ready.is_empty() {
-                state.count -= 1;
-                return;
+            // This is read first, so that a guest which is queued after the look ends the sleep.
+            let wakes = self.wakes.load(SeqCst);
+            match self.ready.steal() {
+                Steal::Success(runnable) => {
+                    runnable.run();
+                    self.spare_count.fetch_add(1, SeqCst);
+                }
+                Steal::Retry => {}
+                Steal::Empty => {
+                    let limit = Some(&IDLE_BEFORE_EXIT);
+                    let woken = futex::wait(&self.wakes, futex::Flags::PRIVATE, wakes, limit);
+                    if woken == Err(Errno::TIMEDOUT) && self.retire_if_spare() {
+                        return;
+                    }
+                }
             }
         }
+    }
+
+    /// Takes this thread out of the counts, unless a ready guest needs it. `count` is lowered first,
+    /// so that whoever then finds no spare thread may start another.
+    fn retire_if_spare(&self) -> bool {
+        self.count.fetch_sub(1, SeqCst);
+        let one_less = |spare| (spare > 0).then_some(spare - 1);
+        let is_spare = self.spare_count.fetch_update(SeqCst, SeqCst, one_less).is_ok();
+        self.count.fetch_add(usize::from(!is_spare), SeqCst);
+        is_spare
     }
 }
 

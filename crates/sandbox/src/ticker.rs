@@ -13,27 +13,28 @@ use std::{
 use wasmtime::Engine;
 
 const EPOCH: Duration = Duration::from_millis(4);
-/// A guest that has not yielded since the last tick is waiting for a processor, and needs no other.
-/// It gets one this often all the same, in case it took its deadline just after that tick.
+/// A guest that has not yielded since the last tick is waiting for a processor, and needs no
+/// further tick. It still gets one at this interval, in case it set its deadline just after that
+/// tick.
 const IDLE_EPOCH: Duration = Duration::from_millis(100);
 
 pub(crate) struct Ticker {
-    shared: Arc<Shared>,
+    shared: Arc<TickerState>,
     thread: Thread,
 }
 
 #[derive(Default)]
-struct Shared {
+struct TickerState {
     executing: AtomicUsize,
     closed: AtomicBool,
 }
 
 /// Keeps the epoch advancing for as long as it lives.
-pub(crate) struct Executing<'a>(&'a Shared);
+pub(crate) struct Executing<'a>(&'a TickerState);
 
 impl Ticker {
     pub(crate) fn start(engine: Engine) -> io::Result<Self> {
-        let shared = Arc::new(Shared::default());
+        let shared = Arc::new(TickerState::default());
         let theirs = shared.clone();
         let thread = thread::Builder::new().name("kiln-epoch".into()).spawn(move || {
             while !theirs.closed.load(SeqCst) {
@@ -41,7 +42,8 @@ impl Ticker {
                     0 => thread::park(),
                     _ => thread::park_timeout(IDLE_EPOCH),
                 }
-                // Sleeping out a whole epoch means that a burst of short tasks wakes it only once.
+                // Sleeping for a whole epoch means that a burst of short tasks wakes this thread
+                // only once.
                 thread::sleep(EPOCH);
                 engine.increment_epoch();
             }

@@ -1,10 +1,10 @@
-;; The smallest module, written by hand against `wit/kiln.wit`. Its start function logs "started",
+;; The smallest module, written by hand against `sdk/wit/kiln.wit`. Its start function logs "started",
 ;; and its one entrypoint returns an empty value.
 (component
-  (import "kiln:task/host@0.1.0" (instance $host (export "log" (func (param "line" string)))))
+  (import "kiln:task/host@0.2.0" (instance $host (export "log" (func (param "line" string)))))
   (type $kind' (enum "blob" "tree"))
   (export $kind "kind" (type $kind'))
-  (type $object' (record (field "id" u32) (field "kind" $kind) (field "len-bytes" u64)))
+  (type $object' (record (field "id" u32) (field "kind" $kind)))
   (export $object "object" (type $object'))
   (type $received' (record
     (field "value" (list u8)) (field "objects" (list $object)) (field "tasks" (list u32))))

@@ -2,98 +2,64 @@
 
 use std::{mem, sync::Arc, time::Duration};
 
-use kiln_consensus::{Event, Replica};
+use kiln_consensus::{Replica, ReplicaEvent};
 use kiln_ledger::Effect;
-use kiln_protocol::NotLeader;
 use kiln_types::ShardId;
 use tokio::{
     sync::{mpsc, oneshot},
-    time::{MissedTickBehavior, interval},
+    time::{Instant, MissedTickBehavior, interval},
 };
 
-use crate::{Entry, Outside, Shards, leader::Leader, state::State};
+use crate::{
+    LocalShards, ShardEntry, ShardServices, archive,
+    leader::{Envelope, Inbox, Leader},
+    state::ShardState,
+};
 
 const TICK: Duration = Duration::from_millis(50);
 /// A full inbox slows down the sessions and clients that fill it.
 const INBOX_DEPTH: usize = 8192;
 /// The most events in one round.
 const ROUND_EVENTS: usize = 64;
-
-type Errand = Box<dyn FnOnce(&mut Leader, &State) + Send>;
-
-/// The way to a replica's leader, if it has one.
-#[derive(Clone)]
-pub(crate) struct Inbox(mpsc::Sender<Errand>);
-
-impl Inbox {
-    /// Runs `errand` on the leader. It is dropped if the replica does not lead.
-    pub(crate) async fn tell(&self, errand: impl FnOnce(&mut Leader, &State) + Send + 'static) {
-        // A replica that is gone does not lead either.
-        let _ = self.0.send(Box::new(errand)).await;
-    }
-
-    /// Runs `errand` on the leader, and returns what it does.
-    pub(crate) async fn ask<T: Send + 'static>(
-        &self,
-        errand: impl FnOnce(&mut Leader, &State) -> T + Send + 'static,
-    ) -> Result<T, NotLeader> {
-        let (reply, answer) = oneshot::channel();
-        self.tell(move |leader, state| drop(reply.send(errand(leader, state)))).await;
-        answer.await.map_err(|_| NotLeader)
-    }
-
-    /// Runs `errand` on the leader, and waits for the answer that it sends, now or later.
-    pub(crate) async fn await_answer<T: Send + 'static>(
-        &self,
-        errand: impl FnOnce(&mut Leader, &State, oneshot::Sender<T>) + Send + 'static,
-    ) -> Result<T, NotLeader> {
-        let (reply, answer) = oneshot::channel();
-        self.tell(move |leader, state| errand(leader, state, reply)).await;
-        answer.await.map_err(|_| NotLeader)
-    }
-
-    /// Like [`Self::ask`], but sees every change that any leader has answered for. Needed for an
-    /// answer that a later change could make false, such as that a job does not exist.
-    pub(crate) async fn ask_confirmed<T: Send + 'static>(
-        &self,
-        errand: impl FnOnce(&mut Leader, &State) -> T + Send + 'static,
-    ) -> Result<T, NotLeader> {
-        let reign = self.ask(|leader, _| leader.reign()).await?;
-        reign.confirm().await.map_err(|_| NotLeader)?;
-        self.ask(errand).await
-    }
-}
+/// After an entry with more effects than this, as when a job is cancelled, heartbeats get their turn.
+const MANY_EFFECTS: usize = 4_000;
 
 struct Actor {
     shard: ShardId,
-    shards: Shards,
-    outside: Arc<dyn Outside>,
+    shards: LocalShards,
+    services: Arc<dyn ShardServices>,
     inbox: Inbox,
-    state: State,
+    state: ShardState,
     leader: Option<Leader>,
     effects: Vec<Effect>,
 }
 
-pub(crate) fn spawn(shards: Shards, outside: Arc<dyn Outside>, replica: Replica<Entry>) -> Inbox {
-    let (sender, errands) = mpsc::channel(INBOX_DEPTH);
+pub(crate) fn spawn(
+    shards: LocalShards,
+    services: Arc<dyn ShardServices>,
+    archive: archive::ArchiveReader,
+    replica: Replica<ShardEntry>,
+) -> Inbox {
+    let (sender, envelopes) = mpsc::channel(INBOX_DEPTH);
+    let inbox = Inbox::new(sender, archive);
     let actor = Actor {
         shard: replica.shard,
         shards,
-        outside,
-        inbox: Inbox(sender.clone()),
-        state: State::default(),
+        services,
+        inbox: inbox.clone(),
+        state: ShardState::default(),
         leader: None,
         effects: Vec::new(),
     };
-    tokio::spawn(actor.run(replica.events, errands));
-    Inbox(sender)
+    tokio::spawn(actor.run(replica.events, envelopes));
+    inbox
 }
 
 impl Actor {
     async fn run(
         mut self,
-        mut events: mpsc::Receiver<Event<Entry>>,
-        mut errands: mpsc::Receiver<Errand>,
+        mut events: mpsc::Receiver<ReplicaEvent<ShardEntry>>,
+        mut envelopes: mpsc::Receiver<Envelope>,
     ) {
         let mut ticks = interval(TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -102,15 +68,19 @@ impl Actor {
             let outcome = tokio::select! {
                 biased;
                 _ = ticks.tick(), if self.leader.is_some() => {
-                    self.on_errand(Box::new(Leader::tick));
+                    // A node whose renewal waits in the inbox has not been silent.
+                    self.deliver_queued(&mut envelopes);
+                    if let Some(leader) = &mut self.leader {
+                        leader.tick(&self.state);
+                    }
                     Ok(())
                 }
                 count = events.recv_many(&mut happened, ROUND_EVENTS) => match count {
                     0 => break,
                     _ => self.on_events(&mut happened).await,
                 },
-                Some(errand) = errands.recv() => {
-                    self.on_errand(errand);
+                Some(envelope) = envelopes.recv() => {
+                    self.deliver(envelope);
                     Ok(())
                 }
             };
@@ -119,12 +89,10 @@ impl Actor {
                 break;
             }
             // The next round comes only when every ready connection has had its turn, and each may
-            // have left an errand. To take fewer than are here would be to fall ever further behind.
-            for errand in std::iter::from_fn(|| errands.try_recv().ok()).take(INBOX_DEPTH) {
-                self.on_errand(errand);
-            }
+            // have left a message. So all are taken now, or the leader would fall ever further behind.
+            self.deliver_queued(&mut envelopes);
             if let Some(leader) = &mut self.leader {
-                leader.flush();
+                leader.flush(&self.state);
             }
             // Lets what was just proposed or sent leave, before the next round begins.
             tokio::task::yield_now().await;
@@ -132,57 +100,91 @@ impl Actor {
         self.set_leader(None);
     }
 
-    fn on_errand(&mut self, errand: Errand) {
-        if let Some(leader) = &mut self.leader {
-            errand(leader, &self.state);
+    fn deliver_queued(&mut self, envelopes: &mut mpsc::Receiver<Envelope>) {
+        for envelope in std::iter::from_fn(|| envelopes.try_recv().ok()).take(INBOX_DEPTH) {
+            self.deliver(envelope);
         }
     }
 
-    async fn on_events(&mut self, events: &mut Vec<Event<Entry>>) -> postcard::Result<()> {
+    fn deliver(&mut self, Envelope { message, payer }: Envelope) {
+        let Some(leader) = &mut self.leader else { return };
+        match payer {
+            None => leader.handle(&self.state, message),
+            Some((budget, give_back)) if budget.is_spent() => _ = give_back.send(message),
+            Some((budget, _give_back)) => {
+                let began = Instant::now();
+                leader.handle(&self.state, message);
+                budget.charge(began.elapsed());
+            }
+        }
+    }
+
+    async fn on_events(
+        &mut self,
+        events: &mut Vec<ReplicaEvent<ShardEntry>>,
+    ) -> postcard::Result<()> {
         for event in events.drain(..) {
             self.on_event(event).await?;
         }
         Ok(())
     }
 
-    async fn on_event(&mut self, event: Event<Entry>) -> postcard::Result<()> {
+    async fn on_event(&mut self, event: ReplicaEvent<ShardEntry>) -> postcard::Result<()> {
         match event {
-            Event::Committed(entries) => entries.into_iter().for_each(|entry| self.apply(entry)),
-            Event::Snapshot(reply) => _ = reply.send(self.state.snapshot()),
-            Event::Restore(snapshot) => {
+            ReplicaEvent::Committed(entries) => {
+                for entry in entries {
+                    if self.apply(entry) > MANY_EFFECTS {
+                        tokio::task::yield_now().await;
+                    }
+                }
+            }
+            ReplicaEvent::Snapshot(reply) => _ = reply.send(self.state.snapshot()),
+            ReplicaEvent::Restore(snapshot) => {
                 self.set_leader(None);
                 let (stale, (reply, restored)) = (mem::take(&mut self.state), oneshot::channel());
-                self.outside.set_aside(Box::new(move || {
+                self.services.run_in_background(Box::new(move || {
                     drop(stale);
-                    _ = reply.send(State::restore(&snapshot));
+                    _ = reply.send(ShardState::restore(&snapshot));
                 }));
                 self.state = restored.await.or(Err(postcard::Error::SerdeDeCustom))??;
             }
-            Event::Lead(reign) => {
+            ReplicaEvent::Lead(leadership) => {
                 let (context, inbox) = (self.shards.context(), self.inbox.clone());
-                let outside = self.outside.clone();
-                let leader = Leader::new(self.shard, reign, context, outside, inbox, &self.state);
+                let services = self.services.clone();
+                let (term, ledger) = (leadership.term(), &self.state.ledger);
+                archive::writer::spawn(inbox.clone(), services.clone(), term, ledger);
+                let leader =
+                    Leader::new(self.shard, leadership, context, services, inbox, &self.state);
                 self.set_leader(Some(leader));
             }
-            Event::Follow => self.set_leader(None),
+            ReplicaEvent::Follow => self.set_leader(None),
         }
         Ok(())
     }
 
-    fn apply(&mut self, Entry { term, stamp_unix_us, change }: Entry) {
+    /// Applies a committed entry, which for a task's commands is [`kiln_ledger::Ledger::apply`], and gives
+    /// the effects to [`Leader::on_commit`] if this replica leads. Returns how many there were.
+    fn apply(&mut self, ShardEntry { term, stamp_unix_us, change }: ShardEntry) -> usize {
         if self.leader.as_ref().is_some_and(|leader| leader.term() != term) {
             self.set_leader(None);
         }
         self.state.ledger.stamp(stamp_unix_us);
         let reply = self.state.apply(change, &mut self.effects);
-        let effects = self.effects.drain(..);
+        let released = self.state.ledger.take_released_jobs();
+        if !released.is_empty() {
+            self.services.run_in_background(Box::new(move || drop(released)));
+        }
+        let (count, effects) = (self.effects.len(), self.effects.drain(..));
         if let Some(leader) = &mut self.leader {
             leader.on_commit(&self.state, effects, reply);
         }
+        count
     }
 
     fn set_leader(&mut self, leader: Option<Leader>) {
-        self.leader = leader;
+        if let Some(previous) = mem::replace(&mut self.leader, leader) {
+            previous.step_down();
+        }
         self.shards.0.leading.send_if_modified(|leading| match self.leader {
             Some(_) => leading.insert(self.shard),
             None => leading.remove(&self.shard),

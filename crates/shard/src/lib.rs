@@ -1,20 +1,22 @@
 //! One replica of a shard: applies its log and, on the leader, keeps leases, cancels and dispatches.
 //!
-//! Each replica is one task (`actor`) that owns the replicated `state`. While it leads, it also owns
-//! a `leader`, which holds all that is not replicated and dies with the reign. Calls and sessions
-//! come in through `service`, which asks the actor and waits outside it.
+//! Each replica is one Tokio task (`actor`) that owns the replicated `state`. While it leads, it
+//! also owns a `leader`, which holds everything that is not replicated and is dropped when the
+//! leadership ends. Calls and sessions arrive in `service`, whose handlers send messages to the
+//! leader and wait for its answers in their own tasks.
 
+mod access;
 mod actor;
-mod index;
+mod archive;
+mod audit;
+mod cached_calls;
+mod call_limiter;
 mod leader;
-mod live_objects;
+mod log_budget;
 mod registry;
-mod search;
+mod results;
 mod service;
 mod state;
-mod trust;
-mod turns;
-mod watchers;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -24,31 +26,53 @@ use std::{
 };
 
 use kiln_consensus::Replica;
-use kiln_placement::Policy;
-use kiln_protocol::{Leaders, NotLeader, Submit};
-use kiln_types::{Object, Refusal, ShardId, Spec};
+use kiln_ledger::Job;
+use kiln_net::Peer;
+use kiln_protocol::{Leaders, Misses, NotLeader, Submit};
+use kiln_scheduler::Policy;
+pub use kiln_scheduler::ReuseRequest;
+use kiln_types::{Refusal, ShardId, Spec};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
 
-use crate::actor::Inbox;
-pub use crate::state::Entry;
+use crate::leader::Inbox;
+pub use crate::{
+    archive::{BlobError, BlobStore, HistorySettings, MemoryBlobs, StoredBlob},
+    cached_calls::{CachedCall, CachedCalls},
+    results::{AcceptedResult, LOOKUP_BYTES, MemoryResults, ResultStore, StoredResult},
+    state::ShardEntry,
+};
 
-/// What a shard needs from the store and the sandbox, of which it knows nothing else.
+/// Everything that a shard needs from the rest of its node, such as the store and the sandbox.
 #[async_trait::async_trait]
-pub trait Outside: Send + Sync + 'static {
+pub trait ShardServices: Send + Sync + 'static {
     /// Turns a submit into a root task's spec, if its module can run and its objects are durable.
-    async fn admit(&self, submit: &Submit) -> Result<Spec, NotAdmitted>;
+    async fn admit(&self, user: &str, submit: &Submit) -> Result<Spec, NotAdmitted>;
 
-    /// For each of an earlier job's objects: the object, if it is on two nodes now and has been
-    /// kept from collection for long enough to commit a reference to it.
-    async fn take_up(&self, objects: &[Object]) -> Vec<Option<Object>>;
+    /// Where reusable results are kept.
+    fn results(&self) -> &dyn ResultStore;
 
-    /// Stores objects that have been taken up as a job's own result is stored, so that each can be
-    /// found by its handle alone.
-    async fn make_outputs(&self, objects: &[Object]) -> Option<Vec<Object>>;
+    /// Where finished jobs are archived.
+    fn blobs(&self) -> &dyn BlobStore;
+
+    /// How long finished jobs are kept.
+    fn history(&self) -> HistorySettings {
+        HistorySettings::default()
+    }
+
+    /// Notes, in the background, what the cached tasks of some ended jobs were called with.
+    fn remember_calls(&self, _jobs: Vec<CachedCalls>) {}
+
+    /// Learns, in the background, hints for later jobs from one that has ended.
+    fn profile(&self, _job: Arc<Job>) {}
+
+    /// Compares calls with those that were noted of their owner's earlier jobs.
+    async fn explain_misses(&self, _calls: CachedCalls) -> Misses {
+        Misses::default()
+    }
 
     /// Does long work on some other thread than the one that keeps leases.
-    fn set_aside(&self, work: Box<dyn FnOnce() + Send>);
+    fn run_in_background(&self, work: Box<dyn FnOnce() + Send>);
 
     /// The time since 1970. It is shown to people, and decides nothing.
     fn wall_clock(&self) -> Duration {
@@ -56,10 +80,10 @@ pub trait Outside: Send + Sync + 'static {
     }
 }
 
-/// Why there is no spec.
+/// Why [`ShardServices::admit`] did not produce a spec.
 #[derive(Debug)]
 pub enum NotAdmitted {
-    /// The job must change.
+    /// The submit is invalid, and would be refused again.
     Refused(Refusal),
     /// It cannot be judged now. The client will try again.
     Unavailable,
@@ -67,39 +91,42 @@ pub enum NotAdmitted {
 
 /// All the replicas on one node.
 #[derive(Clone)]
-pub struct Shards(Arc<Context>);
+pub struct LocalShards(Arc<SharedContext>);
 
-/// What they have in common.
-struct Context {
+/// The state that a node's replicas share.
+struct SharedContext {
     address: SocketAddr,
     leaders: Leaders,
     policy: Arc<Policy>,
     inboxes: Mutex<BTreeMap<ShardId, Inbox>>,
-    turns: turns::Turns,
+    limiter: call_limiter::CallLimiter,
     leading: watch::Sender<BTreeSet<ShardId>>,
 }
 
-impl Shards {
+impl LocalShards {
     /// `address` is where other nodes reach this one. `leaders` learns when a replica here leads.
     pub fn new(address: SocketAddr, leaders: Leaders, policy: Policy) -> Self {
-        let (inboxes, turns, leading) = Default::default();
-        Self(Arc::new(Context {
+        Self(Arc::new(SharedContext {
             address,
             leaders,
             policy: Arc::new(policy),
-            inboxes,
-            turns,
-            leading,
+            inboxes: Mutex::default(),
+            limiter: call_limiter::CallLimiter::default(),
+            leading: watch::Sender::default(),
         }))
     }
 
     /// Runs each replica that `replicas` yields, on the current runtime.
-    pub fn start(&self, mut replicas: mpsc::Receiver<Replica<Entry>>, outside: Arc<dyn Outside>) {
-        let this = self.clone();
+    pub fn start(
+        &self,
+        mut replicas: mpsc::Receiver<Replica<ShardEntry>>,
+        services: Arc<dyn ShardServices>,
+    ) {
+        let (this, archive) = (self.clone(), archive::ArchiveReader::new(services.clone()));
         tokio::spawn(async move {
             while let Some(replica) = replicas.recv().await {
                 let shard = replica.shard;
-                let inbox = actor::spawn(this.clone(), outside.clone(), replica);
+                let inbox = actor::spawn(this.clone(), services.clone(), archive.clone(), replica);
                 this.0.inboxes.lock().insert(shard, inbox);
             }
         });
@@ -110,8 +137,13 @@ impl Shards {
         self.0.leading.subscribe()
     }
 
-    fn context(&self) -> &Context {
+    fn context(&self) -> &SharedContext {
         &self.0
+    }
+
+    /// Like [`Self::inbox`], but if `peer` is a user, the leader's time is charged to their budget.
+    fn inbox_for(&self, peer: &Peer, shard: ShardId) -> Result<Inbox, NotLeader> {
+        Ok(self.inbox(shard)?.charged_to(self.0.limiter.time_budget(peer)))
     }
 
     fn inbox(&self, shard: ShardId) -> Result<Inbox, NotLeader> {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use kiln_net::{Revoked, Role, Share, Subject};
+use kiln_net::{InvitationShare, Principal, Revoked, Role};
 use kiln_protocol::trust::{Invite, Redeem, TrustError};
 use serde::{Deserialize, Serialize};
 
@@ -13,47 +13,49 @@ const MAX_NAMES: usize = 50_000;
 pub(crate) struct Registry {
     /// Those who were given a credential, and have not been revoked since. Those that a cluster was
     /// planned with are not here.
-    enrolled: BTreeMap<Subject, Role>,
+    enrolled: BTreeMap<Principal, Role>,
     revoked: Revoked,
-    /// Each node's latest, by its name.
-    invitations: BTreeMap<String, Invitation>,
+    /// The latest invitation for each node, by the node's name.
+    invitations: BTreeMap<String, InvitationRecord>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
-struct Invitation {
+struct InvitationRecord {
     id: [u8; 16],
     claim: Option<[u8; 16]>,
-    /// Forgotten once its node has joined.
-    share: Option<Share>,
+    /// The cluster's share of the secret. It is erased once the node has joined.
+    share: Option<InvitationShare>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum Command {
-    Enrol(Subject, Role),
-    Revoke(Subject),
+pub(crate) enum RegistryCommand {
+    Enrol(Principal, Role),
+    Revoke(Principal),
     Invite(Invite),
     Redeem(String, Redeem),
 }
 
 impl Registry {
-    pub(crate) fn apply(&mut self, command: Command) {
+    pub(crate) fn apply(&mut self, command: RegistryCommand) {
         match command {
-            Command::Enrol(subject, role) => _ = self.enrolled.entry(subject).or_insert(role),
-            Command::Revoke(subject) if self.is_revoked(&subject) => {}
-            Command::Revoke(subject) => {
+            RegistryCommand::Enrol(subject, role) => {
+                _ = self.enrolled.entry(subject).or_insert(role)
+            }
+            RegistryCommand::Revoke(subject) if self.is_revoked(&subject) => {}
+            RegistryCommand::Revoke(subject) => {
                 self.enrolled.remove(&subject);
-                if let Subject::Node(name) = &subject {
+                if let Principal::Node(name) = &subject {
                     self.invitations.remove(name);
                 }
                 *self.revoked.entry(subject).or_default() += 1;
             }
-            Command::Invite(Invite { name, id, share }) => {
+            RegistryCommand::Invite(Invite { name, id, share }) => {
                 if self.invitations.get(&name).is_none_or(|known| known.id != id) {
                     self.invitations
-                        .insert(name, Invitation { id, claim: None, share: Some(share) });
+                        .insert(name, InvitationRecord { id, claim: None, share: Some(share) });
                 }
             }
-            Command::Redeem(name, Redeem { id, claim }) => {
+            RegistryCommand::Redeem(name, Redeem { id, claim }) => {
                 if let Some(invitation) = self.invitations.get_mut(&name).filter(|it| it.id == id) {
                     invitation.claim.get_or_insert(claim);
                 }
@@ -71,7 +73,7 @@ impl Registry {
     /// A person may have several credentials, but all in one role. A node that has joined has one.
     pub(crate) fn may_enrol(
         &self,
-        subject: &Subject,
+        subject: &Principal,
         role: Role,
         has_joined: bool,
     ) -> Result<(), TrustError> {
@@ -86,20 +88,28 @@ impl Registry {
         }
     }
 
-    /// The share, unless another has claimed it.
-    pub(crate) fn share_for(&self, node: &str, redeem: &Redeem) -> Result<Share, TrustError> {
+    pub(crate) fn is_unclaimed(&self, node: &str, id: [u8; 16]) -> bool {
+        self.invitations.get(node).is_some_and(|it| it.id == id && it.claim.is_none())
+    }
+
+    /// Returns the cluster's share of an invitation, unless another caller has claimed it.
+    pub(crate) fn share_for(
+        &self,
+        node: &str,
+        redeem: &Redeem,
+    ) -> Result<InvitationShare, TrustError> {
         let invitation = self.invitations.get(node).filter(|it| it.id == redeem.id);
-        let Invitation { claim, share, .. } = invitation.ok_or(TrustError::TokenWithdrawn)?;
+        let InvitationRecord { claim, share, .. } = invitation.ok_or(TrustError::TokenWithdrawn)?;
         let is_theirs = claim.is_none_or(|claim| claim == redeem.claim);
         share.clone().filter(|_| is_theirs).ok_or(TrustError::TokenUsed)
     }
 
-    /// The generation of credentials that counts.
-    pub(crate) fn generation(&self, subject: &Subject) -> u32 {
+    /// The subject's current generation. Credentials of earlier generations are revoked.
+    pub(crate) fn generation(&self, subject: &Principal) -> u32 {
         self.revoked.get(subject).copied().unwrap_or(0)
     }
 
-    pub(crate) fn knows(&self, subject: &Subject) -> bool {
+    pub(crate) fn knows(&self, subject: &Principal) -> bool {
         self.enrolled.contains_key(subject) || self.revoked.contains_key(subject)
     }
 
@@ -112,14 +122,14 @@ impl Registry {
         let enrolled = self.enrolled.iter().map(|(subject, &role)| (subject, Some(role)));
         let mut latest = BTreeMap::from_iter(revoked);
         latest.extend(enrolled);
-        let person = |(subject, role): (&Subject, _)| match subject {
-            Subject::Person(name) => Some((name.clone(), role)),
-            Subject::Node(_) => None,
+        let person = |(subject, role): (&Principal, _)| match subject {
+            Principal::Person(name) => Some((name.clone(), role)),
+            Principal::Node(_) => None,
         };
         latest.into_iter().filter_map(person).collect()
     }
 
-    fn is_revoked(&self, subject: &Subject) -> bool {
+    fn is_revoked(&self, subject: &Principal) -> bool {
         self.revoked.contains_key(subject) && !self.enrolled.contains_key(subject)
     }
 }

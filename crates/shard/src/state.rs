@@ -3,88 +3,94 @@
 use std::io::{self, BufWriter, Write};
 
 use kiln_catalog::Catalog;
-use kiln_consensus::Source;
-use kiln_ledger::{Command, Effect, Ledger};
-use kiln_protocol::session::MAX_LOGGED_BYTES;
-use kiln_types::{SpecHash, TaskId};
+use kiln_consensus::LazyBytes;
+use kiln_ledger::{Effect, Ledger, LedgerCommand};
+use kiln_protocol::{audit::AuditEvent, session::MAX_LOGGED_BYTES};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    index::Index,
+    audit::AuditLog,
     registry::{self, Registry},
 };
 
-// An entry of acts holds a frame's worth, and then one more.
+// An entry of attempt events may hold a full frame plus one event of the largest size.
 const _: () = assert!(MAX_LOGGED_BYTES + (1 << 20) <= kiln_consensus::MAX_COMMAND_BYTES);
 
 const SNAPSHOT_BUFFER_BYTES: usize = 256 << 10;
 
 /// One entry of a shard's log.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Entry {
-    /// The reign that proposed it.
+pub struct ShardEntry {
+    /// The leadership that proposed it.
     pub(crate) term: u64,
-    /// When it was proposed. Only for people who watch.
+    /// When it was proposed, by the leader's wall clock. It is used only for tasks' histories.
     pub(crate) stamp_unix_us: u64,
-    pub(crate) change: Change,
+    pub(crate) change: StateChange,
 }
 
-impl Entry {
+impl ShardEntry {
     /// What it asks of the ledger.
-    pub fn commands(&self) -> &[Command] {
+    pub fn commands(&self) -> &[LedgerCommand] {
         match &self.change {
-            Change::Ledger(commands) => commands,
+            StateChange::Ledger(commands) => commands,
             _ => &[],
         }
     }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum Change {
-    Ledger(Vec<Command>),
+pub(crate) enum StateChange {
+    Ledger(Vec<LedgerCommand>),
     Catalog(kiln_catalog::Command),
-    Index(Vec<(SpecHash, TaskId)>),
-    Registry(registry::Command),
+    Registry(registry::RegistryCommand),
+    Audit { event: AuditEvent, unix_us: u64 },
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub(crate) struct State {
+pub(crate) struct ShardState {
     pub(crate) ledger: Ledger,
     pub(crate) catalog: Catalog,
-    pub(crate) index: Index,
     pub(crate) registry: Registry,
+    pub(crate) audit: AuditLog,
 }
 
-impl State {
+impl ShardState {
     pub(crate) fn apply(
         &mut self,
-        change: Change,
+        change: StateChange,
         effects: &mut Vec<Effect>,
     ) -> Option<kiln_catalog::Reply> {
         match change {
-            Change::Ledger(commands) => {
-                if let [Command::Join(node)] = &commands[..] {
+            StateChange::Ledger(commands) => {
+                if let [LedgerCommand::Join(node), ..] = &commands[..] {
                     self.registry.on_join(&node.name);
                 }
+                let changes_roster = commands
+                    .iter()
+                    .any(|it| matches!(it, LedgerCommand::Join(_) | LedgerCommand::Forget(_)));
                 commands.into_iter().for_each(|command| self.ledger.apply(command, effects));
+                if changes_roster {
+                    self.catalog
+                        .set_disks(self.ledger.roster().members().map(|it| it.info.disk_bytes));
+                }
                 None
             }
-            Change::Index(owners) => {
-                self.index.record(owners);
-                None
-            }
-            Change::Registry(command) => {
+            StateChange::Registry(command) => {
                 self.registry.apply(command);
                 None
             }
-            Change::Catalog(command) => Some(self.catalog.apply(command)),
+            StateChange::Audit { event, unix_us } => {
+                self.audit.append(event, unix_us);
+                None
+            }
+            StateChange::Catalog(command) => Some(self.catalog.apply(command)),
         }
     }
 
     /// This costs only a copy, which shares nearly all its memory with the state.
-    pub(crate) fn snapshot(&self) -> Source {
+    pub(crate) fn snapshot(&self) -> LazyBytes {
         let state = self.clone();
-        Source::new(move |out| {
+        LazyBytes::new(move |out| {
             let mut buffered = BufWriter::with_capacity(SNAPSHOT_BUFFER_BYTES, out);
             let encoded = postcard::to_io(&state, &mut buffered).map(drop);
             // Postcard hides why a write failed, and the flush does not.

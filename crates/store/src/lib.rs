@@ -2,13 +2,18 @@
 //!
 //! | Folder | Its job |
 //! |---|---|
-//! | `disk` | one node's durable packs, and its cache of chunks |
-//! | `cluster` | other processes: the catalog, and fetching from and shipping to holders |
-//! | `read` | the [`Reader`], which walks objects; nodes and clients share it |
-//! | `node` | the [`Store`]: what attempts write, serving peers, scrub, repair and collection |
-//! | `client` | the [`Client`]: put, get and pins |
+//! | `disk` | One node's durable packs, its archive and its cache of chunks. |
+//! | `cluster` | Calls to other processes: the catalog, and the nodes that hold packs. |
+//! | `read` | The [`Reader`], which walks objects. Nodes and clients share it. |
+//! | `node` | The [`Store`]: attempts' writes, serving peers, scrubbing, repair and garbage collection. |
+//! | `client` | The [`StoreClient`]: put, get, sync and pins. |
 //!
-//! Every future here may be awaited on any executor. What blocks runs on the store's own runtime.
+//! Three terms are used throughout. A *holder* of a pack is a node that has a copy of it. A copy
+//! *counts* toward durability if it is undamaged and its holder has checked it since it last started.
+//! To *hold* a pack is to take a short lease on it in the catalog, which keeps the garbage collector
+//! from dropping it.
+//!
+//! Every future here may be awaited on any executor. Blocking work runs on the store's own runtime.
 
 mod client;
 mod cluster;
@@ -17,14 +22,17 @@ mod disk;
 mod error;
 mod node;
 mod read;
+mod tuning;
 mod wire;
 
-pub use client::{Client, Piece, Progress, ShortPack, Stored};
-pub use cluster::{Referred, Shards};
-pub use config::{Config, Tuning, Wiring};
+pub use client::{IGNORE_FILE, LocalPath, Piece, Progress, ShortPack, StoreClient, Stored, Wanted};
+pub use cluster::Shards;
+pub use config::{StoreConfig, Wiring};
 pub use error::StoreError;
-pub use kiln_catalog::Pin;
-pub use kiln_types::{Entry, Item};
-pub use node::{BlobWriter, Durability, Scratch, Store};
-pub use read::Reader;
+pub use kiln_catalog::{Pin, PinNote, ShortCounts, Statement, UNLIMITED_BYTES};
+pub use kiln_protocol::ObjectOwner;
+pub use kiln_types::{Item, TreeEntry};
+pub use node::{BlobWriter, Durability, Scratch, Store, TreeWriter};
+pub use read::{MAX_WAITING_HINTS, ReadAhead, Reader};
+pub use tuning::Tuning;
 pub use wire::{GetStats, IsSettled, ReadThrough, Stats};

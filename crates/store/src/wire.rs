@@ -3,55 +3,77 @@
 use std::{net::SocketAddr, ops::Range};
 
 use bytes::Bytes;
-use kiln_format::{Excerpt, Hash, Link, Manifest, Pack, RecordKind};
+use kiln_catalog::PackFacts;
+use kiln_format::{Fingerprints, Hash, Link, Pack, PackManifest, Part, RangeProof, RecordKind};
 use kiln_net::{Access, Call, Lane};
-use kiln_types::{Handle, NodeRef, Object, PackId};
+use kiln_types::{Handle, NodeRef, Object, PackId, RecordSet};
 use serde::{Deserialize, Serialize};
 
 use crate::StoreError;
 
-/// The most records in one [`Fetch`]. That many of the largest still fit in a frame.
+/// The most records in one [`FetchRecords`]. That many of the largest still fit in a frame.
 pub(crate) const MAX_FETCH_RECORDS: usize = 48;
+
+/// The most packs in one [`ListCopies`]. If each has as many references as it may, the reply is 4
+/// MB.
+pub(crate) const MAX_LISTED_COPIES: usize = 256;
 
 /// The most packs whose holders one reply names.
 pub(crate) const MAX_DIRECTIONS: usize = 1024;
 
-/// The most passages in one [`FetchExcerpts`].
-pub(crate) const MAX_EXCERPTS: usize = 32;
-/// A longer read wastes little of its chunks, and chunks can be passed from reader to reader.
-pub(crate) const MAX_EXCERPT_BYTES: u64 = 32 << 10;
+/// Bounds on [`FetchReply::below`]: its bytes for each tree node that was asked for, and its
+/// length.
+pub(crate) const MAX_BELOW_BYTES: usize = 12 << 10;
+pub(crate) const MAX_NODES_BELOW: usize = 128;
+
+/// The most requests in one [`FetchRangeProofs`] or [`FetchByProxy`].
+pub(crate) const MAX_RANGE_PROOFS: usize = 32;
+/// Longer reads fetch whole chunks. They waste little of those, and chunks can be passed from
+/// reader to reader.
+pub(crate) const MAX_PROVED_RANGE_BYTES: u64 = 32 << 10;
 
 /// Asks for records of one pack.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Fetch {
+pub(crate) struct FetchRecords {
     pub pack: PackId,
     pub kind: RecordKind,
     pub hashes: Vec<Hash>,
-    pub manner: Manner,
+    pub mode: FetchMode,
+    /// Has the peer verify the records before it sends them, and so discover damage on its own
+    /// disk. A node asks for this after it has been sent a corrupt record. Records for clients are
+    /// always verified first.
+    pub verify: bool,
 }
 
+/// Whether the peer may refer the reader to another node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Manner {
-    /// To a holder, which must not point elsewhere.
+pub(crate) enum FetchMode {
+    /// Sent to a holder, which must serve the records itself.
     Direct,
-    /// To a holder, from the node at this address, which will cache the chunks and pass them on.
+    /// Sent to a holder by the node at this address, which will cache the chunks and serve them to
+    /// others. The holder may refer it to an earlier reader.
     Sharing(SocketAddr),
-    /// To a peer that a holder pointed to. It waits for chunks that it is still getting.
+    /// Sent to a peer that a holder referred the reader to. The peer waits for any chunks that it
+    /// is itself still fetching.
     Referred,
 }
 
-/// The reply to a [`Fetch`].
+/// The reply to a [`FetchRecords`].
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Served {
+pub(crate) struct FetchReply {
     /// One for each hash.
     pub answers: Vec<Fetched>,
-    /// Hints of who holds the other packs that the served nodes link to.
+    /// Location hints: the holders of the other packs that the served Merkle nodes link to.
     pub directions: Vec<(PackId, Vec<NodeRef>)>,
+    /// A few descendants of the served tree nodes from the same pack, sent unasked to save round
+    /// trips.
+    pub below: Vec<(Hash, Bytes)>,
 }
 
+/// The answer for one record.
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Fetched {
-    Record(Bytes),
+    Record(#[serde(with = "kiln_net::shared_bytes")] Bytes),
     Ask(Referral),
     Missing,
 }
@@ -64,23 +86,74 @@ pub(crate) struct Referral {
     pub depth: u8,
 }
 
-/// Asks for an excerpt of each passage that the node has.
+/// Asks for a range proof of each of these ranges. The reply has `None` for those that the node
+/// does not have.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct FetchExcerpts(pub Vec<Passage>);
+pub(crate) struct FetchRangeProofs(pub Vec<RangeRequest>);
 
 /// A range of the bytes under a blob's level-1 node.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Passage {
+pub(crate) struct RangeRequest {
     pub pack: PackId,
     pub node: Hash,
     pub range: Range<u64>,
 }
 
-/// Asks a node to fsync a pack. The reply is its receipt.
+/// Asks a proxy for items, which it takes from its cache or fetches from their holders. The reply
+/// has `None` for those that it could not get.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Keep {
+pub(crate) struct FetchByProxy(pub Vec<ProxyRequest>);
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ProxyRequest {
+    pub pack: PackId,
+    /// The holders that the reader knows of, so that the proxy need not ask the catalog.
+    pub holders: Vec<NodeRef>,
+    pub piece: ProxyItem,
+}
+
+/// A small part of a large blob.
+#[derive(Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) enum ProxyItem {
+    /// A Merkle node.
+    Node(Hash),
+    /// A range of the bytes under a level-1 node.
+    RangeProof(Hash, Range<u64>),
+}
+
+/// What a proxy gives for a [`ProxyItem`].
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) enum Proxied {
+    Node { record: Bytes, directions: Vec<(PackId, Vec<NodeRef>)> },
+    RangeProof(RangeProof),
+}
+
+impl Proxied {
+    /// How much of it is object data.
+    pub fn size_bytes(&self) -> usize {
+        match self {
+            Self::Node { record, .. } => record.len(),
+            Self::RangeProof(proof) => proof.size_bytes(),
+        }
+    }
+}
+
+/// Encodes a [`Pack`] as usual, without copying its data.
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Pack")]
+struct SharedPack {
+    manifest: PackManifest,
+    #[serde(with = "kiln_net::shared_bytes")]
+    data: Bytes,
+}
+
+/// Asks a node to write a pack and fsync it. The reply, the node's identity, is the writer's
+/// receipt.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct WritePack {
+    #[serde(with = "SharedPack")]
     pub pack: Pack,
-    /// All but nodes must show that the pack's id is theirs to use.
+    /// Proves that the sender may use the pack's id. Only nodes may leave it out.
     pub key: Option<UploadKey>,
 }
 
@@ -96,7 +169,7 @@ impl UploadKey {
         Self(rand::random())
     }
 
-    /// What the ids count up from.
+    /// The id from which the upload's pack ids count up.
     pub fn seed(&self) -> PackId {
         let (hash, mut seed) = (blake3::derive_key("kiln 2027-01 upload", &self.0), [0; 16]);
         seed[..Self::PREFIX_BYTES].copy_from_slice(&hash[..Self::PREFIX_BYTES]);
@@ -108,8 +181,9 @@ impl UploadKey {
     }
 }
 
+/// Why a node did not store a pack.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
-pub(crate) enum KeepError {
+pub(crate) enum WritePackError {
     #[error("its disk is full")]
     Full,
     #[error("too many writes are waiting for its disk")]
@@ -118,78 +192,179 @@ pub(crate) enum KeepError {
     Failed(String),
     #[error("{0}")]
     Unreachable(String),
+    #[error(transparent)]
+    OverQuota(kiln_catalog::OverQuota),
 }
 
 /// Asks a node to check an uploaded object, and then to make it findable by its handle.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Commit {
+pub(crate) struct CommitUpload {
     pub handle: Handle,
     pub pack: PackId,
+    /// For how long it is to be pinned, if at all.
+    pub pin_ms: Option<u64>,
+    /// What the list of pins is to call it.
+    pub label: String,
 }
 
-/// Asks a holder whether these links into its pack are true. It replies with the links that they
-/// lead to and that it has not checked.
+/// Asks a node to check the copy of an object whose root is in `pack`, and to pin it for the caller.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Follow {
+pub(crate) struct PinObject {
+    pub handle: Handle,
+    pub pack: PackId,
+    /// `None` is until it is unpinned.
+    pub left_ms: Option<u64>,
+    /// What the list of pins is to call it. If this is empty, it keeps any earlier label.
+    pub label: String,
+}
+
+/// Asks a holder to check that these links into its pack lead to the records that they claim.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct VerifyLinks {
     pub pack: PackId,
     pub digest: [u8; 16],
     pub links: Vec<Link>,
 }
 
-/// Why an object was not found to be whole.
+/// The reply to a [`VerifyLinks`] whose links were all valid.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct VerifiedLinks {
+    /// The records of the pack that were reached, and what they take up.
+    pub records: RecordSet,
+    pub size_bytes: u32,
+    /// Links found in those records, which the caller has yet to verify.
+    pub links: Vec<Link>,
+}
+
+/// Asks a holder which records of its pack are reachable from some of them. Invalid links are
+/// ignored.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct TraceRecords {
+    pub pack: PackId,
+    pub digest: [u8; 16],
+    /// The records to start from. `None` is all of them.
+    pub from: Option<Vec<Hash>>,
+    /// Records that have been traced already, and are not visited again.
+    pub known: RecordSet,
+}
+
+/// The reply to a [`TraceRecords`].
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct TracedRecords {
+    /// The records of the pack that were reached, and what they take up.
+    pub records: RecordSet,
+    pub size_bytes: u32,
+    /// The links that are still to be followed.
+    pub links: Vec<(PackId, Part)>,
+}
+
+/// Why an object could not be verified as complete, or could not be pinned.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
-pub(crate) enum Flaw {
+pub(crate) enum VerifyError {
     #[error("a link into pack {0} is false")]
     FalseLink(PackId),
     #[error("pack {0} is not stored")]
     Missing(PackId),
     #[error("it has too many parts")]
     TooLarge,
-    /// This one says nothing about the object.
+    /// This variant and the following ones say nothing about the object itself.
     #[error("{0}")]
     Unavailable(String),
+    #[error(transparent)]
+    OverQuota(kiln_catalog::OverQuota),
+    #[error("{0}")]
+    Refused(String),
 }
 
-impl From<StoreError> for Flaw {
+impl From<StoreError> for VerifyError {
     fn from(error: StoreError) -> Self {
         match error {
             StoreError::Unavailable(reason) => Self::Unavailable(reason),
+            StoreError::OverQuota(over) => Self::OverQuota(over),
+            StoreError::Invalid(reason) => Self::Refused(reason),
             other => Self::Unavailable(other.to_string()),
         }
     }
 }
 
-/// Asks a node what is in a pack, if it has it.
+impl From<VerifyError> for StoreError {
+    fn from(error: VerifyError) -> Self {
+        match error {
+            VerifyError::FalseLink(_) | VerifyError::TooLarge => {
+                Self::Invalid(format!("the object was refused: {error}"))
+            }
+            VerifyError::Missing(_) | VerifyError::Unavailable(_) => Self::unavailable(error),
+            VerifyError::OverQuota(over) => Self::OverQuota(over),
+            VerifyError::Refused(reason) => Self::Invalid(reason),
+        }
+    }
+}
+
+/// Asks a node for the manifest of a pack, if it has a copy.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Describe(pub PackId);
 
+/// The client's form of [`Describe`], since a client must not learn records' hashes. The client
+/// must name one of the pack's records, so that it cannot collect other packs' fingerprints and
+/// test guesses against them.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Description {
-    pub manifest: Manifest,
-    /// The node, if its copy counts.
-    pub voucher: Option<NodeRef>,
+pub(crate) struct GetFingerprints {
+    pub pack: PackId,
+    pub known_record: Hash,
 }
 
-/// Asks a node to get a copy of a pack from its holders.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Adopt(pub PackId);
+pub(crate) struct Description<T> {
+    pub contents: T,
+    /// The answering node, if its copy is sound.
+    pub sound_holder: Option<NodeRef>,
+}
 
-/// Asks a holder to give up its copy, if the catalog agrees that those of `keepers` are enough.
+/// Asks a node which of these packs it has. It answers for at most [`MAX_LISTED_COPIES`].
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ListCopies(pub Vec<PackId>);
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct CopyList {
+    pub holder: NodeRef,
+    pub machine: String,
+    /// One for each pack asked about: if the node has a copy, its facts and whether it is sound.
+    pub copies: Vec<Option<(PackFacts, bool)>>,
+}
+
+/// Asks a node to make sure that it has a sound copy of a pack, fetching it from other holders if
+/// need be.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Replicate(pub PackId);
+
+/// Asks a holder to delete its copy, if the catalog agrees that the copies on `remaining` are
+/// enough.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Release {
     pub pack: PackId,
-    pub keepers: Vec<NodeRef>,
+    pub remaining: Vec<NodeRef>,
 }
 
-/// Asks a holder to report these packs again, and so learn that they have been collected.
+/// Tells a holder that packs have been collected, so that it asks the catalog about them now. Each
+/// that is to be archived comes with the user whose reusable result leads to it.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Recheck(pub Vec<PackId>);
+pub(crate) struct Retire(pub Vec<(PackId, Option<std::sync::Arc<str>>)>);
+
+/// Tells a holder that packs have been pruned, so that it asks the catalog about them now.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Prune(pub Vec<PackId>);
+
+/// Asks a node to make its copies of these packs sound, by restoring them from its archive or by
+/// checking those that it has not checked since it started.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Unarchive(pub Vec<PackId>);
 
 /// Has a node read all of a blob in order, as a task that named it would. It warms the cache.
 #[derive(Serialize, Deserialize)]
 pub struct ReadThrough(pub Object);
 
-/// Asks a draining node whether it takes no more packs, and the catalog knows of all that it has.
+/// Asks a draining node whether it has stopped accepting packs, and the catalog knows of every pack
+/// that it has.
 #[derive(Serialize, Deserialize)]
 pub struct IsSettled;
 
@@ -204,9 +379,15 @@ pub struct Stats {
     pub sent_bytes: u64,
     /// Bytes of records that it fetched for its readers.
     pub fetched_bytes: u64,
+    /// Bytes of chunks that it fetched before any task asked to read them.
+    pub prefetched_bytes: u64,
+    /// How many of those no task has read. It falls when one does.
+    pub unread_bytes: u64,
+    /// Hints that it dropped because too many of a task's were waiting.
+    pub dropped_hints: u64,
     /// What its packs take on disk.
     pub durable_bytes: u64,
-    /// What its cache takes on disk.
+    /// What its cache and its archive take on disk.
     pub cache_bytes: u64,
     /// The most that those two may take together.
     pub budget_bytes: u64,
@@ -214,7 +395,7 @@ pub struct Stats {
     pub room_bytes: u64,
     /// How many packs it has.
     pub packs: u64,
-    /// How many of those are damaged, and not yet mended.
+    /// How many of those are damaged, and not yet healed.
     pub damaged_packs: u64,
 }
 
@@ -228,22 +409,29 @@ macro_rules! calls {
         })*
 
         #[test]
-        fn no_bytes_from_a_peer_upset_the_decoder_of_a_call() {
-            $(kiln_fuzz::call::<$call>();)*
+        fn fuzz_store_wire() {
+            kiln_fuzz::wire("store_wire", &[$(kiln_fuzz::call::<$call>()),*]);
         }
     };
 }
 
 calls! {
-    Fetch => Served, "store.fetch", Anyone;
-    FetchExcerpts => Vec<Option<Excerpt>>, "store.fetch_excerpts", Node;
-    Keep => Result<NodeRef, KeepError>, "store.keep", Anyone;
-    Commit => Result<(), Flaw>, "store.commit", Anyone;
-    Follow => Result<Vec<Link>, Flaw>, "store.follow", Node;
-    Describe => Option<Description>, "store.describe", Anyone;
-    Adopt => Result<(), KeepError>, "store.adopt", Node;
+    FetchRecords => FetchReply, "store.fetch", Anyone;
+    FetchRangeProofs => Vec<Option<RangeProof>>, "store.fetch_range_proofs", Node;
+    FetchByProxy => Vec<Option<Proxied>>, "store.fetch_by_proxy", Node;
+    WritePack => Result<NodeRef, WritePackError>, "store.keep", Anyone;
+    CommitUpload => Result<(), VerifyError>, "store.commit", Anyone;
+    PinObject => Result<(), VerifyError>, "store.pin", Anyone;
+    VerifyLinks => Result<VerifiedLinks, VerifyError>, "store.verify_links", Node;
+    TraceRecords => Result<TracedRecords, VerifyError>, "store.trace", Node;
+    Describe => Option<Description<PackManifest>>, "store.describe", Node;
+    GetFingerprints => Option<Description<Fingerprints>>, "store.fingerprints", Anyone;
+    ListCopies => CopyList, "store.list_copies", Node;
+    Replicate => Result<(), WritePackError>, "store.replicate", Node;
     Release => (), "store.release", Node;
-    Recheck => (), "store.recheck", Node;
+    Retire => (), "store.retire", Node;
+    Prune => (), "store.prune", Node;
+    Unarchive => (), "store.unarchive", Node;
     ReadThrough => Result<(), String>, "store.read_through", Operator;
     IsSettled => bool, "store.is_settled", Operator;
     GetStats => Stats, "store.stats", Anyone;

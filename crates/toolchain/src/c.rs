@@ -1,4 +1,4 @@
-//! Builds C files into a module, from nothing of Kiln's but `wit/kiln.wit`.
+//! Builds C files into a module, from nothing of Kiln's but `sdk/wit/kiln.wit`.
 //!
 //! These are the steps of `wit-bindgen c`, `clang` and `wasm-tools component new`.
 
@@ -10,34 +10,37 @@ use std::{
 use wasm_encoder::{ComponentSection, CustomSection};
 use wit_bindgen_core::{Files, wit_parser::Resolve};
 
-use crate::{Error, Guest, Messages, WIT, command, component, io_error, setup};
+use crate::{
+    BuiltModule, CompilerMessages, Error, WIT, adapter::component, command, io_error, setup,
+};
 
 /// Lists a C project's entrypoints, as the SDK's macro does a crate's.
 pub(crate) const ENTRYPOINTS_FILE: &str = "entrypoints.json";
 
-pub(crate) fn build(folder: &Path, messages: Messages) -> Result<Guest, Error> {
+pub(crate) fn build(folder: &Path, messages: CompilerMessages) -> Result<BuiltModule, Error> {
     let work = tempfile::tempdir().map_err(io_error(env::temp_dir()))?;
     let (work, core) = (work.path(), work.path().join("core.wasm"));
     write_bindings(work)?;
     let mut sources = files_in(folder, &["c"])?;
-    // WASI's C library gives `malloc` and `memcpy`. Using its files or clocks fails in `component`.
     messages.compile(
         command(setup::zig()?)
             .args(["cc", "--target=wasm32-wasi", "-mexec-model=reactor", "-msimd128", "-O2", "-g0"])
             .args(sources.iter().chain(&files_in(work, &["c", "o"])?))
             .args(["-I".as_ref(), work, "-o".as_ref(), &core]),
+        |_| None,
     )?;
     let mut wasm = component(&fs::read(&core).map_err(io_error(&core))?)?;
     let entrypoints = folder.join(ENTRYPOINTS_FILE);
     let data = fs::read(&entrypoints).map_err(io_error(&entrypoints))?.into();
     CustomSection { name: "kiln.entrypoints".into(), data }.append_to_component(&mut wasm);
     sources.push(entrypoints);
-    Ok(Guest { wasm, sources })
+    Ok(BuiltModule { wasm, sources })
 }
 
 /// Writes `module.h`, `module.c`, and an object file that describes the world.
 fn write_bindings(folder: &Path) -> Result<(), Error> {
-    let (mut resolve, mut files) = (Resolve::new(), Files::default());
+    let mut resolve = Resolve::new();
+    let mut files = Files::default();
     let package = resolve.push_str("kiln.wit", WIT);
     let world = package.and_then(|package| resolve.select_world(&[package], Some("module")));
     let mut generator = wit_bindgen_c::Opts::default().build();
@@ -49,7 +52,7 @@ fn write_bindings(folder: &Path) -> Result<(), Error> {
         .map_err(io_error(folder))
 }
 
-/// In order of name, so that equal sources make an equal module.
+/// The files with these extensions, sorted by name so that equal sources give an equal module.
 fn files_in(folder: &Path, extensions: &[&str]) -> Result<Vec<PathBuf>, Error> {
     let paths = fs::read_dir(folder).map_err(io_error(folder))?.flatten().map(|entry| entry.path());
     let is_wanted =

@@ -2,33 +2,34 @@
 //!
 //! Everything here is safe to call from several processes at once, and from a build script.
 
+mod adapter;
 mod c;
 mod rust;
 mod setup;
 
 use std::{
     ffi::OsStr,
-    io,
+    io::{self, BufRead, BufReader, IsTerminal},
     path::{Path, PathBuf},
     process::{Command, Stdio},
 };
 
 /// What guests are compiled for.
-pub const TARGET: &str = "wasm32-unknown-unknown";
+pub const TARGET: &str = "wasm32-wasip1";
 
 /// The boundary between a task and Kiln.
-pub const WIT: &str = include_str!("../../../wit/kiln.wit");
+pub const WIT: &str = include_str!("../../../sdk/wit/kiln.wit");
 
-/// A guest, built.
+/// The result of a build.
 #[derive(Clone, Debug)]
-pub struct Guest {
-    /// The component, ready to be stored and run.
+pub struct BuiltModule {
+    /// The module, ready to be stored and run.
     pub wasm: Vec<u8>,
     /// The files that it was built from.
     pub sources: Vec<PathBuf>,
 }
 
-impl Guest {
+impl BuiltModule {
     /// Tells Cargo, from a build script, to run the script again when the guest changes.
     pub fn rerun_if_changed(&self) {
         for source in &self.sources {
@@ -37,52 +38,111 @@ impl Guest {
     }
 }
 
+/// How to build a project.
+#[derive(Clone, Debug)]
+pub struct BuildOptions {
+    /// Whether the compiler's messages are shown.
+    pub messages: CompilerMessages,
+    /// The optimisation profile for Rust.
+    pub profile: BuildProfile,
+    /// Cargo's `--features`.
+    pub features: Vec<String>,
+    /// Cargo's `--no-default-features`.
+    pub no_default_features: bool,
+}
+
+impl BuildOptions {
+    /// For tests and build scripts: no messages, the release profile, and the default features.
+    pub const QUIET: Self = Self {
+        messages: CompilerMessages::Kept,
+        profile: BuildProfile::Release,
+        features: Vec::new(),
+        no_default_features: false,
+    };
+}
+
+/// The optimisation profile for Rust. The two profiles give different modules, which cannot reuse
+/// each other's results.
+#[derive(Clone, Copy, Debug)]
+pub enum BuildProfile {
+    /// The project's release profile, without the settings that make each edit slow to build.
+    Quick,
+    /// The project's release profile as it is.
+    Release,
+}
+
 /// What becomes of a compiler's progress, warnings and errors.
 #[derive(Clone, Copy, Debug)]
-pub enum Messages {
+pub enum CompilerMessages {
     /// They go to standard error as they come.
     Shown,
     /// They are kept for the error, if there is one.
     Kept,
 }
 
-impl Messages {
-    /// Runs a compiler, and gives its standard output.
-    fn compile(self, compiler: &mut Command) -> Result<String, Error> {
-        match self {
-            Self::Kept => output(compiler),
-            Self::Shown => output(compiler.stderr(Stdio::inherit())).map_err(|error| match error {
-                Error::Failed { .. } => Error::NotCompiled,
-                error => error,
-            }),
+impl CompilerMessages {
+    /// Runs a compiler, and returns its standard output. If it fails, `explain` is given its
+    /// messages, and may turn them into a better error.
+    fn compile(
+        self,
+        compiler: &mut Command,
+        explain: impl FnOnce(&str) -> Option<Error>,
+    ) -> Result<String, Error> {
+        let Self::Shown = self else { return output(compiler) };
+        if io::stderr().is_terminal() {
+            compiler.env("CARGO_TERM_COLOR", "always");
+        }
+        let failed = io_error(compiler.get_program().to_owned());
+        let mut shown = String::new();
+        let ended =
+            compiler.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().and_then(|mut child| {
+                let lines = child.stderr.take().map(|stderr| BufReader::new(stderr).split(b'\n'));
+                std::thread::scope(|scope| {
+                    scope.spawn(|| {
+                        for line in lines.into_iter().flatten().map_while(Result::ok) {
+                            let line = String::from_utf8_lossy(&line) + "\n";
+                            // Cargo runs once for each module, so hide its "Finished" lines: the
+                            // user sees one build.
+                            if !line.contains("`release` profile [") {
+                                eprint!("{line}");
+                            }
+                            shown += &line;
+                        }
+                    });
+                    child.wait_with_output()
+                })
+            });
+        match ended.map_err(failed)? {
+            ended if ended.status.success() => Ok(String::from_utf8_lossy(&ended.stdout).into()),
+            _ => Err(explain(&shown).unwrap_or(Error::NotCompiled)),
         }
     }
 }
 
-/// Builds the project in `folder` quietly. See [`build_with`].
-pub fn build(folder: &Path) -> Result<Guest, Error> {
-    build_with(folder, Messages::Kept)
+/// Builds the project in `folder` quietly, with its release profile. See [`build_with`].
+pub fn build(folder: &Path) -> Result<BuiltModule, Error> {
+    build_with(folder, &BuildOptions::QUIET)
 }
 
 /// Builds the Rust crate or the C files in `folder`. Sets up the compiler first, if need be.
-pub fn build_with(folder: &Path, messages: Messages) -> Result<Guest, Error> {
+pub fn build_with(folder: &Path, options: &BuildOptions) -> Result<BuiltModule, Error> {
     let whole = folder.canonicalize().map_err(io_error(folder))?;
     if whole.join("Cargo.toml").exists() {
-        rust::build(&whole, messages)
+        rust::build(&whole, options)
     } else if whole.join(c::ENTRYPOINTS_FILE).exists() {
-        c::build(&whole, messages)
+        c::build(&whole, options.messages)
     } else {
         Err(Error::NotAProject { folder: folder.into() })
     }
 }
 
-/// Wraps core WebAssembly that was linked with the boundary's bindings.
-fn component(core: &[u8]) -> Result<Vec<u8>, Error> {
-    wit_component::ComponentEncoder::default()
-        .validate(true)
-        .module(core)
-        .and_then(|mut encoder| encoder.encode())
-        .map_err(|error| Error::NotAComponent { reason: format!("{error:#}") })
+/// Builds the binary called `name`, of the Rust crate in `folder`, into a WASI command.
+pub fn build_program(
+    folder: &Path,
+    name: &str,
+    options: &BuildOptions,
+) -> Result<BuiltModule, Error> {
+    rust::build_program(&folder.canonicalize().map_err(io_error(folder))?, name, options)
 }
 
 /// Why a guest was not built.
@@ -95,7 +155,7 @@ pub enum Error {
     NoToolchain { output: String },
     #[error("`{command}` failed:\n{output}")]
     Failed { command: String, output: String },
-    #[error("no C compiler for WebAssembly could be set up; install Zig. {output}")]
+    #[error("no C compiler for WebAssembly could be set up. {output}")]
     NoCCompiler { output: String },
     #[error("the project did not compile")]
     NotCompiled,
@@ -106,9 +166,27 @@ pub enum Error {
     )]
     NotAProject { folder: PathBuf },
     #[error(
-        "the project imports something that Kiln does not offer, such as JavaScript or WASI; \
-         turn off the dependency or the feature that wants it: {reason}"
+        "{culprit} does not build for {TARGET}, and the compiler's errors above say why. Often a \
+         crate needs threads, sockets, processes, signals or a system library, which a task lacks. \
+         Try `default-features = false`, or another crate"
     )]
+    NotPortable { culprit: String },
+    #[error(
+        "{culprit} needs `{name}` from `{module}`, and a task has only Kiln's calls and WASI's; \
+         turn off the feature that needs it (try `default-features = false`), or use another crate"
+    )]
+    UnknownImport { culprit: String, module: String, name: String },
+    #[error(
+        "two crates with tasks are called `{name}`, so calls cannot tell their modules apart; \
+         depend on only one version of it, or rename one"
+    )]
+    SameName { name: String },
+    #[error(
+        "the module `{package}` cannot get its feature `{feature}` from the command line, since it is \
+         outside the workspace; make it a member, or turn the feature on in Cargo.toml"
+    )]
+    FeatureOutsideWorkspace { package: String, feature: String },
+    #[error("the project does not fit this version of Kiln; try `kiln new --sdk-only`: {reason}")]
     NotAComponent { reason: String },
     #[error("{}: {error}", path.display())]
     Io { path: PathBuf, error: io::Error },
@@ -118,13 +196,8 @@ fn io_error(path: impl AsRef<Path>) -> impl FnOnce(io::Error) -> Error {
     move |error| Error::Io { path: path.as_ref().into(), error }
 }
 
-/// The folder of a guest in this repository's `guests/`, for tests and build scripts.
-pub fn repository_guest(name: &str) -> PathBuf {
-    Path::new(env!("CARGO_MANIFEST_DIR")).join("../../guests").join(name)
-}
-
-/// A command without the settings that Cargo and Clippy give to a build script or a test, which
-/// are meant for the host.
+/// Makes a command without the variables that Cargo and Clippy set for a build script or a test.
+/// Those are meant for the host, and would break a build for WebAssembly.
 fn command(program: impl AsRef<OsStr>) -> Command {
     const HOST_SETTINGS: [&str; 8] = [
         "CARGO_BUILD_TARGET",

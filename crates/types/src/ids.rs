@@ -1,8 +1,11 @@
-//! The names of jobs, tasks, attempts, nodes and shards.
+//! The ids of jobs, tasks, attempts, nodes and shards.
 
 use std::{fmt, str::FromStr};
 
 use serde::{Deserialize, Serialize};
+
+/// The user who makes a cluster. What any operator uploads or pins is charged to this name.
+pub const FIRST_OPERATOR: &str = "operator";
 
 /// Text that does not name what it was meant to.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -24,17 +27,19 @@ fn derive<const N: usize>(context: &str, parts: &[&[u8]]) -> [u8; N] {
 }
 
 /// A job. The client chooses it, so that a submit that is retried makes one job.
+/// No two jobs have the same, even if they were submitted under the same [`JobKey`].
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct JobId(pub [u8; 16]);
 
 impl JobId {
-    /// The job that `user` calls `key`.
+    /// An id that follows from any text, and that `user` may submit under.
     pub fn from_key(user: &str, key: &str) -> Self {
         Self(derive("kiln job", &[user.as_bytes(), key.as_bytes()])).marked_for(user)
     }
 
-    /// This id, with its last four bytes made from the rest and `user`. A user may submit only under
-    /// ids that bear their mark, so they cannot take one that another will need.
+    /// Replaces the last four bytes of this id with a hash of the rest and of `user`. A user may
+    /// submit only under ids that are marked for them in this way, so they cannot take an id that
+    /// another user will need.
     pub fn marked_for(mut self, user: &str) -> Self {
         let (chosen, mark) = self.0.split_at_mut(12);
         mark.copy_from_slice(&derive::<4>("kiln job owner", &[user.as_bytes(), chosen]));
@@ -47,6 +52,22 @@ impl JobId {
     }
 
     /// The shard that the whole job lives in.
+    pub fn shard(self, shard_count: u16) -> ShardId {
+        ShardId::of(&self.0, shard_count)
+    }
+}
+
+/// What a user calls a job, so as to find it again from another process.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct JobKey([u8; 16]);
+
+impl JobKey {
+    /// Hashes a key together with its user's name, so that different users' keys never collide.
+    pub fn new(user: &str, key: &str) -> Self {
+        Self(derive("kiln job", &[user.as_bytes(), key.as_bytes()]))
+    }
+
+    /// The shard of every job that is submitted under this key.
     pub fn shard(self, shard_count: u16) -> ShardId {
         ShardId::of(&self.0, shard_count)
     }

@@ -1,25 +1,39 @@
-//! Ids, handles, specs and errors: the words that every other crate speaks.
+//! The types that all other crates share: ids, handles, specs, outcomes and refusals.
 
 mod caps;
+mod child_ids;
+mod hint;
 mod ids;
 mod manifest;
+mod nans;
 mod node;
 mod object;
 mod outcome;
+mod records;
 mod spec;
 mod timing;
 mod tree;
 
 pub use caps::{Cap, Caps};
-pub use ids::{AttemptId, Incarnation, JobId, NodeId, ParseError, ShardId, SpecHash, TaskId};
-pub use manifest::{Entrypoint, Manifest, Param};
+pub use child_ids::ChildIds;
+pub use hint::{Hint, LastRun, Near, ProfileId};
+pub use ids::{
+    AttemptId, FIRST_OPERATOR, Incarnation, JobId, JobKey, NodeId, ParseError, ShardId, SpecHash,
+    TaskId,
+};
+pub use manifest::{EmbeddedModule, Entrypoint, MAX_ENTRYPOINT_BYTES, Manifest, Param};
+pub use nans::Nans;
 pub use node::{NodeInfo, NodeRef};
-pub use object::{Handle, Home, Kind, MAX_INLINE_BYTES, Object, PackId, Receipt};
+pub use object::{Handle, Home, MAX_INLINE_BYTES, Object, ObjectKind, PackId, Receipt, WriterId};
 pub use outcome::{Failure, FailureKind, Outcome, Publication, Refusal, Stopped};
-pub use spec::{HANDLE_BYTES, Limits, MAX_PAYLOAD_BYTES, Options, Payload, Read, Spec};
+pub use records::{MAX_PACK_RECORDS, RecordSet};
+pub use spec::{
+    HANDLE_BYTES, Limits, MAX_PAYLOAD_BYTES, MAX_SHOWN_PATH_BYTES, NAMED_OBJECTS, Options, Payload,
+    Read, Spec,
+};
 pub use timing::{Phase, Phases, Span};
-pub use tree::{Entry, Item};
+pub use tree::{Ancestors, Item, TreeEntry};
 
 /// The format of a node's folder, and of the ledger's logs and snapshots in it. Raise it whenever
 /// anything that is stored changes its encoding.
-pub const DISK_VERSION: u32 = 2;
+pub const DISK_VERSION: u32 = 3;

@@ -1,23 +1,112 @@
-//! What a module says about its entrypoints.
+//! What a module says about its entrypoints, and about the modules that it carries.
 
-use std::fmt;
+use std::{fmt, ops::Range};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Caps, Object, Options, Payload, Refusal, Spec};
+use crate::{Cap, Caps, Handle, Limits, Object, Options, Payload, Refusal, Spec};
+
+/// The most that an entrypoint's name may take.
+pub const MAX_ENTRYPOINT_BYTES: usize = 128;
+/// The only entrypoint of a WASI command. It answers to any name, which the program gets as its own.
+const COMMAND: &str = "*";
 
 /// A module's entrypoints.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Manifest {
     /// In order of name.
     pub entrypoints: Vec<Entrypoint>,
+    /// The modules inside this one, at any depth, in order of name.
+    pub modules: Vec<EmbeddedModule>,
+    /// Roughly what each guest takes besides its linear memory. It counts against the task's limit.
+    pub instance_bytes: u64,
+}
+
+/// A whole module that another carries, so that it can spawn its tasks. Those run, and are reused,
+/// under the inner module's own handle.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EmbeddedModule {
+    /// What comes before `::` in the name of one of its entrypoints.
+    pub name: String,
+    /// Where its bytes begin in the outer module.
+    pub offset_bytes: u64,
+    /// Computed from those bytes, and never declared, since knowing a hash must grant nothing.
+    pub handle: Handle,
+}
+
+impl EmbeddedModule {
+    /// Where its bytes are in the outer module.
+    pub fn range(&self) -> Range<u64> {
+        self.offset_bytes..self.offset_bytes + self.handle.len_bytes
+    }
 }
 
 impl Manifest {
-    /// The entrypoint called `name`.
+    /// What every WASI command declares. `docs/tools.md` describes its arguments and its result.
+    pub fn of_command() -> Self {
+        let params = [
+            ("args", "Vec<String>"),
+            ("env", "Vec<String>"),
+            ("stdin", "Option<Blob>"),
+            ("mounts", "Vec<Mount>"),
+        ];
+        let limits = Limits { memory_bytes: 1 << 30, ..Limits::default() };
+        let entrypoint = Entrypoint {
+            name: COMMAND.into(),
+            params: params
+                .map(|(name, shape)| Param { name: name.into(), shape: shape.into() })
+                .into(),
+            caps: [Cap::Read, Cap::Write, Cap::Clock].into_iter().collect(),
+            grants: Caps::default(),
+            options: Options { limits, cache: true, ..Options::default() },
+        };
+        Self { entrypoints: vec![entrypoint], ..Self::default() }
+    }
+
+    /// Whether the module is a WASI command.
+    pub fn is_command(&self) -> bool {
+        matches!(&self.entrypoints[..], [only] if only.name == COMMAND)
+    }
+
+    /// The spec that calls the entrypoint `name` of `module`, for a parent that may grant `grantable`.
+    pub fn spec(
+        &self,
+        name: &str,
+        module: Object,
+        args: Payload,
+        grantable: Caps,
+    ) -> Result<Spec, Refusal> {
+        let mut spec =
+            Spec { entrypoint: name.into(), ..self.entrypoint(name)?.spec(module, args) };
+        // A command cannot say whether it needs the real time, so it gets that only if it may.
+        if self.is_command() && !grantable.allows(Cap::Clock) {
+            spec.caps = spec.caps.without(Cap::Clock);
+        }
+        Ok(spec)
+    }
+
+    /// The embedded modules that may have the entrypoint `name`, and what they would call it.
+    ///
+    /// There are none if this module has it itself. `textures::cook` can only be in `textures`. A bare
+    /// `cook` may be in any of them, and the caller accepts it if it is in exactly one.
+    pub fn candidates<'a>(&self, name: &'a str) -> (&[EmbeddedModule], &'a str) {
+        if self.modules.is_empty() || self.entrypoints.iter().any(|it| it.name == name) {
+            return (&[], name);
+        }
+        let Some((module, inner_name)) = name.split_once("::") else {
+            return (&self.modules, name);
+        };
+        let named = self.modules.iter().find(|it| it.name == module);
+        (named.map_or(&[], std::slice::from_ref), inner_name)
+    }
+
+    /// The entrypoint that answers to `name`.
     pub fn entrypoint(&self, name: &str) -> Result<&Entrypoint, Refusal> {
-        self.entrypoints.iter().find(|entrypoint| entrypoint.name == name).ok_or_else(|| {
-            let known = self.entrypoints.iter().map(|entrypoint| entrypoint.name.clone()).collect();
+        let is_any = self.is_command() && name.len() <= MAX_ENTRYPOINT_BYTES;
+        self.entrypoints.iter().find(|it| is_any || it.name == name).ok_or_else(|| {
+            let own = self.entrypoints.iter().map(|entrypoint| entrypoint.name.clone());
+            let known =
+                own.chain(self.modules.iter().map(|it| format!("{}::*", it.name))).collect();
             Refusal::UnknownEntrypoint { entrypoint: name.into(), known }
         })
     }
@@ -48,7 +137,9 @@ impl Entrypoint {
             caps: self.caps,
             grants: self.grants,
             options: self.options.clone(),
+            nans: crate::Nans::NATIVE,
             reads: Vec::new(),
+            paths: Vec::new(),
         }
     }
 }

@@ -31,6 +31,8 @@ pub struct NodeInfo {
     pub slots: u32,
     /// The memory that it has for guests.
     pub memory_bytes: u64,
+    /// What its store may take up.
+    pub disk_bytes: u64,
     /// What tasks can ask for it by.
     pub labels: BTreeSet<String>,
 }

@@ -7,12 +7,13 @@ use serde::{Deserialize, Serialize};
 
 use crate::{HANDLE_BYTES, NodeRef, ParseError, ShardId, ids::from_hex};
 
-/// Blobs up to this size ride in the ledger's log, and need no pack.
+/// A blob up to this size is stored inline in the ledger's log, and needs no pack, unless its
+/// payload has many such blobs.
 pub const MAX_INLINE_BYTES: usize = 4096;
 
 /// The two kinds of object.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub enum Kind {
+pub enum ObjectKind {
     /// Bytes.
     Blob,
     /// Named files and folders.
@@ -23,7 +24,7 @@ pub enum Kind {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Handle {
     /// Blob or tree.
-    pub kind: Kind,
+    pub kind: ObjectKind,
     /// A blob's length, or the total of a tree's files.
     pub len_bytes: u64,
     /// The root of its Merkle tree.
@@ -33,7 +34,7 @@ pub struct Handle {
 /// `blob-HASH-LENGTH` or `tree-HASH-LENGTH`.
 impl fmt::Display for Handle {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let kind = if self.kind == Kind::Blob { "blob" } else { "tree" };
+        let kind = if self.kind == ObjectKind::Blob { "blob" } else { "tree" };
         write!(f, "{kind}-{}-{}", hex::encode(self.hash), self.len_bytes)
     }
 }
@@ -46,8 +47,8 @@ impl FromStr for Handle {
             let (kind, rest) = text.split_once('-')?;
             let (hash, len_bytes) = rest.split_once('-')?;
             let kind = match kind {
-                "blob" => Kind::Blob,
-                "tree" => Kind::Tree,
+                "blob" => ObjectKind::Blob,
+                "tree" => ObjectKind::Tree,
                 _ => return None,
             };
             Some(Self { kind, len_bytes: len_bytes.parse().ok()?, hash: from_hex(hash)? })
@@ -88,9 +89,9 @@ impl From<Handle> for Object {
 /// Where an object's bytes are. Only the store looks inside.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Home {
-    /// Ask the catalog.
+    /// The location is unknown, so the reader must ask the catalog.
     Unknown,
-    /// Here they are: at most [`MAX_INLINE_BYTES`].
+    /// The bytes themselves, of which there are at most [`MAX_INLINE_BYTES`].
     Inline(Bytes),
     /// Its root is in this pack, and says which packs the rest is in.
     Pack {
@@ -101,14 +102,30 @@ pub enum Home {
     },
 }
 
-/// Neighbouring chunks that are stored, copied and collected together. It is random.
+/// The id of a pack, which is a group of records that are stored, copied and collected together.
+/// Its first bytes are a random [`WriterId`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct PackId(pub [u8; 16]);
+
+/// The prefix that is common to the ids of all packs from one attempt or one upload.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct WriterId(pub [u8; 12]);
 
 impl PackId {
     /// The shard whose catalog knows the pack.
     pub fn shard(self, shard_count: u16) -> ShardId {
         ShardId::of(&self.0, shard_count)
+    }
+
+    /// Who wrote it. The rest of the id counts that writer's packs.
+    pub fn writer(self) -> WriterId {
+        WriterId(std::array::from_fn(|index| self.0[index]))
+    }
+
+    /// The id of the pack that has the same place among those of `writer`.
+    pub fn with_writer(mut self, writer: WriterId) -> Self {
+        self.0[..writer.0.len()].copy_from_slice(&writer.0);
+        self
     }
 }
 

@@ -31,6 +31,18 @@ impl Outcome {
         }
     }
 
+    /// Whether the outcome may be due to circumstances outside the spec, such as a limit, the
+    /// cluster's state or a cancel. A result that was computed from such an outcome must not be
+    /// reused.
+    pub fn is_circumstantial(&self) -> bool {
+        use FailureKind::{Denied, Error, Misuse, Panic, Trap};
+        match self {
+            Self::Succeeded(_) => false,
+            Self::Failed(it) => !matches!(it.kind, Error | Panic | Trap | Denied(_) | Misuse),
+            Self::Cancelled => true,
+        }
+    }
+
     /// Roughly what it takes up in memory.
     pub fn size_bytes(&self) -> usize {
         match self {
@@ -60,9 +72,15 @@ pub struct Publication {
     pub object: Object,
 }
 
+impl Publication {
+    /// Roughly what it takes up in memory.
+    pub fn size_bytes(&self) -> usize {
+        self.name.len() + self.object.size_bytes()
+    }
+}
+
 /// Why a task has no value.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
-#[error("{kind}: {message}")]
 pub struct Failure {
     /// What sort of thing went wrong.
     pub kind: FailureKind,
@@ -103,6 +121,10 @@ pub enum FailureKind {
     TimeLimit,
     /// The guest passed its limit on log volume.
     LogLimit,
+    /// The guest passed its limit on bytes written.
+    WriteLimit,
+    /// What it wrote would have passed its user's storage quota.
+    OverQuota,
     /// The guest made a host call that it has not declared.
     Denied(Cap),
     /// The guest broke the boundary's rules, by forging a handle for instance.
@@ -124,10 +146,23 @@ impl FailureKind {
             Self::MemoryLimit => "memory_limit",
             Self::TimeLimit => "time_limit",
             Self::LogLimit => "log_limit",
+            Self::WriteLimit => "write_limit",
+            Self::OverQuota => "over_quota",
             Self::Denied(_) => "denied",
             Self::Misuse => "misuse",
             Self::Refused(refusal) => refusal.code(),
             Self::KillsNodes => "kills_nodes",
+        }
+    }
+}
+
+impl fmt::Display for Failure {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        match self.kind {
+            FailureKind::Panic if self.message.starts_with("panicked") => {
+                f.write_str(&self.message)
+            }
+            _ => write!(f, "{}: {}", self.kind, self.message),
         }
     }
 }
@@ -161,7 +196,7 @@ pub enum Refusal {
          {largest_bytes}; lower its memory limit, or start a larger node"
     )]
     NoNodeWithMemory { memory_bytes: u64, largest_bytes: u64 },
-    #[error("the module cannot be run: {reason}; rebuild it with this version's SDK")]
+    #[error("the module cannot be run: {reason}")]
     BadModule { reason: String },
     #[error("the cluster does not hold {handle}; store it with `kiln put`")]
     UnknownObject { handle: Handle },
@@ -175,6 +210,8 @@ pub enum Refusal {
     JobTooLarge { limit: String },
     #[error("the user has reached a shard's limit of {limit}; wait for some jobs, or cancel them")]
     TooMuchLiveWork { limit: String },
+    #[error("a shard has reached its limit of {limit}; check `kiln usage`, or `kiln delete` some")]
+    TooManyFinishedJobs { limit: String },
 }
 
 impl Refusal {
@@ -192,6 +229,7 @@ impl Refusal {
             Self::ForeignTask => "foreign_task",
             Self::JobTooLarge { .. } => "job_too_large",
             Self::TooMuchLiveWork { .. } => "too_much_live_work",
+            Self::TooManyFinishedJobs { .. } => "too_many_finished_jobs",
         }
     }
 }

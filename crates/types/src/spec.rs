@@ -5,19 +5,23 @@ use std::{collections::BTreeSet, ops::Range, time::Duration};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Cap, Caps, Object, Refusal, SpecHash, TaskId};
+use crate::{Cap, Caps, Home, Nans, Object, Refusal, SpecHash, TaskId};
 
 /// The most that a task's arguments or its result may weigh. Anything larger goes in a blob.
 pub const MAX_PAYLOAD_BYTES: usize = 64 * 1024;
 
-/// What one entry of a payload's tables counts for.
+/// How much each object or task handle counts towards a payload's size.
 pub const HANDLE_BYTES: usize = 48;
+
+/// An inline blob up to this size is no larger than a pack's location would be, so it always stays
+/// inline.
+const HINT_BYTES: usize = 64;
 
 /// What crosses a task's boundary: a small value, and the handles that it mentions.
 ///
 /// The value is MessagePack with named fields, and arguments are an array. A handle appears in it
 /// as `{"$blob": i}` or `{"$tree": i}`, an index into `objects`, or `{"$task": i}`, one into
-/// `tasks`. The runtime reads the tables, and never the value.
+/// `tasks`. The runtime reads the tables, and looks into the value only for hints and explanations.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Payload {
     /// The encoded value.
@@ -32,6 +36,20 @@ impl Payload {
     /// Its weight against [`MAX_PAYLOAD_BYTES`], which does not depend on where its objects are.
     pub fn size_bytes(&self) -> usize {
         self.value.len() + HANDLE_BYTES * (self.objects.len() + self.tasks.len())
+    }
+
+    /// The inline blobs that must go into a pack before the payload goes into a shard's log: none,
+    /// unless together they pass [`MAX_PAYLOAD_BYTES`]. A thousand handles could otherwise carry
+    /// 4 MB, which every replica would keep in memory and other users' commands would wait behind.
+    pub fn excess_inline_blobs(&mut self) -> Vec<&mut Object> {
+        let inline_bytes = |object: &Object| match &object.home {
+            Home::Inline(bytes) if bytes.len() > HINT_BYTES => bytes.len(),
+            _ => 0,
+        };
+        match self.objects.iter().map(inline_bytes).sum() {
+            0..=MAX_PAYLOAD_BYTES => Vec::new(),
+            _ => self.objects.iter_mut().filter(|object| inline_bytes(object) > 0).collect(),
+        }
     }
 
     /// Refuses arguments that are too large to travel in a spec.
@@ -52,6 +70,8 @@ pub struct Limits {
     pub time: Duration,
     /// All its log lines together.
     pub log_bytes: u64,
+    /// All that it writes to blobs and trees, whether or not it keeps them.
+    pub write_bytes: u64,
     /// Children that it has spawned and that have not ended.
     pub live_children: u32,
 }
@@ -62,6 +82,7 @@ impl Default for Limits {
             memory_bytes: 512 << 20,
             time: Duration::from_secs(3600),
             log_bytes: 1 << 20,
+            write_bytes: 64 << 30,
             live_children: 250_000,
         }
     }
@@ -89,7 +110,12 @@ pub struct Read {
     pub range: Range<u64>,
 }
 
-/// All that a restart needs.
+/// How many of a task's object arguments are shown to people by their paths and handles.
+pub const NAMED_OBJECTS: usize = 4;
+/// The most bytes in one of those paths.
+pub const MAX_SHOWN_PATH_BYTES: usize = 160;
+
+/// Everything that is needed to run a task, or to run it again on another node.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Spec {
     /// The WebAssembly component.
@@ -104,25 +130,44 @@ pub struct Spec {
     pub grants: Caps,
     /// How to run it.
     pub options: Options,
-    /// What it will read. If empty, its handles are the hint.
+    /// The kind of NaN that the node which admitted the job computes. A result is stored or reused
+    /// under this spec only if it was computed entirely with that kind.
+    pub nans: Nans,
+    /// The byte ranges that it expects to read, for prefetching. If there are none, its object
+    /// arguments serve as the hint.
     pub reads: Vec<Read>,
+    /// For people: the paths under which the first few object arguments were found, in their order.
+    /// One that was not found in a tree has an empty path, or none.
+    pub paths: Vec<String>,
 }
 
 impl Spec {
-    /// Covers all that can change the outcome, and no hint.
+    /// Hashes everything that can affect the task's outcome. Hints are left out.
     pub fn hash(&self) -> SpecHash {
         self.hash_with(Some(&self.options))
     }
 
-    /// Covers all that can change a successful result: module, entrypoint, arguments, capabilities.
+    /// Hashes everything that can affect a successful result: module, entrypoint, arguments,
+    /// capabilities and NaNs. Tasks with the same reuse key may share a result.
     pub fn reuse_key(&self) -> SpecHash {
         self.hash_with(None)
     }
 
+    /// Like [`Self::reuse_key`], but with each object argument replaced by its kind. Tasks with the
+    /// same identity may share a result if they observe the same things in their arguments.
+    pub fn identity(&self) -> SpecHash {
+        let Self { module, entrypoint, args, caps, grants, nans, .. } = self;
+        let kinds: Vec<_> = args.objects.iter().map(|object| object.handle.kind).collect();
+        let identity =
+            (module.handle, entrypoint, &args.value, kinds, &args.tasks, caps, grants, nans);
+        let encoded = postcard::to_stdvec(&identity).expect("plain data always encodes");
+        SpecHash(blake3::derive_key("kiln 2027-01 identity", &encoded))
+    }
+
     fn hash_with(&self, options: Option<&Options>) -> SpecHash {
         let objects: Vec<_> = self.objects().map(|object| object.handle).collect();
-        let Self { entrypoint, args, caps, grants, .. } = self;
-        let identity = (objects, entrypoint, &args.value, &args.tasks, caps, grants, options);
+        let Self { entrypoint, args, caps, grants, nans, .. } = self;
+        let identity = (objects, entrypoint, &args.value, &args.tasks, caps, grants, nans, options);
         let encoded = postcard::to_stdvec(&identity).expect("plain data always encodes");
         SpecHash(blake3::derive_key("kiln 2027-01 spec", &encoded))
     }
@@ -132,12 +177,12 @@ impl Spec {
         std::iter::once(&self.module).chain(&self.args.objects)
     }
 
-    /// The same, so that their hints can be changed.
+    /// Like [`Self::objects`], but lets the caller update their locations.
     pub fn objects_mut(&mut self) -> impl Iterator<Item = &mut Object> {
         std::iter::once(&mut self.module).chain(&mut self.args.objects)
     }
 
-    /// The most that any descendant may do.
+    /// The capabilities that the task may grant to its descendants.
     pub fn grantable(&self) -> Caps {
         self.caps | self.grants
     }
@@ -159,9 +204,11 @@ impl Spec {
     pub fn size_bytes(&self) -> usize {
         let Payload { value, tasks, .. } = &self.args;
         value.len()
+            + self.entrypoint.len()
             + HANDLE_BYTES * tasks.len()
             + size_of_val(&self.reads[..])
+            + self.paths.iter().map(|it| size_of::<String>() + it.len()).sum::<usize>()
             + self.objects().map(Object::size_bytes).sum::<usize>()
-            + self.options.labels.iter().map(String::len).sum::<usize>()
+            + self.options.labels.iter().map(|it| size_of::<String>() + it.len()).sum::<usize>()
     }
 }

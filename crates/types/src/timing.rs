@@ -15,7 +15,7 @@ impl Span {
     /// The longest.
     pub const MAX: Self = Self(u32::MAX);
 
-    /// This much of it: `part` out of `whole`, rounded down.
+    /// Multiplies the span by `part / whole`, rounding down. A ratio above 1 counts as 1.
     pub fn times(self, part: Self, whole: Self) -> Self {
         let ticks = u64::from(self.0) * u64::from(part.min(whole).0);
         Self(ticks.checked_div(whole.0.into()).unwrap_or(0) as u32)

@@ -1,10 +1,15 @@
 //! What a tree holds.
 
-use crate::Object;
+use std::sync::Arc;
+
+use crate::{Object, ObjectKind};
+
+/// Each folder above an object, from the nearest up, with the name in it that leads to the object.
+pub type Ancestors<'a, 'b> = &'a mut dyn Iterator<Item = (&'b Object, &'b Arc<str>)>;
 
 /// One name in a folder.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Entry {
+pub struct TreeEntry {
     /// One component of a path: never empty, `.` or `..`, and without `/` or NUL.
     pub name: String,
     /// What it stands for.
@@ -25,4 +30,14 @@ pub enum Item {
     Folder(Object),
     /// A path, which Kiln itself never follows.
     Symlink(String),
+}
+
+/// A blob becomes a file that is not executable.
+impl From<Object> for Item {
+    fn from(object: Object) -> Self {
+        match object.handle.kind {
+            ObjectKind::Blob => Self::File { object, executable: false },
+            ObjectKind::Tree => Self::Folder(object),
+        }
+    }
 }

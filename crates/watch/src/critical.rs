@@ -1,19 +1,20 @@
-//! The chain of tasks that set how long a job took.
+//! Finds a job's critical path: the chain of tasks that determined how long it took.
 //!
-//! It is walked from the end. Each spawn and each result says when its attempt was last woken, and
-//! whatever that attempt waited for that had ended last by then is what woke it. An attempt that
-//! had not been woken was held up by nothing but its own start.
+//! The path is walked backwards from the job's end. Each spawn and each result records when its
+//! attempt was last woken. Of the tasks that the attempt waited for, the last one to end before
+//! that time is the one that woke it. An attempt that was never woken was delayed only by its own
+//! start, so the path continues at its parent.
 
 use std::collections::BTreeMap;
 
-use kiln_protocol::watch::{Status, TaskView};
+use kiln_protocol::watch::{TaskStatus, TaskView};
 use kiln_types::{Phase, Span};
 
 use crate::Tasks;
 
-/// A length of time, by what it went on.
+/// A length of time, broken down by what it was spent on.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Split {
+pub struct TimeSplit {
     /// Waiting for a node, or for a slot on it.
     pub queueing: Span,
     /// Waiting for data.
@@ -22,13 +23,13 @@ pub struct Split {
     pub compute: Span,
     /// Making a result's second copy.
     pub storing: Span,
-    /// In attempts that were not the last.
+    /// Running in attempts other than the last.
     pub restarts: Span,
     /// The ledger's commits and messages, timers, and waiting for an equal task.
     pub other: Span,
 }
 
-impl Split {
+impl TimeSplit {
     /// Each part, with its name.
     pub fn parts(&self) -> [(&'static str, Span); 6] {
         [
@@ -46,8 +47,8 @@ impl Split {
         self.parts().into_iter().map(|(_, part)| part).sum()
     }
 
-    /// The steps' splits together.
-    pub fn of(steps: &[Step]) -> Self {
+    /// The sum of the steps' splits.
+    pub fn of(steps: &[PathStep]) -> Self {
         let sum = |part: fn(&Self) -> Span| steps.iter().map(|step| part(&step.split)).sum();
         Self {
             queueing: sum(|it| it.queueing),
@@ -61,27 +62,28 @@ impl Split {
 }
 
 /// One task's share of a critical path.
-pub struct Step<'a> {
+pub struct PathStep<'a> {
     /// The task.
     pub task: &'a TaskView,
-    /// When the path ran through it, latest first. A parent has it between its children.
-    pub stretches: Vec<(Span, Span)>,
-    /// What that time went on.
-    pub split: Split,
+    /// The intervals during which the path ran through this task, latest first. A parent has one
+    /// between each of its children on the path.
+    pub intervals: Vec<(Span, Span)>,
+    /// What that time was spent on.
+    pub split: TimeSplit,
 }
 
 /// The critical path of `top`, which has ended, in the order that its tasks came onto it. The steps
 /// add up to the time from its spawn to its end.
-pub fn critical_path<'a>(tasks: &'a Tasks, top: &'a TaskView) -> Vec<Step<'a>> {
+pub fn critical_path<'a>(tasks: &'a Tasks, top: &'a TaskView) -> Vec<PathStep<'a>> {
     let mut awaited = tasks.awaited();
     awaited.values_mut().for_each(|all| all.sort_by_key(|it| (it.history.ended, it.index)));
-    let (start, mut stretches) = (top.history.spawned, BTreeMap::<_, (_, Vec<_>)>::new());
+    let (start, mut intervals) = (top.history.spawned, BTreeMap::<_, (_, Vec<_>)>::new());
     let mut next = Some((top, top.history.ended, last_woke(top)));
     while let Some((task, until, woke)) = next {
         let candidates = awaited.get_mut(&task.index).zip(woke);
         let waker = candidates.and_then(|(all, woke)| take_waker(task, all, woke.min(until)));
         let from = waker.map_or(task.history.spawned, |it| it.history.ended).max(start).min(until);
-        stretches.entry(task.index).or_insert((task, Vec::new())).1.push((from, until));
+        intervals.entry(task.index).or_insert((task, Vec::new())).1.push((from, until));
         let parent = task.parent.filter(|&it| it < task.index).and_then(|it| tasks.at(it));
         next = match waker {
             _ if from == start && task.id == top.id => None,
@@ -90,20 +92,26 @@ pub fn critical_path<'a>(tasks: &'a Tasks, top: &'a TaskView) -> Vec<Step<'a>> {
             None => parent.map(|parent| (parent, from, task.history.parent_woke)),
         };
     }
-    let step =
-        |(task, stretches): (_, Vec<_>)| Step { task, split: split(task, &stretches), stretches };
-    let mut steps: Vec<_> = stretches.into_values().map(step).collect();
-    steps.sort_by_key(|step| step.stretches.last().map(|&(from, _)| from));
+    let step = |(task, intervals): (_, Vec<_>)| PathStep {
+        task,
+        split: split(task, &intervals),
+        intervals,
+    };
+    let mut steps: Vec<_> = intervals.into_values().map(step).collect();
+    steps.sort_by_key(|step| step.intervals.last().map(|&(from, _)| from));
     steps
 }
 
-/// A cancelled task said nothing, so it is taken to have been waiting to the last.
+/// When the task was last woken. A cancelled task sends no report, so it is assumed to have been
+/// waiting until it ended.
 fn last_woke(task: &TaskView) -> Option<Span> {
     let history = &task.history;
-    history.woke.or((history.status == Status::Cancelled).then_some(history.ended))
+    history.woke.or((history.status == TaskStatus::Cancelled).then_some(history.ended))
 }
 
-/// Time only goes back, so what is passed over here is never wanted again.
+/// Removes and returns the last task in `all` that had ended by the time `by`, if it can have woken
+/// `task`. The walk only moves back in time, so the later tasks that this discards are never needed
+/// again.
 fn take_waker<'a>(task: &TaskView, all: &mut Vec<&'a TaskView>, by: Span) -> Option<&'a TaskView> {
     let has_ended = |it: &&TaskView| it.history.status.has_ended() && it.history.ended <= by;
     let waker = std::iter::from_fn(|| all.pop()).find(has_ended)?;
@@ -111,15 +119,19 @@ fn take_waker<'a>(task: &TaskView, all: &mut Vec<&'a TaskView>, by: Span) -> Opt
     (waker.parent == Some(task.index) || waker.history.ended > began).then_some(waker)
 }
 
-fn split(task: &TaskView, stretches: &[(Span, Span)]) -> Split {
+fn split(task: &TaskView, intervals: &[(Span, Span)]) -> TimeSplit {
     let within = |began: Span, ended: Span| -> Span {
-        stretches.iter().map(|&(from, until)| until.min(ended) - from.max(began)).sum()
+        intervals.iter().map(|&(from, until)| until.min(ended) - from.max(began)).sum()
     };
-    let (history, mut split) = (&task.history, Split::default());
+    let history = &task.history;
+    let mut split = TimeSplit::default();
     let total = within(Span::default(), Span::MAX);
     let Some(last) = task.attempt() else {
-        *if history.status == Status::Reused { &mut split.other } else { &mut split.queueing } =
-            total;
+        if history.status == TaskStatus::Reused {
+            split.other = total;
+        } else {
+            split.queueing = total;
+        }
         return split;
     };
     let mut counted_to = Span::default();
@@ -146,16 +158,16 @@ mod tests {
     use super::*;
     use crate::testing::{job, ms, task};
 
-    /// Each step's place and milliseconds.
+    /// Checks the task index and the milliseconds of each step.
     #[track_caller]
-    fn check(views: Vec<TaskView>, expected: &[(u32, u64)]) -> Split {
+    fn check(views: Vec<TaskView>, expected: &[(u32, u64)]) -> TimeSplit {
         let tasks = job(views);
         let root = tasks.at(0).unwrap();
         let steps = critical_path(&tasks, root);
         let found = steps.iter().map(|step| (step.task.index, step.split.total().ms() as u64));
         assert_eq!(Vec::from_iter(found), expected);
-        assert_eq!(Split::of(&steps).total(), root.history.ended);
-        Split::of(&steps)
+        assert_eq!(TimeSplit::of(&steps).total(), root.history.ended);
+        TimeSplit::of(&steps)
     }
 
     fn woken(mut task: TaskView, parent_woke: Option<u64>, woke: Option<u64>) -> TaskView {

@@ -4,16 +4,18 @@ use kiln_protocol::watch::TaskView;
 
 use crate::Tasks;
 
-/// From the root down to the task whose failure became that of `failed`, which failed with `message`.
+/// The path from the root down to the task that caused `failed` to fail with `message`.
 ///
-/// A parent may shrug one child's failure off and fail for another reason. So the path goes on to a
-/// task only if its message is part of `message`, as it is when an error is passed up with `?`.
+/// A parent may ignore one child's failure and then fail for another reason. So the path continues
+/// to a task only if its message is part of `message`, as it is when an error is passed up with
+/// `?`.
 pub fn failure_path<'a>(
     tasks: &'a Tasks,
     failed: &'a TaskView,
     message: &str,
 ) -> Vec<&'a TaskView> {
-    let (mut awaited, mut origin) = (tasks.awaited(), failed);
+    let mut awaited = tasks.awaited();
+    let mut origin = failed;
     let is_cause = |task: &&TaskView| task.error.as_ref().is_some_and(|it| message.contains(it));
     while let Some(cause) = awaited.remove(&origin.index).and_then(|all| {
         let rank = |it: &&TaskView| {

@@ -1,15 +1,15 @@
 //! Jobs, tasks and paths as JSON, for scripts and for the web page. Times are in milliseconds, and
-//! a task's count from its job's submit.
+//! a task's times count from when its job was submitted.
 
 use std::collections::BTreeMap;
 
-use kiln_protocol::watch::{AttemptRecord, Fate, JobView, TaskView};
-use kiln_types::{NodeId, Phase, Phases};
+use kiln_protocol::watch::{AttemptRecord, CallView, Fate, JobView, TaskView};
+use kiln_types::{Handle, NodeId, Phase, Phases};
 use serde_json::{Value, json};
 
-use crate::{Split, Step, fate_word, job_word, label, status_word};
+use crate::{EntrypointUse, PathStep, SlotUse, TimeSplit, fate_word, job_word, label, status_word};
 
-/// A job at a glance.
+/// A job's summary.
 pub fn job(job: &JobView) -> Value {
     json!({
         "job": job.id.to_string(),
@@ -27,7 +27,6 @@ pub fn job(job: &JobView) -> Value {
         "failed": job.failed,
         "cancelled": job.cancelled,
         "attempts": job.counts.attempts,
-        "is_whole": job.is_whole,
     })
 }
 
@@ -50,11 +49,38 @@ pub fn task(task: &TaskView, nodes: &BTreeMap<NodeId, String>) -> Value {
         "parent": task.parent,
         "entrypoint": task.call.entrypoint,
         "label": label(&task.call),
+        "objects": objects(&task.call),
         "state": status_word(history.status),
         "error": task.error,
         "spawned_ms": history.spawned.ms(),
         "ended_ms": history.status.has_ended().then(|| history.ended.ms()),
         "attempts": Vec::from_iter(history.attempts.iter().map(attempt)),
+    })
+}
+
+/// The first few objects in a call's arguments.
+pub fn objects(call: &CallView) -> Value {
+    let object = |(handle, path): &(Handle, String)| json!({ "handle": handle.to_string(), "path": Some(path).filter(|it| !it.is_empty()) });
+    call.objects.iter().map(object).collect()
+}
+
+/// How a job used its slots. `path` is the time split of its critical path.
+pub fn slot_use(used: &SlotUse, path: TimeSplit) -> Value {
+    let entrypoint = |it: &EntrypointUse| {
+        json!({
+            "entrypoint": it.entrypoint,
+            "tasks": it.tasks,
+            "compute_ms": it.compute_ms,
+            "longest_ms": it.longest.ms(),
+        })
+    };
+    json!({
+        "mean_slots": used.mean_slots,
+        "unknown_slots": used.unknown_slots,
+        "cluster_slots": used.cluster_slots,
+        "filled_the_cluster": used.filled_the_cluster(),
+        "summary": used.summary(path),
+        "entrypoints": Vec::from_iter(used.entrypoints.iter().map(entrypoint)),
     })
 }
 
@@ -69,21 +95,21 @@ pub(crate) fn phases(phases: Phases) -> Value {
 }
 
 /// A critical path, and its totals.
-pub fn critical_path(steps: &[Step]) -> Value {
-    let split = |split: Split| -> Value {
+pub fn critical_path(steps: &[PathStep]) -> Value {
+    let split = |split: TimeSplit| -> Value {
         split.parts().into_iter().map(|(name, part)| (name, part.ms())).collect()
     };
-    let step = |step: &Step| {
-        let stretches = step.stretches.iter().rev().map(|(from, until)| [from.ms(), until.ms()]);
+    let step = |step: &PathStep| {
+        let intervals = step.intervals.iter().rev().map(|(from, until)| [from.ms(), until.ms()]);
         json!({
             "task": step.task.id.to_string(),
             "index": step.task.index,
             "label": label(&step.task.call),
-            "stretches_ms": Vec::from_iter(stretches),
+            "stretches_ms": Vec::from_iter(intervals),
             "split_ms": split(step.split),
         })
     };
-    let total = Split::of(steps);
+    let total = TimeSplit::of(steps);
     let steps = Vec::from_iter(steps.iter().map(step));
     json!({ "total_ms": total.total().ms(), "split_ms": split(total), "steps": steps })
 }

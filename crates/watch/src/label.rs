@@ -1,50 +1,135 @@
-//! Short words for calls, states and times.
+//! Formats calls, states and times for display.
 
-use kiln_protocol::watch::{CallView, Fate, JobView, Status};
-use kiln_types::Span;
+use kiln_protocol::watch::{CallView, Fate, JobView, TaskStatus};
+use kiln_types::{Handle, Span};
 use rmp::{Marker, decode};
 
-const ARGS_CHARS: usize = 48;
+const ARGS_CHARS: usize = 72;
 
-/// A call as it might be written, such as `compile("main.c", blob)`. Long arguments are cut short.
+/// A call as it might be written, such as `compile("-O2", <src/main.c>)`, or a command as a shell
+/// would show it. Long arguments are cut short.
 pub fn label(call: &CallView) -> String {
-    let (mut bytes, mut args) = (&call.args[..], String::new());
-    let count = decode::read_array_len(&mut bytes).ok();
-    let is_whole = count.and_then(|count| list(&mut bytes, count, &mut args)).is_some();
-    let shown: String = args.chars().take(ARGS_CHARS).collect();
-    let more = if is_whole && shown.len() == args.len() { "" } else { "…" };
-    format!("{}({shown}{more})", call.entrypoint).replace(char::is_control, " ")
-}
-
-fn list(bytes: &mut &[u8], count: u32, out: &mut String) -> Option<()> {
-    (0..count).try_for_each(|index| {
-        out.push_str(if index > 0 { ", " } else { "" });
-        value(bytes, out)
-    })
-}
-
-/// Only the start of the arguments is sent, so this writes what it can before it gives up. That
-/// also bounds its depth.
-fn value(bytes: &mut &[u8], out: &mut String) -> Option<()> {
-    let text = match Marker::from_u8(*bytes.first()?) {
-        Marker::Null => decode::read_nil(bytes).ok().map(|()| "null".into()),
-        Marker::True | Marker::False => decode::read_bool(bytes).ok().map(|it| it.to_string()),
-        Marker::F32 => decode::read_f32(bytes).ok().map(|it| it.to_string()),
-        Marker::F64 => decode::read_f64(bytes).ok().map(|it| it.to_string()),
-        Marker::FixStr(_) | Marker::Str8 | Marker::Str16 | Marker::Str32 => {
-            out.push('"');
-            string(bytes, out).map(|()| "\"".into())
-        }
-        Marker::FixArray(_) | Marker::Array16 | Marker::Array32 => {
-            let count = decode::read_array_len(bytes).ok()?;
-            out.push('[');
-            list(bytes, count, out).map(|()| "]".into())
-        }
-        Marker::FixMap(_) | Marker::Map16 | Marker::Map32 => return map(bytes, out),
-        _ => decode::read_int::<i128, _>(bytes).ok().map(|it| it.to_string()),
+    let label = match command_line(&call.args) {
+        Some(words) => format!("{} {words}", call.entrypoint),
+        None => format!("{}({})", call.entrypoint, arguments(call)),
     };
-    out.push_str(&text?);
-    Some(())
+    label.trim_end().replace(char::is_control, " ")
+}
+
+/// Formats the command line of a WASI command, or returns `None` if `bytes` are not a command's
+/// arguments. Those are an array of four or five values that begins with the command line and the
+/// environment. A long command line loses its flags and then its start, since the end usually names
+/// the files.
+fn command_line(mut bytes: &[u8]) -> Option<String> {
+    decode::read_array_len(&mut bytes).ok().filter(|count| (4..=5).contains(count))?;
+    let mut words = Vec::new();
+    for _ in 0..decode::read_array_len(&mut bytes).ok()? {
+        if bytes.is_empty() {
+            break;
+        }
+        let mut word = String::new();
+        if string(&mut bytes, &mut word).is_none() {
+            // An empty word was not a string at all. Any other was truncated, and is the last.
+            if word.is_empty() {
+                return None;
+            }
+            bytes = &[];
+        }
+        words.push(word);
+    }
+    if !bytes.is_empty() {
+        decode::read_array_len(&mut bytes).ok()?;
+    }
+    let whole = words.join(" ");
+    if whole.chars().count() <= ARGS_CHARS {
+        return Some(whole);
+    }
+    words.retain(|word| !word.starts_with('-'));
+    let rest = words.join(" ");
+    let skipped = rest.chars().count().saturating_sub(ARGS_CHARS);
+    Some(String::from_iter("… ".chars().chain(rest.chars().skip(skipped))))
+}
+
+fn arguments(call: &CallView) -> String {
+    let mut writer = ArgsPrinter { bytes: &call.args, objects: &call.objects, out: String::new() };
+    let count = decode::read_array_len(&mut writer.bytes).ok();
+    let is_whole = count.and_then(|count| writer.list(count)).is_some();
+    let shown: String = writer.out.chars().take(ARGS_CHARS).collect();
+    let more = if is_whole && shown.len() == writer.out.len() { "" } else { "…" };
+    shown + more
+}
+
+/// Turns MessagePack into text. A leader sends only the start of a task's arguments, so this prints
+/// as much as it can decode.
+struct ArgsPrinter<'a> {
+    bytes: &'a [u8],
+    objects: &'a [(Handle, String)],
+    out: String,
+}
+
+impl ArgsPrinter<'_> {
+    fn list(&mut self, count: u32) -> Option<()> {
+        (0..count).try_for_each(|index| {
+            self.out.push_str(if index > 0 { ", " } else { "" });
+            self.value()
+        })
+    }
+
+    fn value(&mut self) -> Option<()> {
+        // Each level writes something, so this bounds the depth too.
+        let bytes = &mut self.bytes;
+        let is_full = self.out.len() > 4 * ARGS_CHARS;
+        let text = match Marker::from_u8(*bytes.first().filter(|_| !is_full)?) {
+            Marker::Null => decode::read_nil(bytes).ok().map(|()| "null".into()),
+            Marker::True | Marker::False => decode::read_bool(bytes).ok().map(|it| it.to_string()),
+            Marker::F32 => decode::read_f32(bytes).ok().map(|it| it.to_string()),
+            Marker::F64 => decode::read_f64(bytes).ok().map(|it| it.to_string()),
+            Marker::FixStr(_) | Marker::Str8 | Marker::Str16 | Marker::Str32 => {
+                self.out.push('"');
+                string(bytes, &mut self.out).map(|()| "\"".into())
+            }
+            Marker::FixArray(_) | Marker::Array16 | Marker::Array32 => {
+                let count = decode::read_array_len(bytes).ok()?;
+                self.out.push('[');
+                self.list(count).map(|()| "]".into())
+            }
+            Marker::FixMap(_) | Marker::Map16 | Marker::Map32 => return self.map(),
+            _ => decode::read_int::<i128, _>(bytes).ok().map(|it| it.to_string()),
+        };
+        self.out.push_str(&text?);
+        Some(())
+    }
+
+    fn map(&mut self) -> Option<()> {
+        let count = decode::read_map_len(&mut self.bytes).ok()?;
+        let mut rest = self.bytes;
+        let mut key = String::new();
+        if count == 1 && string(&mut rest, &mut key).is_some() && key.starts_with('$') {
+            self.bytes = rest;
+            return self.handle(&key[1..]);
+        }
+        self.out.push('{');
+        for index in 0..count {
+            self.out.push_str(if index > 0 { ", " } else { "" });
+            match string(&mut { self.bytes }, &mut String::new()) {
+                Some(()) => string(&mut self.bytes, &mut self.out)?,
+                None => self.value()?,
+            }
+            self.out.push_str(": ");
+            self.value()?;
+        }
+        self.out.push('}');
+        Some(())
+    }
+
+    fn handle(&mut self, kind: &str) -> Option<()> {
+        let index: usize = decode::read_int(&mut self.bytes).ok()?;
+        match self.objects.get(index).filter(|(_, path)| kind != "task" && !path.is_empty()) {
+            Some((_, path)) => self.out.extend(["<", path, ">"]),
+            None => self.out.push_str(kind),
+        }
+        Some(())
+    }
 }
 
 fn string(bytes: &mut &[u8], out: &mut String) -> Option<()> {
@@ -54,43 +139,26 @@ fn string(bytes: &mut &[u8], out: &mut String) -> Option<()> {
     Some(())
 }
 
-fn map(bytes: &mut &[u8], out: &mut String) -> Option<()> {
-    let count = decode::read_map_len(bytes).ok()?;
-    for index in 0..count {
-        let mut key = String::new();
-        value(bytes, &mut key)?;
-        let key = key.trim_matches('"');
-        if let (1, Some(handle)) = (count, key.strip_prefix('$')) {
-            out.push_str(handle);
-            return value(bytes, &mut String::new());
-        }
-        out.extend([if index == 0 { "{" } else { ", " }, key, ": "]);
-        value(bytes, out)?;
-    }
-    out.push_str(if count == 0 { "{}" } else { "}" });
-    Some(())
-}
-
-/// One word, which scripts may rely on.
-pub fn status_word(status: Status) -> &'static str {
+/// A task's state as one word, which scripts may rely on.
+pub fn status_word(status: TaskStatus) -> &'static str {
     match status {
-        Status::Queued => "queued",
-        Status::Running { .. } => "running",
-        Status::Waiting => "waiting",
-        Status::Succeeded => "succeeded",
-        Status::Reused => "reused",
-        Status::Failed => "failed",
-        Status::Cancelled => "cancelled",
+        TaskStatus::Queued => "queued",
+        TaskStatus::Running { .. } => "running",
+        TaskStatus::Waiting => "waiting",
+        TaskStatus::Succeeded => "succeeded",
+        TaskStatus::Reused => "reused",
+        TaskStatus::Failed => "failed",
+        TaskStatus::Cancelled => "cancelled",
     }
 }
 
-/// The same for a job, which is running even while its root only waits.
+/// A job's state as one word. A job counts as running even while its root task only waits.
 pub fn job_word(job: &JobView) -> &'static str {
     let has_begun = job.counts.attempts > 0 && !job.status.has_ended();
     if has_begun { "running" } else { status_word(job.status) }
 }
 
-/// The same for an attempt.
+/// What became of an attempt, as one word.
 pub fn fate_word(fate: Fate) -> &'static str {
     match fate {
         Fate::Live => "live",
@@ -102,9 +170,10 @@ pub fn fate_word(fate: Fate) -> &'static str {
     }
 }
 
-/// `0.4ms`, `250ms`, `12.5s`, `3m07s` or `2h05m`.
+/// Formats a duration, like `0.4ms`, `250ms`, `12.5s`, `3m07s` or `2h05m`.
 pub fn time(span: Span) -> String {
-    let (ms, whole_s) = (span.ms(), span.ms() as u64 / 1000);
+    let ms = span.ms();
+    let whole_s = span.ms() as u64 / 1000;
     match ms as u64 {
         ..10 => format!("{ms:.1}ms"),
         10..1_000 => format!("{}ms", ms as u64),
@@ -121,7 +190,7 @@ mod tests {
     use super::*;
 
     fn label_of(args: &[u8]) -> String {
-        label(&CallView { entrypoint: "f".into(), args: args.to_vec().into() })
+        label(&CallView { entrypoint: "f".into(), args: args.to_vec().into(), objects: Vec::new() })
     }
 
     #[test]
@@ -131,6 +200,14 @@ mod tests {
         assert_eq!(label_of(&args), r#"f("a  .c", blob, {o: [-1, 1.5]}, null, true)"#);
         assert_eq!(label_of(&args[..3]), r#"f("a…)"#);
         assert_eq!(label_of(&[0x90]), "f()");
+    }
+
+    #[test]
+    fn a_long_command_is_shown_by_the_files_that_it_names() {
+        let command = |words: &[&str]| rmp_serde::to_vec(&json!([words, [], null, []])).unwrap();
+        assert_eq!(label_of(&command(&["-c", "a.c"])), "f -c a.c");
+        let words = [&["cc"][..], &["-DFLAG"; 40], &["src/a.c", "-o", "a.o"]].concat();
+        assert_eq!(label_of(&command(&words)), "f … cc src/a.c a.o");
     }
 
     #[test]

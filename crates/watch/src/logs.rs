@@ -4,10 +4,10 @@ use std::collections::{BTreeMap, HashMap};
 
 use futures::{StreamExt, stream};
 use kiln_client::{Client, Error};
-use kiln_protocol::watch::{AttemptRecord, Fate, PEEK_ATTEMPTS, PEEK_BYTES, Status, TaskView};
+use kiln_protocol::watch::{AttemptRecord, Fate, PEEK_ATTEMPTS, PEEK_BYTES, TaskStatus, TaskView};
 use kiln_types::{AttemptId, NodeId, Object};
 
-use crate::{Tasks, ask::peek, fate_word};
+use crate::{Tasks, fate_word, queries::peek};
 
 const READ_BYTES: u64 = 1 << 20;
 const NODES_AT_ONCE: usize = 16;
@@ -15,70 +15,72 @@ const NODES_AT_ONCE: usize = 16;
 const TAIL_PEEKS: usize = 9;
 
 /// One line of one attempt's log.
-pub struct Line<'a> {
-    /// Whose it is.
+pub struct LogLine<'a> {
+    /// The task that wrote the line.
     pub task: &'a TaskView,
-    /// Which attempt's.
+    /// The attempt that wrote the line.
     pub attempt: &'a AttemptRecord,
-    /// Without its end of line.
+    /// The text, without its line ending.
     pub text: &'a str,
-    /// Whether it is a remark about the log, and no part of it.
+    /// Whether this is Kiln's remark about the log, and not a line of the log itself.
     pub is_remark: bool,
 }
 
-/// Remembers how much of each log has been shown.
-pub struct Logs {
+/// Follows the logs of many attempts, and remembers how much of each has been shown.
+pub struct LogFollower {
     with_superseded: bool,
-    places: HashMap<AttemptId, Place>,
+    cursors: HashMap<AttemptId, LogCursor>,
 }
 
+/// How far one attempt's log has been read.
 #[derive(Default)]
-struct Place {
+struct LogCursor {
     seen_bytes: u64,
     /// The start of a line whose end has not come.
     partial: Vec<u8>,
     is_done: bool,
 }
 
-type Source<'a> = (&'a TaskView, &'a AttemptRecord);
+type LogSource<'a> = (&'a TaskView, &'a AttemptRecord);
 
-fn id((task, attempt): Source) -> AttemptId {
+fn id((task, attempt): LogSource) -> AttemptId {
     AttemptId { task: task.id, number: attempt.number }
 }
 
-impl Logs {
+impl LogFollower {
     /// Leaves superseded attempts out unless `with_superseded`.
     pub fn new(with_superseded: bool) -> Self {
-        Self { with_superseded, places: HashMap::new() }
+        Self { with_superseded, cursors: HashMap::new() }
     }
 
-    /// Shows the lines of `top` and all below it that have not been shown. `tasks` must have been
-    /// fetched with their logs.
-    pub async fn show_news(
+    /// Shows the new lines of `top` and its descendants. `tasks` must have been fetched with their
+    /// logs.
+    pub async fn show_new_lines(
         &mut self,
         client: &Client,
         tasks: &Tasks,
         top: &TaskView,
-        mut show: impl FnMut(Line),
+        mut show: impl FnMut(LogLine),
     ) -> Result<(), Error> {
-        let mut on_nodes = BTreeMap::<NodeId, Vec<Source>>::new();
+        let mut on_nodes = BTreeMap::<NodeId, Vec<LogSource>>::new();
         let loggers = tasks.subtree(top).into_iter().filter(|task| task.may_log);
         for source in
             loggers.flat_map(|task| task.history.attempts.iter().map(move |it| (task, it)))
         {
-            let place = self.places.entry(id(source)).or_default();
-            let (attempt, is_superseded) = (source.1, source.1.fate.is_superseded());
+            let cursor = self.cursors.entry(id(source)).or_default();
+            let attempt = source.1;
+            let is_superseded = source.1.fate.is_superseded();
             match &attempt.log {
-                _ if place.is_done => continue,
-                _ if is_superseded && !self.with_superseded && place.seen_bytes == 0 => {}
-                Some(log) => place.read(client, source, log, &mut show).await,
+                _ if cursor.is_done => continue,
+                _ if is_superseded && !self.with_superseded && cursor.seen_bytes == 0 => {}
+                Some(log) => cursor.read(client, source, log, &mut show).await,
                 None if matches!(attempt.fate, Fate::Accepted | Fate::Retried) => {}
                 None => {
                     on_nodes.entry(attempt.node).or_default().push(source);
                     continue;
                 }
             }
-            place.close(source, &mut show);
+            cursor.close(source, &mut show);
         }
         let batches = on_nodes.values().flat_map(|all| all.chunks(PEEK_ATTEMPTS));
         let mut batches: Vec<_> = batches.collect();
@@ -88,48 +90,51 @@ impl Logs {
         Ok(())
     }
 
-    /// Returns the batches that have more to give.
+    /// Asks each batch's node once for more of its logs. Returns the batches that have more to
+    /// read.
     async fn peek_once<'a, 'b>(
         &mut self,
         client: &Client,
-        batches: Vec<&'b [Source<'a>]>,
-        show: &mut impl FnMut(Line),
-    ) -> Result<Vec<&'b [Source<'a>]>, Error> {
-        let ask = |batch: &'b [Source<'a>]| {
-            let from = batch.iter().map(|&it| (id(it), self.places[&id(it)].seen_bytes)).collect();
+        batches: Vec<&'b [LogSource<'a>]>,
+        show: &mut impl FnMut(LogLine),
+    ) -> Result<Vec<&'b [LogSource<'a>]>, Error> {
+        let ask = |batch: &'b [LogSource<'a>]| {
+            let from = batch.iter().map(|&it| (id(it), self.cursors[&id(it)].seen_bytes)).collect();
             async move { (batch, peek(client, batch[0].0.id.job, batch[0].1.node, from).await) }
         };
         let asks: Vec<_> = batches.into_iter().map(ask).collect();
-        let (mut answers, mut unfinished) =
-            (stream::iter(asks).buffered(NODES_AT_ONCE), Vec::new());
+        let mut answers = stream::iter(asks).buffered(NODES_AT_ONCE);
+        let mut unfinished = Vec::new();
         while let Some((batch, glimpses)) = answers.next().await {
             let glimpses = glimpses?;
             let is_full =
                 glimpses.iter().flatten().map(|it| it.log.len()).sum::<usize>() >= PEEK_BYTES;
             for (index, &source) in batch.iter().enumerate() {
-                let place = self.places.entry(id(source)).or_default();
+                let cursor = self.cursors.entry(id(source)).or_default();
                 match glimpses.as_ref().and_then(|all| all.get(index)) {
-                    Some(glimpse) => place.take(source, glimpse.log_from, &glimpse.log, show),
+                    Some(glimpse) => cursor.take(source, glimpse.log_from, &glimpse.log, show),
                     None if source.1.fate == Fate::Live => {}
                     None => remark(source, "its node has its log, and does not answer", show),
                 }
                 if source.1.fate != Fate::Live && !is_full {
-                    place.close(source, show);
+                    cursor.close(source, show);
                 }
             }
-            unfinished.extend(is_full.then_some(batch));
+            if is_full {
+                unfinished.push(batch);
+            }
         }
         Ok(unfinished)
     }
 }
 
-impl Place {
+impl LogCursor {
     async fn read(
         &mut self,
         client: &Client,
-        source: Source<'_>,
+        source: LogSource<'_>,
         log: &Object,
-        show: &mut impl FnMut(Line),
+        show: &mut impl FnMut(LogLine),
     ) {
         while self.seen_bytes < log.handle.len_bytes {
             let from = self.seen_bytes;
@@ -142,7 +147,7 @@ impl Place {
         }
     }
 
-    fn take(&mut self, source: Source, from: u64, bytes: &[u8], show: &mut impl FnMut(Line)) {
+    fn take(&mut self, source: LogSource, from: u64, bytes: &[u8], show: &mut impl FnMut(LogLine)) {
         if from > self.seen_bytes {
             self.partial.clear();
             remark(source, &format!("{} bytes were not kept", from - self.seen_bytes), show);
@@ -152,7 +157,7 @@ impl Place {
             self.partial.extend(piece);
             if let Some(line) = self.partial.strip_suffix(b"\n") {
                 let (task, attempt) = source;
-                show(Line {
+                show(LogLine {
                     task,
                     attempt,
                     text: &String::from_utf8_lossy(line),
@@ -163,8 +168,9 @@ impl Place {
         }
     }
 
-    /// Whoever has been shown a superseded attempt's lines must hear that they do not count.
-    fn close(&mut self, source: Source, show: &mut impl FnMut(Line)) {
+    /// Marks the log as finished. If any lines of a superseded attempt were shown, it adds a remark
+    /// that they do not count.
+    fn close(&mut self, source: LogSource, show: &mut impl FnMut(LogLine)) {
         let fate = source.1.fate;
         if !std::mem::replace(&mut self.is_done, true)
             && self.seen_bytes > 0
@@ -175,8 +181,8 @@ impl Place {
     }
 }
 
-fn remark((task, attempt): Source, text: &str, show: &mut impl FnMut(Line)) {
-    show(Line { task, attempt, text, is_remark: true });
+fn remark((task, attempt): LogSource, text: &str, show: &mut impl FnMut(LogLine)) {
+    show(LogLine { task, attempt, text, is_remark: true });
 }
 
 /// The last lines of the log of the attempt that counts: the accepted one, or else the latest that
@@ -195,7 +201,7 @@ pub async fn log_tail(
         bytes.extend(
             client.store().read(log, len_bytes.saturating_sub(TAIL_BYTES)..len_bytes).await?,
         );
-    } else if task.history.status != Status::Succeeded {
+    } else if task.history.status != TaskStatus::Succeeded {
         let mut from = 0;
         for _ in 0..TAIL_PEEKS {
             let asked = vec![(id((task, attempt)), from)];

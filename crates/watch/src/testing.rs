@@ -18,44 +18,42 @@ pub(crate) fn task(index: u32, parent: Option<u32>, times_ms: [u64; 3]) -> TaskV
     let [spawned, began, ended] = times_ms.map(ms);
     let mut phases = Phases::default();
     phases[Phase::Computing] = ended - began;
-    let (node, fate) = (NodeId::from_name("n1"), Fate::Accepted);
+    let node = NodeId::from_name("n1");
+    let fate = Fate::Accepted;
     let attempts = vec![AttemptRecord { number: 1, node, began, ended, fate, phases, log: None }];
     TaskView {
         id: JOB.root().child(SpecHash([0; 32]), index),
         index,
         parent,
         given: Vec::new(),
-        call: CallView { entrypoint: "step".into(), args: vec![0x90].into() },
+        call: CallView { entrypoint: "step".into(), args: vec![0x90].into(), objects: Vec::new() },
         may_log: false,
         error: None,
-        history: History {
-            status: Status::Succeeded,
+        history: TaskHistory {
+            status: TaskStatus::Succeeded,
             spawned,
             ended,
             attempts,
-            ..History::default()
+            ..TaskHistory::default()
         },
     }
 }
 
 pub(crate) fn job(views: Vec<TaskView>) -> Tasks {
-    let (user, submitted_unix_us, counts, running, waiting, failed, cancelled, version) =
-        Default::default();
     let job = JobView {
         id: JOB,
         call: views[0].call.clone(),
         status: views[0].history.status,
         elapsed: views[0].history.ended,
-        is_whole: true,
-        user,
-        submitted_unix_us,
-        counts,
-        running,
-        waiting,
-        failed,
-        cancelled,
-        version,
+        user: String::new(),
+        submitted_unix_us: 0,
+        counts: Default::default(),
+        running: 0,
+        waiting: 0,
+        failed: 0,
+        cancelled: 0,
+        version: 0,
     };
     let views = views.into_iter().map(|task| (task.index, task)).collect();
-    Tasks { job, views, nodes: Default::default(), select: Select::All, version, is_final: true }
+    Tasks { job, views, nodes: Default::default(), select: Select::All, version: 0, is_final: true }
 }

@@ -17,10 +17,10 @@ use serde_json::{Value, json};
 use crate::{Tasks, critical_path, fate_word, json::phases, label, status_word};
 
 /// Perfetto takes process and thread 0 for the kernel's idle task.
-const PATH_ROW: Row = Row { process: 1, thread: 1 };
+const PATH_ROW: TraceRow = TraceRow { process: 1, thread: 1 };
 
 #[derive(Clone, Copy)]
-struct Row {
+struct TraceRow {
     process: usize,
     thread: usize,
 }
@@ -29,38 +29,39 @@ struct Row {
 pub fn write_trace(tasks: &Tasks, mut out: impl Write) -> io::Result<usize> {
     let mut by_node = BTreeMap::<NodeId, Vec<_>>::new();
     for task in tasks.iter() {
-        task.history
-            .attempts
-            .iter()
-            .for_each(|it| by_node.entry(it.node).or_default().push((task, it)));
+        for attempt in &task.history.attempts {
+            by_node.entry(attempt.node).or_default().push((task, attempt));
+        }
     }
     let count = by_node.values().map(Vec::len).sum();
     write!(out, "{{\"traceEvents\":[\n{}", name(PATH_ROW, "process_name", "critical path"))?;
     let mut write = |event: Value| write!(out, ",\n{event}");
     let root = tasks.at(0).filter(|root| root.history.status.has_ended());
     for step in root.map(|root| critical_path(tasks, root)).unwrap_or_default() {
-        for &stretch in step.stretches.iter().filter(|(from, until)| from < until) {
-            write(slice(PATH_ROW, step.task, "critical", stretch))?;
+        for &interval in step.intervals.iter().filter(|(from, until)| from < until) {
+            write(slice(PATH_ROW, step.task, "critical", interval))?;
         }
     }
     let mut threads = PATH_ROW.thread;
     for (process, (node, attempts)) in (PATH_ROW.process + 1..).zip(by_node) {
-        write(name(Row { process, thread: 0 }, "process_name", tasks.node_name(node)))?;
+        write(name(TraceRow { process, thread: 0 }, "process_name", tasks.node_name(node)))?;
         // Each row of the node, with when it is next free.
         let mut rows = BinaryHeap::<Reverse<(Span, usize)>>::new();
         for (task, attempt, ended) in in_order(attempts, tasks.job.elapsed) {
             let thread = match rows.peek() {
                 Some(&Reverse((free, thread))) if free <= attempt.began => {
-                    rows.pop().map_or(0, |_| thread)
+                    rows.pop();
+                    thread
                 }
                 _ => {
                     threads += 1;
-                    write(name(Row { process, thread: threads }, "thread_name", "attempts"))?;
+                    write(name(TraceRow { process, thread: threads }, "thread_name", "attempts"))?;
                     threads
                 }
             };
             rows.push(Reverse((ended, thread)));
-            let mut event = slice(Row { process, thread }, task, "attempt", (attempt.began, ended));
+            let mut event =
+                slice(TraceRow { process, thread }, task, "attempt", (attempt.began, ended));
             event["args"]["attempt"] = json!(attempt.number);
             event["args"]["fate"] = json!(fate_word(attempt.fate));
             event["args"]["phases_ms"] = phases(attempt.phases);
@@ -81,11 +82,11 @@ fn in_order<'a>(
     attempts
 }
 
-fn name(row: Row, what: &str, name: &str) -> Value {
+fn name(row: TraceRow, what: &str, name: &str) -> Value {
     json!({ "ph": "M", "name": what, "pid": row.process, "tid": row.thread, "args": { "name": name } })
 }
 
-fn slice(row: Row, task: &TaskView, category: &str, (from, until): (Span, Span)) -> Value {
+fn slice(row: TraceRow, task: &TaskView, category: &str, (from, until): (Span, Span)) -> Value {
     let us = |span: Span| Duration::from(span).as_micros() as u64;
     json!({
         "ph": "X", "cat": category, "name": task.call.entrypoint,

@@ -3,26 +3,26 @@
 use std::collections::BTreeMap;
 
 use kiln_client::{Client, Error};
-use kiln_protocol::watch::{Fate, Lack, Status, TaskView, WhyQueued};
+use kiln_protocol::watch::{Fate, PendingReason, TaskStatus, TaskView, WhyQueued};
 use kiln_types::{AttemptId, NodeId, Phase, Span};
 
 use crate::{
-    ask::{peek, seen},
+    queries::{or_client_error, peek},
     status_word, time,
 };
 
 /// What a task is waiting for.
 #[derive(Clone, Debug)]
-pub struct Reason {
+pub struct WaitReason {
     /// For scripts: `slot`, `label`, `memory`, `equal_task`, `data`, `child`, `timer`,
-    /// `second_copy`, `node`, `ledger` or, if it computes or has ended, `nothing`.
+    /// `second_copy`, `disk_space`, `node`, `ledger` or, if it computes or has ended, `nothing`.
     pub waits_for: &'static str,
-    /// For people. It follows the task's label.
+    /// The reason for people, as a phrase that follows the task's label.
     pub text: String,
 }
 
-fn because(waits_for: &'static str, text: impl Into<String>) -> Reason {
-    Reason { waits_for, text: text.into() }
+fn because(waits_for: &'static str, text: impl Into<String>) -> WaitReason {
+    WaitReason { waits_for, text: text.into() }
 }
 
 /// Asks the task's leader or, if it has a live attempt, that attempt's node.
@@ -30,23 +30,30 @@ pub async fn reason(
     client: &Client,
     task: &TaskView,
     nodes: &BTreeMap<NodeId, String>,
-) -> Result<Reason, Error> {
+) -> Result<WaitReason, Error> {
     let live = task.history.attempts.iter().find(|attempt| attempt.fate == Fate::Live);
     Ok(match (task.history.status, live) {
         (status, _) if status.has_ended() => {
             because("nothing", format!("has ended ({})", status_word(status)))
         }
-        (Status::Waiting, None) => because("child", "waits for other tasks, and is parked"),
+        (TaskStatus::Waiting, None) => because("child", "waits for other tasks, and is parked"),
         (_, None) => {
-            let lack = client.leaders().call(&WhyQueued { task: task.id }).await?;
-            seen(lack, task.id)?.map_or(because("ledger", "has just left the queue"), queued)
+            let reason = client.leaders().call(&WhyQueued { task: task.id }).await?;
+            or_client_error(reason, task.id)?
+                .map_or(because("ledger", "has just left the queue"), queued)
         }
         (_, Some(live)) => {
             let attempt = AttemptId { task: task.id, number: live.number };
             let glimpses = peek(client, task.id.job, live.node, vec![(attempt, u64::MAX)]).await?;
             let node = nodes.get(&live.node).map_or("a node", String::as_str);
-            match glimpses.map(|mut all| all.pop().and_then(|it| it.phase)) {
-                Some(Some((phase, lasted))) => on_node(task, phase, lasted, node),
+            match glimpses
+                .map(|mut all| all.pop().and_then(|it| Some((it.phase?, it.awaits_disk_space))))
+            {
+                Some(Some(((phase, _), true))) if phase != Phase::Computing => {
+                    let advice = "the cluster's disks are full; see `kiln storage`";
+                    because("disk_space", format!("waits for disk space (on {node}): {advice}"))
+                }
+                Some(Some(((phase, lasted), _))) => on_node(task, phase, lasted, node),
                 Some(None) => because("ledger", format!("is on its way to or from {node}")),
                 None => {
                     because("node", format!("is on {node}, which does not answer; it will restart"))
@@ -56,14 +63,16 @@ pub async fn reason(
     })
 }
 
-fn queued(lack: Lack) -> Reason {
-    match lack {
-        Lack::EqualTask => because("equal_task", "waits to share the result of an equal task"),
-        Lack::Slot { slots, queued } => {
+fn queued(reason: PendingReason) -> WaitReason {
+    match reason {
+        PendingReason::EqualTask => {
+            because("equal_task", "waits to share the result of an equal task")
+        }
+        PendingReason::Slot { slots, queued } => {
             let why = format!("the {slots} that suit it are taken, and {queued} tasks are queued");
             because("slot", format!("waits for a slot: {why}"))
         }
-        Lack::Node { labels, memory_bytes, away } => {
+        PendingReason::Node { labels, memory_bytes, away } => {
             let (waits_for, need) = match Vec::from_iter(labels).join(", ") {
                 none if none.is_empty() => {
                     ("memory", format!("slots and {} MiB", memory_bytes >> 20))
@@ -79,8 +88,8 @@ fn queued(lack: Lack) -> Reason {
     }
 }
 
-fn on_node(task: &TaskView, phase: Phase, lasted: Span, node: &str) -> Reason {
-    let may_join = task.history.status == Status::Waiting || !task.given.is_empty();
+fn on_node(task: &TaskView, phase: Phase, lasted: Span, node: &str) -> WaitReason {
+    let may_join = task.history.status == TaskStatus::Waiting || !task.given.is_empty();
     let (waits_for, doing) = match phase {
         Phase::Queueing => ("slot", "waits for a slot"),
         Phase::Fetching => ("data", "waits for data"),

@@ -1,4 +1,4 @@
-// What every view uses. Text only ever enters the page as a text node, so nothing that a guest
+// Helpers for every view. Text only ever enters the page as a text node, so nothing that a guest
 // wrote can be taken for markup.
 
 /** An element. `kind` is a tag and its classes, such as "span.pill.failed". */

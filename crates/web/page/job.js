@@ -18,6 +18,8 @@ export function showJob(view, id) {
   chart.firstChild.append(key);
   key.className = "legend";
   failure.hidden = true;
+  // A job that has expired, or is another user's, has no timeline. The element stays in the layout, which gives it its width.
+  chart.style.visibility = "hidden";
   view.append(element("div"), summary, failure, chart, element("div.columns", path, picked));
 
   let version = 0;
@@ -29,9 +31,10 @@ export function showJob(view, id) {
       if (page.next === null || !view.isConnected) break;
       page = await ask("tasks", { job: id, since: version, from: page.next });
     }
-    // What changed during the pass may be behind it, so only the first page's version is sure.
+    // A task on an earlier page may change while later pages are read, so keep the first page's version.
     if (first.version !== version) timeline.setLayout(layOut(tasks));
     version = first.version;
+    chart.style.visibility = "";
     timeline.setNow(page.job.elapsed_ms);
     view.firstChild.replaceWith(heading(page.job));
     summary.replaceChildren(totals(page.job));
@@ -43,7 +46,7 @@ export function showJob(view, id) {
     }
     const ending = await ask("ending", { job: id });
     timeline.setPath(ending.critical_path.steps, tasks);
-    path.replaceChildren(criticalPath(ending.critical_path, (step) => pick(tasks[step.index])));
+    path.replaceChildren(criticalPath(ending.critical_path, (step) => pick(tasks[step.index])), slotUse(ending.slot_use));
     const blamed = ending.failure_path.map((index) => tasks[index]);
     failure.hidden = blamed.length === 0;
     failure.replaceChildren(failurePath(blamed, pick));
@@ -53,8 +56,7 @@ export function showJob(view, id) {
 }
 
 function heading(job) {
-  const note = job.is_whole ? "" : " · its inner tasks are no longer kept";
-  const about = element("span.faint", `${job.user} · ${submitted(job)} · `, element("span.mono", job.job), note);
+  const about = element("span.faint", `${job.user} · ${submitted(job)} · `, element("span.mono", job.job));
   return element("div.title", element("h1.mono", job.label), pill(job.state), about);
 }
 
@@ -105,6 +107,16 @@ function criticalPath({ total_ms, split_ms, steps }, pick) {
   );
 }
 
+function slotUse({ summary, entrypoints }) {
+  const columns = {
+    Entrypoint: (row) => element("span.mono", row.entrypoint),
+    Tasks: (row) => count(row.tasks),
+    Compute: (row) => time(row.compute_ms),
+    Longest: (row) => time(row.longest_ms),
+  };
+  return card("Slots", element("p", summary), table(columns, entrypoints.slice(0, SHOWN_ROWS)));
+}
+
 function failurePath(path, pick) {
   const columns = { Task: call, Error: (task) => task.error ?? "" };
   const made = card("Where it failed, from the root", table(columns, path.slice(-SHOWN_ROWS), pick));
@@ -125,6 +137,8 @@ function showTask(place, timeline, task) {
   });
 }
 
+const getCommand = ({ handle, path }) => `kiln get ${handle}${path ? ` # ${path}` : ""}`;
+
 function taskCard({ task, reason, failure, log }) {
   const phase = (name) => (attempt) => (attempt.phases_ms[name] ? time(attempt.phases_ms[name]) : "–");
   const columns = {
@@ -143,7 +157,7 @@ function taskCard({ task, reason, failure, log }) {
     task.attempts.length ? table(columns, task.attempts) : null,
     failure && element("pre.error", [failure.message, ...failure.backtrace].join("\n    at ")),
     log.length ? element("pre.log", log.join("\n")) : null,
-    element("pre.faint", `kiln rerun ${task.task}`),
+    element("pre.faint", [...task.objects.map(getCommand), `kiln rerun ${task.task}`].join("\n")),
   );
   made.firstChild.append(pill(task.state));
   return made;

@@ -12,7 +12,7 @@ export function layOut(tasks) {
     for (const attempt of task.attempts) {
       const bar = toBar(task, attempt, colours.get(task.entrypoint));
       if (!bar.waits && !byNode.has(attempt.node)) byNode.set(attempt.node, []);
-      // Those that mostly wait would break up the rows of those that work, so they go last.
+      // Attempts that mostly wait would break up the rows of those that compute, so they are placed last.
       (bar.waits ? parents : byNode.get(attempt.node)).push(bar);
     }
   }
@@ -47,7 +47,7 @@ function toBar(task, attempt, colour) {
 /** Each bar takes the first row that is free. `bars` are in order of their starts. */
 function pack(bars) {
   const rows = [];
-  // No row before this one is free before that time, which spares a search of thousands of parents.
+  // No row before this one is free before that time. Remembering that avoids searching the rows of thousands of parents.
   let [skipped, skippedUntil] = [0, Infinity];
   for (const bar of bars) {
     if (bar.from >= skippedUntil) [skipped, skippedUntil] = [0, Infinity];

@@ -1,4 +1,4 @@
-// The views of all jobs, of the nodes and of storage.
+// The views of all jobs, of the nodes, of storage, of pins and of the audit log.
 
 import { ask, bar, card, count, element, keepFresh, legend, pill, size, sum, table, tiles, time } from "./common.js";
 
@@ -9,8 +9,9 @@ export function progress(job) {
   return bar(Object.entries(parts), job.tasks);
 }
 
-export const submitted = (job) =>
-  new Date(job.submitted_unix_ms).toLocaleString(undefined, { dateStyle: "medium", timeStyle: "medium" });
+const date = (unixMs) => new Date(unixMs).toLocaleString(undefined, { dateStyle: "medium", timeStyle: "medium" });
+
+export const submitted = (job) => date(job.submitted_unix_ms);
 
 export function showJobs(view) {
   const address = (job) => `#/job/${job.job}`;
@@ -44,7 +45,7 @@ export function showJobs(view) {
 export function showNodes(view) {
   const columns = {
     Node: (node) => node.name,
-    State: (node) => pill(!node.up ? "down" : node.draining ? "draining" : node.leader ? "leader" : "up"),
+    State: (node) => pill(!node.up ? "down" : node.draining ? "draining" : node.quarantined ? "quarantined" : node.leader ? "leader" : "up"),
     Load: (node) => bar([["running", Math.min(node.running, node.slots)]], node.slots),
     Attempts: (node) => count(node.running),
     Slots: (node) => count(node.slots),
@@ -55,22 +56,31 @@ export function showNodes(view) {
   };
   const shardColumns = {
     Shard: (shard) => shard.shard,
-    Leader: (shard) => shard.leader ?? pill("down"),
-    "Tasks queued": (shard) => count(shard.waiting),
+    Leader: (shard) => shard.leader ?? pill("none"),
+    Replicas: (shard) => element("span.replicas", shard.replicas.map((replica) =>
+      element("span", replica.node ?? replica.address, " ", pill(replica.role)))),
+    "Tasks queued": (shard) => (shard.waiting === undefined ? "unknown" : count(shard.waiting)),
   };
-  keepFresh(view, 3000, async () => {
-    const { nodes, shards } = await ask("nodes");
+  const totals = (nodes, shards) => {
     const up = nodes.filter((node) => node.up);
-    view.replaceChildren(
-      tiles([
-        ["Nodes up", `${count(up.length)} of ${count(nodes.length)}`],
-        ["Slots", count(sum(up, (node) => node.slots))],
-        ["Live attempts", count(sum(up, (node) => node.running))],
-        ["Tasks queued", count(sum(shards, (shard) => shard.waiting))],
-      ]),
+    return tiles([
+      ["Nodes up", `${count(up.length)} of ${count(nodes.length)}`],
+      ["Slots", count(sum(up, (node) => node.slots))],
+      ["Live attempts", count(sum(up, (node) => node.running))],
+      ["Tasks queued", count(sum(shards, (shard) => shard.waiting))],
+    ]);
+  };
+  keepFresh(view, 5000, async () => {
+    // Only a leader can list the nodes, so `nodes` is missing while no shard has one.
+    const { health, problems, nodes, shards } = await ask("status");
+    view.replaceChildren(...[
+      nodes && totals(nodes, shards),
+      element("section.card.health",
+        element("div.title", element("h2", "Health"), pill(health)),
+        problems.map((problem) => element("p", problem))),
       card("Shards", table(shardColumns, shards)),
-      card("Nodes", table(columns, nodes)),
-    );
+      nodes && card("Nodes", table(columns, nodes)),
+    ].filter(Boolean));
   });
 }
 
@@ -97,5 +107,41 @@ export function showStorage(view) {
       ]),
       card("Stores", legend([["compute", "copies"], ["queueing", "cache"]]), table(columns, nodes)),
     );
+  });
+}
+
+export function showPins(view) {
+  const columns = {
+    What: (pin) => Object.assign(element("span", pin.label || "(no label)"), { title: pin.label }),
+    Size: (pin) => size(pin.bytes),
+    By: (pin) => pin.by,
+    When: (pin) => date(pin.pinned_unix_ms),
+    Kept: (pin) => (pin.left_ms === null ? "until unpinned" : `for ${time(pin.left_ms)}`),
+    Handle: (pin) => element("span.mono.faint.whole", pin.handle),
+  };
+  keepFresh(view, 30000, async () => {
+    const { pins, total } = await ask("pins");
+    const title = pins.length < total ? `The latest ${count(pins.length)} of ${count(total)} pins` : "Pins, newest first";
+    view.replaceChildren(card(title, pins.length
+      ? table(columns, pins)
+      : element("p.faint", "There are none. `kiln put` pins what it stores for a day.")));
+  });
+}
+
+export function showAudit(view) {
+  const columns = {
+    Time: (record) => date(record.unix_ms),
+    By: (record) => record.actor,
+    Action: (record) => record.action.replaceAll("_", " "),
+    To: (record) => record.target,
+    Detail: (record) => element("span.mono", record.detail),
+  };
+  keepFresh(view, 5000, async () => {
+    const { records, dropped } = await ask("audit");
+    view.replaceChildren(card(
+      "Who did what to credentials, quotas, nodes and other users' jobs",
+      records.length ? table(columns, records) : element("p.faint", "Nothing has been recorded yet."),
+      element("p.faint", "`kiln audit` looks further back.", dropped ? ` ${count(dropped)} older records have been dropped.` : ""),
+    ));
   });
 }

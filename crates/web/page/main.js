@@ -1,10 +1,12 @@
 // Shows the view that the address names.
 
-import { element } from "./common.js";
+import { ask, element } from "./common.js";
 import { showJob } from "./job.js";
-import { showJobs, showNodes, showStorage } from "./lists.js";
+import { showAudit, showJobs, showNodes, showPins, showStorage } from "./lists.js";
 
-const VIEWS = new Map([["jobs", showJobs], ["job", showJob], ["nodes", showNodes], ["storage", showStorage]]);
+const VIEWS = new Map(Object.entries({
+  jobs: showJobs, job: showJob, nodes: showNodes, storage: showStorage, pins: showPins, audit: showAudit,
+}));
 
 function route() {
   const [, asked, id] = location.hash.split("/");
@@ -19,3 +21,12 @@ function route() {
 
 addEventListener("hashchange", route);
 route();
+
+/** Without a quorum every view waits for a leader, so the reason is shown above them all. */
+async function watchQuorum() {
+  const advice = await ask("outage").catch(() => []);
+  document.querySelector("#outage").replaceChildren(...advice.map((text) => element("p", text)));
+  setTimeout(() => requestAnimationFrame(watchQuorum), 5000);
+}
+
+watchQuorum();

@@ -1,4 +1,4 @@
-//! The web page, and the guarded HTTP server that it is served by.
+//! The web page, and the HTTP server that serves it to holders of a token.
 
 mod page;
 mod server;
@@ -6,4 +6,4 @@ mod token;
 
 pub use page::page;
 pub use server::serve;
-pub use token::{BadToken, Token};
+pub use token::{AccessToken, BadToken};

@@ -1,4 +1,4 @@
-//! The page's files, and the calls that its scripts make. Nothing here changes anything.
+//! The page's files, and the API that its scripts call. All of it is read-only.
 
 use axum::{
     Json, Router,
@@ -9,7 +9,10 @@ use axum::{
 };
 use kiln_client::{Client, Error};
 use kiln_types::{JobId, Outcome, ParseError, TaskId};
-use kiln_watch::{JobView, Select, Status, Tasks, critical_path, failure_path, json as describe};
+use kiln_watch::{
+    JobView, Select, SlotUse, TaskStatus, Tasks, TimeSplit, critical_path, failure_path,
+    json as describe,
+};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -28,33 +31,34 @@ const FILES: [(&str, &str, &str); 10] = [
 ];
 
 const LISTED_JOBS: usize = 100;
-/// Every open page asks again and again, so it does not look as far back as `kiln jobs`.
+/// How many pages of jobs are read from each shard. Every open browser tab polls this, so it does
+/// not look as far back as `kiln jobs`.
 const JOB_PAGES: usize = 4;
 const LOG_LINES: usize = 200;
 
-/// The page, showing what `client` may see. Its caller adds `/api/storage`.
+/// The routes of the page, which shows what `client` may see. The caller adds the routes that share
+/// their output with a command, such as `/api/status` and `/api/storage`.
 pub fn page(client: Client) -> Router {
     let calls = Router::new()
         .route("/api/jobs", get(jobs))
         .route("/api/tasks", get(tasks))
         .route("/api/task", get(task))
-        .route("/api/ending", get(ending))
-        .route("/api/nodes", get(nodes));
+        .route("/api/ending", get(ending));
     let with_file = |routes: Router, (path, kind, text)| {
         routes.route(path, get(async move || ([(CONTENT_TYPE, kind)], text)))
     };
     FILES.into_iter().fold(calls.with_state(client), with_file)
 }
 
-/// Why a call has no answer, in a sentence that the page shows.
-struct Trouble(StatusCode, String);
+/// A failed API call: its status, and a sentence that the page shows.
+struct ApiError(StatusCode, String);
 
-type Answer = Result<Json<Value>, Trouble>;
+type ApiResult = Result<Json<Value>, ApiError>;
 
-impl From<Error> for Trouble {
+impl From<Error> for ApiError {
     fn from(error: Error) -> Self {
         let status = match error {
-            Error::UnknownTask(_) => StatusCode::NOT_FOUND,
+            Error::UnknownTask(_) | Error::Gone(_) => StatusCode::NOT_FOUND,
             Error::NotOwner => StatusCode::FORBIDDEN,
             _ => StatusCode::BAD_GATEWAY,
         };
@@ -62,51 +66,52 @@ impl From<Error> for Trouble {
     }
 }
 
-impl From<ParseError> for Trouble {
+impl From<ParseError> for ApiError {
     fn from(error: ParseError) -> Self {
         Self(StatusCode::BAD_REQUEST, error.to_string())
     }
 }
 
-impl IntoResponse for Trouble {
+impl IntoResponse for ApiError {
     fn into_response(self) -> Response {
         (self.0, self.1).into_response()
     }
 }
 
-/// What a call is about.
+/// The query parameters of an API call.
 #[derive(Default, Deserialize)]
 #[serde(default)]
-struct About {
+struct ApiQuery {
     job: String,
     task: String,
     since: u32,
     from: u32,
 }
 
-async fn jobs(State(client): State<Client>) -> Answer {
+async fn jobs(State(client): State<Client>) -> ApiResult {
     let is_enough = |jobs: &[JobView], pages| jobs.len() >= LISTED_JOBS || pages == JOB_PAGES;
     let jobs = kiln_watch::jobs(&client, None, is_enough).await?;
     Ok(Json(jobs.iter().take(LISTED_JOBS).map(describe::job).collect()))
 }
 
-async fn tasks(State(client): State<Client>, Query(about): Query<About>) -> Answer {
+async fn tasks(State(client): State<Client>, Query(query): Query<ApiQuery>) -> ApiResult {
     let page =
-        kiln_watch::page(&client, about.job.parse()?, Select::All, about.since, about.from).await?;
+        kiln_watch::page(&client, query.job.parse()?, Select::All, query.since, query.from).await?;
     let tasks = Vec::from_iter(page.tasks.iter().map(|task| describe::task(task, &page.nodes)));
-    let (job, version) = (describe::job(&page.job), page.job.version);
+    let job = describe::job(&page.job);
+    let version = page.job.version;
     Ok(Json(json!({ "job": job, "version": version, "tasks": tasks, "next": page.next })))
 }
 
-async fn task(State(client): State<Client>, Query(about): Query<About>) -> Answer {
-    let id: TaskId = about.task.parse()?;
+async fn task(State(client): State<Client>, Query(query): Query<ApiQuery>) -> ApiResult {
+    let id: TaskId = query.task.parse()?;
     let (task, nodes) = kiln_watch::one_task(&client, id).await?;
     let reason = kiln_watch::reason(&client, &task, &nodes).await?;
     let log = kiln_watch::log_tail(&client, &task, LOG_LINES).await;
     let log = log.unwrap_or_else(|error| vec![format!("(cannot read its log: {error})")]);
     let mut answer =
         json!({ "task": describe::task(&task, &nodes), "reason": reason.text, "log": log });
-    if task.history.status == Status::Failed
+    if task.history.status == TaskStatus::Failed
         && let Outcome::Failed(failure) = client.join(id).await?.outcome
     {
         answer["failure"] =
@@ -115,22 +120,23 @@ async fn task(State(client): State<Client>, Query(about): Query<About>) -> Answe
     Ok(Json(answer))
 }
 
-/// Waits for the job to end.
-async fn ending(State(client): State<Client>, Query(about): Query<About>) -> Answer {
-    let job: JobId = about.job.parse()?;
+/// Waits for the job to end, and returns its critical path, its use of slots and the path of its
+/// failure.
+async fn ending(State(client): State<Client>, Query(query): Query<ApiQuery>) -> ApiResult {
+    let job: JobId = query.job.parse()?;
     let outcome = client.join(job.root()).await?.outcome;
-    let tasks = Tasks::fetch(&client, job, Select::All).await?;
+    let mut tasks = Tasks::fetch(&client, job, Select::All).await?;
+    tasks.recall_cancelled_phases(&client, job.root()).await?;
     let root = tasks.find(job.root())?;
+    let steps = critical_path(&tasks, root);
+    let used = SlotUse::of(&tasks, root, client.status().await?.slots());
     let blamed = match outcome {
         Outcome::Failed(failure) => failure_path(&tasks, root, &failure.message),
         _ => Vec::new(),
     };
     Ok(Json(json!({
-        "critical_path": describe::critical_path(&critical_path(&tasks, root)),
+        "critical_path": describe::critical_path(&steps),
+        "slot_use": describe::slot_use(&used, TimeSplit::of(&steps)),
         "failure_path": Vec::from_iter(blamed.iter().map(|task| task.index)),
     })))
-}
-
-async fn nodes(State(client): State<Client>) -> Answer {
-    Ok(Json(json!(client.status().await?)))
 }

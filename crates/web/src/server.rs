@@ -1,4 +1,5 @@
-//! An HTTP server that answers nobody without the token, and that strangers cannot fill.
+//! An HTTP server that answers only requests with the token. Unauthenticated connections cannot
+//! crowd out authenticated ones.
 //!
 //! The token is in the address and not in a cookie, because a browser sends a cookie to every port
 //! of its host, and other people's programs may listen on this one.
@@ -26,16 +27,17 @@ use tokio::{
 };
 use tower_service::Service;
 
-use crate::Token;
+use crate::AccessToken;
 
 pub(crate) const MAX_CONNECTIONS: usize = 256;
 const MAX_HEAD_BYTES: usize = 16 << 10;
 /// A connection is closed if a request's head takes longer than this to begin and end.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
-/// The pause after `accept` fails, usually for want of file descriptors.
+/// The pause after `accept` fails, which usually means that the process is out of file descriptors.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 
-/// Even if a guest's text were ever taken for markup, it could run nothing and reach nobody.
+/// Security headers. Even if a guest's text were ever interpreted as markup, it could run no script
+/// and contact no other site.
 const HEADERS: [(header::HeaderName, &str); 4] = [
     (
         header::CONTENT_SECURITY_POLICY,
@@ -46,9 +48,9 @@ const HEADERS: [(header::HeaderName, &str); 4] = [
     (header::CACHE_CONTROL, "no-store"),
 ];
 
-/// Serves `routes` for ever, to requests that show `token`: as the first segment of their path,
-/// which `routes` does not see, or as `Authorization: Bearer`.
-pub async fn serve(listener: TcpListener, token: Token, routes: Router) -> ! {
+/// Serves `routes` for ever. A request must present `token`, either as `Authorization: Bearer` or
+/// as the first segment of its path, which is removed before routing.
+pub async fn serve(listener: TcpListener, token: AccessToken, routes: Router) -> ! {
     let mut connections = VecDeque::<(AbortHandle, Arc<AtomicBool>)>::new();
     loop {
         let Ok((socket, _)) = listener.accept().await else {
@@ -57,27 +59,35 @@ pub async fn serve(listener: TcpListener, token: Token, routes: Router) -> ! {
         };
         connections.retain(|(task, _)| !task.is_finished());
         if connections.len() >= MAX_CONNECTIONS {
-            // The oldest stranger gives way, so that strangers cannot hold the door.
-            let stranger = connections.iter().position(|(_, is_known)| !is_known.load(Relaxed));
-            connections.remove(stranger.unwrap_or(0)).inspect(|(task, _)| task.abort());
+            // Close the oldest unauthenticated connection, so that those cannot use up the limit.
+            let unauthenticated = connections
+                .iter()
+                .position(|(_, is_authenticated)| !is_authenticated.load(Relaxed));
+            if let Some((task, _)) = connections.remove(unauthenticated.unwrap_or(0)) {
+                task.abort();
+            }
         }
-        let guard =
-            Guard { token: token.clone(), routes: routes.clone(), is_known: Arc::default() };
-        let is_known = guard.is_known.clone();
-        connections.push_back((tokio::spawn(guard.converse(socket)).abort_handle(), is_known));
+        let connection = HttpConnection {
+            token: token.clone(),
+            routes: routes.clone(),
+            is_authenticated: Arc::default(),
+        };
+        let is_authenticated = connection.is_authenticated.clone();
+        connections
+            .push_back((tokio::spawn(connection.serve(socket)).abort_handle(), is_authenticated));
     }
 }
 
-/// Stands at one connection.
-struct Guard {
-    token: Token,
+/// Authenticates and routes the requests of one connection.
+struct HttpConnection {
+    token: AccessToken,
     routes: Router,
     /// Whether any of its requests has shown the token.
-    is_known: Arc<AtomicBool>,
+    is_authenticated: Arc<AtomicBool>,
 }
 
-impl Guard {
-    async fn converse(self, socket: TcpStream) {
+impl HttpConnection {
+    async fn serve(self, socket: TcpStream) {
         let service = service_fn(|request| self.answer(request));
         let mut http = http1::Builder::new();
         http.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT);
@@ -87,9 +97,9 @@ impl Guard {
     }
 
     async fn answer(&self, request: Request<Incoming>) -> Result<Response, hyper::Error> {
-        let mut response = match self.admit(request) {
+        let mut response = match self.authenticate(request) {
             Some(request) => self.routes.clone().call(request).await.into_response(),
-            None => turn_away(),
+            None => unauthorized(),
         };
         response
             .headers_mut()
@@ -97,7 +107,7 @@ impl Guard {
         Ok(response)
     }
 
-    fn admit(&self, mut request: Request<Incoming>) -> Option<Request<Incoming>> {
+    fn authenticate(&self, mut request: Request<Incoming>) -> Option<Request<Incoming>> {
         let bearer = request.headers().get(header::AUTHORIZATION);
         let bearer = bearer.and_then(|value| value.to_str().ok()?.strip_prefix("Bearer "));
         if !bearer.is_some_and(|shown| self.token.is(shown)) {
@@ -105,12 +115,12 @@ impl Guard {
             let (shown, rest) = path.split_at(path.find('/')?);
             *request.uri_mut() = self.token.is(shown).then(|| rest.parse().ok())??;
         }
-        self.is_known.store(true, Relaxed);
+        self.is_authenticated.store(true, Relaxed);
         Some(request)
     }
 }
 
-fn turn_away() -> Response {
+fn unauthorized() -> Response {
     let headers = [(header::WWW_AUTHENTICATE, "Bearer"), (header::CONNECTION, "close")];
     let advice = "This needs a token. Use the whole link that `kiln web` or `kiln run` printed.\n";
     (StatusCode::UNAUTHORIZED, headers, advice).into_response()

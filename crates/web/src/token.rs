@@ -1,4 +1,4 @@
-//! The secret that every request must show.
+//! The secret that every request must present.
 
 use std::{fmt, str::FromStr};
 
@@ -6,26 +6,27 @@ const LENGTHS: std::ops::RangeInclusive<usize> = 24..=128;
 
 /// A secret that is safe to put in an address or a header.
 #[derive(Clone)]
-pub struct Token(String);
+pub struct AccessToken(String);
 
 /// Text that is too easy to guess, or that would not survive in an address.
 #[derive(Debug, thiserror::Error)]
 #[error("a token is 24 to 128 letters and digits; `openssl rand -hex 16` makes one")]
 pub struct BadToken;
 
-impl Token {
+impl AccessToken {
     /// 128 random bits.
     pub fn generate() -> Self {
         Self(hex::encode(rand::random::<[u8; 16]>()))
     }
 
-    /// Hashes are compared in constant time, so a wrong guess says nothing of how near it was.
+    /// Whether `shown` is this token. Hashes are compared in constant time, so the timing of a
+    /// wrong guess does not reveal how close it was.
     pub(crate) fn is(&self, shown: &str) -> bool {
         blake3::hash(self.0.as_bytes()) == blake3::hash(shown.as_bytes())
     }
 }
 
-impl FromStr for Token {
+impl FromStr for AccessToken {
     type Err = BadToken;
 
     fn from_str(text: &str) -> Result<Self, BadToken> {
@@ -38,7 +39,7 @@ impl FromStr for Token {
     }
 }
 
-impl fmt::Display for Token {
+impl fmt::Display for AccessToken {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         f.write_str(&self.0)
     }

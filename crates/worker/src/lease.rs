@@ -10,7 +10,7 @@ use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::Notify;
 
 /// A clock that never goes back, and that keeps counting while the machine is suspended.
-pub trait Clock: Send + Sync + 'static {
+pub trait LeaseClock: Send + Sync + 'static {
     /// The time since some fixed moment.
     fn now(&self) -> Duration;
 }
@@ -18,7 +18,7 @@ pub trait Clock: Send + Sync + 'static {
 /// The time since the machine booted. Setting the wall clock does not move it.
 pub struct BootClock;
 
-impl Clock for BootClock {
+impl LeaseClock for BootClock {
     fn now(&self) -> Duration {
         let time = clock_gettime(ClockId::Boottime);
         Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
@@ -27,7 +27,8 @@ impl Clock for BootClock {
 
 #[derive(Default)]
 pub(crate) struct Lease {
-    /// When the latest request that was granted was *sent*, plus one. Zero before the first.
+    /// When the latest granted renewal was *sent*, plus one, or zero before the first grant.
+    /// Counting from then makes the lease end no later than the leader assumes.
     asked_at_ns: AtomicU64,
     pub(crate) renewed: Notify,
 }

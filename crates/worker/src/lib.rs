@@ -1,91 +1,112 @@
 //! A node's sessions with shard leaders, its leases, its slots and its attempts.
 //!
-//! The worker knows neither WebAssembly nor disks. It hands each [`Attempt`] to a [`Runner`], which
-//! computes on any thread and calls back through the attempt. All that changes is in one `Board`
-//! behind one lock, except what a guest checks at every epoch, which is in atomics.
+//! The worker knows nothing of WebAssembly or disks. It hands each [`Attempt`] to a [`Runner`],
+//! which computes on any thread and calls the attempt's methods to take a slot, spawn and finish.
+//!
+//! - `session` exchanges messages with each shard's leader, and renews that shard's `lease`.
+//! - `state` is everything that changes, behind one lock. Its `outbox` holds attempt events until
+//!   the ledger has applied them.
+//! - `slots` decides which attempts may compute.
+//! - `attempt` is the interface that a runner uses. It reads its `signal` without taking the lock.
 
 mod attempt;
-mod board;
-mod eviction;
+mod idle_limiter;
 mod lease;
-mod link;
-mod pace;
+mod peer_check;
 mod session;
 mod signal;
 mod slots;
+mod state;
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, net::SocketAddr, sync::Arc, time::Duration};
 
 use kiln_net::Revoked;
-use kiln_protocol::Leaders;
+use kiln_protocol::{Leaders, session::HealthCheck};
 pub use kiln_types::Stopped;
 use kiln_types::{AttemptId, NodeInfo, Phase, ShardId};
-use parking_lot::Mutex;
 use tokio::{
-    sync::{Notify, Semaphore, watch},
+    sync::{Notify, watch},
     time::{Instant, sleep, sleep_until},
 };
 
 pub use crate::{
     attempt::Attempt,
-    lease::{BootClock, Clock},
+    lease::{BootClock, LeaseClock},
+    state::max_guests,
 };
 use crate::{
-    board::{Board, TEND_QUEUE_EVERY},
+    idle_limiter::IdleLimiter,
     lease::Lease,
+    peer_check::PeerCheck,
+    state::{CHECK_QUEUE_EVERY, StateLock, WorkerState},
 };
 
-/// How many guests may wait for nothing but a timer, and hold no slot meanwhile.
-const MAX_IDLE_GUESTS: usize = 500;
-
-/// Attempts that were on their way to a node that is stopping go back this soon.
-const HAND_BACK_EVERY: Duration = Duration::from_millis(10);
+/// While the node shuts down, attempts that are still arriving are released this often.
+const RELEASE_EVERY: Duration = Duration::from_millis(10);
 
 /// Runs attempts.
 pub trait Runner: Send + Sync + 'static {
-    /// Begins to run `attempt` somewhere else, and returns at once.
+    /// Starts `attempt` on another task or thread, and returns at once.
     fn run(&self, attempt: Attempt);
+
+    /// The health checks that are failing on this node. It must not block.
+    fn failed_checks(&self) -> Vec<HealthCheck> {
+        Vec::new()
+    }
+
+    /// Whether the runner has recently delayed attempts on purpose, so that their wait for inputs
+    /// is no sign of a network fault. It must not block.
+    fn is_throttling(&self) -> bool {
+        false
+    }
 }
 
 /// What a worker is told about its node.
-pub struct Config {
+pub struct WorkerConfig {
     /// What the node says of itself to each shard.
     pub info: NodeInfo,
-    /// Past this many, the parents that have waited longest are evicted.
+    /// When more parents than this are waiting for other tasks, some are evicted.
     pub max_waiting_guests: usize,
-    /// Times leases.
-    pub clock: Box<dyn Clock>,
+    /// The clock by which leases expire.
+    pub clock: Box<dyn LeaseClock>,
 }
 
 /// One node's part in running tasks.
 #[derive(Clone)]
-pub struct Worker(Arc<Shared>);
+pub struct Worker(Arc<WorkerShared>);
 
-struct Shared {
-    config: Config,
+/// What a worker's sessions, attempts and background tasks share.
+struct WorkerShared {
+    config: WorkerConfig,
     leaders: Leaders,
     began: Instant,
-    board: Mutex<Board>,
-    /// One for each shard.
+    state: StateLock,
+    /// The lease from each shard, indexed by shard.
     leases: Box<[Lease]>,
-    /// Rung when attempts come.
+    /// Notified when new attempts arrive, to wake the housekeeping task.
     busy: Notify,
-    room_to_idle: Semaphore,
+    idle_limiter: IdleLimiter,
     partners: watch::Sender<Vec<NodeInfo>>,
+    proxy: watch::Sender<Option<SocketAddr>>,
+    down: watch::Sender<Arc<BTreeSet<SocketAddr>>>,
+    peer_check: PeerCheck,
     draining: watch::Sender<bool>,
     revoked: watch::Sender<Revoked>,
 }
 
 impl Worker {
     /// A worker that does nothing until it is started.
-    pub fn new(config: Config, leaders: Leaders) -> Self {
+    pub fn new(config: WorkerConfig, leaders: Leaders) -> Self {
         let shard_count = leaders.shard_count();
-        Self(Arc::new(Shared {
-            board: Mutex::new(Board::new(&config, shard_count)),
+        Self(Arc::new(WorkerShared {
+            state: StateLock::new(WorkerState::new(&config, shard_count)),
             leases: ShardId::all(shard_count).map(|_| Lease::default()).collect(),
             busy: Notify::new(),
-            room_to_idle: Semaphore::new(MAX_IDLE_GUESTS),
+            idle_limiter: IdleLimiter::default(),
             partners: watch::Sender::default(),
+            proxy: watch::Sender::default(),
+            down: watch::Sender::default(),
+            peer_check: PeerCheck::default(),
             draining: watch::Sender::default(),
             revoked: watch::Sender::default(),
             began: Instant::now(),
@@ -97,66 +118,78 @@ impl Worker {
     /// Joins every shard and takes work, on the current runtime.
     pub fn start(&self, runner: Arc<dyn Runner>) {
         for shard in ShardId::all(self.0.leaders.shard_count()) {
-            tokio::spawn(session::keep(self.0.clone(), shard, runner.clone()));
+            tokio::spawn(session::maintain(self.0.clone(), shard, runner.clone()));
         }
-        tokio::spawn(self.0.clone().tend());
+        tokio::spawn(self.0.clone().housekeep());
+        tokio::spawn(peer_check::run(self.0.clone(), runner));
     }
 
-    /// Follows the nodes that this one should keep second copies on.
+    /// Subscribes to this node's partners: the nodes on which it keeps second copies of its packs.
     pub fn partners(&self) -> watch::Receiver<Vec<NodeInfo>> {
         self.0.partners.subscribe()
     }
 
-    /// What an attempt is doing, and for how long it has been, if it is on this node.
-    pub fn phase(&self, attempt: AttemptId) -> Option<(Phase, Duration)> {
-        self.0.board.lock().slots.phase(attempt)
+    /// Subscribes to the address of the caching proxy for small reads from large blobs.
+    pub fn proxy(&self) -> watch::Receiver<Option<SocketAddr>> {
+        self.0.proxy.subscribe()
     }
 
-    /// Follows whether an operator is emptying this node.
+    /// Subscribes to the addresses of the nodes that shard 0's leader has declared lost.
+    pub fn down(&self) -> watch::Receiver<Arc<BTreeSet<SocketAddr>>> {
+        self.0.down.subscribe()
+    }
+
+    /// What an attempt is doing, and for how long it has been, if it is on this node.
+    pub fn phase(&self, attempt: AttemptId) -> Option<(Phase, Duration)> {
+        self.0.state.lock().slots.phase(attempt)
+    }
+
+    /// Subscribes to whether an operator is draining this node.
     pub fn draining(&self) -> watch::Receiver<bool> {
         self.0.draining.subscribe()
     }
 
-    /// Hands every attempt back and asks for no more. Returns once the shards have recorded that,
-    /// which is never if one has no leader.
+    /// Releases every attempt to its leader and accepts no more. Returns once the shards have
+    /// recorded that, so it does not return while one of them has no leader.
     pub async fn stop(&self) {
         loop {
-            if self.0.board.lock().hand_all_back() {
+            if self.0.state.lock().release_all() {
                 return;
             }
-            sleep(HAND_BACK_EVERY).await;
+            sleep(RELEASE_EVERY).await;
         }
     }
 
-    /// Follows all that shard 0 has said is revoked. It first changes when shard 0 first speaks.
+    /// Subscribes to the list of revoked credentials. It first changes when shard 0 first sends it.
     pub fn revoked(&self) -> watch::Receiver<Revoked> {
         self.0.revoked.subscribe()
     }
 
     /// The most slots ever held at once. With `reset`, counting starts again from the present.
     pub fn peak_slots_held(&self, reset: bool) -> u32 {
-        self.0.board.lock().slots.peak(reset)
+        self.0.state.lock().slots.peak(reset)
     }
 }
 
-impl Shared {
-    /// Looks for lapsed leases, and for work to hand back.
-    async fn tend(self: Arc<Self>) {
+impl WorkerShared {
+    /// Runs [`WorkerState::housekeep`] periodically, for as long as the node has attempts.
+    async fn housekeep(self: Arc<Self>) {
         loop {
-            let within = self.board.lock().tend_within();
-            let is_slack = within != Some(TEND_QUEUE_EVERY);
+            let within = self.state.lock().housekeeping_period();
+            let is_slow_period = within != Some(CHECK_QUEUE_EVERY);
             tokio::select! {
                 biased;
-                () = sleep_until(self.next_beat(within.unwrap_or(TEND_QUEUE_EVERY))), if within.is_some() => {}
-                () = self.busy.notified(), if is_slack => {}
+                () = sleep_until(self.next_tick(within.unwrap_or(CHECK_QUEUE_EVERY))), if within.is_some() => {}
+                () = self.busy.notified(), if is_slow_period => {}
             }
             let now = self.config.clock.now();
-            self.board.lock().tend(|shard| !self.lease(shard).lets_run(now));
+            self.state.lock().housekeep(|shard| !self.lease(shard).lets_run(now));
         }
     }
 
-    /// The next whole number of periods from the node's start. Timers that keep to it fire together.
-    fn next_beat(&self, period: Duration) -> Instant {
+    /// The next multiple of `period` since the worker started. Timers that are aligned in this way
+    /// fire together, so the process wakes less often.
+    fn next_tick(&self, period: Duration) -> Instant {
         let into_ns = self.began.elapsed().as_nanos() % period.as_nanos();
         Instant::now() + period - Duration::from_nanos(into_ns as u64)
     }

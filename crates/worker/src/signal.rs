@@ -1,26 +1,27 @@
-//! How the board reaches a running attempt, which reads these without taking the board's lock.
+//! The flags by which the worker stops or preempts an attempt. The attempt reads them without
+//! taking the worker's lock.
 
 use std::sync::atomic::{AtomicBool, AtomicU8, Ordering::SeqCst};
 
 use tokio::sync::Notify;
 
-/// Where an attempt stands with the node's slots.
+/// Whether an attempt holds a slot.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Hold {
+pub(crate) enum SlotHold {
     None,
     Held,
     /// It holds a slot, and must give it up at its next checkpoint.
-    Wanted,
+    YieldRequested,
 }
 
 #[derive(Default)]
-pub(crate) struct Signal {
+pub(crate) struct AttemptSignal {
     stopped: AtomicBool,
     hold: AtomicU8,
     changed: Notify,
 }
 
-impl Signal {
+impl AttemptSignal {
     pub(crate) fn stop(&self) {
         self.stopped.store(true, SeqCst);
         self.wake();
@@ -30,14 +31,14 @@ impl Signal {
         self.stopped.load(SeqCst)
     }
 
-    pub(crate) fn set_hold(&self, hold: Hold) {
+    pub(crate) fn set_hold(&self, hold: SlotHold) {
         self.hold.store(hold as u8, SeqCst);
-        if hold != Hold::None {
+        if hold != SlotHold::None {
             self.wake();
         }
     }
 
-    pub(crate) fn is(&self, hold: Hold) -> bool {
+    pub(crate) fn is(&self, hold: SlotHold) -> bool {
         self.hold.load(SeqCst) == hold as u8
     }
 
@@ -45,7 +46,7 @@ impl Signal {
         self.changed.notify_waiters();
     }
 
-    /// Asks `ready` again after every change, until it gives a value.
+    /// Calls `ready` now and after every change, until it returns a value.
     pub(crate) async fn until<T>(&self, mut ready: impl FnMut() -> Option<T>) -> T {
         loop {
             let changed = self.changed.notified();

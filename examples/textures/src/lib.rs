@@ -1,20 +1,13 @@
 //! An asset pipeline: each PNG file in a folder becomes a GPU texture, and they go into one pack.
 //!
-//! This file is all that concerns Kiln. `texture` and `pack` are ordinary Rust.
+//! This file decides what runs, and the crate `texture` does the costly work. `pack` is ordinary Rust.
 
 pub mod pack;
-pub mod texture;
 
 use futures::future::try_join_all;
-use kiln::{Blob, BlobWriter, Content, Context, Result, Tree};
+use kiln::{BlobWriter, Content, Context, Result, Tree};
 
 use crate::pack::Pack;
-
-/// Cooks one image. It is given the bytes and not the name, so a renamed file is not cooked again.
-#[kiln::task(caps(read, write), cache)]
-async fn cook(png: Blob) -> Result<Blob> {
-    Blob::from_bytes(&texture::cook(&png.bytes().await?)?)
-}
 
 /// Cooks every image at once, and publishes the pack as `textures.tar`.
 #[kiln::task(caps(spawn, read, write, publish))]
@@ -22,7 +15,7 @@ async fn build(images: Tree) -> Result<usize> {
     let mut cooking = Vec::new();
     for entry in images.walk().await? {
         if let (Content::File { blob, .. }, Some(name)) = (entry.content, pack::name(&entry.name)) {
-            let texture = kiln::spawn(cook(blob));
+            let texture = kiln::spawn(texture::cook(blob));
             cooking.push(async move { texture.await.context(entry.name).map(|dds| (name, dds)) });
         }
     }
@@ -40,7 +33,10 @@ async fn build(images: Tree) -> Result<usize> {
 
 #[cfg(test)]
 mod tests {
-    use kiln::testing::{attempts, tree_from};
+    use kiln::{
+        Blob,
+        testing::{attempts, tree_from},
+    };
 
     use super::*;
 

@@ -9,16 +9,16 @@ use kiln_replay::State;
 use crate::{Context, output};
 
 #[derive(clap::Subcommand)]
-pub enum Command {
-    /// Runs a workload's jobs, each at its time, and reports how long they took.
+pub enum BenchCommand {
+    /// Submits each of a workload's jobs at its recorded time, and reports how long they took.
     Replay(kiln_replay::Args),
-    /// Stores a generated blob or tree, which is never on this machine's disk.
-    Put(objects::PutArgs),
+    /// Generates a blob or tree and stores it, without writing it to this machine's disk.
+    Put(objects::BenchPutArgs),
     /// Has many nodes read all of a blob at once.
     Spread(objects::SpreadArgs),
 }
 
-impl Command {
+impl BenchCommand {
     pub async fn run(self, context: &Context) -> Result<()> {
         let args = match self {
             Self::Replay(args) => args,
@@ -27,9 +27,10 @@ impl Command {
         };
         let client = context.connect().await?;
         let report = kiln_replay::replay(&client, args, || output::note("ingested")).await?;
-        match context.json {
-            true => output::line(serde_json::to_string(&report)?)?,
-            false => output::line(&report)?,
+        if context.json {
+            output::line(serde_json::to_string(&report)?)?
+        } else {
+            output::line(&report)?
         }
         if let Some(job) = report.jobs_in(State::Failed).next() {
             let count = report.jobs_in(State::Failed).count();

@@ -10,16 +10,16 @@ use kiln_types::{Handle, Item, Object};
 use rand::seq::SliceRandom;
 use serde_json::json;
 
-use super::generated::{Shape, file_name};
+use super::generated::{ObjectShape, file_name};
 use crate::{Context, operate::storage::survey, output};
 
 const CHECKS_AT_ONCE: usize = 128;
 
 #[derive(clap::Args)]
-pub struct PutArgs {
+pub struct BenchPutArgs {
     #[command(flatten)]
-    shape: Shape,
-    /// Then reads all of it back, and compares it with what was generated.
+    shape: ObjectShape,
+    /// Reads the object back afterwards, and compares it with what was generated.
     #[arg(long)]
     check: bool,
 }
@@ -33,13 +33,15 @@ pub struct SpreadArgs {
     readers: Option<usize>,
 }
 
-pub async fn put(context: &Context, PutArgs { shape, check }: PutArgs) -> Result<()> {
-    let (client, counter) = (context.connect().await?, output::byte_counter("storing"));
+pub async fn put(context: &Context, BenchPutArgs { shape, check }: BenchPutArgs) -> Result<()> {
+    let client = context.connect().await?;
+    let counter = output::byte_counter("storing");
     let began = Instant::now();
     let put =
         client.store().put_items(shape.pieces().map(Ok), |it| counter.set_position(it.read_bytes));
     let stored = put.await.map_err(Error::from)?;
-    let (handle, put_s) = (stored.object.handle, began.elapsed().as_secs_f64());
+    let handle = stored.object.handle;
+    let put_s = began.elapsed().as_secs_f64();
     if check {
         check_object(&client, shape, &stored.object).await?;
     }
@@ -53,7 +55,7 @@ pub async fn put(context: &Context, PutArgs { shape, check }: PutArgs) -> Result
     context.print(report.clone(), format!("{report:#}"))
 }
 
-async fn check_object(client: &Client, shape: Shape, object: &Object) -> Result<()> {
+async fn check_object(client: &Client, shape: ObjectShape, object: &Object) -> Result<()> {
     let Some(file_count) = shape.file_count else {
         return check_blob(client, object, shape.bytes(0)).await;
     };

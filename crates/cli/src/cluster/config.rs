@@ -6,20 +6,20 @@ use std::{
 };
 
 use anyhow::{Context as _, Result};
-use kiln_node::Config;
+use kiln_node::NodeConfig;
 use serde_json::json;
 
 use super::folder::CREDENTIAL_FILE;
 
 /// A node on another machine.
 #[derive(Clone)]
-pub struct Remote {
+pub struct RemoteNode {
     name: String,
     host: String,
     port: u16,
 }
 
-impl FromStr for Remote {
+impl FromStr for RemoteNode {
     type Err = &'static str;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
@@ -32,15 +32,15 @@ impl FromStr for Remote {
     }
 }
 
-impl Remote {
-    /// `like`, with this node's name and addresses.
-    pub fn config(&self, like: &Config) -> Config {
+impl RemoteNode {
+    /// Returns a copy of `like` with this node's name and addresses.
+    pub fn config(&self, like: &NodeConfig) -> NodeConfig {
         let any = if self.host.starts_with('[') {
             Ipv6Addr::UNSPECIFIED.into()
         } else {
             Ipv4Addr::UNSPECIFIED.into()
         };
-        Config {
+        NodeConfig {
             name: self.name.clone(),
             machine: self.host.clone(),
             listen: SocketAddr::new(any, self.port),
@@ -50,16 +50,16 @@ impl Remote {
     }
 }
 
-/// One `--set`.
+/// One `--set` flag, which overrides a field of a node's configuration.
 #[derive(Clone)]
-pub struct Setting {
-    /// Whom it is for, if not for all.
+pub struct ConfigOverride {
+    /// The node that it applies to, or `None` for all nodes.
     pub node: Option<String>,
     field: String,
     value: toml::Value,
 }
 
-impl FromStr for Setting {
+impl FromStr for ConfigOverride {
     type Err = &'static str;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
@@ -74,25 +74,26 @@ impl FromStr for Setting {
     }
 }
 
-/// `config`, changed by those of `settings` that are meant for it.
-pub fn apply(settings: &[Setting], config: &Config) -> Result<Config> {
+/// Returns `config` with the `settings` that apply to its node.
+pub fn apply(settings: &[ConfigOverride], config: &NodeConfig) -> Result<NodeConfig> {
     let mut fields = toml::Value::try_from(config)?;
-    for Setting { node, field, value } in settings {
+    for ConfigOverride { node, field, value } in settings {
         if node.as_ref().is_none_or(|node| *node == config.name) {
-            let mut place = &mut fields;
+            let mut target_field = &mut fields;
             for key in field.split('.') {
                 let table =
-                    place.as_table_mut().with_context(|| format!("cannot set `{field}`"))?;
-                place = table.entry(key).or_insert(toml::Table::new().into());
+                    target_field.as_table_mut().with_context(|| format!("cannot set `{field}`"))?;
+                target_field = table.entry(key).or_insert(toml::Table::new().into());
             }
-            *place = value.clone();
+            *target_field = value.clone();
         }
     }
     fields.try_into().context("a --set does not fit a node's configuration")
 }
 
-/// What nodes have in common, with its state beside its configuration. The rest is filled in later.
-pub fn template(slots: u32, memory_bytes: u64, disk_bytes: u64) -> Result<Config> {
+/// The configuration that all nodes start from. A node's data folder is beside its configuration
+/// file. The caller fills in the name, the addresses and the shards.
+pub fn template(slots: u32, memory_bytes: u64, disk_bytes: u64) -> Result<NodeConfig> {
     // Going through serde gives every other field its default.
     Ok(serde_json::from_value(json!({
         "name": "", "machine": "", "listen": "0.0.0.0:0", "contacts": [], "shards": 0,

@@ -1,4 +1,4 @@
-//! A cluster's folder.
+//! The folder that holds a cluster's keys, configurations and, for a local cluster, its nodes.
 //!
 //! ```text
 //! cluster.json                 where the cluster is
@@ -17,20 +17,21 @@ use std::{
 use anyhow::{Context, Result, anyhow};
 use kiln_client::ClusterFile;
 use kiln_net::{Authority, Identity, Role};
-use kiln_node::{Config, write_private};
+use kiln_node::{NodeConfig, write_private};
+use kiln_types::FIRST_OPERATOR;
 
-pub const FIRST_OPERATOR: &str = "operator";
 pub const OPERATOR_FILE: &str = "operator.pem";
 pub const CREDENTIAL_FILE: &str = "credential.pem";
 const AUTHORITY_FILE: &str = "authority.pem";
 
-/// While it exists, no other `kiln cluster` command works on the same folder.
-pub struct Folder {
+/// An open cluster folder. It holds a lock, so no other `kiln cluster` command can change the
+/// folder.
+pub struct ClusterFolder {
     path: PathBuf,
     _lock: File,
 }
 
-impl Folder {
+impl ClusterFolder {
     /// Opens a folder that need not hold a cluster yet.
     pub fn create(path: &Path) -> Result<Self> {
         let lock = || {
@@ -67,7 +68,7 @@ impl Folder {
         Ok(ClusterFile::read(&self.path)?)
     }
 
-    /// Replaces `cluster.json` durably: if `founded` were forgotten, a shard might be founded twice.
+    /// Replaces `cluster.json` durably: if `bootstrapped` were forgotten, a shard might be bootstrapped twice.
     pub fn write(&self, file: &ClusterFile) -> Result<()> {
         write_private(&ClusterFile::path(&self.path), &serde_json::to_string_pretty(file)?)
     }
@@ -93,10 +94,11 @@ impl Folder {
         &self,
         authority: &Authority,
         node: &Identity,
-        config: &Config,
+        config: &NodeConfig,
     ) -> Result<()> {
         config.check_values().map_err(|reason| anyhow!("for {}, {reason}", config.name))?;
-        let (credential, path) = (authority.issue_for(node)?, self.config(&config.name));
+        let credential = authority.issue_for(node)?;
+        let path = self.config(&config.name);
         write_private(&path.with_file_name(CREDENTIAL_FILE), credential.pem())?;
         write_private(&path, &toml::to_string(config)?)
     }

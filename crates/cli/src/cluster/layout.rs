@@ -1,8 +1,9 @@
-//! Which nodes the shards are founded on.
+//! Chooses how many shards and replicas a new cluster has, and which nodes hold them.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-/// Four can restart without one of them, and three cannot. But two on one machine are lost together.
+/// A shard of four replicas can restart while one is missing, and a shard of three cannot. But two
+/// replicas on one machine are lost together, so the fourth needs a machine of its own.
 pub fn default_replicas(machines: &[&str]) -> u8 {
     BTreeSet::from_iter(machines).len().clamp(3, 4) as u8
 }
@@ -13,11 +14,11 @@ pub fn default_shards(node_count: usize) -> u16 {
 }
 
 /// For each shard, its replicas as indices into `machines`, which names each node's machine.
-/// The first of each founds the shard, and so leads it at first.
+/// The first of each bootstraps the shard, and so leads it at first.
 pub fn replicas(machines: &[&str], shards: u16, replica_count: u8) -> Vec<Vec<usize>> {
     let mut node_load = vec![0; machines.len()];
     let mut machine_load = BTreeMap::<&str, usize>::new();
-    let mut found_shard = |_| {
+    let mut choose_replicas = |_| {
         let mut chosen = Vec::<usize>::new();
         while let Some(node) = (0..machines.len())
             .filter(|node| chosen.len() < replica_count.into() && !chosen.contains(node))
@@ -33,7 +34,7 @@ pub fn replicas(machines: &[&str], shards: u16, replica_count: u8) -> Vec<Vec<us
         }
         chosen
     };
-    (0..shards).map(&mut found_shard).collect()
+    (0..shards).map(&mut choose_replicas).collect()
 }
 
 #[cfg(test)]

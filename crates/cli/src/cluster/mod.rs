@@ -1,14 +1,14 @@
-//! `kiln cluster`: makes a cluster's keys and configurations, founds its shards, and looks after
+//! `kiln cluster`: makes a cluster's keys and configurations, bootstraps its shards, and manages
 //! its processes if they are on this machine.
 
+mod bootstrap;
 mod config;
 mod folder;
-mod found;
+mod force_recover;
 mod layout;
 mod members;
 mod plan;
 mod ports;
-pub mod process;
 mod retire;
 mod trust;
 mod up;
@@ -16,7 +16,7 @@ mod up;
 use std::path::PathBuf;
 
 use anyhow::Result;
-use folder::Folder;
+use folder::ClusterFolder;
 
 use crate::{
     Context,
@@ -25,46 +25,50 @@ use crate::{
 };
 
 #[derive(clap::Subcommand)]
-pub enum Command {
+pub enum ClusterCommand {
     /// Starts a cluster on this machine. Run again, it restarts the nodes that are down.
-    Up(In<up::Args>),
+    Up(InFolder<up::UpArgs>),
     /// Stops a cluster on this machine. Its data stays.
-    Down(In<NoArgs>),
+    Down(InFolder<NoArgs>),
     /// Writes keys and configurations for nodes on other machines, and starts nothing.
-    Plan(In<plan::Args>),
-    /// Founds the shards of a planned cluster, once its nodes have been started.
-    Found(In<NoArgs>),
+    Plan(InFolder<plan::PlanArgs>),
+    /// Bootstraps the shards of a planned cluster, once its nodes have been started.
+    #[command(alias = "found")]
+    Bootstrap(InFolder<NoArgs>),
     /// Waits until nodes are ready, and the cluster could lose another machine. Run it between the
     /// restarts of a rolling restart.
-    Wait(In<wait::Args>),
+    Wait(InFolder<wait::WaitArgs>),
     /// Moves nodes' tasks, data and replicas to other nodes, and returns when they are safe to remove.
-    Drain(In<drain::DrainArgs>),
+    Drain(InFolder<drain::DrainArgs>),
     /// Puts drained nodes back in service.
-    Undrain(In<drain::Nodes>),
-    /// Forgets nodes that are down, for good, once all that they held has been replaced.
-    Remove(In<drain::RemoveArgs>),
-    /// Lets a restarted replica vote without hearing from one that will never return.
+    Undrain(InFolder<drain::NodeNames>),
+    /// Permanently removes nodes that are down, once their data and replicas have been replaced.
+    Remove(InFolder<drain::RemoveArgs>),
+    /// Lets restarted replicas vote without hearing from one that will never return.
     ///
-    /// If its disk is an old copy, jobs and results that were acknowledged may be lost.
-    Vouch(In<members::VouchArgs>),
+    /// If one of their disks was restored from an old copy, acknowledged jobs and results may be
+    /// lost.
+    #[command(alias = "vouch")]
+    ForceRecover(InFolder<force_recover::ForceRecoverArgs>),
     /// Writes a credential and a configuration for one more node.
-    AddNode(In<members::NodeArgs>),
+    AddNode(InFolder<members::NewNodeArgs>),
     /// Writes a folder with which a user can reach the cluster.
-    AddUser(In<members::UserArgs>),
+    AddUser(InFolder<members::UserArgs>),
     /// Prints a token with which one new node can join, once, before it expires.
-    Invite(In<trust::InviteArgs>),
-    /// On a new node's machine: makes its key, and turns a token into its credential.
+    Invite(InFolder<trust::InviteArgs>),
+    /// Run on a new node's machine: makes the node's key, and exchanges a token for its credential.
     Join(trust::JoinArgs),
     /// Lists the users and the operators.
-    Users(In<NoArgs>),
-    /// Ends all of a person's or a node's credentials, and their open connections.
-    Revoke(In<trust::RevokeArgs>),
-    /// Puts off the day when credentials expire. Nodes need no restart.
-    Renew(In<trust::RenewArgs>),
+    Users(InFolder<NoArgs>),
+    /// Revokes all of a user's or a node's credentials, and closes their open connections.
+    Revoke(InFolder<trust::RevokeArgs>),
+    /// Extends the validity of credentials. Nodes need no restart.
+    Renew(InFolder<trust::RenewArgs>),
 }
 
+/// A subcommand's own flags, together with `--dir`.
 #[derive(clap::Args)]
-pub struct In<T: clap::Args> {
+pub struct InFolder<T: clap::Args> {
     /// The cluster's folder. Default: as for --cluster.
     #[arg(long)]
     dir: Option<PathBuf>,
@@ -75,21 +79,21 @@ pub struct In<T: clap::Args> {
 #[derive(clap::Args)]
 pub struct NoArgs {}
 
-impl<T: clap::Args> In<T> {
+impl<T: clap::Args> InFolder<T> {
     fn path(&self, context: &Context) -> Result<PathBuf> {
         Ok(self.dir.clone().map_or_else(|| context.cluster_dir(), Ok)?)
     }
 
-    /// The folder, which need not hold a cluster yet.
-    fn create(&self, context: &Context) -> Result<Folder> {
-        Folder::create(&self.path(context)?)
+    /// Opens the folder, and creates it if it does not exist.
+    fn create(&self, context: &Context) -> Result<ClusterFolder> {
+        ClusterFolder::create(&self.path(context)?)
     }
 
-    fn open(&self, context: &Context) -> Result<Folder> {
-        Folder::open(&self.path(context)?)
+    fn open(&self, context: &Context) -> Result<ClusterFolder> {
+        ClusterFolder::open(&self.path(context)?)
     }
 
-    /// `context`, pointed at this folder.
+    /// Returns a copy of `context` that uses this folder as its cluster.
     fn context(&self, context: &Context) -> Context {
         let mut context = context.clone();
         context.cluster = self.dir.clone().or(context.cluster);
@@ -97,18 +101,20 @@ impl<T: clap::Args> In<T> {
     }
 }
 
-impl Command {
+impl ClusterCommand {
     pub async fn run(self, context: &Context) -> Result<()> {
         match self {
             Self::Up(it) => up::run(context, &it.create(context)?, &it.args).await,
             Self::Down(it) => up::down(context, &it.open(context)?),
             Self::Plan(it) => plan::run(context, &it.create(context)?, it.args),
-            Self::Found(it) => found::run(context, &it.open(context)?).await,
+            Self::Bootstrap(it) => bootstrap::run(context, &it.open(context)?).await,
             Self::Wait(it) => wait::run(&it.context(context), it.args).await,
             Self::Drain(it) => retire::drain(&it.context(context), it.args).await,
             Self::Undrain(it) => drain::undrain(&it.context(context), it.args).await,
             Self::Remove(it) => retire::remove(&it.context(context), it.args).await,
-            Self::Vouch(it) => members::vouch(context, &it.open(context)?, it.args).await,
+            Self::ForceRecover(it) => {
+                force_recover::run(context, &it.open(context)?, it.args).await
+            }
             Self::AddNode(it) => members::add_node(context, &it.open(context)?, it.args).await,
             Self::AddUser(it) => members::add_user(context, &it.open(context)?, it.args).await,
             Self::Invite(it) => trust::invite(context, &it.open(context)?, it.args).await,
@@ -122,11 +128,11 @@ impl Command {
 
 /// Makes sure that the user's own local cluster is running.
 pub async fn start_local(context: &Context) -> Result<()> {
-    let folder = Folder::create(&context.cluster_dir()?)?;
+    let folder = ClusterFolder::create(&context.cluster_dir()?)?;
     if !up::is_running(&folder) {
         let dir = folder.path().display();
         note(format!("starting a local cluster in {dir}; `kiln cluster down` stops it"));
-        up::bring_up(context, &folder, &up::Args::default()).await?;
+        up::bring_up(context, &folder, &up::UpArgs::default()).await?;
     }
     Ok(())
 }

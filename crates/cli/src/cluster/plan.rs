@@ -5,52 +5,55 @@ use std::path::PathBuf;
 use anyhow::{Result, ensure};
 use kiln_client::{ClusterFile, NodeEntry};
 use kiln_net::{Identity, Role};
-use kiln_node::Config;
+use kiln_node::NodeConfig;
 
 use super::{
-    config::{Remote, Setting, apply, template},
-    folder::{Folder, OPERATOR_FILE},
+    config::{ConfigOverride, RemoteNode, apply, template},
+    folder::{ClusterFolder, OPERATOR_FILE},
     layout,
 };
 use crate::{Context, output::note, units};
 
-/// Besides the nodes that shards are founded on.
+/// How many nodes are listed as contacts in addition to those that hold replicas.
 const SPARE_CONTACTS: usize = 4;
 const WRITER_THREADS: usize = 16;
 
 #[derive(clap::Args)]
-pub struct Args {
-    /// Each node's name, and where the others reach it.
+pub struct PlanArgs {
+    /// Each node's name, and the address at which the other nodes reach it.
     #[arg(required = true, value_name = "NAME=HOST:PORT")]
-    nodes: Vec<Remote>,
-    /// How many tasks each node computes for at once.
+    nodes: Vec<RemoteNode>,
+    /// How many tasks each node runs at once.
     #[arg(long)]
     slots: u32,
-    /// What each node's store may take up.
+    /// The disk space that each node's store may use.
     #[arg(long, default_value = "100GiB", value_parser = units::bytes, value_name = "SIZE")]
     disk: u64,
-    /// Each node's memory for guests.
+    /// The memory that each node gives to tasks.
     #[arg(long, default_value = "4GiB", value_parser = units::bytes, value_name = "SIZE")]
     memory: u64,
     #[command(flatten)]
-    shape: Shape,
+    shape: ClusterShape,
 }
 
 /// The flags that `plan` and `up` share.
 #[derive(clap::Args, Default)]
-pub struct Shape {
-    /// How many shards jobs are spread over, for good. Default: 2, or one for every 250 nodes.
+pub struct ClusterShape {
+    /// How many shards jobs are spread over. It cannot be changed later. Default: 2, or one for
+    /// every 250 nodes.
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..=256))]
     shards: Option<u16>,
-    /// How many replicas each shard has, for good. Default: 4, or 3 on fewer than four machines.
+    /// How many replicas each shard has. It cannot be changed later. Default: 4, or 3 on fewer than
+    /// four machines.
     #[arg(long, value_parser = clap::value_parser!(u8).range(3..=6))]
     replicas: Option<u8>,
-    /// Sets a field of every node's configuration, or of one's: `slots=0`, `n1:labels=["gpu"]`.
+    /// Sets a field of every node's configuration, or of one node's: `slots=0`,
+    /// `n1:labels=["gpu"]`.
     #[arg(long, value_name = "[NODE:]FIELD=VALUE")]
-    set: Vec<Setting>,
+    set: Vec<ConfigOverride>,
 }
 
-pub fn run(context: &Context, folder: &Folder, args: Args) -> Result<()> {
+pub fn run(context: &Context, folder: &ClusterFolder, args: PlanArgs) -> Result<()> {
     let dir = folder.path().display();
     ensure!(
         !folder.has_cluster(),
@@ -66,16 +69,17 @@ pub fn run(context: &Context, folder: &Folder, args: Args) -> Result<()> {
     let steps = format!(
         "1. Copy {dir}/config/NAME to each node's machine.\n\
          2. There, run `kiln node --config NAME/node.toml`.\n\
-         3. Here, run `kiln cluster found --dir {dir}`."
+         3. Here, run `kiln cluster bootstrap --dir {dir}`."
     );
     context.print(serde_json::to_value(file)?, steps)
 }
 
-/// Writes all the files of a new cluster of `nodes`. `cluster.json` is the last.
+/// Writes all the files of a new cluster of `nodes`. `cluster.json` is written last, so its
+/// presence means that the rest is complete.
 pub fn write(
-    folder: &Folder,
-    nodes: Vec<Config>,
-    shape: &Shape,
+    folder: &ClusterFolder,
+    nodes: Vec<NodeConfig>,
+    shape: &ClusterShape,
     local_dir: impl Fn(&str) -> Option<PathBuf>,
 ) -> Result<ClusterFile> {
     check_names(&nodes, &shape.set)?;
@@ -85,9 +89,9 @@ pub fn write(
     let machines = Vec::from_iter(nodes.iter().map(|node| &*node.machine));
     let replica_count = shape.replicas.unwrap_or(layout::default_replicas(&machines));
     let replicas = layout::replicas(&machines, shards, replica_count);
-    let (founders, others): (Vec<_>, Vec<_>) =
+    let (initial_members, others): (Vec<_>, Vec<_>) =
         (0..nodes.len()).partition(|node| replicas.iter().any(|shard| shard.contains(node)));
-    let contacts = founders.iter().chain(others.iter().take(SPARE_CONTACTS));
+    let contacts = initial_members.iter().chain(others.iter().take(SPARE_CONTACTS));
     let contacts: Vec<_> = contacts.map(|&node| address(&nodes[node])).collect();
     let alone = nodes.len() == 1;
     warn_if_small(nodes.len());
@@ -96,16 +100,17 @@ pub fn write(
     in_parallel(&nodes, |node| {
         let contacts = if node.contacts.is_empty() { &contacts } else { &node.contacts }.clone();
         let identity = Identity::new(&node.name, Role::Node)?;
+        let shares_machine = machines.iter().filter(|&&it| it == node.machine).nth(1).is_some();
         folder.write_node(
             &authority,
             &identity,
-            &Config { contacts, shards, alone, ..node.clone() },
+            &NodeConfig { contacts, shards, alone, shares_machine, ..node.clone() },
         )
     })?;
     let names = |shard: &Vec<usize>| shard.iter().map(|&node| nodes[node].name.clone()).collect();
     let file = ClusterFile {
         shards: replicas.iter().map(names).collect(),
-        founded: false,
+        bootstrapped: false,
         contacts,
         credential: OPERATOR_FILE.into(),
         nodes: nodes
@@ -117,8 +122,12 @@ pub fn write(
     Ok(file)
 }
 
-/// Each node's files take four fsyncs, which a disk can do together.
-fn in_parallel(nodes: &[Config], write: impl Fn(&Config) -> Result<()> + Sync) -> Result<()> {
+/// Writes the nodes' files on several threads. Each node needs four fsyncs, and a disk can batch
+/// them.
+fn in_parallel(
+    nodes: &[NodeConfig],
+    write: impl Fn(&NodeConfig) -> Result<()> + Sync,
+) -> Result<()> {
     std::thread::scope(|scope| {
         let shares = nodes.chunks(nodes.len().div_ceil(WRITER_THREADS).max(1));
         let writers: Vec<_> =
@@ -127,9 +136,9 @@ fn in_parallel(nodes: &[Config], write: impl Fn(&Config) -> Result<()> + Sync) -
     })
 }
 
-fn check_names(nodes: &[Config], settings: &[Setting]) -> Result<()> {
+fn check_names(nodes: &[NodeConfig], settings: &[ConfigOverride]) -> Result<()> {
     let mut names = std::collections::BTreeSet::new();
-    for Config { name, .. } in nodes {
+    for NodeConfig { name, .. } in nodes {
         ensure!(names.insert(name), "two nodes are called `{name}`; rename one");
     }
     for name in settings.iter().filter_map(|setting| setting.node.as_ref()) {
@@ -138,7 +147,7 @@ fn check_names(nodes: &[Config], settings: &[Setting]) -> Result<()> {
     Ok(())
 }
 
-fn check_addresses(nodes: &[Config]) -> Result<()> {
+fn check_addresses(nodes: &[NodeConfig]) -> Result<()> {
     let mut addresses = std::collections::BTreeSet::new();
     for address in nodes.iter().map(address) {
         ensure!(!addresses.contains(&address), "two nodes are at {address}; give each its own");
@@ -159,11 +168,11 @@ fn warn_if_small(node_count: usize) {
     }
 }
 
-fn address(node: &Config) -> String {
+fn address(node: &NodeConfig) -> String {
     node.advertise.clone().unwrap_or(node.listen.to_string())
 }
 
-pub fn entry(folder: &Folder, node: &Config) -> NodeEntry {
+pub fn entry(folder: &ClusterFolder, node: &NodeConfig) -> NodeEntry {
     NodeEntry {
         name: node.name.clone(),
         address: address(node),

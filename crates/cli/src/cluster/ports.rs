@@ -1,8 +1,8 @@
 //! Addresses for a local cluster.
 //!
-//! A node keeps its address while it is down, and nothing can hold a port for it then. So each
-//! cluster takes a random one of the 16 million loopback addresses, where no other cluster will
-//! look, and ports below the range that the kernel gives to outgoing connections.
+//! A node keeps its address while it is down, but nothing holds its port during that time. To avoid
+//! collisions, each cluster uses a random one of the 16 million loopback addresses, and ports below
+//! the range that the kernel gives to outgoing connections.
 
 use std::{
     net::{Ipv4Addr, SocketAddr, TcpListener},

@@ -1,4 +1,5 @@
-//! `kiln cluster drain` and `remove`, as far as they change the cluster's folder.
+//! The parts of `kiln cluster drain` and `remove` that update the cluster's folder. The work on the
+//! running cluster is in `operate/drain.rs`.
 
 use std::fs;
 
@@ -7,29 +8,30 @@ use kiln_client::{ClusterFile, resolve};
 use kiln_node::write_private;
 use serde_json::json;
 
-use super::folder::Folder;
+use super::folder::ClusterFolder;
 use crate::{
     Context,
-    operate::drain::{self, DrainArgs, Emptied, RemoveArgs},
+    operate::drain::{self, DrainArgs, DrainedNodes, RemoveArgs},
     output::note,
 };
 
 pub async fn drain(context: &Context, args: DrainArgs) -> Result<()> {
-    let emptied = drain::drain(context, &args).await?;
-    let folder = Folder::open(&context.cluster_dir()?)?;
+    let drained = drain::drain(context, &args).await?;
+    let folder = ClusterFolder::open(&context.cluster_dir()?)?;
     let mut file = folder.read()?;
-    replace_contacts(&folder, &mut file, &emptied)?;
+    replace_contacts(&folder, &mut file, &drained)?;
     let report =
         json!({ "nodes": args.nodes.names, "safe_to_remove": true, "contacts": file.contacts });
     context.print(report, format!("{}: safe to stop and remove", args.nodes))
 }
 
 pub async fn remove(context: &Context, args: RemoveArgs) -> Result<()> {
-    let emptied = drain::remove(context, &args).await?;
-    let (folder, names) = (Folder::open(&context.cluster_dir()?)?, &args.nodes.names);
+    let drained = drain::remove(context, &args).await?;
+    let folder = ClusterFolder::open(&context.cluster_dir()?)?;
+    let names = &args.nodes.names;
     let mut file = folder.read()?;
     let gone = Vec::from_iter(file.nodes.extract_if(.., |node| names.contains(&node.name)));
-    replace_contacts(&folder, &mut file, &emptied)?;
+    replace_contacts(&folder, &mut file, &drained)?;
     folder.write(&file)?;
     for node in &gone {
         let _ = fs::remove_dir_all(folder.config(&node.name).with_file_name(""));
@@ -40,9 +42,14 @@ pub async fn remove(context: &Context, args: RemoveArgs) -> Result<()> {
     )
 }
 
-/// This is done before the nodes stop, since they may be the only contacts that the folder has.
-fn replace_contacts(folder: &Folder, file: &mut ClusterFile, emptied: &Emptied) -> Result<()> {
-    let stays = |contact: &String| resolve(contact).is_ok_and(|it| !emptied.nodes.contains(&it));
+/// Replaces the drained nodes in the folder's lists of contacts. This must happen before they stop,
+/// since they may be the only contacts that the folder has.
+fn replace_contacts(
+    folder: &ClusterFolder,
+    file: &mut ClusterFile,
+    drained: &DrainedNodes,
+) -> Result<()> {
+    let stays = |contact: &String| resolve(contact).is_ok_and(|it| !drained.nodes.contains(&it));
     let count = file.contacts.len();
     file.contacts.retain(stays);
     let left = file.contacts.len();
@@ -50,7 +57,7 @@ fn replace_contacts(folder: &Folder, file: &mut ClusterFile, emptied: &Emptied) 
         return Ok(());
     }
     let known = Vec::from_iter(file.contacts.iter().filter_map(|contact| resolve(contact).ok()));
-    let new = emptied.replicas.iter().filter(|address| !known.contains(address));
+    let new = drained.replicas.iter().filter(|address| !known.contains(address));
     file.contacts.extend(new.map(ToString::to_string));
     file.nodes.iter().try_for_each(|node| set_contacts(folder, &node.name, &file.contacts))?;
     let advice = match left {
@@ -64,7 +71,7 @@ fn replace_contacts(folder: &Folder, file: &mut ClusterFile, emptied: &Emptied) 
     folder.write(file)
 }
 
-fn set_contacts(folder: &Folder, name: &str, contacts: &[String]) -> Result<()> {
+fn set_contacts(folder: &ClusterFolder, name: &str, contacts: &[String]) -> Result<()> {
     let path = folder.config(name);
     let Ok(text) = fs::read_to_string(&path) else { return Ok(()) };
     let mut config: toml::Table = text.parse()?;

@@ -8,15 +8,16 @@ use std::{
 
 use anyhow::{Context as _, Result, ensure};
 use futures::{StreamExt, stream};
-use kiln_client::{Client, ClusterFile, Token};
-use kiln_net::{Authority, Credential, Subject};
-use kiln_node::{Config, write_private};
+use kiln_client::{AuditAction, Client, ClusterFile, JoinToken};
+use kiln_net::{Authority, Credential, Principal};
+use kiln_node::{NodeConfig, write_private};
+use kiln_types::{FIRST_OPERATOR, ShardId};
 use serde_json::json;
 use tokio::time::timeout;
 
 use super::{
-    folder::{CREDENTIAL_FILE, FIRST_OPERATOR, Folder},
-    members::{self, NodeArgs},
+    folder::{CREDENTIAL_FILE, ClusterFolder},
+    members::{self, NewNodeArgs},
 };
 use crate::{Context, units};
 
@@ -25,16 +26,16 @@ const RENEWED_AT_ONCE: usize = 32;
 #[derive(clap::Args)]
 pub struct InviteArgs {
     #[command(flatten)]
-    node: NodeArgs,
-    /// How long the token works for.
+    node: NewNodeArgs,
+    /// How long the token is valid.
     #[arg(long, default_value = "1h", value_parser = units::duration, value_name = "TIME")]
     valid_for: Duration,
 }
 
 #[derive(clap::Args)]
 pub struct JoinArgs {
-    /// What `kiln cluster invite` printed. Others on this machine can read a command's arguments,
-    /// so prefer the variable.
+    /// The token that `kiln cluster invite` printed. Other users of this machine can read a
+    /// command's arguments, so prefer the environment variable.
     #[arg(env = "KILN_JOIN_TOKEN", hide_env_values = true)]
     token: String,
     /// The folder to write the node's configuration and credential to.
@@ -44,9 +45,9 @@ pub struct JoinArgs {
 
 #[derive(clap::Args)]
 pub struct RevokeArgs {
-    /// A user or an operator.
+    /// The name of the user, operator or node to revoke.
     name: String,
-    /// The name is a node's. Drain it first, if it can still be trusted.
+    /// Revokes a node instead of a user. Drain the node first, if it can still be trusted.
     #[arg(long)]
     node: bool,
 }
@@ -56,15 +57,16 @@ pub struct RenewArgs {
     /// Credentials to renew in place, even expired ones; no node need be running. Default: the
     /// folder's own, and every node's.
     files: Vec<PathBuf>,
-    /// How long they then work for. Default: a year, or five for a node.
+    /// How long the renewed credentials are valid. Default: a year, or five years for a node.
     #[arg(long, value_parser = units::duration, value_name = "TIME")]
     valid_for: Option<Duration>,
 }
 
-pub async fn invite(context: &Context, folder: &Folder, args: InviteArgs) -> Result<()> {
-    let (config, authority) = (members::new_config(folder, &args.node)?, folder.authority()?);
+pub async fn invite(context: &Context, folder: &ClusterFolder, args: InviteArgs) -> Result<()> {
+    let config = members::new_config(folder, &args.node)?;
+    let authority = folder.authority()?;
     let client = context.connect_to(folder.path()).await?;
-    let token = Token {
+    let token = JoinToken {
         invitation: client.invite(&authority, &config.name, args.valid_for).await?,
         contacts: config.contacts.clone(),
         shards: config.shards,
@@ -74,15 +76,17 @@ pub async fn invite(context: &Context, folder: &Folder, args: InviteArgs) -> Res
 }
 
 pub async fn join(context: &Context, JoinArgs { token, output }: JoinArgs) -> Result<()> {
-    let (token, config_path) = (token.parse::<Token>()?, output.join("node.toml"));
+    let token = token.parse::<JoinToken>()?;
+    let config_path = output.join("node.toml");
     let credential_path = output.join(CREDENTIAL_FILE);
     ensure!(!credential_path.exists(), "{} is in use; choose another folder", output.display());
-    // First, so that a folder that cannot be written does not use the token up.
+    // Write the configuration first, so that an unwritable folder does not use up the token.
     write_private(&config_path, &token.config)?;
     let redeemed = token.redeem(context.timeout).await;
     let credential = redeemed.inspect_err(|_| drop(fs::remove_file(&config_path)))?;
-    write_private(&Config::read(&config_path)?.credential, credential.pem())?;
-    let (name, path) = (&credential.holder().name, config_path.to_string_lossy());
+    write_private(&NodeConfig::read(&config_path)?.credential, credential.pem())?;
+    let name = &credential.holder().name;
+    let path = config_path.to_string_lossy();
     let next = format!("{name} is admitted. Start it with `kiln node --config {path}`.");
     context.print(json!({ "node": name, "config": path }), next)
 }
@@ -103,12 +107,13 @@ pub async fn users(context: &Context, dir: &Path) -> Result<()> {
 
 pub async fn revoke(context: &Context, dir: &Path, args: RevokeArgs) -> Result<()> {
     let RevokeArgs { name, node } = args;
-    let (subject, was_planned) = match node {
-        true => (
-            Subject::Node(name.clone()),
+    let (subject, was_planned) = if node {
+        (
+            Principal::Node(name.clone()),
             ClusterFile::read(dir)?.nodes.iter().any(|it| it.name == name),
-        ),
-        false => (Subject::Person(name.clone()), name == FIRST_OPERATOR),
+        )
+    } else {
+        (Principal::Person(name.clone()), name == FIRST_OPERATOR)
     };
     let was_known = context.connect_to(dir).await?.revoke(subject).await?;
     ensure!(
@@ -120,8 +125,9 @@ pub async fn revoke(context: &Context, dir: &Path, args: RevokeArgs) -> Result<(
     context.print(json!({ "revoked": name }), note)
 }
 
-pub async fn renew(context: &Context, folder: &Folder, args: RenewArgs) -> Result<()> {
-    let (RenewArgs { files, valid_for }, authority) = (args, folder.authority()?);
+pub async fn renew(context: &Context, folder: &ClusterFolder, args: RenewArgs) -> Result<()> {
+    let RenewArgs { files, valid_for } = args;
+    let authority = folder.authority()?;
     let own = [folder.path().join(folder.read()?.credential)];
     let mut renewed = Vec::new();
     for path in if files.is_empty() { &own[..] } else { &files } {
@@ -132,6 +138,7 @@ pub async fn renew(context: &Context, folder: &Folder, args: RenewArgs) -> Resul
     }
     if files.is_empty() {
         let client = context.connect_to(folder.path()).await?;
+        client.report(ShardId(0), AuditAction::Renew, client.user(), "and every node").await?;
         renewed.extend(renew_nodes(context, &client, &authority, valid_for).await?);
     }
     context.print(json!({ "renewed": renewed }), format!("renewed {} credentials", renewed.len()))

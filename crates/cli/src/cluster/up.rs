@@ -4,57 +4,64 @@ use std::{fs, num::NonZeroUsize, process::Child, time::Duration};
 
 use anyhow::{Context as _, Result, anyhow, bail, ensure};
 use kiln_client::{ClusterFile, NodeEntry};
-use kiln_node::Config;
+use kiln_node::NodeConfig;
 use serde_json::json;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{
+    bootstrap,
     config::template,
-    folder::Folder,
-    found,
-    plan::{self, Shape},
-    ports, process,
+    folder::ClusterFolder,
+    plan::{self, ClusterShape},
+    ports,
 };
-use crate::{Context, output::note, units};
+use crate::{Context, output::note, process, units};
 
 const DEFAULT_NODES: usize = 3;
 /// Enough for a task with the default limit, with room to raise it.
 const LEAST_DEFAULT_MEMORY_BYTES: u64 = 1 << 30;
-/// The rest of the disk budget is for ledgers, logs and compiled modules.
+/// The stores' share of the disk budget. The rest is for ledgers, logs and compiled modules.
 const STORE_PERCENT: u64 = 90;
-/// A node may fail to start while its last process is still letting go of the port.
-const STARTS_PER_NODE: u32 = 3;
+/// About this many nodes hold replicas and store reusable results, however large the cluster is.
+const REPLICA_COUNT: usize = 16;
+/// How often a node is started before giving up. A start can fail while the node's previous process
+/// still holds its port, which on a busy machine can be for seconds after a kill. So the gap between
+/// starts doubles each time, and they span about three seconds.
+const STARTS_PER_NODE: u32 = 6;
+const FIRST_START_GAP: Duration = Duration::from_millis(100);
 const WATCH_INTERVAL: Duration = Duration::from_millis(100);
 
-/// The flags shape a new cluster. Later, each node's own configuration file is what counts.
+/// These flags apply only to a new cluster. After that, each node's own configuration file decides.
 #[derive(clap::Args, Default)]
-pub struct Args {
-    /// How many nodes. Default: 3.
+pub struct UpArgs {
+    /// How many nodes to start. Default: 3.
     #[arg(long)]
     nodes: Option<NonZeroUsize>,
-    /// How many tasks each computes for at once. Default: its share of the cores.
+    /// How many tasks each node runs at once. Default: its share of the cores.
     #[arg(long)]
     slots: Option<u32>,
-    /// What all the nodes together may take up. Default: half of the free space.
+    /// The disk space that all the nodes together may use. Default: half of the free space.
     #[arg(long, value_parser = units::bytes, value_name = "SIZE")]
     disk_budget: Option<u64>,
-    /// Each node's memory for guests. Default: its share of the machine's, and 1GiB at least.
+    /// The memory that each node gives to tasks. Default: its share of the machine's, and at least
+    /// 1GiB.
     #[arg(long, value_parser = units::bytes, value_name = "SIZE")]
     memory: Option<u64>,
     #[command(flatten)]
-    shape: Shape,
+    shape: ClusterShape,
 }
 
-pub async fn run(context: &Context, folder: &Folder, args: &Args) -> Result<()> {
+pub async fn run(context: &Context, folder: &ClusterFolder, args: &UpArgs) -> Result<()> {
     let file = bring_up(context, folder, args).await?;
-    let (count, dir) = (local(&file).count(), folder.path().display());
+    let count = local(&file).count();
+    let dir = folder.path().display();
     context.print(
         serde_json::to_value(&file)?,
         format!("{count} nodes are ready; use them with KILN_CLUSTER={dir}"),
     )
 }
 
-pub fn down(context: &Context, folder: &Folder) -> Result<()> {
+pub fn down(context: &Context, folder: &ClusterFolder) -> Result<()> {
     let file = folder.read()?;
     let configs: Vec<_> = file.nodes.iter().map(|node| folder.config(&node.name)).collect();
     let stopped = process::stop(&configs)?;
@@ -66,9 +73,9 @@ pub fn down(context: &Context, folder: &Folder) -> Result<()> {
     context.print(json!({ "stopped": stopped }), format!("stopped {stopped} nodes"))
 }
 
-pub fn is_running(folder: &Folder) -> bool {
+pub fn is_running(folder: &ClusterFolder) -> bool {
     let runs = |node: &NodeEntry| process::runs(&folder.config(&node.name));
-    folder.read().is_ok_and(|file| file.founded && local(&file).all(runs))
+    folder.read().is_ok_and(|file| file.bootstrapped && local(&file).all(runs))
 }
 
 fn local(file: &ClusterFile) -> impl Iterator<Item = &NodeEntry> {
@@ -76,19 +83,22 @@ fn local(file: &ClusterFile) -> impl Iterator<Item = &NodeEntry> {
 }
 
 /// Makes the cluster if it is new, starts the nodes that are down, and waits until all are ready.
-pub async fn bring_up(context: &Context, folder: &Folder, args: &Args) -> Result<ClusterFile> {
+pub async fn bring_up(
+    context: &Context,
+    folder: &ClusterFolder,
+    args: &UpArgs,
+) -> Result<ClusterFile> {
     let mut file = if folder.has_cluster() { reopen(folder, args)? } else { create(folder, args)? };
     fs::create_dir_all(folder.path().join("logs"))?;
     let names: Vec<_> = local(&file).map(|node| node.name.clone()).collect();
-    let mut nodes: Vec<_> =
-        names.iter().map(|name| Watched { name, child: None, starts: 0 }).collect();
+    let mut nodes = Vec::from_iter(names.iter().map(|name| LocalNode::new(name)));
     let mut awaited = String::new();
     let ready = async {
         loop {
             start_missing(folder, &mut nodes)?;
             tokio::select! {
-                ready = found::until_ready(folder, None, &mut file, &names, &mut awaited) => ready?,
-                error = keep_started(folder, &mut nodes) => return Err(error),
+                ready = bootstrap::until_ready(folder, None, &mut file, &names, &mut awaited) => ready?,
+                error = restart_failed_nodes(folder, &mut nodes) => return Err(error),
             }
             // A shard may not yet have noticed that a node was killed a moment ago.
             if names.iter().all(|name| process::runs(&folder.config(name))) {
@@ -110,7 +120,7 @@ pub async fn bring_up(context: &Context, folder: &Folder, args: &Args) -> Result
     Ok(file)
 }
 
-fn create(folder: &Folder, args: &Args) -> Result<ClusterFile> {
+fn create(folder: &ClusterFolder, args: &UpArgs) -> Result<ClusterFile> {
     let count = args.nodes.map_or(DEFAULT_NODES, usize::from);
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     let machine = rustix::system::sysinfo();
@@ -122,7 +132,12 @@ fn create(folder: &Folder, args: &Args) -> Result<ClusterFile> {
         args.memory.unwrap_or(memory_share_bytes.max(LEAST_DEFAULT_MEMORY_BYTES)),
         budget_bytes / 100 * STORE_PERCENT / count as u64,
     )?;
-    let node = |(index, listen)| Config {
+    // By default the reuse store is sized from the node's own disk. In a large local cluster that
+    // is too small to hold one build's records, so size it from the whole budget.
+    let reuse_bytes = (count > REPLICA_COUNT)
+        .then(|| like.reuse_bytes().max(budget_bytes / 10 / REPLICA_COUNT as u64));
+    let node = |(index, listen)| NodeConfig {
+        reuse_bytes,
         name: format!("n{index}"),
         machine: "localhost".into(),
         dir: format!("../../nodes/n{index}").into(),
@@ -134,14 +149,15 @@ fn create(folder: &Folder, args: &Args) -> Result<ClusterFile> {
     plan::write(folder, nodes, &args.shape, |name| Some(folder.path().join("nodes").join(name)))
 }
 
-fn reopen(folder: &Folder, args: &Args) -> Result<ClusterFile> {
+fn reopen(folder: &ClusterFolder, args: &UpArgs) -> Result<ClusterFile> {
     let mut file = folder.read()?;
     // The folder may have been moved or copied.
     for node in &mut file.nodes {
         node.config = folder.config(&node.name);
         node.dir = node.dir.take().map(|_| folder.path().join("nodes").join(&node.name));
     }
-    let (count, dir) = (local(&file).count(), folder.path().display());
+    let count = local(&file).count();
+    let dir = folder.path().display();
     let last = local(&file)
         .last()
         .context("its nodes are not this machine's; start each with `kiln node`")?;
@@ -149,7 +165,7 @@ fn reopen(folder: &Folder, args: &Args) -> Result<ClusterFile> {
         args.nodes.is_none_or(|asked| asked.get() == count),
         "the cluster in {dir} has {count} nodes; ask for that many, or use another folder"
     );
-    let slots = Config::read(&last.config)?.slots;
+    let slots = NodeConfig::read(&last.config)?.slots;
     if args.slots.is_some_and(|asked| asked != slots) {
         note(format!(
             "{} keeps its {slots} slots; to change a node, edit its file in {dir}/config",
@@ -159,15 +175,23 @@ fn reopen(folder: &Folder, args: &Args) -> Result<ClusterFile> {
     Ok(file)
 }
 
-struct Watched<'a> {
+struct LocalNode<'a> {
     name: &'a str,
     child: Option<Child>,
     starts: u32,
+    next_start: Instant,
 }
 
-fn start_missing(folder: &Folder, nodes: &mut [Watched]) -> Result<()> {
-    for Watched { name, child, starts } in nodes {
-        let (config, log) = (folder.config(name), folder.log(name));
+impl<'a> LocalNode<'a> {
+    fn new(name: &'a str) -> Self {
+        Self { name, child: None, starts: 0, next_start: Instant::now() }
+    }
+}
+
+fn start_missing(folder: &ClusterFolder, nodes: &mut [LocalNode]) -> Result<()> {
+    for LocalNode { name, child, starts, next_start } in nodes {
+        let config = folder.config(name);
+        let log = folder.log(name);
         let is_starting = child.as_mut().is_some_and(|child| matches!(child.try_wait(), Ok(None)));
         if is_starting || process::runs(&config) {
             continue;
@@ -175,13 +199,21 @@ fn start_missing(folder: &Folder, nodes: &mut [Watched]) -> Result<()> {
         if *starts == STARTS_PER_NODE {
             bail!("{name} keeps stopping, and its log ends:\n{}", process::last_lines(&log));
         }
-        (*child, *starts) = (Some(process::start(&config, &log)?), *starts + 1);
+        if Instant::now() >= *next_start {
+            *child = Some(process::start(&config, &log)?);
+            *next_start = Instant::now() + FIRST_START_GAP * (1 << *starts);
+            *starts += 1;
+        }
     }
     Ok(())
 }
 
-/// A node that was killed a moment ago may have looked alive at first.
-async fn keep_started(folder: &Folder, nodes: &mut [Watched<'_>]) -> anyhow::Error {
+/// Keeps restarting nodes that are not running, and returns only if that fails. A node that was
+/// killed a moment ago may still have looked alive at the first check.
+async fn restart_failed_nodes(
+    folder: &ClusterFolder,
+    nodes: &mut [LocalNode<'_>],
+) -> anyhow::Error {
     loop {
         sleep(WATCH_INTERVAL).await;
         if let Err(error) = start_missing(folder, nodes) {

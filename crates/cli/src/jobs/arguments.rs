@@ -1,52 +1,69 @@
-//! Turns a module and the words after it into a job. Nothing is stored until every word fits.
+//! Turns a module and the command-line arguments after it into a job. Nothing is uploaded until
+//! every argument has been checked.
 
-use std::path::Path;
+use std::{collections::BTreeMap, path::Path};
 
 use anyhow::Result;
-use kiln_client::{Client, Error, Job, json};
-use kiln_types::{Handle, Kind, Manifest, Param};
+use kiln_client::{Client, Error, JobRequest, json};
+use kiln_types::{Handle, Manifest, ObjectKind, Param};
 use serde_json::Value;
 
-use crate::{module::Module, objects::upload};
+use crate::{
+    module::{CargoArgs, ModuleFile},
+    objects::upload,
+};
 
 #[derive(clap::Args)]
 pub struct CallArgs {
-    /// A project's folder, which is built; or a .wasm file; or the handle of a stored one.
+    /// A project's folder (which is built first), a .wasm file, or the handle of a stored module.
     project: String,
-    /// The function to run.
+    /// The function to run. One in another crate of the project is named like `textures::cook`.
     entrypoint: String,
-    /// One for each of its parameters: JSON, plain text, a handle, or a path to store as a Blob or
-    /// a Tree.
+    /// One value for each of the function's parameters: JSON, plain text, a handle, or a path to
+    /// upload as a Blob or a Tree.
     #[arg(allow_negative_numbers = true)]
     args: Vec<String>,
+    #[command(flatten)]
+    cargo: CargoArgs,
 }
 
 /// A call that has been checked as far as it can be without a cluster.
-pub struct Call {
+pub struct PreparedCall {
     words: CallArgs,
-    source: Source,
+    source: ModuleSource,
 }
 
-enum Source {
-    Here(Module),
+enum ModuleSource {
+    Here(ModuleFile),
     Stored(Handle),
 }
 
 impl CallArgs {
-    pub fn prepare(self) -> Result<Call> {
+    pub fn prepare(mut self) -> Result<PreparedCall> {
         if let Ok(handle) = self.project.parse() {
-            return Ok(Call { words: self, source: Source::Stored(handle) });
+            self.cargo.check_unused(handle)?;
+            return Ok(PreparedCall { words: self, source: ModuleSource::Stored(handle) });
         }
-        let module = Module::at(self.project.as_ref())?;
-        self.check(&module.manifest)?;
-        Ok(Call { words: self, source: Source::Here(module) })
+        let module = ModuleFile::at(self.project.as_ref(), &self.cargo)?;
+        let module = self.resolve_entrypoint(&module)?.unwrap_or(module);
+        Ok(PreparedCall { words: self, source: ModuleSource::Here(module) })
     }
 
-    /// Encodes the arguments, with a made-up handle in place of each path.
+    /// Checks the call against `module`. If the entrypoint is in an embedded module, this returns
+    /// that module, and removes the module's name from the entrypoint.
+    fn resolve_entrypoint(&mut self, module: &ModuleFile) -> Result<Option<ModuleFile>> {
+        let (inner, name) = module.inner_with(&self.entrypoint)?.unzip();
+        self.entrypoint = name.unwrap_or(&self.entrypoint).into();
+        self.check(&inner.as_ref().unwrap_or(module).manifest)?;
+        Ok(inner)
+    }
+
+    /// Checks the arguments by encoding them, with a placeholder handle for each path.
     fn check(&self, manifest: &Manifest) -> Result<(), Error> {
         let params = &manifest.entrypoint(&self.entrypoint)?.params;
         let mut values = self.values(params);
-        // With a word too many or too few, the rest may be out of place, so that is said first.
+        // If the number of arguments is wrong, they may not line up with the parameters. Skip the
+        // path checks then, so that the count is what gets reported.
         let checked = if values.len() == params.len() { &params[..] } else { &[] };
         for (param, value) in checked.iter().zip(&mut values) {
             for (kind, path) in paths_in(&param.shape, value) {
@@ -63,32 +80,42 @@ impl CallArgs {
     }
 }
 
-impl Call {
+impl PreparedCall {
     /// Stores the module, and each file or folder that is named as an argument.
-    pub async fn store(self, client: &Client) -> Result<Job> {
-        let Self { words, source } = self;
+    pub async fn store(self, client: &Client) -> Result<JobRequest> {
+        let Self { mut words, source } = self;
         let (module, manifest) = match source {
-            Source::Here(Module { wasm, manifest }) => {
-                (client.put_bytes(wasm).await?.handle(), manifest)
-            }
-            Source::Stored(handle) => {
-                let manifest = Module::stored(client, handle).await?.manifest;
-                words.check(&manifest)?;
-                (handle, manifest)
+            ModuleSource::Here(module) => (module.store(client).await?, module.manifest),
+            ModuleSource::Stored(handle) => {
+                let outer = ModuleFile::stored(client, handle).await?;
+                match words.resolve_entrypoint(&outer)? {
+                    Some(inner) => (inner.store(client).await?, inner.manifest),
+                    None => (handle, outer.manifest),
+                }
             }
         };
         let params = &manifest.entrypoint(&words.entrypoint).map_err(Error::from)?.params;
-        let mut values = words.values(params);
+        let (mut values, mut names) = (words.values(params), BTreeMap::new());
         for (param, value) in params.iter().zip(&mut values) {
             for (_, path) in paths_in(&param.shape, value) {
-                *path = upload(client, path.as_ref()).await?.object.handle.to_string();
+                let handle = upload(client, path.as_ref()).await?.object.handle;
+                names.insert(handle, shown_name(path.as_ref()));
+                *path = handle.to_string();
             }
         }
-        Ok(Job::with_payload(module, &words.entrypoint, json::encode_args(params, &values)?))
+        let args = json::encode_args(params, &values)?;
+        Ok(JobRequest { names, ..JobRequest::with_payload(module, &words.entrypoint, args) })
     }
 }
 
-/// A word is JSON if it parses, and otherwise a string, so that handles and names need no quotes.
+/// The last part of a path. All that is found in a folder is shown under this name, so it is kept short.
+fn shown_name(path: &Path) -> String {
+    let path = std::path::absolute(path).unwrap_or_default();
+    path.file_name().unwrap_or_default().to_string_lossy().into()
+}
+
+/// Parses an argument as JSON, or failing that takes it as a string, so that handles and names need
+/// no quotes.
 fn value(shape: &str, word: &str) -> Value {
     let parsed = serde_json::from_str::<Value>(word).ok();
     match json::split_shape(shape) {
@@ -98,16 +125,17 @@ fn value(shape: &str, word: &str) -> Value {
     }
 }
 
-/// The strings that stand where `shape` wants a handle, and are not one.
-fn paths_in<'a>(shape: &str, value: &'a mut Value) -> Vec<(Kind, &'a mut String)> {
+/// Finds the strings in `value` that are paths: those where `shape` expects a handle, and that do
+/// not parse as one.
+fn paths_in<'a>(shape: &str, value: &'a mut Value) -> Vec<(ObjectKind, &'a mut String)> {
     let (outer, inner) = json::split_shape(shape);
     if outer == "Option" {
         return paths_in(inner, value);
     }
     match value {
         Value::String(path) if path.parse::<Handle>().is_err() => match outer {
-            "Blob" => vec![(Kind::Blob, path)],
-            "Tree" => vec![(Kind::Tree, path)],
+            "Blob" => vec![(ObjectKind::Blob, path)],
+            "Tree" => vec![(ObjectKind::Tree, path)],
             _ => Vec::new(),
         },
         Value::Array(all) if outer == "Vec" => {
@@ -117,10 +145,11 @@ fn paths_in<'a>(shape: &str, value: &'a mut Value) -> Vec<(Kind, &'a mut String)
     }
 }
 
-fn check_path(param: &Param, kind: Kind, path: &Path) -> Result<(), Error> {
-    let (wanted, shown) = (if kind == Kind::Tree { "a folder" } else { "a file" }, path.display());
+fn check_path(param: &Param, kind: ObjectKind, path: &Path) -> Result<(), Error> {
+    let wanted = if kind == ObjectKind::Tree { "a folder" } else { "a file" };
+    let shown = path.display();
     let problem = match path.metadata().map(|metadata| metadata.is_dir()) {
-        Ok(is_folder) if is_folder == (kind == Kind::Tree) => return Ok(()),
+        Ok(is_folder) if is_folder == (kind == ObjectKind::Tree) => return Ok(()),
         Ok(true) => format!("{shown} is a folder"),
         Ok(false) => format!("{shown} is a file"),
         Err(error) => format!("{shown} cannot be read: {error}"),

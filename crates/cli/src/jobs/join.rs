@@ -7,23 +7,28 @@ use serde_json::{Value, json};
 
 use crate::{
     Context,
-    output::{self, WithFields, note},
+    errors::DetailedError,
+    output::{self, note},
     watch::{failure, live},
 };
 
 pub async fn join(context: &Context, client: &Client, task: TaskId) -> Result<()> {
-    let Report { json, text } = wait(context, client, task).await?.1;
+    let JoinReport { json, text } = wait(context, client, task).await?.1;
     context.print(json, text)
 }
 
 /// What to print about a task that succeeded.
-pub struct Report {
+pub struct JoinReport {
     pub json: Value,
     pub text: String,
 }
 
 /// Shows progress until `task` ends. It is an error unless the task succeeded.
-pub async fn wait(context: &Context, client: &Client, task: TaskId) -> Result<(Joined, Report)> {
+pub async fn wait(
+    context: &Context,
+    client: &Client,
+    task: TaskId,
+) -> Result<(Joined, JoinReport)> {
     let joined = live::follow(client, task).await?;
     let mut fields = describe(task, &joined);
     let report = match &joined.outcome {
@@ -39,14 +44,14 @@ pub async fn wait(context: &Context, client: &Client, task: TaskId) -> Result<(J
     });
     let result = match joined.payload().and_then(json::decode) {
         Ok(result) => result,
-        Err(error) => return Err(WithFields { error, fields, details }.into()),
+        Err(error) => return Err(DetailedError { error, fields, details }.into()),
     };
     let published = joined.published.iter();
     let published = published.map(|(name, object)| format!("\npublished {name} {}", object.handle));
     let text = result.as_str().map_or_else(|| format!("{result:#}"), String::from);
     fields["result"] = result;
     let text = output::printable(&(text + &published.collect::<String>()));
-    Ok((joined, Report { json: fields, text }))
+    Ok((joined, JoinReport { json: fields, text }))
 }
 
 fn describe(task: TaskId, joined: &Joined) -> Value {

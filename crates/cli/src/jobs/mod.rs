@@ -1,7 +1,10 @@
 //! The commands that start jobs, wait for them and stop them.
 
 mod arguments;
+pub mod delete;
+pub mod exec;
 pub mod join;
 mod outputs;
+pub mod rerun;
 pub mod run;
 pub mod submit;

@@ -1,19 +1,22 @@
 //! Writes a job's outputs to a folder.
 //!
-//! A job chooses its outputs' names, and each replaces what an earlier run left. So the folder must
-//! be one that Kiln has marked as its own, and no name may lead through another output's symlink.
+//! A job chooses its outputs' names, and each output replaces what an earlier run left under that
+//! name. So the folder must be one that Kiln has marked as its own, and no name may lead through
+//! another output's symlink.
 
 use std::{
     collections::BTreeMap,
+    ffi::OsString,
     fs, io,
     path::{Component, Path, PathBuf},
 };
 
-use anyhow::{Context as _, Result, ensure};
+use anyhow::{Result, ensure};
 use kiln_client::{Client, Joined, json};
+use kiln_store::{LocalPath, Wanted};
 use kiln_types::Object;
 
-use crate::objects::download;
+use crate::{objects::until_signalled, output};
 
 const MARK: &str = ".kiln-outputs";
 const MARK_TEXT: &str =
@@ -21,7 +24,8 @@ const MARK_TEXT: &str =
 
 #[derive(clap::Args)]
 pub struct OutputArgs {
-    /// Where to write what the job publishes, or else a result that is one blob or tree.
+    /// Where to write what the job publishes or, if it publishes nothing, a result that is a single
+    /// blob or tree.
     #[arg(short, long, default_value = "kiln-out", value_name = "DIR")]
     output: PathBuf,
     /// Leaves the outputs on the cluster.
@@ -41,7 +45,8 @@ impl OutputArgs {
         Ok(())
     }
 
-    /// Gives the path of each output. Earlier ones stay until all of these have arrived.
+    /// Fetches the outputs, and returns their paths. Earlier outputs stay until all the new ones
+    /// have arrived, and files that are already up to date are not touched.
     pub async fn fetch(&self, client: &Client, joined: &Joined) -> Result<Vec<PathBuf>> {
         let outputs = outputs_of(joined);
         if self.no_fetch || outputs.is_empty() {
@@ -51,16 +56,10 @@ impl OutputArgs {
         self.check()?;
         fs::create_dir_all(&self.output)?;
         fs::write(self.output.join(MARK), MARK_TEXT)?;
-        let staging = tempfile::Builder::new().prefix(".fetching-").tempdir_in(&self.output)?;
-        for (name, object) in &outputs {
-            let path = staging.path().join(name);
-            fs::create_dir_all(path.parent().unwrap_or(&path))?;
-            download(client, object, &path).await?;
-        }
-        for entry in fs::read_dir(&staging)?.collect::<Result<Vec<_>, _>>()? {
-            let path = self.output.join(entry.file_name());
-            replace(&path, &entry.path()).with_context(|| path.display().to_string())?;
-        }
+        let local = LocalPath { honours_ignore_files: false, ..client.local_path(&self.output) };
+        let counter = output::byte_counter("fetching");
+        let progress = move |bytes| counter.set_position(bytes);
+        until_signalled(client.store().sync(local, nested(&outputs), progress)).await?;
         Ok(outputs.keys().map(|name| self.output.join(name)).collect())
     }
 }
@@ -82,13 +81,23 @@ fn check_names<T>(outputs: &BTreeMap<&Path, T>) -> Result<()> {
     Ok(())
 }
 
-fn replace(old: &Path, new: &Path) -> io::Result<()> {
-    match old.symlink_metadata() {
-        Ok(metadata) if metadata.is_dir() => fs::remove_dir_all(old)?,
-        Ok(_) if new.is_dir() => fs::remove_file(old)?,
-        _ => {}
+/// Groups outputs into the folders that their names imply. The names must have passed
+/// [`check_names`].
+fn nested(outputs: &BTreeMap<&Path, &Object>) -> BTreeMap<OsString, Wanted> {
+    let (mut entries, mut folders) = (BTreeMap::new(), BTreeMap::<_, BTreeMap<_, _>>::new());
+    for (name, &object) in outputs {
+        let mut parts = name.components();
+        let Some(first) = parts.next().map(|part| part.as_os_str().to_owned()) else { continue };
+        let rest = parts.as_path();
+        if rest.as_os_str().is_empty() {
+            entries.insert(first, Wanted::Item(object.clone().into()));
+        } else {
+            folders.entry(first).or_default().insert(rest, object);
+        }
     }
-    fs::rename(new, old)
+    entries
+        .extend(folders.into_iter().map(|(name, inside)| (name, Wanted::Folder(nested(&inside)))));
+    entries
 }
 
 #[cfg(test)]

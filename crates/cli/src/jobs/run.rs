@@ -1,11 +1,15 @@
 //! `kiln run`: from a project to its outputs, in one command.
 
 use anyhow::{Context as _, Result, bail, ensure};
-use kiln_client::{Client, Job, Joined};
-use tokio::signal::unix::{SignalKind, signal};
+use kiln_client::{Client, JobRequest};
+use kiln_types::TaskId;
+use tokio::{
+    signal::unix::{SignalKind, signal},
+    sync::OnceCell,
+};
 
 use super::{
-    join::{Report, wait},
+    join::{JoinReport, wait},
     outputs::OutputArgs,
     submit::{SubmitArgs, submit_job},
 };
@@ -21,7 +25,7 @@ pub struct RunArgs {
     submit: SubmitArgs,
     #[command(flatten)]
     outputs: OutputArgs,
-    /// Leaves the job running on Ctrl-C, instead of cancelling it.
+    /// Leaves the job running on Ctrl-C or SIGTERM, instead of cancelling it.
     #[arg(long)]
     detach: bool,
 }
@@ -34,10 +38,15 @@ pub async fn run(context: &Context, RunArgs { submit, outputs, detach }: RunArgs
     }
     let client = context.connect().await?;
     let job = submit.options.apply(call.store(&client).await?);
-    let (joined, Report { mut json, text }) =
-        run_until_interrupted(context, &client, &job, detach).await?;
+    let announce = |task: TaskId| {
+        note(format!("job {task}"));
+        web::print_link(context, &client, task.job);
+    };
+    let wait = async |task| wait(context, &client, task).await;
+    let (task, (joined, JoinReport { mut json, text })) =
+        until_interrupted(&client, &job, detach, announce, wait).await?;
     let paths = outputs.fetch(&client, &joined).await.with_context(|| {
-        let advice = format!("`kiln join {}` lists them for `kiln get`", client.id_of(&job));
+        let advice = format!("`kiln join {task}` lists them for `kiln get`");
         format!("the job succeeded, but its outputs were not fetched ({advice})")
     })?;
     let paths: Vec<_> = paths.iter().map(|path| path.to_string_lossy()).collect();
@@ -48,33 +57,47 @@ pub async fn run(context: &Context, RunArgs { submit, outputs, detach }: RunArgs
     context.print(json, text)
 }
 
-async fn run_until_interrupted(
-    context: &Context,
+/// Submits `job` and waits for it. Ctrl-C or SIGTERM cancels it, unless it is to be detached.
+pub async fn until_interrupted<T>(
     client: &Client,
-    job: &Job,
+    job: &JobRequest,
     detach: bool,
-) -> Result<(Joined, Report)> {
-    let run = async {
-        let task = submit_job(client, job).await?;
-        note(format!("job {task}"));
-        web::link(context, client, task.job);
-        wait(context, client, task).await
+    announce: impl FnOnce(TaskId),
+    wait: impl AsyncFn(TaskId) -> Result<T>,
+) -> Result<(TaskId, T)> {
+    let accepted = OnceCell::new();
+    let submit = || accepted.get_or_try_init(|| submit_job(client, job));
+    let advice = |command| match accepted.get() {
+        Some(task) => format!("`kiln {command} {task}`"),
+        None => format!("`kiln jobs`, and then `kiln {command}`"),
     };
-    let mut interrupts = signal(SignalKind::interrupt())?;
+    let run = async {
+        let task = *submit().await?;
+        announce(task);
+        Ok((task, wait(task).await?))
+    };
+    let mut signals = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    let mut interrupted = async || {
+        tokio::select! {
+            _ = signals.0.recv() => {}
+            _ = signals.1.recv() => {}
+        }
+    };
     tokio::select! {
         ran = run => return ran,
-        _ = interrupts.recv() => {}
+        () = interrupted() => {}
     }
-    ensure!(!detach, "stopped waiting; `kiln join {}` waits again", client.id_of(job));
+    ensure!(!detach, "stopped waiting; {} waits again", advice("join"));
     note("cancelling; press Ctrl-C again to leave without waiting");
     let cancel = async {
-        // The first submit may still be on its way, and would land after the cancel.
-        let task = submit_job(client, job).await?;
+        // Wait for the submit to finish first. If it were still in flight, it could arrive after
+        // the cancel.
+        let task = *submit().await?;
         client.cancel(task).await?;
-        wait(context, client, task).await
+        Ok((task, wait(task).await?))
     };
     tokio::select! {
         cancelled = cancel => cancelled,
-        _ = interrupts.recv() => bail!("the job may still run; try `kiln cancel {}`", client.id_of(job)),
+        () = interrupted() => bail!("the job may still run; try {}", advice("cancel")),
     }
 }

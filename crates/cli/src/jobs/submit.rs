@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use kiln_client::{Client, Error, Job, Overrides};
+use kiln_client::{Client, Error, JobRequest, Overrides};
 use kiln_sandbox::MAX_MEMORY_BYTES;
 use kiln_types::{Caps, TaskId};
 use serde_json::json;
@@ -13,7 +13,7 @@ use crate::{
     Context,
     output::note,
     units,
-    watch::{Target, web},
+    watch::{TaskSelector, web},
 };
 
 #[derive(clap::Args)]
@@ -24,24 +24,29 @@ pub struct SubmitArgs {
     pub options: JobArgs,
 }
 
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 pub struct JobArgs {
-    /// Names the job, so that repeating this command finds it again and makes no second one.
+    /// An idempotency key: repeating this command with the same key finds the same job instead of
+    /// making a second one. Once that job has expired or been deleted, the key makes a new job with
+    /// a new id.
     #[arg(long)]
     key: Option<String>,
-    /// Runs the first task only on a node with this label. May be repeated.
+    /// Runs the root task only on a node with this label. May be repeated.
     #[arg(long)]
     label: Vec<String>,
-    /// The first task's limit on memory, such as 256MiB. No task gets over 1GiB.
+    /// The root task's memory limit, such as 256MiB. No task gets over 4GiB.
     #[arg(long, value_parser = units::bytes, value_name = "SIZE")]
     memory: Option<u64>,
-    /// The first task's limit on time spent computing, such as 30s.
+    /// The root task's limit on compute time, such as 30s.
     #[arg(long, value_parser = units::duration, value_name = "TIME")]
     time_limit: Option<Duration>,
-    /// How many times to run the first task again if it fails.
+    /// The root task's limit on bytes written, such as 10GiB.
+    #[arg(long, value_parser = units::bytes, value_name = "SIZE")]
+    write_limit: Option<u64>,
+    /// How many times to retry the root task if it fails.
     #[arg(long, value_name = "N")]
     retries: Option<u32>,
-    /// The most that any task of the job may do, such as `read,write` or `none`.
+    /// The capabilities that the job's tasks may have, such as `read,write` or `none`.
     #[arg(long, default_value = "all", value_parser = units::caps, value_name = "CAPS")]
     allow: Caps,
     /// Runs every task, and reuses no earlier result.
@@ -53,18 +58,27 @@ pub struct JobArgs {
 }
 
 impl JobArgs {
-    pub fn apply(self, job: Job) -> Job {
+    pub fn apply(self, job: JobRequest) -> JobRequest {
         if self.memory > Some(MAX_MEMORY_BYTES) {
-            note("warning: no task gets over 1GiB of memory, whatever its limit");
+            note("warning: no task gets over 4GiB of memory, whatever its limit");
         }
         let overrides = Overrides {
             labels: self.label.into_iter().collect(),
             memory_bytes: self.memory,
             time: self.time_limit,
+            write_bytes: self.write_limit,
             retries: self.retries,
+            cache: None,
         };
         let key = self.key.unwrap_or(job.key);
-        Job { key, user: self.user, allow: self.allow, overrides, reuse: !self.no_cache, ..job }
+        JobRequest {
+            key,
+            user: self.user,
+            allow: self.allow,
+            overrides,
+            reuse: !self.no_cache,
+            ..job
+        }
     }
 }
 
@@ -72,11 +86,11 @@ pub async fn submit(context: &Context, SubmitArgs { call, options }: SubmitArgs)
     let call = call.prepare()?;
     let client = context.connect().await?;
     let id = submit_job(&client, &options.apply(call.store(&client).await?)).await?;
-    web::link(context, &client, id.job);
+    web::print_link(context, &client, id.job);
     context.print(json!({ "job": id.to_string() }), id)
 }
 
-pub async fn submit_job(client: &Client, job: &Job) -> Result<TaskId> {
+pub async fn submit_job(client: &Client, job: &JobRequest) -> Result<TaskId> {
     let submitted = client.submit(job).await;
     if let Err(Error::NoQuorum(_)) = submitted {
         note(format!(
@@ -87,7 +101,7 @@ pub async fn submit_job(client: &Client, job: &Job) -> Result<TaskId> {
     Ok(submitted?.root())
 }
 
-pub async fn cancel(context: &Context, task: Target) -> Result<()> {
+pub async fn cancel(context: &Context, task: TaskSelector) -> Result<()> {
     let client = context.connect().await?;
     let task = task.resolve(&client).await?;
     client.cancel(task).await?;

@@ -1,12 +1,13 @@
 //! `kiln put` and `kiln get`.
 
 pub mod pins;
+pub mod quota;
 
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, Result};
-use kiln_client::{Client, Error};
-use kiln_store::{Progress, Stored};
+use kiln_client::{Client, Error, path_label};
+use kiln_store::{LocalPath, Progress, StoreError, Stored};
 use kiln_types::{Handle, Object};
 use serde_json::json;
 use tokio::signal::unix::{SignalKind, signal};
@@ -17,30 +18,53 @@ use crate::{Context, output};
 pub struct PutArgs {
     /// A file, a folder, or `-` for standard input.
     path: PathBuf,
+    /// Also stores the files that `.kilnignore` excludes.
+    #[arg(long)]
+    no_ignore: bool,
+    /// Reads every file, even those whose timestamps show no change since the last put.
+    #[arg(long)]
+    reread: bool,
+    /// The label that `kiln pins` shows. Default: the full path.
+    #[arg(long, value_name = "TEXT")]
+    label: Option<String>,
 }
 
 #[derive(clap::Args)]
 pub struct GetArgs {
-    /// What `kiln put` or a job gave.
+    /// A handle that `kiln put` or a job printed.
     handle: Handle,
-    /// Where to write it.
+    /// Where to write the file or folder.
     #[arg(short, long, value_name = "PATH")]
     output: PathBuf,
 }
 
-pub async fn put(context: &Context, PutArgs { path }: PutArgs) -> Result<()> {
-    let Stored { object, sent_bytes, .. } = upload(&context.connect().await?, &path).await?;
+pub async fn put(context: &Context, args: PutArgs) -> Result<()> {
+    let client = context.connect().await?;
+    let mut local = client.local_path(&args.path);
+    local.honours_ignore_files = !args.no_ignore;
+    local.trusts_index = !args.reread;
+    let Stored { object, sent_bytes, read_bytes } =
+        upload_local(&client, local, args.label).await?;
     let handle = object.handle;
-    let json = json!({ "handle": handle.to_string(), "bytes": handle.len_bytes, "sent_bytes": sent_bytes });
+    let json = json!({ "handle": handle.to_string(), "bytes": handle.len_bytes, "read_bytes": read_bytes, "sent_bytes": sent_bytes });
     context.print(json, handle)
 }
 
 pub async fn upload(client: &Client, path: &Path) -> Result<Stored> {
+    upload_local(client, client.local_path(path), None).await
+}
+
+async fn upload_local(client: &Client, local: LocalPath, label: Option<String>) -> Result<Stored> {
+    let path = local.path.clone();
+    let is_stdin = local.path == Path::new("-");
+    let default_label = || if is_stdin { "standard input".into() } else { path_label(&path) };
+    let store = client.store().labelled(&label.unwrap_or_else(default_label));
     let counter = output::byte_counter("storing");
     let progress = move |progress: Progress| counter.set_position(progress.read_bytes);
-    let stored = match path == "-" {
-        true => client.store().put_stream(std::io::stdin(), progress).await,
-        false => client.store().put_path(path, progress).await,
+    let stored = if is_stdin {
+        store.put_stream(std::io::stdin(), progress).await
+    } else {
+        store.put_path(local, progress).await
     };
     stored.map_err(Error::from).with_context(|| format!("cannot store {}", path.display()))
 }
@@ -49,20 +73,24 @@ pub async fn get(context: &Context, GetArgs { handle, output: path }: GetArgs) -
     let client = context.connect().await?;
     let object = client.resolve(handle).await?;
     download(&client, &object, &path).await?;
-    match context.json {
-        true => {
-            output::line(json!({ "handle": handle.to_string(), "path": path.to_string_lossy() }))
-        }
-        false => Ok(()),
+    if context.json {
+        output::line(json!({ "handle": handle.to_string(), "path": path.to_string_lossy() }))
+    } else {
+        Ok(())
     }
 }
 
 /// Writes `object` at `path`, or fails and leaves nothing there.
 pub async fn download(client: &Client, object: &Object, path: &Path) -> Result<()> {
-    let mut terminations = signal(SignalKind::terminate())?;
     let counter = output::byte_counter("fetching");
-    let fetch = client.store().get(object, path, move |bytes| counter.set_position(bytes));
-    // Dropping the fetch removes what it has written, which dying of the signal would not.
+    until_signalled(client.store().get(object, path, move |bytes| counter.set_position(bytes)))
+        .await
+}
+
+/// Runs `fetch`, and stops it on Ctrl-C or SIGTERM. Dropping a fetch removes its partial files,
+/// which would stay behind if the signal killed the process.
+pub async fn until_signalled(fetch: impl Future<Output = Result<(), StoreError>>) -> Result<()> {
+    let mut terminations = signal(SignalKind::terminate())?;
     tokio::select! {
         fetched = fetch => Ok(fetched.map_err(Error::from)?),
         _ = tokio::signal::ctrl_c() => anyhow::bail!("interrupted"),

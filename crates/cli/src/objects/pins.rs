@@ -1,27 +1,35 @@
 //! `kiln pin`, `unpin` and `pins`: what the cluster keeps although no job refers to it.
 
-use std::time::Duration;
+use std::{cmp::Reverse, time::Duration};
 
 use anyhow::Result;
-use indicatif::HumanDuration;
-use kiln_client::Error;
+use indicatif::{DecimalBytes, HumanDuration};
+use kiln_client::{Client, Error};
 use kiln_store::Pin;
 use kiln_types::{Handle, Refusal};
-use serde_json::json;
+use serde_json::{Value, json};
 
-use crate::{Context, units};
+use crate::{
+    Context,
+    output::{printable, table, utc},
+    units,
+};
 
 #[derive(clap::Args)]
 pub struct PinArgs {
-    /// What `kiln put` or a job gave.
+    /// A handle that `kiln put` or a job printed.
     handle: Handle,
-    /// Keeps it for at least this long. Default: until `kiln unpin`.
+    /// Keeps the object for at least this long. Default: until `kiln unpin`.
     #[arg(long = "for", value_parser = units::duration, value_name = "TIME")]
     duration: Option<Duration>,
+    /// The label that `kiln pins` shows. Default: the object's previous label, if it had one.
+    #[arg(long, value_name = "TEXT")]
+    label: Option<String>,
 }
 
-pub async fn pin(context: &Context, PinArgs { handle, duration }: PinArgs) -> Result<()> {
-    if !context.connect().await?.store().pin(handle, duration).await.map_err(Error::from)? {
+pub async fn pin(context: &Context, PinArgs { handle, duration, label }: PinArgs) -> Result<()> {
+    let store = context.connect().await?.store().labelled(&label.unwrap_or_default());
+    if !store.pin(handle, duration).await.map_err(Error::from)? {
         return Err(Error::from(Refusal::UnknownObject { handle }).into());
     }
     context.print(json!({ "handle": handle.to_string(), "pinned": true }), "pinned")
@@ -33,12 +41,42 @@ pub async fn unpin(context: &Context, handle: Handle) -> Result<()> {
 }
 
 pub async fn list(context: &Context) -> Result<()> {
-    let pins = context.connect().await?.store().pins().await.map_err(Error::from)?;
-    let json = |pin: &Pin| json!({ "handle": pin.handle.to_string(), "left_ms": pin.left_ms });
-    let line = |pin: &Pin| match pin.left_ms.map(Duration::from_millis) {
-        Some(left) => format!("{}  for {}", pin.handle, HumanDuration(left)),
-        None => format!("{}  until unpinned", pin.handle),
+    let pins = newest_first(&context.connect().await?).await?;
+    let header = ["HANDLE", "SIZE", "BY", "WHEN (UTC)", "KEPT", "WHAT"];
+    context.print(to_json(&pins), printable(&table(header, pins.iter().map(row))))
+}
+
+/// The pins that `client` may see.
+pub async fn newest_first(client: &Client) -> Result<Vec<Pin>> {
+    let mut pins = client.store().pins().await.map_err(Error::from)?;
+    pins.sort_by_key(|pin| Reverse(pin.note.unix_ms));
+    Ok(pins)
+}
+
+/// The pins as JSON, for `--json` and for the web page.
+pub fn to_json(pins: &[Pin]) -> Value {
+    let describe = |Pin { handle, left_ms, note, .. }: &Pin| {
+        json!({
+            "handle": handle.to_string(),
+            "left_ms": left_ms,
+            "bytes": handle.len_bytes,
+            "label": note.label,
+            "by": note.by,
+            "pinned_unix_ms": note.unix_ms,
+        })
     };
-    let text = Vec::from_iter(pins.iter().map(line)).join("\n");
-    context.print(json!({ "pins": Vec::from_iter(pins.iter().map(json)) }), text)
+    json!({ "pins": Vec::from_iter(pins.iter().map(describe)) })
+}
+
+fn row(Pin { handle, left_ms, note, .. }: &Pin) -> [String; 6] {
+    let for_time = |left_ms| format!("for {}", HumanDuration(Duration::from_millis(left_ms)));
+    [
+        handle.to_string(),
+        DecimalBytes(handle.len_bytes).to_string(),
+        note.by.clone(),
+        utc(note.unix_ms),
+        left_ms.map_or("until unpinned".into(), for_time),
+        // A label with a line break could pass for another user's pin.
+        note.label.replace(['\n', '\t'], " "),
+    ]
 }

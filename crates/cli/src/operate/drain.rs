@@ -1,7 +1,8 @@
 //! `kiln cluster drain`, `undrain` and `remove`.
 //!
-//! The shards do the moving, and go on with it if the command is interrupted. The command watches,
-//! ends the attempts' grace, and judges when nothing rests on a node any more.
+//! The shards move the work and the data, and continue if the command is interrupted. The command
+//! follows their progress, evicts attempts when the grace period ends, and decides when the cluster
+//! no longer depends on a node.
 
 use std::{
     collections::BTreeSet,
@@ -13,35 +14,39 @@ use std::{
 use anyhow::{Result, ensure};
 use futures::future::{join_all, try_join_all};
 use kiln_client::{Client, DrainStep, NodeStatus};
-use kiln_net::Subject;
+use kiln_net::Principal;
 use kiln_store::{IsSettled, Shards, ShortPack};
 use kiln_types::{NodeId, ShardId};
 use serde_json::json;
 use tokio::time::{Instant, timeout};
 
-use super::{checkup::Checkup, find, some_of};
-use crate::{Context, output::note, units};
+use super::{find, health::HealthReport};
+use crate::{
+    Context,
+    output::{name_list, note},
+    units,
+};
 
 const REPORT_EVERY: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
-pub struct Nodes {
+pub struct NodeNames {
     /// The nodes' names.
     #[arg(required = true, value_name = "NODE")]
     pub names: Vec<String>,
 }
 
-impl Display for Nodes {
+impl Display for NodeNames {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        f.write_str(&some_of(&Vec::from_iter(self.names.iter().map(String::as_str))))
+        f.write_str(&name_list(&Vec::from_iter(self.names.iter().map(String::as_str))))
     }
 }
 
 #[derive(clap::Args)]
 pub struct DrainArgs {
     #[command(flatten)]
-    pub nodes: Nodes,
-    /// How long their attempts have to finish. The rest then start again on other nodes.
+    pub nodes: NodeNames,
+    /// How long the nodes' running tasks have to finish. The rest then restart on other nodes.
     #[arg(long, default_value = "1m", value_parser = units::duration, value_name = "TIME")]
     grace: Duration,
 }
@@ -49,85 +54,91 @@ pub struct DrainArgs {
 #[derive(clap::Args)]
 pub struct RemoveArgs {
     #[command(flatten)]
-    pub nodes: Nodes,
-    /// Gives up the packs that no node that is up has a copy of, instead of waiting for one.
+    pub nodes: NodeNames,
+    /// Abandons packs that have no copy on a running node, instead of waiting for a copy to return.
     #[arg(long)]
     abandon_data: bool,
 }
 
-/// Nodes that are being emptied.
-struct Drain<'a> {
+/// A drain or a removal of some nodes that is in progress.
+struct DrainOperation<'a> {
     client: Client,
     names: &'a [String],
-    patience: Duration,
+    max_wait: Duration,
     abandon_data: bool,
 }
 
-/// Where some nodes that hold nothing any more are, and where the shards' replicas are now.
-pub struct Emptied {
+/// The addresses of the nodes that have been drained, and of the nodes that now hold replicas.
+pub struct DrainedNodes {
     pub nodes: BTreeSet<SocketAddr>,
     pub replicas: BTreeSet<SocketAddr>,
 }
 
-pub async fn drain(context: &Context, DrainArgs { nodes, grace }: &DrainArgs) -> Result<Emptied> {
-    let drain = Drain::new(context, nodes).await?;
-    drain.begin(&drain.look().await?).await?;
+pub async fn drain(
+    context: &Context,
+    DrainArgs { nodes, grace }: &DrainArgs,
+) -> Result<DrainedNodes> {
+    let drain = DrainOperation::new(context, nodes).await?;
+    drain.begin(&drain.check_health().await?).await?;
     drain.until_empty(*grace).await
 }
 
-pub async fn undrain(context: &Context, nodes: Nodes) -> Result<()> {
-    let drain = Drain::new(context, &nodes).await?;
-    drain.nodes(&drain.look().await?)?;
+pub async fn undrain(context: &Context, nodes: NodeNames) -> Result<()> {
+    let drain = DrainOperation::new(context, &nodes).await?;
+    drain.nodes(&drain.check_health().await?)?;
     drain.take(DrainStep::Undo).await?;
     context.print(json!({ "nodes": nodes.names }), format!("{nodes}: back in service"))
 }
 
 /// Returns once the nodes are revoked, and no shard knows them.
-pub async fn remove(context: &Context, args: &RemoveArgs) -> Result<Emptied> {
-    let drain =
-        Drain { abandon_data: args.abandon_data, ..Drain::new(context, &args.nodes).await? };
-    let mut checkup = drain.look().await?;
-    drain.ensure_down(&checkup)?;
-    drain.begin(&checkup).await?;
-    let emptied = drain.until_empty(Duration::ZERO).await?;
-    let revoke = |name: &String| drain.client.revoke(Subject::Node(name.clone()));
+pub async fn remove(context: &Context, args: &RemoveArgs) -> Result<DrainedNodes> {
+    let drain = DrainOperation {
+        abandon_data: args.abandon_data,
+        ..DrainOperation::new(context, &args.nodes).await?
+    };
+    let mut report = drain.check_health().await?;
+    drain.ensure_down(&report)?;
+    drain.begin(&report).await?;
+    let drained = drain.until_empty(Duration::ZERO).await?;
+    let revoke = |name: &String| drain.client.revoke(Principal::Node(name.clone()));
     try_join_all(drain.names.iter().map(revoke)).await?;
-    // A shard that has yet to see a node go does not forget it.
-    while checkup.status.nodes.iter().any(|node| drain.names.contains(&node.name)) {
+    // A shard refuses to forget a node that it still believes is up, so repeat the step.
+    while report.status.nodes.iter().any(|node| drain.names.contains(&node.name)) {
         drain.take(DrainStep::Forget).await?;
-        checkup.pause().await;
-        checkup = drain.look().await?;
-        drain.ensure_down(&checkup)?;
+        report.pause().await;
+        report = drain.check_health().await?;
+        drain.ensure_down(&report)?;
     }
-    Ok(emptied)
+    Ok(drained)
 }
 
-impl<'a> Drain<'a> {
-    async fn new(context: &Context, Nodes { names }: &'a Nodes) -> Result<Self> {
+impl<'a> DrainOperation<'a> {
+    async fn new(context: &Context, NodeNames { names }: &'a NodeNames) -> Result<Self> {
         let client = context.connect().await?;
-        Ok(Self { client, names, patience: context.timeout, abandon_data: false })
+        Ok(Self { client, names, max_wait: context.timeout, abandon_data: false })
     }
 
-    /// Each step closes the nodes' sessions for a moment, and that must not pass for their being
-    /// down. So this waits until each has a session again, or shard 0 has given it up.
-    async fn look(&self) -> Result<Checkup> {
+    /// Checks the cluster's health. Each drain step briefly closes the nodes' sessions, which must
+    /// not be mistaken for the nodes being down. So this waits until each node has a session again,
+    /// or shard 0 has declared it down.
+    async fn check_health(&self) -> Result<HealthReport> {
         loop {
-            let checkup = Checkup::take(&self.client, self.patience).await?;
-            let alive = self.client.leaders().sources().await.unwrap_or_default();
+            let report = HealthReport::take(&self.client, self.max_wait).await?;
+            let roster = self.client.leaders().roster().await.unwrap_or_default();
             let is_between_sessions = |node: &NodeStatus| {
                 !node.up
                     && self.names.contains(&node.name)
-                    && alive.iter().any(|it| it.name == node.name)
+                    && roster.iter().any(|it| it.is_up() && it.info.name == node.name)
             };
-            if !checkup.status.nodes.iter().any(is_between_sessions) {
-                return Ok(checkup);
+            if !report.status.nodes.iter().any(is_between_sessions) {
+                return Ok(report);
             }
-            checkup.pause().await;
+            report.pause().await;
         }
     }
 
-    fn nodes<'c>(&self, checkup: &'c Checkup) -> Result<Vec<&'c NodeStatus>> {
-        self.names.iter().map(|name| find(&checkup.status, name)).collect()
+    fn nodes<'c>(&self, report: &'c HealthReport) -> Result<Vec<&'c NodeStatus>> {
+        self.names.iter().map(|name| find(&report.status, name)).collect()
     }
 
     async fn take(&self, step: DrainStep) -> Result<()> {
@@ -135,8 +146,8 @@ impl<'a> Drain<'a> {
         Ok(())
     }
 
-    fn ensure_down(&self, checkup: &Checkup) -> Result<()> {
-        for NodeStatus { name, up, .. } in &checkup.status.nodes {
+    fn ensure_down(&self, report: &HealthReport) -> Result<()> {
+        for NodeStatus { name, up, .. } in &report.status.nodes {
             ensure!(
                 !(*up && self.names.contains(name)),
                 "{name} is running; drain it, then stop it, then remove it"
@@ -145,9 +156,9 @@ impl<'a> Drain<'a> {
         Ok(())
     }
 
-    async fn begin(&self, checkup: &Checkup) -> Result<()> {
-        self.nodes(checkup)?;
-        let Checkup { status, survey, .. } = checkup;
+    async fn begin(&self, report: &HealthReport) -> Result<()> {
+        self.nodes(report)?;
+        let HealthReport { status, survey, .. } = report;
         let stays = |node: &&NodeStatus| node.is_in_service() && !self.names.contains(&node.name);
         let left = status.nodes.iter().filter(stays).count();
         let needed =
@@ -160,20 +171,28 @@ impl<'a> Drain<'a> {
         self.take(DrainStep::Begin).await
     }
 
-    async fn until_empty(&self, grace: Duration) -> Result<Emptied> {
-        let (began, mut said, mut said_at) = (Instant::now(), String::new(), Instant::now());
-        // Only packs that are counted after the stores have settled can be believed.
+    async fn until_empty(&self, grace: Duration) -> Result<DrainedNodes> {
+        let began = Instant::now();
+        let mut said = String::new();
+        let mut said_at = Instant::now();
+        // The count of packs is reliable only if it was taken after the stores had reported all
+        // theirs.
         let mut is_settled = false;
         loop {
-            let checkup = self.look().await?;
-            let nodes = self.nodes(&checkup)?;
-            ensure!(nodes.iter().all(|it| it.draining), "someone has put them back in service");
-            let mut left = self.load_left(&checkup, &nodes);
+            let report = self.check_health().await?;
+            let nodes = self.nodes(&report)?;
+            ensure!(
+                nodes.iter().all(|it| it.draining),
+                "someone has put the nodes back in service"
+            );
+            let mut left = self.remaining_work(&report, &nodes).await;
             if left.is_empty() && is_settled {
-                let shards = checkup.status.shards.iter();
-                let replicas =
-                    shards.flat_map(|it| checkup.survey.of(it.shard).into_keys()).collect();
-                return Ok(Emptied {
+                let shards = report.status.shards.iter();
+                let replicas = shards
+                    .flat_map(|it| report.survey.members(it.shard))
+                    .map(|it| it.address)
+                    .collect();
+                return Ok(DrainedNodes {
                     nodes: nodes.iter().map(|it| it.address).collect(),
                     replicas,
                 });
@@ -182,28 +201,33 @@ impl<'a> Drain<'a> {
                 self.take(DrainStep::Evict).await?;
             }
             is_settled = left.is_empty() && self.are_settled(&nodes).await;
-            left.extend(left.is_empty().then(|| "the last packs to be reported".into()));
-            let news = format!("waiting for {}", left.join("; "));
-            if news != said && said_at.elapsed() >= REPORT_EVERY {
-                note(&news);
-                (said, said_at) = (news, Instant::now());
+            if left.is_empty() {
+                left.push("the last packs to be reported".into());
             }
-            checkup.pause().await;
+            let message = format!("waiting for {}", left.join("; "));
+            if message != said && said_at.elapsed() >= REPORT_EVERY {
+                note(&message);
+                (said, said_at) = (message, Instant::now());
+            }
+            report.pause().await;
         }
     }
 
-    /// What still rests on `nodes`, or keeps that from being known.
-    fn load_left(&self, checkup: &Checkup, nodes: &[&NodeStatus]) -> Vec<String> {
-        let Some(short) = &checkup.short else { return vec!["every shard to answer".into()] };
+    /// Describes the attempts, replicas and packs that still depend on `nodes`, or why that is not
+    /// known.
+    async fn remaining_work(&self, report: &HealthReport, nodes: &[&NodeStatus]) -> Vec<String> {
+        let Some(short) = report.short_packs(&self.client, self.max_wait).await else {
+            return vec!["every shard to answer".into()];
+        };
         let ids = Vec::from_iter(self.names.iter().map(|name| NodeId::from_name(name)));
         let rests_here = |pack: &&ShortPack| ids.iter().any(|id| pack.lapsed.contains(id));
         let (moving, unreadable): (Vec<_>, Vec<_>) =
             short.iter().filter(rests_here).partition(|pack| pack.readable_copies > 0);
-        let may_have_replica = |&shard: &ShardId| checkup.survey.may_have_replica_on(shard, &ids);
+        let may_have_replica = |&shard: &ShardId| report.survey.may_have_replica_on(shard, &ids);
         let counts = [
             (nodes.iter().map(|node| node.running as usize).sum(), "attempts to end"),
             (
-                checkup.status.shards.iter().map(|it| it.shard).filter(may_have_replica).count(),
+                report.status.shards.iter().map(|it| it.shard).filter(may_have_replica).count(),
                 "replicas to move",
             ),
             (moving.len(), "packs to be copied"),
@@ -219,7 +243,7 @@ impl<'a> Drain<'a> {
     async fn are_settled(&self, nodes: &[&NodeStatus]) -> bool {
         let ask = async |node: &&NodeStatus| {
             let call = self.client.leaders().network().call(node.address, &IsSettled);
-            !node.up || matches!(timeout(self.patience, call).await, Ok(Ok(true)))
+            !node.up || matches!(timeout(self.max_wait, call).await, Ok(Ok(true)))
         };
         join_all(nodes.iter().map(ask)).await.into_iter().all(|is_settled| is_settled)
     }

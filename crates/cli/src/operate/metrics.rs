@@ -1,4 +1,4 @@
-//! The whole cluster's figures, in Prometheus's text format.
+//! The whole cluster's metrics, in Prometheus's text format.
 //!
 //! A client gathers them when it is asked, so nodes open no port and keep no timer for them.
 
@@ -10,16 +10,17 @@ use kiln_store::Stats;
 use tokio::time::timeout;
 
 use super::{
-    checkup::{Checkup, Health},
+    health::{ClusterHealth, HealthReport},
     storage,
 };
 use crate::{Context, output};
 
 pub const CONTENT_TYPE: &str = "text/plain; version=0.0.4; charset=utf-8";
 
-/// The roster and then the rest, within the ten seconds that Prometheus waits by default.
-const ROSTER_PATIENCE: Duration = Duration::from_secs(5);
-const PATIENCE: Duration = Duration::from_secs(3);
+/// The waits for the roster and then for everything else. Together they fit within Prometheus's
+/// default scrape timeout of ten seconds.
+const ROSTER_MAX_WAIT: Duration = Duration::from_secs(5);
+const MAX_WAIT: Duration = Duration::from_secs(3);
 
 /// A metric's name, its help, and how to read it from a `T`. A counter's name ends in `_total`.
 type Metric<T> = (&'static str, &'static str, fn(&T) -> u64);
@@ -27,18 +28,21 @@ type Metric<T> = (&'static str, &'static str, fn(&T) -> u64);
 const OF_NODES: &[Metric<NodeStatus>] = &[
     ("node_up", "Whether the node has a session with a shard's leader.", |it| it.up.into()),
     ("node_draining", "Whether an operator is emptying the node.", |it| it.draining.into()),
-    ("node_slots", "How many tasks the node computes for at once.", |it| it.slots.into()),
+    ("node_slots", "How many tasks the node runs at once.", |it| it.slots.into()),
     ("node_attempts", "The node's live attempts, waiting ones included.", |it| it.running.into()),
 ];
 
 const OF_STORES: &[Metric<Stats>] = &[
     ("store_budget_bytes", "What copies and cache may take together.", |it| it.budget_bytes),
     ("store_copies_bytes", "What the node's packs take.", |it| it.durable_bytes),
-    ("store_room_bytes", "How much more they could take.", |it| it.room_bytes),
+    ("store_room_bytes", "How much more the node's packs could take.", |it| it.room_bytes),
     ("store_cache_bytes", "What the node's cache takes.", |it| it.cache_bytes),
-    ("store_damaged_packs", "The node's packs that await mending.", |it| it.damaged_packs),
+    ("store_damaged_packs", "The node's packs that await repair.", |it| it.damaged_packs),
     ("store_sent_bytes_total", "Object data sent to other nodes.", |it| it.sent_bytes),
     ("store_fetched_bytes_total", "Object data fetched for readers.", |it| it.fetched_bytes),
+    ("store_prefetched_bytes_total", "Chunks fetched ahead of any read.", |it| it.prefetched_bytes),
+    ("store_unread_bytes", "Prefetched bytes that no task has read.", |it| it.unread_bytes),
+    ("store_dropped_hints_total", "Hints dropped for being too many.", |it| it.dropped_hints),
 ];
 
 const OF_LEADERS: &[Metric<ShardStatus>] = &[
@@ -54,42 +58,43 @@ pub async fn show(context: &Context) -> Result<()> {
     output::line(gather(&context.connect().await?).await.trim_end())
 }
 
-/// A cluster that is out of reach has only `kiln_up`.
+/// Collects the metrics. If the cluster is unreachable, the only one is `kiln_up`.
 pub async fn gather(client: &Client) -> String {
-    let status = timeout(ROSTER_PATIENCE, client.status()).await.ok().and_then(Result::ok);
-    let mut page = Page::default();
+    let status = timeout(ROSTER_MAX_WAIT, client.status()).await.ok().and_then(Result::ok);
+    let mut page = MetricsPage::default();
     page.single("up", "Whether any shard's leader answered.", status.is_some().into());
     if let Some(status) = status {
         let nodes = status.nodes.clone();
-        let (checkup, stores) = tokio::join!(
-            Checkup::of(client, status, PATIENCE),
-            storage::ask_nodes(client, nodes, PATIENCE),
+        let (report, stores) = tokio::join!(
+            HealthReport::of(client, status, MAX_WAIT),
+            storage::ask_nodes(client, nodes, MAX_WAIT),
         );
-        let checkup = Checkup { stores, ..checkup };
-        page.cluster(&checkup);
-        page.shards(&checkup);
-        page.each(OF_NODES, "node", checkup.status.nodes.iter().map(|it| (it.name.clone(), it)));
-        page.each(OF_STORES, "node", checkup.stores.iter().map(|it| (it.0.name.clone(), &it.1)));
+        let report = HealthReport { stores, ..report };
+        page.cluster(&report);
+        page.shards(&report);
+        page.each(OF_NODES, "node", report.status.nodes.iter().map(|it| (it.name.clone(), it)));
+        page.each(OF_STORES, "node", report.stores.iter().map(|it| (it.0.name.clone(), &it.1)));
     }
     page.0
 }
 
 #[derive(Default)]
-struct Page(String);
+struct MetricsPage(String);
 
-impl Page {
-    fn cluster(&mut self, checkup: &Checkup) {
-        let (health, capacity) = (checkup.health(), checkup.capacity());
+impl MetricsPage {
+    fn cluster(&mut self, report: &HealthReport) {
+        let health = report.health();
+        let capacity = report.capacity();
         let states = [
-            ("healthy", Health::Healthy),
-            ("degraded", Health::Degraded),
-            ("unavailable", Health::Unavailable),
+            ("healthy", ClusterHealth::Healthy),
+            ("degraded", ClusterHealth::Degraded),
+            ("unavailable", ClusterHealth::Unavailable),
         ];
         let states = states.map(|(word, state)| (word.into(), u64::from(state == health)));
         self.family("health", "1 for the state that `kiln status` shows.", "state", states);
         self.single("slots", "The slots of the nodes in service.", capacity.slots);
 
-        let demand = checkup.status.demand.iter();
+        let demand = report.status.demand.iter();
         let labels = demand.map(|it| (Vec::from_iter(it.labels.clone()).join(","), it.waiting));
         // Tasks that need no label always have a line, so that an idle cluster shows a zero.
         let mut waiting = BTreeMap::from([(String::new(), 0)]);
@@ -101,30 +106,30 @@ impl Page {
             waiting,
         );
 
-        let Some(packs) = checkup.packs() else { return };
+        let Some(packs) = report.packs else { return };
         self.single(
             "packs_short",
             "Packs short of copies, if only because they are new.",
-            packs.short as u64,
+            packs.short,
         );
         self.single(
             "packs_in_repair",
             "Packs that have lost a copy or are being moved.",
-            packs.in_repair as u64,
+            packs.in_repair,
         );
         self.single(
             "packs_unreadable",
             "Packs with no checked copy on a node that is up.",
-            packs.unreadable as u64,
+            packs.unreadable,
         );
     }
 
-    fn shards(&mut self, checkup: &Checkup) {
-        let shards = checkup.status.shards.iter().map(|it| (it.shard.0.to_string(), it));
+    fn shards(&mut self, report: &HealthReport) {
+        let shards = report.status.shards.iter().map(|it| (it.shard.0.to_string(), it));
         let led = shards.clone().map(|(name, it)| (name, it.leader.is_some().into()));
         self.family("shard_has_leader", "Whether the shard's leader answered.", "shard", led);
         let voting =
-            shards.clone().map(|(name, it)| (name, checkup.survey.able_to_vote(it.shard) as u64));
+            shards.clone().map(|(name, it)| (name, report.survey.able_to_vote(it.shard) as u64));
         self.family(
             "shard_voting_replicas",
             "The shard's replicas that could vote now.",
@@ -150,7 +155,8 @@ impl Page {
         _ = writeln!(self.0, "kiln_{name} {value}");
     }
 
-    /// A guest chooses the labels that it waits for, so a label's value may hold anything.
+    /// Writes one metric family. Label values are escaped, because a guest chooses the node labels
+    /// that it waits for.
     fn family(
         &mut self,
         name: &str,

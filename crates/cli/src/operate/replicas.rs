@@ -1,5 +1,5 @@
-//! What the replicas of the shards say of themselves. It needs no quorum, so it can explain the
-//! lack of one.
+//! Asks the shards' replicas for their own status. That needs no quorum, so it can explain why a
+//! shard has lost one.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -9,16 +9,76 @@ use std::{
 
 use futures::future::join_all;
 use kiln_client::Client;
-use kiln_consensus::{ReplicaRole, ReplicaStatus};
+use kiln_consensus::{MemberStatus, ReplicaRole, ReplicaStatus};
 use kiln_types::{NodeId, ShardId};
+use serde_json::{Value, json};
 use tokio::time::timeout;
 
 const ASK_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// The replicas that answered.
-pub struct Survey(BTreeMap<(ShardId, SocketAddr), ReplicaStatus>);
+/// The answers of the nodes that have, or should have, replicas.
+#[derive(Default)]
+pub struct ReplicaSurvey {
+    shard_count: u16,
+    replicas: BTreeMap<(ShardId, SocketAddr), ReplicaStatus>,
+    /// The nodes that answered, whether or not they have a replica.
+    answered: BTreeSet<SocketAddr>,
+    names: BTreeMap<NodeId, String>,
+}
 
-impl Survey {
+/// One of a shard's members, and its answer to the status request.
+pub struct ShardMember<'a> {
+    pub address: SocketAddr,
+    pub name: Option<&'a str>,
+    pub is_voter: bool,
+    pub answer: ReplicaAnswer<'a>,
+}
+
+#[derive(Clone, Copy)]
+pub enum ReplicaAnswer<'a> {
+    Silent,
+    /// The node is up, but has no replica of the shard. It has lost its disk.
+    Missing,
+    Replica(&'a ReplicaStatus),
+}
+
+impl ShardMember<'_> {
+    /// Its node's name or, if that is not known, its address. Commands accept either.
+    pub fn label(&self) -> String {
+        self.name.map_or_else(|| self.address.to_string(), String::from)
+    }
+
+    pub fn can_vote(&self) -> bool {
+        matches!(self.role(), Some(ReplicaRole::Leader | ReplicaRole::Voter))
+    }
+
+    pub fn role(&self) -> Option<ReplicaRole> {
+        match self.answer {
+            ReplicaAnswer::Replica(replica) => Some(replica.role),
+            ReplicaAnswer::Silent | ReplicaAnswer::Missing => None,
+        }
+    }
+
+    /// The member's problem, if it has one that makes it unsafe for the shard to lose another node.
+    fn problem(&self) -> Option<&str> {
+        match self.answer {
+            ReplicaAnswer::Silent => Some("it does not answer"),
+            ReplicaAnswer::Missing => Some("its node is up, but no longer has it"),
+            ReplicaAnswer::Replica(replica) => replica.reason_to_wait(),
+        }
+    }
+
+    fn to_json(&self) -> Value {
+        let role = match self.answer {
+            ReplicaAnswer::Silent => "silent".into(),
+            ReplicaAnswer::Missing => "missing".into(),
+            ReplicaAnswer::Replica(replica) => format!("{:?}", replica.role).to_lowercase(),
+        };
+        json!({ "node": self.name, "address": self.address, "role": role, "trouble": self.problem() })
+    }
+}
+
+impl ReplicaSurvey {
     /// Asks the contacts and the known leaders, and then the other replicas that they name.
     pub async fn take(client: &Client) -> Self {
         let leaders = client.leaders();
@@ -26,32 +86,61 @@ impl Survey {
             ShardId::all(leaders.shard_count()).filter_map(|shard| *leaders.watch(shard).borrow());
         let first =
             known.map(|leader| leader.address).chain(client.contacts().iter().copied()).collect();
-        let mut survey = Self(BTreeMap::new());
+        let mut survey = Self { shard_count: leaders.shard_count(), ..Self::default() };
         survey.ask(client, &first).await;
-        let named =
-            survey.0.values().flat_map(|replica| &replica.members).map(|member| member.address);
+        let named = survey
+            .replicas
+            .values()
+            .flat_map(|replica| &replica.members)
+            .map(|member| member.address);
         let rest = named.filter(|address| !first.contains(address)).collect();
         survey.ask(client, &rest).await;
         survey
     }
 
-    async fn ask(&mut self, client: &Client, nodes: &BTreeSet<SocketAddr>) {
-        let ask = async |&at| {
-            let reply =
-                timeout(ASK_TIMEOUT, kiln_consensus::status_at(client.leaders().network(), at))
-                    .await;
-            reply.into_iter().flatten().flatten().map(move |replica| ((replica.shard, at), replica))
-        };
-        self.0.extend(join_all(nodes.iter().map(ask)).await.into_iter().flatten());
+    /// Adds node names to label the replicas with. A replica knows its peers only by id and
+    /// address.
+    pub fn with_names<'a>(mut self, names: impl IntoIterator<Item = &'a String>) -> Self {
+        self.names.extend(names.into_iter().map(|name| (NodeId::from_name(name), name.clone())));
+        self
     }
 
-    /// The replicas of `shard`, with `None` for those that did not answer. A leader's list of them
-    /// is believed over the others'.
-    pub fn of(&self, shard: ShardId) -> BTreeMap<SocketAddr, Option<&ReplicaStatus>> {
-        let heard = self.0.values().filter(|replica| replica.shard == shard);
+    async fn ask(&mut self, client: &Client, nodes: &BTreeSet<SocketAddr>) {
+        let ask = async |&address| {
+            let call = kiln_consensus::status_at(client.leaders().network(), address);
+            Some((address, timeout(ASK_TIMEOUT, call).await.ok()?.ok()?))
+        };
+        for (address, replicas) in join_all(nodes.iter().map(ask)).await.into_iter().flatten() {
+            self.answered.insert(address);
+            self.replicas.extend(replicas.into_iter().map(|it| ((it.shard, address), it)));
+        }
+    }
+
+    pub fn shards(&self) -> impl Iterator<Item = ShardId> + use<> {
+        ShardId::all(self.shard_count)
+    }
+
+    /// The members of `shard`, in order of address. A leader's list is trusted over the others'.
+    pub fn members(&self, shard: ShardId) -> Vec<ShardMember<'_>> {
+        let heard = self.replicas.values().filter(|replica| replica.shard == shard);
         let lists = self.leader(shard).map_or_else(|| heard.collect(), |leader| vec![leader]);
-        let members = lists.into_iter().flat_map(|replica| &replica.members);
-        members.map(|member| (member.address, self.0.get(&(shard, member.address)))).collect()
+        let listed = lists.into_iter().flat_map(|replica| &replica.members);
+        let by_address = BTreeMap::from_iter(listed.map(|member| (member.address, member)));
+        let describe = |&MemberStatus { node, address, voter }| ShardMember {
+            address,
+            name: self.names.get(&node).map(String::as_str),
+            is_voter: voter,
+            answer: match self.replicas.get(&(shard, address)) {
+                Some(replica) => ReplicaAnswer::Replica(replica),
+                None if self.answered.contains(&address) => ReplicaAnswer::Missing,
+                None => ReplicaAnswer::Silent,
+            },
+        };
+        by_address.into_values().map(describe).collect()
+    }
+
+    pub fn members_json(&self, shard: ShardId) -> Value {
+        self.members(shard).iter().map(ShardMember::to_json).collect()
     }
 
     /// How many replicas `shard` keeps. One that is being replaced may count twice.
@@ -60,8 +149,7 @@ impl Survey {
     }
 
     pub fn able_to_vote(&self, shard: ShardId) -> usize {
-        let replicas = self.of(shard).into_values().flatten();
-        replicas.filter(|it| matches!(it.role, ReplicaRole::Leader | ReplicaRole::Voter)).count()
+        self.members(shard).iter().filter(|member| member.can_vote()).count()
     }
 
     /// False only if the leader of `shard` says that none of `nodes` is a member.
@@ -70,29 +158,25 @@ impl Survey {
     }
 
     fn leader(&self, shard: ShardId) -> Option<&ReplicaStatus> {
-        self.0.values().find(|it| it.shard == shard && it.role == ReplicaRole::Leader)
+        self.replicas.values().find(|it| it.shard == shard && it.role == ReplicaRole::Leader)
     }
 
-    /// A sentence for each replica that could not vote now. A shard that has none can lose a node.
-    pub fn troubles(&self, shard_count: u16) -> Vec<String> {
-        let mut troubles = Vec::new();
-        for shard in ShardId::all(shard_count) {
-            let replicas = self.of(shard);
-            if replicas.is_empty() {
-                troubles.push(format!("shard {shard}: no node in reach knows its replicas"));
+    /// A sentence for each replica that could not vote now. A shard with no such replica can safely
+    /// lose a node.
+    pub fn problems(&self) -> Vec<String> {
+        let mut problems = Vec::new();
+        for shard in self.shards() {
+            let members = self.members(shard);
+            if members.is_empty() {
+                problems.push(format!("shard {shard}: no node in reach knows its replicas"));
             }
-            for (address, replica) in replicas {
-                let state = match replica {
-                    Some(ReplicaStatus {
-                        role: ReplicaRole::Leader | ReplicaRole::Voter, ..
-                    }) => continue,
-                    Some(ReplicaStatus { trouble: Some(trouble), .. }) => trouble,
-                    Some(_) => "it is catching up",
-                    None => "it does not answer",
-                };
-                troubles.push(format!("shard {shard}, replica at {address}: {state}"));
-            }
+            problems.extend(members.iter().filter_map(|member| {
+                let ShardMember { address, name, .. } = member;
+                let node =
+                    name.map_or(format!("at {address}"), |it| format!("on {it} ({address})"));
+                Some(format!("shard {shard}, replica {node}: {}", member.problem()?))
+            }));
         }
-        troubles
+        problems
     }
 }

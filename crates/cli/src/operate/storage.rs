@@ -14,20 +14,20 @@ use crate::Context;
 
 const STATS_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// The figures of each node that is up and answers.
+/// The store statistics of each node that is up and answers.
 pub async fn survey(client: &Client) -> Result<Vec<(NodeStatus, Stats)>> {
     Ok(ask_nodes(client, client.status().await?.nodes, STATS_TIMEOUT).await)
 }
 
-/// The figures of each of `nodes` that is up and answers within `patience`.
+/// The store statistics of each of `nodes` that is up and answers within `max_wait`.
 pub(super) async fn ask_nodes(
     client: &Client,
     nodes: Vec<NodeStatus>,
-    patience: Duration,
+    max_wait: Duration,
 ) -> Vec<(NodeStatus, Stats)> {
     let ask = |node: NodeStatus| async move {
         let call = client.leaders().network().call(node.address, &GetStats);
-        Some((node, timeout(patience, call).await.ok()?.ok()?))
+        Some((node, timeout(max_wait, call).await.ok()?.ok()?))
     };
     let up = nodes.into_iter().filter(|node| node.up);
     stream::iter(up).map(ask).buffered(128).filter_map(std::future::ready).collect().await
@@ -38,10 +38,10 @@ pub async fn show(context: &Context) -> Result<()> {
     context.print(json, text)
 }
 
-/// As JSON, which the web page shows too, and as text.
+/// The report as JSON, which the web page also uses, and as text.
 pub async fn report(client: &Client) -> Result<(Value, String)> {
     let nodes = survey(client).await?;
-    let short_packs = client.store().count_short_packs().await.map_err(Error::from)?;
+    let short_packs = client.store().count_short_packs().await.map_err(Error::from)?.short;
     let json = |(node, stats): &(NodeStatus, Stats)| {
         let mut json = json!(stats);
         json["name"] = json!(node.name);

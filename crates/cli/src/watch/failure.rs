@@ -10,23 +10,23 @@ use serde_json::{Value, json};
 use crate::Context;
 
 const LOG_LINES: usize = 20;
-/// Of a longer path, both ends are shown.
+/// A long path is shortened to this many tasks at each end.
 const SHOWN_AT_EACH_END: usize = 6;
 
-pub struct Report {
+pub struct FailureReport {
     /// The task that the failure began in.
     pub origin: TaskId,
     pub json: Value,
     pub text: String,
 }
 
-/// `task` has ended with `failure`.
+/// Explains the `failure` that `task` ended with.
 pub async fn report(
     context: &Context,
     client: &Client,
     task: TaskId,
     failure: &Failure,
-) -> Result<Report, Error> {
+) -> Result<FailureReport, Error> {
     let tasks = Tasks::fetch(client, task.job, Select::Failures).await?;
     let path = failure_path(&tasks, tasks.find(task)?, &failure.message);
     let origin = path.last().map_or(task, |origin| origin.id);
@@ -39,13 +39,18 @@ pub async fn report(
 
     let mut lines = vec!["\nWhere it began, from the root:".into()];
     lines.extend(draw(&tasks, &path));
+    lines.extend(inputs(&view));
     // The error that this report follows has usually said it already.
     if !failure.message.contains(&first.message) {
         lines.push(format!("\n{first}"));
     }
-    lines.extend((!first.backtrace.is_empty()).then(|| "\nIts backtrace:".into()));
+    if !first.backtrace.is_empty() {
+        lines.push("\nIts backtrace:".into());
+    }
     lines.extend(first.backtrace.iter().map(|frame| format!("    at {frame}")));
-    lines.extend((!log.is_empty()).then(|| "\nThe end of its log:".into()));
+    if !log.is_empty() {
+        lines.push("\nThe end of its log:".into());
+    }
     lines.extend(log.iter().map(|line| format!("  | {line}")));
     lines.push(format!("\nTo run it again alone:\n  {rerun}"));
     let step =
@@ -53,16 +58,25 @@ pub async fn report(
     let json = json!({
         "task": origin.to_string(),
         "path": Vec::from_iter(path.iter().map(step)),
+        "objects": kiln_watch::json::objects(&view.call),
         "code": first.kind.code(),
         "message": first.message,
         "backtrace": first.backtrace,
         "log": log,
         "rerun": rerun,
     });
-    Ok(Report { origin, json, text: lines.join("\n") })
+    Ok(FailureReport { origin, json, text: lines.join("\n") })
 }
 
-/// It can be pasted into the shell that this command was run in.
+/// Lists the paths of the task's inputs, since its label may be truncated before it names them all.
+fn inputs(task: &TaskView) -> Option<String> {
+    let paths = task.call.objects.iter().map(|(_, path)| path.as_str());
+    let paths = Vec::from_iter(paths.filter(|path| !path.is_empty())).join(", ");
+    let advice = format!("`kiln tasks {} --handles` has their handles", task.id);
+    (!paths.is_empty()).then(|| format!("\nIts inputs: {paths}\n  ({advice})"))
+}
+
+/// The `kiln rerun` command for `task`, with the flags that it needs in the current shell.
 fn rerun_command(context: &Context, task: TaskId) -> String {
     let mut command = format!("kiln rerun {task}");
     for (flag, variable, path) in context.flags().unwrap_or_default() {
@@ -75,10 +89,10 @@ fn rerun_command(context: &Context, task: TaskId) -> String {
 
 fn draw(tasks: &Tasks, path: &[&TaskView]) -> Vec<String> {
     let line = |task: &&TaskView| {
-        let place = task.attempt().map(|attempt| {
+        let location = task.attempt().map(|attempt| {
             format!(", attempt {} on {}", attempt.number, tasks.node_name(attempt.node))
         });
-        format!("{}  (task {}{})", label(&task.call), task.index, place.unwrap_or_default())
+        format!("{}  (task {}{})", label(&task.call), task.index, location.unwrap_or_default())
     };
     let mut lines = Vec::from_iter(path.iter().map(line));
     if let Some(skipped @ 2..) = lines.len().checked_sub(2 * SHOWN_AT_EACH_END) {

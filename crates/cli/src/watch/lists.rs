@@ -5,10 +5,12 @@ use std::time::{Duration, UNIX_EPOCH};
 use anyhow::Result;
 use indicatif::HumanDuration;
 use kiln_types::Span;
-use kiln_watch::{JobView, Select, Status, TaskView, Tasks, job_word, label, status_word, time};
+use kiln_watch::{
+    JobView, Select, TaskStatus, TaskView, Tasks, job_word, label, status_word, time,
+};
 use serde_json::json;
 
-use super::{target, warn_if_trimmed};
+use super::target;
 use crate::{
     Context,
     output::{note, printable, table},
@@ -20,10 +22,11 @@ const STATES: [&str; 7] =
 
 #[derive(clap::Args)]
 pub struct JobsArgs {
-    /// Only this user's. Users see only their own anyway, and operators see everyone's.
+    /// Lists only this user's jobs. Operators can see everyone's jobs, and other users only their
+    /// own.
     #[arg(long)]
     user: Option<String>,
-    /// How many to list.
+    /// How many jobs to list.
     #[arg(short = 'n', long, default_value = "20", value_name = "N")]
     limit: usize,
 }
@@ -31,14 +34,17 @@ pub struct JobsArgs {
 #[derive(clap::Args)]
 pub struct TasksArgs {
     #[command(flatten)]
-    target: target::Args,
-    /// Only those in this state. May be repeated.
+    target: target::TargetArgs,
+    /// Lists only the tasks in this state. May be repeated.
     #[arg(long, value_parser = STATES)]
     state: Vec<String>,
-    /// Lists those that took longest first, and not those that were spawned first.
+    /// Lists the slowest tasks first, instead of in the order of spawning.
     #[arg(long)]
     slowest: bool,
-    /// How many to list. Default: 100, or all with `--json`.
+    /// Adds the handles of the first few objects in each task's arguments, for use with `kiln get`.
+    #[arg(long)]
+    handles: bool,
+    /// How many tasks to list. Default: 100, or all with `--json`.
     #[arg(short = 'n', long, value_name = "N")]
     limit: Option<usize>,
 }
@@ -72,7 +78,6 @@ pub async fn tasks(context: &Context, args: TasksArgs) -> Result<()> {
     let client = context.connect().await?;
     let top = args.target.resolve(&client).await?;
     let tasks = Tasks::fetch(&client, top.job, Select::All).await?;
-    warn_if_trimmed(&tasks.job);
     let mut listed = tasks.subtree(tasks.find(top)?);
     if !args.state.is_empty() {
         listed.retain(|task| args.state.iter().any(|it| it == status_word(task.history.status)));
@@ -85,7 +90,7 @@ pub async fn tasks(context: &Context, args: TasksArgs) -> Result<()> {
     let describe = |task: &&TaskView| kiln_watch::json::task(task, tasks.nodes());
     let described = Vec::from_iter(listed.iter().filter(|_| context.json).map(describe));
     let header = ["TASK", "PARENT", "STATE", "TIME", "NODE", "ATTEMPTS", "CALL"];
-    let text = table(header, listed.iter().map(|task| task_row(&tasks, task)));
+    let text = table(header, listed.iter().map(|task| task_row(&tasks, task, args.handles)));
     context.print(
         json!({ "job": kiln_watch::json::job(&tasks.job), "tasks": described }),
         printable(&text),
@@ -96,16 +101,20 @@ pub async fn tasks(context: &Context, args: TasksArgs) -> Result<()> {
     Ok(())
 }
 
-/// Since its last attempt was assigned.
+/// The time from the assignment of the task's last attempt until its end, or until now.
 fn time_on_node(task: &TaskView, job: &JobView) -> Option<Span> {
     let history = &task.history;
     let until = if history.status.has_ended() { history.ended } else { job.elapsed };
-    task.attempt().filter(|_| history.status != Status::Queued).map(|it| until - it.began)
+    task.attempt().filter(|_| history.status != TaskStatus::Queued).map(|it| until - it.began)
 }
 
-fn task_row(tasks: &Tasks, task: &TaskView) -> [String; 7] {
+fn task_row(tasks: &Tasks, task: &TaskView, with_handles: bool) -> [String; 7] {
     let or_dash = |cell: Option<String>| cell.unwrap_or("-".into());
     let error = task.error.iter().map(|error| error.replace('\n', " "));
+    let mut call = error.fold(label(&task.call), |call, error| format!("{call}: {error}"));
+    if with_handles {
+        call.extend(task.call.objects.iter().map(|(handle, _)| format!("  {handle}")));
+    }
     [
         task.index.to_string(),
         or_dash(task.parent.map(|parent| parent.to_string())),
@@ -113,6 +122,6 @@ fn task_row(tasks: &Tasks, task: &TaskView) -> [String; 7] {
         or_dash(time_on_node(task, &tasks.job).map(time)),
         or_dash(task.attempt().map(|attempt| tasks.node_name(attempt.node).into())),
         task.history.attempts.last().map_or(0, |attempt| attempt.number).to_string(),
-        error.fold(label(&task.call), |call, error| format!("{call}: {error}")),
+        call,
     ]
 }

@@ -6,11 +6,11 @@ use std::{
 };
 
 use anyhow::Result;
-use kiln_watch::{Line, Logs, Select, Tasks, fate_word};
+use kiln_watch::{LogFollower, LogLine, Select, Tasks, fate_word};
 use serde_json::json;
 use tokio::time::sleep;
 
-use super::{target, warn_if_trimmed};
+use super::target;
 use crate::{
     Context,
     output::{note, printable},
@@ -19,11 +19,10 @@ use crate::{
 const FOLLOW_EVERY: Duration = Duration::from_millis(400);
 
 #[derive(clap::Args)]
-#[group(skip)]
-pub struct Args {
+pub struct LogsArgs {
     #[command(flatten)]
-    target: target::Args,
-    /// Goes on printing lines as they are written, until the task ends.
+    target: target::TargetArgs,
+    /// Keeps printing lines as they are written, until the task ends.
     #[arg(short, long)]
     follow: bool,
     /// Prints the logs of superseded attempts too.
@@ -31,20 +30,24 @@ pub struct Args {
     superseded: bool,
 }
 
-pub async fn show(context: &Context, Args { target, follow, superseded }: Args) -> Result<()> {
+pub async fn show(
+    context: &Context,
+    LogsArgs { target, follow, superseded }: LogsArgs,
+) -> Result<()> {
     let client = context.connect().await?;
     let id = target.resolve(&client).await?;
     let mut tasks = Tasks::fetch(&client, id.job, Select::WithLogs).await?;
-    warn_if_trimmed(&tasks.job);
-    let (mut logs, mut is_read, mut is_last) = (Logs::new(superseded), true, tasks.is_final());
+    let mut logs = LogFollower::new(superseded);
+    let mut is_read = true;
+    let mut is_last = tasks.is_final();
     loop {
         let top = tasks.find(id)?;
-        let print = |line: Line| is_read &= print(&line, context.json).is_ok();
-        logs.show_news(&client, &tasks, top, print).await?;
+        let print = |line: LogLine| is_read &= print(&line, context.json).is_ok();
+        logs.show_new_lines(&client, &tasks, top, print).await?;
         if is_last || !follow || !is_read {
             return Ok(());
         }
-        // The task may have ended in the middle of the last pass over its job, so one more is made.
+        // The task may have ended during the last pass over its job, so make one more pass.
         is_last = top.history.status.has_ended();
         if !is_last {
             sleep(FOLLOW_EVERY).await;
@@ -53,22 +56,23 @@ pub async fn show(context: &Context, Args { target, follow, superseded }: Args) 
     }
 }
 
-fn print(&Line { task, attempt, text, is_remark }: &Line, as_json: bool) -> io::Result<()> {
+fn print(&LogLine { task, attempt, text, is_remark }: &LogLine, as_json: bool) -> io::Result<()> {
     let source = format!("[{} {}#{}]", task.call.entrypoint, task.index, attempt.number);
     if is_remark {
         note(printable(&format!("{source} ({text})")));
         return Ok(());
     }
-    let line = match as_json {
-        true => json!({
+    let line = if as_json {
+        json!({
             "task": task.id.to_string(),
             "entrypoint": task.call.entrypoint,
             "attempt": attempt.number,
             "fate": fate_word(attempt.fate),
             "line": text,
         })
-        .to_string(),
-        false => printable(&format!("{source} {text}")),
+        .to_string()
+    } else {
+        printable(&format!("{source} {text}"))
     };
     writeln!(io::stdout(), "{line}")
 }

@@ -7,13 +7,14 @@ use kiln_client::Client;
 use kiln_types::{JobId, ParseError, TaskId};
 use kiln_watch::{JobView, Select};
 
-/// As many of a job's digits as the web page shows.
+/// The shortest accepted prefix of a job's id. The web page shows this many digits.
 const MIN_PREFIX_DIGITS: usize = 8;
 
+/// A job or a task, as the user named it.
 #[derive(Clone)]
-pub enum Target {
+pub enum TaskSelector {
     Id(TaskId),
-    /// By its place in its job, which is short enough for a table.
+    /// A task's index in its job, which is short enough to show in a table.
     Numbered(JobId, u32),
     /// The start of a job's id, and what followed it: nothing, `/KEY` or `/NUMBER`.
     Shortened {
@@ -23,13 +24,12 @@ pub enum Target {
 }
 
 #[derive(clap::Args)]
-#[group(skip)]
-pub struct Args {
+pub struct TargetArgs {
     /// A job's id, JOB/KEY, or JOB/NUMBER as `kiln tasks` lists it. Default: your latest job.
-    task: Option<Target>,
+    task: Option<TaskSelector>,
 }
 
-impl FromStr for Target {
+impl FromStr for TaskSelector {
     type Err = ParseError;
 
     fn from_str(text: &str) -> Result<Self, ParseError> {
@@ -43,7 +43,7 @@ impl FromStr for Target {
     }
 }
 
-impl Target {
+impl TaskSelector {
     fn in_full(text: &str) -> Result<Self, ParseError> {
         let numbered = || {
             let (job, number) = text.split_once('/')?;
@@ -63,8 +63,10 @@ impl Target {
                 })
             }
             Self::Shortened { prefix, rest } => {
-                let jobs = kiln_watch::jobs(client, None, |_, _| false).await?;
-                let job = only_one_with(&prefix, jobs.iter().map(|job| job.id))?;
+                let first = format!("{prefix:0<32}");
+                let last = format!("{prefix:f<32}");
+                let jobs = kiln_watch::jobs_between(client, first.parse()?, last.parse()?).await?;
+                let job = only_one_with(&prefix, jobs.into_iter())?;
                 Box::pin(Self::in_full(&format!("{job}{rest}"))?.resolve(client)).await
             }
         }
@@ -79,7 +81,7 @@ fn only_one_with(prefix: &str, jobs: impl Iterator<Item = JobId>) -> Result<JobI
     }
 }
 
-impl Args {
+impl TargetArgs {
     pub async fn resolve(self, client: &Client) -> Result<TaskId> {
         if let Some(task) = self.task {
             return task.resolve(client).await;
@@ -100,7 +102,7 @@ mod tests {
         for (text, is_valid) in
             [("0a0a0a0a", true), ("0a0a0a0a/7", true), ("0a0a0a0", false), ("0a0a0a0x", false)]
         {
-            assert_eq!(text.parse::<Target>().is_ok(), is_valid, "{text}");
+            assert_eq!(text.parse::<TaskSelector>().is_ok(), is_valid, "{text}");
         }
         let mut jobs = [JobId([10; 16]); 2];
         jobs[1].0[4] = 11;

@@ -19,77 +19,116 @@ use std::{
 use anyhow::{Context as _, Result};
 use axum::{
     Json, Router,
+    extract::State,
     http::{StatusCode, header},
     routing::get,
 };
 use kiln_client::{Client, Error};
 use kiln_net::NetError;
 use kiln_types::JobId;
-use kiln_web::Token;
-use serde_json::json;
+use kiln_web::AccessToken;
+use serde_json::{Value, json};
 use tokio::time::{sleep, timeout};
 
 use crate::{
     Context,
     context::state_dir,
-    operate::{metrics, storage},
+    objects::pins,
+    operate::{audit, metrics, outage::Outage, status, storage},
     output::note,
 };
 
-/// Set to `off`, it keeps `kiln run` from starting the page.
+/// Setting this variable to `off` keeps `kiln run` from starting the web server.
 const SWITCH_VARIABLE: &str = "KILN_WEB";
 const ANY_LOCAL_PORT: &str = "127.0.0.1:0";
 const CHECK_CLUSTER_EVERY: Duration = Duration::from_secs(3);
 const MISSED_CHECKS: u32 = 3;
+const LISTED_ROWS: usize = 500;
 
 #[derive(clap::Args)]
-#[group(skip)]
-pub struct Args {
-    /// Where to listen. It is plain HTTP, so put a TLS proxy or a tunnel before any other machine.
+pub struct WebArgs {
+    /// The address to listen on. It serves plain HTTP, so use a TLS proxy or a tunnel to reach it
+    /// from another machine.
     #[arg(long, default_value = ANY_LOCAL_PORT, value_name = "HOST:PORT")]
     listen: SocketAddr,
-    /// A file with the token that requests must show. Default: a new one each time.
+    /// A file with the token that requests must present. Default: a new random token.
     #[arg(long, value_name = "FILE")]
     token_file: Option<PathBuf>,
-    /// Listens on the socket that is its standard input, and ends when the cluster does.
+    /// Listens on the socket passed as standard input, and exits when the cluster is gone.
     #[arg(long, hide = true)]
     background: bool,
 }
 
-pub async fn run(context: &Context, args: Args) -> Result<()> {
+pub async fn run(context: &Context, args: WebArgs) -> Result<()> {
     let client = context.connect().await?;
-    let token = args.token_file.as_deref().map_or_else(|| Ok(Token::generate()), read_token)?;
-    let listener = match args.background {
-        true => TcpListener::from(io::stdin().as_fd().try_clone_to_owned()?),
-        false => announce(context, args.listen, &token)?,
+    let token =
+        args.token_file.as_deref().map_or_else(|| Ok(AccessToken::generate()), read_token)?;
+    let listener = if args.background {
+        TcpListener::from(io::stdin().as_fd().try_clone_to_owned()?)
+    } else {
+        announce(context, args.listen, &token)?
     };
     listener.set_nonblocking(true)?;
-    let routes = routes(client.clone());
+    let routes = routes(context, &client);
     tokio::select! {
         never = kiln_web::serve(listener.try_into()?, token, routes) => never,
         () = cluster_is_gone(&client), if args.background => Ok(()),
     }
 }
 
-fn routes(client: Client) -> Router {
-    let page = kiln_web::page(client.clone());
-    let scraped = client.clone();
-    let metrics = async move || {
-        ([(header::CONTENT_TYPE, metrics::CONTENT_TYPE)], metrics::gather(&scraped).await)
+/// The page, and the calls that give what commands such as `kiln status` print.
+fn routes(context: &Context, client: &Client) -> Router {
+    type RouteState = State<(Context, Client)>;
+    let metrics = async |State((_, client)): RouteState| {
+        ([(header::CONTENT_TYPE, metrics::CONTENT_TYPE)], metrics::gather(&client).await)
     };
-    let storage = async move || match storage::report(&client).await {
-        Ok((json, _)) => Ok(Json(json)),
-        Err(error) => Err((StatusCode::BAD_GATEWAY, format!("{error:#}"))),
+    let storage = async |State((_, client)): RouteState| {
+        answer(storage::report(&client).await.map(|it| it.0))
     };
-    page.route("/api/storage", get(storage)).route("/metrics", get(metrics))
+    let status = async |State((context, client)): RouteState| {
+        answer(status::report(&context, &client).await)
+    };
+    let outage = async |State((context, _)): RouteState| {
+        Json(Outage::find(&context).await.map(|outage| outage.advice).unwrap_or_default())
+    };
+    let pins = async |State((_, client)): RouteState| answer(latest_pins(&client).await);
+    let audit = async |State((_, client)): RouteState| answer(latest_audit(&client).await);
+    let calls = Router::new()
+        .route("/api/status", get(status))
+        .route("/api/outage", get(outage))
+        .route("/api/storage", get(storage))
+        .route("/api/pins", get(pins))
+        .route("/api/audit", get(audit))
+        .route("/metrics", get(metrics));
+    kiln_web::page(client.clone()).merge(calls.with_state((context.clone(), client.clone())))
 }
 
-fn read_token(path: &Path) -> Result<Token> {
+async fn latest_pins(client: &Client) -> Result<Value> {
+    let all = pins::newest_first(client).await?;
+    let mut json = pins::to_json(&all[..all.len().min(LISTED_ROWS)]);
+    json["total"] = json!(all.len());
+    Ok(json)
+}
+
+async fn latest_audit(client: &Client) -> Result<Value> {
+    Ok(audit::to_json(&client.audit(LISTED_ROWS, |_| true).await?))
+}
+
+fn answer(report: Result<Value>) -> Result<Json<Value>, (StatusCode, String)> {
+    report.map(Json).map_err(|error| match error.downcast_ref() {
+        Some(Error::NotOperator) => {
+            (StatusCode::FORBIDDEN, "Only an operator may see this.".into())
+        }
+        _ => (StatusCode::BAD_GATEWAY, format!("{error:#}")),
+    })
+}
+
+fn read_token(path: &Path) -> Result<AccessToken> {
     let read = || anyhow::Ok(fs::read_to_string(path)?.trim().parse()?);
     read().with_context(|| format!("cannot use the token in {}", path.display()))
 }
 
-fn announce(context: &Context, address: SocketAddr, token: &Token) -> Result<TcpListener> {
+fn announce(context: &Context, address: SocketAddr, token: &AccessToken) -> Result<TcpListener> {
     let listener =
         TcpListener::bind(address).with_context(|| format!("cannot listen on {address}"))?;
     if !address.ip().is_loopback() {
@@ -99,7 +138,7 @@ fn announce(context: &Context, address: SocketAddr, token: &Token) -> Result<Tcp
     context.print(json!({ "link": link }), &link).map(|()| listener)
 }
 
-/// Returns when no contact has let this client in for a while.
+/// Returns once no contact has accepted this client's credential for several checks in a row.
 async fn cluster_is_gone(client: &Client) {
     let mut missed = 0;
     while missed < MISSED_CHECKS {
@@ -116,7 +155,7 @@ async fn cluster_is_gone(client: &Client) {
 }
 
 /// Prints the link to a job's page, and first starts the page if it is not being served.
-pub fn link(context: &Context, client: &Client, job: JobId) {
+pub fn print_link(context: &Context, client: &Client, job: JobId) {
     if context.json || std::env::var_os(SWITCH_VARIABLE).is_some_and(|it| it == "off") {
         return;
     }
@@ -126,12 +165,13 @@ pub fn link(context: &Context, client: &Client, job: JobId) {
     }
 }
 
-/// There is one process for each cluster and credential. It holds a lock on the file with its link.
+/// Returns the link of the background web server, and starts one if there is none. There is one
+/// server for each cluster and credential, and it holds a lock on the file that contains its link.
 fn find_or_start(context: &Context, client: &Client) -> Result<String> {
     let dir = state_dir().context("there is no home folder")?.join("web");
     DirBuilder::new().recursive(true).mode(0o700).create(&dir)?;
-    let turn = File::open(&dir)?;
-    turn.lock()?;
+    let dir_lock = File::open(&dir)?;
+    dir_lock.lock()?;
     let flags = context.flags()?;
     let identity = format!("{flags:?} {} {:?}", client.user(), client.contacts());
     let path = dir.join(&blake3::hash(identity.as_bytes()).to_hex()[..16]);
@@ -140,7 +180,8 @@ fn find_or_start(context: &Context, client: &Client) -> Result<String> {
         Err(TryLockError::WouldBlock) => return Ok(fs::read_to_string(&path)?),
         other => other?,
     }
-    let (listener, token) = (TcpListener::bind(ANY_LOCAL_PORT)?, Token::generate());
+    let listener = TcpListener::bind(ANY_LOCAL_PORT)?;
+    let token = AccessToken::generate();
     let link = format!("http://{}/{token}/", listener.local_addr()?);
     file.set_len(0).and_then(|()| file.write_all(link.as_bytes()))?;
     fs::write(path.with_extension("token"), token.to_string())?;

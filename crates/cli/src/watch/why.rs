@@ -3,33 +3,44 @@
 use anyhow::Result;
 use kiln_client::Client;
 use kiln_types::Span;
-use kiln_watch::{Select, Split, Step, TaskView, Tasks, critical_path, label, status_word, time};
+use kiln_watch::{
+    PathStep, Select, SlotUse, TaskView, Tasks, TimeSplit, critical_path, label, status_word, time,
+};
 use serde_json::{Value, json};
 
-use super::{live, target, warn_if_trimmed};
+use super::{live, misses, target};
 use crate::{
     Context,
     output::{printable, table},
 };
 
-/// Of a longer path, the steps that took longest are shown.
+/// A long critical path is reduced to this many of its slowest steps.
 const SHOWN_STEPS: usize = 20;
-/// Of a longer chain of waiting tasks, both ends are shown.
+/// A long chain of waiting tasks is shortened to this many at each end.
 const SHOWN_AT_EACH_END: usize = 5;
+const SHOWN_ENTRYPOINTS: usize = 10;
 const BAR_CHARS: f64 = 30.0;
 
-pub async fn explain(context: &Context, target: target::Args) -> Result<()> {
+pub async fn explain(context: &Context, target: target::TargetArgs) -> Result<()> {
     let client = context.connect().await?;
     let id = target.resolve(&client).await?;
     let mut tasks = Tasks::fetch(&client, id.job, Select::All).await?;
-    warn_if_trimmed(&tasks.job);
     if tasks.find(id)?.history.status.has_ended() && !tasks.is_final() {
         tasks.refresh(&client).await?;
     }
+    if tasks.find(id)?.history.status.has_ended() {
+        tasks.recall_cancelled_phases(&client, id).await?;
+    }
     let top = tasks.find(id)?;
-    let (mut json, text) = match top.history.status.has_ended() {
-        true => where_time_went(&tasks, top),
-        false => what_it_waits_for(&client, &tasks, top).await?,
+    let (mut json, text) = if top.history.status.has_ended() {
+        let (status, found) = tokio::join!(client.status(), kiln_watch::misses(&client, id));
+        let used = SlotUse::of(&tasks, top, status?.slots());
+        let (mut json, text) = where_time_went(&tasks, top, &used);
+        let found = found?;
+        json["misses"] = misses::json(&found);
+        (json, text + &misses::text(&found))
+    } else {
+        what_it_waits_for(&client, &tasks, top).await?
     };
     json["task"] = json!(id.to_string());
     json["state"] = json!(status_word(top.history.status));
@@ -42,17 +53,19 @@ async fn what_it_waits_for(
     top: &TaskView,
 ) -> Result<(Value, String)> {
     let path = tasks.waiting_path(top);
-    let (mut chain, mut lines) = (Vec::new(), Vec::new());
+    let mut chain = Vec::new();
+    let mut lines = Vec::new();
     for (depth, &(task, open)) in path.iter().enumerate() {
         if depth >= SHOWN_AT_EACH_END && depth + SHOWN_AT_EACH_END < path.len() {
             let skipped = path.len() - 2 * SHOWN_AT_EACH_END;
-            lines.extend(
-                (depth == SHOWN_AT_EACH_END).then(|| format!("  … through {skipped} more")),
-            );
+            if depth == SHOWN_AT_EACH_END {
+                lines.push(format!("  … through {skipped} more"));
+            }
             continue;
         }
         let reason = kiln_watch::reason(client, task, tasks.nodes()).await?;
-        let (label, goes_on) = (label(&task.call), reason.waits_for == "child" && open > 0);
+        let label = label(&task.call);
+        let goes_on = reason.waits_for == "child" && open > 0;
         let indent = if depth == 0 { "" } else { "  └ " };
         let more = if goes_on { format!("; the oldest of {open} is") } else { String::new() };
         lines.push(format!("{indent}task {} {label} {}{more}", task.index, reason.text));
@@ -74,10 +87,12 @@ async fn what_it_waits_for(
     Ok((json!({ "chain": chain }), lines.join("\n")))
 }
 
-fn where_time_went(tasks: &Tasks, top: &TaskView) -> (Value, String) {
+fn where_time_went(tasks: &Tasks, top: &TaskView, used: &SlotUse) -> (Value, String) {
     let steps = critical_path(tasks, top);
-    let (split, state) = (Split::of(&steps), status_word(top.history.status));
-    let (total, count) = (split.total(), steps.len());
+    let split = TimeSplit::of(&steps);
+    let state = status_word(top.history.status);
+    let total = split.total();
+    let count = steps.len();
     let title = format!("{} {state} in {}. Its critical path:\n", label(&top.call), time(total));
     let parts = split.parts().map(|(name, part)| {
         let share = part.ms() / total.ms().max(f64::MIN_POSITIVE);
@@ -87,7 +102,7 @@ fn where_time_went(tasks: &Tasks, top: &TaskView) -> (Value, String) {
     let mut shown = Vec::from_iter(steps.iter().enumerate());
     shown.sort_by_key(|(_, step)| std::cmp::Reverse(step.split.total()));
     shown.truncate(SHOWN_STEPS);
-    shown.sort_by_key(|&(place, _)| place);
+    shown.sort_by_key(|&(index, _)| index);
     let header = ["TASK", "FROM", "TOTAL", "QUEUEING", "FETCHING", "COMPUTE", "NODE", "CALL"];
     let mut text = [&[title][..], &parts, &[String::new()]].concat();
     text.push(table(header, shown.iter().map(|(_, step)| row(tasks, step))));
@@ -96,13 +111,37 @@ fn where_time_went(tasks: &Tasks, top: &TaskView) -> (Value, String) {
             "These are the longest {SHOWN_STEPS} of its {count} tasks; --json has all."
         ));
     }
-    (json!({ "critical_path": kiln_watch::json::critical_path(&steps) }), text.join("\n"))
+    if !used.entrypoints.is_empty() || used.unknown_slots > 0.0 {
+        text.push(format!("\n{}", used.summary(split)));
+    }
+    if !used.entrypoints.is_empty() {
+        text.push(format!("\n{}", entrypoint_table(used)));
+    }
+    let json = json!({
+        "critical_path": kiln_watch::json::critical_path(&steps),
+        "slot_use": kiln_watch::json::slot_use(used, split),
+    });
+    (json, text.join("\n"))
 }
 
-fn row(tasks: &Tasks, Step { task, stretches, split }: &Step) -> [String; 8] {
+fn entrypoint_table(used: &SlotUse) -> String {
+    let total_ms: f64 = used.entrypoints.iter().map(|it| it.compute_ms).sum();
+    let rows = used.entrypoints.iter().take(SHOWN_ENTRYPOINTS).map(|it| {
+        [
+            format!("{:.0}%", 100.0 * it.compute_ms / total_ms),
+            format!("{:.1}s", it.compute_ms / 1e3),
+            it.tasks.to_string(),
+            time(it.longest),
+            it.entrypoint.clone(),
+        ]
+    });
+    table(["SHARE", "COMPUTE", "TASKS", "LONGEST", "ENTRYPOINT"], rows)
+}
+
+fn row(tasks: &Tasks, PathStep { task, intervals, split }: &PathStep) -> [String; 8] {
     [
         task.index.to_string(),
-        time(stretches.last().map_or(Span::default(), |&(from, _)| from)),
+        time(intervals.last().map_or(Span::default(), |&(from, _)| from)),
         time(split.total()),
         time(split.queueing),
         time(split.fetching),

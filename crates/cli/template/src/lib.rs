@@ -1,16 +1,11 @@
 //! Counts the words in a folder, with one task for each file.
 //!
+//! This crate is the pipeline, which decides what runs. The costly work is in the crate `counting`.
+//!
 //! - `cargo test` runs the tasks here, natively.
 //! - `kiln run . report texts` runs them on a cluster, and writes `kiln-out/report.txt`.
 
 use kiln::{Blob, Content, Result, Tree};
-
-/// A task may do only what `caps` lists. With `cache`, it runs once for equal arguments.
-#[kiln::task(caps(read), cache)]
-async fn count_words(file: Blob) -> Result<usize> {
-    let text = String::from_utf8(file.bytes().await?)?;
-    Ok(text.split_whitespace().count())
-}
 
 /// Publishes each file's count, and returns the total.
 #[kiln::task(caps(spawn, read, write, publish))]
@@ -19,7 +14,7 @@ async fn report(folder: Tree) -> Result<usize> {
     for entry in folder.walk().await? {
         if let Content::File { blob, .. } = entry.content {
             // Each starts at once, somewhere on the cluster.
-            counts.push((entry.name, kiln::spawn(count_words(blob))));
+            counts.push((entry.name, kiln::spawn(counting::count_words(blob))));
         }
     }
     let (mut lines, mut total) = (String::new(), 0);

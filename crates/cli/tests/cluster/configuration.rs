@@ -118,9 +118,9 @@ fn a_node_with_the_wrong_number_of_shards_says_so_and_takes_no_work() {
 fn two_nodes_cannot_share_a_folder() {
     let cluster = Cluster::start();
     let config = cluster.node("n0").config;
-    let twin = config.with_file_name("twin.toml");
-    fs::copy(&config, &twin).unwrap();
-    assert!(complaint(&cluster, &[twin.to_str().unwrap()]).contains("another node is running in"));
+    let copy = config.with_file_name("copy.toml");
+    fs::copy(&config, &copy).unwrap();
+    assert!(complaint(&cluster, &[copy.to_str().unwrap()]).contains("another node is running in"));
 }
 
 #[test]

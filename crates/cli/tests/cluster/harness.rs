@@ -3,16 +3,17 @@
 use std::{
     fs,
     net::TcpListener,
+    os::{
+        linux::net::SocketAddrExt,
+        unix::net::{SocketAddr, UnixListener},
+    },
     path::{Path, PathBuf},
     process::{Child, Command, Stdio},
-    sync::{
-        LazyLock,
-        atomic::{AtomicU16, Ordering},
-    },
+    sync::LazyLock,
     time::{Duration, Instant},
 };
 
-use kiln_client::{Client, ClusterFile, NodeEntry, Settings, Status};
+use kiln_client::{Client, ClusterFile, ClusterStatus, NodeEntry, Settings};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use tempfile::TempDir;
@@ -20,16 +21,8 @@ use tempfile::TempDir;
 /// Only a hang should ever reach it.
 const DEADLINE: Duration = Duration::from_secs(180);
 
-/// The path of the module in `guests/probes`.
-pub static PROBES: LazyLock<String> = LazyLock::new(|| {
-    let guest = kiln_toolchain::build(&kiln_toolchain::repository_guest("probes")).unwrap();
-    let path = format!("{}/probes.wasm", env!("CARGO_TARGET_TMPDIR"));
-    // Another run of these tests may be reading the last one.
-    let fresh = tempfile::NamedTempFile::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
-    fs::write(&fresh, guest.wasm).unwrap();
-    fresh.persist(&path).unwrap();
-    path
-});
+/// The path of the module in `testing/guests/probes`.
+pub static PROBES: LazyLock<String> = LazyLock::new(|| kiln_test_modules::PROBES.into());
 
 pub fn cores() -> u64 {
     std::thread::available_parallelism().unwrap().get() as u64
@@ -73,9 +66,13 @@ impl Running {
         kill_process(Pid::from_child(&self.child), signal).unwrap();
     }
 
+    pub fn has_ended(&mut self) -> bool {
+        self.child.try_wait().unwrap().is_some()
+    }
+
     /// Waits for the end, and gives whether it succeeded and its standard output.
     pub fn finish(&mut self) -> (bool, String) {
-        wait_until(&format!("{} ends", self.words), || self.child.try_wait().unwrap().is_some());
+        wait_until(&format!("{} ends", self.words), || self.has_ended());
         (self.child.wait().unwrap().success(), self.stdout())
     }
 
@@ -190,7 +187,7 @@ impl Cluster {
         fs::read(path).unwrap()
     }
 
-    pub fn status(&self) -> Status {
+    pub fn status(&self) -> ClusterStatus {
         serde_json::from_value(self.kiln(&["status"]).ok()).unwrap()
     }
 
@@ -241,11 +238,17 @@ impl Drop for Cluster {
 /// A planned node listens on every address, so a host of its own does not keep it apart from other
 /// tests. Its port is one that no other test is given, below those that local clusters pick.
 pub fn places<const N: usize>(names: [&str; N]) -> [String; N] {
-    static NEXT_PORT: LazyLock<AtomicU16> = LazyLock::new(|| rand::random_range(2000..9000).into());
     let host = format!("127.{}.{}.9", rand::random_range(1..255), rand::random::<u8>());
-    let mut free = std::iter::repeat_with(|| NEXT_PORT.fetch_add(1, Ordering::Relaxed))
-        .filter(|&port| TcpListener::bind(("0.0.0.0", port)).is_ok());
+    let mut free = (rand::random_range(2000..9000)..).filter(|&port| reserve(port));
     names.map(|name| format!("{name}={host}:{}", free.next().unwrap()))
+}
+
+/// Whether `port` is free, and now this process's until it ends. Other tests are other processes,
+/// and the kernel gives a socket's name to only one of them.
+fn reserve(port: u16) -> bool {
+    let name = SocketAddr::from_abstract_name(format!("kiln-test-port-{port}")).unwrap();
+    let is_ours = UnixListener::bind_addr(&name).map(std::mem::forget).is_ok();
+    is_ours && TcpListener::bind(("0.0.0.0", port)).is_ok()
 }
 
 /// A zombie is not alive.

@@ -1,6 +1,9 @@
 //! A hostile guest fails alone.
 
-use crate::harness::{Cluster, text, wait_until};
+use std::time::{Duration, UNIX_EPOCH};
+
+use crate::harness::{Cluster, PROBES, text, wait_until};
+use crate::trace::{events, starts, traced};
 
 /// The call, its error's code, and words that its message and its backtrace must have.
 const HOSTILE: &[(&str, &str, &str, &str)] = &[
@@ -49,18 +52,26 @@ fn no_host_call_works_unless_it_is_declared() {
 
 #[test]
 fn spinning_on_every_slot_never_costs_a_lease() {
-    let cluster = Cluster::start_with("--nodes 3 --slots 1");
+    let cluster = traced("--nodes 3 --slots 1");
     // Each spins for longer than a run lease, so a lease that lapsed would show as another attempt.
-    let spinners: Vec<_> = (0..3).map(|_| cluster.submit("spin --time-limit 10s")).collect();
-    wait_until("every slot is taken", || cluster.running() == 3);
+    // They are submitted together, or on a busy machine the first could end before the last began.
+    let submit = || cluster.kiln(&["submit", &PROBES, "spin", "--time-limit", "10s"]);
+    let spinners = [submit(), submit(), submit()].map(|it| text(&it.ok()["job"]));
+    wait_until("every slot is taken", || cluster.status().nodes.iter().all(|it| it.running == 1));
     wait_until("they have ended", || {
         let nodes = cluster.status().nodes;
         assert!(nodes.iter().all(|node| node.ready), "{nodes:?}");
         nodes.iter().all(|node| node.running == 0)
     });
     for job in spinners {
-        assert_eq!(cluster.kiln(&["join", &job]).fails("time_limit")["attempts"], 1);
+        cluster.kiln(&["join", &job]).fails("time_limit");
+        // Two shards may give away the same slot. The node then releases the attempt that it has not started.
+        let tasks = cluster.kiln(&["tasks", &job]).ok();
+        let attempts = tasks["tasks"][0]["attempts"].as_array().unwrap();
+        let fates = attempts.iter().map(|it| text(&it["fate"]));
+        assert!(fates.skip_while(|fate| fate == "released").eq(["accepted"]), "{tasks}");
     }
+    assert_eq!(starts(&cluster, "spin"), 3, "a guest was started again");
 }
 
 #[test]
@@ -72,5 +83,25 @@ fn a_failure_is_retried_only_if_the_task_asks() {
 
 #[test]
 fn a_report_too_large_for_the_log_fails_its_task_and_not_its_shard() {
-    assert_eq!(Cluster::start().result("child_reports_too_much"), "misuse");
+    let cluster = Cluster::start();
+    // Its names are refused as it publishes them, and it returns that error.
+    let refused = text(&cluster.result("child_reports_too_much 1024"));
+    assert!(refused.starts_with("error: "), "{refused}");
+    assert!(refused.contains("published names may take 262144 bytes; publish a tree"), "{refused}");
+    assert_eq!(cluster.result("child_reports_too_much 64"), "allowed");
+}
+
+#[test]
+fn a_guest_in_a_long_host_call_stops_within_two_seconds_of_a_cancel() {
+    let cluster = traced("--nodes 1 --slots 1");
+    let job = cluster.submit("wide_trees 700000 --memory 512MiB");
+    wait_until("the call begins", || cluster.kiln(&["logs", &job]).finish().1.contains("ready"));
+    // The guest has yet to hand the names over.
+    std::thread::sleep(Duration::from_millis(300));
+    cluster.kiln(&["cancel", &job]).ok();
+    let acknowledged = UNIX_EPOCH.elapsed().unwrap();
+    wait_until("it stops", || !events(&cluster, "stop", "wide_trees").is_empty());
+    let stopped_ns = events(&cluster, "stop", "wide_trees")[0]["unix_ns"].as_u64().unwrap();
+    let late = Duration::from_nanos(stopped_ns).saturating_sub(acknowledged);
+    assert!(late < Duration::from_secs(2), "it stopped {late:?} after the cancel");
 }

@@ -1,6 +1,6 @@
 //! Submitting, joining, cancelling and publishing.
 
-use kiln_client::{Blob, Job};
+use kiln_client::{Blob, JobRequest};
 use rustix::process::Signal;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -31,11 +31,12 @@ async fn the_library_takes_and_gives_typed_values() {
     let cluster = Cluster::start();
     let client = cluster.client().await;
     let module = client.put_path(PROBES.as_ref()).await.unwrap().handle;
-    let flip = Job::new(module, "flip", &(Point { x: 1, y: 2 },)).unwrap();
+    let flip = JobRequest::new(module, "flip", &(Point { x: 1, y: 2 },)).unwrap();
     assert_eq!(client.run::<Point>(&flip).await.unwrap(), Point { x: 2, y: 1 });
     let parts =
         [client.put_bytes("a").await.unwrap(), client.put_bytes(vec![b'b'; 9000]).await.unwrap()];
-    let linked: Blob = client.run(&Job::new(module, "link", &(parts,)).unwrap()).await.unwrap();
+    let linked: Blob =
+        client.run(&JobRequest::new(module, "link", &(parts,)).unwrap()).await.unwrap();
     assert_eq!(client.read(linked.object()).await.unwrap(), format!("a{}", "b".repeat(9000)));
 }
 
@@ -49,6 +50,20 @@ fn a_submit_that_is_repeated_makes_one_job() {
     assert_eq!(later["attempts"], 1);
     cluster.run("varying 2 --key nightly").fails("key_in_use");
     assert_ne!(cluster.submit("varying 1 --key nightly --user ada"), later["job"]);
+}
+
+#[test]
+fn once_its_job_is_deleted_a_key_makes_a_job_with_a_new_id() {
+    let cluster = Cluster::start();
+    let first = text(&cluster.run("varying 1 --key nightly").ok()["job"]);
+    let (others, live) = (cluster.submit("add 1 2 --user ada"), cluster.submit("timer 1000000"));
+    cluster.kiln(&["delete", &live]).fails("job_is_live");
+    assert_eq!(cluster.kiln(&["delete", "--all"]).ok()["deleted"], json!([first]));
+    cluster.kiln(&["delete", &first]).ok();
+    assert_ne!(cluster.run("varying 2 --key nightly").ok()["job"], first);
+    cluster.kiln(&["join", &first]).fails("job_deleted");
+    cluster.kiln(&["tasks", &first]).fails("job_deleted");
+    assert_eq!(cluster.kiln(&["join", &others]).ok()["result"], 3);
 }
 
 /// Starts `kiln run`, and gives the job's id once the job runs.
@@ -72,12 +87,14 @@ fn a_job_outlives_its_client() {
 }
 
 #[test]
-fn ctrl_c_cancels_a_run() {
+fn ctrl_c_or_sigterm_cancels_a_run() {
     let cluster = Cluster::start();
-    let (run, job) = start_run(&cluster, "spin");
-    run.signal(Signal::INT);
-    run.fails("cancelled");
-    cluster.kiln(&["join", &job]).fails("cancelled");
+    for signal in [Signal::INT, Signal::TERM] {
+        let (run, job) = start_run(&cluster, "spin");
+        run.signal(signal);
+        run.fails("cancelled");
+        cluster.kiln(&["join", &job]).fails("cancelled");
+    }
 }
 
 #[test]

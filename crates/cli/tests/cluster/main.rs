@@ -1,19 +1,34 @@
 //! Drives real node processes through the real command and the client library.
 #![allow(clippy::unwrap_used)]
 
+mod borrowing;
 mod browser;
 mod configuration;
 mod crashes;
+mod embedded;
+mod folders;
+mod full_disks;
 mod handles;
 mod harness;
+mod history;
 mod hostile;
 mod jobs;
 mod load;
+mod log_weight;
 mod maintenance;
+mod memory;
 mod metrics;
+mod modules;
+mod nans;
+mod native_code;
 mod nesting;
 mod objects;
+mod observation;
 mod operating;
+mod order;
+mod quorum;
+mod quotas;
+mod read_ahead;
 mod refusals;
 mod replay;
 mod reuse;
@@ -21,6 +36,8 @@ mod scaling;
 mod sharing;
 mod storage;
 mod strangers;
+mod taint;
+mod tools;
 mod trace;
 mod watching;
 mod web;

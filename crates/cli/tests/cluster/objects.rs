@@ -72,7 +72,7 @@ fn a_get_from_a_stopped_cluster_gives_up_when_it_was_told_to() {
     cluster.kiln(&["cluster", "down"]).ok();
     let (target, began) = (cluster.path("target"), Instant::now());
     cluster.kiln(&["get", &blob, "-o", &target, "--timeout", "1s"]).fails("store_unavailable");
-    assert!(began.elapsed().as_millis() < kiln_store::Client::PATIENCE_MS.into());
+    assert!(began.elapsed().as_millis() < kiln_store::StoreClient::PATIENCE_MS.into());
 }
 
 #[test]

@@ -30,7 +30,7 @@ fn up_restarts_only_the_nodes_that_are_down_and_down_stops_them_all() {
 }
 
 #[test]
-fn an_emptied_founder_rejoins_and_founds_nothing() {
+fn an_emptied_initial_member_rejoins_and_bootstraps_nothing() {
     let cluster = Cluster::start();
     let reports: Vec<_> =
         (0..6).map(|i| cluster.run(&format!("varying 1 --key {i}")).ok()).collect();
@@ -44,7 +44,25 @@ fn an_emptied_founder_rejoins_and_founds_nothing() {
 }
 
 #[test]
-fn a_cluster_that_lost_every_disk_is_not_quietly_founded_again() {
+fn up_waits_for_a_port_that_is_still_held() {
+    let cluster = Cluster::start();
+    cluster.kill("n0");
+    let mut held = None;
+    wait_until("its port is free", || {
+        held = std::net::TcpListener::bind(cluster.node("n0").address).ok();
+        held.is_some()
+    });
+    let mut up = cluster.kiln(&["cluster", "up"]);
+    wait_until("three starts have failed", || {
+        let log = fs::read_to_string(cluster.dir.join("logs/n0.log")).unwrap();
+        log.matches("cannot listen").count() >= 3 || up.has_ended()
+    });
+    drop(held);
+    up.ok();
+}
+
+#[test]
+fn a_cluster_that_lost_every_disk_is_not_quietly_bootstrapped_again() {
     let cluster = Cluster::start();
     cluster.kiln(&["cluster", "down"]).ok();
     fs::remove_dir_all(cluster.dir.join("nodes")).unwrap();
@@ -87,7 +105,7 @@ fn a_planned_cluster_runs_from_copied_folders_and_can_grow() {
     cluster.kiln(&["cluster", "plan", &a, &b, &c, "--slots", "1", "--disk", "1GiB"]).ok();
     let _nodes = ["a", "b", "c"].map(start);
     cluster.kiln(&["status"]).fails("no_cluster");
-    cluster.kiln(&["cluster", "found"]).ok();
+    cluster.kiln(&["cluster", "bootstrap"]).ok();
 
     cluster.kiln(&["cluster", "add-node", &d, "--set", r#"labels=["gpu"]"#]).ok();
     let _node = start("d");

@@ -1,6 +1,6 @@
 //! Each refusal has a code, and says what to change.
 
-use kiln_client::{Error, Job};
+use kiln_client::{Error, JobRequest};
 
 use crate::harness::{Cluster, PROBES, text};
 
@@ -58,13 +58,15 @@ async fn bad_modules_are_refused_by_the_command_and_by_the_cluster() {
         let path = cluster.write("bad.wasm", &wasm);
         cluster.kiln(&["submit", &path, "nothing"]).fails("bad_module");
         let module = client.put_bytes(wasm).await.unwrap().handle();
-        let error = client.submit(&Job::new(module, "nothing", &()).unwrap()).await.unwrap_err();
+        let error =
+            client.submit(&JobRequest::new(module, "nothing", &()).unwrap()).await.unwrap_err();
         assert!(error.code() == "bad_module" && error.to_string().contains(reason), "{error}");
     }
     let module = client.put_bytes(probes).await.unwrap().handle();
-    let job = Job::new(module, "missing", &()).unwrap();
-    assert_eq!(client.submit(&job).await.unwrap_err().code(), "unknown_entrypoint");
-    assert!(matches!(client.join(client.id_of(&job).root()).await, Err(Error::UnknownTask(_))));
+    let job = JobRequest::new(module, "missing", &()).unwrap();
+    let id = client.new_id(&job);
+    assert_eq!(client.submit_as(&job, id).await.unwrap_err().code(), "unknown_entrypoint");
+    assert!(matches!(client.join(id.root()).await, Err(Error::UnknownTask(_))));
 }
 
 #[test]

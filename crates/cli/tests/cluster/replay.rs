@@ -30,19 +30,28 @@ fn script(name: &str) -> Command {
 /// Replays `bench/odd.py`'s shapes, in turn, on one cluster of three nodes.
 fn replay<const N: usize>(shapes: [(&str, usize); N], flags: &[&str]) -> [Run; N] {
     let folder = tempfile::tempdir().unwrap();
-    let write = |(shape, size): (&str, usize)| -> PathBuf {
-        let path = folder.path().join(format!("{shape}.json"));
-        let mut odd = script("odd.py");
-        odd.args([shape, &size.to_string()]).stdout(File::create(&path).unwrap());
-        assert!(odd.status().unwrap().success());
-        path
-    };
-    let output = script("run.py")
-        .args(shapes.map(write))
+    run(shapes.map(|(shape, size)| write_shape(folder.path(), shape, size)), flags)
+}
+
+fn write_shape(folder: &Path, shape: &str, size: usize) -> PathBuf {
+    let path = folder.join(format!("{shape}.json"));
+    let mut odd = script("odd.py");
+    odd.args([shape, &size.to_string()]).stdout(File::create(&path).unwrap());
+    assert!(odd.status().unwrap().success());
+    path
+}
+
+fn run_script(workloads: &[PathBuf], flags: &[&str]) -> std::process::Output {
+    script("run.py")
+        .args(workloads)
         .args(["--kiln", env!("CARGO_BIN_EXE_kiln"), "--nodes=3", "--slots=2", "--timeout-s=300"])
         .args(flags)
         .output()
-        .unwrap();
+        .unwrap()
+}
+
+fn run<const N: usize>(workloads: [PathBuf; N], flags: &[&str]) -> [Run; N] {
+    let output = run_script(&workloads, flags);
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
     let parse = |line: &str| {
         let fields = line.split(' ').filter_map(|field| field.split_once('='));
@@ -67,9 +76,34 @@ fn edge_cases_give_the_right_answers_when_tasks_sleep() {
 }
 
 #[test]
+fn compiles_open_the_files_that_their_search_lists_lead_to() {
+    replay([("includes", 0), ("sources", 100), ("sources-commit", 100)], &[]);
+}
+
+#[test]
+fn guests_that_give_no_hints_give_the_same_answers() {
+    replay([("edges", 0), ("scattered", 300)], &["--replay-flag=--no-hints"]);
+}
+
+#[test]
 fn jobs_are_cancelled_at_their_time() {
     let [run] = replay([("endless", 0)], &["--compute=sleep"]);
     assert!(run.figure("cancel_ack_ms") > 0.0);
+}
+
+#[test]
+fn jobs_together_compute_no_more_than_the_slots_allow() {
+    replay([("crowd", 24)], &["--compute=sleep"]);
+}
+
+/// Six slots would need 40 s for these jobs, though each job alone is possible.
+#[test]
+fn the_check_catches_nodes_that_run_more_tasks_than_they_should_have_slots() {
+    let folder = tempfile::tempdir().unwrap();
+    let crowd = write_shape(folder.path(), "crowd", 120);
+    let output = run_script(&[crowd], &["--compute=sleep", "--set=slots=40"]);
+    let errors = String::from_utf8_lossy(&output.stderr);
+    assert!(!output.status.success() && errors.contains("more than the slots allow"), "{errors}");
 }
 
 #[test]
@@ -143,4 +177,30 @@ fn a_job_that_fails_is_reported_and_fails_the_replay() {
     let (succeeded, stdout) = cluster.kiln(&["bench", "replay", &file]).finish();
     let report: serde_json::Value = serde_json::from_str(&stdout).unwrap();
     assert_eq!((succeeded, &report["jobs"][0]["state"]), (false, &json!("failed")));
+}
+
+#[test]
+fn after_a_restart_tasks_run_where_their_inputs_are_cached_whatever_their_order() {
+    let folder = tempfile::tempdir().unwrap();
+    // Half the reads are short enough to be range proofs. None is long enough to be located.
+    let workload = |salt: u64, stride: u64| {
+        let child = |at: u64| at * stride % 64;
+        let children = Vec::from_iter((0..64).map(child).map(|number| {
+            let read = json!(["blob", number * 300_000, 30_000 << (number % 2)]);
+            json!({"reads": [read], "stages": [], "cpu_ms": 300, "out_bytes": 0, "salt": salt + number})
+        }));
+        let root =
+            json!({"reads": [], "stages": [children], "cpu_ms": 0, "out_bytes": 0, "salt": salt});
+        let objects = json!([{"id": "blob", "bytes": 20_000_000, "seed": 1}]);
+        let jobs = json!([{"id": "build", "user": "ada", "at_ms": 0, "root": root}]);
+        let path = folder.path().join(format!("{salt}.json"));
+        let workload = json!({"name": "reads", "objects": objects, "jobs": jobs});
+        std::fs::write(&path, workload.to_string()).unwrap();
+        path
+    };
+    let flags = ["--nodes=8", "--slots=65", "--compute=sleep", "--restart"];
+    let [cold, warm] =
+        run([workload(0, 1), workload(100, 27)], &flags).map(|it| it.figure("moved_mb"));
+    // One node may fetch the module again, which is about 0.4 MB.
+    assert!(cold > 2.0 && warm < 1.0, "{cold} MB moved cold, and {warm} warm");
 }

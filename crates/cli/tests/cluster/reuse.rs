@@ -28,7 +28,7 @@ fn a_hit_skips_its_subtree_across_jobs_users_shards_and_a_restart() {
     cluster.kiln(&["cluster", "down"]).ok();
     cluster.up();
     let is_checked = || cluster.kiln(&["storage"]).ok()["short_packs"] == 0;
-    wait_until("the nodes have vouched for their copies", is_checked);
+    wait_until("the nodes have reported their copies", is_checked);
     check_hit(order("eve", 0).ok());
     assert_eq!([starts(&cluster, "assemble"), starts(&cluster, "part")], [1, 4]);
 }
@@ -84,6 +84,10 @@ fn neither_a_cached_task_nor_its_descendants_can_publish() {
 fn held_at_the_gate() -> (Cluster, String) {
     let cluster = traced(r#"--nodes 4 --slots 2 --set n3:labels=["gate"]"#);
     cluster.kill("n3");
+    // It may have led a shard, and a claim that is made during an election is not recorded.
+    wait_until("the others have sessions with both leaders", || {
+        cluster.status().nodes.iter().map(|node| node.ready).eq([true, true, true, false])
+    });
     let owner = cluster.submit(&format!("order 4 100 true {}", owned("ada", 0)));
     wait_until("the parts are joined", || events(&cluster, "spawn", "assemble").len() >= 5);
     (cluster, owner)
@@ -128,4 +132,56 @@ fn the_finished_work_of_a_cancelled_job_is_reused() {
     cluster.up();
     assert_eq!(counts(&cluster.run("order 4 100 true").ok()), json!([7, 4]));
     assert_eq!(starts(&cluster, "part"), 4);
+}
+
+#[test]
+fn the_results_of_a_joined_job_outlive_killing_every_node_at_once() {
+    let cluster = Cluster::start();
+    let first = cluster.result("order 4 50000 false");
+    ["n0", "n1", "n2"].into_iter().for_each(|name| cluster.kill(name));
+    cluster.up();
+    wait_until("every node has rejoined", || cluster.status().nodes.iter().all(|node| node.up));
+    let report = cluster.run("order 4 50000 false").ok();
+    assert_eq!((counts(&report), &report["result"]), (json!([2, 1]), &first));
+}
+
+#[test]
+fn a_results_objects_outlive_its_job_the_catalog_a_restart_and_one_of_their_holders() {
+    // The large blob has several packs, of which the result's hints name only the first.
+    const LARGE: &str = "order 1 12000000 false";
+    // An archived job's record is stored too, and would keep the total above the idle figure.
+    let cluster = Cluster::start_with(
+        "--nodes 4 --slots 2 --set store.hold_ms=1500 --set history.archive_every_ms=3600000",
+    );
+    let total = |figure: &str| -> u64 {
+        let nodes = cluster.kiln(&["storage"]).ok()["nodes"].take();
+        nodes.as_array().unwrap().iter().map(|node| node[figure].as_u64().unwrap()).sum()
+    };
+    cluster.run("nothing").ok();
+    let idle_bytes = total("durable_bytes");
+    let jobs = [LARGE, "order 200 5000 false"].map(|call| cluster.submit(call));
+    let results = jobs.each_ref().map(|job| cluster.kiln(&["join", job]).ok()["result"].take());
+    std::thread::sleep(std::time::Duration::from_secs(4));
+    jobs.iter().for_each(|job| _ = cluster.kiln(&["delete", job]).ok());
+    wait_until("the jobs' packs are collected", || total("durable_bytes") <= idle_bytes);
+
+    // The catalog refuses a pack for five periods after collecting it. A miss uses up one small part.
+    let mut parts = 0..200;
+    wait_until("a small part is found", || {
+        let report = cluster.run(&format!("part {} 5000", parts.next().unwrap())).ok();
+        report["tasks_reused"] == 1
+    });
+    cluster.kiln(&["cluster", "down"]).ok();
+    let archive = |name| cluster.node(name).dir.unwrap().join("store/archive");
+    let fullest = ["n0", "n1", "n2", "n3"].into_iter().map(archive).max_by_key(|dir| {
+        let users = std::fs::read_dir(dir).into_iter().flatten().flatten();
+        let files = users.flat_map(|user| std::fs::read_dir(user.path()).unwrap().flatten());
+        files.map(|file| file.metadata().unwrap().len()).sum::<u64>()
+    });
+    std::fs::remove_dir_all(fullest.unwrap()).unwrap();
+    cluster.up();
+    wait_until("every node has rejoined", || cluster.status().nodes.iter().all(|node| node.up));
+    let report = cluster.run(LARGE).ok();
+    assert_eq!((counts(&report), &report["result"]), (json!([2, 1]), &results[0]));
+    assert!(total("durable_bytes") > idle_bytes + 2 * 12_000_000);
 }

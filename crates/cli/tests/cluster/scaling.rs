@@ -10,7 +10,7 @@ fn leaders(cluster: &Cluster) -> Option<Vec<String>> {
 fn leaders_that_failures_have_put_on_one_node_spread_out_again() {
     let cluster = Cluster::start();
     let leaders_are = |apart: bool| leaders(&cluster).is_some_and(|it| (it[0] != it[1]) == apart);
-    // The heir is either of two nodes, of which one leads the other shard.
+    // The target is either of two nodes, of which one leads the other shard.
     wait_until("one node leads both shards", || {
         if let Some(leaders) = leaders(&cluster).filter(|it| it[0] != it[1]) {
             cluster.kill(&leaders[usize::from(rand::random::<bool>())]);
@@ -24,7 +24,7 @@ fn leaders_that_failures_have_put_on_one_node_spread_out_again() {
     assert_eq!(cluster.kiln(&["join", &job]).ok()["result"], 100);
 }
 
-/// The founders have no slots, so every task runs on a node that joined late and leaves early.
+/// The initial members have no slots, so every task runs on a node that joined late and leaves early.
 #[test]
 fn jobs_end_rightly_while_every_worker_is_replaced_by_a_new_one() {
     let cluster = Cluster::start_with("--nodes 3 --slots 0");

@@ -70,11 +70,13 @@ fn a_small_job_suspends_sleepers_and_spinners_and_kills_none() {
 }
 
 #[test]
-fn a_straggler_gets_a_twin_elsewhere_and_one_result_is_accepted() {
+fn a_straggler_gets_a_speculative_attempt_elsewhere_and_one_result_is_accepted() {
     let cluster = traced("--nodes 3 --slots 2");
     let result = cluster.result("straggle");
-    let [first, twin] = &events(&cluster, "start", "varying")[..] else { panic!("no one twin") };
-    assert!(first["task"] == twin["task"] && first["node"] != twin["node"]);
+    let [first, second] = &events(&cluster, "start", "varying")[..] else {
+        panic!("not two attempts")
+    };
+    assert!(first["task"] == second["task"] && first["node"] != second["node"]);
     wait_until("both have stopped", || events(&cluster, "stop", "varying").len() == 2);
     assert_eq!(cluster.kiln(&["join", &text(&first["task"])]).ok()["result"], result);
 }

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use kiln_types::{JobId, ShardId};
+use kiln_types::{JobKey, ShardId};
 use serde_json::Value;
 
 use crate::harness::{Cluster, text};
@@ -31,6 +31,6 @@ pub fn is_of(line: &Value, jobs: &[String]) -> bool {
 /// The flags that make a new job `user`'s, and put it in one of the two shards.
 pub fn owned(user: &str, shard: u16) -> String {
     let mut keys = std::iter::repeat_with(|| rand::random::<u64>().to_string());
-    let key = keys.find(|key| JobId::from_key(user, key).shard(2) == ShardId(shard)).unwrap();
+    let key = keys.find(|key| JobKey::new(user, key).shard(2) == ShardId(shard)).unwrap();
     format!("--user {user} --key {key}")
 }

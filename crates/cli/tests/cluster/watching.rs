@@ -153,6 +153,65 @@ fn a_failure_shows_where_it_began_and_a_command_that_repeats_it() {
 }
 
 #[test]
+fn an_object_is_shown_by_the_path_under_which_it_was_found() {
+    let cluster = Cluster::start();
+    std::fs::create_dir_all(cluster.path("assets/maps/desert")).unwrap();
+    let file = cluster.put(&cluster.write("assets/maps/desert/sky.png", noise(10_000)));
+    let tree = cluster.put(&cluster.path("assets"));
+    let call = format!(r#"cook_folder {tree} ["maps","desert","sky.png"]"#);
+    let failure = cluster.run(&call).fails("error")["failure"].take();
+    assert_eq!(failure["path"][3]["label"], r#"reject("mip", <maps/desert/sky.png>)"#);
+    assert_eq!(failure["objects"], json!([{ "handle": file, "path": "maps/desert/sky.png" }]));
+    assert!(say(&cluster, "tasks --handles").contains(&file));
+    assert!(!say(&cluster, "tasks").contains(&file));
+}
+
+#[test]
+fn why_says_when_a_job_filled_the_cluster_and_with_what() {
+    let cluster = Cluster::start_with("--nodes 1 --slots 1");
+    cluster.result("add 1 2");
+    cluster.result("stages [[1000,1000,1000,1000]]");
+    let used = ask(&cluster, "why")["slot_use"].take();
+    assert_eq!(column(&used["entrypoints"], "entrypoint"), json!(["sleep", "stages"]));
+    assert_eq!((&used["entrypoints"][0]["tasks"], &used["cluster_slots"]), (&json!(4), &json!(1)));
+    assert!(say(&cluster, "why").contains("The cluster was full"), "{used}");
+    cluster.result("timer 300");
+    assert_eq!(ask(&cluster, "why")["slot_use"]["filled_the_cluster"], false);
+}
+
+#[test]
+fn why_counts_the_slots_that_a_cancelled_job_held() {
+    let cluster = Cluster::start_with("--nodes 1 --slots 3");
+    cluster.result("add 1 2");
+    let job = cluster.submit("spinners 3");
+    wait_until("it has run for a while", || {
+        ask(&cluster, "tasks")["job"]["elapsed_ms"].as_f64() > Some(3_000.0)
+    });
+    ask(&cluster, &format!("cancel {job}"));
+    wait_until("every spinner is counted", || {
+        ask(&cluster, "why")["slot_use"]["entrypoints"][0]["tasks"] == 3
+    });
+    assert!(say(&cluster, "why").contains("The cluster was full"));
+
+    // The node forgets those attempts.
+    cluster.kill("n0");
+    cluster.up();
+    let text = say(&cluster, "why");
+    assert!(text.contains("may have been full") && !text.contains("no limit"), "{text}");
+}
+
+#[test]
+fn a_job_s_own_arguments_are_shown_by_the_names_that_they_were_given_under() {
+    let cluster = Cluster::start();
+    std::fs::create_dir_all(cluster.path("assets/maps")).unwrap();
+    cluster.write("assets/maps/sky.png", noise(10_000));
+    let call = format!(r#"cook_folder {} ["maps","sky.png"]"#, cluster.path("assets"));
+    let path = cluster.run(&call).fails("error")["failure"]["path"].take();
+    assert_eq!(path[0]["label"], r#"cook_folder(<assets>, ["maps", "sky.png"])"#);
+    assert_eq!(path[2]["label"], r#"reject("mip", <assets/maps/sky.png>)"#);
+}
+
+#[test]
 fn why_tells_a_slot_from_a_child_and_from_computing() {
     let cluster = Cluster::start_with("--nodes 1 --slots 1");
     let job = cluster.submit("spinners 20");
@@ -180,6 +239,13 @@ fn why_tells_data_from_a_second_copy() {
     signal(&cluster, "n6", Signal::STOP);
     ask(&cluster, &format!("cancel {reader}/1"));
     wait_for_chain(&cluster, &reader, &["data"]);
+
+    // Its node still says so once the job has been cancelled, though the attempt sent no report.
+    ask(&cluster, &format!("cancel {reader}"));
+    wait_until("the fetching is on the critical path", || {
+        let path = ask(&cluster, &format!("why {reader}"))["critical_path"].take();
+        path["split_ms"]["fetching"].as_f64() > Some(0.0)
+    });
 }
 
 #[test]

@@ -54,6 +54,32 @@ fn the_link_shows_a_job_as_it_runs_and_the_cluster_to_nobody_else() {
 }
 
 #[test]
+fn pins_and_the_audit_log_show_a_user_only_what_is_theirs() {
+    let (cluster, mut browser) = (Cluster::start(), Browser::start());
+    let eve = cluster.path("eve");
+    cluster.kiln(&["cluster", "add-user", "eve", "-o", &eve]).ok();
+    cluster.put(&cluster.write("unannounced", "bytes"));
+    let mut open = |flags: &[&str]| {
+        browser.open(&submit_for_link(&cluster, &[&["nothing"], flags].concat()));
+        browser.wait_for(".title .pill", "succeeded");
+        browser.click("nav a[href='#/pins']", [0.5; 2]);
+        browser.wait_for("tbody", "module with");
+        let pins = browser.text("tbody");
+        browser.click("nav a[href='#/audit']", [0.5; 2]);
+        wait_until("the audit log is shown or refused", || {
+            browser.text("main").contains("Who did what") || !browser.text("#trouble").is_empty()
+        });
+        pins + &browser.text("body")
+    };
+    let (for_operator, for_eve) = (open(&[]), open(&["--cluster", &eve]));
+    for secret in ["unannounced", "add credential"] {
+        assert!(for_operator.contains(secret), "{for_operator}");
+        assert!(!for_eve.contains(secret), "{for_eve}");
+    }
+    assert!(for_eve.contains("Only an operator"), "{for_eve}");
+}
+
+#[test]
 fn what_a_guest_wrote_is_shown_as_text() {
     const MARKUP: &str = "<img id=planted src=x onerror=alert(1)>";
     let (cluster, mut browser) = (Cluster::start(), Browser::start());

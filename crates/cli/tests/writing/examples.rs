@@ -6,7 +6,7 @@ use serde_json::{Value, json};
 
 use crate::{
     as_a_user,
-    harness::{Cluster, noise},
+    harness::{Cluster, Running, noise, text},
     in_repository, succeed,
 };
 
@@ -65,4 +65,21 @@ fn rust_spawns_a_task_written_in_c() {
     let expected = json!({ "check": "cbf43926", "inner/empty": "00000000", "large": large });
     assert_eq!(report["result"], expected);
     assert_eq!(report["tasks"], 4);
+}
+
+#[test]
+fn crates_with_c_and_cpp_inside_build_and_run_with_no_set_up() {
+    let cluster = Cluster::start();
+    let (project, out) = (example("crates"), cluster.path("out"));
+    let report = run(&cluster, &[&project, "all", "-o", &out]);
+    let logs = Running::start(&mut cluster.command(&["logs", &text(&report["job"])])).finish().1;
+    assert!(logs.contains("made them in"), "{logs}");
+    let made = |name| fs::read(format!("{out}/result/{name}")).unwrap();
+    assert!(
+        made("texture.png").starts_with(b"\x89PNG") && made("texture.basis").starts_with(b"sB")
+    );
+    assert!(made("mesh.indices").len() < 64 * 64 * 12 && made("id.txt").len() == 37);
+    let unpacked =
+        run(&cluster, &[&project, "unzstd", &format!("{out}/result/pixels.zst"), "--no-fetch"]);
+    assert_eq!(cluster.get(&unpacked["result"]).len(), 64 * 64 * 4);
 }

@@ -4,10 +4,12 @@
 #![allow(clippy::unwrap_used)]
 
 mod examples;
+mod game;
 #[allow(dead_code, reason = "the tests in `cluster` use the rest")]
 #[path = "../cluster/harness.rs"]
 mod harness;
 mod misuse;
+mod modules;
 mod running;
 mod tutorial;
 

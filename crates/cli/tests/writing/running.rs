@@ -1,10 +1,13 @@
 //! What `kiln run` does before a job and after it.
 
-use std::{fs, path::Path};
+use std::{fs, path::Path, process::Command};
 
 use serde_json::json;
 
-use crate::harness::{Cluster, PROBES, Running, text};
+use crate::{
+    harness::{Cluster, PROBES, Running, text},
+    succeed,
+};
 
 /// Runs a probe, from the test's own folder.
 fn run(cluster: &Cluster, call: &[&str]) -> Running {
@@ -71,4 +74,12 @@ fn new_overwrites_nothing_but_the_sdk() {
     cluster.kiln(&["new", "--sdk-only", &project]).ok();
     assert_eq!(fs::read_to_string(manifest).unwrap(), "mine");
     assert!(Path::new(&project).join("vendor/kiln/wit/kiln.wit").exists());
+}
+
+#[test]
+fn bash_completes_commands_and_their_flags() {
+    let script = r#"source <("$0" completions bash)
+        COMP_WORDS=(kiln run --fea) COMP_CWORD=2; _kiln kiln --fea run; echo "${COMPREPLY[@]}""#;
+    let completed = succeed(Command::new("bash").args(["-c", script, env!("CARGO_BIN_EXE_kiln")]));
+    assert_eq!(completed, "--features\n");
 }

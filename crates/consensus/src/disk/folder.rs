@@ -11,12 +11,12 @@ use std::{
 use async_trait::async_trait;
 use bytes::Bytes;
 
-use super::{Disk, DiskFile, NewFile, Source};
+use super::{DiskFile, LazyBytes, NewFile, ReplicaDisk};
 
 /// A folder that holds nothing but a node's replicas.
-pub struct Folder(PathBuf);
+pub struct FolderDisk(PathBuf);
 
-impl Folder {
+impl FolderDisk {
     /// The folder at `path`, which is made when it is first written to.
     pub fn new(path: impl Into<PathBuf>) -> Self {
         Self(path.into())
@@ -36,8 +36,8 @@ fn if_present<T>(result: io::Result<T>) -> io::Result<Option<T>> {
     }
 }
 
-/// A file is only as durable as the entries that lead to it, and whoever made the folders above
-/// may not have fsynced them.
+/// Creates `folder` and fsyncs its nearest ancestors. A file is only as durable as the directory
+/// entries that lead to it, and whoever created the ancestors may not have fsynced them.
 fn make_durably(folder: &Path) -> io::Result<()> {
     if folder.is_dir() {
         return Ok(());
@@ -52,12 +52,12 @@ fn make_durably(folder: &Path) -> io::Result<()> {
 const SYNC_EVERY_BYTES: usize = 2 << 20;
 
 /// A file that is fsynced as it grows.
-struct Draft {
+struct IncrementallySyncedFile {
     file: File,
     length_bytes: usize,
 }
 
-impl Write for Draft {
+impl Write for IncrementallySyncedFile {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         let room_bytes = SYNC_EVERY_BYTES - self.length_bytes % SYNC_EVERY_BYTES;
         let written_bytes = self.file.write(&bytes[..bytes.len().min(room_bytes)])?;
@@ -73,15 +73,15 @@ impl Write for Draft {
     }
 }
 
-fn write_new(path: &Path, source: Source) -> io::Result<Draft> {
-    let mut draft = Draft { file: File::create(path)?, length_bytes: 0 };
+fn write_new(path: &Path, source: LazyBytes) -> io::Result<IncrementallySyncedFile> {
+    let mut draft = IncrementallySyncedFile { file: File::create(path)?, length_bytes: 0 };
     source.write_to(&mut draft)?;
     draft.file.sync_all()?;
     Ok(draft)
 }
 
 #[async_trait]
-impl Disk for Folder {
+impl ReplicaDisk for FolderDisk {
     async fn list(&self) -> io::Result<Vec<String>> {
         // Most nodes hold no replica, and should not start a thread to learn that.
         let entries = if_present(fs::read_dir(&self.0))?.into_iter().flatten();
@@ -93,7 +93,7 @@ impl Disk for Folder {
         blocking(move || if_present(fs::read(path).map(Bytes::from))).await
     }
 
-    async fn replace(&self, name: &str, source: Source) -> io::Result<NewFile> {
+    async fn replace(&self, name: &str, source: LazyBytes) -> io::Result<NewFile> {
         let (folder, path) = (self.0.clone(), self.0.join(name));
         let draft = self.0.join(format!("{name}.draft"));
         blocking(move || {
@@ -101,8 +101,19 @@ impl Disk for Folder {
             let new = write_new(&draft, source).inspect_err(|_| _ = fs::remove_file(&draft))?;
             fs::rename(&draft, path)?;
             File::open(folder)?.sync_all()?;
-            let (file, length_bytes) = (Some(Arc::new(new.file)), new.length_bytes as u64);
-            Ok(NewFile { file: Box::new(OpenFile { file, length_bytes }), length_bytes })
+            Ok(opened(new.file, new.length_bytes as u64))
+        })
+        .await
+    }
+
+    async fn reopen(&self, name: &str) -> io::Result<NewFile> {
+        let (folder, path) = (self.0.clone(), self.0.join(name));
+        blocking(move || {
+            let file = File::options().write(true).open(path)?;
+            file.sync_all()?;
+            File::open(folder)?.sync_all()?;
+            let length_bytes = file.metadata()?.len();
+            Ok(opened(file, length_bytes))
         })
         .await
     }
@@ -122,14 +133,21 @@ impl Disk for Folder {
 const PADDING_BYTES: usize = 256 << 10;
 const PAGE_BYTES: usize = 4096;
 
-struct OpenFile {
+struct FolderFile {
     /// `None` only as it is dropped.
     file: Option<Arc<File>>,
     length_bytes: u64,
 }
 
+fn opened(file: File, length_bytes: u64) -> NewFile {
+    NewFile {
+        file: Box::new(FolderFile { file: Some(Arc::new(file)), length_bytes }),
+        length_bytes,
+    }
+}
+
 /// Closing a log that has been replaced frees all its pages and blocks, which takes a long time.
-impl Drop for OpenFile {
+impl Drop for FolderFile {
     fn drop(&mut self) {
         if let (file, Ok(runtime)) = (self.file.take(), tokio::runtime::Handle::try_current()) {
             runtime.spawn_blocking(move || drop(file));
@@ -138,7 +156,7 @@ impl Drop for OpenFile {
 }
 
 #[async_trait]
-impl DiskFile for OpenFile {
+impl DiskFile for FolderFile {
     async fn write(&mut self, offset: u64, data: Bytes, seal: Bytes) -> io::Result<()> {
         let file = self.file.clone().ok_or(ErrorKind::NotFound)?;
         let end = offset + data.len() as u64;

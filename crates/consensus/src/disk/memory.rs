@@ -6,27 +6,39 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
 
-use super::{Disk, DiskFile, NewFile, Source};
+use super::{DiskFile, LazyBytes, NewFile, ReplicaDisk};
 
 /// A disk that takes time to fsync, and forgets what was not fsynced when it loses power.
 #[derive(Clone, Default)]
-pub struct MemoryDisk(Arc<Mutex<State>>);
+pub struct MemoryDisk(Arc<Mutex<MemoryDiskState>>);
 
 /// What was durable on a [`MemoryDisk`] at some time. The default is an empty disk.
 #[derive(Clone, Default)]
 pub struct MemoryImage(BTreeMap<String, Vec<u8>>);
 
 #[derive(Default)]
-struct State {
-    files: BTreeMap<String, Stored>,
+struct MemoryDiskState {
+    files: BTreeMap<String, StoredFile>,
     sync_time: Duration,
     failing: bool,
 }
 
-#[derive(Default)]
-struct Stored {
+struct StoredFile {
     durable: Vec<u8>,
+    /// What a read gives. As on Linux, it keeps the writes that a failed fsync has given up on.
+    cached: Vec<u8>,
     unsynced: Vec<(usize, Bytes)>,
+}
+
+impl StoredFile {
+    fn new(durable: Vec<u8>) -> Self {
+        Self { cached: durable.clone(), durable, unsynced: Vec::new() }
+    }
+
+    fn write(&mut self, offset: usize, data: Bytes) {
+        write_at(&mut self.cached, offset, &data);
+        self.unsynced.push((offset, data));
+    }
 }
 
 fn write_at(file: &mut Vec<u8>, offset: usize, data: &[u8]) {
@@ -50,10 +62,11 @@ impl MemoryDisk {
         const PIECE_BYTES: usize = 32;
         for file in self.0.lock().files.values_mut() {
             for (offset, data) in file.unsynced.drain(..) {
-                for (index, piece) in data.chunks(PIECE_BYTES).enumerate().filter(|_| survives()) {
-                    write_at(&mut file.durable, offset + index * PIECE_BYTES, piece);
+                for (index, chunk) in data.chunks(PIECE_BYTES).enumerate().filter(|_| survives()) {
+                    write_at(&mut file.durable, offset + index * PIECE_BYTES, chunk);
                 }
             }
+            file.cached.clone_from(&file.durable);
         }
     }
 
@@ -65,8 +78,9 @@ impl MemoryDisk {
 
     /// Replaces everything with `image`.
     pub fn restore(&self, image: &MemoryImage) {
-        let stored = |durable: &Vec<u8>| Stored { durable: durable.clone(), unsynced: Vec::new() };
-        self.0.lock().files = image.0.iter().map(|(name, f)| (name.clone(), stored(f))).collect();
+        let stored =
+            |(name, durable): (&String, &Vec<u8>)| (name.clone(), StoredFile::new(durable.clone()));
+        self.0.lock().files = image.0.iter().map(stored).collect();
     }
 
     /// Flips one durable bit in each file, chosen by `pick` from the number that the file has.
@@ -74,6 +88,7 @@ impl MemoryDisk {
         for file in self.0.lock().files.values_mut().filter(|file| !file.durable.is_empty()) {
             let bit = pick(file.durable.len() * 8);
             file.durable[bit / 8] ^= 1 << (bit % 8);
+            file.cached[bit / 8] ^= 1 << (bit % 8);
         }
     }
 
@@ -90,26 +105,29 @@ impl MemoryDisk {
 }
 
 #[async_trait]
-impl Disk for MemoryDisk {
+impl ReplicaDisk for MemoryDisk {
     async fn list(&self) -> io::Result<Vec<String>> {
         Ok(self.0.lock().files.keys().cloned().collect())
     }
 
     async fn read(&self, name: &str) -> io::Result<Option<Bytes>> {
-        Ok(self.0.lock().files.get(name).map(|file| {
-            let mut seen = file.durable.clone();
-            file.unsynced.iter().for_each(|(offset, data)| write_at(&mut seen, *offset, data));
-            seen.into()
-        }))
+        Ok(self.0.lock().files.get(name).map(|file| file.cached.clone().into()))
     }
 
-    async fn replace(&self, name: &str, source: Source) -> io::Result<NewFile> {
+    async fn replace(&self, name: &str, source: LazyBytes) -> io::Result<NewFile> {
         self.sync().await?;
         let durable = source.to_vec()?;
         let length_bytes = durable.len() as u64;
-        self.0.lock().files.insert(name.into(), Stored { durable, unsynced: Vec::new() });
-        let file = Box::new(OpenFile { disk: self.clone(), name: name.into() });
+        self.0.lock().files.insert(name.into(), StoredFile::new(durable));
+        let file = Box::new(MemoryFile { disk: self.clone(), name: name.into() });
         Ok(NewFile { file, length_bytes })
+    }
+
+    async fn reopen(&self, name: &str) -> io::Result<NewFile> {
+        let file = MemoryFile { disk: self.clone(), name: name.into() };
+        file.sync().await?;
+        let length_bytes = file.change(|file| file.cached.len() as u64)?;
+        Ok(NewFile { file: Box::new(file), length_bytes })
     }
 
     async fn remove(&self, name: &str) -> io::Result<()> {
@@ -118,28 +136,34 @@ impl Disk for MemoryDisk {
     }
 }
 
-struct OpenFile {
+struct MemoryFile {
     disk: MemoryDisk,
     name: String,
 }
 
-impl OpenFile {
-    fn change(&self, change: impl FnOnce(&mut Stored)) -> io::Result<()> {
+impl MemoryFile {
+    fn change<T>(&self, change: impl FnOnce(&mut StoredFile) -> T) -> io::Result<T> {
         let mut state = self.disk.0.lock();
         state.files.get_mut(&self.name).map(change).ok_or(io::ErrorKind::NotFound.into())
+    }
+
+    async fn sync(&self) -> io::Result<()> {
+        let synced = self.disk.sync().await;
+        self.change(|file| {
+            for (offset, data) in file.unsynced.drain(..).filter(|_| synced.is_ok()) {
+                write_at(&mut file.durable, offset, &data);
+            }
+        })?;
+        synced
     }
 }
 
 #[async_trait]
-impl DiskFile for OpenFile {
+impl DiskFile for MemoryFile {
     async fn write(&mut self, offset: u64, data: Bytes, seal: Bytes) -> io::Result<()> {
         let end = offset as usize + data.len();
-        self.change(|file| file.unsynced.push((offset as usize, data)))?;
-        self.disk.sync().await?;
-        self.change(|file| {
-            for (offset, data) in std::mem::replace(&mut file.unsynced, vec![(end, seal)]) {
-                write_at(&mut file.durable, offset, &data);
-            }
-        })
+        self.change(|file| file.write(offset as usize, data))?;
+        self.sync().await?;
+        self.change(|file| file.write(end, seal))
     }
 }

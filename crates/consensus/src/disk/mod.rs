@@ -1,4 +1,4 @@
-//! The seam between replicas and the file system.
+//! The file system as replicas see it, so that tests can replace it.
 
 mod folder;
 mod memory;
@@ -9,13 +9,13 @@ use std::io;
 use async_trait::async_trait;
 use bytes::Bytes;
 
-pub use folder::Folder;
+pub use folder::FolderDisk;
 pub use memory::{MemoryDisk, MemoryImage};
-pub use source::Source;
+pub use source::LazyBytes;
 
 /// A flat set of named files.
 #[async_trait]
-pub trait Disk: Send + Sync + 'static {
+pub trait ReplicaDisk: Send + Sync + 'static {
     /// The name of every file.
     async fn list(&self) -> io::Result<Vec<String>>;
 
@@ -23,13 +23,17 @@ pub trait Disk: Send + Sync + 'static {
     async fn read(&self, name: &str) -> io::Result<Option<Bytes>>;
 
     /// Makes `name` hold `source`, durably. A crash leaves either the old file or the new.
-    async fn replace(&self, name: &str, source: Source) -> io::Result<NewFile>;
+    async fn replace(&self, name: &str, source: LazyBytes) -> io::Result<NewFile>;
+
+    /// Opens a file that is there, and fsyncs it and its name. That does not cover what an earlier
+    /// fsync failed to write: the kernel may still serve such bytes, and never try to write them again.
+    async fn reopen(&self, name: &str) -> io::Result<NewFile>;
 
     /// Removes a file durably, if there is one.
     async fn remove(&self, name: &str) -> io::Result<()>;
 }
 
-/// What [`Disk::replace`] has made.
+/// What [`ReplicaDisk::replace`] has made, or [`ReplicaDisk::reopen`] has opened.
 pub struct NewFile {
     /// For writing more to it.
     pub file: Box<dyn DiskFile>,

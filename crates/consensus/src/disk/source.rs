@@ -1,4 +1,4 @@
-//! Bytes that are made only as they are written.
+//! File contents that are generated while they are written.
 
 use std::io::{self, Write};
 
@@ -8,9 +8,9 @@ type Writing = dyn Fn(&mut dyn Write) -> io::Result<()> + Send;
 
 /// The contents of a new file. A real disk runs it on the thread that waits for the write, so that
 /// encoding a snapshot holds nothing up and needs no buffer of the snapshot's size.
-pub struct Source(Box<Writing>);
+pub struct LazyBytes(Box<Writing>);
 
-impl Source {
+impl LazyBytes {
     /// `write` may be called more than once, and must write the same each time.
     pub fn new(write: impl Fn(&mut dyn Write) -> io::Result<()> + Send + 'static) -> Self {
         Self(Box::new(write))
@@ -28,7 +28,7 @@ impl Source {
     }
 }
 
-impl<B: Into<Bytes>> From<B> for Source {
+impl<B: Into<Bytes>> From<B> for LazyBytes {
     fn from(bytes: B) -> Self {
         let bytes = bytes.into();
         Self::new(move |out| out.write_all(&bytes))

@@ -1,6 +1,6 @@
 //! How replicas reach each other.
 
-pub(crate) mod link;
+pub(crate) mod client;
 pub(crate) mod serve;
 pub(crate) mod wire;
 
@@ -10,7 +10,7 @@ use kiln_net::{Call, NetError, Network};
 use kiln_types::NodeId;
 use parking_lot::Mutex;
 
-use crate::raft::Member;
+use crate::raft::RaftMember;
 
 /// Why a call got no answer.
 #[derive(Debug, thiserror::Error)]
@@ -27,23 +27,23 @@ pub(crate) async fn call<C: Call>(
     network: &Network,
     to: SocketAddr,
     request: &C,
-    patience: Duration,
+    time_limit: Duration,
 ) -> Result<C::Reply, CallError> {
-    let reply = tokio::time::timeout(patience, network.call(to, request)).await;
+    let reply = tokio::time::timeout(time_limit, network.call(to, request)).await;
     Ok(reply.map_err(|_| CallError::Timeout)??)
 }
 
 /// This node's end of the network.
 pub(crate) struct Peers {
     pub network: Network,
-    pub me: Member,
-    /// Where nodes last called from. A log's addresses can be changed only by a quorum, which a
-    /// node that has moved may be needed for.
+    pub me: RaftMember,
+    /// The address that each node last called from, which overrides the one in the log. Changing
+    /// the log needs a quorum, and the node that has moved may be needed for that quorum.
     addresses: Mutex<BTreeMap<NodeId, SocketAddr>>,
 }
 
 impl Peers {
-    pub fn new(network: Network, me: Member) -> Self {
+    pub fn new(network: Network, me: RaftMember) -> Self {
         let addresses = Mutex::new([(me.node, me.address)].into());
         Self { network, me, addresses }
     }
@@ -52,16 +52,16 @@ impl Peers {
         self.addresses.lock().insert(node, address);
     }
 
-    pub fn address(&self, member: &Member) -> SocketAddr {
+    pub fn address(&self, member: &RaftMember) -> SocketAddr {
         self.addresses.lock().get(&member.node).copied().unwrap_or(member.address)
     }
 
     pub async fn call<C: Call>(
         &self,
-        to: &Member,
+        to: &RaftMember,
         request: &C,
-        patience: Duration,
+        time_limit: Duration,
     ) -> Result<C::Reply, CallError> {
-        call(&self.network, self.address(to), request, patience).await
+        call(&self.network, self.address(to), request, time_limit).await
     }
 }

@@ -8,32 +8,32 @@ use kiln_types::NodeId;
 use openraft::raft::{SnapshotResponse, TransferLeaderResponse, VoteResponse};
 
 use super::wire::{
-    Append, Appended, Appends, Ballot, Envelope, GetStatus, Holding, Host, Initialize, Install,
-    Piece, Probe, Report, Succession, Vouch,
+    Append, Appended, Appends, CreateReplica, DiskState, ForceRecover, GetStatus, Initialize,
+    InstallSnapshot, Probe, ProbeReply, RaftEnvelope, RequestVote, SnapshotChunk, TransferLeader,
 };
 use crate::{
-    Command, ReplicaStatus, Replicas,
-    raft::{Member, ReplicaId, Runtime, Snapshot, Types},
-    replica::Running,
-    storage::Image,
+    LogCommand, ReplicaStatus, Replicas,
+    raft::{RaftMember, ReplicaId, Runtime, Types},
+    replica::RunningReplica,
+    storage::{Snapshot, SnapshotImage},
 };
 
-impl<C: Command> Replicas<C> {
+impl<C: LogCommand> Replicas<C> {
     /// Answers other nodes' replicas, and operators.
     pub fn serve(&self, router: &mut Router) {
-        self.route_from_sender(router, |it| &it.envelope, Self::on_ballot);
-        self.route_from_sender(router, |it| &it.envelope, Self::on_succession);
+        self.route_from_sender(router, |it| &it.envelope, Self::on_request_vote);
+        self.route_from_sender(router, |it| &it.envelope, Self::on_transfer_leader);
         self.route_from_sender(router, |it| &it.envelope, Self::on_heartbeat);
-        self.route_from_sender(router, |it| &it.envelope, Self::on_piece);
-        self.route_from_sender(router, |it| &it.envelope, Self::on_install);
+        self.route_from_sender(router, |it| &it.envelope, Self::on_snapshot_chunk);
+        self.route_from_sender(router, |it| &it.envelope, Self::on_install_snapshot);
         let this = self.clone();
         router.on_call(move |peer, Probe { shard, from }| {
             let from = from.filter(|(_, member)| is_sender(&peer, member));
             this.clone().on_probe(Probe { shard, from })
         });
         self.route(router, Self::on_initialize);
-        self.route(router, Self::on_host);
-        self.route(router, Self::on_vouch);
+        self.route(router, Self::on_create_replica);
+        self.route(router, Self::on_force_recover);
         self.route(router, Self::on_status);
         let this = self.clone();
         router.on_stream::<Appends, _>(move |peer, answers, appends| {
@@ -54,7 +54,7 @@ impl<C: Command> Replicas<C> {
     fn route_from_sender<R: Call<Reply = Option<T>>, T, F>(
         &self,
         router: &mut Router,
-        envelope: fn(&R) -> &Envelope,
+        envelope: fn(&R) -> &RaftEnvelope,
         handler: fn(Self, R) -> F,
     ) where
         F: Future<Output = Option<T>> + Send + 'static,
@@ -67,31 +67,34 @@ impl<C: Command> Replicas<C> {
         });
     }
 
-    fn addressee(&self, envelope: &Envelope) -> Option<Arc<Running>> {
-        let seat = self.seat(envelope.shard)?;
-        seat.heard_from(&envelope.from);
-        seat.running().filter(|running| running.id() == envelope.to)
+    fn recipient(&self, envelope: &RaftEnvelope) -> Option<Arc<RunningReplica>> {
+        let handle = self.handle(envelope.shard)?;
+        handle.heard_from(&envelope.from);
+        handle.running().filter(|running| running.id() == envelope.to)
     }
 
-    async fn on_ballot(self, ballot: Ballot) -> Option<VoteResponse<Types>> {
-        let running = self.addressee(&ballot.envelope)?;
-        if !running.may_vote_for(ballot.request.last_log_id) {
+    async fn on_request_vote(self, vote: RequestVote) -> Option<VoteResponse<Types>> {
+        let running = self.recipient(&vote.envelope)?;
+        if !running.may_vote_for(vote.request.last_log_id) {
             return None;
         }
-        match ballot.pre_vote {
-            true => running.raft.pre_vote(ballot.request).await.ok(),
-            false => running.raft.vote(ballot.request).await.ok(),
+        match vote.pre_vote {
+            true => running.raft.pre_vote(vote.request).await.ok(),
+            false => running.raft.vote(vote.request).await.ok(),
         }
     }
 
-    async fn on_succession(self, succession: Succession) -> Option<TransferLeaderResponse<Types>> {
+    async fn on_transfer_leader(
+        self,
+        transfer: TransferLeader,
+    ) -> Option<TransferLeaderResponse<Types>> {
         // A campaign is a vote for oneself, which a replica below its floor must not cast.
-        let running = self.addressee(&succession.envelope).filter(|it| !it.is_behind())?;
-        running.raft.handle_transfer_leader(succession.request).await.ok()
+        let running = self.recipient(&transfer.envelope).filter(|it| !it.is_behind())?;
+        running.raft.handle_transfer_leader(transfer.request).await.ok()
     }
 
     async fn on_heartbeat(self, append: Append) -> Option<Appended> {
-        let running = self.addressee(&append.envelope)?;
+        let running = self.recipient(&append.envelope)?;
         running.raft.append_entries(append.request).await.ok().map(Appended::from)
     }
 
@@ -102,7 +105,7 @@ impl<C: Command> Replicas<C> {
         mut appends: Receiver<Append>,
     ) -> Option<()> {
         let first = appends.recv().await.filter(|first| is_sender(peer, &first.envelope.from))?;
-        let running = self.addressee(&first.envelope)?;
+        let running = self.recipient(&first.envelope)?;
         let rest =
             stream::unfold(appends, async |mut appends| Some((appends.recv().await?, appends)));
         let requests = stream::iter([first]).chain(rest).map(|append| append.request);
@@ -113,64 +116,67 @@ impl<C: Command> Replicas<C> {
         }
     }
 
-    async fn on_piece(self, piece: Piece) -> Option<()> {
-        let running = self.addressee(&piece.envelope)?;
+    async fn on_snapshot_chunk(self, chunk: SnapshotChunk) -> Option<()> {
+        let running = self.recipient(&chunk.envelope)?;
         let mut incoming = running.incoming.lock();
-        if piece.offset == 0 {
-            *incoming = Some((piece.transfer, Vec::new()));
+        if chunk.offset == 0 {
+            *incoming = Some((chunk.snapshot_id, Vec::new()));
         }
-        let (transfer, state) = incoming.as_mut()?;
-        let follows = *transfer == piece.transfer && state.len() as u64 == piece.offset;
-        follows.then(|| state.extend_from_slice(&piece.data))
+        let (snapshot_id, state) = incoming.as_mut()?;
+        let follows = *snapshot_id == chunk.snapshot_id && state.len() as u64 == chunk.offset;
+        follows.then(|| state.extend_from_slice(&chunk.data))
     }
 
-    async fn on_install(self, install: Install) -> Option<SnapshotResponse<Types>> {
-        let Install { envelope, transfer, meta, due } = install;
-        let running = self.addressee(&envelope)?;
+    async fn on_install_snapshot(
+        self,
+        install: InstallSnapshot,
+    ) -> Option<SnapshotResponse<Types>> {
+        let InstallSnapshot { envelope, snapshot_id, meta, next_batch_id } = install;
+        let running = self.recipient(&envelope)?;
         let (_, state) = running.incoming.lock().take_if(|(received, state)| {
-            *received == transfer && state.len() as u64 == transfer.total_bytes
+            *received == snapshot_id && state.len() as u64 == snapshot_id.total_bytes
         })?;
-        let image = Image { meta: meta.clone(), due, state: state.into() };
+        let image = SnapshotImage { meta: meta.clone(), next_batch_id, state: state.into() };
         let snapshot = Snapshot { meta, snapshot: image };
-        running.raft.install_full_snapshot(transfer.vote, snapshot).await.ok()
+        running.raft.install_full_snapshot(snapshot_id.vote, snapshot).await.ok()
     }
 
-    async fn on_probe(self, probe: Probe) -> Report {
+    async fn on_probe(self, probe: Probe) -> ProbeReply {
         let from = self.me().clone();
-        let Some(seat) = self.seat(probe.shard) else {
-            return Report { from, holding: Holding::Nothing, dismissed: false };
+        let Some(handle) = self.handle(probe.shard) else {
+            return ProbeReply { from, disk_state: DiskState::Nothing, is_removed: false };
         };
-        let mut dismissed = false;
+        let mut is_removed = false;
         if let Some((id, member)) = &probe.from {
-            seat.heard_from(member);
-            if let Some(running) = seat.running() {
-                dismissed = running.is_outsider(*id).await;
+            handle.heard_from(member);
+            if let Some(running) = handle.running() {
+                is_removed = running.is_removed_for_good(*id).await;
             }
         }
-        Report { from, holding: seat.holding().await, dismissed }
+        ProbeReply { from, disk_state: handle.disk_state().await, is_removed }
     }
 
-    async fn on_host(self, host: Host) -> Result<ReplicaId, String> {
-        self.seat_for(host.shard).host(host).await
+    async fn on_create_replica(self, request: CreateReplica) -> Result<ReplicaId, String> {
+        self.handle_for(request.shard).create(request).await
     }
 
     async fn on_status(self, _: GetStatus) -> Vec<ReplicaStatus> {
         self.status()
     }
 
-    async fn on_vouch(self, Vouch { shard }: Vouch) -> bool {
-        self.seat(shard).is_some_and(|seat| seat.vouch())
+    async fn on_force_recover(self, ForceRecover { shard }: ForceRecover) -> bool {
+        self.handle(shard).is_some_and(|handle| handle.force_recover())
     }
 
     async fn on_initialize(self, request: Initialize) -> Result<(), String> {
-        let seat = self.seat(request.envelope.shard);
+        let handle = self.handle(request.envelope.shard);
         let running =
-            seat.and_then(|seat| seat.running()).filter(|it| it.id() == request.envelope.to);
+            handle.and_then(|handle| handle.running()).filter(|it| it.id() == request.envelope.to);
         let running = running.ok_or("its new replica has stopped")?;
         running.raft.initialize(request.members).await.map_err(|error| error.to_string())
     }
 }
 
-fn is_sender(peer: &Peer, member: &Member) -> bool {
+fn is_sender(peer: &Peer, member: &RaftMember) -> bool {
     member.node == NodeId::from_name(&peer.name)
 }

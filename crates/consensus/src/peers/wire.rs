@@ -1,4 +1,5 @@
-//! The messages. Raft's own name the replica that they are for, and get `None` from any other.
+//! The messages between replicas. Each Raft message names the replica that it is for, and any other
+//! replica answers `None`.
 
 use bytes::Bytes;
 use kiln_net::{Access, Call, Lane, Stream};
@@ -9,7 +10,7 @@ use openraft::raft::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::raft::{LogId, Member, Membership, Place, ReplicaId, SnapshotMeta, Types, Vote};
+use crate::raft::{BatchId, LogId, Membership, RaftMember, ReplicaId, SnapshotMeta, Types, Vote};
 
 macro_rules! calls {
     ($($request:ty => $reply:ty, $method:literal, $lane:ident, $access:ident;)*) => {
@@ -21,22 +22,23 @@ macro_rules! calls {
         })*
 
         #[test]
-        fn no_bytes_from_a_peer_upset_the_decoder_of_a_call() {
-            $(kiln_fuzz::call::<$request>();)*
+        fn fuzz_consensus_wire() {
+            let methods = [kiln_fuzz::stream::<Appends>(), $(kiln_fuzz::call::<$request>()),*];
+            kiln_fuzz::wire("consensus_wire", &methods);
         }
     };
 }
 
 calls! {
-    Ballot => Option<VoteResponse<Types>>, "vote", Control, Node;
+    RequestVote => Option<VoteResponse<Types>>, "vote", Control, Node;
     Append => Option<Appended>, "heartbeat", Control, Node;
-    Succession => Option<TransferLeaderResponse<Types>>, "succession", Control, Node;
-    Piece => Option<()>, "piece", Bulk, Node;
-    Install => Option<SnapshotResponse<Types>>, "install", Control, Node;
-    Probe => Report, "probe", Control, Operator;
-    Host => Result<ReplicaId, String>, "host", Control, Operator;
+    TransferLeader => Option<TransferLeaderResponse<Types>>, "transfer_leader", Control, Node;
+    SnapshotChunk => Option<()>, "snapshot_chunk", Bulk, Node;
+    InstallSnapshot => Option<SnapshotResponse<Types>>, "install_snapshot", Control, Node;
+    Probe => ProbeReply, "probe", Control, Operator;
+    CreateReplica => Result<ReplicaId, String>, "create_replica", Control, Operator;
     Initialize => Result<(), String>, "initialize", Control, Operator;
-    Vouch => bool, "vouch", Control, Operator;
+    ForceRecover => bool, "force_recover", Control, Operator;
     GetStatus => Vec<crate::ReplicaStatus>, "status", Control, Anyone;
 }
 
@@ -51,29 +53,29 @@ impl Stream for Appends {
 }
 
 #[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct Envelope {
+pub(crate) struct RaftEnvelope {
     pub shard: ShardId,
     pub to: ReplicaId,
-    pub from: Member,
+    pub from: RaftMember,
 }
 
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Ballot {
-    pub envelope: Envelope,
+pub(crate) struct RequestVote {
+    pub envelope: RaftEnvelope,
     pub request: VoteRequest<Types>,
     pub pre_vote: bool,
 }
 
-/// A leader names its heir, who campaigns at once.
+/// Tells the target of a leadership transfer to campaign at once.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Succession {
-    pub envelope: Envelope,
+pub(crate) struct TransferLeader {
+    pub envelope: RaftEnvelope,
     pub request: TransferLeaderRequest<Types>,
 }
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Append {
-    pub envelope: Envelope,
+    pub envelope: RaftEnvelope,
     pub request: AppendEntriesRequest<Types>,
 }
 
@@ -111,56 +113,56 @@ impl From<Appended> for AppendResult<Types> {
 
 /// Tells one snapshot's pieces from another's: two replicas may encode the same state differently.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Transfer {
+pub(crate) struct SnapshotId {
     pub vote: Vote,
     pub covers: Option<LogId>,
     pub total_bytes: u64,
 }
 
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Piece {
-    pub envelope: Envelope,
-    pub transfer: Transfer,
+pub(crate) struct SnapshotChunk {
+    pub envelope: RaftEnvelope,
+    pub snapshot_id: SnapshotId,
     pub offset: u64,
     pub data: Bytes,
 }
 
 /// Installs the snapshot whose pieces have all been sent.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Install {
-    pub envelope: Envelope,
-    pub transfer: Transfer,
+pub(crate) struct InstallSnapshot {
+    pub envelope: RaftEnvelope,
+    pub snapshot_id: SnapshotId,
     pub meta: SnapshotMeta,
-    pub due: Place,
+    pub next_batch_id: BatchId,
 }
 
 /// Asks a node what it holds of a shard. It is answered even by a replica that is recovering.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Probe {
     pub shard: ShardId,
-    pub from: Option<(ReplicaId, Member)>,
+    pub from: Option<(ReplicaId, RaftMember)>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Report {
-    pub from: Member,
-    pub holding: Holding,
+pub(crate) struct ProbeReply {
+    pub from: RaftMember,
+    pub disk_state: DiskState,
     /// A confirmed leader says that the replica which asked is not a member, and never will be.
-    pub dismissed: bool,
+    pub is_removed: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum Holding {
+pub(crate) enum DiskState {
     Nothing,
     Damaged,
     /// The node has not read its disk yet, or cannot.
     Unknown,
-    Replica(Standing),
+    Replica(ReplicaProgress),
 }
 
-/// How far a replica has got.
+/// The state of a replica's vote, log and membership, as reported to a probe.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Standing {
+pub(crate) struct ReplicaProgress {
     pub id: ReplicaId,
     pub vote: Option<Vote>,
     /// The end of its log, fsynced or not.
@@ -169,44 +171,45 @@ pub(crate) struct Standing {
     pub floor: Option<LogId>,
     /// The newest membership in its log.
     pub members: Membership,
-    /// It leads, or has just heard from a leader.
+    /// Whether it leads, or has just heard from a leader.
     pub led: bool,
 }
 
-impl Standing {
+impl ReplicaProgress {
     /// The latest term that it has heard of.
     pub fn term(&self) -> u64 {
         self.vote.map_or(0, |vote| vote.leader_id.term)
     }
 }
 
-impl Holding {
-    pub fn standing(&self) -> Option<&Standing> {
+impl DiskState {
+    pub fn progress(&self) -> Option<&ReplicaProgress> {
         match self {
-            Self::Replica(standing) => Some(standing),
+            Self::Replica(progress) => Some(progress),
             _ => None,
         }
     }
 
     /// Whether the node is sure that it does not have the replica `id`.
     pub fn lacks(&self, id: ReplicaId) -> bool {
-        !matches!(self, Self::Unknown) && self.standing().is_none_or(|standing| standing.id != id)
+        !matches!(self, Self::Unknown) && self.progress().is_none_or(|progress| progress.id != id)
     }
 }
 
 /// Asks a node to start an empty replica, under a new id.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Host {
+pub(crate) struct CreateReplica {
     pub shard: ShardId,
-    /// The only sound replica that may be erased to make room, so that a late request does no harm.
+    /// The only undamaged replica that may be erased to make room, so that a delayed request does
+    /// no harm.
     pub replaces: Option<ReplicaId>,
-    pub contacts: Vec<Member>,
+    pub contacts: Vec<RaftMember>,
 }
 
-/// Makes empty replicas into a shard.
+/// Gives newly created replicas their first membership.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Initialize {
-    pub envelope: Envelope,
+    pub envelope: RaftEnvelope,
     pub members: Membership,
 }
 
@@ -216,11 +219,6 @@ pub(crate) struct GetStatus;
 
 /// Tells a recovering replica to stop waiting for those that do not answer.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Vouch {
+pub(crate) struct ForceRecover {
     pub shard: ShardId,
-}
-
-#[test]
-fn no_bytes_from_a_peer_upset_the_decoder_of_appends() {
-    kiln_fuzz::stream::<Appends>();
 }

@@ -1,20 +1,23 @@
-//! One replica. Its `life` takes it from its `seat` through recovery to `running`. While it runs,
-//! its `machine` delivers what is committed, its `watchdog` notices a dead leader, and `trim`
-//! keeps its log short. While it leads, its `reign` proposes and its `keeper` replaces lost peers,
-//! until a `handover` or an election.
+//! One replica of one shard.
+//!
+//! - `lifecycle` loads it, recovers it and starts Raft. `handle` is how other code reaches it.
+//! - While it is `running`, `state_machine` delivers committed commands through `event_sender`,
+//!   `watchdog` notices a dead leader, and `compaction` keeps the log short.
+//! - While it leads, `proposer` passes the commands of its `leadership` to Raft, `membership`
+//!   replaces lost replicas, and `transfer` can hand the shard to another voter.
 
-mod handover;
-mod keeper;
-mod life;
-pub(crate) mod machine;
-mod outbox;
-pub(crate) mod reign;
+mod compaction;
+mod event_sender;
+mod handle;
+pub(crate) mod leadership;
+mod lifecycle;
+mod membership;
+mod proposer;
 mod running;
-mod seat;
-mod throne;
-mod trim;
+pub(crate) mod state_machine;
+mod transfer;
 mod watchdog;
 
-pub(crate) use life::Life;
-pub(crate) use running::Running;
-pub(crate) use seat::Seat;
+pub(crate) use handle::ReplicaHandle;
+pub(crate) use lifecycle::Lifecycle;
+pub(crate) use running::RunningReplica;

@@ -6,37 +6,46 @@ use openraft::{Instant as _, ReadPolicy, ServerState, async_runtime::WatchReceiv
 use parking_lot::Mutex;
 use tokio::{sync::Notify, time::sleep};
 
+use super::state_machine::Raft;
 use crate::{
     config::HEARTBEAT,
-    peers::wire::{Standing, Transfer},
-    raft::{LogId, Member, Metrics, Raft, ReplicaId},
-    storage::Log,
+    peers::wire::{ReplicaProgress, SnapshotId},
+    raft::{LogId, Metrics, RaftMember, ReplicaId},
+    recovery::rule,
+    storage::RaftLog,
 };
 
-pub(crate) struct Running {
+pub(crate) struct RunningReplica {
     pub raft: Raft,
-    pub log: Log,
-    pub contacts: Vec<Member>,
+    pub log: RaftLog,
+    pub contacts: Vec<RaftMember>,
     /// The pieces so far of a leader's snapshot.
-    pub incoming: Mutex<Option<(Transfer, Vec<u8>)>>,
+    pub incoming: Mutex<Option<(SnapshotId, Vec<u8>)>>,
     /// Signalled when the log has grown enough for a snapshot.
     pub growth: Arc<Notify>,
     /// Held by a leader while it changes the membership.
     pub changing: tokio::sync::Mutex<()>,
-    /// See [`Floor::log`](crate::recovery::Floor::log). It is cleared once it has been reached.
+    /// See [`rule::Floor::log`]. It is cleared once it has been reached.
     floor: Mutex<Option<LogId>>,
 }
 
-impl Running {
+impl RunningReplica {
     pub fn new(
         raft: Raft,
-        log: Log,
-        contacts: Vec<Member>,
+        log: RaftLog,
+        contacts: Vec<RaftMember>,
         floor: Option<LogId>,
         growth: Arc<Notify>,
     ) -> Self {
-        let (incoming, changing) = Default::default();
-        Self { raft, log, contacts, incoming, growth, changing, floor: Mutex::new(floor) }
+        Self {
+            raft,
+            log,
+            contacts,
+            incoming: Mutex::default(),
+            growth,
+            changing: tokio::sync::Mutex::default(),
+            floor: Mutex::new(floor),
+        }
     }
 
     pub fn id(&self) -> ReplicaId {
@@ -55,24 +64,27 @@ impl Running {
         cause.map_or_else(|| "Raft stopped".into(), |cause| cause.to_string())
     }
 
-    /// With the vote that a replica starts from, this is where an old disk is kept from losing a
+    /// Whether the floor allows a vote for this candidate. This check and
+    /// [`Floor::vote`](crate::recovery::Floor::vote) are what keep a rolled-back disk from losing a
     /// committed command.
     pub fn may_vote_for(&self, candidate_last: Option<LogId>) -> bool {
-        candidate_last >= *self.floor.lock()
+        rule::may_vote(*self.floor.lock(), candidate_last)
     }
 
+    /// Whether its log has yet to reach its floor.
     pub fn is_behind(&self) -> bool {
         self.floor.lock().is_some()
     }
 
-    /// Every survey gives a safe floor, and an earlier one may name an entry that has been lost.
+    /// Lowers the floor to `lower`. Every complete search gives a safe floor, and an earlier one
+    /// may name an entry that has since been lost.
     pub fn lower_floor(&self, lower: Option<LogId>) {
         let mut floor = self.floor.lock();
         *floor = floor.min(lower);
     }
 
     /// Lets the replica campaign once it has caught up.
-    pub async fn open_at_floor(&self) -> Infallible {
+    pub async fn enable_elections_at_floor(&self) -> Infallible {
         while !self.may_vote_for(self.log.last_durable()) {
             sleep(HEARTBEAT / 5).await;
         }
@@ -93,10 +105,10 @@ impl Running {
     }
 
     /// Asks Raft itself, since its metrics may lag behind what it has sent.
-    pub async fn standing(&self) -> Option<Standing> {
+    pub async fn progress(&self) -> Option<ReplicaProgress> {
         let (id, heard) = (self.id(), self.silence().is_some_and(|it| it < HEARTBEAT * 3 / 2));
         let floor = *self.floor.lock();
-        let standing = self.raft.with_raft_state(move |state| Standing {
+        let progress = self.raft.with_raft_state(move |state| ReplicaProgress {
             id,
             floor,
             vote: Some(*state.vote_ref()),
@@ -104,14 +116,22 @@ impl Running {
             members: state.membership_state.effective().membership().clone(),
             led: heard || state.server_state == ServerState::Leader,
         });
-        standing.await.ok()
+        progress.await.ok()
     }
 
-    /// All that it can have promised, once Raft has stopped. It needs nothing of the disk.
-    pub fn last_standing(&self) -> Standing {
+    /// Its progress after Raft has stopped, which covers all that it can have promised. This does
+    /// not touch the disk.
+    pub fn last_progress(&self) -> ReplicaProgress {
         let (snapshot, members) = self.metric(|it| (it.snapshot, it.membership_config.clone()));
         let (last, members) = (self.log.last_durable().max(snapshot), members.membership().clone());
-        Standing { id: self.id(), vote: self.log.vote(), last, floor: None, members, led: false }
+        ReplicaProgress {
+            id: self.id(),
+            vote: self.log.vote(),
+            last,
+            floor: None,
+            members,
+            led: false,
+        }
     }
 
     /// The term in which a quorum, asked now, says that this replica leads.
@@ -122,13 +142,13 @@ impl Running {
 
     /// Whether the replica `id`, which exists already, is sure never to be a member again. Only
     /// the leader that had a replica made ever adds it, so a later leader can tell.
-    pub async fn is_outsider(&self, id: ReplicaId) -> bool {
-        let Ok(_steady) = self.changing.try_lock() else { return false };
-        self.is_outsider_while_steady(id).await
+    pub async fn is_removed_for_good(&self, id: ReplicaId) -> bool {
+        let Ok(_changing) = self.changing.try_lock() else { return false };
+        self.is_removed_for_good_locked(id).await
     }
 
-    /// As [`Self::is_outsider`], for the holder of `changing`.
-    pub async fn is_outsider_while_steady(&self, id: ReplicaId) -> bool {
+    /// As [`Self::is_removed_for_good`], for the holder of `changing`.
+    pub async fn is_removed_for_good_locked(&self, id: ReplicaId) -> bool {
         let outside_in_term = || {
             self.metric(|it| {
                 let settled = it.state == ServerState::Leader

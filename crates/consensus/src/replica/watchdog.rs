@@ -1,74 +1,100 @@
-//! What a replica does when it stops hearing from its shard: it asks around.
+//! Probes the other replicas when this one stops hearing from its shard, and starts an early
+//! election if the leader is gone.
 //!
 //! Raft's timeouts are long, so that a stalled machine causes no election. A leader that is known
-//! to be dead need not be waited for.
+//! to be dead, or whose machine is out of reach, need not be waited for.
 
 use std::time::Duration;
 
+use kiln_types::NodeId;
 use openraft::raft::TransferLeaderRequest;
 use tokio::time::{Instant, sleep};
 
-use super::{Running, Seat};
+use super::{ReplicaHandle, RunningReplica};
 use crate::{
-    config::{ELECTION_MAX, HEARTBEAT, QUORUM_PATIENCE},
-    peers::wire::Standing,
+    config::{ELECTION_MAX, HEARTBEAT, QUORUM_TIMEOUT},
+    peers::wire::ReplicaProgress,
     raft::{Vote, is_voter},
-    recovery::{Round, Survey, seek, survey},
+    recovery::{FloorSearch, ProbeRound, probe_contacts, search_for_floor},
 };
 
 const SUSPECT_AFTER: Duration = Duration::from_millis(200);
-/// By now every peer that it knows may have been replaced too, and only others can say so.
-const SEEK_AFTER: Duration = Duration::from_secs(10);
-const PROBE_PATIENCE: Duration = Duration::from_millis(500);
+/// After this long, every peer that it knows may have been replaced, so it also probes the
+/// configured contacts.
+const PROBE_CONTACTS_AFTER: Duration = Duration::from_secs(10);
+const PROBE_TIMEOUT: Duration = Duration::from_millis(500);
+/// Every node dials a new leader, which may overflow its machine's accept queue. So an unanswered
+/// probe of the machine counts only against a leader whose term is at least this old.
+const SETTLED_TERM: Duration = Duration::from_secs(5);
 
 /// Returns if the replica turns out to have been replaced.
-pub(super) async fn until_dismissed(seat: &Seat, running: &Running) {
-    let first_term = running.standing().await.as_ref().map(Standing::term);
-    let mut last_calm = Instant::now();
+pub(super) async fn until_removed(handle: &ReplicaHandle, running: &RunningReplica) {
+    let first_term = running.progress().await.as_ref().map(ReplicaProgress::term);
+    let mut last_contact = Instant::now();
     let mut next_mute = Instant::now();
+    let (mut term, mut term_began) = (0, Instant::now());
     loop {
+        let latest_term = running.metric(|it| it.current_term);
+        if std::mem::replace(&mut term, latest_term) != latest_term {
+            term_began = Instant::now();
+        }
         let leads = running.raft.is_leader();
-        let patience = if leads { QUORUM_PATIENCE } else { SUSPECT_AFTER };
-        if let Some(left) = running.silence().and_then(|silence| patience.checked_sub(silence)) {
-            last_calm = Instant::now();
+        let time_limit = if leads { QUORUM_TIMEOUT } else { SUSPECT_AFTER };
+        if let Some(left) = running.silence().and_then(|silence| time_limit.checked_sub(silence)) {
+            last_contact = Instant::now();
             sleep(left.clamp(HEARTBEAT / 10, 2 * SUSPECT_AFTER)).await;
             continue;
         }
-        // A leader that can send but not hear would hold its followers for ever.
-        let deaf = running.silence().is_some() || last_calm.elapsed() > 2 * QUORUM_PATIENCE;
-        if leads && deaf && Instant::now() > next_mute {
-            seat.mute(Instant::now() + 2 * ELECTION_MAX);
+        // A leader that can send but not receive would keep its followers from ever electing
+        // another, so it mutes itself.
+        let cannot_receive =
+            running.silence().is_some() || last_contact.elapsed() > 2 * QUORUM_TIMEOUT;
+        if leads && cannot_receive && Instant::now() > next_mute {
+            handle.mute(Instant::now() + 2 * ELECTION_MAX);
             next_mute = Instant::now() + 3 * ELECTION_MAX;
         }
-        if let Some(own) = running.standing().await {
+        let is_settled = !leads && term_began.elapsed() > SETTLED_TERM;
+        let cut_off = if is_settled { leader_out_of_reach(handle, running).await } else { None };
+        if let Some(own) = running.progress().await {
             let mut contacts = running.contacts.clone();
-            if last_calm.elapsed() > SEEK_AFTER {
-                contacts.extend(seek(seat).await);
+            if last_contact.elapsed() > PROBE_CONTACTS_AFTER {
+                contacts.extend(probe_contacts(handle).await);
             }
-            let round = Round::ask(seat, &own, &contacts, PROBE_PATIENCE, |_| false).await;
-            if round.dismissed {
+            let enough = |round: &ProbeRound| cut_off.is_some_and(|it| round.lacks_only(&own, it));
+            let round = ProbeRound::ask(handle, &own, &contacts, PROBE_TIMEOUT, enough).await;
+            if round.is_removed {
                 return;
             }
             if !running.is_behind() {
-                hasten_election(running, &own, &round, first_term).await;
-            } else if let Survey::Floor(floor) = survey(seat, &own, &running.contacts).await {
+                hasten_election(running, &own, &round, first_term, cut_off).await;
+            } else if let FloorSearch::Floor(floor) =
+                search_for_floor(handle, &own, &running.contacts).await
+            {
                 running.lower_floor(floor.log);
             }
         }
-        sleep((last_calm.elapsed() / 8).clamp(HEARTBEAT / 4, 5 * HEARTBEAT)).await;
+        sleep((last_contact.elapsed() / 8).clamp(HEARTBEAT / 4, 5 * HEARTBEAT)).await;
     }
+}
+
+/// The node of the last leader, if its machine is out of reach.
+async fn leader_out_of_reach(handle: &ReplicaHandle, running: &RunningReplica) -> Option<NodeId> {
+    let leader =
+        running.metric(|it| it.membership_config.get_node(&it.current_leader?).cloned())?;
+    handle.peers.network.is_out_of_reach(handle.peers.address(&leader)).await.then_some(leader.node)
 }
 
 /// Campaigns at once if nobody leads and this replica is best placed to. It is only a shortcut:
 /// the election itself is Raft's.
 async fn hasten_election(
-    running: &Running,
-    own: &Standing,
-    round: &Round,
+    running: &RunningReplica,
+    own: &ReplicaProgress,
+    round: &ProbeRound,
     first_term: Option<u64>,
+    cut_off: Option<NodeId>,
 ) {
     let Some(vote) = own.vote else { return };
-    let voters: Vec<_> = round.standings().filter(|it| is_voter(&own.members, it.id)).collect();
+    let voters: Vec<_> = round.replicas().filter(|it| is_voter(&own.members, it.id)).collect();
     if voters.len() * 2 <= own.members.voter_ids().count() || voters.iter().any(|it| it.led) {
         return;
     }
@@ -82,18 +108,23 @@ async fn hasten_election(
             _ = running.raft.trigger().elect(true).await;
         }
     } else if own.members.get_node(&leader).is_some_and(|member| {
-        round.refused.contains(&member.node) || round.answers.contains_key(&member.node)
+        cut_off == Some(member.node)
+            || round.refused.contains(&member.node)
+            || round.answers.contains_key(&member.node)
     }) {
-        // Acting as the dead leader's heir frees its followers from waiting for it.
-        let heir = TransferLeaderRequest::new(vote, own.id, None);
-        _ = running.raft.handle_transfer_leader(heir).await;
+        // Simulate a leadership transfer from the dead leader, so that its followers vote without
+        // waiting for their timeout.
+        let target = TransferLeaderRequest::new(vote, own.id, None);
+        _ = running.raft.handle_transfer_leader(target).await;
     }
 }
 
-/// The longest log wins. The last leader wins ties, which keeps leaders spread as they were founded.
-fn is_best_placed(own: &Standing, vote: Vote, voters: &[&Standing]) -> bool {
-    // Its ballot may be just behind its answer.
-    let has_begun = |it: &&Standing| it.term() > own.term() && it.last >= own.last;
+/// Whether this replica is the best candidate. The longest log wins, and the last leader wins ties,
+/// which keeps leaders spread over nodes as they were at bootstrap.
+fn is_best_placed(own: &ReplicaProgress, vote: Vote, voters: &[&ReplicaProgress]) -> bool {
+    // A voter in a later term may have begun to campaign, and its vote request may arrive just
+    // after its answer.
+    let has_begun = |it: &&ReplicaProgress| it.term() > own.term() && it.last >= own.last;
     let rivals = voters.iter().filter(|it| !vote.committed || it.vote == own.vote);
     let leader = (!is_split(own, voters)).then_some(vote.leader_id.voted_for);
     let best = rivals.max_by_key(|it| (it.last, Some(it.id) == leader, it.id));
@@ -101,10 +132,10 @@ fn is_best_placed(own: &Standing, vote: Vote, voters: &[&Standing]) -> bool {
 }
 
 /// Whether all who answered have voted in this term, and no candidate has a majority of the votes.
-fn is_split(own: &Standing, voters: &[&Standing]) -> bool {
-    let ballot = |it: &Standing| it.vote.map(|vote| vote.leader_id);
+fn is_split(own: &ReplicaProgress, voters: &[&ReplicaProgress]) -> bool {
+    let ballot = |it: &ReplicaProgress| it.vote.map(|vote| vote.leader_id);
     let support =
-        |it: &&Standing| voters.iter().filter(|other| ballot(other) == ballot(it)).count();
+        |it: &&ReplicaProgress| voters.iter().filter(|other| ballot(other) == ballot(it)).count();
     voters
         .iter()
         .all(|it| it.term() == own.term() && support(it) * 2 <= own.members.voter_ids().count())
@@ -115,27 +146,27 @@ mod tests {
     use super::*;
     use crate::raft::{ReplicaId, members_for_tests};
 
-    fn standing(id: ReplicaId, vote: Vote) -> Standing {
+    fn progress(id: ReplicaId, vote: Vote) -> ReplicaProgress {
         let members = members_for_tests(3);
-        Standing { id, vote: Some(vote), last: None, floor: None, members, led: false }
+        ReplicaProgress { id, vote: Some(vote), last: None, floor: None, members, led: false }
     }
 
     #[test]
-    fn a_replica_does_not_campaign_against_an_heir_that_has_begun() {
+    fn a_replica_does_not_campaign_against_a_transfer_target_that_has_begun() {
         let led = Vote::new_committed(3, 1);
-        let own = standing(3, led);
-        assert!(is_best_placed(&own, led, &[&own, &standing(2, led)]));
-        assert!(!is_best_placed(&own, led, &[&own, &standing(2, Vote::new(4, 2))]));
+        let own = progress(3, led);
+        assert!(is_best_placed(&own, led, &[&own, &progress(2, led)]));
+        assert!(!is_best_placed(&own, led, &[&own, &progress(2, Vote::new(4, 2))]));
     }
 
     #[test]
     fn a_split_vote_is_told_from_a_campaign_that_is_under_way() {
-        let own = standing(3, Vote::new(4, 3));
-        let other = standing(2, Vote::new(4, 2));
+        let own = progress(3, Vote::new(4, 3));
+        let other = progress(2, Vote::new(4, 2));
         assert!(is_split(&own, &[&own, &other]));
         assert!(is_best_placed(&own, Vote::new(4, 3), &[&own, &other]));
         assert!(!is_best_placed(&other, Vote::new(4, 2), &[&own, &other]));
-        assert!(!is_split(&own, &[&own, &standing(2, Vote::new(4, 3))]));
-        assert!(!is_split(&own, &[&own, &standing(2, Vote::new_committed(3, 1))]));
+        assert!(!is_split(&own, &[&own, &progress(2, Vote::new(4, 3))]));
+        assert!(!is_split(&own, &[&own, &progress(2, Vote::new_committed(3, 1))]));
     }
 }

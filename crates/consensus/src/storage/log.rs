@@ -22,15 +22,15 @@ use tokio::{
 };
 
 use super::{
-    Contents, Files,
-    log_file::{LogFile, Record},
+    LogContents, ReplicaFiles,
+    log_file::{LogFile, LogRecord, Tail},
 };
 use crate::{
-    config::{BATCH_BYTES, WRITE_PATIENCE_S},
-    raft::{Entry, LogId, Types, Vote, entry_bytes},
+    config::{BATCH_BYTES, WRITE_TIMEOUT_S},
+    raft::{LogId, RaftEntry, Types, Vote, entry_bytes},
 };
 
-/// A write has one more second for each this much that it holds.
+/// A write's timeout grows by one second for each this many bytes.
 const SLOW_BYTES_PER_S: usize = 10 << 20;
 
 const FREE_BATCH_EVERY: Duration = Duration::from_millis(20);
@@ -38,34 +38,45 @@ const FREE_BATCH_EVERY: Duration = Duration::from_millis(20);
 type Waiter = Box<dyn FnOnce(io::Result<()>) + Send>;
 
 #[derive(Clone)]
-pub(crate) struct Log(Arc<Shared>);
+pub(crate) struct RaftLog(Arc<LogShared>);
 
-struct Shared {
-    state: Mutex<State>,
+struct LogShared {
+    state: Mutex<LogBuffer>,
     wake_writer: Notify,
 }
 
-struct State {
-    contents: Contents,
+struct LogBuffer {
+    contents: LogContents,
     last_durable: Option<LogId>,
-    /// The changes since the writer last looked. A leader's windows bound them.
+    /// The encoded changes that the writer has not taken yet. The leader's limits on appends in
+    /// flight bound their size.
     records: Vec<u8>,
     waiters: Vec<Waiter>,
     rewrite: bool,
     closed: bool,
 }
 
-impl Log {
-    /// Makes `contents` durable, and starts the writer, which runs until [`Log::close`] or an error.
-    pub async fn create(
-        files: &Files,
-        contents: Contents,
+impl RaftLog {
+    /// Makes `contents` durable, and starts the writer, which runs until [`RaftLog::close`] or an error.
+    /// If the file has them already but for the vote, `tail` is its end.
+    pub async fn open(
+        files: &ReplicaFiles,
+        contents: LogContents,
+        tail: Option<Tail>,
     ) -> io::Result<(Self, JoinHandle<io::Result<()>>)> {
-        let file = LogFile::create(files, contents.clone()).await?;
-        let (records, waiters) = Default::default();
-        let (last_durable, rewrite, closed) = (contents.last(), false, false);
-        let state = Mutex::new(State { contents, last_durable, records, waiters, rewrite, closed });
-        let log = Self(Arc::new(Shared { state, wake_writer: Notify::new() }));
+        let file = match tail {
+            Some(tail) => LogFile::resume(files, &contents, tail).await?,
+            None => LogFile::create(files, contents.clone()).await?,
+        };
+        let state = Mutex::new(LogBuffer {
+            last_durable: contents.last(),
+            contents,
+            records: Vec::new(),
+            waiters: Vec::new(),
+            rewrite: false,
+            closed: false,
+        });
+        let log = Self(Arc::new(LogShared { state, wake_writer: Notify::new() }));
         Ok((log.clone(), tokio::spawn(log.write(files.clone(), file))))
     }
 
@@ -83,7 +94,8 @@ impl Log {
         self.0.state.lock().contents.vote
     }
 
-    /// The newest entry that has more than `kept_bytes` of the log from it up to `index`.
+    /// The highest index that can be purged while keeping about `kept_bytes` of the log up to
+    /// `index`.
     pub fn index_behind(&self, index: u64, kept_bytes: u64) -> Option<u64> {
         let contents = &self.0.state.lock().contents;
         let mut total_bytes = 0;
@@ -94,7 +106,7 @@ impl Log {
         found.map(|entry| entry.log_id.index)
     }
 
-    async fn write(self, files: Files, mut file: LogFile) -> io::Result<()> {
+    async fn write(self, files: ReplicaFiles, mut file: LogFile) -> io::Result<()> {
         loop {
             self.0.wake_writer.notified().await;
             let (records, waiters, whole, last, closed) = {
@@ -145,7 +157,7 @@ impl Log {
 
     fn change<'a>(
         &self,
-        records: impl IntoIterator<Item = Record<'a>>,
+        records: impl IntoIterator<Item = LogRecord<'a>>,
         waiter: Option<Waiter>,
     ) -> io::Result<()> {
         let mut state = self.0.state.lock();
@@ -153,7 +165,7 @@ impl Log {
             return Err(stopped());
         }
         for record in records {
-            state.rewrite |= matches!(record, Record::Purge(_));
+            state.rewrite |= matches!(record, LogRecord::Purge(_));
             record.encode(&mut state.records)?;
             state.contents.apply(record)?;
         }
@@ -162,11 +174,11 @@ impl Log {
         Ok(())
     }
 
-    fn read(&self, start: u64, end: u64, limit_bytes: usize) -> Vec<Entry> {
+    fn read(&self, start: u64, end: u64, limit_bytes: usize) -> Vec<RaftEntry> {
         let contents = &self.0.state.lock().contents;
         let range = contents.count_before(start)..contents.count_before(end.max(start));
         let mut total_bytes = 0;
-        let fits = |entry: &&Entry| {
+        let fits = |entry: &&RaftEntry| {
             let first = total_bytes == 0;
             total_bytes += entry_bytes(entry);
             first || total_bytes <= limit_bytes
@@ -175,16 +187,18 @@ impl Log {
     }
 }
 
-/// Counts seconds one by one, so that a pause of the whole process counts as just one.
+/// Returns when a write of this size has timed out. It sleeps a second at a time, so that a pause
+/// of the whole process counts as only one second.
 async fn until_hung(size_bytes: usize) {
-    for _ in 0..WRITE_PATIENCE_S + size_bytes / SLOW_BYTES_PER_S {
+    for _ in 0..WRITE_TIMEOUT_S + size_bytes / SLOW_BYTES_PER_S {
         sleep(Duration::from_secs(1)).await;
     }
 }
 
-/// The allocator gives freed memory back to the kernel on whichever thread next calls it, and that is
-/// the one that keeps leases. A whole log at once would take it a tenth of a second.
-async fn free_slowly(entries: VecDeque<Entry>) {
+/// Frees purged entries gradually. The allocator returns freed memory to the kernel on whichever
+/// thread next calls it, which is the control thread. Freeing a whole log at once would stall that
+/// thread for a tenth of a second.
+async fn free_slowly(entries: VecDeque<RaftEntry>) {
     let mut freed_bytes = 0;
     for entry in entries {
         freed_bytes += entry_bytes(&entry);
@@ -198,11 +212,11 @@ fn stopped() -> io::Error {
     io::Error::other("a write to its log failed or hangs")
 }
 
-impl RaftLogReader<Types> for Log {
+impl RaftLogReader<Types> for RaftLog {
     async fn try_get_log_entries<R: RangeBounds<u64>>(
         &mut self,
         range: R,
-    ) -> io::Result<Vec<Entry>> {
+    ) -> io::Result<Vec<RaftEntry>> {
         let start = match range.start_bound() {
             Bound::Included(&index) => index,
             Bound::Excluded(&index) => index.saturating_add(1),
@@ -216,7 +230,11 @@ impl RaftLogReader<Types> for Log {
         Ok(self.read(start, end, usize::MAX))
     }
 
-    async fn limited_get_log_entries(&mut self, start: u64, end: u64) -> io::Result<Vec<Entry>> {
+    async fn limited_get_log_entries(
+        &mut self,
+        start: u64,
+        end: u64,
+    ) -> io::Result<Vec<RaftEntry>> {
         Ok(self.read(start, end, BATCH_BYTES))
     }
 
@@ -225,7 +243,7 @@ impl RaftLogReader<Types> for Log {
     }
 }
 
-impl RaftLogStorage<Types> for Log {
+impl RaftLogStorage<Types> for RaftLog {
     type LogReader = Self;
 
     async fn get_log_state(&mut self) -> io::Result<LogState<Types>> {
@@ -239,24 +257,24 @@ impl RaftLogStorage<Types> for Log {
 
     async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
         let (tell, flushed) = oneshot::channel();
-        self.change([Record::Vote(*vote)], Some(Box::new(|result| _ = tell.send(result))))?;
+        self.change([LogRecord::Vote(*vote)], Some(Box::new(|result| _ = tell.send(result))))?;
         flushed.await.map_err(|_| stopped())?
     }
 
     async fn append<I>(&mut self, entries: I, flushed: IOFlushed<Types>) -> io::Result<()>
     where
-        I: IntoIterator<Item = Entry>,
+        I: IntoIterator<Item = RaftEntry>,
     {
-        let records = entries.into_iter().map(|entry| Record::Append(Cow::Owned(entry)));
+        let records = entries.into_iter().map(|entry| LogRecord::Append(Cow::Owned(entry)));
         self.change(records, Some(Box::new(|result| flushed.io_completed(result))))
     }
 
     async fn truncate_after(&mut self, last: Option<LogId>) -> io::Result<()> {
-        self.change([Record::Truncate(last.next_index())], None)
+        self.change([LogRecord::Truncate(last.next_index())], None)
     }
 
     async fn purge(&mut self, last: LogId) -> io::Result<()> {
         tokio::spawn(free_slowly(self.0.state.lock().contents.purge(last)));
-        self.change([Record::Purge(last)], None)
+        self.change([LogRecord::Purge(last)], None)
     }
 }

@@ -9,48 +9,55 @@ use std::{borrow::Cow, collections::VecDeque, io};
 use openraft::LogIdOptionExt;
 use serde::{Deserialize, Serialize};
 
-use super::{Files, LoadError, damaged, decode_header, encode_header, frame};
+use super::{ReplicaFiles, ReplicaLoadError, damaged, decode_header, encode_header, frame};
 use crate::{
-    DiskFile, NewFile, Source,
-    raft::{Entry, LogId, Member, ReplicaId, Vote},
+    DiskFile, LazyBytes, NewFile,
+    raft::{LogId, RaftEntry, RaftMember, ReplicaId, Vote},
 };
+
+/// No real log gets this far, and Raft panics if an index overflows.
+pub(super) const MAX_INDEX: u64 = u64::MAX / 2;
+
+pub(super) fn index_too_high() -> io::Error {
+    io::Error::other("an impossible index in the log")
+}
 
 /// Which replica a log belongs to.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Identity {
+pub(crate) struct ReplicaIdentity {
     pub id: ReplicaId,
     /// Whom to ask about the shard while the log names no members.
-    pub contacts: Vec<Member>,
+    pub contacts: Vec<RaftMember>,
 }
 
 /// One change to a log.
 #[derive(Serialize, Deserialize)]
-pub(super) enum Record<'a> {
+pub(super) enum LogRecord<'a> {
     Vote(Vote),
-    Append(Cow<'a, Entry>),
+    Append(Cow<'a, RaftEntry>),
     /// Drops the entries from this index on.
     Truncate(u64),
     /// Drops the entries up to and including this one.
     Purge(LogId),
 }
 
-impl Record<'_> {
+impl LogRecord<'_> {
     pub fn encode(&self, records: &mut Vec<u8>) -> io::Result<()> {
         postcard::to_io(self, records).map(drop).map_err(io::Error::other)
     }
 }
 
-/// What a log's records add up to.
+/// The state of a log: the result of applying all its records.
 #[derive(Clone)]
-pub(crate) struct Contents {
-    pub identity: Identity,
+pub(crate) struct LogContents {
+    pub identity: ReplicaIdentity,
     pub vote: Option<Vote>,
     pub purged: Option<LogId>,
-    pub entries: VecDeque<Entry>,
+    pub entries: VecDeque<RaftEntry>,
 }
 
-impl Contents {
-    pub fn new(identity: Identity) -> Self {
+impl LogContents {
+    pub fn new(identity: ReplicaIdentity) -> Self {
         Self { identity, vote: None, purged: None, entries: VecDeque::new() }
     }
 
@@ -69,21 +76,25 @@ impl Contents {
         self.purged == Some(id) || entry.is_some_and(|entry| entry.log_id == id)
     }
 
-    pub(super) fn apply(&mut self, record: Record) -> io::Result<()> {
+    pub(super) fn apply(&mut self, record: LogRecord) -> io::Result<()> {
         match record {
-            Record::Vote(vote) => self.vote = Some(vote),
-            Record::Append(entry) if entry.log_id.index != self.last().next_index() => {
+            LogRecord::Vote(vote) => self.vote = Some(vote),
+            LogRecord::Append(entry) if entry.log_id.index != self.last().next_index() => {
                 return Err(io::Error::other("a gap in the log"));
             }
-            Record::Append(entry) => self.entries.push_back(entry.into_owned()),
-            Record::Truncate(index) => self.entries.truncate(self.count_before(index)),
-            Record::Purge(id) => drop(self.purge(id)),
+            LogRecord::Append(entry) if entry.log_id.index > MAX_INDEX => {
+                return Err(index_too_high());
+            }
+            LogRecord::Purge(id) if id.index > MAX_INDEX => return Err(index_too_high()),
+            LogRecord::Append(entry) => self.entries.push_back(entry.into_owned()),
+            LogRecord::Truncate(index) => self.entries.truncate(self.count_before(index)),
+            LogRecord::Purge(id) => drop(self.purge(id)),
         }
         Ok(())
     }
 
     /// Takes out the entries up to and including `id`.
-    pub(super) fn purge(&mut self, id: LogId) -> VecDeque<Entry> {
+    pub(super) fn purge(&mut self, id: LogId) -> VecDeque<RaftEntry> {
         let kept = self.entries.split_off(self.count_before(id.index.saturating_add(1)));
         self.purged = self.purged.max(Some(id));
         std::mem::replace(&mut self.entries, kept)
@@ -92,8 +103,8 @@ impl Contents {
     /// Writes a header, one frame and a seal.
     fn encode(&self, out: &mut dyn io::Write) -> io::Result<()> {
         let mut records = Vec::new();
-        let start = [self.vote.map(Record::Vote), self.purged.map(Record::Purge)];
-        let entries = self.entries.iter().map(|entry| Record::Append(Cow::Borrowed(entry)));
+        let start = [self.vote.map(LogRecord::Vote), self.purged.map(LogRecord::Purge)];
+        let entries = self.entries.iter().map(|entry| LogRecord::Append(Cow::Borrowed(entry)));
         start.into_iter().flatten().chain(entries).try_for_each(|it| it.encode(&mut records))?;
 
         let header = encode_header(&self.identity)?;
@@ -102,11 +113,12 @@ impl Contents {
         [header, body, seal].iter().try_for_each(|part| out.write_all(part))
     }
 
-    pub(super) fn decode(file: &[u8]) -> Result<Self, LoadError> {
-        let (identity, mut offset) = decode_header::<Identity>(file)?;
+    pub(super) fn decode(file: &[u8]) -> Result<(Self, Tail), ReplicaLoadError> {
+        let (identity, mut offset) = decode_header::<ReplicaIdentity>(file)?;
         let salt = identity.id;
-        let mut contents = Self::new(identity);
+        let (mut contents, mut last) = (Self::new(identity), (offset, &[][..]));
         while let Some((mut records, end)) = frame::decode(salt, offset, file) {
+            last = (offset, records);
             while !records.is_empty() {
                 let (record, rest) = postcard::take_from_bytes(records).map_err(damaged)?;
                 contents.apply(record).map_err(damaged)?;
@@ -120,8 +132,15 @@ impl Contents {
         if file[offset..].iter().any(|&byte| byte != 0) {
             tracing::warn!(offset, "dropping an unfinished write from the end of a log");
         }
-        Ok(contents)
+        Ok((contents, Tail { offset: last.0, records: last.1.to_vec() }))
     }
+}
+
+/// The last sound frame of a log's file, which is usually a seal. Every earlier frame was fsynced
+/// before this one was written, so this is the only one that may be in the kernel's cache alone.
+pub(crate) struct Tail {
+    offset: usize,
+    records: Vec<u8>,
 }
 
 /// A log's file, open for appending.
@@ -132,12 +151,33 @@ pub(super) struct LogFile {
 }
 
 impl LogFile {
-    /// Writes `contents` as a new file. An old one is never appended to: after a crash or a failed
-    /// fsync, some of what can be read from it may be only in the kernel's cache.
-    pub async fn create(files: &Files, contents: Contents) -> io::Result<Self> {
-        let (salt, source) = (contents.identity.id, Source::new(move |out| contents.encode(out)));
+    /// Writes `contents` as a new file.
+    pub async fn create(files: &ReplicaFiles, contents: LogContents) -> io::Result<Self> {
+        let (salt, source) =
+            (contents.identity.id, LazyBytes::new(move |out| contents.encode(out)));
         let NewFile { file, length_bytes } = files.disk.replace(&files.log_name(), source).await?;
         Ok(Self { file, salt, end: length_bytes as usize - frame::HEAD_BYTES })
+    }
+
+    /// Reopens the file that ends in `tail`, and makes the tail and the vote in `contents` durable.
+    /// The time that this takes does not grow with the log.
+    pub async fn resume(
+        files: &ReplicaFiles,
+        contents: &LogContents,
+        tail: Tail,
+    ) -> io::Result<Self> {
+        let NewFile { file, .. } = files.disk.reopen(&files.log_name()).await?;
+        let mut this = Self { file, salt: contents.identity.id, end: tail.offset };
+        // These are the very bytes that are there, so a crash now cannot tear a frame that was durable.
+        if !tail.records.is_empty() {
+            this.append(&tail.records).await?;
+        }
+        if let Some(vote) = contents.vote {
+            let mut records = Vec::new();
+            LogRecord::Vote(vote).encode(&mut records)?;
+            this.append(&records).await?;
+        }
+        Ok(this)
     }
 
     pub async fn append(&mut self, records: &[u8]) -> io::Result<()> {

@@ -1,6 +1,10 @@
 //! What a replica keeps on disk: `shard-N.log` and `shard-N.snapshot`.
 
+#[cfg(test)]
+mod conformance;
 mod frame;
+#[cfg(test)]
+mod fuzz;
 mod log;
 mod log_file;
 mod snapshot;
@@ -12,18 +16,18 @@ use kiln_types::{DISK_VERSION, ShardId};
 use openraft::EntryPayload;
 use serde::{Serialize, de::DeserializeOwned};
 
-pub(crate) use log::Log;
-pub(crate) use log_file::{Contents, Identity};
-pub(crate) use snapshot::{Image, Snapshots};
+pub(crate) use log::RaftLog;
+pub(crate) use log_file::{LogContents, ReplicaIdentity};
+pub(crate) use snapshot::{Snapshot, SnapshotImage, Snapshots};
 
 use crate::{
-    Disk,
-    raft::{LogId, Member, Membership},
+    ReplicaDisk,
+    raft::{LogId, Membership, RaftMember},
 };
 
 /// Why a replica cannot be read.
 #[derive(Debug, thiserror::Error)]
-pub(crate) enum LoadError {
+pub(crate) enum ReplicaLoadError {
     #[error("its files are damaged: {0}")]
     Damaged(String),
     #[error(
@@ -34,8 +38,8 @@ pub(crate) enum LoadError {
     Io(#[from] io::Error),
 }
 
-fn damaged(what: impl ToString) -> LoadError {
-    LoadError::Damaged(what.to_string())
+fn damaged(what: impl ToString) -> ReplicaLoadError {
+    ReplicaLoadError::Damaged(what.to_string())
 }
 
 /// The frame that starts every file: the format's version, then `header`.
@@ -45,28 +49,30 @@ fn encode_header(header: &impl Serialize) -> io::Result<Bytes> {
 }
 
 /// The header of `file`, and the offset of what follows it.
-fn decode_header<H: DeserializeOwned>(file: &[u8]) -> Result<(H, usize), LoadError> {
+fn decode_header<H: DeserializeOwned>(file: &[u8]) -> Result<(H, usize), ReplicaLoadError> {
     let (payload, end) = frame::decode(0, 0, file).ok_or_else(|| damaged("a bad header"))?;
     match postcard::take_from_bytes(payload).map_err(damaged)? {
         (DISK_VERSION, rest) => Ok((postcard::from_bytes(rest).map_err(damaged)?, end)),
-        (other, _) => Err(LoadError::Version(other)),
+        (other, _) => Err(ReplicaLoadError::Version(other)),
     }
 }
 
 /// One shard's files.
 #[derive(Clone)]
-pub(crate) struct Files {
-    pub disk: Arc<dyn Disk>,
+pub(crate) struct ReplicaFiles {
+    pub disk: Arc<dyn ReplicaDisk>,
     pub shard: ShardId,
 }
 
 /// All that a replica had on disk.
-pub(crate) struct Saved {
-    pub log: Contents,
-    pub snapshot: Option<Image>,
+pub(crate) struct SavedReplica {
+    pub log: LogContents,
+    /// `None` if the log's file must be written afresh.
+    pub tail: Option<log_file::Tail>,
+    pub snapshot: Option<SnapshotImage>,
 }
 
-impl Files {
+impl ReplicaFiles {
     /// The shard whose log is called `name`.
     pub fn shard_of(name: &str) -> Option<ShardId> {
         name.strip_prefix("shard-")?.strip_suffix(".log")?.parse().ok().map(ShardId)
@@ -81,26 +87,34 @@ impl Files {
     }
 
     /// Reads and checks everything, and writes nothing.
-    pub async fn load(&self) -> Result<Option<Saved>, LoadError> {
-        let Some(file) = self.disk.read(&self.log_name()).await? else { return Ok(None) };
-        let mut log = Contents::decode(&file)?;
-        let snapshot = Image::read(self, log.identity.id).await?;
+    pub async fn load(&self) -> Result<Option<SavedReplica>, ReplicaLoadError> {
+        let (log_name, snapshot_name) = (self.log_name(), self.snapshot_name());
+        let read_log = async {
+            self.disk.read(&log_name).await?.map(|file| LogContents::decode(&file)).transpose()
+        };
+        let (log, snapshot) = futures::join!(read_log, self.disk.read(&snapshot_name));
+        let Some((mut log, tail)) = log? else { return Ok(None) };
+        let snapshot = SnapshotImage::decode(snapshot?, log.identity.id).await?;
         let covered = snapshot.as_ref().and_then(|image| image.meta.last_log_id);
+        if covered.is_some_and(|id| id.index > log_file::MAX_INDEX) {
+            return Err(damaged(log_file::index_too_high()));
+        }
         if covered < log.purged {
             return Err(damaged("the snapshot ends before the log starts"));
         }
         // A crash while a leader's snapshot was being installed leaves the log that it replaces.
-        if let Some(covered) = covered.filter(|&covered| !log.holds(covered)) {
+        let replaced = covered.filter(|&covered| !log.holds(covered));
+        if replaced.is_some() {
             log.entries.clear();
-            log.purged = Some(covered);
+            log.purged = replaced;
         }
-        Ok(Some(Saved { log, snapshot }))
+        Ok(Some(SavedReplica { log, tail: replaced.is_none().then_some(tail), snapshot }))
     }
 
-    /// Whom a damaged log names in its header, if that much is sound.
-    pub async fn contacts(&self) -> Option<Vec<Member>> {
+    /// The contacts in a damaged log's header, if the header is intact.
+    pub async fn contacts(&self) -> Option<Vec<RaftMember>> {
         let file = self.disk.read(&self.log_name()).await.ok()??;
-        Some(decode_header::<Identity>(&file).ok()?.0.contacts)
+        Some(decode_header::<ReplicaIdentity>(&file).ok()?.0.contacts)
     }
 
     /// Removes the replica. The log goes first, since without it a snapshot is ignored.
@@ -110,7 +124,7 @@ impl Files {
     }
 }
 
-impl Saved {
+impl SavedReplica {
     /// The end of the log.
     pub fn last(&self) -> Option<LogId> {
         self.log.last()

@@ -9,49 +9,58 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
 
-use super::{Files, LoadError, damaged, decode_header, encode_header};
+use super::{ReplicaFiles, ReplicaLoadError, damaged, decode_header, encode_header};
 use crate::{
-    Source,
+    LazyBytes,
     config::BATCH_BYTES,
-    raft::{LogId, Place, ReplicaId, SnapshotMeta},
+    raft::{BatchId, LogId, ReplicaId, SnapshotMeta, Types},
 };
 
 /// A state machine as of one entry.
 #[derive(Clone)]
-pub(crate) struct Image {
+pub(crate) struct SnapshotImage {
     pub meta: SnapshotMeta,
     /// The batch that is due next.
-    pub due: Place,
+    pub next_batch_id: BatchId,
     pub state: Bytes,
+}
+
+/// A snapshot as openraft sees it.
+pub(crate) type Snapshot = openraft::type_config::alias::SnapshotOf<Types, SnapshotImage>;
+
+impl From<SnapshotImage> for Snapshot {
+    fn from(image: SnapshotImage) -> Self {
+        Self { meta: image.meta.clone(), snapshot: image }
+    }
 }
 
 #[derive(Serialize, Deserialize)]
 struct Header {
     owner: ReplicaId,
     meta: SnapshotMeta,
-    due: Place,
+    next_batch_id: BatchId,
     state_bytes: u64,
     checksum: u32,
 }
 
-/// Yields as it goes, since the thread that runs it also keeps leases.
+/// Computes the checksum, and yields between chunks because it runs on the control thread.
 async fn checksum(state: &[u8]) -> u32 {
     let mut hasher = crc32fast::Hasher::new();
-    for piece in state.chunks(BATCH_BYTES) {
-        hasher.update(piece);
+    for chunk in state.chunks(BATCH_BYTES) {
+        hasher.update(chunk);
         tokio::task::yield_now().await;
     }
     hasher.finalize()
 }
 
-/// Measures what is written to it.
+/// Computes the length and the checksum of what is written to it.
 #[derive(Default)]
-struct Gauge {
+struct ChecksumWriter {
     hasher: crc32fast::Hasher,
     size_bytes: u64,
 }
 
-impl Write for Gauge {
+impl Write for ChecksumWriter {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         self.hasher.update(bytes);
         self.size_bytes += bytes.len() as u64;
@@ -63,10 +72,13 @@ impl Write for Gauge {
     }
 }
 
-impl Image {
-    /// The snapshot of the replica `owner`, if it has one.
-    pub(super) async fn read(files: &Files, owner: ReplicaId) -> Result<Option<Self>, LoadError> {
-        let Some(file) = files.disk.read(&files.snapshot_name()).await? else { return Ok(None) };
+impl SnapshotImage {
+    /// The snapshot in `file`, if there is one and it belongs to the replica `owner`.
+    pub(super) async fn decode(
+        file: Option<Bytes>,
+        owner: ReplicaId,
+    ) -> Result<Option<Self>, ReplicaLoadError> {
+        let Some(file) = file else { return Ok(None) };
         let (header, start) = decode_header::<Header>(&file)?;
         if header.owner != owner {
             return Ok(None);
@@ -75,16 +87,18 @@ impl Image {
         if state.len() as u64 != header.state_bytes || checksum(&state).await != header.checksum {
             return Err(damaged("the snapshot fails its checksum"));
         }
-        Ok(Some(Self { meta: header.meta, due: header.due, state }))
+        Ok(Some(Self { meta: header.meta, next_batch_id: header.next_batch_id, state }))
     }
 }
 
 /// A running replica's newest snapshot.
 pub(crate) struct Snapshots {
-    files: Files,
+    files: ReplicaFiles,
     owner: ReplicaId,
     newest: Mutex<Newest>,
     size_bytes: AtomicU64,
+    /// Raft asks for the snapshot twice as it starts, and is given the one that was just loaded.
+    loaded: parking_lot::Mutex<Option<SnapshotImage>>,
 }
 
 enum Newest {
@@ -93,8 +107,29 @@ enum Newest {
 }
 
 impl Snapshots {
-    pub fn new(files: Files, owner: ReplicaId) -> Self {
-        Self { files, owner, newest: Mutex::new(Newest::Covers(None)), size_bytes: 0.into() }
+    pub fn new(files: ReplicaFiles, owner: ReplicaId) -> Self {
+        Self {
+            files,
+            owner,
+            newest: Mutex::new(Newest::Covers(None)),
+            size_bytes: AtomicU64::new(0),
+            loaded: parking_lot::Mutex::default(),
+        }
+    }
+
+    /// Takes `image`, which was loaded from the file, as the newest. It need not be written again,
+    /// since a snapshot's file gets its name only once it has been fsynced.
+    pub async fn adopt(&self, image: SnapshotImage) -> io::Result<()> {
+        let file = self.files.disk.reopen(&self.files.snapshot_name()).await?;
+        *self.newest.lock().await = Newest::Covers(image.meta.last_log_id);
+        self.size_bytes.store(file.length_bytes, Relaxed);
+        *self.loaded.lock() = Some(image);
+        Ok(())
+    }
+
+    /// Frees the image that was adopted. From now on, a read goes to the file.
+    pub fn unload(&self) {
+        self.loaded.lock().take();
     }
 
     /// How much the log should grow before the next: three to four quarters of this one's size, so
@@ -104,26 +139,36 @@ impl Snapshots {
         self.size_bytes.load(Relaxed) / 64 * (64 - self.owner % 17)
     }
 
-    pub async fn read(&self) -> io::Result<Option<Image>> {
-        Image::read(&self.files, self.owner).await.map_err(io::Error::other)
+    pub async fn read(&self) -> io::Result<Option<SnapshotImage>> {
+        if let Some(image) = self.loaded.lock().clone() {
+            return Ok(Some(image));
+        }
+        let file = self.files.disk.read(&self.files.snapshot_name()).await?;
+        SnapshotImage::decode(file, self.owner).await.map_err(io::Error::other)
     }
 
-    pub async fn save(&self, image: &Image) -> io::Result<()> {
-        self.save_from(image.meta.clone(), image.due, image.state.clone().into()).await
+    pub async fn save(&self, image: &SnapshotImage) -> io::Result<()> {
+        self.save_from(image.meta.clone(), image.next_batch_id, image.state.clone().into()).await
     }
 
     /// Makes a snapshot durable, unless a later one has overtaken it.
-    pub async fn save_from(&self, meta: SnapshotMeta, due: Place, state: Source) -> io::Result<()> {
+    pub async fn save_from(
+        &self,
+        meta: SnapshotMeta,
+        next_batch_id: BatchId,
+        state: LazyBytes,
+    ) -> io::Result<()> {
         let Newest::Covers(covered) = &mut *self.newest.lock().await else {
             return Err(io::Error::other("the replica has stopped"));
         };
         let (owner, covers) = (self.owner, meta.last_log_id);
         if covers > *covered {
-            let file = Source::new(move |out| {
-                let mut gauge = Gauge::default();
-                state.write_to(&mut gauge)?;
-                let (state_bytes, checksum) = (gauge.size_bytes, gauge.hasher.finalize());
-                let header = Header { owner, meta: meta.clone(), due, state_bytes, checksum };
+            let file = LazyBytes::new(move |out| {
+                let mut measured = ChecksumWriter::default();
+                state.write_to(&mut measured)?;
+                let (state_bytes, checksum) = (measured.size_bytes, measured.hasher.finalize());
+                let header =
+                    Header { owner, meta: meta.clone(), next_batch_id, state_bytes, checksum };
                 out.write_all(&encode_header(&header)?)?;
                 state.write_to(out)
             });

@@ -6,35 +6,69 @@ use openraft::type_config::alias::CommittedLeaderIdOf;
 
 use super::{log_file::*, *};
 use crate::{
-    Folder, MemoryDisk,
-    raft::{Entry, Place, Proposal, SnapshotMeta, Types, Vote},
+    FolderDisk, MemoryDisk,
+    raft::{BatchId, Proposal, RaftEntry, SnapshotMeta, Types, Vote},
 };
 
-const OWNER: u64 = 7;
+pub(super) const OWNER: u64 = 7;
 
-fn entry(index: u64) -> Entry {
+pub(super) fn entry(index: u64) -> RaftEntry {
     let commands = vec![index as u8; 40].into();
-    Entry {
+    RaftEntry {
         log_id: LogId::new(CommittedLeaderIdOf::<Types>::new(1), index),
-        payload: EntryPayload::Normal(Proposal::Batch { place: Place::default(), commands }),
+        payload: EntryPayload::Normal(Proposal::Batch { batch_id: BatchId::default(), commands }),
     }
 }
 
-fn files(disk: impl Disk) -> Files {
-    Files { disk: Arc::new(disk), shard: ShardId(0) }
+pub(super) fn files(disk: impl ReplicaDisk) -> ReplicaFiles {
+    ReplicaFiles { disk: Arc::new(disk), shard: ShardId(0) }
 }
 
 /// A log of `count` entries, each fsynced by itself.
-async fn log_of(files: &Files, count: u64) -> Vec<u8> {
-    let mut contents = Contents::new(Identity { id: OWNER, contacts: Vec::new() });
+async fn log_of(files: &ReplicaFiles, count: u64) -> Vec<u8> {
+    let mut contents = LogContents::new(ReplicaIdentity { id: OWNER, contacts: Vec::new() });
     contents.vote = Some(Vote::new(1, OWNER));
     let mut file = LogFile::create(files, contents).await.unwrap();
     for index in 0..count {
-        let mut records = Vec::new();
-        Record::Append(Cow::Owned(entry(index))).encode(&mut records).unwrap();
-        file.append(&records).await.unwrap();
+        append(&mut file, index).await.unwrap();
     }
     files.disk.read(&files.log_name()).await.unwrap().unwrap().to_vec()
+}
+
+async fn append(file: &mut LogFile, index: u64) -> io::Result<()> {
+    let mut records = Vec::new();
+    LogRecord::Append(Cow::Owned(entry(index))).encode(&mut records)?;
+    file.append(&records).await
+}
+
+async fn resume(files: &ReplicaFiles) -> LogFile {
+    let saved = files.load().await.unwrap().unwrap();
+    LogFile::resume(files, &saved.log, saved.tail.unwrap()).await.unwrap()
+}
+
+#[tokio::test]
+async fn a_restart_makes_durable_an_entry_that_a_failed_fsync_left_only_in_the_cache() {
+    let disk = MemoryDisk::default();
+    let files = files(disk.clone());
+    log_of(&files, 2).await;
+    let mut file = resume(&files).await;
+    disk.set_failing(true);
+    append(&mut file, 2).await.unwrap_err();
+    disk.set_failing(false);
+    append(&mut resume(&files).await, 3).await.unwrap();
+    disk.lose_power(|| false);
+    assert_eq!(files.load().await.unwrap().unwrap().last(), Some(entry(3).log_id));
+}
+
+#[tokio::test]
+async fn a_log_goes_on_over_a_torn_write_that_is_longer_than_what_follows() {
+    let files = files(MemoryDisk::default());
+    let mut torn = log_of(&files, 2).await;
+    torn.truncate(torn.len() - frame::HEAD_BYTES);
+    torn.extend(&frame::encode(OWNER, torn.len(), &[0xa5; 1_000]).unwrap()[..900]);
+    files.disk.replace(&files.log_name(), torn.into()).await.unwrap();
+    append(&mut resume(&files).await, 2).await.unwrap();
+    assert_eq!(files.load().await.unwrap().unwrap().last(), Some(entry(2).log_id));
 }
 
 fn flips(file: &[u8]) -> impl Iterator<Item = Vec<u8>> {
@@ -49,7 +83,7 @@ fn flips(file: &[u8]) -> impl Iterator<Item = Vec<u8>> {
 async fn no_flipped_bit_shortens_the_log_unnoticed() {
     let file = log_of(&files(MemoryDisk::default()), 5).await;
     let mut harmless = 0;
-    for contents in flips(&file).filter_map(|flipped| Contents::decode(&flipped).ok()) {
+    for (contents, _) in flips(&file).filter_map(|flipped| LogContents::decode(&flipped).ok()) {
         assert_eq!((contents.entries.len(), contents.vote), (5, Some(Vote::new(1, OWNER))));
         harmless += 1;
     }
@@ -67,11 +101,11 @@ async fn a_torn_last_write_is_dropped_whichever_pieces_of_it_landed() {
         for landed in 0..(1u32 << pieces.len()) - 1 {
             let mut torn = before.clone();
             torn.resize(end, filler);
-            for (index, piece) in pieces.iter().enumerate().filter(|it| landed >> it.0 & 1 == 1) {
-                torn[start + index * 8..][..piece.len()].copy_from_slice(piece);
+            for (index, chunk) in pieces.iter().enumerate().filter(|it| landed >> it.0 & 1 == 1) {
+                torn[start + index * 8..][..chunk.len()].copy_from_slice(chunk);
             }
             let whole = torn == after[..end];
-            assert_eq!(Contents::decode(&torn).unwrap().entries.len(), 2 + usize::from(whole));
+            assert_eq!(LogContents::decode(&torn).unwrap().0.entries.len(), 2 + usize::from(whole));
         }
     }
 }
@@ -81,13 +115,14 @@ async fn every_flipped_bit_in_a_snapshot_is_noticed() {
     let files = files(MemoryDisk::default());
     log_of(&files, 2).await;
     let meta = SnapshotMeta { last_log_id: Some(entry(1).log_id), ..Default::default() };
-    let image = Image { meta, due: Place::default(), state: "the state".into() };
+    let image =
+        SnapshotImage { meta, next_batch_id: BatchId::default(), state: "the state".into() };
     Snapshots::new(files.clone(), OWNER).save(&image).await.unwrap();
     assert_eq!(files.load().await.unwrap().unwrap().snapshot.unwrap().state, image.state);
     let file = files.disk.read(&files.snapshot_name()).await.unwrap().unwrap();
     for flipped in flips(&file) {
         files.disk.replace(&files.snapshot_name(), flipped.into()).await.unwrap();
-        assert!(matches!(files.load().await, Err(LoadError::Damaged(_))));
+        assert!(matches!(files.load().await, Err(ReplicaLoadError::Damaged(_))));
     }
 }
 
@@ -95,11 +130,13 @@ async fn every_flipped_bit_in_a_snapshot_is_noticed() {
 async fn a_log_or_a_snapshot_in_a_later_format_is_refused_by_number_and_not_taken_for_damage() {
     let (later, parent) = (DISK_VERSION + 1, tempfile::tempdir().unwrap());
     let file = frame::encode(0, 0, &postcard::to_stdvec(&(later, "anything")).unwrap()).unwrap();
-    let files = files(Folder::new(parent.path()));
+    let files = files(FolderDisk::new(parent.path()));
     log_of(&files, 3).await;
     for name in [files.snapshot_name(), files.log_name()] {
         files.disk.replace(&name, file.clone().into()).await.unwrap();
-        assert!(matches!(files.load().await, Err(LoadError::Version(found)) if found == later));
+        assert!(
+            matches!(files.load().await, Err(ReplicaLoadError::Version(found)) if found == later)
+        );
         files.disk.remove(&name).await.unwrap();
     }
 }
@@ -107,7 +144,7 @@ async fn a_log_or_a_snapshot_in_a_later_format_is_refused_by_number_and_not_take
 #[tokio::test]
 async fn a_real_folder_keeps_a_log_until_it_is_erased() {
     let parent = tempfile::tempdir().unwrap();
-    let files = files(Folder::new(parent.path().join("not/made/yet")));
+    let files = files(FolderDisk::new(parent.path().join("not/made/yet")));
     assert!(files.load().await.unwrap().is_none());
     log_of(&files, 3).await;
     assert_eq!(files.disk.list().await.unwrap(), [files.log_name()]);

@@ -1,11 +1,12 @@
 //! Disks that come back old, empty or damaged, and disks that fail.
 
-use kiln_consensus::{Deposed, MemoryImage, ReplicaRole, vouch};
+use kiln_consensus::{LeadershipLost, MemoryImage, ReplicaRole, force_recover};
 use tokio::time::sleep;
 
 use crate::cluster::{A_WHILE, Cluster, SHARD};
 
-/// Commits on nodes 0 and 1 alone, kills node 0, and starts a spoilt node 1 beside a stale node 2.
+/// Commits on nodes 0 and 1 alone, kills node 0, and starts node 1 with a bad disk beside a stale
+/// node 2.
 async fn check_nothing_is_lost(spoil: impl FnOnce(&Cluster, &MemoryImage)) {
     let mut cluster = Cluster::new(3, 3).await;
     cluster.commit("a").await;
@@ -62,22 +63,22 @@ async fn an_old_disk_does_not_vote_for_a_stale_log_once_it_has_its_floor() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_old_disk_does_not_revive_a_deposed_leader() {
+async fn an_old_disk_does_not_revive_a_former_leader() {
     let mut cluster = Cluster::new(3, 3).await;
     cluster.commit("a").await;
     cluster.settle(&[0, 1, 2], &["a"]).await;
     let backups = [1, 2].map(|node| cluster.nodes[node].disk.image());
     let (_, old) = cluster.leader().await;
     cluster.nodes[0].endpoint.cut();
-    cluster.until("another leads", |it| it.reign().is_some_and(|(node, _)| node != 0)).await;
+    cluster.until("another leads", |it| it.leadership().is_some_and(|(node, _)| node != 0)).await;
     cluster.commit("b").await;
     cluster.kill(1).await;
     cluster.kill(2).await;
     cluster.nodes[1].disk.restore(&backups[0]);
     cluster.start(1).await;
     cluster.nodes[0].endpoint.heal();
-    assert_eq!(old.confirm().await, Err(Deposed));
-    cluster.until("it hears so", |it| it.reign().is_none()).await;
+    assert_eq!(old.confirm().await, Err(LeadershipLost));
+    cluster.until("it hears so", |it| it.leadership().is_none()).await;
     cluster.stays_leaderless().await;
     cluster.start(2).await;
     cluster.settle(&[0, 1, 2], &["a", "b"]).await;
@@ -101,7 +102,7 @@ async fn a_shard_that_lost_most_disks_refuses_and_says_why() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_operator_can_vouch_for_disks_when_a_replica_never_returns() {
+async fn an_operator_can_force_recovery_when_a_replica_never_returns() {
     let mut cluster = Cluster::new(3, 3).await;
     cluster.commit("a").await;
     for node in 0..3 {
@@ -112,7 +113,9 @@ async fn an_operator_can_vouch_for_disks_when_a_replica_never_returns() {
     cluster.stays_leaderless().await;
     for node in [1, 2] {
         assert_eq!(cluster.role(node), Some(ReplicaRole::Recovering));
-        vouch(&cluster.operator(), SHARD, cluster.nodes[node].endpoint.address()).await.unwrap();
+        force_recover(&cluster.operator(), SHARD, cluster.nodes[node].endpoint.address())
+            .await
+            .unwrap();
     }
     cluster.commit("b").await;
     assert_eq!(cluster.list(cluster.leader().await.0), ["a", "b"]);
@@ -138,7 +141,7 @@ async fn a_leader_whose_disk_fills_hands_over_and_returns_later() {
     cluster.commit("a").await;
     cluster.nodes[0].disk.set_failing(true);
     cluster.leader().await.1.propose("b".into());
-    cluster.until("another leads", |it| it.reign().is_some_and(|(node, _)| node != 0)).await;
+    cluster.until("another leads", |it| it.leadership().is_some_and(|(node, _)| node != 0)).await;
     cluster.commit("c").await;
     cluster.nodes[0].disk.set_failing(false);
     cluster.settle(&[0, 1, 2], &cluster.list(cluster.leader().await.0)).await;
@@ -164,7 +167,7 @@ async fn a_leader_whose_fsync_hangs_steps_down_and_does_not_keep_the_others_from
     cluster.commit("a").await;
     cluster.nodes[0].disk.set_sync_time(12 * A_WHILE);
     cluster.leader().await.1.propose("b".into());
-    cluster.until("another leads", |it| it.reign().is_some_and(|(node, _)| node != 0)).await;
+    cluster.until("another leads", |it| it.leadership().is_some_and(|(node, _)| node != 0)).await;
     assert!(cluster.status(0).unwrap().trouble.unwrap().contains("hangs"));
     cluster.nodes[0].disk.set_sync_time(Default::default());
     cluster.kill(1).await;

@@ -3,10 +3,11 @@
 use std::{sync::Arc, time::Duration};
 
 use kiln_consensus::{
-    Config, Event, MemoryDisk, Reign, Replica, ReplicaRole, ReplicaStatus, Replicas, found,
+    ConsensusConfig, Leadership, MemoryDisk, Replica, ReplicaEvent, ReplicaRole, ReplicaStatus,
+    Replicas, bootstrap,
 };
 use kiln_net::{
-    Role, Router,
+    Access, Call, Lane, Network, Role, Router,
     testing::{Endpoint, Hub},
 };
 use kiln_types::{Incarnation, NodeId, NodeInfo, NodeRef, ShardId};
@@ -14,13 +15,24 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 pub const SHARD: ShardId = ShardId(0);
-/// Longer than any timeout but [`Config::replace_after`].
+/// Longer than any timeout but [`ConsensusConfig::replace_after`].
 pub const A_WHILE: Duration = Duration::from_secs(15);
+
+/// Stands for any other control call that a node may be busy with.
+#[derive(serde::Serialize, serde::Deserialize)]
+pub struct Unanswered(pub bytes::Bytes);
+
+impl Call for Unanswered {
+    const METHOD: &'static str = "test.unanswered";
+    const LANE: Lane = Lane::Control;
+    const ACCESS: Access = Access::Node;
+    type Reply = ();
+}
 
 #[derive(Default)]
 pub struct Applied {
     pub list: Vec<String>,
-    pub reign: Option<Reign<String>>,
+    pub leadership: Option<Leadership<String>>,
     pub restores: usize,
 }
 
@@ -28,6 +40,8 @@ pub struct Node {
     pub info: NodeInfo,
     pub disk: MemoryDisk,
     pub endpoint: Endpoint,
+    /// What the rest of the node would make its calls on.
+    pub network: Network,
     pub applied: Arc<Mutex<Applied>>,
     replicas: Option<Replicas<String>>,
 }
@@ -35,23 +49,25 @@ pub struct Node {
 pub struct Cluster {
     pub hub: Hub,
     pub nodes: Vec<Node>,
-    pub config: Config,
+    pub config: ConsensusConfig,
 }
 
 async fn apply(mut replica: Replica<String>, applied: &Mutex<Applied>) {
     while let Some(event) = replica.events.recv().await {
         let mut applied = applied.lock();
         match event {
-            Event::Committed(commands) => applied.list.extend(commands),
-            Event::Restore(state) => {
+            ReplicaEvent::Committed(commands) => applied.list.extend(commands),
+            ReplicaEvent::Restore(state) => {
                 applied.list = postcard::from_bytes(&state).unwrap();
                 applied.restores += 1;
             }
-            Event::Snapshot(reply) => {
+            ReplicaEvent::Snapshot(reply) => {
                 _ = reply.send(postcard::to_stdvec(&applied.list).unwrap().into());
             }
-            Event::Lead(reign) => assert!(applied.reign.replace(reign).is_none()),
-            Event::Follow => assert!(applied.reign.take().is_some()),
+            ReplicaEvent::Lead(leadership) => {
+                assert!(applied.leadership.replace(leadership).is_none())
+            }
+            ReplicaEvent::Follow => assert!(applied.leadership.take().is_some()),
         }
     }
     *applied.lock() = Applied::default();
@@ -60,7 +76,8 @@ async fn apply(mut replica: Replica<String>, applied: &Mutex<Applied>) {
 impl Cluster {
     /// `node_count` nodes, of which the first `replica_count` hold the shard.
     pub async fn new(node_count: usize, replica_count: usize) -> Self {
-        let config = Config { snapshot_after_bytes: 64 << 10, ..Config::default() };
+        let config =
+            ConsensusConfig { snapshot_after_bytes: 64 << 10, ..ConsensusConfig::default() };
         let mut cluster = Self { hub: Hub::new(), nodes: Vec::new(), config };
         for index in 0..node_count {
             let name = format!("n{index}");
@@ -72,23 +89,25 @@ impl Cluster {
                 name,
                 slots: 0,
                 memory_bytes: 0,
+                disk_bytes: 0,
                 labels: Default::default(),
             };
             let (disk, applied) = <(MemoryDisk, _)>::default();
             disk.set_sync_time(Duration::from_millis(1));
-            cluster.nodes.push(Node { info, disk, endpoint, applied, replicas: None });
+            let network = endpoint.network();
+            cluster.nodes.push(Node { info, disk, endpoint, network, applied, replicas: None });
             cluster.start(index).await;
         }
-        cluster.found(replica_count).await;
+        cluster.bootstrap(replica_count).await;
         cluster
     }
 
-    pub async fn found(&self, replica_count: usize) {
+    pub async fn bootstrap(&self, replica_count: usize) {
         let members: Vec<_> = self.nodes.iter().map(|node| node.endpoint.address()).collect();
-        found(&self.operator(), SHARD, &members[..replica_count]).await.unwrap();
+        bootstrap(&self.operator(), SHARD, &members[..replica_count]).await.unwrap();
     }
 
-    pub fn operator(&self) -> kiln_net::Network {
+    pub fn operator(&self) -> Network {
         self.hub.endpoint("operator", Role::Operator).network()
     }
 
@@ -96,11 +115,13 @@ impl Cluster {
         let node = &mut self.nodes[index];
         node.info.node.incarnation.0 += 1000;
         node.info.node.address = node.endpoint.address();
-        let (disk, network) = (node.disk.clone(), node.endpoint.network());
+        node.network = node.endpoint.network();
+        let (disk, network) = (node.disk.clone(), node.network.clone());
         let (replicas, mut started) =
             Replicas::open(disk, &node.info, network, self.config.clone()).await.unwrap();
         let mut router = Router::new();
         replicas.serve(&mut router);
+        router.on_call(|_, Unanswered(_)| std::future::pending());
         node.endpoint.serve(router);
         node.replicas = Some(replicas);
         node.applied = Arc::default();
@@ -132,10 +153,13 @@ impl Cluster {
         self.nodes[index].applied.lock().list.clone()
     }
 
-    /// The newest reign that any node believes in.
-    pub fn reign(&self) -> Option<(usize, Reign<String>)> {
-        let reigns = self.nodes.iter().map(|node| node.applied.lock().reign.clone()).enumerate();
-        reigns.filter_map(|(index, reign)| Some((index, reign?))).max_by_key(|it| it.1.term())
+    /// The newest leadership that any node believes in.
+    pub fn leadership(&self) -> Option<(usize, Leadership<String>)> {
+        let leaderships =
+            self.nodes.iter().map(|node| node.applied.lock().leadership.clone()).enumerate();
+        leaderships
+            .filter_map(|(index, leadership)| Some((index, leadership?)))
+            .max_by_key(|it| it.1.term())
     }
 
     pub async fn until(&self, what: &str, holds: impl Fn(&Self) -> bool) {
@@ -147,14 +171,14 @@ impl Cluster {
         }
     }
 
-    pub async fn leader(&self) -> (usize, Reign<String>) {
-        self.until("someone leads", |cluster| cluster.reign().is_some()).await;
-        self.reign().unwrap()
+    pub async fn leader(&self) -> (usize, Leadership<String>) {
+        self.until("someone leads", |cluster| cluster.leadership().is_some()).await;
+        self.leadership().unwrap()
     }
 
     pub async fn commit(&self, command: &str) {
-        let (leader, reign) = self.leader().await;
-        reign.propose(command.into());
+        let (leader, leadership) = self.leader().await;
+        leadership.propose(command.into());
         let last = |cluster: &Self| cluster.nodes[leader].applied.lock().list.last().cloned();
         self.until("it commits", |cluster| last(cluster).as_deref() == Some(command)).await;
     }
@@ -183,7 +207,7 @@ impl Cluster {
     pub async fn stays_leaderless(&self) {
         let end = Instant::now() + A_WHILE;
         self.until("time passes", |cluster| {
-            assert!(cluster.reign().is_none(), "a replica led without a safe quorum");
+            assert!(cluster.leadership().is_none(), "a replica led without a safe quorum");
             Instant::now() > end
         })
         .await;

@@ -20,7 +20,7 @@ async fn after_power_loss_three_carry_on_and_replace_the_one_that_never_returns(
     cluster.settle(&[1, 2, 3, 4], &["a", "b"]).await;
 }
 
-/// Commits on nodes 0, 1 and 2 alone, and then kills all four and turns node 1's disk back.
+/// Commits on nodes 0, 1 and 2 alone, and then kills all four and rolls node 1's disk back.
 async fn with_old_disk_and_stale_replica() -> Cluster {
     let mut cluster = Cluster::new(4, 4).await;
     cluster.commit("a").await;

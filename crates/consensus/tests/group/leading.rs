@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use kiln_consensus::Deposed;
+use kiln_consensus::LeadershipLost;
 use tokio::time::{Instant, sleep};
 
-use crate::cluster::{A_WHILE, Cluster};
+use crate::cluster::{A_WHILE, Cluster, Unanswered};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -15,15 +15,15 @@ async fn shards_of_any_size_commit_in_order_and_survive_power_loss() {
         let began = Instant::now();
         let mut cluster = Cluster::new(size, size).await;
         let all: Vec<_> = (0..size).collect();
-        let (leader, reign) = cluster.leader().await;
+        let (leader, leadership) = cluster.leader().await;
         assert_eq!(leader, 0);
         assert!(began.elapsed() < SECOND / 2);
         let commands: Vec<_> = (0..500).map(|number| number.to_string()).collect();
         for command in &commands {
-            reign.propose(command.clone());
+            leadership.propose(command.clone());
             tokio::task::yield_now().await;
         }
-        assert_eq!(reign.confirm().await, Ok(()));
+        assert_eq!(leadership.confirm().await, Ok(()));
         cluster.settle(&all, &commands).await;
 
         for &node in &all {
@@ -36,7 +36,7 @@ async fn shards_of_any_size_commit_in_order_and_survive_power_loss() {
         let (leader, next) = cluster.leader().await;
         assert!(began.elapsed() < SECOND / 2, "{size} took {:?}", began.elapsed());
         assert_eq!((leader, cluster.list(leader)), (0, commands));
-        assert!(next.term() > reign.term());
+        assert!(next.term() > leadership.term());
     }
 }
 
@@ -60,8 +60,8 @@ async fn a_leader_that_is_cut_off_confirms_nothing_and_commits_nothing() {
     cluster.nodes[0].endpoint.cut();
     let began = Instant::now();
     old.propose("lost".into());
-    assert_eq!(old.confirm().await, Err(Deposed));
-    cluster.until("another leads", |it| it.reign().is_some_and(|(node, _)| node != 0)).await;
+    assert_eq!(old.confirm().await, Err(LeadershipLost));
+    cluster.until("another leads", |it| it.leadership().is_some_and(|(node, _)| node != 0)).await;
     cluster.commit("b").await;
     assert!(began.elapsed() < 3 * SECOND);
     cluster.nodes[0].endpoint.heal();
@@ -70,26 +70,51 @@ async fn a_leader_that_is_cut_off_confirms_nothing_and_commits_nothing() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_leader_whose_machine_is_out_of_reach_is_succeeded_within_a_second() {
+    for size in [3, 4] {
+        let cluster = Cluster::new(size, size).await;
+        sleep(A_WHILE).await;
+        cluster.nodes[0].endpoint.cut();
+        let began = Instant::now();
+        cluster
+            .until("another leads", |it| it.leadership().is_some_and(|(node, _)| node != 0))
+            .await;
+        cluster.commit("a").await;
+        assert!(began.elapsed() < SECOND, "{size} took {:?}", began.elapsed());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_that_stalls_on_a_machine_that_answers_is_waited_for() {
+    let cluster = Cluster::new(3, 3).await;
+    sleep(A_WHILE).await;
+    cluster.nodes[0].endpoint.stall();
+    let began = Instant::now();
+    cluster.until("another leads", |it| it.leadership().is_some_and(|(node, _)| node != 0)).await;
+    assert!(began.elapsed() > SECOND * 3 / 2, "took {:?}", began.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
 async fn slow_fsyncs_cause_no_election() {
     let cluster = Cluster::new(3, 3).await;
-    let (_, reign) = cluster.leader().await;
+    let (_, leadership) = cluster.leader().await;
     cluster.nodes.iter().for_each(|node| node.disk.set_sync_time(2 * SECOND));
     for command in ["a", "b", "c"] {
         cluster.commit(command).await;
     }
-    assert_eq!(cluster.leader().await.1.term(), reign.term());
+    assert_eq!(cluster.leader().await.1.term(), leadership.term());
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_follower_that_returns_does_not_disturb_the_leader() {
     let cluster = Cluster::new(3, 3).await;
-    let (_, reign) = cluster.leader().await;
+    let (_, leadership) = cluster.leader().await;
     cluster.nodes[2].endpoint.cut();
     sleep(A_WHILE).await;
     cluster.nodes[2].endpoint.heal();
     cluster.commit("a").await;
     cluster.settle(&[0, 1, 2], &["a"]).await;
-    assert_eq!(cluster.leader().await.1.term(), reign.term());
+    assert_eq!(cluster.leader().await.1.term(), leadership.term());
 }
 
 #[tokio::test(start_paused = true)]
@@ -111,30 +136,32 @@ async fn a_replica_far_behind_catches_up_from_a_snapshot_larger_than_a_frame() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn founding_a_shard_again_changes_nothing() {
+async fn bootstrapping_a_shard_again_changes_nothing() {
     let mut cluster = Cluster::new(3, 3).await;
     cluster.commit("a").await;
     cluster.kill(0).await;
     cluster.nodes[0].disk.restore(&Default::default());
     cluster.start(0).await;
-    cluster.found(3).await;
+    cluster.bootstrap(3).await;
     cluster.settle(&[0, 1, 2], &["a"]).await;
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_leader_hands_over_at_once_and_only_to_a_replica_that_answers() {
+async fn leadership_transfers_at_once_and_only_to_a_replica_that_answers() {
     let mut cluster = Cluster::new(3, 3).await;
     cluster.commit("a").await;
     cluster.kill(1).await;
     sleep(SECOND).await;
-    let [_, dead, heir] = [0, 1, 2].map(|index| cluster.nodes[index].info.node.id);
-    let ((_, reign), began) = (cluster.leader().await, Instant::now());
-    assert!(!reign.hand_over(&[dead]).await);
-    assert!(reign.hand_over(&[dead, heir]).await);
-    cluster.until("the heir leads", |it| it.reign().is_some_and(|(node, _)| node == 2)).await;
+    let [_, dead, target] = [0, 1, 2].map(|index| cluster.nodes[index].info.node.id);
+    let ((_, leadership), began) = (cluster.leader().await, Instant::now());
+    assert!(!leadership.transfer_to(&[dead]).await);
+    assert!(leadership.transfer_to(&[dead, target]).await);
+    cluster
+        .until("the target leads", |it| it.leadership().is_some_and(|(node, _)| node == 2))
+        .await;
     cluster.commit("b").await;
     assert!(began.elapsed() < SECOND / 5, "took {:?}", began.elapsed());
-    assert_eq!(reign.confirm().await, Err(Deposed));
+    assert_eq!(leadership.confirm().await, Err(LeadershipLost));
     assert_eq!(cluster.list(2), ["a", "b"]);
 }
 
@@ -150,4 +177,16 @@ async fn a_node_with_anothers_disk_is_not_heard_in_its_name() {
         cluster.start(node).await;
     }
     cluster.stays_leaderless().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn heartbeats_do_not_wait_behind_a_nodes_other_calls() {
+    let cluster = Cluster::new(3, 3).await;
+    let (leader, leadership) = cluster.leader().await;
+    for peer in cluster.nodes.iter().cycle().take(3 * 20) {
+        let (network, to) = (cluster.nodes[leader].network.clone(), peer.endpoint.address());
+        tokio::spawn(async move { network.call(to, &Unanswered(vec![0; 4 << 20].into())).await });
+    }
+    sleep(A_WHILE).await;
+    assert_eq!(leadership.confirm().await, Ok(()));
 }

@@ -1,5 +1,7 @@
 //! Replicas that move, or are gone for good.
 
+use std::time::Duration;
+
 use kiln_net::Role;
 use tokio::time::sleep;
 
@@ -28,7 +30,7 @@ async fn a_replica_that_was_replaced_while_cut_off_erases_itself() {
     let cluster = Cluster::new(4, 3).await;
     cluster.commit("a").await;
     cluster.nodes[0].endpoint.cut();
-    cluster.until("another leads", |it| it.reign().is_some_and(|(node, _)| node != 0)).await;
+    cluster.until("another leads", |it| it.leadership().is_some_and(|(node, _)| node != 0)).await;
     cluster.leader().await.1.offer_hosts(vec![cluster.nodes[3].info.clone()]);
     cluster.settle(&[1, 2, 3], &["a"]).await;
     cluster.nodes[0].endpoint.heal();
@@ -47,6 +49,29 @@ async fn every_disk_can_be_emptied_in_turn() {
         cluster.start(node).await;
         cluster.settle(&[0, 1, 2], &expected).await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_leader_may_die_as_soon_as_no_replica_gives_a_reason_to_wait() {
+    let mut cluster = Cluster::new(3, 3).await;
+    cluster.commit("a").await;
+    cluster.kill(1).await;
+    cluster.nodes[1].disk.restore(&Default::default());
+    cluster.start(1).await;
+    // Every turn of the scheduler is looked at, since a change of members takes only a few.
+    let is_ready = |cluster: &Cluster| {
+        (0..3).all(|node| cluster.status(node).is_some_and(|it| it.reason_to_wait().is_none()))
+    };
+    for _ in 0..1_000_000 {
+        if is_ready(&cluster) {
+            break;
+        }
+        tokio::time::advance(Duration::from_micros(20)).await;
+    }
+    assert!(is_ready(&cluster));
+    let (leader, _) = cluster.leadership().unwrap();
+    cluster.kill(leader).await;
+    cluster.commit("b").await;
 }
 
 #[tokio::test(start_paused = true)]

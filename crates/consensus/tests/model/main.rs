@@ -1,6 +1,8 @@
 //! Model-checks the recovery rule, and shows that each part of it is needed.
 
 mod raft;
+#[path = "../../src/recovery/rule.rs"]
+mod rule;
 
 use raft::{Action::*, NO_DEADLOCK, NOTHING_LOST, ONE_LEADER, Raft, Rule, State};
 use stateright::{Checker, HasDiscoveries, Model};
@@ -23,9 +25,13 @@ fn check_whole<const N: usize>(model: Raft<N>) {
 }
 
 fn check_breaks(rule: Rule, property: &'static str) {
-    let checker = Raft { rule, max_restarts: 3, ..SMALL }.checker().threads(threads());
+    let model = Raft { rule, max_restarts: 3, ..SMALL };
+    let checker = model.checker().threads(threads());
     let checker = checker.finish_when(HasDiscoveries::AnyOf([property].into())).spawn_bfs().join();
-    println!("{rule:?}: {:?}", checker.assert_any_discovery(property).into_actions());
+    let history = checker.assert_any_discovery(property).into_actions();
+    println!("{rule:?}: {history:?}");
+    // This history may be longer than those that the whole rule is searched for.
+    assert!(!loses_in(Raft { rule: Rule::Whole, ..model }, &history), "the whole rule loses too");
 }
 
 #[test]
@@ -113,7 +119,10 @@ fn elect(candidate: usize, voters: [usize; 2]) -> Vec<raft::Action> {
 
 /// Whether the history is possible, and loses a commit.
 fn loses<const N: usize>(rule: Rule, history: &[raft::Action]) -> bool {
-    let model = Raft::<N> { rule, ..small() };
+    loses_in(Raft::<N> { rule, ..small() }, history)
+}
+
+fn loses_in<const N: usize>(model: Raft<N>, history: &[raft::Action]) -> bool {
     let step = |state, &action| model.next_state(&state, action);
     history
         .iter()

@@ -3,8 +3,12 @@
 //! An entry is just its term. A leader's appends stay deliverable for ever, in any order, even
 //! after it has died. Votes and acknowledgements are counted in a later step than they are given,
 //! so a replica can forget one in between. A leader fsyncs its own log in a step of its own.
+//!
+//! Raft is only modelled, but each decision of the recovery rule is made by the code that nodes run.
 
 use stateright::{Model, Property};
+
+use crate::rule::{Floor, ROUNDS, may_be_silent, may_vote};
 
 const MAX_TERM: usize = 3;
 
@@ -68,7 +72,7 @@ enum Role<const N: usize> {
     /// How much of its log each replica has said is fsynced, itself included.
     Leader { fsynced: [u8; N] },
     /// Restarted. `heard` marks who has answered in this round.
-    Asking { second_round: bool, heard: [bool; N], floor_term: u8 },
+    Asking { rounds_done: u8, heard: [bool; N], floor_term: u8 },
     /// It never came back after the power loss.
     Gone,
 }
@@ -151,7 +155,7 @@ impl<const N: usize> State<N> {
     fn campaign(&mut self, index: usize, max_term: u8) -> Option<()> {
         let me = &mut self.replicas[index];
         require(matches!(me.role, Role::Follower | Role::Candidate { .. }))?;
-        require(me.term < max_term && me.log.last() >= me.floor_log)?;
+        require(me.term < max_term && may_vote(me.floor_log, me.log.last()))?;
         let granted = std::array::from_fn(|voter| voter == index);
         (me.term, me.voted, me.role) = (me.term + 1, true, Role::Candidate { granted });
         Some(())
@@ -162,7 +166,7 @@ impl<const N: usize> State<N> {
         let Role::Candidate { granted } = &mut other.role else { return None };
         require(!granted[voter] && !me.is_out())?;
         require(other.term > me.term || other.term == me.term && !me.voted)?;
-        require(other.log.last() >= me.log.last().max(me.floor_log))?;
+        require(other.log.last() >= me.log.last() && may_vote(me.floor_log, other.log.last()))?;
         (me.term, me.voted, me.role) = (other.term, true, Role::Follower);
         granted[voter] = true;
         if count(granted) > N / 2 {
@@ -239,7 +243,7 @@ impl<const N: usize> State<N> {
         me.role = match rule {
             _ if me.role == Role::Gone => Role::Gone,
             Rule::NoFloor => Role::Follower,
-            _ => Role::Asking { second_round: false, heard: [false; N], floor_term: 0 },
+            _ => Role::Asking { rounds_done: 0, heard: [false; N], floor_term: 0 },
         };
     }
 
@@ -262,27 +266,33 @@ impl<const N: usize> State<N> {
         require(other.role != Role::Gone)?;
         require(!(heard[from] || rule == Rule::SilentWhileAsking && other.is_out()))?;
         heard[from] = true;
-        *floor_term = other.term.max(*floor_term);
+        let answer = Floor { term: other.term.into(), log: other.log.last() };
+        let floor = Floor { term: (*floor_term).into(), log: me.floor_log }.max(answer);
+        *floor_term = floor.term as u8;
         if rule != Rule::NoLogFloor {
-            me.floor_log = other.log.last().max(me.floor_log);
+            me.floor_log = floor.log;
         }
         if count(heard) == N - 1 { self.end_round(asker, rule) } else { Some(()) }
     }
 
     fn end_round(&mut self, asker: usize, rule: Rule) -> Option<()> {
         let me = &mut self.replicas[asker];
-        let Role::Asking { second_round, heard, floor_term } = &mut me.role else { return None };
-        let may_spare_one = N.is_multiple_of(2) || rule == Rule::SpareOneOfAnOddNumber;
-        require(count(heard) + usize::from(may_spare_one) >= N - 1)?;
+        let Role::Asking { rounds_done, heard, floor_term } = &mut me.role else { return None };
+        let spared = if rule == Rule::SpareOneOfAnOddNumber { 1 } else { may_be_silent(N) };
+        require(count(heard) + spared >= N - 1)?;
         if me.bad && count(heard) < N - 1 && rule != Rule::SoundAtItsFloor {
             me.awaited = Some((0, 0));
         }
-        if !*second_round && rule != Rule::AskOnce {
-            (*second_round, *heard) = (true, [false; N]);
+        *rounds_done += 1;
+        if usize::from(*rounds_done) < ROUNDS && rule != Rule::AskOnce {
+            *heard = [false; N];
             return Some(());
         }
-        if *floor_term >= me.term && rule != Rule::NoTermFloor {
-            (me.term, me.voted) = (*floor_term, true);
+        // A replica that has not voted in its term may have voted in the one before.
+        let saved_term = u64::from(me.term).checked_sub((!me.voted).into());
+        let floor = Floor { term: (*floor_term).into(), log: me.floor_log };
+        if let Some(term) = floor.forgotten_term(saved_term).filter(|_| rule != Rule::NoTermFloor) {
+            (me.term, me.voted) = (term as u8, true);
         }
         me.role = Role::Follower;
         Some(())
@@ -320,7 +330,7 @@ impl<const N: usize> State<N> {
         // A replica without the whole rule has no honest way to tell that it has caught up.
         let can_tell = !matches!(model.rule, Rule::NoFloor | Rule::NoLogFloor | Rule::NoTermFloor);
         for me in &mut self.replicas {
-            if !me.is_out() && me.log.last() >= me.floor_log {
+            if !me.is_out() && may_vote(me.floor_log, me.log.last()) {
                 me.floor_log = (0, 0);
                 let held = me.log.starts_with(self.committed).then(|| self.committed.last());
                 me.awaited.take_if(|entry| *entry > (0, 0) && held >= Some(*entry));
@@ -339,8 +349,8 @@ impl<const N: usize> State<N> {
                 Role::Follower => 0,
                 Role::Candidate { .. } => 1,
                 Role::Leader { .. } => 2,
-                Role::Asking { second_round, .. } => 3 + u8::from(second_round),
-                Role::Gone => 5,
+                Role::Asking { rounds_done, .. } => 3 + rounds_done,
+                Role::Gone => u8::MAX,
             };
             let led = self.sent.map(|sent| sent.is_some_and(|it| usize::from(it.0) == index));
             (role, term, voted, log.0, floor_log, bad, led)

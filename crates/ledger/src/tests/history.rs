@@ -10,16 +10,16 @@ fn ms(count: u64) -> Span {
 
 /// Part of every check of the invariants.
 pub(super) fn check_totals(job: &Job) {
-    let count = |is: fn(Status) -> bool| {
+    let count = |is: fn(TaskStatus) -> bool| {
         job.tasks.values().filter(|task| is(task.history.status)).count() as u64
     };
     let Activity { running, waiting, failed, cancelled, .. } = &job.activity;
-    assert_eq!(count(|it| matches!(it, Status::Running { .. })), running.len() as u64);
-    assert_eq!(count(|it| it == Status::Waiting), *waiting);
-    assert_eq!(count(|it| it == Status::Failed), *failed);
-    assert_eq!(count(|it| it == Status::Cancelled), *cancelled);
+    assert_eq!(count(|it| matches!(it, TaskStatus::Running { .. })), running.len() as u64);
+    assert_eq!(count(|it| it == TaskStatus::Waiting), *waiting);
+    assert_eq!(count(|it| it == TaskStatus::Failed), *failed);
+    assert_eq!(count(|it| it == TaskStatus::Cancelled), *cancelled);
     for task in job.tasks.values() {
-        assert_eq!(task.history.status == Status::Queued, task.state == State::Waiting);
+        assert_eq!(task.history.status == TaskStatus::Queued, task.state == TaskState::Waiting);
         let live = task.history.attempts.iter().filter(|it| it.fate == Fate::Live);
         assert!(live.map(|it| it.number).eq(task.live().iter().map(|it| it.number)));
     }
@@ -38,11 +38,17 @@ fn each_attempt_is_timed_and_a_retried_one_keeps_its_log() {
     let second = rig.assign(child, 2);
     rig.ledger.stamp(3_000);
     let failure = Outcome::from(Failure::new(FailureKind::Error, "no"));
-    rig.act(second, Action::Finish(Report { log: Some(object(7)), ..failure.into() }));
+    rig.send_event(
+        second,
+        Action::Finish(AttemptReport { log: Some(object(7)), ..failure.into() }),
+    );
     let third = rig.assign(child, 2);
     // A new leader's clock is behind.
     rig.ledger.stamp(500);
-    rig.act(third, Action::Finish(Report { phases: Phases([ms(1); 5]), ..value(1).into() }));
+    rig.send_event(
+        third,
+        Action::Finish(AttemptReport { phases: Phases([ms(1); 5]), ..value(1).into() }),
+    );
 
     let task = rig.ledger.task(child).unwrap();
     let attempts = task.history.attempts.iter().map(|it| (it.fate, it.began, it.ended));
@@ -61,7 +67,7 @@ fn a_task_that_restarts_without_end_has_a_bounded_history() {
     let mut rig = Rig::new();
     for _ in 0..100 {
         let attempt = rig.assign(JOB.root(), 0);
-        rig.act(attempt, Action::Release);
+        rig.send_event(attempt, Action::Release);
     }
     let attempts = &rig.ledger.task(JOB.root()).unwrap().history.attempts;
     assert_eq!(Vec::from_iter(attempts.iter().map(|it| it.number)), Vec::from_iter(93..=100));

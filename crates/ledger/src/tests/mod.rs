@@ -4,9 +4,17 @@ mod bounds;
 mod history;
 mod promises;
 mod random;
+mod recompute;
+mod retention;
+mod sweep;
 
 use std::{collections::BTreeSet, sync::Arc};
 
+use kiln_protocol::{
+    JobGone, Liveness,
+    events::{Action, AttemptEvent, AttemptReport, Spawn},
+    watch::{Fate, TaskStatus},
+};
 use kiln_types::*;
 
 use crate::*;
@@ -22,6 +30,7 @@ fn node(number: u8) -> NodeInfo {
         name,
         slots: 1,
         memory_bytes: 1 << 30,
+        disk_bytes: 0,
         labels: BTreeSet::new(),
     }
 }
@@ -32,17 +41,33 @@ fn restarted(mut info: NodeInfo, times: u64) -> NodeInfo {
 }
 
 fn object(byte: u8) -> Object {
-    Handle { kind: Kind::Blob, len_bytes: 1, hash: [byte; 32] }.into()
+    Handle { kind: ObjectKind::Blob, len_bytes: 1, hash: [byte; 32] }.into()
 }
 
 fn spec(entrypoint: &str) -> Spec {
-    let (caps, grants, options) = Default::default();
-    Entrypoint { name: entrypoint.into(), params: Vec::new(), caps, grants, options }
-        .spec(object(0), Payload::default())
+    Entrypoint {
+        name: entrypoint.into(),
+        params: Vec::new(),
+        caps: Default::default(),
+        grants: Default::default(),
+        options: Default::default(),
+    }
+    .spec(object(0), Payload::default())
 }
 
 fn value(byte: u8) -> Outcome {
     Outcome::Succeeded(Arc::new(Payload { value: vec![byte].into(), ..Payload::default() }))
+}
+
+fn submission(job: JobId, spec: Spec) -> Submission {
+    Submission {
+        job,
+        key: None,
+        user: "ada".into(),
+        spec: Arc::new(spec),
+        reuse: true,
+        stand_ins: Vec::new(),
+    }
 }
 
 struct Rig {
@@ -53,51 +78,42 @@ impl Rig {
     /// Three nodes, and a job whose root waits.
     fn new() -> Self {
         let mut rig = Self { ledger: Ledger::default() };
-        (0..3).for_each(|number| drop(rig.apply(Command::Join(node(number)))));
+        (0..3).for_each(|number| drop(rig.apply(LedgerCommand::Join(node(number)))));
         rig.submit(JOB, spec("root"));
         rig
     }
 
-    fn apply(&mut self, command: Command) -> Vec<Effect> {
-        let mut effects = Vec::new();
-        self.ledger.apply(command, &mut effects);
+    /// Applies the command, and then the sweeps that a leader would.
+    fn apply(&mut self, command: LedgerCommand) -> Vec<Effect> {
+        let (mut effects, mut next) = (Vec::new(), Some(command));
+        while let Some(command) = next {
+            self.ledger.apply(command, &mut effects);
+            next = self.ledger.jobs_being_swept().next().map(LedgerCommand::Sweep);
+        }
         self.check_invariants();
         effects
     }
 
     fn submit(&mut self, job: JobId, spec: Spec) -> Vec<Effect> {
-        let submission = Submission {
-            job,
-            user: "ada".into(),
-            spec: Arc::new(spec),
-            reuse: true,
-            stand_ins: Vec::new(),
-        };
-        self.apply(Command::Submit(submission))
+        self.apply(LedgerCommand::Submit(submission(job, spec)))
     }
 
     fn assign(&mut self, task: TaskId, number: u8) -> AttemptId {
         let node = self.ledger.roster().member(node(number).node.id).unwrap().info.node;
-        match self.apply(Command::Assign { task, node })[..] {
+        match self.apply(LedgerCommand::Assign { task, node })[..] {
             [Effect::Assigned { attempt, .. }] => attempt,
             ref other => panic!("{task} was not assigned: {other:?}"),
         }
     }
 
-    fn act(&mut self, attempt: AttemptId, action: Action) -> Vec<Effect> {
-        self.apply(Command::Act(Act { attempt, action }))
+    fn send_event(&mut self, attempt: AttemptId, action: Action) -> Vec<Effect> {
+        self.apply(LedgerCommand::Attempt(AttemptEvent { attempt, action }))
     }
 
     fn spawn_spec(&mut self, attempt: AttemptId, spec: Spec) -> (TaskId, Vec<Effect>) {
         let child = attempt.task.child(spec.hash(), 0);
-        let spawn = Spawn {
-            child,
-            spec: Arc::new(spec),
-            near: Vec::new(),
-            receipts: Vec::new(),
-            awake: None,
-        };
-        (child, self.act(attempt, Action::Spawn(spawn)))
+        let spawn = Spawn::of(child, Arc::new(spec));
+        (child, self.send_event(attempt, Action::Spawn(spawn)))
     }
 
     fn spawn(&mut self, attempt: AttemptId, entrypoint: &str) -> TaskId {
@@ -105,32 +121,30 @@ impl Rig {
     }
 
     fn finish(&mut self, attempt: AttemptId, outcome: Outcome) -> Vec<Effect> {
-        self.act(attempt, Action::Finish(outcome.into()))
+        self.send_event(attempt, Action::Finish(outcome.into()))
     }
 
     fn lose(&mut self, number: u8) -> Vec<Effect> {
-        self.apply(Command::Lose { node: node(number).node, health: Health::Silent })
+        self.apply(LedgerCommand::Lose { node: node(number).node, liveness: Liveness::Silent })
     }
 
-    fn state(&self, task: TaskId) -> &State {
+    fn state(&self, task: TaskId) -> &TaskState {
         &self.ledger.task(task).unwrap().state
     }
 
     fn check_invariants(&self) {
         let mut live = BTreeSet::new();
-        for job in
-            self.ledger.jobs.values().filter(|job| job.tasks.len() as u64 == job.counts.tasks)
-        {
+        for job in self.ledger.jobs.values() {
             history::check_totals(job);
             let is_open = |id: &&TaskId| job.tasks[*id].outcome().is_none();
             for (&id, task) in &job.tasks {
                 let open_children = task.children.iter().filter(is_open).count();
                 assert_eq!(task.open_children as usize, open_children);
                 assert!(task.outcome().is_none() || open_children == 0, "{id} has orphans");
-                assert_ne!(task.state, State::Running(Vec::new()));
+                assert_ne!(task.state, TaskState::Running(Vec::new()));
                 assert!(task.live().len() <= if task.has_children() { 1 } else { 2 });
                 let awaits_other = job.parked_on.values().flatten().any(|&parked| parked == id);
-                assert!(task.state != State::Parked || open_children > 0 || awaits_other);
+                assert!(task.state != TaskState::Parked || open_children > 0 || awaits_other);
                 live.extend(task.live().iter().map(|it| (it.node, id, it.number)));
             }
             let open = job.tasks.keys().filter(is_open);
@@ -139,7 +153,7 @@ impl Rig {
             assert_eq!(parents.count() as u64, job.counts.parents);
         }
         let by_node = self.ledger.roster().members().flat_map(|member| {
-            assert!(member.health == Health::Up || member.attempts.is_empty());
+            assert!(member.liveness == Liveness::Up || member.attempts.is_empty());
             member.attempts.iter().map(|it| (member.info.node, it.task, it.number))
         });
         assert_eq!(live, by_node.collect());

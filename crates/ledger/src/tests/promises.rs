@@ -4,7 +4,7 @@ use super::*;
 
 fn publishing(name: &str) -> Action {
     let published = vec![Publication { name: name.into(), object: object(1) }];
-    Action::Finish(Report { published, ..value(0).into() })
+    Action::Finish(AttemptReport { published, ..value(0).into() })
 }
 
 fn failure_code(rig: &Rig, task: TaskId) -> &'static str {
@@ -29,7 +29,7 @@ fn a_superseded_attempt_can_do_nothing() {
     rig.lose(0);
     let new = rig.assign(JOB.root(), 1);
     assert_eq!(rig.spawn_spec(old, spec("other")).1, []);
-    assert_eq!(rig.act(old, Action::Cancel(child)), []);
+    assert_eq!(rig.send_event(old, Action::Cancel(child)), []);
     assert_eq!(rig.finish(old, value(1)), []);
     rig.finish(new, value(2));
     assert_eq!(rig.ledger.outcome(JOB.root()), Some(&value(2)));
@@ -45,7 +45,7 @@ fn a_restarted_parent_hears_of_its_finished_child_at_once() {
     rig.lose(0);
     let new = rig.assign(JOB.root(), 1);
     let (_, effects) = rig.spawn_spec(new, spec("child"));
-    assert!(effects.contains(&Effect::Tell { child, node: node(1).node }));
+    assert!(effects.contains(&Effect::NotifyParent { child, node: node(1).node }));
     assert!(!effects.contains(&Effect::Ready(child)));
 }
 
@@ -61,7 +61,7 @@ fn only_names_under_accepted_attempts_become_visible_and_only_on_success() {
             let middle = rig.assign(middle, 2);
             let leaf = rig.spawn(middle, "leaf");
             let leaf = rig.assign(leaf, 2);
-            rig.act(leaf, publishing(name));
+            rig.send_event(leaf, publishing(name));
             rig.finish(middle, value(0));
         }
         rig.lose(0);
@@ -78,17 +78,17 @@ fn a_guests_cancel_is_disowned_by_later_attempts_and_a_clients_is_not() {
     let mut rig = Rig::new();
     let old = rig.assign(JOB.root(), 0);
     let (by_guest, by_client) = (rig.spawn(old, "a"), rig.spawn(old, "b"));
-    rig.act(old, Action::Cancel(by_guest));
-    rig.apply(Command::Cancel { task: by_client });
+    rig.send_event(old, Action::Cancel(by_guest));
+    rig.apply(LedgerCommand::Cancel { task: by_client });
     assert_eq!(rig.ledger.task(JOB.root()).unwrap().disowned(), [by_guest]);
 }
 
 #[test]
 fn only_attempts_that_missed_data_count_towards_its_loss_and_only_until_progress() {
     let mut rig = Rig::new();
-    for action in [Action::Release, Action::Miss, Action::Release, Action::Miss] {
+    for action in [Action::Release, Action::DataNotFound, Action::Release, Action::DataNotFound] {
         let attempt = rig.assign(JOB.root(), 0);
-        rig.act(attempt, action);
+        rig.send_event(attempt, action);
     }
     assert_eq!(rig.ledger.task(JOB.root()).unwrap().misses, 2);
     let attempt = rig.assign(JOB.root(), 0);
@@ -104,31 +104,31 @@ fn a_cancel_fences_the_whole_subtree_and_nothing_else() {
     let middle = rig.assign(middle, 1);
     let (running, waiting) = (rig.spawn(middle, "running"), rig.spawn(middle, "waiting"));
     let running = rig.assign(running, 2);
-    let effects = rig.apply(Command::Cancel { task: middle.task });
+    let effects = rig.apply(LedgerCommand::Cancel { task: middle.task });
     assert!(effects.contains(&Effect::Fenced { attempt: running, node: node(2).node }));
-    assert_eq!(rig.apply(Command::Assign { task: waiting, node: node(0).node }), []);
+    assert_eq!(rig.apply(LedgerCommand::Assign { task: waiting, node: node(0).node }), []);
     assert_eq!(rig.spawn_spec(middle, spec("late")).1, []);
-    assert_eq!(rig.state(sibling), &State::Waiting);
+    assert_eq!(rig.state(sibling), &TaskState::Waiting);
 }
 
 #[test]
 fn a_result_needs_two_current_holders_on_two_machines() {
     let neighbour = NodeInfo { machine: node(1).machine, ..node(3) };
-    let crash = Command::Lose { node: node(2).node, health: Health::Crashed };
+    let crash = LedgerCommand::Lose { node: node(2).node, liveness: Liveness::Crashed };
     for (holders, event, accepted) in [
-        (vec![1, 2], Command::Join(node(2)), true),
-        (vec![1], Command::Join(node(2)), false),
-        (vec![1, 1], Command::Join(node(2)), false),
-        (vec![1, 2], Command::Join(restarted(node(2), 1)), false),
+        (vec![1, 2], LedgerCommand::Join(node(2)), true),
+        (vec![1], LedgerCommand::Join(node(2)), false),
+        (vec![1, 1], LedgerCommand::Join(node(2)), false),
+        (vec![1, 2], LedgerCommand::Join(restarted(node(2), 1)), false),
         (vec![1, 2], crash, false),
-        (vec![1, 3], Command::Join(neighbour), false),
+        (vec![1, 3], LedgerCommand::Join(neighbour), false),
     ] {
         let mut rig = Rig::new();
         let attempt = rig.assign(JOB.root(), 0);
         rig.apply(event);
         let receipts = vec![Receipt { holders: holders.iter().map(|&n| node(n).node).collect() }];
-        rig.act(attempt, Action::Finish(Report { receipts, ..value(1).into() }));
-        let expected = if accepted { State::Ended(value(1)) } else { State::Waiting };
+        rig.send_event(attempt, Action::Finish(AttemptReport { receipts, ..value(1).into() }));
+        let expected = if accepted { TaskState::Ended(value(1)) } else { TaskState::Waiting };
         assert_eq!(rig.state(JOB.root()), &expected, "{holders:?}");
     }
 }
@@ -136,17 +136,17 @@ fn a_result_needs_two_current_holders_on_two_machines() {
 #[test]
 fn a_late_join_cannot_bring_back_an_old_incarnation() {
     let mut rig = Rig::new();
-    rig.apply(Command::Join(restarted(node(0), 1)));
-    rig.apply(Command::Join(node(0)));
+    rig.apply(LedgerCommand::Join(restarted(node(0), 1)));
+    rig.apply(LedgerCommand::Join(node(0)));
     assert!(rig.ledger.roster().is_up(restarted(node(0), 1).node));
 }
 
 #[test]
-fn the_first_twin_to_finish_or_spawn_fences_the_other() {
+fn the_first_of_two_attempts_to_finish_or_spawn_fences_the_other() {
     for action in [0, 1] {
         let mut rig = Rig::new();
         let first = rig.assign(JOB.root(), 0);
-        rig.apply(Command::Twin { of: first, node: node(1).node });
+        rig.apply(LedgerCommand::Speculate { of: first, node: node(1).node });
         let second = AttemptId { number: 2, ..first };
         let effects = match action {
             0 => rig.finish(second, value(2)),
@@ -157,7 +157,7 @@ fn the_first_twin_to_finish_or_spawn_fences_the_other() {
 }
 
 #[test]
-fn a_parked_parent_wakes_for_news_even_news_that_it_just_missed() {
+fn a_parked_parent_wakes_when_a_child_ends_even_if_that_was_just_before_it_parked() {
     for missed in [false, true] {
         let mut rig = Rig::new();
         let root = rig.assign(JOB.root(), 0);
@@ -166,7 +166,7 @@ fn a_parked_parent_wakes_for_news_even_news_that_it_just_missed() {
         let park = Action::Park { open_children: 2, others: Vec::new() };
         let mut steps = [(root, park), (child, Action::Finish(value(1).into()))];
         steps.rotate_left(missed.into());
-        let [first, second] = steps.map(|(attempt, action)| rig.act(attempt, action));
+        let [first, second] = steps.map(|(attempt, action)| rig.send_event(attempt, action));
         assert!(!first.contains(&Effect::Ready(JOB.root())));
         assert!(second.contains(&Effect::Ready(JOB.root())));
     }
@@ -190,7 +190,7 @@ fn a_task_that_keeps_killing_nodes_fails_and_says_so() {
     let mut rig = Rig::new();
     for times in 1..=10 {
         rig.assign(JOB.root(), 0);
-        rig.apply(Command::Join(restarted(node(0), times)));
+        rig.apply(LedgerCommand::Join(restarted(node(0), times)));
     }
     assert_eq!(failure_code(&rig, JOB.root()), "kills_nodes");
 }
@@ -198,14 +198,14 @@ fn a_task_that_keeps_killing_nodes_fails_and_says_so() {
 #[test]
 fn a_child_that_no_node_could_run_is_refused_but_one_for_a_node_that_is_down_waits() {
     let mut rig = Rig::new();
-    rig.apply(Command::Join(NodeInfo { labels: ["gpu".into()].into(), ..node(2) }));
+    rig.apply(LedgerCommand::Join(NodeInfo { labels: ["gpu".into()].into(), ..node(2) }));
     rig.lose(2);
     let root = rig.assign(JOB.root(), 0);
     let [waits, refused] = ["gpu", "tpu"].map(|label| {
         let options = Options { labels: [label.into()].into(), ..Options::default() };
         rig.spawn_spec(root, Spec { options, ..spec("child") }).0
     });
-    assert_eq!(rig.state(waits), &State::Waiting);
+    assert_eq!(rig.state(waits), &TaskState::Waiting);
     assert_eq!(failure_code(&rig, refused), "no_eligible_node");
 }
 
@@ -218,36 +218,23 @@ fn a_job_that_spawns_without_end_fails_at_its_own_limit() {
 }
 
 #[test]
-fn finished_jobs_are_forgotten_oldest_first_and_live_ones_never() {
-    let mut rig = Rig::new();
-    let jobs: Vec<_> = (2..20).map(|byte| JobId([byte; 16])).collect();
-    for &job in &jobs {
-        rig.submit(job, spec("root"));
-        rig.apply(Command::Cancel { task: job.root() });
-    }
-    let kept = |rig: &Rig| Vec::from_iter(rig.ledger.recall_from(JOB).map(|(id, _)| id));
-    assert_eq!(kept(&rig), [&[JOB], &jobs[8..]].concat());
-    rig.apply(Command::Expire { finished_before: rig.ledger.finished_jobs() - 1 });
-    assert_eq!(kept(&rig), [JOB, jobs[17]]);
-}
-
-#[test]
-fn only_results_from_after_a_clients_cancel_are_tainted() {
+fn a_task_is_tainted_if_its_attempt_says_so_or_its_outcome_was_imposed_on_it() {
     let mut rig = Rig::new();
     let root = rig.assign(JOB.root(), 0);
     let (early, cancelled) = (rig.spawn(root, "early"), rig.spawn(root, "cancelled"));
     let attempt = rig.assign(early, 1);
     rig.finish(attempt, value(1));
-    rig.apply(Command::Cancel { task: cancelled });
-    rig.finish(root, value(2));
-    assert_eq!([early, root.task].map(|id| rig.ledger.task(id).unwrap().is_tainted), [false, true]);
+    rig.apply(LedgerCommand::Cancel { task: cancelled });
+    rig.send_event(root, Action::Finish(AttemptReport { is_tainted: true, ..value(2).into() }));
+    let is_tainted = |id| rig.ledger.task(id).unwrap().is_tainted;
+    assert_eq!([early, cancelled, root.task].map(is_tainted), [false, true, true]);
 }
 
 #[test]
 fn a_task_fails_and_says_why_once_the_last_node_with_its_label_returns_without_it() {
     let (mut rig, labels) = (Rig::new(), BTreeSet::from(["gpu".to_string()]));
     for number in [3, 4] {
-        rig.apply(Command::Join(NodeInfo { labels: labels.clone(), ..node(number) }));
+        rig.apply(LedgerCommand::Join(NodeInfo { labels: labels.clone(), ..node(number) }));
     }
     let root = rig.assign(JOB.root(), 0);
     let mut render = spec("render");
@@ -256,23 +243,23 @@ fn a_task_fails_and_says_why_once_the_last_node_with_its_label_returns_without_i
     rig.assign(child, 3);
     rig.lose(4);
 
-    rig.apply(Command::Join(restarted(node(3), 1)));
-    assert_eq!(rig.state(child), &State::Waiting, "the other may yet come back with it");
-    rig.apply(Command::Join(restarted(node(4), 1)));
+    rig.apply(LedgerCommand::Join(restarted(node(3), 1)));
+    assert_eq!(rig.state(child), &TaskState::Waiting, "the other may yet come back with it");
+    rig.apply(LedgerCommand::Join(restarted(node(4), 1)));
     let refusal = Failure::from(Refusal::NoNodeWithLabels { labels });
-    assert_eq!(rig.state(child), &State::Ended(refusal.into()));
-    assert_eq!(rig.state(plain), &State::Waiting);
+    assert_eq!(rig.state(child), &TaskState::Ended(refusal.into()));
+    assert_eq!(rig.state(plain), &TaskState::Waiting);
 }
 
 #[test]
 fn a_task_fails_and_says_why_once_the_last_node_with_its_label_is_removed() {
     let (mut rig, labels) = (Rig::new(), BTreeSet::from(["gpu".to_string()]));
-    rig.apply(Command::Join(NodeInfo { labels: labels.clone(), ..node(3) }));
+    rig.apply(LedgerCommand::Join(NodeInfo { labels: labels.clone(), ..node(3) }));
     let (job, mut render) = (JobId([2; 16]), spec("render"));
     render.options.labels = labels.clone();
     rig.submit(job, render);
     rig.lose(3);
-    rig.apply(Command::Forget(node(3).node.id));
+    rig.apply(LedgerCommand::Forget(node(3).node.id));
     let refusal = Failure::from(Refusal::NoNodeWithLabels { labels });
-    assert_eq!(rig.state(job.root()), &State::Ended(refusal.into()));
+    assert_eq!(rig.state(job.root()), &TaskState::Ended(refusal.into()));
 }

@@ -6,36 +6,34 @@ use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
 use super::*;
 
-fn random_command(rng: &mut StdRng, ledger: &Ledger, past: &[Command]) -> Command {
+pub(super) fn random_command(
+    rng: &mut StdRng,
+    ledger: &Ledger,
+    past: &[LedgerCommand],
+) -> LedgerCommand {
     let tasks: Vec<_> = ledger.jobs[&JOB].tasks.iter().collect();
     let (&task, record) = *tasks.choose(rng).unwrap();
     let attempt = AttemptId { task, number: record.attempts };
     let other = *tasks.choose(rng).unwrap().0;
     let info = restarted(node(rng.random_range(0..3)), rng.random_range(0..40) / 39);
-    let act = |action| Command::Act(Act { attempt, action });
+    let event = |action| LedgerCommand::Attempt(AttemptEvent { attempt, action });
     match rng.random_range(0..40) {
-        0 => Command::Lose { node: info.node, health: Health::Silent },
-        1..4 => Command::Join(info),
-        4 if !task.is_root() => Command::Cancel { task },
-        5 => Command::Twin { of: attempt, node: info.node },
-        6 => act(Action::Release),
-        7 => act(Action::Cancel(other)),
-        8 => act(Action::Park { open_children: record.open_children, others: Vec::new() }),
-        9 => act(Action::Park { open_children: record.open_children, others: vec![other] }),
-        10..13 if !task.is_root() => act(Action::Finish(value(rng.random()).into())),
+        0 => LedgerCommand::Lose { node: info.node, liveness: Liveness::Silent },
+        1..4 => LedgerCommand::Join(info),
+        4 if !task.is_root() => LedgerCommand::Cancel { task },
+        5 => LedgerCommand::Speculate { of: attempt, node: info.node },
+        6 => event(Action::Release),
+        7 => event(Action::Cancel(other)),
+        8 => event(Action::Park { open_children: record.open_children, others: Vec::new() }),
+        9 => event(Action::Park { open_children: record.open_children, others: vec![other] }),
+        10..13 if !task.is_root() => event(Action::Finish(value(rng.random()).into())),
         13..16 if !past.is_empty() => past.choose(rng).unwrap().clone(),
         16..28 => {
             let spec = Arc::new(spec("child"));
             let child = task.child(spec.hash(), rng.random_range(0..6));
-            act(Action::Spawn(Spawn {
-                child,
-                spec,
-                near: Vec::new(),
-                receipts: Vec::new(),
-                awake: None,
-            }))
+            event(Action::Spawn(Spawn::of(child, spec)))
         }
-        _ => Command::Assign { task, node: info.node },
+        _ => LedgerCommand::Assign { task, node: info.node },
     }
 }
 

@@ -1,6 +1,7 @@
 //! The cluster's certificate authority, and the certificates that it signs.
 //!
-//! Only a node's has the DNS name that diallers check, so nobody else can pose as a listener.
+//! Only a node's certificate has the DNS name that clients check, so nobody else can pose as a
+//! server.
 
 use std::time::Duration;
 
@@ -17,7 +18,7 @@ use crate::Role;
 
 const AUTHORITY_NAME: &str = "Kiln cluster authority";
 
-/// The key that a cluster's trust rests on. Nodes and clients never have it.
+/// The signing key of a cluster's root certificate. Nodes and clients never have it.
 pub struct Authority {
     pub(super) certificate_pem: String,
     pub(super) issuer: Issuer<'static, KeyPair>,
@@ -72,7 +73,8 @@ impl Authority {
         Credential::from_pem(&(self.sign(identity, &key)? + &key.serialize_pem()))
     }
 
-    /// What [`Credential::renewed`] takes: the same holder and key, for `time` from now.
+    /// Signs a new certificate for the same holder and key, valid for `time` from now. Pass the
+    /// result to [`Credential::renewed`].
     pub fn renew(
         &self,
         old: &Certified,
@@ -113,7 +115,8 @@ pub(super) fn holder_params(who: &Identity) -> Result<CertificateParams, Credent
     Ok(params)
 }
 
-/// Kiln reads only the URI. The date is repeated where other tools look for it.
+/// Writes `who` into a certificate. Kiln reads only the URI, and the expiry is repeated in
+/// `not_after` for other tools.
 pub(super) fn name(params: &mut CertificateParams, who: &Identity) -> Result<(), CredentialError> {
     params.not_after = rcgen::date_time_ymd(1970, 1, 1) + Duration::from_secs(who.expires_s);
     params.subject_alt_names.push(SanType::URI(who.to_uri().try_into().map_err(damaged)?));

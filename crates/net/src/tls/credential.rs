@@ -1,4 +1,4 @@
-//! A credential: what a node or a person shows to be let in, and whom it then trusts.
+//! A credential: the certificate and key of a node or a person, and the authority that they trust.
 
 use std::{path::Path, sync::Arc, time::Duration};
 
@@ -89,12 +89,13 @@ impl Credential {
         &self.own
     }
 
-    /// Whom connections that are made or accepted with it must turn away.
+    /// The revocation list that is applied to connections made or accepted with this credential.
     pub fn revocations(&self) -> &Revocations {
         &self.revocations
     }
 
-    /// The same key, with what [`Authority::renew`](super::Authority::renew) made for it.
+    /// A credential with the same key, and the certificates from
+    /// [`Authority::renew`](super::Authority::renew).
     pub fn renewed(&self, certificates_pem: &str) -> Result<Self, CredentialError> {
         let authority = |pem: &str| CertificateDer::from_pem_slice(pem.as_bytes()).ok();
         let renewed = Self::from_pem(&[certificates_pem, split_key(&self.pem)?.1].concat())?;
@@ -118,8 +119,12 @@ impl Credential {
         self.configs.read().1.clone()
     }
 
-    /// Who is at the far end of a connection that was made or accepted with it.
-    pub(super) fn far_end(&self, tls: &rustls::CommonState) -> Result<Certified, NetError> {
+    /// The identity and key of the peer of a connection that was made or accepted with this
+    /// credential.
+    pub(super) fn peer_certificate(
+        &self,
+        tls: &rustls::CommonState,
+    ) -> Result<Certified, NetError> {
         let found = tls.peer_certificates().and_then(|chain| certified(chain, &self.authority));
         found.ok_or_else(|| NetError::Untrusted("the certificate names nobody".into()))
     }

@@ -28,7 +28,7 @@ pub struct Identity {
 impl Identity {
     /// How long a person's credential lasts, unless its issuer says otherwise.
     pub const PERSON_LASTS: Duration = DAY.saturating_mul(365);
-    /// How long a node's does.
+    /// How long a node's credential lasts by default.
     pub const NODE_LASTS: Duration = DAY.saturating_mul(5 * 365);
 
     /// An identity of the first generation, which lasts the usual time.
@@ -76,8 +76,9 @@ impl Identity {
 
     /// Reads a chain that TLS has verified against the authority whose subject is `authority`.
     ///
-    /// Only what the authority itself signed is believed. A node that joined by invitation signed
-    /// its own certificate, so it goes by the invitation's.
+    /// Only a certificate that the authority itself signed is trusted for the identity. A node that
+    /// joined by invitation signed its own certificate, so its identity is read from the
+    /// invitation's.
     pub(super) fn of_chain(chain: &[CertificateDer], authority: &[u8]) -> Option<Self> {
         let own = EndEntityCert::try_from(chain.first()?).ok()?;
         let signed = match chain {

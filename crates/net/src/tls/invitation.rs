@@ -1,8 +1,9 @@
 //! How a new node gets a certificate, though the authority's key is nowhere in the cluster.
 //!
 //! The authority makes a signing key for one invitation, and certifies it for one node's name. That
-//! key is stored nowhere: it follows from a secret in the token and a *share* that shard 0 keeps and
-//! gives out once. The new node works it out, signs a key of its own with it, and forgets it.
+//! key is stored nowhere. It is split into two shares: one is in the token, and shard 0 keeps the
+//! other and gives it out once. The new node combines them, signs its own key with the result, and
+//! discards it.
 
 use std::time::Duration;
 
@@ -26,14 +27,15 @@ const PKCS8_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x
 pub struct Invitation {
     /// Tells it from other invitations for the same name.
     pub id: [u8; 16],
-    /// An invitee's credential, which expires with the token and opens no door but one.
+    /// An invitee's credential. It expires with the token, and allows only the calls that are
+    /// needed to join.
     pass_pem: String,
     secret: [u8; 32],
 }
 
 /// The half that shard 0 keeps. It is of no use without the other.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Share {
+pub struct InvitationShare {
     bytes: [u8; 32],
     /// The authority's certificate, and the signing key's.
     certificates_pem: [String; 2],
@@ -45,7 +47,7 @@ impl Authority {
         &self,
         node: &Identity,
         time: Duration,
-    ) -> Result<(Invitation, Share), CredentialError> {
+    ) -> Result<(Invitation, InvitationShare), CredentialError> {
         let holder = Peer { role: Role::Invitee, ..node.holder.clone() };
         let pass = self.issue_for(&Identity { holder, ..node.clone() }.lasting(Some(time)))?;
         let (secret, bytes) = (random()?, random()?);
@@ -54,7 +56,7 @@ impl Authority {
         let signer = params.signed_by(&signing_key(secret, bytes)?, &self.issuer);
         let certificates_pem = [self.certificate_pem.clone(), signer.map_err(damaged)?.pem()];
         let invitation = Invitation { id: random()?, pass_pem: pass.pem().into(), secret };
-        Ok((invitation, Share { bytes, certificates_pem }))
+        Ok((invitation, InvitationShare { bytes, certificates_pem }))
     }
 }
 
@@ -65,7 +67,7 @@ impl Invitation {
     }
 
     /// The node's credential, with a key that is made here.
-    pub fn accept(&self, share: &Share) -> Result<Credential, CredentialError> {
+    pub fn accept(&self, share: &InvitationShare) -> Result<Credential, CredentialError> {
         let signer = signing_key(self.secret, share.bytes)?;
         let signer = Issuer::new(signer_params(SIGNER_NAME, 0), signer);
         let (key, node) = (new_key()?, Identity::new(&self.pass()?.holder().name, Role::Node)?);
@@ -108,7 +110,8 @@ mod tests {
         let honest = invitation.accept(&share).unwrap();
         assert_eq!(seen_as(&authority, honest.pem()).await, Ok(n1.holder.clone()));
 
-        let guessed = invitation.accept(&Share { bytes: [0; 32], ..share.clone() }).unwrap();
+        let guessed =
+            invitation.accept(&InvitationShare { bytes: [0; 32], ..share.clone() }).unwrap();
         assert!(matches!(seen_as(&authority, guessed.pem()).await, Err(NetError::Untrusted(_))));
 
         let signer = signing_key(invitation.secret, share.bytes).unwrap();

@@ -3,20 +3,24 @@
 
 use std::{collections::VecDeque, io, net::SocketAddr, sync::Arc, time::Duration};
 
+use futures::FutureExt;
 use socket2::{Domain, Socket, Type};
 use tokio::{
     net::{TcpListener, TcpStream},
     sync::{OwnedSemaphorePermit, Semaphore},
-    task::AbortHandle,
+    task::JoinHandle,
     time::{sleep, timeout},
 };
 use tokio_rustls::{TlsAcceptor, server::TlsStream};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
-use super::{Credential, Identity, Runtimes, revocations::Admission, socket};
+use super::{
+    Credential, Identity, Runtimes, buffered::Buffered, overflow::Overflow,
+    revocations::RevocationGuard, socket,
+};
 use crate::{
-    Lane, Limits, NetError, Role, Router,
-    allowance::{Accounts, Allowance},
+    NetError, Role, Router, UserLimitsConfig,
+    allowance::{Allowance, UserLimiters},
     hello::Purpose,
 };
 
@@ -24,7 +28,7 @@ const BACKLOG: i32 = 4096;
 const HANDSHAKES: usize = 2048;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// Each role is counted apart, so that no user can lock out the nodes or the operators.
-const NODE_CONNECTIONS: usize = 16_384;
+const NODE_CONNECTIONS: usize = 65_536;
 const OPERATOR_CONNECTIONS: usize = 2048;
 const USER_CONNECTIONS: usize = 8192;
 /// The pause after `accept` fails, usually for want of file descriptors.
@@ -34,7 +38,7 @@ const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 pub struct Listener {
     socket: std::net::TcpListener,
     address: SocketAddr,
-    limits: Limits,
+    limits: UserLimitsConfig,
 }
 
 /// Closes the port and its connections when it is dropped.
@@ -52,11 +56,11 @@ impl Listener {
         socket.bind(&address.into())?;
         socket.listen(BACKLOG)?;
         let socket = std::net::TcpListener::from(socket);
-        Ok(Self { address: socket.local_addr()?, socket, limits: Limits::default() })
+        Ok(Self { address: socket.local_addr()?, socket, limits: UserLimitsConfig::default() })
     }
 
     /// Holds each user to `limits`, in place of the usual ones.
-    pub fn with_limits(self, limits: Limits) -> Self {
+    pub fn with_limits(self, limits: UserLimitsConfig) -> Self {
         Self { limits, ..self }
     }
 
@@ -76,61 +80,68 @@ impl Listener {
         let _entered = bulk.enter();
         let listener = TcpListener::from_std(self.socket)?;
         let stop = CancellationToken::new();
-        let gate = Gate {
+        let acceptor = Acceptor {
             credential: credential.clone(),
             router,
             runtimes,
+            overflow: Overflow::new(),
             nodes: Semaphore::new(NODE_CONNECTIONS).into(),
             operators: Semaphore::new(OPERATOR_CONNECTIONS).into(),
             users: Semaphore::new(USER_CONNECTIONS).into(),
-            accounts: Accounts::new(self.limits),
+            user_limiters: UserLimiters::new(self.limits),
             stop: stop.clone(),
         };
-        bulk.spawn(stop.clone().run_until_cancelled_owned(Arc::new(gate).accept(listener)));
+        bulk.spawn(stop.clone().run_until_cancelled_owned(Arc::new(acceptor).accept(listener)));
         Ok(Server { _stop: stop.drop_guard() })
     }
 }
 
-struct Gate {
+struct Acceptor {
     credential: Credential,
     router: Router,
     runtimes: Runtimes,
+    overflow: Overflow,
     nodes: Arc<Semaphore>,
     operators: Arc<Semaphore>,
     users: Arc<Semaphore>,
-    accounts: Accounts,
+    user_limiters: UserLimiters,
     stop: CancellationToken,
 }
 
 /// A connection that has been let in.
-struct Greeted {
-    pipe: TlsStream<TcpStream>,
+struct AcceptedConnection {
+    pipe: TlsStream<Buffered>,
     who: Identity,
     purpose: Purpose,
-    entry: Entry,
+    permits: ConnectionPermits,
 }
 
 /// What a connection holds for as long as it is open.
-struct Entry {
-    admission: Admission,
+struct ConnectionPermits {
+    revocation_guard: RevocationGuard,
     allowance: Option<Allowance>,
-    place: OwnedSemaphorePermit,
+    permit: OwnedSemaphorePermit,
 }
 
-impl Gate {
+impl Acceptor {
     async fn accept(self: Arc<Self>, listener: TcpListener) {
-        let mut handshakes = VecDeque::<AbortHandle>::new();
+        let mut handshakes = VecDeque::<JoinHandle<()>>::new();
         loop {
             let accepted = listener.accept().await;
             while handshakes.pop_front_if(|oldest| oldest.is_finished()).is_some() {}
-            // The oldest gives way, so strangers who connect and say nothing cannot hold the door.
-            if accepted.is_err() || handshakes.len() >= HANDSHAKES {
-                handshakes.pop_front().iter().for_each(AbortHandle::abort);
+            // The oldest handshake is aborted, so that peers who connect and send nothing cannot
+            // keep others out.
+            if (accepted.is_err() || handshakes.len() >= HANDSHAKES)
+                && let Some(oldest) = handshakes.pop_front()
+            {
+                oldest.abort();
+                // Its socket stays open until the runtime has dropped the task. Without this wait, a
+                // flood could be accepted faster than that, and exceed the limit.
+                _ = oldest.await;
             }
             match accepted {
                 Ok((socket, from)) => {
-                    handshakes
-                        .push_back(tokio::spawn(self.clone().admit(socket, from)).abort_handle());
+                    handshakes.push_back(tokio::spawn(self.clone().admit(socket, from)));
                 }
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept a connection");
@@ -141,60 +152,70 @@ impl Gate {
     }
 
     async fn admit(self: Arc<Self>, socket: TcpStream, from: SocketAddr) {
-        let greeted = timeout(HANDSHAKE_TIMEOUT, self.handshake(socket)).await;
-        let greeted = match greeted.unwrap_or(Err(NetError::Silent)) {
-            Ok(greeted) => greeted,
+        let accepted = timeout(HANDSHAKE_TIMEOUT, self.handshake(socket)).await;
+        let accepted = match accepted.unwrap_or(Err(NetError::Silent)) {
+            Ok(accepted) => accepted,
             Err(error) => return tracing::debug!(%from, %error, "turned a connection away"),
         };
-        let is_bulk = matches!(greeted.purpose, Purpose::BulkCalls);
-        let lane = if is_bulk { Lane::Bulk } else { Lane::Control };
-        let serve = self.stop.clone().run_until_cancelled_owned(self.clone().serve(greeted));
-        self.runtimes.of(lane).spawn(serve);
-    }
-
-    async fn handshake(&self, socket: TcpStream) -> Result<Greeted, NetError> {
-        let acceptor = TlsAcceptor::from(self.credential.server());
-        let mut pipe = match acceptor.accept(socket::tune(socket)?).into_fallible().await {
-            Ok(pipe) => pipe,
-            Err((error, mut socket)) => {
-                // Closing with bytes unread would reset the connection, and lose the alert that says why.
-                let _ = tokio::io::copy(
-                    &mut tokio::io::AsyncReadExt::take(&mut socket, 4096),
-                    &mut tokio::io::sink(),
-                )
-                .await;
-                return Err(error.into());
-            }
+        let is_bulk = matches!(accepted.purpose, Purpose::BulkCalls);
+        let serve = self.stop.clone().run_until_cancelled_owned(self.clone().serve(accepted));
+        let serve = serve.map(drop);
+        match is_bulk {
+            true => self.runtimes.bulk.spawn(serve),
+            false => self.runtimes.control.spawn(self.overflow.clone().run(serve)),
         };
-        let who = self.credential.far_end(pipe.get_ref().1)?.identity;
-        let entry = self.enter(&who);
-        let verdict = entry.as_ref().map(drop).map_err(NetError::clone);
-        let purpose = self.router.greet(&mut pipe, &who.holder, verdict).await?;
-        Ok(Greeted { pipe, who, purpose, entry: entry? })
     }
 
-    fn enter(&self, who: &Identity) -> Result<Entry, NetError> {
-        let admission = self.credential.revocations().admit(who)?;
-        let (places, allowance) = match who.holder.role {
+    async fn handshake(&self, socket: TcpStream) -> Result<AcceptedConnection, NetError> {
+        let acceptor = TlsAcceptor::from(self.credential.server());
+        let mut pipe =
+            match acceptor.accept(Buffered::new(socket::tune(socket)?)).into_fallible().await {
+                Ok(pipe) => pipe,
+                Err((error, mut socket)) => {
+                    // Closing with bytes unread would reset the connection, and lose the alert that says why.
+                    let _ = tokio::io::copy(
+                        &mut tokio::io::AsyncReadExt::take(&mut socket, 4096),
+                        &mut tokio::io::sink(),
+                    )
+                    .await;
+                    return Err(error.into());
+                }
+            };
+        let who = self.credential.peer_certificate(pipe.get_ref().1)?.identity;
+        let permits = self.acquire_permits(&who);
+        let verdict = permits.as_ref().map(drop).map_err(NetError::clone);
+        let purpose = self.router.exchange_hello(&mut pipe, &who.holder, verdict).await?;
+        Ok(AcceptedConnection { pipe, who, purpose, permits: permits? })
+    }
+
+    fn acquire_permits(&self, who: &Identity) -> Result<ConnectionPermits, NetError> {
+        let revocation_guard = self.credential.revocations().admit(who)?;
+        let (semaphore, allowance) = match who.holder.role {
             Role::Node => (&self.nodes, None),
             Role::Operator => (&self.operators, None),
             Role::User | Role::Invitee => {
-                (&self.users, Some(self.accounts.open(&who.holder.name)?))
+                (&self.users, Some(self.user_limiters.open(&who.holder.name)?))
             }
         };
-        let place = places.clone().try_acquire_owned().or(Err(NetError::TooManyConnections))?;
-        Ok(Entry { admission, allowance, place })
+        let permit = semaphore.clone().try_acquire_owned().or(Err(NetError::TooManyConnections))?;
+        Ok(ConnectionPermits { revocation_guard, allowance, permit })
     }
 
-    async fn serve(self: Arc<Self>, Greeted { mut pipe, who, purpose, entry }: Greeted) {
-        let Entry { admission, allowance, place: _place } = entry;
-        if !matches!(purpose, Purpose::BulkCalls) && socket::adopt(pipe.get_mut().0).is_err() {
+    async fn serve(
+        self: Arc<Self>,
+        AcceptedConnection { mut pipe, who, purpose, permits }: AcceptedConnection,
+    ) {
+        let ConnectionPermits { revocation_guard, allowance, permit: _permit } = permits;
+        if !matches!(purpose, Purpose::BulkCalls)
+            && socket::adopt(&mut pipe.get_mut().0.socket).is_err()
+        {
             return;
         }
-        // A node's credential is renewed under its open connections, so only a person's ends them.
+        // A person's connection ends when their credential expires. A node's does not, because its
+        // credential is renewed while its connections stay open.
         let lasts = if who.holder.role == Role::Node { Duration::MAX } else { who.time_left() };
-        let pipe = admission.guard(pipe);
-        let _ =
-            timeout(lasts, self.router.serve_greeted(pipe, who.holder, purpose, allowance)).await;
+        let pipe = revocation_guard.guard(pipe);
+        let _ = timeout(lasts, self.router.serve_after_hello(pipe, who.holder, purpose, allowance))
+            .await;
     }
 }

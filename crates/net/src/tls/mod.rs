@@ -1,10 +1,12 @@
 //! The production transport: mutual TLS 1.3 over TCP.
 
 mod authority;
+mod buffered;
 mod credential;
 mod identity;
 mod invitation;
 mod listener;
+mod overflow;
 mod revocations;
 mod socket;
 
@@ -14,19 +16,20 @@ pub use authority::{Authority, Certified};
 pub use credential::{Credential, CredentialError};
 use futures::future::BoxFuture;
 pub use identity::Identity;
-pub use invitation::{Invitation, Share};
+pub use invitation::{Invitation, InvitationShare};
 pub use listener::{Listener, Server};
-pub use revocations::{Revocations, Revoked, Subject};
+pub use revocations::{Principal, Revocations, Revoked};
 use rustls::pki_types::ServerName;
-use tokio::{net::TcpStream, runtime::Handle};
+use tokio::runtime::Handle;
 use tokio_rustls::{TlsConnector, client::TlsStream};
 
+use self::buffered::Buffered;
 use crate::{Lane, NetError, Network, Pipe, Transport};
 
 /// Where each lane's connections and handlers run.
 #[derive(Clone)]
 pub struct Runtimes {
-    /// For control calls and streams.
+    /// For control calls, and for the streams that peers open.
     pub control: Handle,
     /// For bulk calls, and for the handshakes of incoming connections.
     pub bulk: Handle,
@@ -65,13 +68,13 @@ impl Tls {
 
     /// Whom the node at `to` proves itself to be, even if its credential has expired.
     pub async fn certified_at(&self, to: SocketAddr) -> Result<Certified, NetError> {
-        self.credential.far_end(self.handshake(to).await?.get_ref().1)
+        self.credential.peer_certificate(self.handshake(to).await?.get_ref().1)
     }
 
-    async fn handshake(&self, to: SocketAddr) -> Result<TlsStream<TcpStream>, NetError> {
+    async fn handshake(&self, to: SocketAddr) -> Result<TlsStream<Buffered>, NetError> {
         let name = ServerName::try_from(credential::NODE_DNS_NAME).expect("it is a DNS name");
         let connector = TlsConnector::from(self.credential.client());
-        Ok(connector.connect(name, socket::connect(to).await?).await?)
+        Ok(connector.connect(name, Buffered::new(socket::connect(to).await?)).await?)
     }
 }
 
@@ -79,10 +82,14 @@ impl Tls {
 impl Transport for Tls {
     async fn connect(&self, to: SocketAddr) -> Result<Box<dyn Pipe>, NetError> {
         let pipe = self.handshake(to).await?;
-        let node = self.credential.far_end(pipe.get_ref().1)?.identity;
+        let node = self.credential.peer_certificate(pipe.get_ref().1)?.identity;
         // Passed on as it is, the error would seem to be about this side's credential.
         let distrust = |error: NetError| NetError::Untrusted(error.to_string());
         Ok(self.credential.revocations().admit(&node).map_err(distrust)?.guard(pipe))
+    }
+
+    async fn probe_machine(&self, to: SocketAddr) {
+        socket::probe_machine(to).await;
     }
 
     fn spawn(&self, lane: Lane, task: BoxFuture<'static, ()>) {

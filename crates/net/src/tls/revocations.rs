@@ -1,4 +1,4 @@
-//! Which credentials no longer count, and the open connections that must end when one stops.
+//! Tracks which credentials are revoked, and closes their open connections.
 
 use std::{
     collections::BTreeMap,
@@ -19,16 +19,16 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use super::Identity;
 use crate::{NetError, Peer, Pipe, Role};
 
-/// Whom a revocation is about. Nodes and people are named apart.
+/// The holder of a credential that can be revoked. Nodes and people have separate namespaces.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Subject {
+pub enum Principal {
     /// A user or an operator.
     Person(String),
     /// A node, or one that is invited.
     Node(String),
 }
 
-impl From<&Peer> for Subject {
+impl From<&Peer> for Principal {
     fn from(Peer { name, role }: &Peer) -> Self {
         match role {
             Role::User | Role::Operator => Self::Person(name.clone()),
@@ -37,61 +37,61 @@ impl From<&Peer> for Subject {
     }
 }
 
-/// For each subject that was ever revoked, the first generation of credentials that still counts.
-/// The numbers only grow, so lists can be merged in any order and an old one does no harm.
-pub type Revoked = BTreeMap<Subject, u32>;
+/// For each principal that was ever revoked, the first generation of its credentials that is still
+/// valid. The numbers only grow, so lists can be merged in any order and an old one does no harm.
+pub type Revoked = BTreeMap<Principal, u32>;
 
 /// What one process knows to be revoked. Clones share it.
 #[derive(Clone, Default)]
-pub struct Revocations(Arc<Mutex<State>>);
+pub struct Revocations(Arc<Mutex<RevocationState>>);
 
 #[derive(Default)]
-struct State {
+struct RevocationState {
     revoked: Revoked,
     may_be_stale: bool,
-    open: BTreeMap<u64, (Subject, u32, Arc<Cut>)>,
+    open: BTreeMap<u64, (Principal, u32, Arc<CloseSignal>)>,
     opened: u64,
 }
 
 #[derive(Default)]
-struct Cut {
-    is_due: AtomicBool,
+struct CloseSignal {
+    is_revoked: AtomicBool,
     waker: AtomicWaker,
 }
 
 impl Revocations {
     /// Turns users away until the next [`Self::merge`]. Operators and nodes are still let in, since
     /// they may be needed to bring back the shard that has the list.
-    pub fn doubt(&self) {
+    pub fn mark_stale(&self) {
         self.0.lock().may_be_stale = true;
     }
 
-    /// Takes in `news`, and ends the connections that it condemns. If any of it was new, gives the
-    /// whole list.
-    pub fn merge(&self, news: &Revoked) -> Option<Revoked> {
+    /// Merges `update` into the list, and closes the connections that it revokes. Returns the whole
+    /// list if anything was new.
+    pub fn merge(&self, update: &Revoked) -> Option<Revoked> {
         let state = &mut *self.0.lock();
         state.may_be_stale = false;
         let known = |subject| state.revoked.get(subject);
-        let news = Vec::from_iter(news.iter().filter(|it| known(it.0) < Some(it.1)));
-        if news.is_empty() {
+        let update = Vec::from_iter(update.iter().filter(|it| known(it.0) < Some(it.1)));
+        if update.is_empty() {
             return None;
         }
-        state.revoked.extend(news.into_iter().map(|(subject, first)| (subject.clone(), *first)));
-        for (subject, generation, cut) in state.open.values() {
+        state.revoked.extend(update.into_iter().map(|(subject, first)| (subject.clone(), *first)));
+        for (subject, generation, close_signal) in state.open.values() {
             if state.revoked.get(subject) > Some(generation) {
-                cut.is_due.store(true, Ordering::Release);
-                cut.waker.wake();
+                close_signal.is_revoked.store(true, Ordering::Release);
+                close_signal.waker.wake();
             }
         }
         Some(state.revoked.clone())
     }
 
     /// Lets `who` have a connection, unless their credential has expired or is revoked.
-    pub(super) fn admit(&self, who: &Identity) -> Result<Admission, NetError> {
+    pub(super) fn admit(&self, who: &Identity) -> Result<RevocationGuard, NetError> {
         if who.time_left().is_zero() {
             return Err(NetError::Expired(who.holder.name.clone()));
         }
-        let (subject, mut state) = (Subject::from(&who.holder), self.0.lock());
+        let (subject, mut state) = (Principal::from(&who.holder), self.0.lock());
         if state.revoked.get(&subject) > Some(&who.generation) {
             return Err(NetError::Revoked(who.holder.name.clone()));
         }
@@ -99,27 +99,27 @@ impl Revocations {
             return Err(NetError::Starting);
         }
         state.opened += 1;
-        let (number, cut) = (state.opened, Arc::<Cut>::default());
-        state.open.insert(number, (subject, who.generation, cut.clone()));
-        Ok(Admission { revocations: self.clone(), number, cut })
+        let (number, close_signal) = (state.opened, Arc::<CloseSignal>::default());
+        state.open.insert(number, (subject, who.generation, close_signal.clone()));
+        Ok(RevocationGuard { revocations: self.clone(), number, close_signal })
     }
 }
 
-/// One connection's place in the list of those that are open.
-pub(super) struct Admission {
+/// Registers one open connection, so that a revocation can close it.
+pub(super) struct RevocationGuard {
     revocations: Revocations,
     number: u64,
-    cut: Arc<Cut>,
+    close_signal: Arc<CloseSignal>,
 }
 
-impl Admission {
+impl RevocationGuard {
     /// Makes `pipe` break once its far end is revoked.
     pub(super) fn guard(self, pipe: impl Pipe) -> Box<dyn Pipe> {
-        Box::new(Guarded { pipe, admission: self })
+        Box::new(Guarded { pipe, revocation_guard: self })
     }
 }
 
-impl Drop for Admission {
+impl Drop for RevocationGuard {
     fn drop(&mut self) {
         self.revocations.0.lock().open.remove(&self.number);
     }
@@ -127,12 +127,12 @@ impl Drop for Admission {
 
 struct Guarded<P> {
     pipe: P,
-    admission: Admission,
+    revocation_guard: RevocationGuard,
 }
 
 impl<P: Pipe> Guarded<P> {
-    fn unless_cut(&mut self) -> io::Result<Pin<&mut P>> {
-        match self.admission.cut.is_due.load(Ordering::Acquire) {
+    fn unless_revoked(&mut self) -> io::Result<Pin<&mut P>> {
+        match self.revocation_guard.close_signal.is_revoked.load(Ordering::Acquire) {
             true => Err(io::ErrorKind::ConnectionAborted.into()),
             false => Ok(Pin::new(&mut self.pipe)),
         }
@@ -141,21 +141,33 @@ impl<P: Pipe> Guarded<P> {
 
 impl<P: Pipe> AsyncRead for Guarded<P> {
     fn poll_read(self: Pin<&mut Self>, cx: &mut Context, to: &mut ReadBuf) -> Poll<io::Result<()>> {
-        self.admission.cut.waker.register(cx.waker());
-        self.get_mut().unless_cut()?.poll_read(cx, to)
+        self.revocation_guard.close_signal.waker.register(cx.waker());
+        self.get_mut().unless_revoked()?.poll_read(cx, to)
     }
 }
 
 impl<P: Pipe> AsyncWrite for Guarded<P> {
     fn poll_write(self: Pin<&mut Self>, cx: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
-        self.get_mut().unless_cut()?.poll_write(cx, bytes)
+        self.get_mut().unless_revoked()?.poll_write(cx, bytes)
+    }
+
+    fn poll_write_vectored(
+        self: Pin<&mut Self>,
+        cx: &mut Context,
+        slices: &[io::IoSlice],
+    ) -> Poll<io::Result<usize>> {
+        self.get_mut().unless_revoked()?.poll_write_vectored(cx, slices)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        self.pipe.is_write_vectored()
     }
 
     fn poll_flush(self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
-        self.get_mut().unless_cut()?.poll_flush(cx)
+        self.get_mut().unless_revoked()?.poll_flush(cx)
     }
 
     fn poll_shutdown(self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
-        self.get_mut().unless_cut()?.poll_shutdown(cx)
+        self.get_mut().unless_revoked()?.poll_shutdown(cx)
     }
 }

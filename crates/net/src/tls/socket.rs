@@ -23,7 +23,17 @@ pub(super) async fn connect(to: SocketAddr) -> io::Result<TcpStream> {
     Err(io::ErrorKind::TimedOut.into())
 }
 
-/// Keepalives free the streams of peers that lost power.
+/// Returns once the machine at `to` accepts or refuses a connection. It also returns after a local
+/// error, such as a lack of descriptors, since that is no evidence against the machine.
+pub(super) async fn probe_machine(to: SocketAddr) {
+    use io::ErrorKind::{HostUnreachable, NetworkUnreachable, TimedOut};
+    let error = TcpStream::connect(to).await.err().map(|error| error.kind());
+    if let Some(HostUnreachable | NetworkUnreachable | TimedOut) = error {
+        std::future::pending().await
+    }
+}
+
+/// Turns on `TCP_NODELAY`, and keepalives, which close the streams of peers that have lost power.
 pub(super) fn tune(socket: TcpStream) -> io::Result<TcpStream> {
     socket.set_nodelay(true)?;
     let keepalive = TcpKeepalive::new().with_time(KEEPALIVE_IDLE).with_interval(KEEPALIVE_INTERVAL);

@@ -9,14 +9,14 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use kiln_placement::Policy;
+use kiln_scheduler::Policy;
 use serde::{Deserialize, Serialize};
 pub use size::parse_size;
 
 /// All that a node needs to know to start.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct Config {
+pub struct NodeConfig {
     /// Unique in the cluster, and the name in its credential.
     pub name: String,
     /// The machine that it is on. Copies and replicas are kept on different ones.
@@ -41,44 +41,61 @@ pub struct Config {
     /// What its store may take up, copies and cache together.
     #[serde(deserialize_with = "size::deserialize")]
     pub disk_bytes: u64,
-    /// What tasks can ask for it by.
+    /// What it may keep of reusable results' records, if it has a replica of a shard. That is besides
+    /// `disk_bytes`, and by default a tenth as much, or half as much up to 2 GiB.
+    #[serde(default, deserialize_with = "size::deserialize_optional")]
+    pub reuse_bytes: Option<u64>,
+    /// Labels that tasks can require of a node.
     #[serde(default)]
     pub labels: BTreeSet<String>,
     /// Set only in a cluster of one node, which can keep only one copy of anything.
     #[serde(default)]
     pub alone: bool,
+    /// Set if its machine has other nodes too. They then hold large jobs back while it is short of
+    /// processors, so that small jobs can pass.
+    #[serde(default)]
+    pub shares_machine: bool,
     /// Where compiled modules are kept. Nodes on one machine should share it. Default: in `dir`.
     pub module_cache: Option<PathBuf>,
-    /// How many waiting parents it keeps in memory. The rest restart when they have news.
-    #[serde(default = "Config::default_max_waiting_guests")]
+    /// Set on every node of a farm that mixes x86-64 and Arm, so that all compute the same bits and
+    /// can reuse each other's results. Tasks that are heavy with floats then take about twice as long.
+    #[serde(default)]
+    pub canonical_nans: bool,
+    /// How many waiting parents it keeps in memory. The rest are parked, and restart when a task
+    /// that they wait for ends. The same limit applies separately to parents that wait with a
+    /// timeout, and to parents whose restart is known to repeat work.
+    #[serde(default = "NodeConfig::default_max_waiting_guests")]
     pub max_waiting_guests: usize,
     /// A file to which it appends a line of JSON whenever a guest starts or stops.
     pub attempt_trace: Option<PathBuf>,
     /// What it writes to standard error.
     #[serde(default)]
-    pub log: Log,
+    pub log: LogConfig,
     /// Users whose share of the farm is not the default. The same on every node.
     #[serde(default)]
     pub users: Policy,
     /// What one user may take of this node.
     #[serde(default)]
-    pub limits: kiln_net::Limits,
+    pub limits: kiln_net::UserLimitsConfig,
     /// The store's timings. The same on every node.
     #[serde(default)]
     pub store: kiln_store::Tuning,
+    /// How long finished jobs are kept. The same on every node.
+    #[serde(default)]
+    pub history: kiln_shard::HistorySettings,
 }
 
 /// What a node logs, and how.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
-pub struct Log {
+pub struct LogConfig {
     /// How each event is written.
     pub format: LogFormat,
     /// A level, and then those of any parts that differ. `KILN_LOG` overrides it.
     pub filter: String,
 }
 
-impl Default for Log {
+impl Default for LogConfig {
     fn default() -> Self {
         Self { format: LogFormat::Text, filter: "warn,kiln=info,openraft=off".into() }
     }
@@ -102,10 +119,18 @@ pub struct ConfigError {
     reason: String,
 }
 
-impl Config {
-    /// Each suspended guest takes about seven of a process's 65,530 mappings.
+impl NodeConfig {
+    /// The default is this low because each suspended guest takes about seven of a process's 65,530
+    /// memory mappings.
     pub fn default_max_waiting_guests() -> usize {
         1_000
+    }
+
+    /// The disk budget for reusable results. A small disk gives more than a tenth of `disk_bytes`,
+    /// because the records of one build of 20,000 compiles take about 200 MB.
+    pub fn reuse_bytes(&self) -> u64 {
+        let least_bytes = (self.disk_bytes / 2).clamp(64 << 20, 2 << 30);
+        self.reuse_bytes.unwrap_or((self.disk_bytes / 10).max(least_bytes))
     }
 
     /// Reads a TOML file. Relative paths in it count from the folder that it is in.

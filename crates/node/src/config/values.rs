@@ -1,17 +1,18 @@
-//! Values that are of the right type, but that no node could run with.
+//! Rejects settings that have the right type, but that no node could run with.
 
 use std::net::SocketAddr;
 
-use super::Config;
+use super::NodeConfig;
 
-/// A slot is a thread.
+/// Each slot needs a thread.
 const MAX_SLOTS: u32 = 1_024;
 const MAX_SHARDS: u16 = 256;
-/// See [`Config::default_max_waiting_guests`].
+/// See [`NodeConfig::default_max_waiting_guests`].
 const MAX_WAITING_GUESTS: usize = 8_000;
 
-impl Config {
-    /// Fails with a line for each such value, which names its key and says what would do.
+impl NodeConfig {
+    /// Fails with a line for each invalid setting, which names its key and says what to give
+    /// instead.
     pub fn check_values(&self) -> Result<(), String> {
         let Self { advertise, contacts, listen, store, .. } = self;
         let is_word = |text: &String| !text.is_empty() && !text.contains([' ', ',']);

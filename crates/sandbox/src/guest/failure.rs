@@ -3,12 +3,15 @@
 use kiln_types::{Failure, FailureKind};
 use wasmtime::{Error, Trap, WasmBacktrace};
 
-use super::wit;
-use crate::engine::CAPTURED_FRAMES;
-
-const MAX_MESSAGE_BYTES: usize = 4096;
-const MAX_FRAME_BYTES: usize = 200;
-const MAX_FRAMES: usize = 32;
+use super::{
+    backtrace::{self, MAX_FRAME_BYTES, MAX_FRAMES},
+    wit,
+};
+use crate::{
+    engine::CAPTURED_FRAMES,
+    line_table::LineTable,
+    text::{shorten, truncate_middle},
+};
 
 pub(super) fn misuse(message: impl Into<String>) -> Failure {
     Failure::new(FailureKind::Misuse, message)
@@ -17,17 +20,23 @@ pub(super) fn misuse(message: impl Into<String>) -> Failure {
 /// The failure of a guest that returned an error.
 pub(super) fn returned(error: wit::Error) -> Failure {
     let backtrace = error.backtrace.into_iter().take(MAX_FRAMES);
-    let backtrace = backtrace.map(|frame| cut(frame, MAX_FRAME_BYTES)).collect();
+    let backtrace = backtrace.map(|frame| truncate_middle(frame, MAX_FRAME_BYTES)).collect();
     Failure { kind: FailureKind::Error, message: shorten(error.message), backtrace }
 }
 
-/// Whether a guest that never started is to blame for that, and not its node.
+/// Whether the guest, and not its node, is to blame for failing to start.
 pub(super) fn is_guests_fault(error: &Error) -> bool {
     error.is::<Failure>() || error.is::<Trap>()
 }
 
 /// The failure of a guest that never returned.
-pub(super) fn trapped(error: &Error) -> Failure {
+pub(super) fn trapped(error: &Error, lines: &LineTable) -> Failure {
+    let backtrace = error.downcast_ref().map(|frames| backtrace::describe(frames, lines));
+    Failure { backtrace: backtrace.unwrap_or_default(), ..cause(error) }
+}
+
+/// What ended a guest, without a backtrace.
+pub(super) fn cause(error: &Error) -> Failure {
     let (kind, message) = match (error.downcast_ref::<Failure>(), error.downcast_ref::<Trap>()) {
         (Some(failure), _) => (failure.kind.clone(), failure.message.clone()),
         (_, Some(&trap)) if overflowed_stack(trap, error) => {
@@ -38,16 +47,17 @@ pub(super) fn trapped(error: &Error) -> Failure {
             (FailureKind::Trap, format!("{trap}; in safe Rust, that means too much on the stack"))
         }
         (_, Some(trap)) => (FailureKind::Trap, trap.to_string()),
-        // What is left is the boundary's own checks: a bad pointer, say, or text that is not UTF-8.
+        // Anything else comes from Wasmtime's checks of a host call, such as a bad pointer or text
+        // that is not UTF-8.
         (None, None) => (FailureKind::Misuse, error.root_cause().to_string()),
     };
-    let backtrace = error.downcast_ref().map(frame_names).unwrap_or_default();
-    Failure { kind, message: shorten(message), backtrace }
+    Failure::new(kind, shorten(message))
 }
 
-/// Compilers keep a second stack at the bottom of linear memory, which overflows by wrapping round
-/// to addresses that no guest has. Wasmtime gives the address only as text, and not at all for a
-/// bulk copy; then a backtrace too deep to keep is the only sign.
+/// Whether a trap was a stack overflow. Compilers keep a shadow stack at the bottom of linear
+/// memory, which overflows by wrapping around to very high addresses. Wasmtime reports the faulting
+/// address only as text, and not at all for a bulk copy. In that case the only sign is a backtrace
+/// too deep to capture.
 fn overflowed_stack(trap: Trap, error: &Error) -> bool {
     let wrapped = |cause: String| {
         let address = cause.strip_prefix("memory fault at wasm address 0x")?.split(' ').next()?;
@@ -61,39 +71,4 @@ fn overflowed_stack(trap: Trap, error: &Error) -> bool {
         }
         trap => trap == Trap::StackOverflow,
     }
-}
-
-fn frame_names(backtrace: &WasmBacktrace) -> Vec<String> {
-    let mut names: Vec<_> = (backtrace.frames().iter())
-        .map(|frame| match frame.func_name() {
-            Some(name) => cut(readable(name), MAX_FRAME_BYTES),
-            None => format!("function {}", frame.func_index()),
-        })
-        .collect();
-    // Everything inside this frame is the machinery of panicking.
-    if let Some(index) = names.iter().position(|name| name == "core::panicking::panic_fmt") {
-        names.drain(..=index);
-    }
-    names.truncate(MAX_FRAMES);
-    names
-}
-
-/// Without the hash, or the scope that the SDK's macro puts round a task.
-fn readable(symbol: &str) -> String {
-    format!("{:#}", rustc_demangle::demangle(symbol)).replace("::_::KilnTask::", "::")
-}
-
-pub(crate) fn shorten(message: String) -> String {
-    cut(message, MAX_MESSAGE_BYTES)
-}
-
-/// Keeps both ends: an error that has passed through many parents has its cause last.
-fn cut(text: String, max_bytes: usize) -> String {
-    const GAP: &str = " ... ";
-    if text.len() <= max_bytes {
-        return text;
-    }
-    let half = (max_bytes - GAP.len()) / 2;
-    let (head, tail) = (text.floor_char_boundary(half), text.ceil_char_boundary(text.len() - half));
-    [&text[..head], GAP, &text[tail..]].concat()
 }

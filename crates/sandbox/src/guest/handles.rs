@@ -1,106 +1,143 @@
-//! Handles are authority, and this is where that is enforced.
+//! Enforces that a guest can use only the objects and tasks that it has been granted.
 //!
-//! A guest names objects and tasks only by their places in its attempt's tables. Something enters
-//! a table only when the guest is given it, makes it, joins it or finds it in a tree that it holds,
-//! so every id is either one of those or out of range.
+//! A guest names objects and tasks only by their indices in its attempt's tables. Something enters
+//! a table only when the guest is given it, makes it, joins it or finds it in a tree that it holds.
+//! Any other id is refused.
 
 use std::collections::HashMap;
 
-use indexmap::IndexMap;
-use kiln_types::{Failure, Handle, Home, Kind, Object, Payload, TaskId};
+use kiln_observation::{ObjectId, Recorder};
+use kiln_types::{Failure, Object, ObjectKind, Payload, TaskId};
 
-use super::{failure::misuse, memory::Memory, wit};
+use super::{failure::misuse, memory::MemoryLimiter, wit};
 
 /// Roughly what an entry costs the node, its share of the index included.
-const OBJECT_BYTES: usize = 256;
 const TASK_BYTES: usize = 64;
 
 pub(super) struct Handles {
-    objects: IndexMap<Handle, Home>,
+    pub(super) objects: Recorder,
+    /// How much of `objects` has been charged to `memory`.
+    charged_bytes: usize,
     tasks: Vec<HeldTask>,
     /// The tasks whose end the host has yet to report.
     awaited: HashMap<TaskId, u32>,
     live_children: u32,
-    pub(super) memory: Memory,
+    pub(super) memory: MemoryLimiter,
 }
 
 struct HeldTask {
     id: TaskId,
-    tie: Tie,
+    relation: TaskRelation,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Tie {
+enum TaskRelation {
     Child,
     Given,
     Watched,
 }
 
 impl Handles {
-    pub(super) fn new(memory: Memory) -> Self {
-        let (objects, tasks, awaited) = Default::default();
-        Self { objects, tasks, awaited, live_children: 0, memory }
-    }
-
-    pub(super) fn grant(&mut self, object: Object) -> Result<wit::Object, Failure> {
-        let Object { handle, home } = object;
-        let entry = self.objects.entry(handle);
-        let id = entry.index() as u32;
-        if let indexmap::map::Entry::Vacant(_) = entry {
-            let inline_bytes = if let Home::Inline(bytes) = &home { bytes.len() } else { 0 };
-            self.memory.grow(OBJECT_BYTES + inline_bytes)?;
-        }
-        entry.or_insert(home);
-        let kind = if handle.kind == Kind::Blob { wit::Kind::Blob } else { wit::Kind::Tree };
-        Ok(wit::Object { id, kind, len_bytes: handle.len_bytes })
-    }
-
-    pub(super) fn object(&self, id: u32) -> Result<Object, Failure> {
-        let (&handle, home) =
-            self.objects.get_index(id as usize).ok_or_else(|| forged("object", id))?;
-        Ok(Object { handle, home: home.clone() })
-    }
-
-    pub(super) fn object_of(&self, kind: Kind, id: u32) -> Result<Object, Failure> {
-        let object = self.object(id)?;
-        match object.handle.kind == kind {
-            true => Ok(object),
-            false => Err(misuse(format!("the task used {} as a {kind:?}", object.handle))),
+    pub(super) fn new(objects: Recorder, memory: MemoryLimiter) -> Self {
+        Self {
+            objects,
+            charged_bytes: 0,
+            tasks: Vec::new(),
+            awaited: HashMap::new(),
+            live_children: 0,
+            memory,
         }
     }
 
-    /// Grants all that the attempt's arguments mention.
+    /// Grants an object that the attempt has made, or found in a result.
+    pub(super) fn hold(&mut self, object: Object) -> Result<ObjectId, Failure> {
+        let id = self.objects.hold(object);
+        self.charge()?;
+        Ok(id)
+    }
+
+    /// Looks an object up without recording an observation. The caller must record whatever it
+    /// reveals to the guest.
+    pub(super) fn granted(&self, id: ObjectId) -> Result<&Object, Failure> {
+        self.objects.granted(id).ok_or_else(|| forged("object", id))
+    }
+
+    /// Like [`Self::granted`], but the object must be of this kind.
+    pub(super) fn granted_of(&self, kind: ObjectKind, id: ObjectId) -> Result<&Object, Failure> {
+        let object = self.granted(id)?;
+        if object.handle.kind == kind {
+            Ok(object)
+        } else {
+            Err(misuse(format!("the task used {} as a {kind:?}", object.handle)))
+        }
+    }
+
+    /// Looks an object up, and records that the task's result depends on all of it.
+    pub(super) fn observe_whole(&mut self, id: ObjectId) -> Result<Object, Failure> {
+        let object = self.granted(id)?.clone();
+        self.objects.observe_whole(id);
+        Ok(object)
+    }
+
+    /// Like [`Self::observe_whole`], but the object must be of this kind.
+    pub(super) fn observe_whole_of(
+        &mut self,
+        kind: ObjectKind,
+        id: ObjectId,
+    ) -> Result<Object, Failure> {
+        self.granted_of(kind, id)?;
+        self.observe_whole(id)
+    }
+
+    /// Charges the growth of the object table to the guest's memory, and returns `reply` if that is
+    /// within its limit.
+    pub(super) fn charged<T>(&mut self, reply: T) -> wasmtime::Result<T> {
+        self.charge()?;
+        Ok(reply)
+    }
+
+    fn charge(&mut self) -> Result<(), Failure> {
+        let before = std::mem::replace(&mut self.charged_bytes, self.objects.size_bytes());
+        self.memory.grow(self.charged_bytes - before)
+    }
+
+    /// Grants the objects and tasks in the attempt's arguments.
     pub(super) fn receive_args(&mut self, args: &Payload) -> Result<wit::Received, Failure> {
         let mut ids = HashMap::new();
         let mut tasks = Vec::new();
         for &task in &args.tasks {
             let id = match ids.get(&task) {
                 Some(&id) => id,
-                None => self.hold(task, Tie::Given)?,
+                None => self.add_task(task, TaskRelation::Given)?,
             };
             ids.insert(task, id);
             tasks.push(id);
         }
-        Ok(wit::Received { tasks, ..self.receive_result(args)? })
+        let objects =
+            args.objects.iter().zip(0..).map(|(object, id)| to_wit_object(object, id)).collect();
+        self.charge()?;
+        Ok(wit::Received { value: args.value.to_vec(), objects, tasks })
     }
 
     /// Grants the objects that a joined result mentions.
     pub(super) fn receive_result(&mut self, result: &Payload) -> Result<wit::Received, Failure> {
-        let objects = result.objects.iter().map(|object| self.grant(object.clone()));
-        let objects = objects.collect::<Result<_, _>>()?;
+        let objects = result.objects.iter().map(|it| Ok(to_wit_object(it, self.hold(it.clone())?)));
+        let objects = objects.collect::<Result<_, Failure>>()?;
         Ok(wit::Received { value: result.value.to_vec(), objects, tasks: Vec::new() })
     }
 
-    /// The caller has checked the payload's size.
+    /// Turns the guest's ids back into a payload. The caller has checked the payload's size, and
+    /// records how its objects are used.
     pub(super) fn send(&self, sent: wit::Sent) -> Result<Payload, Failure> {
-        let objects = sent.objects.iter().map(|&id| self.object(id)).collect::<Result<_, _>>()?;
+        let objects = sent.objects.iter().map(|&id| self.granted(id).cloned());
+        let objects = objects.collect::<Result<_, _>>()?;
         let tasks = sent.tasks.iter().map(|&id| self.task(id).map(|task| task.id));
         Ok(Payload { value: sent.value.into(), objects, tasks: tasks.collect::<Result<_, _>>()? })
     }
 
-    fn hold(&mut self, id: TaskId, tie: Tie) -> Result<u32, Failure> {
+    fn add_task(&mut self, id: TaskId, relation: TaskRelation) -> Result<u32, Failure> {
         self.memory.grow(TASK_BYTES)?;
-        self.tasks.push(HeldTask { id, tie });
+        self.tasks.push(HeldTask { id, relation });
         Ok(self.tasks.len() as u32 - 1)
     }
 
@@ -109,32 +146,36 @@ impl Handles {
     }
 
     pub(super) fn add_child(&mut self, child: TaskId) -> Result<u32, Failure> {
-        let id = self.hold(child, Tie::Child)?;
+        let id = self.add_task(child, TaskRelation::Child)?;
         self.awaited.insert(child, id);
         self.live_children += 1;
         Ok(id)
     }
 
-    /// Only a task's parent may cancel it.
+    /// Looks up a task that must be this task's own child, since only a parent may cancel a task.
     pub(super) fn child(&self, id: u32) -> Result<TaskId, Failure> {
         match self.task(id)? {
-            HeldTask { id, tie: Tie::Child } => Ok(*id),
+            HeldTask { id, relation: TaskRelation::Child } => Ok(*id),
             _ => Err(misuse("the task cancelled a task that is not its own child")),
         }
     }
 
-    /// Gives the task if the host must now be asked to watch it.
+    /// Marks a task from the arguments as watched. The first time, it returns the task, which the
+    /// host must then be asked to watch.
     pub(super) fn watch(&mut self, id: u32) -> Result<Option<TaskId>, Failure> {
-        let &HeldTask { id: task, tie: Tie::Given } = self.task(id)? else { return Ok(None) };
-        self.tasks[id as usize].tie = Tie::Watched;
+        let &HeldTask { id: task, relation: TaskRelation::Given } = self.task(id)? else {
+            return Ok(None);
+        };
+        self.tasks[id as usize].relation = TaskRelation::Watched;
         self.awaited.insert(task, id);
         Ok(Some(task))
     }
 
-    /// Gives the task's id, the first time that an awaited task is reported.
+    /// Marks an awaited task as ended, and returns its id in the table. Returns `None` if it was
+    /// already reported.
     pub(super) fn end(&mut self, task: TaskId) -> Option<u32> {
         let id = self.awaited.remove(&task)?;
-        self.live_children -= u32::from(self.tasks[id as usize].tie == Tie::Child);
+        self.live_children -= u32::from(self.tasks[id as usize].relation == TaskRelation::Child);
         Some(id)
     }
 
@@ -145,6 +186,12 @@ impl Handles {
     pub(super) fn awaits_any(&self) -> bool {
         !self.awaited.is_empty()
     }
+}
+
+fn to_wit_object(object: &Object, id: ObjectId) -> wit::Object {
+    let kind =
+        if object.handle.kind == ObjectKind::Blob { wit::Kind::Blob } else { wit::Kind::Tree };
+    wit::Object { id, kind }
 }
 
 pub(super) fn forged(what: &str, id: u32) -> Failure {

@@ -7,38 +7,46 @@ use wasmtime::{
     format_err,
 };
 
-use super::{Guest, wit};
+use super::{Guest, arguments::HeapSize, command, files, wit};
 
-pub(crate) const HOST_INTERFACE: &str = "kiln:task/host@0.1.0";
+pub(crate) const HOST_INTERFACE: &str = "kiln:task/host@0.2.0";
 
-/// A component with its imports resolved.
-pub(crate) struct Linked {
-    pub(super) instance: InstancePre<Guest>,
-    pub(super) run: ComponentExportIndex,
+/// A module with its imports resolved.
+#[allow(private_interfaces, reason = "only this module looks inside")]
+pub(crate) enum LinkedModule {
+    /// A component that exports tasks.
+    Tasks { instance: InstancePre<Guest>, run: ComponentExportIndex },
+    /// A WASI command.
+    Command(wasmtime::InstancePre<Guest>),
 }
 
-impl Linked {
-    pub(crate) fn new(component: &Component) -> Result<Self> {
+impl LinkedModule {
+    pub(crate) fn command(module: &wasmtime::Module) -> Result<Self> {
+        command::link(module).map(Self::Command)
+    }
+
+    pub(crate) fn tasks(component: &Component) -> Result<Self> {
         let mut linker = Linker::new(component.engine());
         define(&mut linker.instance(HOST_INTERFACE)?)?;
         let run = component.get_export_index(None, "run");
         let run = run.ok_or_else(|| format_err!("it does not export `run`"))?;
-        Ok(Self { instance: linker.instantiate_pre(component)?, run })
+        Ok(Self::Tasks { instance: linker.instantiate_pre(component)?, run })
     }
 }
 
-/// Links each call to the method of [`Guest`] that has its name. A call that `waits` passes the
-/// gate on its way out as well, since the lease may have lapsed meanwhile.
+/// Links each host call to the method of [`Guest`] with the same name. A call marked `waits` also
+/// passes the checkpoint when it returns, since the lease may have expired in the meantime.
 macro_rules! calls {
     ($linker:ident: $($cap:expr => $call:ident($($arg:ident: $type:ty),*) $($waits:ident)? $(-> $reply:ident)?;)*) => {$(
         $linker.func_wrap_async(
             &stringify!($call).replace('_', "-"),
             |mut store: StoreContextMut<Guest>, ($($arg,)*): ($($type,)*)| Box::new(async move {
                 let guest = store.data_mut();
-                guest.gate.pass().await?;
+                guest.handles.memory.charge_arguments(0 $(+ $arg.heap_bytes())*)?;
+                guest.checkpoint.pass().await?;
                 guest.require($cap, stringify!($call))?;
                 $(let $reply =)? guest.$call($($arg),*).await?;
-                $(let $waits = guest.gate.pass(); $waits.await?;)?
+                $(let $waits = guest.checkpoint.pass_after_wait(); $waits.await?;)?
                 Ok(($($reply,)?))
             }),
         )?;
@@ -53,8 +61,10 @@ fn define(linker: &mut LinkerInstance<Guest>) -> Result<()> {
         None => wait(timeout_ns: Option<u64>) waits -> reply;
         Some(Spawn) => cancel(task: u32) waits;
         None => describe(object: u32) -> reply;
+        None => length(object: u32, at_most: u64) -> reply;
         Some(Read) => read(blob: u32, start: u64, end: u64) waits -> reply;
         Some(Read) => prefetch(blob: u32, start: u64, end: u64);
+        Some(Read) => prefetch_path(tree: u32, path: String);
         Some(Read) => lookup(tree: u32, path: String) waits -> reply;
         Some(Read) => entries(tree: u32, after: Option<String>) waits -> reply;
         Some(Write) => create() waits -> reply;
@@ -63,17 +73,21 @@ fn define(linker: &mut LinkerInstance<Guest>) -> Result<()> {
         Some(Write) => discard(writer: u32);
         Some(Write) => make_tree(entries: Vec<wit::Entry>) waits -> reply;
         Some(Publish) => publish(name: String, object: u32) -> reply;
+        Some(Read) => mount(path: String, object: u32) waits -> reply;
+        Some(Write) => store_file(path: String) waits -> reply;
+        Some(Write) => store_folder(path: String) waits -> reply;
         Some(Log) => log(line: String);
         Some(Clock) => monotonic_ns() -> reply;
         Some(Clock) => processor_ns() -> reply;
         Some(Clock) => sleep(duration_ns: u64) waits;
+        None => forbid_reuse();
         None => panic(message: String);
     }
-    Ok(())
+    files::link(linker)
 }
 
 impl Guest {
-    /// Capabilities are denied unless declared.
+    /// Fails the task if `call` needs a capability that the task has not declared.
     pub(super) fn require(&self, cap: Option<Cap>, call: &str) -> Result<(), Failure> {
         match cap.filter(|&cap| !self.spec.caps.allows(cap)) {
             None => Ok(()),

@@ -2,27 +2,38 @@
 
 use std::sync::Arc;
 
-use kiln_types::{Failure, FailureKind};
+use kiln_types::{Failure, FailureKind, Stopped};
 use wasmtime::{ResourceLimiter, Result};
 
 use crate::{Host, MAX_MEMORY_BYTES, engine::MAX_TABLE_ELEMENTS};
 
-/// The host hears of growth in steps of a WebAssembly page.
+/// The host is told of growth in steps of one WebAssembly page.
 const STEP_BYTES: u64 = 64 << 10;
 
-pub(super) struct Memory {
+pub(super) struct MemoryLimiter {
     host: Arc<dyn Host>,
     limit_bytes: u64,
     size_bytes: u64,
+    /// The part of `size_bytes` that is outcomes which the guest has yet to take.
+    outcomes_bytes: u64,
+    /// The most that one host call has copied out of the guest. The node reserves that much in
+    /// addition.
+    arguments_bytes: u64,
 }
 
-impl Memory {
+impl MemoryLimiter {
     pub(super) fn new(host: Arc<dyn Host>, limit_bytes: u64) -> Self {
-        Self { host, limit_bytes: limit_bytes.min(MAX_MEMORY_BYTES), size_bytes: 0 }
+        Self {
+            host,
+            limit_bytes: limit_bytes.min(MAX_MEMORY_BYTES),
+            size_bytes: 0,
+            outcomes_bytes: 0,
+            arguments_bytes: 0,
+        }
     }
 
-    /// The size with `more_bytes` added, if that is within the limit.
-    pub(super) fn with_more(&self, more_bytes: usize) -> Result<u64, Failure> {
+    /// Returns the size after adding `more_bytes`, or fails if that is over the limit.
+    pub(super) fn size_with(&self, more_bytes: usize) -> Result<u64, Failure> {
         let size_bytes = self.size_bytes.saturating_add(more_bytes as u64);
         if size_bytes > self.limit_bytes {
             let advice = match self.limit_bytes {
@@ -36,18 +47,53 @@ impl Memory {
         Ok(size_bytes)
     }
 
+    /// Charges for a host call's arguments, which the node keeps for as long as the call waits.
+    /// They are checked against the limit separately, so that a guest whose memory is nearly full
+    /// can still write.
+    pub(super) fn charge_arguments(&mut self, size_bytes: usize) -> Result<(), Failure> {
+        let size_bytes = size_bytes as u64;
+        let limit = self.limit_bytes;
+        if size_bytes > limit {
+            let message = format!(
+                "the task passed {size_bytes} bytes to one call, over its {limit}; raise `memory`"
+            );
+            return Err(Failure::new(FailureKind::MemoryLimit, message));
+        }
+        if size_bytes / STEP_BYTES > self.arguments_bytes / STEP_BYTES {
+            self.arguments_bytes = size_bytes;
+            self.host.memory_grew(self.size_bytes + size_bytes);
+        }
+        Ok(())
+    }
+
+    pub(super) fn set_outcomes(&mut self, size_bytes: usize) -> Result<(), Failure> {
+        self.size_bytes -= std::mem::take(&mut self.outcomes_bytes);
+        self.grow(size_bytes)?;
+        self.outcomes_bytes = size_bytes as u64;
+        Ok(())
+    }
+
+    /// Releases the charge for outcomes that the guest has taken. `left_bytes` is the size of those
+    /// that remain.
+    pub(super) fn release_outcomes(&mut self, left_bytes: usize) {
+        let freed_bytes = self.outcomes_bytes.saturating_sub(left_bytes as u64);
+        self.outcomes_bytes -= freed_bytes;
+        self.size_bytes -= freed_bytes;
+    }
+
     pub(super) fn grow(&mut self, by_bytes: usize) -> Result<(), Failure> {
-        let size_bytes = self.with_more(by_bytes)?;
+        let size_bytes = self.size_with(by_bytes)?;
         if size_bytes / STEP_BYTES > self.size_bytes / STEP_BYTES {
-            self.host.memory_grew(size_bytes);
+            self.host.memory_grew(size_bytes + self.arguments_bytes);
         }
         self.size_bytes = size_bytes;
         Ok(())
     }
 }
 
-impl ResourceLimiter for Memory {
-    /// Fails the task, where returning false would leave it to abort without saying why.
+impl ResourceLimiter for MemoryLimiter {
+    /// Growth past the task's limit fails the task. Returning false would make it abort without
+    /// saying why.
     fn memory_growing(&mut self, now: usize, wanted: usize, own: Option<usize>) -> Result<bool> {
         if own.is_some_and(|own| wanted > own && (own as u64) < self.limit_bytes) {
             return Ok(false);
@@ -56,7 +102,19 @@ impl ResourceLimiter for Memory {
         Ok(true)
     }
 
-    fn table_growing(&mut self, _now: usize, wanted: usize, _own: Option<usize>) -> Result<bool> {
-        Ok(wanted <= MAX_TABLE_ELEMENTS)
+    /// Growth that the module or the task's limit forbids never gets this far, so the machine
+    /// itself is out of memory. The attempt is stopped, because the task would otherwise fail
+    /// through no fault of its own.
+    fn memory_grow_failed(&mut self, _cause: wasmtime::Error) -> Result<()> {
+        self.host.memory_refused(self.size_bytes);
+        Err(Stopped.into())
+    }
+
+    fn table_growing(&mut self, now: usize, wanted: usize, own: Option<usize>) -> Result<bool> {
+        if wanted > own.unwrap_or(usize::MAX).min(MAX_TABLE_ELEMENTS) {
+            return Ok(false);
+        }
+        self.grow(wanted.saturating_sub(now) * size_of::<usize>())?;
+        Ok(true)
     }
 }

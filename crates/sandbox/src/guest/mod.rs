@@ -1,17 +1,29 @@
-//! One attempt's side of `wit/kiln.wit`.
+//! The host's side of `sdk/wit/kiln.wit`, for one guest.
 //!
-//! `link` lists every host call with the capability that it needs. `handles` is where authority is
-//! enforced, `gate` where a guest is held or stopped, and `attempt` runs it from start to end.
+//! `run` takes a guest from start to end, and `dry_run` only as far as its first request. `link`
+//! lists every host call with the capability that it needs. `handles` checks that the guest holds
+//! what it uses, `objects` records what it reads, and `checkpoint` pauses or stops it. `wasi` gives
+//! it a file system, which a component reaches through `files`, and a WASI program through
+//! `command`.
 
-mod attempt;
+mod advice;
+mod arguments;
+mod backtrace;
+mod checkpoint;
+mod command;
 mod data;
+mod dry_run;
 mod failure;
-mod gate;
+mod files;
 mod handles;
 mod link;
 mod memory;
+mod module;
+mod objects;
+mod run;
 mod tasks;
 mod trees;
+mod wasi;
 
 use std::{
     collections::{HashSet, VecDeque},
@@ -19,29 +31,31 @@ use std::{
     time::Duration,
 };
 
-pub(crate) use attempt::Attempt;
-pub(crate) use failure::shorten;
+pub use dry_run::FirstStep;
+pub(crate) use dry_run::first_step;
 use kiln_types::{Failure, FailureKind, Manifest, Outcome, Spec};
-pub(crate) use link::{HOST_INTERFACE, Linked};
+pub(crate) use link::{HOST_INTERFACE, LinkedModule};
+pub use module::Module;
+pub(crate) use run::GuestRun;
 pub(crate) use tasks::{LABEL_RULE, are_valid_labels};
 use wasmtime::Result;
 
-use self::{gate::Gate, handles::Handles};
-use crate::{Host, HostError, MAX_WRITERS, Writer};
+use self::{checkpoint::Checkpoint, handles::Handles};
+use crate::{BlobSink, Host, HostError, MAX_WRITERS};
 
-/// The boundary's types. Its calls are linked by hand, in `link`.
+/// The types of `kiln.wit`. Its functions are linked by hand, in `link`.
 mod wit {
-    wasmtime::component::bindgen!({ path: "../../wit", world: "module" });
+    wasmtime::component::bindgen!({ path: "../../sdk/wit", world: "module" });
     pub(super) use kiln::task::host::{
         Child, Content, Ended, Entry, Failure, Kind, Object, ReadHint,
     };
 }
 
-/// The reply to a call that can fail without failing the task.
-type Reply<T> = Result<Result<T, String>>;
+/// The result of a host call. The outer error ends the guest, and the inner one is returned to it.
+type CallResult<T> = Result<Result<T, String>>;
 
-/// Shows the guest a definite error, and nothing else.
-fn reply<T>(result: Result<T, HostError>) -> Reply<T> {
+/// Passes a data error on to the guest. A stop ends the guest instead.
+fn reply<T>(result: Result<T, HostError>) -> CallResult<T> {
     match result {
         Ok(value) => Ok(Ok(value)),
         Err(HostError::Data(message)) => Ok(Err(message)),
@@ -54,14 +68,16 @@ struct Guest {
     spec: Arc<Spec>,
     manifest: Arc<Manifest>,
     host: Arc<dyn Host>,
-    gate: Arc<Gate>,
+    checkpoint: Arc<Checkpoint>,
     handles: Handles,
     /// Outcomes that the host has reported and the guest has yet to collect.
     ended: VecDeque<(u32, Outcome)>,
     ended_bytes: usize,
-    writers: [Option<Box<dyn Writer>>; MAX_WRITERS],
+    writers: [Option<Box<dyn BlobSink>>; MAX_WRITERS],
     published: HashSet<String>,
     logged_bytes: u64,
+    wasi: wasi::Wasi,
+    written_bytes: u64,
 }
 
 impl Guest {
@@ -74,27 +90,43 @@ impl Guest {
             let message = format!("the task logged over {limit} bytes; log less, or raise `logs`");
             return Err(Failure::new(FailureKind::LogLimit, message).into());
         }
-        // A guest chooses its own limit on logs, and the node keeps the lines until it ends.
+        // The lines also count as memory, because a guest chooses its own log limit and the node
+        // keeps the lines until the guest ends.
         self.handles.memory.grow(line.len() + 1)?;
         self.host.log(line);
         Ok(())
     }
 
+    /// Counts bytes that are about to be written against the task's limit.
+    fn charge_write(&mut self, len_bytes: usize) -> Result<(), Failure> {
+        self.written_bytes = self.written_bytes.saturating_add(len_bytes as u64);
+        let limit = self.spec.options.limits.write_bytes;
+        if self.written_bytes > limit {
+            let message =
+                format!("the task wrote over {limit} bytes; write less, or raise `writes`");
+            return Err(Failure::new(FailureKind::WriteLimit, message));
+        }
+        Ok(())
+    }
+
     async fn monotonic_ns(&mut self) -> Result<u64> {
-        Ok(self.gate.since_start().as_nanos() as u64)
+        Ok(self.checkpoint.since_start().as_nanos() as u64)
     }
 
     async fn processor_ns(&mut self) -> Result<u64> {
-        Ok(self.gate.processor_ns())
+        Ok(self.checkpoint.processor_ns())
     }
 
     async fn sleep(&mut self, duration_ns: u64) -> Result<()> {
-        let (duration, time_left) = (Duration::from_nanos(duration_ns), self.gate.time_left()?);
+        let duration = Duration::from_nanos(duration_ns);
+        let time_left = self.checkpoint.time_left()?;
         self.host.sleep(duration.min(time_left)).await?;
-        match duration > time_left {
-            true => Err(self.gate.out_of_time().into()),
-            false => Ok(()),
-        }
+        if duration > time_left { Err(self.checkpoint.out_of_time().into()) } else { Ok(()) }
+    }
+
+    async fn forbid_reuse(&mut self) -> Result<()> {
+        self.host.taint();
+        Ok(())
     }
 
     async fn panic(&mut self, message: String) -> Result<()> {

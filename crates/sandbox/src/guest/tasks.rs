@@ -1,20 +1,22 @@
 //! The calls that spawn, join and cancel.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use kiln_types::{
-    Cap, Failure, HANDLE_BYTES, Kind, MAX_PAYLOAD_BYTES, Options, Outcome, Read, Refusal, Spec,
+    Cap, Failure, HANDLE_BYTES, MAX_PAYLOAD_BYTES, MAX_SHOWN_PATH_BYTES, Manifest, NAMED_OBJECTS,
+    Object, ObjectKind, Options, Outcome, Read, Refusal, Spec,
 };
 use wasmtime::Result;
 
-use super::{
-    Guest,
-    failure::{misuse, shorten},
-    wit,
+use super::{Guest, failure::misuse, wit};
+use crate::{
+    HostError,
+    text::{shorten, truncate_middle},
 };
 
 const MAX_READ_HINTS: usize = 1024;
-/// One `wait` hands over about this much, so that a wide parent takes its results in steps.
+/// One `wait` returns about this many bytes, so that a parent with many children takes their
+/// results in batches.
 const BATCH_BYTES: usize = 256 << 10;
 const ENDED_BYTES: usize = 64;
 
@@ -24,33 +26,59 @@ pub(crate) fn are_valid_labels(labels: &BTreeSet<String>) -> bool {
     labels.len() <= 32 && labels.iter().all(|label| label.len() <= 128)
 }
 
+/// What a child is to run.
+struct Callee<'a> {
+    module: Object,
+    manifest: Arc<Manifest>,
+    entrypoint: &'a str,
+}
+
 impl Guest {
+    /// Builds the child's spec, and gives it to the host: `AttemptHost::spawn` in `node/attempt/host.rs`.
     pub(super) async fn spawn(&mut self, child: wit::Child) -> Result<Result<u32, wit::Failure>> {
-        let spec = match self.has_room_for_child().await? {
-            true => self.child_spec(child).await?,
-            false => {
-                Err(Refusal::TooManyChildren { limit: self.spec.options.limits.live_children })
-            }
+        let passed = child.args.objects.clone();
+        let spec = if self.has_room_for_child().await? {
+            self.child_spec(child).await?
+        } else {
+            Err(Refusal::TooManyChildren { limit: self.spec.options.limits.live_children })
         };
         match spec {
-            Ok(spec) => Ok(Ok(self.handles.add_child(self.host.spawn(spec).await?)?)),
-            Err(refusal) => Ok(Err(shown(&refusal.into()))),
+            Ok(spec) => {
+                let keeps_record = spec.options.cache;
+                let child = self.host.spawn(spec).await?;
+                if keeps_record {
+                    self.handles.objects.pass_to_child(child, &passed)
+                } else {
+                    passed.iter().for_each(|&id| self.handles.objects.observe_whole(id))
+                }
+                let id = self.handles.add_child(child)?;
+                self.handles.charged(Ok(id))
+            }
+            Err(refusal) => {
+                self.host.taint();
+                Ok(Err(to_wit_failure(&refusal.into())))
+            }
         }
     }
 
     async fn has_room_for_child(&mut self) -> Result<bool> {
         let limit = self.spec.options.limits.live_children;
-        if self.handles.live_children() >= limit {
+        while self.handles.live_children() >= limit {
             // Children that have ended are not live, whether or not the guest has joined them.
+            let ended_count = self.ended.len();
             self.collect(Some(Duration::ZERO)).await?;
             // Without this, a guest that never joins could pile up their results for ever.
-            self.handles.memory.with_more(self.ended_bytes)?;
+            self.handles.memory.set_outcomes(self.ended_bytes)?;
+            if self.ended.len() == ended_count {
+                return Ok(false);
+            }
         }
-        Ok(self.handles.live_children() < limit)
+        Ok(true)
     }
 
     async fn child_spec(&mut self, child: wit::Child) -> Result<Result<Spec, Refusal>> {
-        // Measured before its ids are looked up, which would multiply an oversized table.
+        // Check the size before resolving the ids, since that would make an oversized table many
+        // times larger.
         let size_bytes = size_bytes(&child.args);
         if size_bytes > MAX_PAYLOAD_BYTES {
             return Ok(Err(Refusal::OversizedArguments { size_bytes: size_bytes as u64 }));
@@ -58,24 +86,81 @@ impl Guest {
         let (module, manifest) = match child.module {
             None => (self.spec.module.clone(), Ok(self.manifest.clone())),
             Some(id) => {
-                let module = self.handles.object_of(Kind::Blob, id)?;
+                let module = self.handles.observe_whole_of(ObjectKind::Blob, id)?;
                 let manifest = self.host.manifest(&module).await?;
                 (module, manifest)
             }
         };
-        let manifest = match manifest {
-            Ok(manifest) => manifest,
+        let found = match manifest {
+            Ok(manifest) => self.find_entrypoint(module, manifest, &child.entrypoint).await?,
+            Err(refusal) => Err(refusal),
+        };
+        let Callee { module, manifest, entrypoint } = match found {
+            Ok(callee) => callee,
             Err(refusal) => return Ok(Err(refusal)),
         };
-        let entrypoint = match manifest.entrypoint(&child.entrypoint) {
-            Ok(entrypoint) => entrypoint,
+        let args = self.handles.send(child.args.clone())?;
+        let mut spec = match manifest.spec(entrypoint, module, args, self.spec.grantable()) {
+            Ok(spec) => spec,
             Err(refusal) => return Ok(Err(refusal)),
         };
-        let options = overridden(entrypoint.options.clone(), &child)?;
-        let mut spec = Spec { options, ..entrypoint.spec(module, self.handles.send(child.args)?) };
+        spec.nans = self.spec.nans;
+        spec.paths = self.paths_of(&child.args.objects);
+        spec.options = overridden(spec.options, &child)?;
         let hints = child.reads.iter().filter_map(|hint| read_hint(&spec, hint));
         spec.reads = hints.take(MAX_READ_HINTS).collect();
         Ok(spec.check(self.spec.grantable()).map(|()| spec))
+    }
+
+    /// The paths at which the first few of `objects` were found, for display. Each is prefixed with
+    /// the path of the argument that contains it, so it stays complete as a folder is passed down
+    /// to descendants.
+    fn paths_of(&self, objects: &[u32]) -> Vec<String> {
+        let path_of = |&id: &u32| {
+            let (top, mut names) = self.handles.objects.origin(id);
+            let outer = self.spec.paths.get(top as usize).filter(|path| !path.is_empty());
+            names.extend(outer.map(String::as_str));
+            // A guest can look up very long paths, so do not join names that would be truncated
+            // anyway.
+            names.truncate(MAX_SHOWN_PATH_BYTES / 2);
+            names.reverse();
+            truncate_middle(names.join("/"), MAX_SHOWN_PATH_BYTES)
+        };
+        let mut paths = Vec::from_iter(objects.iter().take(NAMED_OBJECTS).map(path_of));
+        while paths.pop_if(|path| path.is_empty()).is_some() {}
+        paths
+    }
+
+    /// Follows `name` into the embedded module that has it, if `module` does not have it itself.
+    async fn find_entrypoint<'a>(
+        &mut self,
+        module: Object,
+        manifest: Arc<Manifest>,
+        name: &'a str,
+    ) -> Result<Result<Callee<'a>, Refusal>> {
+        let (candidates, entrypoint) = manifest.candidates(name);
+        let mut found = Vec::new();
+        for candidate in candidates {
+            let inner = match self.host.extract(&module, candidate).await {
+                Ok(inner) => inner,
+                Err(HostError::Stopped(stopped)) => return Err(stopped.into()),
+                Err(HostError::Data(error)) => {
+                    let reason = format!("`{}` could not be stored: {error}", candidate.name);
+                    return Ok(Err(Refusal::BadModule { reason }));
+                }
+            };
+            match self.host.manifest(&inner).await? {
+                // Keep a module that `name` names explicitly, so that it reports the missing
+                // entrypoint itself.
+                Ok(manifest) if entrypoint != name || manifest.entrypoint(entrypoint).is_ok() => {
+                    found.push(Callee { module: inner, manifest, entrypoint });
+                }
+                Ok(_) => {}
+                Err(refusal) => return Ok(Err(refusal)),
+            }
+        }
+        let only = found.pop().filter(|_| found.is_empty());
+        Ok(Ok(only.unwrap_or(Callee { module, manifest, entrypoint: name })))
     }
 
     pub(super) async fn watch(&mut self, task: u32) -> Result<()> {
@@ -89,6 +174,8 @@ impl Guest {
         Ok(self.host.cancel(self.handles.child(task)?).await?)
     }
 
+    /// Returns the outcomes of some tasks that have ended. They come from `AttemptHost::wait` in
+    /// `node/attempt/host.rs`, and go to `wait` in `sdk/executor.rs`.
     pub(super) async fn wait(&mut self, timeout_ns: Option<u64>) -> Result<Vec<wit::Ended>> {
         self.require(timeout_ns.is_some_and(|ns| ns > 0).then_some(Cap::Clock), "wait")?;
         if self.ended.is_empty() {
@@ -96,15 +183,20 @@ impl Guest {
                 return Err(misuse("the task is waiting, but not for any task or timer").into());
             }
             self.collect(timeout_ns.map(Duration::from_nanos)).await?;
+            if self.ended.is_empty() && timeout_ns.is_some_and(|ns| ns > 0) {
+                self.host.taint();
+            }
         }
-        let (mut batch, mut batch_bytes) = (Vec::new(), 0);
+        let mut batch = Vec::new();
+        let mut batch_bytes = 0;
         while batch_bytes < BATCH_BYTES
             && let Some((task, outcome)) = self.ended.pop_front()
         {
             batch_bytes += weight_bytes(&outcome);
+            self.handles.memory.release_outcomes(self.ended_bytes - batch_bytes);
             let outcome = match outcome {
                 Outcome::Succeeded(result) => Ok(self.handles.receive_result(&result)?),
-                Outcome::Failed(failure) => Err(shown(&failure)),
+                Outcome::Failed(failure) => Err(to_wit_failure(&failure)),
                 Outcome::Cancelled => Err(cancelled()),
             };
             batch.push(wit::Ended { task, outcome });
@@ -116,6 +208,10 @@ impl Guest {
     async fn collect(&mut self, timeout: Option<Duration>) -> Result<()> {
         for (task, outcome) in self.host.wait(timeout).await? {
             if let Some(id) = self.handles.end(task) {
+                if let Outcome::Succeeded(result) = &outcome {
+                    self.host.joined(id, &result.objects);
+                    self.handles.objects.child_succeeded(task);
+                }
                 self.ended_bytes += weight_bytes(&outcome);
                 self.ended.push_back((id, outcome));
             }
@@ -129,15 +225,7 @@ pub(super) fn size_bytes(sent: &wit::Sent) -> usize {
 }
 
 fn weight_bytes(outcome: &Outcome) -> usize {
-    match outcome {
-        Outcome::Succeeded(result) => ENDED_BYTES + result.size_bytes(),
-        Outcome::Failed(failure) => {
-            ENDED_BYTES
-                + failure.message.len()
-                + failure.backtrace.iter().map(String::len).sum::<usize>()
-        }
-        Outcome::Cancelled => ENDED_BYTES,
-    }
+    ENDED_BYTES + outcome.size_bytes()
 }
 
 fn overridden(mut options: Options, child: &wit::Child) -> Result<Options, Failure> {
@@ -145,26 +233,26 @@ fn overridden(mut options: Options, child: &wit::Child) -> Result<Options, Failu
     limits.memory_bytes = child.memory_bytes.unwrap_or(limits.memory_bytes);
     limits.time = child.time_ms.map_or(limits.time, Duration::from_millis);
     limits.log_bytes = child.log_bytes.unwrap_or(limits.log_bytes);
+    limits.write_bytes = child.write_bytes.unwrap_or(limits.write_bytes);
     limits.live_children = child.live_children.unwrap_or(limits.live_children);
     options.retries = child.retries.unwrap_or(options.retries);
     options.cache = child.cache.unwrap_or(options.cache);
     options.labels.extend(child.labels.iter().cloned());
-    match are_valid_labels(&options.labels) {
-        true => Ok(options),
-        false => Err(misuse(LABEL_RULE)),
-    }
+    if are_valid_labels(&options.labels) { Ok(options) } else { Err(misuse(LABEL_RULE)) }
 }
 
-/// An empty range is kept: it says that the child only passes the blob on.
+/// Converts a guest's read hint. An empty range is kept, because it says that the child only passes
+/// the blob on.
 fn read_hint(spec: &Spec, hint: &wit::ReadHint) -> Option<Read> {
     let handle = spec.args.objects.get(hint.index as usize)?.handle;
     let end = hint.end.min(handle.len_bytes);
     let range = hint.start.min(end)..end;
-    (handle.kind == Kind::Blob).then_some(Read { object: hint.index, range })
+    (handle.kind == ObjectKind::Blob).then_some(Read { object: hint.index, range })
 }
 
-fn shown(failure: &Failure) -> wit::Failure {
-    let (code, message) = (failure.kind.code().into(), shorten(failure.message.clone()));
+fn to_wit_failure(failure: &Failure) -> wit::Failure {
+    let code = failure.kind.code().into();
+    let message = shorten(failure.message.clone());
     wit::Failure { code, message, backtrace: failure.backtrace.clone() }
 }
 

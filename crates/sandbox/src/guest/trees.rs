@@ -1,86 +1,67 @@
-//! The calls that look into trees, and make them.
+//! The call that makes a tree, and the rules for names.
 
-use kiln_types::{Entry, Failure, Item, Kind};
+use kiln_types::{Failure, Item, ObjectKind, TreeEntry};
 
-use super::{Guest, Reply, failure::shorten, reply, wit};
+use super::{CallResult, Guest, wit};
+use crate::text::shorten;
 
-const PAGE_LEN: usize = 1024;
+const ENTRIES_BETWEEN_CHECKPOINTS: usize = 1 << 16;
 const MAX_NAME_BYTES: usize = 255;
 const MAX_PATH_BYTES: usize = 4095;
 
 impl Guest {
-    pub(super) async fn lookup(&mut self, tree: u32, path: String) -> Reply<Option<wit::Entry>> {
-        let tree = self.handles.object_of(Kind::Tree, tree)?;
-        if let Err(message) = check_path(&path) {
-            return Ok(Err(message));
+    pub(super) async fn make_tree(&mut self, offered: Vec<wit::Entry>) -> CallResult<u32> {
+        let mut entries = Vec::new();
+        for entry in offered {
+            entries.push(self.resolve_entry(entry)?);
+            // A folder of a guest's file system can have millions of entries, so let a cancel
+            // interrupt this.
+            if entries.len().is_multiple_of(ENTRIES_BETWEEN_CHECKPOINTS) {
+                self.checkpoint.pass().await?;
+            }
         }
-        Ok(match reply(self.host.lookup(&tree, &path).await)? {
-            Ok(entry) => Ok(entry.map(|entry| self.found(entry)).transpose()?),
-            Err(message) => Err(message),
-        })
-    }
-
-    pub(super) async fn entries(
-        &mut self,
-        tree: u32,
-        after: Option<String>,
-    ) -> Reply<Vec<wit::Entry>> {
-        let tree = self.handles.object_of(Kind::Tree, tree)?;
-        Ok(match reply(self.host.list(&tree, after.as_deref(), PAGE_LEN).await)? {
-            Ok(page) => {
-                Ok(page.into_iter().map(|entry| self.found(entry)).collect::<Result<_, _>>()?)
-            }
-            Err(message) => Err(message),
-        })
-    }
-
-    /// Holding a tree grants what is found in it.
-    fn found(&mut self, entry: Entry) -> Result<wit::Entry, Failure> {
-        let content = match entry.item {
-            Item::File { object: blob, executable: false } => {
-                wit::Content::File(self.handles.grant(blob)?)
-            }
-            Item::File { object: blob, .. } => wit::Content::Executable(self.handles.grant(blob)?),
-            Item::Folder(tree) => wit::Content::Folder(self.handles.grant(tree)?),
-            Item::Symlink(target) => wit::Content::Symlink(target),
-        };
-        Ok(wit::Entry { name: entry.name, content })
-    }
-
-    pub(super) async fn make_tree(&mut self, entries: Vec<wit::Entry>) -> Reply<wit::Object> {
-        let entries = entries.into_iter().map(|entry| self.offered(entry));
-        let mut entries = entries.collect::<Result<Vec<_>, _>>()?;
         entries.sort_unstable_by(|a, b| a.name.cmp(&b.name));
         if let Err(message) = check_entries(&entries) {
             return Ok(Err(shorten(message)));
         }
+        self.charge_write(entries.iter().map(stored_bytes).sum())?;
         let tree = self.host.make_tree(entries).await;
         self.made(tree)
     }
 
-    fn offered(&self, entry: wit::Entry) -> Result<Entry, Failure> {
-        let file = |blob: wit::Object, executable| {
-            let blob = self.handles.object_of(Kind::Blob, blob.id);
+    fn resolve_entry(&mut self, entry: wit::Entry) -> Result<TreeEntry, Failure> {
+        let mut file = |blob, executable| {
+            let blob = self.handles.observe_whole_of(ObjectKind::Blob, blob);
             blob.map(|blob| Item::File { object: blob, executable })
         };
         let item = match entry.content {
             wit::Content::File(blob) => file(blob, false)?,
             wit::Content::Executable(blob) => file(blob, true)?,
             wit::Content::Folder(tree) => {
-                Item::Folder(self.handles.object_of(Kind::Tree, tree.id)?)
+                Item::Folder(self.handles.observe_whole_of(ObjectKind::Tree, tree)?)
             }
             wit::Content::Symlink(target) => Item::Symlink(target),
         };
-        Ok(Entry { name: entry.name, item })
+        Ok(TreeEntry { name: entry.name, item })
     }
 }
 
-fn check_entries(sorted: &[Entry]) -> Result<(), String> {
+/// Roughly how many bytes an entry adds to a tree. A small blob is stored with the first tree that
+/// holds it.
+fn stored_bytes(entry: &TreeEntry) -> usize {
+    entry.name.len()
+        + match &entry.item {
+            Item::File { object, .. } | Item::Folder(object) => object.size_bytes(),
+            Item::Symlink(target) => target.len(),
+        }
+}
+
+fn check_entries(sorted: &[TreeEntry]) -> Result<(), String> {
     if let Some(pair) = sorted.windows(2).find(|pair| pair[0].name == pair[1].name) {
         return Err(format!("the tree has two entries called `{}`", pair[0].name));
     }
     let mut total_bytes = 0u64;
-    for Entry { name, item } in sorted {
+    for TreeEntry { name, item } in sorted {
         if !is_valid_name(name) {
             return Err(format!("{name:?} cannot be the name of a file"));
         }
@@ -100,12 +81,29 @@ fn check_entries(sorted: &[Entry]) -> Result<(), String> {
 }
 
 fn is_valid_name(name: &str) -> bool {
-    !matches!(name, "" | "." | "..") && name.len() <= MAX_NAME_BYTES && !name.contains(['/', '\0'])
+    is_valid_component(name) && !name.contains(['/', '\0'])
+}
+
+fn is_valid_component(name: &str) -> bool {
+    !matches!(name, "" | "." | "..") && name.len() <= MAX_NAME_BYTES
+}
+
+/// Splits a path into its names. They are so short that this is faster than `str::split`.
+pub(super) fn components(path: &str) -> impl Iterator<Item = &str> {
+    let mut rest = Some(path);
+    std::iter::from_fn(move || {
+        let path = rest?;
+        let slash = path.bytes().position(|byte| byte == b'/');
+        rest = slash.map(|at| &path[at + 1..]);
+        Some(&path[..slash.unwrap_or(path.len())])
+    })
 }
 
 pub(super) fn check_path(path: &str) -> Result<(), String> {
-    match path.len() <= MAX_PATH_BYTES && path.split('/').all(is_valid_name) {
-        true => Ok(()),
-        false => Err(shorten(format!("`{path}` is not a relative path without `.` or `..`"))),
+    let fits = path.len() <= MAX_PATH_BYTES && !path.contains('\0');
+    if fits && components(path).all(is_valid_component) {
+        Ok(())
+    } else {
+        Err(shorten(format!("`{path}` is not a relative path without `.` or `..`")))
     }
 }

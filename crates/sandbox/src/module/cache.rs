@@ -1,130 +1,186 @@
-//! The folder of compiled modules that a machine's nodes share.
+//! The on-disk cache of compiled modules, which the nodes of one machine share.
 //!
-//! A module has an index, which holds its manifest and the hash of its code, and a file of code
-//! that is named by that hash. Files appear by rename and never change, so readers take no lock.
-//! Nothing is fsynced: whatever fails its hash is compiled again.
+//! A module's file holds its native code, its [`LineTable`], a [`FileLabel`], the user who is charged
+//! for the file, and a checksum of all that. The table and the label are each followed by their
+//! length, since the file is read from its end. Files appear by rename and never change, so readers
+//! take no lock. Nothing is fsynced: whatever fails its checksum is compiled again.
 
 use std::{
     fs::{self, File},
     hash::{DefaultHasher, Hash, Hasher},
-    io::{self, Write},
+    io::{self, Read, Write},
+    os::{fd::AsRawFd, unix::fs::FileExt},
     path::{Path, PathBuf},
     time::SystemTime,
 };
 
 use kiln_types::{Handle, Manifest};
-use serde::{Deserialize, Serialize};
-use wasmtime::{Engine, component::Component};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use tempfile::NamedTempFile;
+use wasmtime::Engine;
+
+use super::{
+    Code, LineTable, UserKey, compile::Compiled, compile_lock::LockContender, fair_cache::FairCache,
+};
 
 const MAX_CACHE_BYTES: u64 = 1 << 30;
-/// Changes when an index's layout does.
-const FORMAT: u32 = 1;
+const MAX_FILES: u64 = 1024;
+/// The most native code that one module may have.
+pub(super) const MAX_CODE_BYTES: u64 = MAX_CACHE_BYTES / 2;
+/// Raise this when the layout of a file changes, or the way in which modules are rewritten before
+/// compiling.
+const FORMAT: u32 = 7;
 
-/// One module's place in the cache.
+/// Where each field at the end of a file begins, counting back from that end.
+const USER_OFFSET: u64 = 40;
+const CHECKSUM_OFFSET: u64 = 32;
+
+/// One module's entry in the cache, which may not exist yet.
 #[derive(Clone)]
-pub(super) struct Cached {
+pub(super) struct CachedModule {
     dir: PathBuf,
+    /// Identifies the module, and every setting of the engine and the processor that its code
+    /// depends on.
     key: String,
 }
 
+/// Says what the code in a file is.
 #[derive(Serialize, Deserialize)]
-struct Index {
+struct FileLabel {
     key: String,
-    code_hash: [u8; 32],
     manifest: Manifest,
 }
 
-/// The claim to be the one that compiles a module. It only saves work; safety never rests on it.
-pub(super) struct Claim {
-    path: PathBuf,
-    _lock: File,
+/// The contents of a verified file.
+pub(super) struct OpenedModule {
+    pub(super) code: Code,
+    pub(super) lines: LineTable,
+    pub(super) manifest: Manifest,
+    /// The memory that the module takes once it is loaded.
+    pub(super) size_bytes: u64,
 }
 
-impl Cached {
+impl CachedModule {
     pub(super) fn new(dir: &Path, engine: &Engine, module: Handle) -> Self {
         let mut version = DefaultHasher::new();
         (FORMAT, engine.precompile_compatibility_hash()).hash(&mut version);
         Self { dir: dir.into(), key: format!("{module}-{:016x}", version.finish()) }
     }
 
-    fn index_path(&self) -> PathBuf {
-        self.dir.join(format!("{}.index", self.key))
+    pub(super) fn key(&self) -> &str {
+        &self.key
     }
 
-    fn code_path(&self, code_hash: [u8; 32]) -> PathBuf {
-        self.dir.join(format!("{}.code", hex::encode(code_hash)))
+    pub(super) fn path(&self) -> PathBuf {
+        self.dir.join(format!("{}.module", self.key))
     }
 
-    /// The compiled module, if it is here and whole.
-    pub(super) fn open(&self, engine: &Engine) -> Option<(Component, Manifest)> {
-        let bytes = fs::read(self.index_path()).ok()?;
-        let (checksum, index) = bytes.split_first_chunk::<32>()?;
-        let index = (blake3::hash(index) == *checksum).then_some(index)?;
-        let Index { key, code_hash, manifest } = postcard::from_bytes(index).ok()?;
-        let path = self.code_path(code_hash);
-        let found_hash =
-            blake3::Hasher::new().update_reader(File::open(&path).ok()?).ok()?.finalize();
-        if key != self.key || found_hash != code_hash {
+    pub(super) fn contender(&self) -> LockContender {
+        LockContender::new(self.path())
+    }
+
+    /// Opens the compiled module, if its file exists and passes its checksum.
+    pub(super) fn open(&self, engine: &Engine) -> Option<OpenedModule> {
+        let file = File::open(self.path()).ok()?;
+        let size_bytes = file.metadata().ok()?.len();
+        let checked = (&file).take(size_bytes.checked_sub(CHECKSUM_OFFSET)?);
+        let checksum = blake3::Hasher::new().update_reader(checked).ok()?.finalize();
+        if checksum != read_back::<32>(&file, CHECKSUM_OFFSET)? {
             return None;
         }
-        // SAFETY: the file has the hash of what this machine's compiler wrote for this module, and
-        // is only ever replaced by rename, with the same bytes.
+        let mut end = size_bytes.checked_sub(USER_OFFSET)?;
+        let label =
+            read_field::<FileLabel>(&file, &mut end).filter(|label| label.key == self.key)?;
+        let lines: LineTable = read_field(&file, &mut end)?;
+        let size_bytes = size_bytes + lines.size_bytes() as u64;
+        // SAFETY: the file has the checksum of what a node's compiler wrote for this module, and
+        // never changes. This path names the very file that was checked, even after a rename.
         #[allow(unsafe_code)]
-        let component = unsafe { Component::deserialize_file(engine, &path) };
-        Some((component.ok()?, manifest))
+        let code = unsafe { Code::map(engine, &format!("/proc/self/fd/{}", file.as_raw_fd())) };
+        _ = file.set_modified(SystemTime::now());
+        Some(OpenedModule { code: code.ok()?, lines, manifest: label.manifest, size_bytes })
     }
 
-    pub(super) fn install(&self, code: &[u8], manifest: Manifest) -> io::Result<()> {
-        self.make_room(code.len() as u64)?;
-        let code_hash = blake3::hash(code).into();
-        self.replace(&self.code_path(code_hash), &[code])?;
-        let index = Index { key: self.key.clone(), code_hash, manifest };
-        let index = postcard::to_stdvec(&index).map_err(io::Error::other)?;
-        self.replace(&self.index_path(), &[blake3::hash(&index).as_bytes(), &index])
+    /// Creates an empty temporary file, which is removed unless it is installed.
+    pub(super) fn draft(&self) -> io::Result<NamedTempFile> {
+        NamedTempFile::new_in(&self.dir)
     }
 
-    fn replace(&self, path: &Path, parts: &[&[u8]]) -> io::Result<()> {
-        let mut file = tempfile::NamedTempFile::new_in(&self.dir)?;
-        parts.iter().try_for_each(|part| file.write_all(part))?;
-        file.persist(path)?;
-        Ok(())
+    /// Appends the label, the user and the checksum to a draft that [`write_draft`] has filled, and
+    /// renames it into place.
+    pub(super) fn install(
+        &self,
+        mut draft: NamedTempFile,
+        manifest: Manifest,
+        user: UserKey,
+    ) -> io::Result<()> {
+        let label = FileLabel { key: self.key.clone(), manifest };
+        let tail = [&encode_field(&label)?[..], &user.0.to_le_bytes()].concat();
+        let checksum = blake3::Hasher::new().update_reader(&mut draft)?.update(&tail).finalize();
+        draft.write_all(&[&tail[..], checksum.as_bytes()].concat())?;
+        self.install_complete(draft)
     }
 
-    /// Removes the oldest files. A node that has one mapped keeps it until it lets go.
-    fn make_room(&self, wanted_bytes: u64) -> io::Result<()> {
-        let mut files: Vec<(SystemTime, u64, PathBuf)> = fs::read_dir(&self.dir)?
-            .filter_map(|entry| {
-                let (path, metadata) = entry.and_then(|e| Ok((e.path(), e.metadata()?))).ok()?;
-                Some((metadata.modified().ok()?, metadata.len(), path))
-            })
-            .collect();
+    /// Renames a draft that is already complete into place. It is verified when it is opened.
+    pub(super) fn install_complete(&self, draft: NamedTempFile) -> io::Result<()> {
+        draft.persist(self.path())?;
+        self.evict()
+    }
+
+    /// Evicts files until the folder is within its limits. A node that has an evicted file mapped
+    /// can keep using it.
+    fn evict(&self) -> io::Result<()> {
+        let describe = |entry: io::Result<fs::DirEntry>| {
+            let path = entry.ok()?.path();
+            let file = File::open(&path).ok()?;
+            let metadata = file.metadata().ok()?;
+            // Drafts and lock files have no user. Those that a crash left behind are evicted as
+            // they age.
+            let is_module = path.extension().is_some_and(|extension| extension == "module");
+            let user = read_back(&file, USER_OFFSET).filter(|_| is_module).map(u64::from_le_bytes);
+            Some((metadata.modified().ok()?, path, user.unwrap_or_default(), metadata.len()))
+        };
+        let mut files = Vec::from_iter(fs::read_dir(&self.dir)?.filter_map(describe));
         files.sort();
-        let mut total_bytes = wanted_bytes;
-        for (_, len_bytes, path) in files.into_iter().rev() {
-            total_bytes += len_bytes;
-            if total_bytes > MAX_CACHE_BYTES {
+        let mut kept = FairCache::new(MAX_CACHE_BYTES, MAX_FILES);
+        for (_, path, user, size_bytes) in files {
+            for (evicted, ()) in kept.insert(path, (), UserKey(user), size_bytes, None) {
                 // Another node may have removed it first.
-                let _ = fs::remove_file(path);
+                _ = fs::remove_file(evicted);
             }
         }
         Ok(())
     }
-
-    /// Each round has its own claim, so that a node that is paused holds others up for only one.
-    pub(super) fn claim(&self, round: u64) -> io::Result<Option<Claim>> {
-        fs::create_dir_all(&self.dir)?;
-        let path = self.dir.join(format!("{}.claim-{round}", self.key));
-        let lock = File::create(&path)?;
-        match lock.try_lock() {
-            Ok(()) => Ok(Some(Claim { path, _lock: lock })),
-            Err(fs::TryLockError::WouldBlock) => Ok(None),
-            Err(fs::TryLockError::Error(error)) => Err(error),
-        }
-    }
 }
 
-impl Drop for Claim {
-    fn drop(&mut self) {
-        let _ = fs::remove_file(&self.path);
-    }
+/// Writes the compiler's part of a file.
+pub(super) fn write_draft(path: &Path, compiled: &Compiled) -> io::Result<()> {
+    let mut draft = File::create(path)?;
+    draft.write_all(&compiled.code)?;
+    draft.write_all(&encode_field(&compiled.lines)?)
+}
+
+/// A value's encoding, followed by its length.
+fn encode_field(value: &impl Serialize) -> io::Result<Vec<u8>> {
+    let mut bytes = postcard::to_stdvec(value).map_err(io::Error::other)?;
+    bytes.extend((bytes.len() as u64).to_le_bytes());
+    Ok(bytes)
+}
+
+/// Reads the field that ends at `end`, and moves `end` back to where the field begins.
+fn read_field<T: DeserializeOwned>(file: &File, end: &mut u64) -> Option<T> {
+    let mut len = [0; size_of::<u64>()];
+    let len_at = end.checked_sub(len.len() as u64)?;
+    file.read_exact_at(&mut len, len_at).ok()?;
+    *end = len_at.checked_sub(u64::from_le_bytes(len))?;
+    let mut bytes = vec![0; (len_at - *end) as usize];
+    file.read_exact_at(&mut bytes, *end).ok()?;
+    postcard::from_bytes(&bytes).ok()
+}
+
+/// The bytes that begin `offset` before the file's end.
+fn read_back<const N: usize>(file: &File, offset: u64) -> Option<[u8; N]> {
+    let mut bytes = [0; N];
+    file.read_exact_at(&mut bytes, file.metadata().ok()?.len().checked_sub(offset)?).ok()?;
+    Some(bytes)
 }

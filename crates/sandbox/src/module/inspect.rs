@@ -9,53 +9,64 @@ use wasmparser::{
 };
 use wit_parser::{Resolve, WorldId};
 
-use super::{bad_module, manifest};
+use super::{bad_module, command, embedded, instance_size::instance_bytes, manifest};
 use crate::{
     MAX_MEMORY_BYTES, MAX_MODULE_BYTES,
     engine::{FEATURES, MAX_TABLE_ELEMENTS, MAX_TABLES},
     guest::HOST_INTERFACE,
 };
 
+const REBUILD: &str = "rebuild a project after `kiln new --sdk-only`, and build a program for \
+    wasm32-wasip1";
+
 static WORLD: LazyLock<(Resolve, WorldId)> = LazyLock::new(|| {
     let mut resolve = Resolve::new();
-    let package = resolve.push_str("kiln.wit", include_str!("../../../../wit/kiln.wit"));
+    let package = resolve.push_str("kiln.wit", include_str!("../../../../sdk/wit/kiln.wit"));
     let world = package.and_then(|package| resolve.select_world(&[package], Some("module")));
     (resolve, world.expect("the bindings were generated from the same file"))
 });
 
 pub(crate) fn inspect(wasm: &[u8]) -> Result<Manifest, Refusal> {
     check_size(wasm.len() as u64)?;
-    if Parser::is_core_wasm(wasm) {
-        return Err(bad_module("it is a core WebAssembly module, not a component"));
-    }
-    if !Parser::is_component(wasm) {
-        return Err(bad_module("it is not a WebAssembly component"));
+    if !Parser::is_core_wasm(wasm) && !Parser::is_component(wasm) {
+        return Err(bad_module("it is not WebAssembly, and a native executable cannot run here"));
     }
     let malformed = |error| bad_module(format!("it is malformed: {error}"));
-    Validator::new_with_features(FEATURES).validate_all(wasm).map_err(malformed)?;
-    let survey = Survey::of(wasm).map_err(malformed)?;
-    survey.check()?;
+    if Parser::is_core_wasm(wasm) {
+        // Check the imports first. A program that needs threads would also fail validation, but
+        // with a less helpful message.
+        command::check_imports(wasm).map_err(malformed)??;
+    }
+    let types = Validator::new_with_features(FEATURES).validate_all(wasm).map_err(malformed)?;
+    let summary = ModuleSummary::of(wasm).map_err(malformed)?;
+    summary.check()?;
+    let instance_bytes = instance_bytes(wasm).map_err(malformed)?;
+    if Parser::is_core_wasm(wasm) {
+        command::check_types(types.as_ref())?;
+        return Ok(Manifest { instance_bytes, ..Manifest::of_command() });
+    }
     let (resolve, world) = &*WORLD;
     wit_component::targets(resolve, *world, wasm).map_err(|error| {
         // The first line names a wrapper that the check makes, and the last an offset in it.
         let cause = error.root_cause().to_string();
         let cause = cause.split(" (at offset").next().unwrap_or_default();
         let cause: Vec<_> = cause.lines().skip(1).collect();
-        bad_module(format!("it does not fit {HOST_INTERFACE}: {}", cause.join(": ")))
+        bad_module(format!("it does not fit {HOST_INTERFACE}: {}; {REBUILD}", cause.join(": ")))
     })?;
-    manifest::parse(&survey.entrypoints)
+    Ok(Manifest { instance_bytes, ..manifest::parse(&summary.entrypoints, embedded::list(wasm)?)? })
 }
 
 pub(super) fn check_size(size_bytes: u64) -> Result<(), Refusal> {
-    match size_bytes > MAX_MODULE_BYTES {
-        true => Err(bad_module(format!("it is over {} MiB", MAX_MODULE_BYTES >> 20))),
-        false => Ok(()),
+    if size_bytes > MAX_MODULE_BYTES {
+        Err(bad_module(format!("it is over {} MiB", MAX_MODULE_BYTES >> 20)))
+    } else {
+        Ok(())
     }
 }
 
-/// What one pass over a valid component finds.
+/// What one pass over a valid module finds.
 #[derive(Default)]
-struct Survey<'a> {
+struct ModuleSummary<'a> {
     interfaces: Vec<&'a str>,
     memory_pages: Vec<u64>,
     table_lens: Vec<u64>,
@@ -63,9 +74,9 @@ struct Survey<'a> {
     has_built_ins: bool,
 }
 
-impl<'a> Survey<'a> {
+impl<'a> ModuleSummary<'a> {
     fn of(wasm: &'a [u8]) -> wasmparser::Result<Self> {
-        let mut survey = Self::default();
+        let mut summary = Self::default();
         let mut depth = 0;
         for payload in Parser::new(0).parse_all(wasm) {
             match payload? {
@@ -75,38 +86,38 @@ impl<'a> Survey<'a> {
                     for import in imports {
                         let import = import?;
                         if !matches!(import.ty, wasmparser::ComponentTypeRef::Type(_)) {
-                            survey.interfaces.push(import.name.name);
+                            summary.interfaces.push(import.name.name);
                         }
                     }
                 }
                 Payload::ComponentCanonicalSection(functions) => {
                     for function in functions {
-                        survey.has_built_ins |= !matches!(function?, Lift { .. } | Lower { .. });
+                        summary.has_built_ins |= !matches!(function?, Lift { .. } | Lower { .. });
                     }
                 }
                 Payload::MemorySection(memories) => {
                     for memory in memories {
-                        survey.memory_pages.push(memory?.initial);
+                        summary.memory_pages.push(memory?.initial);
                     }
                 }
                 Payload::TableSection(tables) => {
                     for table in tables {
-                        survey.table_lens.push(table?.ty.initial);
+                        summary.table_lens.push(table?.ty.initial);
                     }
                 }
                 Payload::CustomSection(section) if section.name() == manifest::SECTION => {
-                    survey.entrypoints.extend(section.data());
+                    summary.entrypoints.extend(section.data());
                 }
                 _ => {}
             }
         }
-        Ok(survey)
+        Ok(summary)
     }
 
     fn check(&self) -> Result<(), Refusal> {
         if let Some(unknown) = self.interfaces.iter().find(|&&name| name != HOST_INTERFACE) {
             return Err(bad_module(format!(
-                "it imports `{unknown}`, and this cluster offers only `{HOST_INTERFACE}`"
+                "it imports `{unknown}`, and this cluster offers only `{HOST_INTERFACE}`; {REBUILD}"
             )));
         }
         // Wasmtime keeps a component's resources in tables that no limit on memory sees.

@@ -1,163 +1,205 @@
-//! Keeps recent modules in memory, and sees that each is compiled by one node of a machine.
+//! Keeps recently used modules and manifests in memory. Each user has their own queue for
+//! inspecting and compiling, even when two users want the same module.
+
+mod load;
 
 use std::{
     io,
     sync::Arc,
+    thread,
     time::{Duration, Instant},
 };
 
 use bytes::Bytes;
-use indexmap::IndexMap;
-use kiln_types::{Handle, Kind, Refusal};
+use kiln_types::{Handle, Manifest, ObjectKind, Refusal};
 use parking_lot::Mutex;
-use tokio::sync::{OnceCell, Semaphore};
+use rustix::{
+    fs::{FallocateFlags, fallocate},
+    io::Errno,
+};
+use tokio::{
+    sync::{OnceCell, oneshot},
+    task::spawn_blocking,
+};
 use wasmtime::Engine;
 
+use self::load::ModuleLoad;
 use super::{
-    LoadError, Module, bad_module,
-    cache::{Cached, Claim},
-    compile::compile,
+    CodeExchange, Module, ModuleLoadError, UserKey, bad_module,
+    cache::CachedModule,
+    child::CompilerRequest,
+    fair_cache::FairCache,
     inspect::check_size,
+    manifest,
+    mapped::MappedModules,
+    queue::{FairQueue, Semaphores},
 };
-use crate::{Config, engine, guest::Linked, ticker::Ticker};
+use crate::{SandboxConfig, engine, guest::LinkedModule, ticker::Ticker};
 
-const MAX_MODULES: usize = 64;
-const MAX_COMPILERS: usize = 2;
-/// How long to wait for another node's compiler before one more node starts its own.
-const PATIENCE_S: u64 = 5;
-const LOOK_EVERY: Duration = Duration::from_millis(25);
+/// The size of the in-memory module cache. Most of it is mapped from files, so the kernel can
+/// reclaim it.
+const MAX_MODULES_BYTES: u64 = 2 << 30;
+/// What the cache and a user's guests together may keep mapped for that user.
+const MAX_MAPPED_BYTES: u64 = MAX_MODULES_BYTES + (256 << 20);
+const MAX_MODULES: u64 = 128;
+const MAX_MANIFESTS_BYTES: u64 = 32 << 20;
+const MAX_MANIFESTS: u64 = 1024;
+/// The free space that `check_compiler` requires in the cache's folder.
+const LEAST_FREE_BYTES: u64 = 64 << 20;
+/// A refusal may have been caused by a temporary shortage of memory, so it is cached only briefly.
+const REFUSAL_TTL: Duration = Duration::from_secs(30);
 
+type Inspected = Result<Arc<Manifest>, Refusal>;
 type Loaded = Result<Module, Refusal>;
 
 pub(crate) struct Loader {
-    config: Arc<Config>,
-    machinery: OnceCell<Machinery>,
-    compilers: Arc<Semaphore>,
-    /// The most recently used is last.
-    modules: Mutex<IndexMap<Handle, Arc<OnceCell<Loaded>>>>,
+    config: SandboxConfig,
+    running_engine: OnceCell<RunningEngine>,
+    manifests: Mutex<FairCache<Handle, Inspected>>,
+    modules: Mutex<FairCache<Handle, Loaded>>,
+    mapped: Mutex<MappedModules<LinkedModule>>,
+    /// When one user makes several calls for one module, the first does the work and the rest wait
+    /// on these.
+    inspecting: Semaphores<(UserKey, Handle)>,
+    loading: Semaphores<(UserKey, Handle)>,
+    /// A module's bytes are fetched only with a permit from one of these queues, so they also bound
+    /// that memory.
+    inspectors: FairQueue,
+    compilers: FairQueue,
 }
 
 #[derive(Clone)]
-struct Machinery {
+struct RunningEngine {
     engine: Engine,
     ticker: Arc<Ticker>,
 }
 
-enum Look {
-    Found(Module),
-    Claimed(Claim),
-    BeingCompiled,
-}
-
 impl Loader {
-    pub(crate) fn new(config: Config) -> Self {
+    pub(crate) fn new(config: SandboxConfig) -> Self {
         Self {
-            config: Arc::new(config),
-            machinery: OnceCell::new(),
-            compilers: Arc::new(Semaphore::new(MAX_COMPILERS)),
-            modules: Mutex::default(),
+            config,
+            running_engine: OnceCell::new(),
+            manifests: Mutex::new(FairCache::new(MAX_MANIFESTS_BYTES, MAX_MANIFESTS)),
+            modules: Mutex::new(FairCache::new(MAX_MODULES_BYTES, MAX_MODULES)),
+            mapped: Mutex::new(MappedModules::new()),
+            inspecting: Semaphores::new(1),
+            loading: Semaphores::new(1),
+            inspectors: FairQueue::new(2, 6),
+            compilers: FairQueue::new(1, 3),
         }
+    }
+
+    pub(crate) fn inspected(&self, handle: Handle) -> Option<Inspected> {
+        self.manifests.lock().get(&handle)
+    }
+
+    pub(crate) fn loaded(&self, handle: Handle) -> Option<Loaded> {
+        self.modules.lock().get(&handle)
+    }
+
+    pub(crate) async fn inspect<E>(
+        self: &Arc<Self>,
+        user: UserKey,
+        handle: Handle,
+        wasm: impl Future<Output = Result<Bytes, E>>,
+    ) -> Result<Arc<Manifest>, ModuleLoadError<E>> {
+        check_handle(handle)?;
+        let first = self.inspecting.acquire((user, handle)).await;
+        if let Some(inspected) = self.inspected(handle) {
+            return Ok(inspected?);
+        }
+        let permit = self.inspectors.acquire(user).await;
+        let this = self.clone();
+        let wasm = wasm.await.map_err(ModuleLoadError::Fetch)?;
+        let inspected = on_own_thread(move || {
+            let _held = (first, permit);
+            let inspected = this.config.compiler.inspect(&wasm)?.map(Arc::new);
+            let size_bytes = inspected.as_deref().map_or(0, manifest::size_bytes);
+            let expiry = expiry(&inspected);
+            this.manifests.lock().insert(handle, inspected.clone(), user, size_bytes, expiry);
+            Ok(inspected)
+        });
+        Ok(inspected.await??)
     }
 
     pub(crate) async fn load<E>(
-        &self,
+        self: &Arc<Self>,
+        user: UserKey,
         handle: Handle,
         wasm: impl Future<Output = Result<Bytes, E>>,
-    ) -> Result<Module, LoadError<E>> {
-        if handle.kind != Kind::Blob {
-            return Err(LoadError::Refused(bad_module("it is a tree, not a blob")));
+        exchange: Option<Box<dyn CodeExchange>>,
+    ) -> Result<Module, ModuleLoadError<E>> {
+        check_handle(handle)?;
+        if let Some(loaded) = self.loaded(handle) {
+            return Ok(loaded?);
         }
-        check_size(handle.len_bytes).map_err(LoadError::Refused)?;
-        let cell = self.cell(handle);
-        // Boxed, so that the usual load, which finds its module in memory, is a small future.
-        let loaded = cell.get_or_try_init(|| Box::pin(self.find_or_compile(handle, wasm))).await?;
-        loaded.clone().map_err(LoadError::Refused)
+        let _first = self.loading.acquire((user, handle)).await;
+        if self.mapped.lock().size_bytes(user) > MAX_MAPPED_BYTES {
+            return Err(ModuleLoadError::TooManyMapped);
+        }
+        let running_engine = self.running_engine().await?.clone();
+        let cached = CachedModule::new(&self.config.cache_dir, &running_engine.engine, handle);
+        let load = ModuleLoad { loader: self.clone(), running_engine, cached, user, handle };
+        // This is boxed to keep the future small for the usual load, which finds its module in
+        // memory.
+        Ok(Box::pin(load.find_or_compile(wasm, exchange)).await??)
     }
 
-    pub(crate) fn loaded(&self, handle: Handle) -> Option<Module> {
-        let mut modules = self.modules.lock();
-        let (index, last) = (modules.get_index_of(&handle)?, modules.len() - 1);
-        modules.move_index(index, last);
-        modules[last].get()?.clone().ok()
-    }
-
-    /// If this fails, the first load tries again, and says why.
+    /// Starts the engine. If that fails, the first load tries again and reports the error.
     pub(crate) async fn warm_up(&self) {
-        _ = self.machinery().await;
+        _ = self.running_engine().await;
     }
 
-    async fn machinery(&self) -> io::Result<&Machinery> {
-        let max_guests = self.config.max_guests;
-        self.machinery.get_or_try_init(|| blocking(move || Machinery::start(max_guests))).await
-    }
-
-    fn cell(&self, handle: Handle) -> Arc<OnceCell<Loaded>> {
-        let mut modules = self.modules.lock();
-        let cell = modules.shift_remove(&handle).unwrap_or_default();
-        if modules.len() >= MAX_MODULES {
-            modules.shift_remove_index(0);
-        }
-        modules.insert(handle, cell.clone());
-        cell
-    }
-
-    async fn find_or_compile<E>(
-        &self,
-        handle: Handle,
-        wasm: impl Future<Output = Result<Bytes, E>>,
-    ) -> Result<Loaded, LoadError<E>> {
-        let machinery = self.machinery().await?.clone();
-        let cached = Cached::new(&self.config.cache_dir, &machinery.engine, handle);
-        let began = Instant::now();
-        let claim = loop {
-            let (machinery, cached) = (machinery.clone(), cached.clone());
-            let round = began.elapsed().as_secs() / PATIENCE_S;
-            match blocking(move || machinery.look(&cached, round)).await? {
-                Look::Found(module) => return Ok(Ok(module)),
-                Look::Claimed(claim) => break claim,
-                Look::BeingCompiled => tokio::time::sleep(LOOK_EVERY).await,
+    pub(crate) async fn check_compiler(self: &Arc<Self>) -> io::Result<()> {
+        self.running_engine().await?;
+        let this = self.clone();
+        on_own_thread(move || {
+            let SandboxConfig { ref cache_dir, ref compiler, canonical_nans, .. } = this.config;
+            std::fs::create_dir_all(cache_dir)?;
+            let draft = tempfile::NamedTempFile::new_in(cache_dir)?;
+            match fallocate(&draft, FallocateFlags::empty(), 0, LEAST_FREE_BYTES) {
+                Ok(()) | Err(Errno::OPNOTSUPP) => {}
+                Err(error) => return Err(error.into()),
             }
+            let path = std::path::absolute(draft.path())?;
+            compiler.check(&CompilerRequest::Compile { path, canonical_nans })
+        })
+        .await
+    }
+
+    async fn running_engine(&self) -> io::Result<&RunningEngine> {
+        let SandboxConfig { max_guests, canonical_nans, .. } = self.config;
+        let start = async || {
+            spawn_blocking(move || RunningEngine::start(max_guests, canonical_nans)).await?
         };
-        let wasm = wasm.await.map_err(LoadError::Fetch)?;
-        let turn = self.compilers.clone().acquire_owned().await.map_err(io::Error::other)?;
-        let config = self.config.clone();
-        let loaded = blocking(move || {
-            // Held here, since the compiler carries on even if nobody waits for it any more.
-            let _held = (claim, turn);
-            if let Err(refusal) = compile(&config, handle, &wasm)? {
-                return Ok(Err(refusal));
-            }
-            let missing = || io::Error::other("the compiler left nothing usable in the cache");
-            machinery.open(&cached).ok_or_else(missing).map(Ok)
-        });
-        Ok(loaded.await?)
+        self.running_engine.get_or_try_init(start).await
     }
 }
 
-impl Machinery {
-    fn start(max_guests: u32) -> io::Result<Self> {
-        let engine = engine::new(max_guests).map_err(io::Error::other)?;
+impl RunningEngine {
+    fn start(max_guests: u32, canonical_nans: bool) -> io::Result<Self> {
+        let engine = engine::new(max_guests, canonical_nans).map_err(io::Error::other)?;
         Ok(Self { ticker: Arc::new(Ticker::start(engine.clone())?), engine })
     }
+}
 
-    fn look(&self, cached: &Cached, round: u64) -> io::Result<Look> {
-        if let Some(module) = self.open(cached) {
-            return Ok(Look::Found(module));
-        }
-        let Some(claim) = cached.claim(round)? else { return Ok(Look::BeingCompiled) };
-        // Whoever held the claim may have finished a moment ago.
-        Ok(self.open(cached).map_or(Look::Claimed(claim), Look::Found))
-    }
+fn expiry<T>(verdict: &Result<T, Refusal>) -> Option<Instant> {
+    verdict.is_err().then(|| Instant::now() + REFUSAL_TTL)
+}
 
-    fn open(&self, cached: &Cached) -> Option<Module> {
-        let (component, manifest) = cached.open(&self.engine)?;
-        let linked = Arc::new(Linked::new(&component).ok()?);
-        Some(Module { manifest: Arc::new(manifest), linked, ticker: self.ticker.clone() })
+fn check_handle(handle: Handle) -> Result<(), Refusal> {
+    match handle.kind {
+        ObjectKind::Blob => check_size(handle.len_bytes),
+        ObjectKind::Tree => Err(bad_module("it is a tree, not a blob")),
     }
 }
 
-async fn blocking<T: Send + 'static>(
+/// Runs `work` on a new thread. Waiting for a child process can take minutes, so it must not occupy
+/// one of the runtime's few blocking threads. The work continues even if the caller stops waiting.
+async fn on_own_thread<T: Send + 'static>(
     work: impl FnOnce() -> io::Result<T> + Send + 'static,
 ) -> io::Result<T> {
-    tokio::task::spawn_blocking(work).await?
+    let (sender, receiver) = oneshot::channel();
+    thread::Builder::new().name("kiln-compile".into()).spawn(move || _ = sender.send(work()))?;
+    receiver.await.map_err(io::Error::other)?
 }

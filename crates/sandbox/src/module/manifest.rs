@@ -2,7 +2,10 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use kiln_types::{Cap, Entrypoint, Limits, Manifest, Options, Param, Refusal};
+use kiln_types::{
+    Cap, EmbeddedModule, Entrypoint, Limits, MAX_ENTRYPOINT_BYTES, Manifest, Options, Param,
+    Refusal,
+};
 use serde::Deserialize;
 
 use super::bad_module;
@@ -10,11 +13,12 @@ use crate::guest::{LABEL_RULE, are_valid_labels};
 
 pub(super) const SECTION: &str = "kiln.entrypoints";
 const MAX_SECTION_BYTES: usize = 1 << 20;
-const MAX_NAME_BYTES: usize = 128;
+/// The number is limited because the refusal of an unknown entrypoint lists them all.
+const MAX_ENTRYPOINTS: usize = 1024;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-struct Declared {
+struct DeclaredEntrypoint {
     name: String,
     #[serde(default)]
     params: Vec<Param>,
@@ -31,11 +35,13 @@ struct Declared {
     memory_bytes: Option<u64>,
     time_ms: Option<u64>,
     log_bytes: Option<u64>,
+    write_bytes: Option<u64>,
     live_children: Option<u32>,
 }
 
-/// `sections` is all of them, joined.
-pub(super) fn parse(sections: &[u8]) -> Result<Manifest, Refusal> {
+/// Parses the manifest. `sections` is the concatenation of all the module's `kiln.entrypoints`
+/// sections.
+pub(super) fn parse(sections: &[u8], modules: Vec<EmbeddedModule>) -> Result<Manifest, Refusal> {
     if sections.len() > MAX_SECTION_BYTES {
         return Err(bad_module("its list of entrypoints is over 1 MiB"));
     }
@@ -48,16 +54,35 @@ pub(super) fn parse(sections: &[u8]) -> Result<Manifest, Refusal> {
     if let Some(pair) = entrypoints.windows(2).find(|pair| pair[0].name == pair[1].name) {
         return Err(bad_module(format!("it has two entrypoints called `{}`", pair[0].name)));
     }
-    if entrypoints.is_empty() {
+    if entrypoints.len() > MAX_ENTRYPOINTS {
+        return Err(bad_module(format!("it has over {MAX_ENTRYPOINTS} entrypoints")));
+    }
+    if entrypoints.is_empty() && modules.is_empty() {
         return Err(bad_module("it declares no entrypoint with `#[kiln::task]`"));
     }
-    Ok(Manifest { entrypoints })
+    Ok(Manifest { entrypoints, modules, ..Manifest::default() })
 }
 
-fn entrypoint(declared: Declared) -> Result<Entrypoint, Refusal> {
-    let Declared { name, params, labels, cache, retries, .. } = declared;
-    if name.is_empty() || name.len() > MAX_NAME_BYTES {
-        return Err(bad_module(format!("an entrypoint's name takes 1 to {MAX_NAME_BYTES} bytes")));
+/// Roughly what a manifest takes up in memory.
+pub(super) fn size_bytes(manifest: &Manifest) -> u64 {
+    let of_entrypoint = |Entrypoint { name, params, options, .. }: &Entrypoint| {
+        let of_params = params.iter().flat_map(|param| [&param.name, &param.shape]);
+        let texts = of_params.chain(&options.labels).chain([name]);
+        size_of::<Entrypoint>() + texts.map(|text| size_of::<String>() + text.len()).sum::<usize>()
+    };
+    let modules = manifest.modules.iter().map(|it| size_of::<EmbeddedModule>() + it.name.len());
+    manifest.entrypoints.iter().map(of_entrypoint).chain(modules).sum::<usize>() as u64
+}
+
+fn entrypoint(declared: DeclaredEntrypoint) -> Result<Entrypoint, Refusal> {
+    let DeclaredEntrypoint { name, params, labels, cache, retries, .. } = declared;
+    if name.is_empty() || name.len() > MAX_ENTRYPOINT_BYTES {
+        return Err(bad_module(format!(
+            "an entrypoint's name takes 1 to {MAX_ENTRYPOINT_BYTES} bytes"
+        )));
+    }
+    if name == "*" {
+        return Err(bad_module("an entrypoint cannot be called `*`, which marks a WASI command"));
     }
     if !are_valid_labels(&labels) {
         return Err(bad_module(format!("`{name}`: {LABEL_RULE}")));
@@ -67,6 +92,7 @@ fn entrypoint(declared: Declared) -> Result<Entrypoint, Refusal> {
         memory_bytes: declared.memory_bytes.unwrap_or(usual.memory_bytes),
         time: declared.time_ms.map_or(usual.time, Duration::from_millis),
         log_bytes: declared.log_bytes.unwrap_or(usual.log_bytes),
+        write_bytes: declared.write_bytes.unwrap_or(usual.write_bytes),
         live_children: declared.live_children.unwrap_or(usual.live_children),
     };
     Ok(Entrypoint {

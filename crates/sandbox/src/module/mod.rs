@@ -1,49 +1,67 @@
-//! From a module's handle to code that can run: validated, compiled once a machine, and cached.
+//! Turns a module's handle into runnable code. It validates the module, compiles it as rarely as
+//! possible, and caches the result.
+//!
+//! A module is untrusted until it has been compiled, so only a child process parses it.
+//! - `child` is that process, which runs `inspect`, `rewrite` and `compile`, and reads debug
+//!   information in `dwarf`. `compiler` starts and bounds it.
+//! - `loader` decides who compiles and when, with the per-user limits of `queue`. It shares the
+//!   work with the machine's other nodes through `compile_lock`, and with other machines through `exchange`.
+//! - `cache` keeps compiled modules on disk, and `fair_cache` in memory. `held` bounds those that
+//!   only guests still keep.
 
 mod cache;
+mod child;
+mod command;
 mod compile;
+mod compile_lock;
+mod compiler;
+mod dwarf;
+mod embedded;
+mod exchange;
+mod fair_cache;
 mod inspect;
+mod instance_size;
 mod loader;
 mod manifest;
+mod mapped;
+mod queue;
+mod rewrite;
 
-use std::{io, sync::Arc};
+use std::io;
 
-pub use compile::compile_main;
+pub use child::compile_main;
+use compile::Code;
+pub use compiler::Compiler;
+pub use exchange::CodeExchange;
 pub(crate) use inspect::inspect;
-use kiln_types::{Manifest, Refusal};
+use kiln_types::Refusal;
 pub(crate) use loader::Loader;
+use serde::{Deserialize, Serialize};
 
-use crate::{guest::Linked, ticker::Ticker};
+use crate::{guest::Module, line_table::LineTable, text::shorten};
 
-/// A compiled module. Clones are cheap.
-#[derive(Clone)]
-pub struct Module {
-    manifest: Arc<Manifest>,
-    pub(crate) linked: Arc<Linked>,
-    pub(crate) ticker: Arc<Ticker>,
-}
-
-impl Module {
-    /// Its entrypoints.
-    pub fn manifest(&self) -> &Arc<Manifest> {
-        &self.manifest
-    }
-}
+/// Identifies the user who is charged for compiling and caching a module.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct UserKey(pub u64);
 
 /// Why a module was not loaded.
 #[derive(Debug, thiserror::Error)]
-pub enum LoadError<E> {
+pub enum ModuleLoadError<E> {
     /// The module is at fault, and would be on any node.
     #[error(transparent)]
-    Refused(Refusal),
-    /// Its bytes did not arrive.
+    Refused(#[from] Refusal),
+    /// The module's bytes could not be fetched.
     #[error("the module could not be fetched: {0}")]
     Fetch(E),
+    /// The user has too many modules mapped on this node. Another node may succeed, and so may this
+    /// one once some of the user's guests have ended.
+    #[error("its user's guests here already hold too many large modules")]
+    TooManyMapped,
     /// This node is at fault.
     #[error("the module could not be compiled here: {0}")]
     Io(#[from] io::Error),
 }
 
 fn bad_module(reason: impl std::fmt::Display) -> Refusal {
-    Refusal::BadModule { reason: crate::guest::shorten(format!("{reason:#}")) }
+    Refusal::BadModule { reason: shorten(format!("{reason:#}")) }
 }

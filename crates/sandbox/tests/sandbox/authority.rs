@@ -10,7 +10,7 @@ async fn each_call_is_denied_without_its_capability_whatever_else_is_declared() 
     let calls: [(Cap, &[&str]); 7] = [
         (Cap::Spawn, &["spawn", "cancel"]),
         (Cap::Join, &["watch"]),
-        (Cap::Read, &["read", "prefetch", "lookup", "entries"]),
+        (Cap::Read, &["read", "prefetch", "prefetch-path", "lookup", "entries"]),
         (Cap::Write, &["create", "write", "finish", "discard", "make-tree"]),
         (Cap::Publish, &["publish"]),
         (Cap::Log, &["log"]),
@@ -29,8 +29,8 @@ async fn each_call_is_denied_without_its_capability_whatever_else_is_declared() 
 #[tokio::test]
 async fn no_call_accepts_an_id_that_was_never_given() {
     let farm = Farm::new();
-    let calls = "spawn spawn-module spawn-task watch cancel describe read prefetch lookup entries \
-                 write finish discard make-tree make-folder publish";
+    let calls = "spawn spawn-module spawn-task watch cancel describe length read prefetch lookup entries \
+                 prefetch-path write finish discard make-tree make-folder publish";
     for call in calls.split(' ') {
         for id in [0, 1, u32::MAX] {
             let failed = failure(farm.run("forge", (call, id)).await);

@@ -3,7 +3,9 @@
 use crate::fake::{
     Farm,
     Mention::{Blob, Tree},
-    failure, object, value,
+    failure,
+    host::DataCall,
+    object, value,
 };
 
 fn pattern(len_bytes: u64) -> Vec<u8> {
@@ -34,7 +36,33 @@ async fn a_range_is_cut_off_at_the_end_and_nothing_outside_it_is_read() {
         (farm.host(), farm.spec("sum_range", (Blob(0), 5, 2_000_005), &[&blob]).await);
     let sum: u64 = value(host.run(spec).await.unwrap());
     assert_eq!(sum, bytes[5..2_000_005].iter().map(|&byte| u64::from(byte)).sum::<u64>());
-    assert_eq!(host.record.lock().read_bytes, 2_000_000);
+    let record = host.record.lock();
+    assert_eq!(record.read_bytes, 2_000_000);
+    let hints = Vec::from_iter(record.data_calls.iter().filter_map(|call| match call {
+        DataCall::Hint(range) => Some(range.clone()),
+        _ => None,
+    }));
+    assert!(hints.windows(2).all(|pair| pair[0].end == pair[1].start));
+    assert_eq!(hints.last().unwrap().end, 2_000_005);
+}
+
+#[tokio::test]
+async fn reads_that_are_awaited_together_are_hinted_at_first_and_others_are_not() {
+    let farm = Farm::new();
+    let names = Vec::from_iter((0..100).map(|number| format!("{number:02}")));
+    let files = Vec::from_iter(names.iter().map(|name| (name, "a")));
+    let tree = object(farm.run("make_tree", (files,)).await);
+    let calls = async |spec| {
+        let host = farm.host();
+        assert_eq!(value::<u64>(host.run(spec).await.unwrap()), 100 * u64::from(b'a'));
+        host.record.lock().data_calls.clone()
+    };
+    let reads = vec![DataCall::Read; 100];
+    assert_eq!(calls(farm.spec("sum_files", (Tree(0), 1), &[&tree]).await).await, reads);
+
+    let together = calls(farm.spec("sum_at_once", (Tree(0), &names), &[&tree]).await).await;
+    let paths = Vec::from_iter(names[1..].iter().cloned().map(DataCall::PathHint));
+    assert_eq!(together, [paths, vec![DataCall::Hint(0..1); 100], reads].concat());
 }
 
 #[tokio::test]

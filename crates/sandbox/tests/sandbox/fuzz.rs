@@ -1,12 +1,12 @@
-//! Seeded fuzzing of module loading and of host calls. Nothing may panic, hang or stop the run,
+//! Fuzzing of module loading and of host calls. Nothing may panic, hang or stop the run,
 //! and the fake host asserts all that the sandbox promises it.
 //!
-//! `KILN_FUZZ_CASES=100000` runs longer, and `KILN_FUZZ_SEED` is the first case's seed.
+//! Host calls are seeded: `KILN_FUZZ_CASES=100000` runs longer, and `KILN_FUZZ_SEED` is the first seed.
 
 use std::{collections::BTreeMap, ops::Range};
 
-use kiln_sandbox::{Config, Sandbox};
-use kiln_types::{Entry, Item, JobId, Outcome, Payload};
+use kiln_sandbox::{Sandbox, SandboxConfig};
+use kiln_types::{Item, JobId, Outcome, Payload, TreeEntry};
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use serde::Serialize;
 
@@ -41,24 +41,10 @@ impl Tally {
         *self.0.entry(end).or_default() += 1;
     }
 
-    fn add_outcome(&mut self, outcome: &Outcome) {
-        self.add(if let Outcome::Failed(failure) = outcome { failure.kind.code() } else { "ran" });
-    }
-
     fn expect(&self, ends: &[&str]) {
         eprintln!("{:?}", self.0);
         let is_short = seeds().count() < 2000;
         assert!(is_short || ends.iter().all(|end| self.0.contains_key(end)));
-    }
-}
-
-fn mutate(wasm: &mut Vec<u8>, rng: &mut StdRng) {
-    let at = rng.random_range(0..wasm.len());
-    match rng.random_range(0..10) {
-        0 => drop(wasm.remove(at)),
-        1 => wasm.insert(at, rng.random()),
-        2..5 => wasm[at] = rng.random(),
-        _ => wasm[at] ^= 1 << rng.random_range(0..8),
     }
 }
 
@@ -70,33 +56,52 @@ fn with_wild_constant(rng: &mut StdRng) -> Vec<u8> {
     tiny_with(&format!("(i32.const {old})"), &format!("(i32.const {new})"))
 }
 
-#[tokio::test]
-async fn a_damaged_module_is_refused_or_runs_to_an_outcome() {
-    let cache = tempfile::tempdir().unwrap();
-    let (original, mut tally) = (tiny_with("", ""), Tally::default());
-    let farm = Farm::on(Sandbox::new(Config {
-        cache_dir: cache.path().into(),
-        max_guests: 4,
-        ..config()
-    }));
-    for seed in seeds() {
-        let (_case, mut rng, mut wasm) =
-            (Case(seed), StdRng::seed_from_u64(seed), original.clone());
-        (0..rng.random_range(1..4)).for_each(|_| mutate(&mut wasm, &mut rng));
-        if rng.random_ratio(1, 20) {
-            wasm = with_wild_constant(&mut rng);
-        }
-        let Ok(manifest) = Sandbox::inspect(&wasm) else {
-            tally.add("refused");
-            continue;
-        };
-        let object = farm.store.put(wasm);
-        farm.load(&object).await.expect("it passed inspection");
-        let mut spec = manifest.entrypoints[0].spec(object, Payload::default());
-        spec.options.limits.time = std::time::Duration::from_millis(50);
-        tally.add_outcome(&farm.host().run(spec).await.unwrap());
-    }
-    tally.expect(&["refused", "ran", "misuse", "trap"]);
+/// A WASI command with each thing that is rewritten before it is compiled.
+const COMMAND: &str = r#"(module
+    (import "wasi_snapshot_preview1" "proc_exit" (func $exit (param i32)))
+    (memory (export "memory") 1)
+    (func $work (param i32) (result i32)
+      (block (if (local.get 0) (then (drop (call $work (i32.const 0))) (br_table 0 1 (local.get 0)))))
+      (memory.fill (local.get 0) (i32.const 1) (local.get 0))
+      (memory.copy (local.get 0) (i32.const 1) (i32.const 999))
+      (memory.grow (memory.grow (i32.const 0))))
+    (func (export "_start") (call $exit (call $work (i32.const 20)))))"#;
+
+/// The parser and the compiler may crash, in their own process. But what they accept is loaded and
+/// run in a node's.
+#[test]
+fn fuzz_modules() {
+    let (cache, original) = (tempfile::tempdir().unwrap(), tiny_with("", ""));
+    let config = SandboxConfig { cache_dir: cache.path().into(), max_guests: 4, ..config() };
+    let sandbox = Sandbox::new(config);
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let command = wat::parse_str(COMMAND).unwrap();
+    let seeds = (0..2000).map(|seed| match seed % 20 {
+        0 => with_wild_constant(&mut StdRng::seed_from_u64(seed)),
+        1..5 => kiln_fuzz::damaged(&command, seed),
+        _ => kiln_fuzz::damaged(&original, seed),
+    });
+    // Longer ones could overflow the stack of a parser in this process.
+    let seeds = seeds.filter(|wasm| wasm.len() <= 4096);
+    kiln_fuzz::fuzz("modules", seeds, &["refused", "ran", "misuse", "trap"], |wasm| {
+        let Ok(manifest) = Sandbox::inspect(wasm) else { return "refused" };
+        runtime.block_on(async {
+            let farm = Farm::on(sandbox.clone());
+            let object = farm.store.put(wasm.to_vec());
+            farm.load(&object).await.expect("it passed inspection");
+            // No arguments, variables, input or mounts, for a command.
+            let args = Payload { value: b"\x94\x90\x90\xc0\x90"[..].into(), ..Payload::default() };
+            // A module may have only embedded modules, and then there is nothing to run.
+            let Some(entrypoint) = manifest.entrypoints.first() else { return "loaded" };
+            let mut spec = entrypoint.spec(object, args);
+            spec.options.limits.time = std::time::Duration::from_millis(50);
+            end_of(&farm.host().run(spec).await.unwrap())
+        })
+    });
+}
+
+fn end_of(outcome: &Outcome) -> &'static str {
+    if let Outcome::Failed(failure) = outcome { failure.kind.code() } else { "ran" }
 }
 
 /// One host call, as the `script` probe takes it.
@@ -111,7 +116,7 @@ struct Step {
 
 /// Most ids are ones that suit the call, since the first forgery ends a script.
 fn step(rng: &mut StdRng) -> Step {
-    const CALLS: [(&str, u32); 23] = [
+    const CALLS: [(&str, u32); 24] = [
         ("spawn", 0),
         ("spawn-module", 0),
         ("spawn-task", 0),
@@ -119,6 +124,7 @@ fn step(rng: &mut StdRng) -> Step {
         ("wait", 0),
         ("cancel", 1),
         ("describe", 1),
+        ("length", 1),
         ("read", 0),
         ("prefetch", 0),
         ("lookup", 1),
@@ -157,7 +163,7 @@ async fn any_host_calls_end_in_an_outcome_and_keep_the_hosts_rules() {
         let (_case, mut rng, farm) = (Case(seed), StdRng::seed_from_u64(seed), Farm::new());
         let blob = farm.store.put(vec![7; 1000]);
         let item = Item::File { object: farm.store.put("inside"), executable: false };
-        let tree = farm.store.put_tree(vec![Entry { name: "file".into(), item }]);
+        let tree = farm.store.put_tree(vec![TreeEntry { name: "file".into(), item }]);
         let mut steps: Vec<_> = (0..rng.random_range(1..12)).map(|_| step(&mut rng)).collect();
         steps.insert(0, Step { call: "create", ..step(&mut rng) });
         // The given task never ends, so no wait may be endless.
@@ -166,7 +172,7 @@ async fn any_host_calls_end_in_an_outcome_and_keep_the_hosts_rules() {
         let mut spec = farm.spec("script", args, &[&blob, &tree]).await;
         spec.args.tasks.push(JobId([1; 16]).root());
         let (host, grantable) = (farm.host(), spec.grantable());
-        tally.add_outcome(&host.run(spec).await.unwrap());
+        tally.add(end_of(&host.run(spec).await.unwrap()));
         let record = host.record.lock();
         assert_eq!(record.freed_count, 1);
         assert!(record.spawned.iter().all(|child| child.check(grantable).is_ok()));

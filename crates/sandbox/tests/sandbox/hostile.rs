@@ -42,6 +42,16 @@ async fn hoarding_memory_or_handles_fails() {
 }
 
 #[tokio::test]
+async fn what_a_call_copies_out_of_a_guest_is_bounded_and_charged_to_the_node() {
+    check("aliased_labels", (240,), MemoryLimit, "to one call", "").await;
+
+    let farm = Farm::new();
+    let host = farm.host();
+    host.run(farm.spec("aliased_labels", (28,), &[]).await).await.unwrap();
+    assert!(host.record.lock().memory_bytes > 7 << 20);
+}
+
+#[tokio::test]
 async fn a_panic_gives_its_message_its_place_and_its_function() {
     check("panic", ("oh no",), Panic, "oh no", "probes::hostile::give_up").await;
     check("panic", ("é".repeat(20_000),), Panic, "hostile.rs:", "give_up").await;

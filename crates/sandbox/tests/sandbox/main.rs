@@ -3,9 +3,13 @@
 
 mod authority;
 mod data;
+mod dry_run;
 mod fake;
 mod fuzz;
 mod hostile;
+mod lines;
 mod modules;
+mod observation;
 mod preemption;
 mod tasks;
+mod wasi;

@@ -7,7 +7,8 @@ use std::{
 };
 
 use bytes::Bytes;
-use kiln_sandbox::{Config, LoadError, Sandbox};
+use futures::future::join_all;
+use kiln_sandbox::{ModuleLoadError, Sandbox, SandboxConfig, UserKey};
 use kiln_types::{Cap, Caps, FailureKind, Handle, Outcome, Payload, Refusal, Stopped};
 use tempfile::TempDir;
 
@@ -39,10 +40,10 @@ fn the_manifest_says_what_the_macro_was_told() {
 fn a_module_that_cannot_run_is_refused_with_the_reason() {
     let memory = r#"(memory (export "memory") 1)"#;
     for (wasm, expected) in [
-        (b"text".to_vec(), "not a WebAssembly component"),
+        (b"text".to_vec(), "not WebAssembly"),
         (wat::parse_str("(module)").unwrap(), "core WebAssembly module"),
         (PROBES[..PROBES.len() / 2].to_vec(), "malformed"),
-        (tiny_with("@0.1.0", "@0.2.0"), "imports `kiln:task/host@0.2.0`"),
+        (tiny_with("@0.2.0", "@0.1.0"), "imports `kiln:task/host@0.1.0`"),
         (tiny_with("kiln:task/host", "wasi:cli/stdout"), "imports `wasi:cli/stdout"),
         (tiny_with(r#""log""#, r#""connect""#), "`connect`"),
         (tiny_with(r#""line" string"#, r#""line" (list u8)"#), "`log`"),
@@ -54,7 +55,11 @@ fn a_module_that_cannot_run_is_refused_with_the_reason() {
             ),
             "`run`",
         ),
-        (tiny_with(memory, r#"(memory (export "memory") 20000)"#), "up to 1024 MiB"),
+        (tiny_with(memory, r#"(memory (export "memory") 65537)"#), "malformed"),
+        (
+            tiny_with("(core module $code", &format!("(core module {memory}) (core module $code")),
+            "one memory",
+        ),
         (tiny_with(memory, &format!("{memory} (memory 1 1 shared)")), "malformed"),
         (tiny_with(memory, &format!("{memory} (table 999999 funcref)")), "tables"),
         (tiny_with("(core module $code", &format!("{RESOURCE} (core module $code")), "resources"),
@@ -118,7 +123,11 @@ impl Machine {
     }
 
     fn node(&self) -> Sandbox {
-        Sandbox::new(Config { cache_dir: self.cache.path().into(), max_guests: 1, ..config() })
+        Sandbox::new(SandboxConfig {
+            cache_dir: self.cache.path().into(),
+            max_guests: 1,
+            ..config()
+        })
     }
 
     async fn load(&self, node: &Sandbox) {
@@ -126,7 +135,7 @@ impl Machine {
             self.fetch_count.fetch_add(1, SeqCst);
             Ok::<_, Stopped>(self.wasm.clone())
         };
-        node.load(self.handle, fetch).await.unwrap();
+        node.load(UserKey(0), self.handle, fetch).await.unwrap();
     }
 }
 
@@ -134,7 +143,7 @@ impl Machine {
 async fn a_machine_compiles_a_module_once() {
     let machine = Machine::new();
     let nodes = [machine.node(), machine.node(), machine.node()];
-    futures::future::join_all(nodes.iter().cycle().take(30).map(|node| machine.load(node))).await;
+    join_all(nodes.iter().cycle().take(30).map(|node| machine.load(node))).await;
     machine.load(&machine.node()).await;
     assert_eq!(machine.fetch_count.load(SeqCst), 1);
 }
@@ -144,12 +153,13 @@ async fn a_flipped_bit_in_the_cache_is_never_run() {
     let machine = Machine::new();
     machine.load(&machine.node()).await;
     let files: Vec<_> = fs::read_dir(&machine.cache).unwrap().map(|e| e.unwrap().path()).collect();
-    assert_eq!(files.len(), 2, "{files:?}");
-    for (damaged_count, file) in (1..).zip(files) {
-        let mut bytes = fs::read(&file).unwrap();
-        let middle = bytes.len() / 2;
-        bytes[middle] ^= 1;
-        fs::write(&file, bytes).unwrap();
+    let [file] = &files[..] else { panic!("{files:?}") };
+    let len = fs::read(file).unwrap().len();
+    // In the code, the manifest, its length, the user and the checksum.
+    for (damaged_count, at) in (1..).zip([len / 2, len - 60, len - 45, len - 35, len - 1]) {
+        let mut bytes = fs::read(file).unwrap();
+        bytes[at] ^= 1;
+        fs::write(file, bytes).unwrap();
         machine.load(&machine.node()).await;
         assert_eq!(machine.fetch_count.load(SeqCst), 1 + damaged_count);
     }
@@ -168,7 +178,7 @@ async fn a_node_that_stalls_while_it_compiles_costs_others_only_time() {
         machine.load(&machine.node()).await;
     };
     tokio::select! {
-        _ = stalled.load(machine.handle, fetch) => panic!("it has no bytes"),
+        _ = stalled.load(UserKey(0), machine.handle, fetch) => panic!("it has no bytes"),
         () = other => {}
     }
 }
@@ -177,7 +187,45 @@ async fn a_node_that_stalls_while_it_compiles_costs_others_only_time() {
 async fn a_failed_fetch_is_not_remembered() {
     let machine = Machine::new();
     let node = machine.node();
-    let failed = node.load(machine.handle, async { Err(Stopped) }).await;
-    assert!(matches!(failed, Err(LoadError::Fetch(Stopped))));
+    let failed = node.load(UserKey(0), machine.handle, async { Err(Stopped) }).await;
+    assert!(matches!(failed, Err(ModuleLoadError::Fetch(Stopped))));
     machine.load(&node).await;
+}
+
+#[tokio::test]
+async fn a_users_backlog_delays_nobody_else_even_for_a_module_that_is_in_it() {
+    let (machine, mallory) = (Machine::new(), UserKey(1));
+    let (node, started) = (machine.node(), AtomicU32::new(0));
+    let never = async || {
+        started.fetch_add(1, SeqCst);
+        std::future::pending::<Result<Bytes, Stopped>>().await
+    };
+    let others = (0..100).map(|i| Handle { hash: [i; 32], ..machine.handle });
+    let backlog = Vec::from_iter(others.chain([machine.handle]));
+    let inspect = join_all(backlog.iter().map(|&it| node.manifest(mallory, it, never())));
+    let load = join_all(backlog.iter().map(|&it| node.load(mallory, it, never())));
+    let alice = async {
+        until(|| started.load(SeqCst) >= 3).await;
+        let wasm = async { Ok::<_, Stopped>(machine.wasm.clone()) };
+        node.manifest(UserKey(0), machine.handle, wasm).await.unwrap();
+        machine.load(&node).await;
+    };
+    tokio::select! {
+        _ = async { tokio::join!(inspect, load) } => panic!("they have no bytes"),
+        () = alice => assert_eq!(started.load(SeqCst), 3, "two inspections and one compile"),
+    }
+}
+
+#[tokio::test]
+async fn what_a_modules_instances_take_counts_against_its_tasks_memory() {
+    let globals = "(global (mut i32) (i32.const 1))".repeat(8000);
+    let instances = "(core instance (instantiate $fat))".repeat(58);
+    let parts = format!("(core module $fat {globals}) {instances} (core module $code");
+    let farm = Farm::new();
+    let module = farm.store.put(tiny_with("(core module $code", &parts));
+    let manifest = farm.load(&module).await.unwrap().manifest().clone();
+    let mut spec =
+        manifest.spec("tiny", module, Payload::default(), Caps::from_iter([Cap::Log])).unwrap();
+    spec.options.limits.memory_bytes = 4 << 20;
+    assert_eq!(failure(farm.host().run(spec).await.unwrap()).kind, FailureKind::MemoryLimit);
 }

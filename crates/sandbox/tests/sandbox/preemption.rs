@@ -1,6 +1,6 @@
 //! The host decides when a guest starts, runs and stops.
 
-use kiln_sandbox::{Config, Sandbox};
+use kiln_sandbox::{Sandbox, SandboxConfig};
 use kiln_types::Stopped;
 
 use crate::fake::{Farm, NONE, config, until, value};
@@ -56,7 +56,7 @@ async fn dropping_a_run_frees_a_guest_that_spins_sleeps_or_waits() {
 
 #[tokio::test]
 async fn spinning_guests_starve_nobody_on_one_thread() {
-    let farm = Farm::on(Sandbox::new(Config { threads: 1, max_guests: 16, ..config() }));
+    let farm = Farm::on(Sandbox::new(SandboxConfig { threads: 1, max_guests: 16, ..config() }));
     let hosts: Vec<_> = (0..8).map(|_| farm.host()).collect();
     for host in &hosts {
         tokio::spawn(host.run(farm.spec("spin", NONE, &[]).await));
@@ -70,7 +70,7 @@ async fn spinning_guests_starve_nobody_on_one_thread() {
 
 #[tokio::test]
 async fn more_runs_than_places_queue_and_all_finish() {
-    let farm = Farm::on(Sandbox::new(Config { threads: 4, max_guests: 2, ..config() }));
+    let farm = Farm::on(Sandbox::new(SandboxConfig { threads: 4, max_guests: 2, ..config() }));
     let runs = (0..200u64).map(async |i| value::<u64>(farm.run("add", (i, 0)).await));
     assert_eq!(futures::future::join_all(runs).await, Vec::from_iter(0..200));
 }

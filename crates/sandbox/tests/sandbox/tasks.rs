@@ -106,6 +106,12 @@ async fn log_lines_reach_the_host_in_order() {
 }
 
 #[tokio::test]
-async fn a_nan_has_the_same_bits_on_every_processor() {
-    assert_eq!(value::<u32>(Farm::new().run("nan_bits", (0f32,)).await), 0x7fc0_0000);
+async fn a_canonical_nan_has_the_same_bits_on_every_processor() {
+    let config = kiln_sandbox::SandboxConfig {
+        canonical_nans: true,
+        max_guests: 1,
+        ..crate::fake::config()
+    };
+    let farm = Farm::on(kiln_sandbox::Sandbox::new(config));
+    assert_eq!(value::<u32>(farm.run("nan_bits", (0f32,)).await), 0x7fc0_0000);
 }

@@ -1,147 +1,118 @@
-//! Grants permits and leases, and suspects the nodes that stop asking for them.
+//! Grants nodes their permits to start attempts, and their leases to keep running them.
+//!
+//! Requests are granted in rounds, and a quorum confirms the leader *after* a round's requests have
+//! come. So every permit was asked for before the next leader's term began, and expires within one
+//! permit's length of that.
 
-use std::{net::SocketAddr, time::Duration};
+use std::{mem, time::Duration};
 
-use kiln_ledger::{Command, Health};
-use kiln_net::NetError;
+use kiln_ledger::Ledger;
 use kiln_protocol::{
-    Announce,
-    session::{Order, START_PERMIT, SUSPECT_AFTER},
+    control::ControlOrder,
+    session::{RUN_LEASE, START_PERMIT, SessionId},
 };
-use kiln_types::{NodeId, NodeRef};
-use tokio::time::{Instant, sleep, timeout};
+use kiln_scheduler::Scheduler;
+use kiln_types::NodeId;
+use tokio::time::Instant;
 
-use super::{
-    Leader, Then,
-    sessions::{Contact, SessionId},
-};
-use crate::state::State;
+use super::{Finished, LeaderIo, Sessions};
 
-/// A permit as the leader must assume it: longer, in case the node's clock runs slow.
-pub(super) const ASSUMED_PERMIT: Duration = START_PERMIT.saturating_add(Duration::from_millis(50));
-/// A new leader waits this long for a node. The election has used up part of the usual wait.
-const RECONNECT_WITHIN: Duration = Duration::from_secs(2);
-/// The last leader has been silent for the whole election, which may have taken 3 s.
-const DEPOSED_RECONNECTS_WITHIN: Duration = Duration::from_secs(1);
-/// A dying process may still accept a connection, so a probe that is cut short is made again.
-const PROBES: u32 = 5;
-const PROBE_GAP: Duration = Duration::from_millis(50);
+/// The leader assumes that a permit lasts a little longer than it does, in case the node's clock is slow.
+const ASSUMED_PERMIT: Duration = START_PERMIT.saturating_add(Duration::from_millis(50));
 
-/// Requests for grants. They wait for a quorum to confirm that this is still the leader.
+/// A permit and a lease that a node may hold. Both count from when the node asked for them.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Grant {
+    /// The node asked no later than this.
+    pub(super) asked_by: Instant,
+}
+
+impl Grant {
+    /// The node can start no attempt after this, unless it has a later grant.
+    pub(super) fn permit_until(self) -> Instant {
+        self.asked_by + ASSUMED_PERMIT
+    }
+
+    /// The node stops its guests at about this time, unless it has a later grant.
+    pub(super) fn lease_until(self) -> Instant {
+        self.asked_by + RUN_LEASE
+    }
+}
+
 #[derive(Default)]
-pub(super) struct Renewals {
+pub(super) struct Leases {
+    /// The requests that wait for the next round.
     waiting: Vec<Renewal>,
-    confirming: bool,
+    /// The requests of the round that is under way, if one is.
+    round: Vec<Renewal>,
 }
 
 struct Renewal {
     node: NodeId,
     session: SessionId,
+    /// When the request was sent, by the node's own clock.
     sent: Duration,
     received: Instant,
 }
 
-impl Leader {
-    /// Calls every node to the new leader. Until one confirms, it may hold any fenced attempt and a
-    /// permit from the last leader.
-    pub(super) fn summon_nodes(&mut self, state: &State, predecessor: Option<SocketAddr>) {
-        for member in state.ledger.roster().members() {
-            let node = member.info.node;
-            let was_deposed = predecessor == Some(node.address) && node.address != self.me.address;
-            let wait = if was_deposed { DEPOSED_RECONNECTS_WITHIN } else { RECONNECT_WITHIN };
-            let suspect_at = (member.health == Health::Up).then(|| self.began + wait);
-            let contact = Contact { suspect_at, ..Contact::new(node, self.began) };
-            self.fences.doubt(node, contact.permit_until);
-            self.contacts.insert(node.id, contact);
-            self.probe(node);
+impl Leases {
+    /// Most requests wait for the next tick, and share one round. A session's first does not wait,
+    /// because the node can start nothing until it is granted.
+    pub(super) fn request(
+        &mut self,
+        io: &LeaderIo,
+        sessions: &Sessions,
+        node: NodeId,
+        session: SessionId,
+        sent: Duration,
+    ) {
+        self.waiting.push(Renewal { node, session, sent, received: Instant::now() });
+        if sessions.awaits_first_grant(node) {
+            self.start_round(io);
         }
     }
 
-    /// Tells a node who leads, and suspects it at once if nothing listens at its address.
-    pub(super) fn probe(&self, node: NodeRef) {
-        let network = self.leaders.network().clone();
-        let announce = Announce { shard: self.shard, leader: self.me };
-        self.later(async move {
-            let mut refused = false;
-            for _ in 0..PROBES {
-                let answer = timeout(SUSPECT_AFTER, network.call(node.address, &announce)).await;
-                refused = matches!(answer, Ok(Err(NetError::Refused)));
-                if refused || !matches!(answer, Ok(Err(_))) {
-                    break;
-                }
-                sleep(PROBE_GAP).await;
-            }
-            move |leader: &mut Self, _: &State| {
-                if refused && !leader.has_session(node.id) {
-                    leader.suspect(node, Health::Crashed);
-                }
-            }
+    /// The nodes that have asked for a grant and not had it.
+    pub(super) fn unanswered_nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.waiting.iter().chain(&self.round).map(|renewal| renewal.node)
+    }
+
+    /// Asks a quorum to confirm this leader, if any request waits and no round is under way.
+    pub(super) fn start_round(&mut self, io: &LeaderIo) {
+        if !self.round.is_empty() || self.waiting.is_empty() {
+            return;
+        }
+        self.round = mem::take(&mut self.waiting);
+        let leadership = io.leadership.clone();
+        io.spawn(async move {
+            Finished::LeaseRound { is_confirmed: leadership.confirm().await.is_ok() }
         });
     }
 
-    pub(super) fn suspect_silent_nodes(&mut self, now: Instant) {
-        let is_silent = |contact: &&Contact| contact.suspect_at.is_some_and(|at| at <= now);
-        let silent: Vec<_> = self.contacts.values().filter(is_silent).map(|it| it.node).collect();
-        silent.into_iter().for_each(|node| self.suspect(node, Health::Silent));
-    }
-
-    /// A wrong suspicion costs only time, because the ledger fences the attempts that it replaces.
-    fn suspect(&mut self, node: NodeRef, health: Health) {
-        let contact = self.contacts.get_mut(&node.id).filter(|contact| contact.node == node);
-        if contact.and_then(|contact| contact.suspect_at.take()).is_some() {
-            tracing::warn!(shard = %self.shard, address = %node.address, ?health, "lost a node");
-            self.close_session(node.id);
-            self.propose(vec![Command::Lose { node, health }], Then::Lost(node));
-        }
-    }
-
-    pub(super) fn on_lost(&mut self, state: &State, node: NodeRef) {
-        // A hello that was proposed just before may have opened a session since.
-        if state.ledger.roster().current(node).is_some() {
-            self.close_session(node.id);
-        }
-        self.upkeep.roster_changed();
-    }
-
-    pub(super) fn on_renew(&mut self, node: NodeId, session: SessionId, sent: Duration) {
-        let received = Instant::now();
-        self.renewals.waiting.push(Renewal { node, session, sent, received });
-        // Most renewals wait for the next tick, and share one round. A session's first cannot.
-        if self.contacts.get(&node).is_some_and(Contact::awaits_first_grant) {
-            self.confirm_renewals();
-        }
-    }
-
-    /// A quorum confirms the leader *after* the requests came, so every permit that it grants was
-    /// asked for before the next leader's reign, and lapses within one permit of its start.
-    pub(super) fn confirm_renewals(&mut self) {
-        if self.renewals.confirming || self.renewals.waiting.is_empty() {
-            return;
-        }
-        self.renewals.confirming = true;
-        let (reign, round) = (self.reign(), std::mem::take(&mut self.renewals.waiting));
-        self.later(async move {
-            let confirmed = reign.confirm().await.is_ok();
-            move |leader: &mut Self, state: &State| {
-                leader.renewals.confirming = false;
-                round.into_iter().filter(|_| confirmed).for_each(|it| leader.grant(state, it));
+    pub(super) fn finish_round(
+        &mut self,
+        is_confirmed: bool,
+        sessions: &mut Sessions,
+        ledger: &Ledger,
+        scheduler: &Scheduler,
+    ) {
+        for Renewal { node, session, sent, received } in mem::take(&mut self.round) {
+            if is_confirmed && sessions.record_grant(node, session, Grant { asked_by: received }) {
+                let roster_size = sessions.node_count() as u32;
+                sessions.order_control(node, ControlOrder::Grant { sent, roster_size });
+                send_share_ranks(node, sessions, ledger, scheduler);
             }
-        });
+        }
     }
+}
 
-    fn grant(&mut self, state: &State, Renewal { node, session, sent, received }: Renewal) {
-        let Some(contact) = self.contacts.get_mut(&node) else { return };
-        if !contact.record_grant(session, received + ASSUMED_PERMIT) {
-            return;
-        }
-        self.order(node, Order::Grant { sent });
-
-        let attempts = state.ledger.roster().member(node).map(|member| &member.attempts);
-        let mut jobs: Vec<_> = attempts.into_iter().flatten().map(|it| it.task.job).collect();
-        jobs.dedup();
-        for (id, job) in jobs.into_iter().filter_map(|id| Some((id, state.ledger.job(id)?))) {
-            let standing = self.dispatch.placement.shares.standing(&job.user, id);
-            self.order(node, Order::Standing(id, standing));
-        }
+/// Tells a node the latest fair-share rank of each job that has an attempt there.
+fn send_share_ranks(node: NodeId, sessions: &mut Sessions, ledger: &Ledger, scheduler: &Scheduler) {
+    let attempts = ledger.roster().member(node).map(|member| &member.attempts);
+    let mut jobs = Vec::from_iter(attempts.into_iter().flatten().map(|it| it.task.job));
+    jobs.dedup();
+    for (id, job) in jobs.into_iter().filter_map(|id| Some((id, ledger.job(id)?))) {
+        let share_rank = scheduler.share_rank(&job.user, id);
+        sessions.order_control(node, ControlOrder::ShareRank(id, share_rank));
     }
 }

@@ -1,334 +1,243 @@
-//! What a replica does while it leads. None of this is replicated: a new leader starts from the
-//! ledger, and from what nodes say when they reconnect.
+//! What a replica does while it leads its shard.
 //!
-//! The leader changes the ledger only by proposing. Its proposals commit in order, so each is paired
-//! with what to do [`Then`], and the ledger's effects drive the rest.
+//! [`Leader`] handles one input at a time: a [`Message`] from a node, a caller or its own
+//! background work, a committed log entry, or a clock tick. It passes each input to the parts that
+//! it concerns, and each part owns its state. The routing is in `on_node`, `on_call` and
+//! `on_commit`, and `status` answers read-only questions. Start with `tasks`, which has the loop
+//! that joins nodes, the ledger and the scheduler.
+//!
+//! None of this is replicated. A new leader starts from the ledger, and from what nodes say when they
+//! reconnect. It changes the ledger only by proposing commands, and acts once those have committed.
 
-mod abdication;
-mod clients;
-mod dispatch;
-mod draining;
-mod fences;
-mod intake;
-mod lack;
+mod admission;
+mod cancels;
+mod claims;
+mod detector;
+mod inbox;
+mod io;
 mod leases;
-mod news;
-mod parents;
-mod partners;
-mod reuse;
-mod revocations;
+mod message;
+mod on_call;
+mod on_commit;
+mod on_node;
+mod proposals;
+mod recompute;
+mod result_writer;
+mod search;
 mod sessions;
-mod stragglers;
-mod upkeep;
+mod status;
+mod tasks;
+mod transfer;
+mod waiters;
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    sync::Arc,
-    time::Duration,
-};
+use std::{mem, sync::Arc};
 
-use kiln_consensus::Reign;
-use kiln_ledger::{Command, Effect, Submission};
-use kiln_protocol::{
-    Claim, Leaders, ShardCall, SubmitError, Tally,
-    session::{Hello, Order},
-};
-use kiln_types::{AttemptId, NodeId, NodeRef, ShardId, SpecHash, TaskId};
-use tokio::{
-    sync::oneshot,
-    time::{Instant, timeout},
-};
+use kiln_consensus::Leadership;
+use kiln_protocol::{Liveness, ShardCounters, session::Order};
+use kiln_scheduler::{Decision, Scheduler, SchedulerEvent};
+use kiln_types::ShardId;
+use tokio::time::Instant;
 
 use self::{
-    abdication::Abdication,
-    dispatch::Dispatch,
-    fences::{Acknowledge, Fences},
-    intake::Intake,
-    leases::Renewals,
-    news::News,
-    parents::Parents,
-    sessions::{Contact, Orders, SessionId},
-    upkeep::Upkeep,
+    admission::Admission,
+    cancels::{Cancels, Requester},
+    claims::Claims,
+    detector::{FailureDetector, ProbeResult},
+    io::LeaderIo,
+    leases::Leases,
+    message::Finished,
+    proposals::{AfterCommit, Proposals},
+    result_writer::ResultWriter,
+    sessions::Sessions,
+    transfer::Transfer,
+    waiters::TaskWaiters,
 };
-use crate::{
-    Context, Entry, Outside,
-    actor::Inbox,
-    state::{Change, State},
+pub(crate) use self::{
+    inbox::{Envelope, Inbox},
+    message::{FromNode, LeaderCall, Message, SubmitReply},
 };
-
-const NOTIFY_WITHIN: Duration = Duration::from_secs(1);
+use crate::{ShardEntry, ShardServices, SharedContext, state::ShardState};
 
 pub(crate) struct Leader {
-    shard: ShardId,
-    me: kiln_protocol::Leader,
-    reign: Reign<Entry>,
-    began: Instant,
-    /// The wall clock then.
-    began_unix: Duration,
-    leaders: Leaders,
-    outside: Arc<dyn Outside>,
-    inbox: Inbox,
-    /// One for each proposal that has not committed, in order.
-    pending: VecDeque<Then>,
-    /// The only pending proposal, if it is being held back until this task has been looked up.
-    held: Option<(TaskId, Entry)>,
-    contacts: BTreeMap<NodeId, Contact>,
-    /// The nodes that have orders to be sent.
-    unflushed: Vec<NodeId>,
-    sessions_opened: u64,
-    renewals: Renewals,
-    fences: Fences,
-    intake: Intake,
-    dispatch: Dispatch,
-    parents: Parents,
-    watchers: BTreeMap<TaskId, Watchers>,
-    upkeep: Upkeep,
-    tally: Tally,
-    news: News,
-    abdication: Abdication,
-}
+    /// Runs whatever has to wait for the network or the store.
+    io: LeaderIo,
+    /// Proposes changes, and remembers what to do when each commits.
+    proposals: Proposals,
+    /// Decides whose task runs next, where and when.
+    scheduler: Scheduler,
+    /// Empty between events. It is kept so that its memory is reused.
+    decisions: Vec<Decision>,
 
-/// What to do once a proposal has committed, and its effects have been acted on.
-enum Then {
-    Nothing,
-    Welcome {
-        hello: Box<Hello>,
-        orders: Orders,
-        reply: oneshot::Sender<SessionId>,
-    },
-    Lost(NodeRef),
-    Applied {
-        node: NodeId,
-        session: SessionId,
-        through: u64,
-        children: Vec<TaskId>,
-        cancels: Vec<TaskId>,
-    },
-    Released(NodeRef, Vec<AttemptId>),
-    Assigned(Vec<(TaskId, NodeRef)>),
-    Twinned(NodeId),
-    Reused(Claim),
-    Indexed(Vec<(SpecHash, TaskId)>),
-    Submitted(Submission, oneshot::Sender<Result<(), SubmitError>>),
-    Cancelled(oneshot::Sender<()>),
-    Drained(NodeId, oneshot::Sender<()>),
-    Registered {
-        revoked: Option<kiln_net::Subject>,
-        reply: oneshot::Sender<()>,
-    },
-    CatalogWritten(oneshot::Sender<kiln_catalog::Reply>),
-}
+    /// The connections to nodes, and the orders that wait to be sent on them.
+    sessions: Sessions,
+    /// Finds the nodes that have died or been cut off.
+    detector: FailureDetector,
+    /// Renews nodes' permits and leases.
+    leases: Leases,
+    /// Whether the roster has changed since consensus and the nodes were last told of it.
+    has_roster_changed: bool,
 
-/// Who waits for a task to end, besides its parent.
-#[derive(Default)]
-struct Watchers {
-    nodes: Vec<NodeId>,
-    clients: Vec<oneshot::Sender<()>>,
+    /// Holds submits back under overload.
+    admission: Admission,
+    /// Acknowledges a cancel once no node can start what it stopped, and those in reach have stopped it.
+    cancels: Cancels,
+    /// Who waits for each task to end.
+    waiters: TaskWaiters,
+    /// Sends results to the reuse store.
+    results: ResultWriter,
+    /// Which task is computing each reuse key.
+    claims: Claims,
+    /// Passes the leadership on when another replica would do better.
+    transfer: Transfer,
+    /// Counts for metrics.
+    counters: ShardCounters,
 }
 
 impl Leader {
     pub(crate) fn new(
         shard: ShardId,
-        reign: Reign<Entry>,
-        context: &Context,
-        outside: Arc<dyn Outside>,
+        leadership: Leadership<ShardEntry>,
+        context: &SharedContext,
+        services: Arc<dyn ShardServices>,
         inbox: Inbox,
-        state: &State,
+        state: &ShardState,
     ) -> Self {
-        let me = kiln_protocol::Leader { term: reign.term(), address: context.address };
+        let me = kiln_protocol::LeaderRef { term: leadership.term(), address: context.address };
         tracing::info!(%shard, term = me.term, "leading");
-        let predecessor = context.leaders.watch(shard).borrow().map(|it| it.address);
-        context.leaders.learn(shard, me);
+        let (leaders, ledger, now) = (context.leaders.clone(), &state.ledger, Instant::now());
+        let predecessor = leaders.watch(shard).borrow().map(|it| it.address);
+        leaders.learn(shard, me);
+        let (shard_count, policy) = (leaders.shard_count(), context.policy.clone());
+        let proposals = Proposals::new(leadership.clone(), services.wall_clock());
+        let io = LeaderIo::new(shard, me, leadership, leaders, services, inbox);
+        let mut sessions = Sessions::new(me.term, ledger.roster(), now);
         let mut leader = Self {
-            shard,
-            me,
-            reign,
-            began: Instant::now(),
-            began_unix: outside.wall_clock(),
-            leaders: context.leaders.clone(),
-            outside,
-            inbox,
-            pending: VecDeque::new(),
-            held: None,
-            contacts: BTreeMap::new(),
-            unflushed: Vec::new(),
-            sessions_opened: 0,
-            renewals: Renewals::default(),
-            fences: Fences::default(),
-            intake: Intake::default(),
-            dispatch: Dispatch::new(context.policy.clone(), shard),
-            parents: Parents::default(),
-            watchers: BTreeMap::new(),
-            upkeep: Upkeep::new(),
-            tally: Tally::default(),
-            news: News::new(),
-            abdication: Abdication::new(),
+            proposals,
+            scheduler: Scheduler::new(shard, shard_count, policy, ledger, now.into_std()),
+            decisions: Vec::new(),
+            detector: FailureDetector::start(&io, &mut sessions, ledger.roster(), predecessor, now),
+            leases: Leases::default(),
+            has_roster_changed: true,
+            admission: Admission::new(shard_count),
+            cancels: Cancels::new(sessions.contacts().map(|it| (it.node, it.last_grant)), now),
+            waiters: TaskWaiters::new(now),
+            results: ResultWriter::default(),
+            claims: Claims::default(),
+            transfer: Transfer::new(predecessor.is_some_and(|it| it != me.address), now),
+            counters: ShardCounters::default(),
+            sessions,
+            io,
         };
-        leader.summon_nodes(state, predecessor);
-        leader.adopt_tasks(state);
+        leader.tell_scheduler(state, SchedulerEvent::Adopt);
+        leader.results.record_latest_results(&leader.io, ledger);
+        leader.cancels.continue_sweeps(ledger, &mut leader.proposals);
         leader
     }
 
-    pub(crate) fn term(&self) -> u64 {
-        self.me.term
+    /// Ends the leadership. The scheduler's queues may take a second to free, so another thread does that.
+    pub(crate) fn step_down(self) {
+        let Self { scheduler, io, .. } = self;
+        io.services.run_in_background(Box::new(move || drop(scheduler)));
     }
 
-    pub(crate) fn reign(&self) -> Reign<Entry> {
-        self.reign.clone()
-    }
-
-    pub(crate) fn outside(&self) -> Arc<dyn Outside> {
-        self.outside.clone()
-    }
-
-    /// The time, for showing to people. Setting the wall clock does not move it within a reign.
-    pub(crate) fn unix_us(&self) -> u64 {
-        (self.began_unix + self.began.elapsed()).as_micros() as u64
-    }
-
-    fn propose(&mut self, commands: Vec<Command>, then: Then) {
-        self.propose_change(Change::Ledger(commands), then);
-    }
-
-    fn propose_change(&mut self, change: Change, then: Then) {
-        self.release_held();
-        let entry = self.enter(change, then);
-        self.reign.propose(entry);
-    }
-
-    /// Proposes commands that do nothing but make tasks, the first of which is `task`.
-    ///
-    /// If that is being looked up, an fsync begun now would only be in the way of its assignment. So
-    /// on an idle log the commands wait for the answer, or for any other proposal, or for a tick.
-    fn propose_making(&mut self, task: TaskId, commands: Vec<Command>, then: Then) {
-        if !self.pending.is_empty() || !self.dispatch.reuse.is_seeking(task) {
-            return self.propose(commands, then);
-        }
-        self.held = Some((task, self.enter(Change::Ledger(commands), then)));
-    }
-
-    fn release_held(&mut self) {
-        if let Some((_, entry)) = self.held.take() {
-            self.reign.propose(entry);
+    pub(crate) fn handle(&mut self, state: &ShardState, message: Message) {
+        match message {
+            Message::Node(message) => self.on_node(state, message),
+            Message::Call(call) => self.on_call(state, call),
+            Message::Query(query) => {
+                let event = query(self, state);
+                self.proposals.audit(&state.audit, event);
+            }
+            Message::Finished { term, work } if term == self.term() => {
+                self.on_finished(state, work)
+            }
+            // An earlier leadership of this replica started that work.
+            Message::Finished { .. } => {}
         }
     }
 
-    fn enter(&mut self, change: Change, then: Then) -> Entry {
-        self.pending.push_back(then);
-        Entry { term: self.me.term, stamp_unix_us: self.unix_us(), change }
-    }
-
-    /// The oldest pending proposal has been applied to `state`.
-    pub(crate) fn on_commit(
-        &mut self,
-        state: &State,
-        effects: impl Iterator<Item = Effect>,
-        catalog_reply: Option<kiln_catalog::Reply>,
-    ) {
-        effects.for_each(|effect| self.on_effect(state, effect));
-        match self.pending.pop_front().expect("every entry of this term was proposed here") {
-            Then::Nothing => {}
-            Then::Welcome { hello, orders, reply } => self.welcome(state, *hello, orders, reply),
-            Then::Lost(node) => self.on_lost(state, node),
-            Then::Applied { node, session, through, children, cancels } => {
-                self.tell_applied(node, session, through, !children.is_empty());
-                children.into_iter().for_each(|child| self.forget_if_refused(state, child));
-                for task in cancels {
-                    self.fences.after_all(Acknowledge::Node { node, session, task });
+    fn on_finished(&mut self, state: &ShardState, work: Finished) {
+        match work {
+            Finished::NodeProbe { node, began, result } => {
+                self.detector.on_node_probed(node, began, result);
+                if result == ProbeResult::Refused && !self.sessions.is_connected(node.id) {
+                    self.suspect(state, node, Liveness::Crashed);
                 }
             }
-            Then::Released(node, attempts) => {
-                attempts.into_iter().for_each(|it| self.stop(it, node))
-            }
-            Then::Assigned(placed) => self.on_assigned(state, placed),
-            Then::Twinned(node) => self.dispatch.placement.farm.settle(node),
-            Then::Reused(claim) => self.on_reused(state, claim),
-            Then::Indexed(owners) => self.dispatch.reuse.on_logged(owners),
-            Then::Submitted(job, reply) => {
-                self.forget_if_refused(state, job.job.root());
-                _ = reply.send(clients::verdict(state, &job));
-            }
-            Then::Registered { revoked, reply } => {
-                revoked.into_iter().for_each(|subject| self.spread_revocation(state, subject));
-                _ = reply.send(());
-            }
-            Then::Cancelled(reply) => self.fences.after_all(Acknowledge::Client(reply)),
-            Then::Drained(node, reply) => self.on_drained(node, reply),
-            Then::CatalogWritten(reply) => drop(catalog_reply.map(|it| reply.send(it))),
-        }
-        self.fill_room(state);
-    }
-
-    fn on_effect(&mut self, state: &State, effect: Effect) {
-        self.tally.count(&effect);
-        match effect {
-            Effect::Ready(task) => self.on_ready(state, task),
-            Effect::Assigned { attempt, node } => self.start(state, attempt, node),
-            Effect::Forked { attempt, node } => self.dispatch.untrack(attempt, node),
-            Effect::Retired { attempt, node } => {
-                if state.ledger.outcome(attempt.task).is_some() {
-                    self.on_finished(state, attempt, node.id);
+            Finished::MachineProbes(probes) => {
+                for node in self.detector.on_machines_probed(&self.io, &self.sessions, probes) {
+                    self.suspect(state, node, Liveness::Silent);
                 }
-                self.dispatch.untrack(attempt, node);
             }
-            Effect::Fenced { attempt, node } => {
-                self.dispatch.untrack(attempt, node);
-                self.stop(attempt, node);
+            Finished::LeaseRound { is_confirmed } => {
+                let (sessions, ledger) = (&mut self.sessions, &state.ledger);
+                self.leases.finish_round(is_confirmed, sessions, ledger, &self.scheduler);
             }
-            Effect::Tell { child, node } => self.tell_ended(state, node.id, child),
-            Effect::Ended(task) => {
-                self.dispatch.forget(task);
-                let Watchers { nodes, clients } = self.watchers.remove(&task).unwrap_or_default();
-                nodes.into_iter().for_each(|node| self.tell_ended(state, node, task));
-                clients.into_iter().for_each(|client| _ = client.send(()));
+            Finished::Search { user, found, room } => {
+                self.tell_scheduler(state, SchedulerEvent::SearchFinished { user, found });
+                self.proposals.keep_until_committed(room);
             }
+            Finished::Recording { user, tasks } => self.results.on_recorded(&user, tasks),
+            Finished::WakeDelays { began, better_off } => {
+                self.transfer.on_measured(began, better_off)
+            }
+            Finished::AdoptionPause => self.tell_scheduler(state, SchedulerEvent::Adopt),
         }
     }
 
-    fn tell_ended(&mut self, state: &State, node: NodeId, task: TaskId) {
-        if let Some(outcome) = state.ledger.outcome(task) {
-            self.order(node, Order::Ended(task, outcome.clone()));
+    /// Does all that is due by the clock.
+    pub(crate) fn tick(&mut self, state: &ShardState) {
+        let (ledger, now) = (&state.ledger, Instant::now());
+        self.proposals.release_held();
+        let unanswered = self.leases.unanswered_nodes().chain(self.proposals.unwelcomed_nodes());
+        self.detector.excuse(&mut self.sessions, unanswered, now);
+        for node in self.detector.tick(&self.io, &mut self.sessions, &self.scheduler, now) {
+            self.suspect(state, node, Liveness::Silent);
         }
+        self.detector.probe_silent_machines(&self.io, now);
+        self.leases.start_round(&self.io);
+        self.detector.watch(&self.io, &self.cancels.overdue_nodes(now), now);
+        self.cancels.review_fences(now, |node| self.detector.is_out_of_reach(&self.sessions, node));
+        if mem::take(&mut self.has_roster_changed) {
+            self.spread_roster(state);
+        }
+        if self.io.shard == ShardId(0) {
+            self.sessions.broadcast_down_list(now);
+        }
+        self.admission.tick(ledger, &self.scheduler, now);
+        self.results.tick(&self.io, now);
+        self.tell_scheduler(state, SchedulerEvent::Tick { node_count: self.sessions.node_count() });
+        self.transfer.tick(&self.io, ledger, &self.scheduler, &self.sessions, now);
+        self.waiters.tick(now);
     }
 
-    /// Acts on all that has been taken in since the last call.
-    pub(crate) fn flush(&mut self) {
-        self.send_searches();
-        self.assign();
-        if self.held.as_ref().is_some_and(|&(task, _)| !self.dispatch.reuse.is_seeking(task)) {
-            self.release_held();
+    /// Ends a round of messages: places tasks, and sends all that the round has queued.
+    pub(crate) fn flush(&mut self, state: &ShardState) {
+        self.tell_scheduler(state, SchedulerEvent::Schedule);
+        self.results.send_due(&self.io);
+        if self.proposals.held_for().is_some_and(|task| !self.scheduler.is_awaiting_reuse(task)) {
+            self.proposals.release_held();
         }
-        while let Some(acknowledge) = self.fences.next_due() {
-            match acknowledge {
-                Acknowledge::Client(reply) => _ = reply.send(()),
-                Acknowledge::Node { node, session, task } => {
-                    self.order_in(node, session, Order::Cancelled(task));
+        while let Some(requester) = self.cancels.next_to_acknowledge() {
+            match requester {
+                Requester::Client(reply) => _ = reply.send(()),
+                Requester::Node { node, session, task } => {
+                    self.sessions.order_in(node, session, Order::Cancelled(task));
                 }
             }
         }
-        self.send_orders();
+        self.sessions.flush(self.cancels.latest_fence());
     }
 
-    /// Tells another shard something that it can do without.
-    fn notify(&self, call: impl ShardCall) {
-        let leaders = self.leaders.clone();
-        tokio::spawn(async move { drop(timeout(NOTIFY_WITHIN, leaders.call(&call)).await) });
-    }
-
-    /// Runs `work` beside the actor, and then the errand that it returns, if this reign lasts.
-    fn later<E>(&self, work: impl Future<Output = E> + Send + 'static)
-    where
-        E: FnOnce(&mut Self, &State) + Send + 'static,
-    {
-        let (inbox, term) = (self.inbox.clone(), self.me.term);
-        tokio::spawn(async move {
-            let errand = work.await;
-            let in_this_reign = move |leader: &mut Self, state: &State| {
-                if leader.term() == term {
-                    errand(leader, state);
-                }
-            };
-            inbox.tell(in_this_reign).await;
-        });
+    /// Tells consensus which nodes may host replicas, and tells each node where to keep second copies.
+    fn spread_roster(&mut self, state: &ShardState) {
+        let members = || state.ledger.roster().members();
+        let draining = members().filter(|member| member.draining);
+        self.io.leadership.evacuate(draining.map(|member| member.info.node.id).collect());
+        let up = Vec::from_iter(members().filter(|it| it.is_in_service()).map(|it| &it.info));
+        if self.io.shard == ShardId(0) {
+            self.sessions.send_partners(&up);
+        }
+        self.io.leadership.offer_hosts(up.into_iter().cloned().collect());
     }
 }

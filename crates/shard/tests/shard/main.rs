@@ -1,8 +1,18 @@
 //! Plays a client and a node against one real shard, in orders that real ones seldom reach.
 #![allow(clippy::unwrap_used)]
 
+mod archive;
+mod cancels;
 mod clients;
+mod congestion;
+mod leadership;
+mod memory;
+mod node;
+mod order;
 mod overload;
+mod quarantine;
+mod reconnection;
+mod restarts;
 mod reuse;
 mod rig;
 mod sessions;

@@ -1,13 +1,18 @@
-//! A shard that is offered more jobs than it can finish.
+//! A shard that is offered more jobs than it can finish, or whose leader has fallen behind.
 
 use std::time::Duration;
 
-use futures::future::join_all;
-use kiln_protocol::{Cancel, Join, JoinReply, Submit, SubmitError};
+use futures::{FutureExt, future::join_all};
+use kiln_protocol::{
+    Cancel, GetRoster, Join, JoinReply, Submit, SubmitError, session::SUSPECT_AFTER, watch::Rerun,
+};
 use kiln_types::JobId;
 use tokio::time::{Instant, sleep};
 
-use crate::rig::{Rig, submit};
+use crate::{
+    node::{Node, success},
+    rig::{Rig, SHARD, submit},
+};
 
 const FLOOD_JOBS: usize = 4_000;
 
@@ -26,7 +31,7 @@ async fn flood(rig: &Rig, user: &str) -> (Vec<Submit>, Vec<Submit>) {
     let (mut accepted, mut refused) = (Vec::new(), Vec::new());
     for (job, verdict) in jobs.into_iter().zip(verdicts) {
         match verdict.unwrap() {
-            Ok(()) => accepted.push(job),
+            Ok(_) => accepted.push(job),
             Err(SubmitError::Overloaded) => refused.push(job),
             Err(other) => panic!("{other}"),
         }
@@ -65,4 +70,62 @@ async fn one_users_flood_does_not_keep_another_out() {
     };
     let ((_, refused), took) = tokio::join!(flood(&rig, "bob"), modest);
     assert!(!refused.is_empty() && took < Duration::from_millis(100), "it took {took:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn reruns_wait_their_turn_as_submits_do() {
+    let rig = Rig::start().await;
+    let _worker = rig.worker().await;
+    let task = rig.submit(1, "root").await;
+    let rerun = |number: usize| Rerun { task, job: JobId::from_key("ada", &number.to_string()) };
+    let reruns = Vec::from_iter((0..FLOOD_JOBS).map(rerun));
+    let verdicts = join_all(reruns.iter().map(|rerun| rig.peer.call(rerun))).await;
+    let accepted = verdicts.into_iter().filter(|it| matches!(it, Ok(Ok(Ok(_))))).count();
+    assert!((1_400..2_000).contains(&accepted), "{accepted} were accepted");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_waits_for_a_slow_leaders_welcome_keeps_its_attempts() {
+    let rig = Rig::start().await;
+    let mut worker = rig.worker().await;
+    rig.submit(1, "root").await;
+    let attempt = worker.next_start().await;
+
+    rig.disk.set_sync_time(SUSPECT_AFTER + Duration::from_secs(1));
+    let mut worker = rig.hello(&[attempt]).await;
+    worker.attach().await;
+    rig.disk.set_sync_time(Duration::ZERO);
+    assert!(worker.stay_up(2 * SUSPECT_AFTER).await.is_empty());
+    let roster = rig.call(&GetRoster { shard: SHARD }).await;
+    assert_eq!((roster.counters.attempts_fenced, roster.nodes[0].running), (0, 1));
+
+    sleep(SUSPECT_AFTER).await;
+    let roster = rig.call(&GetRoster { shard: SHARD }).await;
+    assert_eq!(roster.nodes[0].running, 0, "its real silence is still noticed in time");
+}
+
+/// The node ends 200 jobs a second, so a queue of a thousand would take it five seconds.
+#[tokio::test(start_paused = true)]
+async fn small_jobs_that_are_admitted_under_lasting_overload_wait_behind_few_others() {
+    let rig = Rig::start().await;
+    let node = Node::with_slots(
+        &rig,
+        |attempt| {
+            attempt.sleep(Duration::from_millis(50)).map(|it| it.map(|()| success(0))).boxed()
+        },
+        10,
+    );
+    let _node = node.await;
+    let run = async |number: usize| {
+        let arrival = Duration::from_millis(2 * number as u64);
+        sleep(arrival).await;
+        let job = rig.peer.call(&job_of("bob", number)).await.unwrap().ok()?;
+        let accepted = Instant::now();
+        rig.finish(job.root()).await;
+        Some(accepted.elapsed())
+    };
+    let times = Vec::from_iter(join_all((0..FLOOD_JOBS).map(run)).await.into_iter().flatten());
+    assert!((2_000..FLOOD_JOBS).contains(&times.len()), "{} were accepted", times.len());
+    let longest = times.into_iter().max().unwrap();
+    assert!(longest < Duration::from_secs(2), "one took {longest:?}");
 }

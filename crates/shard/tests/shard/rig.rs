@@ -1,66 +1,97 @@
 //! One shard in memory and on paused time.
 
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    future::ready,
+    net::SocketAddr,
+    sync::Arc,
+    time::Duration,
+};
 
 use kiln_consensus::{MemoryDisk, Replicas};
-use kiln_ledger::{Act, Action};
 use kiln_net::{
     Receiver, Role, Router, Sender,
     testing::{Endpoint, Hub},
 };
 use kiln_protocol::{
-    Ended, GetRoster, Join, JoinReply, Leaders, ShardCall, Submit,
-    session::{Hello, Load, Order, RUN_LEASE, Request, Session},
+    Ended, GetRoster, Join, JoinReply, Leaders, MeasureWakeDelay, ShardCall, Submit,
+    control::{ControlOrder, ControlRequest, ControlStream, Frames},
+    events::{Action, AttemptEvent, Spawn},
+    outcomes::GetOutcomes,
+    session::{
+        Hello, LoadReport, NodeLoad, NodeRequest, Order, RENEW_EVERY, RUN_LEASE, SessionStream,
+    },
 };
-use kiln_shard::{Entry, NotAdmitted, Outside, Shards};
+use kiln_shard::{
+    BlobStore, LocalShards, MemoryBlobs, MemoryResults, NotAdmitted, ResultStore, ShardEntry,
+    ShardServices,
+};
 use kiln_types::*;
-use tokio::time::timeout;
+use parking_lot::Mutex;
+use tokio::time::{Instant, timeout, timeout_at};
 
 pub const SHARD: ShardId = ShardId(0);
-const ANY_HANDLE: Handle = Handle { kind: Kind::Blob, len_bytes: 0, hash: [0; 32] };
+/// Counts by which no frame is on its way.
+const FRAMES_DELIVERED: Frames = Frames { sent: 0, received: u64::MAX };
+const ANY_HANDLE: Handle = Handle { kind: ObjectKind::Blob, len_bytes: 0, hash: [0; 32] };
 
 /// It is marked `cache` if its name says so.
 pub fn spec(entrypoint: &str) -> Spec {
     let options = Options { cache: entrypoint.starts_with("cached"), ..Options::default() };
-    let (params, caps, grants) = Default::default();
-    Entrypoint { name: entrypoint.into(), params, caps, grants, options }
-        .spec(ANY_HANDLE.into(), Payload::default())
+    Entrypoint {
+        name: entrypoint.into(),
+        params: Vec::new(),
+        caps: Default::default(),
+        grants: Default::default(),
+        options,
+    }
+    .spec(ANY_HANDLE.into(), Payload::default())
 }
 
 pub fn submit(job: u8, entrypoint: &str) -> Submit {
-    let (user, args, allow, overrides) = Default::default();
     let (job, entrypoint) = (JobId([job; 16]).marked_for("ada"), entrypoint.into());
-    Submit { job, user, module: ANY_HANDLE, entrypoint, args, allow, overrides, reuse: true }
+    Submit {
+        job,
+        key: None,
+        user: None,
+        module: ANY_HANDLE,
+        entrypoint,
+        args: Default::default(),
+        paths: Vec::new(),
+        allow: Default::default(),
+        overrides: Default::default(),
+        reuse: true,
+    }
 }
 
 pub fn value(text: &'static str) -> Outcome {
     Outcome::Succeeded(Arc::new(Payload { value: text.into(), ..Payload::default() }))
 }
 
-struct AdmitAll;
+struct AdmitAll(MemoryResults, MemoryBlobs);
 
 #[async_trait::async_trait]
-impl Outside for AdmitAll {
-    async fn admit(&self, submit: &Submit) -> Result<Spec, NotAdmitted> {
+impl ShardServices for AdmitAll {
+    async fn admit(&self, _user: &str, submit: &Submit) -> Result<Spec, NotAdmitted> {
         let mut spec = Spec { args: submit.args.clone(), ..spec(&submit.entrypoint) };
         submit.overrides.clone().apply(&mut spec.options);
         Ok(spec)
     }
 
-    async fn make_outputs(&self, objects: &[Object]) -> Option<Vec<Object>> {
-        Some(objects.into())
+    fn results(&self) -> &dyn ResultStore {
+        &self.0
     }
 
-    fn set_aside(&self, work: Box<dyn FnOnce() + Send>) {
+    fn blobs(&self) -> &dyn BlobStore {
+        &self.1
+    }
+
+    fn run_in_background(&self, work: Box<dyn FnOnce() + Send>) {
         work();
-    }
-
-    async fn take_up(&self, objects: &[Object]) -> Vec<Option<Object>> {
-        objects.iter().cloned().map(Some).collect()
     }
 }
 
-fn info(name: &str, endpoint: &Endpoint) -> NodeInfo {
+pub fn info(name: &str, endpoint: &Endpoint) -> NodeInfo {
     let (id, address) = (NodeId::from_name(name), endpoint.address());
     NodeInfo {
         node: NodeRef { id, incarnation: Incarnation(1), address },
@@ -68,22 +99,36 @@ fn info(name: &str, endpoint: &Endpoint) -> NodeInfo {
         machine: name.into(),
         slots: 100,
         memory_bytes: 1 << 30,
+        disk_bytes: 0,
         labels: Default::default(),
     }
 }
 
-async fn serve(name: &str, host: &Endpoint, leaders: &Leaders) -> Replicas<Entry> {
-    let (disk, info) = (MemoryDisk::default(), info(name, host));
+/// What each replica's node says when it is asked how late its threads wake.
+pub type WakeDelays = Arc<Mutex<BTreeMap<SocketAddr, Duration>>>;
+
+async fn serve(
+    name: &str,
+    host: &Endpoint,
+    disk: MemoryDisk,
+    leaders: &Leaders,
+    results: &MemoryResults,
+    blobs: &MemoryBlobs,
+    wake_delays: &WakeDelays,
+) -> Replicas<ShardEntry> {
+    let info = info(name, host);
     let opened = Replicas::open(disk, &info, host.network(), Default::default());
     let (replicas, started) = opened.await.unwrap();
-    let shards = Shards::new(host.address(), leaders.clone(), Default::default());
+    let shards = LocalShards::new(host.address(), leaders.clone(), Default::default());
 
     let mut router = Router::new();
     leaders.serve(&mut router);
     replicas.serve(&mut router);
     shards.serve(&mut router);
+    let (address, delays) = (host.address(), wake_delays.clone());
+    router.on_call(move |_, MeasureWakeDelay| ready(delays.lock().get(&address).copied()));
     host.serve(router);
-    shards.start(started, Arc::new(AdmitAll));
+    shards.start(started, Arc::new(AdmitAll(results.clone(), blobs.clone())));
     replicas
 }
 
@@ -92,11 +137,16 @@ pub struct Rig {
     pub user: Leaders,
     /// As a node.
     pub peer: Leaders,
-    host: Endpoint,
-    worker: Endpoint,
+    pub results: MemoryResults,
+    pub blobs: MemoryBlobs,
+    pub wake_delays: WakeDelays,
+    pub host: Endpoint,
+    /// The host's.
+    pub disk: MemoryDisk,
+    pub worker: Endpoint,
     hub: Hub,
     pub followers: Vec<Endpoint>,
-    _replicas: Vec<Replicas<Entry>>,
+    _replicas: Vec<Replicas<ShardEntry>>,
 }
 
 impl Rig {
@@ -110,14 +160,33 @@ impl Rig {
         let followers = Vec::from_iter(names.iter().map(|name| hub.endpoint(name, Role::Node)));
         let leaders_for = |from: &Endpoint| Leaders::new(from.network(), vec![host.address()], 1);
         let (peer, user) = (leaders_for(&host), leaders_for(&hub.endpoint("ada", Role::User)));
-        let mut replicas = vec![serve("host", &host, &peer).await];
+        let results = Default::default();
+        let blobs = Default::default();
+        let wake_delays = Default::default();
+        let disk = MemoryDisk::default();
+        let mut replicas =
+            vec![serve("host", &host, disk.clone(), &peer, &results, &blobs, &wake_delays).await];
         for (name, follower) in names.iter().zip(&followers) {
-            replicas.push(serve(name, follower, &leaders_for(follower)).await);
+            let (disk, leaders) = (MemoryDisk::default(), leaders_for(follower));
+            replicas
+                .push(serve(name, follower, disk, &leaders, &results, &blobs, &wake_delays).await);
         }
         worker.serve(Router::new());
         let members = Vec::from_iter([&host].into_iter().chain(&followers).map(Endpoint::address));
-        kiln_consensus::found(&host.network(), SHARD, &members).await.unwrap();
-        let rig = Self { user, peer, host, worker, hub, followers, _replicas: replicas };
+        kiln_consensus::bootstrap(&host.network(), SHARD, &members).await.unwrap();
+        let rig = Self {
+            results,
+            blobs,
+            wake_delays,
+            user,
+            peer,
+            host,
+            disk,
+            worker,
+            hub,
+            followers,
+            _replicas: replicas,
+        };
         rig.call(&GetRoster { shard: SHARD }).await;
         rig
     }
@@ -131,6 +200,23 @@ impl Rig {
         JobId([job; 16]).marked_for("ada").root()
     }
 
+    pub async fn submit_as(&self, user: &str, job: u8, entrypoint: &str) -> TaskId {
+        let submit = Submit { user: Some(user.into()), ..submit(job, entrypoint) };
+        self.peer.call(&submit).await.unwrap().unwrap();
+        submit.job.root()
+    }
+
+    /// Waits for the end, for longer than any test's job should take.
+    pub async fn finish(&self, task: TaskId) -> Ended {
+        let began = Instant::now();
+        loop {
+            if let JoinReply::Ended(ended) = self.peer.call(&Join { task }).await.unwrap() {
+                return ended;
+            }
+            assert!(began.elapsed() < Duration::from_secs(300), "{task} never ends");
+        }
+    }
+
     pub async fn join(&self, task: TaskId) -> Ended {
         match self.call(&Join { task }).await {
             JoinReply::Ended(ended) => ended,
@@ -138,7 +224,7 @@ impl Rig {
         }
     }
 
-    /// Each reign has its own.
+    /// Each leadership has its own.
     pub fn term(&self) -> u64 {
         self.peer.watch(SHARD).borrow().unwrap().term
     }
@@ -152,40 +238,111 @@ impl Rig {
     pub async fn bystander(&self) -> Worker {
         let endpoint = self.hub.endpoint("bystander", Role::Node);
         let mut node = self.hello_from("bystander", &endpoint, &[]).await;
-        node.next(|order| matches!(order, Order::Welcome { .. }).then_some(())).await;
+        node.attach().await;
         node
     }
 
+    pub fn new_node(&self, name: &str) -> Endpoint {
+        self.hub.endpoint(name, Role::Node)
+    }
+
     async fn hello_from(&self, name: &str, from: &Endpoint, attempts: &[AttemptId]) -> Worker {
-        let opened = from.network().open::<Session>(self.host.address()).await;
-        let (requests, orders) = opened.unwrap();
-        let hello = Hello {
-            shard: SHARD,
-            shard_count: 1,
-            info: info(name, from),
-            attempts: attempts.into(),
-        };
-        requests.send(&vec![Request::Hello(Box::new(hello))]).unwrap();
-        Worker { requests, orders, unread: VecDeque::new(), acts: 0 }
+        self.hello_as(info(name, from), from, attempts).await
+    }
+
+    /// Sends the hello of another run of the worker's process, and does not wait for the answer.
+    pub async fn hello_of_incarnation(&self, incarnation: u64) -> Worker {
+        let mut info = info("worker", &self.worker);
+        info.node.incarnation = Incarnation(incarnation);
+        self.hello_as(info, &self.worker, &[]).await
+    }
+
+    /// A session of a new run of the worker's process.
+    pub async fn restart_worker(&self, incarnation: u64) -> Worker {
+        let mut worker = self.hello_of_incarnation(incarnation).await;
+        worker.next(|order| matches!(order, Order::Challenge).then_some(())).await;
+        worker.say_hello();
+        worker.attach().await;
+        worker
+    }
+
+    async fn hello_as(&self, info: NodeInfo, from: &Endpoint, attempts: &[AttemptId]) -> Worker {
+        Worker::connect(info, from, self.host.address(), attempts).await
     }
 
     /// A session of the worker, which has slots to spare.
     pub async fn worker(&self) -> Worker {
         let mut worker = self.hello(&[]).await;
-        worker.next(|order| matches!(order, Order::Welcome { .. }).then_some(())).await;
-        worker.requests.send(&vec![Request::Load(Load { free: 100, ..Load::default() })]).unwrap();
+        worker.attach().await;
+        worker.offer_slots(100);
         worker
     }
 }
 
 pub struct Worker {
-    requests: Sender<Vec<Request>>,
+    hello: Hello,
+    requests: Sender<Vec<NodeRequest>>,
     orders: Receiver<Vec<Order>>,
+    control: (Sender<Vec<ControlRequest>>, Receiver<Vec<ControlOrder>>),
     unread: VecDeque<Order>,
-    acts: u64,
+    events: u64,
 }
 
 impl Worker {
+    /// Sends a hello to `leader`, and does not wait for the answer.
+    pub async fn connect(
+        info: NodeInfo,
+        from: &Endpoint,
+        leader: SocketAddr,
+        attempts: &[AttemptId],
+    ) -> Self {
+        let (requests, orders) = from.network().open::<SessionStream>(leader).await.unwrap();
+        let (uptime, attempts) = (Duration::ZERO, attempts.into());
+        let hello = Hello { shard: SHARD, shard_count: 1, info, uptime, attempts };
+        let control = from.network().open::<ControlStream>(leader).await.unwrap();
+        let worker = Self { hello, requests, orders, control, unread: VecDeque::new(), events: 0 };
+        worker.say_hello();
+        worker
+    }
+
+    /// The node that the leader asked this one to pass its announcement to, along with the welcome.
+    pub fn next_to_announce_to(&self) -> Option<SocketAddr> {
+        self.unread
+            .iter()
+            .find_map(|it| if let Order::AnnounceTo(to) = it { Some(*to) } else { None })
+    }
+
+    pub fn say_hello(&self) {
+        self.send(NodeRequest::Hello(Box::new(self.hello.clone())));
+    }
+
+    pub fn send(&self, request: NodeRequest) {
+        self.requests.send(&vec![request]).unwrap();
+    }
+
+    pub fn offer_slots(&self, free: i32) {
+        self.send(NodeRequest::Load(LoadReport {
+            number: 0,
+            load: NodeLoad { free, ..NodeLoad::default() },
+        }));
+    }
+
+    /// Keeps the session alive for `duration`, and returns the attempts that it was given meanwhile.
+    pub async fn stay_up(&mut self, duration: Duration) -> Vec<AttemptId> {
+        let (end, mut given) = (Instant::now() + duration, Vec::new());
+        while Instant::now() < end {
+            self.renew(FRAMES_DELIVERED);
+            let next_renewal = Instant::now() + RENEW_EVERY;
+            while let Ok(Some(orders)) = timeout_at(next_renewal, self.orders.recv()).await {
+                self.unread.extend(orders);
+            }
+            while self.control.1.try_recv().is_some() {}
+            let start = |order| if let Order::Start(it) = order { Some(it.attempt) } else { None };
+            given.extend(self.unread.drain(..).filter_map(start));
+        }
+        given
+    }
+
     /// Skips orders until one is wanted.
     pub async fn next<T>(&mut self, wanted: impl Fn(Order) -> Option<T>) -> T {
         loop {
@@ -197,15 +354,62 @@ impl Worker {
         }
     }
 
-    /// Asks for a grant, and says whether one comes before the session ends or a lease would.
-    pub async fn is_granted(&mut self) -> bool {
-        self.requests.send(&vec![Request::Renew { sent: Duration::ZERO }]).unwrap();
-        while let Ok(Some(orders)) = timeout(RUN_LEASE, self.orders.recv()).await {
-            if orders.iter().any(|order| matches!(order, Order::Grant { .. })) {
+    /// Waits to be welcomed, and then attaches the control connection.
+    pub async fn attach(&mut self) {
+        let session = self.next(|it| if let Order::Welcome(id) = it { Some(id) } else { None });
+        let attach = ControlRequest::Attach { shard: SHARD, session: session.await };
+        self.control.0.send(&vec![attach]).unwrap();
+    }
+
+    /// Whether a wanted control order comes before the session ends or a lease would.
+    pub async fn is_ordered(&mut self, wanted: impl Fn(&ControlOrder) -> bool) -> bool {
+        while let Ok(Some(orders)) = timeout(RUN_LEASE, self.control.1.recv()).await {
+            if orders.iter().any(&wanted) {
                 return true;
             }
         }
         false
+    }
+
+    /// Waits until the leader asks the worker to confirm its fences, and does so.
+    pub async fn confirm(&mut self) {
+        loop {
+            for order in self.control.1.recv().await.unwrap() {
+                if let ControlOrder::Confirm(number) = order {
+                    return self.control.0.send(&vec![ControlRequest::Confirmed(number)]).unwrap();
+                }
+            }
+        }
+    }
+
+    fn renew(&self, frames: Frames) {
+        self.control.0.send(&vec![ControlRequest::Renew { sent: Duration::ZERO, frames }]).unwrap();
+    }
+
+    /// Asks for a grant, and says whether one comes.
+    pub async fn is_granted(&mut self) -> bool {
+        self.is_granted_with(FRAMES_DELIVERED).await
+    }
+
+    /// The same, with these counts of the other connection's frames.
+    pub async fn is_granted_with(&mut self, frames: Frames) -> bool {
+        self.renew(frames);
+        self.is_ordered(|order| matches!(order, ControlOrder::Grant { .. })).await
+    }
+
+    /// The next outcome in `job` that the worker hears of. A large one must be fetched.
+    pub async fn next_outcome(&mut self, rig: &Rig, job: JobId) -> Outcome {
+        let ended = |order| match order {
+            Order::Ended { task, outcome, .. } if task.job == job => Some((task, outcome)),
+            _ => None,
+        };
+        match self.next(ended).await {
+            (_, Some(outcome)) => outcome,
+            (task, None) => {
+                let call = GetOutcomes { job, tasks: vec![task] };
+                rig.peer.call(&call).await.unwrap().remove(0)
+            }
+        }
     }
 
     pub async fn next_start(&mut self) -> AttemptId {
@@ -213,21 +417,33 @@ impl Worker {
             .await
     }
 
-    pub fn act(&mut self, attempt: AttemptId, action: Action) {
-        self.acts += 1;
-        let acts = vec![Act { attempt, action }];
-        self.requests.send(&vec![Request::Acts { acts, through: self.acts }]).unwrap();
+    pub fn send_event(&mut self, attempt: AttemptId, action: Action) {
+        self.send_events(vec![AttemptEvent { attempt, action }]);
+    }
+
+    fn send_events(&mut self, events: Vec<AttemptEvent>) {
+        self.events += events.len() as u64;
+        self.requests.send(&vec![NodeRequest::Events { events, through: self.events }]).unwrap();
     }
 
     pub fn spawn(&mut self, attempt: AttemptId, spec: Spec) {
-        let (child, (near, receipts)) = (attempt.task.child(spec.hash(), 0), Default::default());
-        let spawn = kiln_ledger::Spawn { child, spec: Arc::new(spec), near, receipts, awake: None };
-        self.act(attempt, Action::Spawn(spawn));
+        self.spawn_many(attempt, spec, 1);
+    }
+
+    /// Spawns `count` equal children, in one message.
+    pub fn spawn_many(&mut self, attempt: AttemptId, spec: Spec, count: u32) {
+        let spec = Arc::new(spec);
+        let spawn = |number| {
+            let (child, spec) = (attempt.task.child(spec.hash(), number), spec.clone());
+            let spawn = Spawn { near: Vec::new(), receipts: Vec::new(), ..Spawn::of(child, spec) };
+            AttemptEvent { attempt, action: Action::Spawn(spawn) }
+        };
+        self.send_events((0..count).map(spawn).collect());
     }
 
     /// Finishes the next attempt that the worker is given.
     pub async fn run_next(&mut self, outcome: Outcome) {
         let attempt = self.next_start().await;
-        self.act(attempt, Action::Finish(outcome.into()));
+        self.send_event(attempt, Action::Finish(outcome.into()));
     }
 }

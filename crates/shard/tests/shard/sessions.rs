@@ -1,8 +1,14 @@
-//! Hellos that come late, leaders that may have been deposed, and nodes that speak for others.
+//! Hellos that come late, leaders that may have been replaced, and nodes that speak for others.
 
-use kiln_ledger::Action;
-use kiln_protocol::session::Order;
+use std::time::Duration;
+
+use kiln_protocol::{
+    control::{ControlOrder, Frames},
+    events::Action,
+    session::{Order, RENEW_EVERY, RUN_LEASE, SUSPECT_AFTER},
+};
 use kiln_types::Outcome;
+use tokio::time::{Instant, sleep};
 
 use crate::rig::Rig;
 
@@ -15,10 +21,37 @@ async fn an_attempt_that_a_stale_hello_left_out_is_stopped() {
     let attempt = worker.next_start().await;
 
     let (_stale, mut fresh) = (rig.hello(&[]).await, rig.hello(&[attempt]).await);
+    fresh.attach().await;
+    let is_its_stop =
+        |it: &_| matches!(*it, ControlOrder::Stop { attempt: id, .. } if id == attempt);
+    assert!(fresh.is_ordered(is_its_stop).await);
     fresh.next(|order| matches!(order, Order::Stop(id) if id == attempt).then_some(())).await;
 }
 
-/// A successor waits out only the permits that were asked for before its reign.
+#[tokio::test(start_paused = true)]
+async fn a_dead_processs_delayed_first_hello_does_not_displace_its_successor() {
+    let rig = Rig::start().await;
+    let mut successor = rig.worker().await;
+    let _dead = rig.hello_of_incarnation(7).await;
+    sleep(Duration::from_secs(1)).await;
+    assert!(successor.is_granted().await, "its session was closed");
+    assert!(rig.worker().await.is_granted().await, "it cannot open another");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_delayed_answer_to_a_challenge_does_not_displace_a_successor_either() {
+    let rig = Rig::start().await;
+    let _first = rig.worker().await;
+    let mut dead = rig.hello_of_incarnation(7).await;
+    dead.next(|order| matches!(order, Order::Challenge).then_some(())).await;
+    let mut successor = rig.restart_worker(8).await;
+
+    dead.say_hello();
+    sleep(Duration::from_secs(1)).await;
+    assert!(successor.is_granted().await);
+}
+
+/// A successor waits out only the permits that were asked for before its leadership.
 #[tokio::test(start_paused = true)]
 async fn a_leader_that_cannot_confirm_that_it_leads_grants_nothing() {
     let rig = Rig::with_followers(&["second", "third"]).await;
@@ -36,8 +69,38 @@ async fn a_node_cannot_finish_an_attempt_that_another_was_given() {
     let attempt = worker.next_start().await;
 
     let mut bystander = rig.bystander().await;
-    bystander.act(attempt, Action::Finish(Outcome::Cancelled.into()));
-    assert!(bystander.is_granted().await, "the leader has taken the act in");
-    worker.act(attempt, Action::Finish(Outcome::Succeeded(Default::default()).into()));
+    bystander.send_event(attempt, Action::Finish(Outcome::Cancelled.into()));
+    assert!(bystander.is_granted().await, "the leader has taken the event in");
+    worker.send_event(attempt, Action::Finish(Outcome::Succeeded(Default::default()).into()));
     assert!(matches!(rig.join(task).await.outcome, Outcome::Succeeded(_)));
+}
+
+/// Otherwise the node would keep attempts whose results can never arrive.
+#[tokio::test(start_paused = true)]
+async fn a_session_whose_data_connection_fails_alone_is_closed() {
+    let rig = Rig::start().await;
+    let (mut worker, began) = (rig.worker().await, tokio::time::Instant::now());
+    while worker.is_granted_with(Frames { sent: 100, received: 1 }).await {
+        assert!(began.elapsed() < 2 * RUN_LEASE);
+        tokio::time::sleep(RENEW_EVERY).await;
+    }
+    assert!(began.elapsed() > RUN_LEASE);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_other_nodes_are_told_when_one_falls_silent_and_when_it_is_back() {
+    let rig = Rig::start().await;
+    let (_silent, mut bystander) = (rig.worker().await, rig.bystander().await);
+    let down_count = |order| if let Order::Down(down) = order { Some(down.len()) } else { None };
+    assert_eq!(bystander.next(down_count).await, 0);
+
+    let until = Instant::now() + 2 * SUSPECT_AFTER;
+    while Instant::now() < until {
+        assert!(bystander.is_granted().await);
+        sleep(RENEW_EVERY).await;
+    }
+    assert_eq!(bystander.next(down_count).await, 1);
+
+    let _back = rig.worker().await;
+    assert_eq!(bystander.next(down_count).await, 0);
 }

@@ -15,22 +15,23 @@ use std::{
 };
 
 use futures::{Stream, StreamExt, TryStreamExt, stream};
-use kiln_types::{Item, Kind, Object};
+use kiln_types::{Item, Object, ObjectKind};
 use parking_lot::{Mutex, RwLock};
 use tempfile::TempDir;
 
-use super::{Client, local_error};
+use super::{StoreClient, local_error};
 use crate::{StoreError, error::Result, read::inline_handle};
 
 const FILES_AT_ONCE: usize = 32;
-const PAGE_LEN: usize = 1024;
+pub(super) const PAGE_LEN: usize = 1024;
 
 /// Up to this many files and folders are fsynced one by one. For more it is far quicker to sync the
 /// whole file system, although that waits for other programs' writes too.
 const MAX_FSYNCS: usize = 256;
 
 /// Where the object is built.
-struct Staging {
+pub(super) struct Staging {
+    path: PathBuf,
     /// Writes hold it for reading, so none is under way as it is removed.
     dir: Arc<RwLock<Option<TempDir>>>,
     /// Opened before any write, so that a sync of its file system reports all that failed.
@@ -42,13 +43,13 @@ struct Staging {
 /// A folder whose entries after some name have yet to be listed.
 type Unlisted = (PathBuf, Object, Option<String>);
 
-impl Client {
+impl StoreClient {
     /// Writes `object` at `path`, or fails and leaves `path` as it was. A file replaces a file, and
     /// a folder only an empty folder. `progress` is given the bytes written so far.
     pub async fn get(&self, object: &Object, path: &Path, progress: impl Fn(u64)) -> Result<()> {
         let failed = |error| local_error(path, error);
         if fs::read_dir(path)
-            .is_ok_and(|mut it| object.handle.kind == Kind::Blob || it.next().is_some())
+            .is_ok_and(|mut it| object.handle.kind == ObjectKind::Blob || it.next().is_some())
         {
             return Err(local_error(
                 path,
@@ -60,58 +61,62 @@ impl Client {
         }
         let parent =
             path.parent().filter(|it| !it.as_os_str().is_empty()).unwrap_or(Path::new("."));
-        let dir =
-            tempfile::Builder::new().prefix(".kiln-get-").tempdir_in(parent).map_err(failed)?;
-        let staged = dir.path().join("object");
-        let staging = Staging::new(dir).map_err(failed)?;
-
-        let written_bytes = AtomicU64::new(0);
-        let wrote = |len_bytes| progress(written_bytes.fetch_add(len_bytes, Relaxed) + len_bytes);
-        if object.handle.kind == Kind::Blob {
-            self.write_file(&staging, (staged.clone(), object.clone(), false), 12, &wrote).await?;
-        } else {
-            let write = |file| self.write_file(&staging, file, 2, &wrote);
-            self.files(&staging, staged.clone(), object)
-                .try_for_each_concurrent(FILES_AT_ONCE, write)
-                .await?;
-        }
-        staging.sync(path).await?;
+        let staging = Staging::new(parent).map_err(failed)?;
+        let staged = staging.path().join("object");
+        self.stage(&staging, vec![(staged.clone(), object.clone().into())], path, progress).await?;
         fs::rename(staged, path).map_err(failed)?;
         // A folder that may be written to but not read cannot be opened for this.
         let sync = |parent: &Path| File::open(parent).map_or(Ok(()), |it| it.sync_all());
         staging.run(parent, sync).await
     }
 
-    /// Makes the tree's folders and symlinks, and yields its files.
+    /// Writes each item at its path inside `staging`, durably. Errors name `target`.
+    pub(super) async fn stage(
+        &self,
+        staging: &Staging,
+        items: Vec<(PathBuf, Item)>,
+        target: &Path,
+        progress: impl Fn(u64),
+    ) -> Result<()> {
+        let written_bytes = AtomicU64::new(0);
+        let wrote = |len_bytes| progress(written_bytes.fetch_add(len_bytes, Relaxed) + len_bytes);
+        let pieces_at_once = if matches!(items[..], [(_, Item::File { .. })]) { 12 } else { 2 };
+        let write = |file| self.write_file(staging, file, pieces_at_once, &wrote);
+        self.files(staging, items).try_for_each_concurrent(FILES_AT_ONCE, write).await?;
+        staging.sync(target).await
+    }
+
+    /// Makes the folders and symlinks among and inside `items`, and yields the files.
     fn files<'a>(
         &'a self,
         staging: &'a Staging,
-        path: PathBuf,
-        tree: &Object,
+        items: Vec<(PathBuf, Item)>,
     ) -> impl Stream<Item = Result<(PathBuf, Object, bool)>> + 'a {
-        let next_page = move |mut unlisted: Vec<Unlisted>| async move {
-            let Some((path, tree, after)) = unlisted.pop() else {
-                return Ok::<_, StoreError>(None);
-            };
-            if after.is_none() {
-                staging.make(&path, |path| fs::create_dir(path)).await?;
-            }
-            let page = self.list(&tree, after.as_deref(), PAGE_LEN).await?;
-            if let Some(last) = page.get(PAGE_LEN - 1) {
-                unlisted.push((path.clone(), tree, Some(last.name.clone())));
+        let next_page = move |(mut items, mut unlisted): (Vec<_>, Vec<Unlisted>)| async move {
+            if items.is_empty() {
+                let Some((path, tree, after)) = unlisted.pop() else {
+                    return Ok::<_, StoreError>(None);
+                };
+                let page = self.list(&tree, after.as_deref(), PAGE_LEN).await?;
+                if let Some(last) = page.get(PAGE_LEN - 1) {
+                    unlisted.push((path.clone(), tree, Some(last.name.clone())));
+                }
+                items.extend(page.into_iter().map(|entry| (path.join(entry.name), entry.item)));
             }
             let mut files = Vec::new();
-            for entry in page {
-                let path = path.join(entry.name);
-                match entry.item {
+            for (path, item) in items {
+                match item {
                     Item::File { object, executable } => files.push(Ok((path, object, executable))),
-                    Item::Folder(tree) => unlisted.push((path, tree, None)),
+                    Item::Folder(tree) => {
+                        staging.make(&path, |path| fs::create_dir(path)).await?;
+                        unlisted.push((path, tree, None));
+                    }
                     Item::Symlink(to) => staging.run(&path, |path| symlink(to, path)).await?,
                 }
             }
-            Ok(Some((stream::iter(files), unlisted)))
+            Ok(Some((stream::iter(files), (Vec::new(), unlisted))))
         };
-        stream::try_unfold(vec![(path, tree.clone(), None)], next_page).try_flatten()
+        stream::try_unfold((items, Vec::new()), next_page).try_flatten()
     }
 
     async fn write_file(
@@ -139,9 +144,15 @@ impl Client {
 }
 
 impl Staging {
-    fn new(dir: TempDir) -> io::Result<Self> {
-        let opened = File::open(dir.path())?;
-        Ok(Self { dir: Arc::new(RwLock::new(Some(dir))), opened, made: Mutex::default() })
+    /// A new folder inside `parent`, which is removed when this is dropped.
+    pub fn new(parent: &Path) -> io::Result<Self> {
+        let dir = tempfile::Builder::new().prefix(".kiln-get-").tempdir_in(parent)?;
+        let (path, opened) = (dir.path().to_owned(), File::open(dir.path())?);
+        Ok(Self { path, dir: Arc::new(RwLock::new(Some(dir))), opened, made: Mutex::default() })
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.path
     }
 
     async fn make<T: Send + 'static>(

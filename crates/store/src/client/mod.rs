@@ -1,40 +1,62 @@
 //! Puts objects into a cluster, and gets them out, from a process that is not a node.
 
-mod block;
 mod get;
 mod layout;
+mod local;
 mod put;
-mod short;
+mod put_path;
+mod read_buffer;
 mod source;
+mod sync;
+mod under_replicated;
 mod upload;
+mod verify_links;
 
 use std::{ops::Deref, sync::Arc, time::Duration};
 
 use futures::future::try_join_all;
-use kiln_catalog::{Command, Pin};
+use kiln_catalog::{AccountCommand, Command, Pin, Statement};
+use kiln_format::Link;
 use kiln_net::Network;
 use kiln_types::Handle;
+pub use local::{IGNORE_FILE, LocalPath};
 pub use put::{Progress, Stored};
-pub use short::ShortPack;
 pub use source::Piece;
-use tokio::sync::Semaphore;
+pub use sync::Wanted;
+use tokio::{sync::Semaphore, time::Instant};
+pub use under_replicated::ShortPack;
 
-use crate::{Reader, Shards, Tuning, cluster::Cluster, error::Result, read::Records};
+use crate::{
+    Reader, Shards, Tuning,
+    cluster::{Cluster, candidates},
+    error::Result,
+    read::Records,
+    wire::{PinObject, VerifyError},
+};
 
 /// Uploads and pinned objects have this many holders, where there are that many nodes.
 const COPIES: u8 = 3;
 
-/// The most that all of a client's uploads have on their way. Each copy is buffered again.
+/// The most bytes of packs that all of a client's uploads have in flight. Each copy of a pack is
+/// buffered once more.
 const SHIPPING_BYTES: usize = 64 << 20;
 
-/// A cluster's objects. It dereferences to its [`Reader`], and must be used inside Tokio.
+/// These estimate an object's number of packs from its length, which sets the first timeout for
+/// verifying it.
+const TYPICAL_PACK_BYTES: u64 = 3 << 20;
+const MAX_EXPECTED_PACKS: u64 = 20_000;
+
+/// A client of a cluster's object store. It dereferences to its [`Reader`], and must be used inside
+/// a Tokio runtime.
 #[derive(Clone)]
-pub struct Client {
+pub struct StoreClient {
     reader: Reader,
     shipping_room: Arc<Semaphore>,
+    small_uploads: Arc<layout::SmallUploads>,
+    label: Arc<str>,
 }
 
-impl Client {
+impl StoreClient {
     /// How long [`Self::new`]'s client waits for holders or the catalog.
     pub const PATIENCE_MS: u64 = 45_000;
 
@@ -47,27 +69,40 @@ impl Client {
     pub fn with_patience_ms(network: Network, shards: Arc<dyn Shards>, patience_ms: u64) -> Self {
         let (runtime, tuning) =
             (tokio::runtime::Handle::current(), Tuning { patience_ms, ..Tuning::default() });
-        let cluster = Cluster::new(network, shards, runtime, tuning, None);
+        let (_, no_proxy) = tokio::sync::watch::channel(None);
+        let (_, none_down) = tokio::sync::watch::channel(Arc::default());
+        let cluster = Cluster::new(network, shards, runtime, tuning, None, no_proxy, none_down);
         Self {
             reader: Reader::new(Records::new(cluster, None)),
             shipping_room: Arc::new(Semaphore::new(SHIPPING_BYTES)),
+            small_uploads: Arc::new(layout::SmallUploads::new()),
+            label: "".into(),
         }
     }
 
+    /// The same client, but what it puts or pins is listed among the pins under `label`.
+    pub fn labelled(&self, label: &str) -> Self {
+        Self { label: label.into(), ..self.clone() }
+    }
+
     /// Keeps an object for at least `duration`, or until it is unpinned. Returns false if the
-    /// cluster does not have it.
+    /// cluster does not have all of it.
     pub async fn pin(&self, handle: Handle, duration: Option<Duration>) -> Result<bool> {
         let Some(object) = self.resolve(handle).await? else { return Ok(false) };
-        let packs = Vec::from_iter(self.hinted_root(&object).map(|root| root.pack));
+        // The empty blob is always there.
+        let Some(Link { pack, .. }) = self.hinted_root(&object) else { return Ok(true) };
         let left_ms = duration.map(|it| it.as_millis().try_into().unwrap_or(u64::MAX));
-        let (cluster, catalog) = (self.cluster(), &self.cluster().catalog);
-        let pin = Command::Pin { pin: Pin { handle, left_ms, packs }, user: None };
-        catalog.write(catalog.shard_of(&handle.hash), pin).await?;
-        // However long that took, a hold taken after it leaves no gap.
-        let Some(pack) = cluster.hold_root(handle).await? else {
-            return Ok(handle.len_bytes == 0 && handle.kind == kiln_types::Kind::Blob);
-        };
-        catalog.raise(vec![pack], COPIES).await.map(|()| true)
+        let (cluster, request) =
+            (self.cluster(), PinObject { handle, pack, left_ms, label: self.label.to_string() });
+        let (roster, deadline) =
+            (cluster.catalog.full_roster().await?, Instant::now() + cluster.tuning.patience());
+        let nodes = candidates(pack, &roster);
+        let node_for = |turn: usize| Some(nodes.get(turn % nodes.len().max(1))?.node.address);
+        let pack_count = (handle.len_bytes / TYPICAL_PACK_BYTES).min(MAX_EXPECTED_PACKS) as usize;
+        match verify_links::call(&cluster.network, node_for, &request, pack_count, deadline).await {
+            Err(VerifyError::Missing(_) | VerifyError::FalseLink(_)) => Ok(false),
+            verdict => Ok(verdict.map(|()| true)?),
+        }
     }
 
     /// Ends this user's pin on an object, an upload's included. An operator ends everyone's.
@@ -76,19 +111,40 @@ impl Client {
         catalog.write(catalog.shard_of(&handle.hash), unpin).await.map(drop)
     }
 
-    /// Every pin.
+    /// What each user stores, and may store. A user is told only of their own.
+    pub async fn usage(&self) -> Result<Vec<Statement>> {
+        self.cluster().catalog.statements().await
+    }
+
+    /// Sets a user's storage quota or, with `None`, restores the default. Returns false unless the
+    /// caller is an operator.
+    pub async fn set_quota(&self, user: &str, quota_bytes: Option<u64>) -> Result<bool> {
+        let command = AccountCommand::SetQuota { user: user.into(), quota_bytes };
+        match self.cluster().catalog.account(command).await {
+            Err(crate::StoreError::Invalid(_)) => Ok(false),
+            outcome => outcome.map(|_| true),
+        }
+    }
+
+    /// This user's pins or, for an operator, everyone's. An object is listed once for each of its pins.
     pub async fn pins(&self) -> Result<Vec<Pin>> {
         let catalog = &self.cluster().catalog;
-        Ok(try_join_all(catalog.shards().map(|shard| catalog.pins(shard))).await?.concat())
+        Ok(try_join_all(catalog.shards().map(|shard| catalog.pins(shard, None))).await?.concat())
     }
 }
 
-impl Deref for Client {
+impl Deref for StoreClient {
     type Target = Reader;
 
     fn deref(&self) -> &Reader {
         &self.reader
     }
+}
+
+async fn scan(local: &Arc<LocalPath>) -> Result<local::ScannedEntry> {
+    let local = local.clone();
+    let scanned = tokio::task::spawn_blocking(move || local.scan()).await?;
+    scanned.map_err(|error| crate::StoreError::Local(error.to_string()))
 }
 
 fn local_error(path: &std::path::Path, error: impl std::fmt::Display) -> crate::StoreError {

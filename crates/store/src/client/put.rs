@@ -3,22 +3,22 @@
 
 use std::{
     io::{self, Read},
-    path::Path,
     sync::Arc,
+    time::Duration,
 };
 
 use bytes::Bytes;
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt, stream};
 use kiln_format::{BlobBuilder, Chunk, FormatError, Link, Pack, Packer, TreeBuilder};
-use kiln_types::{Entry, Home, Item, Object};
+use kiln_types::{Home, Item, Object, TreeEntry};
 use tokio::{
     sync::Semaphore,
     task::{JoinHandle, JoinSet, spawn_blocking},
 };
 
 use super::{
-    COPIES, Client, Piece,
-    source::{self, Batch, Mark, Step},
+    COPIES, Piece, StoreClient,
+    source::{self, Boundary, UploadBatch, UploadStep},
     upload::{Matched, Upload},
 };
 use crate::{StoreError, error::Result};
@@ -41,15 +41,12 @@ pub struct Stored {
     /// What was stored.
     pub object: Object,
     /// As in [`Progress`].
+    pub read_bytes: u64,
+    /// As in [`Progress`].
     pub sent_bytes: u64,
 }
 
-impl Client {
-    /// Stores a file or a folder. If it is interrupted, doing it again sends only what is missing.
-    pub async fn put_path(&self, path: &Path, progress: impl Fn(Progress)) -> Result<Stored> {
-        self.put_items(source::walk_ahead(path.into()), progress).await
-    }
-
+impl StoreClient {
     /// Stores all that `bytes` yields, as a blob.
     pub async fn put_stream(
         &self,
@@ -67,9 +64,9 @@ impl Client {
     }
 
     /// Stores a folder of objects that `put` or `resolve` returned, in any order.
-    pub async fn put_tree(&self, mut entries: Vec<Entry>) -> Result<Stored> {
+    pub async fn put_tree(&self, mut entries: Vec<TreeEntry>) -> Result<Stored> {
         entries.sort_by(|a, b| a.name.cmp(&b.name));
-        let pieces = entries.into_iter().map(|Entry { name, item }| match item {
+        let pieces = entries.into_iter().map(|TreeEntry { name, item }| match item {
             Item::File { object, executable } => Piece::Stored { name, executable, object },
             Item::Folder(object) => Piece::Stored { name, executable: false, object },
             Item::Symlink(to) => Piece::Symlink { name, to },
@@ -84,7 +81,19 @@ impl Client {
         pieces: impl Iterator<Item = io::Result<Piece>> + Send + 'static,
         report: impl Fn(Progress),
     ) -> Result<Stored> {
-        let upload = Upload::start(self.cluster().clone()).await?;
+        Ok(self.upload(pieces, self.cluster().tuning.patience(), report).await?.0)
+    }
+
+    /// Does the work of every put. Also returns a link to each file and folder, in the order in
+    /// which they ended. `patience` is how long the last step waits for all the object's packs to
+    /// have their copies.
+    pub(super) async fn upload(
+        &self,
+        pieces: impl Iterator<Item = io::Result<Piece>> + Send + 'static,
+        patience: Duration,
+        report: impl Fn(Progress),
+    ) -> Result<(Stored, Vec<Link>)> {
+        let upload = Upload::start(self.cluster().clone(), self.small_uploads.clone()).await?;
         let mut cut = source::cut(pieces);
         let hashed = stage(stream::poll_fn(move |cx| cut.poll_recv(cx)), |it| {
             spawn_blocking(|| Ok(hash(it)))
@@ -92,18 +101,25 @@ impl Client {
         let finder = upload.clone();
         let matched = stage(hashed, move |batch| tokio::spawn(finder.clone().find_stored(batch)));
         let store = async {
-            let (root, sent_bytes) =
+            let (root, links, progress) =
                 pack_and_ship(&upload, &self.shipping_room, matched.boxed(), report).await?;
-            upload.commit(root).await.map(|()| (root, sent_bytes))
+            upload.commit(root, &self.label, patience).await.map(|()| (root, links, progress))
         };
-        // In a task of its own, so that holds are renewed however busy the caller's is.
+        // This is spawned, so that holds are renewed however busy the caller's task is.
         let mut upkeep = JoinSet::new();
         upkeep.spawn(upload.clone().stay_current());
-        let (root, sent_bytes) = tokio::select! {
+        let (root, links, progress) = tokio::select! {
             outcome = store => outcome?,
             Some(error) = upkeep.join_next() => return Err(error?),
         };
-        Ok(Stored { object: self.cluster().hinted(root.handle(), root.pack), sent_bytes })
+        Ok((
+            Stored {
+                object: self.cluster().hinted(root.handle(), root.pack),
+                read_bytes: progress.read_bytes,
+                sent_bytes: progress.sent_bytes,
+            },
+            links,
+        ))
     }
 }
 
@@ -115,7 +131,7 @@ fn stage<T, U: Send + 'static>(
     input.map_ok(move |item| work(item).map(|outcome| outcome?)).try_buffered(STAGE_BATCHES)
 }
 
-fn hash(batch: Batch<Bytes>) -> Batch<Chunk> {
+fn hash(batch: UploadBatch<Bytes>) -> UploadBatch<Chunk> {
     batch.into_iter().map(|step| step.map(Chunk::new)).collect()
 }
 
@@ -124,7 +140,7 @@ async fn pack_and_ship(
     room: &Arc<Semaphore>,
     mut batches: stream::BoxStream<'static, Result<Matched>>,
     report: impl Fn(Progress),
-) -> Result<(Link, u64)> {
+) -> Result<(Link, Vec<Link>, Progress)> {
     let mut assembler = Assembler::new(Packer::new(upload.seed, COPIES));
     let (mut progress, mut shipping) = (Progress::default(), JoinSet::new());
     let mut is_ended = false;
@@ -135,7 +151,9 @@ async fn pack_and_ship(
             Some(shipped) = shipping.join_next() => progress.sent_bytes += shipped??,
             batch = batches.try_next(), if !is_ended => {
                 is_ended = matches!(batch, Ok(None));
+                assembler.packer.avoid(upload.take_unlinkable());
                 sealed = assembler.add_batch(batch?)?;
+                upload.note_reused(assembler.packer.take_reused());
                 progress.read_bytes = assembler.read_bytes;
             }
         }
@@ -146,14 +164,16 @@ async fn pack_and_ship(
         report(progress);
     }
     let unfinished = || StoreError::Invalid("the upload ended inside a folder".into());
-    Ok((assembler.root.ok_or_else(unfinished)?, progress.sent_bytes))
+    Ok((assembler.root.ok_or_else(unfinished)?, assembler.finished, progress))
 }
 
-/// Builds the object from its steps.
+/// Builds the object's Merkle tree and packs from the upload's steps.
 struct Assembler {
     packer: Packer,
     blob: BlobBuilder,
     folders: Vec<(String, TreeBuilder)>,
+    /// Every file and folder so far.
+    finished: Vec<Link>,
     root: Option<Link>,
     read_bytes: u64,
 }
@@ -164,6 +184,7 @@ impl Assembler {
             packer,
             blob: BlobBuilder::default(),
             folders: Vec::new(),
+            finished: Vec::new(),
             root: None,
             read_bytes: 0,
         }
@@ -179,7 +200,7 @@ impl Assembler {
             sealed.extend(packs.map(|(offset_bytes, pack)| (pack, offset_bytes)));
         };
         if let Some((steps, stored)) = batch {
-            stored.iter().for_each(|manifest| self.packer.reuse(manifest));
+            stored.iter().for_each(|pack| self.packer.reuse(pack));
             for step in steps {
                 self.read_bytes += self.add(step)?;
                 take_sealed(self);
@@ -192,39 +213,45 @@ impl Assembler {
     }
 
     /// Returns how many bytes of files the step had.
-    fn add(&mut self, step: Step<Chunk>) -> Result<u64, FormatError> {
+    fn add(&mut self, step: UploadStep<Chunk>) -> Result<u64, FormatError> {
         const STRAY: FormatError = FormatError::Malformed("a piece lies outside the root");
         const UNHINTED: FormatError = FormatError::Malformed("a stored piece was not resolved");
         let packer = &mut self.packer;
         match step {
             _ if self.root.is_some() => return Err(STRAY),
-            Step::Chunk(chunk) => {
+            UploadStep::Chunk(chunk) => {
                 return self.blob.push(packer, &chunk).map(|()| chunk.bytes().len() as u64);
             }
-            Step::Mark(Mark::StartFolder { name }) => {
+            UploadStep::Boundary(Boundary::StartFolder { name }) => {
                 self.folders.push((name, TreeBuilder::default()))
             }
-            Step::Mark(Mark::Symlink { name, to }) => {
+            UploadStep::Boundary(Boundary::Symlink { name, to }) => {
                 self.folders.last_mut().ok_or(STRAY)?.1.push_symlink(packer, name, to)?;
             }
-            Step::Mark(Mark::EndFile { name, executable }) => {
+            UploadStep::Boundary(Boundary::EndFile { name, executable }) => {
                 let root = std::mem::take(&mut self.blob).finish(packer)?;
-                self.place(name, root, executable)?;
+                self.add_finished(name, root, executable)?;
             }
-            Step::Mark(Mark::Stored { name, executable, object }) => {
+            UploadStep::Boundary(Boundary::Stored { name, executable, object }) => {
                 let Home::Pack { pack, .. } = object.home else { return Err(UNHINTED) };
-                self.place(name, Link::root(object.handle, pack), executable)?;
+                self.add_finished(name, Link::root(object.handle, pack), executable)?;
             }
-            Step::Mark(Mark::EndFolder) => {
+            UploadStep::Boundary(Boundary::EndFolder) => {
                 let (name, tree) = self.folders.pop().ok_or(STRAY)?;
                 let root = tree.finish(packer)?;
-                self.place(name, root, false)?;
+                self.add_finished(name, root, false)?;
             }
         }
         Ok(0)
     }
 
-    fn place(&mut self, name: String, root: Link, executable: bool) -> Result<(), FormatError> {
+    fn add_finished(
+        &mut self,
+        name: String,
+        root: Link,
+        executable: bool,
+    ) -> Result<(), FormatError> {
+        self.finished.push(root);
         match self.folders.last_mut() {
             Some((_, folder)) => folder.push(&mut self.packer, name, root, executable)?,
             None => self.root = Some(root),

@@ -1,4 +1,4 @@
-//! An upload's dealings with the cluster: the packs that it reuses and ships, and its holds on them.
+//! Tracks the packs that one upload reuses and ships, keeps them held, and commits the object.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -11,22 +11,23 @@ use futures::{
     FutureExt,
     future::{BoxFuture, Shared, WeakShared, try_join_all},
 };
-use kiln_catalog::{Command, Location, Pin, Query};
-use kiln_format::{Chunk, Link, Manifest, Pack};
-use kiln_types::{Home, PackId};
+use kiln_catalog::{Location, PackPart};
+use kiln_format::{Chunk, Fingerprints, Hash, Link, Pack};
+use kiln_types::{Home, NodeRef, PackId, RecordSet};
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
 use super::{
     COPIES,
-    layout::{Layout, Scattered},
-    source::{Batch, Mark, Step},
+    layout::{Scattered, SmallUploads, UploadLayout},
+    source::{Boundary, UploadBatch, UploadStep},
+    verify_links,
 };
 use crate::{
     StoreError,
-    cluster::{Cluster, Goal, Held, Shipment},
+    cluster::{Cluster, CopyGoal, HoldOutcome, Shipment},
     error::Result,
-    wire::{Commit, Flaw, Keep, UploadKey},
+    wire::{CommitUpload, UploadKey, WritePack},
 };
 
 /// An upload that nobody pins or uses is kept for this long.
@@ -36,57 +37,80 @@ const ROSTER_REFRESH: Duration = Duration::from_secs(3);
 const MIN_POLL: Duration = Duration::from_millis(2);
 const MAX_POLL: Duration = Duration::from_millis(250);
 const DESCRIBES_AT_ONCE: usize = 256;
-const COMMIT_TIMEOUT: Duration = Duration::from_secs(5);
-const COMMIT_TIMEOUT_PER_PACK: Duration = Duration::from_millis(5);
-const MIN_COMMIT_TRIES: usize = 3;
 const MIN_RENEWAL: Duration = Duration::from_millis(300);
 
-/// A batch, and the manifests of stored packs that may have its chunks.
-pub(super) type Matched = (Batch<Chunk>, Vec<Arc<Manifest>>);
+/// A batch, and the fingerprints of stored packs that may have its chunks.
+pub(super) type Matched = (UploadBatch<Chunk>, Vec<Arc<Fingerprints>>);
 
-type Reuse = BoxFuture<'static, Result<Option<Arc<Manifest>>>>;
+type Reuse = BoxFuture<'static, Result<Option<Arc<Fingerprints>>>>;
 
 pub(super) struct Upload {
     cluster: Arc<Cluster>,
     key: UploadKey,
     pub seed: PackId,
-    layout: Mutex<Arc<Layout>>,
+    layout: Mutex<Arc<UploadLayout>>,
     scattered: Mutex<Scattered>,
+    small_uploads: Arc<SmallUploads>,
     /// Stored packs that are being asked about. Batches that overlap one share the answer.
     asking: Mutex<BTreeMap<PackId, WeakShared<Reuse>>>,
-    /// Every pack that the object may refer to, with how many receipts this upload has for it.
-    used: Mutex<BTreeMap<PackId, usize>>,
-    /// Those of them that no holder is yet known to have reported. They are held too: a quick
-    /// holder may report one, and start its hold, long before the rest have it.
+    /// Every pack that the object may refer to, with the nodes that gave this upload a receipt for it.
+    used: Mutex<BTreeMap<PackId, Vec<NodeRef>>>,
+    /// The records of other writers' packs that the object links to so far.
+    reused: Mutex<BTreeMap<PackId, RecordSet>>,
+    /// Records of stored packs that have been pruned or may be soon, so that the object must not
+    /// link to them.
+    unlinkable: Mutex<BTreeMap<PackId, RecordSet>>,
+    /// The used packs that are not known to be in the catalog yet. They are held too, because a
+    /// fast holder may report one, and so start its hold, long before the other holders have it.
     unreported: Mutex<BTreeSet<PackId>>,
 }
 
 impl Upload {
-    pub async fn start(cluster: Arc<Cluster>) -> Result<Arc<Self>> {
+    pub async fn start(
+        cluster: Arc<Cluster>,
+        small_uploads: Arc<SmallUploads>,
+    ) -> Result<Arc<Self>> {
         let key = UploadKey::random();
         let seed = key.seed();
-        let layout = Mutex::new(Arc::new(Layout::new(seed, cluster.catalog.roster().await?)));
-        let (scattered, asking, used, unreported) = Default::default();
-        Ok(Arc::new(Self { cluster, key, seed, layout, scattered, asking, used, unreported }))
+        let roster = cluster.catalog.roster().await?;
+        let layout = Mutex::new(Arc::new(UploadLayout::new(seed, &roster)));
+        Ok(Arc::new(Self {
+            cluster,
+            key,
+            seed,
+            layout,
+            scattered: Mutex::default(),
+            small_uploads,
+            asking: Mutex::default(),
+            used: Mutex::default(),
+            reused: Mutex::default(),
+            unlinkable: Mutex::default(),
+            unreported: Mutex::default(),
+        }))
     }
 
-    /// The catalog knows only a few chunks of each pack. One hit is enough to learn the rest.
-    pub async fn find_stored(self: Arc<Self>, batch: Batch<Chunk>) -> Result<Matched> {
+    /// Finds stored packs that may have the batch's chunks. The catalog indexes only a few chunks
+    /// of each pack, its hooks, but one match is enough to fetch the fingerprints of the rest.
+    pub async fn find_stored(self: Arc<Self>, batch: UploadBatch<Chunk>) -> Result<Matched> {
         self.hold_stored(&batch).await?;
-        let hook = |step: &Step<Chunk>| {
-            if let Step::Chunk(chunk) = step { Some(chunk.hook()) } else { None }
+        let hooked = |step: &UploadStep<Chunk>| match step {
+            UploadStep::Chunk(chunk) => Some((chunk.hook(), chunk.hash())),
+            UploadStep::Boundary(_) => None,
         };
-        let query = Query::Hooked(batch.iter().filter_map(hook).collect());
-        let packs = self.cluster.search(query).await?.into_iter();
-        let asks: Vec<_> = packs.map(|pack| self.ask_once(pack)).collect();
+        let hashes = BTreeMap::from_iter(batch.iter().filter_map(hooked));
+        let found = self.cluster.catalog.hooked(hashes.keys().copied().collect()).await?;
+        let ask = |(hook, location): &(u64, Location)| {
+            Some(self.ask_once(self.cluster.learn_location(location), *hashes.get(hook)?))
+        };
+        let asks = Vec::from_iter(found.iter().filter_map(ask));
         Ok((batch, try_join_all(asks).await?.into_iter().flatten().collect()))
     }
 
     /// Holds the objects that the batch includes whole.
-    async fn hold_stored(&self, batch: &Batch<Chunk>) -> Result<()> {
+    async fn hold_stored(&self, batch: &UploadBatch<Chunk>) -> Result<()> {
         let mut handles = BTreeMap::new();
         for step in batch {
-            if let Step::Mark(Mark::Stored { object, .. }) = step
+            if let UploadStep::Boundary(Boundary::Stored { object, .. }) = step
                 && let Home::Pack { pack, holders } = &object.home
             {
                 self.cluster.learn(*pack, holders.iter().copied());
@@ -95,59 +119,98 @@ impl Upload {
         }
         let held = self.cluster.catalog.hold(handles.keys().copied().collect()).await?;
         for batch in held.missing.chunks(DESCRIBES_AT_ONCE) {
-            let find = async |pack: &PackId| match self.cluster.describe(*pack, 1).await {
-                None => {
-                    handles.get(pack).map_or(Ok(()), |&handle| Err(StoreError::Lost { handle }))
-                }
-                Some(_) => Ok(()),
+            let find = async |pack: &PackId| {
+                let Some(&handle) = handles.get(pack) else { return Ok(()) };
+                let found = self.cluster.fingerprints(*pack, handle.hash, 1).await;
+                found.map(drop).ok_or(StoreError::Lost { handle })
             };
             try_join_all(batch.iter().map(find)).await?;
         }
         self.unreported.lock().extend(held.missing);
-        self.used.lock().extend(handles.keys().map(|&pack| (pack, 0)));
+        self.used.lock().extend(handles.keys().map(|&pack| (pack, Vec::new())));
         Ok(())
     }
 
-    fn ask_once(self: &Arc<Self>, pack: PackId) -> Shared<Reuse> {
+    fn ask_once(self: &Arc<Self>, pack: PackId, known_record: Hash) -> Shared<Reuse> {
         let mut asking = self.asking.lock();
         asking.retain(|_, ask| ask.upgrade().is_some());
         asking.get(&pack).and_then(WeakShared::upgrade).unwrap_or_else(|| {
-            let ask = self.clone().reuse(pack).boxed().shared();
+            let ask = self.clone().reuse(pack, known_record).boxed().shared();
             asking.extend(ask.downgrade().map(|weak| (pack, weak)));
             ask
         })
     }
 
     /// A pack is reused only if it is held, and enough holders say now that they have it.
-    async fn reuse(self: Arc<Self>, pack: PackId) -> Result<Option<Arc<Manifest>>> {
+    async fn reuse(
+        self: Arc<Self>,
+        pack: PackId,
+        known_record: Hash,
+    ) -> Result<Option<Arc<Fingerprints>>> {
         let layout = self.layout.lock().clone();
-        let described = self.cluster.describe(pack, COPIES.into()).await;
-        let Some((manifest, _)) = described.filter(|(_, it)| layout.is_durable(it)) else {
+        let (catalog, packs) = (&self.cluster.catalog, [pack]);
+        let describe = self.cluster.fingerprints(pack, known_record, COPIES.into());
+        let (described, listed) = futures::join!(describe, self.find_unlinkable(&packs));
+        let Some((fingerprints, _)) = described.filter(|(_, it)| layout.is_durable(it)) else {
             return Ok(None);
         };
-        // Held last, or retries in a full cluster would keep their own half-stored packs alive.
-        if !self.cluster.catalog.hold(vec![pack]).await?.missing.is_empty() {
+        // The hold comes last. Otherwise retries in a full cluster would keep their own half-stored
+        // packs from being collected.
+        if !catalog.hold(vec![pack]).await?.missing.is_empty() {
             return Ok(None);
         }
         self.used.lock().entry(pack).or_default();
-        Ok(Some(Arc::new(manifest)))
+        listed.map(|()| Some(Arc::new(fingerprints)))
     }
 
-    /// Returns the pack's size.
+    /// Notes which records of these stored packs could be pruned before the holds are next renewed.
+    async fn find_unlinkable(&self, packs: &[PackId]) -> Result<()> {
+        let found = self.cluster.catalog.inspect(packs).await?;
+        let unlinkable = found.iter().map(|it| (it.location.pack, it.dropped_or_condemned()));
+        self.unlinkable.lock().extend(unlinkable.filter(|(_, records)| !records.is_empty()));
+        Ok(())
+    }
+
+    /// The records that have been found since the last call, and that the object should not link to.
+    pub fn take_unlinkable(&self) -> BTreeMap<PackId, RecordSet> {
+        std::mem::take(&mut self.unlinkable.lock())
+    }
+
+    /// Has these records of stored packs held from the next renewal on.
+    pub fn note_reused(&self, records: BTreeMap<PackId, RecordSet>) {
+        let mut reused = self.reused.lock();
+        for (pack, records) in records {
+            let known = reused.entry(pack).or_default();
+            *known = known.union(&records);
+        }
+    }
+
+    /// What the object may need of a pack that it uses.
+    fn part_of(&self, pack: PackId) -> PackPart {
+        match pack.writer() == self.seed.writer() {
+            true => PackPart::All,
+            false => PackPart::Records(self.reused.lock().get(&pack).cloned().unwrap_or_default()),
+        }
+    }
+
+    /// Stores a pack on its holders, and returns its size.
     pub async fn ship(self: Arc<Self>, pack: Pack, offset_bytes: u64) -> Result<u64> {
         let (layout, id, len_bytes) =
             (self.layout.lock().clone(), pack.manifest.id, pack.data.len());
         self.unreported.lock().insert(id);
-        self.used.lock().insert(id, 0);
-        let targets = layout.targets(&pack, offset_bytes, &mut self.scattered.lock());
-        let goal = Goal { least: layout.least, is_patient: true };
-        let request = Keep { pack, key: Some(self.key) };
+        self.used.lock().insert(id, Vec::new());
+        let targets = match self.small_uploads.group_for(&pack, offset_bytes, &layout) {
+            Some(group) => layout.targets_in_group(id, group),
+            None => layout.targets(&pack, offset_bytes, &mut self.scattered.lock()),
+        };
+        let goal = CopyGoal { least: layout.least, waits_for_slow_nodes: true };
+        let request = WritePack { pack, key: Some(self.key) };
         let holders = Shipment::new(&self.cluster, None, request, goal).run(targets).await?;
-        self.used.lock().insert(id, holders.len());
+        self.used.lock().insert(id, holders);
         Ok(len_bytes as u64)
     }
 
-    /// Follows the roster and renews the holds, until that fails.
+    /// Keeps the roster up to date and renews the holds. Returns only when one of those fails.
     pub async fn stay_current(self: Arc<Self>) -> StoreError {
         tokio::select! {
             Err(error) = self.renew_holds() => error,
@@ -159,7 +222,7 @@ impl Upload {
         loop {
             sleep(ROSTER_REFRESH).await;
             let roster = self.cluster.catalog.roster().await?;
-            *self.layout.lock() = Arc::new(Layout::new(self.seed, roster));
+            *self.layout.lock() = Arc::new(UploadLayout::new(self.seed, &roster));
         }
     }
 
@@ -168,91 +231,75 @@ impl Upload {
         loop {
             sleep(pause).await;
             pause = self.hold().await?.map_or(pause, |valid| MIN_RENEWAL.max(valid / 3));
+            let mut stored = Vec::from_iter(self.used.lock().keys().copied());
+            stored.retain(|pack| pack.writer() != self.seed.writer());
+            self.find_unlinkable(&stored).await?;
         }
     }
 
-    /// Returns how long the holds last, if the catalog has said.
+    /// Renews the holds on all used packs. Returns how long they last, if the catalog has said.
     async fn hold(&self) -> Result<Option<Duration>> {
         let all = Vec::from_iter(self.used.lock().keys().copied());
-        let Held { missing, valid } = self.cluster.catalog.hold(all.clone()).await?;
+        let parts = all.iter().map(|&pack| (pack, self.part_of(pack))).collect();
+        let HoldOutcome { missing, valid } = self.cluster.catalog.hold_parts(None, parts).await?;
         let (missing, mut unreported) = (BTreeSet::from_iter(missing), self.unreported.lock());
         all.iter().filter(|pack| !missing.contains(pack)).for_each(|it| _ = unreported.remove(it));
-        missing.is_subset(&unreported).then_some(valid).ok_or_else(collected)
+        missing.is_subset(&unreported).then_some(valid).ok_or(StoreError::UploadStalled)
     }
 
-    /// Waits until every pack has enough copies that count now. The last have only just been
-    /// reported, and the holder of an early one may have lost its disk since it gave its receipt.
+    /// Waits until the catalog lists enough sound copies of every pack. The latest packs may not
+    /// have been reported yet, and the holder of an early one may have lost its disk since it gave
+    /// its receipt.
     ///
-    /// For half a second it also waits to see every holder listed, which placement goes by.
+    /// For about half a second it also waits for every holder to be listed, because placement uses
+    /// that list.
     async fn await_copies(&self, deadline: Instant) -> Result<()> {
-        let (mut doubtful, mut pause) = (self.used.lock().clone(), MIN_POLL);
+        let (mut unconfirmed, mut pause) = (self.used.lock().clone(), MIN_POLL);
         loop {
-            let packs = Vec::from_iter(doubtful.keys().copied());
+            let packs = Vec::from_iter(unconfirmed.keys().copied());
             let found = self.cluster.catalog.inspect(&packs).await?;
             let layout = self.layout.lock().clone();
+            let listed = BTreeSet::from_iter(found.iter().map(|it| it.location.pack));
             for Location { pack, holders } in found.into_iter().map(|it| it.location) {
                 let sound = holders.iter().filter(|it| it.sound).map(|it| it.node);
-                let is_listed = doubtful.get(&pack).is_none_or(|&count| holders.len() >= count);
+                let is_listed = unconfirmed.get(&pack).is_none_or(|it| holders.len() >= it.len());
                 if layout.is_durable(&Vec::from_iter(sound)) && (is_listed || pause == MAX_POLL) {
-                    doubtful.remove(&pack);
+                    unconfirmed.remove(&pack);
                 }
             }
-            if doubtful.is_empty() {
+            if unconfirmed.is_empty() {
                 return Ok(());
             }
             if Instant::now() >= deadline {
-                return Err(StoreError::unavailable(
-                    "nodes that held part of the upload have gone",
-                ));
+                // The catalog drops a pack whose holders are all still up only by collecting it.
+                let was_collected = |(pack, holders): (&PackId, &Vec<NodeRef>)| {
+                    !listed.contains(pack) && holders.iter().all(|&node| layout.is_up(node))
+                };
+                return Err(match unconfirmed.iter().any(was_collected) {
+                    true => StoreError::UploadStalled,
+                    false => {
+                        StoreError::unavailable("nodes that held part of the upload have gone")
+                    }
+                });
             }
             sleep(pause).await;
             pause = (pause * 3 / 2).min(MAX_POLL);
         }
     }
 
-    /// Has a node check the object and make it findable, and pins it.
-    pub async fn commit(&self, root: Link) -> Result<()> {
-        let (handle, catalog) = (root.handle(), &self.cluster.catalog);
-        let deadline = Instant::now() + self.cluster.tuning.patience();
+    /// Has a node check the object, pin it and make it findable.
+    pub async fn commit(&self, root: Link, label: &str, patience: Duration) -> Result<()> {
+        let deadline = Instant::now() + patience;
         self.await_copies(deadline).await?;
-        let pin = Pin { handle, left_ms: Some(PINNED_MS), packs: Vec::new() };
-        let pin = catalog.write(catalog.shard_of(&handle.hash), Command::Pin { pin, user: None });
-        futures::try_join!(pin, self.ask_to_name(Commit { handle, pack: root.pack }, deadline))?;
-        // However long the pin took, a hold taken after it leaves no gap.
-        catalog.hold(vec![root.pack]).await?.missing.is_empty().then_some(()).ok_or_else(collected)
+        let request = CommitUpload {
+            handle: root.handle(),
+            pack: root.pack,
+            pin_ms: Some(PINNED_MS),
+            label: label.into(),
+        };
+        let (node_for, pack_count) =
+            (|turn| self.layout.lock().any_node(turn), self.used.lock().len());
+        Ok(verify_links::call(&self.cluster.network, node_for, &request, pack_count, deadline)
+            .await?)
     }
-
-    /// Any node will do. One that takes too long may be cut off from the catalog.
-    async fn ask_to_name(&self, request: Commit, deadline: Instant) -> Result<()> {
-        let mut limit = COMMIT_TIMEOUT + COMMIT_TIMEOUT_PER_PACK * self.used.lock().len() as u32;
-        let mut tries = 0;
-        loop {
-            let node = self
-                .layout
-                .lock()
-                .any_node(tries)
-                .ok_or_else(|| StoreError::unavailable("no node is up"))?;
-            let reason = match timeout(limit, self.cluster.network.call(node, &request)).await {
-                Ok(Ok(Ok(()))) => return Ok(()),
-                Ok(Ok(Err(flaw @ (Flaw::FalseLink(_) | Flaw::TooLarge)))) => {
-                    return Err(StoreError::Invalid(format!("the upload was refused: {flaw}")));
-                }
-                Ok(Ok(Err(flaw))) => flaw.to_string(),
-                Ok(Err(error)) => error.to_string(),
-                Err(_) => {
-                    limit *= 2;
-                    "no node could check the upload in time".into()
-                }
-            };
-            tries += 1;
-            if Instant::now() >= deadline && tries >= MIN_COMMIT_TRIES {
-                return Err(StoreError::Unavailable(reason));
-            }
-            sleep(MAX_POLL).await;
-        }
-    }
-}
-
-fn collected() -> StoreError {
-    StoreError::unavailable("the upload stalled for so long that part of it was collected")
 }

@@ -1,41 +1,65 @@
-//! The catalog's commands and queries, sent to the right shards and retried.
+//! A client of the catalog. It sends each command and query to the right shards, splits large ones,
+//! and retries.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use futures::{Stream, future::try_join_all, stream::FuturesUnordered};
 use kiln_catalog::{
-    Added, Answer, Census, Command, Location, PackFacts, Pin, Query, Reply, Scanned, Shortfall,
+    AccountCommand, Allowances, Answer, Command, LiveNodes, Location, MAX_BATCH_LEN,
+    MisreplicatedPack, PackFacts, PackPart, PackReport, PackSummary, Pin, Query, Reply,
+    ShortCounts, Statement, UnusedParts, UserPin,
 };
-use kiln_format::Manifest;
+use kiln_format::PackManifest;
+use kiln_protocol::{LiveObjects, LiveObjectsPage, RosterEntry};
 use kiln_types::{Handle, NodeInfo, PackId, ShardId};
+use serde::Serialize;
 use tokio::time::{Instant, sleep, timeout_at};
 
-use crate::{Referred, Shards, StoreError, error::Result};
+use crate::{Shards, StoreError, error::Result};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 
-/// The most packs in one command.
-const BATCH_LEN: usize = 512;
+/// A command ends at [`MAX_BATCH_LEN`] items, or with the item that takes it past this.
+const BATCH_BYTES: usize = 256 << 10;
 
-pub(crate) fn facts(manifest: &Manifest) -> PackFacts {
-    let Manifest { id, copies, refs, .. } = manifest;
+/// Even a tiny pack takes an entry in the catalog, and one in each holder's memory.
+const MIN_PACK_CHARGE_BYTES: u32 = 1024;
+
+/// What the catalog records about the pack that has this manifest. The caller fills in the writer.
+pub(crate) fn facts(manifest: &PackManifest) -> PackFacts {
+    let PackManifest { id, copies, refs, .. } = manifest;
     let (digest, hooks) = (manifest.digest(), manifest.hooks());
-    PackFacts { id: *id, digest, copies: *copies, refs: refs.clone(), hooks }
+    let size_bytes = manifest.len_bytes.max(MIN_PACK_CHARGE_BYTES);
+    PackFacts {
+        id: *id,
+        digest,
+        copies: *copies,
+        size_bytes,
+        writer: None,
+        is_upload: false,
+        refs: refs.clone(),
+        hooks,
+        dropped: manifest.dropped(),
+    }
 }
 
 /// The outcome of a hold.
-pub(crate) struct Held {
+pub(crate) struct HoldOutcome {
     pub missing: Vec<PackId>,
-    /// `None` if the collector has not said.
+    /// How long the holds last, or `None` if the collector has not announced its period yet.
     pub valid: Option<Duration>,
 }
 
-pub(crate) struct Catalog {
+pub(crate) struct CatalogClient {
     shards: Arc<dyn Shards>,
     patience: Duration,
 }
 
-impl Catalog {
+impl CatalogClient {
     pub fn new(shards: Arc<dyn Shards>, patience: Duration) -> Self {
         Self { shards, patience }
     }
@@ -66,36 +90,106 @@ impl Catalog {
     }
 
     pub async fn write(&self, shard: ShardId, command: Command) -> Result<Reply> {
-        self.retry(|| self.shards.write(shard, command.clone())).await
+        let reason = match self.retry(|| self.shards.write(shard, command.clone())).await? {
+            Reply::Denied if matches!(command, Command::Pin { .. }) => {
+                "you have too many pins; remove some with `kiln unpin`"
+            }
+            Reply::Denied => "a shard refused a change to its catalog, as too large or forbidden",
+            reply => return Ok(reply),
+        };
+        Err(StoreError::Invalid(reason.into()))
+    }
+
+    /// Changes users' accounts.
+    pub async fn account(&self, command: AccountCommand) -> Result<Reply> {
+        self.write(ShardId(0), Command::Account(command)).await
+    }
+
+    /// Sends a command that charges a user. Returns this node's new allowance for them, in bytes.
+    pub async fn charge(&self, command: AccountCommand) -> Result<u64> {
+        match self.account(command).await? {
+            Reply::Allowance(allowance_bytes) => Ok(allowance_bytes),
+            Reply::OverQuota(over) => Err(StoreError::OverQuota(over)),
+            _ => Err(mismatch()),
+        }
+    }
+
+    pub async fn allowances(&self) -> Result<Allowances> {
+        match self.read(ShardId(0), Query::Allowances).await? {
+            Answer::Allowances(allowances) => Ok(allowances),
+            _ => Err(mismatch()),
+        }
+    }
+
+    pub async fn statements(&self) -> Result<Vec<Statement>> {
+        match self.read(ShardId(0), Query::Accounts(None)).await? {
+            Answer::Accounts(statements) => Ok(statements),
+            _ => Err(mismatch()),
+        }
+    }
+
+    pub async fn statement(&self, user: &str) -> Result<Statement> {
+        match self.read(ShardId(0), Query::Accounts(Some(user.into()))).await? {
+            Answer::Accounts(mut statements) => statements.pop().ok_or_else(mismatch),
+            _ => Err(mismatch()),
+        }
+    }
+
+    pub async fn shared_bytes(&self, shard: ShardId, user: &str) -> Result<u64> {
+        match self.read(shard, Query::SharedBytes(user.into())).await? {
+            Answer::Bytes(shared_bytes) => Ok(shared_bytes),
+            _ => Err(mismatch()),
+        }
     }
 
     async fn read(&self, shard: ShardId, query: Query) -> Result<Answer> {
-        self.retry(|| self.shards.read(shard, query.clone())).await
+        match self.retry(|| self.shards.read(shard, query.clone())).await? {
+            Answer::Denied => Err(StoreError::Invalid("only an operator may list packs".into())),
+            answer => Ok(answer),
+        }
     }
 
-    pub async fn roster(&self) -> Result<Vec<(NodeInfo, bool)>> {
+    /// Every node, even those that are down or draining.
+    pub async fn full_roster(&self) -> Result<Vec<RosterEntry>> {
         self.retry(|| self.shards.roster()).await
     }
 
+    /// Every node that is not draining. Only these nodes' copies count.
+    pub async fn roster(&self) -> Result<Vec<RosterEntry>> {
+        Ok(self.full_roster().await?.into_iter().filter(|it| !it.draining).collect())
+    }
+
     pub async fn nodes_up(&self) -> Result<Vec<NodeInfo>> {
-        Ok(self.roster().await?.into_iter().filter_map(|(info, up)| up.then_some(info)).collect())
+        Ok(only_up(self.roster().await?))
     }
 
+    /// The nodes that can be read from: those that are up, even if they are draining.
     pub async fn sources(&self) -> Result<Vec<NodeInfo>> {
-        self.retry(|| self.shards.sources()).await
+        Ok(only_up(self.full_roster().await?))
     }
 
-    pub async fn live_objects(&self, shard: ShardId) -> Result<Referred> {
-        self.retry(|| self.shards.live_objects(shard)).await
+    /// Hands each page of a shard's live objects to `take`. Each has its own deadline, since a week
+    /// of finished jobs takes thousands of them.
+    pub async fn live_objects(&self, shard: ShardId, take: impl Fn(LiveObjectsPage)) -> Result<()> {
+        let mut from = None;
+        loop {
+            let page = self.retry(|| self.shards.live_objects(LiveObjects { shard, from })).await?;
+            from = page.next;
+            take(page);
+            if from.is_none() {
+                return Ok(());
+            }
+        }
     }
 
-    /// Sends each item to its pack's shard, in batches, and gathers the packs that are replied.
-    async fn scatter<T: Clone>(
+    /// Sends each item to its pack's shard, in batches. The outcome's `missing` has all the packs
+    /// that the replies list, whose meaning depends on the command.
+    async fn scatter<T: Serialize>(
         &self,
         items: Vec<T>,
         pack_of: impl Fn(&T) -> PackId,
         command: impl Fn(ShardId, Vec<T>) -> Command,
-    ) -> Result<Held> {
+    ) -> Result<HoldOutcome> {
         let mut by_shard = BTreeMap::<_, Vec<_>>::new();
         for item in items {
             by_shard.entry(self.shard_of(&pack_of(&item).0)).or_default().push(item);
@@ -103,12 +197,12 @@ impl Catalog {
         let command = &command;
         let writes = by_shard.into_iter().map(|(shard, items)| async move {
             let mut replies = Vec::new();
-            for batch in items.chunks(BATCH_LEN) {
-                replies.push(self.write(shard, command(shard, batch.to_vec())).await?);
+            for batch in batches(items) {
+                replies.push(self.write(shard, command(shard, batch)).await?);
             }
             Ok::<_, StoreError>(replies)
         });
-        let mut held = Held { missing: Vec::new(), valid: None };
+        let mut held = HoldOutcome { missing: Vec::new(), valid: None };
         for reply in try_join_all(writes).await?.into_iter().flatten() {
             let (packs, valid_ms) = match reply {
                 Reply::Packs(packs) => (packs, 0),
@@ -122,31 +216,70 @@ impl Catalog {
         Ok(held)
     }
 
-    /// Returns the packs that have been collected.
-    pub async fn add(&self, packs: Vec<Added>) -> Result<Vec<PackId>> {
+    /// Reports packs and their holders. Returns the packs that have been collected.
+    pub async fn add(&self, packs: Vec<PackReport>) -> Result<Vec<PackId>> {
         Ok(self.scatter(packs, |it| it.facts.id, |_, packs| Command::Add(packs)).await?.missing)
     }
 
-    pub async fn hold(&self, packs: Vec<PackId>) -> Result<Held> {
+    /// Keeps packs from being collected for a period.
+    pub async fn hold(&self, packs: Vec<PackId>) -> Result<HoldOutcome> {
         self.scatter(packs, |&pack| pack, |_, packs| Command::Hold(packs)).await
     }
 
-    /// Returns the packs that the catalog does not have.
+    /// A node that holds parts at a user's request must name that user, who then pays for them.
+    pub async fn hold_parts(
+        &self,
+        user: Option<&str>,
+        parts: Vec<(PackId, PackPart)>,
+    ) -> Result<HoldOutcome> {
+        let hold = |_, parts| Command::HoldParts { parts, user: user.map(Into::into) };
+        self.scatter(parts, |it| it.0, hold).await
+    }
+
+    /// Sends [`Command::Condemn`]. Returns the packs for which it was refused.
+    pub async fn condemn(&self, unused: Vec<UnusedParts>, round: u64) -> Result<Vec<PackId>> {
+        let condemn = |_, unused| Command::Condemn { unused, round };
+        Ok(self.scatter(unused, |it| it.pack, condemn).await?.missing)
+    }
+
+    /// Sends [`Command::Prune`]. Returns the packs that may have kept some of the parts.
+    pub async fn prune(&self, unused: Vec<UnusedParts>) -> Result<Vec<PackId>> {
+        Ok(self.scatter(unused, |it| it.pack, |_, unused| Command::Prune(unused)).await?.missing)
+    }
+
+    /// Makes objects findable by handle. Returns the packs that the catalog does not have.
     pub async fn name(&self, names: Vec<(Handle, PackId)>) -> Result<Vec<PackId>> {
         Ok(self.scatter(names, |it| it.1, |_, names| Command::Name(names)).await?.missing)
     }
 
-    /// Asks for `copies` of the packs and of all that they lead to. Repair makes them.
-    pub async fn raise(&self, mut packs: Vec<PackId>, copies: u8) -> Result<()> {
-        // A pack is raised only once, so this ends.
+    /// Raises the replication factor of `packs`, and of every pack reachable from them, to
+    /// `copies`. Repair then makes the copies.
+    pub async fn raise_copies(&self, mut packs: Vec<PackId>, copies: u8) -> Result<()> {
+        // The catalog returns a pack's references only the first time that it is raised, so this
+        // loop ends.
         while !packs.is_empty() {
-            let raise = |_, packs| Command::Raise { packs, copies };
-            packs = self.scatter(packs, |&pack| pack, raise).await?.missing;
+            packs = self.raise_copies_of_layer(packs, copies).await?;
         }
         Ok(())
     }
 
-    /// `since_ms` has each shard's clock reading. Returns the packs that are gone.
+    /// Raises the replication factor of just these packs, and returns the packs to raise next.
+    pub async fn raise_copies_of_layer(
+        &self,
+        packs: Vec<PackId>,
+        copies: u8,
+    ) -> Result<Vec<PackId>> {
+        let raise_copies = |_, packs| Command::Raise { packs, copies };
+        Ok(self.scatter(packs, |&pack| pack, raise_copies).await?.missing)
+    }
+
+    pub async fn mark_reusable(&self, packs: Vec<PackId>, user: Arc<str>) -> Result<()> {
+        let mark = |_, packs| Command::MarkReusable { packs, user: user.clone() };
+        self.scatter(packs, |&pack| pack, mark).await.map(drop)
+    }
+
+    /// Collects the packs that nobody has held since their shard's clock reading in `since_ms`.
+    /// Returns the packs that are gone.
     pub async fn collect(&self, packs: Vec<PackId>, since_ms: &[u64]) -> Result<Vec<PackId>> {
         let since_ms = |shard: ShardId| since_ms.get(usize::from(shard.0)).copied().unwrap_or(0);
         let collect = |shard, packs| Command::Collect { packs, since_ms: since_ms(shard) };
@@ -171,43 +304,61 @@ impl Catalog {
         self.locations(self.shard_of(&pack.0), Query::Locate(pack)).await
     }
 
-    /// Each shard's answer, as it comes.
+    /// Sends a query to every shard, and yields the answers as they arrive.
     pub fn search(&self, query: Query) -> impl Stream<Item = Result<Vec<Location>>> + Unpin {
         let answers = self.shards().map(|shard| self.locations(shard, query.clone()));
         answers.collect::<FuturesUnordered<_>>()
     }
 
-    pub async fn scan(&self, shard: ShardId) -> Result<Vec<Scanned>> {
-        let mut all = Vec::<Scanned>::new();
+    /// The packs that have any of `hooks`, each with one that it has.
+    pub async fn hooked(&self, hooks: Vec<u64>) -> Result<Vec<(u64, Location)>> {
+        let ask = async |shard| match self.read(shard, Query::Hooked(hooks.clone())).await? {
+            Answer::Hooked(found) => Ok(found),
+            _ => Err(mismatch()),
+        };
+        Ok(try_join_all(self.shards().map(ask)).await?.concat())
+    }
+
+    /// Hands each page of a shard's packs to `take`.
+    pub async fn scan(&self, shard: ShardId, take: impl Fn(Vec<PackSummary>)) -> Result<()> {
+        let mut after = None;
         loop {
-            let after = all.last().map(|last| last.location.pack);
-            match self.read(shard, Query::Scan { after }).await? {
-                Answer::Scanned(page) if page.is_empty() => return Ok(all),
-                Answer::Scanned(page) => all.extend(page),
-                _ => return Err(mismatch()),
-            }
+            let answer = self.read(shard, Query::Scan { after }).await?;
+            let Answer::Scanned { packs, .. } = answer else { return Err(mismatch()) };
+            let Some(last) = packs.last() else { return Ok(()) };
+            after = Some(last.location.pack);
+            take(packs);
         }
     }
 
-    pub async fn inspect(&self, packs: &[PackId]) -> Result<Vec<Scanned>> {
+    /// Returns the summaries of those of `packs` that the catalog lists.
+    pub async fn inspect(&self, packs: &[PackId]) -> Result<Vec<PackSummary>> {
         let inspect = |shard| async move {
             let mine = packs.iter().copied().filter(|pack| self.shard_of(&pack.0) == shard);
-            let mut found = Vec::new();
-            for batch in mine.collect::<Vec<_>>().chunks(BATCH_LEN) {
-                match self.read(shard, Query::Inspect(batch.to_vec())).await? {
-                    Answer::Scanned(page) => found.extend(page),
-                    _ => return Err(mismatch()),
-                }
+            let (mine, mut found) = (Vec::from_iter(BTreeSet::from_iter(mine)), Vec::new());
+            let mut rest = &mine[..];
+            while !rest.is_empty() {
+                let asked = &rest[..rest.len().min(MAX_BATCH_LEN)];
+                let answer = self.read(shard, Query::Inspect(asked.to_vec())).await?;
+                let Answer::Scanned { packs: page, is_truncated } = answer else {
+                    return Err(mismatch());
+                };
+                let cut = page.last().filter(|_| is_truncated).map(|it| it.location.pack);
+                let answered =
+                    cut.map_or(asked.len(), |last| asked.partition_point(|it| *it <= last));
+                rest = &rest[answered.max(1)..];
+                found.extend(page);
             }
             Ok(found)
         };
         Ok(try_join_all(self.shards().map(inspect)).await?.into_iter().flatten().collect())
     }
 
-    pub async fn pins(&self, shard: ShardId) -> Result<Vec<Pin>> {
+    pub async fn pins(&self, shard: ShardId, user: Option<&str>) -> Result<Vec<Pin>> {
         let mut all = Vec::<Pin>::new();
         loop {
-            match self.read(shard, Query::Pins { after: all.last().map(|it| it.handle) }).await? {
+            let after = all.last().map(|it| it.handle);
+            match self.read(shard, Query::Pins { user: user.map(Into::into), after }).await? {
                 Answer::Pins(page) if page.is_empty() => return Ok(all),
                 Answer::Pins(page) => all.extend(page),
                 _ => return Err(mismatch()),
@@ -215,19 +366,63 @@ impl Catalog {
         }
     }
 
-    pub async fn shortfalls(&self, shard: ShardId, census: &Census) -> Result<Vec<Shortfall>> {
-        self.select(shard, |after| Query::Short { census: census.clone(), after }).await
+    pub async fn user_pins(&self, shard: ShardId) -> Result<Vec<UserPin>> {
+        let mut all = Vec::<UserPin>::new();
+        loop {
+            let after = all.last().map(|it| it.handle);
+            match self.read(shard, Query::UserPins { after }).await? {
+                Answer::UserPins(page) if page.is_empty() => return Ok(all),
+                Answer::UserPins(page) => all.extend(page),
+                _ => return Err(mismatch()),
+            }
+        }
     }
 
-    pub async fn surpluses(&self, shard: ShardId, census: &Census) -> Result<Vec<Shortfall>> {
-        self.select(shard, |after| Query::Surplus { census: census.clone(), after }).await
+    pub async fn under_replicated(
+        &self,
+        shard: ShardId,
+        live_nodes: &LiveNodes,
+    ) -> Result<Vec<MisreplicatedPack>> {
+        self.select(shard, |after| Query::Short { live_nodes: live_nodes.clone(), after }).await
+    }
+
+    pub async fn count_short(
+        &self,
+        shard: ShardId,
+        live_nodes: &Arc<LiveNodes>,
+        readable: &Arc<LiveNodes>,
+    ) -> Result<ShortCounts> {
+        let (mut total, mut after) = (ShortCounts::default(), None);
+        loop {
+            let page = Query::CountShort {
+                live_nodes: live_nodes.clone(),
+                readable: readable.clone(),
+                after,
+            };
+            let Answer::Counts { counts, next } = self.read(shard, page).await? else {
+                return Err(mismatch());
+            };
+            total += counts;
+            if next.is_none() {
+                return Ok(total);
+            }
+            after = next;
+        }
+    }
+
+    pub async fn surpluses(
+        &self,
+        shard: ShardId,
+        live_nodes: &LiveNodes,
+    ) -> Result<Vec<MisreplicatedPack>> {
+        self.select(shard, |after| Query::Surplus { live_nodes: live_nodes.clone(), after }).await
     }
 
     async fn select(
         &self,
         shard: ShardId,
         page: impl Fn(Option<PackId>) -> Query,
-    ) -> Result<Vec<Shortfall>> {
+    ) -> Result<Vec<MisreplicatedPack>> {
         let (mut all, mut after) = (Vec::new(), None);
         loop {
             let answer = self.read(shard, page(after)).await?;
@@ -241,6 +436,27 @@ impl Catalog {
     }
 }
 
+fn only_up(roster: Vec<RosterEntry>) -> Vec<NodeInfo> {
+    roster.into_iter().filter(RosterEntry::is_up).map(|it| it.info).collect()
+}
+
+/// Splits `items` into what one command each can take.
+fn batches<T: Serialize>(items: Vec<T>) -> Vec<Vec<T>> {
+    let (mut batches, mut size_bytes) = (Vec::<Vec<T>>::new(), 0);
+    for item in items {
+        let item_bytes = postcard::experimental::serialized_size(&item).unwrap_or(BATCH_BYTES);
+        match batches.last_mut().filter(|it| it.len() < MAX_BATCH_LEN && size_bytes < BATCH_BYTES) {
+            Some(batch) => batch.push(item),
+            None => {
+                batches.push(vec![item]);
+                size_bytes = 0;
+            }
+        }
+        size_bytes += item_bytes;
+    }
+    batches
+}
+
 fn mismatch() -> StoreError {
-    StoreError::unavailable("the catalog answered another question")
+    StoreError::unavailable("the catalog sent a reply of the wrong kind")
 }

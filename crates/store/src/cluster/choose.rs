@@ -4,16 +4,15 @@
 
 use std::{net::SocketAddr, time::Duration};
 
-use kiln_format::Excerpt;
-use kiln_net::Lane;
+use kiln_net::{Call, Lane};
 use kiln_types::{NodeRef, PackId};
 use tokio::time::{Instant, timeout};
 
 use super::{Cluster, rank};
-use crate::wire::FetchExcerpts;
 
-/// Giving up on excerpts multiplies the work, so a holder gets at least this long.
-const MIN_EXCERPT_WAIT: Duration = Duration::from_secs(1);
+/// The least timeout of a shortcut, such as a range proof or a proxy. Falling back from one
+/// multiplies the work.
+const MIN_SHORTCUT_WAIT: Duration = Duration::from_secs(1);
 
 /// How to order a pack's holders. Suspects always come last.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -21,13 +20,14 @@ pub(crate) enum Preference {
     /// By [`rank`], which puts an upload's scattered copy first. All readers agree, so one holder
     /// knows who else has each chunk.
     Ranked,
-    /// Any that is at hand. For the top of an object, which every one of its readers needs at once.
+    /// Holders with an open connection first. This is for the top of an object, which all of its
+    /// readers need at once.
     Nearest,
 }
 
 impl Cluster {
     /// The known holders but this node, best first.
-    pub(super) fn sources(&self, pack: PackId, preference: Preference) -> Vec<SocketAddr> {
+    pub fn sources(&self, pack: PackId, preference: Preference) -> Vec<SocketAddr> {
         let mut holders = self.other_holders(pack);
         match preference {
             Preference::Ranked => holders.sort_by_cached_key(|holder| rank(pack, holder.id)),
@@ -37,8 +37,9 @@ impl Cluster {
         holders.iter().map(|holder| holder.address).collect()
     }
 
-    /// One of an upload's stripes, since a few of those cover a whole gigabyte.
-    pub fn holder_for_excerpts(&self, pack: PackId) -> Option<SocketAddr> {
+    /// Picks a holder to ask for range proofs. It prefers an open connection, and then the holder
+    /// of a stripe, since a few stripes cover a whole gigabyte.
+    pub fn holder_for_range_proofs(&self, pack: PackId) -> Option<SocketAddr> {
         let mut holders = self.other_holders(pack);
         holders.retain(|holder| !self.health.is_suspect(holder.address));
         let scattered = holders.iter().map(|holder| holder.id).min_by_key(|&id| rank(pack, id));
@@ -49,16 +50,16 @@ impl Cluster {
         holders.iter().min_by_key(order).map(|holder| holder.address)
     }
 
-    /// `None` if the holder failed or was slow, and so has become a suspect.
-    pub async fn fetch_excerpts(
-        &self,
-        holder: SocketAddr,
-        call: &FetchExcerpts,
-    ) -> Option<Vec<Option<Excerpt>>> {
+    /// Makes a call that the reader can do without. `None` if the peer failed, was slow or is
+    /// said to be down, and so has become a suspect.
+    pub async fn try_shortcut<C: Call>(&self, peer: SocketAddr, call: &C) -> Option<C::Reply> {
         let (sent, limit) = (Instant::now(), self.health.fetches.hedge_delay());
-        let reply = timeout(limit.max(MIN_EXCERPT_WAIT), self.call(holder, call)).await;
+        let reply = tokio::select! {
+            reply = timeout(limit.max(MIN_SHORTCUT_WAIT), self.call(peer, call)) => reply,
+            () = self.health.until_down(peer) => return None,
+        };
         self.health.fetches.record(sent.elapsed());
-        reply.inspect_err(|_| self.suspect(holder)).ok()?.ok()
+        reply.inspect_err(|_| self.suspect(peer)).ok()?.ok()
     }
 
     fn other_holders(&self, pack: PackId) -> Vec<NodeRef> {
@@ -67,7 +68,8 @@ impl Cluster {
         holders
     }
 
-    /// Whether it would take a new connection, and then an order that differs between processes.
+    /// A sort key for a holder: whether it would need a new connection, and then a tie-breaker that
+    /// differs between processes.
     fn distance(&self, holder: &NodeRef) -> (bool, u64) {
         let tie = u64::from_le_bytes(holder.id.0).wrapping_mul(self.salt);
         (!self.network.is_connected(holder.address, Lane::Bulk), tie)

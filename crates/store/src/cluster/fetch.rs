@@ -1,5 +1,5 @@
-//! Gets records of one pack from other nodes: follows referrals, hedges slow sources, and tells a
-//! loss from trouble that may heal.
+//! Fetches records of one pack from other nodes. It follows referrals, hedges slow sources, and
+//! distinguishes lost data from transient failures.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -18,7 +18,9 @@ use tokio::time::{Instant, timeout, timeout_at};
 use super::{Cluster, Preference};
 use crate::{
     StoreError,
-    wire::{Fetch, Fetched, MAX_DIRECTIONS, Manner, Referral, Served},
+    wire::{
+        FetchMode, FetchRecords, FetchReply, Fetched, MAX_BELOW_BYTES, MAX_NODES_BELOW, Referral,
+    },
 };
 
 const MIN_PAUSE: Duration = Duration::from_millis(50);
@@ -27,65 +29,84 @@ const MAX_DEPTH: u8 = 25;
 const MAX_PAUSE: Duration = Duration::from_secs(1);
 
 /// Records to fetch: no more than fit in one call.
-pub(crate) struct Wanted {
+pub(crate) struct WantedRecords {
     pub pack: PackId,
     pub kind: RecordKind,
     pub hashes: Vec<Hash>,
     /// How to ask holders. After one referral, it becomes direct.
-    pub manner: Manner,
+    pub mode: FetchMode,
     pub preference: Preference,
 }
 
 /// Why a record could not be had.
 #[derive(Clone, Debug)]
-pub(crate) enum Gone {
-    Lost,
+pub(crate) enum FetchFailure {
+    /// No holder of this pack has it, or is up.
+    Lost(PackId),
     Failed(StoreError),
 }
 
-type Reply = (Referral, Fetch, Instant, Result<Served, NetError>);
+type FinishedFetch = (Referral, FetchRecords, Instant, Result<FetchReply, NetError>);
 
-struct Search<'a, F> {
+struct RecordFetch<'a, F> {
     cluster: &'a Arc<Cluster>,
     /// What has not arrived yet.
-    wanted: Wanted,
+    wanted: WantedRecords,
     deliver: F,
-    calls: FuturesUnordered<BoxFuture<'a, Reply>>,
-    /// Whom the calls are to. A holder's depth is zero.
+    calls: FuturesUnordered<BoxFuture<'a, FinishedFetch>>,
+    /// The targets of the calls in flight. A holder's depth is zero.
     awaited: Vec<Referral>,
-    /// Holders that have said in this round that they lack what is still wanted.
+    /// The holders that have said in this round that they do not have the remaining records.
     lacking: BTreeSet<SocketAddr>,
+    has_seen_false_record: bool,
 }
 
 impl Cluster {
-    /// Passes each record to `deliver` as it arrives. Promise 3, true bytes: only once verified.
+    /// Passes each record to `deliver` as it arrives, and only once it is verified (promise 3, true
+    /// bytes). With the Merkle nodes of a tree, it may also pass a few of their descendants.
     pub async fn fetch(
         self: &Arc<Self>,
-        wanted: Wanted,
+        wanted: WantedRecords,
         deliver: impl FnMut(Hash, Bytes) + Send,
-    ) -> Result<(), Gone> {
+    ) -> Result<(), FetchFailure> {
         let (pack, deadline) = (wanted.pack, Instant::now() + self.tuning.patience());
-        let (calls, awaited, lacking) = Default::default();
-        let mut search = Search { cluster: self, wanted, deliver, calls, awaited, lacking };
+
+        let mut search = RecordFetch {
+            cluster: self,
+            wanted,
+            deliver,
+            calls: FuturesUnordered::new(),
+            awaited: Vec::new(),
+            lacking: BTreeSet::new(),
+            has_seen_false_record: false,
+        };
         let (mut pause, mut empty_rounds) = (MIN_PAUSE, 0);
-        let mut is_catalog_heard = false;
+        let mut has_catalog_answered = false;
         loop {
             let holders = search.round().await;
             if search.is_done() {
                 self.forget(pack, &search.lacking);
+                self.missing.found(pack);
                 return Ok(());
             }
-            // One round could pass a copy that is being mended or moved.
+            if has_catalog_answered {
+                let mut silent = self.holders(pack);
+                silent.retain(|it| {
+                    holders.contains(&it.address) && !search.lacking.contains(&it.address)
+                });
+                self.missing.note(pack, silent);
+            }
+            // A single round could miss a copy that is being healed or moved, so a loss takes two.
             let is_empty = holders.iter().all(|holder| search.lacking.contains(holder));
-            empty_rounds = if is_empty && is_catalog_heard { empty_rounds + 1 } else { 0 };
+            empty_rounds = if is_empty && has_catalog_answered { empty_rounds + 1 } else { 0 };
             if empty_rounds == 2 {
-                return Err(Gone::Lost);
+                return Err(FetchFailure::Lost(pack));
             }
             if Instant::now() >= deadline {
-                return Err(search.give_up(is_catalog_heard).await);
+                return Err(search.give_up(has_catalog_answered).await);
             }
             // The known holders may come back while the catalog is still away.
-            is_catalog_heard =
+            has_catalog_answered =
                 matches!(timeout(MAX_PAUSE * 2, self.look_up(pack)).await, Ok(Ok(())));
             if search.sources().iter().all(|source| holders.contains(source)) {
                 search.pause(pause).await;
@@ -95,7 +116,7 @@ impl Cluster {
     }
 }
 
-impl<F: FnMut(Hash, Bytes) + Send> Search<'_, F> {
+impl<F: FnMut(Hash, Bytes) + Send> RecordFetch<'_, F> {
     fn is_done(&self) -> bool {
         self.wanted.hashes.is_empty()
     }
@@ -110,9 +131,9 @@ impl<F: FnMut(Hash, Bytes) + Send> Search<'_, F> {
         let holders = self.sources();
         self.lacking.clear();
         for &holder in &holders {
-            let manner = self.wanted.manner;
+            let mode = self.wanted.mode;
             self.try_holder(holder).await;
-            if self.wanted.manner != manner {
+            if self.wanted.mode != mode {
                 self.try_holder(holder).await;
             }
         }
@@ -129,8 +150,9 @@ impl<F: FnMut(Hash, Bytes) + Send> Search<'_, F> {
     }
 
     fn ask(&mut self, to: Referral, hashes: Vec<Hash>) {
-        let manner = if to.depth == 0 { self.wanted.manner } else { Manner::Referred };
-        let request = Fetch { pack: self.wanted.pack, kind: self.wanted.kind, hashes, manner };
+        let mode = if to.depth == 0 { self.wanted.mode } else { FetchMode::Referred };
+        let (WantedRecords { pack, kind, .. }, verify) = (&self.wanted, self.has_seen_false_record);
+        let request = FetchRecords { pack: *pack, kind: *kind, hashes, mode, verify };
         let (cluster, sent) = (self.cluster, Instant::now());
         self.awaited.push(to);
         let call = async move {
@@ -144,13 +166,15 @@ impl<F: FnMut(Hash, Bytes) + Send> Search<'_, F> {
     async fn await_calls(&mut self) {
         let health = &self.cluster.health;
         while !self.is_done() {
-            // When a peer stalls, those just below it go round it before the deeper ones lose hope.
+            // Deeper readers wait longer. So when a peer stalls, the readers just below it bypass
+            // it before the deeper ones time out.
             let depth = self.awaited.last().map_or(0, |latest| latest.depth.min(MAX_DEPTH));
             let delay = health.fetches.hedge_delay() + HOP_ALLOWANCE * depth.into();
             match timeout(delay, self.calls.next()).await {
                 Ok(Some(reply)) => self.accept(reply),
                 Ok(None) => return,
-                // A slow peer may only be waiting on another.
+                // Only holders become suspects, since a referred peer may merely be waiting for
+                // another.
                 Err(_) => {
                     let holders = self.awaited.iter().filter(|slow| slow.depth == 0);
                     return holders.for_each(|slow| health.suspect(slow.peer));
@@ -169,17 +193,22 @@ impl<F: FnMut(Hash, Bytes) + Send> Search<'_, F> {
         }
     }
 
-    fn accept(&mut self, (from, request, sent, reply): Reply) {
+    fn accept(&mut self, (from, request, sent, reply): FinishedFetch) {
         if let Some(index) = self.awaited.iter().position(|&it| it == from) {
             self.awaited.remove(index);
         }
-        let Ok(Served { answers, directions }) = reply else { return };
-        for (pack, holders) in directions.into_iter().take(MAX_DIRECTIONS) {
-            self.cluster.learn(pack, holders);
+        let Ok(FetchReply { answers, directions, below }) = reply else { return };
+        self.cluster.learn_directions(directions);
+        for (hash, node) in below.into_iter().take(MAX_NODES_BELOW) {
+            let is_unasked =
+                request.kind == RecordKind::Node && !self.wanted.hashes.contains(&hash);
+            if is_unasked && node.len() <= MAX_BELOW_BYTES && request.kind.verifies(&hash, &node) {
+                (self.deliver)(hash, node);
+            }
         }
         let health = &self.cluster.health;
         health.fetches.record(sent.elapsed());
-        let mut referrals = BTreeMap::new();
+        let (mut referrals, mut false_records) = (BTreeMap::new(), Vec::new());
         for (hash, answer) in request.hashes.into_iter().zip(answers) {
             let Some(index) = self.wanted.hashes.iter().position(|it| *it == hash) else {
                 continue;
@@ -190,14 +219,19 @@ impl<F: FnMut(Hash, Bytes) + Send> Search<'_, F> {
                     (self.deliver)(hash, record);
                 }
                 Fetched::Ask(Referral { peer, depth })
-                    if matches!(request.manner, Manner::Sharing(_)) =>
+                    if matches!(request.mode, FetchMode::Sharing(_)) =>
                 {
-                    self.wanted.manner = Manner::Direct;
+                    self.wanted.mode = FetchMode::Direct;
                     referrals.entry(peer).or_insert((depth.max(1), Vec::new())).1.push(hash);
                 }
                 Fetched::Missing => _ = self.lacking.insert(from.peer),
+                Fetched::Record(_) if !request.verify => false_records.push(hash),
                 Fetched::Record(_) | Fetched::Ask(_) => health.suspect(from.peer),
             }
+        }
+        if !false_records.is_empty() {
+            self.has_seen_false_record = true;
+            self.ask(from, false_records);
         }
         for (peer, (depth, hashes)) in referrals {
             if !health.is_suspect(peer) {
@@ -206,20 +240,21 @@ impl<F: FnMut(Hash, Bytes) + Send> Search<'_, F> {
         }
     }
 
-    /// It is a loss only if the cluster agrees that the silent holders are down. Otherwise the
-    /// trouble may be this process's own.
-    async fn give_up(&mut self, is_catalog_heard: bool) -> Gone {
+    /// Decides what a timeout means. The data counts as lost only if the cluster agrees that the
+    /// silent holders are down. Otherwise the fault may be this process's own.
+    async fn give_up(&mut self, has_catalog_answered: bool) -> FetchFailure {
         let mut silent = self.sources();
         silent.retain(|holder| !self.lacking.contains(holder));
         match timeout(MAX_PAUSE * 5, self.cluster.catalog.sources()).await {
             Ok(Ok(up))
-                if is_catalog_heard && !up.iter().any(|it| silent.contains(&it.node.address)) =>
+                if has_catalog_answered
+                    && !up.iter().any(|it| silent.contains(&it.node.address)) =>
             {
-                Gone::Lost
+                FetchFailure::Lost(self.wanted.pack)
             }
             _ => {
                 let reason = format!("no holder of pack {} answers", self.wanted.pack);
-                Gone::Failed(StoreError::Unavailable(reason))
+                FetchFailure::Failed(StoreError::Unavailable(reason))
             }
         }
     }

@@ -1,4 +1,4 @@
-//! Finds a pack's holders, and an object's pack, and remembers them.
+//! Finds and caches the holders of each pack, and the pack that has each object's root.
 
 use std::{
     collections::{BTreeSet, HashMap},
@@ -12,35 +12,41 @@ use futures::{
     future::{BoxFuture, Shared, try_join_all},
     stream::FuturesUnordered,
 };
-use kiln_catalog::{Added, Location, Query};
-use kiln_format::{Manifest, Recent};
+use kiln_catalog::{Location, PackPart, PackReport, Query};
+use kiln_format::{Fingerprints, Hash, PackManifest, RecentMap};
+use kiln_net::Call;
 use kiln_types::{Handle, Home, NodeRef, Object, PackId};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
-use super::{Cluster, facts};
-use crate::{StoreError, error::Result, wire::Describe};
+use super::{Cluster, ReportedCopies};
+use crate::{
+    error::Result,
+    wire::MAX_DIRECTIONS,
+    wire::{Describe, Description, GetFingerprints},
+};
 
 const MAX_HOLDERS: usize = 16;
+const HOLDERS_TIMEOUT: Duration = Duration::from_secs(10);
 
-type Lookup = Shared<BoxFuture<'static, Result<()>>>;
+type HolderLookup = Shared<BoxFuture<'static, Result<()>>>;
 
 pub(super) struct Locations {
-    holders: Mutex<Recent<PackId, Vec<NodeRef>>>,
-    lookups: Mutex<HashMap<PackId, Lookup>>,
+    holders: Mutex<RecentMap<PackId, Vec<NodeRef>>>,
+    lookups: Mutex<HashMap<PackId, HolderLookup>>,
     /// Each object's pack, and until when its hold need not be renewed.
-    roots: Mutex<Recent<Handle, (PackId, Instant)>>,
+    roots: Mutex<RecentMap<Handle, (PackId, Instant)>>,
 }
 
 impl Default for Locations {
     fn default() -> Self {
-        let (holders, roots) = (Recent::new(28_000).into(), Recent::new(3_500).into());
+        let (holders, roots) = (RecentMap::new(28_000).into(), RecentMap::new(3_500).into());
         Self { holders, lookups: Mutex::default(), roots }
     }
 }
 
 impl Cluster {
-    /// Every node that has been heard of as a holder, latest first. Some may be one no longer.
+    /// Every node that is known to have held the pack, latest first. Some may no longer hold it.
     pub fn holders(&self, pack: PackId) -> Vec<NodeRef> {
         self.locations.holders.lock().get(&pack).cloned().unwrap_or_default()
     }
@@ -48,15 +54,24 @@ impl Cluster {
     /// Adds to what is known. Nothing is replaced, since a hint may be newer than the catalog.
     pub fn learn(&self, pack: PackId, holders: impl IntoIterator<Item = NodeRef>) {
         let mut all = self.locations.holders.lock();
-        for holder in holders.into_iter().take(MAX_HOLDERS) {
-            match all.get(&pack) {
-                Some(known) if known.iter().any(|it| it.address == holder.address) => {}
-                Some(known) => {
-                    known.truncate(MAX_HOLDERS - 1);
-                    known.insert(0, holder);
-                }
-                None => _ = all.insert(pack, vec![holder]),
+        let mut holders = holders.into_iter().take(MAX_HOLDERS).peekable();
+        let known = match all.get(&pack) {
+            Some(known) => known,
+            None if holders.peek().is_none() => return,
+            None => all.insert(pack, Vec::new()),
+        };
+        for holder in holders {
+            if known.iter().all(|it| it.address != holder.address) {
+                known.truncate(MAX_HOLDERS - 1);
+                known.insert(0, holder);
             }
+        }
+    }
+
+    /// Adds a peer's location hints for the children of a Merkle node.
+    pub fn learn_directions(&self, directions: Vec<(PackId, Vec<NodeRef>)>) {
+        for (pack, holders) in directions.into_iter().take(MAX_DIRECTIONS) {
+            self.learn(pack, holders);
         }
     }
 
@@ -72,15 +87,15 @@ impl Cluster {
         location.pack
     }
 
-    /// An object whose root is in `pack`, with what hints there are.
+    /// Builds an object whose root is in `pack`, with up to three known holders as hints.
     pub fn hinted(&self, handle: Handle, pack: PackId) -> Object {
         let mut holders = self.holders(pack);
         holders.truncate(3);
         Object { handle, home: Home::Pack { pack, holders } }
     }
 
-    /// Asks the catalog for a pack's holders, once however many want them.
-    pub fn look_up(self: &Arc<Self>, pack: PackId) -> Lookup {
+    /// Asks the catalog for a pack's holders. Concurrent callers share one query.
+    pub fn look_up(self: &Arc<Self>, pack: PackId) -> HolderLookup {
         let start = || {
             let this = self.clone();
             let task = self.runtime.spawn(async move {
@@ -114,18 +129,33 @@ impl Cluster {
 
     /// Finds a pack that has the object's root, and holds it.
     pub async fn hold_root(&self, handle: Handle) -> Result<Option<PackId>> {
-        match self.hold_first(handle, Query::Named(handle)).await? {
-            None => self.hold_first(handle, Query::Superseded(handle)).await,
+        self.hold_root_for(None, handle).await
+    }
+
+    /// Like [`Self::hold_root`], but charges the hold to `user`.
+    pub async fn hold_root_for(
+        &self,
+        user: Option<&str>,
+        handle: Handle,
+    ) -> Result<Option<PackId>> {
+        match self.hold_first(user, handle, Query::Named(handle)).await? {
+            None => self.hold_first(user, handle, Query::Superseded(handle)).await,
             found => Ok(found),
         }
     }
 
-    async fn hold_first(&self, handle: Handle, query: Query) -> Result<Option<PackId>> {
+    async fn hold_first(
+        &self,
+        user: Option<&str>,
+        handle: Handle,
+        query: Query,
+    ) -> Result<Option<PackId>> {
         let (mut answers, mut outcome) = (self.catalog.search(query), Ok(None));
         while let Some(answer) = answers.next().await {
             for location in answer.iter().flatten() {
                 let (pack, asked) = (self.learn_location(location), Instant::now());
-                let held = self.catalog.hold(vec![pack]).await?;
+                let held =
+                    self.catalog.hold_parts(user, vec![(pack, PackPart::Name(handle))]).await?;
                 if held.missing.is_empty() {
                     let until =
                         asked + (held.valid.unwrap_or_default() / 4).min(Duration::from_secs(60));
@@ -138,44 +168,72 @@ impl Cluster {
         outcome
     }
 
-    /// Asks a pack's known holders for its manifest, and which of them vouch for their copies.
-    /// Once `enough` have, it does not wait for more.
-    pub async fn describe(&self, pack: PackId, enough: usize) -> Option<(Manifest, Vec<NodeRef>)> {
-        let ask = |holder: NodeRef| async move { self.call(holder.address, &Describe(pack)).await };
-        let mut replies: FuturesUnordered<_> = self.holders(pack).into_iter().map(ask).collect();
-        let (mut manifest, mut vouchers) = (None, Vec::new());
-        while vouchers.len() < enough {
-            let limit =
-                if vouchers.is_empty() { Duration::MAX } else { self.health.fetches.hedge_delay() };
-            let Ok(Some(reply)) = timeout(limit, replies.next()).await else { break };
-            let Ok(Some(reply)) = reply else { continue };
-            let agrees = manifest.as_ref().is_none_or(|first| *first == reply.manifest);
-            if agrees && reply.manifest.id == pack && reply.manifest.check().is_ok() {
-                vouchers.extend(reply.voucher.filter(|voucher| !vouchers.contains(voucher)));
-                manifest = Some(reply.manifest);
-            }
-        }
-        Some((manifest?, vouchers))
+    /// Fetches the manifest of a pack from the first known holder that has a sound copy, or else
+    /// from any. Only nodes may ask.
+    pub async fn manifest(&self, pack: PackId) -> Option<PackManifest> {
+        let digest = |it: &PackManifest| (it.id == pack && it.check().is_ok()).then(|| it.digest());
+        Some(self.describe(pack, &Describe(pack), digest, 1).await?.0)
     }
 
-    /// Holds packs that the caller has hints for. Those so new that their holders have not yet
-    /// reported them are added, which only a node may do. Returns the packs that could not be found.
-    pub async fn hold_hinted(&self, packs: Vec<PackId>) -> Result<Vec<PackId>> {
-        let mut unfound = Vec::new();
-        for batch in self.catalog.hold(packs).await?.missing.chunks(256) {
-            let describe =
-                |&pack| async move { Ok::<_, StoreError>((pack, self.describe(pack, 1).await)) };
-            let mut found = Vec::new();
-            for (pack, described) in try_join_all(batch.iter().map(describe)).await? {
-                match described {
-                    Some((manifest, holders)) => {
-                        found.push(Added { facts: facts(&manifest), holders, names: Vec::new() });
-                    }
-                    None => unfound.push(pack),
-                }
+    /// Fetches the fingerprints of a pack that has `known_record`. Also returns the holders whose
+    /// copies are sound.
+    pub async fn fingerprints(
+        &self,
+        pack: PackId,
+        known_record: Hash,
+        enough: usize,
+    ) -> Option<(Fingerprints, Vec<NodeRef>)> {
+        let digest = |it: &Fingerprints| (it.pack == pack).then_some(it.digest);
+        self.describe(pack, &GetFingerprints { pack, known_record }, digest, enough).await
+    }
+
+    /// Asks a pack's known holders what is in it, until `enough` of them have reported a sound
+    /// copy. An answer is used only if it has a `digest`, and the same one as the first answer.
+    async fn describe<T>(
+        &self,
+        pack: PackId,
+        request: &impl Call<Reply = Option<Description<T>>>,
+        digest: impl Fn(&T) -> Option<[u8; 16]>,
+        enough: usize,
+    ) -> Option<(T, Vec<NodeRef>)> {
+        let ask = |holder: NodeRef| self.call(holder.address, request);
+        let mut replies: FuturesUnordered<_> = self.holders(pack).into_iter().map(ask).collect();
+        let (mut contents, mut agreed, mut sound_holders) = (None, None, Vec::new());
+        while sound_holders.len() < enough {
+            let limit = if sound_holders.is_empty() {
+                Duration::MAX
+            } else {
+                self.health.fetches.hedge_delay()
+            };
+            let Ok(Some(reply)) = timeout(limit, replies.next()).await else { break };
+            let Ok(Some(reply)) = reply else { continue };
+            if digest(&reply.contents).is_some_and(|digest| *agreed.get_or_insert(digest) == digest)
+            {
+                sound_holders.extend(
+                    reply.sound_holder.filter(|sound_holder| !sound_holders.contains(sound_holder)),
+                );
+                contents = Some(reply.contents);
             }
-            unfound.extend(self.catalog.add(found).await?);
         }
+        Some((contents?, sound_holders))
+    }
+
+    /// Holds packs that the caller has hints for. Any that are too new for their holders to have
+    /// reported them are added to the catalog, which only a node may do. Returns the packs that
+    /// could not be found.
+    pub async fn hold_hinted(&self, packs: Vec<PackId>) -> Result<Vec<PackId>> {
+        let unreported = self.catalog.hold(packs).await?.missing;
+        let (mut found, mut unfound) = (Vec::new(), Vec::new());
+        let has_one = |copies: &ReportedCopies| !copies.sound.is_empty();
+        for (pack, copies) in self.count_copies(&unreported, HOLDERS_TIMEOUT, has_one).await {
+            match (copies.holders(), copies.facts) {
+                (holders, Some(facts)) => {
+                    found.push(PackReport { facts, holders, names: Vec::new() })
+                }
+                (_, None) => unfound.push(pack),
+            }
+        }
+        unfound.extend(self.catalog.add(found).await?);
         Ok(unfound)
     }
 }

@@ -2,43 +2,53 @@
 
 mod catalog;
 mod choose;
+mod count_copies;
 mod fetch;
-mod health;
 mod locate;
+mod missing;
+mod peer_health;
+mod proxy;
 mod shards;
 mod ship;
 
 use std::{
+    collections::BTreeSet,
     net::SocketAddr,
     sync::{Arc, atomic::AtomicU64},
     time::Duration,
 };
 
-pub(crate) use catalog::{Catalog, Held, facts};
+pub(crate) use catalog::{CatalogClient, HoldOutcome, facts};
 pub(crate) use choose::Preference;
-pub(crate) use fetch::{Gone, Wanted};
+pub(crate) use count_copies::ReportedCopies;
+pub(crate) use fetch::{FetchFailure, WantedRecords};
 use kiln_net::{Call, NetError, Network};
+use kiln_protocol::RosterEntry;
 use kiln_types::{NodeId, NodeInfo, PackId};
-pub use shards::{Referred, Shards};
-pub(crate) use ship::{Goal, Shipment};
+pub use shards::Shards;
+pub(crate) use ship::{CopyGoal, Shipment};
+use tokio::sync::watch;
 
-use crate::Tuning;
+use crate::{StoreError, Tuning};
 
-/// The network notices a silent peer sooner. This is for one whose disk hangs.
+/// The network layer notices a silent peer sooner than this. This timeout is for a peer whose disk
+/// hangs.
 const CALL_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub(crate) struct Cluster {
-    pub catalog: Catalog,
+    pub catalog: CatalogClient,
     pub runtime: tokio::runtime::Handle,
     pub tuning: Tuning,
     /// Where this process listens, if it is a node.
     pub address: Option<SocketAddr>,
     pub sent_bytes: AtomicU64,
     pub network: Network,
+    pub missing: missing::MissingTracker,
     /// Odd, and different in each process. It spreads readers over holders.
     salt: u64,
-    health: health::Health,
+    health: peer_health::PeerHealth,
     locations: locate::Locations,
+    proxy: proxy::ProxyClient,
 }
 
 impl Cluster {
@@ -48,17 +58,21 @@ impl Cluster {
         runtime: tokio::runtime::Handle,
         tuning: Tuning,
         address: Option<SocketAddr>,
+        proxy: watch::Receiver<Option<SocketAddr>>,
+        down: watch::Receiver<Arc<BTreeSet<SocketAddr>>>,
     ) -> Arc<Self> {
         Arc::new(Self {
-            catalog: Catalog::new(shards, tuning.patience()),
+            catalog: CatalogClient::new(shards, tuning.patience()),
             runtime,
             tuning,
             address,
             sent_bytes: AtomicU64::new(0),
             network,
+            missing: missing::MissingTracker::default(),
             salt: rand::random::<u64>() | 1,
-            health: health::Health::default(),
+            health: peer_health::PeerHealth::new(down),
             locations: locate::Locations::default(),
+            proxy: proxy::ProxyClient::new(proxy),
         })
     }
 
@@ -67,7 +81,20 @@ impl Cluster {
         reply.unwrap_or(Err(NetError::Silent)).inspect_err(|_| self.health.suspect(to))
     }
 
-    /// Has a peer that was slow tried last, for a while.
+    /// Raises the replication factor of the packs that an object needs. The packs that those merely
+    /// refer to are raised in the background, since anyone can put a long chain of references below
+    /// a pack.
+    pub async fn raise_copies_of_needed(
+        self: &Arc<Self>,
+        packs: Vec<PackId>,
+        copies: u8,
+    ) -> Result<(), StoreError> {
+        let (this, rest) = (self.clone(), self.catalog.raise_copies_of_layer(packs, copies).await?);
+        self.runtime.spawn(async move { this.catalog.raise_copies(rest, copies).await });
+        Ok(())
+    }
+
+    /// Marks a peer that was slow or failed, so that it is tried last for a while.
     pub fn suspect(&self, peer: SocketAddr) {
         self.health.suspect(peer);
     }
@@ -76,7 +103,7 @@ impl Cluster {
         self.health.is_suspect(peer)
     }
 
-    /// Gives `work` up after `limit`. Unlike Tokio's timeout, it can be used on any thread.
+    /// Runs `work` with a timeout. Unlike Tokio's timeout, this can be used on any thread.
     pub async fn within<T>(&self, limit: Duration, work: impl Future<Output = T>) -> Option<T> {
         let timeout = {
             let _context = self.runtime.enter();
@@ -86,10 +113,11 @@ impl Cluster {
     }
 }
 
-/// Orders nodes differently for each pack, and the same way in every process.
+/// Rendezvous hashing: orders nodes differently for each pack, and the same way in every process.
 ///
-/// An upload's scattered copy goes to a node that comes before its stripes' in this order, and readers
-/// try holders in this order. So they prefer it without being told which it is.
+/// An upload's scattered copy goes to a node that ranks ahead of the holders of its stripes, and
+/// readers try holders in this order. So they prefer the scattered copy without being told which it
+/// is.
 pub(crate) fn rank(pack: PackId, node: NodeId) -> [u8; 32] {
     blake3::Hasher::new().update(&pack.0).update(&node.0).finalize().into()
 }
@@ -98,4 +126,12 @@ pub(crate) fn ranked(pack: PackId, nodes: &[NodeInfo]) -> Vec<&NodeInfo> {
     let mut nodes: Vec<_> = nodes.iter().collect();
     nodes.sort_by_cached_key(|info| rank(pack, info.node.id));
     nodes
+}
+
+/// The nodes that are up, in the order in which to give them work on a pack. Quarantined nodes may
+/// be unreachable, so they come last.
+pub(crate) fn candidates(pack: PackId, roster: &[RosterEntry]) -> Vec<&NodeInfo> {
+    let mut up = Vec::from_iter(roster.iter().filter(|it| it.is_up()));
+    up.sort_by_cached_key(|it| (it.quarantined, rank(pack, it.info.node.id)));
+    up.into_iter().map(|it| &it.info).collect()
 }

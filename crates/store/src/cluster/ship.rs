@@ -1,4 +1,4 @@
-//! Gets one pack fsynced on enough nodes, going round those that are dead, slow or full.
+//! Gets one pack fsynced on enough nodes, skipping those that are dead, slow or full.
 
 use std::{
     collections::BTreeSet,
@@ -10,28 +10,28 @@ use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered}
 use kiln_types::{NodeInfo, NodeRef};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{Cluster, ranked};
+use super::{Cluster, candidates};
 use crate::{
     StoreError,
     disk::Disk,
     error::Result,
-    wire::{Keep, KeepError},
+    wire::{WritePack, WritePackError},
 };
 
-/// If this many nodes in a row are full, the cluster is taken to be.
+/// If this many nodes in a row are full, the whole cluster is assumed to be full.
 const MAX_TRIES: usize = 48;
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
 
-/// A node is given time to write at this rate before it is thought slow.
+/// A node counts as slow only after it has had the time to write the pack at this rate.
 const SLOW_BYTES_PER_S: f64 = 10e6;
 
-/// How many holders a pack is to have. It aims for the number in its manifest.
+/// When a shipment may stop. It aims for the number of copies in the pack's manifest.
 #[derive(Clone, Copy)]
-pub(crate) struct Goal {
-    /// Fewer than this is failure.
+pub(crate) struct CopyGoal {
+    /// The shipment fails if it gets fewer copies than this.
     pub least: usize,
     /// Whether to wait for slow nodes, for the sake of more than `least`.
-    pub is_patient: bool,
+    pub waits_for_slow_nodes: bool,
 }
 
 /// One pack on its way to its holders.
@@ -39,22 +39,22 @@ pub(crate) struct Shipment<'a> {
     cluster: &'a Cluster,
     /// This process's own disk, if it has one.
     own: Option<(NodeRef, &'a Arc<Disk>)>,
-    request: Keep,
-    goal: Goal,
+    request: WritePack,
+    goal: CopyGoal,
     /// Receipts, each with its machine.
-    kept: Vec<(NodeRef, String)>,
-    /// Why nodes did not keep it, in the last pass.
-    refusals: Vec<KeepError>,
+    receipts: Vec<(NodeRef, String)>,
+    /// Why nodes did not store the pack, in the latest pass.
+    refusals: Vec<WritePackError>,
 }
 
 impl<'a> Shipment<'a> {
     pub fn new(
         cluster: &'a Cluster,
         own: Option<(NodeRef, &'a Arc<Disk>)>,
-        request: Keep,
-        goal: Goal,
+        request: WritePack,
+        goal: CopyGoal,
     ) -> Self {
-        Self { cluster, own, request, goal, kept: Vec::new(), refusals: Vec::new() }
+        Self { cluster, own, request, goal, receipts: Vec::new(), refusals: Vec::new() }
     }
 
     /// Tries `preferred` in order, and then the whole roster. Returns the holders' receipts.
@@ -66,28 +66,30 @@ impl<'a> Shipment<'a> {
             (self.request.pack.manifest.id, Instant::now() + self.cluster.tuning.patience());
         let mut is_durable = self.pass(preferred).await;
         while !is_durable {
+            self.check_quota()?;
             let roster = self.cluster.catalog.roster().await?;
-            let is_any_down = roster.iter().any(|(_, is_up)| !is_up);
-            let up: Vec<_> = roster.into_iter().filter(|it| it.1).map(|it| it.0).collect();
-            is_durable = self.pass(ranked(pack, &up)).await;
+            let is_any_down = roster.iter().any(|it| !it.is_up());
+            is_durable = self.pass(candidates(pack, &roster)).await;
             if !is_durable {
-                self.check_hope(deadline, is_any_down)?;
+                self.check_worth_retrying(deadline, is_any_down)?;
                 sleep(RETRY_PAUSE).await;
             }
         }
-        let holders: Vec<_> = self.kept.into_iter().map(|(holder, _)| holder).collect();
+        let holders: Vec<_> = self.receipts.into_iter().map(|(holder, _)| holder).collect();
         self.cluster.learn(pack, holders.iter().copied());
         Ok(holders)
     }
 
-    /// "Full" fails a task for good. So it is never said while a node that is up may have room, and
-    /// nodes that are down or failing are waited for first.
-    fn check_hope(&self, deadline: Instant, is_any_down: bool) -> Result<()> {
-        let full_count = self.refusals.iter().filter(|&it| *it == KeepError::Full).count();
-        let may_have_room = |it: &_| matches!(it, KeepError::Busy | KeepError::Unreachable(_));
+    /// Returns an error if the shipment should give up. [`StoreError::Full`] fails a put, and
+    /// eventually a task. So it is never returned while a live node may have room, and nodes that
+    /// are down or failing are waited for until the deadline.
+    fn check_worth_retrying(&self, deadline: Instant, is_any_down: bool) -> Result<()> {
+        let full_count = self.refusals.iter().filter(|&it| *it == WritePackError::Full).count();
+        let may_have_room =
+            |it: &_| matches!(it, WritePackError::Busy | WritePackError::Unreachable(_));
         let is_late = Instant::now() >= deadline;
-        let is_plain = full_count == self.refusals.len() && !is_any_down;
-        if full_count > 0 && (is_plain || is_late && !self.refusals.iter().any(may_have_room)) {
+        let are_all_full = full_count == self.refusals.len() && !is_any_down;
+        if full_count > 0 && (are_all_full || is_late && !self.refusals.iter().any(may_have_room)) {
             return Err(StoreError::Full);
         }
         let reason = self.refusals.last().map_or("too few are up".into(), ToString::to_string);
@@ -95,65 +97,78 @@ impl<'a> Shipment<'a> {
         if is_late { Err(StoreError::Unavailable(reason())) } else { Ok(()) }
     }
 
+    /// A user who is over their quota is refused at once, since no other node would answer otherwise.
+    fn check_quota(&self) -> Result<()> {
+        self.refusals.iter().try_for_each(|refusal| match refusal {
+            WritePackError::OverQuota(over) => Err(StoreError::OverQuota(over.clone())),
+            _ => Ok(()),
+        })
+    }
+
     /// Offers the pack to each of `untried` at most once. Returns whether it is durable.
     async fn pass(&mut self, mut untried: Vec<&NodeInfo>) -> bool {
-        let Self { cluster, own, request, goal, kept, refusals } = self;
-        let (cluster, health, Goal { least, is_patient }) = (*cluster, &cluster.health, *goal);
-        let machines = untried.iter().map(|it| &it.machine).chain(kept.iter().map(|it| &it.1));
+        let Self { cluster, own, request, goal, receipts, refusals } = self;
+        let (cluster, health, CopyGoal { least, waits_for_slow_nodes }) =
+            (*cluster, &cluster.health, *goal);
+        let machines = untried.iter().map(|it| &it.machine).chain(receipts.iter().map(|it| &it.1));
         let least_machines = machines.collect::<BTreeSet<_>>().len().min(least);
-        let is_durable = |kept: &[(NodeRef, String)]| {
-            kept.len() >= least
-                && kept.iter().map(|it| &it.1).collect::<BTreeSet<_>>().len() >= least_machines
+        let is_durable = |receipts: &[(NodeRef, String)]| {
+            receipts.len() >= least
+                && receipts.iter().map(|it| &it.1).collect::<BTreeSet<_>>().len() >= least_machines
         };
         let copies = usize::from(request.pack.manifest.copies).max(least);
         let allowance = Duration::from_secs_f64(request.pack.data.len() as f64 / SLOW_BYTES_PER_S);
-        let allowance = if is_patient { allowance + Duration::from_secs(3) } else { allowance };
-        untried.retain(|info| kept.iter().all(|(holder, _)| holder.id != info.node.id));
+        let allowance =
+            if waits_for_slow_nodes { allowance + Duration::from_secs(3) } else { allowance };
+        untried.retain(|info| receipts.iter().all(|(holder, _)| holder.id != info.node.id));
         untried.sort_by_cached_key(|info| health.is_suspect(info.node.address));
         refusals.clear();
 
         let mut calls = FuturesUnordered::new();
-        // Nodes that have been asked, and have not yet been slow.
-        let mut hopeful = Vec::<&NodeInfo>::new();
-        while !(kept.len() >= copies && is_durable(kept)) {
+        // The nodes that have been asked, and have neither answered nor been slow yet.
+        let mut in_flight = Vec::<&NodeInfo>::new();
+        while !(receipts.len() >= copies && is_durable(receipts)) {
             while refusals.len() < MAX_TRIES
-                && let Some(next) = choose(&mut untried, kept, &hopeful, copies, least_machines)
+                && !matches!(refusals.last(), Some(WritePackError::OverQuota(_)))
+                && let Some(next) =
+                    choose(&mut untried, receipts, &in_flight, copies, least_machines)
             {
-                hopeful.push(next);
+                in_flight.push(next);
                 calls.push(offer(cluster, *own, request, next));
             }
-            let is_awaited = |info: &&NodeInfo| is_patient || !health.is_suspect(info.node.address);
-            if is_durable(kept) && !hopeful.iter().any(is_awaited) {
+            let is_awaited =
+                |info: &&NodeInfo| waits_for_slow_nodes || !health.is_suspect(info.node.address);
+            if is_durable(receipts) && !in_flight.iter().any(is_awaited) {
                 break;
             }
             match within(health.keeps.hedge_delay() + allowance, calls.next()).await {
                 Some(None) => break,
                 Some(Some((info, outcome))) => {
-                    hopeful.retain(|other| other.node != info.node);
-                    // Packs that went round a suspect would break up the stripes that placement
-                    // relies on.
-                    if is_patient && outcome.is_ok() {
+                    in_flight.retain(|other| other.node != info.node);
+                    // A suspect that answers is trusted again at once. Otherwise later packs would
+                    // avoid it, and break up the stripes that placement relies on.
+                    if waits_for_slow_nodes && outcome.is_ok() {
                         health.clear(info.node.address);
                     }
                     match outcome {
-                        Ok(holder) => kept.push((holder, info.machine.clone())),
+                        Ok(holder) => receipts.push((holder, info.machine.clone())),
                         Err(refusal) => refusals.push(refusal),
                     }
                 }
                 None => {
-                    hopeful.drain(..).for_each(|slow| health.suspect(slow.node.address));
-                    if !is_patient && is_durable(kept) {
+                    in_flight.drain(..).for_each(|slow| health.suspect(slow.node.address));
+                    if !waits_for_slow_nodes && is_durable(receipts) {
                         break;
                     }
                 }
             }
         }
-        is_durable(kept)
+        is_durable(receipts)
     }
 }
 
-/// Waits in parts, so that a stall of this process's own uses up only one of them, and does not
-/// make every node look slow.
+/// Like `timeout`, but waits in several parts. A stall of this process then uses up only one part,
+/// and does not make every node look slow.
 async fn within<T>(limit: Duration, mut future: impl Future<Output = T> + Unpin) -> Option<T> {
     const PARTS: u32 = 4;
     for _ in 0..PARTS {
@@ -167,14 +182,14 @@ async fn within<T>(limit: Duration, mut future: impl Future<Output = T> + Unpin)
 /// The next node to ask, if another is needed: the first on a machine that has no copy yet.
 fn choose<'n>(
     untried: &mut Vec<&'n NodeInfo>,
-    kept: &[(NodeRef, String)],
-    hopeful: &[&NodeInfo],
+    receipts: &[(NodeRef, String)],
+    in_flight: &[&NodeInfo],
     copies: usize,
     least_machines: usize,
 ) -> Option<&'n NodeInfo> {
     let used: BTreeSet<_> =
-        kept.iter().map(|it| &it.1).chain(hopeful.iter().map(|it| &it.machine)).collect();
-    let needs_copy = kept.len() + hopeful.len() < copies;
+        receipts.iter().map(|it| &it.1).chain(in_flight.iter().map(|it| &it.machine)).collect();
+    let needs_copy = receipts.len() + in_flight.len() < copies;
     let needs_machine = needs_copy || used.len() < least_machines;
     let elsewhere = untried.iter().position(|info| needs_machine && !used.contains(&info.machine));
     let index = elsewhere.or((needs_copy && !untried.is_empty()).then_some(0))?;
@@ -184,24 +199,24 @@ fn choose<'n>(
 fn offer<'a>(
     cluster: &'a Cluster,
     own: Option<(NodeRef, &'a Arc<Disk>)>,
-    request: &'a Keep,
+    request: &'a WritePack,
     to: &'a NodeInfo,
-) -> BoxFuture<'a, (&'a NodeInfo, Result<NodeRef, KeepError>)> {
+) -> BoxFuture<'a, (&'a NodeInfo, Result<NodeRef, WritePackError>)> {
     let outcome = async move {
         if let Some((me, disk)) = own.filter(|(me, _)| me.id == to.node.id) {
-            return disk.keep(request.pack.clone()).await.map(|()| me);
+            return disk.write_pack(request.pack.clone()).await.map(|()| me);
         }
         let sent = Instant::now();
         cluster.sent_bytes.fetch_add(request.pack.data.len() as u64, Relaxed);
         let reply = cluster.call(to.node.address, request).await;
-        let holder =
-            reply.map_err(|error| KeepError::Unreachable(format!("{}: {error}", to.name)))??;
+        let holder = reply
+            .map_err(|error| WritePackError::Unreachable(format!("{}: {error}", to.name)))??;
         cluster.health.keeps.record(sent.elapsed());
         match holder.id == to.node.id {
             true => Ok(holder),
-            false => Err(KeepError::Failed(format!("another node has {}'s address", to.name))),
+            false => Err(WritePackError::Failed(format!("another node has {}'s address", to.name))),
         }
     };
-    let suspect = move |_: &KeepError| cluster.health.suspect(to.node.address);
+    let suspect = move |_: &WritePackError| cluster.health.suspect(to.node.address);
     outcome.map(move |outcome| (to, outcome.inspect_err(suspect))).boxed()
 }

@@ -5,44 +5,44 @@ use std::{
     sync::{Arc, Weak, mpsc},
 };
 
-use kiln_format::{Manifest, Pack};
+use kiln_format::{Pack, PackManifest};
 use kiln_types::PackId;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
-use super::{Condition, Copy, Disk, Event, segment::Appender};
-use crate::wire::KeepError;
+use super::{Condition, Disk, DiskEvent, PackCopy, segment::Appender};
+use crate::wire::WritePackError;
 
 const SEGMENT_BYTES: u64 = 256 << 20;
 const BATCH_BYTES: u64 = 16 << 20;
 const QUEUE_BYTES: usize = 128 << 20;
 
-pub(super) struct Queue {
-    writes: mpsc::Sender<Write>,
+pub(super) struct CommitQueue {
+    writes: mpsc::Sender<PackWrite>,
     room: Arc<Semaphore>,
 }
 
-struct Write {
+struct PackWrite {
     pack: Pack,
-    done: oneshot::Sender<Result<(), KeepError>>,
+    done: oneshot::Sender<Result<(), WritePackError>>,
     _room: OwnedSemaphorePermit,
 }
 
 impl Disk {
     /// Succeeds only once `pack` is fsynced: a full disk or a failed fsync is never a copy.
-    pub async fn keep(self: &Arc<Self>, pack: Pack) -> Result<(), KeepError> {
-        let is_same = |copy: Arc<Copy>| copy.manifest == pack.manifest;
+    pub async fn write_pack(self: &Arc<Self>, pack: Pack) -> Result<(), WritePackError> {
+        let is_same = |copy: Arc<PackCopy>| copy.manifest == pack.manifest;
         if self.copy(pack.manifest.id).is_some_and(is_same) && self.has_sound(pack.manifest.id) {
             return Ok(());
         }
         if self.health.has_failed() {
-            return Err(KeepError::Failed("its disk has failed, or hangs".into()));
+            return Err(WritePackError::Failed("its disk has failed, or hangs".into()));
         }
-        let stopped = || KeepError::Failed("its writer has stopped".into());
+        let stopped = || WritePackError::Failed("its writer has stopped".into());
         let queue = self.committer.get_or_init(|| start(Arc::downgrade(self)));
         let queue = queue.as_ref().ok_or_else(stopped)?;
         let room = queue.room.clone().try_acquire_many_owned(size_bytes(&pack) as u32);
         let (done, outcome) = oneshot::channel();
-        let write = Write { pack, done, _room: room.or(Err(KeepError::Busy))? };
+        let write = PackWrite { pack, done, _room: room.or(Err(WritePackError::Busy))? };
         queue.writes.send(write).map_err(|_| stopped())?;
         outcome.await.map_err(|_| stopped())?
     }
@@ -52,50 +52,64 @@ impl Disk {
             && self.copy(pack).is_some_and(|copy| copy.condition() == Condition::Sound)
     }
 
-    fn commit(&self, appender: &mut Option<Appender>, waiting: Vec<Write>) {
+    fn commit(&self, appender: &mut Option<Appender>, waiting: Vec<PackWrite>) {
         let (mut spare_bytes, mut batch) = (self.spare_bytes(), Vec::new());
         for write in waiting {
-            if self.is_impostor(&write.pack.manifest, &batch) {
-                _ = write.done.send(Err(KeepError::Failed("another pack has that id".into())));
+            if self.has_id_conflict(&write.pack.manifest, &batch) {
+                _ = write.done.send(Err(WritePackError::Failed("another pack has that id".into())));
                 continue;
             }
-            // A mended copy takes the room of the one that it replaces.
-            let is_mend = self.copy(write.pack.manifest.id).is_some();
-            match spare_bytes.checked_sub(if is_mend { 0 } else { size_bytes(&write.pack) }) {
+            // A healed or pruned copy takes the room of the one that it replaces.
+            let is_replacement = self.copy(write.pack.manifest.id).is_some();
+            match spare_bytes.checked_sub(if is_replacement { 0 } else { size_bytes(&write.pack) })
+            {
                 Some(left_bytes) => {
                     spare_bytes = left_bytes;
                     batch.push(write);
                 }
-                None => _ = write.done.send(Err(KeepError::Full)),
+                None => _ = write.done.send(Err(WritePackError::Full)),
             }
         }
         if batch.is_empty() {
             return;
         }
-        self.cache.shrink_to(spare_bytes);
+        self.shrink_evictable(spare_bytes);
         let mut appended = self.health.watch(|| self.append(appender, &batch));
-        if appended.as_ref().is_err_and(is_full) && self.cache.size_bytes() > 0 {
-            self.cache.shrink_to(0);
+        // Something else has filled the disk. The cache goes first, and then the archive by halves.
+        while appended.as_ref().is_err_and(is_full) && self.evictable_bytes() > 0 {
+            match self.cache.size_bytes() {
+                0 => self.archive.shrink_to(self.archive.size_bytes() / 2),
+                _ => self.cache.shrink_to(0),
+            }
             appended = self.health.watch(|| self.append(appender, &batch));
         }
         let outcome = appended.map(|copies| self.announce(copies)).map_err(|error| {
             tracing::warn!(%error, "could not write packs");
-            if is_full(&error) { KeepError::Full } else { KeepError::Failed(error.to_string()) }
+            if is_full(&error) {
+                WritePackError::Full
+            } else {
+                WritePackError::Failed(error.to_string())
+            }
         });
         batch.into_iter().for_each(|write| _ = write.done.send(outcome.clone()));
     }
 
-    /// Ids are their writers' choice, so a client could offer other bytes under one that is taken.
-    fn is_impostor(&self, manifest: &Manifest, batch: &[Write]) -> bool {
+    /// Whether a different pack has the same id. Writers choose their packs' ids, so a client could
+    /// offer other bytes under one that is in use.
+    fn has_id_conflict(&self, manifest: &PackManifest, batch: &[PackWrite]) -> bool {
         let kept = self.copy(manifest.id);
         let batched = batch.iter().map(|write| &write.pack.manifest);
         let mut others = kept.iter().map(|copy| &copy.manifest).chain(batched);
-        others.any(|other| other.id == manifest.id && other != manifest)
+        others.any(|other| other.id == manifest.id && other.digest() != manifest.digest())
     }
 
-    fn append(&self, current: &mut Option<Appender>, batch: &[Write]) -> io::Result<Vec<Copy>> {
-        if current.take_if(|appender| !appender.is_undisturbed()).is_some() {
-            _ = self.events.send(Event::Disturbed);
+    fn append(
+        &self,
+        current: &mut Option<Appender>,
+        batch: &[PackWrite],
+    ) -> io::Result<Vec<PackCopy>> {
+        if current.take_if(|appender| !appender.is_unchanged()).is_some() {
+            _ = self.events.send(DiskEvent::SegmentChanged);
         }
         let roomy = current.take().filter(|appender| appender.len_bytes < SEGMENT_BYTES);
         let mut appender = roomy.map_or_else(|| Appender::create(&self.packs_dir), Ok)?;
@@ -104,17 +118,17 @@ impl Disk {
         Ok(copies)
     }
 
-    fn announce(&self, copies: Vec<Copy>) {
+    fn announce(&self, copies: Vec<PackCopy>) {
         for copy in copies {
             let pack = copy.manifest.id;
             self.install(copy);
-            _ = self.events.send(Event::Kept(pack));
+            _ = self.events.send(DiskEvent::Written(pack));
         }
     }
 }
 
-fn start(disk: Weak<Disk>) -> Option<Queue> {
-    let (writes, waiting) = mpsc::channel::<Write>();
+fn start(disk: Weak<Disk>) -> Option<CommitQueue> {
+    let (writes, waiting) = mpsc::channel::<PackWrite>();
     let run = move || {
         let mut appender = None;
         while let (Ok(first), Some(disk)) = (waiting.recv(), disk.upgrade()) {
@@ -129,10 +143,10 @@ fn start(disk: Weak<Disk>) -> Option<Queue> {
         }
     };
     std::thread::Builder::new().name("kiln-commit".into()).spawn(run).ok()?;
-    Some(Queue { writes, room: Arc::new(Semaphore::new(QUEUE_BYTES)) })
+    Some(CommitQueue { writes, room: Arc::new(Semaphore::new(QUEUE_BYTES)) })
 }
 
-/// At least what the pack will take on disk.
+/// An upper bound on the space that the pack will take on disk.
 fn size_bytes(Pack { manifest, data }: &Pack) -> u64 {
     (data.len() + 56 * manifest.slots.len() + 16 * manifest.refs.len() + 4200) as u64
 }

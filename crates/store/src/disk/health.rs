@@ -12,21 +12,22 @@ use tokio::{sync::Notify, time::sleep};
 
 use super::Disk;
 
-/// A hang is counted in this many steps, so that a pause of the whole process counts as just one.
-const LOOKS: u32 = 15;
-/// What a broken disk or file system says. A full one is sound.
+/// A hang is detected over this many checks, so that a pause of the whole process counts as just
+/// one of them.
+const HANG_CHECKS: u32 = 15;
+/// The errors that mean a broken disk or file system. A disk that is merely full is not broken.
 const BROKEN: [Errno; 4] = [Errno::IO, Errno::ROFS, Errno::UCLEAN, Errno::NXIO];
 
 #[derive(Default)]
-pub(crate) struct Health {
+pub(crate) struct DiskHealth {
     /// Goes up when a write begins and when it ends, so it is odd during one.
     progress: AtomicU64,
     began: Notify,
     has_failed: AtomicBool,
 }
 
-impl Health {
-    /// Runs one of the committer's writes.
+impl DiskHealth {
+    /// Runs one of the commit thread's writes, and notes whether it hangs or fails.
     pub fn watch<T>(&self, write: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
         self.progress.fetch_add(1, SeqCst);
         self.began.notify_one();
@@ -43,14 +44,20 @@ impl Health {
 
     /// Returns once a write has failed, or has taken `patience`. It sleeps while nothing is written.
     pub async fn until_failed(&self, patience: Duration) {
-        let (mut seen, mut looks) = (0, 0);
-        while looks < LOOKS && !self.has_failed() {
-            if looks == 0 {
+        let (mut seen, mut checks) = (0, 0);
+        while checks < HANG_CHECKS && !self.has_failed() {
+            if checks == 0 {
                 self.began.notified().await;
             }
-            sleep(patience / LOOKS).await;
+            sleep(patience / HANG_CHECKS).await;
             let before = std::mem::replace(&mut seen, self.progress.load(SeqCst));
-            looks = if seen == before { looks + 1 } else { 1 } * u32::from(is_writing(seen));
+            checks = if !is_writing(seen) {
+                0
+            } else if seen == before {
+                checks + 1
+            } else {
+                1
+            };
         }
         self.has_failed.store(true, SeqCst);
     }
@@ -62,7 +69,7 @@ fn is_writing(progress: u64) -> bool {
 
 impl Disk {
     /// Clears a failure if no write still hangs and a new one can be fsynced. It blocks.
-    pub fn try_again(&self) {
+    pub fn probe(&self) {
         let path = self.packs_dir.with_file_name("trial");
         let write = || {
             let mut file = File::create(&path)?;

@@ -1,5 +1,6 @@
-//! One node's disk: durable packs in append-only segments, and a cache in what room is left.
+//! One node's disk: durable packs in append-only segments, and an archive and a cache in what room is left.
 
+mod archive;
 mod cache;
 mod commit;
 mod health;
@@ -11,8 +12,8 @@ mod tests;
 use std::{
     collections::HashMap,
     fs::{self, File},
-    io::{self, IoSliceMut},
-    os::unix::fs::FileExt,
+    io,
+    os::{fd::AsRawFd, unix::fs::FileExt},
     path::{Path, PathBuf},
     sync::{
         Arc, OnceLock,
@@ -20,12 +21,12 @@ use std::{
     },
 };
 
+pub(crate) use archive::ArchiveUser;
 use bytes::Bytes;
-use kiln_format::{Hash, RecordKind};
-use kiln_types::PackId;
+use kiln_format::{Hash, Pack, RecordKind};
+use kiln_types::{PackId, RecordSet};
 use parking_lot::Mutex;
-use rustix::io::{ReadWriteFlags, preadv2};
-pub(crate) use segment::{Condition, Copy};
+pub(crate) use segment::{Condition, PackCopy};
 use tokio::{runtime::Handle, sync::mpsc, task::spawn_blocking};
 
 use crate::Stats;
@@ -33,26 +34,27 @@ use crate::Stats;
 /// The folder's name carries the version of the format.
 const PACKS_DIR: &str = "packs-v1";
 
-/// A change that the catalog should hear of. There is at most one of each for a copy.
-pub(crate) enum Event {
-    Kept(PackId),
+/// A change on the disk that the node must act on. Each is sent at most once for a copy.
+pub(crate) enum DiskEvent {
+    Written(PackId),
     Damaged(PackId),
-    /// A segment was cut short or removed under the running node.
-    Disturbed,
+    /// Something else truncated or removed a segment while the node was running.
+    SegmentChanged,
 }
 
 pub(crate) struct Disk {
     packs_dir: PathBuf,
     budget_bytes: u64,
     runtime: Handle,
-    events: mpsc::UnboundedSender<Event>,
-    copies: Mutex<HashMap<PackId, Arc<Copy>>>,
-    unread: Mutex<recover::Backlog>,
+    events: mpsc::UnboundedSender<DiskEvent>,
+    copies: Mutex<HashMap<PackId, Arc<PackCopy>>>,
+    unscanned: Mutex<recover::UnscannedSegments>,
     durable_bytes: AtomicU64,
-    /// Started by the first write.
-    committer: OnceLock<Option<commit::Queue>>,
-    cache: cache::Cache,
-    pub health: health::Health,
+    /// The queue of the commit thread, which the first write starts.
+    committer: OnceLock<Option<commit::CommitQueue>>,
+    archive: archive::PackArchive,
+    cache: cache::ChunkCache,
+    pub health: health::DiskHealth,
 }
 
 impl Disk {
@@ -61,7 +63,7 @@ impl Disk {
         dir: &Path,
         budget_bytes: u64,
         runtime: Handle,
-        events: mpsc::UnboundedSender<Event>,
+        events: mpsc::UnboundedSender<DiskEvent>,
     ) -> io::Result<Self> {
         let packs_dir = dir.join(PACKS_DIR);
         // A node with a full or failing disk can still compute, and read from others.
@@ -73,41 +75,47 @@ impl Disk {
             }
         }
         let disk = Self {
-            cache: cache::Cache::open(dir.join("cache"), budget_bytes),
+            archive: archive::PackArchive::open(dir.join("archive"), budget_bytes),
+            cache: cache::ChunkCache::open(dir.join("cache"), budget_bytes),
             packs_dir,
             budget_bytes,
             runtime,
             events,
             copies: Mutex::default(),
-            unread: Mutex::default(),
+            unscanned: Mutex::default(),
             durable_bytes: AtomicU64::new(0),
             committer: OnceLock::new(),
-            health: health::Health::default(),
+            health: health::DiskHealth::default(),
         };
         let paths = entries(&disk.packs_dir).map(|entry| entry.path());
-        disk.unread.lock().segments.extend(paths);
-        disk.read_unread();
+        disk.unscanned.lock().segments.extend(paths);
+        disk.retry_unscanned();
+        disk.cache.shrink_to(disk.cache_limit_bytes());
         Ok(disk)
     }
 
-    fn install(&self, copy: Copy) {
+    fn install(&self, copy: PackCopy) {
         self.durable_bytes.fetch_add(copy.size_bytes(), Relaxed);
         let replaced = self.copies.lock().insert(copy.manifest.id, Arc::new(copy));
-        replaced.inspect(|old| self.erase(old));
+        if let Some(old) = replaced {
+            self.erase(&old);
+        }
     }
 
     /// Deletes a pack. It blocks.
     pub fn remove(&self, pack: PackId) {
         let removed = self.copies.lock().remove(&pack);
-        removed.inspect(|old| self.erase(old));
+        if let Some(old) = removed {
+            self.erase(&old);
+        }
     }
 
-    fn erase(&self, copy: &Copy) {
+    fn erase(&self, copy: &PackCopy) {
         self.durable_bytes.fetch_sub(copy.size_bytes(), Relaxed);
         copy.erase();
     }
 
-    pub fn copy(&self, pack: PackId) -> Option<Arc<Copy>> {
+    pub fn copy(&self, pack: PackId) -> Option<Arc<PackCopy>> {
         self.copies.lock().get(&pack).cloned()
     }
 
@@ -115,9 +123,11 @@ impl Disk {
         self.copies.lock().keys().copied().collect()
     }
 
-    /// Reads all of a copy, to find whether it is sound. Returns how much it read. It blocks.
+    /// Reads the whole of a copy to find out whether it is sound, and returns how many bytes it
+    /// read. It blocks.
     ///
-    /// One that cannot be read is damaged. It is erased only once a whole one has been fsynced.
+    /// An unreadable copy counts as damaged. It is erased only once a sound replacement has been
+    /// fsynced.
     pub fn check(&self, pack: PackId) -> u64 {
         let Some(copy) = self.copy(pack) else { return 0 };
         match copy.count_faults() {
@@ -127,43 +137,88 @@ impl Disk {
         copy.size_bytes()
     }
 
-    fn found_damage(&self, copy: &Copy) {
-        if copy.fail_check() {
+    fn found_damage(&self, copy: &PackCopy) {
+        // A copy that has been replaced or removed may have been erased under its reader.
+        let is_current = self.copy(copy.manifest.id).is_some_and(|it| std::ptr::eq(&*it, copy));
+        if is_current && copy.fail_check() {
             tracing::warn!(pack = %copy.manifest.id, "found damage in a pack");
-            _ = self.events.send(Event::Damaged(copy.manifest.id));
+            _ = self.events.send(DiskEvent::Damaged(copy.manifest.id));
         }
     }
 
     /// Whether a record seems to be here, without reading it.
     pub fn has(&self, pack: PackId, hash: &Hash) -> bool {
-        self.copies.lock().contains_key(&pack) || self.cache.find(hash).is_some()
+        self.copies.lock().contains_key(&pack) || self.is_cached(hash)
     }
 
     /// A record from a pack or the cache. Promise 3, true bytes: it is verified on every read.
     pub async fn record(&self, pack: PackId, kind: RecordKind, hash: &Hash) -> Option<Bytes> {
-        if let Some(copy) = self.copy(pack)
-            && let Some(slot) = copy.manifest.slot(hash).filter(|slot| slot.kind() == kind)
-        {
-            match self.read(copy.extent(slot)).await {
-                Some(record) if slot.verifies(&record) => return Some(record),
-                _ => self.found_damage(&copy),
-            }
-        }
-        let extent = self.cache.find(hash).filter(|_| kind == RecordKind::Chunk)?;
-        let chunk = self.read(extent).await.filter(|chunk| kind.verifies(hash, chunk));
-        if chunk.is_none() {
-            self.cache.forget(hash);
-        }
-        chunk
+        self.read_record(pack, kind, hash, true).await
     }
 
-    /// Stays on the caller's thread if the kernel has the bytes in memory.
-    async fn read(&self, extent: Extent) -> Option<Bytes> {
-        let mut bytes = vec![0; extent.len_bytes];
-        let buffers = &mut [IoSliceMut::new(&mut bytes)];
-        if preadv2(&extent.file, buffers, extent.offset, ReadWriteFlags::NOWAIT)
-            == Ok(extent.len_bytes)
+    /// Like [`Self::record`], but skips verification where it can. Use it only for records that are
+    /// sent to another node, which verifies them.
+    pub async fn unverified_record(
+        &self,
+        pack: PackId,
+        kind: RecordKind,
+        hash: &Hash,
+    ) -> Option<Bytes> {
+        self.read_record(pack, kind, hash, false).await
+    }
+
+    async fn read_record(
+        &self,
+        pack: PackId,
+        kind: RecordKind,
+        hash: &Hash,
+        verify: bool,
+    ) -> Option<Bytes> {
+        // If the copy is replaced during the read, its successor is read.
+        let mut tried = None;
+        while let Some(copy) =
+            self.copy(pack).filter(|it| !tried.iter().any(|old| Arc::ptr_eq(old, it)))
+            && let Some(slot) = copy.manifest.slot(hash).filter(|slot| slot.kind() == kind)
         {
+            // Only the holder can check a node's links against the pack's manifest.
+            let verify =
+                verify || kind == RecordKind::Node || copy.condition() == Condition::Damaged;
+            match self.read(copy.extent(slot)).await {
+                Some(record) if !verify || slot.verifies(&record) => return Some(record),
+                _ => self.found_damage(&copy),
+            }
+            tried = Some(copy);
+        }
+        let accept = |chunk: Bytes| (!verify || kind.verifies(hash, &chunk)).then_some(chunk);
+        match kind {
+            RecordKind::Chunk => self.cached(hash, accept).await,
+            RecordKind::Node => None,
+        }
+    }
+
+    /// Whether the cache seems to have a value for `key`.
+    pub fn is_cached(&self, key: &Hash) -> bool {
+        self.cache.find(key).is_some()
+    }
+
+    /// Reads a value from the cache and passes it through `verify`. A value that fails verification
+    /// is removed from the cache.
+    pub async fn cached<T>(
+        &self,
+        key: &Hash,
+        verify: impl FnOnce(Bytes) -> Option<T>,
+    ) -> Option<T> {
+        let verified = self.read(self.cache.find(key)?).await.and_then(verify);
+        if verified.is_none() {
+            self.cache.forget(key);
+        }
+        verified
+    }
+
+    /// Reads on the caller's thread if the bytes are in the page cache, and on a blocking thread
+    /// otherwise.
+    async fn read(&self, extent: Extent) -> Option<Bytes> {
+        if let Some(bytes) = extent.read_without_waiting() {
             return Some(bytes.into());
         }
         // A blocking thread that a guest's thread started would inherit its low priority.
@@ -171,24 +226,75 @@ impl Disk {
         Some(self.runtime.spawn(read).await.ok()?.ok()?.ok()?.into())
     }
 
-    /// Caches verified chunks, if there is room. It blocks.
-    pub fn cache(&self, chunks: &[(Hash, Bytes)]) {
-        self.cache.insert(chunks, self.spare_bytes());
+    /// Caches verified chunks by their hashes, or other values of no more than a chunk's size, if
+    /// there is room. It blocks.
+    pub fn cache(&self, values: &[(Hash, Bytes)]) {
+        self.cache.insert(values, self.cache_limit_bytes());
+    }
+
+    /// The most that the cache may hold at the moment.
+    pub fn cache_limit_bytes(&self) -> u64 {
+        self.spare_bytes().saturating_sub(self.archive.size_bytes())
+    }
+
+    /// Copies a pack that is about to be removed to the archive, if there is room. It blocks.
+    pub fn archive(&self, pack: PackId, user: ArchiveUser) {
+        let Some(copy) = self.copy(pack) else { return };
+        let Ok(whole) = copy.read_all() else { return };
+        let room_bytes = self.room_bytes().saturating_add(copy.size_bytes());
+        if self.archive.insert(&whole, user, archive_share(room_bytes)).is_ok() {
+            self.cache.shrink_to(room_bytes.saturating_sub(self.archive.size_bytes()));
+        }
+    }
+
+    /// Reads a pack without these records, and verifies the rest. It blocks.
+    pub fn read_without(&self, pack: PackId, records: &RecordSet) -> Option<Pack> {
+        let copy = self.copy(pack)?;
+        let pruned = copy.read_all().ok().and_then(|whole| whole.without(records).ok());
+        if pruned.is_none() {
+            self.found_damage(&copy);
+        }
+        pruned
+    }
+
+    /// A pack from the archive, verified. It blocks.
+    pub fn read_archived(&self, pack: PackId) -> Option<(Pack, ArchiveUser)> {
+        self.archive.read(pack)
+    }
+
+    /// Deletes a pack from the archive. It blocks.
+    pub fn remove_archived(&self, pack: PackId) {
+        self.archive.remove(pack);
+    }
+
+    /// Has the archive and the cache take no more than `limit_bytes` together. It blocks.
+    fn shrink_evictable(&self, limit_bytes: u64) {
+        self.archive.shrink_to(archive_share(limit_bytes));
+        self.cache.shrink_to(limit_bytes.saturating_sub(self.archive.size_bytes()));
+    }
+
+    fn evictable_bytes(&self) -> u64 {
+        self.archive.size_bytes() + self.cache.size_bytes()
     }
 
     fn spare_bytes(&self) -> u64 {
         self.budget_bytes.saturating_sub(self.durable_bytes.load(Relaxed))
     }
 
-    pub fn stats(&self) -> Stats {
+    /// How many more bytes of packs would fit, within both the budget and the disk's free space.
+    fn room_bytes(&self) -> u64 {
         let free = self.packs_dir.ancestors().find_map(|dir| rustix::fs::statvfs(dir).ok());
         let free_bytes = free.map_or(u64::MAX, |it| it.f_bavail.saturating_mul(it.f_frsize));
-        let room_bytes = self.spare_bytes().min(free_bytes.saturating_add(self.cache.size_bytes()));
+        self.spare_bytes().min(free_bytes.saturating_add(self.evictable_bytes()))
+    }
+
+    pub fn stats(&self) -> Stats {
+        let room_bytes = self.room_bytes();
         let copies = self.copies.lock();
         let damaged = copies.values().filter(|copy| copy.condition() == Condition::Damaged);
         Stats {
             durable_bytes: self.durable_bytes.load(Relaxed),
-            cache_bytes: self.cache.size_bytes(),
+            cache_bytes: self.evictable_bytes(),
             budget_bytes: self.budget_bytes,
             room_bytes,
             packs: copies.len() as u64,
@@ -196,6 +302,11 @@ impl Disk {
             ..Stats::default()
         }
     }
+}
+
+/// The archive leaves a quarter of the spare room to the cache.
+fn archive_share(spare_bytes: u64) -> u64 {
+    spare_bytes / 4 * 3
 }
 
 /// Some bytes of an open file.
@@ -206,6 +317,23 @@ struct Extent {
 }
 
 impl Extent {
+    /// `None` unless the kernel has all of the bytes in memory.
+    #[allow(unsafe_code, reason = "rustix's `preadv2` takes only a buffer that has been zeroed")]
+    fn read_without_waiting(&self) -> Option<Vec<u8>> {
+        let (mut bytes, offset) =
+            (Vec::<u8>::with_capacity(self.len_bytes), self.offset.try_into().ok()?);
+        let buffer = libc::iovec { iov_base: bytes.as_mut_ptr().cast(), iov_len: self.len_bytes };
+        // SAFETY: the file is open, and `buffer` is within the capacity of `bytes`.
+        let count =
+            unsafe { libc::preadv2(self.file.as_raw_fd(), &buffer, 1, offset, libc::RWF_NOWAIT) };
+        if usize::try_from(count) != Ok(self.len_bytes) {
+            return None;
+        }
+        // SAFETY: the kernel has just written that many.
+        unsafe { bytes.set_len(self.len_bytes) };
+        Some(bytes)
+    }
+
     fn read(&self) -> io::Result<Vec<u8>> {
         let mut bytes = vec![0; self.len_bytes];
         self.file.read_exact_at(&mut bytes, self.offset).map(|()| bytes)

@@ -1,40 +1,41 @@
-//! Finds the packs that earlier runs wrote.
+//! Finds the packs that earlier runs of the node wrote.
 //!
-//! A read that fails says nothing about the bytes. So nothing is deleted because of one, and each
-//! scrub tries it again.
+//! A failed read says nothing about the bytes on the disk. So nothing is deleted because of one,
+//! and each scrub tries the read again.
 
 use std::{
     collections::hash_map::Entry, path::PathBuf, sync::Arc, sync::atomic::Ordering::Relaxed,
 };
 
 use super::{
-    Copy, Disk,
-    segment::{self, Unread},
+    Disk, PackCopy,
+    segment::{self, UnreadableSpot},
 };
 
-/// What has yet to be read.
+/// The segments, and the offsets within segments, that have not been read successfully yet.
 #[derive(Default)]
-pub(super) struct Backlog {
+pub(super) struct UnscannedSegments {
     pub segments: Vec<PathBuf>,
-    places: Vec<Unread>,
+    unreadable: Vec<UnreadableSpot>,
 }
 
 impl Disk {
-    /// Looks for copies wherever that has not yet been possible. It blocks.
-    pub fn read_unread(&self) {
-        let mut left = self.unread.lock();
-        let (Backlog { segments, places }, mut found) = (std::mem::take(&mut *left), Vec::new());
-        for place in places {
-            match place.retry() {
+    /// Looks for copies in everything that could not be read so far. It blocks.
+    pub fn retry_unscanned(&self) {
+        let mut left = self.unscanned.lock();
+        let (UnscannedSegments { segments, unreadable }, mut found) =
+            (std::mem::take(&mut *left), Vec::new());
+        for spot in unreadable {
+            match spot.retry() {
                 Ok(copy) => found.extend(copy),
-                Err(place) => left.places.push(place),
+                Err(spot) => left.unreadable.push(spot),
             }
         }
         for path in segments {
             match segment::scan(&path) {
-                Ok((copies, places)) => {
+                Ok((copies, unreadable)) => {
                     found.extend(copies);
-                    left.places.extend(places);
+                    left.unreadable.extend(unreadable);
                 }
                 Err(error) => {
                     tracing::warn!(?path, %error, "skipping an unreadable segment");
@@ -42,14 +43,15 @@ impl Disk {
                 }
             }
         }
-        left.places.extend(found.into_iter().filter_map(|copy| self.recover(copy)));
-        if !left.places.is_empty() {
-            tracing::warn!(count = left.places.len(), "some blocks of packs cannot be read");
+        left.unreadable.extend(found.into_iter().filter_map(|copy| self.recover(copy)));
+        if !left.unreadable.is_empty() {
+            tracing::warn!(count = left.unreadable.len(), "some blocks of packs cannot be read");
         }
     }
 
-    /// A crash while a pack was being mended leaves two copies, and one goes only if the other is whole.
-    fn recover(&self, copy: Copy) -> Option<Unread> {
+    /// Registers a copy that a scan found. A crash while a pack was being healed leaves two copies,
+    /// and one is erased only if the other is sound.
+    fn recover(&self, copy: PackCopy) -> Option<UnreadableSpot> {
         let other = match self.copies.lock().entry(copy.manifest.id) {
             Entry::Occupied(other) => other.get().clone(),
             Entry::Vacant(vacancy) => {

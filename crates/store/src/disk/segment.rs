@@ -1,9 +1,12 @@
-//! Segments: the append-only files that packs are kept in.
+//! Segments: the append-only files that packs are stored in.
 //!
 //! Each pack is a *frame* of `magic, manifest length, checksum, manifest, data`, padded to whole
-//! blocks. So a write never touches a block that holds confirmed data, a scan finds its footing
-//! again after damage, and a pack is deleted by punching a hole. The checksum covers the segment's
-//! random name and the frame's offset, so stored bytes that look like a frame are not taken for one.
+//! blocks. So a write never touches a block that holds confirmed data, a scan can resynchronise
+//! after damage, and a pack is deleted by punching a hole. The checksum covers the segment's random
+//! name and the frame's offset, so stored bytes that look like a frame are not mistaken for one.
+
+#[cfg(test)]
+mod fuzz;
 
 use std::{
     fs::{self, File},
@@ -15,7 +18,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use kiln_format::{Manifest, Pack, Slot};
+use kiln_format::{Pack, PackManifest, RecordSlot};
 use parking_lot::Mutex;
 use rustix::fs::{Advice, FallocateFlags, OFlags, SeekFrom, fadvise, fallocate, seek};
 
@@ -26,27 +29,29 @@ const MAGIC: [u8; 4] = *b"PACK";
 const PREFIX_BYTES: usize = 24;
 const MAX_MANIFEST_BYTES: usize = 1 << 20;
 
-struct Segment {
+struct SegmentFile {
     path: PathBuf,
     file: Arc<File>,
-    /// Its copies and unread places, and one more while it is being written or scanned.
-    user_count: Mutex<usize>,
+    /// Counts its copies and unreadable spots, plus one while it is being written or scanned. The
+    /// file is deleted at zero.
+    ref_count: Mutex<usize>,
 }
 
-impl Segment {
+impl SegmentFile {
     fn new(path: PathBuf, file: Arc<File>) -> Arc<Self> {
-        Arc::new(Self { path, file, user_count: Mutex::new(1) })
+        Arc::new(Self { path, file, ref_count: Mutex::new(1) })
     }
 
-    fn leave(&self) {
-        let mut user_count = self.user_count.lock();
-        *user_count -= 1;
-        if *user_count == 0 {
+    fn release(&self) {
+        let mut ref_count = self.ref_count.lock();
+        *ref_count -= 1;
+        if *ref_count == 0 {
             _ = fs::remove_file(&self.path);
         }
     }
 
-    /// An open file goes on working after it is unlinked, but would not survive a restart.
+    /// The file's length, or `None` if it has been unlinked. An unlinked file still works while it
+    /// is open, but would not survive a restart.
     fn linked_len_bytes(&self) -> Option<u64> {
         self.file.metadata().ok().filter(|it| it.nlink() > 0).map(|it| it.len())
     }
@@ -63,9 +68,9 @@ impl Segment {
         sum
     }
 
-    /// The manifest of the frame at `offset`, and where its data starts. `None` means that the bytes
-    /// there are no frame. An error means that nobody knows.
-    fn read_header(&self, offset: u64) -> io::Result<Option<(Manifest, u64)>> {
+    /// Returns the manifest of the frame at `offset`, and the offset of its data. `None` means that
+    /// no frame starts there. An error means that the disk could not say.
+    fn read_header(&self, offset: u64) -> io::Result<Option<(PackManifest, u64)>> {
         let read = |len_bytes| match (Extent { file: self.file.clone(), offset, len_bytes }).read()
         {
             Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Ok(Vec::new()),
@@ -76,10 +81,10 @@ impl Segment {
         Ok(manifest.map(|manifest| (manifest, offset + len_bytes as u64)))
     }
 
-    fn parse_header(&self, offset: u64, frame: &[u8]) -> Option<Manifest> {
+    fn parse_header(&self, offset: u64, frame: &[u8]) -> Option<PackManifest> {
         let (prefix, encoded) = frame.get(..header_len_bytes(frame)?)?.split_at(PREFIX_BYTES);
         let is_intact = prefix.ends_with(&self.checksum(offset, encoded));
-        let manifest: Manifest = postcard::from_bytes(is_intact.then_some(encoded)?).ok()?;
+        let manifest: PackManifest = postcard::from_bytes(is_intact.then_some(encoded)?).ok()?;
         manifest.check().ok().map(|()| manifest)
     }
 
@@ -121,24 +126,28 @@ fn header_len_bytes(frame: &[u8]) -> Option<usize> {
 /// What is known of a copy's bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Condition {
-    /// An earlier run of this node wrote it.
+    /// An earlier run of this node wrote it, and this run has not read it yet.
     Unchecked,
     Sound,
     Damaged,
 }
 
 /// This node's copy of a pack.
-pub(crate) struct Copy {
-    pub manifest: Manifest,
-    segment: Arc<Segment>,
+pub(crate) struct PackCopy {
+    pub manifest: PackManifest,
+    segment: Arc<SegmentFile>,
     offset: u64,
     data_offset: u64,
     condition: Mutex<Condition>,
 }
 
-impl Copy {
-    fn new(segment: &Arc<Segment>, offset: u64, (manifest, data_offset): (Manifest, u64)) -> Self {
-        *segment.user_count.lock() += 1;
+impl PackCopy {
+    fn new(
+        segment: &Arc<SegmentFile>,
+        offset: u64,
+        (manifest, data_offset): (PackManifest, u64),
+    ) -> Self {
+        *segment.ref_count.lock() += 1;
         let condition = Mutex::new(Condition::Unchecked);
         Self { manifest, segment: segment.clone(), offset, data_offset, condition }
     }
@@ -154,7 +163,7 @@ impl Copy {
         }
     }
 
-    /// Returns whether this is news.
+    /// Marks the copy as damaged. Returns false if it was already.
     pub(super) fn fail_check(&self) -> bool {
         std::mem::replace(&mut *self.condition.lock(), Condition::Damaged) != Condition::Damaged
     }
@@ -167,9 +176,16 @@ impl Copy {
         self.end_offset() - self.offset
     }
 
-    pub(super) fn extent(&self, slot: &Slot) -> Extent {
+    pub(super) fn extent(&self, slot: &RecordSlot) -> Extent {
         let offset = self.data_offset + u64::from(slot.offset_bytes);
         Extent { file: self.segment.file.clone(), offset, len_bytes: slot.len_bytes as usize }
+    }
+
+    /// The whole pack, unverified.
+    pub(super) fn read_all(&self) -> io::Result<Pack> {
+        let (file, len_bytes) = (self.segment.file.clone(), self.manifest.len_bytes as usize);
+        let data = Extent { file, offset: self.data_offset, len_bytes }.read()?.into();
+        Ok(Pack { manifest: self.manifest.clone(), data })
     }
 
     /// How many of its records are bad on disk, plus one if a restart would not find it.
@@ -177,76 +193,79 @@ impl Copy {
         let frame = self.segment.read_uncached(self.offset, self.size_bytes() as usize)?;
         let is_findable = self.segment.parse_header(self.offset, &frame).is_some();
         let data = frame.get((self.data_offset - self.offset) as usize..).unwrap_or_default();
-        let is_good = |slot: &Slot| data.get(slot.range()).is_some_and(|it| slot.verifies(it));
+        let is_good =
+            |slot: &RecordSlot| data.get(slot.range()).is_some_and(|it| slot.verifies(it));
         let bad = self.manifest.slots.iter().filter(|slot| !is_good(slot));
         Ok(bad.count() + usize::from(!is_findable))
     }
 
     /// Leaves the frame on disk, to be looked at again.
-    pub(super) fn set_aside(self) -> Unread {
-        Unread { segment: self.segment, offset: self.offset }
+    pub(super) fn set_aside(self) -> UnreadableSpot {
+        UnreadableSpot { segment: self.segment, offset: self.offset }
     }
 
-    /// It is not fsynced. If the pack reappears after a crash, it is collected again.
+    /// Frees the copy's space. This is not fsynced: if the pack reappears after a crash, it is
+    /// collected again.
     pub(super) fn erase(&self) {
         let punch = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
         if fallocate(&self.segment.file, punch, self.offset, self.size_bytes()).is_err() {
             _ = self.segment.file.write_all_at(&[0; PREFIX_BYTES], self.offset);
         }
-        self.segment.leave();
+        self.segment.release();
     }
 }
 
-/// A place where the disk failed to say whether a frame starts. It keeps its segment's file.
-pub(super) struct Unread {
-    segment: Arc<Segment>,
+/// An offset at which a read failed, so that a frame may or may not start there. It keeps its
+/// segment's file from being deleted.
+pub(super) struct UnreadableSpot {
+    segment: Arc<SegmentFile>,
     offset: u64,
 }
 
-impl Unread {
-    fn new(segment: &Arc<Segment>, offset: u64) -> Self {
-        *segment.user_count.lock() += 1;
+impl UnreadableSpot {
+    fn new(segment: &Arc<SegmentFile>, offset: u64) -> Self {
+        *segment.ref_count.lock() += 1;
         Self { segment: segment.clone(), offset }
     }
 
-    pub fn retry(self) -> Result<Option<Copy>, Self> {
+    pub fn retry(self) -> Result<Option<PackCopy>, Self> {
         let Ok(header) = self.segment.read_header(self.offset) else { return Err(self) };
-        let copy = header.map(|header| Copy::new(&self.segment, self.offset, header));
-        self.segment.leave();
+        let copy = header.map(|header| PackCopy::new(&self.segment, self.offset, header));
+        self.segment.release();
         Ok(copy)
     }
 }
 
 /// Finds the frames in an old segment, which is never written to again.
-pub(super) fn scan(path: &Path) -> io::Result<(Vec<Copy>, Vec<Unread>)> {
+pub(super) fn scan(path: &Path) -> io::Result<(Vec<PackCopy>, Vec<UnreadableSpot>)> {
     let file = File::options().read(true).write(true).open(path)?;
     let len_bytes = file.metadata()?.len();
     // The last run may have died before its fsync, and what is only in memory must not count.
     file.sync_data()?;
-    let segment = Segment::new(path.into(), Arc::new(file));
-    let (mut copies, mut unread, mut offset) = (Vec::new(), Vec::new(), 0);
+    let segment = SegmentFile::new(path.into(), Arc::new(file));
+    let (mut copies, mut unscanned, mut offset) = (Vec::new(), Vec::new(), 0);
     while offset < len_bytes {
         match segment.read_header(offset) {
             Ok(Some(header)) => {
-                let copy = Copy::new(&segment, offset, header);
+                let copy = PackCopy::new(&segment, offset, header);
                 offset = copy.end_offset();
                 copies.push(copy);
                 continue;
             }
             Ok(None) => {}
-            Err(_) => unread.push(Unread::new(&segment, offset)),
+            Err(_) => unscanned.push(UnreadableSpot::new(&segment, offset)),
         }
         let next = offset + BLOCK_BYTES;
         let past_hole = seek(&segment.file, SeekFrom::Data(next)).unwrap_or(next);
         offset = next.max(past_hole - past_hole % BLOCK_BYTES);
     }
-    segment.leave();
-    Ok((copies, unread))
+    segment.release();
+    Ok((copies, unscanned))
 }
 
 /// The segment that is being written.
 pub(super) struct Appender {
-    segment: Arc<Segment>,
+    segment: Arc<SegmentFile>,
     pub len_bytes: u64,
 }
 
@@ -255,7 +274,7 @@ impl Appender {
         fs::create_dir_all(dir)?;
         let path = dir.join(format!("{:016x}.seg", rand::random::<u64>()));
         let appender =
-            Self { segment: Segment::new(path.clone(), create_file(&path)?), len_bytes: 0 };
+            Self { segment: SegmentFile::new(path.clone(), create_file(&path)?), len_bytes: 0 };
         // The file's name must survive a power loss, and so must those of the folders above it,
         // which an earlier try or run may have made and never fsynced.
         for folder in dir.ancestors().take(3).filter(|it| it.exists()) {
@@ -265,26 +284,29 @@ impl Appender {
     }
 
     /// Whether the file is still as this left it.
-    pub fn is_undisturbed(&self) -> bool {
+    pub fn is_unchanged(&self) -> bool {
         self.segment.linked_len_bytes() == Some(self.len_bytes)
     }
 
     /// Writes the packs, and fsyncs once. After an error, nothing more may be appended.
-    pub fn append<'a>(&mut self, packs: impl Iterator<Item = &'a Pack>) -> io::Result<Vec<Copy>> {
+    pub fn append<'a>(
+        &mut self,
+        packs: impl Iterator<Item = &'a Pack>,
+    ) -> io::Result<Vec<PackCopy>> {
         let (start, mut copies) = (self.len_bytes, Vec::new());
         let written =
             packs.into_iter().try_for_each(|pack| self.write(pack).map(|it| copies.push(it)));
         if let Err(error) = written.and_then(|()| self.segment.file.sync_data()) {
             // After a failed fsync the kernel may serve bytes that the disk does not have.
-            copies.iter().for_each(Copy::erase);
+            copies.iter().for_each(PackCopy::erase);
             _ = self.segment.file.set_len(start);
             return Err(error);
         }
-        copies.iter().for_each(Copy::pass_check);
+        copies.iter().for_each(PackCopy::pass_check);
         Ok(copies)
     }
 
-    fn write(&mut self, pack: &Pack) -> io::Result<Copy> {
+    fn write(&mut self, pack: &Pack) -> io::Result<PackCopy> {
         let offset = self.len_bytes;
         let manifest = postcard::to_stdvec(&pack.manifest).map_err(io::Error::other)?;
         let len = (manifest.len() as u32).to_le_bytes();
@@ -298,12 +320,12 @@ impl Appender {
             self.segment.file.write_all_at(part, self.len_bytes)?;
             self.len_bytes += part.len() as u64;
         }
-        Ok(Copy::new(&self.segment, offset, (pack.manifest.clone(), data_offset)))
+        Ok(PackCopy::new(&self.segment, offset, (pack.manifest.clone(), data_offset)))
     }
 }
 
 impl Drop for Appender {
     fn drop(&mut self) {
-        self.segment.leave();
+        self.segment.release();
     }
 }

@@ -4,7 +4,7 @@ use kiln_format::{BlobBuilder, Chunk, Pack, Packer};
 use seccompiler::{BpfProgram, SeccompAction, SeccompFilter};
 
 use super::*;
-use crate::wire::KeepError;
+use crate::wire::WritePackError;
 
 const PACK: PackId = PackId([7; 16]);
 
@@ -39,13 +39,13 @@ fn a_failed_fsync_of_a_segment_or_its_folder_is_never_a_copy() {
         run(dir.path(), &[failing], async |disk| {
             // The second try must not take the first one's bytes for a copy.
             for _ in 0..2 {
-                assert!(matches!(disk.keep(pack()).await, Err(KeepError::Failed(_))));
+                assert!(matches!(disk.write_pack(pack()).await, Err(WritePackError::Failed(_))));
                 assert!(disk.copy(PACK).is_none());
             }
         });
         run(dir.path(), &[], async |disk| {
             assert!(disk.copy(PACK).is_none(), "a restart found what was never fsynced");
-            assert_eq!(disk.keep(pack()).await, Ok(()));
+            assert_eq!(disk.write_pack(pack()).await, Ok(()));
         });
     }
 }
@@ -53,7 +53,7 @@ fn a_failed_fsync_of_a_segment_or_its_folder_is_never_a_copy() {
 #[test]
 fn what_an_earlier_run_wrote_counts_only_once_this_one_has_fsynced_it() {
     let dir = tempfile::tempdir().unwrap();
-    run(dir.path(), &[], async |disk| disk.keep(pack()).await.unwrap());
+    run(dir.path(), &[], async |disk| disk.write_pack(pack()).await.unwrap());
     run(dir.path(), &[libc::SYS_fdatasync], async |disk| assert!(disk.copy(PACK).is_none()));
     run(dir.path(), &[], async |disk| assert!(disk.copy(PACK).is_some()));
 }
@@ -61,12 +61,12 @@ fn what_an_earlier_run_wrote_counts_only_once_this_one_has_fsynced_it() {
 #[test]
 fn a_read_error_at_start_up_deletes_nothing_and_the_copy_is_found_once_it_passes() {
     let dir = tempfile::tempdir().unwrap();
-    run(dir.path(), &[], async |disk| disk.keep(pack()).await.unwrap());
+    run(dir.path(), &[], async |disk| disk.write_pack(pack()).await.unwrap());
     let mut blinded = None;
     run(dir.path(), &[libc::SYS_pread64], async |disk| blinded = Some(disk));
     let disk = blinded.unwrap();
     assert!(disk.copy(PACK).is_none());
-    disk.read_unread();
+    disk.retry_unscanned();
     disk.check(PACK);
     assert!(disk.has_sound(PACK));
     run(dir.path(), &[], async |disk| assert!(disk.copy(PACK).is_some()));
@@ -76,7 +76,7 @@ fn a_read_error_at_start_up_deletes_nothing_and_the_copy_is_found_once_it_passes
 fn a_read_error_in_a_scrub_withdraws_a_copy_but_does_not_delete_it() {
     let dir = tempfile::tempdir().unwrap();
     let mut kept = None;
-    run(dir.path(), &[], async |disk| kept = disk.keep(pack()).await.ok().map(|()| disk));
+    run(dir.path(), &[], async |disk| kept = disk.write_pack(pack()).await.ok().map(|()| disk));
     let disk = kept.unwrap();
     run(tempfile::tempdir().unwrap().path(), &[libc::SYS_pread64], async |_| _ = disk.check(PACK));
     assert!(!disk.has_sound(PACK));
@@ -95,7 +95,7 @@ fn a_scrub_reads_the_disk_and_not_the_page_cache() {
     // Beside the test's binary, since the system's temporary folder may be in memory.
     let dir = tempfile::tempdir_in(std::env::current_exe().unwrap().parent().unwrap()).unwrap();
     run(dir.path(), &[], async |disk| {
-        disk.keep(pack()).await.unwrap();
+        disk.write_pack(pack()).await.unwrap();
         let file = disk.copy(PACK).unwrap().extent(&pack().manifest.slots[0]).file;
         let reads_the_disk = |read: &dyn Fn()| {
             let before = disk_reads();
@@ -107,4 +107,43 @@ fn a_scrub_reads_the_disk_and_not_the_page_cache() {
         disk.check(PACK);
         assert_eq!(reads_the_disk(&|| _ = disk.check(PACK)), can_tell);
     });
+}
+
+/// Until the hole is punched and on the disk, a power loss leaves the old frame, or any part of it.
+#[test]
+fn a_power_loss_at_any_step_of_pruning_leaves_a_sound_copy_of_what_is_in_use() {
+    let (mut packer, kept) = (Packer::new(PACK, 2), Chunk::new(vec![1; 20_000].into()));
+    for chunk in [&Chunk::new(vec![2; 20_000].into()), &kept] {
+        BlobBuilder::default().push(&mut packer, chunk).unwrap();
+    }
+    packer.flush();
+    let (whole, hash) = (packer.take_sealed().remove(0), kiln_format::chunk_hash(kept.bytes()));
+    let (id, unused) = (whole.manifest.id, 1 - whole.manifest.index()(&hash).unwrap().0);
+    let segment = |dir: &Path| fs::read_dir(dir.join(PACKS_DIR)).unwrap().next().unwrap().unwrap();
+    let frame_of = |pack: Pack| {
+        let dir = tempfile::tempdir().unwrap();
+        run(dir.path(), &[], async |disk| disk.write_pack(pack).await.unwrap());
+        (segment(dir.path()).file_name(), fs::read(segment(dir.path()).path()).unwrap())
+    };
+    let pruned = whole.without(&[unused].into_iter().collect()).unwrap();
+    let frames = [whole, pruned].map(frame_of);
+    // The new frame is torn while the old is whole, or the old is partly erased once the new is whole.
+    for (torn, (_, bytes)) in frames.iter().enumerate() {
+        for lost_block in 0..=bytes.len() / 4096 {
+            let (dir, mut frames) = (tempfile::tempdir().unwrap(), frames.clone());
+            frames[torn].1.iter_mut().skip(lost_block * 4096).take(4096).for_each(|it| *it = 0);
+            fs::create_dir(dir.path().join(PACKS_DIR)).unwrap();
+            for (name, bytes) in frames {
+                fs::write(dir.path().join(PACKS_DIR).join(name), bytes).unwrap();
+            }
+            run(dir.path(), &[], async |disk| {
+                disk.check(id);
+                assert!(disk.has_sound(id));
+                assert_eq!(
+                    disk.record(id, RecordKind::Chunk, &hash).await.as_ref(),
+                    Some(kept.bytes())
+                );
+            });
+        }
+    }
 }

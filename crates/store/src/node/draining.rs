@@ -1,34 +1,40 @@
-//! A store's part in draining its node: it takes no more packs, and says when the catalog knows of
-//! all that it has. Repair does the moving, since a draining node's copies do not count.
+//! The store's part in draining a node: it accepts no more packs, and reports when the catalog
+//! knows of every pack that it has. Ordinary repair then moves the data, since a draining node's
+//! copies do not count.
 
 use std::{
     collections::BTreeSet,
     sync::{Arc, atomic::Ordering::SeqCst},
 };
 
-use super::{Node, Store};
+use super::{Store, StoreNode};
 use crate::{
-    disk::{Condition, Copy},
-    wire::KeepError,
+    disk::{Condition, PackCopy},
+    wire::WritePackError,
 };
 
 impl Store {
-    /// Makes it refuse new packs, or take them again. It still serves those that it has.
+    /// Makes the store refuse new packs, or accept them again. It still serves those that it has.
     pub fn set_closed(&self, is_closed: bool) {
         self.node.is_closed.store(is_closed, SeqCst);
     }
 }
 
-impl Node {
-    pub(super) fn check_open(&self) -> Result<(), KeepError> {
+impl StoreNode {
+    pub(super) fn check_open(&self) -> Result<(), WritePackError> {
         match self.is_closed.load(SeqCst) {
-            true => Err(KeepError::Failed(format!("{} is draining or stopping", self.me.name))),
+            true => {
+                Err(WritePackError::Failed(format!("{} is draining or stopping", self.me.name)))
+            }
             false => Ok(()),
         }
     }
 
-    /// Whether the store is closed, and the catalog lists it as a holder of each of its sound packs.
-    /// From then on, nothing rests on this node that the catalog does not show.
+    /// Whether the store is closed, and the catalog lists this node as a holder of each of its
+    /// sound packs. From then on, no data depends on this node without the catalog showing it.
+    ///
+    /// Copies that the catalog does not list are reported again, so that they are listed or deleted
+    /// by the time of a later call. Otherwise they would wait for the next scrub.
     pub(super) async fn is_settled(&self) -> bool {
         if self.check_open().is_ok() {
             return false;
@@ -38,12 +44,15 @@ impl Node {
             return false;
         };
         for location in known.iter().map(|it| &it.location) {
-            let is_damaged = |copy: Arc<Copy>| copy.condition() == Condition::Damaged;
+            let is_damaged = |copy: Arc<PackCopy>| copy.condition() == Condition::Damaged;
             if location.holders.iter().any(|it| it.node.id == self.me.node.id)
                 || self.disk.copy(location.pack).is_none_or(is_damaged)
             {
                 packs.remove(&location.pack);
             }
+        }
+        for &pack in &packs {
+            self.report_copy(pack);
         }
         packs.is_empty()
     }

@@ -1,49 +1,67 @@
 //! The store of one node.
+//!
+//! A task's writes pass through `scratch`, `ship`, `persist` and `confirm_copies`, in that order. A
+//! client's come through `receive` and `verify_links`. `serve` routes all incoming calls,
+//! `inventory` scrubs and reports this node's copies, and `leading` has the work of shard leaders.
 
-mod directory;
+mod adopt;
+mod archiving;
+mod confirm_copies;
+mod descendants;
+mod disk_failure;
+mod disk_space;
 mod draining;
-mod failure;
 mod inventory;
 mod leading;
+mod location_hints;
 mod persist;
+mod pin;
+mod proxy;
+mod prune;
+mod quota;
 mod receive;
+mod restore;
 mod scratch;
 mod serve;
+mod ship;
 mod spread;
-mod take_up;
-mod vet;
+mod verify_links;
+mod waiting;
 
 use std::{
     io,
     ops::Deref,
     sync::{
-        Arc,
+        Arc, LazyLock,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
 };
 
 use kiln_net::Router;
-use kiln_types::NodeInfo;
+use kiln_protocol::MissingPacks;
+use kiln_types::{Handle, NodeInfo, WriterId};
 pub use persist::Durability;
-pub use scratch::{BlobWriter, Scratch};
+pub use scratch::{BlobWriter, Scratch, TreeWriter};
 use tokio::{
-    sync::{mpsc, watch},
+    sync::{Semaphore, mpsc, watch},
     task::JoinSet,
 };
 
-use crate::{Config, Reader, Stats, Wiring, cluster::Cluster, disk::Disk, read::Records};
+use crate::{Reader, Stats, StoreConfig, Wiring, cluster::Cluster, disk::Disk, read::Records};
 
-/// A node's objects. It dereferences to its [`Reader`]. Its upkeep stops when the last clone goes.
+/// A node's object store. It dereferences to its [`Reader`]. Its background tasks stop when the
+/// last clone is dropped.
 #[derive(Clone)]
 pub struct Store {
-    node: Arc<Node>,
+    node: Arc<StoreNode>,
     _upkeep: Arc<JoinSet<()>>,
 }
 
-struct Node {
+struct StoreNode {
     me: NodeInfo,
     copies: u8,
-    /// All of this node's packs have ids that start so, and its reports go to one shard.
+    /// The prefix of the id of every pack that this node writes, so that its reports all go to one
+    /// shard.
     id_start: [u8; 4],
     partners: watch::Receiver<Vec<NodeInfo>>,
     is_closed: AtomicBool,
@@ -52,22 +70,35 @@ struct Node {
     reader: Reader,
     scratches: Arc<scratch::Scratches>,
     inventory: inventory::Inventory,
+    kv: Option<kiln_kv::Kv>,
+    archive_candidates: archiving::ArchiveCandidates,
+    /// Limits how many packs are restored from the archive at once, since each is whole in memory.
+    unarchiving: Semaphore,
+    quota_meters: quota::QuotaMeters,
+    /// Who pays for shared packs, as the compactor last found. It is set only while this node leads
+    /// shard 0.
+    shares: parking_lot::Mutex<Option<Arc<leading::Shares>>>,
+    proxy_cache: LazyLock<proxy::ProxyCache>,
     spread: spread::Spread,
-    directory: directory::Directory,
+    location_hints: location_hints::LocationHints,
+    waiting_writes: waiting::WaitingWrites,
+    full_disk_retry: disk_space::RetryTurn,
+    verify_limits: verify_links::VerifyLimits,
 }
 
 impl Store {
     /// Finds the packs in the store's folder, and starts checking them in the background.
-    pub fn open(config: Config, wiring: Wiring) -> io::Result<Self> {
-        let Config { dir, budget_bytes, copies, me, tuning } = config;
-        let Wiring { network, shards, runtime, partners, leading } = wiring;
+    pub fn open(config: StoreConfig, wiring: Wiring) -> io::Result<Self> {
+        let StoreConfig { dir, budget_bytes, copies, me, tuning } = config;
+        let Wiring { network, shards, runtime, partners, proxy, down, leading, kv } = wiring;
         let (events, disk_events) = mpsc::unbounded_channel();
         let disk = Arc::new(Disk::open(&dir, budget_bytes, runtime.clone(), events)?);
-        let cluster = Cluster::new(network, shards, runtime.clone(), tuning, Some(me.node.address));
+        let address = Some(me.node.address);
+        let cluster = Cluster::new(network, shards, runtime.clone(), tuning, address, proxy, down);
         let scratches = Arc::new(scratch::Scratches::default());
         let reader =
             Reader::new(Records::new(cluster.clone(), Some((disk.clone(), scratches.clone()))));
-        let node = Arc::new(Node {
+        let node = Arc::new(StoreNode {
             me,
             copies: copies.max(1),
             id_start: rand::random(),
@@ -78,12 +109,22 @@ impl Store {
             reader,
             scratches,
             inventory: inventory::Inventory::default(),
-            directory: directory::Directory::default(),
+            kv,
+            archive_candidates: archiving::ArchiveCandidates::default(),
+            unarchiving: Semaphore::new(archiving::UNARCHIVES_AT_ONCE),
+            quota_meters: quota::QuotaMeters::default(),
+            shares: parking_lot::Mutex::default(),
+            location_hints: location_hints::LocationHints::default(),
+            waiting_writes: waiting::WaitingWrites::default(),
+            full_disk_retry: disk_space::RetryTurn::default(),
+            verify_limits: verify_links::VerifyLimits::default(),
+            proxy_cache: LazyLock::default(),
             spread: spread::Spread::new(tuning.spread_fan_out),
         });
         let mut upkeep = JoinSet::new();
-        upkeep.spawn_on(node.clone().keep_inventory(disk_events), &runtime);
+        upkeep.spawn_on(node.clone().run_inventory(disk_events), &runtime);
         upkeep.spawn_on(node.clone().renew_holds(), &runtime);
+        upkeep.spawn_on(node.clone().refresh_allowances(), &runtime);
         upkeep.spawn_on(node.clone().watch_disk(), &runtime);
         upkeep.spawn_on(node.clone().repair_while_leading(leading.clone()), &runtime);
         upkeep.spawn_on(node.clone().collect_while_leading(leading), &runtime);
@@ -95,9 +136,29 @@ impl Store {
         serve::add_routes(&self.node, router);
     }
 
-    /// A place for one attempt to write objects. It is cheap until it is written to.
+    /// A place for one attempt to write objects, at `user`'s expense. It is cheap until it is written to.
+    pub fn scratch_for(&self, user: Arc<str>) -> Scratch {
+        Scratch::new(self.node.clone(), Some(user))
+    }
+
+    /// Like [`Self::scratch_for`], for writes that no quota limits.
     pub fn scratch(&self) -> Scratch {
-        Scratch::new(self.node.clone())
+        Scratch::new(self.node.clone(), None)
+    }
+
+    /// Whether the disk has failed or hangs, and has not yet been seen to work again.
+    pub fn has_disk_failed(&self) -> bool {
+        self.node.disk.health.has_failed()
+    }
+
+    /// The packs that this node has recently failed to find, grouped by writer.
+    pub fn missing_packs(&self) -> Vec<MissingPacks> {
+        self.node.cluster.missing.list()
+    }
+
+    /// Who wrote the parts of `handle` that have just been reported lost.
+    pub fn writers_of_lost(&self, handle: Handle) -> Vec<WriterId> {
+        self.node.cluster.missing.causes_of(handle)
     }
 
     /// This node's figures.
@@ -114,9 +175,14 @@ impl Deref for Store {
     }
 }
 
-impl Node {
+impl StoreNode {
     fn stats(&self) -> Stats {
+        let prefetch_counts = &self.reader.records.prefetch_counts;
+        let prefetched_bytes = prefetch_counts.fetched_bytes.load(Relaxed);
         Stats {
+            prefetched_bytes,
+            unread_bytes: prefetched_bytes.saturating_sub(prefetch_counts.read_bytes.load(Relaxed)),
+            dropped_hints: self.reader.dropped_hints(),
             sent_bytes: self.cluster.sent_bytes.load(Relaxed),
             fetched_bytes: self.reader.records.fetched_bytes.load(Relaxed),
             ..self.disk.stats()

@@ -2,101 +2,192 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::Arc,
+    sync::{Arc, Weak},
+    time::Duration,
 };
 
-use kiln_catalog::{Added, COLLECTED_PERIODS};
-use kiln_types::{Handle, Home, Object, PackId, Receipt};
+use kiln_catalog::{COLLECTED_PERIODS, PackPart, PackReport};
+use kiln_format::Link;
+use kiln_types::{Handle, Home, Object, PackId, Receipt, WriterId};
 use tokio::time::Instant;
 
-use super::{Scratch, scratch::Sealed};
-use crate::{StoreError, cluster::Cluster, error::Result, read::inline_bytes};
+use super::{
+    Scratch, StoreNode,
+    scratch::{Sealed, unsaved_object},
+    ship::Shipped,
+    waiting::WriteOwner,
+};
+use crate::{StoreError, error::Result, read::inline_bytes};
 
 pub(super) const OUTPUT_COPIES: u8 = 3;
+/// If a pack was stored longer ago than this, its holders are asked whether they still have it.
+const FRESH_FOR: Duration = Duration::from_secs(1);
 
-/// How well an object is to be kept.
+/// How durable an object must be, and how it can be found.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Durability {
-    /// For arguments and inner results: two holders, and found by its hints.
+    /// For a child's arguments. What this attempt wrote has two holders, and is found by its
+    /// location hints.
+    Arguments,
+    /// For the results of inner tasks. In addition, every pack of other writers that it refers to
+    /// has two live holders.
     Result,
-    /// For what people will ask for: three holders soon, and found by its handle alone.
+    /// For a job's results and published objects. In addition, it soon gets a third holder, and can
+    /// be found by its handle alone.
     Output,
 }
 
-/// What the catalog must know before the ledger does.
-struct News {
-    own: Vec<Added>,
-    /// Own packs so old that only renewed holds have kept them, and when each was sealed.
+/// What the catalog must be told about some objects before the ledger may refer to them.
+struct PendingReport {
+    /// The packs that this attempt wrote.
+    own: Vec<PackReport>,
+    /// Those of the attempt's own packs that are old enough to depend on renewed holds, and when
+    /// each was stored.
     aged: BTreeMap<PackId, Instant>,
-    /// Others' packs that own ones refer to.
+    /// Other writers' packs that the attempt's own packs refer to.
     borrowed: BTreeSet<PackId>,
-    /// Outputs that others wrote.
+    /// Outputs whose roots are in other writers' packs.
     names: Vec<(Handle, PackId)>,
+    roots: Vec<Link>,
+    writer: (WriterId, Weak<WriteOwner>),
+    /// Packs whose holders have not just been heard from: other writers' packs, and the attempt's
+    /// own that were stored a while ago.
+    unconfirmed: BTreeSet<PackId>,
+    receipts: BTreeSet<Receipt>,
 }
 
 impl Scratch {
-    /// Returns once all that `objects` refer to is durable, with the objects as they should be
-    /// sent on, and receipts for whatever of it this scratch wrote.
+    /// Waits until everything that `objects` refer to is durable. Returns the objects with hints
+    /// that other nodes can use, and the receipts that the ledger will check.
     pub async fn persist(
         &self,
         objects: &[Object],
         durability: Durability,
     ) -> Result<(Vec<Object>, Vec<Receipt>)> {
-        let is_output = durability == Durability::Output;
+        let (mut objects, mut relocated) = (objects.to_vec(), BTreeSet::new());
+        loop {
+            match self.persist_as_hinted(&mut objects, durability).await {
+                Err(StoreError::Lost { handle })
+                    if relocated.insert(handle) && self.relocate(&mut objects, handle).await? => {}
+                outcome => return outcome.map(|receipts| (objects, receipts)),
+            }
+        }
+    }
+
+    /// Moves inline blobs into a pack, persists that, and gives them hints in place of their bytes.
+    pub async fn spill(
+        &self,
+        blobs: Vec<&mut Object>,
+        durability: Durability,
+    ) -> Result<Vec<Receipt>> {
+        let mut packed = Vec::new();
+        for blob in &blobs {
+            packed.push(unsaved_object(self.root(blob).await?));
+        }
+        let (stored, receipts) = self.persist(&packed, durability).await?;
+        blobs.into_iter().zip(stored).for_each(|(blob, stored)| *blob = stored);
+        Ok(receipts)
+    }
+
+    /// Points the hints of a lost object at another stored copy of it, if there is one. Returns
+    /// whether any hint changed.
+    async fn relocate(&self, objects: &mut [Object], handle: Handle) -> Result<bool> {
+        let reader = &self.0.node.reader;
+        let found = reader.on_runtime(|it| async move { it.hold_root(handle).await }).await?;
+        let Some(pack) = found else { return Ok(false) };
+        let mut has_changed = false;
+        for object in objects.iter_mut().filter(|object| object.handle == handle) {
+            has_changed |= reader.hinted_root(object).is_some_and(|root| root.pack != pack);
+            *object = reader.cluster().hinted(handle, pack);
+        }
+        Ok(has_changed)
+    }
+
+    async fn persist_as_hinted(
+        &self,
+        objects: &mut [Object],
+        durability: Durability,
+    ) -> Result<Vec<Receipt>> {
+        let (node, is_output) = (&self.0.node, durability == Durability::Output);
         let mut roots = Vec::new();
         for (index, object) in objects.iter().enumerate() {
             let needs_work = match &object.home {
-                Home::Pack { pack, .. } => is_output || self.owns(*pack),
+                Home::Pack { pack, .. } => durability != Durability::Arguments || self.owns(*pack),
                 _ if inline_bytes(object).is_some() => is_output && object.handle.len_bytes > 0,
                 _ => true,
             };
             if needs_work {
-                roots.push((index, object.handle, self.root(object).await?.pack));
+                roots.push((index, self.root(object).await?));
             }
         }
-        let mut objects = objects.to_vec();
         if roots.is_empty() {
-            return Ok((objects, Vec::new()));
+            return Ok(Vec::new());
         }
-        let names: Vec<_> = roots.iter().map(|&(_, handle, pack)| (handle, pack)).collect();
-        let news = self.await_packs(&names, if is_output { OUTPUT_COPIES } else { 2 }).await?;
-        let receipts = news.own.iter().map(|added| {
-            let mut holders = added.holders.clone();
-            holders.sort();
-            Receipt { holders }
-        });
-        let receipts: BTreeSet<_> = receipts.collect();
+        let mut pending =
+            self.await_packs(roots.iter().map(|it| it.1).collect(), durability).await?;
+        if durability != Durability::Arguments && !pending.unconfirmed.is_empty() {
+            let node = node.clone();
+            pending =
+                self.0.node.reader.on_runtime(|_| pending.with_copies_confirmed(node)).await?;
+        }
+        let receipts = std::mem::take(&mut pending.receipts);
 
-        let node = &self.0.node;
-        // A lone pack can wait for the next report: hints lead to it, the collector cannot drop
-        // what it has not heard of, and each holder reports it even if this node dies.
-        if !is_output && news.aged.is_empty() && news.own.iter().all(|it| it.facts.refs.is_empty())
+        // A pack that refers to no other can wait for the next batch of reports. Hints lead to it,
+        // the collector cannot drop a pack that it has not heard of, and each holder reports it
+        // even if this node dies.
+        if !is_output
+            && pending.aged.is_empty()
+            && pending.own.iter().all(|it| it.facts.refs.is_empty())
         {
-            news.own.into_iter().for_each(|added| node.inventory.report_soon(added));
+            pending.own.into_iter().for_each(|report| node.inventory.report_soon(report));
         } else {
-            node.reader.on_runtime(|cluster| news.tell(cluster, is_output)).await?;
+            node.reader.on_runtime(|_| pending.report_to_catalog(node.clone(), is_output)).await?;
         }
-        for (index, handle, pack) in roots {
-            objects[index] = node.cluster.hinted(handle, pack);
+        for (index, root) in roots {
+            objects[index] = node.cluster.hinted(root.handle(), root.pack);
         }
-        Ok((objects, receipts.into_iter().collect()))
+        Ok(receipts.into_iter().collect())
     }
 
-    /// Ships what is still open, and waits for every own pack that `roots` lead to.
-    async fn await_packs(&self, roots: &[(Handle, PackId)], copies: u8) -> Result<News> {
-        let (needed, borrowed) = self.seal(roots, copies);
-        let names = roots.iter().copied().filter(|&(_, pack)| !self.owns(pack)).collect();
-        let mut news = News { own: Vec::new(), aged: BTreeMap::new(), borrowed, names };
-        let mut names_by_pack = BTreeMap::<_, Vec<_>>::new();
-        roots
-            .iter()
-            .for_each(|&(handle, pack)| names_by_pack.entry(pack).or_default().push(handle));
-        for (pack, Sealed { facts, at, receipts }) in needed {
-            let holders = receipts.await?;
-            if at.elapsed() > self.0.node.cluster.tuning.hold() / 2 {
-                news.aged.insert(pack, at);
+    /// Ships the packs that are still open, and waits until every pack of this attempt's that is
+    /// reachable from `roots` is stored.
+    async fn await_packs(&self, roots: Vec<Link>, durability: Durability) -> Result<PendingReport> {
+        let copies = if durability == Durability::Output { OUTPUT_COPIES } else { 2 };
+        let (needed, borrowed) = self.seal(&roots, copies);
+        let (mut names_by_pack, mut names) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
+        let mut unconfirmed = borrowed.clone();
+        for root in &roots {
+            if self.owns(root.pack) {
+                names_by_pack.entry(root.pack).or_default().push(root.handle());
+            } else {
+                unconfirmed.insert(root.pack);
+                if durability == Durability::Output {
+                    names.push((root.handle(), root.pack));
+                }
             }
-            news.own.push(Added {
+        }
+        let mut pending = PendingReport {
+            own: Vec::new(),
+            aged: BTreeMap::new(),
+            borrowed,
+            names,
+            roots,
+            writer: (self.0.writer, self.owner()),
+            unconfirmed,
+            receipts: BTreeSet::new(),
+        };
+        for (pack, Sealed { facts, receipts }) in needed {
+            let Shipped { mut holders, since: at } = receipts.await?;
+            holders.sort();
+            if at.elapsed() < FRESH_FOR || durability == Durability::Arguments {
+                pending.receipts.insert(Receipt { holders: holders.clone() });
+            } else {
+                pending.unconfirmed.insert(pack);
+            }
+            if at.elapsed() > self.0.node.cluster.tuning.hold() / 2 {
+                pending.aged.insert(pack, at);
+            }
+            pending.own.push(PackReport {
                 facts,
                 holders,
                 names: names_by_pack.remove(&pack).unwrap_or_default(),
@@ -104,20 +195,18 @@ impl Scratch {
         }
         // This frees the packs' memory, which matters in a parent that now waits for children.
         self.ship_sealed(&mut self.0.state.lock(), copies);
-        Ok(news)
+        Ok(pending)
     }
 
-    fn seal(
-        &self,
-        roots: &[(Handle, PackId)],
-        copies: u8,
-    ) -> (BTreeMap<PackId, Sealed>, BTreeSet<PackId>) {
+    /// Seals and ships the open packs. Returns this attempt's packs that are reachable from
+    /// `roots`, and the other writers' packs that those refer to.
+    fn seal(&self, roots: &[Link], copies: u8) -> (BTreeMap<PackId, Sealed>, BTreeSet<PackId>) {
         let mut state = self.0.state.lock();
         state.packer.flush();
         self.ship_sealed(&mut state, copies);
         let (mut needed, mut borrowed) = (BTreeMap::new(), BTreeSet::new());
         let mut stack: Vec<_> =
-            roots.iter().map(|it| it.1).filter(|&pack| self.owns(pack)).collect();
+            roots.iter().map(|root| root.pack).filter(|&pack| self.owns(pack)).collect();
         while let Some(pack) = stack.pop() {
             match state.sealed.get(&pack) {
                 Some(sealed) if needed.insert(pack, sealed.clone()).is_none() => {
@@ -131,39 +220,55 @@ impl Scratch {
     }
 }
 
-impl News {
-    async fn tell(self, cluster: Arc<Cluster>, is_output: bool) -> Result<()> {
-        let (Self { mut own, aged, mut borrowed, names }, catalog) = (self, &cluster.catalog);
+impl PendingReport {
+    /// Waits until the unconfirmed packs, and all that they lead to, have enough live holders.
+    async fn with_copies_confirmed(mut self, node: Arc<StoreNode>) -> Result<Self> {
+        let (start, own) = (std::mem::take(&mut self.unconfirmed), self.own.iter());
+        let fresh = own.map(|it| it.facts.id).filter(|pack| !start.contains(pack)).collect();
+        let survey =
+            node.confirm_copies(self.roots.clone(), self.writer.clone(), start, fresh).await?;
+        self.borrowed.retain(|pack| !survey.missing.contains_key(pack));
+        if survey.covers_all_packs {
+            self.receipts.clear();
+        }
+        self.receipts.extend(survey.receipts);
+        Ok(self)
+    }
+
+    async fn hold_borrowed(&self, node: &StoreNode) -> Result<Vec<PackId>> {
+        let packs = self.borrowed.iter().copied().chain(self.names.iter().map(|&(_, pack)| pack));
+        node.cluster.hold_hinted(Vec::from_iter(BTreeSet::from_iter(packs))).await
+    }
+
+    /// Holds and registers the packs. Fails if any was collected or pruned before that.
+    async fn report_to_catalog(mut self, node: Arc<StoreNode>, is_output: bool) -> Result<()> {
+        let (cluster, catalog) = (node.cluster.clone(), &node.cluster.catalog);
+        let hold_whole = |packs: Vec<PackId>| {
+            catalog.hold_parts(None, packs.into_iter().map(|pack| (pack, PackPart::All)).collect())
+        };
+        let hold_aged = hold_whole(self.aged.keys().copied().collect());
+        let (held, unfound) = futures::try_join!(hold_aged, self.hold_borrowed(&node))?;
+        if !unfound.is_empty() {
+            self.unconfirmed.extend(unfound);
+            self = self.with_copies_confirmed(node.clone()).await?;
+            if let Some(pack) = self.hold_borrowed(&node).await?.first() {
+                return Err(StoreError::Unavailable(format!("no holder of pack {pack} answers")));
+            }
+        }
+        let Self { mut own, aged, borrowed, names, .. } = self;
         let mut to_raise: Vec<_> = names.iter().map(|&(_, pack)| pack).collect();
         if is_output {
-            own.iter_mut().for_each(|added| added.facts.copies = OUTPUT_COPIES);
-            to_raise.extend(&borrowed);
+            own.iter_mut().for_each(|report| report.facts.copies = OUTPUT_COPIES);
+            to_raise.extend(borrowed);
         }
-        borrowed.extend(names.iter().map(|&(_, pack)| pack));
-        let hold_borrowed = async {
-            let deadline = Instant::now() + cluster.tuning.patience();
-            let mut unfound: Vec<_> = borrowed.into_iter().collect();
-            loop {
-                unfound = cluster.hold_hinted(unfound).await?;
-                match unfound.first() {
-                    None => return Ok(()),
-                    Some(pack) if Instant::now() > deadline => {
-                        return Err(StoreError::Unavailable(format!(
-                            "no holder of pack {pack} answers"
-                        )));
-                    }
-                    Some(_) => tokio::time::sleep(cluster.tuning.report_delay()).await,
-                }
-            }
-        };
-        let hold_aged = catalog.hold(aged.keys().copied().collect());
-        let (held, ()) = futures::try_join!(hold_aged, hold_borrowed)?;
-        // A missing pack may only have been slow to reach a disk. If it was collected, `add` says
-        // so for as long as the catalog remembers. Two periods of that are left as slack.
+        // A pack that the catalog does not have may only have been slow to reach a disk. If it was
+        // collected, `add` says so, but only for as long as the catalog remembers collected packs;
+        // two periods of that are left as a margin. If it was pruned, the second hold fails.
         let remembered = cluster.tuning.hold() * (COLLECTED_PERIODS as u32 - 2);
         let may_be_forgotten = |pack| aged.get(pack).is_none_or(|at| at.elapsed() > remembered);
         if held.missing.iter().any(may_be_forgotten)
             || !catalog.add(own).await?.is_empty()
+            || !hold_whole(held.missing).await?.missing.is_empty()
             || !catalog.name(names).await?.is_empty()
         {
             return Err(StoreError::unavailable(
@@ -171,7 +276,9 @@ impl News {
             ));
         }
         if !to_raise.is_empty() {
-            tokio::spawn(async move { cluster.catalog.raise(to_raise, OUTPUT_COPIES).await });
+            tokio::spawn(
+                async move { cluster.catalog.raise_copies(to_raise, OUTPUT_COPIES).await },
+            );
         }
         Ok(())
     }

@@ -1,71 +1,112 @@
-//! Takes packs and objects from clients, whose word is good for nothing.
+//! Accepts packs and objects from clients, which are not trusted.
 //!
-//! A client cannot tell the catalog what exists or where. Holders report its packs, and a node
-//! names its object once it has found all of it.
+//! A client cannot tell the catalog what exists or where. The holders report its packs, and a node
+//! makes its object findable by handle only after verifying that all of it is stored.
 
 use std::sync::Arc;
 
 use futures::future::{OptionFuture, join, try_join_all};
-use kiln_catalog::{Census, Command, Query};
-use kiln_format::{Link, Manifest};
-use kiln_net::Role;
-use kiln_types::{NodeRef, PackId};
+use kiln_catalog::{Command, LiveNodes, PackFacts, PackReport, Query};
+use kiln_format::{Link, PackManifest};
+use kiln_net::{Peer, Role};
+use kiln_types::{FIRST_OPERATOR, NodeRef, PackId};
 
-use super::{Node, persist::OUTPUT_COPIES};
-use crate::wire::{Commit, Flaw, Keep, KeepError, UploadKey};
+use super::{StoreNode, persist::OUTPUT_COPIES};
+use crate::{
+    cluster::facts,
+    wire::{CommitUpload, UploadKey, VerifyError, WritePack, WritePackError},
+};
 
-impl Node {
-    pub(super) async fn on_keep(
+impl StoreNode {
+    pub(super) async fn on_write_pack(
         self: Arc<Self>,
-        role: Role,
-        Keep { pack, key }: Keep,
-    ) -> Result<NodeRef, KeepError> {
-        let (id, is_from_client) = (pack.manifest.id, role != Role::Node);
+        peer: Arc<Peer>,
+        WritePack { pack, key }: WritePack,
+    ) -> Result<NodeRef, WritePackError> {
+        let is_from_client = peer.role != Role::Node;
         let claim = is_from_client.then(|| self.check_claim(&pack.manifest, key));
         // The catalog's answer is on its way while the pack is verified.
         let (claimed, verified) = join(OptionFuture::from(claim), async { pack.verify() }).await;
-        verified.map_err(|error| KeepError::Failed(error.to_string()))?;
+        verified.map_err(|error| WritePackError::Failed(error.to_string()))?;
         claimed.transpose()?;
         self.check_open()?;
-        self.disk.keep(pack).await?;
-        if is_from_client {
-            self.report_copy(id);
-            self.inventory.hurry();
+        let writer = if peer.role == Role::User { &peer.name } else { FIRST_OPERATOR };
+        let upload = is_from_client.then(|| PackFacts {
+            writer: Some(writer.into()),
+            is_upload: true,
+            ..facts(&pack.manifest)
+        });
+        if let Some(facts) = upload.as_ref().filter(|_| peer.role == Role::User) {
+            self.charge_upload(writer, facts).await?;
         }
-        // Every receipt is for a pack that was on the disk before the store closed.
+        self.disk.write_pack(pack).await?;
+        if let Some(facts) = upload {
+            self.inventory.report_soon(PackReport {
+                facts,
+                holders: vec![self.me.node],
+                names: Vec::new(),
+            });
+            self.inventory.report_now();
+        }
+        // Checking again means that a draining node gives receipts only for packs that were on its
+        // disk before it closed.
         self.check_open().map(|()| self.me.node)
     }
 
-    /// Others' uploads may come to refer to a pack once the catalog has it. From then on not even
-    /// its writer may put other bytes under its id, on any node.
-    async fn check_claim(&self, pack: &Manifest, key: Option<UploadKey>) -> Result<(), KeepError> {
+    /// Checks that a client may store this pack under its id. Once the catalog lists a pack, other
+    /// users' uploads may refer to it, so from then on not even its writer may store other bytes
+    /// under that id, on any node.
+    async fn check_claim(
+        &self,
+        pack: &PackManifest,
+        key: Option<UploadKey>,
+    ) -> Result<(), WritePackError> {
         if !key.is_some_and(|key| key.owns(pack.id)) {
-            return Err(KeepError::Failed("the pack's id is not the sender's to use".into()));
+            return Err(WritePackError::Failed("the pack's id is not the sender's to use".into()));
+        }
+        if pack.pruned.is_some() {
+            return Err(WritePackError::Failed("only its holders may prune a pack".into()));
         }
         let known = self.cluster.catalog.inspect(&[pack.id]).await;
-        let known = known.map_err(|error| KeepError::Unreachable(error.to_string()))?;
+        let known = known.map_err(|error| WritePackError::Unreachable(error.to_string()))?;
         match known.iter().all(|it| it.digest == pack.digest()) {
             true => Ok(()),
-            false => Err(KeepError::Failed("another pack has that id".into())),
+            false => Err(WritePackError::Failed("another pack has that id".into())),
         }
     }
 
     pub(super) async fn on_commit(
         self: Arc<Self>,
-        Commit { handle, pack }: Commit,
-    ) -> Result<(), Flaw> {
+        peer: Arc<Peer>,
+        CommitUpload { handle, pack, pin_ms, label }: CommitUpload,
+    ) -> Result<(), VerifyError> {
         let (cluster, catalog) = (&self.cluster, &self.cluster.catalog);
         let (roster, earlier) =
             futures::try_join!(catalog.roster(), cluster.search(Query::Named(handle)))?;
-        let census = Census::of(roster.iter().filter(|it| it.1).map(|it| &it.0));
+        let live_nodes = LiveNodes::of(roster.iter().filter(|it| it.is_up()).map(|it| &it.info));
         let least = if roster.len() == 1 { 1 } else { self.copies };
-        let packs = self.vet(Link::root(handle, pack), Some((&census, least))).await?;
+        let (root, copies) = (Link::root(handle, pack), Some((&live_nodes, least)));
+        let reached = self.walk(&peer.name, vec![root], copies).await?;
+        let mut packs = match pin_ms {
+            Some(_) => self.pin(&peer, root, pin_ms, &label, reached).await?,
+            None => self.hold_reached(&peer.name, reached).await?,
+        };
+        let (mut pack, mut earlier) = (pack, earlier);
+        // An upload must never replace a complete copy of the same object, because other users may
+        // depend on that copy.
+        if let Some(&first) = earlier.first().filter(|_| !earlier.contains(&pack))
+            && let Ok(its_packs) =
+                self.verify_links(&peer.name, vec![Link::root(handle, first)], copies).await
+        {
+            packs.extend(its_packs);
+            (pack, earlier) = (first, Vec::new());
+        }
         let (missing, ()) = futures::try_join!(
             catalog.name(vec![(handle, pack)]),
-            catalog.raise(packs, OUTPUT_COPIES)
+            cluster.raise_copies_of_needed(packs, OUTPUT_COPIES)
         )?;
         if !missing.is_empty() {
-            return Err(Flaw::Missing(pack));
+            return Err(VerifyError::Missing(pack));
         }
         // An earlier copy may be partly lost, and this one is known to be whole.
         let supersede = |pack: PackId| {

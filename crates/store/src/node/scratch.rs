@@ -1,8 +1,10 @@
-//! What one attempt writes. Full packs are shipped as they fill, and the rest when it is persisted.
+//! Buffers what one attempt writes. Each pack is shipped to its holders as soon as it is full, and
+//! the last ones when the attempt persists its objects.
 
 use std::{
     collections::{BTreeMap, HashMap, VecDeque},
-    sync::{Arc, Weak},
+    sync::{Arc, Weak, atomic::Ordering::Relaxed},
+    time::Duration,
 };
 
 use bytes::Bytes;
@@ -10,46 +12,46 @@ use futures::{
     FutureExt,
     future::{BoxFuture, Shared},
 };
-use kiln_catalog::PackFacts;
+use kiln_catalog::{PackFacts, PackPart, PackReport};
 use kiln_format::{
     BlobBuilder, Chunk, Chunker, FormatError, Hash, Link, Pack, Packer, TreeBuilder,
 };
-use kiln_types::{Entry, Home, Item, Kind, MAX_INLINE_BYTES, NodeRef, Object, PackId};
+use kiln_types::{
+    AttemptId, Home, Item, MAX_INLINE_BYTES, Object, ObjectKind, PackId, TreeEntry, WriterId,
+};
 use parking_lot::Mutex;
-use tokio::{sync::Notify, time::Instant};
+use tokio::sync::Notify;
 
-use super::Node;
+use super::{StoreNode, ship::Shipped, waiting::WriteOwner};
 use crate::{
     StoreError,
-    cluster::{Goal, Shipment, facts, ranked},
+    cluster::facts,
     error::Result,
-    read::{Unsaved, inline_bytes, inline_handle},
-    wire::Keep,
+    read::{UnsavedRecords, inline_bytes, inline_handle},
 };
 
-/// A writer waits once this many of its packs are on their way.
+/// A writer waits while more than this many of its packs are being shipped.
 const MAX_SHIPPING: usize = 4;
-/// Smaller packs all go to the first partner, over one connection. Larger ones share the others' disks.
-const SPREAD_FROM_BYTES: usize = 1 << 20;
 const WRITE_STEP_BYTES: usize = 1 << 20;
 
-/// What the ids of one scratch's packs all start with.
-type Prefix = [u8; 12];
+pub(super) type Receipts = Shared<BoxFuture<'static, Result<Shipped>>>;
 
-pub(super) type Receipts = Shared<BoxFuture<'static, Result<Vec<NodeRef>>>>;
-
-/// Where one attempt writes. What it holds can be read on this node at once, and is not collected
-/// while any clone lives. Only what [`Scratch::persist`] returns may leave the node.
+/// The write buffer of one attempt. Its objects can be read on this node at once, and are not
+/// collected while any clone lives. Only objects that [`Scratch::persist`] has returned may be sent
+/// to other nodes.
 #[derive(Clone)]
-pub struct Scratch(pub(super) Arc<Inner>);
+pub struct Scratch(pub(super) Arc<ScratchInner>);
 
-pub(super) struct Inner {
-    pub node: Arc<Node>,
-    prefix: Prefix,
-    pub state: Mutex<State>,
+pub(super) struct ScratchInner {
+    pub node: Arc<StoreNode>,
+    pub writer: WriterId,
+    owner: Arc<WriteOwner>,
+    /// Whose quota it is charged to.
+    user: Option<Arc<str>>,
+    pub state: Mutex<ScratchState>,
 }
 
-pub(super) struct State {
+pub(super) struct ScratchState {
     pub packer: Packer,
     pub sealed: BTreeMap<PackId, Sealed>,
     /// Sealed packs that may be on no disk yet, oldest first.
@@ -60,26 +62,87 @@ pub(super) struct State {
 #[derive(Clone)]
 pub(super) struct Sealed {
     pub facts: PackFacts,
-    pub at: Instant,
     pub receipts: Receipts,
 }
 
 /// The scratches that have been written to.
 #[derive(Default)]
 pub(super) struct Scratches {
-    all: Mutex<HashMap<Prefix, Weak<Inner>>>,
+    all: Mutex<HashMap<WriterId, Weak<ScratchInner>>>,
     added: Notify,
 }
 
 impl Scratch {
-    pub(super) fn new(node: Arc<Node>) -> Self {
+    pub(super) fn new(node: Arc<StoreNode>, user: Option<Arc<str>>) -> Self {
         let mut seed = [0; 16];
         seed[..4].copy_from_slice(&node.id_start);
         rand::fill(&mut seed[4..12]);
         let packer = Packer::new(PackId(seed), 2);
-        let state =
-            State { packer, sealed: BTreeMap::new(), shipping: VecDeque::new(), is_listed: false };
-        Self(Arc::new(Inner { node, prefix: prefix(PackId(seed)), state: Mutex::new(state) }))
+        let state = ScratchState {
+            packer,
+            sealed: BTreeMap::new(),
+            shipping: VecDeque::new(),
+            is_listed: false,
+        };
+        Self(Arc::new(ScratchInner {
+            node,
+            owner: Arc::default(),
+            user,
+            writer: PackId(seed).writer(),
+            state: Mutex::new(state),
+        }))
+    }
+
+    /// Another scratch for the same attempt, with packs of its own.
+    pub fn sibling(&self) -> Self {
+        let sibling = Self::new(self.0.node.clone(), self.0.user.clone());
+        if let Some(&attempt) = self.0.owner.attempt.get() {
+            sibling.set_attempt(attempt);
+        }
+        sibling
+    }
+
+    /// What the ids of its packs start with, if it has stored any.
+    pub fn writer_id(&self) -> Option<WriterId> {
+        (!self.0.state.lock().sealed.is_empty()).then_some(self.0.writer)
+    }
+
+    /// Records which attempt writes here, so that status reports can say what that attempt waits
+    /// for.
+    pub fn set_attempt(&self, attempt: AttemptId) {
+        self.0.owner.attempt.get_or_init(|| attempt);
+    }
+
+    /// From now on, a write for which there is no room fails at once.
+    pub fn stop_waiting_for_room(&self) {
+        self.0.owner.fails_when_full.store(true, Relaxed);
+    }
+
+    pub(super) fn owner(&self) -> Weak<WriteOwner> {
+        Arc::downgrade(&self.0.owner)
+    }
+
+    /// Whether any of its packs has been refused for its user's quota.
+    pub fn is_over_quota(&self) -> bool {
+        let is_refused =
+            |receipts: &Receipts| matches!(receipts.peek(), Some(Err(StoreError::OverQuota(_))));
+        self.0.state.lock().shipping.iter().any(|(_, receipts)| is_refused(receipts))
+    }
+
+    /// Roughly the memory that it holds for what has been written.
+    pub fn memory_bytes(&self) -> u64 {
+        let state = self.0.state.lock();
+        let shipping_bytes: usize = state.shipping.iter().map(|it| it.0.data.len()).sum();
+        (state.packer.memory_bytes() + shipping_bytes) as u64
+    }
+
+    /// Marks its packs to be archived instead of deleted when they are collected, like those of a
+    /// reusable result. [`Store::adopt`](super::Store::adopt) restores them.
+    pub async fn mark_reusable(&self) -> Result<()> {
+        let packs = Vec::from_iter(self.0.state.lock().sealed.keys().copied());
+        let user = self.0.user.clone().unwrap_or_else(|| kiln_types::FIRST_OPERATOR.into());
+        let reader = &self.0.node.reader;
+        reader.on_runtime(|it| async move { it.catalog.mark_reusable(packs, user).await }).await
     }
 
     /// Starts a blob.
@@ -92,29 +155,21 @@ impl Scratch {
         }
     }
 
-    /// Makes a folder of `entries`, which may come in any order.
-    pub async fn make_tree(&self, mut entries: Vec<Entry>) -> Result<Object> {
-        entries.sort_by(|a, b| a.name.cmp(&b.name));
-        let mut tree = TreeBuilder::default();
-        for Entry { name, item } in entries {
-            let (object, kind, executable) = match item {
-                Item::File { object, executable } => (object, Kind::Blob, executable),
-                Item::Folder(object) => (object, Kind::Tree, false),
-                Item::Symlink(to) => {
-                    self.pack(|packer| tree.push_symlink(packer, name, to)).await?;
-                    continue;
-                }
-            };
-            if object.handle.kind != kind {
-                return Err(StoreError::Invalid(format!("{name:?} cannot be {}", object.handle)));
-            }
-            let root = self.root(&object).await?;
-            self.pack(|packer| tree.push(packer, name, root, executable)).await?;
-        }
-        self.pack(|packer| tree.finish(packer)).await.map(unsaved_object)
+    /// Starts a folder.
+    pub fn tree_writer(&self) -> TreeWriter {
+        TreeWriter { scratch: self.clone(), builder: TreeBuilder::default() }
     }
 
-    /// The object's root, for which an inline blob has to be put in a pack.
+    /// Makes a folder of `entries`, which may come in any order.
+    pub async fn make_tree(&self, mut entries: Vec<TreeEntry>) -> Result<Object> {
+        entries.sort_by(|a, b| a.name.cmp(&b.name));
+        let mut tree = self.tree_writer();
+        tree.write(entries).await?;
+        tree.finish().await
+    }
+
+    /// Returns a link to the object's root. An inline blob has none, so it is first written to a
+    /// pack.
     pub(super) async fn root(&self, object: &Object) -> Result<Link> {
         let Some(bytes) = inline_bytes(object) else {
             return self.0.node.reader.root(object).await;
@@ -124,11 +179,12 @@ impl Scratch {
     }
 
     pub(super) fn owns(&self, pack: PackId) -> bool {
-        prefix(pack) == self.0.prefix
+        pack.writer() == self.0.writer
     }
 
-    /// Waits if too many packs are on their way, then adds records and ships the packs that they
-    /// fill. In that order, a guest that ignores errors cannot pile up packs that were refused.
+    /// Waits if too many packs are being shipped, then adds records and ships any packs that they
+    /// fill. Waiting first means that a guest that ignores errors cannot pile up refused packs in
+    /// memory.
     async fn pack<T>(&self, add: impl FnOnce(&mut Packer) -> Result<T, FormatError>) -> Result<T> {
         let oldest = {
             let shipping = &self.0.state.lock().shipping;
@@ -140,7 +196,7 @@ impl Scratch {
         let mut state = self.0.state.lock();
         if !std::mem::replace(&mut state.is_listed, true) {
             let scratches = &self.0.node.scratches;
-            scratches.all.lock().insert(self.0.prefix, Arc::downgrade(&self.0));
+            scratches.all.lock().insert(self.0.writer, Arc::downgrade(&self.0));
             scratches.added.notify_one();
         }
         let added = add(&mut state.packer);
@@ -148,28 +204,25 @@ impl Scratch {
         Ok(added?)
     }
 
-    pub(super) fn ship_sealed(&self, state: &mut State, copies: u8) {
+    pub(super) fn ship_sealed(&self, state: &mut ScratchState, copies: u8) {
         state
             .shipping
             .retain(|(_, receipts)| !matches!(receipts.clone().now_or_never(), Some(Ok(_))));
         for mut pack in state.packer.take_sealed() {
             pack.manifest.copies = copies;
-            let receipts = self.0.node.ship(std::future::ready(Ok(pack.clone())));
-            let sealed = Sealed {
-                facts: facts(&pack.manifest),
-                at: Instant::now(),
-                receipts: receipts.clone(),
-            };
+            let facts = PackFacts { writer: self.0.user.clone(), ..facts(&pack.manifest) };
+            let receipts = self.0.node.ship_written(pack.clone(), facts.clone(), self.owner());
+            let sealed = Sealed { facts, receipts: receipts.clone() };
             state.sealed.insert(pack.manifest.id, sealed);
             state.shipping.push_back((pack, receipts));
         }
     }
 }
 
-impl Drop for Inner {
+impl Drop for ScratchInner {
     fn drop(&mut self) {
         if self.state.get_mut().is_listed {
-            self.node.scratches.all.lock().remove(&self.prefix);
+            self.node.scratches.all.lock().remove(&self.writer);
         }
     }
 }
@@ -211,9 +264,43 @@ impl BlobWriter {
     }
 }
 
-impl Unsaved for Scratches {
+/// Writes one folder, a few entries at a time. After an error it must be dropped.
+pub struct TreeWriter {
+    scratch: Scratch,
+    builder: TreeBuilder,
+}
+
+impl TreeWriter {
+    /// Adds the next entries, in byte order of name. It waits only when replication has fallen behind.
+    pub async fn write(&mut self, entries: impl IntoIterator<Item = TreeEntry>) -> Result<()> {
+        let Self { scratch, builder } = self;
+        for TreeEntry { name, item } in entries {
+            let (object, kind, executable) = match item {
+                Item::File { object, executable } => (object, ObjectKind::Blob, executable),
+                Item::Folder(object) => (object, ObjectKind::Tree, false),
+                Item::Symlink(to) => {
+                    scratch.pack(|packer| builder.push_symlink(packer, name, to)).await?;
+                    continue;
+                }
+            };
+            if object.handle.kind != kind {
+                return Err(StoreError::Invalid(format!("{name:?} cannot be {}", object.handle)));
+            }
+            let root = scratch.root(&object).await?;
+            scratch.pack(|packer| builder.push(packer, name, root, executable)).await?;
+        }
+        Ok(())
+    }
+
+    /// Ends the folder.
+    pub async fn finish(self) -> Result<Object> {
+        self.scratch.pack(|packer| self.builder.finish(packer)).await.map(unsaved_object)
+    }
+}
+
+impl UnsavedRecords for Scratches {
     fn record(&self, pack: PackId, hash: &Hash) -> Option<Bytes> {
-        let scratch = self.all.lock().get(&prefix(pack))?.clone();
+        let scratch = self.all.lock().get(&pack.writer())?.clone();
         let scratch = scratch.upgrade()?;
         let state = scratch.state.lock();
         match state.shipping.iter().find(|(it, _)| it.manifest.id == pack) {
@@ -223,56 +310,64 @@ impl Unsaved for Scratches {
     }
 }
 
-impl Node {
-    /// Starts to store a pack here and on partners.
-    pub(super) fn ship(
+impl StoreNode {
+    /// Ships a task's pack if its writer's quota has room, and tells the catalog whose it is.
+    fn ship_written(
         self: &Arc<Self>,
-        pack: impl Future<Output = Result<Pack>> + Send + 'static,
+        pack: Pack,
+        facts: PackFacts,
+        owner: Weak<WriteOwner>,
     ) -> Receipts {
         let this = self.clone();
         let task = self.cluster.runtime.spawn(async move {
-            let (pack, partners) = (pack.await?, this.partners.borrow().clone());
-            let mut preferred = match pack.data.len() < SPREAD_FROM_BYTES {
-                true => partners.iter().collect(),
-                false => ranked(pack.manifest.id, &partners),
-            };
-            preferred.retain(|partner| partner.node.id != this.me.node.id);
-            preferred.splice(..0, this.check_open().is_ok().then_some(&this.me));
-            let goal = Goal { least: this.copies.into(), is_patient: false };
-            Shipment::new(
-                &this.cluster,
-                Some((this.me.node, &this.disk)),
-                Keep { pack, key: None },
-                goal,
-            )
-            .run(preferred)
-            .await
+            let was_reported = this.charge_write(&facts, &owner).await?;
+            let shipped = this.ship_when_there_is_room(pack, owner).await?;
+            if facts.writer.is_some() {
+                this.inventory.report_soon(PackReport {
+                    facts,
+                    holders: shipped.holders.clone(),
+                    names: Vec::new(),
+                });
+            }
+            // The collector's next recount replaces the charge that was just made, so the pack must
+            // be in the catalog by then.
+            if was_reported {
+                this.inventory.report_now();
+            }
+            Ok(shipped)
         });
         task.map(|outcome| outcome?).boxed().shared()
     }
 
-    /// Keeps the packs of long attempts from being collected. If it fails, `persist` finds out.
+    /// Starts to store a pack here and on partners.
+    pub(super) fn ship(self: &Arc<Self>, pack: Pack, owner: Weak<WriteOwner>) -> Receipts {
+        let this = self.clone();
+        let ship = async move { this.ship_when_there_is_room(pack, owner).await };
+        self.cluster.runtime.spawn(ship).map(|outcome| outcome?).boxed().shared()
+    }
+
+    /// Keeps the packs of long attempts from being collected or pruned. If a renewal fails,
+    /// `persist` detects the loss.
     pub(super) async fn renew_holds(self: Arc<Self>) {
         let period = self.cluster.tuning.hold() / 3;
+        let mut problem = self.cluster.network.problems().after(Duration::ZERO);
         loop {
             if self.scratches.all.lock().is_empty() {
+                problem.clear();
                 self.scratches.added.notified().await;
             }
             tokio::time::sleep(period).await;
             let scratches: Vec<_> = self.scratches.all.lock().values().cloned().collect();
             let mut packs = Vec::new();
             for scratch in scratches.iter().filter_map(Weak::upgrade) {
-                packs.extend(scratch.state.lock().sealed.keys());
+                packs.extend(scratch.state.lock().sealed.keys().map(|&it| (it, PackPart::All)));
             }
-            _ = self.cluster.catalog.hold(packs).await;
+            let held = self.cluster.catalog.hold_parts(None, packs).await;
+            problem.track("keeping running tasks' writes from being collected", &held);
         }
     }
 }
 
-fn prefix(pack: PackId) -> Prefix {
-    std::array::from_fn(|index| pack.0[index])
-}
-
-fn unsaved_object(root: Link) -> Object {
+pub(super) fn unsaved_object(root: Link) -> Object {
     Object { handle: root.handle(), home: Home::Pack { pack: root.pack, holders: Vec::new() } }
 }

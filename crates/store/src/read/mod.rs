@@ -1,62 +1,77 @@
-//! Reads objects by walking their Merkle trees, and touches only what it needs.
+//! Reads objects by walking their Merkle trees, fetching only the records that a read needs.
+//!
+//! `blob` and `tree` do the walks, and get each record from `records`, which finds the nearest
+//! copy. `range_proofs` is a shortcut for short reads, and `ahead` is the read-ahead.
 
+mod ahead;
 mod blob;
-mod excerpts;
+mod hot;
 mod near;
+mod needs;
+mod prefetch_counts;
+mod range_proofs;
 mod records;
 mod tree;
 
-use std::sync::Arc;
+use std::sync::{Arc, atomic::Ordering::Relaxed};
 
+pub use ahead::{MAX_WAITING_HINTS, ReadAhead};
 use bytes::Bytes;
-use kiln_format::{FormatError, Hash, Link, Linked, Recent, chunk_hash};
-use kiln_types::{Handle, Home, Kind, Object, PackId};
+use kiln_format::{FormatError, Hash, Link, LinkedNode, RecentMap, chunk_hash};
+use kiln_types::{Handle, Home, Object, ObjectKind, PackId};
 use parking_lot::Mutex;
-pub(crate) use records::{Records, Unsaved};
+pub(crate) use records::{Records, UnsavedRecords};
 
 use crate::{
     StoreError,
-    cluster::{Cluster, Gone},
+    cluster::{Cluster, FetchFailure},
     error::Result,
 };
 
-/// About 2 KB each.
+/// How many decoded Merkle nodes are cached. Each takes about 2 KB.
 const CACHED_NODES: usize = 7_000;
 
 /// A leaf of long symlinks can take 270 KB, so few nodes above this size are kept.
 const LARGE_NODE_BYTES: usize = 6 << 10;
 const CACHED_LARGE_NODES: usize = 64;
 
-/// By pack too: another stored copy of the same node has other links.
-type Nodes = Mutex<Recent<(PackId, Hash), Arc<Linked>>>;
+/// A cache of decoded Merkle nodes. The key includes the pack, because another stored copy of the
+/// same node has other links. Each node is kept with the link that it was first checked against.
+type Nodes = Mutex<RecentMap<(PackId, Hash), (Link, Arc<LinkedNode>)>>;
 
 /// Reads objects, on a node or in a client.
 #[derive(Clone)]
 pub struct Reader {
     pub(crate) records: Arc<Records>,
-    memory: Arc<Memory>,
+    memory: Arc<ReaderMemory>,
 }
 
-struct Memory {
+/// The in-memory state that all clones of a [`Reader`] share.
+struct ReaderMemory {
     nodes: Nodes,
     large_nodes: Nodes,
-    streaks: Mutex<blob::Streaks>,
-    excerpts: Arc<excerpts::Excerpts>,
+    ahead: ahead::Totals,
+    range_proofs: Arc<range_proofs::RangeProofs>,
 }
 
 impl Reader {
     pub(crate) fn new(records: Arc<Records>) -> Self {
-        let memory = Memory {
-            nodes: Recent::new(CACHED_NODES).into(),
-            large_nodes: Recent::new(CACHED_LARGE_NODES).into(),
-            streaks: Mutex::default(),
-            excerpts: excerpts::Excerpts::new(records.clone()),
+        let memory = ReaderMemory {
+            nodes: RecentMap::new(CACHED_NODES).into(),
+            large_nodes: RecentMap::new(CACHED_LARGE_NODES).into(),
+            ahead: ahead::Totals::default(),
+            range_proofs: range_proofs::RangeProofs::new(records.clone()),
         };
         Self { records, memory: Arc::new(memory) }
     }
 
     pub(crate) fn cluster(&self) -> &Arc<Cluster> {
         &self.records.cluster
+    }
+
+    /// How many hints this node's attempts have had to drop.
+    pub(crate) fn dropped_hints(&self) -> u64 {
+        self.memory.ahead.dropped_hints.load(Relaxed)
     }
 
     /// Runs `work`, which needs Tokio, on the store's runtime.
@@ -71,17 +86,31 @@ impl Reader {
     /// Finds an object by its handle alone, and holds it, so that it is not collected before the
     /// caller has made use of it.
     pub async fn resolve(&self, handle: Handle) -> Result<Option<Object>> {
+        self.resolve_for(None, handle).await
+    }
+
+    /// Like [`Self::resolve`], but charges the hold to `user`.
+    pub(crate) async fn resolve_for(
+        &self,
+        user: Option<&str>,
+        handle: Handle,
+    ) -> Result<Option<Object>> {
         let empty = Object { handle, home: Home::Inline(Bytes::new()) };
         if handle.len_bytes == 0 && inline_bytes(&empty).is_some() {
             return Ok(Some(empty));
         }
         let pack = match self.cluster().held_root(handle) {
             Some(pack) => Some(pack),
-            None => self.on_runtime(|it| async move { it.hold_root(handle).await }).await?,
+            None => {
+                let user = user.map(str::to_owned);
+                self.on_runtime(|it| async move { it.hold_root_for(user.as_deref(), handle).await })
+                    .await?
+            }
         };
         Ok(pack.map(|pack| self.cluster().hinted(handle, pack)))
     }
 
+    /// The object's root, if its hint names a pack. The hint's holders are remembered.
     pub(crate) fn hinted_root(&self, object: &Object) -> Option<Link> {
         let Home::Pack { pack, holders } = &object.home else { return None };
         self.cluster().learn(*pack, holders.iter().copied());
@@ -99,10 +128,16 @@ impl Reader {
         }
     }
 
-    /// Walks from the object's root. If that copy is lost, someone may have stored another.
-    async fn walk<T, F>(&self, object: &Object, kind: Kind, walk: impl Fn(Link) -> F) -> Result<T>
+    /// Runs `walk` from the object's root. If that copy of the object is lost, it tries any others
+    /// that the catalog lists.
+    async fn walk<T, F>(
+        &self,
+        object: &Object,
+        kind: ObjectKind,
+        walk: impl Fn(Link) -> F,
+    ) -> Result<T>
     where
-        F: Future<Output = Result<T, Gone>>,
+        F: Future<Output = Result<T, FetchFailure>>,
     {
         let handle = object.handle;
         if handle.kind != kind {
@@ -110,51 +145,61 @@ impl Reader {
         }
         let first = self.root(object).await?;
         let mut outcome = walk(first).await;
-        if matches!(outcome, Err(Gone::Lost)) {
+        if matches!(outcome, Err(FetchFailure::Lost(_))) {
             let mut packs = self.on_runtime(|it| async move { it.named(handle).await }).await?;
             packs.retain(|&pack| pack != first.pack);
-            while let (Err(Gone::Lost), Some(pack)) = (outcome.as_ref().map(drop), packs.pop()) {
+            while let (Err(FetchFailure::Lost(_)), Some(pack)) =
+                (outcome.as_ref().map(drop), packs.pop())
+            {
                 outcome = walk(Link::root(handle, pack)).await;
             }
         }
-        outcome.map_err(|gone| match gone {
-            Gone::Lost => StoreError::Lost { handle },
-            Gone::Failed(error) => error,
-        })
+        outcome.map_err(|failure| self.explain(handle, failure))
     }
 
-    fn cached_node(&self, link: &Link) -> Option<Arc<Linked>> {
+    fn cache_entry(&self, link: &Link) -> Option<(Link, Arc<LinkedNode>)> {
         let find = |nodes: &Nodes| nodes.lock().get(&(link.pack, link.part.hash)).cloned();
         find(&self.memory.nodes).or_else(|| find(&self.memory.large_nodes))
     }
 
-    async fn nodes(&self, links: &[Link]) -> Result<Vec<Arc<Linked>>, Gone> {
+    fn cached_node(&self, link: &Link) -> Option<Arc<LinkedNode>> {
+        self.cache_entry(link).map(|(_, node)| node)
+    }
+
+    /// The node, if it is cached and has already been checked against `link`.
+    fn admitted_node(&self, link: &Link) -> Option<Arc<LinkedNode>> {
+        self.cache_entry(link).filter(|(known, _)| known == link).map(|(_, node)| node)
+    }
+
+    /// Gets and decodes the Merkle nodes that `links` lead to, and checks each against its link.
+    async fn nodes(&self, links: &[Link]) -> Result<Vec<Arc<LinkedNode>>, FetchFailure> {
         let cached: Vec<_> = links.iter().map(|link| self.cached_node(link)).collect();
         let missing = links.iter().zip(&cached).filter(|(_, node)| node.is_none());
         let missing: Vec<_> = missing.map(|(link, _)| *link).collect();
         let mut records = self.records.get(&missing).await?.into_iter();
         let mut decode = |link: &Link| {
             let (record, memory) = (records.next().unwrap_or_default(), &self.memory);
-            let node = Linked::decode(&link.part.hash, &record)?;
+            let node = LinkedNode::decode(&link.part.hash, &record)?;
+            link.admit(&node)?;
             let is_large = record.len() > LARGE_NODE_BYTES;
             let nodes = if is_large { &memory.large_nodes } else { &memory.nodes };
-            Ok(nodes.lock().insert((link.pack, link.part.hash), Arc::new(node)).clone())
+            Ok(nodes.lock().insert((link.pack, link.part.hash), (*link, Arc::new(node))).1.clone())
         };
-        let admit = |(link, cached): (&Link, Option<_>)| {
-            let node: Arc<Linked> = cached.map_or_else(|| decode(link), Ok)?;
-            link.admit(&node).map(|()| node)
+        let admit = |(link, cached): (&Link, Option<Arc<LinkedNode>>)| match cached {
+            Some(node) => link.admit(&node).map(|()| node),
+            None => decode(link),
         };
         Ok(links.iter().zip(cached).map(admit).collect::<Result<_, FormatError>>()?)
     }
 }
 
-impl From<FormatError> for Gone {
+impl From<FormatError> for FetchFailure {
     fn from(error: FormatError) -> Self {
         Self::Failed(error.into())
     }
 }
 
-/// The bytes that an object carries, if they are the true ones.
+/// The bytes that an object carries inline, if they match its handle.
 pub(crate) fn inline_bytes(object: &Object) -> Option<&Bytes> {
     let Home::Inline(bytes) = &object.home else { return None };
     (bytes.len() <= kiln_types::MAX_INLINE_BYTES && inline_handle(bytes) == object.handle)
@@ -162,5 +207,5 @@ pub(crate) fn inline_bytes(object: &Object) -> Option<&Bytes> {
 }
 
 pub(crate) fn inline_handle(bytes: &[u8]) -> Handle {
-    Handle { kind: Kind::Blob, len_bytes: bytes.len() as u64, hash: chunk_hash(bytes) }
+    Handle { kind: ObjectKind::Blob, len_bytes: bytes.len() as u64, hash: chunk_hash(bytes) }
 }

@@ -1,32 +1,55 @@
-//! Says which nodes hold what a task will read, for placement.
+//! Estimates which nodes hold the data that a task will read, for placement.
+//!
+//! A long range is probed at evenly spaced offsets, so the work is bounded whatever its length.
 
 use std::{cmp::Reverse, collections::BTreeMap, ops::Range};
 
 use futures::future::join_all;
 use kiln_format::Link;
-use kiln_types::{Kind, NodeId, Object, PackId};
+use kiln_types::{NodeId, Object, ObjectKind, PackId};
 
-use super::{Reader, blob::clamp};
+use super::{
+    Reader,
+    blob::{clamp, split},
+};
 
-/// For less than this, finding out would take about as long as moving the bytes.
-const WORTH_ASKING_BYTES: u64 = 1 << 20;
-
-/// Of a longer range, only the start is looked at.
-const MAX_RANGE_BYTES: u64 = 1 << 30;
-/// Each of them is written in the log with the spawn.
-const MAX_NODES: usize = 3;
+/// A blob up to this size is taken to be all in its root's pack, whose holders its hint names.
+const ONE_PACK_BYTES: u64 = 1 << 20;
+/// About how many places in one task's ranges are probed, and the most that ever are.
+const PROBES: u64 = 32;
+const MAX_PROBES: usize = 64;
+/// A pack is several times as long, so closer probes would say little more.
+const MIN_PROBE_BYTES: u64 = 512 << 10;
+/// The most nodes in an answer. Each of them is written to the log with the spawn.
+const MAX_NODES: usize = 8;
 
 impl Reader {
-    /// The nodes that hold the most of `reads`, most first, with how many bytes each holds.
+    /// The nodes that hold the most of `reads`, most first, with how many bytes each holds. In a
+    /// large blob, a range shorter than `min_range_bytes` is left out.
     ///
     /// It is an estimate. Once the objects' upper nodes are cached, it is ready at once. Until
     /// then it may take as long as a read, so callers give it a limit.
-    pub async fn near(&self, reads: &[(Object, Range<u64>)]) -> Vec<(NodeId, u64)> {
+    pub async fn near(
+        &self,
+        reads: &[(Object, Range<u64>)],
+        min_range_bytes: u64,
+    ) -> Vec<(NodeId, u64)> {
+        let (mut shares, mut ranges) = (Vec::new(), Vec::new());
+        for (object, range) in reads {
+            let Some(root) = self.hinted_root(object) else { continue };
+            let range = clamp(object, range);
+            if root.part.len_bytes <= ONE_PACK_BYTES {
+                shares.push((root.pack, len_bytes(&range)));
+            } else if root.shape.kind == ObjectKind::Blob && len_bytes(&range) >= min_range_bytes {
+                ranges.push((root, range));
+            }
+        }
+        shares.extend(self.estimate_packs(ranges).await);
         let mut totals = BTreeMap::<NodeId, u64>::new();
-        let shares = join_all(reads.iter().map(|(object, range)| self.shares(object, range))).await;
-        for (pack, len_bytes) in shares.into_iter().flatten().flatten() {
+        for (pack, len_bytes) in shares {
             for holder in self.cluster().holders(pack) {
-                *totals.entry(holder.id).or_default() += len_bytes;
+                let total = totals.entry(holder.id).or_default();
+                *total = total.saturating_add(len_bytes);
             }
         }
         let mut totals: Vec<_> = totals.into_iter().collect();
@@ -35,31 +58,34 @@ impl Reader {
         totals
     }
 
-    /// How much of `range` is in each pack.
-    async fn shares(&self, object: &Object, range: &Range<u64>) -> Option<Vec<(PackId, u64)>> {
-        let root = self.hinted_root(object).filter(|root| root.shape.kind == Kind::Blob)?;
-        let Range { start, end } = clamp(object, range);
-        let range = start..end.min(start.saturating_add(MAX_RANGE_BYTES));
-        if object.handle.len_bytes <= WORTH_ASKING_BYTES {
-            return Some(vec![(root.pack, end - start)]);
+    /// Estimates how many bytes of the ranges each pack has.
+    async fn estimate_packs(&self, mut ranges: Vec<(Link, Range<u64>)>) -> Vec<(PackId, u64)> {
+        ranges.sort_by_key(|(_, range)| Reverse(len_bytes(range)));
+        let total_bytes = ranges.iter().map(|(_, it)| len_bytes(it)).fold(0, u64::saturating_add);
+        let step_bytes = total_bytes.div_ceil(PROBES).max(MIN_PROBE_BYTES);
+        let mut probes = Vec::new();
+        for (root, range) in ranges {
+            let pieces = split(range, step_bytes).take(MAX_PROBES - probes.len());
+            probes.extend(pieces.map(|piece| self.probe(root, piece)));
         }
-        if end - start < WORTH_ASKING_BYTES {
-            return None;
-        }
-        self.survey(root, range).await
+        join_all(probes).await.into_iter().flatten().collect()
     }
 
-    async fn survey(&self, root: Link, range: Range<u64>) -> Option<Vec<(PackId, u64)>> {
-        let mut shares = Vec::new();
-        for (link, within) in self.descend(root, &range, 1).await.ok()? {
-            // One answer brings the locations of all that the root's pack refers to.
-            for pack in [root.pack, link.pack] {
-                if self.cluster().holders(link.pack).is_empty() {
-                    self.cluster().look_up(pack).await.ok()?;
-                }
+    /// Takes all of `piece` to be in the pack that its middle is in, and learns that pack's holders.
+    async fn probe(&self, root: Link, piece: Range<u64>) -> Option<(PackId, u64)> {
+        let middle = piece.start.midpoint(piece.end);
+        // A level-1 node is stored with its chunks.
+        let (link, _) = self.descend(root, &(middle..middle + 1), 1).await.ok()?.pop()?;
+        // One answer brings the locations of all that the root's pack refers to.
+        for pack in [root.pack, link.pack] {
+            if self.cluster().holders(link.pack).is_empty() {
+                self.cluster().look_up(pack).await.ok()?;
             }
-            shares.push((link.pack, within.end - within.start));
         }
-        Some(shares)
+        Some((link.pack, len_bytes(&piece)))
     }
+}
+
+fn len_bytes(range: &Range<u64>) -> u64 {
+    range.end - range.start
 }

@@ -1,8 +1,10 @@
-//! Gets verified records from the nearest place, and fetches each once however many want it.
+//! Gets verified records from the nearest place that has them. Concurrent readers of one record
+//! share a single fetch.
 
 use std::{
     collections::{BTreeMap, HashMap},
     mem::take,
+    net::SocketAddr,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -11,64 +13,85 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures::{FutureExt, channel::oneshot, future::Shared};
-use kiln_format::{FormatError, Hash, Link, RecordKind};
-use kiln_types::PackId;
+use futures::{
+    FutureExt,
+    channel::oneshot,
+    future::{Shared, join_all},
+};
+use kiln_format::{FormatError, Hash, Link, RecentMap, RecordKind};
+use kiln_types::{ObjectKind, PackId};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
+use super::{blob::MIN_BLOB_BYTES_FOR_PROOFS, hot::HotChunks, prefetch_counts::PrefetchCounts};
 use crate::{
     StoreError,
-    cluster::{Cluster, Gone, Preference, Wanted},
+    cluster::{Cluster, FetchFailure, Preference, WantedRecords},
     disk::Disk,
-    wire::{MAX_FETCH_RECORDS, Manner},
+    wire::{FetchMode, MAX_FETCH_RECORDS, Proxied, ProxyItem},
 };
 
-/// Small enough that a chunk moves quickly down a chain of peers.
+/// The size of one fetch. It is small enough that a chunk moves quickly down a chain of peers.
 const BATCH_BYTES: u64 = 512 << 10;
 
-/// Small reads have turns of their own, so that they do not queue behind read-ahead.
-const SMALL_BATCHES_AT_ONCE: usize = 64;
+/// Small fetches have a concurrency limit of their own, so that they do not queue behind
+/// read-ahead.
+const SMALL_BATCHES_AT_ONCE: usize = 128;
 
-/// A batch that has taken this long is waiting on a fault, and must not hold up others.
-const TURN: Duration = Duration::from_secs(2);
+/// How many unrequested Merkle nodes are kept. Each takes about 1 KB.
+const KEPT_NODES_BELOW: usize = 1024;
 
-type Arrival = oneshot::Sender<Result<Bytes, Gone>>;
-pub(crate) type Flight = Shared<oneshot::Receiver<Result<Bytes, Gone>>>;
+/// A batch that has taken this long is probably waiting on a fault, so it stops counting toward the
+/// concurrency limit.
+const SLOW_BATCH: Duration = Duration::from_secs(2);
+
+type RecordSender = oneshot::Sender<Result<Bytes, FetchFailure>>;
+pub(crate) type InFlight = Shared<oneshot::Receiver<Result<Bytes, FetchFailure>>>;
 
 /// Records that this node's attempts have written, and that are on no disk yet.
-pub(crate) trait Unsaved: Send + Sync {
+pub(crate) trait UnsavedRecords: Send + Sync {
     fn record(&self, pack: PackId, hash: &Hash) -> Option<Bytes>;
 }
 
 pub(crate) struct Records {
     pub cluster: Arc<Cluster>,
     pub fetched_bytes: AtomicU64,
-    /// A client has neither.
-    local: Option<(Arc<Disk>, Arc<dyn Unsaved>)>,
-    flights: Mutex<Flights>,
-    small_turns: Semaphore,
-    large_turns: Semaphore,
+    pub prefetch_counts: PrefetchCounts,
+    /// Merkle nodes that a holder sent along with their parents, and that no reader has asked for
+    /// yet.
+    below: Mutex<RecentMap<(PackId, Hash), Bytes>>,
+    /// The node's disk, and its attempts' unsaved writes. A client has neither.
+    local: Option<(Arc<Disk>, Arc<dyn UnsavedRecords>)>,
+    hot: HotChunks,
+    flights: Mutex<InFlightFetches>,
+    small_permits: Semaphore,
+    large_permits: Semaphore,
 }
 
 #[derive(Default)]
-struct Flights {
-    under_way: HashMap<(PackId, RecordKind, Hash), Flight>,
-    /// Those of them that are in no batch yet.
-    boarding: HashMap<(PackId, RecordKind), Vec<(Link, Arrival)>>,
+struct InFlightFetches {
+    under_way: HashMap<(PackId, RecordKind, Hash), InFlight>,
+    /// The fetches in `under_way` that are not in a batch yet.
+    unsent: HashMap<(PackId, RecordKind), Vec<(Link, RecordSender)>>,
 }
 
 impl Records {
-    pub fn new(cluster: Arc<Cluster>, local: Option<(Arc<Disk>, Arc<dyn Unsaved>)>) -> Arc<Self> {
+    pub fn new(
+        cluster: Arc<Cluster>,
+        local: Option<(Arc<Disk>, Arc<dyn UnsavedRecords>)>,
+    ) -> Arc<Self> {
         let large_count = usize::from(cluster.tuning.large_fetches_at_once.max(1));
-        let (fetched_bytes, flights) = Default::default();
+
         Arc::new(Self {
             cluster,
-            fetched_bytes,
+            fetched_bytes: AtomicU64::new(0),
+            prefetch_counts: PrefetchCounts::default(),
+            below: Mutex::new(RecentMap::new(KEPT_NODES_BELOW)),
             local,
-            flights,
-            small_turns: Semaphore::new(SMALL_BATCHES_AT_ONCE),
-            large_turns: Semaphore::new(large_count),
+            hot: HotChunks::default(),
+            flights: Mutex::default(),
+            small_permits: Semaphore::new(SMALL_BATCHES_AT_ONCE),
+            large_permits: Semaphore::new(large_count),
         })
     }
 
@@ -76,92 +99,99 @@ impl Records {
         self.local.is_some()
     }
 
-    pub async fn get(self: &Arc<Self>, links: &[Link]) -> Result<Vec<Bytes>, Gone> {
+    pub fn disk(&self) -> Option<&Arc<Disk>> {
+        self.local.as_ref().map(|(disk, _)| disk)
+    }
+
+    /// Returns the records that `links` lead to, in the same order. The functions from here to
+    /// [`Self::fetch`] are the steps of that, in order.
+    pub async fn get(self: &Arc<Self>, links: &[Link]) -> Result<Vec<Bytes>, FetchFailure> {
         let (mut records, mut missing) = (Vec::with_capacity(links.len()), Vec::new());
         for (index, link) in links.iter().enumerate() {
             let record = self.get_local(link).await.map(|it| admit(link, it)).transpose()?;
-            missing.extend(record.is_none().then_some(index));
+            let is_coming = || self.flight(link.pack, link.part.hash).is_some() || self.has(link);
+            self.prefetch_counts.note_read(link, || record.is_some() || is_coming());
+            if record.is_none() {
+                missing.push(index);
+            }
             records.push(record.unwrap_or_default());
         }
-        let flights = self.launch(missing.iter().map(|&index| &links[index]));
+        let flights = self.start_fetches(missing.iter().map(|&index| &links[index]));
         for (index, flight) in missing.into_iter().zip(flights) {
-            let stopping = || Gone::Failed(StoreError::unavailable("this process is stopping"));
+            let stopping =
+                || FetchFailure::Failed(StoreError::unavailable("this process is stopping"));
             records[index] = admit(&links[index], flight.await.map_err(|_| stopping())??)?;
         }
         Ok(records)
     }
 
-    /// Whether a record seems to be on this node.
-    pub fn has(&self, Link { pack, part, .. }: &Link) -> bool {
-        self.local.as_ref().is_some_and(|(disk, unsaved)| {
-            disk.has(*pack, &part.hash) || unsaved.record(*pack, &part.hash).is_some()
-        })
-    }
-
-    /// Starts to bring chunks into the cache.
-    pub fn warm(self: &Arc<Self>, links: impl Iterator<Item = Link>) -> Vec<Flight> {
-        let Some((disk, _)) = &self.local else { return Vec::new() };
-        let missing: Vec<_> = links.filter(|link| !disk.has(link.pack, &link.part.hash)).collect();
-        self.launch(missing.iter())
-    }
-
-    /// The fetch of a chunk, if one is under way.
-    pub fn flight(&self, pack: PackId, hash: Hash) -> Option<Flight> {
-        self.flights.lock().under_way.get(&(pack, RecordKind::Chunk, hash)).cloned()
-    }
-
     async fn get_local(&self, link: &Link) -> Option<Bytes> {
-        let (disk, unsaved) = self.local.as_ref()?;
-        match unsaved.record(link.pack, &link.part.hash) {
-            Some(record) => Some(record),
-            None => disk.record(link.pack, link.record_kind(), &link.part.hash).await,
+        if link.record_kind() == RecordKind::Node
+            && let Some(record) = self.below.lock().remove(&(link.pack, link.part.hash))
+        {
+            return Some(record);
         }
+        let (disk, unsaved) = self.local.as_ref()?;
+        let (kind, hash) = (link.record_kind(), &link.part.hash);
+        let hot = Some(&self.hot).filter(|_| kind == RecordKind::Chunk);
+        let in_memory = hot.and_then(|hot| hot.get(hash));
+        if let Some(record) = in_memory.or_else(|| unsaved.record(link.pack, hash)) {
+            return Some(record);
+        }
+        let record = disk.record(link.pack, kind, hash).await?;
+        if let Some(hot) = hot {
+            hot.note_read(hash, &record);
+        }
+        Some(record)
     }
 
-    fn launch<'a>(self: &Arc<Self>, links: impl Iterator<Item = &'a Link>) -> Vec<Flight> {
-        let Flights { under_way, boarding } = &mut *self.flights.lock();
-        let mut board = |link: &Link| {
-            let ((arrival, flight), route) = (oneshot::channel(), (link.pack, link.record_kind()));
+    /// Joins the fetch of each record, or queues a new one.
+    fn start_fetches<'a>(self: &Arc<Self>, links: impl Iterator<Item = &'a Link>) -> Vec<InFlight> {
+        let InFlightFetches { under_way, unsent } = &mut *self.flights.lock();
+        let mut enqueue = |link: &Link| {
+            let ((sender, flight), route) = (oneshot::channel(), (link.pack, link.record_kind()));
             let open = || {
-                self.cluster.runtime.spawn(self.clone().depart(route));
+                self.cluster.runtime.spawn(self.clone().send_queued(route));
                 Vec::new()
             };
-            boarding.entry(route).or_insert_with(open).push((*link, arrival));
+            unsent.entry(route).or_insert_with(open).push((*link, sender));
             flight.shared()
         };
         links
-            .map(|link| under_way.entry(key(link)).or_insert_with(|| board(link)).clone())
+            .map(|link| under_way.entry(key(link)).or_insert_with(|| enqueue(link)).clone())
             .collect()
     }
 
-    /// Fetches all that readers have asked for from one pack by now, in as few calls as will do.
-    async fn depart(self: Arc<Self>, route: (PackId, RecordKind)) {
+    /// Sends all the fetches that are queued for one pack, in as few calls as possible.
+    async fn send_queued(self: Arc<Self>, route: (PackId, RecordKind)) {
         if route.1 == RecordKind::Node {
             // Readers that waited for the same parent are about to ask for its other children.
             tokio::task::yield_now().await;
         }
-        let boarded = self.flights.lock().boarding.remove(&route).unwrap_or_default();
+        let queued = self.flights.lock().unsent.remove(&route).unwrap_or_default();
         let (mut batch, mut size_bytes) = (Vec::new(), 0);
-        for (link, arrival) in boarded {
+        for (link, sender) in queued {
             if size_bytes >= BATCH_BYTES || batch.len() == MAX_FETCH_RECORDS {
-                tokio::spawn(self.clone().fly(take(&mut batch), take(&mut size_bytes)));
+                tokio::spawn(self.clone().run_batch(take(&mut batch), take(&mut size_bytes)));
             }
             size_bytes += if route.1 == RecordKind::Chunk { link.part.len_bytes } else { 0 };
-            batch.push((link, arrival));
+            batch.push((link, sender));
         }
-        self.fly(batch, size_bytes).await;
+        self.run_batch(batch, size_bytes).await;
     }
 
-    async fn fly(self: Arc<Self>, batch: Vec<(Link, Arrival)>, size_bytes: u64) {
+    /// Fetches one batch within the concurrency limit, and caches its chunks.
+    async fn run_batch(self: Arc<Self>, batch: Vec<(Link, RecordSender)>, size_bytes: u64) {
         let is_large = size_bytes >= BATCH_BYTES / 2;
         let links: Vec<_> = batch.iter().map(|(link, _)| *link).collect();
-        let turn = if is_large { &self.large_turns } else { &self.small_turns }.acquire().await;
+        let permit =
+            if is_large { &self.large_permits } else { &self.small_permits }.acquire().await;
         let mut fetch = std::pin::pin!(self.fetch(batch));
-        let fetched = tokio::time::timeout(TURN, &mut fetch).await;
+        let fetched = tokio::time::timeout(SLOW_BATCH, &mut fetch).await;
         let chunks = match fetched {
             Ok(chunks) => chunks,
             Err(_) => {
-                drop(turn);
+                drop(permit);
                 fetch.await
             }
         };
@@ -177,33 +207,91 @@ impl Records {
     }
 
     /// Hands each record to those who wait for it, and returns the chunks that were fetched.
-    async fn fetch(&self, batch: Vec<(Link, Arrival)>) -> Vec<(Hash, Bytes)> {
+    async fn fetch(&self, batch: Vec<(Link, RecordSender)>) -> Vec<(Hash, Bytes)> {
         let (mut hashes, mut waiting, mut chunks) = (Vec::new(), BTreeMap::new(), Vec::new());
         let Some(&(first, _)) = batch.first() else { return chunks };
         let (pack, kind) = (first.pack, first.record_kind());
-        for (link, arrival) in batch {
-            // An earlier flight may have landed since the reader looked.
+        for (link, sender) in batch {
+            // An earlier fetch may have finished since the reader looked.
             if let Some(record) = self.get_local(&link).await {
-                _ = arrival.send(Ok(record));
+                _ = sender.send(Ok(record));
             } else {
                 hashes.push(link.part.hash);
-                waiting.insert(link.part.hash, arrival);
+                waiting.insert(link.part.hash, sender);
             }
         }
-        let sharer = self.cluster.address.filter(|_| kind == RecordKind::Chunk);
-        let manner = sharer.map_or(Manner::Direct, Manner::Sharing);
         let is_top = first.shape.level.is_none_or(|level| level > 1);
+        let is_large =
+            first.shape.level.is_some() || first.part.len_bytes >= MIN_BLOB_BYTES_FOR_PROOFS;
+        let is_top_of_large_blob = is_top && is_large && first.shape.kind == ObjectKind::Blob;
+        if let Some(proxy) = self.cluster.proxy().filter(|_| is_top_of_large_blob) {
+            let ask = |&hash| self.node_by_proxy(proxy, pack, hash);
+            let records = join_all(Vec::from_iter(hashes.iter().map(ask))).await;
+            for (hash, record) in records.into_iter().flatten() {
+                waiting.remove(&hash).map(|sender| sender.send(Ok(record)));
+            }
+            hashes.retain(|hash| waiting.contains_key(hash));
+        }
+        let sharer = self.cluster.address.filter(|_| kind == RecordKind::Chunk);
+        let mode = sharer.map_or(FetchMode::Direct, FetchMode::Sharing);
         let preference = if is_top { Preference::Nearest } else { Preference::Ranked };
-        let wanted = Wanted { pack, kind, hashes, manner, preference };
+        let wanted = WantedRecords { pack, kind, hashes, mode, preference };
         let deliver = |hash, record: Bytes| {
             self.fetched_bytes.fetch_add(record.len() as u64, Relaxed);
             chunks.extend(sharer.map(|_| (hash, record.clone())));
-            waiting.remove(&hash).map(|arrival| arrival.send(Ok(record)));
+            match waiting.remove(&hash) {
+                Some(sender) => _ = sender.send(Ok(record)),
+                // A copy, since a slice would keep the whole reply in memory.
+                None => _ = self.below.lock().insert((pack, hash), Bytes::copy_from_slice(&record)),
+            }
         };
-        if let Err(gone) = self.cluster.fetch(wanted, deliver).await {
-            waiting.into_values().for_each(|arrival| _ = arrival.send(Err(gone.clone())));
+        if let Err(failure) = self.cluster.fetch(wanted, deliver).await {
+            waiting.into_values().for_each(|sender| _ = sender.send(Err(failure.clone())));
         }
         chunks
+    }
+
+    /// Promise 3, true bytes: the node is verified here.
+    async fn node_by_proxy(
+        &self,
+        proxy: SocketAddr,
+        pack: PackId,
+        hash: Hash,
+    ) -> Option<(Hash, Bytes)> {
+        let answer = self.cluster.ask_proxy(proxy, pack, ProxyItem::Node(hash)).await?;
+        let Proxied::Node { record, directions } = answer else { return None };
+        if !RecordKind::Node.verifies(&hash, &record) {
+            self.cluster.suspect(proxy);
+            return None;
+        }
+        self.cluster.learn_directions(directions);
+        self.fetched_bytes.fetch_add(record.len() as u64, Relaxed);
+        Some((hash, record))
+    }
+
+    /// Whether a record seems to be on this node.
+    pub fn has(&self, Link { pack, part, .. }: &Link) -> bool {
+        self.local.as_ref().is_some_and(|(disk, unsaved)| {
+            disk.has(*pack, &part.hash) || unsaved.record(*pack, &part.hash).is_some()
+        })
+    }
+
+    /// The most that the cache may hold at the moment.
+    pub fn cache_limit_bytes(&self) -> u64 {
+        self.disk().map_or(0, |disk| disk.cache_limit_bytes())
+    }
+
+    /// Starts to prefetch chunks into the cache.
+    pub fn warm(self: &Arc<Self>, links: impl Iterator<Item = Link>) -> Vec<InFlight> {
+        let missing: Vec<_> = links.filter(|link| self.has_disk() && !self.has(link)).collect();
+        let unbegun = missing.iter().filter(|it| self.flight(it.pack, it.part.hash).is_none());
+        unbegun.for_each(|link| self.prefetch_counts.note_fetch(link));
+        self.start_fetches(missing.iter())
+    }
+
+    /// The fetch of a chunk, if one is under way.
+    pub fn flight(&self, pack: PackId, hash: Hash) -> Option<InFlight> {
+        self.flights.lock().under_way.get(&(pack, RecordKind::Chunk, hash)).cloned()
     }
 }
 
@@ -211,7 +299,8 @@ fn key(link: &Link) -> (PackId, RecordKind, Hash) {
     (link.pack, link.record_kind(), link.part.hash)
 }
 
-/// Checked as each record comes, or a blob that understates its chunks would fill memory first.
+/// Checks a chunk's length against its link. This happens as each record arrives, or a blob that
+/// understates its chunks' lengths could fill memory first.
 fn admit(link: &Link, record: Bytes) -> Result<Bytes, FormatError> {
     let fits = link.record_kind() == RecordKind::Node || record.len() as u64 == link.part.len_bytes;
     fits.then_some(record).ok_or(FormatError::Malformed("a chunk is not the length it should be"))

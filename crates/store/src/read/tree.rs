@@ -2,18 +2,42 @@
 
 use std::sync::Arc;
 
-use kiln_format::{FormatError, Link, Linked, Listed, Node, Target};
-use kiln_types::{Entry, Item, Kind, Object};
+use kiln_format::{EntryTarget, FolderEntry, FormatError, Link, LinkedNode, MerkleNode};
+use kiln_types::{Item, Object, ObjectKind, TreeEntry};
 
 use super::Reader;
-use crate::{cluster::Gone, error::Result};
+use crate::{cluster::FetchFailure, error::Result};
 
 const MAX_PAGE_LEN: usize = 16_384;
+/// A hostile tree can make one call read 40,000 nodes. A walk yields after this many, so that a
+/// guest that has been cancelled does not run on.
+const NODES_PER_YIELD: usize = 512;
 
 impl Reader {
     /// What is at `path`, whose components are joined by `/`.
-    pub async fn lookup(&self, tree: &Object, path: &str) -> Result<Option<Entry>> {
-        self.walk(tree, Kind::Tree, |root| self.lookup_from(root, path)).await
+    pub async fn lookup(&self, tree: &Object, path: &str) -> Result<Option<TreeEntry>> {
+        self.walk(tree, ObjectKind::Tree, |root| self.lookup_from(root, path)).await
+    }
+
+    /// Looks up a name in one folder, using only cached Merkle nodes. The outer `None` means that a
+    /// fetch is needed to answer.
+    pub fn lookup_in_memory(&self, folder: &Object, name: &str) -> Option<Option<TreeEntry>> {
+        let leaf = self.leaf_in_memory(folder, name)?;
+        let MerkleNode::Leaf(entries) = leaf.node() else { return None };
+        Some(position(entries, name).and_then(|index| self.entry(&leaf, index, &entries[index])))
+    }
+
+    /// The leaf of a folder that `name` would be in, if it and the nodes above it are cached.
+    pub(super) fn leaf_in_memory(&self, folder: &Object, name: &str) -> Option<Arc<LinkedNode>> {
+        let mut link =
+            self.hinted_root(folder).filter(|root| root.shape.kind == ObjectKind::Tree)?;
+        loop {
+            let node = self.admitted_node(&link)?;
+            if matches!(node.node(), MerkleNode::Leaf(_)) {
+                return Some(node);
+            }
+            link = node.child(branch_for(&node, name))?;
+        }
     }
 
     /// The first `limit` entries of one folder whose names come after `after`, in byte order.
@@ -23,24 +47,22 @@ impl Reader {
         tree: &Object,
         after: Option<&str>,
         limit: usize,
-    ) -> Result<Vec<Entry>> {
+    ) -> Result<Vec<TreeEntry>> {
         let (after, limit) = (after.unwrap_or(""), limit.min(MAX_PAGE_LEN));
-        self.walk(tree, Kind::Tree, |root| self.list_from(root, after, limit)).await
+        self.walk(tree, ObjectKind::Tree, |root| self.list_from(root, after, limit)).await
     }
 
-    async fn lookup_from(&self, root: Link, path: &str) -> Result<Option<Entry>, Gone> {
+    async fn lookup_from(&self, root: Link, path: &str) -> Result<Option<TreeEntry>, FetchFailure> {
         let (mut folder, mut found) = (Some(root), None);
+        let mut read_count = 0;
         for name in path.split('/').filter(|name| !matches!(*name, "" | ".")) {
-            let Some(mut link) = folder.filter(|link| link.shape.kind == Kind::Tree) else {
+            let Some(mut link) = folder.filter(|link| link.shape.kind == ObjectKind::Tree) else {
                 return Ok(None);
             };
             (folder, found) = loop {
-                let node = self.node(link).await?;
-                if let Node::Leaf(entries) = node.node() {
-                    let Ok(index) = entries.binary_search_by(|it| it.name.as_str().cmp(name))
-                    else {
-                        return Ok(None);
-                    };
+                let node = self.node(link, &mut read_count).await?;
+                if let MerkleNode::Leaf(entries) = node.node() {
+                    let Some(index) = position(entries, name) else { return Ok(None) };
                     break (node.child(index), self.entry(&node, index, &entries[index]));
                 }
                 link = node.child(branch_for(&node, name)).ok_or(DISORDER)?;
@@ -49,21 +71,35 @@ impl Reader {
         Ok(found)
     }
 
-    async fn list_from(&self, root: Link, after: &str, limit: usize) -> Result<Vec<Entry>, Gone> {
-        let (mut stack, mut page, mut is_first_leaf) = (vec![root], Vec::<Entry>::new(), true);
+    async fn list_from(
+        &self,
+        root: Link,
+        after: &str,
+        limit: usize,
+    ) -> Result<Vec<TreeEntry>, FetchFailure> {
+        let (mut stack, mut page) = (vec![(root, Bounds::default())], Vec::<TreeEntry>::new());
+        let (mut is_first_leaf, mut read_count) = (true, 0);
         while page.len() < limit
-            && let Some(link) = stack.pop()
+            && let Some((link, bounds)) = stack.pop()
         {
-            let node = self.node(link).await?;
-            let Node::Leaf(entries) = node.node() else {
-                let children: Vec<_> = node.children().skip(branch_for(&node, after)).collect();
+            let node = self.node(link, &mut read_count).await?;
+            let MerkleNode::Leaf(entries) = node.node() else {
+                let first = branch_for(&node, after);
+                let children: Vec<_> = node.children().skip(first).collect();
                 if node.node().level() == 2 {
                     let needed = (limit - page.len()).div_ceil(32).min(children.len());
                     self.nodes(&children[..needed]).await?;
                 }
-                stack.extend(children.into_iter().rev());
+                let children = children.into_iter().enumerate().rev();
+                stack.extend(
+                    children.map(|(at, child)| (child, bounds.of_child(&node, first + at))),
+                );
                 continue;
             };
+            // Without this, a hostile tree could list a name that a lookup does not find.
+            if !entries.first().into_iter().chain(entries.last()).all(|it| bounds.admit(&it.name)) {
+                return Err(DISORDER.into());
+            }
             // Without this, a hostile tree could repeat a name, or make a listing endless.
             let last = page.last().map_or(after, |entry| &entry.name);
             if !std::mem::take(&mut is_first_leaf)
@@ -78,28 +114,70 @@ impl Reader {
         Ok(page)
     }
 
-    async fn node(&self, link: Link) -> Result<Arc<Linked>, Gone> {
-        self.nodes(&[link]).await?.pop().ok_or(Gone::Lost)
+    async fn node(
+        &self,
+        link: Link,
+        read_count: &mut usize,
+    ) -> Result<Arc<LinkedNode>, FetchFailure> {
+        *read_count += 1;
+        if read_count.is_multiple_of(NODES_PER_YIELD) {
+            tokio::task::yield_now().await;
+        }
+        match self.admitted_node(&link) {
+            Some(node) => Ok(node),
+            // Boxed, so that the usual lookup, which fetches nothing, is a small future.
+            None => Box::pin(self.nodes(&[link])).await?.pop().ok_or(FetchFailure::Lost(link.pack)),
+        }
     }
 
-    fn entry(&self, leaf: &Linked, index: usize, listed: &Listed) -> Option<Entry> {
+    fn entry(&self, leaf: &LinkedNode, index: usize, listed: &FolderEntry) -> Option<TreeEntry> {
         let object =
             || leaf.child(index).map(|link| self.cluster().hinted(link.handle(), link.pack));
         let item = match &listed.target {
-            Target::File { executable, .. } => {
+            EntryTarget::File { executable, .. } => {
                 Item::File { object: object()?, executable: *executable }
             }
-            Target::Folder(_) => Item::Folder(object()?),
-            Target::Symlink(to) => Item::Symlink(to.clone()),
+            EntryTarget::Folder(_) => Item::Folder(object()?),
+            EntryTarget::Symlink(to) => Item::Symlink(to.clone()),
         };
-        Some(Entry { name: listed.name.clone(), item })
+        Some(TreeEntry { name: listed.name.clone(), item })
     }
 }
 
 const DISORDER: FormatError = FormatError::Malformed("a folder's names are out of order");
 
+/// The range of names for which a lookup would reach a node: from `least`, and below `beyond` if
+/// that is set.
+#[derive(Default)]
+struct Bounds {
+    least: String,
+    beyond: Option<String>,
+}
+
+impl Bounds {
+    fn admit(&self, name: &str) -> bool {
+        *self.least <= *name && self.beyond.as_deref().is_none_or(|beyond| name < beyond)
+    }
+
+    fn of_child(&self, branch: &LinkedNode, index: usize) -> Self {
+        let first_name = |index: usize| match branch.node() {
+            MerkleNode::Branch { parts, .. } if index > 0 => {
+                parts.get(index).map(|(first, _)| first)
+            }
+            _ => None,
+        };
+        let least = first_name(index).map_or(&self.least, |first| first.max(&self.least)).clone();
+        let beyond = first_name(index + 1).into_iter().chain(&self.beyond).min().cloned();
+        Self { least, beyond }
+    }
+}
+
+fn position(entries: &[FolderEntry], name: &str) -> Option<usize> {
+    entries.binary_search_by(|it| it.name.as_str().cmp(name)).ok()
+}
+
 /// The child of a branch that `name` would be under.
-fn branch_for(branch: &Linked, name: &str) -> usize {
-    let Node::Branch { parts, .. } = branch.node() else { return 0 };
+pub(super) fn branch_for(branch: &LinkedNode, name: &str) -> usize {
+    let MerkleNode::Branch { parts, .. } = branch.node() else { return 0 };
     parts.partition_point(|(first, _)| **first <= *name).saturating_sub(1)
 }

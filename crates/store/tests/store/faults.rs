@@ -6,7 +6,7 @@ use std::{
 };
 
 use kiln_store::{Durability, StoreError, Tuning};
-use kiln_types::{Entry, Item};
+use kiln_types::{Item, TreeEntry};
 use seccompiler::{BpfProgram, SeccompAction, SeccompFilter};
 
 use crate::rig::*;
@@ -32,7 +32,7 @@ async fn a_reader_outwaits_a_restart_of_every_holder_but_not_their_death() {
     holders.iter().for_each(|&index| rig.stop(index));
 
     let network = rig.endpoints[0].network();
-    let hasty = kiln_store::Client::with_patience_ms(network, rig.ledger.clone(), 1500);
+    let hasty = kiln_store::StoreClient::with_patience_ms(network, rig.ledger.clone(), 1500);
     let mut read = std::pin::pin!(reader.read(&object, 0..u64::MAX));
     tokio::select! {
         early = &mut read => panic!("the patient reader gave {early:?}"),
@@ -57,12 +57,12 @@ async fn an_argument_whose_holders_cannot_be_reached_is_not_unknown() {
     let client = rig.client();
     let object = write(&rig.store(0).scratch(), b"x").await;
     let item = Item::File { object, executable: false };
-    let tree = client.put_tree(vec![Entry { name: "a".into(), item }]).await.unwrap().object;
+    let tree = client.put_tree(vec![TreeEntry { name: "a".into(), item }]).await.unwrap().object;
     let Item::File { object, .. } = client.lookup(&tree, "a").await.unwrap().unwrap().item else {
         panic!()
     };
     rig.endpoints.iter().for_each(|endpoint| endpoint.cut());
-    assert!(rig.store(0).admit(&object).await.unwrap_err().is_transient());
+    assert!(rig.store(0).admit("ada", &object).await.unwrap_err().is_transient());
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -80,7 +80,7 @@ async fn reads_and_writes_go_round_silent_nodes_and_copies_are_on_two_machines()
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn two_copies_with_different_damage_mend_each_other() {
+async fn two_copies_with_different_damage_heal_each_other() {
     let mut rig = Rig::new(2, QUICK);
     let object = rig.result(0, &data(1, MIB)).await;
     rig.damage(0, "packs-v1", |file, _| flip(file, 100_000));
@@ -97,7 +97,7 @@ async fn two_copies_with_different_damage_mend_each_other() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn the_scrub_mends_rot_that_nobody_reads() {
+async fn the_scrub_heals_rot_that_nobody_reads() {
     let mut rig = Rig::new(2, Tuning { scrub_pause_ms: 50, ..QUICK });
     let object = rig.result(0, &data(1, 50_000)).await;
     // The first is in a header, which a running node has no other reason to read.
@@ -128,8 +128,8 @@ async fn a_corrupt_copy_does_not_count_after_a_restart_and_spares_its_neighbours
     rig.wipe(1);
     rig.start(0);
     eventually("the sound one is copied", async || rig.store(1).stats().packs == 1).await;
-    eventually("it counts", async || rig.store(1).take_up(&objects).await[2].is_some()).await;
-    assert_eq!(rig.store(1).take_up(&objects).await[..2], [None, None]);
+    eventually("it counts", async || rig.store(1).adopt("ada", &objects).await[2].is_some()).await;
+    assert_eq!(rig.store(1).adopt("ada", &objects).await[..2], [None, None]);
     for object in &objects[..2] {
         let read = rig.store(0).read(object, 0..9).await;
         assert_eq!(read, Err(StoreError::Lost { handle: object.handle }));
@@ -167,7 +167,8 @@ async fn copies_are_restored_so_that_nodes_can_die_one_after_another() {
     for index in 0..5 {
         rig.stop(index);
         let objects = [upload.clone(), result.clone()];
-        let is_safe = async || rig.store(5).take_up(&objects).await.iter().all(Option::is_some);
+        let is_safe =
+            async || rig.store(5).adopt("ada", &objects).await.iter().all(Option::is_some);
         if index < 4 {
             eventually("both have two copies again", is_safe).await;
         } else {
@@ -256,7 +257,7 @@ async fn get_fails_and_leaves_nothing_unless_what_it_wrote_is_fsynced() {
     let mut objects = vec![blob.clone()];
     for file_count in [2, 300] {
         let item = Item::File { object: blob.clone(), executable: false };
-        let entry = |number: u32| Entry { name: number.to_string(), item: item.clone() };
+        let entry = |number: u32| TreeEntry { name: number.to_string(), item: item.clone() };
         objects.push(client.put_tree((0..file_count).map(entry).collect()).await.unwrap().object);
     }
     let get_without_syncs = move || {
@@ -273,4 +274,57 @@ async fn get_fails_and_leaves_nothing_unless_what_it_wrote_is_fsynced() {
         }
     };
     tokio::task::block_in_place(|| std::thread::spawn(get_without_syncs).join().unwrap());
+}
+
+#[tokio::test]
+async fn holders_find_their_damage_when_a_node_is_sent_false_chunks() {
+    let tuning = Tuning { repair_delay_ms: 600_000, scrub_pause_ms: 600_000, ..QUICK };
+    let mut rig = Rig::new(4, tuning);
+    rig.stop(3);
+    let object = rig.client().put_bytes(data(1, 100_000)).await.unwrap().object;
+    rig.start(3);
+    (0..3).for_each(|holder| rig.damage(holder, "packs-v1", |file, _| flip(file, 50_000)));
+    let read = rig.store(3).read(&object, 0..100_000).await;
+    assert!(matches!(read, Err(StoreError::Lost { .. })), "{:?}", read.map(|it| it.len()));
+    assert_eq!(rig.total(|stats| stats.damaged_packs), 3);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_put_uses_a_quarantined_node_only_if_it_has_too_few_others() {
+    let mut rig = Rig::new(4, QUICK);
+    rig.ledger.roster.lock()[0].quarantined = true;
+    for (seed, len_bytes) in (0..20).zip([70_000, 2 * MIB].into_iter().cycle()) {
+        rig.client().put_bytes(data(seed, len_bytes)).await.unwrap();
+    }
+    assert_eq!(rig.holders(), [1, 2, 3]);
+
+    [2, 3].into_iter().for_each(|index| rig.stop(index));
+    let object = rig.client().put_bytes(data(20, 70_000)).await.unwrap().object;
+    rig.await_report(0, pack_of(&object)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_shipment_that_has_run_out_of_partners_avoids_a_quarantined_node() {
+    let rig = Rig::new(3, QUICK);
+    rig.ledger.roster.lock()[0].quarantined = true;
+    rig.partners.send_replace(Vec::new());
+    for seed in 0..20 {
+        rig.result(1, &data(seed, 70_000)).await;
+    }
+    assert_eq!(rig.holders(), [1, 2]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_pin_is_not_sent_to_a_quarantined_node() {
+    let rig = Rig::new(4, QUICK);
+    rig.ledger.roster.lock()[0].quarantined = true;
+    let network = rig.user_network();
+    let client = kiln_store::StoreClient::new(network.clone(), rig.ledger.clone());
+    for seed in 0..30 {
+        let object = rig.client().put_bytes(data(seed, 70_000)).await.unwrap().object;
+        assert!(client.pin(object.handle, None).await.unwrap());
+    }
+    let was_called =
+        |index: usize| network.is_connected(rig.info(index).node.address, kiln_net::Lane::Bulk);
+    assert_eq!([0, 1, 2, 3].map(was_called), [false, true, true, true]);
 }

@@ -1,9 +1,12 @@
 //! A custom client with a user's credential, which lies about packs, links and names.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use bytes::Bytes;
-use kiln_format::{BlobBuilder, Chunk, Chunker, Manifest, Pack, Packer, TreeBuilder};
+use kiln_catalog::Command;
+use kiln_format::{BlobBuilder, Chunk, Chunker, Link, Pack, PackManifest, Packer, TreeBuilder};
 use kiln_net::{Access, Call, Lane};
-use kiln_store::Tuning;
+use kiln_store::{Durability, Shards, Tuning};
 use kiln_types::{Handle, Home, NodeRef, Object, PackId};
 use serde::{Deserialize, Serialize};
 
@@ -12,38 +15,38 @@ use crate::rig::*;
 const KEY: [u8; 32] = [5; 32];
 
 #[derive(Serialize, Deserialize)]
-struct Keep(Pack, Option<[u8; 32]>);
+struct WritePack(Pack, Option<[u8; 32]>);
 
 #[derive(Debug, Serialize, Deserialize)]
-enum KeepError {
+enum WritePackError {
     Full,
     Busy,
     Failed(String),
 }
 
-impl Call for Keep {
+impl Call for WritePack {
     const METHOD: &'static str = "store.keep";
     const LANE: Lane = Lane::Bulk;
     const ACCESS: Access = Access::Anyone;
-    type Reply = Result<NodeRef, KeepError>;
+    type Reply = Result<NodeRef, WritePackError>;
 }
 
 #[derive(Serialize, Deserialize)]
-struct Commit(Handle, PackId);
+struct CommitUpload(Handle, PackId, Option<u64>, String);
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
-enum Flaw {
+enum VerifyError {
     FalseLink(PackId),
     Missing(PackId),
     TooLarge,
     Unavailable(String),
 }
 
-impl Call for Commit {
+impl Call for CommitUpload {
     const METHOD: &'static str = "store.commit";
     const LANE: Lane = Lane::Bulk;
     const ACCESS: Access = Access::Anyone;
-    type Reply = Result<(), Flaw>;
+    type Reply = Result<(), VerifyError>;
 }
 
 /// A packer whose ids [`KEY`] owns, and which differ from those of other `series`.
@@ -75,12 +78,14 @@ fn impostor(id: PackId) -> Pack {
 /// The true nodes of a blob, but with links that say that its last chunks are in `elsewhere`.
 fn forge(series: u8, bytes: &Bytes, elsewhere: PackId) -> (Handle, Vec<Pack>) {
     let (mut packer, honest) = (packer(series), pack_blob(packer(99), bytes).1);
-    packer.reuse(&Manifest { id: elsewhere, ..honest[honest.len() - 2].manifest.clone() });
+    packer.reuse(
+        &PackManifest { id: elsewhere, ..honest[honest.len() - 2].manifest.clone() }.fingerprints(),
+    );
     pack_blob(packer, bytes)
 }
 
-async fn offer(rig: &Rig, index: usize, pack: &Pack) -> Result<NodeRef, KeepError> {
-    let request = Keep(pack.clone(), Some(KEY));
+async fn offer(rig: &Rig, index: usize, pack: &Pack) -> Result<NodeRef, WritePackError> {
+    let request = WritePack(pack.clone(), Some(KEY));
     rig.user_network().call(rig.endpoints[index].address(), &request).await.unwrap()
 }
 
@@ -93,15 +98,18 @@ async fn store(rig: &Rig, packs: &[Pack]) -> PackId {
     packs.last().unwrap().manifest.id
 }
 
-async fn commit(rig: &Rig, handle: Handle, pack: PackId) -> Result<(), Flaw> {
-    rig.user_network().call(rig.endpoints[2].address(), &Commit(handle, pack)).await.unwrap()
+async fn commit(rig: &Rig, handle: Handle, pack: PackId) -> Result<(), VerifyError> {
+    rig.user_network()
+        .call(rig.endpoints[2].address(), &CommitUpload(handle, pack, None, String::new()))
+        .await
+        .unwrap()
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn other_bytes_under_a_pack_s_id_get_no_receipt_and_replace_nothing() {
     let rig = Rig::new(1, QUICK);
     let object = rig.result(0, &data(1, MIB)).await;
-    let (network, keep) = (rig.endpoints[0].network(), Keep(impostor(pack_of(&object)), None));
+    let (network, keep) = (rig.endpoints[0].network(), WritePack(impostor(pack_of(&object)), None));
     let offer = async || network.call(rig.endpoints[0].address(), &keep).await.unwrap();
     let over_sound = offer().await;
 
@@ -143,13 +151,13 @@ async fn no_false_copy_gets_an_object_s_name_and_the_true_one_is_not_collected()
     let other = pack_of(&client.put_bytes(data(2, 9000)).await.unwrap().object);
     let nowhere = PackId([9; 16]);
 
-    assert_eq!(commit(&rig, handle, other).await, Err(Flaw::FalseLink(other)));
-    for (series, to, flaw) in
-        [(1, other, Flaw::FalseLink(other)), (2, nowhere, Flaw::Missing(nowhere))]
+    assert_eq!(commit(&rig, handle, other).await, Err(VerifyError::FalseLink(other)));
+    for (series, to, error) in
+        [(1, other, VerifyError::FalseLink(other)), (2, nowhere, VerifyError::Missing(nowhere))]
     {
         let (forged, packs) = forge(series, &bytes, to);
         assert_eq!(forged, handle);
-        assert_eq!(commit(&rig, handle, store(&rig, &packs).await).await, Err(flaw));
+        assert_eq!(commit(&rig, handle, store(&rig, &packs).await).await, Err(error));
     }
     let is_swept = async || rig.total(|it| it.durable_bytes) < 3 * 9 * MIB as u64;
     eventually("the forgeries are collected", is_swept).await;
@@ -163,8 +171,108 @@ async fn a_true_copy_gets_an_object_s_name_only_once_it_is_durable() {
     let pack = packs[0].manifest.id;
     offer(&rig, 0, &packs[0]).await.unwrap();
     rig.await_report(0, pack).await;
-    assert!(matches!(commit(&rig, handle, pack).await, Err(Flaw::Unavailable(_))));
+    assert!(matches!(commit(&rig, handle, pack).await, Err(VerifyError::Unavailable(_))));
     assert_eq!(commit(&rig, handle, store(&rig, &packs).await).await, Ok(()));
+}
+
+fn folder_of(packer: &mut Packer, only: Link) -> Link {
+    let mut folder = TreeBuilder::default();
+    folder.push(packer, "only".into(), only, false).unwrap();
+    folder.finish(packer).unwrap()
+}
+
+/// Stores a true copy of `bytes`, in a pack that also keeps 4 MiB of junk. Gives that pack.
+async fn graft(rig: &Rig, bytes: &[u8]) -> PackId {
+    let junk = pack_blob(packer(1), &data(2, 4 * MIB));
+    let (junk, mut packer) = (Link::root(junk.0, store(rig, &junk.1).await), packer(2));
+    folder_of(&mut packer, junk);
+    store(rig, &pack_blob(packer, bytes).1).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_later_copy_of_a_pinned_object_adds_nothing_to_what_the_pin_costs() {
+    let (rig, bytes) = (Rig::new(3, Tuning { hold_ms: 2000, ..QUICK }), data(1, 9000));
+    let object = rig.client().put_bytes(bytes.clone()).await.unwrap().object;
+    let (handle, grafted) = (object.handle, graft(&rig, &bytes).await);
+    commit(&rig, handle, grafted).await.unwrap();
+    let found = rig.client().resolve(handle).await.unwrap().unwrap();
+    assert_eq!(pack_of(&found), pack_of(&object), "an upload displaced a whole copy");
+
+    // A task's output gets its name all the same.
+    rig.ledger.write(grafted.shard(3), Command::Name(vec![(handle, grafted)])).await.unwrap();
+    await_collections(&rig).await;
+    let accounts = rig.client().usage().await.unwrap();
+    let pinned_bytes: u64 = accounts.iter().map(|it| it.usage.pinned_bytes).sum();
+    assert!((9000..MIB as u64).contains(&pinned_bytes), "the pin costs {pinned_bytes} bytes");
+}
+
+async fn charged_bytes(rig: &Rig, user: &str) -> u64 {
+    let accounts = rig.client().usage().await.unwrap();
+    accounts.iter().filter(|it| &*it.user == user).map(|it| it.usage.total_bytes()).sum()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn whoever_keeps_a_file_never_pays_for_what_its_first_writer_attached_and_that_is_freed() {
+    let (rig, bytes) = (Rig::new(3, Tuning { hold_ms: 1500, ..QUICK }), data(1, 9000));
+    let (grafted, victim) = (graft(&rig, &bytes).await, rig.client_of("bob"));
+    let object = victim.put_bytes(bytes.clone()).await.unwrap().object;
+    assert_eq!(pack_of(&object), grafted);
+    let is_freed = async || {
+        // Using the file holds its pack, over and over.
+        victim.put_bytes(bytes.clone()).await.unwrap();
+        let size_bytes = charged_bytes(&rig, "bob").await;
+        assert!(size_bytes < 10_000, "9,000 bytes cost {size_bytes}");
+        size_bytes >= 9000
+            && charged_bytes(&rig, "ada").await == 0
+            && rig.total(|it| it.durable_bytes) < 100_000
+    };
+    eventually("only the file is stored and paid for", is_freed).await;
+    assert_eq!(rig.client().read(&object, 0..9000).await, Ok(bytes));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn two_users_who_keep_parts_of_a_third_s_pack_each_pay_for_their_own() {
+    let (rig, bytes) = (Rig::new(3, Tuning { hold_ms: 1500, ..QUICK }), data(1, 9000));
+    graft(&rig, &bytes).await;
+    rig.client_of("bob").put_bytes(bytes).await.unwrap();
+    rig.client_of("eve").put_bytes(data(2, 4 * MIB)).await.unwrap();
+    eventually("eve pays", async || charged_bytes(&rig, "eve").await >= 4 * MIB as u64).await;
+    assert!(charged_bytes(&rig, "bob").await < 10_000);
+}
+
+/// Its writer could pay to keep the chain, so that it is never pruned.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_long_chain_of_packs_below_a_file_adds_few_round_trips_to_a_result_that_has_it() {
+    const CHAIN_LEN: usize = 120;
+    let (rig, mut packer) = (Rig::new(2, Tuning { repair_delay_ms: 100, ..QUICK }), packer(1));
+    let mut link = TreeBuilder::default().finish(&mut packer).unwrap();
+    for _ in 0..CHAIN_LEN {
+        packer.flush();
+        link = folder_of(&mut packer, link);
+    }
+    packer.flush();
+    let mut packs = packer.take_sealed();
+    let mut packer = self::packer(2);
+    folder_of(&mut packer, link);
+    let (handle, top) = pack_blob(packer, &data(1, 9000));
+    packs.extend(top);
+    let pack = store(&rig, &packs).await;
+    // Nobody has told this node where the packs are, so it asks the catalog at each layer.
+    let (object, scratch) =
+        (Object { handle, home: Home::Pack { pack, holders: Vec::new() } }, rig.store(0).scratch());
+    let before = rig.ledger.inspections.load(Relaxed);
+    scratch.persist(&[object], Durability::Result).await.unwrap();
+    let layer_count = rig.ledger.inspections.load(Relaxed) - before;
+    assert!(layer_count < CHAIN_LEN / 3, "{layer_count}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_pack_may_neither_refer_to_one_that_it_has_no_link_to_nor_come_pruned() {
+    let rig = Rig::new(1, QUICK);
+    let mut padded = pack_blob(packer(1), &data(1, MIB)).1.remove(0);
+    offer(&rig, 0, &padded.without(&[0].into_iter().collect()).unwrap()).await.unwrap_err();
+    padded.manifest.refs.push(PackId([9; 16]));
+    offer(&rig, 0, &padded).await.unwrap_err();
 }
 
 /// The job could return it, and a node would then give it the object's name.
@@ -174,7 +282,10 @@ async fn a_false_copy_is_not_admitted_as_a_job_s_argument() {
     let copies = [(forge(1, &bytes, PackId([9; 16])), false), (pack_blob(packer(2), &bytes), true)];
     for ((handle, packs), is_true) in copies {
         let home = Home::Pack { pack: store(&rig, &packs).await, holders: Vec::new() };
-        assert_eq!(rig.store(2).admit(&Object { handle, home }).await.unwrap().is_some(), is_true);
+        assert_eq!(
+            rig.store(2).admit("ada", &Object { handle, home }).await.unwrap().is_some(),
+            is_true
+        );
     }
 }
 
@@ -197,9 +308,13 @@ async fn a_tree_that_repeats_itself_without_end_is_checked_at_once() {
 #[tokio::test(flavor = "multi_thread")]
 async fn packs_that_refer_to_each_other_are_collected() {
     let rig = Rig::new(2, COLLECTING);
-    let [mut a, mut b] = [1, 2].map(|series| pack_blob(packer(series), b"bytes").1.remove(0));
-    (a.manifest.refs, b.manifest.refs) = (vec![b.manifest.id], vec![a.manifest.id, b.manifest.id]);
-    for pack in [a, b] {
+    let (handle, _) = pack_blob(packer(3), b"bytes");
+    let [a, b] = [1, 2].map(|series| pack_blob(packer(series), b"bytes").1[0].manifest.id);
+    for (series, other) in [(1, b), (2, a)] {
+        let mut packer = packer(series);
+        folder_of(&mut packer, Link::root(handle, other));
+        let pack = pack_blob(packer, b"bytes").1.remove(0);
+        assert_eq!(pack.manifest.refs, [other]);
         offer(&rig, 0, &pack).await.unwrap();
     }
     eventually("both are gone", async || rig.total(|it| it.packs) == 0).await;

@@ -1,7 +1,10 @@
 //! What one client or guest must not be able to do to the data of others, or to a node.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use kiln_catalog::Command;
-use kiln_store::{Shards, StoreError};
+use kiln_store::{IsSettled, Shards, StoreError, Tuning};
+use kiln_types::{Handle, Home, Item, Object, ObjectKind, PackId, TreeEntry};
 
 use crate::rig::*;
 
@@ -9,13 +12,13 @@ use crate::rig::*;
 async fn no_client_can_have_a_pack_copied_to_every_node() {
     let rig = Rig::new(6, QUICK);
     let pack = pack_of(&rig.client().put_bytes(data(1, 9000)).await.unwrap().object);
-    let raise = Command::Raise { packs: vec![pack], copies: u8::MAX };
-    rig.ledger.write(pack.shard(3), raise).await.unwrap();
+    let raise_copies = Command::Raise { packs: vec![pack], copies: u8::MAX };
+    rig.ledger.write(pack.shard(3), raise_copies).await.unwrap();
     rig.settle().await;
     assert_eq!(rig.holders().len(), 3);
 }
 
-/// Two uploads of the same bytes can do this to each other by chance.
+/// Two uploads of the same bytes can supersede each other by chance, so this needs no hostile client.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_pinned_object_outlives_whatever_a_client_says_of_its_copies() {
     let rig = Rig::new(3, COLLECTING);
@@ -63,4 +66,40 @@ async fn get_does_not_replace_a_device_or_a_socket() {
     let _socket = std::os::unix::net::UnixListener::bind(&path).unwrap();
     let object = client.put_bytes(data(1, 9)).await.unwrap().object;
     assert!(client.get(&object, &path, |_| {}).await.is_err() && !path.is_file());
+}
+
+/// Each of these packs refers to a thousand others, so a few hundred would not fit in one command.
+#[tokio::test(flavor = "multi_thread")]
+async fn packs_with_many_references_all_reach_the_catalog_and_can_all_be_inspected() {
+    let rig = Rig::new(2, Tuning { repair_delay_ms: 20_000, ..QUICK });
+    let scratch = rig.store(0).scratch();
+    for tree in 0..500 {
+        let entry = |number: u128| {
+            let handle = Handle { kind: ObjectKind::Blob, len_bytes: 9, hash: [9; 32] };
+            let home = Home::Pack { pack: PackId(number.to_be_bytes()), holders: Vec::new() };
+            let item = Item::File { object: Object { handle, home }, executable: false };
+            TreeEntry { name: format!("{tree}-{number}"), item }
+        };
+        scratch.make_tree((1..=1000).map(entry).collect()).await.unwrap();
+    }
+    let known = || rig.ledger.catalogs.iter().map(|it| it.lock().pack_count()).sum::<usize>();
+    let is_told = async || known() >= 500 && known() as u64 == rig.store(0).stats().packs;
+    eventually("the catalog has them all", is_told).await;
+    rig.store(0).set_closed(true);
+    // The second holder's reports may still be on their way. A skipped page would fail every call.
+    let (network, address) = (rig.endpoints[1].network(), rig.info(0).node.address);
+    let is_settled = async || network.call(address, &IsSettled).await.unwrap();
+    eventually("every page of the catalog's answer is seen", is_settled).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_whose_reports_keep_failing_says_so_until_they_get_through() {
+    let rig = Rig::new(2, QUICK);
+    rig.ledger.denies_all.store(true, Relaxed);
+    rig.result(0, &data(1, 9000)).await;
+    let problems = rig.networks[&0].problems();
+    let is_said = async || problems.list().iter().any(|it| it.contains("reporting new packs"));
+    eventually("it says so", is_said).await;
+    rig.ledger.denies_all.store(false, Relaxed);
+    eventually("the problem clears", async || !is_said().await).await;
 }

@@ -1,11 +1,15 @@
 //! Stores on real disks, joined by an in-process network and an unreplicated catalog.
 #![allow(clippy::unwrap_used)]
 
+mod ahead;
+mod borrowing;
 mod faults;
 mod forgery;
 mod hostile;
-mod keeping;
 mod objects;
+mod pruning;
+mod quotas;
+mod reclaiming;
+mod retention;
 mod rig;
-mod room;
 mod spreading;

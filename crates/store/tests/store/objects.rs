@@ -7,7 +7,7 @@ use std::{
 
 use futures::TryStreamExt;
 use kiln_store::Durability;
-use kiln_types::{Entry, Home, Item};
+use kiln_types::{Home, Item, TreeEntry};
 
 use crate::rig::*;
 
@@ -27,8 +27,16 @@ async fn a_persisted_blob_reads_back_by_range_once_its_writer_is_dead() {
             let read = rig.store(index).read(&objects[0], start as u64..end as u64).await;
             assert!(read.unwrap() == bytes[start..end]);
         }
-        let again = rig.store(1).scratch().persist(&objects, Durability::Result).await;
-        assert_eq!(again, Ok((objects, vec![])));
+        let borrower = rig.store(1).scratch();
+        let passed_down = borrower.persist(&objects, Durability::Arguments).await;
+        assert_eq!(passed_down, Ok((objects.clone(), vec![])));
+        let (returned, renewed) = borrower.persist(&objects, Durability::Result).await.unwrap();
+        assert_eq!(
+            (returned[0].handle, renewed.is_empty()),
+            (objects[0].handle, receipts.is_empty())
+        );
+        let dead = rig.info(0).node;
+        assert!(renewed.iter().all(|it| it.holders.len() >= 2 && !it.holders.contains(&dead)));
     }
 }
 
@@ -74,7 +82,7 @@ async fn a_folder_survives_put_and_get_and_a_task_makes_the_same_tree() {
         ("link", Item::Symlink("../outside".into())),
         ("empty", Item::Folder(scratch.make_tree(vec![]).await.unwrap())),
     ];
-    let entries = entries.map(|(name, item)| Entry { name: name.into(), item });
+    let entries = entries.map(|(name, item)| TreeEntry { name: name.into(), item });
     assert_eq!(scratch.make_tree(entries.into()).await.unwrap().handle, tree.handle);
 }
 
@@ -86,15 +94,15 @@ async fn one_file_of_a_huge_folder_opens_without_the_listing_and_pages_cover_it_
     for index in 0..50_000 {
         let item =
             Item::File { object: write(&scratch, &data(index, 20)).await, executable: false };
-        entries.push(Entry { name: format!("{index:05}"), item });
+        entries.push(TreeEntry { name: format!("{index:05}"), item });
     }
     let item = Item::Folder(scratch.make_tree(entries).await.unwrap());
-    let tree = scratch.make_tree(vec![Entry { name: "src".into(), item }]).await.unwrap();
+    let tree = scratch.make_tree(vec![TreeEntry { name: "src".into(), item }]).await.unwrap();
     let tree = scratch.persist(&[tree], Durability::Result).await.unwrap().0.remove(0);
 
     let reader = (0..12).map(|index| rig.store(index)).min_by_key(|it| it.stats().packs).unwrap();
     let found = reader.lookup(&tree, "src/31337").await.unwrap();
-    let Some(Entry { item: Item::File { object, .. }, .. }) = found else { panic!() };
+    let Some(TreeEntry { item: Item::File { object, .. }, .. }) = found else { panic!() };
     assert_eq!(reader.stream(&object, 0..20).try_next().await, Ok(Some(data(31337, 20))));
     assert!(reader.stats().fetched_bytes < 20_000);
     for absent in ["src/3133", "src/31337/x", "src/../src", "zzz", ""] {
@@ -118,13 +126,13 @@ async fn a_node_s_calls_work_on_a_thread_with_no_runtime() {
     let big = rig.client().put_bytes(data(1, 9 * MIB)).await.unwrap().object;
     let (store, (done, outcome)) = (rig.store(4).clone(), tokio::sync::oneshot::channel());
     let work = async move {
-        let reads = [(store.admit(&big).await.unwrap().unwrap(), 0..u64::MAX)];
-        store.prefetch(&reads).await;
-        assert_eq!(store.near(&reads).await[0].1, 9 << 20);
+        let reads = [(store.admit("ada", &big).await.unwrap().unwrap(), 0..u64::MAX)];
+        store.read_ahead().start(&reads).await;
+        assert_eq!(store.near(&reads, 0).await[0].1, 9 << 20);
         let scratch = store.scratch();
         let object = write(&scratch, &store.read(&big, 9..900_000).await.unwrap()).await;
         let item = Item::File { object, executable: false };
-        let tree = scratch.make_tree(vec![Entry { name: "a".into(), item }]).await.unwrap();
+        let tree = scratch.make_tree(vec![TreeEntry { name: "a".into(), item }]).await.unwrap();
         assert_eq!(
             store.list(&tree, None, 9).await.unwrap().pop(),
             store.lookup(&tree, "a").await.unwrap()

@@ -1,17 +1,30 @@
 //! A cluster of stores that a test can stop, cut off, damage and restart.
 
 use std::{
-    collections::BTreeSet, fs, os::unix::fs::FileExt, path::PathBuf, sync::Arc, time::Duration,
+    collections::{BTreeMap, BTreeSet},
+    fs,
+    os::unix::fs::FileExt,
+    path::PathBuf,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
 };
 
 use bytes::Bytes;
-use kiln_catalog::{Answer, Catalog, Command, Holder, Query, Reply};
+use kiln_catalog::{Answer, Catalog, Command, Holder, PackSummary, Query, Reply};
 use kiln_net::{
     Network, Role, Router,
     testing::{Endpoint, Hub},
 };
+use kiln_protocol::{
+    LiveObjects, LiveObjectsCursor, LiveObjectsPage, Liveness, RosterEntry,
+    session::too_large_to_log,
+};
 use kiln_store::{
-    Client, Config, Durability, Referred, Scratch, Shards, Stats, Store, StoreError, Tuning, Wiring,
+    Durability, ObjectOwner, Scratch, Shards, Stats, Store, StoreClient, StoreConfig, StoreError,
+    Tuning, Wiring,
 };
 use kiln_types::{Home, Incarnation, NodeId, NodeInfo, NodeRef, Object, PackId, ShardId};
 use parking_lot::Mutex;
@@ -21,21 +34,36 @@ pub const MIB: usize = 1 << 20;
 
 pub const QUICK: Tuning = Tuning {
     patience_ms: 60_000,
+    full_wait_ms: 0,
     hold_ms: 120_000,
+    compact: true,
     repair_delay_ms: 300,
     scrub_pause_ms: 3_600_000,
     spread_fan_out: 1.25,
     large_fetches_at_once: 16,
 };
 
+pub const SLOW_PAGE: Duration = Duration::from_millis(100);
+
 pub const COLLECTING: Tuning = Tuning { hold_ms: 1000, ..QUICK };
 
 #[derive(Default)]
 pub struct Ledger {
     pub catalogs: [Mutex<Catalog>; 3],
-    pub roster: Mutex<Vec<(NodeInfo, bool)>>,
+    pub roster: Mutex<Vec<RosterEntry>>,
+    pub inspections: AtomicUsize,
+    pub denies_all: AtomicBool,
+    /// While this is set, no call about users' accounts is answered.
+    pub accounts_are_cut_off: watch::Sender<bool>,
+    /// How often nodes have read all users' allowances.
+    pub allowance_reads: AtomicUsize,
     pub live: Mutex<Vec<Object>>,
     pub spare: Mutex<Vec<Object>>,
+    /// This many empty pages, which each take [`SLOW_PAGE`], come before those objects.
+    pub slow_pages: AtomicUsize,
+    /// Once the collector has collected something, it begins no further round while this is locked.
+    pub next_round: tokio::sync::Mutex<()>,
+    has_collected: AtomicBool,
 }
 
 #[async_trait::async_trait]
@@ -46,26 +74,55 @@ impl Shards for Ledger {
 
     async fn write(&self, shard: ShardId, command: Command) -> Result<Reply, StoreError> {
         tokio::task::yield_now().await;
+        match command {
+            Command::Collect { .. } => self.has_collected.store(true, Relaxed),
+            Command::Account(_) => self.reach_accounts().await,
+            Command::Advance { .. } if self.has_collected.load(Relaxed) => {
+                drop(self.next_round.lock().await);
+            }
+            _ => {}
+        }
+        let is_too_large = command.is_oversized() || too_large_to_log(&command).is_some();
+        if is_too_large || self.denies_all.load(Relaxed) {
+            return Ok(Reply::Denied);
+        }
         Ok(self.catalogs[usize::from(shard.0)].lock().apply(command))
     }
 
     async fn read(&self, shard: ShardId, query: Query) -> Result<Answer, StoreError> {
         tokio::task::yield_now().await;
+        if matches!(query, Query::Accounts(_) | Query::Allowances) {
+            self.reach_accounts().await;
+        }
+        self.allowance_reads.fetch_add(matches!(query, Query::Allowances).into(), Relaxed);
+        self.inspections.fetch_add(matches!(query, Query::Inspect(_)).into(), Relaxed);
         Ok(self.catalogs[usize::from(shard.0)].lock().query(query))
     }
 
-    async fn roster(&self) -> Result<Vec<(NodeInfo, bool)>, StoreError> {
+    async fn roster(&self) -> Result<Vec<RosterEntry>, StoreError> {
         Ok(self.roster.lock().clone())
     }
 
-    async fn live_objects(&self, shard: ShardId) -> Result<Referred, StoreError> {
-        let (needed, spare) = (self.live.lock().clone(), self.spare.lock().clone());
-        Ok(if shard.0 == 1 { Referred { needed, spare } } else { Referred::default() })
+    async fn live_objects(&self, call: LiveObjects) -> Result<LiveObjectsPage, StoreError> {
+        let mut page = LiveObjectsPage::default();
+        let number = match call.from {
+            Some(LiveObjectsCursor::Segment { number, .. }) => number,
+            _ => 0,
+        };
+        if (number as usize) < self.slow_pages.load(Relaxed) {
+            tokio::time::sleep(SLOW_PAGE).await;
+            page.next = Some(LiveObjectsCursor::Segment { number: number + 1, blocks_done: 0 });
+        } else if call.shard.0 == 1 {
+            let owner = ObjectOwner { user: "ada".into(), is_live: true };
+            page.objects.push((owner, self.live.lock().clone()));
+            page.spare = self.spare.lock().clone();
+        }
+        Ok(page)
     }
 }
 
 /// The ledger as a user's client finds it.
-struct AsUser(Arc<Ledger>);
+struct AsUser(Arc<Ledger>, Option<&'static str>);
 
 #[async_trait::async_trait]
 impl Shards for AsUser {
@@ -73,20 +130,25 @@ impl Shards for AsUser {
         self.0.count()
     }
 
-    async fn write(&self, shard: ShardId, command: Command) -> Result<Reply, StoreError> {
+    async fn write(&self, shard: ShardId, mut command: Command) -> Result<Reply, StoreError> {
         assert!(!command.is_for_nodes(), "{command:?}");
+        self.1.inspect(|user| command.confine_to(user));
         self.0.write(shard, command).await
     }
 
     async fn read(&self, shard: ShardId, query: Query) -> Result<Answer, StoreError> {
-        self.0.read(shard, query).await
+        match self.1.map(|user| query.clone().confined_to(user)) {
+            None => self.0.read(shard, query).await,
+            Some(None) => Ok(Answer::Denied),
+            Some(Some(query)) => self.0.read(shard, query).await.map(Answer::redacted),
+        }
     }
 
-    async fn roster(&self) -> Result<Vec<(NodeInfo, bool)>, StoreError> {
+    async fn roster(&self) -> Result<Vec<RosterEntry>, StoreError> {
         self.0.roster().await
     }
 
-    async fn live_objects(&self, _: ShardId) -> Result<Referred, StoreError> {
+    async fn live_objects(&self, _: LiveObjects) -> Result<LiveObjectsPage, StoreError> {
         unimplemented!()
     }
 }
@@ -94,17 +156,28 @@ impl Shards for AsUser {
 pub struct Rig {
     pub ledger: Arc<Ledger>,
     pub endpoints: Vec<Endpoint>,
+    /// The network of each node's latest run.
+    pub networks: BTreeMap<usize, Network>,
     pub budget_bytes: u64,
     stores: Vec<Option<Store>>,
     hub: Hub,
     dir: tempfile::TempDir,
     tuning: Tuning,
-    partners: watch::Sender<Vec<NodeInfo>>,
+    /// Every node has the same ones: all that are up, unless a test says otherwise.
+    pub partners: watch::Sender<Vec<NodeInfo>>,
+    /// Every node has the same one.
+    pub proxy: watch::Sender<Option<std::net::SocketAddr>>,
+    /// The nodes that every node has been told are down.
+    pub down: watch::Sender<Arc<BTreeSet<std::net::SocketAddr>>>,
     /// The first node that is running leads every shard.
     leading: Vec<watch::Sender<BTreeSet<ShardId>>>,
 }
 
 impl Ledger {
+    async fn reach_accounts(&self) {
+        _ = self.accounts_are_cut_off.subscribe().wait_for(|is_cut_off| !is_cut_off).await;
+    }
+
     /// Counts the collector's rounds, without changing anything.
     pub fn clock_ms(&self) -> u64 {
         let reply = self.catalogs[0].lock().clone().apply(Command::Advance { period_ms: 0 });
@@ -127,18 +200,30 @@ impl Rig {
             let (id, address) = (NodeId::from_name(&name), endpoints[index].address());
             let node = NodeRef { id, incarnation: Incarnation(0), address };
             let (machine, labels) = (format!("m{machine}"), BTreeSet::new());
-            let info = NodeInfo { node, name, machine, slots: 1, memory_bytes: 0, labels };
-            ledger.roster.lock().push((info, false));
+            let info =
+                NodeInfo { node, name, machine, slots: 1, memory_bytes: 0, disk_bytes: 0, labels };
+            ledger.roster.lock().push(RosterEntry {
+                info,
+                liveness: Liveness::Crashed,
+                draining: false,
+                quarantined: false,
+                connected: false,
+                running: 0,
+                problems: Vec::new(),
+            });
         }
         let mut rig = Self {
             ledger,
             endpoints,
+            networks: BTreeMap::new(),
             budget_bytes,
             stores: vec![None; machines.len()],
             hub,
             dir: tempfile::tempdir().unwrap(),
             tuning,
             partners: watch::Sender::default(),
+            proxy: watch::Sender::default(),
+            down: watch::Sender::default(),
             leading: machines.iter().map(|_| watch::Sender::default()).collect(),
         };
         (0..machines.len()).for_each(|index| rig.start(index));
@@ -146,8 +231,8 @@ impl Rig {
     }
 
     pub fn start(&mut self, index: usize) {
-        self.ledger.roster.lock()[index].0.node.incarnation.0 += 1;
-        let config = Config {
+        self.ledger.roster.lock()[index].info.node.incarnation.0 += 1;
+        let config = StoreConfig {
             dir: self.dir(index),
             budget_bytes: self.budget_bytes,
             copies: self.stores.len().min(2) as u8,
@@ -159,8 +244,12 @@ impl Rig {
             shards: self.ledger.clone(),
             runtime: tokio::runtime::Handle::current(),
             partners: self.partners.subscribe(),
+            proxy: self.proxy.subscribe(),
+            down: self.down.subscribe(),
             leading: self.leading[index].subscribe(),
+            kv: None,
         };
+        self.networks.insert(index, wiring.network.clone());
         let (store, mut router) = (Store::open(config, wiring).unwrap(), Router::new());
         store.serve(&mut router);
         self.endpoints[index].serve(router);
@@ -182,10 +271,11 @@ impl Rig {
 
     fn set_up(&self, index: usize, is_up: bool) {
         let mut roster = self.ledger.roster.lock();
-        roster[index].1 = is_up;
-        self.partners
-            .send_replace(roster.iter().filter(|it| it.1).map(|it| it.0.clone()).collect());
-        let leader = roster.iter().position(|it| it.1);
+        roster[index].liveness = if is_up { Liveness::Up } else { Liveness::Crashed };
+        self.partners.send_replace(
+            roster.iter().filter(|it| it.is_up()).map(|it| it.info.clone()).collect(),
+        );
+        let leader = roster.iter().position(RosterEntry::is_up);
         for (index, leading) in self.leading.iter().enumerate() {
             let shards = ShardId::all(if Some(index) == leader { 3 } else { 0 }).collect();
             leading.send_if_modified(|now| std::mem::replace(now, shards) != *now);
@@ -197,16 +287,22 @@ impl Rig {
     }
 
     pub fn info(&self, index: usize) -> NodeInfo {
-        self.ledger.roster.lock()[index].0.clone()
+        self.ledger.roster.lock()[index].info.clone()
     }
 
     pub fn dir(&self, index: usize) -> PathBuf {
         self.dir.path().join(index.to_string())
     }
 
-    pub fn client(&self) -> Client {
-        let shards = Arc::new(AsUser(self.ledger.clone()));
-        Client::with_patience_ms(self.user_network(), shards, self.tuning.patience_ms)
+    pub fn client(&self) -> StoreClient {
+        let shards = Arc::new(AsUser(self.ledger.clone(), None));
+        StoreClient::with_patience_ms(self.user_network(), shards, self.tuning.patience_ms)
+    }
+
+    /// The client of a second user.
+    pub fn client_of(&self, user: &'static str) -> StoreClient {
+        let shards = Arc::new(AsUser(self.ledger.clone(), Some(user)));
+        StoreClient::new(self.hub.endpoint(user, Role::User).network(), shards)
     }
 
     pub fn user_network(&self) -> Network {
@@ -242,16 +338,31 @@ impl Rig {
         eventually("every pack has its copies", async || {
             known() > 0
                 && self.total(|it| it.damaged_packs) == 0
-                && client.count_short_packs().await == Ok(0)
+                && client.count_short_packs().await.is_ok_and(|it| it.short == 0)
         })
         .await;
     }
 
     /// The holders of a pack, as the catalog has them.
     pub fn listed(&self, pack: PackId) -> Vec<Holder> {
+        self.scanned(pack).into_iter().flat_map(|it| it.location.holders).collect()
+    }
+
+    /// How many copies the catalog lists, if each shard's packs fit in one page.
+    pub fn listed_copies(&self) -> u64 {
+        let packs = |it: &Mutex<Catalog>| match it.lock().query(Query::Scan { after: None }) {
+            Answer::Scanned { packs, .. } => packs,
+            other => panic!("{other:?}"),
+        };
+        self.ledger.catalogs.iter().flat_map(packs).map(|it| it.location.holders.len() as u64).sum()
+    }
+
+    pub fn scanned(&self, pack: PackId) -> Option<PackSummary> {
         let catalog = self.ledger.catalogs[usize::from(pack.shard(3).0)].lock();
-        let Answer::Scanned(found) = catalog.query(Query::Inspect(vec![pack])) else { panic!() };
-        found.into_iter().flat_map(|it| it.location.holders).collect()
+        let Answer::Scanned { packs: found, .. } = catalog.query(Query::Inspect(vec![pack])) else {
+            panic!()
+        };
+        found.into_iter().next()
     }
 
     pub async fn await_report(&self, index: usize, pack: PackId) {

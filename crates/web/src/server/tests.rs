@@ -1,14 +1,18 @@
-//! The server, as strangers and holders of the token see it.
+//! The server, as clients with and without the token see it.
 
 use std::net::SocketAddr;
 
 use axum::routing::get;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    task::spawn_blocking,
+};
 
 use super::*;
 
-async fn start() -> (SocketAddr, Token) {
-    let (listener, token) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), Token::generate());
+async fn start() -> (SocketAddr, AccessToken) {
+    let (listener, token) =
+        (TcpListener::bind("127.0.0.1:0").await.unwrap(), AccessToken::generate());
     let address = listener.local_addr().unwrap();
     let routes = Router::new().route("/secret", get(async || "the secret"));
     tokio::spawn(serve(listener, token.clone(), routes));
@@ -27,7 +31,7 @@ async fn ask(address: SocketAddr, path: &str, header: &str) -> String {
 
 #[tokio::test]
 async fn only_a_request_with_the_token_is_answered() {
-    let ((address, token), other) = (start().await, Token::generate());
+    let ((address, token), other) = (start().await, AccessToken::generate());
     for (path, header, status) in [
         (format!("/{token}/secret"), "a: b".into(), 200),
         ("/secret".into(), format!("authorization: Bearer {token}"), 200),
@@ -51,14 +55,14 @@ async fn an_oversized_request_is_refused() {
 }
 
 #[tokio::test]
-async fn silent_strangers_give_way_to_a_holder_of_the_token() {
+async fn idle_unauthenticated_connections_make_room_for_a_holder_of_the_token() {
     let (address, token) = start().await;
-    let mut strangers = Vec::new();
+    let mut unauthenticated = Vec::new();
     for _ in 0..MAX_CONNECTIONS {
-        strangers.push(TcpStream::connect(address).await.unwrap());
+        unauthenticated.push(TcpStream::connect(address).await.unwrap());
     }
     assert!(ask(address, &format!("/{token}/secret"), "a: b").await.contains("the secret"));
-    let closed = tokio::time::timeout(IDLE_TIMEOUT / 2, strangers[0].read(&mut [0])).await;
+    let closed = tokio::time::timeout(IDLE_TIMEOUT / 2, unauthenticated[0].read(&mut [0])).await;
     assert!(matches!(closed, Ok(Ok(0) | Err(_))));
 }
 
@@ -66,5 +70,13 @@ async fn silent_strangers_give_way_to_a_holder_of_the_token() {
 async fn an_idle_connection_is_closed() {
     let mut socket = TcpStream::connect(start().await.0).await.unwrap();
     socket.write_all(b"GET / HT").await.unwrap();
-    socket.read_to_end(&mut Vec::new()).await.unwrap();
+    // The paused clock leaps whenever all tasks wait, so one long timeout could fire before the
+    // kernel has passed anything on. A nap on a blocking thread holds the clock for a moment.
+    let began = tokio::time::Instant::now();
+    while !matches!(socket.try_read(&mut [0; 1024]), Ok(0)) {
+        assert!(began.elapsed() < 10 * IDLE_TIMEOUT, "the connection is still open");
+        spawn_blocking(|| std::thread::sleep(Duration::from_millis(5))).await.unwrap();
+        tokio::time::advance(IDLE_TIMEOUT / 10).await;
+    }
+    assert!(began.elapsed() >= IDLE_TIMEOUT, "the connection was closed early");
 }

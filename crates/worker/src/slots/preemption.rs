@@ -1,69 +1,100 @@
-//! Which holder of a slot is asked to make way, and for whom.
+//! Chooses which holder of a slot must yield it, and to whom.
 
-use std::{cmp::Reverse, time::Duration};
+use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
 
 use kiln_types::{AttemptId, Phase};
 use tokio::time::Instant;
 
-use super::{Slots, seat::Reason};
-use crate::signal::Hold;
+use super::{FairShareRank, Slots, entry::QueueReason, time_slicing::are_peers};
+use crate::signal::SlotHold;
 
 /// How long a woken attempt waits for a slot before it takes one from its own job.
 const WOKEN_WAITS: Duration = Duration::from_millis(250);
-/// Preemption stops once this many started guests for each slot wait to resume.
-const MAX_SUSPENDED_PER_SLOT: usize = 4;
 
 impl Slots {
-    /// A woken parent must not wait behind its own children for ever: it may be about to cancel
-    /// them, or to spawn work for idle nodes.
-    pub(crate) fn make_way_for_woken(&self) {
-        for job in &self.asking {
-            let Some((ticket, (_, since))) = self.jobs[job].queue.first_key_value() else {
+    /// Preempts an attempt of the same job for each woken parent that has queued for too long. A
+    /// parent must not wait behind its own children for ever: it may be about to cancel them, or to
+    /// spawn work for idle nodes.
+    pub(crate) fn preempt_for_woken(&self) {
+        for job in &self.queued_jobs {
+            let Some((key, (_, since))) = self.jobs[job].queue.first_key_value() else {
                 continue;
             };
             let of_job = self.preemptible().filter(|(id, _)| id.task.job == *job);
-            if ticket.reason == Reason::Woken
+            if key.reason == QueueReason::Woken
                 && since.elapsed() > WOKEN_WAITS
                 && let Some((victim, _)) = of_job.max_by_key(|&(_, since)| since)
             {
-                self.seats[&victim].signal.set_hold(Hold::Wanted);
+                self.entries[&victim].signal.set_hold(SlotHold::YieldRequested);
             }
         }
     }
 
-    /// Asks one holder to make way for each queued attempt that outranks it.
+    /// Asks one holder to yield for each queued attempt that outranks it.
     pub(super) fn preempt(&mut self) {
-        let mut jobs: Vec<_> = self.asking.iter().map(|job| &self.jobs[job]).collect();
-        jobs.retain(|job| job.standing.entitled);
-        jobs.sort_by_key(|job| job.standing.rank());
-        let claims = jobs.iter().flat_map(|job| job.queue.keys().map(|_| job.standing));
-        let making_way = self.holders.len() - self.preemptible().count();
-        for claim in claims.skip(making_way) {
-            match self.victim().filter(|&victim| claim.preempts(&self.standing(victim))) {
-                Some(victim) => self.seats[&victim].signal.set_hold(Hold::Wanted),
-                None => return,
+        let mut jobs: Vec<_> = self.queued_jobs.iter().map(|job| &self.jobs[job]).collect();
+        jobs.retain(|job| job.share_rank.entitled);
+        jobs.sort_by_key(|job| job.share_rank.sort_key());
+        let claims =
+            jobs.iter().flat_map(|job| job.queue.keys().map(|it| (job.share_rank, it.reason)));
+        let yielding_count = self.holders.len() - self.preemptible().count();
+        for (claim, reason) in claims.skip(yielding_count) {
+            let Some(victim) = self.victim().filter(|&it| claim.preempts(&self.share_rank(it)))
+            else {
+                return;
+            };
+            let awaits_slice = reason == QueueReason::Preempted
+                && are_peers(claim, self.share_rank(victim))
+                && self.is_time_slicing();
+            if !awaits_slice {
+                self.entries[&victim].signal.set_hold(SlotHold::YieldRequested);
             }
         }
     }
 
-    /// Of the heaviest job's attempts, the one that has run least and is not known to be long: a
-    /// long one is likelier to be what its job is waiting for.
-    pub(super) fn victim(&self) -> Option<AttemptId> {
-        let holders = self.preemptible();
-        let youngest = |&(id, since): &(AttemptId, Instant)| {
-            let held = self.seats[&id].spent[Phase::Computing] + since.elapsed();
-            (self.standing(id).rank(), Reverse(held.max(self.seats[&id].expected)))
-        };
-        let (victim, _) = holders.max_by_key(youngest)?;
-        let queue = self.jobs[&victim.task.job].queue.keys();
-        let limit = MAX_SUSPENDED_PER_SLOT * self.count;
-        let suspended =
-            queue.take(limit).take_while(|ticket| ticket.reason != Reason::Fresh).count();
-        (suspended < limit && !self.memory_is_full).then_some(victim)
+    /// The rank of the job that a better-ranked new attempt would preempt, and how many slots that
+    /// job will hold once the preemptions under way are complete.
+    ///
+    /// An attempt that waits for its module or its data keeps other work away, as one that computes
+    /// does. So it counts too, or a user could fill the node with attempts that never become ready.
+    pub(super) fn heaviest(&self) -> Option<(FairShareRank, u32)> {
+        let mut claims = BTreeMap::<_, usize>::new();
+        for id in self.holders.keys().chain(&self.fetching) {
+            *claims.entry(id.task.job).or_default() += 1;
+        }
+        for id in self.queued_jobs.iter().filter(|id| self.jobs[id].share_rank.entitled) {
+            *claims.entry(*id).or_default() += self.jobs[id].queue.len();
+        }
+        let mut claims =
+            Vec::from_iter(claims.iter().map(|(id, &it)| (self.jobs[id].share_rank, it)));
+        claims.sort_by_key(|(share_rank, _)| share_rank.sort_key());
+        let served = claims.into_iter().scan(self.count, |left, (share_rank, claimed)| {
+            let slots = claimed.min(*left);
+            *left -= slots;
+            (slots > 0).then_some((share_rank, slots as u32))
+        });
+        served.last()
     }
 
+    /// The holder to preempt: of the worst-ranked job's attempts, the one with the shortest path
+    /// left to its job's end. An attempt that has already run for long is assumed to run on,
+    /// whatever its estimate was.
+    ///
+    /// No job is immune. Preemption cannot pile up a job's guests, since those that are suspended
+    /// resume before any more of them start.
+    fn victim(&self) -> Option<AttemptId> {
+        let holders = self.preemptible();
+        let least_urgent = |&(id, since): &(AttemptId, Instant)| {
+            let held = self.entries[&id].spent[Phase::Computing] + since.elapsed();
+            let left = self.entries[&id].expected.saturating_sub(held).max(held / 4);
+            (self.share_rank(id).sort_key(), Reverse(left))
+        };
+        holders.max_by_key(least_urgent).map(|(victim, _)| victim)
+    }
+
+    /// The holders that have not been asked to yield yet, each with when it got its slot.
     pub(super) fn preemptible(&self) -> impl Iterator<Item = (AttemptId, Instant)> {
         let holders = self.holders.iter().map(|(&id, &since)| (id, since));
-        holders.filter(|(id, _)| self.seats[id].signal.is(Hold::Held))
+        holders.filter(|(id, _)| self.entries[id].signal.is(SlotHold::Held))
     }
 }

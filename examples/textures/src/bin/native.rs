@@ -3,7 +3,8 @@
 use std::{collections::BTreeMap, fs, path::Path};
 
 use kiln::{Context, Result};
-use textures::{pack, texture};
+use texture::dds;
+use textures::pack;
 
 fn main() -> Result<()> {
     let args: Vec<_> = std::env::args().skip(1).collect();
@@ -25,7 +26,7 @@ fn cook_folder(folder: &Path, prefix: &str, cooked: &mut BTreeMap<String, Vec<u8
         if entry.file_type()?.is_dir() {
             cook_folder(&entry.path(), &format!("{path}/"), cooked)?;
         } else if let (true, Some(name)) = (entry.file_type()?.is_file(), pack::name(&path)) {
-            cooked.insert(name, texture::cook(&fs::read(entry.path())?).context(path)?);
+            cooked.insert(name, dds::from_png(&fs::read(entry.path())?).context(path)?);
         }
     }
     Ok(())

@@ -9,9 +9,9 @@ use std::{
     time::{Duration, Instant},
 };
 
-use kiln_client::Job;
-use kiln_net::{Authority, Lane, Limits, MAX_FRAME_BYTES, NetError, Role};
-use kiln_protocol::{GetRoster, session::RUN_LEASE};
+use kiln_client::JobRequest;
+use kiln_net::{Authority, Lane, MAX_FRAME_BYTES, NetError, Role, UserLimitsConfig};
+use kiln_protocol::{GetRoster, Join, session::RUN_LEASE};
 use kiln_types::{JobId, ShardId};
 use tokio::{
     io::AsyncWriteExt,
@@ -64,6 +64,33 @@ async fn the_largest_frames_left_unfinished_on_many_connections_take_bounded_mem
     let grown_bytes = resident_bytes(&cluster, "n0").saturating_sub(before_bytes);
     assert!(grown_bytes < 256 << 20, "768 MiB were offered, and it took in {grown_bytes} bytes");
     assert_eq!(cluster.get(&cluster.result("write_pattern 100000")).len(), 100_000);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn large_replies_that_a_user_does_not_read_take_bounded_memory() {
+    const JOINS: u64 = 200;
+    let cluster = Cluster::start();
+    let eve = add_user(&cluster, "eve");
+    let job: JobId = cluster.submit("publish_much 2000 --user eve").parse().unwrap();
+    let joins =
+        Vec::from_iter((0..JOINS).flat_map(|id| raw::request(id, &Join { task: job.root() })));
+    let total_bytes = || NODES.map(|node| resident_bytes(&cluster, node)).iter().sum::<usize>();
+    let (before_bytes, mut pipes) = (total_bytes(), Vec::new());
+    for node in NODES {
+        let pipe = raw::connect(&eve.credential, address(&cluster, node), Lane::Control).await;
+        let mut pipe = pipe.unwrap();
+        pipe.write_all(&joins).await.unwrap();
+        pipe.flush().await.unwrap();
+        pipes.push(pipe);
+    }
+    block_in_place(|| cluster.kiln(&["join", &job.to_string()]).ok());
+    // The leader answers joins in order, but an operator's needs no turn. Hers get time to follow.
+    sleep(Duration::from_secs(2)).await;
+    let grown_bytes = total_bytes().saturating_sub(before_bytes);
+    assert!(
+        grown_bytes < 500 << 20,
+        "800 MB were asked for, and nodes grew by {grown_bytes} bytes"
+    );
 }
 
 #[tokio::test]
@@ -144,17 +171,21 @@ async fn a_flood_of_calls_is_read_at_its_users_pace_and_costs_no_lease() {
     let (began, call) = (Instant::now(), GetRoster { shard: ShardId(0) });
     let (flood, replies) = flood_of_calls(&cluster, move |id| raw::request(id, &call)).await;
     costs_no_lease(&cluster, flood).await;
-    let allowed =
-        3 * u64::from(Limits::default().user_calls_per_s) * (began.elapsed().as_secs() + 2);
+    let allowed = 3
+        * u64::from(UserLimitsConfig::default().user_calls_per_s)
+        * (began.elapsed().as_secs() + 2);
     assert!((1000..allowed).contains(&replies.load(Relaxed)), "{replies:?} of {allowed}");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn a_flood_of_submissions_costs_no_lease() {
     let cluster = Cluster::start();
-    let job = Job::new(cluster.put(&PROBES).parse().unwrap(), "add", &(1, 2)).unwrap();
-    let submit =
-        move |id: u64| raw::request(id, &job.request(JobId::from_key("eve", &id.to_string())));
+    let job = JobRequest::new(cluster.put(&PROBES).parse().unwrap(), "add", &(1, 2)).unwrap();
+    // Submits that shared a key would all find one job.
+    let submit = move |id: u64| {
+        let job = JobRequest { key: id.to_string(), ..job.clone() };
+        raw::request(id, &job.request(JobId::from_key("eve", &job.key)))
+    };
     let (flood, replies) = flood_of_calls(&cluster, submit).await;
     block_in_place(|| wait_until("her jobs run", || cluster.running() > 0));
     costs_no_lease(&cluster, flood).await;

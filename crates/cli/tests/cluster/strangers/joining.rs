@@ -2,7 +2,7 @@
 
 use std::{fs, net::TcpListener};
 
-use kiln_client::Token;
+use kiln_client::JoinToken;
 use kiln_net::{Lane, NetError, Runtimes, Tls};
 
 use super::*;
@@ -45,7 +45,7 @@ fn a_token_lets_one_node_join_a_running_cluster_once() {
 fn a_token_that_is_expired_replaced_withdrawn_or_mangled_is_refused_and_says_which() {
     let cluster = Cluster::start();
     let token = invite(&cluster, "late", "--valid-for 1s");
-    let pass = token.parse::<Token>().unwrap().invitation.pass().unwrap();
+    let pass = token.parse::<JoinToken>().unwrap().invitation.pass().unwrap();
     wait_until("it expires", || pass.certified().identity.time_left().is_zero());
     join(&cluster, &token, "late").fails("token_expired");
 
@@ -60,7 +60,7 @@ fn a_token_that_is_expired_replaced_withdrawn_or_mangled_is_refused_and_says_whi
 #[test]
 fn a_new_node_trusts_only_the_cluster_that_invited_it() {
     let [cluster, impostor] = [(); 2].map(|()| Cluster::start_with("--nodes 2 --slots 0"));
-    let mut token: Token = invite(&cluster, "n3", "").parse().unwrap();
+    let mut token: JoinToken = invite(&cluster, "n3", "").parse().unwrap();
     token.contacts = vec![impostor.node("n0").address];
     let report = join(&cluster, &token.to_string(), "n3").fails("untrusted");
     assert!(text(&report["error"]["message"]).contains("invalid peer certificate"), "{report}");

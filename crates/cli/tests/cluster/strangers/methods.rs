@@ -2,11 +2,11 @@
 
 use std::collections::BTreeSet;
 
-use kiln_client::{Client, Job, Settings, Token};
+use kiln_client::{Client, JobRequest, JoinToken, Settings};
 use kiln_net::{Credential, Lane, NetError, Runtimes, Tls};
 use kiln_protocol::{
     Submit, SubmitError,
-    session::{Hello, Request, Session},
+    session::{Hello, NodeRequest, SessionStream},
     trust::ListMethods,
     watch::Rerun,
 };
@@ -24,8 +24,11 @@ const FOR_USERS: &[&str] = &[
     "catalog.write",
     "consensus.status",
     "job.cancel",
+    "job.delete",
+    "job.find",
     "job.join",
     "job.list",
+    "job.misses",
     "job.peek",
     "job.rerun",
     "job.submit",
@@ -33,9 +36,10 @@ const FOR_USERS: &[&str] = &[
     "job.why",
     "shard.roster",
     "store.commit",
-    "store.describe",
     "store.fetch",
+    "store.fingerprints",
     "store.keep",
+    "store.pin",
     "store.stats",
 ];
 
@@ -81,7 +85,7 @@ async fn of_all_that_a_node_serves_a_user_may_use_only_what_is_listed_here() {
     let user = add_user(&cluster, "n1").credential;
     assert_eq!(open_to(&user, to, &methods).await, listed(&[FOR_INVITEES, FOR_USERS]));
     let token = text(&cluster.kiln(&words("cluster invite n3=localhost:1")).ok()["token"]);
-    let invitee = token.parse::<Token>().unwrap().invitation.pass().unwrap();
+    let invitee = token.parse::<JoinToken>().unwrap().invitation.pass().unwrap();
     assert_eq!(open_to(&invitee, to, &methods).await, listed(&[FOR_INVITEES]));
 
     let trust =
@@ -98,9 +102,13 @@ fn only_a_jobs_owner_or_an_operator_may_join_or_cancel_it() {
     let [ada, eve, boss] = ["ada", "eve", "boss --operator"].map(|it| add_user(&cluster, it).dir);
     let done = text(&cluster.run(&format!("add 1 2 --cluster {ada}")).ok()["job"]);
     let live = cluster.submit(&format!("timer 1000000 --cluster {ada}"));
-    for (verb, job) in [("join", &done), ("join", &live), ("cancel", &live)] {
+    for (verb, job) in [("join", &done), ("join", &live), ("cancel", &live), ("delete", &done)] {
         cluster.kiln(&[verb, job, "--cluster", &eve]).fails("forbidden");
     }
+    let start_of_id = &done[..done.len() - 4];
+    assert_eq!(cluster.kiln(&["join", start_of_id, "--cluster", &ada]).ok()["result"], 3);
+    // If eve could look the whole id up, she would be told that it is forbidden.
+    cluster.kiln(&["join", start_of_id, "--cluster", &eve]).fails("other");
     cluster.kiln(&["cluster", "revoke", "ada", "--cluster", &eve]).fails("forbidden");
     assert_eq!(cluster.kiln(&["join", &done, "--cluster", &boss]).ok()["result"], 3);
     cluster.kiln(&["cancel", &live, "--cluster", &boss]).ok();
@@ -111,8 +119,8 @@ async fn a_user_cannot_take_the_id_of_a_job_that_another_will_submit() {
     let cluster = Cluster::start();
     let [ada, eve] = ["ada", "eve"].map(|name| add_user(&cluster, name).dir);
     let eve = Client::connect(Settings::read(Path::new(&eve), None).unwrap()).await.unwrap();
-    let job = Job::new(cluster.put(&PROBES).parse().unwrap(), "add", &(2, 2)).unwrap();
-    let squat = Submit { job: JobId::from_key("ada", "nightly"), ..job.request(eve.id_of(&job)) };
+    let job = JobRequest::new(cluster.put(&PROBES).parse().unwrap(), "add", &(2, 2)).unwrap();
+    let squat = Submit { job: JobId::from_key("ada", "nightly"), ..job.request(eve.new_id(&job)) };
     assert_eq!(eve.leaders().call(&squat).await.unwrap(), Err(SubmitError::Forbidden));
     let rerun = Rerun { task: eve.submit(&job).await.unwrap().root(), job: squat.job };
     assert_eq!(eve.leaders().call(&rerun).await.unwrap(), Ok(Err(SubmitError::Forbidden)));
@@ -136,9 +144,10 @@ async fn a_node_gets_no_session_under_anothers_name_or_id_or_with_the_wrong_numb
         let mut nodes = roster.nodes.iter().map(|node| node.info.clone());
         let mut info = nodes.find(|info| info.node.id == NodeId::from_name(id)).unwrap();
         info.name = name.into();
-        let (requests, mut orders) = network.open::<Session>(leader).await.unwrap();
-        let hello = Hello { shard: ShardId(0), shard_count, info, attempts: Vec::new() };
-        requests.send(&vec![Request::Hello(Box::new(hello))]).unwrap();
+        let (requests, mut orders) = network.open::<SessionStream>(leader).await.unwrap();
+        let (uptime, attempts) = Default::default();
+        let hello = Hello { shard: ShardId(0), shard_count, info, uptime, attempts };
+        requests.send(&vec![NodeRequest::Hello(Box::new(hello))]).unwrap();
         assert_eq!(orders.recv().await.is_some(), is_welcome, "as {name}, with the id of {id}");
     }
 }

@@ -1,14 +1,16 @@
 //! Keeping strangers out of a running cluster, and users within their bounds.
 
+mod audit;
 mod floods;
 mod joining;
 mod methods;
 mod raw;
 mod revoking;
+mod secrets;
 
 use std::{net::SocketAddr, path::Path};
 
-use kiln_client::{Settings, resolve};
+use kiln_client::{Client, Settings, resolve};
 use kiln_net::Credential;
 
 use crate::harness::{Cluster, words};
@@ -20,6 +22,12 @@ struct Person {
     /// What they would point `KILN_CLUSTER` at.
     dir: String,
     credential: Credential,
+}
+
+impl Person {
+    async fn connect(&self) -> Client {
+        Client::connect(Settings::read(Path::new(&self.dir), None).unwrap()).await.unwrap()
+    }
 }
 
 /// `args` are a name, and perhaps flags.

@@ -67,6 +67,20 @@ pub fn request<C: Call>(id: u64, call: &C) -> Vec<u8> {
     [header(REQUEST, id, body.len()), body].concat()
 }
 
+/// The body of the reply, or of the error.
+pub async fn call(
+    who: &Credential,
+    to: SocketAddr,
+    lane: Lane,
+    method: &str,
+    request: &impl serde::Serialize,
+) -> Vec<u8> {
+    let body = postcard::to_stdvec(&(method, request)).unwrap();
+    let mut pipe = connect(who, to, lane).await.unwrap();
+    pipe.write_all(&[header(REQUEST, 1, body.len()), body].concat()).await.unwrap();
+    read_answer(&mut pipe).await.unwrap().1
+}
+
 /// The kind and the body of the next frame that is not a pong.
 pub async fn read_answer(pipe: &mut (impl AsyncRead + Unpin)) -> std::io::Result<(u8, Vec<u8>)> {
     loop {

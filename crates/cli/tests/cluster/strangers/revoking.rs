@@ -98,7 +98,7 @@ async fn a_revoked_node_is_out_though_it_runs_on_and_led_shard_zero() {
     wait_until("it is seen to be down", || !cluster.status().nodes[index].up);
     assert_eq!(cluster.result("fan 20"), 190);
 
-    dialler.revocations().merge(&[(kiln_net::Subject::Node(name.into()), 1)].into());
+    dialler.revocations().merge(&[(kiln_net::Principal::Node(name.into()), 1)].into());
     raw::until_closed(&mut dialled).await;
     let refused = raw::connect(&dialler, leader, Lane::Control).await.err();
     assert!(matches!(refused, Some(NetError::Untrusted(_))), "{refused:?}");

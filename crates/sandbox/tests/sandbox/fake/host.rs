@@ -10,9 +10,11 @@ use std::{
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use kiln_sandbox::{Host, HostError, MAX_TRANSFER_BYTES, Writer};
+use kiln_observation::Recorder;
+use kiln_sandbox::{BlobSink, Host, HostError, MAX_TRANSFER_BYTES};
 use kiln_types::{
-    Entry, Failure, Manifest, Object, Outcome, Refusal, Spec, SpecHash, Stopped, TaskId,
+    EmbeddedModule, Failure, Manifest, Object, Outcome, Refusal, Spec, SpecHash, Stopped, TaskId,
+    TreeEntry,
 };
 use parking_lot::Mutex;
 use tokio::{
@@ -27,15 +29,26 @@ use super::{
 
 pub type Ends = Mutex<HashMap<TaskId, watch::Sender<Option<Outcome>>>>;
 
+#[derive(Clone, Debug, PartialEq)]
+pub enum DataCall {
+    Hint(Range<u64>),
+    PathHint(String),
+    Read,
+}
+
 #[derive(Default)]
 pub struct Record {
     /// Set by a test, to have the host say `Stopped`.
     pub is_stopped: bool,
+    pub is_tainted: bool,
+    pub observed: Option<Recorder>,
     pub start_count: u32,
     pub checkpoint_count: u64,
     pub freed_count: u32,
     pub memory_bytes: u64,
     pub read_bytes: u64,
+    /// Each hint, and each read, in order.
+    pub data_calls: Vec<DataCall>,
     pub spawned: Vec<Arc<Spec>>,
     pub published: Vec<(String, Object)>,
     pub lines: Vec<String>,
@@ -80,6 +93,11 @@ impl FakeHost {
         })
     }
 
+    pub fn spec_of(&self, child: TaskId) -> Arc<Spec> {
+        let is_it = |&number: &u32| self.task.child(SpecHash([0; 32]), number) == child;
+        self.record.lock().spawned[(0..).find(is_it).unwrap() as usize].clone()
+    }
+
     async fn pass(&self) -> Result<(), Stopped> {
         let _held = self.hold.read().await;
         if self.record.lock().is_stopped { Err(Stopped) } else { Ok(()) }
@@ -113,12 +131,28 @@ impl Host for FakeHost {
         self.pass().await
     }
 
+    fn task(&self) -> TaskId {
+        self.task
+    }
+
     fn slot_time(&self) -> Duration {
         self.started.get().unwrap().elapsed()
     }
 
     fn memory_grew(&self, size_bytes: u64) {
         self.record.lock().memory_bytes = size_bytes;
+    }
+
+    fn taint(&self) {
+        self.record.lock().is_tainted = true;
+    }
+
+    fn is_recording(&self) -> bool {
+        true
+    }
+
+    fn observed(&self, recorder: Recorder) {
+        self.record.lock().observed = Some(recorder);
     }
 
     fn freed(&self) {
@@ -177,19 +211,30 @@ impl Host for FakeHost {
         Ok(self.farm.load(module).await.map(|module| module.manifest().clone()))
     }
 
+    async fn extract(&self, outer: &Object, inner: &EmbeddedModule) -> Result<Object, HostError> {
+        let Range { start, end } = inner.range();
+        Ok(self.farm.store.put(self.farm.store.bytes(outer)?.slice(start as usize..end as usize)))
+    }
+
     async fn read(&self, blob: &Object, range: Range<u64>) -> Result<Vec<Bytes>, HostError> {
         assert_inside(blob, &range);
         let bytes = self.farm.store.bytes(blob)?.slice(range.start as usize..range.end as usize);
         assert!(bytes.len() <= MAX_TRANSFER_BYTES);
         self.record.lock().read_bytes += bytes.len() as u64;
+        self.record.lock().data_calls.push(DataCall::Read);
         Ok(bytes.chunks(50_000).map(|piece| bytes.slice_ref(piece)).collect())
     }
 
     fn prefetch(&self, blob: &Object, range: Range<u64>) {
         assert_inside(blob, &range);
+        self.record.lock().data_calls.push(DataCall::Hint(range));
     }
 
-    async fn lookup(&self, tree: &Object, path: &str) -> Result<Option<Entry>, HostError> {
+    fn prefetch_path(&self, _: &Object, path: String) {
+        self.record.lock().data_calls.push(DataCall::PathHint(path));
+    }
+
+    async fn lookup(&self, tree: &Object, path: &str) -> Result<Option<TreeEntry>, HostError> {
         Ok(self.farm.store.lookup(tree, path))
     }
 
@@ -198,16 +243,16 @@ impl Host for FakeHost {
         tree: &Object,
         after: Option<&str>,
         limit: usize,
-    ) -> Result<Vec<Entry>, HostError> {
+    ) -> Result<Vec<TreeEntry>, HostError> {
         let entries = self.farm.store.entries(tree);
         Ok(entries.iter().filter(|entry| Some(&*entry.name) > after).take(limit).cloned().collect())
     }
 
-    async fn create(&self) -> Result<Box<dyn Writer>, HostError> {
+    async fn create(&self) -> Result<Box<dyn BlobSink>, HostError> {
         Ok(Box::new(FakeWriter(self.farm.store.clone(), Vec::new())))
     }
 
-    async fn make_tree(&self, entries: Vec<Entry>) -> Result<Object, HostError> {
+    async fn make_tree(&self, entries: Vec<TreeEntry>) -> Result<Object, HostError> {
         Ok(self.farm.store.put_tree(entries))
     }
 

@@ -1,6 +1,6 @@
 //! A farm in one process: children run at once in the same sandbox, and objects stay in memory.
 
-mod host;
+pub mod host;
 mod store;
 
 use std::{
@@ -11,7 +11,7 @@ use std::{
 
 use bytes::Bytes;
 pub use host::FakeHost;
-use kiln_sandbox::{Config, LoadError, Module, Sandbox};
+use kiln_sandbox::{Compiler, Module, ModuleLoadError, Sandbox, SandboxConfig, UserKey};
 use kiln_types::{Failure, JobId, Object, Outcome, Payload, Refusal, Spec};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 pub use store::FakeStore;
@@ -19,10 +19,11 @@ pub use store::FakeStore;
 /// No arguments.
 pub const NONE: [(); 0] = [];
 
-pub static PROBES: LazyLock<Bytes> = LazyLock::new(|| {
-    let built = kiln_toolchain::build(&kiln_toolchain::repository_guest("probes"));
-    built.unwrap_or_else(|error| panic!("{error}")).wasm.into()
-});
+pub static PROBES: LazyLock<Bytes> = LazyLock::new(|| module(kiln_test_modules::PROBES));
+
+pub fn module(path: &str) -> Bytes {
+    std::fs::read(path).unwrap().into()
+}
 
 /// How a value mentions a handle.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -35,9 +36,15 @@ pub enum Mention {
     Task(u32),
 }
 
-pub fn config() -> Config {
+pub fn config() -> SandboxConfig {
     let cache_dir = Path::new(env!("CARGO_TARGET_TMPDIR")).join("compiled");
-    Config { cache_dir, compiler: Vec::new(), threads: 2, max_guests: 2048 }
+    SandboxConfig {
+        cache_dir,
+        compiler: Compiler::InProcess,
+        canonical_nans: false,
+        threads: 2,
+        max_guests: 2048,
+    }
 }
 
 #[derive(Clone)]
@@ -62,8 +69,8 @@ impl Farm {
 
     pub async fn load(&self, module: &Object) -> Result<Module, Refusal> {
         let wasm = async { self.store.bytes(module) };
-        self.sandbox.load(module.handle, wasm).await.map_err(|error| match error {
-            LoadError::Refused(refusal) => refusal,
+        self.sandbox.load(UserKey(0), module.handle, wasm).await.map_err(|error| match error {
+            ModuleLoadError::Refused(refusal) => refusal,
             error => panic!("{error}"),
         })
     }

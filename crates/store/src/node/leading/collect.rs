@@ -1,119 +1,153 @@
-//! Shard 0's leader collects the packs that nothing refers to.
+//! The garbage collector, which runs on shard 0's leader and deletes the packs that nothing refers
+//! to.
 //!
-//! Three rules keep it from racing with anyone, on any shard:
-//! - Whoever takes a pack up first holds it, and then has a whole period to get it into a job or a
-//!   pin. A pack is collected only if it has not been held since a period before the scan began.
+//! Three rules keep it from racing with a new reference, on any shard:
+//! - Anyone who starts to use a pack first holds it, and then has a whole period to get it into a
+//!   job or a pin. A pack is collected only if it has not been held since a period before the scan
+//!   began.
 //! - A pack is collected only after every pack that refers to it. So a hold on an object's root,
-//!   which its own shard orders against the collection, protects all the rest.
-//! - What was live in one scan is spared by the next, since a scan is not a snapshot.
+//!   which the root's shard orders against the collection, protects the rest of the object.
+//! - A pack that was live in one scan also survives the next, since a scan is not a snapshot.
 
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap, HashSet},
+    net::SocketAddr,
     sync::Arc,
     time::Duration,
 };
 
-use futures::{StreamExt, future::try_join_all, stream};
-use kiln_catalog::{Command, Scanned};
-use kiln_types::{Handle, Home, Object, PackId, ShardId};
+use futures::{
+    StreamExt,
+    future::{join, try_join_all},
+    stream,
+};
+use kiln_catalog::{AccountCommand, Command, PackSummary};
+use kiln_net::{Call, Problem};
+use kiln_types::{PackId, ShardId};
 use tokio::{
     sync::watch,
     time::{sleep, timeout},
 };
 
-use crate::{error::Result, node::Node, wire::Recheck};
+use super::{
+    billing::Billing,
+    roots::{Packs, Referrers, Roots, scan_packs},
+};
+use crate::{error::Result, node::StoreNode, wire::Retire};
 
-const NUDGE_TIMEOUT: Duration = Duration::from_secs(2);
-const NUDGE_PACKS: usize = 65_536;
-
-pub(super) type Packs = HashMap<PackId, Scanned>;
-
-/// Some objects' roots.
-#[derive(Default)]
-struct Roots {
-    packs: HashSet<PackId>,
-    /// Objects that came without a hint.
-    handles: HashSet<Handle>,
-}
+const NOTIFY_TIMEOUT: Duration = Duration::from_secs(2);
+const PACKS_PER_NOTICE: usize = 65_536;
 
 /// What one scan found to be referred to.
 #[derive(Clone)]
-struct Live {
+struct LivePacks {
     needed: HashSet<PackId>,
     spare: HashSet<PackId>,
 }
 
-impl Node {
+impl StoreNode {
     pub(in crate::node) async fn collect_while_leading(
         self: Arc<Self>,
         mut leading: watch::Receiver<BTreeSet<ShardId>>,
     ) {
         let first = ShardId(0);
+        let mut problem = self.cluster.network.problems().after(Duration::ZERO);
         while leading.wait_for(|shards| shards.contains(&first)).await.is_ok() {
-            let deposed =
+            let lost_leadership =
                 async { leading.wait_for(|shards| !shards.contains(&first)).await.is_ok() };
-            tokio::select! {
-                Err(error) = self.collect_forever() => {
-                    tracing::warn!(%error, "collection stopped, and will start again");
+            let collect = async {
+                loop {
+                    let outcome = self.collect_forever(&mut problem).await;
+                    problem.track("collecting garbage", &outcome);
                     sleep(self.cluster.tuning.hold()).await;
                 }
-                true = deposed => {}
+            };
+            tokio::select! {
+                _ = join(collect, self.compact_forever()) => {}
+                true = lost_leadership => {}
             }
+            problem.clear();
+            *self.shares.lock() = None;
         }
     }
 
-    async fn collect_forever(&self) -> Result<()> {
+    async fn collect_forever(&self, problem: &mut Problem) -> Result<()> {
         let (catalog, period) = (&self.cluster.catalog, self.cluster.tuning.hold());
-        // The clock moves only after a wait, or each election would use up a period of every pin.
+        // The catalog's clock advances only after a full wait. Otherwise each election would use up
+        // one period of every timed pin.
         let announce = Command::Announce { period_ms: period.as_millis() as u64 };
         try_join_all(catalog.shards().map(|it| catalog.write(it, announce.clone()))).await?;
         sleep(period).await;
-        let (_, mut last_live) = self.scan().await?;
+        let (_, mut last_live, _) = self.scan().await?;
         loop {
             let since_ms =
                 try_join_all(catalog.shards().map(|it| catalog.advance(it, period))).await?;
             sleep(period).await;
-            let (mut packs, live) = self.scan().await?;
+            catalog.account(AccountCommand::BeginRecount).await?;
+            let (mut packs, live, roots) = self.scan().await?;
             let before = std::mem::replace(&mut last_live, live.clone());
             let since = |pack: &PackId| since_ms.get(usize::from(catalog.shard_of(&pack.0).0));
             let held = packs.iter().filter(|(pack, it)| Some(&it.held_ms) >= since(pack));
-            let roots =
-                held.map(|(&pack, _)| pack).chain(live.needed).chain(before.needed).collect();
+            let held = Vec::from_iter(held.map(|(&pack, _)| pack));
+            let shares = self.shares.lock().clone();
+            let billing = Billing::take(&roots, &packs, shares.as_deref());
+            let roots = held.into_iter().chain(live.needed).chain(before.needed).collect();
             remove_reachable(&mut packs, roots);
+            let usage = billing.finish(&packs);
             let mut spare = &live.spare | &before.spare;
-            self.shed(&mut spare, &packs).await?;
+            self.evict(&mut spare, &packs).await?;
             remove_reachable(&mut packs, Vec::from_iter(spare));
             break_cycles(&mut packs);
             self.sweep(packs, &since_ms).await?;
+            catalog.account(AccountCommand::EndRecount(usage)).await?;
+            problem.clear();
         }
     }
 
-    /// Every pack, and those that jobs and pins refer to. Packs are read last, so that any pack that
-    /// a job was seen to refer to is seen too, with its references.
-    async fn scan(&self) -> Result<(Packs, Live)> {
-        let catalog = &self.cluster.catalog;
-        let (mut needed, mut spare, mut packs) = (Roots::default(), Roots::default(), Packs::new());
-        for shard in catalog.shards() {
-            for pin in catalog.pins(shard).await? {
-                needed.handles.insert(pin.handle);
-                needed.packs.extend(pin.packs);
+    /// Reads every pack, and finds those that jobs and pins refer to.
+    async fn scan(&self) -> Result<(Packs, LivePacks, Roots)> {
+        let (catalog, mut referrers) = (&self.cluster.catalog, Referrers::default());
+        referrers.read(catalog).await?;
+        let mut packs = scan_packs(catalog).await?;
+        self.mark_reusable(std::mem::take(&mut referrers.reusable), &mut packs).await?;
+        let roots = referrers.resolve(&packs);
+        let needed = roots.needed.iter().flat_map(|(_, links)| links).map(|it| it.pack).collect();
+        let live = LivePacks { needed, spare: roots.spare.iter().map(|it| it.pack).collect() };
+        Ok((packs, live, roots))
+    }
+
+    /// Marks every pack reachable from `roots` as part of a reusable result, in `packs` and in the
+    /// catalog.
+    async fn mark_reusable(
+        &self,
+        roots: Vec<(Arc<str>, Vec<PackId>)>,
+        packs: &mut Packs,
+    ) -> Result<()> {
+        let (mut seen, mut by_user) = (HashSet::new(), BTreeMap::<_, Vec<_>>::new());
+        for (user, mut unvisited) in roots {
+            while let Some(pack) = unvisited.pop() {
+                let Some(summary) = packs.get_mut(&pack).filter(|_| seen.insert(pack)) else {
+                    continue;
+                };
+                unvisited.extend(&summary.refs);
+                if summary.reused_by.is_none() {
+                    summary.reused_by = Some(user.clone());
+                    by_user.entry(user.clone()).or_default().push(pack);
+                }
             }
-            let referred = catalog.live_objects(shard).await?;
-            needed.add(referred.needed);
-            spare.add(referred.spare);
         }
-        for shard in catalog.shards() {
-            packs.extend(catalog.scan(shard).await?.into_iter().map(|it| (it.location.pack, it)));
+        for (user, packs) in by_user {
+            self.cluster.catalog.mark_reusable(packs, user).await?;
         }
-        let live = Live { needed: needed.resolve(&packs), spare: spare.resolve(&packs) };
-        Ok((packs, live))
+        Ok(())
     }
 
-    /// Collects `garbage` from the top down. A pack that is held meanwhile stays, with all below it.
+    /// Collects `garbage`, referrers first. A pack that is held meanwhile survives, along with
+    /// every pack that it refers to.
     async fn sweep(&self, mut garbage: Packs, since_ms: &[u64]) -> Result<()> {
         let mut referrer_counts: HashMap<_, _> =
             garbage.keys().map(|&pack| (pack, 0_usize)).collect();
-        for pack in garbage.values().flat_map(|scanned| &scanned.refs) {
+        for pack in garbage.values().flat_map(|summary| &summary.refs) {
             referrer_counts.entry(*pack).and_modify(|count| *count += 1);
         }
         let mut layer: Vec<_> =
@@ -121,66 +155,51 @@ impl Node {
         let mut by_holder = BTreeMap::<_, Vec<_>>::new();
         while !layer.is_empty() {
             let gone = self.cluster.catalog.collect(std::mem::take(&mut layer), since_ms).await?;
-            for Scanned { location, refs, .. } in
-                gone.iter().filter_map(|pack| garbage.remove(pack))
-            {
+            let gone =
+                Vec::from_iter(gone.iter().filter_map(|pack| garbage.remove(pack)).map(|it| *it));
+            self.note_archived(&gone).await;
+            for PackSummary { location, refs, reused_by, .. } in gone {
                 for holder in location.holders {
-                    by_holder.entry(holder.node.address).or_default().push(location.pack);
+                    let retired = (location.pack, reused_by.clone());
+                    by_holder.entry(holder.node.address).or_default().push(retired);
                 }
                 for pack in refs {
                     let Some(count) = referrer_counts.get_mut(&pack) else { continue };
                     *count -= 1;
-                    layer.extend((*count == 0).then_some(pack));
+                    if *count == 0 {
+                        layer.push(pack);
+                    }
                 }
             }
         }
-        // A holder that misses this finds out at its next scrub.
-        let nudge = |(holder, packs): (_, Vec<PackId>)| async move {
-            for packs in packs.chunks(NUDGE_PACKS) {
-                _ = timeout(NUDGE_TIMEOUT, self.cluster.call(holder, &Recheck(packs.to_vec())))
-                    .await;
-            }
-        };
-        stream::iter(by_holder).for_each_concurrent(32, nudge).await;
+        // A holder that misses this call deletes the packs later, instead of archiving them.
+        self.notify_holders(by_holder, Retire).await;
         Ok(())
     }
-}
 
-impl Roots {
-    fn add(&mut self, objects: Vec<Object>) {
-        for object in objects {
-            match object.home {
-                Home::Pack { pack, .. } => _ = self.packs.insert(pack),
-                Home::Unknown => _ = self.handles.insert(object.handle),
-                Home::Inline(_) => {}
+    /// Tells each holder of changes to its packs. One that misses this finds out at its next scrub.
+    pub(super) async fn notify_holders<T: Clone, C: Call>(
+        &self,
+        by_holder: BTreeMap<SocketAddr, Vec<T>>,
+        call: fn(Vec<T>) -> C,
+    ) {
+        let notify_holders = |(holder, packs): (_, Vec<T>)| async move {
+            for packs in packs.chunks(PACKS_PER_NOTICE) {
+                _ = timeout(NOTIFY_TIMEOUT, self.cluster.call(holder, &call(packs.to_vec()))).await;
             }
-        }
+        };
+        stream::iter(by_holder).for_each_concurrent(32, notify_holders).await;
     }
-
-    fn resolve(mut self, packs: &Packs) -> HashSet<PackId> {
-        self.packs.extend(named(packs, &self.handles));
-        self.packs
-    }
-}
-
-/// The packs that `handles` lead to.
-fn named<'a>(packs: &'a Packs, handles: &'a HashSet<Handle>) -> impl Iterator<Item = PackId> + 'a {
-    let names = packs.values().flat_map(|it| &it.names);
-    let found: HashSet<_> = names.filter(|name| handles.contains(name)).collect();
-    let is_named = move |it: &&Scanned| {
-        let last_resorts = it.superseded.iter().filter(|name| !found.contains(name));
-        it.names.iter().chain(last_resorts).any(|name| handles.contains(name))
-    };
-    packs.values().filter(is_named).map(|it| it.location.pack)
 }
 
 fn remove_reachable(packs: &mut Packs, mut roots: Vec<PackId>) {
     while let Some(pack) = roots.pop() {
-        roots.extend(packs.remove(&pack).into_iter().flat_map(|scanned| scanned.refs));
+        roots.extend(packs.remove(&pack).into_iter().flat_map(|summary| summary.refs));
     }
 }
 
-/// Only a hostile client's packs refer to each other. None of them would ever be the first to go.
+/// Removes the references that close a cycle, since `sweep` would never find a pack in a cycle to
+/// start with. Only a hostile client can create such packs.
 fn break_cycles(garbage: &mut Packs) {
     let (mut seen, mut on_path) = (HashSet::new(), HashSet::new());
     // Each pack is visited on the way down, and again on the way up.
@@ -188,11 +207,11 @@ fn break_cycles(garbage: &mut Packs) {
     while let Some((pack, is_going_down)) = stack.pop() {
         if !is_going_down {
             on_path.remove(&pack);
-        } else if let Some(scanned) = garbage.get_mut(&pack).filter(|_| seen.insert(pack)) {
+        } else if let Some(summary) = garbage.get_mut(&pack).filter(|_| seen.insert(pack)) {
             on_path.insert(pack);
-            scanned.refs.retain(|other| !on_path.contains(other));
+            summary.refs.retain(|other| !on_path.contains(other));
             stack.push((pack, false));
-            stack.extend(scanned.refs.iter().map(|&other| (other, true)));
+            stack.extend(summary.refs.iter().map(|&other| (other, true)));
         }
     }
 }

@@ -1,4 +1,4 @@
-//! A shard's leader has new copies made of that shard's packs that are short of them.
+//! Re-replicates the under-replicated packs of each shard that this node leads.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -11,36 +11,38 @@ use futures::{
     future::{join, join_all},
     stream,
 };
-use kiln_catalog::{Census, Holder, Shortfall};
+use kiln_catalog::{Holder, LiveNodes, MisreplicatedPack};
 use kiln_types::{NodeInfo, PackId, ShardId};
 use tokio::{
     sync::watch,
     time::{Instant, sleep},
 };
 
-use crate::{cluster::ranked, error::Result, node::Node, wire::Adopt};
+use crate::{cluster::ranked, error::Result, node::StoreNode, wire::Replicate};
 
-/// For each shard. This is what keeps repair from starving builds.
+/// The limit for each shard, which keeps repair from starving builds.
 const COPIES_AT_ONCE: usize = 8;
-/// Someone is waiting for a drain, and most packs are so small that round trips are all they cost.
+/// The limit is higher in a drain, because an operator is waiting, and most packs are so small that
+/// they cost only round trips.
 const COPIES_AT_ONCE_IN_A_DRAIN: usize = 32;
 const TARGETS_TRIED: usize = 4;
 
 /// After this a pass looks at the roster again, so that it does not work from a stale one.
 const MAX_PASS: Duration = Duration::from_secs(20);
 
-/// While the roster is steady and nothing is short, the catalog is searched once in this many turns.
-const QUIET_TURNS: u32 = 8;
+/// While the roster is unchanged and no pack is under-replicated, the catalog is searched only once
+/// in this many rounds.
+const IDLE_ROUNDS: u32 = 8;
 
-/// What one shard's repair remembers from turn to turn.
+/// What one shard's repair remembers between rounds.
 #[derive(Default)]
-struct Watch {
-    census: Census,
+struct RepairState {
+    live_nodes: LiveNodes,
     short_since: BTreeMap<PackId, Instant>,
-    quiet_turns: u32,
+    idle_rounds: u32,
 }
 
-impl Node {
+impl StoreNode {
     pub(in crate::node) async fn repair_while_leading(
         self: Arc<Self>,
         mut leading: watch::Receiver<BTreeSet<ShardId>>,
@@ -48,8 +50,8 @@ impl Node {
         loop {
             let shards = leading.borrow_and_update().clone();
             let repairs = async {
-                let tend = |shard| join(self.repair_forever(shard), self.trim_forever(shard));
-                join_all(shards.into_iter().map(tend)).await;
+                let maintain = |shard| join(self.repair_forever(shard), self.trim_forever(shard));
+                join_all(shards.into_iter().map(maintain)).await;
                 std::future::pending().await
             };
             tokio::select! {
@@ -60,53 +62,62 @@ impl Node {
     }
 
     async fn repair_forever(&self, shard: ShardId) {
-        let mut watch = Watch::default();
+        let mut state = RepairState::default();
+        let mut problem = self.cluster.network.problems().after(Duration::ZERO);
         loop {
             sleep(self.cluster.tuning.repair_delay() / 3).await;
-            if let Err(error) = self.repair(shard, &mut watch).await {
-                tracing::debug!(%shard, %error, "could not look for packs to repair");
-            }
+            problem.track("looking for packs to repair", &self.repair(shard, &mut state).await);
         }
     }
 
-    async fn repair(&self, shard: ShardId, watch: &mut Watch) -> Result<()> {
+    async fn repair(&self, shard: ShardId, state: &mut RepairState) -> Result<()> {
         let up = self.cluster.catalog.nodes_up().await?;
-        let census = Census::of(&up);
-        watch.quiet_turns += 1;
-        if census == watch.census && watch.short_since.is_empty() && watch.quiet_turns < QUIET_TURNS
+        let live_nodes = LiveNodes::of(&up);
+        state.idle_rounds += 1;
+        if live_nodes == state.live_nodes
+            && state.short_since.is_empty()
+            && state.idle_rounds < IDLE_ROUNDS
         {
             return Ok(());
         }
-        let mut short = self.cluster.catalog.shortfalls(shard, &census).await?;
-        let counted =
-            |it: &Shortfall| it.location.holders.iter().filter(|it| census.counts(it)).count();
-        if short.iter().any(|shortfall| counted(shortfall) == 0) {
-            // Unless a draining node has it, there is nothing to do but wait for a holder's return.
-            let sources = Census::of(&self.cluster.catalog.sources().await?);
+        let mut short = self.cluster.catalog.under_replicated(shard, &live_nodes).await?;
+        let counted = |it: &MisreplicatedPack| {
+            it.location.holders.iter().filter(|it| live_nodes.counts(it)).count()
+        };
+        if short.iter().any(|short_pack| counted(short_pack) == 0) {
+            // A pack with no counted copy can be repaired only from a draining node. Otherwise it
+            // must wait for a holder to return.
+            let sources = LiveNodes::of(&self.cluster.catalog.sources().await?);
             short.retain(|it| it.location.holders.iter().any(|holder| sources.counts(holder)));
         }
         let now = Instant::now();
-        let since = |pack| (pack, watch.short_since.get(&pack).copied().unwrap_or(now));
+        let since = |pack| (pack, state.short_since.get(&pack).copied().unwrap_or(now));
         let short_since: BTreeMap<_, _> = short.iter().map(|it| since(it.location.pack)).collect();
         let delay = self.cluster.tuning.repair_delay();
         short.retain(|it| {
             short_since.get(&it.location.pack).is_some_and(|&since| now - since >= delay)
         });
-        // The most endangered go first, and those that keep failing do not always lead.
+        // Packs with the fewest copies go first. Ties are shuffled, so that packs that keep failing
+        // do not block the rest.
         short.sort_by_cached_key(|it| (counted(it), rand::random::<u32>()));
-        *watch = Watch { census: census.clone(), short_since, quiet_turns: 0 };
+        *state = RepairState { live_nodes: live_nodes.clone(), short_since, idle_rounds: 0 };
 
         let is_drain = !short.is_empty() && self.cluster.catalog.sources().await?.len() > up.len();
         let at_once = if is_drain { COPIES_AT_ONCE_IN_A_DRAIN } else { COPIES_AT_ONCE };
         let due = stream::iter(&short).take_until(sleep(MAX_PASS));
-        due.for_each_concurrent(at_once, |it| self.add_copy(it, &census, &up)).await;
+        due.for_each_concurrent(at_once, |it| self.add_copy(it, &live_nodes, &up)).await;
         Ok(())
     }
 
-    async fn add_copy(&self, shortfall: &Shortfall, census: &Census, up: &[NodeInfo]) {
-        let pack = shortfall.location.pack;
-        for target in targets(shortfall, census, up).into_iter().take(TARGETS_TRIED) {
-            match self.cluster.call(target.node.address, &Adopt(pack)).await {
+    async fn add_copy(
+        &self,
+        short_pack: &MisreplicatedPack,
+        live_nodes: &LiveNodes,
+        up: &[NodeInfo],
+    ) {
+        let pack = short_pack.location.pack;
+        for target in targets(short_pack, live_nodes, up).into_iter().take(TARGETS_TRIED) {
+            match self.cluster.call(target.node.address, &Replicate(pack)).await {
                 Ok(Ok(())) => return,
                 failure => tracing::debug!(%pack, target = target.name, ?failure, "could not copy"),
             }
@@ -114,20 +125,25 @@ impl Node {
     }
 }
 
-/// Nodes whose copy would help, best first: on a new machine, and then former holders, which may
-/// have it still.
-fn targets<'a>(shortfall: &Shortfall, census: &Census, up: &'a [NodeInfo]) -> Vec<&'a NodeInfo> {
-    let holders = &shortfall.location.holders;
+/// The nodes on which a new copy would help, best first. Those on a machine with no copy come
+/// first, and among them former holders, which may still have the pack.
+fn targets<'a>(
+    short_pack: &MisreplicatedPack,
+    live_nodes: &LiveNodes,
+    up: &'a [NodeInfo],
+) -> Vec<&'a NodeInfo> {
+    let holders = &short_pack.location.holders;
     let is = |info: &NodeInfo, holder: &Holder| holder.node.id == info.node.id;
-    let counts = |info: &NodeInfo| holders.iter().any(|it| is(info, it) && census.counts(it));
+    let counts = |info: &NodeInfo| holders.iter().any(|it| is(info, it) && live_nodes.counts(it));
     let used: Vec<_> = up.iter().filter(|info| counts(info)).map(|info| &info.machine).collect();
-    let has_enough_nodes = used.len() >= usize::from(shortfall.copies);
-    let mut targets = ranked(shortfall.location.pack, up);
+    let has_enough_nodes = used.len() >= usize::from(short_pack.copies);
+    let mut targets = ranked(short_pack.location.pack, up);
     targets.retain(|info| !(counts(info) || has_enough_nodes && used.contains(&&info.machine)));
     targets.sort_by_key(|info| {
         (used.contains(&&info.machine), !holders.iter().any(|it| is(info, it)))
     });
-    // Only a few are tried each turn, so those that are full must not always be the same few.
+    // Only a few targets are tried in each round. The rest are shuffled, so that the same full
+    // nodes are not tried every time.
     if let [_best, rest @ ..] = &mut targets[..] {
         rest.sort_by_cached_key(|info| (used.contains(&&info.machine), rand::random::<u32>()));
     }

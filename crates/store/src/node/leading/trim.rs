@@ -1,57 +1,58 @@
-//! A shard's leader has surplus copies deleted, such as those made while a holder was away.
+//! Deletes surplus copies of the packs of each shard that this node leads, such as those that
+//! repair made while a holder was down.
 //!
-//! A copy goes only after all that are to stay have been read from their disks, and only if the
-//! catalog still lists them when it takes this one off.
+//! A copy is deleted only after all the remaining copies have been read from their disks, and only
+//! if the catalog still lists those when it removes this one.
 
 use std::sync::Arc;
 
 use futures::{StreamExt, future::join_all, stream};
-use kiln_catalog::{Census, Command, Holder, Reply, Shortfall};
+use kiln_catalog::{Command, Holder, LiveNodes, MisreplicatedPack, Reply};
 use kiln_types::{NodeRef, ShardId};
 use tokio::{task::spawn_blocking, time::sleep};
 
 use crate::{
     cluster::rank,
     error::Result,
-    node::Node,
-    wire::{Adopt, Release},
+    node::StoreNode,
+    wire::{Release, Replicate},
 };
 
-/// For each shard. Nothing waits for trimming, so it leaves the disks to builds.
+/// The limit for each shard. It is low, since nothing waits for trimming and builds need the disks.
 const TRIMS_AT_ONCE: usize = 2;
 
-impl Node {
+impl StoreNode {
     pub(super) async fn trim_forever(&self, shard: ShardId) {
+        let mut problem = self.cluster.network.problems().after(self.cluster.tuning.hold());
         loop {
             sleep(self.cluster.tuning.hold()).await;
-            if let Err(error) = self.trim(shard).await {
-                tracing::debug!(%shard, %error, "could not look for surplus copies");
-            }
+            problem.track("looking for surplus copies", &self.trim(shard).await);
         }
     }
 
     async fn trim(&self, shard: ShardId) -> Result<()> {
-        let census = Census::of(&self.cluster.catalog.nodes_up().await?);
-        let surpluses = self.cluster.catalog.surpluses(shard, &census).await?;
-        let plans = surpluses.iter().filter_map(|surplus| plan(surplus, &census));
+        let live_nodes = LiveNodes::of(&self.cluster.catalog.nodes_up().await?);
+        let surpluses = self.cluster.catalog.surpluses(shard, &live_nodes).await?;
+        let plans = surpluses.iter().filter_map(|surplus| plan(surplus, &live_nodes));
         let due = stream::iter(Vec::from_iter(plans)).take_until(sleep(self.cluster.tuning.hold()));
         due.for_each_concurrent(TRIMS_AT_ONCE, |(from, it)| self.drop_copy(from, it)).await;
         Ok(())
     }
 
     async fn drop_copy(&self, holder: NodeRef, request: Release) {
-        let check = Adopt(request.pack);
-        let checks = request.keepers.iter().map(|it| self.cluster.call(it.address, &check));
+        let check = Replicate(request.pack);
+        let checks = request.remaining.iter().map(|it| self.cluster.call(it.address, &check));
         if join_all(checks).await.iter().all(|reply| matches!(reply, Ok(Ok(())))) {
             _ = self.cluster.call(holder.address, &request).await;
         }
     }
 
-    pub(in crate::node) async fn on_release(self: Arc<Self>, Release { pack, keepers }: Release) {
-        // A task of its own, which goes on to the end even if the caller hangs up.
+    pub(in crate::node) async fn on_release(self: Arc<Self>, Release { pack, remaining }: Release) {
+        // This is spawned, so that it finishes even if the caller hangs up.
         let release = async move {
-            let (catalog, _telling) = (&self.cluster.catalog, self.inventory.telling.lock().await);
-            let command = Command::Release { pack, holder: self.me.node.id, keepers };
+            let (catalog, _reporting) =
+                (&self.cluster.catalog, self.inventory.report_lock.lock().await);
+            let command = Command::Release { pack, holder: self.me.node.id, remaining };
             if catalog.write(catalog.shard_of(&pack.0), command).await
                 == Ok(Reply::Packs(vec![pack]))
             {
@@ -66,17 +67,17 @@ impl Node {
     }
 }
 
-/// Whose copy should go. Repair chooses nodes by rank, so this takes back repair's copy if it can,
-/// and leaves those that hints name and that an upload laid in stripes.
-fn plan(surplus: &Shortfall, census: &Census) -> Option<(NodeRef, Release)> {
+/// Chooses the copy to delete. Repair picks nodes by rank, so going by rank removes repair's copy
+/// if possible, and spares those that hints name and that an upload laid out in stripes.
+fn plan(surplus: &MisreplicatedPack, live_nodes: &LiveNodes) -> Option<(NodeRef, Release)> {
     let pack = surplus.location.pack;
     let mut counted = surplus.location.holders.clone();
-    counted.retain(|holder| census.counts(holder));
+    counted.retain(|holder| live_nodes.counts(holder));
     counted.sort_by_cached_key(|holder| rank(pack, holder.node.id));
     counted.iter().find_map(|holder| {
         let rest: Vec<Holder> = counted.iter().copied().filter(|it| it != holder).collect();
-        let keepers = rest.iter().map(|it| it.node).collect();
-        let is_enough = census.is_durable(&rest, surplus.copies.max(2));
-        is_enough.then_some((holder.node, Release { pack, keepers }))
+        let remaining = rest.iter().map(|it| it.node).collect();
+        let is_enough = live_nodes.is_durable(&rest, surplus.copies.max(2));
+        is_enough.then_some((holder.node, Release { pack, remaining }))
     })
 }

@@ -1,0 +1,104 @@
+//! Bootstrapping a cluster's shards, and waiting until its nodes are ready.
+
+use std::{collections::BTreeSet, path::Path, time::Duration};
+
+use anyhow::{Result, anyhow};
+use futures::future::try_join_all;
+use kiln_client::{Client, ClusterFile, Settings, resolve};
+use kiln_net::{Credential, Network, Runtimes, Tls};
+use kiln_types::ShardId;
+use tokio::time::{sleep, timeout};
+
+use super::folder::ClusterFolder;
+use crate::{
+    Context,
+    operate::replicas::ReplicaSurvey,
+    output::{name_list, note},
+};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+const BOOTSTRAP_TIMEOUT: Duration = Duration::from_secs(10);
+
+pub async fn run(context: &Context, folder: &ClusterFolder) -> Result<()> {
+    let mut file = folder.read()?;
+    if file.bootstrapped {
+        note("the cluster was bootstrapped before, and is left as it is");
+    }
+    let names = Vec::from_iter(file.nodes.iter().map(|node| node.name.clone()));
+    let mut awaited = String::new();
+    let ready = until_ready(folder, context.credential.as_deref(), &mut file, &names, &mut awaited);
+    timeout(context.timeout, ready).await.map_err(|_| {
+        anyhow!("gave up waiting for {awaited}; check that the nodes run and can reach each other")
+    })??;
+    context.print(serde_json::to_value(&file)?, format!("{} nodes are ready", file.nodes.len()))
+}
+
+/// Bootstraps the shards if that was never done, then waits until every replica can vote and every
+/// shard can give work to each node in `names`. It has no timeout of its own, and keeps a
+/// description of what it is waiting for in `awaited`. It uses the folder's credential unless
+/// `credential` names another.
+///
+/// Bootstrapping a shard again after its initial members lost their disks would fork its history. So `bootstrapped`
+/// is recorded before any client can use the cluster, and nothing is bootstrapped after that.
+pub async fn until_ready(
+    folder: &ClusterFolder,
+    credential: Option<&Path>,
+    file: &mut ClusterFile,
+    names: &[String],
+    awaited: &mut String,
+) -> Result<()> {
+    if !file.bootstrapped {
+        *awaited = "the shards to be bootstrapped".into();
+        let credential =
+            Credential::load(credential.unwrap_or(&folder.path().join(&file.credential)))?;
+        let network = Tls::network(&credential, Runtimes::current());
+        while let Err(error) = bootstrap_all(&network, file).await {
+            *awaited = format!("the shards to be bootstrapped ({error:#})");
+            sleep(POLL_INTERVAL).await;
+        }
+        file.bootstrapped = true;
+        folder.write(file)?;
+    }
+    *awaited = "the shards to elect leaders".into();
+    let client = Client::connect(Settings::read(folder.path(), credential)?).await?;
+    while let Some(unready_reason) = unready_reason(&client, names).await {
+        *awaited = unready_reason;
+        sleep(POLL_INTERVAL).await;
+    }
+    Ok(())
+}
+
+async fn bootstrap_all(network: &Network, file: &ClusterFile) -> Result<()> {
+    let member = |name: &String| {
+        let node = file.nodes.iter().find(|node| node.name == *name);
+        let node = node.ok_or_else(|| anyhow!("cluster.json has no node `{name}`"))?;
+        anyhow::Ok(resolve(&node.address)?)
+    };
+    let bootstrap = async |(shard, names): (ShardId, &Vec<String>)| {
+        let members = names.iter().map(member).collect::<Result<Vec<_>>>()?;
+        anyhow::Ok(
+            timeout(BOOTSTRAP_TIMEOUT, kiln_consensus::bootstrap(network, shard, &members))
+                .await??,
+        )
+    };
+    try_join_all(ShardId::all(file.shards.len() as u16).zip(&file.shards).map(bootstrap))
+        .await
+        .map(drop)
+}
+
+/// Describes what the cluster is still waiting for, or returns `None` if it is ready.
+async fn unready_reason(client: &Client, names: &[String]) -> Option<String> {
+    let problems = ReplicaSurvey::take(client).await.problems();
+    if !problems.is_empty() {
+        return Some(format!("the shards ({})", problems.join("; ")));
+    }
+    let nodes = match client.status().await {
+        Ok(status) => status.nodes,
+        Err(error) => return Some(format!("the shards ({error})")),
+    };
+    let ready: BTreeSet<_> =
+        nodes.iter().filter(|node| node.ready).map(|node| &node.name).collect();
+    let absent: Vec<_> =
+        names.iter().filter(|name| !ready.contains(name)).map(String::as_str).collect();
+    (!absent.is_empty()).then(|| format!("{} to join", name_list(&absent)))
+}

@@ -1,0 +1,74 @@
+//! How a failed command is reported.
+
+use std::{
+    fmt::{self, Display},
+    io,
+    process::ExitCode,
+};
+
+use kiln_client::Error;
+use serde_json::{Value, json};
+
+use crate::{
+    Context,
+    operate::outage::Outage,
+    output::{line, note, printable},
+};
+
+/// An error with extra information. `fields` are added to its JSON, and `details` are printed in
+/// place of its backtrace.
+#[derive(Debug)]
+pub struct DetailedError {
+    pub error: Error,
+    pub fields: Value,
+    pub details: Option<String>,
+}
+
+impl Display for DetailedError {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        self.error.fmt(f)
+    }
+}
+
+impl std::error::Error for DetailedError {}
+
+/// The client's error that `error` wraps, if there is one.
+fn client_error(error: &anyhow::Error) -> Option<&Error> {
+    error.downcast_ref::<DetailedError>().map(|with| &with.error).or(error.downcast_ref())
+}
+
+/// The outage that made a command fail with `error`, if one did.
+pub async fn outage_behind(context: &Context, error: &anyhow::Error) -> Option<Outage> {
+    let is_outage = matches!(client_error(error)?.code(), "no_quorum" | "store_unavailable");
+    if is_outage { Outage::find(context).await } else { None }
+}
+
+/// Prints why a command failed. The JSON form is `{"error": {"code", "message", "backtrace"}}`,
+/// together with the state of the shards if an `outage` was the cause.
+pub fn report(error: &anyhow::Error, outage: Option<Outage>, as_json: bool) -> ExitCode {
+    let with_fields = error.downcast_ref::<DetailedError>();
+    let client_error = client_error(error);
+    let backtrace = match client_error {
+        Some(Error::Failed(failure)) => &failure.backtrace[..],
+        _ => &[],
+    };
+    let advice = outage.iter().flat_map(|outage| &outage.advice);
+    let message = advice.fold(format!("{error:#}"), |message, advice| message + "\n" + advice);
+    // A task's failure begins with its kind, which may itself be "error". Do not print that twice.
+    note(format!("error: {}", printable(message.strip_prefix("error: ").unwrap_or(&message))));
+    match with_fields.and_then(|with| with.details.as_ref()) {
+        Some(details) => note(printable(details)),
+        None => backtrace.iter().for_each(|frame| note(format!("    at {}", printable(frame)))),
+    }
+    if as_json {
+        let is_io = error.chain().any(|cause| cause.is::<io::Error>());
+        let code = client_error.map_or(if is_io { "io" } else { "other" }, Error::code);
+        let mut report = with_fields.map_or(json!({}), |with| with.fields.clone());
+        if let Some(Value::Object(fields)) = outage.map(|outage| outage.to_json()) {
+            fields.into_iter().for_each(|(name, value)| report[name] = value);
+        }
+        report["error"] = json!({ "code": code, "message": message, "backtrace": backtrace });
+        let _ = line(report);
+    }
+    ExitCode::FAILURE
+}

@@ -1,0 +1,243 @@
+//! `kiln exec`: runs a WASI program on the cluster as if it ran here.
+//!
+//! The output streams and the exit code belong to the program. So Kiln prints nothing of its own
+//! unless it fails, or standard error is a terminal.
+
+use std::{
+    fs,
+    io::{self, IsTerminal, Write},
+    path::{Path, PathBuf},
+    process::ExitCode,
+};
+
+use anyhow::{Context as _, Result, bail, ensure};
+use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
+use kiln_client::{Blob, Client, JobRequest, Joined, Tree};
+use kiln_types::{Handle, MAX_ENTRYPOINT_BYTES, Object, ObjectKind, TaskId};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+
+use super::{run::until_interrupted, submit::JobArgs};
+use crate::{
+    Context, cluster,
+    objects::{download, upload},
+    output::{self, note},
+    watch::live,
+};
+
+const READ_BYTES: u64 = 4 << 20;
+
+#[derive(clap::Args)]
+pub struct ExecArgs {
+    /// Mounts a folder, a file or a handle at the path GUEST, which defaults to PATH. The original
+    /// is never changed. May be repeated.
+    #[arg(long = "dir", value_name = "PATH[::GUEST]")]
+    dirs: Vec<String>,
+    /// Sets an environment variable. With no value, passes on this shell's value. May be repeated.
+    #[arg(long = "env", value_name = "NAME[=VALUE]")]
+    variables: Vec<String>,
+    /// Where to write the files that the program makes or changes: /src/a.o goes to OUT/src/a.o.
+    #[arg(short, long, value_name = "OUT")]
+    output: Option<PathBuf>,
+    /// The program's own name, argv[0]. Default: the name of its file.
+    #[arg(long, value_name = "NAME")]
+    argv0: Option<String>,
+    #[command(flatten)]
+    options: JobArgs,
+    /// A .wasm file or the handle of a stored one, followed by the program's arguments.
+    #[arg(required = true, trailing_var_arg = true, value_name = "TOOL [ARG]")]
+    command: Vec<String>,
+}
+
+#[derive(Serialize)]
+#[serde(untagged)]
+enum Mount {
+    File(Blob),
+    Folder(Tree),
+}
+
+/// A command's result, as `docs/tools.md` describes it.
+#[derive(Deserialize)]
+struct CommandResult {
+    /// `None` if the program tried to read standard input, and that had been withheld.
+    code: Option<u32>,
+    stdout: Blob,
+    stderr: Blob,
+    files: Tree,
+}
+
+pub async fn exec(context: &Context, args: ExecArgs) -> Result<ExitCode> {
+    let (tool, words) = args.command.split_first().context("name a program to run")?;
+    let name = args.name(tool)?;
+    let env = args.env();
+    if context.cluster.is_none() {
+        cluster::start_local(context).await?;
+    }
+    let client = context.connect().await?;
+    let mounts = try_join_all(args.dirs.iter().map(|dir| mount(&client, dir)));
+    let (tool, mounts) = tokio::try_join!(stored(&client, tool), mounts)?;
+    ensure!(tool.handle.kind == ObjectKind::Blob, "the program must be a .wasm file, not a folder");
+
+    // Standard input may be a terminal, or a pipe that nobody will ever close. So if it has no data
+    // yet, the program first runs without it. It is run again with the input only if it tries to
+    // read it.
+    let mut stdin = None;
+    let was_ready = is_stdin_ready();
+    let mut is_wanted = was_ready;
+    let (task, joined, code, output) = loop {
+        if is_wanted {
+            stdin = Some(Blob::try_from(upload(&client, "-".as_ref()).await?.object)?);
+        }
+        let job = JobRequest::new(tool.handle, &name, &(words, &env, &stdin, &mounts, !is_wanted))?;
+        let mut job = args.options.clone().apply(job);
+        job.overrides.cache = Some(job.reuse);
+        if is_wanted != was_ready {
+            job.key += "-with-input";
+        }
+        let (task, joined) = run(&client, &job).await?;
+        let output: CommandResult = joined.value()?;
+        match output.code {
+            Some(code) => break (task, joined, code, output),
+            None if is_wanted => bail!("it gave no exit code"),
+            None => is_wanted = true,
+        }
+    };
+    deliver(context, &client, &output, args.output.as_deref()).await?;
+    if let Some(path) = args.unmounted(words).filter(|_| code != 0 && io::stderr().is_terminal()) {
+        note(format!("note: it cannot see {path}, or any file here; try `--dir .::/`"));
+    }
+    if context.json {
+        let [stdout, stderr, files] =
+            [output.stdout.handle(), output.stderr.handle(), output.files.handle()]
+                .map(|it| it.to_string());
+        let job = task.job.to_string();
+        let is_reused = joined.counts.reused > 0;
+        output::line(json!({
+            "job": job, "code": code, "reused": is_reused,
+            "stdout": stdout, "stderr": stderr, "files": files,
+        }))?;
+    }
+    // A shell sees only the low eight bits, so a code such as 256 must not turn into success.
+    Ok(u8::try_from(code).unwrap_or((code as u8).max(1)).into())
+}
+
+impl ExecArgs {
+    fn name(&self, tool: &str) -> Result<String> {
+        let of_file = Path::new(tool).file_name().filter(|_| tool.parse::<Handle>().is_err());
+        let of_file = of_file.map_or("command".into(), |name| name.to_string_lossy().into());
+        let name = self.argv0.clone().unwrap_or(of_file);
+        let advice = "give it a shorter one with --argv0";
+        ensure!(name.len() <= MAX_ENTRYPOINT_BYTES, "the program's name is too long; {advice}");
+        Ok(name)
+    }
+
+    /// If nothing is mounted, the first argument that names a local file. The user probably forgot
+    /// `--dir`.
+    fn unmounted<'a>(&self, words: &'a [String]) -> Option<&'a String> {
+        words.iter().find(|word| self.dirs.is_empty() && Path::new(word).exists())
+    }
+
+    fn env(&self) -> Vec<String> {
+        let with_value = |variable: &String| {
+            if variable.contains('=') {
+                Some(variable.clone())
+            } else {
+                Some(format!("{variable}={}", std::env::var(variable).ok()?))
+            }
+        };
+        self.variables.iter().filter_map(with_value).collect()
+    }
+}
+
+async fn mount(client: &Client, dir: &str) -> Result<(String, Mount)> {
+    let (source, guest_path) = dir.split_once("::").unwrap_or((dir, dir));
+    let object = stored(client, source).await?;
+    let mount = match object.handle.kind {
+        ObjectKind::Blob => Mount::File(object.try_into()?),
+        ObjectKind::Tree => Mount::Folder(object.try_into()?),
+    };
+    Ok((guest_path.into(), mount))
+}
+
+/// Returns the object that `source` names: either a handle, or a path, which is uploaded.
+async fn stored(client: &Client, source: &str) -> Result<Object> {
+    match source.parse::<Handle>() {
+        Ok(handle) => Ok(handle.into()),
+        Err(_) => Ok(upload(client, source.as_ref()).await?.object),
+    }
+}
+
+/// Whether standard input has bytes to give, or has ended.
+fn is_stdin_ready() -> bool {
+    let stdin = io::stdin();
+    let mut wanted = [PollFd::new(&stdin, PollFlags::IN)];
+    !stdin.is_terminal() && poll(&mut wanted, Some(&Timespec::default())) == Ok(1)
+}
+
+async fn run(client: &Client, job: &JobRequest) -> Result<(TaskId, Joined)> {
+    let wait = async |task| {
+        if io::stderr().is_terminal() {
+            Ok(live::follow_quietly(client, task).await?)
+        } else {
+            Ok(client.join(task).await?)
+        }
+    };
+    until_interrupted(client, job, false, |_| (), wait).await
+}
+
+async fn deliver(
+    context: &Context,
+    client: &Client,
+    output: &CommandResult,
+    folder: Option<&Path>,
+) -> Result<()> {
+    if !context.json {
+        copy(client, &output.stdout, io::stdout()).await?;
+    }
+    copy(client, &output.stderr, io::stderr()).await?;
+    let Some(folder) = folder else {
+        if output.files.handle().len_bytes > 0 && io::stderr().is_terminal() {
+            note("note: it wrote files, which `-o OUT` would fetch");
+        }
+        return Ok(());
+    };
+    let unwritable = || format!("cannot write the program's files in {}", folder.display());
+    fs::create_dir_all(folder).with_context(unwritable)?;
+    let staging = tempfile::Builder::new().prefix(".fetching-").tempdir_in(folder);
+    let staging = staging.with_context(unwritable)?;
+    let fetched = staging.path().join("files");
+    download(client, output.files.object(), &fetched).await?;
+    merge(&fetched, folder).with_context(unwritable)
+}
+
+async fn copy(client: &Client, blob: &Blob, mut stream: impl Write) -> Result<()> {
+    let len_bytes = blob.handle().len_bytes;
+    let read = |start| client.store().read(blob.object(), start..len_bytes.min(start + READ_BYTES));
+    let mut pieces =
+        stream::iter((0..len_bytes).step_by(READ_BYTES as usize)).map(read).buffered(4);
+    while let Some(piece) = pieces.try_next().await? {
+        match stream.write_all(&piece).and_then(|()| stream.flush()) {
+            Err(error) if error.kind() == io::ErrorKind::BrokenPipe => break,
+            written => written?,
+        }
+    }
+    Ok(())
+}
+
+/// Moves the contents of `from` into `to`. It replaces files and symlinks, but never follows a
+/// symlink or removes a folder, because the program chose these names and an earlier run may have
+/// left symlinks in `to`.
+fn merge(from: &Path, to: &Path) -> io::Result<()> {
+    for entry in fs::read_dir(from)?.collect::<Result<Vec<_>, _>>()? {
+        let new = entry.path();
+        let path = to.join(entry.file_name());
+        let old_is_folder = path.symlink_metadata().ok().map(|old| old.is_dir());
+        match (entry.file_type()?.is_dir(), old_is_folder) {
+            (true, Some(true)) => merge(&new, &path)?,
+            (true, Some(false)) => fs::remove_file(&path).and_then(|()| fs::rename(new, path))?,
+            _ => fs::rename(new, path)?,
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,168 @@
+//! Checks the health of a whole cluster, and describes what is wrong with it.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use anyhow::Result;
+use kiln_client::{Client, ClusterStatus, Demand, NodeStatus};
+use kiln_store::{ShortCounts, ShortPack, Stats};
+use serde::Serialize;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::{quorum::lost_quorums, replicas::ReplicaSurvey};
+use crate::output::{name_list, printable};
+
+/// A store is nearly full when its copies take this many times the room that is left.
+const FULL_RATIO: u64 = 9;
+const LEAST_PAUSE: Duration = Duration::from_millis(250);
+const LONGEST_PAUSE: Duration = Duration::from_secs(5);
+
+/// What the leaders, the replicas and the stores reported at one time.
+pub struct HealthReport {
+    pub status: ClusterStatus,
+    pub survey: ReplicaSurvey,
+    /// How many packs are under-replicated, or `None` if they could not be counted in time.
+    pub packs: Option<ShortCounts>,
+    /// The nodes that were asked about their stores, and answered.
+    pub stores: Vec<(NodeStatus, Stats)>,
+    pub took: Duration,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum ClusterHealth {
+    Healthy,
+    /// The cluster works, but has less redundancy or capacity than it should.
+    Degraded,
+    /// Some jobs cannot go on, or some objects cannot be read.
+    Unavailable,
+}
+
+/// Totals over the nodes in service, except `running`, which counts live attempts on every node.
+#[derive(Serialize)]
+pub struct Capacity {
+    pub nodes: usize,
+    pub slots: u64,
+    pub memory_bytes: u64,
+    pub running: u64,
+}
+
+impl HealthReport {
+    /// Completes `status` by asking the replicas and the catalog. It waits at most `max_wait` for
+    /// the catalog.
+    pub async fn of(client: &Client, status: ClusterStatus, max_wait: Duration) -> Self {
+        let began = Instant::now();
+        let count = async {
+            if status.shards.iter().any(|shard| shard.leader.is_none()) {
+                return None;
+            }
+            timeout(max_wait, client.store().count_short_packs()).await.ok()?.ok()
+        };
+        let (survey, packs) = tokio::join!(ReplicaSurvey::take(client), count);
+        let survey = survey.with_names(status.nodes.iter().map(|node| &node.name));
+        Self { status, survey, packs, stores: Vec::new(), took: began.elapsed() }
+    }
+
+    pub async fn take(client: &Client, max_wait: Duration) -> Result<Self> {
+        Ok(Self::of(client, client.status().await?, max_wait).await)
+    }
+
+    /// The packs that are short of copies, if they could be counted. Only an operator may list them.
+    pub async fn short_packs(&self, client: &Client, max_wait: Duration) -> Option<Vec<ShortPack>> {
+        match self.packs?.short {
+            0 => Some(Vec::new()),
+            _ => timeout(max_wait, client.store().short_packs()).await.ok()?.ok(),
+        }
+    }
+
+    /// Waits until the next check is due. Checking a large catalog loads the leaders, so the pause
+    /// grows with the time that this check took.
+    pub async fn pause(&self) {
+        sleep((self.took * 2).clamp(LEAST_PAUSE, LONGEST_PAUSE)).await;
+    }
+
+    pub fn capacity(&self) -> Capacity {
+        let serving = self.status.nodes.iter().filter(|node| node.is_in_service());
+        Capacity {
+            nodes: serving.clone().count(),
+            slots: serving.clone().map(|node| u64::from(node.slots)).sum(),
+            memory_bytes: serving.fold(0, |sum, node| node.memory_bytes.saturating_add(sum)),
+            running: self.status.nodes.iter().map(|node| u64::from(node.running)).sum(),
+        }
+    }
+
+    pub fn health(&self) -> ClusterHealth {
+        if !self.leaderless().is_empty() || self.packs.is_some_and(|it| it.unreadable > 0) {
+            return ClusterHealth::Unavailable;
+        }
+        if self.problems().is_empty() { ClusterHealth::Healthy } else { ClusterHealth::Degraded }
+    }
+
+    /// A sentence for each problem, the worst first.
+    pub fn problems(&self) -> Vec<String> {
+        let down = self.status.nodes.iter().filter(|node| !node.up && !node.draining);
+        let down = Vec::from_iter(down.map(|node| &*node.name));
+        let full = self
+            .stores
+            .iter()
+            .filter(|(_, store)| store.room_bytes < store.durable_bytes / FULL_RATIO);
+        let full = Vec::from_iter(full.map(|(node, _)| &*node.name));
+        let nodes = [
+            (down, "down; start or remove them"),
+            (full, "nearly out of room for copies; raise disk_bytes, add nodes or unpin"),
+        ];
+        let nodes = nodes.iter().filter(|(names, _)| !names.is_empty());
+        let nodes = nodes.map(|(names, what)| format!("{}: {what}", name_list(names)));
+        let unschedulable = self.status.demand.iter().filter(|it| it.slots == 0).map(|it| {
+            format!("{} tasks wait for {}, and none is in service", it.waiting, kind_of_node(it))
+        });
+        self.shard_problems()
+            .into_iter()
+            .chain(self.pack_problems())
+            .chain(nodes)
+            .chain(self.node_problems())
+            .chain(unschedulable)
+            .collect()
+    }
+
+    /// The problems that nodes report about themselves. Nodes with the same problem share a line.
+    fn node_problems(&self) -> Vec<String> {
+        let mut names = BTreeMap::<_, Vec<_>>::new();
+        for node in &self.status.nodes {
+            node.problems.iter().for_each(|text| names.entry(text).or_default().push(&*node.name));
+        }
+        let line = |(text, names): (&String, Vec<_>)| {
+            format!("{}: {}", name_list(&names), printable(text))
+        };
+        names.into_iter().map(line).collect()
+    }
+
+    /// The problems of shards and their replicas. While there are any, a shard may not survive the
+    /// loss of another node.
+    pub fn shard_problems(&self) -> Vec<String> {
+        [self.leaderless(), self.survey.problems()].concat()
+    }
+
+    fn leaderless(&self) -> Vec<String> {
+        let shards = self.status.shards.iter().filter(|shard| shard.leader.is_none());
+        let lines = Vec::from_iter(shards.map(|it| format!("shard {} has NO LEADER", it.shard)));
+        // A shard whose leader answered has a quorum, even if its replicas are slow to answer us.
+        if lines.is_empty() { lines } else { [lost_quorums(&self.survey), lines].concat() }
+    }
+
+    fn pack_problems(&self) -> Vec<String> {
+        let Some(ShortCounts { in_repair, unreadable, .. }) = self.packs else { return Vec::new() };
+        let counts = [
+            (unreadable, "have no checked copy on a node that is up; bring their holders back"),
+            (in_repair - unreadable, "need another copy, which is made where there is room"),
+        ];
+        let counts = counts.into_iter().filter(|&(count, _)| count > 0);
+        counts.map(|(count, what)| format!("{count} packs {what}")).collect()
+    }
+}
+
+pub fn kind_of_node(demand: &Demand) -> String {
+    match &Vec::from_iter(demand.labels.iter().map(String::as_str))[..] {
+        [] => "any node with slots".into(),
+        labels => format!("a node labelled {}", printable(&labels.join(","))),
+    }
+}

@@ -1,0 +1,68 @@
+//! Says why a shard has lost its quorum, and how to get it back.
+
+use std::collections::BTreeMap;
+
+use kiln_consensus::ReplicaRole;
+
+use super::replicas::{ReplicaAnswer, ReplicaSurvey, ShardMember};
+
+/// A paragraph for each shard that has no quorum, which ends with how to recover. Shards that are
+/// in the same state share a paragraph.
+pub fn lost_quorums(survey: &ReplicaSurvey) -> Vec<String> {
+    let mut shards_by_advice = BTreeMap::<_, Vec<_>>::new();
+    for shard in survey.shards() {
+        if let Some(advice) = advise(&survey.members(shard)) {
+            shards_by_advice.entry(advice).or_default().push(shard.to_string());
+        }
+    }
+    let paragraph = |(advice, shards): (String, Vec<String>)| match &shards[..] {
+        [shard] => format!("shard {shard} has NO QUORUM: {advice}"),
+        shards => format!("shards {} have NO QUORUM: {advice}", shards.join(", ")),
+    };
+    shards_by_advice.into_iter().map(paragraph).collect()
+}
+
+/// Explains how to restore a shard's quorum, or returns `None` if a majority of its voters can
+/// vote.
+fn advise(members: &[ShardMember]) -> Option<String> {
+    if members.is_empty() {
+        return Some("no replica is in reach. Start the nodes, or check the network.".into());
+    }
+    let voters = |is_wanted: fn(&ShardMember) -> bool| {
+        let wanted = members.iter().filter(|member| member.is_voter && is_wanted(member));
+        Vec::from_iter(wanted.map(ShardMember::label))
+    };
+    let voter_count = voters(|_| true).len();
+    let able_count = voters(|it| it.can_vote()).len();
+    let needed_count = voter_count / 2 + 1;
+    if able_count >= needed_count {
+        return None;
+    }
+    let silent = voters(|it| matches!(it.answer, ReplicaAnswer::Silent)).join(", ");
+    let failed = voters(|it| it.role() == Some(ReplicaRole::Failed)).join(", ");
+    let recovering = voters(|it| it.role() == Some(ReplicaRole::Recovering));
+
+    let mut sentences = vec![format!(
+        "{able_count} of {voter_count} replicas can vote, and {needed_count} are needed."
+    )];
+    if !failed.is_empty() {
+        sentences.push(format!("Check the disk of {failed}."));
+    }
+    if !silent.is_empty() {
+        sentences.push(format!("Start or reconnect {silent}."));
+    }
+    let missing_count = needed_count.saturating_sub(able_count + recovering.len());
+    if missing_count > 0 {
+        sentences.push(format!("At least {missing_count} must return with the disk that it had."));
+    } else if silent.is_empty() {
+        sentences.push(format!("Wait for {} to catch up.", recovering.join(", ")));
+    } else {
+        sentences.push(format!(
+            "If {silent} will never return, an operator can run `kiln cluster force-recover {}`. \
+             That is safe only if no disk of {} was restored from a copy.",
+            recovering.join(" "),
+            recovering.join(", "),
+        ));
+    }
+    Some(sentences.join(" "))
+}

@@ -1,0 +1,201 @@
+//! Promise 1 for the bytes that a result borrows from other tasks, and computing lost results again.
+
+use std::{
+    fs,
+    sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+};
+
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+
+use crate::{
+    harness::{Cluster, PROBES, noise, text, wait_until},
+    trace::{starts, traced},
+};
+
+/// Only these store anything, and they hold no replica and run nothing.
+const STORES: [&str; 5] = ["n7", "n8", "n9", "n10", "n11"];
+/// The node that a job must hear from before it goes on.
+const GATE: &str = "n6";
+
+/// A cluster in which a job stands at its gate, and in which repair never comes round by itself.
+struct Gated {
+    cluster: Cluster,
+    job: String,
+    /// The nodes that have a copy of the job's megabytes.
+    holders: Vec<String>,
+}
+
+impl Gated {
+    fn start(call: impl FnOnce(&Cluster) -> String) -> Self {
+        let cluster = with_stores("--slots 1 --set store.repair_delay_ms=600000");
+        // The module is read before any of its holders goes.
+        cluster.result("add 1 2 --label gate");
+        let before = stored_bytes(&cluster);
+        signal(&cluster, GATE, Signal::STOP);
+        wait_until("the gate is shut", || !cluster.status().nodes[6].up);
+        let job = cluster.submit(&call(&cluster));
+        wait_until("the job is at the gate", || {
+            cluster.status().demand.iter().any(|it| it.labels.contains("gate"))
+        });
+        let grown = STORES.into_iter().zip(stored_bytes(&cluster)).zip(before);
+        let holders = grown.filter(|((_, now), before)| now - before > 500_000);
+        Self { holders: holders.map(|((name, _), _)| name.into()).collect(), cluster, job }
+    }
+
+    fn lose_a_pack(&self) {
+        assert_eq!(self.holders.len(), 2);
+        self.holders.iter().for_each(|name| self.cluster.kill(name));
+    }
+
+    /// Empties every store, and puts only the module back.
+    fn wipe_stores_and_open_gate(&self) {
+        for name in STORES {
+            self.cluster.kill(name);
+            erase_store(&self.cluster, name);
+        }
+        // This returns only once the gate is open.
+        let mut up = self.cluster.kiln(&["cluster", "up"]);
+        wait_until("the stores are back", || {
+            self.cluster.status().nodes[7..].iter().all(|it| it.up)
+        });
+        self.cluster.put(&PROBES);
+        self.open_gate();
+        up.finish();
+    }
+
+    fn open_gate(&self) {
+        signal(&self.cluster, GATE, Signal::CONT);
+    }
+
+    fn join(&self) -> Value {
+        self.cluster.kiln(&["join", &self.job]).ok()
+    }
+
+    fn part_of(&self, tree: &Value) -> Vec<u8> {
+        let out = self.cluster.path("out");
+        self.cluster.kiln(&["get", &text(tree), "-o", &out]).ok();
+        fs::read(format!("{out}/part")).unwrap()
+    }
+}
+
+fn with_stores(flags: &str) -> Cluster {
+    let stores = STORES.map(|it| format!("--set {it}:slots=0 --set {it}:disk_bytes=500000000"));
+    let stores = stores.join(" ");
+    traced(&format!(
+        r#"--nodes 12 --set disk_bytes=0 --set {GATE}:labels=["gate"] {stores} {flags}"#
+    ))
+}
+
+fn erase_store(cluster: &Cluster, name: &str) {
+    _ = fs::remove_dir_all(cluster.node(name).dir.unwrap().join("store"));
+}
+
+fn signal(cluster: &Cluster, name: &str, signal: Signal) {
+    kill_process(Pid::from_raw(cluster.node(name).pid.unwrap() as i32).unwrap(), signal).unwrap();
+}
+
+/// What each of [`STORES`] has on its disk.
+fn stored_bytes(cluster: &Cluster) -> [u64; 5] {
+    STORES.map(|name| {
+        let packs = fs::read_dir(cluster.node(name).dir.unwrap().join("store/packs-v1"));
+        packs.into_iter().flatten().map(|file| file.unwrap().metadata().unwrap().len()).sum()
+    })
+}
+
+fn the_part() -> Vec<u8> {
+    (0..200_000).flat_map(u64::to_le_bytes).collect()
+}
+
+#[test]
+fn a_result_that_borrows_a_blob_with_one_copy_left_is_accepted_only_once_it_has_two() {
+    let gated = Gated::start(|cluster| {
+        format!("relay_argument {}", cluster.put(&cluster.write("part", noise(1_000_000))))
+    });
+    let [last, others @ ..] = &gated.holders[..] else { panic!("nobody holds it") };
+    others.iter().for_each(|name| gated.cluster.kill(name));
+    gated.open_gate();
+    let joined = gated.join();
+    gated.cluster.kill(last);
+    assert!(gated.cluster.get(&joined["result"]) == noise(1_000_000));
+}
+
+#[test]
+fn a_lost_blob_in_a_returned_tree_is_computed_again_and_its_effects_are_not_repeated() {
+    let gated = Gated::start(|_| "relay_part true".into());
+    gated.lose_a_pack();
+    gated.open_gate();
+    let joined = gated.join();
+    assert_eq!(starts(&gated.cluster, "make_part"), 2);
+    assert!(gated.part_of(&joined["result"]) == the_part());
+    assert_eq!(joined["published"].as_object().unwrap().len(), 1, "{joined}");
+    let logs = gated.cluster.kiln(&["logs", &gated.job]).finish().1;
+    assert_eq!(logs.matches("making the part").count(), 1, "{logs}");
+}
+
+#[test]
+fn a_reader_goes_on_once_a_lost_tree_and_the_blob_in_it_have_been_computed_again() {
+    let gated = Gated::start(|_| "read_wrapped_part".into());
+    gated.wipe_stores_and_open_gate();
+    assert_eq!(gated.join()["result"], the_part().len());
+    let runs = ["wrap_part", "make_part"].map(|it| starts(&gated.cluster, it));
+    assert_eq!(runs, [2, 2], "the tree's task finds its child as it ended");
+}
+
+#[test]
+fn a_lost_result_that_comes_out_differently_fails_whoever_needs_it_and_says_so() {
+    let gated = Gated::start(|_| "relay_part false".into());
+    gated.wipe_stores_and_open_gate();
+    let failed = gated.cluster.kiln(&["join", &gated.job]).fails("error");
+    let message = text(&failed["error"]["message"]);
+    assert!(message.contains("make_part") && message.contains("different"), "{message}");
+}
+
+#[test]
+fn holders_that_come_back_are_used_even_after_the_result_came_out_differently() {
+    let gated = Gated::start(|_| "relay_part false".into());
+    gated.lose_a_pack();
+    gated.open_gate();
+    wait_until("it has been computed again", || {
+        gated.cluster.kiln(&["tasks", &gated.job]).ok().to_string().contains("failed")
+    });
+    gated.cluster.up();
+    assert_eq!(gated.part_of(&gated.join()["result"]).len(), the_part().len());
+}
+
+#[test]
+fn jobs_under_load_end_rightly_while_two_disks_at_a_time_are_wiped() {
+    const MAX_ROUNDS: usize = 5;
+    let cluster = with_stores("--slots 2 --set store.repair_delay_ms=600");
+    cluster.result("add 1 2");
+    let (is_over, job_count) = (AtomicBool::new(false), AtomicU64::new(0));
+    let work = || {
+        while !is_over.load(Relaxed) {
+            let seed = job_count.fetch_add(1, Relaxed) * 1000;
+            assert_eq!(cluster.result(&format!("read_gathered {seed} 25")), 4 * 25 * 8000);
+        }
+    };
+    let disturb = || {
+        for pair in STORES.windows(2) {
+            // The module has three copies, so one outlives the pair.
+            cluster.put(&PROBES);
+            let begun = job_count.load(Relaxed);
+            wait_until("jobs go on", || job_count.load(Relaxed) >= begun + 3);
+            pair.iter().for_each(|name| cluster.kill(name));
+            pair.iter().for_each(|name| erase_store(&cluster, name));
+            cluster.up();
+        }
+    };
+    // Whether both copies of anything are on a pair is chance, so it goes on until they have been.
+    let has_lost_something = (0..MAX_ROUNDS).any(|_| {
+        is_over.store(false, Relaxed);
+        std::thread::scope(|scope| {
+            (0..4).for_each(|_| _ = scope.spawn(work));
+            let outcome = scope.spawn(disturb).join();
+            is_over.store(true, Relaxed);
+            outcome.unwrap();
+        });
+        starts(&cluster, "write_noise") as u64 > 100 * job_count.load(Relaxed)
+    });
+    assert!(has_lost_something, "nothing was lost, so nothing was tested");
+}

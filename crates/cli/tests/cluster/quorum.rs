@@ -1,0 +1,85 @@
+//! What a cluster that has lost its quorum tells people.
+
+use serde_json::{Value, json};
+
+use crate::{
+    browser::Browser,
+    harness::{Cluster, Running, text, wait_until, words},
+};
+
+const WAY_OUT: &str = "`kiln cluster force-recover n1`";
+
+/// Kills `n2`, and restarts `n1`, which cannot vote until it has heard from `n2`.
+fn lose_quorum(cluster: &Cluster) -> Running {
+    ["n2", "n1"].into_iter().for_each(|name| cluster.kill(name));
+    cluster.kiln(&["node", "--config", cluster.node("n1").config.to_str().unwrap()])
+}
+
+/// The role of each replica of shard 0.
+fn roles(status: &Value) -> Value {
+    let replicas = status["shards"][0]["replicas"].as_array().into_iter().flatten();
+    replicas.map(|replica| (text(&replica["node"]), replica["role"].clone())).collect()
+}
+
+/// Waits until `kiln status` fails with a message that has `advice`, and gives its JSON.
+fn await_advice(cluster: &Cluster, advice: &str) -> Value {
+    let mut status = Value::Null;
+    wait_until(&format!("status says {advice}"), || {
+        let (_, json) = cluster.kiln(&words("status --timeout 1s")).finish();
+        status = serde_json::from_str(&json).unwrap();
+        status["error"]["message"].as_str().is_some_and(|message| message.contains(advice))
+    });
+    status
+}
+
+#[test]
+fn errors_name_the_way_out_of_a_lost_quorum_and_it_works() {
+    let cluster = Cluster::start();
+    let (report, file) = (cluster.run("add 1 2").ok(), cluster.write("file", "bytes"));
+    let _restarted = lose_quorum(&cluster);
+
+    let status = await_advice(&cluster, WAY_OUT);
+    assert_eq!(status["health"], "unavailable");
+    assert_eq!(roles(&status)["n1"], "recovering", "{status}");
+    assert_eq!(roles(&status)["n2"], "silent", "{status}");
+    for (command, code) in [("jobs", "no_quorum"), (&format!("put {file}"), "store_unavailable")] {
+        let failed = cluster.kiln(&words(&format!("{command} --timeout 1s"))).fails(code);
+        let message = text(&failed["error"]["message"]);
+        assert!(message.contains("reconnect n2") && message.contains(WAY_OUT), "{message}");
+    }
+
+    let recovered = cluster.kiln(&words(WAY_OUT.trim_matches('`'))[1..]).ok();
+    assert_eq!(recovered["recovered"][1], json!({ "node": "n1", "shard": 1 }));
+    assert_eq!(cluster.kiln(&["join", &text(&report["job"])]).ok(), report);
+    assert_eq!(cluster.result("add 2 3"), 5);
+}
+
+#[test]
+fn forcing_recovery_is_not_offered_when_it_could_not_help() {
+    let cluster = Cluster::start();
+    ["n1", "n2"].into_iter().for_each(|name| cluster.kill(name));
+    let status = await_advice(&cluster, "Start or reconnect n1, n2. At least 1 must return");
+    assert!(!status.to_string().contains("force-recover"), "{status}");
+    cluster.kiln(&words("cluster vouch n0 --shard 0")).fails("other");
+}
+
+#[test]
+fn the_page_shows_a_lost_quorum_and_its_end() {
+    let (cluster, mut browser) = (Cluster::start(), Browser::start());
+    let server = cluster.kiln(&["web"]);
+    wait_until("the page is served", || server.stdout().ends_with('\n'));
+    let link = text(&serde_json::from_str::<Value>(&server.stdout()).unwrap()["link"]);
+    browser.open(&format!("{link}#/nodes"));
+    browser.wait_for(".health .pill", "healthy");
+
+    let _restarted = lose_quorum(&cluster);
+    browser.wait_for("#outage", WAY_OUT);
+    browser.wait_for(".health .pill", "unavailable");
+    browser.wait_for(".replicas", "n1 recovering");
+    browser.wait_for(".replicas", "n2 silent");
+
+    cluster.up();
+    browser.wait_for(".tiles", "3 of 3");
+    wait_until("the warning goes", || browser.text("#outage").is_empty());
+    assert_eq!(browser.errors, [""; 0]);
+}

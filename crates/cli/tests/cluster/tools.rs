@@ -1,0 +1,147 @@
+//! WASI commands on real nodes, from a shell and from a task.
+
+use std::{
+    fs,
+    io::Write,
+    os::unix::fs::symlink,
+    process::Stdio,
+    sync::LazyLock,
+    time::{Duration, UNIX_EPOCH},
+};
+
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+use crate::{
+    harness::{Cluster, Running, text, wait_until},
+    observation::await_records,
+    trace::{events, starts, traced},
+};
+
+static TOOL: LazyLock<String> = LazyLock::new(|| kiln_test_modules::FILES_TOOL.into());
+static TASKS: LazyLock<String> = LazyLock::new(|| kiln_test_modules::FILES_TASKS.into());
+
+/// Starts the tool with the test's `src` folder at `/src`.
+fn exec(cluster: &Cluster, flags: &[&str], steps: &[&str]) -> Running {
+    let dir = format!("--dir={}::/src", cluster.path("src"));
+    Running::start(cluster.command(&["exec", &dir]).args(flags).arg(&*TOOL).args(steps))
+}
+
+#[test]
+fn exec_has_the_programs_streams_and_code_and_adds_its_files_to_a_folder() {
+    let cluster = Cluster::start();
+    let (source, out) = (cluster.write("src/a", "text"), cluster.path("out"));
+    let (kept, outside) = (cluster.write("out/src/kept", "old"), cluster.write("outside/b", "old"));
+    symlink(cluster.path("outside"), cluster.path("out/linked")).unwrap();
+    let dir = format!("{}::/src", cluster.path("src"));
+    let steps = ["name", "env", "append /src/a -more", "mkdir linked", "write linked/b new"];
+    let mut exec = cluster.command(&["exec", "--dir", &dir, "--env", "A=b c", "-o", &out, &TOOL]);
+    exec.args(steps).args(["write /tmp/c scratch", "warn --json", "exit 3"]);
+    let ran = exec.stdin(Stdio::null()).output().unwrap();
+    assert_eq!(String::from_utf8_lossy(&ran.stderr), "--json\n");
+    assert_eq!(String::from_utf8_lossy(&ran.stdout), "tool.wasm\n[(\"A\", \"b c\")]\n");
+    assert_eq!(ran.status.code(), Some(3));
+    let files = [source, format!("{out}/src/a"), kept, outside, format!("{out}/linked/b")];
+    assert_eq!(
+        files.map(|it| fs::read_to_string(it).unwrap()),
+        ["text", "text-more", "old", "old", "new"]
+    );
+    assert_eq!(fs::read_dir(out).unwrap().count(), 2);
+}
+
+#[test]
+fn exec_waits_for_standard_input_only_if_the_program_reads_it() {
+    let cluster = Cluster::start();
+    let start = |step| {
+        let mut exec = cluster.command(&["exec", &TOOL, "print start-", step]);
+        exec.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap()
+    };
+    let mut ignores = start("print end");
+    wait_until("it ends with its input still open", || ignores.try_wait().unwrap().is_some());
+    assert_eq!(ignores.wait_with_output().unwrap().stdout, b"start-end");
+
+    let jobs = || cluster.kiln(&["jobs"]).ok().to_string().matches("\"succeeded\"").count();
+    let (before, mut reads) = (jobs(), start("copy-input"));
+    wait_until("it has run without its input", || jobs() > before);
+    reads.stdin.take().unwrap().write_all(b"late").unwrap();
+    assert_eq!(reads.wait_with_output().unwrap().stdout, b"start-late");
+}
+
+#[test]
+fn a_command_is_reused_until_something_that_it_read_or_failed_to_find_changes() {
+    let cluster = Cluster::start();
+    cluster.write("src/read", "one");
+    cluster.write("src/opened", "one");
+    let steps = ["cat /src/read", "open /src/opened", "open /src/missing", "write /src/out x"];
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let client = runtime.block_on(cluster.client());
+    let run = |flags: &[&str]| {
+        let report = exec(&cluster, &[&["--json"], flags].concat(), &steps).ok();
+        runtime.block_on(await_records(&client));
+        (report["reused"] == true, String::from_utf8(cluster.get(&report["stdout"])).unwrap())
+    };
+    assert_eq!(run(&[]), (false, "one\nNotFound\n".into()));
+    for (changed, is_reused, stdout) in [
+        ("src/unrelated", true, "one\nNotFound\n"),
+        ("src/opened", true, "one\nNotFound\n"),
+        ("src/read", false, "three\nNotFound\n"),
+        ("src/missing", false, "three\n"),
+    ] {
+        cluster.write(changed, "three");
+        assert_eq!(run(&[]), (is_reused, stdout.into()), "{changed}");
+    }
+    assert!(!run(&["--no-cache"]).0);
+}
+
+#[test]
+fn a_task_runs_many_commands_and_gets_the_same_results_when_a_node_is_killed() {
+    let cluster = Cluster::start_with("--nodes 4 --slots 2");
+    cluster.write("src/a", "text");
+    let run_all = |scripts: Value| {
+        let call = [&*TASKS, "run_all", &TOOL, &cluster.path("src"), &scripts.to_string()];
+        cluster.kiln(&[&["run", "--no-fetch", "--no-cache"], &call[..]].concat())
+    };
+    let surroundings =
+        run_all(json!([["name", "env", "copy-input", "cat /etc/input", "day"]])).ok();
+    assert_eq!(surroundings["result"][0][0], "tool\n[(\"KEY\", \"value\")]\ninputinput\n10957\n");
+    let failed = run_all(json!([["warn no-such-header", "exit 2"]])).fails("error");
+    assert!(text(&failed["error"]["message"]).ends_with("exit code 2\nno-such-header"), "{failed}");
+
+    // The last step keeps the job going for long enough to be caught running.
+    let script = |index| {
+        json!([
+            format!("append /src/a {index}"),
+            "random",
+            "fill /src/b 4",
+            "repeat 100000 open /src/a"
+        ])
+    };
+    let scripts = || Value::from_iter((0..64).map(script));
+    let (calm, troubled) = (run_all(scripts()).ok(), run_all(scripts()));
+    let mut busiest = String::new();
+    wait_until("a node is running commands", || {
+        let node = cluster.status().nodes.into_iter().max_by_key(|node| node.running).unwrap();
+        busiest = node.name;
+        node.running > 1
+    });
+    cluster.kill(&busiest);
+    assert_eq!(troubled.ok()["result"], calm["result"]);
+}
+
+#[test]
+fn a_command_stops_within_two_seconds_of_ctrl_c_whatever_call_it_is_in() {
+    let cluster = traced("--nodes 1 --slots 1");
+    cluster.write("src/a", "text");
+    let steps = ["forever grow /tmp/a 900", "forever open /src/a", "sleep 1000000"];
+    for (index, step) in steps.into_iter().enumerate() {
+        let mut running = exec(&cluster, &[], &[step]);
+        wait_until("it starts", || starts(&cluster, "tool.wasm") > index);
+        let interrupted = UNIX_EPOCH.elapsed().unwrap();
+        running.signal(Signal::INT);
+        assert!(!running.finish().0 && running.stderr().contains("cancelled"));
+        wait_until("it stops", || events(&cluster, "stop", "tool.wasm").len() > index);
+        let stopped_ns = events(&cluster, "stop", "tool.wasm")[index]["unix_ns"].as_u64().unwrap();
+        let late = Duration::from_nanos(stopped_ns).saturating_sub(interrupted);
+        assert!(late < Duration::from_secs(2), "`{step}` stopped {late:?} after Ctrl-C");
+    }
+}

@@ -1,0 +1,294 @@
+//! How a replica rejoins without trusting its disk. `journal/recovery.md` has the argument, and
+//! `tests/model` checks the decisions in [`rule`].
+//!
+//! A replica cannot tell whether its disk has been rolled back. But every vote or acknowledgement
+//! that it gave went to another voter. So before it takes any part in Raft, it asks *every* other
+//! voter for its term and the end of its log, in two rounds, and takes the highest answers as its
+//! [`Floor`]. Replicas answer even while they are recovering themselves, so all of them can restart
+//! at once.
+//!
+//! A shard of four may do without one answer: see [`may_be_silent`].
+
+pub(crate) mod rule;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    net::SocketAddr,
+    time::Duration,
+};
+
+use futures::{FutureExt, StreamExt, future::join_all, stream::FuturesUnordered};
+use kiln_net::NetError;
+use kiln_types::NodeId;
+
+use self::rule::{ROUNDS, may_be_silent};
+use crate::{
+    peers::{
+        self, CallError,
+        wire::{DiskState, Probe, ReplicaProgress},
+    },
+    raft::{LogId, Membership, RaftMember, ReplicaId, Vote, is_voter},
+    replica::ReplicaHandle,
+};
+
+const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
+const LAST_ANSWER_TIMEOUT: Duration = Duration::from_millis(250);
+
+pub(crate) type Floor = rule::Floor<Option<LogId>>;
+
+impl Floor {
+    /// The vote to start from. A vote for itself replaces any vote that it may have forgotten. The
+    /// vote is never marked as committed, since Raft would then wait out a leader lease that Kiln
+    /// does not rely on.
+    pub fn vote(self, own: &ReplicaProgress) -> Option<Vote> {
+        let saved = own.vote.map(|vote| vote.leader_id);
+        match self.forgotten_term(saved.map(|vote| vote.term)) {
+            Some(term) => Some(Vote::new(term, own.id)),
+            None => saved.map(|vote| Vote::new(vote.term, vote.voted_for)),
+        }
+    }
+}
+
+/// Why a round of answers does not give a floor.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum NoFloor {
+    #[error("it knows of no other replica yet")]
+    NoMembers,
+    #[error("it must hear from the replica at {0} to be sure that its own disk is not old")]
+    Silent(SocketAddr),
+    #[error("most of the shard's replicas have lost their disks")]
+    MostLost,
+}
+
+/// The answers to one round of probes, including the asking replica's own state.
+#[derive(Default)]
+pub(crate) struct ProbeRound {
+    pub answers: BTreeMap<NodeId, DiskState>,
+    /// The nodes that refused the connection, which means that their process is dead.
+    pub refused: BTreeSet<NodeId>,
+    pub is_removed: bool,
+}
+
+impl ProbeRound {
+    /// Asks `contacts`, the members that `own` names, and the members that their answers name,
+    /// until all have answered or timed out, or the answers so far are `enough`.
+    pub async fn ask(
+        handle: &ReplicaHandle,
+        own: &ReplicaProgress,
+        contacts: &[RaftMember],
+        time_limit: Duration,
+        enough: impl Fn(&Self) -> bool,
+    ) -> Self {
+        let probe = &Probe { shard: handle.shard(), from: Some((own.id, handle.peers.me.clone())) };
+        let members_of = |progress: &ReplicaProgress| -> Vec<RaftMember> {
+            progress.members.nodes().map(|(_, member)| member.clone()).collect()
+        };
+        let mut unasked = members_of(own);
+        unasked.extend(contacts.iter().cloned().chain(handle.last_caller()));
+        let (mut asked, mut calls) = (BTreeSet::new(), FuturesUnordered::new());
+        let mut round = Self::default();
+        round.answers.insert(handle.peers.me.node, DiskState::Replica(own.clone()));
+        while !round.is_removed && !enough(&round) {
+            for member in unasked.drain(..).filter(|member| member.node != handle.peers.me.node) {
+                // Either may be the newer: where it last called from, or where this answer says.
+                for address in [handle.peers.address(&member), member.address] {
+                    if asked.insert((member.node, address)) {
+                        let call = peers::call(&handle.peers.network, address, probe, time_limit);
+                        calls.push(call.map(move |reply| (member.node, reply)));
+                    }
+                }
+            }
+            match calls.next().await {
+                None => break,
+                Some((node, Ok(report))) if report.from.node == node => {
+                    handle.peers.note(node, report.from.address);
+                    unasked.extend(report.disk_state.progress().into_iter().flat_map(members_of));
+                    round.is_removed |= report.is_removed;
+                    round.answers.insert(node, report.disk_state);
+                }
+                Some((node, Err(CallError::Net(NetError::Refused)))) => {
+                    _ = round.refused.insert(node)
+                }
+                Some(_) => {}
+            }
+        }
+        round
+    }
+
+    pub fn replicas(&self) -> impl Iterator<Item = &ReplicaProgress> {
+        self.answers.values().filter_map(DiskState::progress)
+    }
+
+    /// Whether every member that `own` names has answered, but for the one on `node`.
+    pub fn lacks_only(&self, own: &ReplicaProgress, node: NodeId) -> bool {
+        own.members.nodes().all(|(_, it)| it.node == node || self.answers.contains_key(&it.node))
+    }
+
+    /// The highest term and log end among the answers, even if some answers are missing.
+    pub fn furthest(&self) -> Floor {
+        let floor = |progress: &ReplicaProgress| Floor {
+            term: progress.term(),
+            // No commit rests on a learner's log, and a learner could never be elected for it.
+            log: progress.last.filter(|_| is_voter(&progress.members, progress.id)),
+        };
+        self.replicas().map(floor).fold(Floor::default(), Floor::max)
+    }
+
+    /// The highest term and log end among the answers, provided that enough voters have answered. A
+    /// node that has lost its replica counts as having answered, since that is the one disk failure
+    /// that the rule tolerates.
+    pub fn floor(&self, own: &ReplicaProgress) -> Result<Floor, NoFloor> {
+        let newest = self.replicas().max_by_key(|it| it.last).unwrap_or(own);
+        let members = &newest.members;
+        if members.voter_ids().next().is_none() {
+            return Err(NoFloor::NoMembers);
+        }
+        let lost = self.lost(members)?;
+        if members
+            .get_joint_config()
+            .iter()
+            .any(|set| set.intersection(&lost).count() * 2 >= set.len())
+        {
+            return Err(NoFloor::MostLost);
+        }
+        let floor = self.furthest();
+        // A voter that is still in an earlier membership could elect a member of that one, unless
+        // its own floor forbids it.
+        for other in self.replicas().filter(|it| it.id != own.id && it.floor < floor.log) {
+            if is_voter(members, other.id) {
+                self.lost(&other.members)?;
+            }
+        }
+        Ok(floor)
+    }
+
+    /// The voters whose node no longer has them, provided that enough voters' nodes have answered.
+    fn lost(&self, members: &Membership) -> Result<BTreeSet<ReplicaId>, NoFloor> {
+        let mut lost = BTreeSet::new();
+        for voters in members.get_joint_config() {
+            let mut silent = Vec::new();
+            for (&id, member) in members.nodes().filter(|(id, _)| voters.contains(id)) {
+                match self.disk_state(member) {
+                    None => silent.push(member.address),
+                    Some(disk_state) => lost.extend(disk_state.lacks(id).then_some(id)),
+                }
+            }
+            // No answer can be spared if a voter is lost, since it may have been the only other one
+            // to know of its own replacement.
+            let allowed = if voters.is_disjoint(&lost) { may_be_silent(voters.len()) } else { 0 };
+            if let Some(&address) = silent.get(allowed) {
+                return Err(NoFloor::Silent(address));
+            }
+        }
+        Ok(lost)
+    }
+
+    fn disk_state(&self, member: &RaftMember) -> Option<&DiskState> {
+        self.answers
+            .get(&member.node)
+            .filter(|disk_state| !matches!(disk_state, DiskState::Unknown))
+    }
+
+    /// Whether every voter that any answer names has answered too, or is dead.
+    fn is_whole(&self) -> bool {
+        self.replicas().all(|ReplicaProgress { members, .. }| {
+            let mut voters = members.voter_ids().filter_map(|id| members.get_node(&id));
+            voters.all(|it| self.disk_state(it).is_some() || self.refused.contains(&it.node))
+        })
+    }
+}
+
+/// Finds out which nodes are at the configured contacts' addresses now.
+pub(crate) async fn probe_contacts(handle: &ReplicaHandle) -> Vec<RaftMember> {
+    let (peers, probe) = (&handle.peers, &Probe { shard: handle.shard(), from: None });
+    let ask = |&address| peers::call(&peers.network, address, probe, PROBE_TIMEOUT);
+    let reports = join_all(handle.config.contacts.iter().map(ask)).await.into_iter().flatten();
+    let found: Vec<_> = reports.map(|report| report.from).collect();
+    found.iter().for_each(|member| peers.note(member.node, member.address));
+    found
+}
+
+/// Whether the shard has a leader, and no longer any use for a replica on this node.
+pub(crate) async fn is_unwanted(handle: &ReplicaHandle, known: &[RaftMember]) -> bool {
+    let nobody = ReplicaProgress {
+        id: 0,
+        vote: None,
+        last: None,
+        floor: None,
+        members: Default::default(),
+        led: false,
+    };
+    let contacts = [known, &probe_contacts(handle).await].concat();
+    let round = ProbeRound::ask(handle, &nobody, &contacts, PROBE_TIMEOUT, |_| false).await;
+    let mut members = round.replicas().flat_map(|progress| progress.members.nodes());
+    round.is_removed && members.all(|(_, member)| member.node != handle.peers.me.node)
+}
+
+/// The result of probing the other replicas for a floor.
+pub(crate) enum FloorSearch {
+    Floor(Floor),
+    Removed,
+    /// Too few answered. This has the reason, and the highest floor that the answers so far give.
+    Incomplete(NoFloor, Floor),
+}
+
+/// Probes the other replicas [`ROUNDS`] times, and combines the floors that the rounds give.
+pub(crate) async fn search_for_floor(
+    handle: &ReplicaHandle,
+    own: &ReplicaProgress,
+    contacts: &[RaftMember],
+) -> FloorSearch {
+    let mut floor = Floor::default();
+    for _ in 0..ROUNDS {
+        let round = ask_for_floor(handle, own, contacts).await;
+        match round.floor(own) {
+            _ if round.is_removed => return FloorSearch::Removed,
+            Ok(found) => floor = floor.max(found),
+            Err(reason) => return FloorSearch::Incomplete(reason, floor.max(round.furthest())),
+        }
+    }
+    FloorSearch::Floor(floor)
+}
+
+/// Runs one round of probes. It waits briefly even for an answer that the rule could do without:
+/// see the assumptions in `journal/recovery.md`.
+async fn ask_for_floor(
+    handle: &ReplicaHandle,
+    own: &ReplicaProgress,
+    contacts: &[RaftMember],
+) -> ProbeRound {
+    let has_floor = |round: &ProbeRound| round.floor(own).is_ok();
+    let has_all = |round: &ProbeRound| round.is_whole() && has_floor(round);
+    match ProbeRound::ask(handle, own, contacts, LAST_ANSWER_TIMEOUT, has_all).await {
+        round if round.is_removed || has_floor(&round) => round,
+        _ => ProbeRound::ask(handle, own, contacts, PROBE_TIMEOUT, has_floor).await,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use openraft::type_config::alias::CommittedLeaderIdOf;
+
+    use super::*;
+    use crate::raft::{Types, members_for_tests};
+
+    #[test]
+    fn a_learner_that_is_ahead_of_every_voter_does_not_raise_the_floor() {
+        let node = |id: u64| NodeId(id.to_le_bytes());
+        let members = members_for_tests(4);
+        let progress = |id| {
+            let last = Some(LogId::new(CommittedLeaderIdOf::<Types>::new(1), id));
+            ReplicaProgress {
+                id,
+                vote: None,
+                last,
+                floor: None,
+                members: members.clone(),
+                led: false,
+            }
+        };
+        let answers = (1..=4).map(|id| (node(id), DiskState::Replica(progress(id)))).collect();
+        let round = ProbeRound { answers, ..ProbeRound::default() };
+        assert_eq!(round.floor(&progress(1)).unwrap().log, progress(3).last);
+    }
+}

@@ -1,0 +1,211 @@
+//! The handle through which the rest of the crate reaches a node's replica of one shard. It
+//! outlives the replica's restarts and replacements.
+
+use std::sync::Arc;
+
+use kiln_types::ShardId;
+use openraft::ServerState;
+use parking_lot::Mutex;
+use tokio::{
+    sync::{mpsc, oneshot},
+    time::Instant,
+};
+
+use super::RunningReplica;
+use crate::{
+    ConsensusConfig, MemberStatus, ReplicaRole, ReplicaStatus,
+    peers::{
+        Peers,
+        wire::{CreateReplica, DiskState, ReplicaProgress},
+    },
+    raft::{Membership, RaftMember, ReplicaId, is_voter},
+    storage::ReplicaFiles,
+};
+
+pub(crate) struct ReplicaHandle {
+    pub files: ReplicaFiles,
+    pub peers: Arc<Peers>,
+    pub config: ConsensusConfig,
+    requests: mpsc::Sender<LifecycleRequest>,
+    phase: Mutex<ReplicaPhase>,
+    last_caller: Mutex<Option<RaftMember>>,
+    muted_until: Mutex<Option<Instant>>,
+}
+
+pub(crate) enum LifecycleRequest {
+    Create(CreateRequest),
+    Stop,
+}
+
+pub(crate) struct CreateRequest {
+    pub create: CreateReplica,
+    pub reply: oneshot::Sender<Result<ReplicaId, String>>,
+}
+
+#[derive(Clone)]
+pub(super) enum ReplicaPhase {
+    Loading,
+    Empty,
+    Damaged(String),
+    /// The replica will be started again. Meanwhile probes are answered with this state, so that
+    /// its peers need not wait for it.
+    Failed(String, DiskState),
+    Recovering {
+        progress: ReplicaProgress,
+        reason: Option<String>,
+        is_forced: bool,
+    },
+    Running(Arc<RunningReplica>),
+}
+
+impl ReplicaHandle {
+    pub fn new(
+        files: ReplicaFiles,
+        peers: Arc<Peers>,
+        config: ConsensusConfig,
+    ) -> (Arc<Self>, mpsc::Receiver<LifecycleRequest>) {
+        let (requests, receiver) = mpsc::channel(4);
+        let handle = Self {
+            files,
+            peers,
+            config,
+            requests,
+            phase: Mutex::new(ReplicaPhase::Loading),
+            last_caller: Mutex::default(),
+            muted_until: Mutex::default(),
+        };
+        (Arc::new(handle), receiver)
+    }
+
+    pub fn shard(&self) -> ShardId {
+        self.files.shard
+    }
+
+    pub(super) fn enter(&self, phase: ReplicaPhase) {
+        *self.phase.lock() = phase;
+    }
+
+    pub fn running(&self) -> Option<Arc<RunningReplica>> {
+        match &*self.phase.lock() {
+            ReplicaPhase::Running(running) => Some(running.clone()),
+            _ => None,
+        }
+    }
+
+    pub async fn create(&self, create: CreateReplica) -> Result<ReplicaId, String> {
+        let (reply, answer) = oneshot::channel();
+        _ = self.requests.try_send(LifecycleRequest::Create(CreateRequest { create, reply }));
+        answer.await.unwrap_or_else(|_| Err("it is busy".into()))
+    }
+
+    pub async fn stop(&self) {
+        _ = self.requests.send(LifecycleRequest::Stop).await;
+        self.requests.closed().await;
+    }
+
+    /// Tells a recovering replica to stop waiting for its peers. Returns false if it is not
+    /// recovering.
+    pub fn force_recover(&self) -> bool {
+        let ReplicaPhase::Recovering { is_forced, .. } = &mut *self.phase.lock() else {
+            return false;
+        };
+        *is_forced = true;
+        true
+    }
+
+    /// Records why recovery is waiting. Returns whether an operator has forced it to go on.
+    pub(super) fn note_wait(&self, new_reason: String) -> bool {
+        let ReplicaPhase::Recovering { reason, is_forced, .. } = &mut *self.phase.lock() else {
+            return false;
+        };
+        *reason = Some(new_reason);
+        *is_forced
+    }
+
+    pub fn heard_from(&self, member: &RaftMember) {
+        self.peers.note(member.node, member.address);
+        *self.last_caller.lock() = Some(member.clone());
+        *self.muted_until.lock() = None;
+    }
+
+    /// The peer that called most recently. A replica whose membership is out of date can find its
+    /// shard through it.
+    pub fn last_caller(&self) -> Option<RaftMember> {
+        self.last_caller.lock().clone()
+    }
+
+    /// Stops a leader from sending, until `deadline` or until it hears from a peer.
+    pub(super) fn mute(&self, deadline: Instant) {
+        *self.muted_until.lock() = Some(deadline);
+    }
+
+    pub fn is_muted(&self) -> bool {
+        self.muted_until.lock().is_some_and(|deadline| Instant::now() < deadline)
+    }
+
+    pub async fn disk_state(&self) -> DiskState {
+        let phase = self.phase.lock().clone();
+        match phase {
+            ReplicaPhase::Loading => DiskState::Unknown,
+            ReplicaPhase::Failed(_, disk_state) => disk_state,
+            ReplicaPhase::Empty => DiskState::Nothing,
+            ReplicaPhase::Damaged(_) => DiskState::Damaged,
+            ReplicaPhase::Recovering { progress, .. } => DiskState::Replica(progress),
+            ReplicaPhase::Running(it) => {
+                it.progress().await.map_or(DiskState::Unknown, DiskState::Replica)
+            }
+        }
+    }
+
+    pub fn status(&self) -> Option<ReplicaStatus> {
+        let phase = self.phase.lock().clone();
+        let status = |role, members: &Membership, trouble| ReplicaStatus {
+            shard: self.shard(),
+            role,
+            leader: None,
+            members: describe(members),
+            is_changing_members: false,
+            trouble,
+        };
+        Some(match phase {
+            ReplicaPhase::Empty => return None,
+            ReplicaPhase::Loading => status(ReplicaRole::Recovering, &Membership::default(), None),
+            ReplicaPhase::Damaged(why) | ReplicaPhase::Failed(why, _) => {
+                status(ReplicaRole::Failed, &Membership::default(), Some(why))
+            }
+            ReplicaPhase::Recovering { progress, reason, .. } => {
+                status(ReplicaRole::Recovering, &progress.members, reason)
+            }
+            ReplicaPhase::Running(running) => {
+                let (state, leader, members) = running
+                    .metric(|it| (it.state, it.current_leader, it.membership_config.clone()));
+                let role = match state {
+                    _ if running.is_behind() => ReplicaRole::Recovering,
+                    ServerState::Leader => ReplicaRole::Leader,
+                    ServerState::Follower | ServerState::Candidate => ReplicaRole::Voter,
+                    ServerState::Learner => ReplicaRole::Learner,
+                    ServerState::Shutdown => ReplicaRole::Failed,
+                };
+                let leader = leader.and_then(|id| Some(self.peers.address(members.get_node(&id)?)));
+                let is_committed = running.metric(|it| it.committed_membership_config == members);
+                let is_joint = members.membership().get_joint_config().len() > 1;
+                let is_changing_members =
+                    role == ReplicaRole::Leader && (is_joint || !is_committed);
+                ReplicaStatus {
+                    leader,
+                    is_changing_members,
+                    ..status(role, members.membership(), None)
+                }
+            }
+        })
+    }
+}
+
+fn describe(members: &Membership) -> Vec<MemberStatus> {
+    let describe = |(id, member): (&ReplicaId, &RaftMember)| MemberStatus {
+        node: member.node,
+        address: member.address,
+        voter: is_voter(members, *id),
+    };
+    members.nodes().map(describe).collect()
+}

@@ -1,0 +1,200 @@
+//! What a leader may do.
+
+use std::{
+    collections::{BTreeSet, VecDeque},
+    marker::PhantomData,
+    sync::Arc,
+};
+
+use bytes::Bytes;
+use kiln_types::{NodeId, NodeInfo};
+use parking_lot::Mutex;
+use tokio::{
+    sync::{Notify, watch},
+    time::sleep,
+};
+
+use super::RunningReplica;
+use crate::{
+    LogCommand,
+    config::{BATCH_BYTES, HEARTBEAT},
+    raft::RaftMember,
+};
+
+/// The largest command, encoded. Proposing a larger one ends the leadership.
+pub const MAX_COMMAND_BYTES: usize = 8 << 20;
+/// A leadership whose proposals pile up beyond this ends.
+const MAX_BACKLOG_BYTES: usize = 512 << 20;
+
+/// The leadership is over.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("this replica no longer leads its shard")]
+pub struct LeadershipLost;
+
+/// One uninterrupted period in which one replica leads its shard.
+pub struct Leadership<C> {
+    leader: Arc<LeaderState>,
+    command: PhantomData<fn(C)>,
+}
+
+impl<C> Clone for Leadership<C> {
+    fn clone(&self) -> Self {
+        Self::new(self.leader.clone())
+    }
+}
+
+impl<C> Leadership<C> {
+    pub(super) fn new(leader: Arc<LeaderState>) -> Self {
+        Self { leader, command: PhantomData }
+    }
+
+    /// Strictly greater for each later leadership of the shard. It is not Raft's term, since a leader
+    /// that regains its quorum starts a new leadership with no election.
+    pub fn term(&self) -> u64 {
+        self.leader.leadership_id
+    }
+
+    /// Succeeds once a quorum has confirmed this leader, in answer to messages sent after the call
+    /// began. It relies on no clock and writes nothing. Calls that overlap share their messages.
+    pub async fn confirm(&self) -> Result<(), LeadershipLost> {
+        let leader = &self.leader;
+        let confirmed = async {
+            while leader.running.confirmed_term().await != Some(leader.raft_term) {
+                sleep(HEARTBEAT / 5).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = leader.ended() => Err(LeadershipLost),
+            () = confirmed => Ok(()),
+        }
+    }
+
+    /// The nodes that could take the shard over at once.
+    pub fn transfer_targets(&self) -> Vec<NodeId> {
+        self.leader.running.transfer_targets().into_iter().map(|(_, node)| node).collect()
+    }
+
+    /// Transfers leadership to the first of `nodes` that can take it, and returns whether another
+    /// replica now leads.
+    pub async fn transfer_to(&self, nodes: &[NodeId]) -> bool {
+        let running = &self.leader.running;
+        let transfer_targets = running.transfer_targets();
+        let target =
+            nodes.iter().find_map(|node| transfer_targets.iter().find(|(_, it)| it == node));
+        let Some(&(target, _)) = target else { return false };
+        running.transfer_leadership(target).await
+    }
+
+    /// Names the nodes that are up, from which to replace a replica whose node stays silent. Each
+    /// call replaces the last. A few on each machine are enough.
+    pub fn offer_hosts(&self, live: Vec<NodeInfo>) {
+        *self.leader.hosts.lock() = live.iter().map(RaftMember::from).collect();
+    }
+
+    /// Names the nodes whose replicas are to be replaced although they are sound. Each call replaces
+    /// the last.
+    pub fn evacuate(&self, nodes: BTreeSet<NodeId>) {
+        *self.leader.leaving.lock() = nodes;
+    }
+}
+
+impl<C: LogCommand> Leadership<C> {
+    /// Adds `command` to the log, without waiting. A leadership's proposals commit in order and with no
+    /// gaps: if one is dropped then so are all later ones, and the leadership ends.
+    pub fn propose(&self, command: C) {
+        let leader = &self.leader;
+        let mut backlog = leader.backlog.lock();
+        if *leader.over.borrow() {
+            return;
+        }
+        match backlog.push(&command) {
+            Ok(()) => leader.proposed.notify_one(),
+            Err(reason) => {
+                tracing::error!("ending a leadership: {reason}");
+                leader.end();
+            }
+        }
+    }
+}
+
+/// What a [`Leadership`] shares with the task that serves it.
+pub(super) struct LeaderState {
+    pub leadership_id: u64,
+    pub raft_term: u64,
+    pub running: Arc<RunningReplica>,
+    pub hosts: Mutex<Vec<RaftMember>>,
+    pub leaving: Mutex<BTreeSet<NodeId>>,
+    backlog: Mutex<ProposalBacklog>,
+    proposed: Notify,
+    over: watch::Sender<bool>,
+}
+
+impl LeaderState {
+    pub fn new(running: Arc<RunningReplica>, raft_term: u64, leadership_id: u64) -> Arc<Self> {
+        Arc::new(Self {
+            leadership_id,
+            raft_term,
+            running,
+            hosts: Mutex::default(),
+            leaving: Mutex::default(),
+            backlog: Mutex::default(),
+            proposed: Notify::new(),
+            over: watch::Sender::new(false),
+        })
+    }
+
+    pub fn end(&self) {
+        self.over.send_replace(true);
+    }
+
+    pub async fn ended(&self) {
+        _ = self.over.subscribe().wait_for(|&over| over).await;
+    }
+
+    /// Waits until the pending proposals take `least_bytes`, and returns the oldest batch, encoded
+    /// as a list. Cancel-safe.
+    pub async fn next_batch(&self, least_bytes: usize) -> Bytes {
+        loop {
+            if let Some(batch) = self.backlog.lock().pop(least_bytes) {
+                return batch;
+            }
+            self.proposed.notified().await;
+        }
+    }
+}
+
+/// Proposals that Raft has not been given yet.
+#[derive(Default)]
+struct ProposalBacklog {
+    /// Each is a count of commands, and their encodings.
+    batches: VecDeque<(usize, Vec<u8>)>,
+    total_bytes: usize,
+}
+
+impl ProposalBacklog {
+    fn push(&mut self, command: &impl LogCommand) -> Result<(), String> {
+        let open = self.batches.pop_back_if(|(_, encoded)| encoded.len() < BATCH_BYTES);
+        let (count, encoded) = open.unwrap_or_default();
+        let before_bytes = encoded.len();
+        let encoded = postcard::to_io(command, encoded).map_err(|error| error.to_string())?;
+        let command_bytes = encoded.len() - before_bytes;
+        if command_bytes > MAX_COMMAND_BYTES {
+            return Err(format!("a command of {command_bytes} bytes is too large"));
+        }
+        self.batches.push_back((count + 1, encoded));
+        self.total_bytes += command_bytes;
+        match self.total_bytes > MAX_BACKLOG_BYTES {
+            true => Err("proposals are arriving faster than they commit".into()),
+            false => Ok(()),
+        }
+    }
+
+    fn pop(&mut self, least_bytes: usize) -> Option<Bytes> {
+        let (count, encoded) = self.batches.pop_front_if(|_| self.total_bytes >= least_bytes)?;
+        self.total_bytes -= encoded.len();
+        let mut prefix = [0; 10];
+        let prefix = postcard::to_slice(&count, &mut prefix).expect("a varint fits in ten bytes");
+        Some([prefix, encoded.as_slice()].concat().into())
+    }
+}

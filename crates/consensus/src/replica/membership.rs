@@ -1,0 +1,217 @@
+//! Keeps a shard's number of replicas constant: its leader replaces lost replicas, one at a time.
+//!
+//! A new replica catches up as a learner, and is then swapped for the lost voter by joint
+//! consensus, so a majority is never smaller than it was.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    convert::Infallible,
+    time::Duration,
+};
+
+use openraft::{
+    ChangeMembers, Instant as _, raft::Precondition, type_config::alias::CommittedLeaderIdOf,
+};
+use tokio::time::{Instant, sleep};
+
+use super::{ReplicaHandle, leadership::LeaderState};
+use crate::{
+    config::HEARTBEAT,
+    peers::wire::{CreateReplica, DiskState, Probe},
+    raft::{Membership, RaftMember, ReplicaId, Types},
+};
+
+const INTERVAL: Duration = Duration::from_millis(250);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long a new replica may be silent before another host is tried.
+const LEARNER_TIMEOUT: Duration = Duration::from_secs(5);
+
+pub(super) async fn run(handle: &ReplicaHandle, leader: &LeaderState) -> Infallible {
+    let mut repair = MembershipRepair { handle, leader, began: Instant::now(), failures: 0 };
+    loop {
+        sleep(INTERVAL).await;
+        if let Err(reason) = repair.repair_once().await {
+            tracing::warn!(shard = %handle.shard(), "could not replace a replica: {reason}");
+            repair.failures += 1;
+            sleep(2 * INTERVAL).await;
+        }
+    }
+}
+
+struct MembershipRepair<'a> {
+    handle: &'a ReplicaHandle,
+    leader: &'a LeaderState,
+    began: Instant,
+    /// Counts failed replacements. It rotates the choice of host, so that one bad host is not
+    /// chosen for ever.
+    failures: usize,
+}
+
+impl MembershipRepair<'_> {
+    async fn repair_once(&mut self) -> Result<(), String> {
+        let running = &self.leader.running;
+        let members = running.metric(|it| it.membership_config.membership().clone());
+        if let Some(change) = self.unfinished_change(&members) {
+            let _changing = running.changing.lock().await;
+            return self.change(change).await;
+        }
+        for (&id, member) in members.nodes().filter(|(id, _)| **id != running.id()) {
+            let silence = self.silence(id, self.began);
+            if silence < INTERVAL {
+                continue;
+            }
+            let emptied = self.probe(member).await.is_ok_and(|disk_state| disk_state.lacks(id));
+            let overdue = self.silence(id, self.began) > self.handle.config.replace_after;
+            if (emptied || overdue)
+                && let Some(host) = self.next_host(&members, member, emptied)
+            {
+                return self.replace(&members, id, host).await;
+            }
+        }
+        self.evacuate(&members).await
+    }
+
+    /// Replaces one replica on a node that is being drained. If only the leader's own is left, it
+    /// transfers leadership.
+    async fn evacuate(&mut self, members: &Membership) -> Result<(), String> {
+        let is_leaving = |it: &RaftMember| self.leader.leaving.lock().contains(&it.node);
+        let mut others = members.nodes().filter(|(id, _)| **id != self.leader.running.id());
+        if let Some((&id, member)) = others.find(|(_, member)| is_leaving(member)) {
+            if let Some(host) = self.next_host(members, member, false) {
+                self.replace(members, id, host).await?;
+            }
+        } else if is_leaving(&self.handle.peers.me)
+            && let Some(&(target, _)) = self.leader.running.transfer_targets().first()
+        {
+            self.leader.running.transfer_leadership(target).await;
+        }
+        Ok(())
+    }
+
+    /// The change that completes or undoes an interrupted replacement, or else one that records
+    /// changed addresses.
+    fn unfinished_change(
+        &self,
+        members: &Membership,
+    ) -> Option<ChangeMembers<ReplicaId, RaftMember>> {
+        if let [_, .., voters] = members.get_joint_config().as_slice() {
+            return Some(ChangeMembers::ReplaceAllVoters(voters.clone()));
+        }
+        let learners: BTreeSet<_> = members.non_write_voter_ids().collect();
+        if !learners.is_empty() {
+            return Some(ChangeMembers::RemoveNodes(learners));
+        }
+        let moved = members.nodes().filter_map(|(&id, member)| {
+            let address = self.locate(member);
+            (address != member.address).then(|| (id, RaftMember { address, ..member.clone() }))
+        });
+        let moved: BTreeMap<_, _> = moved.collect();
+        (!moved.is_empty()).then_some(ChangeMembers::SetNodes(moved))
+    }
+
+    fn locate(&self, member: &RaftMember) -> std::net::SocketAddr {
+        self.handle.peers.address(member)
+    }
+
+    /// The next host to try in place of `lost`: the same node if it has only lost its replica, and
+    /// otherwise preferably a machine with no replica.
+    fn next_host(
+        &self,
+        members: &Membership,
+        lost: &RaftMember,
+        emptied: bool,
+    ) -> Option<RaftMember> {
+        let staying = || members.nodes().map(|(_, it)| it).filter(|it| it.node != lost.node);
+        let mut hosts = self.leader.hosts.lock().clone();
+        hosts.retain(|host| host.node != lost.node && staying().all(|it| it.node != host.node));
+        let shares_machine = |host: &RaftMember| staying().any(|it| it.machine == host.machine);
+        if !hosts.iter().all(shares_machine) {
+            hosts.retain(|host| !shares_machine(host));
+        }
+        // Each shard starts at a different host, so that one does not inherit all of a dead node's.
+        let start = usize::from(self.handle.shard().0) % hosts.len().max(1);
+        hosts.rotate_left(start);
+        if emptied {
+            hosts.insert(0, lost.clone());
+        }
+        hosts.get(self.failures % hosts.len().max(1)).cloned()
+    }
+
+    async fn replace(
+        &mut self,
+        members: &Membership,
+        lost: ReplicaId,
+        host: RaftMember,
+    ) -> Result<(), String> {
+        let (shard, running) = (self.handle.shard(), &self.leader.running);
+        let _changing = running.changing.lock().await;
+        let replaces = self.probe(&host).await?.progress().map(|progress| progress.id);
+        if let Some(current_id) = replaces
+            && !running.is_removed_for_good_locked(current_id).await
+        {
+            return Err(format!("{} holds a replica that may still be needed", host.address));
+        }
+        let contacts = members.nodes().map(|(_, member)| member.clone()).collect();
+        let request = CreateReplica { shard, replaces, contacts };
+        let hosted = self.handle.peers.call(&host, &request, LEARNER_TIMEOUT).await;
+        let id = hosted.map_err(|error| error.to_string())??;
+
+        let host = RaftMember { address: self.locate(&host), ..host };
+        tracing::info!(%shard, lost, id, host = %host.address, "replacing a replica");
+        self.change(ChangeMembers::AddNodes([(id, host.clone())].into())).await?;
+        self.wait_until_caught_up(id, &host).await?;
+        let voters = members.voter_ids().filter(|&voter| voter != lost).chain([id]);
+        self.change(ChangeMembers::ReplaceAllVoters(voters.collect())).await?;
+        self.failures = 0;
+        Ok(())
+    }
+
+    /// Waits until the learner `id` has what the log holds now.
+    async fn wait_until_caught_up(&self, id: ReplicaId, host: &RaftMember) -> Result<(), String> {
+        let (running, began) = (&self.leader.running, Instant::now());
+        let goal = running.metric(|it| it.last_applied);
+        while running.metric(|it| *it.replication.as_ref()?.get(&id)?) < goal {
+            if self.silence(id, began) > LEARNER_TIMEOUT {
+                return Err("its replacement fell silent".into());
+            }
+            // Until this ends, the shard cannot afford to lose another replica.
+            if self.silence(id, began) > INTERVAL
+                && self.probe(host).await.is_ok_and(|it| it.lacks(id))
+            {
+                return Err("its replacement was lost too".into());
+            }
+            sleep(HEARTBEAT / 5).await;
+        }
+        Ok(())
+    }
+
+    async fn change(&self, change: ChangeMembers<ReplicaId, RaftMember>) -> Result<(), String> {
+        let committed_leader_id = CommittedLeaderIdOf::<Types>::new(self.leader.raft_term);
+        let still_leading = [Precondition::CommittedLeaderId { committed_leader_id }];
+        let changed = self.leader.running.raft.change_membership_if(change, false, still_leading);
+        changed.await.map(drop).map_err(|error| error.to_string())
+    }
+
+    async fn probe(&self, member: &RaftMember) -> Result<DiskState, String> {
+        let probe = Probe { shard: self.handle.shard(), from: None };
+        // A node that moved and lost its disk has no replica to announce its new address.
+        let offered = self.leader.hosts.lock().iter().find(|it| it.node == member.node).cloned();
+        let known = self.locate(member);
+        let elsewhere = offered.map(|it| it.address).filter(|&address| address != known);
+        for address in [known].into_iter().chain(elsewhere) {
+            let network = &self.handle.peers.network;
+            if let Ok(report) = crate::peers::call(network, address, &probe, PROBE_TIMEOUT).await
+                && report.from.node == member.node
+            {
+                self.handle.peers.note(member.node, report.from.address);
+                return Ok(report.disk_state);
+            }
+        }
+        Err(format!("{known} does not answer"))
+    }
+
+    fn silence(&self, id: ReplicaId, since: Instant) -> Duration {
+        let heard = self.leader.running.metric(|it| *it.heartbeat.as_ref()?.get(&id)?);
+        heard.map_or(since.elapsed(), |at| at.elapsed())
+    }
+}

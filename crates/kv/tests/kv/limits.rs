@@ -1,0 +1,53 @@
+//! Answers, keys and hosts are bounded in bytes, and one user's flood costs only that user.
+
+use kiln_kv::{KvEntry, Lookup, MAX_VALUES_PER_KEY};
+
+use crate::rig::{Rig, count, entries, key, value, wait_until};
+
+#[tokio::test]
+async fn an_answer_is_bounded_and_the_rest_is_deferred() {
+    let rig = Rig::start(3, 1 << 30);
+    rig.kv.put("ada", entries(0..1, 4 << 20)).await;
+    let lookups = rig.kv.get("ada", &[key(0); 200], 1 << 20).await;
+    assert!(lookups[0] == Lookup::Found(vec![value(0, 4 << 20)]));
+    assert!(lookups[1..].iter().all(|it| *it == Lookup::Deferred));
+}
+
+#[tokio::test]
+async fn a_key_keeps_its_latest_values_and_one_of_each_id_and_a_flood_spares_others() {
+    let rig = Rig::start(1, 1 << 30);
+    let entry = |id: u64, number| KvEntry { key: key(0), id, value: value(number, 10) };
+    let get = async || rig.kv.get("ada", &[key(0)], 1 << 20).await.remove(0);
+    rig.kv.put("ada", vec![entry(1, 1), entry(2, 2), entry(1, 3)]).await;
+    assert_eq!(get().await, Lookup::Found(vec![value(3, 10), value(2, 10)]));
+
+    rig.kv.put("mallory", (100..300).map(|it| entry(it.into(), it)).collect()).await;
+    let flood = (100..300).rev().take(MAX_VALUES_PER_KEY - 2);
+    let expected = flood.chain([3, 2]).map(|number| value(number, 10));
+    assert_eq!(get().await, Lookup::Found(expected.collect()));
+}
+
+#[tokio::test]
+async fn a_flood_stays_within_the_budget_and_pushes_out_nothing_that_another_user_relies_on() {
+    const BUDGET_BYTES: u64 = 2_000_000;
+    let rig = Rig::start(1, BUDGET_BYTES);
+    rig.kv.put("ada", entries(0..300, 1_000)).await;
+    // Mallory computed these, and Bob relies on them.
+    rig.kv.put("mallory", entries(300..400, 1_000)).await;
+    assert_eq!(count(&rig.kv, "bob", 300..400).await, 100);
+    for first in (1_000..21_000).step_by(100) {
+        rig.kv.put("mallory", entries(first..first + 100, 1_000)).await;
+    }
+    rig.kv.put("eve", entries(400..500, 1_000)).await;
+
+    let mut next = 30_000;
+    wait_until("eviction has made room for Mallory too", async || {
+        next += 1;
+        rig.kv.put("mallory", entries(next..next + 1, 1_000)).await;
+        count(&rig.kv, "mallory", next..next + 1).await == 1
+    })
+    .await;
+    let kept = count(&rig.kv, "mallory", 1_000..21_000).await;
+    assert!((kept as u64 + 500) * 1_000 < BUDGET_BYTES, "{kept} of the flood are kept");
+    assert_eq!(count(&rig.kv, "ada", 0..500).await, 500);
+}

@@ -1,0 +1,78 @@
+//! Runs a task again because its result has been lost.
+//!
+//! A task that has ended never changes, so the second run is a task of its own: a *recomputation*.
+//! It has the same spec, and finds the same children as they ended. No attempt spawned it and nothing
+//! joins it. All that it leaves behind is the lost packs, which its node puts back.
+
+use std::sync::Arc;
+
+use kiln_protocol::{events::Spawn, session::RecomputeTarget};
+use kiln_types::{AttemptId, JobId, Outcome, Spec, SpecHash, TaskId, WriterId};
+
+use crate::{Job, Ledger, Task};
+
+/// How often a task may be run again, whether because its result is lost once more or because the
+/// last recomputation was cancelled.
+const MAX_RECOMPUTATIONS: u32 = 8;
+
+/// The recomputations so far of the task that wrote some packs.
+pub struct Recomputations<'a> {
+    /// That task's spec.
+    pub spec: &'a Spec,
+    /// The latest, if there has been one.
+    pub last: Option<(TaskId, &'a Task)>,
+    /// The id of the next, if there may be another.
+    pub next: Option<TaskId>,
+}
+
+impl Job {
+    /// Finds the task whose result is in `writer`'s packs, and lists its recomputations. Returns
+    /// `None` if no task of this job has such a result.
+    pub fn recomputations(&self, writer: WriterId) -> Option<Recomputations<'_>> {
+        let original = *self.writers.get(&writer)?;
+        let mut tag = SpecHash([0; 32]);
+        tag.0[..writer.0.len()].copy_from_slice(&writer.0);
+        let ids = (0..MAX_RECOMPUTATIONS).map(|number| original.child(tag, number));
+        let last = ids.clone().map_while(|id| Some((id, self.tasks.get(&id)?))).last();
+        let may_follow = last.is_none_or(|(_, task)| {
+            matches!(task.outcome(), Some(Outcome::Succeeded(_) | Outcome::Cancelled))
+        });
+        let next = ids.clone().find(|id| may_follow && !self.tasks.contains_key(id));
+        Some(Recomputations { spec: &self.tasks.get(&original)?.spec, last, next })
+    }
+
+    /// Notes that running `task` again would write `writer`'s packs again.
+    pub(crate) fn note_writer(&mut self, writer: WriterId, task: TaskId) {
+        self.writers.entry(writer).or_insert(task);
+    }
+}
+
+impl Ledger {
+    /// Starts the recomputation `id`, if it is the one that is due.
+    ///
+    /// Its parent is the nearest of the original's ancestors that has not ended. Only tasks below that
+    /// one can hold the result, so a cancel stops the recomputation just when it stops them.
+    pub(crate) fn recompute(&mut self, id: TaskId, writer: WriterId) -> Option<()> {
+        let job = self.job(id.job).filter(|_| !self.is_ending(id.job))?;
+        if job.recomputations(writer)?.next != Some(id) {
+            return None;
+        }
+        let original = *job.writers.get(&writer)?;
+        let task = job.tasks.get(&original)?;
+        let mut ancestors = std::iter::successors(task.parent, |it| job.tasks.get(it)?.parent);
+        let parent = ancestors.find(|&it| self.outcome(it).is_none())?;
+        let (spec, disowned) = (task.spec.clone(), task.disowned.clone());
+        let objects = task.outcome()?.objects().to_vec();
+        // No attempt has the number 0, so nothing that is published below here is ever revealed.
+        self.add_child(AttemptId { task: parent, number: 0 }, Spawn::of(id, spec));
+        let added = self.task_mut(id)?;
+        added.disowned = disowned;
+        added.recomputes = Some(Arc::new(RecomputeTarget { task: original, writer, objects }));
+        Some(())
+    }
+
+    /// The recomputations of whichever of `job`'s tasks wrote `writer`'s packs, while it is live.
+    pub fn recomputations(&self, job: JobId, writer: WriterId) -> Option<Recomputations<'_>> {
+        self.job(job)?.recomputations(writer)
+    }
+}

@@ -1,0 +1,135 @@
+//! The finished jobs that have yet to be archived, and how they are grouped into segments.
+//!
+//! A busy user's jobs get segments of their own, which count against that user's limits. The others share
+//! one, since a segment for each of thousands of users would cost nearly as much as one for each job.
+
+use std::sync::Arc;
+
+use imbl::OrdMap;
+use kiln_types::JobId;
+use serde::{Deserialize, Serialize};
+
+use crate::{Job, Ledger};
+
+/// A user reaches this only if their jobs cannot be archived, as when they are over their storage quota.
+const MAX_USER_BYTES: u64 = if cfg!(test) { 64 << 20 } else { 2 << 30 };
+/// Past this total, only users who have less than [`FEW_BYTES`] may submit.
+const MAX_SHARD_BYTES: u64 = 4 * MAX_USER_BYTES;
+const FEW_BYTES: u64 = MAX_USER_BYTES / 256;
+/// A user is *busy* if their recent jobs exceed either of these.
+const SHARED_JOBS_PER_USER: usize = if cfg!(test) { 2 } else { 64 };
+const SHARED_BYTES_PER_USER: u64 = 1 << 20;
+/// A batch ends at either of these. The first keeps its command's pause to a few milliseconds.
+const BATCH_JOBS: usize = 1_024;
+const BATCH_BYTES: u64 = 32 << 20;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct RecentJobs {
+    /// Each job that finishes takes the next number.
+    next_sequence: u64,
+    sequences: OrdMap<JobId, u64>,
+    by_sequence: OrdMap<u64, JobId>,
+    accounts: OrdMap<Arc<str>, UserRecentJobs>,
+    total_bytes: u64,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+struct UserRecentJobs {
+    weight_bytes: u64,
+    by_sequence: OrdMap<u64, JobId>,
+}
+
+/// The jobs that are to go into one segment.
+#[derive(Debug, Default)]
+pub struct ArchiveBatch {
+    /// The user whose jobs they all are, unless the segment is a shared one.
+    pub owner: Option<Arc<str>>,
+    /// In the order in which they finished.
+    pub jobs: Vec<(JobId, Arc<Job>)>,
+}
+
+impl RecentJobs {
+    pub(crate) fn add(&mut self, id: JobId, job: &Job) {
+        let account = self.accounts.entry(job.user.clone()).or_default();
+        account.weight_bytes += job.weight_bytes();
+        account.by_sequence.insert(self.next_sequence, id);
+        self.by_sequence.insert(self.next_sequence, id);
+        self.sequences.insert(id, self.next_sequence);
+        self.total_bytes += job.weight_bytes();
+        self.next_sequence += 1;
+    }
+
+    /// Returns `None` if the job is not recent. A finished job never changes, so its weight is the
+    /// same as when it was added.
+    pub(super) fn remove(&mut self, id: JobId, job: &Job) -> Option<()> {
+        let sequence = self.sequences.remove(&id)?;
+        self.by_sequence.remove(&sequence);
+        self.total_bytes -= job.weight_bytes();
+        let account = self.accounts.get_mut(&job.user)?;
+        account.weight_bytes -= job.weight_bytes();
+        account.by_sequence.remove(&sequence);
+        if account.by_sequence.is_empty() {
+            self.accounts.remove(&job.user);
+        }
+        Some(())
+    }
+
+    pub(crate) fn weight_bytes(&self, user: &str) -> u64 {
+        self.accounts.get(user).map_or(0, |account| account.weight_bytes)
+    }
+
+    pub(super) fn limit_reached(&self, user: &str) -> Option<String> {
+        let (limit_bytes, whose) = match self.weight_bytes(user) {
+            MAX_USER_BYTES.. => (MAX_USER_BYTES, "a user's"),
+            FEW_BYTES.. if self.total_bytes >= MAX_SHARD_BYTES => (MAX_SHARD_BYTES, "all users'"),
+            _ => return None,
+        };
+        Some(format!("{limit_bytes} bytes of {whose} finished jobs that wait to be stored"))
+    }
+}
+
+impl UserRecentJobs {
+    fn is_busy(&self) -> bool {
+        self.by_sequence.len() > SHARED_JOBS_PER_USER || self.weight_bytes > SHARED_BYTES_PER_USER
+    }
+}
+
+impl Ledger {
+    /// A number above that of every job that has finished so far.
+    pub fn finish_sequence(&self) -> u64 {
+        self.retention.recent.next_sequence
+    }
+
+    /// The recent jobs whose numbers are below `before`, newest first.
+    pub fn recent_jobs(&self, before: u64) -> impl Iterator<Item = (u64, JobId)> {
+        self.retention.recent.by_sequence.range(..before).rev().map(|(&at, &id)| (at, id))
+    }
+
+    /// The users who have so many recent jobs that those go into segments of their own.
+    pub fn busy_users(&self) -> Vec<Arc<str>> {
+        let accounts = self.retention.recent.accounts.iter();
+        accounts.filter(|(_, account)| account.is_busy()).map(|(user, _)| user.clone()).collect()
+    }
+
+    /// Chooses the jobs for the next segment: the oldest recent jobs whose sequence numbers are
+    /// below `before`. They are `owner`'s jobs or, if there is no owner, those of all users who are
+    /// not busy.
+    pub fn next_batch(&self, owner: Option<Arc<str>>, before: u64) -> ArchiveBatch {
+        let accounts = &self.retention.recent.accounts;
+        let accounts = match &owner {
+            Some(owner) => Vec::from_iter(accounts.get(owner)),
+            None => Vec::from_iter(accounts.values().filter(|account| !account.is_busy())),
+        };
+        let due = accounts.into_iter().flat_map(|account| account.by_sequence.range(..before));
+        let mut due = Vec::from_iter(due.take(BATCH_JOBS));
+        due.sort_unstable();
+        let mut batch_bytes = 0;
+        let has_room = |(_, job): &(JobId, Arc<Job>)| {
+            let has_room = batch_bytes < BATCH_BYTES;
+            batch_bytes += job.weight_bytes();
+            has_room
+        };
+        let jobs = due.into_iter().filter_map(|(_, &id)| Some((id, self.shared_job(id)?)));
+        ArchiveBatch { owner, jobs: jobs.take_while(has_room).collect() }
+    }
+}

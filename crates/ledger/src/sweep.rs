@@ -1,0 +1,107 @@
+//! Ends a task, and cancels whatever is unfinished below it.
+//!
+//! For a million tasks that takes seconds, in which the shard would serve nobody. So in a large job
+//! it is done by a *sweep*: a series of [`LedgerCommand::Sweep`](crate::LedgerCommand::Sweep), with other
+//! commands between them. A cancel is not acknowledged while its job is being swept.
+
+use std::collections::BTreeMap;
+
+use kiln_types::{AttemptId, JobId, Outcome, TaskId};
+use serde::{Deserialize, Serialize};
+
+use crate::{Job, Ledger, TaskState, attempts::AttemptExit};
+
+/// A job of up to this many tasks needs no sweep. Cancelling all of them takes about 0.1 s.
+const SMALL_JOB_TASKS: u64 = if cfg!(test) { 16 } else { 32_768 };
+/// How many tasks one step of a sweep looks at.
+const STEP_TASKS: usize = if cfg!(test) { 4 } else { 4_096 };
+
+/// For each job that is being swept, the stack of a walk down its tree.
+pub(crate) type Sweeps = BTreeMap<JobId, Vec<SweepCursor>>;
+
+/// A task that can spawn no more, and whose first `unvisited` children are yet to be cancelled.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct SweepCursor {
+    parent: TaskId,
+    unvisited: usize,
+}
+
+impl Ledger {
+    /// Whether some task of this job is yet to be cancelled because one above it has ended.
+    pub fn is_being_swept(&self, job: JobId) -> bool {
+        self.sweeps.contains_key(&job)
+    }
+
+    /// The jobs that are being swept, in order of id.
+    pub fn jobs_being_swept(&self) -> impl Iterator<Item = JobId> {
+        self.sweeps.keys().copied()
+    }
+
+    /// Whether the job's root has its outcome and only waits for the sweep to finish. The ledger
+    /// assigns no task of such a job, and ignores its attempts' events.
+    pub fn is_ending(&self, job: JobId) -> bool {
+        self.is_being_swept(job)
+            && self.task(job.root()).is_some_and(|root| matches!(root.state, TaskState::Ending(_)))
+    }
+
+    /// Gives a task its outcome, unless it has one, and cancels its unfinished descendants. This is
+    /// the fence of promise 4: once the sweep has finished, no task in the subtree can be assigned,
+    /// and no attempt in it is live.
+    pub(crate) fn end(&mut self, id: TaskId, outcome: Outcome) {
+        if let Some(cursor) = self.end_one_task(id, outcome) {
+            self.sweeps.entry(id.job).or_default().push(cursor);
+        }
+        let is_small = |job: &Job| job.counts.tasks <= SMALL_JOB_TASKS;
+        if self.is_being_swept(id.job) && self.job(id.job).is_some_and(is_small) {
+            self.sweep_at_most(id.job, usize::MAX);
+        }
+    }
+
+    pub(crate) fn sweep(&mut self, job: JobId) {
+        self.sweep_at_most(job, STEP_TASKS);
+    }
+
+    fn sweep_at_most(&mut self, job: JobId, mut budget_tasks: usize) {
+        let Some(mut stack) = self.sweeps.remove(&job) else { return };
+        while budget_tasks > 0
+            && let Some(cursor) = stack.last_mut()
+        {
+            budget_tasks -= 1;
+            match self.next_child(cursor) {
+                Some(child) => stack.extend(self.end_one_task(child, Outcome::Cancelled)),
+                None => _ = stack.pop(),
+            }
+        }
+        if !stack.is_empty() {
+            self.sweeps.insert(job, stack);
+        } else if let Some(TaskState::Ending(outcome)) = self.task(job.root()).map(|it| &it.state) {
+            self.record_outcome(job.root(), outcome.clone());
+        }
+    }
+
+    fn next_child(&self, cursor: &mut SweepCursor) -> Option<TaskId> {
+        let parent = self.task(cursor.parent).filter(|parent| parent.has_open_children())?;
+        cursor.unvisited = cursor.unvisited.checked_sub(1)?;
+        parent.children.get(cursor.unvisited).copied()
+    }
+
+    /// Fences a task and decides its outcome. Returns a cursor if it has children to cancel.
+    fn end_one_task(&mut self, id: TaskId, outcome: Outcome) -> Option<SweepCursor> {
+        let task = self.task(id)?;
+        if matches!(task.state, TaskState::Ending(_) | TaskState::Ended(_)) {
+            return None;
+        }
+        let cursor = SweepCursor { parent: id, unvisited: task.children.len() };
+        let cursor = task.has_open_children().then_some(cursor);
+        for live in task.live().to_vec() {
+            self.drop_attempt(AttemptId { task: id, number: live.number }, AttemptExit::Fenced);
+        }
+        // The root goes last, so that a job that has ended never changes.
+        if id.is_root() && (cursor.is_some() || self.is_being_swept(id.job)) {
+            self.task_mut(id)?.state = TaskState::Ending(outcome);
+        } else {
+            self.record_outcome(id, outcome);
+        }
+        cursor
+    }
+}

@@ -1,0 +1,67 @@
+//! Running a task again for its lost result.
+
+use super::*;
+
+const WRITER: WriterId = WriterId([7; 12]);
+
+/// Ends an attempt with a result in [`WRITER`]'s packs, and publishes `name`.
+fn finish_publishing(rig: &mut Rig, attempt: AttemptId, name: &str) {
+    let published = vec![Publication { name: name.into(), object: object(1) }];
+    rig.send_event(
+        attempt,
+        Action::Finish(AttemptReport { published, writer: Some(WRITER), ..value(1).into() }),
+    );
+}
+
+/// Asks for the next recomputation, twice, as two nodes might.
+fn recompute(rig: &mut Rig) -> TaskId {
+    let task = rig.ledger.recomputations(JOB, WRITER).unwrap().next.unwrap();
+    assert_eq!(rig.apply(LedgerCommand::Recompute { task, writer: WRITER }), [Effect::Ready(task)]);
+    assert_eq!(rig.apply(LedgerCommand::Recompute { task, writer: WRITER }), []);
+    assert_eq!(rig.ledger.recomputations(JOB, WRITER).unwrap().next, None);
+    task
+}
+
+#[test]
+fn a_recomputation_finds_the_same_children_and_changes_nothing_that_has_ended() {
+    let mut rig = Rig::new();
+    let root = rig.assign(JOB.root(), 0);
+    let maker = rig.spawn(root, "maker");
+    let first = rig.assign(maker, 1);
+    let leaf = rig.spawn(first, "leaf");
+    let leaf_attempt = rig.assign(leaf, 1);
+    let published = vec![Publication { name: "leaf".into(), object: object(2) }];
+    rig.send_event(leaf_attempt, Action::Finish(AttemptReport { published, ..value(2).into() }));
+    finish_publishing(&mut rig, first, "first");
+
+    let again = recompute(&mut rig);
+    let again = rig.assign(again, 2);
+    let effects = rig.send_event(again, Action::Spawn(Spawn::of(leaf, Arc::new(spec("leaf")))));
+    assert!(effects.contains(&Effect::NotifyParent { child: leaf, node: node(2).node }));
+    finish_publishing(&mut rig, again, "second");
+    rig.finish(root, value(0));
+
+    assert_eq!(rig.ledger.task(maker).unwrap().attempts, 1);
+    let job = rig.ledger.job(JOB).unwrap();
+    assert_eq!(Vec::from_iter(job.published.keys()), ["first", "leaf"]);
+}
+
+#[test]
+fn a_cancel_stops_a_recomputation_below_it_and_a_failed_one_is_the_last() {
+    let mut rig = Rig::new();
+    let root = rig.assign(JOB.root(), 0);
+    let branch = rig.spawn(root, "branch");
+    let branch_attempt = rig.assign(branch, 0);
+    let maker = rig.spawn(branch_attempt, "maker");
+    let first = rig.assign(maker, 1);
+    finish_publishing(&mut rig, first, "first");
+
+    let stopped = recompute(&mut rig);
+    rig.apply(LedgerCommand::Cancel { task: branch });
+    assert_eq!(rig.ledger.outcome(stopped), Some(&Outcome::Cancelled));
+
+    let last = recompute(&mut rig);
+    let last = rig.assign(last, 1);
+    rig.finish(last, Failure::new(FailureKind::Error, "it differs").into());
+    assert_eq!(rig.ledger.recomputations(JOB, WRITER).unwrap().next, None);
+}

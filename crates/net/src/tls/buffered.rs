@@ -1,0 +1,79 @@
+//! Reads a busy socket in large pieces. By itself, rustls makes a system call for every 4 KiB.
+
+use std::{
+    io,
+    pin::{Pin, pin},
+    task::{Context, Poll, ready},
+};
+
+use bytes::{Buf, BytesMut};
+use tokio::{
+    io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf},
+    net::TcpStream,
+};
+
+const BUFFER_BYTES: usize = 64 << 10;
+/// A shorter read only completes a TLS record, so filling it is no sign that data is streaming in.
+const MIN_STREAMING_READ_BYTES: usize = 1024;
+
+/// Unlike Tokio's `BufReader`, it has a buffer only while data streams in. Most connections are idle.
+pub(super) struct Buffered {
+    pub socket: TcpStream,
+    unread: BytesMut,
+    is_streaming: bool,
+}
+
+impl Buffered {
+    pub fn new(socket: TcpStream) -> Self {
+        Self { socket, unread: BytesMut::new(), is_streaming: false }
+    }
+}
+
+impl AsyncRead for Buffered {
+    fn poll_read(self: Pin<&mut Self>, cx: &mut Context, to: &mut ReadBuf) -> Poll<io::Result<()>> {
+        let Self { socket, unread, is_streaming } = self.get_mut();
+        if unread.is_empty() && !*is_streaming {
+            let wanted_bytes = to.remaining();
+            ready!(Pin::new(socket).poll_read(cx, to))?;
+            *is_streaming = wanted_bytes >= MIN_STREAMING_READ_BYTES && to.remaining() == 0;
+            return Poll::Ready(Ok(()));
+        }
+        if unread.is_empty() {
+            unread.reserve(BUFFER_BYTES);
+            if pin!(socket.read_buf(unread)).poll(cx)?.is_pending() {
+                (*unread, *is_streaming) = (BytesMut::new(), false);
+                return Poll::Pending;
+            }
+        }
+        let len_bytes = unread.len().min(to.remaining());
+        to.put_slice(&unread[..len_bytes]);
+        unread.advance(len_bytes);
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl AsyncWrite for Buffered {
+    fn poll_write(self: Pin<&mut Self>, cx: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.get_mut().socket).poll_write(cx, bytes)
+    }
+
+    fn poll_write_vectored(
+        self: Pin<&mut Self>,
+        cx: &mut Context,
+        slices: &[io::IoSlice],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.get_mut().socket).poll_write_vectored(cx, slices)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        self.socket.is_write_vectored()
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.get_mut().socket).poll_flush(cx)
+    }
+
+    fn poll_shutdown(self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.get_mut().socket).poll_shutdown(cx)
+    }
+}

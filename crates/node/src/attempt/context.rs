@@ -1,0 +1,31 @@
+//! The parts of a node that its attempts use.
+
+use std::sync::Arc;
+
+use kiln_kv::Kv;
+use kiln_store::Store;
+use tokio::runtime;
+
+use super::{logs::AttemptLogs, throttle::LoadThrottle, trace::AttemptTrace};
+use crate::{
+    health::{DescriptorCheck, MemoryCheck},
+    hints::Profiles,
+    modules::ModuleLoader,
+    observation::Observations,
+};
+
+/// What all of a node's attempts share.
+pub(crate) struct NodeContext {
+    pub(crate) modules: ModuleLoader,
+    pub(crate) store: Store,
+    pub(crate) kv: Kv,
+    pub(crate) observations: Arc<Observations>,
+    pub(crate) profiles: Arc<Profiles>,
+    pub(crate) trace: AttemptTrace,
+    pub(crate) logs: AttemptLogs,
+    /// Only on a machine that has other nodes too.
+    pub(crate) throttle: Option<LoadThrottle>,
+    pub(crate) descriptor_check: DescriptorCheck,
+    pub(crate) memory_check: MemoryCheck,
+    pub(crate) bulk: runtime::Handle,
+}

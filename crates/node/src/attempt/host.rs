@@ -1,0 +1,317 @@
+//! Answers a guest's host calls, from the worker and the store.
+
+use std::{
+    ops::Range,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use kiln_observation::{PAGE_LEN, Recorder};
+use kiln_sandbox::HostError;
+use kiln_store::{BlobWriter, MAX_WAITING_HINTS, ReadAhead, Scratch, Store, StoreError};
+use kiln_types::{
+    Ancestors, Cap, EmbeddedModule, Manifest, Object, Outcome, Publication, Refusal, Spec, Stopped,
+    TaskId, TreeEntry,
+};
+use kiln_worker::Attempt;
+use parking_lot::Mutex;
+
+use super::{
+    buffers::{Buffers, OpenWriter},
+    context::NodeContext,
+    embedded::ExtractedModules,
+    logs::AttemptLog,
+    recovery::with_recovery,
+    result_prefetch::ResultPrefetch,
+    spawns::Spawns,
+    store_errors::{classify, classify_module_error},
+    waiting_writes::yield_while_writes_wait,
+};
+
+/// A tree is written this many entries at a time, which takes a few milliseconds at most.
+const ENTRIES_PER_STEP: usize = 256;
+
+/// The sandbox's host for one attempt. It also holds what the attempt has written, spawned and
+/// logged.
+pub(crate) struct AttemptHost {
+    pub(crate) node: Arc<NodeContext>,
+    pub(crate) attempt: Arc<Attempt>,
+    pub(crate) scratch: Scratch,
+    pub(crate) spawns: Arc<Spawns>,
+    published: Mutex<Vec<Publication>>,
+    extracted: ExtractedModules,
+    log: AttemptLog,
+    buffers: Arc<Buffers>,
+    pub(crate) ahead: Arc<ReadAhead>,
+    pub(crate) result_prefetch: ResultPrefetch,
+    has_dropped_hints: OnceLock<()>,
+    started: OnceLock<()>,
+    pub(crate) was_refused_memory: OnceLock<()>,
+    _nan_mismatch_problem: Option<kiln_net::Problem>,
+}
+
+impl Drop for AttemptHost {
+    fn drop(&mut self) {
+        if let Some(phases) = self.attempt.unreported_phases() {
+            self.log.keep_phases(phases);
+        }
+    }
+}
+
+impl AttemptHost {
+    pub(crate) fn new(node: Arc<NodeContext>, attempt: Attempt) -> Self {
+        let scratch = node.store.scratch_for(attempt.owner().clone());
+        let attempt = Arc::new(attempt);
+        scratch.set_attempt(attempt.id());
+        let ahead = Arc::new(node.store.read_ahead());
+        Self {
+            spawns: Spawns::new(node.clone(), attempt.clone(), scratch.clone()),
+            _nan_mismatch_problem: node.modules.check_nans(&attempt),
+            log: node.logs.open(attempt.id(), attempt.user()),
+            buffers: Buffers::new(attempt.clone(), scratch.clone(), ahead.clone()),
+            node,
+            attempt,
+            scratch,
+            published: Mutex::default(),
+            extracted: ExtractedModules::default(),
+            ahead,
+            result_prefetch: ResultPrefetch::default(),
+            has_dropped_hints: OnceLock::new(),
+            started: OnceLock::new(),
+            was_refused_memory: OnceLock::new(),
+        }
+    }
+
+    pub(crate) fn user(&self) -> kiln_sandbox::UserKey {
+        kiln_sandbox::UserKey(self.attempt.user())
+    }
+
+    /// Awaits a read from the store, without a slot. If the data is lost, this asks for it to be recomputed.
+    async fn fetch<T>(
+        &self,
+        work: impl Future<Output = Result<T, StoreError>>,
+    ) -> Result<T, HostError> {
+        in_store(
+            &self.node.store,
+            &self.attempt,
+            with_recovery(&self.node.store, &self.attempt, work),
+        )
+        .await
+    }
+
+    fn after_hint(&self, was_taken: bool) {
+        if !was_taken && self.has_dropped_hints.set(()).is_ok() {
+            self.log.add(&format!(
+                "kiln: hints were dropped, since {MAX_WAITING_HINTS} were waiting to be read; \
+                 prefetch less far ahead"
+            ));
+        }
+        self.buffers.charge();
+    }
+
+    pub(crate) fn take_effects(&self) -> (Vec<Publication>, Vec<u8>) {
+        (std::mem::take(&mut self.published.lock()), self.log.report())
+    }
+}
+
+/// Awaits the store without holding a slot. A transient error ends the attempt, and never becomes
+/// the task's result.
+async fn in_store<T>(
+    store: &Store,
+    attempt: &Attempt,
+    work: impl Future<Output = Result<T, StoreError>>,
+) -> Result<T, HostError> {
+    let work = yield_while_writes_wait(store, attempt, true, work);
+    attempt.without_slot(work).await?.map_err(|error| {
+        classify(attempt, error).map_or(Stopped.into(), |error| HostError::Data(error.to_string()))
+    })
+}
+
+#[async_trait]
+impl kiln_sandbox::Host for AttemptHost {
+    async fn start(&self) -> Result<(), Stopped> {
+        let at = self.attempt.start().await?;
+        self.started.get_or_init(|| self.node.trace.started(&self.attempt, at));
+        Ok(())
+    }
+
+    async fn checkpoint(&self) -> Result<(), Stopped> {
+        self.attempt.checkpoint().await
+    }
+
+    fn task(&self) -> TaskId {
+        self.attempt.original_task()
+    }
+
+    fn slot_time(&self) -> Duration {
+        self.attempt.slot_time()
+    }
+
+    fn memory_grew(&self, size_bytes: u64) {
+        self.attempt.set_memory(size_bytes);
+    }
+
+    fn memory_refused(&self, size_bytes: u64) {
+        tracing::warn!(attempt = %self.attempt.id(), size_bytes, "the machine refused memory");
+        self.was_refused_memory.get_or_init(|| ());
+        self.node.memory_check.on_refused(size_bytes);
+    }
+
+    fn taint(&self) {
+        self.attempt.taint();
+    }
+
+    fn is_recording(&self) -> bool {
+        self.spawns.observer.is_recording()
+    }
+
+    fn observed(&self, recorder: Recorder) {
+        self.spawns.observer.observed(recorder);
+    }
+
+    fn freed(&self) {
+        if self.started.get().is_some() {
+            self.node.trace.stopped(&self.attempt);
+        }
+        self.attempt.done_computing();
+    }
+
+    async fn spawn(&self, spec: Spec) -> Result<TaskId, Stopped> {
+        self.spawns.spawn(spec).await
+    }
+
+    fn watch(&self, task: TaskId) {
+        self.attempt.watch(task);
+    }
+
+    async fn wait(&self, limit: Option<Duration>) -> Result<Vec<(TaskId, Outcome)>, Stopped> {
+        self.spawns.await_sent().await?;
+        self.attempt.wait(limit).await
+    }
+
+    async fn cancel(&self, child: TaskId) -> Result<(), Stopped> {
+        self.spawns.await_sent().await?;
+        self.attempt.cancel(child).await?;
+        self.node.trace.cancelled(&self.attempt, child);
+        Ok(())
+    }
+
+    async fn manifest(&self, module: &Object) -> Result<Result<Arc<Manifest>, Refusal>, Stopped> {
+        match self.attempt.without_slot(self.node.modules.manifest(self.user(), module)).await? {
+            Ok(manifest) => Ok(Ok(manifest)),
+            Err(error) => classify_module_error(&self.attempt, error).map(Err),
+        }
+    }
+
+    async fn extract(&self, outer: &Object, inner: &EmbeddedModule) -> Result<Object, HostError> {
+        self.fetch(self.extracted.get(&self.node, &self.attempt, outer, inner)).await
+    }
+
+    async fn read(&self, blob: &Object, range: Range<u64>) -> Result<Vec<Bytes>, HostError> {
+        self.ahead.note_read(blob, &range);
+        Ok(vec![self.fetch(self.node.store.read(blob, range)).await?])
+    }
+
+    fn prefetch(&self, blob: &Object, range: Range<u64>) {
+        self.after_hint(self.ahead.hint(blob, range));
+    }
+
+    fn prefetch_path(&self, tree: &Object, path: String) {
+        self.after_hint(self.ahead.hint_path(tree, path));
+    }
+
+    fn opening(&self, blob: &Object, ancestors: Ancestors) {
+        self.ahead.note_file(blob, ancestors);
+    }
+
+    fn listed(&self, folder: &Object, page: &[TreeEntry], ancestors: Ancestors) {
+        self.ahead.note_page(folder, page, page.len() == PAGE_LEN, ancestors);
+    }
+
+    fn joined(&self, task: u32, objects: &[Object]) {
+        if !objects.is_empty() && self.attempt.spec().caps.allows(Cap::Read) {
+            self.ahead.note_result(task, objects);
+            self.result_prefetch.prefetch_if_useful(&self.node, &self.attempt, &self.ahead);
+            self.buffers.charge();
+        }
+    }
+
+    async fn lookup(&self, tree: &Object, name: &str) -> Result<Option<TreeEntry>, HostError> {
+        self.ahead.note_lookup(tree);
+        if let Some(found) = self.node.store.lookup_in_memory(tree, name) {
+            return Ok(found);
+        }
+        self.ahead.note_lookup_miss(tree);
+        // Boxed, so that the usual lookup is a small future.
+        Box::pin(self.fetch(self.node.store.lookup(tree, name))).await
+    }
+
+    async fn list(
+        &self,
+        tree: &Object,
+        after: Option<&str>,
+        limit: usize,
+    ) -> Result<Vec<TreeEntry>, HostError> {
+        self.ahead.note_lookup(tree);
+        self.fetch(self.node.store.list(tree, after, limit)).await
+    }
+
+    async fn create(&self) -> Result<Box<dyn kiln_sandbox::BlobSink>, HostError> {
+        Ok(Box::new(GuestBlobWriter {
+            node: self.node.clone(),
+            attempt: self.attempt.clone(),
+            blob: self.scratch.writer(),
+            open: self.buffers.open_writer(),
+        }))
+    }
+
+    /// A large tree takes seconds to write, so this passes checkpoints at which the guest can be
+    /// stopped or preempted.
+    async fn make_tree(&self, mut entries: Vec<TreeEntry>) -> Result<Object, HostError> {
+        entries.sort_by(|a, b| a.name.cmp(&b.name));
+        let (store, attempt) = (&self.node.store, &*self.attempt);
+        let (mut tree, mut entries) = (self.scratch.tree_writer(), entries.into_iter());
+        while entries.len() > 0 {
+            in_store(store, attempt, tree.write(entries.by_ref().take(ENTRIES_PER_STEP))).await?;
+            self.buffers.charge();
+            attempt.checkpoint().await?;
+        }
+        in_store(store, attempt, tree.finish()).await
+    }
+
+    fn publish(&self, name: String, object: Object) {
+        self.published.lock().push(Publication { name, object });
+    }
+
+    fn log(&self, line: String) {
+        self.log.add(&line);
+    }
+
+    async fn sleep(&self, duration: Duration) -> Result<(), Stopped> {
+        self.attempt.sleep(duration).await
+    }
+}
+
+struct GuestBlobWriter {
+    node: Arc<NodeContext>,
+    attempt: Arc<Attempt>,
+    blob: BlobWriter,
+    open: OpenWriter,
+}
+
+#[async_trait]
+impl kiln_sandbox::BlobSink for GuestBlobWriter {
+    async fn write(&mut self, bytes: Bytes) -> Result<(), HostError> {
+        let written = in_store(&self.node.store, &self.attempt, self.blob.write(&bytes)).await;
+        self.open.0.charge();
+        written
+    }
+
+    async fn finish(self: Box<Self>) -> Result<Object, HostError> {
+        let blob = in_store(&self.node.store, &self.attempt, self.blob.finish()).await;
+        self.open.0.charge();
+        blob
+    }
+}

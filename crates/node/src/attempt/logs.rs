@@ -1,0 +1,209 @@
+//! The logs of this node's attempts, for people who watch.
+//!
+//! An attempt that finishes stores its log with its result. One that is superseded or cancelled
+//! stores nothing, so the end of its log and its phase times are kept here, in memory, until the
+//! room is needed.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use bytes::Bytes;
+use kiln_net::Router;
+use kiln_protocol::watch::{AttemptSnapshot, PEEK_ATTEMPTS, PEEK_BYTES, Peek};
+use kiln_store::Store;
+use kiln_types::{AttemptId, Phases};
+use kiln_worker::Worker;
+use parking_lot::Mutex;
+
+/// How much is kept of an attempt that has left the node, and of all such together.
+const TAIL_BYTES: usize = 64 << 10;
+const KEPT_BYTES: usize = 2 << 20;
+/// What keeping a log costs, besides its text.
+const ENTRY_BYTES: usize = 256;
+
+/// The logs of the attempts that have logged something, or that left without a report.
+#[derive(Clone, Default)]
+pub(crate) struct AttemptLogs(Arc<Mutex<LogTable>>);
+
+#[derive(Default)]
+struct LogTable {
+    texts: BTreeMap<AttemptId, Arc<Mutex<LogText>>>,
+    /// The logs of attempts that have left, by user. The user who has most bytes here loses logs
+    /// first.
+    users: BTreeMap<u64, UserLogs>,
+    departures: u64,
+    kept_bytes: usize,
+}
+
+#[derive(Default)]
+struct UserLogs {
+    /// The attempts that have left, each with its size, in the order in which they are evicted.
+    left: BTreeMap<(Retention, u64), (AttemptId, usize)>,
+    size_bytes: usize,
+}
+
+/// How much a log is worth keeping. The first kind is evicted first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Retention {
+    /// The log was sent with a report, which the ledger has probably accepted.
+    Reported,
+    /// The attempt logged nothing, so only its phase times are kept.
+    OnlyTimes,
+    /// The log exists nowhere else.
+    OnlyCopy,
+}
+
+#[derive(Default)]
+struct LogText {
+    dropped_bytes: usize,
+    bytes: Vec<u8>,
+    was_reported: bool,
+    phases: Option<Phases>,
+}
+
+/// One attempt's log.
+pub(crate) struct AttemptLog {
+    logs: AttemptLogs,
+    attempt: AttemptId,
+    user: u64,
+    text: std::sync::OnceLock<Arc<Mutex<LogText>>>,
+}
+
+impl AttemptLogs {
+    pub(crate) fn open(&self, attempt: AttemptId, user: u64) -> AttemptLog {
+        AttemptLog { logs: self.clone(), attempt, user, text: Default::default() }
+    }
+
+    pub(crate) fn serve(&self, router: &mut Router, worker: Worker, store: Store) {
+        let logs = self.clone();
+        router.on_call(move |_, Peek(attempts)| {
+            let mut room_bytes = PEEK_BYTES;
+            let glimpse = |(attempt, seen_bytes)| {
+                let (log_from, log) = logs.read(attempt, seen_bytes, room_bytes);
+                room_bytes -= log.len();
+                let phase = worker.phase(attempt).map(|(phase, lasted)| (phase, lasted.into()));
+                let awaits_disk_space = store.awaits_disk_space(attempt);
+                AttemptSnapshot {
+                    attempt,
+                    phase,
+                    phases: logs.phases(attempt),
+                    awaits_disk_space,
+                    log_from,
+                    log,
+                }
+            };
+            std::future::ready(attempts.into_iter().take(PEEK_ATTEMPTS).map(glimpse).collect())
+        });
+    }
+
+    fn phases(&self, attempt: AttemptId) -> Option<Phases> {
+        let text = self.0.lock().texts.get(&attempt).cloned()?;
+        text.try_lock()?.phases
+    }
+
+    fn read(&self, attempt: AttemptId, from: u64, max_bytes: usize) -> (u64, Bytes) {
+        let Some(text) = self.0.lock().texts.get(&attempt).cloned() else {
+            return (from, Bytes::new());
+        };
+        // This runs on the control thread, which must not wait for a lock that a low-priority guest
+        // thread may hold.
+        let Some(text) = text.try_lock() else { return (from, Bytes::new()) };
+        let from = from.max(text.dropped_bytes as u64);
+        let rest = text.bytes.get(from as usize - text.dropped_bytes..).unwrap_or_default();
+        (from, Bytes::copy_from_slice(&rest[..rest.len().min(max_bytes)]))
+    }
+}
+
+impl AttemptLog {
+    pub(crate) fn add(&self, line: &str) {
+        let bytes = &mut self.buffer().lock().bytes;
+        bytes.extend(line.as_bytes());
+        bytes.push(b'\n');
+    }
+
+    /// Keeps the phase times of an attempt that is leaving without a report.
+    pub(crate) fn keep_phases(&self, phases: Phases) {
+        self.buffer().lock().phases = Some(phases);
+    }
+
+    fn buffer(&self) -> &Mutex<LogText> {
+        self.text.get_or_init(|| self.logs.0.lock().texts.entry(self.attempt).or_default().clone())
+    }
+
+    /// Returns the whole log for the attempt's report, and marks it as reported.
+    pub(crate) fn report(&self) -> Vec<u8> {
+        let Some(mut text) = self.text.get().map(|text| text.lock()) else { return Vec::new() };
+        text.was_reported = true;
+        text.bytes.clone()
+    }
+}
+
+impl Drop for AttemptLog {
+    fn drop(&mut self) {
+        let Some(mut text) = self.text.get().map(|text| text.lock()) else { return };
+        text.dropped_bytes = text.bytes.len().saturating_sub(TAIL_BYTES);
+        text.bytes = text.bytes[text.dropped_bytes..].to_vec();
+        let retention = match (text.was_reported, text.bytes.is_empty()) {
+            (true, _) => Retention::Reported,
+            (false, true) => Retention::OnlyTimes,
+            (false, false) => Retention::OnlyCopy,
+        };
+        let weight_bytes = ENTRY_BYTES + text.bytes.len();
+        drop(text);
+        self.logs.0.lock().keep(self.attempt, self.user, retention, weight_bytes);
+    }
+}
+
+impl LogTable {
+    fn keep(&mut self, attempt: AttemptId, user: u64, retention: Retention, weight_bytes: usize) {
+        self.departures += 1;
+        let kept = self.users.entry(user).or_default();
+        kept.left.insert((retention, self.departures), (attempt, weight_bytes));
+        kept.size_bytes += weight_bytes;
+        self.kept_bytes += weight_bytes;
+        while self.kept_bytes > KEPT_BYTES
+            && let Some((&user, kept)) = self.users.iter_mut().max_by_key(|(_, it)| it.size_bytes)
+            && let Some((_, (attempt, weight_bytes))) = kept.left.pop_first()
+        {
+            kept.size_bytes -= weight_bytes;
+            if kept.left.is_empty() {
+                self.users.remove(&user);
+            }
+            self.texts.remove(&attempt);
+            self.kept_bytes -= weight_bytes;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kiln_types::JobId;
+
+    use super::*;
+
+    #[test]
+    fn the_only_copy_of_a_log_outlasts_any_number_that_were_reported() {
+        let logs = AttemptLogs::default();
+        let attempt = |number| AttemptId { task: JobId([1; 16]).root(), number };
+        for number in 0..200 {
+            let log = logs.open(attempt(number), 0);
+            log.add(&"x".repeat(TAIL_BYTES));
+            log.add("end");
+            if number > 0 {
+                log.report();
+            }
+        }
+        let (from, tail) = logs.read(attempt(0), 0, usize::MAX);
+        assert_eq!((from, tail.len(), tail.ends_with(b"\nend\n")), (5, TAIL_BYTES, true));
+        assert!(logs.0.lock().texts.len() <= KEPT_BYTES / TAIL_BYTES);
+        assert!(logs.read(attempt(0), u64::MAX, usize::MAX).1.is_empty());
+    }
+
+    #[test]
+    fn one_users_logs_do_not_push_out_anothers() {
+        let logs = AttemptLogs::default();
+        let attempt = |number| AttemptId { task: JobId([1; 16]).root(), number };
+        logs.open(attempt(0), 0).add("why it hung");
+        (1..200).for_each(|number| logs.open(attempt(number), 1).add(&"x".repeat(TAIL_BYTES)));
+        assert_eq!(logs.read(attempt(0), 0, usize::MAX).1, "why it hung\n");
+    }
+}

@@ -1,0 +1,216 @@
+//! Runs one attempt from start to finish, in three steps:
+//!
+//! 1. `prepare` fetches the module and the start of the inputs, on the bulk runtime.
+//! 2. `compute` takes a slot and runs the guest, on a guest thread.
+//! 3. `report` makes the result durable, and gives it to the worker for the ledger.
+
+use std::{ops::Range, sync::Arc, time::Duration};
+
+use futures::FutureExt;
+use kiln_protocol::{events::AttemptReport, session::HealthCheck};
+use kiln_sandbox::Module;
+use kiln_store::{Durability, StoreError};
+use kiln_types::{Failure, FailureKind, Object, Outcome, Payload, Publication, Receipt, Stopped};
+use kiln_worker::Attempt;
+use tokio::time::{sleep, timeout};
+
+use super::{
+    context::NodeContext,
+    host::AttemptHost,
+    recovery::{restore, with_recovery_and_retry},
+    store_errors::{classify, classify_module_error, unstorable},
+    throttle::LoadThrottle,
+    waiting_writes::yield_while_writes_wait,
+};
+use crate::inputs::inputs_to_prefetch;
+
+/// A task starts after this long even if its inputs are still on their way.
+const PREFETCH_WAIT: Duration = Duration::from_secs(2);
+/// A node that cannot run an attempt waits this long to hand it back, in case it is chosen again.
+const GIVE_UP_PAUSE: Duration = Duration::from_millis(250);
+
+pub(crate) struct NodeRunner(pub(crate) Arc<NodeContext>);
+
+/// Waking a thread costs more than an empty task does, so an attempt visits the bulk runtime only
+/// if it has something to fetch or to store.
+impl kiln_worker::Runner for NodeRunner {
+    fn run(&self, attempt: Attempt) {
+        let host = Arc::new(AttemptHost::new(self.0.clone(), attempt));
+        let inputs = inputs_to_prefetch(host.attempt.spec());
+        match self.0.modules.sandbox.loaded(host.attempt.spec().module.handle) {
+            Some(module) if inputs.is_empty() => compute(host, module),
+            _ => drop(self.0.bulk.spawn(until_stopped(host, move |host| prepare(host, inputs)))),
+        }
+    }
+
+    fn is_throttling(&self) -> bool {
+        self.0.throttle.as_ref().is_some_and(LoadThrottle::has_throttled_recently)
+    }
+
+    fn failed_checks(&self) -> Vec<HealthCheck> {
+        let disk = self.0.store.has_disk_failed().then_some(HealthCheck::Disk);
+        let compiler = self.0.modules.compiler_check.has_failed().then_some(HealthCheck::Compiler);
+        let memory = self.0.memory_check.has_failed().then_some(HealthCheck::Memory);
+        // This comes first, since it makes the others fail too.
+        let descriptors = self.0.descriptor_check.has_failed().then_some(HealthCheck::Descriptors);
+        [descriptors, disk, compiler, memory].into_iter().flatten().collect()
+    }
+}
+
+async fn until_stopped<F: Future>(
+    host: Arc<AttemptHost>,
+    work: impl FnOnce(Arc<AttemptHost>) -> F,
+) {
+    tokio::select! {
+        biased;
+        _ = host.attempt.stopped() => {}
+        _ = work(host.clone()) => {}
+    }
+}
+
+async fn prepare(host: Arc<AttemptHost>, inputs: Vec<(Object, Range<u64>)>) {
+    let node = &host.node;
+    // Only a task's first attempt is throttled, so that no task waits twice.
+    if let Some(throttle) = &node.throttle
+        && !inputs.is_empty()
+        && host.attempt.id().number == 1
+        && !host.attempt.hint().is_urgent()
+    {
+        throttle.await_room(host.attempt.job_attempts()).await;
+    }
+    let prefetch = timeout(PREFETCH_WAIT, host.ahead.start(&inputs));
+    match tokio::join!(node.modules.load(&host.attempt), prefetch).0 {
+        Ok(module) => compute(host, module),
+        Err(error) => {
+            let refusal = classify_module_error(&host.attempt, error);
+            fail_or_give_up(&host.attempt, refusal.map(|it| Failure::from(it).into())).await
+        }
+    }
+}
+
+fn compute(host: Arc<AttemptHost>, module: Module) {
+    let node = host.node.clone();
+    let run = until_stopped(host, async move |host| {
+        host.attempt.reserve_memory().await.ok()?;
+        host.attempt.take_slot().await.ok()?;
+        let (node, spec) = (&host.node, host.attempt.spec().clone());
+        host.ahead.note_arguments(&spec.args.objects);
+        let Ok(outcome) = node.modules.sandbox.run(&module, spec, host.clone()).await else {
+            if host.was_refused_memory.get().is_some() {
+                sleep(GIVE_UP_PAUSE).await;
+            }
+            return None;
+        };
+        let mut report = Box::pin(until_stopped(host.clone(), |host| report(host, outcome)));
+        if report.as_mut().now_or_never().is_none() {
+            node.bulk.spawn(report);
+        }
+        Some(())
+    });
+    node.modules.sandbox.spawn(node.bulk.clone(), run).detach();
+}
+
+async fn report(host: Arc<AttemptHost>, outcome: Outcome) {
+    let (store, attempt) = (&host.node.store, &host.attempt);
+    if matches!(outcome, Outcome::Succeeded(_)) {
+        host.result_prefetch.save(&host.node, attempt, &host.ahead);
+    }
+    let stored = yield_while_writes_wait(store, attempt, false, async {
+        host.spawns.sent().await;
+        let (published, log) = host.take_effects();
+        let work = || store_results(&host, outcome.clone(), published.clone(), &log);
+        with_recovery_and_retry(store, attempt, work).await
+    });
+    match stored.await {
+        Ok(report) => {
+            _ = host.attempt.await_room_to_finish(&report).await;
+            host.spawns.observer.save();
+            host.node.trace.offered(&host.attempt);
+            host.attempt.finish(report);
+        }
+        Err(error) => {
+            let error = classify(&host.attempt, error);
+            fail_or_give_up(&host.attempt, error.map(|it| unstorable("its result", it))).await
+        }
+    }
+}
+
+/// Finishes the attempt with `failure`, if there is one. Otherwise this only pauses, and the
+/// attempt is released to its leader when it is dropped.
+async fn fail_or_give_up(attempt: &Attempt, failure: Result<Outcome, Stopped>) {
+    match failure {
+        Ok(outcome) => attempt.finish(outcome.into()),
+        Err(Stopped) => sleep(GIVE_UP_PAUSE).await,
+    }
+}
+
+/// Promise 1, on the node: all that a report refers to is on two disks before it is sent.
+async fn store_results(
+    host: &AttemptHost,
+    outcome: Outcome,
+    published: Vec<Publication>,
+    log: &[u8],
+) -> Result<AttemptReport, StoreError> {
+    // All of these stay in memory until the report is sent, and there are two copies of the names
+    // and the log.
+    let names_bytes: usize = published.iter().map(Publication::size_bytes).sum();
+    host.attempt.set_memory((outcome.size_bytes() + 2 * (names_bytes + log.len())) as u64);
+    let mut report = AttemptReport::from(outcome);
+    // Timing decides whether the guest's own write is refused for quota, or only the storing of its
+    // result. Both must give the same kind of failure.
+    if let Outcome::Failed(failure) = &mut report.outcome
+        && failure.kind == FailureKind::Error
+        && host.scratch.is_over_quota()
+    {
+        Arc::make_mut(failure).kind = FailureKind::OverQuota;
+    }
+    if let Outcome::Succeeded(payload) = &mut report.outcome {
+        // A job's result is an output, like the names that it publishes.
+        let is_root = host.attempt.id().task.is_root();
+        let durability = if is_root { Durability::Output } else { Durability::Result };
+        let (names, outputs): (Vec<_>, Vec<_>) =
+            published.into_iter().map(|it| (it.name, it.object)).unzip();
+        let mut result = Payload::clone(payload);
+        host.scratch.spill(result.excess_inline_blobs(), durability).await?;
+        let ((objects, receipts), (outputs, more_receipts)) = tokio::try_join!(
+            host.scratch.persist(&result.objects, durability),
+            host.scratch.persist(&outputs, Durability::Output),
+        )?;
+        *payload = Arc::new(Payload { value: result.value, objects, tasks: Vec::new() });
+        let published = names.into_iter().zip(outputs);
+        report.published = published.map(|(name, object)| Publication { name, object }).collect();
+        report.receipts = [receipts, more_receipts].concat();
+        report.writer = host.scratch.writer_id();
+    }
+    if let Some(original) = host.attempt.recomputes() {
+        // Its names and its log are left out, since the original's have been accepted.
+        report.published.clear();
+        if let Outcome::Succeeded(payload) = &report.outcome
+            && let Some(failure) = restore(&host.scratch, original, &payload.objects).await?
+        {
+            report.outcome = failure;
+        }
+        return Ok(report);
+    }
+    if !log.is_empty() {
+        match store_log(host, log).await {
+            Ok((mut log, receipts)) => {
+                report.log = log.pop();
+                report.receipts.extend(receipts);
+            }
+            // A log is a diagnostic, and must not change the outcome that it explains.
+            Err(error) => tracing::warn!(attempt = %host.attempt.id(), %error, "dropped a log"),
+        }
+    }
+    Ok(report)
+}
+
+async fn store_log(
+    host: &AttemptHost,
+    log: &[u8],
+) -> Result<(Vec<Object>, Vec<Receipt>), StoreError> {
+    host.scratch.stop_waiting_for_room();
+    let mut writer = host.scratch.writer();
+    writer.write(log).await?;
+    host.scratch.persist(&[writer.finish().await?], Durability::Result).await
+}

@@ -1,0 +1,286 @@
+//! Prepares an attempt's children and queues them for the ledger, without making the attempt wait.
+//!
+//! A child may be sent only once its arguments are durable. It should name an earlier task that is
+//! equivalent, or else say which nodes hold its inputs. Each can take a round trip or several. So a
+//! parent is given its child's id at once, and all the children that it spawns during one such wait
+//! form the next batch. A wide parent has a few such batches under way at once.
+
+use std::{
+    collections::VecDeque,
+    mem,
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+};
+
+use futures::{FutureExt, StreamExt, TryStreamExt, future::join_all, stream};
+use kiln_protocol::events::Spawn;
+use kiln_store::{Durability, Scratch, StoreError};
+use kiln_types::{ChildIds, Receipt, Spec, Stopped, TaskId};
+use kiln_worker::Attempt;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+use super::{
+    context::NodeContext,
+    recovery::with_recovery,
+    store_errors::{classify, unstorable},
+    waiting_writes::yield_while_writes_wait,
+};
+use crate::{
+    hints::{Forecaster, last_node, locate},
+    observation::Observer,
+};
+
+/// A parent's spawn waits once this many of its children are queued here.
+const MAX_WAITING: usize = 256;
+/// It also waits once their specs take this much, because they all enter the worker's outbox at
+/// once, in front of other jobs' events.
+const MAX_WAITING_BYTES: usize = 1 << 20;
+/// The most batches that are in flight at once. Another starts only while those in flight together
+/// weigh less than one full batch.
+const MAX_BATCHES: usize = 4;
+
+pub(crate) struct Spawns {
+    node: Arc<NodeContext>,
+    attempt: Arc<Attempt>,
+    child_ids: Mutex<ChildIds>,
+    scratch: Scratch,
+    /// Holds the inline blobs that do not fit in a child's arguments. Batches depend on timing, so
+    /// writing these to the attempt's own scratch would keep a recomputation from producing the
+    /// same packs.
+    spilled: OnceLock<Scratch>,
+    pub(crate) observer: Observer,
+    forecaster: Forecaster,
+    sent_count: AtomicU64,
+    queue: Mutex<SpawnQueue>,
+    changed: Notify,
+}
+
+type ChildBatch = Vec<(TaskId, Spec)>;
+
+/// The children that have not been sent yet. They are sent in order, since one may have been given
+/// an earlier one to join.
+#[derive(Default)]
+struct SpawnQueue {
+    waiting: ChildBatch,
+    waiting_bytes: usize,
+    /// The size of each batch that is under way, oldest first.
+    batches_bytes: VecDeque<usize>,
+    is_sending: bool,
+    /// Set while the parent waits for all its children to be sent, so the next batch cannot grow.
+    is_awaited: bool,
+}
+
+impl SpawnQueue {
+    fn has_room(&self) -> bool {
+        self.waiting.len() < MAX_WAITING && self.waiting_bytes < MAX_WAITING_BYTES
+    }
+
+    /// Queues a child. Returns true if no task is sending yet, so the caller must start one.
+    fn push(&mut self, child: TaskId, spec: Spec) -> bool {
+        self.waiting_bytes += spec.size_bytes();
+        self.waiting.push((child, spec));
+        self.is_awaited = false;
+        !mem::replace(&mut self.is_sending, true)
+    }
+
+    /// Whether to start the next batch. A batch that could still grow waits until no other is under
+    /// way.
+    fn is_due(&self) -> bool {
+        let is_complete = !self.has_room() || self.is_awaited && !self.waiting.is_empty();
+        let sending_bytes: usize = self.batches_bytes.iter().sum();
+        self.batches_bytes.is_empty() || is_complete && sending_bytes < MAX_WAITING_BYTES
+    }
+
+    /// Takes all the waiting children as a batch. If there are none, it marks the sending as
+    /// finished.
+    fn next_batch(&mut self) -> Option<ChildBatch> {
+        self.is_sending = !self.waiting.is_empty();
+        self.is_sending.then(|| {
+            self.batches_bytes.push_back(mem::take(&mut self.waiting_bytes));
+            mem::take(&mut self.waiting)
+        })
+    }
+}
+
+impl Spawns {
+    pub(crate) fn new(
+        node: Arc<NodeContext>,
+        attempt: Arc<Attempt>,
+        scratch: Scratch,
+    ) -> Arc<Self> {
+        let observer = Observer::new(node.observations.clone(), attempt.clone());
+        Arc::new(Self {
+            node,
+            child_ids: Mutex::new(attempt.child_ids()),
+            attempt,
+            scratch,
+            spilled: OnceLock::new(),
+            observer,
+            forecaster: Forecaster::default(),
+            sent_count: AtomicU64::new(0),
+            queue: Mutex::default(),
+            changed: Notify::new(),
+        })
+    }
+
+    /// Queues a child for [`Self::send_batches`], and returns its id without waiting for that.
+    pub(crate) async fn spawn(self: &Arc<Self>, spec: Spec) -> Result<TaskId, Stopped> {
+        let room = async {
+            if !self.queue.lock().has_room() {
+                self.changed.notify_waiters();
+                self.until(SpawnQueue::has_room).await;
+            }
+        };
+        self.without_slot(room).await?;
+        self.attempt.await_room_to_spawn().await?;
+        let child = self.child_ids.lock().next(spec.hash());
+        self.forecaster.preview(&self.node.modules.sandbox, child, &spec);
+        let is_first = self.queue.lock().push(child, spec);
+        if is_first {
+            // Most children can be sent without waiting, so poll once here before involving another
+            // thread.
+            let mut sending = Box::pin(self.clone().send_all());
+            if sending.as_mut().now_or_never().is_none() {
+                self.node.bulk.spawn(sending);
+            }
+        }
+        Ok(child)
+    }
+
+    async fn send_all(self: Arc<Self>) {
+        if let Ok(Err(error)) = self.attempt.unless_stopped(self.send_batches()).await {
+            match classify(&self.attempt, error) {
+                Ok(it) => self.attempt.finish(unstorable("a child's arguments", it).into()),
+                Err(Stopped) => self.attempt.give_up(),
+            }
+        }
+    }
+
+    /// Makes each batch's arguments durable, looks it up, and hands its children to [`Attempt::spawn`].
+    async fn send_batches(&self) -> Result<(), StoreError> {
+        let batches = stream::unfold((), |()| async {
+            self.until(SpawnQueue::is_due).await;
+            Some((self.change(SpawnQueue::next_batch)?, ()))
+        });
+        let stored = batches.then(|batch| self.store_arguments(batch));
+        let looked_up = stored.map_ok(|(batch, receipts)| self.look_up(batch, receipts).map(Ok));
+        let mut batches = looked_up.try_buffered(MAX_BATCHES).boxed();
+        while let Some(spawns) = batches.try_next().await? {
+            for spawn in spawns {
+                let child = spawn.child;
+                if self.attempt.spawn(spawn).is_ok() {
+                    self.node.trace.spawned(&self.attempt, child);
+                }
+            }
+            self.change(|queue| queue.batches_bytes.pop_front());
+        }
+        Ok(())
+    }
+
+    async fn store_arguments(
+        &self,
+        mut batch: ChildBatch,
+    ) -> Result<(ChildBatch, Vec<Receipt>), StoreError> {
+        let mut receipts = self.spill(&mut batch).await?;
+        let objects: Vec<_> = batch.iter().flat_map(|(_, spec)| spec.objects()).cloned().collect();
+        let persist = self.scratch.persist(&objects, Durability::Arguments);
+        let (stored, more) = with_recovery(&self.node.store, &self.attempt, persist).await?;
+        receipts.extend(more);
+        let targets = batch.iter_mut().flat_map(|(_, spec)| spec.objects_mut());
+        targets.zip(stored).for_each(|(target, object)| *target = object);
+        Ok((batch, receipts))
+    }
+
+    async fn spill(&self, batch: &mut [(TaskId, Spec)]) -> Result<Vec<Receipt>, StoreError> {
+        let blobs = Vec::from_iter(batch.iter_mut().flat_map(|it| it.1.args.excess_inline_blobs()));
+        if blobs.is_empty() {
+            return Ok(Vec::new());
+        }
+        let scratch = self.spilled.get_or_init(|| self.scratch.sibling());
+        scratch.spill(blobs, Durability::Arguments).await
+    }
+
+    /// Finds each child's equivalent earlier task, its hint, and the nodes that have its inputs.
+    async fn look_up(&self, batch: ChildBatch, receipts: Vec<Receipt>) -> Vec<Spawn> {
+        let ordinals = self.sent_count.fetch_add(batch.len() as u64, Relaxed)..;
+        let (equivalents, forecasts) = tokio::join!(
+            self.observer.find_equivalents(&batch),
+            self.forecaster.forecasts(&self.node.profiles, &self.node.store, &self.attempt, &batch),
+        );
+        let findings = batch.into_iter().zip(equivalents.into_iter().zip(forecasts)).zip(ordinals);
+        let spawns = findings.map(async |(((child, spec), (equivalent, forecast)), ordinal)| {
+            let hint = forecast.hint;
+            let near = match equivalent {
+                Some(_) => Vec::from_iter(last_node(&spec, &hint)),
+                None => locate(&self.node.store, &spec, &forecast, ordinal).await,
+            };
+            let receipts = receipts.clone();
+            Spawn { near, hint, equivalent, receipts, ..Spawn::of(child, spec.into()) }
+        });
+        join_all(Vec::from_iter(spawns)).await
+    }
+
+    /// Returns once every child so far is in the worker's outbox. Call this before waiting for a
+    /// child, cancelling one or finishing. If the children cannot be sent, the attempt is stopped.
+    pub(crate) async fn sent(&self) {
+        self.change(|queue| queue.is_awaited = true);
+        self.until(|queue| !queue.is_sending).await;
+    }
+
+    /// Like [`Self::sent`], but gives up the guest's slot while it waits.
+    pub(crate) async fn await_sent(&self) -> Result<(), Stopped> {
+        self.without_slot(self.sent()).await
+    }
+
+    async fn without_slot(&self, wait: impl Future<Output = ()>) -> Result<(), Stopped> {
+        let wait = yield_while_writes_wait(&self.node.store, &self.attempt, true, wait);
+        self.attempt.without_slot(wait).await
+    }
+
+    async fn until(&self, holds: impl Fn(&SpawnQueue) -> bool) {
+        loop {
+            let changed = self.changed.notified();
+            if holds(&self.queue.lock()) {
+                return;
+            }
+            changed.await;
+        }
+    }
+
+    fn change<T>(&self, change: impl FnOnce(&mut SpawnQueue) -> T) -> T {
+        let outcome = change(&mut self.queue.lock());
+        self.changed.notify_waiters();
+        outcome
+    }
+}
+
+#[test]
+fn children_with_heavy_arguments_fill_the_queue_long_before_their_number_would() {
+    use kiln_types::{
+        Entrypoint, Handle, Home, JobId, MAX_INLINE_BYTES, Object, ObjectKind, Payload,
+    };
+
+    let handle =
+        Handle { kind: ObjectKind::Blob, len_bytes: MAX_INLINE_BYTES as u64, hash: [0; 32] };
+    let tiny = Object { handle, home: Home::Inline(vec![0; MAX_INLINE_BYTES].into()) };
+    let entrypoint = Entrypoint {
+        name: String::new(),
+        params: Vec::new(),
+        caps: Default::default(),
+        grants: Default::default(),
+        options: Default::default(),
+    };
+    let spec =
+        entrypoint.spec(handle.into(), Payload { objects: vec![tiny; 100], ..Payload::default() });
+    let mut queue = SpawnQueue::default();
+    for _ in 0..2 {
+        while queue.has_room() {
+            queue.push(JobId([0; 16]).root(), spec.clone());
+        }
+        assert_eq!(queue.is_due(), queue.batches_bytes.is_empty(), "one such batch at a time");
+        assert_eq!(queue.next_batch().map(|batch| batch.len()), Some(3));
+    }
+}

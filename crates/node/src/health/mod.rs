@@ -1,0 +1,10 @@
+//! Checks that a node makes of itself. A leader quarantines a node that reports a failed check.
+
+mod descriptors;
+mod self_check;
+pub(crate) mod wake_delay;
+
+pub(crate) use self::{
+    descriptors::DescriptorCheck,
+    self_check::{MemoryCheck, SelfCheck},
+};

@@ -1,0 +1,42 @@
+//! Measures how late the kernel wakes this process's threads. A leader whose process is starved or
+//! throttled learns that from this, and hands its shard to a node where it is not so.
+
+use std::{
+    thread,
+    time::{Duration, Instant},
+};
+
+use kiln_net::Router;
+use kiln_protocol::MeasureWakeDelay;
+use tokio::sync::oneshot;
+
+use crate::threads::set_scheduling_policy;
+
+const SAMPLES: u32 = 19;
+/// This divides no round number of milliseconds, so the samples fall in every part of a CPU quota's
+/// period.
+const SAMPLE_GAP: Duration = Duration::from_micros(13_100);
+
+pub(crate) fn serve(router: &mut Router) {
+    router.on_call(|_, MeasureWakeDelay| async {
+        let (reply, delay) = oneshot::channel();
+        let thread = thread::Builder::new().name("wake-delay".into());
+        thread.spawn(move || reply.send(measure())).ok()?;
+        delay.await.ok()
+    });
+}
+
+/// Returns the median delay. This thread preempts guests when it wakes, so a node that is merely
+/// busy shows no delay.
+fn measure() -> Duration {
+    set_scheduling_policy(libc::SCHED_OTHER);
+    let began = Instant::now();
+    let sample = |number| {
+        let due = began + SAMPLE_GAP * number;
+        thread::sleep(due.saturating_duration_since(Instant::now()));
+        due.elapsed()
+    };
+    let mut delays = Vec::from_iter((1..=SAMPLES).map(sample));
+    delays.sort();
+    delays[delays.len() / 2]
+}

@@ -1,0 +1,138 @@
+//! Fetches modules from the store, and loads them into the sandbox.
+
+mod shared_code;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use kiln_net::{Problem, Problems};
+use kiln_sandbox::{Module, ModuleLoadError, Sandbox, UserKey};
+use kiln_store::{Store, StoreError};
+use kiln_types::{Manifest, Object, Refusal};
+use kiln_worker::Attempt;
+use tokio::{runtime, task::JoinSet};
+
+use self::shared_code::MIN_SHARED_MODULE_BYTES;
+pub(crate) use self::shared_code::SharedCode;
+use crate::health::SelfCheck;
+
+/// Why a module cannot be used.
+pub(crate) enum ModuleError {
+    /// The module is invalid, so no node could use it.
+    Refused(Refusal),
+    /// Another node, or this one later, may do better.
+    Store(StoreError),
+}
+
+impl ModuleError {
+    /// Converts a permanent failure into a refusal. A transient one is returned as an error.
+    pub(crate) fn into_refusal(self) -> Result<Refusal, StoreError> {
+        match self {
+            Self::Refused(refusal) => Ok(refusal),
+            Self::Store(StoreError::Lost { handle }) => Ok(Refusal::UnknownObject { handle }),
+            Self::Store(error) => Err(error),
+        }
+    }
+
+    fn unavailable(reason: impl ToString) -> Self {
+        Self::Store(StoreError::Unavailable(reason.to_string()))
+    }
+}
+
+impl From<StoreError> for ModuleError {
+    fn from(error: StoreError) -> Self {
+        match error {
+            StoreError::Invalid(reason) => Self::Refused(Refusal::BadModule { reason }),
+            other => Self::Store(other),
+        }
+    }
+}
+
+impl From<ModuleLoadError<StoreError>> for ModuleError {
+    fn from(error: ModuleLoadError<StoreError>) -> Self {
+        match error {
+            ModuleLoadError::Refused(refusal) => Self::Refused(refusal),
+            ModuleLoadError::Fetch(error) => error.into(),
+            ModuleLoadError::TooManyMapped => Self::unavailable(error),
+            ModuleLoadError::Io(error) => Self::unavailable(error),
+        }
+    }
+}
+
+#[derive(Clone)]
+pub(crate) struct ModuleLoader {
+    pub(crate) sandbox: Sandbox,
+    pub(crate) compiler_check: Arc<SelfCheck>,
+    shared_code: SharedCode,
+    problems: Problems,
+    store: Store,
+    bulk: runtime::Handle,
+}
+
+impl ModuleLoader {
+    pub(crate) fn new(sandbox: Sandbox, shared_code: SharedCode, problems: Problems) -> Self {
+        let SharedCode { store, bulk, .. } = shared_code.clone();
+        let warming = sandbox.clone();
+        bulk.spawn(async move { warming.warm_up().await });
+        let checked = sandbox.clone();
+        let compiler_check =
+            SelfCheck::start(&bulk, "this node cannot compile modules", move || {
+                let sandbox = checked.clone();
+                async move { sandbox.check_compiler().await }
+            });
+        Self { sandbox, compiler_check, shared_code, problems, store, bulk }
+    }
+
+    /// Checks a module and lists its entrypoints, without compiling it. Any thread may call this.
+    pub(crate) async fn manifest(
+        &self,
+        user: UserKey,
+        module: &Object,
+    ) -> Result<Arc<Manifest>, ModuleError> {
+        if let Some(known) = self.sandbox.known_manifest(module.handle) {
+            return known.map_err(ModuleError::Refused);
+        }
+        let (this, module) = (self.clone(), module.clone());
+        let inspect =
+            async move { this.sandbox.manifest(user, module.handle, this.fetch(&module)).await };
+        // A set aborts its task when it is dropped, so a caller who gives up leaves the queue.
+        let mut task = JoinSet::new();
+        task.spawn_on(inspect, &self.bulk);
+        let ended = task.join_next().await.and_then(Result::ok);
+        Ok(ended.ok_or_else(|| ModuleError::unavailable("the node is stopping"))??)
+    }
+
+    /// Taints the attempt if this node's NaN bit patterns are not those that its spec names, so
+    /// that neither its result nor its ancestors' are reused. The returned problem is shown to
+    /// operators until it is dropped.
+    pub(crate) fn check_nans(&self, attempt: &Attempt) -> Option<Problem> {
+        let (ours, wanted) = (self.sandbox.nans(), attempt.spec().nans);
+        (ours != wanted).then(|| {
+            attempt.taint();
+            self.problems.raise(format_args!(
+                "it has {ours} NaNs and a job has {wanted} ones, so its results cannot be reused; \
+                 set `canonical_nans = true` on every node"
+            ))
+        })
+    }
+
+    /// Fetches and compiles the attempt's module. Call this on the bulk runtime.
+    pub(crate) async fn load(&self, attempt: &Attempt) -> Result<Module, ModuleError> {
+        let (user, module) = (UserKey(attempt.user()), &attempt.spec().module);
+        let (handle, wasm) = (module.handle, self.fetch(module));
+        let loaded = if handle.len_bytes < MIN_SHARED_MODULE_BYTES {
+            self.sandbox.load(user, handle, wasm).await
+        } else {
+            let exchange = self.shared_code.exchange(attempt.owner().clone());
+            self.sandbox.load_shared(user, handle, wasm, exchange).await
+        };
+        if let Err(ModuleLoadError::Io(_)) = loaded {
+            self.compiler_check.request();
+        }
+        Ok(loaded?)
+    }
+
+    async fn fetch(&self, module: &Object) -> Result<Bytes, StoreError> {
+        self.store.read(module, 0..module.handle.len_bytes).await
+    }
+}

@@ -1,0 +1,233 @@
+//! Has a large module compiled by one machine, and fetched by the others that have the same engine
+//! and processor features.
+//!
+//! Each node puts at most one [`Notice`] under the module's key in the key-value store, which only
+//! nodes can write. The code itself is an ordinary object, so its bytes are checked against the hash
+//! in the notice. All of this is best effort: whatever goes wrong, a node compiles for itself.
+
+use std::{
+    collections::{BTreeMap, HashSet},
+    fs::File,
+    sync::Arc,
+    time::Duration,
+};
+
+use anyhow::{Context as _, Result};
+use futures::StreamExt;
+use kiln_kv::{Key, Kv, KvEntry};
+use kiln_sandbox::CodeExchange;
+use kiln_store::{Durability, Store};
+use kiln_types::{NodeId, Object};
+use serde::{Deserialize, Serialize};
+use tokio::{
+    io::{AsyncReadExt, AsyncSeekExt, AsyncWriteExt},
+    runtime,
+    sync::oneshot,
+    time::{Instant, sleep, timeout},
+};
+
+use crate::kv_values::{encode, get_decoded};
+
+/// A smaller module compiles in about the time that it takes to agree who should do it.
+pub(crate) const MIN_SHARED_MODULE_BYTES: u64 = 4 << 20;
+
+const HEARTBEAT: Duration = Duration::from_secs(1);
+/// A claim whose heartbeat has not changed for this long belongs to a node that is dead or cut off.
+const CLAIM_TIMEOUT: Duration = Duration::from_secs(6);
+/// Nodes pause for a random part of this before they claim, so that few of a thousand do.
+const MAX_CLAIM_DELAY: Duration = Duration::from_millis(300);
+/// How often a node reads the notices while it waits, and how long after its own claim it checks
+/// for competing ones.
+const POLL_EVERY: Duration = Duration::from_millis(200);
+/// After waiting in vain for this many other nodes, a node compiles for itself.
+const MAX_NODES_AWAITED: usize = 3;
+/// Compiling is better than waiting longer than this for the next piece of the code.
+const MAX_STALL: Duration = Duration::from_secs(10);
+const PIECE_BYTES: usize = 1 << 20;
+
+/// What one node says about one module.
+#[derive(Serialize, Deserialize)]
+enum Notice {
+    /// It is compiling the module, and keeps changing `beat` for as long as it is.
+    Claim {
+        node: NodeId,
+        beat: u64,
+    },
+    Withdrawn,
+    Compiled(Object),
+}
+
+/// The parts of the node that sharing compiled code needs.
+#[derive(Clone)]
+pub(crate) struct SharedCode {
+    pub(crate) me: NodeId,
+    pub(crate) kv: Kv,
+    pub(crate) store: Store,
+    pub(crate) bulk: runtime::Handle,
+}
+
+/// The notices about one module. `user` is charged for them, and for the code.
+#[derive(Clone)]
+struct Notices {
+    node: SharedCode,
+    user: Arc<str>,
+    key: Key,
+}
+
+struct KvCodeExchange {
+    node: SharedCode,
+    user: Arc<str>,
+    claim: Option<CompileClaim>,
+}
+
+/// This node's claim to compile a module. It is renewed until the compiled file is sent on it, or
+/// it is dropped.
+type CompileClaim = oneshot::Sender<File>;
+
+/// Other nodes' claims, each with its latest heartbeat and when that was first seen.
+#[derive(Default)]
+struct OtherClaims(BTreeMap<NodeId, (u64, Instant)>);
+
+impl SharedCode {
+    pub(crate) fn exchange(&self, user: Arc<str>) -> Box<dyn CodeExchange> {
+        Box::new(KvCodeExchange { node: self.clone(), user, claim: None })
+    }
+}
+
+#[async_trait::async_trait]
+impl CodeExchange for KvCodeExchange {
+    async fn fetch(&mut self, key: &str, file: File) -> bool {
+        let key = Key(blake3::derive_key("kiln 2027-01 native code", key.as_bytes()));
+        let notices = Notices { node: self.node.clone(), user: self.user.clone(), key };
+        let mut file = tokio::fs::File::from_std(file);
+        let (mut other_claims, mut tried, mut awaited) =
+            (OtherClaims::default(), HashSet::new(), HashSet::new());
+        let mut has_paused = false;
+        loop {
+            let found = notices.read().await;
+            let mut compiled = found.iter().filter_map(Notice::compiled);
+            if let Some(code) = compiled.find(|code| tried.insert(code.handle)) {
+                match notices.download(code, &mut file).await {
+                    Ok(()) => return true,
+                    Err(error) => tracing::info!(%error, "cannot fetch a compiled module"),
+                }
+                continue;
+            }
+            // Of the nodes that claim at once, the one with the lowest id carries on.
+            let me = self.node.me;
+            let outranks = |other: &NodeId| self.claim.is_none() || *other < me;
+            match other_claims.first_alive(&found, me).filter(outranks) {
+                Some(other) if awaited.contains(&other) || awaited.len() < MAX_NODES_AWAITED => {
+                    awaited.insert(other);
+                    (self.claim, has_paused) = (None, false);
+                    sleep(POLL_EVERY).await;
+                }
+                _ if self.claim.is_some() => return false,
+                _ if !std::mem::replace(&mut has_paused, true) => {
+                    sleep(MAX_CLAIM_DELAY.mul_f64(rand::random())).await;
+                }
+                _ => {
+                    self.claim = Some(notices.claim().await);
+                    sleep(POLL_EVERY).await;
+                }
+            }
+        }
+    }
+
+    fn publish(self: Box<Self>, file: File) {
+        if let Some(claim) = self.claim {
+            _ = claim.send(file);
+        }
+    }
+}
+
+impl Notice {
+    fn compiled(&self) -> Option<&Object> {
+        if let Self::Compiled(code) = self { Some(code) } else { None }
+    }
+}
+
+impl OtherClaims {
+    fn first_alive(&mut self, notices: &[Notice], me: NodeId) -> Option<NodeId> {
+        let is_alive = |notice: &Notice| {
+            let &Notice::Claim { node, beat } = notice else { return None };
+            let seen = self.0.entry(node).or_insert((beat, Instant::now()));
+            if seen.0 != beat {
+                *seen = (beat, Instant::now());
+            }
+            (node != me && seen.1.elapsed() < CLAIM_TIMEOUT).then_some(node)
+        };
+        notices.iter().filter_map(is_alive).min()
+    }
+}
+
+impl Notices {
+    /// Reads all nodes' notices, newest first.
+    async fn read(&self) -> Vec<Notice> {
+        get_decoded(&self.node.kv, &self.user, self.key, PIECE_BYTES).await
+    }
+
+    /// Replaces this node's notice.
+    async fn post(&self, notice: Notice) {
+        let value = encode(&notice).into();
+        let entry = KvEntry { key: self.key, id: u64::from_le_bytes(self.node.me.0), value };
+        self.node.kv.put(&self.user, vec![entry]).await;
+    }
+
+    async fn claim(&self) -> CompileClaim {
+        let (this, (claim, compiled)) = (self.clone(), oneshot::channel());
+        self.post(Notice::Claim { node: self.node.me, beat: rand::random() }).await;
+        self.node.bulk.spawn(async move {
+            let upload = async {
+                let uploaded = this.upload(compiled.await.ok()?).await;
+                uploaded
+                    .inspect_err(|error| tracing::warn!(%error, "cannot share a compiled module"))
+                    .ok()
+            };
+            let mut upload = std::pin::pin!(upload);
+            let code = loop {
+                // A heartbeat's write is never cancelled, because it could then land after the
+                // final notice.
+                match timeout(HEARTBEAT, &mut upload).await {
+                    Ok(code) => break code,
+                    Err(_) => {
+                        this.post(Notice::Claim { node: this.node.me, beat: rand::random() }).await
+                    }
+                }
+            };
+            this.post(code.map_or(Notice::Withdrawn, Notice::Compiled)).await;
+        });
+        claim
+    }
+
+    async fn upload(&self, file: File) -> Result<Object> {
+        let scratch = self.node.store.scratch_for(self.user.clone());
+        scratch.stop_waiting_for_room();
+        let (mut file, mut writer) = (tokio::fs::File::from_std(file), scratch.writer());
+        let mut piece = vec![0; PIECE_BYTES];
+        while let len @ 1.. = file.read(&mut piece).await? {
+            writer.write(&piece[..len]).await?;
+        }
+        let (mut code, _) = scratch.persist(&[writer.finish().await?], Durability::Output).await?;
+        scratch.mark_reusable().await?;
+        code.pop().context("nothing was stored")
+    }
+
+    async fn download(&self, code: &Object, file: &mut tokio::fs::File) -> Result<()> {
+        let store = &self.node.store;
+        // Code that has been unused for some minutes moves to its holders' archives, and must be
+        // adopted from there.
+        let object = match timeout(MAX_STALL, store.resolve(code.handle)).await?? {
+            Some(object) => Some(object),
+            None => store.adopt(&self.user, std::slice::from_ref(code)).await.pop().flatten(),
+        };
+        let object = object.context("it has been deleted")?;
+        let mut pieces = store.stream(&object, 0..code.handle.len_bytes);
+        file.set_len(0).await?;
+        file.rewind().await?;
+        while let Some(piece) = timeout(MAX_STALL, pieces.next()).await? {
+            file.write_all(&piece?).await?;
+        }
+        Ok(file.flush().await?)
+    }
+}

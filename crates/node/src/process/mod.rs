@@ -1,0 +1,243 @@
+//! Starts a node: creates its runtimes, builds and connects its parts, and serves until it is told
+//! to stop.
+
+mod contacts;
+mod credentials;
+mod data_dir;
+mod preflight;
+mod shutdown;
+
+use std::{net::SocketAddr, sync::Arc, time::Duration};
+
+use anyhow::{Context as _, Result};
+use kiln_consensus::{FolderDisk, Replicas};
+use kiln_kv::{Kv, KvHost};
+use kiln_net::{Listener, Network, Router, Runtimes, Tls};
+use kiln_protocol::{GetNodeStats, Leaders, NodeStats};
+use kiln_sandbox::{Compiler, Sandbox};
+use kiln_shard::LocalShards;
+use kiln_store::{Store, Wiring};
+use kiln_types::{Incarnation, NodeId, NodeInfo, NodeRef};
+use kiln_worker::{BootClock, Worker};
+use rustix::{
+    process::{getpriority_process, setpriority_process},
+    thread::gettid,
+    time::{ClockId, clock_gettime},
+};
+use tokio::{
+    runtime::Builder,
+    signal::unix::{SignalKind, signal},
+};
+
+use self::preflight::ResolvedConfig;
+pub use self::{credentials::write_private, preflight::check};
+use crate::{
+    NodeConfig,
+    attempt::{AttemptLogs, AttemptTrace, LoadThrottle, NodeContext, NodeRunner},
+    health::{DescriptorCheck, MemoryCheck, wake_delay},
+    hints::Profiles,
+    modules::{ModuleLoader, SharedCode},
+    observation::Observations,
+    reuse::ReplicaDirectory,
+    shard_backend::ShardBackend,
+    threads::set_scheduling_policy,
+};
+
+/// On a busy machine, moving data yields to leases and consensus, and guests yield to both.
+const BULK_NICENESS: i32 = 10;
+
+/// Runs a node, and ends the process after a SIGTERM.
+///
+/// The calling thread becomes the control thread, which runs consensus, leads shards and answers
+/// control calls. Nothing that blocks or computes runs on it.
+pub fn run(config: NodeConfig, compiler: Compiler) -> Result<()> {
+    // Under `SCHED_BATCH`, which later threads inherit, a thread that wakes does not preempt a
+    // running one. That matters only when no processor is idle, and then it saves many context
+    // switches.
+    set_scheduling_policy(libc::SCHED_BATCH);
+    let control = Builder::new_current_thread().thread_name("ledger-disk").enable_all().build()?;
+    let bulk_priority = getpriority_process(None).unwrap_or(0) + BULK_NICENESS;
+    let bulk = Builder::new_multi_thread()
+        .worker_threads((config.slots as usize).div_ceil(4).clamp(2, 8))
+        .thread_name("bulk")
+        .on_thread_start(move || _ = setpriority_process(Some(gettid()), bulk_priority))
+        .max_blocking_threads(8)
+        .thread_keep_alive(Duration::from_secs(2))
+        .enable_all()
+        .build()?;
+    let runtimes = Runtimes { control: control.handle().clone(), bulk: bulk.handle().clone() };
+    control.block_on(serve(config, compiler, runtimes))
+}
+
+async fn serve(config: NodeConfig, compiler: Compiler, runtimes: Runtimes) -> Result<()> {
+    let ResolvedConfig { credential, advertise, contacts: configured } =
+        ResolvedConfig::of(&config)?;
+    let _data_dir_lock = data_dir::lock(&config.dir)?;
+    let listener = Listener::bind(config.listen)
+        .with_context(|| format!("cannot listen on {}", config.listen))?;
+    let address = advertise.unwrap_or(listener.address());
+    let info = describe(&config, address);
+
+    let network = Tls::network(&credential, runtimes.clone());
+    let contacts = [configured.clone(), contacts::load(&config.dir)].concat();
+    let consensus = kiln_consensus::ConsensusConfig { contacts, ..Default::default() };
+    let leaders = Leaders::new(network.clone(), consensus.contacts.clone(), config.shards)
+        .with_backoff(info.node.incarnation.0);
+    let worker = Worker::new(worker_config(&config, &info), leaders.clone());
+    let dir = config.dir.clone();
+    runtimes.bulk.spawn(contacts::keep_saved(dir, configured, leaders.clone(), worker.partners()));
+    let shards = LocalShards::new(address, leaders.clone(), config.users.clone());
+
+    let disk = FolderDisk::new(config.dir.join("ledger"));
+    let (replicas, opened) = Replicas::open(disk, &info, network.clone(), consensus).await?;
+    let (kv, kv_host) = start_kv(&config, address, &leaders, &replicas, &runtimes);
+
+    let wiring = Wiring {
+        network: network.clone(),
+        shards: Arc::new(leaders.clone()),
+        runtime: runtimes.bulk.clone(),
+        partners: worker.partners(),
+        proxy: worker.proxy(),
+        down: worker.down(),
+        leading: shards.leading(),
+        kv: Some(kv.clone()),
+    };
+    let store =
+        Store::open(store_config(&config, &info), wiring).context("cannot open the store")?;
+    let sandbox = sandbox(&config, compiler);
+    let context = build_context(&config, &info, sandbox, store, kv, &network, &runtimes)?;
+    let NodeContext { store, observations, profiles, logs, .. } = &*context;
+
+    let mut router = Router::default();
+    leaders.serve(&mut router);
+    replicas.serve(&mut router);
+    shards.serve(&mut router);
+    store.serve(&mut router);
+    kv_host.serve(&mut router);
+    wake_delay::serve(&mut router);
+    logs.serve(&mut router, worker.clone(), store.clone());
+    serve_stats(&mut router, worker.clone(), store.clone(), observations.clone());
+    credentials::follow_revocations(
+        credential.revocations().clone(),
+        &config.dir,
+        worker.revoked(),
+    );
+    credentials::serve(&mut router, credential.clone(), config.credential.clone());
+    let _server = listener.with_limits(config.limits).serve(&credential, router, runtimes)?;
+
+    shards.start(opened, Arc::new(ShardBackend::new(&context, config.history)));
+    start_sessions(worker.clone(), NodeRunner(context.clone()))?;
+    let terminate = signal(SignalKind::terminate())?;
+    tracing::info!(name = config.name, %address, "started");
+    let saved = async { _ = tokio::join!(observations.saved(), profiles.saved()) };
+    shutdown::until_handed_over(terminate, &worker, store, saved, &replicas).await;
+    // All that was acknowledged is on disk, and guests' threads need not be waited for.
+    std::process::exit(0)
+}
+
+/// The worker's sessions have a thread of their own. So a saturated leader does not delay its own
+/// node's renewals, and consensus never waits for a lock that a guest's thread holds.
+fn start_sessions(worker: Worker, runner: NodeRunner) -> Result<()> {
+    let runtime = Builder::new_current_thread().enable_all().build()?;
+    let run = async move {
+        worker.start(Arc::new(runner));
+        std::future::pending::<()>().await
+    };
+    std::thread::Builder::new().name("sessions".into()).spawn(move || runtime.block_on(run))?;
+    Ok(())
+}
+
+fn build_context(
+    config: &NodeConfig,
+    info: &NodeInfo,
+    sandbox: Sandbox,
+    store: Store,
+    kv: Kv,
+    network: &Network,
+    runtimes: &Runtimes,
+) -> Result<Arc<NodeContext>> {
+    let bulk = runtimes.bulk.clone();
+    let shared_code =
+        SharedCode { me: info.node.id, kv: kv.clone(), store: store.clone(), bulk: bulk.clone() };
+    Ok(Arc::new(NodeContext {
+        observations: Observations::new(kv.clone(), store.clone(), bulk.clone()),
+        profiles: Profiles::new(kv.clone(), bulk.clone()),
+        modules: ModuleLoader::new(sandbox, shared_code, network.problems().clone()),
+        trace: AttemptTrace::open(config.attempt_trace.as_deref(), &config.name)?,
+        logs: AttemptLogs::default(),
+        throttle: config.shares_machine.then(LoadThrottle::new),
+        descriptor_check: DescriptorCheck::default(),
+        memory_check: MemoryCheck::start(&bulk),
+        store,
+        kv,
+        bulk,
+    }))
+}
+
+fn describe(config: &NodeConfig, address: SocketAddr) -> NodeInfo {
+    let (id, incarnation) = (NodeId::from_name(&config.name), Incarnation(rand::random()));
+    NodeInfo {
+        node: NodeRef { id, incarnation, address },
+        name: config.name.clone(),
+        machine: config.machine.clone(),
+        slots: config.slots,
+        memory_bytes: config.memory_bytes,
+        disk_bytes: config.disk_bytes,
+        labels: config.labels.clone(),
+    }
+}
+
+fn worker_config(config: &NodeConfig, info: &NodeInfo) -> kiln_worker::WorkerConfig {
+    let (max_waiting_guests, clock) = (config.max_waiting_guests, Box::new(BootClock));
+    kiln_worker::WorkerConfig { info: info.clone(), max_waiting_guests, clock }
+}
+
+fn store_config(config: &NodeConfig, info: &NodeInfo) -> kiln_store::StoreConfig {
+    kiln_store::StoreConfig {
+        dir: config.dir.join("store"),
+        budget_bytes: config.disk_bytes,
+        copies: if config.alone { 1 } else { 2 },
+        me: info.clone(),
+        tuning: config.store,
+    }
+}
+
+fn start_kv(
+    config: &NodeConfig,
+    address: SocketAddr,
+    leaders: &Leaders,
+    replicas: &Replicas<kiln_shard::ShardEntry>,
+    runtimes: &Runtimes,
+) -> (Kv, KvHost) {
+    let directory = Arc::new(ReplicaDirectory::new(leaders.clone(), replicas.clone()));
+    let (dir, budget_bytes) = (config.dir.join("reuse"), config.reuse_bytes());
+    let (config, network) = (kiln_kv::KvConfig { dir, budget_bytes, address }, leaders.network());
+    let host = KvHost::start(config, network.clone(), directory.clone(), &runtimes.bulk);
+    (Kv::new(network.clone(), directory), host)
+}
+
+fn sandbox(config: &NodeConfig, compiler: Compiler) -> Sandbox {
+    Sandbox::new(kiln_sandbox::SandboxConfig {
+        cache_dir: config.module_cache.clone().unwrap_or_else(|| config.dir.join("modules")),
+        compiler,
+        canonical_nans: config.canonical_nans,
+        threads: config.slots as usize + 1,
+        max_guests: kiln_worker::max_guests(config.max_waiting_guests) as u32,
+    })
+}
+
+fn serve_stats(router: &mut Router, worker: Worker, store: Store, observations: Arc<Observations>) {
+    router.on_call(move |_, GetNodeStats { reset_peak }| {
+        let (stats, cpu) = (store.stats(), clock_gettime(ClockId::ProcessCPUTime));
+        std::future::ready(NodeStats {
+            sent_bytes: stats.sent_bytes,
+            prefetched_bytes: stats.prefetched_bytes,
+            unread_bytes: stats.unread_bytes,
+            stored_bytes: stats.durable_bytes,
+            cached_bytes: stats.cache_bytes,
+            unsaved_record_bytes: observations.unsaved_bytes() as u64,
+            peak_slots_held: worker.peak_slots_held(reset_peak),
+            cpu: cpu.try_into().unwrap_or_default(),
+        })
+    });
+}

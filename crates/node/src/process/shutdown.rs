@@ -1,0 +1,41 @@
+//! Takes a node out of service: gradually when it is drained, and within seconds after a SIGTERM.
+
+use std::time::Duration;
+
+use kiln_consensus::Replicas;
+use kiln_shard::ShardEntry;
+use kiln_store::Store;
+use kiln_worker::Worker;
+use tokio::{signal::unix::Signal, time::timeout};
+
+/// Handing over only saves the cluster time, so it is given up if a shard is out of reach.
+const HAND_OVER_WITHIN: Duration = Duration::from_secs(5);
+/// A record or a profile that is lost only costs the next build some time.
+const SAVE_RECORDS_WITHIN: Duration = Duration::from_secs(1);
+
+/// Waits for `terminate`, and then hands the node's leaderships and attempts to other nodes.
+/// `saved` must return once the node's pending records and profiles are stored.
+pub(crate) async fn until_handed_over(
+    mut terminate: Signal,
+    worker: &Worker,
+    store: &Store,
+    saved: impl Future<Output = ()>,
+    replicas: &Replicas<ShardEntry>,
+) {
+    let mut draining = worker.draining();
+    loop {
+        store.set_closed(*draining.borrow_and_update());
+        tokio::select! {
+            _ = terminate.recv() => break,
+            Ok(()) = draining.changed() => {}
+        }
+    }
+    tracing::info!("stopping");
+    store.set_closed(true);
+    let saved = timeout(SAVE_RECORDS_WITHIN, saved);
+    let hand_over = async { tokio::join!(worker.stop(), replicas.transfer_leaderships(), saved) };
+    match timeout(HAND_OVER_WITHIN, hand_over).await {
+        Ok(_) => tracing::info!("stopped"),
+        Err(_) => tracing::warn!("stopped before every shard had heard; they will find out"),
+    }
+}

@@ -1,0 +1,153 @@
+//! Keeps the results of cached tasks in the key-value store, and finds them for later tasks.
+
+mod directory;
+mod why;
+
+use std::{sync::Arc, time::Duration};
+
+use futures::future::join_all;
+use kiln_kv::{Key, Kv, KvEntry, Lookup};
+use kiln_shard::{AcceptedResult, LOOKUP_BYTES, ResultStore, ReuseRequest, StoredResult};
+use kiln_store::{Durability, Store};
+use kiln_types::{Payload, SpecHash};
+use tokio::{runtime, time::timeout};
+
+pub(crate) use self::{directory::ReplicaDirectory, why::Explainer};
+use crate::{kv_values::encode, observation::Observations};
+
+const MAKE_OUTPUTS_WITHIN: Duration = Duration::from_secs(2);
+
+#[derive(Clone)]
+pub(crate) struct ReusableResults {
+    kv: Kv,
+    store: Store,
+    observations: Arc<Observations>,
+    bulk: runtime::Handle,
+}
+
+#[async_trait::async_trait]
+impl ResultStore for ReusableResults {
+    async fn find(&self, user: &str, wanted: Vec<ReuseRequest>) -> Vec<StoredResult> {
+        if wanted.is_empty() {
+            return Vec::new();
+        }
+        let (this, user) = (self.clone(), user.to_owned());
+        let find = async move { this.find_usable(&user, &wanted).await };
+        self.bulk.spawn(find).await.unwrap_or_default()
+    }
+
+    async fn record(&self, user: &str, accepted: Vec<AcceptedResult>) {
+        let (this, user) = (self.clone(), user.to_owned());
+        let record = async move {
+            let entries = accepted.iter().map(|it| entry(it.spec.reuse_key(), &it.result));
+            this.kv.put_with_retries(&user, entries.collect()).await;
+        };
+        _ = self.bulk.spawn(record).await;
+    }
+}
+
+impl ReusableResults {
+    pub(crate) fn new(
+        kv: Kv,
+        store: Store,
+        observations: Arc<Observations>,
+        bulk: runtime::Handle,
+    ) -> Self {
+        Self { kv, store, observations, bulk }
+    }
+
+    async fn find_usable(&self, user: &str, wanted: &[ReuseRequest]) -> Vec<StoredResult> {
+        let keys = Vec::from_iter(wanted.iter().map(|it| it.equivalent.unwrap_or(it.key)));
+        let mut stored = self.look_up(user, &keys).await;
+        let (indices, keys) = self.second_choices(user, wanted, &stored).await;
+        for (index, found) in indices.into_iter().zip(self.look_up(user, &keys).await) {
+            stored[index] = found;
+        }
+        let roots = wanted.iter().zip(&mut stored).filter(|(wanted, _)| wanted.task.is_root());
+        join_all(Vec::from_iter(roots.map(|(_, stored)| self.make_outputs(stored)))).await;
+        stored
+    }
+
+    async fn look_up(&self, user: &str, keys: &[SpecHash]) -> Vec<StoredResult> {
+        let keys = Vec::from_iter(keys.iter().copied().map(result_key));
+        let lookups = self.kv.get(user, &keys, LOOKUP_BYTES).await;
+        let mut stored = Vec::from_iter(lookups.into_iter().map(decode));
+        self.adopt(user, &mut stored).await;
+        stored
+    }
+
+    /// Returns the indices of the misses that have a second key to try, and those keys. A child has
+    /// tried an equivalent task's key, and now tries its own. A root has tried its own key, and an
+    /// equivalent is looked for here, because it has no parent to do that.
+    async fn second_choices(
+        &self,
+        user: &str,
+        wanted: &[ReuseRequest],
+        stored: &[StoredResult],
+    ) -> (Vec<usize>, Vec<SpecHash>) {
+        let misses =
+            wanted.iter().enumerate().filter(|it| matches!(stored[it.0], StoredResult::Miss));
+        let (roots, children): (Vec<_>, Vec<_>) = misses.partition(|it| it.1.task.is_root());
+        let specs = Vec::from_iter(roots.iter().map(|(_, root)| &*root.spec));
+        let matches = roots.iter().zip(self.observations.find(user, &specs).await);
+        let of_roots = matches.filter_map(|(&(index, root), found)| {
+            found.filter(|found| found.key != root.key).map(|found| (index, found.key))
+        });
+        let children =
+            children.iter().filter(|(_, it)| it.equivalent.is_some_and(|key| key != it.key));
+        of_roots.chain(children.map(|&(index, child)| (index, child.key))).unzip()
+    }
+
+    /// Promise 1 holds for a hit too: a result whose bytes are not on two nodes now is a miss.
+    async fn adopt(&self, user: &str, stored: &mut [StoredResult]) {
+        let results = stored.iter().filter_map(|stored| match stored {
+            StoredResult::Hit(result) => Some(&result.objects),
+            StoredResult::Miss | StoredResult::Deferred => None,
+        });
+        let objects = Vec::from_iter(results.flatten().cloned());
+        let mut taken = self.store.adopt(user, &objects).await.into_iter();
+        for stored in stored {
+            let StoredResult::Hit(result) = stored else { continue };
+            let own = Vec::from_iter(result.objects.iter().map(|_| taken.next().flatten()));
+            *stored = with_objects(result, own.into_iter().collect());
+        }
+    }
+
+    /// Makes a reused root's objects into outputs. Users fetch a job's result by handle alone,
+    /// which need not be possible for an inner task's result.
+    async fn make_outputs(&self, stored: &mut StoredResult) {
+        let StoredResult::Hit(result) = stored else { return };
+        let scratch = self.store.scratch();
+        let made =
+            timeout(MAKE_OUTPUTS_WITHIN, scratch.persist(&result.objects, Durability::Output));
+        let objects = made.await.ok().and_then(Result::ok).map(|(objects, _)| objects);
+        *stored = with_objects(result, objects);
+    }
+}
+
+fn with_objects(result: &Payload, objects: Option<Vec<kiln_types::Object>>) -> StoredResult {
+    objects.map_or(StoredResult::Miss, |objects| {
+        let value = result.value.clone();
+        StoredResult::Hit(Arc::new(Payload { value, objects, tasks: Vec::new() }))
+    })
+}
+
+fn result_key(spec: SpecHash) -> Key {
+    Key(blake3::derive_key("kiln 2027-01 result", &spec.0))
+}
+
+fn entry(spec: SpecHash, result: &Payload) -> KvEntry {
+    let value = encode(result).into();
+    KvEntry { key: result_key(spec), id: 0, value }
+}
+
+fn decode(lookup: Lookup) -> StoredResult {
+    match lookup {
+        Lookup::Found(values) => {
+            let result = values.first().and_then(|value| postcard::from_bytes(value).ok());
+            result.map_or(StoredResult::Miss, StoredResult::Hit)
+        }
+        Lookup::Missing => StoredResult::Miss,
+        Lookup::Deferred => StoredResult::Deferred,
+    }
+}

@@ -1,0 +1,53 @@
+//! Keeps shards' segments of finished jobs in the store, as ordinary blobs whose handles only nodes know.
+
+use std::{ops::Range, sync::Arc};
+
+use bytes::Bytes;
+use kiln_shard::{BlobError, BlobStore, StoredBlob};
+use kiln_store::{Durability, Store, StoreError};
+use kiln_types::Object;
+use tokio::runtime;
+
+/// Runs its work on the bulk runtime, because its callers run on the control thread, which must not
+/// be held up.
+pub(crate) struct SegmentStore {
+    pub(crate) store: Store,
+    pub(crate) bulk: runtime::Handle,
+}
+
+#[async_trait::async_trait]
+impl BlobStore for SegmentStore {
+    async fn write(&self, owner: Option<Arc<str>>, bytes: Bytes) -> Result<StoredBlob, BlobError> {
+        let scratch = owner.map_or_else(|| self.store.scratch(), |it| self.store.scratch_for(it));
+        // This write must not wait for disk space, because other users' segments are queued behind
+        // it.
+        scratch.stop_waiting_for_room();
+        self.on_bulk(async move {
+            let mut writer = scratch.writer();
+            writer.write(&bytes).await?;
+            let blob = [writer.finish().await?];
+            let (mut stored, receipts) = scratch.persist(&blob, Durability::Output).await?;
+            Ok(StoredBlob { object: stored.remove(0), receipts, hold: Box::new(scratch) })
+        })
+        .await
+    }
+
+    async fn read(&self, blob: &Object, range: Range<u64>) -> Result<Bytes, BlobError> {
+        let (store, blob) = (self.store.clone(), blob.clone());
+        self.on_bulk(async move { store.read(&blob, range).await }).await
+    }
+}
+
+impl SegmentStore {
+    async fn on_bulk<T: Send + 'static>(
+        &self,
+        work: impl Future<Output = Result<T, StoreError>> + Send + 'static,
+    ) -> Result<T, BlobError> {
+        let outcome = self.bulk.spawn(work).await.map_err(StoreError::from).flatten();
+        outcome.map_err(|error| match error {
+            StoreError::Lost { .. } => BlobError::Lost,
+            StoreError::OverQuota(_) => BlobError::OverQuota,
+            other => BlobError::Unavailable(other.to_string()),
+        })
+    }
+}

@@ -1,0 +1,130 @@
+//! Gives shard replicas access to the store, the sandbox and the reuse store. Its main job is to
+//! validate a submit: the module must be valid, and every object that it names must be stored.
+
+mod archive;
+
+use std::{
+    sync::Arc,
+    time::{Duration, UNIX_EPOCH},
+};
+
+use kiln_ledger::Job;
+use kiln_protocol::{Misses, Submit};
+use kiln_sandbox::UserKey;
+use kiln_scheduler::user_id;
+use kiln_shard::{BlobStore, CachedCalls, HistorySettings, NotAdmitted, ResultStore};
+use kiln_store::Store;
+use kiln_types::{MAX_SHOWN_PATH_BYTES, NAMED_OBJECTS, Object, Payload, Refusal, Spec};
+
+use self::archive::SegmentStore;
+use crate::{
+    attempt::NodeContext,
+    hints::Profiles,
+    modules::{ModuleError, ModuleLoader},
+    reuse::{Explainer, ReusableResults},
+};
+
+/// The most that a submitted spec may weigh with its inline blobs, hints and labels, all of which
+/// go through the log. Arguments that are within their limit and have been stored weigh less.
+const MAX_SPEC_BYTES: u64 = 1 << 20;
+
+pub(crate) struct ShardBackend {
+    modules: ModuleLoader,
+    store: Store,
+    results: ReusableResults,
+    explainer: Arc<Explainer>,
+    profiles: Arc<Profiles>,
+    segments: SegmentStore,
+    history: HistorySettings,
+}
+
+#[async_trait::async_trait]
+impl kiln_shard::ShardServices for ShardBackend {
+    async fn admit(&self, user: &str, submit: &Submit) -> Result<Spec, NotAdmitted> {
+        let spec = self.spec(user, submit).await.map_err(|error| match error.into_refusal() {
+            Ok(refusal) => NotAdmitted::Refused(refusal),
+            Err(error) => {
+                tracing::warn!(job = %submit.job, %error, "cannot judge a submit yet");
+                NotAdmitted::Unavailable
+            }
+        })?;
+        spec.check(submit.allow).map_err(NotAdmitted::Refused)?;
+        Ok(spec)
+    }
+
+    fn results(&self) -> &dyn ResultStore {
+        &self.results
+    }
+
+    fn blobs(&self) -> &dyn BlobStore {
+        &self.segments
+    }
+
+    fn history(&self) -> HistorySettings {
+        self.history
+    }
+
+    fn remember_calls(&self, jobs: Vec<CachedCalls>) {
+        self.explainer.remember(jobs);
+    }
+
+    fn profile(&self, job: Arc<Job>) {
+        self.profiles.save(job);
+    }
+
+    async fn explain_misses(&self, calls: CachedCalls) -> Misses {
+        self.explainer.explain(calls).await
+    }
+
+    fn run_in_background(&self, work: Box<dyn FnOnce() + Send>) {
+        tokio::task::spawn_blocking(work);
+    }
+
+    fn wall_clock(&self) -> Duration {
+        UNIX_EPOCH.elapsed().unwrap_or_default()
+    }
+}
+
+impl ShardBackend {
+    pub(crate) fn new(context: &NodeContext, history: HistorySettings) -> Self {
+        let NodeContext { modules, store, kv, observations, profiles, bulk, .. } = context;
+        let explainer =
+            Explainer::new(kv.clone(), observations.clone(), modules.clone(), bulk.clone());
+        let results =
+            ReusableResults::new(kv.clone(), store.clone(), observations.clone(), bulk.clone());
+        let (modules, store, profiles) = (modules.clone(), store.clone(), profiles.clone());
+        let segments = SegmentStore { store: store.clone(), bulk: bulk.clone() };
+        Self { modules, store, results, explainer, profiles, segments, history }
+    }
+
+    async fn spec(&self, user: &str, submit: &Submit) -> Result<Spec, ModuleError> {
+        let Payload { value, objects, tasks } = &submit.args;
+        submit.args.check_size().map_err(ModuleError::Refused)?;
+        if !tasks.is_empty() {
+            return Err(ModuleError::Refused(Refusal::ForeignTask));
+        }
+        let module = submit.module.into();
+        let objects = futures::future::try_join_all(objects.iter().map(|it| self.locate(user, it)));
+        let (module, objects) = tokio::try_join!(self.locate(user, &module), objects)?;
+        let manifest = self.modules.manifest(UserKey(user_id(user)), &module).await?;
+        let args = Payload { value: value.clone(), objects, tasks: Vec::new() };
+        let spec = manifest.spec(&submit.entrypoint, module, args, submit.allow);
+        let mut spec = spec.map_err(ModuleError::Refused)?;
+        spec.nans = self.modules.sandbox.nans();
+        let shown = |path: &String| path[..path.floor_char_boundary(MAX_SHOWN_PATH_BYTES)].into();
+        spec.paths = submit.paths.iter().take(NAMED_OBJECTS).map(shown).collect();
+        submit.overrides.clone().apply(&mut spec.options);
+        match spec.size_bytes() as u64 {
+            ..=MAX_SPEC_BYTES => Ok(spec),
+            size_bytes => Err(ModuleError::Refused(Refusal::OversizedArguments { size_bytes })),
+        }
+    }
+
+    /// Looks `object` up in the catalog. The location that a client supplies is no proof that it is
+    /// durable.
+    async fn locate(&self, user: &str, object: &Object) -> Result<Object, ModuleError> {
+        let handle = object.handle;
+        let found = self.store.admit(user, object).await?;
+        found.ok_or(ModuleError::Refused(Refusal::UnknownObject { handle }))
+    }
+}

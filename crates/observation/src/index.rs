@@ -1,0 +1,298 @@
+//! Finds an earlier task whose result is valid for a spec, because everything that it observed is
+//! the same in the spec's arguments.
+//!
+//! One [identity](Spec::identity) may have millions of records, which ask thousands of different
+//! sets of questions. So they are indexed by what they observed, in three steps:
+//!
+//! 1. The identity leads to a few *selectors*, which are the first questions that its tasks ask.
+//! 2. The answers to a selector lead to a few *shapes*: one record for each set of questions.
+//! 3. The answers to a shape's questions lead to the task that got those same answers.
+//!
+//! Only the last step must be right, and its key is a hash of all the questions and all the answers.
+//! The index holds no results. It gives the reuse key of an equivalent task, and a result is stored
+//! under that key only if the ledger accepted it.
+//!
+//! The first two steps are written twice: once for the task's user, and once for everyone. A search
+//! tries its own user's entries first, so that other users' records cannot use up its time.
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::future::join_all;
+use kiln_types::{Spec, SpecHash};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+use crate::{
+    Checker, ObjectReader,
+    record::{Digest, EncodedSubtrie, MAX_DEPTH, ObservationRecord, Questions, digest_of, encode},
+};
+
+/// The latest shape is nearly always the right one, so it is tried alone. The rest are tried in
+/// groups of this size.
+const SHAPES_AT_ONCE: usize = 8;
+/// A search tries other users' shapes up to this total size. If its own user has none, it tries one
+/// of any size.
+const MAX_SHARED_BYTES: usize = 512 << 10;
+/// The largest value that is decoded. It is larger than any record that Kiln writes.
+const MAX_VALUE_BYTES: usize = 4 << 20;
+/// A larger record is not kept in a [`Match`].
+const MAX_KEPT_BYTES: usize = 128 << 10;
+const CHECKSUM_BYTES: usize = 16;
+
+/// A store in which each key has a small set of values. It may lose or damage any of them.
+#[async_trait]
+pub trait RecordIndex: Sync {
+    /// A reservation of memory, which is held for as long as a record is being worked on.
+    type Reservation: Send;
+
+    /// Waits until there is room to decode and check a record of this size.
+    async fn reserve(&self, size_bytes: usize) -> Self::Reservation;
+
+    /// The key's values, latest first.
+    async fn get(&self, key: Digest) -> Vec<Bytes>;
+}
+
+/// A value to put in an [`RecordIndex`]. It replaces the key's value that has the same id.
+#[derive(Clone, Debug)]
+#[allow(missing_docs, reason = "the type's comment covers them")]
+pub struct RecordIndexEntry {
+    pub key: Digest,
+    pub id: u64,
+    pub value: Bytes,
+}
+
+/// An earlier task whose result is good for a spec.
+#[derive(Clone, Debug)]
+pub struct Match {
+    /// The earlier task's [reuse key](Spec::reuse_key).
+    pub key: SpecHash,
+    /// What the spec's own task would observe if it ran, unless that record is too large to keep in
+    /// memory.
+    pub record: Option<ObservationRecord>,
+    /// The reuse key under which a record with those questions is stored.
+    pub shape: SpecHash,
+}
+
+#[derive(Clone, Copy, Serialize)]
+enum IndexKey<'a> {
+    /// Maps a task's reuse key to its record.
+    Record(SpecHash),
+    /// Maps an identity to its selectors.
+    Selectors(Scope<'a>, SpecHash),
+    /// Maps an identity and a selector's fingerprint to shapes.
+    Shapes(Scope<'a>, SpecHash, Digest),
+    /// Maps an identity and a record's fingerprint to a task's reuse key.
+    Task(SpecHash, Digest),
+}
+
+/// Whose records a key leads to.
+#[derive(Clone, Copy, Serialize)]
+enum Scope<'a> {
+    User(&'a str),
+    Shared,
+}
+
+/// Points to one record that asks a particular set of questions.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct ShapeRef {
+    key: SpecHash,
+    size_bytes: usize,
+}
+
+/// What to put in the index for a task of `user`'s that succeeded, and was not tainted.
+pub fn entries(
+    user: &str,
+    spec: &Spec,
+    record: &ObservationRecord,
+    selector: &ObservationRecord,
+) -> Vec<RecordIndexEntry> {
+    let exact = spec.reuse_key();
+    let identity = spec.identity();
+    let mut entries = vec![IndexKey::Record(exact).entry(0, record)];
+    let args = record.args.open().unwrap_or_default().children;
+    // A task that observed all its arguments whole can match only by its reuse key, so it needs no
+    // other entries.
+    if !args.iter().all(|arg| arg.asked.has(Questions::WHOLE)) {
+        entries.push(IndexKey::Task(identity, record.fingerprint()).entry(0, &exact));
+        let id = shape_id(record);
+        let shape = ShapeRef { key: exact, size_bytes: record.args.size_bytes() };
+        for scope in [Scope::User(user), Scope::Shared] {
+            entries
+                .push(IndexKey::Shapes(scope, identity, selector.fingerprint()).entry(id, &shape));
+            entries.push(IndexKey::Selectors(scope, identity).entry(shape_id(selector), selector));
+        }
+    }
+    entries
+}
+
+/// The record of the task with this reuse key, and the memory reservation to hold while working on
+/// it.
+pub async fn record_of<I: RecordIndex>(
+    index: &I,
+    key: SpecHash,
+) -> Option<(ObservationRecord, I::Reservation)> {
+    IndexKey::Record(key).get(index).await.pop()?.open(index).await
+}
+
+/// Looks for the spec's own record, and failing that for an equivalent task's.
+pub async fn find<O: ObjectReader>(
+    user: &str,
+    spec: &Spec,
+    index: &impl RecordIndex,
+    checker: &Checker<O>,
+) -> Option<Match> {
+    let exact = spec.reuse_key();
+    let identity = spec.identity();
+    let (mut own, users, shared) = futures::join!(
+        IndexKey::Record(exact).get(index),
+        IndexKey::Selectors(Scope::User(user), identity).get(index),
+        IndexKey::Selectors(Scope::Shared, identity).get(index),
+    );
+    if let Some(own) = own.pop() {
+        let record = (own.size_bytes <= MAX_KEPT_BYTES).then(|| own.decode()).flatten();
+        return Some(Match { key: exact, record, shape: exact });
+    }
+    let search = IndexSearch { spec, identity, index, checker };
+    let mut tried = Vec::new();
+    for selector in users {
+        let shapes = search.shapes(Scope::User(user), selector).await;
+        if let Some(found) = search.try_shapes(&shapes).await {
+            return Some(found);
+        }
+        tried.extend(shapes.iter().map(|shape| shape.key));
+    }
+    let mut shared_bytes = 0;
+    for selector in shared {
+        let mut shapes = search.shapes(Scope::Shared, selector).await;
+        // Try small shapes first. The sort is stable, so shapes of similar size stay latest first.
+        shapes.sort_by_key(|shape| shape.size_bytes.max(1).ilog(4));
+        shapes.retain(|shape| !tried.contains(&shape.key));
+        shapes.retain(|shape| {
+            let is_first = shared_bytes == 0 && tried.is_empty();
+            shared_bytes = shape.size_bytes.saturating_add(shared_bytes);
+            is_first || shared_bytes <= MAX_SHARED_BYTES
+        });
+        if let Some(found) = search.try_shapes(&shapes).await {
+            return Some(found);
+        }
+    }
+    None
+}
+
+struct IndexSearch<'a, I, O> {
+    spec: &'a Spec,
+    identity: SpecHash,
+    index: &'a I,
+    checker: &'a Checker<O>,
+}
+
+impl<I: RecordIndex, O: ObjectReader> IndexSearch<'_, I, O> {
+    /// The shapes of the tasks that got the same answers to a selector as the spec does.
+    async fn shapes(&self, scope: Scope<'_>, selector: StoredValue) -> Vec<ShapeRef> {
+        let Some(answers) = self.answer(selector).await else { return Vec::new() };
+        IndexKey::Shapes(scope, self.identity, answers).decoded(self.index).await
+    }
+
+    /// The fingerprint of a selector's questions, with the spec's answers.
+    async fn answer(&self, selector: StoredValue) -> Option<Digest> {
+        let (selector, _reservation) = selector.open(self.index).await?;
+        Some(self.replay(&selector).await?.fingerprint())
+    }
+
+    async fn try_shapes(&self, shapes: &[ShapeRef]) -> Option<Match> {
+        let (latest, older) = shapes.split_at(shapes.len().min(1));
+        for shapes in std::iter::once(latest).chain(older.chunks(SHAPES_AT_ONCE)) {
+            let tries: Vec<_> = shapes.iter().map(|shape| self.try_shape(shape.key)).collect();
+            if let Some(found) = join_all(tries).await.into_iter().flatten().next() {
+                return Some(found);
+            }
+        }
+        None
+    }
+
+    async fn try_shape(&self, shape: SpecHash) -> Option<Match> {
+        let (earlier, _reservation) = record_of(self.index, shape).await?;
+        let record = self.replay(&earlier).await?;
+        let key = match record.fingerprint() {
+            answers if answers == earlier.fingerprint() => shape,
+            answers => IndexKey::Task(self.identity, answers).decoded(self.index).await.pop()?,
+        };
+        let record = (record.args.size_bytes() <= MAX_KEPT_BYTES).then_some(record);
+        Some(Match { key, record, shape })
+    }
+
+    async fn replay(&self, record: &ObservationRecord) -> Option<ObservationRecord> {
+        self.checker
+            .replay(record, self.spec.args.objects.iter().cloned().enumerate().collect())
+            .await
+            .ok()
+    }
+}
+
+impl IndexKey<'_> {
+    fn hash(self) -> Digest {
+        blake3::derive_key("kiln 2027-01 observation index", &encode(&self))
+    }
+
+    /// Encodes a value for this key. The checksum covers the key too, so a value that turns up
+    /// under another key is rejected.
+    fn entry(self, id: u64, value: &impl Serialize) -> RecordIndexEntry {
+        let key = self.hash();
+        let mut value = lz4_flex::compress_prepend_size(&encode(value));
+        value.extend_from_slice(&checksum(&key, &value));
+        RecordIndexEntry { key, id, value: value.into() }
+    }
+
+    /// The values that are intact.
+    async fn get(self, index: &impl RecordIndex) -> Vec<StoredValue> {
+        let key = self.hash();
+        index.get(key).await.iter().filter_map(|stored| StoredValue::verify(&key, stored)).collect()
+    }
+
+    async fn decoded<T: DeserializeOwned>(self, index: &impl RecordIndex) -> Vec<T> {
+        self.get(index).await.iter().filter_map(StoredValue::decode).collect()
+    }
+}
+
+/// A value that has passed its checksum.
+struct StoredValue {
+    compressed: Bytes,
+    size_bytes: usize,
+}
+
+impl StoredValue {
+    fn verify(key: &Digest, stored: &Bytes) -> Option<Self> {
+        let (value, _) =
+            stored.split_last_chunk().filter(|(it, sum)| **sum == checksum(key, it))?;
+        let sized = lz4_flex::block::uncompressed_size(value).ok();
+        let (size_bytes, compressed) = sized.filter(|it| it.0 <= MAX_VALUE_BYTES)?;
+        Some(Self { compressed: stored.slice_ref(compressed), size_bytes })
+    }
+
+    async fn open<I: RecordIndex>(self, index: &I) -> Option<(ObservationRecord, I::Reservation)> {
+        let reservation = index.reserve(self.size_bytes).await;
+        Some((self.decode()?, reservation))
+    }
+
+    fn decode<T: DeserializeOwned>(&self) -> Option<T> {
+        postcard::from_bytes(&lz4_flex::decompress(&self.compressed, self.size_bytes).ok()?).ok()
+    }
+}
+
+fn checksum(key: &Digest, value: &[u8]) -> [u8; CHECKSUM_BYTES] {
+    let hash = blake3::keyed_hash(key, value);
+    std::array::from_fn(|index| hash.as_bytes()[index])
+}
+
+/// A hash of a record's questions, which ignores their answers.
+pub(crate) fn shape_id(record: &ObservationRecord) -> u64 {
+    fn questions(body: &EncodedSubtrie, depth: usize) -> Digest {
+        let contents = body.open().filter(|_| depth <= MAX_DEPTH).unwrap_or_default();
+        let parts: Vec<_> = contents.parts.iter().map(|(part, _)| part).collect();
+        let children = contents.children.iter().map(|child| {
+            (child.name, child.asked, child.body.as_ref().map(|body| questions(body, depth + 1)))
+        });
+        digest_of(&(parts, children.collect::<Vec<_>>()))
+    }
+    let digest = questions(&record.args, 0);
+    u64::from_le_bytes(std::array::from_fn(|index| digest[index]))
+}

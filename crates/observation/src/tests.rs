@@ -1,0 +1,97 @@
+//! What other users have put in the index costs a search little.
+
+use std::{
+    collections::HashMap,
+    sync::atomic::{AtomicUsize, Ordering::Relaxed},
+};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::executor::block_on;
+use kiln_types::{Caps, Entrypoint, ObjectKind, Options, Payload, Spec};
+
+use crate::{
+    Checker, Digest, RecordIndex, RecordIndexEntry, Recorder, entries, find,
+    fuzz::{Versions, object},
+};
+
+#[derive(Default)]
+struct MeteredIndex {
+    values: HashMap<Digest, Vec<(u64, Bytes)>>,
+    opened_bytes: AtomicUsize,
+}
+
+#[async_trait]
+impl RecordIndex for MeteredIndex {
+    type Reservation = ();
+
+    async fn reserve(&self, size_bytes: usize) {
+        self.opened_bytes.fetch_add(size_bytes, Relaxed);
+    }
+
+    async fn get(&self, key: Digest) -> Vec<Bytes> {
+        self.values.get(&key).into_iter().flatten().map(|(_, value)| value.clone()).collect()
+    }
+}
+
+fn spec(version: u8) -> Spec {
+    let args = Payload { objects: vec![object(ObjectKind::Tree, version)], ..Payload::default() };
+    Entrypoint {
+        name: String::new(),
+        params: Vec::new(),
+        caps: Caps::default(),
+        grants: Caps::default(),
+        options: Options::default(),
+    }
+    .spec(object(ObjectKind::Blob, 0), args)
+}
+
+impl MeteredIndex {
+    /// Adds a task that did not find these names in its tree.
+    fn add(&mut self, user: &str, version: u8, names: impl IntoIterator<Item = String>) {
+        let spec = spec(version);
+        let mut recorder = Recorder::new(&spec.args.objects, true);
+        for name in names {
+            let row = recorder.add_child(0, &name, None);
+            recorder.observe_entry(row);
+        }
+        let record = recorder.record();
+        for RecordIndexEntry { key, id, value } in
+            entries(user, &spec, &record, &recorder.selector(&record))
+        {
+            let values = self.values.entry(key).or_default();
+            values.retain(|(other, _)| *other != id);
+            values.insert(0, (id, value));
+        }
+    }
+
+    /// Adds tasks that match no search, since every tree has a `file`.
+    fn flood(&mut self, versions: std::ops::Range<u8>, name_count: usize) {
+        for version in versions {
+            let names = (0..name_count).map(|number| format!("{version}-{number}"));
+            self.add("mallory", version, names.chain(["file".into()]));
+        }
+    }
+
+    /// Whether `user` finds a result for a new tree, and how many bytes of records that took.
+    fn search(&self, user: &str) -> (bool, usize) {
+        let found = block_on(find(user, &spec(255), self, &Checker::new(Versions)));
+        (found.is_some(), self.opened_bytes.swap(0, Relaxed))
+    }
+}
+
+#[test]
+fn a_flood_of_shapes_costs_a_user_with_records_nothing_and_any_other_a_bounded_amount() {
+    let mut index = MeteredIndex::default();
+    index.add("ada", 0, ["missing".into()]);
+    let alone = index.search("ada");
+    assert_eq!(index.search("bob"), alone);
+    index.flood(1..21, 5_000);
+    assert_eq!([index.search("ada"), index.search("bob")], [(true, alone.1); 2]);
+    index.flood(21..41, 0);
+    assert_eq!(index.search("ada"), alone);
+
+    let mut index = MeteredIndex::default();
+    index.flood(1..21, 5_000);
+    assert!(matches!(index.search("bob"), (false, ..600_000)));
+}

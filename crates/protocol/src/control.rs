@@ -1,0 +1,69 @@
+//! A session's second connection, which carries only what has a deadline: leases and stops.
+//!
+//! Specs and results can take megabytes, and whatever shares their connection waits behind them, in
+//! the kernel's buffers if not in ours. Nothing here is larger than a few dozen bytes.
+//!
+//! It is ordered in both directions, and promise 4 relies on that. A [`ControlOrder::Grant`] always
+//! follows the [`ControlOrder::Stop`]s that were issued before it, so a node has seen its stops
+//! before its permit is renewed. It has no order with respect to the
+//! [`SessionStream`](crate::session::SessionStream).
+
+use std::time::Duration;
+
+use kiln_net::{Access, Stream};
+use kiln_types::{AttemptId, JobId, ShardId};
+use serde::{Deserialize, Serialize};
+
+use crate::session::{FairShareRank, LoadReport, SessionId};
+
+/// The stream. Each frame carries a batch.
+pub struct ControlStream;
+
+impl Stream for ControlStream {
+    const METHOD: &'static str = "shard.control";
+    const ACCESS: Access = Access::Node;
+    type Up = Vec<ControlRequest>;
+    type Down = Vec<ControlOrder>;
+}
+
+/// From a node to a leader.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each variant's comment covers its fields")]
+pub enum ControlRequest {
+    /// Comes first, and says which session this connection belongs to.
+    Attach { shard: ShardId, session: SessionId },
+    /// Asks for a grant. `sent` is the node's own clock, which the leader only echoes.
+    Renew { sent: Duration, frames: Frames },
+    /// Answers [`ControlOrder::Confirm`]: no attempt that was stopped before it will start.
+    Confirmed(u64),
+    /// A load report that is not urgent. It shares a frame with a renewal.
+    Load(LoadReport),
+}
+
+/// How many frames one end has sent and received on the session's data connection. By comparing
+/// both ends' counts, a leader can tell that the data connection is stuck while the control
+/// connection works.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Frames {
+    /// Queued for the other end.
+    pub sent: u64,
+    /// Received from the other end.
+    pub received: u64,
+}
+
+/// From a leader to a node.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each variant's comment covers its fields")]
+pub enum ControlOrder {
+    /// Renews the permit and the lease, counting from `sent`. The larger the roster, the more slowly
+    /// the node must search for the next leader.
+    Grant { sent: Duration, roster_size: u32 },
+    /// The attempt is fenced, so it must stop or never start. This may arrive before the attempt's
+    /// start does. `starts_sent` counts the starts sent so far in this session, so the node knows
+    /// how long to remember the stop.
+    Stop { attempt: AttemptId, starts_sent: u64 },
+    /// Asks the node to echo this number, once it has taken in all the stops before.
+    Confirm(u64),
+    /// Updates a job's fair-share rank.
+    ShareRank(JobId, FairShareRank),
+}

@@ -1,0 +1,131 @@
+//! Attempt events: what a running attempt asks the ledger to record, such as a spawn or its result.
+//!
+//! A node sends these to the job's leader, which writes them to the shard's log unchanged. So they are
+//! part of the disk format as well as the wire format.
+
+use std::sync::Arc;
+
+use kiln_types::{
+    AttemptId, Hint, Near, Object, Outcome, Phases, Publication, Receipt, Span, Spec, SpecHash,
+    TaskId, WriterId,
+};
+use serde::{Deserialize, Serialize};
+
+/// One action of one attempt.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AttemptEvent {
+    /// The attempt that acts. The ledger ignores the event unless this attempt is live.
+    pub attempt: AttemptId,
+    /// What it does.
+    pub action: Action,
+}
+
+/// What an attempt can do. `Ledger::apply_event` in `ledger/attempts.rs` applies each one.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Action {
+    /// Makes a child, or reattaches to it if an earlier attempt made it.
+    Spawn(Spawn),
+    /// Cancels one of its children.
+    Cancel(TaskId),
+    /// Ends the task.
+    Finish(AttemptReport),
+    /// Gives up the attempt, to free its memory, until something that it waits for ends.
+    Park {
+        /// How many of its children the attempt has not seen end.
+        open_children: u32,
+        /// The other tasks that it waits for.
+        others: Vec<TaskId>,
+    },
+    /// Gives up the attempt to free its memory. The next will wait until it can have as much.
+    Evict {
+        /// How much memory its guest was using.
+        memory_bytes: u64,
+    },
+    /// Gives up the attempt. The task waits for another.
+    Release,
+    /// Gives up the attempt because it could not find some data. The ledger counts these, so that
+    /// the loss is reported only after several.
+    DataNotFound,
+}
+
+/// A child to make.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Spawn {
+    /// From [`TaskId::child`].
+    pub child: TaskId,
+    /// What it runs.
+    pub spec: Arc<Spec>,
+    /// The nodes that hold its inputs.
+    pub near: Vec<Near>,
+    /// Predictions about it from an earlier job.
+    pub hint: Hint,
+    /// The reuse key of an earlier task whose result is valid for the child, because everything
+    /// that the earlier task observed is the same in the child's arguments. It is not part of the
+    /// spec, because a guest must not be able to set it.
+    pub equivalent: Option<SpecHash>,
+    /// Proof that the objects which this attempt wrote for the spec are on two nodes.
+    pub receipts: Vec<Receipt>,
+    /// How long before this spawn the parent was last woken by the end of another task.
+    pub awake: Option<Span>,
+}
+
+impl Spawn {
+    /// A child with no hints, whose arguments are durable already.
+    pub fn of(child: TaskId, spec: Arc<Spec>) -> Self {
+        Self {
+            child,
+            spec,
+            near: Vec::new(),
+            hint: Hint::default(),
+            equivalent: None,
+            receipts: Vec::new(),
+            awake: None,
+        }
+    }
+}
+
+/// An attempt's result, with its published names, log and timings.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AttemptReport {
+    /// Its result.
+    pub outcome: Outcome,
+    /// Whether it met a refusal, a store error, a fired timeout or a tainted task's outcome.
+    pub is_tainted: bool,
+    /// The names that it staged.
+    pub published: Vec<Publication>,
+    /// Its log lines, if it wrote any.
+    pub log: Option<Object>,
+    /// Proof that the objects in the outcome, the published names and the log are on two nodes.
+    pub receipts: Vec<Receipt>,
+    /// The common prefix of the ids of the packs that it wrote, if its result may be in any of
+    /// them.
+    pub writer: Option<WriterId>,
+    /// Where its time went.
+    pub phases: Phases,
+    /// How long before this report the attempt was last woken by the end of another task. The
+    /// critical path is worked out from these times.
+    pub awake: Option<Span>,
+}
+
+impl AttemptReport {
+    /// Roughly what it takes up in memory.
+    pub fn size_bytes(&self) -> usize {
+        self.outcome.size_bytes()
+            + self.published.iter().map(Publication::size_bytes).sum::<usize>()
+    }
+}
+
+impl From<Outcome> for AttemptReport {
+    fn from(outcome: Outcome) -> Self {
+        Self {
+            outcome,
+            is_tainted: false,
+            writer: None,
+            published: Vec::new(),
+            log: None,
+            receipts: Vec::new(),
+            phases: Phases::default(),
+            awake: None,
+        }
+    }
+}

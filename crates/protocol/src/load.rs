@@ -1,0 +1,74 @@
+//! What a leader and a node tell each other so that they share slots the same way.
+
+use serde::{Deserialize, Serialize};
+
+/// A job's place in the fair-share order, as its shard's leader last computed it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FairShareRank {
+    /// Its user's priority. A higher one always comes first.
+    pub priority: i32,
+    /// The slots that its user has in the whole cluster, in thousandths, divided by its weight.
+    pub user_load: u64,
+    /// The slots that the job has.
+    pub job_load: u32,
+    /// A hash of its user's name.
+    pub user: u64,
+    /// Whether the job may take a slot from a heavier one: chiefly, if it is within its fair share.
+    pub entitled: bool,
+    /// Whether its user is within their share, and has only a small part of the farm.
+    pub is_modest: bool,
+}
+
+impl FairShareRank {
+    /// Orders jobs from the first that should get a slot to the first that should lose one.
+    pub fn sort_key(&self) -> impl Ord + use<> {
+        (std::cmp::Reverse(self.priority), self.user_load, self.job_load)
+    }
+
+    /// Like [`Self::sort_key`], but loads within a factor of two compare as equal. Different nodes'
+    /// figures for one job are of different ages, so finer differences mean nothing.
+    pub fn rough_sort_key(&self) -> impl Ord + use<> {
+        let (user_load, job_load) = (self.user_load.checked_ilog2(), self.job_load.checked_ilog2());
+        (std::cmp::Reverse(self.priority), user_load, job_load)
+    }
+
+    /// Whether a task of this job may suspend one of `other`.
+    pub fn preempts(&self, other: &Self) -> bool {
+        let is_lighter = match self.user == other.user {
+            true => self.job_load < other.job_load,
+            false => self.sort_key() < other.sort_key(),
+        };
+        self.entitled && is_lighter
+    }
+}
+
+/// How much more work a node wants, from all shards together.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeLoad {
+    /// How many of this leader's starts the node had received when it computed the figures below.
+    pub starts_seen: u64,
+    /// Its slots, less the attempts that hold or want one. Negative when some are queued.
+    pub free: i32,
+    /// How many attempts it will queue beyond its slots, to hide the round trip and to prefetch
+    /// their inputs.
+    pub ahead: u32,
+    /// The job that it would preempt first, and how many slots that job could give up.
+    pub heaviest: Option<(FairShareRank, u32)>,
+}
+
+impl NodeLoad {
+    /// Whether the leader must be told the current load, `now`, at once. The leader last heard
+    /// `self`, and adjusts it for the starts that it has sent since. If that leads to the same
+    /// placements as `now` would, the report can wait for the next renewal.
+    pub fn is_outdated_by(&self, now: &Self) -> bool {
+        let unreported = now.starts_seen - self.starts_seen;
+        let victim = |load: &Self, unreported| {
+            load.heaviest
+                .filter(|&(_, slots)| u64::from(slots) > unreported)
+                .map(|(job, _)| job.user)
+        };
+        i64::from(self.free) - unreported as i64 != i64::from(now.free)
+            || self.ahead != now.ahead
+            || now.free <= 0 && victim(self, unreported) != victim(now, 0)
+    }
+}

@@ -1,0 +1,361 @@
+//! The nodes that a leader can give work to, and how much room each has.
+
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+    time::{Duration, Instant},
+};
+
+use kiln_protocol::session::{FairShareRank, NodeLoad};
+use kiln_types::{NodeId, NodeInfo, NodeRef};
+
+use crate::{Needs, WaitingTask};
+
+/// How many nodes are compared to find the best one to preempt on.
+const PREEMPT_CHOICES: usize = 32;
+/// The time constant of [`Farm::mean_queues`].
+const QUEUES_AVERAGED_OVER: Duration = Duration::from_secs(1);
+
+/// The nodes that have a session.
+pub(crate) struct Farm {
+    nodes: BTreeMap<NodeId, FarmNode>,
+    /// The nodes that have a free slot, in increasing order of free slots.
+    by_free: BTreeSet<RoomKey>,
+    /// The nodes that would accept a task, to run or to queue, in increasing order of how many.
+    by_credit: BTreeSet<RoomKey>,
+    /// Nodes that have gained a free slot, or have gone, since [`Self::take_freed`].
+    freed: BTreeSet<NodeId>,
+    slow: BTreeSet<NodeId>,
+    restricted: BTreeMap<NodeId, Restriction>,
+    slots: u64,
+    free_slots: u64,
+    /// The sum of [`FarmNode::queue`].
+    queues: u64,
+    /// A moving average of `queues`, and when it was last brought up to date.
+    mean_queues: f64,
+    averaged_at: Option<Instant>,
+    salt: u64,
+    last_preempted: NodeId,
+}
+
+/// How far a quarantined node is kept from work.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Restriction {
+    /// It gets only the tasks that no other node could run.
+    LastResort,
+    /// It gets none.
+    Barred,
+}
+
+/// Orders nodes by how much room they have. The second field breaks ties differently in each shard.
+type RoomKey = (i64, u64, NodeId);
+
+struct FarmNode {
+    info: NodeInfo,
+    load: NodeLoad,
+    /// How many tasks have been placed here whose assignment has not committed.
+    reserved: u64,
+    starts_sent: u64,
+}
+
+impl FarmNode {
+    /// Tasks that are on their way, and that its last report did not count.
+    fn unreported(&self) -> i64 {
+        (self.reserved + self.starts_sent.saturating_sub(self.load.starts_seen)) as i64
+    }
+
+    fn free(&self) -> i64 {
+        i64::from(self.load.free) - self.unreported()
+    }
+
+    /// How many more tasks it would accept, counting its queue as well as its slots.
+    fn credit(&self) -> i64 {
+        self.free() + i64::from(self.load.ahead)
+    }
+
+    /// The part of its queue that counts as capacity when fair shares are computed.
+    fn queue(&self) -> u64 {
+        self.load.ahead.min(self.info.slots).into()
+    }
+
+    fn suits(&self, needs: &Needs) -> bool {
+        self.info.suits(&needs.labels, needs.memory_bytes)
+    }
+}
+
+impl Farm {
+    pub(crate) fn new(salt: u64) -> Self {
+        Self {
+            nodes: BTreeMap::new(),
+            by_free: BTreeSet::new(),
+            by_credit: BTreeSet::new(),
+            freed: BTreeSet::new(),
+            slow: BTreeSet::new(),
+            restricted: BTreeMap::new(),
+            slots: 0,
+            free_slots: 0,
+            queues: 0,
+            mean_queues: 0.0,
+            averaged_at: None,
+            salt,
+            last_preempted: NodeId([0; 8]),
+        }
+    }
+
+    /// Adds a node whose session has just begun. It has no room until it reports.
+    pub(crate) fn add(&mut self, info: NodeInfo) {
+        self.remove(info.node.id);
+        self.slots += u64::from(info.slots);
+        let node = FarmNode { info, load: NodeLoad::default(), reserved: 0, starts_sent: 0 };
+        self.nodes.insert(node.info.node.id, node);
+    }
+
+    /// Forgets a node whose session is over.
+    pub(crate) fn remove(&mut self, id: NodeId) {
+        self.report(id, NodeLoad::default());
+        self.freed.insert(id);
+        self.restricted.remove(&id);
+        self.slots -= self.nodes.remove(&id).map_or(0, |node| u64::from(node.info.slots));
+    }
+
+    /// Records a node's latest load report.
+    pub(crate) fn report(&mut self, id: NodeId, load: NodeLoad) {
+        self.update(id, |node| node.load = load);
+    }
+
+    /// Releases one reservation, once its assignment has committed or been refused.
+    pub(crate) fn release_reservation(&mut self, id: NodeId) {
+        self.update(id, |node| node.reserved = node.reserved.saturating_sub(1));
+    }
+
+    /// An attempt has been sent to the node.
+    pub(crate) fn sent(&mut self, id: NodeId) {
+        self.update(id, |node| node.starts_sent += 1);
+    }
+
+    /// Names the nodes whose tasks take far longer than others'. If many do, it is the work that
+    /// differs and not the nodes, and none is taken to be slow.
+    pub(crate) fn set_slow(&mut self, slow: BTreeSet<NodeId>) {
+        self.slow = if slow.len() * 3 <= self.nodes.len() { slow } else { BTreeSet::new() };
+    }
+
+    /// Whether the node is kept from work that someone is waiting for.
+    pub(crate) fn is_slow(&self, id: NodeId) -> bool {
+        self.slow.contains(&id)
+    }
+
+    /// Keeps work from a node until its session ends, or with `None` stops doing so.
+    pub(crate) fn restrict(&mut self, id: NodeId, restriction: Option<Restriction>) {
+        match restriction.filter(|_| self.nodes.contains_key(&id)) {
+            Some(restriction) => self.restricted.insert(id, restriction),
+            None => self.restricted.remove(&id),
+        };
+    }
+
+    /// The restriction in force on a node. When most nodes are a last resort, the trouble is not
+    /// their own and the rest could not carry the load, so they are used as usual.
+    pub(crate) fn restriction(&self, id: NodeId) -> Option<Restriction> {
+        let are_few = self.restricted.len() * 2 <= self.nodes.len();
+        self.restricted.get(&id).copied().filter(|&it| are_few || it == Restriction::Barred)
+    }
+
+    /// Whether the node's restriction, if it has one, lets it run a task with these needs.
+    pub(crate) fn allows(&self, id: NodeId, needs: &Needs) -> bool {
+        self.allows_if(id, || self.needs_last_resort(needs))
+    }
+
+    fn allows_if(&self, id: NodeId, needs_last_resort: impl FnOnce() -> bool) -> bool {
+        self.restriction(id).is_none_or(|it| it == Restriction::LastResort && needs_last_resort())
+    }
+
+    fn needs_last_resort(&self, needs: &Needs) -> bool {
+        let is_usable =
+            |(&id, node): (_, &FarmNode)| node.suits(needs) && self.restriction(id).is_none();
+        !self.restricted.is_empty() && !self.nodes.iter().any(is_usable)
+    }
+
+    /// Whether a slow node has a free slot, and could run a task with these needs.
+    pub(crate) fn has_idle_slow_node_for(&self, needs: &Needs) -> bool {
+        let mut slow = self.slow.iter().filter_map(|id| self.nodes.get(id));
+        slow.any(|it| it.free() > 0 && it.suits(needs) && self.allows(it.info.node.id, needs))
+    }
+
+    /// Whether the node is in service, and neither slow nor restricted.
+    pub(crate) fn is_healthy(&self, id: NodeId) -> bool {
+        self.nodes.contains_key(&id) && !self.is_slow(id) && self.restriction(id).is_none()
+    }
+
+    /// The slots of all nodes together.
+    pub(crate) fn slots(&self) -> u64 {
+        self.slots
+    }
+
+    pub(crate) fn slots_in_use(&self) -> u64 {
+        self.slots.saturating_sub(self.free_slots)
+    }
+
+    pub(crate) fn free_and_total_slots(&self, id: NodeId) -> Option<(usize, usize)> {
+        self.nodes.get(&id).map(|node| (node.free().max(0) as usize, node.info.slots as usize))
+    }
+
+    /// The capacity that fair shares divide: slots plus queues. Users' counts include tasks that
+    /// are queued on nodes, so this must too.
+    ///
+    /// Queues count by their average. When long tasks end together, nodes offer queues for just the
+    /// moment in which the next tasks are placed. A user who was entitled to a part of those would
+    /// take it in slots, by preemption, and keep them for as long as the tasks run.
+    pub(crate) fn capacity(&self) -> u64 {
+        self.slots + self.mean_queues.round() as u64
+    }
+
+    /// Brings [`Self::capacity`] up to date.
+    pub(crate) fn tick(&mut self, now: Instant) {
+        let elapsed = now - self.averaged_at.replace(now).unwrap_or(now);
+        let weight = 1.0 - (-elapsed.div_duration_f64(QUEUES_AVERAGED_OVER)).exp();
+        self.mean_queues += weight * (self.queues as f64 - self.mean_queues);
+    }
+
+    /// Whether any node has a slot that nothing wants.
+    pub(crate) fn has_free_slot(&self) -> bool {
+        !self.by_free.is_empty()
+    }
+
+    /// Holds a free slot on a node that `is_wanted`, until [`Self::release_reservation`].
+    pub(crate) fn reserve_free(
+        &mut self,
+        needs: &Needs,
+        is_wanted: impl Fn(NodeId) -> bool,
+    ) -> Option<NodeRef> {
+        let mut roomiest = self.by_free.iter().rev().map(|&(.., id)| id);
+        let fits = |id| self.restriction(id).is_none() && self.nodes[&id].suits(needs);
+        let id = roomiest.find(|&id| is_wanted(id) && fits(id))?;
+        self.hold(id)
+    }
+
+    /// Reserves a place on this node even if it is full, until [`Self::release_reservation`]. It fails if the
+    /// node already has as many attempts queued as it has slots.
+    pub(crate) fn reserve_busy(&mut self, id: NodeId, needs: &Needs) -> Option<NodeRef> {
+        let node = self.nodes.get(&id)?;
+        let takes_it = node.suits(needs) && node.free() + i64::from(node.info.slots) > 0;
+        (takes_it && self.allows(id, needs)).then(|| self.hold(id))?
+    }
+
+    /// Whether some usable node holds the task's inputs, and every such node is full.
+    pub(crate) fn is_full_near(&self, task: &WaitingTask) -> bool {
+        let healthy = task.near.iter().filter(|near| self.is_healthy(near.node));
+        let nodes = healthy.map(|near| &self.nodes[&near.node]).filter(|it| it.suits(&task.needs));
+        nodes.map(FarmNode::free).max().is_some_and(|free| free <= 0)
+    }
+
+    /// Returns each node that has gained free slots since the last call, with how many delayed
+    /// tasks may be woken for it. If the node has gone, all of them may.
+    pub(crate) fn take_freed(&mut self) -> impl Iterator<Item = (NodeId, usize)> {
+        let count = |node: &FarmNode| node.free().max(0) as usize;
+        let freed = std::mem::take(&mut self.freed).into_iter();
+        freed.map(move |id| (id, self.nodes.get(&id).map_or(usize::MAX, count)))
+    }
+
+    pub(crate) fn has_room(&self) -> bool {
+        !self.by_credit.is_empty()
+    }
+
+    /// Finds the node that would start the task soonest, and holds room there. A free slot anywhere
+    /// beats a queue beside the data: a fetch is short, and the wait for a slot has no bound.
+    ///
+    /// A slow node gets the task only if `tolerates_slow_node` is set, or if no other node could ever run
+    /// it.
+    pub(crate) fn reserve(
+        &mut self,
+        waiting: &WaitingTask,
+        share_rank: &FairShareRank,
+        tolerates_slow_node: bool,
+    ) -> Option<NodeRef> {
+        let needs_last_resort = self.needs_last_resort(&waiting.needs);
+        let may_run = |node: &FarmNode| {
+            node.suits(&waiting.needs) && self.allows_if(node.info.node.id, || needs_last_resort)
+        };
+        let is_healthy = |node: &FarmNode| !self.is_slow(node.info.node.id);
+        let healthy_fit = |node: &FarmNode| may_run(node) && is_healthy(node);
+        let avoids_slow =
+            !tolerates_slow_node && !self.slow.is_empty() && self.nodes.values().any(healthy_fit);
+        let fits = |node: &FarmNode| may_run(node) && (!avoids_slow || is_healthy(node));
+        let free_besides = |avoided| {
+            let is_wanted = |node: &FarmNode| Some(node.info.node.id) != avoided;
+            self.best(waiting, &self.by_free, |it| it.free() > 0 && fits(it) && is_wanted(it))
+        };
+        let last_resort = || waiting.avoided.and_then(|_| free_besides(None));
+        if let Some(id) = free_besides(waiting.avoided).or_else(last_resort) {
+            return self.hold(id);
+        }
+        if let Some(id) = self.preemptible(share_rank, fits) {
+            self.last_preempted = id;
+            return self.hold(id);
+        }
+        self.hold(self.best(waiting, &self.by_credit, |it| it.credit() > 0 && fits(it))?)
+    }
+
+    fn hold(&mut self, id: NodeId) -> Option<NodeRef> {
+        self.update(id, |node| node.reserved += 1);
+        Some(self.nodes.get(&id)?.info.node)
+    }
+
+    fn best(
+        &self,
+        task: &WaitingTask,
+        by: &BTreeSet<RoomKey>,
+        fits: impl Fn(&FarmNode) -> bool,
+    ) -> Option<NodeId> {
+        let roomiest = by.iter().rev().map(|(.., id)| id);
+        let near = task.near.iter().map(|near| &near.node);
+        near.chain(roomiest).copied().find(|id| self.nodes.get(id).is_some_and(&fits))
+    }
+
+    /// Chooses a node on which a task of this rank may preempt another. Successive calls start at
+    /// different nodes, so that no node has all its work suspended.
+    ///
+    /// It prefers the heaviest user's tasks, because a suspended task cannot move to another node.
+    /// Among those, it prefers the node where that user has most slots. Every node then keeps a
+    /// slot that is cheap to take when a parent there wakes.
+    fn preemptible(
+        &self,
+        share_rank: &FairShareRank,
+        fits: impl Fn(&FarmNode) -> bool,
+    ) -> Option<NodeId> {
+        if !share_rank.entitled {
+            return None;
+        }
+        let from_last = self.nodes.range(self.last_preempted..).skip(1);
+        let round = from_last.chain(&self.nodes).take(self.nodes.len());
+        let victims = round.filter_map(|(&id, node)| {
+            let (victim, slots) = node.load.heaviest?;
+            let slots = i64::from(slots) - node.unreported();
+            (slots > 0 && share_rank.preempts(&victim) && fits(node)).then_some((victim, slots, id))
+        });
+        let best_first = |(victim, slots, _): &(FairShareRank, i64, _)| {
+            Reverse((victim.rough_sort_key(), *slots))
+        };
+        victims.take(PREEMPT_CHOICES).min_by_key(best_first).map(|(.., id)| id)
+    }
+
+    /// Changes a node, and keeps the indexes and totals consistent with it.
+    fn update(&mut self, id: NodeId, change: impl FnOnce(&mut FarmNode)) {
+        let Some(node) = self.nodes.get_mut(&id) else { return };
+        let tie = u64::from_le_bytes(id.0).wrapping_mul(self.salt.wrapping_mul(2) | 1);
+        self.by_free.remove(&(node.free(), tie, id));
+        self.by_credit.remove(&(node.credit(), tie, id));
+        self.queues -= node.queue();
+        let free_before = node.free();
+        change(node);
+        self.free_slots = self.free_slots + node.free().max(0) as u64 - free_before.max(0) as u64;
+        if node.free() > free_before.max(0) {
+            self.freed.insert(id);
+        }
+        self.queues += node.queue();
+        if node.free() > 0 {
+            self.by_free.insert((node.free(), tie, id));
+        }
+        if node.credit() > 0 {
+            self.by_credit.insert((node.credit(), tie, id));
+        }
+    }
+}

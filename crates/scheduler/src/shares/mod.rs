@@ -1,0 +1,493 @@
+//! The waiting tasks, by user and then by job, and how many slots each of those has.
+
+mod delay;
+
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet, HashMap, hash_map::Entry},
+    ops::Bound::{Excluded, Included, Unbounded},
+    sync::Arc,
+    time::Instant,
+};
+
+use kiln_protocol::{UserDemand, session::FairShareRank};
+use kiln_types::{JobId, NodeId, ShardId, TaskId};
+use siphasher::sip::SipHasher13;
+
+use crate::{
+    Farm, Needs, Policy, UserShare, WaitingTask,
+    fairness::FairLevel,
+    queue::{QueuePosition, TaskQueue},
+};
+
+/// With at most this many users, the fair level is recomputed for every round of placement. With
+/// more, it is recomputed at each tick.
+const FEW_USERS: usize = 32;
+/// Gossip covers only this many of the largest users. Smaller ones are within their share anyway.
+const USERS_REPORTED: usize = 64;
+
+/// A user may have a million classes of needs that no node can meet now. So a round of placement looks
+/// at about this many from the front of their queue, and then at a window that moves through the rest.
+const FRONT_CLASSES: usize = 32;
+const WINDOW_CLASSES: usize = 512;
+
+/// A task may overtake this many equal ones for each slot, to run near its inputs.
+pub(crate) const MAX_LEAD_PER_SLOT: u64 = 24;
+
+/// A node claims at most this many tasks for each of its slots, besides those that it can start now.
+const MAX_CLAIMS_PER_SLOT: usize = 3;
+
+/// A user counts as modest only while they have at most this fraction of the slots: one in six.
+const MODEST_PART: u64 = 6;
+
+/// A job's place among its user's: how many slots it has, and its order of arrival.
+type JobRank = (u32, u64, JobId);
+
+/// The waiting tasks of every user and job, and the slots that each is using.
+pub(crate) struct Shares {
+    policy: Arc<Policy>,
+    users: BTreeMap<Arc<str>, UserQueues>,
+    /// The users that have a waiting task.
+    users_waiting: BTreeSet<Arc<str>>,
+    places: HashMap<TaskId, (Arc<str>, QueueClass, QueuePosition)>,
+    delayed: delay::Delayed,
+    waiting_by_labels: BTreeMap<BTreeSet<String>, u64>,
+    /// The tasks that count towards a share. Each has its user, and its expected end if that is in
+    /// its job's slack.
+    charged: HashMap<(TaskId, NodeId), (Arc<str>, Option<Instant>)>,
+    other_shards: BTreeMap<ShardId, BTreeMap<Arc<str>, UserDemand>>,
+    level: FairLevel,
+    level_is_due: bool,
+    /// The lowest priority among the users who have or want a slot in any shard.
+    lowest_priority: i32,
+    arrivals: u64,
+    /// The farm's capacity at the last [`Self::refresh`].
+    slots: u64,
+}
+
+#[derive(Default)]
+struct UserQueues {
+    running: u64,
+    waiting: u64,
+    jobs: BTreeMap<JobId, JobQueues>,
+    /// Its jobs that have a waiting task: the one with the fewest slots first, then the oldest.
+    order: BTreeSet<JobRank>,
+    /// Where in `order` the window begins, unless that is at the front.
+    window_from: Option<JobRank>,
+}
+
+impl UserQueues {
+    /// The jobs from `first` on, until they have had this many classes of needs.
+    fn jobs_from(&self, first: Option<JobRank>, classes: usize) -> impl Iterator<Item = JobRank> {
+        let ranks = self.order.range((first.map_or(Unbounded, Included), Unbounded));
+        let mut seen = 0;
+        ranks.copied().take_while(move |(.., id)| {
+            let fits = seen < classes;
+            seen += self.jobs[id].queues.len();
+            fits
+        })
+    }
+}
+
+struct JobQueues {
+    arrival: u64,
+    running: u32,
+    waiting: usize,
+    slack: delay::Slack,
+    queues: BTreeMap<QueueClass, TaskQueue>,
+}
+
+impl JobQueues {
+    fn remove(&mut self, class: &QueueClass, place: QueuePosition) -> Option<WaitingTask> {
+        let queue = self.queues.get_mut(class)?;
+        let waiting = queue.remove(place)?;
+        if queue.is_empty() {
+            self.queues.remove(class);
+        }
+        self.slack.waiting_ms -= delay::work_ms(&waiting);
+        Some(waiting)
+    }
+
+    /// The first task of each class, in priority order. Delayed tasks that can afford to keep
+    /// waiting are left out.
+    fn heads(&self, now: Instant) -> impl Iterator<Item = &WaitingTask> {
+        let heads = self.queues.iter().filter_map(|(class, queue)| {
+            queue.first().filter(|(_, task)| !class.is_delayed || !self.can_delay(task, now))
+        });
+        let mut heads = Vec::from_iter(heads);
+        heads.sort_by_key(|&(place, _)| place);
+        heads.into_iter().map(|(_, task)| task)
+    }
+}
+
+/// A job has one queue for each class, so that a task that cannot be placed does not block tasks
+/// with other needs.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+struct QueueClass {
+    needs: Needs,
+    is_delayed: bool,
+}
+
+/// A user's place in the line for the next slot. The least goes first.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Turn {
+    priority: Reverse<i32>,
+    load: u64,
+    first_job: u64,
+    pub(crate) user: Arc<str>,
+}
+
+/// The number that stands for a user in [`FairShareRank::user`].
+pub fn user_id(name: &str) -> u64 {
+    SipHasher13::new().hash(name.as_bytes())
+}
+
+fn largest(mut users: Vec<UserDemand>) -> Vec<UserDemand> {
+    users.sort_by_key(|usage| Reverse(usage.running + usage.waiting));
+    users.truncate(USERS_REPORTED);
+    users
+}
+
+impl Shares {
+    pub(crate) fn new(policy: Arc<Policy>) -> Self {
+        Self {
+            policy,
+            users: BTreeMap::new(),
+            users_waiting: BTreeSet::new(),
+            places: HashMap::new(),
+            delayed: BTreeMap::new(),
+            waiting_by_labels: BTreeMap::new(),
+            charged: HashMap::new(),
+            other_shards: BTreeMap::new(),
+            level: FairLevel::UNLIMITED,
+            level_is_due: true,
+            lowest_priority: i32::MAX,
+            arrivals: 0,
+            slots: 0,
+        }
+    }
+
+    /// Makes room for this many more waiting tasks, so that none waits for a large table to grow.
+    pub(crate) fn reserve(&mut self, tasks: usize) {
+        self.places.reserve(tasks);
+    }
+
+    /// How many tasks wait.
+    pub(crate) fn waiting(&self) -> usize {
+        self.places.len()
+    }
+
+    /// How many tasks wait for each set of labels.
+    pub(crate) fn waiting_by_labels(&self) -> BTreeMap<&BTreeSet<String>, u64> {
+        self.waiting_by_labels.iter().map(|(labels, &count)| (labels, count)).collect()
+    }
+
+    /// How many tasks wait in the same job as `task`.
+    pub(crate) fn waiting_in(&self, task: &WaitingTask) -> usize {
+        self.job_of(task).map_or(0, |job| job.waiting)
+    }
+
+    fn job_of(&self, task: &WaitingTask) -> Option<&JobQueues> {
+        self.users.get(&task.user)?.jobs.get(&task.task.job)
+    }
+
+    /// Whether this task waits.
+    pub(crate) fn is_waiting(&self, task: TaskId) -> bool {
+        self.places.contains_key(&task)
+    }
+
+    /// Adds a task, unless it waits already.
+    pub(crate) fn enqueue(&mut self, waiting: WaitingTask) {
+        if self.places.contains_key(&waiting.task) {
+            return;
+        }
+        self.arrivals += 1;
+        let length = Reverse(waiting.length);
+        let place = QueuePosition { tier: waiting.tier, length, arrival: self.arrivals };
+        self.insert(QueueClass { needs: waiting.needs.class(), is_delayed: false }, place, waiting);
+    }
+
+    fn insert(&mut self, class: QueueClass, place: QueuePosition, waiting: WaitingTask) {
+        *self.waiting_by_labels.entry(waiting.needs.labels.clone()).or_default() += 1;
+        if class.is_delayed {
+            self.delayed.extend(delay::entries(&waiting, place));
+        }
+        let user = waiting.user.clone();
+        self.places.insert(waiting.task, (user.clone(), class.clone(), place));
+        self.update(&user, waiting.task.job, (0, 1), |job| {
+            job.slack.waiting_ms += delay::work_ms(&waiting);
+            job.queues.entry(class).or_default().insert(place, waiting);
+        });
+    }
+
+    /// Moves a task to the back of another tier, if it waits.
+    pub(crate) fn set_tier(&mut self, task: TaskId, tier: i64) {
+        let waiting = self.places.get(&task).and_then(|(user, class, place)| {
+            self.users.get(user)?.jobs.get(&task.job)?.queues.get(class)?.get(place).cloned()
+        });
+        if let Some(waiting) = waiting.filter(|waiting| waiting.tier != tier) {
+            self.withdraw(task);
+            self.enqueue(WaitingTask { tier, ..waiting });
+        }
+    }
+
+    /// Takes a task out, and says whether it waited.
+    pub(crate) fn withdraw(&mut self, task: TaskId) -> bool {
+        self.remove(task).is_some()
+    }
+
+    fn remove(&mut self, task: TaskId) -> Option<(WaitingTask, QueuePosition)> {
+        let (user, class, place) = self.places.remove(&task)?;
+        match self.waiting_by_labels.get_mut(&class.needs.labels) {
+            Some(count) if *count > 1 => *count -= 1,
+            _ => _ = self.waiting_by_labels.remove(&class.needs.labels),
+        }
+        let waiting = self.update(&user, task.job, (0, -1), |job| job.remove(&class, place))?;
+        if class.is_delayed {
+            delay::entries(&waiting, place).for_each(|(key, _)| _ = self.delayed.remove(&key));
+        }
+        Some((waiting, place))
+    }
+
+    /// Takes out a task that has been given a node, and charges it.
+    pub(crate) fn start(&mut self, task: TaskId, node: NodeId, now: Instant) {
+        if let Some((waiting, _)) = self.remove(task) {
+            self.charge_until(&waiting.user, task, node, delay::expected_end(&waiting, now));
+        }
+    }
+
+    /// Counts a task on a node towards its user's share, unless it is counted already.
+    pub(crate) fn charge(&mut self, user: &Arc<str>, task: TaskId, node: NodeId) {
+        self.charge_until(user, task, node, None);
+    }
+
+    fn charge_until(&mut self, user: &Arc<str>, task: TaskId, node: NodeId, end: Option<Instant>) {
+        if let Entry::Vacant(entry) = self.charged.entry((task, node)) {
+            entry.insert((user.clone(), end));
+            self.update(user, task.job, (1, 0), |job| {
+                job.running += 1;
+                if let Some(end) = end {
+                    job.slack.ends.insert((end, task));
+                }
+            });
+        }
+    }
+
+    /// Stops counting a task that has left its node, or that mostly waits there.
+    pub(crate) fn release(&mut self, task: TaskId, node: NodeId) {
+        if let Some((user, end)) = self.charged.remove(&(task, node)) {
+            self.update(&user, task.job, (-1, 0), |job| {
+                job.running -= 1;
+                if let Some(end) = end {
+                    job.slack.ends.remove(&(end, task));
+                }
+            });
+        }
+    }
+
+    /// The fair-share rank of a job's running tasks.
+    pub(crate) fn share_rank(&self, user: &str, job: JobId) -> FairShareRank {
+        self.share_rank_with(user, job, 0)
+    }
+
+    /// This shard's largest users, for the other shards.
+    pub(crate) fn usage(&self) -> Vec<UserDemand> {
+        let usage = |(name, user): (&Arc<str>, &UserQueues)| UserDemand {
+            user: name.clone(),
+            running: user.running,
+            waiting: user.waiting,
+        };
+        largest(self.users.iter().map(usage).collect())
+    }
+
+    /// For each of `shards`, sums the demand in all other shards, and returns the largest users.
+    pub(crate) fn usage_besides(
+        &self,
+        shards: impl Iterator<Item = ShardId>,
+    ) -> Vec<(ShardId, Vec<UserDemand>)> {
+        let (here, mut totals) = (self.usage(), BTreeMap::<_, (u64, u64)>::new());
+        for usage in self.other_shards.values().flat_map(BTreeMap::values).chain(&here) {
+            let total = totals.entry(&usage.user).or_default();
+            *total = (total.0 + usage.running, total.1 + usage.waiting);
+        }
+        let besides = |shard| {
+            let rest = totals.iter().map(|(&user, &(running, waiting))| {
+                let own = self.other_shards.get(&shard).and_then(|users| users.get(user));
+                let own = own.map_or((0, 0), |own| (own.running, own.waiting));
+                UserDemand {
+                    user: user.clone(),
+                    running: running - own.0,
+                    waiting: waiting - own.1,
+                }
+            });
+            (shard, largest(rest.filter(|it| it.running + it.waiting > 0).collect()))
+        };
+        shards.map(besides).collect()
+    }
+
+    /// Replaces what is known of another shard's users.
+    pub(crate) fn set_remote_demand(&mut self, shard: ShardId, usage: Vec<UserDemand>) {
+        let by_user = usage.into_iter().map(|usage| (usage.user.clone(), usage));
+        self.other_shards.insert(shard, by_user.collect());
+    }
+
+    /// Recomputes the fair level, however many users there are.
+    pub(crate) fn tick(&mut self, slots: u64) {
+        self.level_is_due = true;
+        self.refresh(slots);
+    }
+
+    pub(crate) fn refresh(&mut self, slots: u64) {
+        self.slots = slots;
+        if !std::mem::take(&mut self.level_is_due) && self.users.len() > FEW_USERS {
+            return;
+        }
+        let here = self.users.iter().map(|(name, user)| (name, user.running + user.waiting));
+        let other_shards = self.other_shards.values().flatten();
+        let mut wanted = BTreeMap::<&str, u64>::new();
+        for (user, count) in
+            here.chain(other_shards.map(|(name, it)| (name, it.running + it.waiting)))
+        {
+            *wanted.entry(user).or_default() += count;
+        }
+        let demands = wanted.into_iter().map(|(user, count)| (self.share(user), count));
+        let demands: Vec<_> = demands.collect();
+        self.lowest_priority = demands.iter().map(|it| it.0.priority).min().unwrap_or(i32::MAX);
+        self.level = FairLevel::find(slots, demands);
+    }
+
+    pub(crate) fn turns(&self) -> impl Iterator<Item = Turn> {
+        self.users_waiting.iter().filter_map(|user| self.turn(user))
+    }
+
+    pub(crate) fn turn(&self, name: &Arc<str>) -> Option<Turn> {
+        let &(_, first_job, _) = self.users.get(name)?.order.first()?;
+        let share = self.share(name);
+        let load = share.load(self.running(name));
+        Some(Turn { priority: Reverse(share.priority), load, first_job, user: name.clone() })
+    }
+
+    /// The user's tasks that could be placed next, in priority order, each with the fair-share rank
+    /// that it would have.
+    pub(crate) fn candidates(
+        &self,
+        name: &str,
+        now: Instant,
+    ) -> impl Iterator<Item = (&WaitingTask, FairShareRank)> {
+        let user = self.users.get(name).into_iter();
+        let jobs = user.flat_map(|user| {
+            let front = user.jobs_from(None, user.window_from.map_or(0, |_| FRONT_CLASSES));
+            let ranks = front.chain(user.jobs_from(user.window_from, WINDOW_CLASSES));
+            ranks.map(|(.., id)| (id, &user.jobs[&id]))
+        });
+        jobs.flat_map(move |(id, job)| {
+            let share_rank = self.share_rank_with(name, id, 1);
+            job.heads(now).map(move |waiting| (waiting, share_rank))
+        })
+    }
+
+    /// Which task to give `node`, which has been chosen for the candidate `first`.
+    pub(crate) fn task_for(&self, first: &WaitingTask, node: NodeId) -> TaskId {
+        let nearer = || {
+            let (_, class, _) = self.places.get(&first.task)?;
+            let queue = self.job_of(first)?.queues.get(class)?;
+            queue.nearer_task(node, MAX_LEAD_PER_SLOT * self.slots)
+        };
+        nearer().unwrap_or(first).task
+    }
+
+    /// Lets `node` claim the siblings that follow `task`, up to its proportional share of the job's
+    /// waiting tasks. Call this before [`Self::start`].
+    pub(crate) fn claim_siblings(&mut self, task: TaskId, node: NodeId, farm: &Farm) -> Option<()> {
+        let (user, class, place) = self.places.get(&task)?;
+        let job = self.users.get_mut(user)?.jobs.get_mut(&task.job)?;
+        let (free, slots) = farm.free_and_total_slots(node)?;
+        let even_part = job.waiting * slots / farm.slots().max(1) as usize;
+        let more = even_part.min(MAX_CLAIMS_PER_SLOT * slots);
+        job.queues.get_mut(class).map(|queue| queue.claim_after(*place, node, free, more))
+    }
+
+    /// None of the user's candidates could be placed, so the next round looks at others.
+    pub(crate) fn move_window(&mut self, name: &str) {
+        let Some(user) = self.users.get_mut(name) else { return };
+        let last = user.jobs_from(user.window_from, WINDOW_CLASSES).last();
+        user.window_from =
+            last.and_then(|last| user.order.range((Excluded(last), Unbounded)).next().copied());
+    }
+
+    /// A job's fair-share rank if it had `more` slots than it has.
+    fn share_rank_with(&self, name: &str, job: JobId, more: u32) -> FairShareRank {
+        let (share, user) = (self.share(name), self.users.get(name));
+        let user_slots = self.running(name) + u64::from(more);
+        let job_load =
+            user.and_then(|user| user.jobs.get(&job)).map_or(0, |job| job.running) + more;
+        let fair_slots = self.level.slots_for(share);
+        let jobs = user.map_or(1, |user| user.jobs.len().max(1)) as u64;
+        FairShareRank {
+            priority: share.priority,
+            user_load: share.load(user_slots),
+            job_load,
+            user: user_id(name),
+            is_modest: user_slots <= fair_slots.min(self.slots / MODEST_PART),
+            // A job is entitled in three cases. Its user is within their share. Or a user of lower
+            // priority is active, and may hold slots while this user's tasks are only queued. Or
+            // the job has less than its part of its own user's slots.
+            entitled: user_slots <= fair_slots
+                || share.priority > self.lowest_priority && fair_slots > 0
+                || u64::from(job_load) * jobs.max(2) <= fair_slots.min(user_slots),
+        }
+    }
+
+    fn share(&self, user: &str) -> UserShare {
+        self.policy.get(user).copied().unwrap_or_default()
+    }
+
+    /// How many of the user's tasks have a node, in all shards together.
+    fn running(&self, user: &str) -> u64 {
+        let other_shards = self.other_shards.values().filter_map(|shard| shard.get(user));
+        let here = self.users.get(user).map_or(0, |user| user.running);
+        here + other_shards.map(|usage| usage.running).sum::<u64>()
+    }
+
+    /// Changes a job, adds to its user's counts, and keeps the indexes true.
+    fn update<T>(
+        &mut self,
+        name: &Arc<str>,
+        id: JobId,
+        (more_running, more_waiting): (i64, i64),
+        change: impl FnOnce(&mut JobQueues) -> T,
+    ) -> T {
+        let user = self.users.entry(name.clone()).or_default();
+        user.running = user.running.saturating_add_signed(more_running);
+        user.waiting = user.waiting.saturating_add_signed(more_waiting);
+        let new_job = || JobQueues {
+            arrival: self.arrivals,
+            running: 0,
+            waiting: 0,
+            slack: delay::Slack::default(),
+            queues: BTreeMap::new(),
+        };
+        let job = user.jobs.entry(id).or_insert_with(new_job);
+        user.order.remove(&(job.running, job.arrival, id));
+        job.waiting = job.waiting.saturating_add_signed(more_waiting as isize);
+        let result = change(job);
+        debug_assert_eq!(
+            job.waiting == 0,
+            job.queues.is_empty(),
+            "job {id} has miscounted its queue"
+        );
+        if !job.queues.is_empty() {
+            user.order.insert((job.running, job.arrival, id));
+        } else if job.running == 0 {
+            user.jobs.remove(&id);
+        }
+        match user.waiting {
+            0 => self.users_waiting.remove(name),
+            _ => self.users_waiting.insert(name.clone()),
+        };
+        if user.jobs.is_empty() {
+            self.users.remove(name);
+        }
+        result
+    }
+}

@@ -1,0 +1,38 @@
+//! Starts a second attempt beside each one that `stragglers.rs` finds, and tells it how long attempts took.
+
+use std::time::Instant;
+
+use kiln_ledger::Ledger;
+use kiln_types::{AttemptId, Phase};
+
+use crate::{Decision, Needs, Scheduler, tasks::find};
+
+impl Scheduler {
+    /// Gives each straggler a speculative attempt on another node, but only in a slot that no waiting
+    /// task wants.
+    pub(crate) fn speculate(&mut self, ledger: &Ledger, now: Instant, out: &mut Vec<Decision>) {
+        if !self.placement.farm.has_free_slot() {
+            return;
+        }
+        for (of, first_node) in self.stragglers.find(now) {
+            let Some(task) = ledger.task(of.task) else { continue };
+            let is_wanted = |node| node != first_node && !self.stragglers.is_slow(node);
+            if let Some(node) = self.placement.farm.reserve_free(&Needs::of(&task.spec), is_wanted)
+            {
+                tracing::info!(attempt = %of, "starting a speculative attempt beside a straggler");
+                self.stragglers.forget(of);
+                out.push(Decision::Speculate { of, node });
+            }
+        }
+    }
+
+    /// If the attempt ended its task, how long it computed shows how fast its node is.
+    pub(crate) fn learn_speed(&mut self, ledger: &Ledger, attempt: AttemptId, now: Instant) {
+        let Some((job, task)) = find(ledger, attempt.task) else { return };
+        let record = task.history.attempts.iter().find(|it| it.number == attempt.number);
+        if let Some(record) = record.filter(|_| task.outcome().is_some()) {
+            let computed = record.phases[Phase::Computing].into();
+            self.stragglers.finished(attempt, &job.user, computed, now);
+        }
+    }
+}

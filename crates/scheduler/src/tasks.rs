@@ -1,0 +1,211 @@
+//! A task's way through the scheduler. The steps are in order from top to bottom.
+//!
+//! Two shortcuts begin a step sooner, and change no outcome: `early_queueing.rs` and `early_assignment.rs`.
+
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use kiln_ledger::{Effect, Job, Ledger, Task, TaskState};
+use kiln_protocol::session::Start;
+use kiln_types::{AttemptId, NodeRef, Spec, SpecHash, TaskId};
+
+use crate::{Decision, Scheduler, WaitingTask, waiting::tier};
+
+/// The most assignments in one entry of the log.
+const ASSIGN_BATCH: usize = 2_000;
+/// A backlog is said to last this much longer than it does. That bounds how often every node has to
+/// be told that one has begun or ended.
+const BACKLOG_LINGERS: Duration = Duration::from_secs(2);
+
+pub(crate) fn find(ledger: &Ledger, id: TaskId) -> Option<(&Job, &Task)> {
+    let job = ledger.job(id.job)?;
+    Some((job, job.tasks.get(&id)?))
+}
+
+impl Scheduler {
+    /// Acts on one effect of a command that the ledger has applied.
+    pub(crate) fn on_effect(
+        &mut self,
+        ledger: &Ledger,
+        effect: &Effect,
+        now: Instant,
+        out: &mut Vec<Decision>,
+    ) {
+        match *effect {
+            Effect::Ready(task) => self.enqueue_if_waiting(ledger, task, now),
+            Effect::Reranked(id) => {
+                if let Some((job, task)) = find(ledger, id) {
+                    self.placement.shares.set_tier(id, tier(job, task));
+                }
+            }
+            // It was assigned early, and starts only once its lookup has missed.
+            Effect::Assigned { attempt, .. } if self.reuse.is_pending(attempt.task) => {}
+            Effect::Assigned { attempt, node } => self.start(ledger, attempt, node, now, out),
+            Effect::Retired { attempt, node } => {
+                self.learn_speed(ledger, attempt, now);
+                self.stop_counting(attempt, node);
+            }
+            Effect::BecameParent { attempt, node } | Effect::Fenced { attempt, node } => {
+                self.stop_counting(attempt, node);
+            }
+            Effect::Ended(task) => self.forget(task),
+            Effect::NotifyParent { .. } => {}
+        }
+    }
+
+    /// Takes in a task that the ledger says is waiting for a node.
+    pub(crate) fn enqueue_if_waiting(&mut self, ledger: &Ledger, id: TaskId, now: Instant) {
+        let Some((job, task)) = find(ledger, id) else { return };
+        if task.state != TaskState::Waiting || ledger.is_ending(id.job) {
+            return;
+        }
+        if task.has_open_children() {
+            self.parents.note_waiting(id, now);
+        }
+        let may_reuse = job.reuse && task.attempts == 0 && task.recomputes.is_none();
+        let equivalent = task.equivalent.as_deref().copied();
+        self.enqueue(
+            WaitingTask::from_ledger(id, job, task),
+            &task.spec,
+            may_reuse,
+            equivalent,
+            now,
+        );
+    }
+
+    /// A cached task is looked up first, and `reuse.rs` queues it only if no earlier result will do.
+    /// Any other task is queued for placement at once.
+    pub(crate) fn enqueue(
+        &mut self,
+        waiting: WaitingTask,
+        spec: &Arc<Spec>,
+        may_reuse: bool,
+        equivalent: Option<SpecHash>,
+        now: Instant,
+    ) {
+        if self.is_pending(waiting.task) {
+            return;
+        }
+        if may_reuse && spec.options.cache {
+            self.reuse.start_lookup(spec, equivalent, waiting, now);
+        } else {
+            self.placement.shares.enqueue(waiting);
+        }
+    }
+
+    /// On `SchedulerEvent::Schedule`, this picks a node for every queued task that has
+    /// somewhere to go, and asks the leader to propose those assignments.
+    pub(crate) fn assign(&mut self, now: Instant, out: &mut Vec<Decision>) {
+        loop {
+            let placed = self.placement.place(ASSIGN_BATCH, now);
+            if placed.is_empty() {
+                return self.review_backlog(now, out);
+            }
+            self.begin_assigning(placed, out);
+        }
+    }
+
+    fn begin_assigning(&mut self, placed: Vec<(TaskId, NodeRef)>, out: &mut Vec<Decision>) {
+        for &(task, _) in &placed {
+            debug_assert!(!self.is_pending(task), "{task} is in two stages at once");
+            self.assigning.insert(task);
+        }
+        out.push(Decision::Assign(placed));
+    }
+
+    /// The assignment has committed, so the node is to be told to run the attempt.
+    ///
+    /// The order is sent only once. If it is lost, the leader finds that out from the node's next
+    /// hello or from its silence, and the task waits again.
+    pub(crate) fn start(
+        &mut self,
+        ledger: &Ledger,
+        attempt: AttemptId,
+        node: NodeRef,
+        now: Instant,
+        out: &mut Vec<Decision>,
+    ) {
+        let Some((job, task)) = find(ledger, attempt.task) else { return };
+        let start = Start {
+            hint: task.hint,
+            attempt,
+            owner: job.user.clone(),
+            spec: task.spec.clone(),
+            recomputes: task.recomputes.clone(),
+            job_reuses: job.reuse,
+            disowned: task.disowned().to_vec(),
+            misses: task.misses,
+            reserved_memory_bytes: task.reserved_memory_bytes(),
+            is_costly_to_restart: task.is_costly_to_restart(),
+            has_open_children: task.has_open_children(),
+            share_rank: self.share_rank(&job.user, attempt.task.job),
+        };
+        out.push(Decision::Start { node: node.id, start });
+        self.placement.farm.sent(node.id);
+        if task.live().len() == 1 {
+            let expected = task.hint.last_run.map(|run| run.computed.into()).unwrap_or_default();
+            self.stragglers.began(attempt, node.id, expected, now);
+        }
+    }
+
+    /// Frees the room that was held for each assignment. A task whose assignment the ledger
+    /// refused is queued again, if it still waits.
+    pub(crate) fn on_assign_committed(
+        &mut self,
+        ledger: &Ledger,
+        placed: Vec<(TaskId, NodeRef)>,
+        now: Instant,
+    ) {
+        for (id, node) in placed {
+            let was_assigning = self.assigning.remove(&id);
+            debug_assert!(was_assigning, "the scheduler did not decide to assign {id}");
+            self.placement.farm.release_reservation(node.id);
+            let live = ledger.task(id).map_or(&[][..], |task| task.live());
+            if !live.iter().any(|live| live.node == node) {
+                self.placement.shares.release(id, node.id);
+                self.enqueue_if_waiting(ledger, id, now);
+            }
+        }
+    }
+
+    /// Drops a task that has ended, or was never made.
+    pub(crate) fn forget(&mut self, task: TaskId) {
+        self.reuse.forget(task);
+        self.early.take_if(|early| early.task == task);
+        self.placement.shares.withdraw(task);
+        if task.is_root() {
+            self.stragglers.forget_job(task.job);
+        }
+    }
+
+    /// The attempt is over, or has become a parent that mostly waits. So it no longer counts towards
+    /// its user's share, and cannot be a straggler.
+    fn stop_counting(&mut self, attempt: AttemptId, node: NodeRef) {
+        self.placement.shares.release(attempt.task, node.id);
+        self.stragglers.forget(attempt);
+    }
+
+    pub(crate) fn place_stuck_parents(
+        &mut self,
+        ledger: &Ledger,
+        now: Instant,
+        out: &mut Vec<Decision>,
+    ) {
+        for placed in self.parents.place_stuck(ledger, &mut self.placement, now) {
+            self.begin_assigning(vec![placed], out);
+        }
+    }
+
+    fn review_backlog(&mut self, now: Instant, out: &mut Vec<Decision>) {
+        let had_backlog = self.has_backlog();
+        self.backlog_seen = match self.placement.shares.waiting() {
+            0 => self.backlog_seen.filter(|&seen| now < seen + BACKLOG_LINGERS),
+            _ => Some(now),
+        };
+        if self.has_backlog() != had_backlog {
+            out.push(Decision::Backlog(self.has_backlog()));
+        }
+    }
+}

@@ -1,0 +1,351 @@
+//! The scheduler as a whole. Each row is something that happens, and all the decisions that follow.
+//!
+//! [`Shard`] stands in for the leader: it applies commands to a real ledger, and passes on the events
+//! that a leader would. Nothing commits until a row says so.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use kiln_ledger::{Ledger, LedgerCommand, Submission};
+use kiln_protocol::{
+    KeyClaim, Liveness,
+    events::{Action, AttemptEvent, Spawn},
+    session::NodeLoad,
+};
+use kiln_types::*;
+
+use self::Step::*;
+use crate::{Decision, Policy, Scheduler, SchedulerEvent, SearchResult};
+
+#[test]
+fn a_task_starts_only_once_its_assignment_has_committed() {
+    check(&[
+        (Connect("a", 2), &[]),
+        (Submit("root"), &[]),
+        (Schedule, &["assign root to a"]),
+        (Schedule, &[]),
+        (Commit, &["start root#1 on a"]),
+        (CommitSpawn("root", "child"), &[]),
+        (Schedule, &["assign child to a"]),
+        (Commit, &["start child#1 on a"]),
+    ]);
+}
+
+#[test]
+fn a_task_waits_for_a_free_slot_and_nodes_are_told_of_the_backlog() {
+    check(&[
+        (Connect("a", 0), &[]),
+        (Submit("root"), &[]),
+        (Schedule, &["backlog true"]),
+        (FreeSlots("a", 1), &[]),
+        (Schedule, &["assign root to a"]),
+        (Pass(Duration::from_secs(2)), &[]),
+        (Schedule, &["backlog false"]),
+    ]);
+}
+
+#[test]
+fn the_task_of_a_lost_node_starts_again_elsewhere() {
+    check(&[
+        (Connect("a", 1), &[]),
+        (Submit("root"), &[]),
+        (Schedule, &["assign root to a"]),
+        (Commit, &["start root#1 on a"]),
+        (Connect("b", 1), &[]),
+        (Lose("a"), &[]),
+        (Schedule, &["assign root to b"]),
+        (Commit, &["start root#2 on b"]),
+    ]);
+}
+
+#[test]
+fn a_task_whose_assignment_the_ledger_refuses_is_placed_again() {
+    check(&[
+        (Connect("a", 1), &[]),
+        (Submit("root"), &[]),
+        (Schedule, &["assign root to a"]),
+        (Connect("b", 1), &[]),
+        (Lose("a"), &[]),
+        (Commit, &[]),
+        (Schedule, &["assign root to b"]),
+        (Commit, &["start root#1 on b"]),
+    ]);
+}
+
+#[test]
+fn a_cancelled_task_is_never_placed() {
+    check(&[(Connect("a", 1), &[]), (Submit("root"), &[]), (Cancel("root"), &[]), (Schedule, &[])]);
+}
+
+#[test]
+fn a_cached_task_that_has_an_earlier_result_is_never_placed() {
+    check(&[
+        (Connect("a", 1), &[]),
+        (Submit("cached"), &[]),
+        (Schedule, &["search for cached"]),
+        (Hit, &["reuse for cached"]),
+        (Schedule, &[]),
+        (Commit, &[]),
+        (Schedule, &[]),
+    ]);
+}
+
+#[test]
+fn a_cached_task_is_placed_once_its_search_has_missed() {
+    check(&[
+        (Connect("a", 1), &[]),
+        (Submit("cached"), &[]),
+        (Schedule, &["search for cached"]),
+        (Schedule, &[]),
+        (Miss, &[]),
+        (Schedule, &["assign cached to a"]),
+    ]);
+}
+
+#[test]
+fn a_child_that_is_assigned_before_its_spawn_commits_is_assigned_only_once() {
+    check(&[
+        (Connect("a", 3), &[]),
+        (Submit("root"), &[]),
+        (Schedule, &["assign root to a"]),
+        (Commit, &["start root#1 on a"]),
+        (ProposeSpawn("root", "child"), &[]),
+        (Schedule, &["assign child to a"]),
+        (CommitSpawn("root", "child"), &[]),
+        (Schedule, &[]),
+        (Commit, &["start child#1 on a"]),
+    ]);
+}
+
+#[test]
+fn a_new_leader_places_the_waiting_tasks_and_leaves_the_running_ones() {
+    check(&[
+        (Connect("a", 1), &[]),
+        (Submit("running"), &[]),
+        (Schedule, &["assign running to a"]),
+        (Commit, &["start running#1 on a"]),
+        (Submit("waiting"), &[]),
+        (NewLeader, &[]),
+        (Connect("b", 2), &[]),
+        (Schedule, &["assign waiting to b"]),
+    ]);
+}
+
+/// Tasks and nodes go by their names. A task that is named "cached" is marked `cache`.
+#[derive(Clone, Copy, Debug)]
+enum Step {
+    /// A node joins, and reports this many free slots.
+    Connect(&'static str, i32),
+    FreeSlots(&'static str, i32),
+    /// A node's session ends, and its loss commits.
+    Lose(&'static str),
+    /// A job with this root commits.
+    Submit(&'static str),
+    /// The leader is about to propose a parent's spawn of a child.
+    ProposeSpawn(&'static str, &'static str),
+    CommitSpawn(&'static str, &'static str),
+    Cancel(&'static str),
+    /// The leader ends a round of messages.
+    Schedule,
+    /// Every assignment and reuse that has been decided commits.
+    Commit,
+    /// The search that is under way finds a result.
+    Hit,
+    Miss,
+    Pass(Duration),
+    NewLeader,
+}
+
+#[track_caller]
+fn check(rows: &[(Step, &[&str])]) {
+    let mut shard = Shard::new();
+    for (index, &(step, expected)) in rows.iter().enumerate() {
+        shard.take(step);
+        assert_eq!(mem::take(&mut shard.decided), expected, "after row {index}, {step:?}");
+    }
+}
+
+struct Shard {
+    ledger: Ledger,
+    scheduler: Scheduler,
+    now: Instant,
+    tasks: BTreeMap<&'static str, TaskId>,
+    /// The decisions of the current row, in words.
+    decided: Vec<String>,
+    uncommitted: Vec<Decision>,
+    searched_for: Vec<KeyClaim>,
+}
+
+impl Shard {
+    fn new() -> Self {
+        let (ledger, now) = (Ledger::default(), Instant::now());
+        Self {
+            scheduler: scheduler(&ledger, now),
+            ledger,
+            now,
+            tasks: BTreeMap::new(),
+            decided: Vec::new(),
+            uncommitted: Vec::new(),
+            searched_for: Vec::new(),
+        }
+    }
+
+    fn take(&mut self, step: Step) {
+        match step {
+            Connect(name, free) => {
+                self.apply(LedgerCommand::Join(node(name)));
+                let member = self.ledger.roster().current(node(name).node).unwrap().clone();
+                let uptime = Duration::from_secs(3_600);
+                self.handle(SchedulerEvent::NodeConnected { member: &member, uptime });
+                self.take(FreeSlots(name, free));
+            }
+            FreeSlots(name, free) => {
+                let load = NodeLoad { free, ..NodeLoad::default() };
+                self.handle(SchedulerEvent::Load { node: NodeId::from_name(name), load });
+            }
+            Lose(name) => {
+                let node = node(name).node;
+                self.handle(SchedulerEvent::NodeDisconnected(node.id));
+                self.apply(LedgerCommand::Lose { node, liveness: Liveness::Silent });
+            }
+            Submit(name) => {
+                let job = JobId([self.tasks.len() as u8; 16]);
+                self.tasks.insert(name, job.root());
+                self.apply(LedgerCommand::Submit(Submission {
+                    job,
+                    key: None,
+                    user: USER.into(),
+                    spec: spec(name),
+                    reuse: true,
+                    stand_ins: Vec::new(),
+                }));
+            }
+            ProposeSpawn(parent, child) => {
+                let (parent, spawn) = self.spawn(parent, child);
+                self.handle(SchedulerEvent::SpawnProposed { parent, spawn: &spawn });
+            }
+            CommitSpawn(parent, child) => {
+                let (attempt, spawn) = self.spawn(parent, child);
+                let action = Action::Spawn(spawn);
+                self.apply(LedgerCommand::Attempt(AttemptEvent { attempt, action }));
+                self.handle(SchedulerEvent::CreationCommitted(self.tasks[child]));
+            }
+            Cancel(name) => self.apply(LedgerCommand::Cancel { task: self.tasks[name] }),
+            Schedule => self.handle(SchedulerEvent::Schedule),
+            Commit => mem::take(&mut self.uncommitted).into_iter().for_each(|it| self.commit(it)),
+            Hit => self.end_search(|| SearchResult::Result(Arc::default())),
+            Miss => self.end_search(|| SearchResult::Nothing),
+            Pass(time) => self.now += time,
+            NewLeader => {
+                self.scheduler = scheduler(&self.ledger, self.now);
+                self.handle(SchedulerEvent::Adopt);
+            }
+        }
+    }
+
+    fn spawn(&mut self, parent: &str, child: &'static str) -> (AttemptId, Spawn) {
+        let (task, spec) = (self.tasks[parent], spec(child));
+        let id = task.child(spec.hash(), 0);
+        self.tasks.insert(child, id);
+        (AttemptId { task, number: 1 }, Spawn::of(id, spec))
+    }
+
+    fn end_search(&mut self, result: impl Fn() -> SearchResult) {
+        let found = self.searched_for.drain(..).map(|claim| (claim, result())).collect();
+        self.handle(SchedulerEvent::SearchFinished { user: USER.into(), found });
+    }
+
+    fn commit(&mut self, decision: Decision) {
+        match decision {
+            Decision::Assign(placed) => {
+                for &(task, node) in &placed {
+                    self.apply(LedgerCommand::Assign { task, node });
+                }
+                self.handle(SchedulerEvent::AssignCommitted(placed));
+            }
+            Decision::Reuse(hits) => {
+                let tasks = hits.iter().map(|&(task, _)| task).collect();
+                for (task, result) in hits {
+                    self.apply(LedgerCommand::Reuse { task, result });
+                }
+                self.handle(SchedulerEvent::ReuseCommitted(tasks));
+            }
+            _ => {}
+        }
+    }
+
+    fn apply(&mut self, command: LedgerCommand) {
+        let mut effects = Vec::new();
+        self.ledger.apply(command, &mut effects);
+        effects.iter().for_each(|effect| self.handle(SchedulerEvent::Effect(effect)));
+    }
+
+    fn handle(&mut self, event: SchedulerEvent) {
+        let mut decisions = Vec::new();
+        self.scheduler.handle(&self.ledger, event, self.now, &mut decisions);
+        for decision in decisions {
+            self.decided.extend(self.describe(&decision));
+            if let Decision::Search { queries, .. } = &decision {
+                self.searched_for.extend(queries.iter().map(|query| query.claim));
+            }
+            self.uncommitted.push(decision);
+        }
+    }
+
+    fn describe(&self, decision: &Decision) -> Vec<String> {
+        let task = |id: TaskId| self.tasks.iter().find(|it| *it.1 == id).unwrap().0;
+        let node = |id: NodeId| &self.ledger.roster().member(id).unwrap().info.name;
+        match decision {
+            Decision::Assign(placed) => Vec::from_iter(
+                placed.iter().map(|(id, to)| format!("assign {} to {}", task(*id), node(to.id))),
+            ),
+            Decision::Start { node: on, start } => {
+                let AttemptId { task: id, number } = start.attempt;
+                vec![format!("start {}#{number} on {}", task(id), node(*on))]
+            }
+            Decision::Search { queries, .. } => {
+                queries.iter().map(|it| format!("search for {}", task(it.claim.task))).collect()
+            }
+            Decision::Reuse(hits) => {
+                hits.iter().map(|(id, _)| format!("reuse for {}", task(*id))).collect()
+            }
+            Decision::Backlog(has_backlog) => vec![format!("backlog {has_backlog}")],
+            _ => vec!["something else".into()],
+        }
+    }
+}
+
+const USER: &str = "ada";
+
+fn scheduler(ledger: &Ledger, now: Instant) -> Scheduler {
+    Scheduler::new(ShardId(0), 1, Arc::new(Policy::new()), ledger, now)
+}
+
+fn node(name: &str) -> NodeInfo {
+    let address = ([127, 0, 0, 1], 1).into();
+    NodeInfo {
+        node: NodeRef { id: NodeId::from_name(name), incarnation: Incarnation(0), address },
+        name: name.into(),
+        machine: name.into(),
+        slots: 4,
+        memory_bytes: 16 << 30,
+        disk_bytes: 0,
+        labels: BTreeSet::new(),
+    }
+}
+
+fn spec(name: &str) -> Arc<Spec> {
+    let entrypoint = Entrypoint {
+        name: name.into(),
+        params: Vec::new(),
+        caps: Default::default(),
+        grants: Default::default(),
+        options: Options { cache: name == "cached", ..Options::default() },
+    };
+    let module = Handle { kind: ObjectKind::Blob, len_bytes: 1, hash: [0; 32] };
+    Arc::new(entrypoint.spec(module.into(), Payload::default()))
+}

@@ -1,0 +1,73 @@
+//! What the archive needs from the store.
+
+use std::{any::Any, ops::Range, sync::Arc};
+
+use bytes::Bytes;
+use kiln_types::{Handle, Object, ObjectKind, Receipt};
+use parking_lot::Mutex;
+
+/// Stores blobs as durably as jobs' outputs.
+#[async_trait::async_trait]
+pub trait BlobStore: Send + Sync + 'static {
+    /// Returns once the blob is on two nodes. If it has an `owner`, it must fit in that user's quota.
+    async fn write(&self, owner: Option<Arc<str>>, bytes: Bytes) -> Result<StoredBlob, BlobError>;
+
+    /// Part of a blob that was written here or on another node.
+    async fn read(&self, blob: &Object, range: Range<u64>) -> Result<Bytes, BlobError>;
+}
+
+/// A blob that has just been written.
+pub struct StoredBlob {
+    /// The blob, with hints.
+    pub object: Object,
+    /// Who has it.
+    pub receipts: Vec<Receipt>,
+    /// The blob is not collected until this is dropped.
+    pub hold: Box<dyn Any + Send>,
+}
+
+/// Why a blob could not be written or read.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum BlobError {
+    /// Each of its holders has lost it, or has been down for long.
+    #[error("every copy of a segment of finished jobs is lost")]
+    Lost,
+    /// Its owner has no room for it.
+    #[error("the user is over their storage quota")]
+    OverQuota,
+    /// It may work later.
+    #[error("{0}")]
+    Unavailable(String),
+}
+
+/// A store for tests and the simulation. Its clones share their blobs.
+#[derive(Clone, Debug, Default)]
+pub struct MemoryBlobs(Arc<Mutex<Vec<Bytes>>>);
+
+impl MemoryBlobs {
+    /// Loses every copy of the latest `count` blobs. No more may be written afterwards.
+    pub fn lose_latest(&self, count: usize) {
+        let mut blobs = self.0.lock();
+        let kept_count = blobs.len().saturating_sub(count);
+        blobs.truncate(kept_count);
+    }
+}
+
+#[async_trait::async_trait]
+impl BlobStore for MemoryBlobs {
+    async fn write(&self, _owner: Option<Arc<str>>, bytes: Bytes) -> Result<StoredBlob, BlobError> {
+        let mut blobs = self.0.lock();
+        // A blob's place in the list stands in for its hash.
+        let mut handle =
+            Handle { kind: ObjectKind::Blob, len_bytes: bytes.len() as u64, hash: [0; 32] };
+        handle.hash[..8].copy_from_slice(&(blobs.len() as u64).to_le_bytes());
+        blobs.push(bytes);
+        Ok(StoredBlob { object: handle.into(), receipts: Vec::new(), hold: Box::new(()) })
+    }
+
+    async fn read(&self, blob: &Object, range: Range<u64>) -> Result<Bytes, BlobError> {
+        let place = blob.handle.hash.first_chunk().map_or(u64::MAX, |it| u64::from_le_bytes(*it));
+        let bytes = self.0.lock().get(place as usize).cloned().ok_or(BlobError::Lost)?;
+        Ok(bytes.slice(range.start as usize..range.end as usize))
+    }
+}

@@ -1,0 +1,139 @@
+//! How a segment is laid out.
+//!
+//! It is a series of *sections*, each one value in postcard, compressed with LZ4: first the jobs, then
+//! blocks of [`JobReferences`] for the collector, and last an index of the jobs. The ledger knows where the
+//! blocks and the index are, so any question reads only the sections that it needs.
+
+use std::{collections::BTreeSet, ops::Range, sync::Arc};
+
+use bytes::Bytes;
+use kiln_ledger::{Job, SegmentBlob, SegmentBlock};
+use kiln_types::{Home, JobId, Object, PackId};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+use super::references::{Need, objects_of, reusable_roots};
+
+/// A job that weighs more is stored a second time without its inner tasks, so that a join or a listing
+/// need not decode them all.
+pub(super) const SMALL_JOB_BYTES: u64 = 256 << 10;
+const BLOCK_ITEMS: usize = 2_048;
+
+/// One job in a segment's index.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct IndexEntry {
+    pub(crate) job: JobId,
+    pub(crate) user: Arc<str>,
+    /// The job with at least its root task.
+    pub(super) root: Range<u64>,
+    /// The job with all its tasks.
+    pub(super) whole: Range<u64>,
+}
+
+/// Some of what one job refers to.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct JobReferences {
+    pub(crate) job: JobId,
+    pub(crate) user: Arc<str>,
+    /// What the job itself takes of the segment. Only the first of a job's lists says.
+    pub(crate) stored_bytes: u64,
+    pub(crate) objects: Vec<Object>,
+    /// The packs that have the roots of its reusable results.
+    pub(crate) reusable: Vec<PackId>,
+}
+
+/// Where the parts of a segment are, before it has been stored.
+pub(super) struct SegmentLayout {
+    index: Range<u64>,
+    blocks: Vec<SegmentBlock>,
+}
+
+impl SegmentLayout {
+    pub(super) fn in_blob(self, object: Object) -> SegmentBlob {
+        SegmentBlob { object, index: self.index, blocks: self.blocks.into() }
+    }
+}
+
+pub(super) fn encode(jobs: &[(JobId, Arc<Job>)]) -> (Bytes, SegmentLayout) {
+    let mut out = Vec::new();
+    let mut index = Vec::new();
+    let mut needed = Vec::new();
+    let mut spare = Vec::new();
+    for (id, job) in jobs {
+        let entry = append_job(&mut out, *id, job);
+        let stored_bytes = entry.whole.end - entry.root.start;
+        needed.extend(references(*id, job, Need::Needed, stored_bytes));
+        spare.extend(references(*id, job, Need::Spare, 0));
+        index.push(entry);
+    }
+    let mut blocks = append_blocks(&mut out, needed, Need::Needed);
+    blocks.extend(append_blocks(&mut out, spare, Need::Spare));
+    let index = append(&mut out, &index);
+    (out.into(), SegmentLayout { index, blocks })
+}
+
+/// Returns `None` only if another version of Kiln wrote the section, since the store checks its bytes.
+pub(super) fn decode<T: DeserializeOwned>(section: &[u8]) -> Option<T> {
+    postcard::from_bytes(&lz4_flex::decompress_size_prepended(section).ok()?).ok()
+}
+
+fn append(out: &mut Vec<u8>, value: &impl Serialize) -> Range<u64> {
+    let (start, plain) =
+        (out.len(), postcard::to_stdvec(value).expect("plain data always encodes"));
+    out.extend(lz4_flex::compress_prepend_size(&plain));
+    start as u64..out.len() as u64
+}
+
+fn append_job(out: &mut Vec<u8>, id: JobId, job: &Job) -> IndexEntry {
+    let is_large = job.weight_bytes() > SMALL_JOB_BYTES && job.tasks.len() > 1;
+    let root = is_large.then(|| append(out, &job.without_inner_tasks()));
+    let whole = append(out, job);
+    IndexEntry { job: id, user: job.user.clone(), root: root.unwrap_or(whole.clone()), whole }
+}
+
+/// The job's objects of one kind, each once, in lists that each fit in a block.
+fn references(id: JobId, job: &Job, need: Need, stored_bytes: u64) -> Vec<JobReferences> {
+    let (user, tasks) = (&job.user, 0..job.tasks.len());
+    let list = |stored_bytes, objects, reusable| JobReferences {
+        job: id,
+        user: user.clone(),
+        stored_bytes,
+        objects,
+        reusable,
+    };
+    let mut seen = BTreeSet::new();
+    let objects = tasks.clone().flat_map(|index| objects_of(job, index));
+    let objects = objects.filter(|&(_, its_need)| its_need == need).filter_map(|(object, _)| {
+        // The collector finds holders in the catalog.
+        let (pack, home) = match object.home {
+            Home::Pack { pack, .. } => (Some(pack), Home::Pack { pack, holders: Vec::new() }),
+            _ => (None, Home::Unknown),
+        };
+        seen.insert((object.handle, pack)).then_some(Object { handle: object.handle, home })
+    });
+    let objects = Vec::from_iter(objects);
+    let mut lists =
+        Vec::from_iter(objects.chunks(BLOCK_ITEMS).map(|it| list(0, it.into(), vec![])));
+    match (need, lists.first_mut()) {
+        (Need::Needed, Some(first)) => first.stored_bytes = stored_bytes,
+        (Need::Needed, None) => lists.push(list(stored_bytes, Vec::new(), Vec::new())),
+        (Need::Spare, _) => {
+            let packs = Vec::from_iter(tasks.flat_map(|index| reusable_roots(job, index)));
+            lists.extend(packs.chunks(BLOCK_ITEMS).map(|it| list(0, Vec::new(), it.into())));
+        }
+    }
+    lists
+}
+
+fn append_blocks(out: &mut Vec<u8>, lists: Vec<JobReferences>, need: Need) -> Vec<SegmentBlock> {
+    let (mut blocks, mut lists) = (Vec::new(), lists.into_iter().peekable());
+    while lists.peek().is_some() {
+        let (mut block, mut item_count) = (Vec::new(), 0);
+        while let Some(list) = lists.next_if(|_| item_count < BLOCK_ITEMS) {
+            item_count += 1 + list.objects.len() + list.reusable.len();
+            block.push(list);
+        }
+        let (range, item_count) = (append(out, &block), item_count as u32);
+        blocks.push(SegmentBlock { range, item_count, is_spare: need == Need::Spare });
+    }
+    blocks
+}

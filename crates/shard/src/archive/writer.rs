@@ -1,0 +1,117 @@
+//! The task that archives a shard's finished jobs, and expires them, for as long as one leadership lasts.
+//!
+//! It works in rounds, and each round archives the jobs that had finished when the last one began. So a job
+//! stays in the ledger for at least one round, in which its waiting joins are answered from memory.
+
+use std::{collections::VecDeque, sync::Arc, time::Duration};
+
+use kiln_ledger::{Archival, ArchiveBatch, Ledger, LedgerCommand};
+use kiln_protocol::NotLeader;
+use tokio::time::{Instant, sleep};
+
+use super::{BlobError, HistorySettings, StoredBlob, format, off_thread};
+use crate::{
+    ShardServices,
+    leader::{Inbox, LeaderCall},
+};
+
+/// Busy users' jobs are archived in every round, and the others' in one of this many.
+const ROUNDS_PER_PERIOD: u32 = 12;
+
+struct ArchiveWriter {
+    inbox: Inbox,
+    services: Arc<dyn ShardServices>,
+    settings: HistorySettings,
+    term: u64,
+    /// When this leadership began, and the ledger's retention clock then.
+    began: (Instant, Duration),
+}
+
+/// Starts the task, for the leadership that has just begun in `term`.
+pub(crate) fn spawn(inbox: Inbox, services: Arc<dyn ShardServices>, term: u64, ledger: &Ledger) {
+    let (settings, began) = (services.history(), (Instant::now(), ledger.retention_clock()));
+    tokio::spawn(ArchiveWriter { inbox, services, settings, term, began }.run());
+}
+
+impl ArchiveWriter {
+    async fn run(self) -> Result<(), NotLeader> {
+        // These users' jobs could not be stored, and are not encoded again until the next period.
+        let mut passed_over = Vec::new();
+        for round in (0..ROUNDS_PER_PERIOD).cycle() {
+            let due_before = self.ask(Ledger::finish_sequence).await?;
+            sleep(self.settings.archive_every() / ROUNDS_PER_PERIOD).await;
+            let mut owners =
+                Vec::from_iter(self.ask(Ledger::busy_users).await?.into_iter().map(Some));
+            // This comes first in a leadership, so that it is reached even if leaders change often.
+            if round == 0 {
+                self.commit(LedgerCommand::Expire { now: self.now(), keep: self.settings.keep() })
+                    .await?;
+                owners.push(None);
+                passed_over.clear();
+            }
+            owners.retain(|owner| !passed_over.contains(owner));
+            passed_over.extend(self.archive_in_turn(owners.into(), due_before).await?);
+        }
+        Ok(())
+    }
+
+    /// Writes one segment for each owner in turn, until none has a job that is due. `None` stands for the
+    /// users who share segments. Returns the owners whose segments could not be stored.
+    async fn archive_in_turn(
+        &self,
+        mut owners: VecDeque<Option<Arc<str>>>,
+        due_before: u64,
+    ) -> Result<Vec<Option<Arc<str>>>, NotLeader> {
+        let mut failed = Vec::new();
+        while let Some(owner) = owners.pop_front() {
+            let whose = owner.clone();
+            let batch = self.ask(move |ledger| ledger.next_batch(whose, due_before)).await?;
+            let Some(&(first, _)) = batch.jobs.first() else { continue };
+            match self.store(batch).await {
+                Ok((archival, _hold)) => {
+                    self.commit(LedgerCommand::Archive(Box::new(archival))).await?
+                }
+                Err(error) => tracing::warn!(?owner, %error, "cannot archive finished jobs yet"),
+            }
+            // The ledger refuses a segment if one of its holders has just gone down.
+            match self.ask(move |ledger| ledger.job(first).is_some()).await? {
+                true => failed.push(owner),
+                false => owners.push_back(owner),
+            }
+        }
+        Ok(failed)
+    }
+
+    /// Also returns the hold on the segment, which must last until the ledger refers to it.
+    async fn store(
+        &self,
+        ArchiveBatch { owner, jobs }: ArchiveBatch,
+    ) -> Result<(Archival, impl Send), BlobError> {
+        let ids = jobs.iter().map(|&(id, _)| id).collect();
+        let (bytes, layout) = off_thread(&self.services, move || format::encode(&jobs)).await?;
+        let StoredBlob { object, receipts, hold } =
+            self.services.blobs().write(owner.clone(), bytes).await?;
+        let file = layout.in_blob(object);
+        Ok((Archival { jobs: ids, owner, file, receipts, now: self.now() }, hold))
+    }
+
+    /// The retention clock.
+    fn now(&self) -> Duration {
+        self.began.1 + self.began.0.elapsed()
+    }
+
+    async fn ask<T: Send + 'static>(
+        &self,
+        question: impl FnOnce(&Ledger) -> T + Send + 'static,
+    ) -> Result<T, NotLeader> {
+        let term = self.term;
+        let answer = self
+            .inbox
+            .ask(move |leader, state| (leader.term() == term).then(|| question(&state.ledger)));
+        answer.await?.ok_or(NotLeader)
+    }
+
+    async fn commit(&self, command: LedgerCommand) -> Result<(), NotLeader> {
+        self.inbox.call(|reply| LeaderCall::Commit { command: Box::new(command), reply }).await
+    }
+}

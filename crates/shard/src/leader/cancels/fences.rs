@@ -1,0 +1,176 @@
+//! Promise 4: decides when a cancel may be acknowledged.
+//!
+//! Whenever a node may hold an attempt that the ledger has fenced, for any reason, that is an
+//! *unconfirmed fence*. It ends when the node confirms it, or when the lease that the node had at the
+//! time expires. A later grant does not matter, because it reaches the node after the order to stop.
+//!
+//! An unconfirmed fence holds cancels up, unless its node can start nothing more *and* is out of reach
+//! at that moment. Only such a node's guests may outlast an acknowledgement. It is not enough that the
+//! node has no session: it may be looking for the leader, or waiting for its join to commit.
+//!
+//! A cancel waits for every fence that is older than itself, and not only for its own. That covers
+//! attempts that were superseded earlier, and may still be on nodes that were wrongly suspected.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    time::Duration,
+};
+
+use kiln_types::NodeRef;
+use tokio::time::Instant;
+
+use super::{Grant, Requester};
+
+/// A node with a working session confirms a fence well within this time.
+const OVERDUE_AFTER: Duration = Duration::from_millis(250);
+
+#[derive(Default)]
+pub(super) struct Fences {
+    /// Each by its node and its number.
+    unconfirmed: BTreeMap<(NodeRef, u64), Fence>,
+    /// The numbers of those that hold cancels up.
+    blocking: BTreeSet<u64>,
+    latest: u64,
+    /// Who waits for an acknowledgement, each with the number of the latest fence when their cancel committed.
+    waiting: VecDeque<(u64, Requester)>,
+}
+
+struct Fence {
+    added: Instant,
+    /// The latest grant that the node may have had by then.
+    grant: Grant,
+}
+
+impl Fences {
+    pub(super) fn add(&mut self, node: NodeRef, grant: Grant, now: Instant) {
+        self.latest += 1;
+        self.unconfirmed.insert((node, self.latest), Fence { added: now, grant });
+        self.blocking.insert(self.latest);
+    }
+
+    pub(super) fn latest(&self) -> u64 {
+        self.latest
+    }
+
+    pub(super) fn confirm(&mut self, node: NodeRef, through: u64) {
+        let confirmed = self.unconfirmed.extract_if((node, 0)..=(node, through), |_, _| true);
+        for ((_, number), _) in confirmed {
+            self.blocking.remove(&number);
+        }
+    }
+
+    pub(super) fn overdue_nodes(&self, now: Instant) -> BTreeSet<NodeRef> {
+        let overdue = self.unconfirmed.iter().filter(|(_, it)| it.added + OVERDUE_AFTER <= now);
+        overdue.map(|(&(node, _), _)| node).collect()
+    }
+
+    /// A fence that had stopped blocking blocks again if its node comes back into reach.
+    pub(super) fn review(&mut self, now: Instant, is_out_of_reach: impl Fn(NodeRef) -> bool) {
+        self.unconfirmed.retain(|_, fence| now < fence.grant.lease_until());
+        let blocking = (self.unconfirmed.iter())
+            .filter(|&(&(node, _), it)| now < it.grant.permit_until() || !is_out_of_reach(node));
+        self.blocking = blocking.map(|(&(_, number), _)| number).collect();
+    }
+
+    /// Call this once the cancel has committed, and the fences of all its attempts have been added.
+    pub(super) fn wait_for_all(&mut self, requester: Requester) {
+        self.waiting.push_back((self.latest, requester));
+    }
+
+    pub(super) fn next_due(&mut self) -> Option<Requester> {
+        let oldest = self.blocking.first().copied().unwrap_or(u64::MAX);
+        let (_, due) = self.waiting.pop_front_if(|(latest, _)| *latest < oldest)?;
+        Some(due)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kiln_types::{Incarnation, NodeId};
+
+    use super::*;
+
+    const MOMENT: Duration = Duration::from_nanos(1);
+
+    fn node(number: u8) -> NodeRef {
+        let address = ([127, 0, 0, 1], 1).into();
+        NodeRef { id: NodeId([number; 8]), incarnation: Incarnation(0), address }
+    }
+
+    fn cancel(fences: &mut Fences) {
+        fences.wait_for_all(Requester::Client(tokio::sync::oneshot::channel().0));
+    }
+
+    fn count_due(fences: &mut Fences) -> usize {
+        std::iter::from_fn(|| fences.next_due()).count()
+    }
+
+    /// A cancel that waits for node 1, and that node's grant.
+    fn waiting_cancel() -> (Fences, Grant) {
+        let (mut fences, grant) = (Fences::default(), Grant { asked_by: Instant::now() });
+        fences.add(node(1), grant, grant.asked_by);
+        cancel(&mut fences);
+        (fences, grant)
+    }
+
+    #[test]
+    fn a_cancel_waits_for_a_node_out_of_reach_until_its_permit_has_lapsed() {
+        let (mut fences, grant) = waiting_cancel();
+        fences.review(grant.permit_until() - MOMENT, |_| true);
+        assert_eq!(count_due(&mut fences), 0);
+        fences.review(grant.permit_until(), |_| true);
+        assert_eq!(count_due(&mut fences), 1);
+    }
+
+    #[test]
+    fn a_cancel_waits_for_a_node_in_reach_until_its_lease_has_ended() {
+        let (mut fences, grant) = waiting_cancel();
+        fences.review(grant.lease_until() - MOMENT, |_| false);
+        assert_eq!(count_due(&mut fences), 0);
+        fences.review(grant.lease_until(), |_| false);
+        assert_eq!(count_due(&mut fences), 1);
+        assert!(fences.unconfirmed.is_empty() && fences.blocking.is_empty());
+    }
+
+    #[test]
+    fn a_node_that_comes_back_into_reach_is_waited_for_again() {
+        let (mut fences, grant) = waiting_cancel();
+        fences.review(grant.permit_until(), |_| true);
+        assert_eq!(count_due(&mut fences), 1);
+        fences.review(grant.permit_until() + MOMENT, |_| false);
+        cancel(&mut fences);
+        assert_eq!(count_due(&mut fences), 0);
+        fences.confirm(node(1), fences.latest());
+        assert_eq!(count_due(&mut fences), 1);
+    }
+
+    #[test]
+    fn neither_an_earlier_confirmation_nor_another_incarnations_confirms_a_fence() {
+        let (mut fences, now) = (Fences::default(), Instant::now());
+        let grant = Grant { asked_by: now };
+        fences.add(node(1), grant, now);
+        let earlier = fences.latest();
+        fences.add(node(1), grant, now);
+        cancel(&mut fences);
+        fences.confirm(node(1), earlier);
+        fences.confirm(NodeRef { incarnation: Incarnation(1), ..node(1) }, u64::MAX);
+        assert_eq!(count_due(&mut fences), 0);
+        fences.confirm(node(1), fences.latest());
+        assert_eq!(count_due(&mut fences), 1);
+    }
+
+    #[test]
+    fn a_cancel_waits_for_older_fences_and_for_no_later_one() {
+        let (mut fences, now) = (Fences::default(), Instant::now());
+        let grant = Grant { asked_by: now };
+        for number in [1, 2] {
+            fences.add(node(number), grant, now);
+            cancel(&mut fences);
+        }
+        fences.add(node(3), grant, now);
+        fences.confirm(node(2), fences.latest());
+        assert_eq!(count_due(&mut fences), 0);
+        fences.confirm(node(1), fences.latest());
+        assert_eq!(count_due(&mut fences), 2);
+    }
+}

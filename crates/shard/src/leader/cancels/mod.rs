@@ -1,0 +1,111 @@
+//! Takes each cancel from its commit to its acknowledgement.
+//!
+//! The ledger cancels a large job in a *sweep* of many commands, which are proposed here one at a
+//! time. Once every attempt below the cancelled task has been fenced, the cancel waits in `fences`
+//! until no node can start any of them, and the nodes in reach have stopped them.
+
+mod fences;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use kiln_ledger::{Ledger, LedgerCommand};
+use kiln_protocol::session::SessionId;
+use kiln_types::{JobId, NodeId, NodeRef, TaskId};
+use tokio::{sync::oneshot, time::Instant};
+
+use self::fences::Fences;
+use super::{AfterCommit, Proposals, leases::Grant};
+
+/// Who waits for a cancel to be acknowledged.
+pub(super) enum Requester {
+    Client(oneshot::Sender<()>),
+    /// A parent on this node has cancelled its child, `task`.
+    Node {
+        node: NodeId,
+        session: SessionId,
+        task: TaskId,
+    },
+}
+
+#[derive(Default)]
+pub(super) struct Cancels {
+    fences: Fences,
+    /// Only one step of a sweep is proposed at a time, so that other commands wait for no more than that.
+    is_sweep_step_pending: bool,
+    /// The job of the latest step. Jobs take turns.
+    last_swept: Option<JobId>,
+    waiting_for_sweep: BTreeMap<JobId, Vec<Requester>>,
+}
+
+impl Cancels {
+    /// A new leader must assume that every node holds a fenced attempt. `grants` has the latest that
+    /// each node may have been given by the previous leader.
+    pub(super) fn new(grants: impl Iterator<Item = (NodeRef, Grant)>, now: Instant) -> Self {
+        let mut cancels = Self::default();
+        grants.for_each(|(node, grant)| cancels.add_fence(node, grant, now));
+        cancels
+    }
+
+    /// `node` may start or run a fenced attempt under `grant`, until it confirms.
+    pub(super) fn add_fence(&mut self, node: NodeRef, grant: Grant, now: Instant) {
+        self.fences.add(node, grant, now);
+    }
+
+    /// The number that a node must echo to confirm all its fences so far.
+    pub(super) fn latest_fence(&self) -> u64 {
+        self.fences.latest()
+    }
+
+    pub(super) fn confirm_fences(&mut self, node: NodeRef, through: u64) {
+        self.fences.confirm(node, through);
+    }
+
+    /// The nodes that are late to confirm a fence. The leader must find out whether they are in reach.
+    pub(super) fn overdue_nodes(&self, now: Instant) -> BTreeSet<NodeRef> {
+        self.fences.overdue_nodes(now)
+    }
+
+    /// Decides afresh which fences hold cancels up. Call this on each tick.
+    pub(super) fn review_fences(
+        &mut self,
+        now: Instant,
+        is_out_of_reach: impl Fn(NodeRef) -> bool,
+    ) {
+        self.fences.review(now, is_out_of_reach);
+    }
+
+    /// A cancel of some task in `job` has committed.
+    pub(super) fn on_committed(&mut self, ledger: &Ledger, job: JobId, requester: Requester) {
+        match ledger.is_being_swept(job) {
+            true => self.waiting_for_sweep.entry(job).or_default().push(requester),
+            false => self.fences.wait_for_all(requester),
+        }
+    }
+
+    /// Proposes the next step of a sweep, if one is due.
+    pub(super) fn continue_sweeps(&mut self, ledger: &Ledger, proposals: &mut Proposals) {
+        if self.is_sweep_step_pending {
+            return;
+        }
+        let later = ledger.jobs_being_swept().find(|&job| Some(job) > self.last_swept);
+        if let Some(job) = later.or_else(|| ledger.jobs_being_swept().next()) {
+            self.is_sweep_step_pending = true;
+            self.last_swept = Some(job);
+            proposals.propose(vec![LedgerCommand::Sweep(job)], AfterCommit::Swept(job));
+        }
+    }
+
+    pub(super) fn on_swept(&mut self, ledger: &Ledger, job: JobId) {
+        self.is_sweep_step_pending = false;
+        if !ledger.is_being_swept(job) {
+            for requester in self.waiting_for_sweep.remove(&job).unwrap_or_default() {
+                self.fences.wait_for_all(requester);
+            }
+        }
+    }
+
+    /// Takes a cancel that may now be acknowledged.
+    pub(super) fn next_to_acknowledge(&mut self) -> Option<Requester> {
+        self.fences.next_due()
+    }
+}

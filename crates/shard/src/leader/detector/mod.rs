@@ -1,0 +1,145 @@
+//! Finds the nodes that have died or been cut off.
+//!
+//! A node is suspected if it is silent for [`SUSPECT_AFTER`]. Two kinds of probe can tell sooner. If a
+//! node refuses connections, its process is gone. If its machine does not answer at all, the machine
+//! is down or cut off (`reachability`). `reconnection` covers the start of a term, when no node has a
+//! session yet. `probes` also keeps track of whether the nodes that a cancel may wait for are in reach.
+//!
+//! The leader's own delays are not a node's silence. A node that waits for a welcome or a grant stops
+//! sending, so it is not timed meanwhile.
+
+mod probes;
+mod reachability;
+mod reconnection;
+
+use std::{collections::BTreeSet, mem, net::SocketAddr, sync::Arc, time::Duration};
+
+use kiln_ledger::Roster;
+use kiln_protocol::session::SUSPECT_AFTER;
+use kiln_scheduler::Scheduler;
+use kiln_types::{NodeId, NodeRef};
+use tokio::time::Instant;
+
+pub(super) use self::probes::ProbeResult;
+use self::{
+    probes::{Watchlist, probe},
+    reachability::Reachability,
+    reconnection::Reconnection,
+};
+use super::{LeaderIo, Sessions};
+
+/// A longer gap between ticks means that this process was paused, not that its nodes went silent.
+const STALL: Duration = Duration::from_millis(500);
+/// A node has at least this long to speak, once the leader has answered it.
+const SPEAKS_AGAIN_WITHIN: Duration = Duration::from_millis(1_500);
+
+pub(super) struct FailureDetector {
+    reconnection: Reconnection,
+    reachability: Reachability,
+    watchlist: Watchlist,
+    last_tick: Instant,
+}
+
+impl FailureDetector {
+    /// Starts to bring the roster's nodes to a new leader. `predecessor` is the previous leader's address.
+    pub(super) fn start(
+        io: &LeaderIo,
+        sessions: &mut Sessions,
+        roster: &Roster,
+        predecessor: Option<SocketAddr>,
+        now: Instant,
+    ) -> Self {
+        let mut reachability = Reachability::default();
+        // The previous leader is the node most likely to be dead, so its machine is probed at once.
+        let other_predecessor = predecessor.filter(|&address| address != io.me.address);
+        for contact in sessions.contacts().filter(|it| Some(it.node.address) == other_predecessor) {
+            reachability.probe_at(contact, now);
+        }
+        let reconnection = Reconnection::start(io, sessions, roster, predecessor, now);
+        Self { reconnection, reachability, watchlist: Watchlist::default(), last_tick: now }
+    }
+
+    pub(super) fn heard_from(&mut self, sessions: &mut Sessions, node: NodeId) {
+        let now = Instant::now();
+        if let Some(contact) = sessions.move_deadline(node, |_| now + SUSPECT_AFTER) {
+            self.reachability.heard_from(contact, now);
+        }
+    }
+
+    pub(super) fn on_connected(&mut self, sessions: &mut Sessions, node: NodeId) {
+        self.heard_from(sessions, node);
+        self.reconnection.on_connected(sessions, node);
+    }
+
+    /// The leader has yet to answer these nodes. This delays no restart, since a leader that cannot
+    /// commit a join or confirm a grant could not commit a node's loss either.
+    pub(super) fn excuse(
+        &self,
+        sessions: &mut Sessions,
+        nodes: impl Iterator<Item = NodeId>,
+        now: Instant,
+    ) {
+        for node in nodes {
+            sessions.move_deadline(node, |at| at.max(now + SPEAKS_AGAIN_WITHIN));
+        }
+    }
+
+    /// The node's connection has closed, which often means that its process has died.
+    pub(super) fn on_hang_up(&self, io: &LeaderIo, node: NodeRef) {
+        probe(io, node, Instant::now());
+    }
+
+    /// Keeps probing `nodes` and no others, for [`Self::is_out_of_reach`]. Call this on each tick.
+    pub(super) fn watch(&mut self, io: &LeaderIo, nodes: &BTreeSet<NodeRef>, now: Instant) {
+        self.watchlist.watch(io, nodes, now);
+    }
+
+    pub(super) fn on_node_probed(&mut self, node: NodeRef, began: Instant, result: ProbeResult) {
+        self.watchlist.on_probed(node, began, result);
+    }
+
+    /// Whether the node is watched and failed its latest probe, or a later incarnation has replaced it.
+    pub(super) fn is_out_of_reach(&self, sessions: &Sessions, node: NodeRef) -> bool {
+        sessions.contact(node.id).is_none_or(|contact| contact.node != node)
+            || self.watchlist.is_out_of_reach(node)
+    }
+
+    /// Returns the nodes that have been silent for too long.
+    pub(super) fn tick(
+        &mut self,
+        io: &LeaderIo,
+        sessions: &mut Sessions,
+        scheduler: &Scheduler,
+        now: Instant,
+    ) -> Vec<NodeRef> {
+        let gap = now - mem::replace(&mut self.last_tick, now);
+        if gap > STALL {
+            sessions.postpone_deadlines(gap);
+            self.reachability.postpone(gap);
+            // What the probes found is out of date, and those under way had no chance of an answer.
+            self.watchlist = Watchlist::default();
+        }
+        self.reconnection.tick(io, sessions, scheduler, now);
+        let silent = sessions.contacts().filter(|it| it.deadline.is_some_and(|at| at <= now));
+        silent.map(|contact| contact.node).collect()
+    }
+
+    pub(super) fn probe_silent_machines(&mut self, io: &LeaderIo, now: Instant) {
+        self.reachability.start_probes(io, now);
+    }
+
+    /// Returns the nodes on the machines that were out of reach.
+    pub(super) fn on_machines_probed(
+        &mut self,
+        io: &LeaderIo,
+        sessions: &Sessions,
+        probes: Vec<(Arc<str>, bool)>,
+    ) -> Vec<NodeRef> {
+        let mut nodes = Vec::new();
+        for machine in self.reachability.finish_probes(probes) {
+            tracing::warn!(shard = %io.shard, machine = &*machine, "a machine is out of reach");
+            nodes.extend(sessions.contacts().filter(|it| it.machine == machine).map(|it| it.node));
+        }
+        nodes
+    }
+}

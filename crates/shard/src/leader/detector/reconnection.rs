@@ -1,0 +1,185 @@
+//! Brings the roster's nodes to a new leader, as fast as it can take them and no faster.
+//!
+//! If thousands of nodes connected at once, they would delay the leader's heartbeats, and most would
+//! time out. So the leader announces itself to a few, and has each node that connects announce it to
+//! one more.
+//!
+//! While many are still to come, a node's absence says only that the leader is busy. So the leader
+//! does not time it. The nodes that have come probe the rest, as in SWIM's indirect probes, and only
+//! a node that does not answer its peer is suspected.
+
+use std::{
+    collections::{BTreeSet, VecDeque},
+    net::SocketAddr,
+    time::Duration,
+};
+
+use kiln_ledger::Roster;
+use kiln_protocol::{
+    Liveness,
+    session::{Order, PROBE_TIMEOUT, RUN_LEASE, SUSPECT_AFTER},
+};
+use kiln_scheduler::Scheduler;
+use kiln_types::{NodeId, NodeRef};
+use tokio::time::Instant;
+
+use super::probe;
+use crate::leader::{LeaderIo, Sessions};
+
+/// How many nodes are on their way to the leader at once.
+const WINDOW_NODES: usize = 128;
+/// A new leader waits this long for its last nodes, once it has room for them all. That is less than
+/// the usual wait, because the election has used up part of it.
+const RECONNECT_WITHIN: Duration = Duration::from_secs(2);
+/// The previous leader gets less time, since it has been silent for the whole election.
+const PREDECESSOR_RECONNECTS_WITHIN: Duration = Duration::from_secs(1);
+/// If no node has connected for this long, those that were told are taken to be dead.
+const STALLED_AFTER: Duration = Duration::from_millis(500);
+/// The first round of probes waits for some nodes to have come, so that they can share the work.
+const FIRST_PROBES_AFTER: Duration = Duration::from_millis(200);
+/// With a probe's timeout, this gives a node as long to answer as one that has a session.
+const PROBE_EVERY: Duration = SUSPECT_AFTER.saturating_sub(PROBE_TIMEOUT);
+const MAX_PROBES_PER_NODE: usize = 256;
+/// While any node is away, the cluster's contact addresses are reminded who leads. Nodes ask there, and
+/// a contact that has restarted will have forgotten.
+const REMIND_CONTACTS_EVERY: Duration = Duration::from_secs(5);
+
+pub(super) struct Reconnection {
+    /// The nodes that have not been told of this leader, with those that have most to lose first.
+    untold: VecDeque<NodeRef>,
+    /// The nodes that have been told, and have not come.
+    told: BTreeSet<NodeId>,
+    last_told_at: Instant,
+    /// When peers next probe the absent nodes, or `None` once the leader has room for all of those.
+    probes_due: Option<Instant>,
+    reminded_at: Instant,
+}
+
+impl Reconnection {
+    pub(super) fn start(
+        io: &LeaderIo,
+        sessions: &mut Sessions,
+        roster: &Roster,
+        predecessor: Option<SocketAddr>,
+        now: Instant,
+    ) -> Self {
+        let mut members = Vec::from_iter(roster.members());
+        let is_predecessor = |node: NodeRef| predecessor == Some(node.address);
+        members.sort_by_key(|it| {
+            (!is_predecessor(it.info.node), it.liveness != Liveness::Up, it.attempts.is_empty())
+        });
+        for node in members.iter().filter(|it| it.liveness == Liveness::Up).map(|it| it.info.node) {
+            let was_replaced = is_predecessor(node) && node.address != io.me.address;
+            let longest_wait = if was_replaced { PREDECESSOR_RECONNECTS_WITHIN } else { RUN_LEASE };
+            sessions.set_deadline(node.id, now + longest_wait);
+        }
+        let mut this = Self {
+            untold: members.iter().map(|member| member.info.node).collect(),
+            told: BTreeSet::new(),
+            last_told_at: now,
+            probes_due: Some(now + FIRST_PROBES_AFTER),
+            reminded_at: now,
+        };
+        io.leaders.announce_to_contacts(io.shard, io.me);
+        let absent = absent_nodes(sessions);
+        if absent.len() <= WINDOW_NODES {
+            this.await_last_nodes(io, sessions, absent, now);
+        }
+        this.probe_next_window(io, sessions, now);
+        this
+    }
+
+    /// `node` has opened a session, so there is room for another, unless it came without being told.
+    pub(super) fn on_connected(&mut self, sessions: &mut Sessions, node: NodeId) {
+        if self.told.remove(&node)
+            && let Some(next) = self.next_to_tell(sessions)
+        {
+            sessions.order(node, Order::AnnounceTo(next.address));
+        }
+    }
+
+    pub(super) fn tick(
+        &mut self,
+        io: &LeaderIo,
+        sessions: &mut Sessions,
+        scheduler: &Scheduler,
+        now: Instant,
+    ) {
+        if let Some(probes_due) = self.probes_due {
+            let absent = absent_nodes(sessions);
+            if absent.len() <= WINDOW_NODES {
+                self.await_last_nodes(io, sessions, absent, now);
+            } else if probes_due <= now {
+                self.probes_due = Some(now + PROBE_EVERY);
+                probe_through_peers(sessions, scheduler, &absent);
+                // A node whose first try timed out waits for seconds before another, unless it is told.
+                if self.untold.is_empty() {
+                    self.untold.extend(absent);
+                }
+            }
+        }
+        // Dead nodes pass nothing on, so the announcement may have stopped spreading.
+        if self.last_told_at + STALLED_AFTER <= now {
+            self.probe_next_window(io, sessions, now);
+        }
+        if self.reminded_at + REMIND_CONTACTS_EVERY <= now {
+            self.reminded_at = now;
+            if sessions.contacts().any(|contact| !contact.is_connected()) {
+                io.leaders.announce_to_contacts(io.shard, io.me);
+            }
+        }
+    }
+
+    /// The leader has room for all the absent nodes, so it tells them itself and starts their deadlines.
+    fn await_last_nodes(
+        &mut self,
+        io: &LeaderIo,
+        sessions: &mut Sessions,
+        absent: Vec<NodeRef>,
+        now: Instant,
+    ) {
+        self.probes_due = None;
+        let ids = BTreeSet::from_iter(absent.iter().map(|node| node.id));
+        self.untold.retain(|node| !ids.contains(&node.id));
+        for node in absent {
+            sessions.move_deadline(node.id, |at| at.min(now + RECONNECT_WITHIN));
+            self.told.insert(node.id);
+            probe(io, node, now);
+        }
+    }
+
+    fn probe_next_window(&mut self, io: &LeaderIo, sessions: &Sessions, now: Instant) {
+        for _ in 0..WINDOW_NODES {
+            let Some(node) = self.next_to_tell(sessions) else { return };
+            probe(io, node, now);
+        }
+    }
+
+    /// Takes the next node that has not come by itself.
+    fn next_to_tell(&mut self, sessions: &Sessions) -> Option<NodeRef> {
+        loop {
+            let node = self.untold.pop_front()?;
+            if !sessions.is_connected(node.id) {
+                self.told.insert(node.id);
+                self.last_told_at = Instant::now();
+                return Some(node);
+            }
+        }
+    }
+}
+
+/// The nodes that have neither connected nor been suspected.
+fn absent_nodes(sessions: &Sessions) -> Vec<NodeRef> {
+    let absent = sessions.contacts().filter(|it| !it.is_connected() && it.deadline.is_some());
+    absent.map(|contact| contact.node).collect()
+}
+
+/// Shares `absent` out among the nodes that have sessions and are not in quarantine.
+fn probe_through_peers(sessions: &mut Sessions, scheduler: &Scheduler, absent: &[NodeRef]) {
+    let connected = sessions.contacts().filter(|it| it.is_connected()).map(|it| it.node.id);
+    let peers = Vec::from_iter(connected.filter(|&id| scheduler.quarantine_reason(id).is_none()));
+    let share = absent.len().div_ceil(peers.len().max(1)).min(MAX_PROBES_PER_NODE);
+    for (peer, nodes) in peers.into_iter().zip(absent.chunks(share)) {
+        sessions.order(peer, Order::Probe(nodes.to_vec()));
+    }
+}

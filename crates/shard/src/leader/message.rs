@@ -1,0 +1,160 @@
+//! All that can be sent to a leader.
+
+use std::sync::Arc;
+
+use kiln_ledger::{ArchiveSegment, Job, LedgerCommand, Submission};
+use kiln_net::Peer;
+use kiln_protocol::{
+    DrainStep, Gossip, KeyClaim, Recompute, Recovery, SubmitError,
+    audit::AuditEvent,
+    control::ControlRequest,
+    session::{Hello, NodeRequest, SessionId},
+};
+use kiln_scheduler::SearchResult;
+use kiln_types::{Incarnation, JobId, JobKey, NodeId, NodeRef, TaskId};
+use tokio::{sync::oneshot, time::Instant};
+
+use super::{
+    Leader,
+    admission::AdmissionTicket,
+    detector::ProbeResult,
+    sessions::{ControlOrders, Orders},
+};
+use crate::{log_budget::Reservation, registry, state::ShardState};
+
+/// If the replica does not lead, or stops leading, this is dropped unanswered.
+pub(crate) type ReplySender<T> = oneshot::Sender<T>;
+
+/// Returns an event for the audit log, if an operator has read what is another user's.
+pub(crate) type LeaderQuery = Box<dyn FnOnce(&Leader, &ShardState) -> Option<AuditEvent> + Send>;
+
+pub(crate) enum Message {
+    Node(FromNode),
+    Call(LeaderCall),
+    /// Reads the leader and the replicated state. It can change neither.
+    Query(LeaderQuery),
+    /// Background work has finished, which the leader of this term started.
+    Finished {
+        term: u64,
+        work: Finished,
+    },
+}
+
+/// Something that has happened on one of a node's two connections.
+pub(crate) enum FromNode {
+    /// The node asks to open a session. `outlived` is an earlier incarnation of the node, which the
+    /// sender has shown that it came after.
+    Hello {
+        hello: Box<Hello>,
+        outlived: Option<Incarnation>,
+        orders: Orders,
+        reply: ReplySender<SessionId>,
+    },
+    /// A frame has come on the data connection. `room` is reserved in the log for its commands.
+    Requests { node: NodeId, session: SessionId, requests: Vec<NodeRequest>, room: Reservation },
+    /// The data connection's next frame has come, but must wait for room in the log.
+    HeldBack { node: NodeId, session: SessionId },
+    /// The node has opened the session's control connection.
+    Attach { node: NodeId, session: SessionId, orders: ControlOrders },
+    /// A frame has come on the control connection.
+    ControlRequests { node: NodeId, session: SessionId, requests: Vec<ControlRequest> },
+    /// Either connection has closed.
+    HangUp { node: NodeId, session: SessionId },
+}
+
+/// A call from a client, an operator or another node, that changes something. An `event` is
+/// recorded in the audit log just ahead of the change.
+pub(crate) enum LeaderCall {
+    /// Replies with a ticket once the job may be submitted, or with none if that takes too long.
+    Admit {
+        user: Arc<str>,
+        job: JobId,
+        key: Option<JobKey>,
+        reply: ReplySender<Option<AdmissionTicket>>,
+    },
+    /// Replies once the job has committed, or has been refused.
+    Submit {
+        job: Box<Submission>,
+        event: Option<AuditEvent>,
+        room: Reservation,
+        reply: ReplySender<SubmitReply>,
+    },
+    /// Replies once the task has ended, or at once if `asker` can see no such task.
+    AwaitEnd { task: TaskId, asker: Arc<Peer>, reply: ReplySender<()> },
+    /// Replies once no node can start the task or anything below it.
+    Cancel { task: TaskId, reply: ReplySender<()> },
+    /// Replies once the command has committed.
+    Commit { command: Box<LedgerCommand>, reply: ReplySender<()> },
+    /// Replies once the step has committed.
+    Drain { node: NodeId, step: DrainStep, asker: Arc<Peer>, reply: ReplySender<()> },
+    /// Replies with the catalog's answer, once the command has committed.
+    WriteCatalog {
+        command: kiln_catalog::Command,
+        asker: Arc<Peer>,
+        room: Reservation,
+        reply: ReplySender<kiln_catalog::Reply>,
+    },
+    /// Replies once the command has committed.
+    WriteRegistry {
+        command: Box<registry::RegistryCommand>,
+        event: Option<AuditEvent>,
+        reply: ReplySender<()>,
+    },
+    /// Replies once the audit log has recorded the event.
+    Audit { event: AuditEvent, reply: ReplySender<()> },
+    /// Replies at once with the owner of each reuse key.
+    ClaimKeys { claims: Vec<KeyClaim>, reply: ReplySender<Vec<TaskId>> },
+    /// Replies at once with what is being done about each lost result.
+    Recompute { call: Recompute, reply: ReplySender<Vec<Recovery>> },
+    /// Replies at once.
+    Gossip { gossip: Gossip, reply: ReplySender<()> },
+}
+
+/// What became of a submit.
+pub(crate) enum SubmitReply {
+    Decided(Result<JobId, SubmitError>),
+    /// Its id or key leads to this archived job, which has to be read to tell whether it is the same.
+    Archived(JobId, Arc<ArchiveSegment>, Box<Submission>),
+}
+
+impl SubmitReply {
+    /// What to tell a client whose submit has found the job `id`.
+    pub(crate) fn on_finding(
+        id: JobId,
+        found: &Job,
+        job: &Submission,
+    ) -> Result<JobId, SubmitError> {
+        let is_same = found.user == job.user && found.tasks[0].spec.hash() == job.spec.hash();
+        if is_same { Ok(id) } else { Err(SubmitError::KeyInUse) }
+    }
+}
+
+/// The result of work that the leader started with [`LeaderIo::spawn`](super::LeaderIo::spawn).
+pub(crate) enum Finished {
+    /// The leader has tried to call a node, in a probe that `began` then.
+    NodeProbe { node: NodeRef, began: Instant, result: ProbeResult },
+    /// The leader has tried to connect to each of these machines, and says whether it was out of reach.
+    MachineProbes(Vec<(Arc<str>, bool)>),
+    /// A quorum has been asked to confirm this leader, for a round of lease renewals.
+    LeaseRound { is_confirmed: bool },
+    /// A search for reusable results has ended. `room` is reserved in the log for those that it found.
+    Search { user: Arc<str>, found: Vec<(KeyClaim, SearchResult)>, room: Reservation },
+    /// The results of these tasks have been sent to the reuse store.
+    Recording { user: Arc<str>, tasks: Vec<TaskId> },
+    /// These replicas' threads wake much sooner than the leader's, in a measurement that `began` then.
+    WakeDelays { began: Instant, better_off: Vec<NodeRef> },
+    /// Other work has had a turn, so more of the previous leader's tasks can be adopted.
+    AdoptionPause,
+}
+
+impl From<FromNode> for Message {
+    fn from(message: FromNode) -> Self {
+        Self::Node(message)
+    }
+}
+
+impl From<LeaderCall> for Message {
+    fn from(call: LeaderCall) -> Self {
+        Self::Call(call)
+    }
+}

@@ -1,0 +1,130 @@
+//! Routes the calls of clients, operators and other nodes.
+
+use kiln_ledger::{LedgerCommand, RosterMember, Submission};
+use kiln_net::Peer;
+use kiln_protocol::{DrainStep, Liveness};
+use kiln_scheduler::SchedulerEvent;
+use kiln_types::{NodeId, TaskId};
+
+use super::{AfterCommit, Leader, LeaderCall, SubmitReply, message::ReplySender, recompute};
+use crate::{
+    access::is_hidden,
+    audit, registry,
+    state::{ShardState, StateChange},
+};
+
+impl Leader {
+    pub(super) fn on_call(&mut self, state: &ShardState, call: LeaderCall) {
+        let ledger = &state.ledger;
+        match call {
+            LeaderCall::Admit { user, job, key, reply } => {
+                self.admission.request(ledger, &self.scheduler, user, job, key, reply);
+            }
+            LeaderCall::Submit { job, event, room, reply } => {
+                self.proposals.audit(&state.audit, event);
+                self.submit(state, job, reply);
+                self.proposals.keep_until_committed(room);
+            }
+            LeaderCall::AwaitEnd { task, asker, reply } => {
+                self.await_end(state, task, &asker, reply)
+            }
+            LeaderCall::Cancel { task, reply } => {
+                let then = AfterCommit::Cancelled(task.job, reply);
+                self.proposals.propose(vec![LedgerCommand::Cancel { task }], then);
+            }
+            LeaderCall::Commit { command, reply } => {
+                self.proposals.propose(vec![*command], AfterCommit::Reply(reply))
+            }
+            LeaderCall::Drain { node, step, asker, reply } => {
+                let event = audit::on_node(ledger.roster(), &asker, self.io.shard, node, step);
+                self.proposals.audit(&state.audit, event);
+                self.drain(state, node, step, reply);
+            }
+            LeaderCall::WriteCatalog { command, asker, room, reply } => {
+                for event in audit::on_catalog(&state.catalog, &asker, &command) {
+                    self.proposals.audit(&state.audit, Some(event));
+                }
+                self.proposals.propose_change(
+                    StateChange::Catalog(command),
+                    AfterCommit::CatalogWritten(reply),
+                );
+                self.proposals.keep_until_committed(room);
+            }
+            LeaderCall::WriteRegistry { command, event, reply } => {
+                self.proposals.audit(&state.audit, event);
+                let revoked = match &*command {
+                    registry::RegistryCommand::Revoke(subject) => Some(subject.clone()),
+                    _ => None,
+                };
+                let then = AfterCommit::Registered { revoked, reply };
+                self.proposals.propose_change(StateChange::Registry(*command), then);
+            }
+            LeaderCall::Audit { event, reply } => {
+                self.proposals.propose_audit(event, AfterCommit::Reply(reply))
+            }
+            LeaderCall::ClaimKeys { claims, reply } => {
+                _ = reply.send(claims.into_iter().map(|claim| self.claims.claim(claim)).collect());
+            }
+            LeaderCall::Recompute { call, reply } => {
+                _ = reply.send(recompute::recover_all(ledger, &mut self.proposals, &call));
+            }
+            LeaderCall::Gossip { gossip, reply } => {
+                self.tell_scheduler(state, SchedulerEvent::Gossip(gossip));
+                _ = reply.send(());
+            }
+        }
+    }
+
+    fn submit(
+        &mut self,
+        state: &ShardState,
+        job: Box<Submission>,
+        reply: ReplySender<SubmitReply>,
+    ) {
+        self.tell_scheduler(state, SchedulerEvent::SubmitProposed(&job));
+        let looked_up = Some(job.job.root()).filter(|&root| self.scheduler.is_awaiting_reuse(root));
+        let commands = vec![LedgerCommand::Submit(Submission::clone(&job))];
+        self.proposals.propose_creation(looked_up, commands, AfterCommit::Submitted(job, reply));
+    }
+
+    fn await_end(
+        &mut self,
+        state: &ShardState,
+        task: TaskId,
+        asker: &Peer,
+        reply: ReplySender<()>,
+    ) {
+        let ledger = &state.ledger;
+        if ledger.job(task.job).is_some_and(|job| is_hidden(job, asker)) {
+            _ = reply.send(());
+        } else if ledger.task(task).is_some_and(|task| task.outcome().is_none()) {
+            self.waiters.add_client(task, reply);
+        } else {
+            self.results.wake_once_recorded(ledger, task, reply);
+        }
+    }
+
+    fn drain(&mut self, state: &ShardState, node: NodeId, step: DrainStep, reply: ReplySender<()>) {
+        let member = state.ledger.roster().member(node);
+        let commands = match step {
+            DrainStep::Begin => vec![LedgerCommand::Drain { node, draining: true }],
+            DrainStep::Undo => vec![LedgerCommand::Drain { node, draining: false }],
+            DrainStep::Evict => {
+                if let Some(RosterMember { info, attempts, .. }) = member {
+                    self.proposals.propose_release(info.node, attempts.iter().copied().collect());
+                }
+                Vec::new()
+            }
+            DrainStep::Forget if member.is_some_and(|it| it.liveness == Liveness::Up) => Vec::new(),
+            // If the node's join is pending, the ledger will keep the node and the catalog will not.
+            // That is safe. The node is still draining, so its copies do not count, and its next
+            // scrub reports them to the catalog again.
+            DrainStep::Forget => {
+                let forget = StateChange::Catalog(kiln_catalog::Command::Forget(node));
+                self.proposals.propose_change(forget, AfterCommit::Nothing);
+                vec![LedgerCommand::Forget(node)]
+            }
+        };
+        self.proposals.propose(commands, AfterCommit::Drained(node, reply));
+    }
+}

@@ -1,0 +1,221 @@
+//! Routes what nodes send, and opens and closes their sessions.
+
+use std::collections::BTreeSet;
+
+use kiln_ledger::LedgerCommand;
+use kiln_protocol::{
+    Liveness,
+    control::ControlRequest,
+    session::{Hello, LoadReport, NodeRequest, Order, SessionId},
+    trust::REGISTRY_SHARD,
+};
+use kiln_scheduler::SchedulerEvent;
+use kiln_types::{AttemptId, Incarnation, NodeId, NodeRef, ShardId, TaskId};
+use tokio::time::Instant;
+
+use super::{AfterCommit, FromNode, Leader, message::ReplySender, sessions::Orders};
+use crate::state::ShardState;
+
+impl Leader {
+    pub(super) fn on_node(&mut self, state: &ShardState, message: FromNode) {
+        match message {
+            FromNode::Hello { hello, outlived, orders, reply } => {
+                self.on_hello(state, hello, outlived, orders, reply);
+            }
+            FromNode::Requests { node, session, requests, room } => {
+                self.on_requests(state, node, session, requests);
+                self.proposals.keep_until_committed(room);
+            }
+            FromNode::HeldBack { node, session } => {
+                if let Some(channels) = self.sessions.channels(node, session) {
+                    channels.note_held_back();
+                }
+            }
+            FromNode::Attach { node, session, orders } => {
+                match self.sessions.channels(node, session) {
+                    Some(channels) => channels.attach(orders),
+                    None => orders.abort(),
+                }
+            }
+            FromNode::ControlRequests { node, session, requests } => {
+                self.on_control_requests(state, node, session, requests);
+            }
+            FromNode::HangUp { node, session } => {
+                if let Some(node) = self.sessions.node_of(node, session) {
+                    self.close_session(state, node.id);
+                    self.detector.on_hang_up(&self.io, node);
+                }
+            }
+        }
+    }
+
+    fn on_hello(
+        &mut self,
+        state: &ShardState,
+        hello: Box<Hello>,
+        outlived: Option<Incarnation>,
+        orders: Orders,
+        reply: ReplySender<SessionId>,
+    ) {
+        let node = hello.info.node;
+        let latest = self.latest_incarnation(state, node.id);
+        let is_new = latest != Some(node.incarnation);
+        // Yet another incarnation has joined meanwhile. The sender may be dead, and must begin again.
+        if is_new && latest != outlived {
+            return;
+        }
+        self.detector.heard_from(&mut self.sessions, node.id);
+        let mut commands = vec![LedgerCommand::Join(hello.info.clone())];
+        // A restart counts against a node only if one leader saw the node both before and after it.
+        // Otherwise the leader went down too, as in a power cut, which says nothing about the node.
+        if is_new && self.scheduler.has_seen(node.id) {
+            commands.push(LedgerCommand::CountRestart(node));
+        }
+        self.proposals.propose(commands, AfterCommit::Welcome { hello, orders, reply });
+    }
+
+    /// Opens the session of a node whose join has committed, and reconciles the attempts that the node
+    /// says it has with those that the ledger says it has.
+    pub(super) fn welcome(
+        &mut self,
+        state: &ShardState,
+        Hello { info, uptime, attempts, .. }: Hello,
+        orders: Orders,
+        reply: ReplySender<SessionId>,
+    ) {
+        let node = info.node;
+        let Some(member) = state.ledger.roster().current(node) else { return };
+        let session = self.sessions.open(&info, orders);
+        self.detector.on_connected(&mut self.sessions, node.id);
+        // A node that was down or cut off learns of all revocations as soon as it is back.
+        if self.io.shard == REGISTRY_SHARD {
+            self.sessions.order(node.id, Order::Revoked(state.registry.revoked().clone()));
+        }
+        self.sessions.order(node.id, Order::Backlog(self.scheduler.has_backlog()));
+        if self.io.shard == ShardId(0) {
+            self.sessions.order(node.id, Order::Draining(member.draining));
+            self.sessions.send_down_list(node.id);
+        }
+        self.tell_scheduler(state, SchedulerEvent::NodeConnected { member, uptime });
+        self.has_roster_changed = true;
+
+        let held = BTreeSet::from_iter(attempts);
+        held.difference(&member.attempts).for_each(|&fenced| self.stop(fenced, node));
+        // An attempt that the node does not list is not sent again, because the node may have run it
+        // and forgotten. It is released, and then stopped too, in case a delayed hello left it out.
+        self.proposals.propose_release(node, member.attempts.difference(&held).copied().collect());
+        _ = reply.send(session);
+    }
+
+    fn on_requests(
+        &mut self,
+        state: &ShardState,
+        node: NodeId,
+        session: SessionId,
+        requests: Vec<NodeRequest>,
+    ) {
+        let Some(channels) = self.sessions.channels(node, session) else { return };
+        channels.count_received_frame();
+        for request in requests {
+            match request {
+                NodeRequest::Hello(_) => return self.close_session(state, node),
+                NodeRequest::Events { events, through } => {
+                    self.propose_events(state, node, session, events, through)
+                }
+                NodeRequest::Watch { tasks, through } => {
+                    tasks.into_iter().for_each(|task| self.watch(state, node, task));
+                    self.sessions.order(node, Order::Watched(through));
+                }
+                NodeRequest::Computing(parents) => {
+                    self.tell_scheduler(state, SchedulerEvent::Computing { node, parents })
+                }
+                NodeRequest::FailedChecks(failed) => {
+                    self.tell_scheduler(state, SchedulerEvent::FailedChecks { node, failed });
+                }
+                NodeRequest::Load(report) => self.on_load(state, node, session, report),
+                NodeRequest::Unreachable(nodes) => self.on_unreachable(state, nodes),
+                NodeRequest::Problems(problems) => self.sessions.note_problems(node, problems),
+            }
+        }
+    }
+
+    fn on_control_requests(
+        &mut self,
+        state: &ShardState,
+        node: NodeId,
+        session: SessionId,
+        requests: Vec<ControlRequest>,
+    ) {
+        let Some(sender) = self.sessions.node_of(node, session) else { return };
+        self.detector.heard_from(&mut self.sessions, node);
+        for request in requests {
+            match request {
+                ControlRequest::Attach { .. } => {}
+                ControlRequest::Confirmed(through) => self.cancels.confirm_fences(sender, through),
+                ControlRequest::Load(report) => self.on_load(state, node, session, report),
+                ControlRequest::Renew { sent, frames } => {
+                    if self.sessions.channels(node, session).is_some_and(|it| it.is_stuck(frames)) {
+                        tracing::warn!(address = %sender.address, "closing a session that is stuck");
+                        return self.close_session(state, node);
+                    }
+                    self.leases.request(&self.io, &self.sessions, node, session, sent);
+                }
+            }
+        }
+    }
+
+    /// A peer has probed these nodes for the leader, and had no answer.
+    fn on_unreachable(&mut self, state: &ShardState, nodes: Vec<NodeRef>) {
+        for node in nodes {
+            if !self.sessions.is_connected(node.id) {
+                self.suspect(state, node, Liveness::Silent);
+            }
+        }
+    }
+
+    fn on_load(
+        &mut self,
+        state: &ShardState,
+        node: NodeId,
+        session: SessionId,
+        report: LoadReport,
+    ) {
+        if self.sessions.channels(node, session).is_some_and(|it| it.accept_load(&report)) {
+            self.tell_scheduler(state, SchedulerEvent::Load { node, load: report.load });
+        }
+    }
+
+    /// Tells the node when the task ends. A task that the ledger does not know is a child whose spawn
+    /// is still on its way, and a parent is told of its children without asking.
+    fn watch(&mut self, state: &ShardState, node: NodeId, id: TaskId) {
+        match state.ledger.task(id).map(|task| task.outcome()) {
+            Some(Some(_)) => self.sessions.tell_ended(&state.ledger, node, id),
+            Some(None) => self.waiters.add_node(id, node),
+            None => {}
+        }
+    }
+
+    /// Tells a node to stop an attempt that the ledger has fenced. Cancels wait until it confirms.
+    pub(super) fn stop(&mut self, attempt: AttemptId, node: NodeRef) {
+        if let Some(contact) = self.sessions.contact(node.id) {
+            self.cancels.add_fence(node, contact.last_grant, Instant::now());
+            self.sessions.order_stop(node.id, attempt);
+        }
+    }
+
+    /// Marks a node as down, unless it is suspected already. A wrong suspicion costs only time,
+    /// because the ledger fences the attempts that it replaces.
+    pub(super) fn suspect(&mut self, state: &ShardState, node: NodeRef, liveness: Liveness) {
+        if self.sessions.clear_deadline(node) {
+            tracing::warn!(shard = %self.io.shard, address = %node.address, ?liveness, "lost a node");
+            self.close_session(state, node.id);
+            self.proposals
+                .propose(vec![LedgerCommand::Lose { node, liveness }], AfterCommit::Lost(node));
+        }
+    }
+
+    pub(super) fn close_session(&mut self, state: &ShardState, node: NodeId) {
+        self.tell_scheduler(state, SchedulerEvent::NodeDisconnected(node));
+        self.sessions.close(node);
+    }
+}

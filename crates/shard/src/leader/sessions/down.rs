@@ -1,0 +1,54 @@
+//! Tells every node which others are down, so that none has to find that out by waiting for each.
+//!
+//! This is only a hint. A node asks those that are listed last, and still asks them.
+
+use std::{cmp::Reverse, collections::BTreeSet, net::SocketAddr, sync::Arc, time::Duration};
+
+use kiln_protocol::session::Order;
+use kiln_types::NodeId;
+use tokio::time::Instant;
+
+use super::Sessions;
+
+/// The list has those that were heard from most recently, and takes under 5 KB.
+const MAX_LISTED: usize = 256;
+/// Each change costs a message to every node, so changes are sent no more often than this.
+const MIN_GAP: Duration = Duration::from_secs(1);
+
+/// What the nodes were last told.
+#[derive(Default)]
+pub(super) struct DownList {
+    addresses: Arc<BTreeSet<SocketAddr>>,
+    sent: Option<Instant>,
+}
+
+impl Sessions {
+    /// Sends the list to every node, if it has changed.
+    pub(in crate::leader) fn broadcast_down_list(&mut self, now: Instant) {
+        if self.down_list.sent.is_some_and(|sent| now < sent + MIN_GAP) {
+            return;
+        }
+        let addresses = self.down_addresses();
+        if addresses != *self.down_list.addresses {
+            self.down_list = DownList { addresses: addresses.into(), sent: Some(now) };
+            self.order_all(&Order::Down(self.down_list.addresses.clone()));
+        }
+    }
+
+    /// Replaces whatever list the node had before its session opened.
+    pub(in crate::leader) fn send_down_list(&mut self, node: NodeId) {
+        self.order(node, Order::Down(self.down_list.addresses.clone()));
+    }
+
+    fn down_addresses(&self) -> BTreeSet<SocketAddr> {
+        let mut down = Vec::from_iter(self.contacts().filter(|it| it.deadline.is_none()));
+        down.sort_by_key(|it| Reverse(it.last_grant));
+        let mut addresses =
+            BTreeSet::from_iter(down.iter().take(MAX_LISTED).map(|it| it.node.address));
+        // Another node may have taken over the address of one that is down.
+        for up in self.contacts().filter(|it| it.deadline.is_some()) {
+            addresses.remove(&up.node.address);
+        }
+        addresses
+    }
+}

@@ -1,0 +1,92 @@
+//! Answers questions about the leader. Nothing here changes it.
+
+use std::{cmp::Reverse, collections::BTreeSet, sync::Arc};
+
+use kiln_consensus::Leadership;
+use kiln_ledger::RosterMember;
+use kiln_protocol::{Liveness, RosterEntry, RosterView, TaskProgress};
+use kiln_scheduler::Scheduler;
+use kiln_types::{Incarnation, NodeId, TaskId};
+
+use super::Leader;
+use crate::{ShardEntry, ShardServices, state::ShardState};
+
+const LABEL_SETS_SHOWN: usize = 32;
+
+impl Leader {
+    pub(crate) fn term(&self) -> u64 {
+        self.io.me.term
+    }
+
+    pub(crate) fn leadership(&self) -> Leadership<ShardEntry> {
+        self.io.leadership.clone()
+    }
+
+    pub(crate) fn services(&self) -> Arc<dyn ShardServices> {
+        self.io.services.clone()
+    }
+
+    pub(crate) fn scheduler(&self) -> &Scheduler {
+        &self.scheduler
+    }
+
+    /// The time, for showing to people. Setting the wall clock does not move it within a term.
+    pub(crate) fn unix_us(&self) -> u64 {
+        self.proposals.unix_us()
+    }
+
+    /// The incarnation of `node` that the roster will have once all proposals have committed.
+    pub(crate) fn latest_incarnation(
+        &self,
+        state: &ShardState,
+        node: NodeId,
+    ) -> Option<Incarnation> {
+        let in_roster = || Some(state.ledger.roster().member(node)?.info.node.incarnation);
+        self.proposals.joining(node).or_else(in_roster)
+    }
+
+    /// How far a task has got, for an equal task of `user`'s that may wait for its result.
+    pub(crate) fn progress(&self, state: &ShardState, user: &str, task: TaskId) -> TaskProgress {
+        // Its owner can no longer hold such a task up, so it does not matter whose it is.
+        if self.results.is_pending(task) {
+            return TaskProgress::Running { is_foreign: false };
+        }
+        self.scheduler.progress(&state.ledger, user, task)
+    }
+
+    pub(crate) fn roster_view(&self, state: &ShardState) -> RosterView {
+        let members = state.ledger.roster().members();
+        let nodes = Vec::from_iter(members.map(|member| self.node_status(member)));
+        let me = nodes.iter().map(|it| it.info.node).find(|it| it.address == self.io.me.address);
+        RosterView {
+            leader: me.map_or(NodeId([0; 8]), |node| node.id),
+            nodes,
+            waiting: self.scheduler.waiting(),
+            waiting_by_labels: self.most_awaited_labels(),
+            counters: self.counters,
+        }
+    }
+
+    fn node_status(&self, member: &RosterMember) -> RosterEntry {
+        let node = member.info.node.id;
+        let quarantine = self.scheduler.quarantine_reason(node);
+        let mut problems = Vec::from_iter(quarantine.map(|reason| reason.to_string()));
+        problems.extend_from_slice(self.sessions.problems(node));
+        RosterEntry {
+            info: member.info.clone(),
+            liveness: member.liveness,
+            draining: member.draining,
+            quarantined: quarantine.is_some(),
+            connected: member.liveness == Liveness::Up && self.sessions.is_connected(node),
+            running: member.attempts.len() as u32,
+            problems,
+        }
+    }
+
+    fn most_awaited_labels(&self) -> Vec<(BTreeSet<String>, u64)> {
+        let mut all = Vec::from_iter(self.scheduler.waiting_by_labels());
+        all.sort_by_key(|&(_, count)| Reverse(count));
+        all.truncate(LABEL_SETS_SHOWN);
+        all.into_iter().map(|(labels, count)| (labels.clone(), count)).collect()
+    }
+}

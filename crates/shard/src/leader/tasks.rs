@@ -1,0 +1,180 @@
+//! The loop that moves every task on. Its four steps are in order from top to bottom.
+//!
+//! 1. The leader proposes what a node's attempts have done, such as a spawn or a result.
+//! 2. Once that has committed, the ledger applies it, and the leader acts on each effect.
+//! 3. It passes the effect to the scheduler, which answers with decisions.
+//! 4. It carries those out. Each is an order to a node, background work, or another proposal, which
+//!    comes back at step 2.
+
+use std::mem;
+
+use kiln_ledger::{Effect, LedgerCommand};
+use kiln_protocol::{
+    events::{Action, AttemptEvent},
+    session::{Order, SMALL_REPORT_BYTES, SessionId},
+};
+use kiln_scheduler::{Decision, SchedulerEvent};
+use kiln_types::{AttemptId, NodeId, TaskId};
+use tokio::time::Instant;
+
+use super::{AfterCommit, Finished, Leader, Requester, proposals::AppliedEvents};
+use crate::state::ShardState;
+
+impl Leader {
+    /// Step 1: proposes a batch of a node's attempt events. When it commits, `Actor::apply` in
+    /// `shard/actor.rs` has the ledger apply it, and the effects come to [`Self::on_effect`].
+    pub(super) fn propose_events(
+        &mut self,
+        state: &ShardState,
+        node: NodeId,
+        session: SessionId,
+        events: Vec<AttemptEvent>,
+        through: u64,
+    ) {
+        let (mut children, mut cancels) = (Vec::new(), Vec::new());
+        for event in &events {
+            match &event.action {
+                Action::Spawn(spawn) => children.push(spawn.child),
+                Action::Cancel(child) => cancels.push(*child),
+                _ => {}
+            }
+        }
+        // The node holds back its next large report until it hears that this one has been applied.
+        let is_awaited = !children.is_empty() || events.iter().any(is_large_report);
+        let applied = AppliedEvents { node, session, through, is_awaited, children, cancels };
+
+        let looked_up = self.queue_children_early(state, &events);
+        let own = events.into_iter().filter(|event| !is_another_nodes(state, node, event.attempt));
+        let commands = own.map(LedgerCommand::Attempt).collect();
+        self.proposals.propose_creation(looked_up, commands, AfterCommit::Applied(applied));
+    }
+
+    /// Step 2: acts on one effect of a command that the ledger has applied.
+    pub(super) fn on_effect(&mut self, state: &ShardState, effect: Effect) {
+        let ledger = &state.ledger;
+        self.tell_scheduler(state, SchedulerEvent::Effect(&effect));
+        match effect {
+            // These concern only the scheduler.
+            Effect::Ready(_) | Effect::Reranked(_) | Effect::BecameParent { .. } => {}
+            Effect::Assigned { .. } => self.counters.attempts_started += 1,
+            Effect::Retired { attempt, .. } => self.results.record_result(ledger, attempt.task),
+            Effect::Fenced { attempt, node } => {
+                self.counters.attempts_fenced += 1;
+                self.stop(attempt, node);
+            }
+            Effect::NotifyParent { child, node } => {
+                self.sessions.tell_ended(ledger, node.id, child)
+            }
+            Effect::Ended(task) => {
+                self.counters.tasks_ended += 1;
+                if task.is_root() {
+                    self.counters.jobs_ended += 1;
+                    self.admission.on_job_ended();
+                    self.results.record_job(&self.io, ledger, task);
+                }
+                let waiters = self.waiters.take(task);
+                for node in waiters.nodes {
+                    self.sessions.tell_ended(ledger, node, task);
+                }
+                for client in waiters.clients {
+                    self.results.wake_once_recorded(ledger, task, client);
+                }
+            }
+        }
+    }
+
+    /// Step 3: gives the scheduler an event, and carries out what it decides.
+    pub(super) fn tell_scheduler(&mut self, state: &ShardState, event: SchedulerEvent) {
+        let mut decisions = mem::take(&mut self.decisions);
+        self.scheduler.handle(&state.ledger, event, Instant::now().into_std(), &mut decisions);
+        decisions.drain(..).for_each(|decision| self.carry_out(decision));
+        self.decisions = decisions;
+    }
+
+    /// Step 4: does what the scheduler has decided. Orders leave when [`Self::flush`] ends the round.
+    fn carry_out(&mut self, decision: Decision) {
+        match decision {
+            Decision::Assign(placed) => {
+                let commands =
+                    placed.iter().map(|&(task, node)| LedgerCommand::Assign { task, node });
+                self.proposals.propose(commands.collect(), AfterCommit::Assigned(placed));
+            }
+            Decision::Speculate { of, node } => {
+                let command = LedgerCommand::Speculate { of, node };
+                self.proposals.propose(vec![command], AfterCommit::Speculated(node.id));
+            }
+            Decision::Reuse(hits) => {
+                let tasks = hits.iter().map(|&(task, _)| task).collect();
+                let commands =
+                    hits.into_iter().map(|(task, result)| LedgerCommand::Reuse { task, result });
+                self.proposals.propose(commands.collect(), AfterCommit::Reused(tasks));
+            }
+            Decision::Release { node, attempts } => self.proposals.propose_release(node, attempts),
+            Decision::ForgetRestarts(node) => {
+                self.proposals
+                    .propose(vec![LedgerCommand::ForgetRestarts(node)], AfterCommit::Nothing);
+            }
+            Decision::Start { node, start } => self.sessions.order(node, Order::Start(start)),
+            Decision::Backlog(has_backlog) => self.sessions.order_all(&Order::Backlog(has_backlog)),
+            Decision::Search { user, queries } => self.io.search(user, queries),
+            Decision::Gossip(gossip) => self.io.notify(gossip),
+            Decision::QueueMoreTasks => self.io.spawn(async { Finished::AdoptionPause }),
+        }
+    }
+
+    /// Acknowledges a batch of a node's events, once the effects of all of them have been acted on.
+    pub(super) fn on_applied(&mut self, state: &ShardState, events: AppliedEvents) {
+        let AppliedEvents { node, session, through, is_awaited, children, cancels } = events;
+        // While there is a backlog, the node sizes its queue by how soon this answer comes.
+        let is_urgent = is_awaited || self.scheduler.has_backlog();
+        self.sessions.tell_applied(node, session, through, is_urgent);
+        for child in children {
+            self.tell_scheduler(state, SchedulerEvent::CreationCommitted(child));
+        }
+        for task in cancels {
+            self.cancels.on_committed(
+                &state.ledger,
+                task.job,
+                Requester::Node { node, session, task },
+            );
+        }
+    }
+
+    /// A shortcut, which changes no outcome: the scheduler hears of each spawn before it commits, and
+    /// may queue the child at once (`scheduler/early_queueing.rs`).
+    ///
+    /// Returns the first child, if the batch has only spawns and a result for that child is being looked up.
+    fn queue_children_early(
+        &mut self,
+        state: &ShardState,
+        events: &[AttemptEvent],
+    ) -> Option<TaskId> {
+        let (mut first_child, mut has_only_spawns) = (None, true);
+        for AttemptEvent { attempt, action } in events {
+            if let Action::Spawn(spawn) = action {
+                self.tell_scheduler(
+                    state,
+                    SchedulerEvent::SpawnProposed { parent: *attempt, spawn },
+                );
+                first_child.get_or_insert(spawn.child);
+            } else {
+                has_only_spawns = false;
+            }
+        }
+        first_child.filter(|&child| has_only_spawns && self.scheduler.is_awaiting_reuse(child))
+    }
+}
+
+fn is_large_report(event: &AttemptEvent) -> bool {
+    matches!(&event.action, Action::Finish(report) if report.size_bytes() > SMALL_REPORT_BYTES)
+}
+
+/// Whether `attempt` belongs to a node other than `node`, or has yet to be assigned and so might by
+/// the time that an event in its name commits. An attempt that is over is left for the ledger to refuse.
+fn is_another_nodes(state: &ShardState, node: NodeId, attempt: AttemptId) -> bool {
+    state.ledger.task(attempt.task).is_none_or(|task| {
+        let is_theirs =
+            |live: &kiln_ledger::LiveAttempt| live.number == attempt.number && live.node.id != node;
+        attempt.number > task.attempts || task.live().iter().any(is_theirs)
+    })
+}

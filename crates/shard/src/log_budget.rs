@@ -1,0 +1,48 @@
+//! Bounds the bytes that have been proposed to a shard's log and have not yet committed.
+//!
+//! A leader whose proposals pile up gives up its leadership, and its successor would be offered the
+//! same again. So whoever has something large to propose first waits for room, outside the actor.
+//! Room is given in order of asking, and each source asks for one proposal's worth at a time, so
+//! sources take turns. Cancels, assignments and other small proposals never wait.
+
+use std::sync::Arc;
+
+use serde::Serialize;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+/// Enough to keep a disk busy, and little enough for a cancel to get past in a fraction of a second.
+const BUDGET_BYTES: usize = 2 * kiln_consensus::MAX_COMMAND_BYTES;
+/// Proposals up to this size are bounded by how many each source may have under way.
+const SMALL_BYTES: usize = 8 << 10;
+
+#[derive(Clone)]
+pub(crate) struct LogBudget(Arc<Semaphore>);
+
+/// Room in the log. The leader keeps it until the proposal has committed.
+pub(crate) struct Reservation {
+    _permit: Option<OwnedSemaphorePermit>,
+}
+
+impl Default for LogBudget {
+    fn default() -> Self {
+        Self(Arc::new(Semaphore::new(BUDGET_BYTES)))
+    }
+}
+
+impl LogBudget {
+    /// Waits until there is room for `proposal`.
+    pub(crate) fn reserve<P: Serialize>(
+        &self,
+        proposal: &P,
+    ) -> impl Future<Output = Reservation> + use<P> {
+        let size_bytes = postcard::experimental::serialized_size(proposal).unwrap_or(BUDGET_BYTES);
+        let budget = self.0.clone();
+        async move {
+            if size_bytes <= SMALL_BYTES {
+                return Reservation { _permit: None };
+            }
+            let permit = budget.acquire_many_owned(size_bytes.min(BUDGET_BYTES) as u32).await;
+            Reservation { _permit: permit.ok() }
+        }
+    }
+}

@@ -1,0 +1,166 @@
+//! Answers a client's submit, join, cancel and delete.
+
+use std::sync::Arc;
+
+use kiln_ledger::{Job, LedgerCommand, Submission};
+use kiln_net::{Peer, Role};
+use kiln_protocol::{
+    CancelReply, DeleteReply, Ended, JOIN_POLL, JobGone, Join, JoinReply, NotLeader, ShardCall,
+    Submit, SubmitError,
+    audit::{AuditAction, AuditEvent},
+    session::too_large_to_log,
+    watch::JobLookupError,
+};
+use kiln_types::{JobId, JobKey, Refusal, TaskId};
+use tokio::time::timeout;
+
+use super::{
+    audit_log,
+    lookup::{audited, find, find_archived},
+};
+use crate::{
+    LocalShards, NotAdmitted,
+    access::{may_act_for, may_take_id},
+    archive::JobDetail,
+    audit,
+    leader::{Inbox, LeaderCall, SubmitReply},
+};
+
+/// Promise 5: a job is either refused here with a reason, or is in the ledger before the client is answered.
+///
+/// It waits for admission before it takes one of the user's call permits. Otherwise a user's queued
+/// submits would block their cancels.
+pub(super) async fn submit(
+    shards: LocalShards,
+    peer: Arc<Peer>,
+    submit: Submit,
+) -> Result<Result<JobId, SubmitError>, NotLeader> {
+    let inbox = shards.inbox(submit.shard(shards.context().leaders.shard_count()))?;
+    let user: Arc<str> = submit.user.as_deref().unwrap_or(&peer.name).into();
+    if !may_act_for(&peer, &user) || !may_take_id(&peer, submit.job) {
+        return Ok(Err(SubmitError::Forbidden));
+    }
+    let id = submit.job;
+    let key = submit.key.as_deref().map(|key| JobKey::new(&user, key));
+    let ticket = inbox.call(|reply| LeaderCall::Admit { user: user.clone(), job: id, key, reply });
+    let Some(_ticket) = ticket.await? else { return Ok(Err(SubmitError::Overloaded)) };
+    let _turn = shards.context().limiter.take(&peer).await;
+    let services = inbox.ask(|leader, _| leader.services()).await?;
+    let spec = match services.admit(&user, &submit).await {
+        Ok(spec) => Arc::new(spec),
+        Err(NotAdmitted::Refused(refusal)) => return Ok(Err(refusal.into())),
+        Err(NotAdmitted::Unavailable) => return Err(NotLeader),
+    };
+    let event = audit::on_others(&peer, AuditAction::SubmitAs, &user, id);
+    let job = Submission { job: id, key, user, spec, reuse: submit.reuse, stand_ins: Vec::new() };
+    if let Some(size_bytes) = too_large_to_log(&job) {
+        return Ok(Err(Refusal::OversizedArguments { size_bytes: size_bytes as u64 }.into()));
+    }
+    commit_submission(&inbox, &peer, job, event).await
+}
+
+/// Puts a job in the ledger, unless its id or key finds one.
+pub(crate) async fn commit_submission(
+    inbox: &Inbox,
+    peer: &Peer,
+    job: Submission,
+    event: Option<AuditEvent>,
+) -> Result<Result<JobId, SubmitError>, NotLeader> {
+    let room = inbox.log_budget.reserve(&job).await;
+    let reply = inbox.call(|reply| LeaderCall::Submit { job: Box::new(job), event, room, reply });
+    let (id, segment, job) = match reply.await? {
+        SubmitReply::Decided(answer) => return Ok(answer),
+        SubmitReply::Archived(id, segment, job) => (id, segment, job),
+    };
+    let compare = move |found: &Job, _| Some(SubmitReply::on_finding(id, found, &job));
+    Ok(match find_archived(inbox, peer, &segment, id, JobDetail::Root, compare).await? {
+        Ok(answer) => answer,
+        Err(JobLookupError::Gone(gone)) => Err(SubmitError::Gone(gone)),
+        Err(JobLookupError::Unknown | JobLookupError::Forbidden) => Err(SubmitError::KeyInUse),
+    })
+}
+
+/// An outcome never changes, so even a leader that has been replaced may give one. Only "unknown" needs a quorum.
+///
+/// It waits for the task's end before it takes one of the user's call permits. Otherwise a user
+/// could join only a few jobs at once.
+pub(super) async fn join(
+    shards: LocalShards,
+    peer: Arc<Peer>,
+    call: Join,
+) -> Result<JoinReply, NotLeader> {
+    let (inbox, task) =
+        (shards.inbox_for(&peer, call.shard(shards.context().leaders.shard_count()))?, call.task);
+    let wait = inbox.call(|reply| LeaderCall::AwaitEnd { task, asker: peer.clone(), reply });
+    if let Ok(Err(NotLeader)) = timeout(JOIN_POLL, wait).await {
+        return Err(NotLeader);
+    }
+    let _turn = shards.context().limiter.take(&peer).await;
+    let asker = peer.clone();
+    let reply = find(&inbox, peer, task.job, JobDetail::for_task(task), move |job, _| {
+        let reply = join_reply(job, task)?;
+        let has_result = matches!(reply, JoinReply::Ended(_));
+        let event = || audit::on_others(&asker, AuditAction::ReadJobs, &job.user, task.job);
+        Some((reply, has_result.then(event).flatten()))
+    });
+    let reply = audited(&inbox, reply.await?).await?;
+    Ok(reply.unwrap_or_else(|error| match error {
+        JobLookupError::Gone(gone) => JoinReply::Gone(gone),
+        JobLookupError::Unknown => JoinReply::Unknown,
+        JobLookupError::Forbidden => JoinReply::Forbidden,
+    }))
+}
+
+fn join_reply(job: &Job, id: TaskId) -> Option<JoinReply> {
+    let task = job.tasks.get(&id)?;
+    let Some(outcome) = task.outcome().cloned() else {
+        return Some(JoinReply::Pending(job.counts));
+    };
+    let (published, log) = (job.published.clone(), task.log.as_deref().cloned());
+    Some(JoinReply::Ended(Ended { outcome, published, log, counts: job.counts }))
+}
+
+pub(super) async fn cancel(
+    inbox: Inbox,
+    peer: Arc<Peer>,
+    task: TaskId,
+) -> Result<CancelReply, NotLeader> {
+    let owner = move |job: &Job, _| job.tasks.contains_key(&task).then(|| job.user.clone());
+    let owner = match find(&inbox, peer.clone(), task.job, JobDetail::for_task(task), owner).await?
+    {
+        Ok(owner) => owner,
+        Err(JobLookupError::Forbidden) => return Ok(CancelReply::Forbidden),
+        Err(JobLookupError::Unknown | JobLookupError::Gone(_)) => return Ok(CancelReply::Unknown),
+    };
+    audit_log::record(&inbox, audit::on_others(&peer, AuditAction::CancelJob, &owner, task))
+        .await?;
+    inbox.call(|reply| LeaderCall::Cancel { task, reply }).await?;
+    Ok(CancelReply::Acknowledged)
+}
+
+pub(super) async fn delete(
+    inbox: Inbox,
+    peer: Arc<Peer>,
+    id: JobId,
+) -> Result<DeleteReply, NotLeader> {
+    // A leader that has been replaced might wrongly report that the job is still live.
+    inbox.confirm().await?;
+    let owner_if_ended = |job: &Job, _| Some(job.outcome().map(|_| job.user.clone()));
+    let user = match find(&inbox, peer.clone(), id, JobDetail::Root, owner_if_ended).await? {
+        Ok(Some(owner)) => owner,
+        Ok(None) => return Ok(DeleteReply::Live),
+        // The owner of an unreadable job is unknown, so only an operator may delete it.
+        Err(JobLookupError::Gone(JobGone::Unreadable)) if peer.role != Role::User => {
+            peer.name.as_str().into()
+        }
+        Err(JobLookupError::Forbidden | JobLookupError::Gone(JobGone::Unreadable)) => {
+            return Ok(DeleteReply::Forbidden);
+        }
+        Err(JobLookupError::Gone(_)) => return Ok(DeleteReply::Deleted),
+        Err(JobLookupError::Unknown) => return Ok(DeleteReply::Unknown),
+    };
+    audit_log::record(&inbox, audit::on_others(&peer, AuditAction::DeleteJob, &user, id)).await?;
+    let command = Box::new(LedgerCommand::Delete { job: id, user });
+    inbox.call(|reply| LeaderCall::Commit { command, reply }).await?;
+    Ok(DeleteReply::Deleted)
+}

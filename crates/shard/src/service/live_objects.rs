@@ -1,0 +1,231 @@
+//! Lists what a shard's jobs refer to, a page at a time, for collection.
+//!
+//! The jobs in the ledger come first, and then the segments from the oldest on. So a job that is archived
+//! between two pages is on a later one.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use futures::future::join_all;
+use kiln_ledger::{ArchiveSegment, Job, JobArchive, Ledger};
+use kiln_protocol::{
+    LiveObjects, LiveObjectsCursor, LiveObjectsPage, LostJobs, NotLeader, ObjectOwner,
+};
+use kiln_types::{Handle, JobId, Object, PackId};
+
+use crate::{
+    archive::{
+        ArchiveReader, BlobError, JobReferences, off_thread,
+        references::{Need, objects_of, reusable_roots},
+    },
+    leader::Inbox,
+};
+
+/// Keeps the leader's pause to about a millisecond.
+const PAGE_STEPS: usize = 1_000;
+/// These keep a page of archived jobs well inside a frame, and bound the reads that are under way for it.
+const PAGE_ITEMS: u32 = 16_384;
+const PAGE_SEGMENTS: usize = 64;
+const LOGGED_JOBS_PER_LINE: usize = 256;
+/// Once a user has archived this many later tasks, a job's arguments and inner results are let go early. Each
+/// result has an entry in the catalog, which a flood would otherwise fill.
+const SPARE_TASKS_PER_USER: u64 = 250_000;
+
+/// A set of objects, keyed by handle and encoded location.
+type ObjectSet = BTreeMap<(Handle, Option<Vec<u8>>), Object>;
+
+#[derive(Default)]
+struct PageBuilder {
+    needed: BTreeMap<ObjectOwner, ObjectSet>,
+    spare: ObjectSet,
+    reusable: BTreeMap<Arc<str>, Vec<PackId>>,
+    shared: Vec<Object>,
+    shares_bytes: BTreeMap<Arc<str>, u64>,
+    next: Option<LiveObjectsCursor>,
+}
+
+/// One block of a segment, identified by its index.
+struct BlockToRead {
+    number: u32,
+    segment: Arc<ArchiveSegment>,
+    block: usize,
+}
+
+pub(crate) async fn page(
+    inbox: Inbox,
+    LiveObjects { shard, from }: LiveObjects,
+) -> Result<Result<LiveObjectsPage, LostJobs>, NotLeader> {
+    let (number, block) = match from {
+        None => return page_of_ledger(&inbox, JobId([0; 16]), 0).await.map(Ok),
+        Some(LiveObjectsCursor::Job { job, tasks_done }) => {
+            return page_of_ledger(&inbox, job, tasks_done as usize).await.map(Ok);
+        }
+        Some(LiveObjectsCursor::Segment { number, blocks_done }) => (number, blocks_done as usize),
+    };
+    let copy = inbox
+        .ask_confirmed(|_, state| (state.ledger.archive().clone(), state.ledger.retention_clock()));
+    let (archive, now) = copy.await?;
+    match page_of_archive(&inbox.archive, archive, now, number, block).await {
+        Ok(Ok(page)) => Ok(Ok(page)),
+        // Nothing is collected while a segment cannot be read, since its jobs' results would go too.
+        Ok(Err(lost)) => {
+            for jobs in lost.chunks(LOGGED_JOBS_PER_LINE) {
+                let jobs = Vec::from_iter(jobs.iter().map(JobId::to_string)).join(" ");
+                tracing::warn!(%shard, jobs, "every copy of these finished jobs' records is lost");
+            }
+            Ok(Err(LostJobs { shard, job_count: lost.len() as u64 }))
+        }
+        // The caller asks again.
+        Err(error) => {
+            tracing::warn!(%error, "cannot list the objects of archived jobs");
+            Err(NotLeader)
+        }
+    }
+}
+
+async fn page_of_ledger(
+    inbox: &Inbox,
+    first: JobId,
+    tasks_done: usize,
+) -> Result<LiveObjectsPage, NotLeader> {
+    let draft =
+        inbox.ask_confirmed(move |_, it| PageBuilder::of_ledger(&it.ledger, first, tasks_done));
+    Ok(draft.await?.finish())
+}
+
+/// If some of the page's segments are lost, gives their jobs in its place.
+async fn page_of_archive(
+    reader: &ArchiveReader,
+    archive: JobArchive,
+    now: Duration,
+    first_number: u32,
+    blocks_done: usize,
+) -> Result<Result<LiveObjectsPage, Vec<JobId>>, BlobError> {
+    let spare_since = now.saturating_sub(reader.services().history().inner_objects());
+    let (unread, next) = next_blocks(&archive, spare_since, first_number, blocks_done);
+    let reads =
+        unread.iter().map(|it| reader.references(&it.segment, &it.segment.file.blocks[it.block]));
+    let outcomes = join_all(Vec::from_iter(reads)).await;
+    let (mut read, mut lost) = (Vec::new(), BTreeSet::new());
+    for (block, outcome) in unread.into_iter().zip(outcomes) {
+        match outcome {
+            Ok(lists) => read.push((block, lists)),
+            Err(BlobError::Lost) => _ = lost.insert(block.number),
+            Err(error) => return Err(error),
+        }
+    }
+    let assemble = move || {
+        if !lost.is_empty() {
+            return Err(archive.jobs_in(&lost));
+        }
+        let mut draft = PageBuilder { next, ..PageBuilder::default() };
+        read.into_iter().for_each(|(block, lists)| draft.add_block(&archive, &block, lists));
+        Ok(draft.finish())
+    };
+    off_thread(reader.services(), assemble).await
+}
+
+/// The blocks for one page, and where the next page begins.
+fn next_blocks(
+    archive: &JobArchive,
+    spare_since: Duration,
+    first_number: u32,
+    blocks_done: usize,
+) -> (Vec<BlockToRead>, Option<LiveObjectsCursor>) {
+    let (mut unread, mut item_count) = (Vec::new(), 0);
+    for (step, (number, segment)) in archive.segments(first_number..u32::MAX).enumerate() {
+        let keeps_spare = segment.written_at >= spare_since
+            && archive.later_task_count(segment) < SPARE_TASKS_PER_USER;
+        let first = if number == first_number { blocks_done } else { 0 };
+        for (place, block) in segment.file.blocks.iter().enumerate().skip(first) {
+            if item_count >= PAGE_ITEMS || step == PAGE_SEGMENTS {
+                let next = LiveObjectsCursor::Segment { number, blocks_done: place as u32 };
+                return (unread, Some(next));
+            }
+            if keeps_spare || !block.is_spare {
+                item_count += block.item_count;
+                unread.push(BlockToRead { number, segment: segment.clone(), block: place });
+            }
+        }
+    }
+    (unread, None)
+}
+
+impl PageBuilder {
+    fn of_ledger(ledger: &Ledger, first: JobId, tasks_done: usize) -> Self {
+        let (mut draft, mut steps) = (Self::default(), 0);
+        for (id, job) in ledger.jobs_from(first) {
+            for index in if id == first { tasks_done } else { 0 }..job.tasks.len() {
+                if steps >= PAGE_STEPS {
+                    draft.next = Some(LiveObjectsCursor::Job { job: id, tasks_done: index as u64 });
+                    return draft;
+                }
+                steps += draft.add_task(job, index);
+            }
+        }
+        let oldest = ledger.archive().segments(0..u32::MAX).next();
+        draft.next =
+            oldest.map(|(number, _)| LiveObjectsCursor::Segment { number, blocks_done: 0 });
+        draft
+    }
+
+    /// Adds what one of a job's tasks refers to, and says how many steps that was.
+    fn add_task(&mut self, job: &Job, index: usize) -> usize {
+        for pack in reusable_roots(job, index) {
+            self.reusable.entry(job.user.clone()).or_default().push(pack);
+        }
+        let owner = ObjectOwner { user: job.user.clone(), is_live: job.outcome().is_none() };
+        let added = objects_of(job, index).map(|(it, need)| self.add(&owner, it.clone(), need));
+        added.count().max(1)
+    }
+
+    fn add_block(
+        &mut self,
+        archive: &JobArchive,
+        unread: &BlockToRead,
+        mut lists: Vec<JobReferences>,
+    ) {
+        let ArchiveSegment { owner, file, .. } = &*unread.segment;
+        match owner.clone().map(|user| ObjectOwner { user, is_live: false }) {
+            _ if unread.block > 0 => {}
+            Some(owner) => self.add(&owner, file.object.clone(), Need::Needed),
+            None => self.shared.push(file.object.clone()),
+        }
+        let need = if file.blocks[unread.block].is_spare { Need::Spare } else { Need::Needed };
+        // A job that was deleted is still in its segment, but keeps nothing.
+        lists.retain(|it| archive.locate(it.job).is_some_and(|(at, _)| at == unread.number));
+        for JobReferences { user, stored_bytes, objects, reusable, .. } in lists {
+            if owner.is_none() && stored_bytes > 0 {
+                *self.shares_bytes.entry(user.clone()).or_default() += stored_bytes;
+            }
+            if !reusable.is_empty() {
+                self.reusable.entry(user.clone()).or_default().extend(reusable);
+            }
+            let owner = ObjectOwner { user, is_live: false };
+            objects.into_iter().for_each(|object| self.add(&owner, object, need));
+        }
+    }
+
+    fn add(&mut self, owner: &ObjectOwner, object: Object, need: Need) {
+        let group = match need {
+            Need::Needed => self.needed.entry(owner.clone()).or_default(),
+            Need::Spare => &mut self.spare,
+        };
+        group.entry((object.handle, postcard::to_stdvec(&object.home).ok())).or_insert(object);
+    }
+
+    fn finish(self) -> LiveObjectsPage {
+        let list = |objects: ObjectSet| Vec::from_iter(objects.into_values());
+        LiveObjectsPage {
+            objects: self.needed.into_iter().map(|(owner, it)| (owner, list(it))).collect(),
+            spare: list(self.spare),
+            reusable: self.reusable.into_iter().collect(),
+            shared: self.shared,
+            shares_bytes: self.shares_bytes.into_iter().collect(),
+            next: self.next,
+        }
+    }
+}

@@ -1,0 +1,117 @@
+//! Routes each call and session that is meant for a shard's leader to the function that answers it.
+//!
+//! These functions run in tasks of their own. They send the leader short messages and do any waiting
+//! themselves, so that the leader never blocks.
+
+mod audit_log;
+mod catalog;
+mod jobs;
+mod live_objects;
+mod lookup;
+mod sessions;
+mod trust;
+mod watch;
+
+use std::sync::Arc;
+
+use kiln_net::{Peer, Role, Router};
+use kiln_protocol::{
+    Cancel, CatalogRead, CatalogWrite, ClaimKeys, Delete, DrainNode, GetProgress, GetRoster,
+    Gossip, Recompute, ShardCall,
+    control::ControlStream,
+    outcomes::{GetOutcomes, OUTCOMES_BYTES},
+    session::SessionStream,
+};
+use kiln_types::{Outcome, TaskId};
+
+use crate::{
+    LocalShards,
+    leader::{Inbox, Leader, LeaderCall},
+    state::ShardState,
+};
+
+impl LocalShards {
+    /// Adds the shards' calls and their session to a node's router.
+    pub fn serve(&self, router: &mut Router) {
+        let this = self.clone();
+        router.on_stream::<SessionStream, _>(move |peer, orders, requests| {
+            this.clone().run_session(peer, orders, requests)
+        });
+        let this = self.clone();
+        router.on_stream::<ControlStream, _>(move |peer, orders, requests| {
+            this.clone().run_control(peer, orders, requests)
+        });
+        self.add_watch_routes(router);
+        trust::add_routes(self, router);
+        audit_log::add_routes(self, router);
+        let this = self.clone();
+        router.on_call(move |peer, call| jobs::submit(this.clone(), peer, call));
+        let this = self.clone();
+        router.on_call(move |peer, call| jobs::join(this.clone(), peer, call));
+        self.route(router, |inbox, peer, Cancel { task }| jobs::cancel(inbox, peer, task));
+        self.route(router, |inbox, peer, Delete { job }| jobs::delete(inbox, peer, job));
+        self.route(router, |inbox, peer, GetRoster { .. }| async move {
+            let roster = inbox.ask_confirmed(|leader, state| leader.roster_view(state)).await?;
+            Ok(if peer.role == Role::User { roster.redacted() } else { roster })
+        });
+        self.route(router, |inbox, asker, DrainNode { node, step, .. }| async move {
+            inbox.call(|reply| LeaderCall::Drain { node, step, asker, reply }).await
+        });
+        self.route(router, |inbox, _, call: GetOutcomes| async move {
+            inbox.ask(move |_, state| first_outcomes(state, &call.tasks)).await
+        });
+        self.route(router, |inbox, _, gossip: Gossip| async move {
+            inbox.call(|reply| LeaderCall::Gossip { gossip, reply }).await
+        });
+        self.route(router, |inbox, _, ClaimKeys { claims, .. }| async move {
+            inbox.call(|reply| LeaderCall::ClaimKeys { claims, reply }).await
+        });
+        self.route(router, |inbox, _, GetProgress { user, tasks, .. }| async move {
+            let progress = move |leader: &Leader, state: &ShardState| {
+                tasks.into_iter().map(|task| leader.progress(state, &user, task)).collect()
+            };
+            inbox.ask(progress).await
+        });
+        self.route(router, |inbox, peer, CatalogWrite { command, .. }| {
+            catalog::write(inbox, peer, command)
+        });
+        self.route(router, |inbox, peer, CatalogRead { query, .. }| {
+            catalog::read(inbox, peer, query)
+        });
+        self.route(router, |inbox, _, call: Recompute| async move {
+            inbox.call(|reply| LeaderCall::Recompute { call, reply }).await
+        });
+        self.route(router, |inbox, _, call| live_objects::page(inbox, call));
+    }
+
+    /// Hands each call of one kind to `handler`, with the inbox of the shard that it is for.
+    pub(crate) fn route<C, F>(
+        &self,
+        router: &mut Router,
+        handler: impl Fn(Inbox, Arc<Peer>, C) -> F + Send + Sync + 'static,
+    ) where
+        C: ShardCall,
+        F: Future<Output = C::Reply> + Send + 'static,
+    {
+        let this = self.clone();
+        router.on_call(move |peer: Arc<Peer>, call: C| {
+            let inbox = this.inbox_for(&peer, call.shard(this.context().leaders.shard_count()));
+            let (answer, this) =
+                (inbox.map(|inbox| handler(inbox, peer.clone(), call)), this.clone());
+            async move {
+                let (answer, _turn) = (answer?, this.context().limiter.take(&peer).await);
+                answer.await
+            }
+        });
+    }
+}
+
+fn first_outcomes(state: &ShardState, tasks: &[TaskId]) -> Vec<Outcome> {
+    let mut taken_bytes = 0;
+    let fits = |outcome: &&Outcome| {
+        let has_room = taken_bytes < OUTCOMES_BYTES;
+        taken_bytes += outcome.size_bytes();
+        has_room
+    };
+    tasks.iter().map_while(|&task| state.ledger.outcome(task)).take_while(fits).cloned().collect()
+}

@@ -1,0 +1,90 @@
+//! Answers the calls that change who is in the cluster.
+
+use std::sync::Arc;
+
+use kiln_net::{InvitationShare, Peer, Principal, Role, Router};
+use kiln_protocol::{
+    NotLeader,
+    audit::{AuditAction, AuditEvent},
+    trust::{Enrol, Invite, ListPeople, Redeem, Revoke, TrustError},
+};
+use kiln_types::NodeId;
+
+use crate::{
+    LocalShards,
+    leader::{Inbox, LeaderCall},
+    registry::RegistryCommand,
+    state::ShardState,
+};
+
+type TrustReply<T> = Result<Result<T, TrustError>, NotLeader>;
+
+pub(crate) fn add_routes(shards: &LocalShards, router: &mut Router) {
+    shards.route(router, enrol);
+    shards.route(router, revoke);
+    shards.route(router, redeem);
+    shards.route(router, |inbox, peer, invite: Invite| async move {
+        let event = AuditEvent::new(&peer.name, AuditAction::InviteNode, &invite.name, "");
+        commit(&inbox, RegistryCommand::Invite(invite), Some(event)).await
+    });
+    shards.route(router, |inbox, _, ListPeople| async move {
+        inbox.ask_confirmed(|_, state| state.registry.people()).await
+    });
+}
+
+async fn commit(
+    inbox: &Inbox,
+    command: RegistryCommand,
+    event: Option<AuditEvent>,
+) -> Result<(), NotLeader> {
+    inbox.call(|reply| LeaderCall::WriteRegistry { command: Box::new(command), event, reply }).await
+}
+
+async fn enrol(inbox: Inbox, peer: Arc<Peer>, Enrol { name, role }: Enrol) -> TrustReply<u32> {
+    let event = AuditEvent::new(&peer.name, AuditAction::AddCredential, &name, role);
+    let subject = Principal::from(&Peer { name, role });
+    let asked = subject.clone();
+    let check =
+        move |state: &ShardState| state.registry.may_enrol(&asked, role, has_joined(state, &asked));
+    if let Err(refusal) = inbox.ask_confirmed(move |_, state| check(state)).await? {
+        return Ok(Err(refusal));
+    }
+    commit(&inbox, RegistryCommand::Enrol(subject.clone(), role), Some(event)).await?;
+    inbox.ask(move |_, state| Ok(state.registry.generation(&subject))).await
+}
+
+async fn revoke(inbox: Inbox, peer: Arc<Peer>, Revoke(subject): Revoke) -> TrustReply<bool> {
+    if subject == Principal::from(&*peer) {
+        return Ok(Err(TrustError::OwnCredential));
+    }
+    let asked = subject.clone();
+    let was_known = inbox
+        .ask(move |_, state| state.registry.knows(&asked) || has_joined(state, &asked))
+        .await?;
+    let event = match &subject {
+        Principal::Person(name) => AuditEvent::new(&peer.name, AuditAction::Revoke, name, "person"),
+        Principal::Node(name) => AuditEvent::new(&peer.name, AuditAction::Revoke, name, "node"),
+    };
+    commit(&inbox, RegistryCommand::Revoke(subject), Some(event)).await?;
+    Ok(Ok(was_known))
+}
+
+/// The token's expiry is not checked here: its pass stops opening connections then.
+async fn redeem(inbox: Inbox, peer: Arc<Peer>, redeem: Redeem) -> TrustReply<InvitationShare> {
+    if peer.role != Role::Invitee {
+        return Ok(Err(TrustError::TokenWithdrawn));
+    }
+    // Only the claim that can succeed is recorded, or an invitee could flood the audit log.
+    let (name, id) = (peer.name.clone(), redeem.id);
+    let is_open =
+        inbox.ask_confirmed(move |_, state| state.registry.is_unclaimed(&name, id)).await?;
+    let event =
+        is_open.then(|| AuditEvent::new(&peer.name, AuditAction::RedeemInvitation, &peer.name, ""));
+    commit(&inbox, RegistryCommand::Redeem(peer.name.clone(), redeem.clone()), event).await?;
+    inbox.ask(move |_, state| state.registry.share_for(&peer.name, &redeem)).await
+}
+
+fn has_joined(state: &ShardState, subject: &Principal) -> bool {
+    let Principal::Node(name) = subject else { return false };
+    state.ledger.roster().member(NodeId::from_name(name)).is_some()
+}

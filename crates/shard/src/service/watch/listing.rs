@@ -1,0 +1,147 @@
+//! Lists a shard's jobs, a page at a time: the live ones, then the recent, and then the archived.
+//!
+//! A job only ever moves later in that order, so one that moves between two pages is not missed.
+
+use std::sync::Arc;
+
+use kiln_ledger::{ArchiveSegment, JobArchive, Ledger};
+use kiln_net::{Peer, Role};
+use kiln_protocol::{
+    NotLeader,
+    watch::{JobsCursor, JobsPage, ListJobs},
+};
+use kiln_types::JobId;
+
+use super::views::job_view;
+use crate::{
+    access::{may_act_for, may_take_id},
+    archive::{ArchiveReader, BlobError, JobDetail},
+    leader::Inbox,
+};
+
+const PAGE_JOBS: usize = 50;
+/// A page ends after this many jobs or segments have been looked at, whether or not they were wanted. That
+/// keeps the leader's pause to a millisecond or two.
+const JOB_STEPS: usize = 500;
+const SEGMENT_STEPS: usize = 5_000;
+/// The most segments that are read for one page.
+const PAGE_SEGMENTS: usize = 16;
+const FOUND_IDS: usize = 4;
+
+pub(super) async fn page(
+    inbox: Inbox,
+    peer: Arc<Peer>,
+    call: ListJobs,
+) -> Result<JobsPage, NotLeader> {
+    let only = call.user.or_else(|| (peer.role == Role::User).then(|| peer.name.clone()));
+    if only.as_ref().is_some_and(|user| !may_act_for(&peer, user)) {
+        return Ok(JobsPage { jobs: Vec::new(), next: None });
+    }
+    let user = only.clone();
+    let begun = inbox.ask(move |leader, state| {
+        let (ledger, user) = (&state.ledger, user.as_deref());
+        let mut page = jobs_in_ledger(ledger, user, call.from, leader.unix_us());
+        let segments = next_segments(ledger.archive(), user, &mut page.next);
+        (page, segments, ledger.archive().clone())
+    });
+    let (mut page, segments, archive) = begun.await?;
+    for unread in segments {
+        match add_archived(&mut page, &inbox.archive, &archive, only.as_deref(), unread).await {
+            Ok(()) if page.jobs.len() >= PAGE_JOBS => break,
+            // One lost segment must not hide all the older ones.
+            Ok(()) | Err(BlobError::Lost) => {}
+            Err(_) => return Err(NotLeader),
+        }
+    }
+    Ok(page)
+}
+
+/// Lists live and recent jobs. If it reaches the last of them, the page's cursor points to the
+/// newest segment.
+fn jobs_in_ledger(
+    ledger: &Ledger,
+    only: Option<&str>,
+    from: Option<JobsCursor>,
+    unix_us: u64,
+) -> JobsPage {
+    let (live_before, finished_before) = match from {
+        None => ((u64::MAX, JobId([0; 16])), u64::MAX),
+        Some(JobsCursor::Live(unix_us)) => ((unix_us, JobId([0; 16])), u64::MAX),
+        Some(JobsCursor::Finished(sequence)) => ((0, JobId([0; 16])), sequence),
+        Some(JobsCursor::Archived(..)) => return JobsPage { jobs: Vec::new(), next: from },
+    };
+    let live = ledger.live_jobs(live_before).map(|(at, id)| (id, JobsCursor::Live(at)));
+    let recent = ledger.recent_jobs(finished_before).map(|(at, id)| (id, JobsCursor::Finished(at)));
+    let (mut jobs, mut next) = (Vec::new(), None);
+    for (step, (id, cursor)) in live.chain(recent).enumerate() {
+        // A page never ends between two jobs that have the same cursor.
+        if (jobs.len() >= PAGE_JOBS || step > JOB_STEPS) && next != Some(cursor) {
+            return JobsPage { jobs, next };
+        }
+        let job = ledger.job(id).filter(|job| only.is_none_or(|only| only == &*job.user));
+        jobs.extend(job.map(|job| job_view(id, job, unix_us)));
+        next = Some(cursor);
+    }
+    JobsPage { jobs, next: Some(JobsCursor::Archived(u32::MAX, 0)) }
+}
+
+/// A segment, less its newest jobs that earlier pages covered.
+struct SegmentToRead {
+    number: u32,
+    segment: Arc<ArchiveSegment>,
+    jobs_done: u32,
+}
+
+/// If `cursor` is in the archive, picks the segments that are worth reading, and moves it past them.
+fn next_segments(
+    archive: &JobArchive,
+    only: Option<&str>,
+    cursor: &mut Option<JobsCursor>,
+) -> Vec<SegmentToRead> {
+    let Some(JobsCursor::Archived(newest, jobs_done)) = *cursor else { return Vec::new() };
+    let (may_have_jobs, mut unread) = (only.map(JobArchive::may_have_jobs_of), Vec::new());
+    let mut segments = archive.segments(0..newest.saturating_add(1)).rev().enumerate();
+    *cursor = segments.find_map(|(step, (number, segment))| {
+        if step == SEGMENT_STEPS || unread.len() == PAGE_SEGMENTS {
+            return Some(JobsCursor::Archived(number, 0));
+        }
+        if may_have_jobs.as_ref().is_none_or(|test| test(segment)) {
+            let jobs_done = if number == newest { jobs_done } else { 0 };
+            unread.push(SegmentToRead { number, segment: segment.clone(), jobs_done });
+        }
+        None
+    });
+    unread
+}
+
+/// Adds a segment's jobs to the page. If they fill it, the next page begins after the last that fitted.
+async fn add_archived(
+    page: &mut JobsPage,
+    reader: &ArchiveReader,
+    archive: &JobArchive,
+    only: Option<&str>,
+    SegmentToRead { number, segment, jobs_done }: SegmentToRead,
+) -> Result<(), BlobError> {
+    let entries = reader.index(&segment).await?.into_iter().rev().zip(1..).skip(jobs_done as usize);
+    for (entry, jobs_done) in entries {
+        let id = entry.job;
+        let is_wanted = only.is_none_or(|only| only == &*entry.user);
+        if is_wanted && archive.locate(id).is_some_and(|(at, _)| at == number) {
+            page.jobs.push(job_view(id, &*reader.job(&segment, entry, JobDetail::Root).await?, 0));
+        }
+        if page.jobs.len() >= PAGE_JOBS {
+            page.next = Some(JobsCursor::Archived(number, jobs_done));
+            break;
+        }
+    }
+    Ok(())
+}
+
+/// Lists a few of the job ids in a range that `peer` may see. The ledger does not record an
+/// archived job's owner, so that is told from the mark in its id.
+pub(super) fn ids_between(ledger: &Ledger, peer: &Peer, first: JobId, last: JobId) -> Vec<JobId> {
+    let in_ledger = ledger.jobs_from(first).take(JOB_STEPS).take_while(|&(id, _)| id <= last);
+    let in_ledger = in_ledger.filter(|(_, job)| may_act_for(peer, &job.user)).map(|(id, _)| id);
+    let archived = ledger.archive().ids_from(first).take(JOB_STEPS).take_while(|&id| id <= last);
+    in_ledger.chain(archived.filter(|&id| may_take_id(peer, id))).take(FOUND_IDS).collect()
+}

@@ -1,0 +1,135 @@
+//! Answers the calls that list, inspect, explain and rerun jobs. None of this costs anything until
+//! a client asks.
+
+mod listing;
+mod views;
+
+use std::{sync::Arc, time::Duration};
+
+use kiln_ledger::Submission;
+use kiln_net::{Peer, Router};
+use kiln_protocol::{
+    ExplainMisses, Leaders, ShardCall, SubmitError,
+    audit::AuditAction,
+    session::too_large_to_log,
+    watch::{AttemptSnapshot, FindJobs, GetTasks, PEEK_ATTEMPTS, PeekVia, Rerun, WhyQueued},
+};
+use kiln_types::{JobId, Refusal};
+use tokio::time::timeout;
+
+use crate::{
+    CachedCalls, LocalShards,
+    access::may_take_id,
+    archive::JobDetail,
+    audit,
+    leader::{Inbox, LeaderCall},
+    service::jobs::commit_submission,
+    service::lookup::{LookupReply, find_audited},
+};
+
+const PEEK_WITHIN: Duration = Duration::from_secs(2);
+
+impl LocalShards {
+    pub(crate) fn add_watch_routes(&self, router: &mut Router) {
+        self.route(router, listing::page);
+        self.route(router, |inbox, peer, FindJobs { first, last, .. }| async move {
+            inbox.ask(move |_, state| listing::ids_between(&state.ledger, &peer, first, last)).await
+        });
+        self.route(router, |inbox, peer, call: GetTasks| async move {
+            let page =
+                find_audited(&inbox, peer, call.job, JobDetail::AllTasks, move |job, unix_us| {
+                    Some(views::tasks(job, &call, unix_us))
+                });
+            let page = page.await?;
+            inbox
+                .ask(|_, state| {
+                    page.map(|page| views::with_node_names(page, state.ledger.roster()))
+                })
+                .await
+        });
+        self.route(router, |inbox, peer, WhyQueued { task }| async move {
+            let exists =
+                find_audited(&inbox, peer, task.job, JobDetail::for_task(task), move |job, _| {
+                    job.tasks.contains_key(&task).then_some(())
+                });
+            let exists = exists.await?;
+            let reason = inbox.ask(move |leader, state| {
+                let (scheduler, ledger) = (leader.scheduler(), &state.ledger);
+                exists.map(|()| scheduler.pending_reason(ledger, task, ledger.task(task)?))
+            });
+            reason.await
+        });
+        self.route(router, |inbox, peer, ExplainMisses { task }| async move {
+            let calls = find_audited(&inbox, peer, task.job, JobDetail::AllTasks, move |job, _| {
+                CachedCalls::at_or_below(task, job)
+            });
+            Ok(match calls.await? {
+                Ok(calls) => {
+                    Ok(inbox.ask(|leader, _| leader.services()).await?.explain_misses(calls).await)
+                }
+                Err(error) => Err(error),
+            })
+        });
+        let leaders = self.context().leaders.clone();
+        self.route(router, move |inbox, peer, call| peek(inbox, peer, call, leaders.clone()));
+        let this = self.clone();
+        router.on_call(move |peer, call| rerun(this.clone(), peer, call));
+    }
+}
+
+async fn peek(
+    inbox: Inbox,
+    peer: Arc<Peer>,
+    PeekVia { job, node, mut peek }: PeekVia,
+    leaders: Leaders,
+) -> LookupReply<Option<Vec<AttemptSnapshot>>> {
+    let may_look = find_audited(&inbox, peer, job, JobDetail::Root, |_, _| Some(())).await?;
+    let address = inbox.ask(move |_, state| {
+        may_look.map(|()| state.ledger.roster().member(node).map(|member| member.info.node.address))
+    });
+    let address = match address.await? {
+        Ok(Some(address)) => address,
+        other => return Ok(other.map(|_| None)),
+    };
+    peek.0.truncate(PEEK_ATTEMPTS);
+    peek.0.retain(|(attempt, _)| attempt.task.job == job);
+    let snapshots = timeout(PEEK_WITHIN, leaders.network().call(address, &peek)).await;
+    Ok(Ok(snapshots.ok().and_then(Result::ok)))
+}
+
+/// The spec is taken from the ledger, because an inner task's arguments cannot be found by their
+/// handles alone.
+async fn rerun(
+    shards: LocalShards,
+    peer: Arc<Peer>,
+    call: Rerun,
+) -> LookupReply<Result<JobId, SubmitError>> {
+    if !may_take_id(&peer, call.job) {
+        return Ok(Ok(Err(SubmitError::Forbidden)));
+    }
+    let user: Arc<str> = peer.name.as_str().into();
+    let inbox = shards.inbox_for(&peer, call.shard(shards.context().leaders.shard_count()))?;
+    let ticket = inbox.call(|reply| LeaderCall::Admit {
+        user: user.clone(),
+        job: call.job,
+        key: None,
+        reply,
+    });
+    let Some(_ticket) = ticket.await? else { return Ok(Ok(Err(SubmitError::Overloaded))) };
+    let _turn = shards.context().limiter.take(&peer).await;
+    let asker = peer.clone();
+    let submission =
+        find_audited(&inbox, peer.clone(), call.task.job, JobDetail::AllTasks, move |job, _| {
+            let event = audit::on_others(&asker, AuditAction::RerunTask, &job.user, call.task);
+            Some((Submission::rerun(job, call.task, call.job, user)?, event))
+        });
+    let (submission, event) = match submission.await? {
+        Ok((Ok(submission), event)) => (submission, event),
+        Ok((Err(refusal), _)) => return Ok(Ok(Err(refusal.into()))),
+        Err(error) => return Ok(Err(error)),
+    };
+    if let Some(size_bytes) = too_large_to_log(&submission) {
+        return Ok(Ok(Err(Refusal::OversizedArguments { size_bytes: size_bytes as u64 }.into())));
+    }
+    commit_submission(&inbox, &peer, submission, event).await.map(Ok)
+}

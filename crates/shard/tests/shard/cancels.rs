@@ -1,0 +1,115 @@
+//! How long a cancel waits for a node that has not confirmed it.
+
+use std::time::Duration;
+
+use kiln_net::Router;
+use kiln_protocol::{
+    Cancel, CancelReply, Leaders,
+    session::{Order, PROBE_TIMEOUT, RUN_LEASE, START_PERMIT},
+};
+use kiln_types::AttemptId;
+use tokio::time::{Instant, sleep};
+
+use crate::rig::{Rig, SHARD, Worker};
+
+const SECOND: Duration = Duration::from_secs(1);
+/// Promise 4 gives a guest in reach this long to stop.
+const STOP_WITHIN: Duration = Duration::from_secs(2);
+
+/// A node that answers probes, has just been granted a lease, and runs an attempt.
+struct BusyNode {
+    session: Worker,
+    attempt: AttemptId,
+    leaders: Leaders,
+    lease_until: Instant,
+}
+
+impl BusyNode {
+    async fn start(rig: &Rig) -> Self {
+        let (leaders, mut router) = (Leaders::new(rig.worker.network(), vec![], 1), Router::new());
+        leaders.serve(&mut router);
+        rig.worker.serve(router);
+        let mut session = rig.worker().await;
+        rig.submit(1, "root").await;
+        let (attempt, lease_until) = (session.next_start().await, Instant::now() + RUN_LEASE);
+        assert!(session.is_granted().await);
+        Self { session, attempt, leaders, lease_until }
+    }
+}
+
+/// Returns how long the acknowledgement took.
+async fn cancel(rig: &Rig, attempt: AttemptId) -> Duration {
+    let began = Instant::now();
+    assert!(matches!(rig.call(&Cancel { task: attempt.task }).await, CancelReply::Acknowledged));
+    began.elapsed()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cancel_waits_out_the_lease_of_a_node_in_reach_that_opens_no_session() {
+    let rig = Rig::start().await;
+    let BusyNode { session, attempt, lease_until, .. } = BusyNode::start(&rig).await;
+    drop(session);
+    cancel(&rig, attempt).await;
+    assert!(lease_until <= Instant::now() + STOP_WITHIN, "its guest may still run");
+    assert!(Instant::now() < lease_until + SECOND);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cancel_waits_for_a_node_whose_join_is_slow_to_commit() {
+    let rig = Rig::start().await;
+    let BusyNode { session, attempt, .. } = BusyNode::start(&rig).await;
+    drop(session);
+    let reconnect = async {
+        sleep(SECOND / 2).await;
+        rig.disk.set_sync_time(2 * SECOND);
+        let mut session = rig.hello(&[attempt]).await;
+        session.attach().await;
+        session.confirm().await;
+        (session, Instant::now())
+    };
+    let acknowledge = async {
+        cancel(&rig, attempt).await;
+        Instant::now()
+    };
+    let (acknowledged, (_session, confirmed)) = tokio::join!(acknowledge, reconnect);
+    assert!((confirmed..confirmed + SECOND).contains(&acknowledged));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_comes_back_into_reach_is_told_who_leads_and_is_waited_for() {
+    let rig = Rig::start().await;
+    let BusyNode { session: _session, attempt, leaders, lease_until } = BusyNode::start(&rig).await;
+    rig.worker.cut();
+    cancel(&rig, attempt).await;
+    assert!(leaders.watch(SHARD).borrow().is_none());
+    rig.worker.heal();
+    sleep(SECOND).await;
+    assert!(leaders.watch(SHARD).borrow().is_some());
+    cancel(&rig, attempt).await;
+    assert!(lease_until <= Instant::now() + STOP_WITHIN, "its guest may still run");
+}
+
+/// How long a cancel takes if the node says hello, and then meets `fault` before it confirms.
+async fn delay_after_hello(fault: impl Fn(&Rig)) -> Duration {
+    let rig = Rig::start().await;
+    let BusyNode { attempt, .. } = BusyNode::start(&rig).await;
+    let mut session = rig.hello(&[attempt]).await;
+    session.next(|order| matches!(order, Order::Welcome(_)).then_some(())).await;
+    fault(&rig);
+    cancel(&rig, attempt).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_dies_just_after_its_hello_holds_a_cancel_up_only_briefly() {
+    assert!(delay_after_hello(|rig| rig.worker.stop()).await < START_PERMIT + SECOND / 2);
+    assert!(delay_after_hello(|rig| rig.worker.cut()).await < PROBE_TIMEOUT + SECOND / 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restarted_node_is_not_taken_for_its_dead_process() {
+    let rig = Rig::start().await;
+    let BusyNode { attempt, .. } = BusyNode::start(&rig).await;
+    let mut successor = rig.restart_worker(2).await;
+    successor.confirm().await;
+    assert!(cancel(&rig, attempt).await < START_PERMIT + SECOND / 2);
+}

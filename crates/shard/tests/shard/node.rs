@@ -1,0 +1,203 @@
+//! The real worker with scripted guests, at the far end of a link that can be slowed.
+
+use std::{
+    cell::RefCell,
+    collections::HashMap,
+    net::SocketAddr,
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use futures::future::BoxFuture;
+use kiln_net::{NetError, Network, Pipe, Transport, testing::Endpoint};
+use kiln_protocol::{GetRoster, Leaders, events::Spawn};
+use kiln_types::{AttemptId, ChildIds, NodeInfo, Outcome, Payload, Spec, Stopped, TaskId};
+use kiln_worker::{Attempt, LeaseClock, Runner, Worker, WorkerConfig};
+use parking_lot::Mutex;
+use tokio::{
+    io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, duplex, split},
+    time::{Instant, sleep},
+};
+
+use crate::rig::{Rig, SHARD, info, spec};
+
+const PACKET_BYTES: usize = 16 << 10;
+/// A slowed link carries a megabyte a second.
+const TIME_PER_BYTE: Duration = Duration::from_micros(1);
+
+pub type Guest = for<'a> fn(&'a Attempt) -> BoxFuture<'a, Result<Outcome, Stopped>>;
+
+#[derive(Clone)]
+pub struct Node {
+    pub uplink: Arc<Wire>,
+    pub downlink: Arc<Wire>,
+    endpoint: Endpoint,
+    guest: Guest,
+    network: Arc<OnceLock<Network>>,
+    runs: Arc<Mutex<Vec<Run>>>,
+}
+
+/// An attempt whose guest has started.
+#[derive(Clone, Debug)]
+pub struct Run {
+    pub entrypoint: String,
+    pub started: Instant,
+    pub ended: Option<Instant>,
+}
+
+impl Node {
+    pub async fn start(rig: &Rig, guest: Guest) -> Self {
+        Self::with_slots(rig, guest, 100).await
+    }
+
+    /// It has 1 GiB for guests.
+    pub async fn with_slots(rig: &Rig, guest: Guest, slots: u32) -> Self {
+        let node = Self {
+            uplink: Default::default(),
+            downlink: Default::default(),
+            endpoint: rig.worker.clone(),
+            guest,
+            network: Default::default(),
+            runs: Default::default(),
+        };
+        let network = node.network.get_or_init(|| Network::new(Arc::new(node.clone()))).clone();
+        let config = WorkerConfig {
+            info: NodeInfo { slots, ..info("worker", &rig.worker) },
+            max_waiting_guests: 1_000,
+            clock: Box::new(PausedClock(Instant::now())),
+        };
+        let leaders = Leaders::new(network, vec![rig.host.address()], 1);
+        Worker::new(config, leaders).start(Arc::new(node.clone()));
+        while rig.call(&GetRoster { shard: SHARD }).await.nodes.is_empty() {
+            sleep(Duration::from_millis(10)).await;
+        }
+        node
+    }
+
+    pub fn problems(&self) -> Vec<String> {
+        self.network.get().unwrap().problems().list()
+    }
+
+    pub fn runs(&self, entrypoint: &str) -> Vec<Run> {
+        self.runs.lock().iter().filter(|run| run.entrypoint == entrypoint).cloned().collect()
+    }
+
+    pub async fn until_started(&self, entrypoint: &str) {
+        let began = Instant::now();
+        while self.runs(entrypoint).is_empty() {
+            assert!(began.elapsed() < Duration::from_secs(60), "{entrypoint} never started");
+            sleep(Duration::from_millis(10)).await;
+        }
+    }
+
+    async fn run_guest(self, attempt: Attempt) -> Result<(), Stopped> {
+        attempt.start().await?;
+        let (entrypoint, index) = (attempt.spec().entrypoint.clone(), self.runs.lock().len());
+        self.runs.lock().push(Run { entrypoint, started: Instant::now(), ended: None });
+        let outcome = attempt.unless_stopped((self.guest)(&attempt)).await;
+        self.runs.lock()[index].ended = Some(Instant::now());
+        attempt.done_computing();
+        let report = outcome??.into();
+        attempt.await_room_to_finish(&report).await?;
+        attempt.finish(report);
+        Ok(())
+    }
+}
+
+impl Runner for Node {
+    fn run(&self, attempt: Attempt) {
+        tokio::spawn(self.clone().run_guest(attempt));
+    }
+}
+
+#[async_trait::async_trait]
+impl Transport for Node {
+    async fn connect(&self, to: SocketAddr) -> Result<Box<dyn Pipe>, NetError> {
+        let (near, relay) = duplex(PACKET_BYTES);
+        let (relay, far) = (split(relay), split(self.endpoint.connect(to).await?));
+        tokio::spawn(self.uplink.clone().carry(relay.0, far.1));
+        tokio::spawn(self.downlink.clone().carry(far.0, relay.1));
+        Ok(Box::new(near))
+    }
+}
+
+/// One direction of a link. Its connections take turns, a packet at a time.
+#[derive(Default)]
+pub struct Wire {
+    is_slow: AtomicBool,
+    turn: tokio::sync::Mutex<()>,
+}
+
+impl Wire {
+    pub fn slow_down(&self) {
+        self.is_slow.store(true, Relaxed);
+    }
+
+    async fn carry(
+        self: Arc<Self>,
+        mut from: impl AsyncRead + Unpin,
+        mut to: impl AsyncWrite + Unpin,
+    ) -> std::io::Result<()> {
+        let mut packet = vec![0; PACKET_BYTES];
+        while let len_bytes @ 1.. = from.read(&mut packet).await? {
+            if self.is_slow.load(Relaxed) {
+                let _turn = self.turn.lock().await;
+                sleep(TIME_PER_BYTE * len_bytes as u32).await;
+            }
+            to.write_all(&packet[..len_bytes]).await?;
+        }
+        to.shutdown().await
+    }
+}
+
+pub struct PausedClock(pub Instant);
+
+impl LeaseClock for PausedClock {
+    fn now(&self) -> Duration {
+        self.0.elapsed()
+    }
+}
+
+pub fn payload(len_bytes: usize) -> Payload {
+    Payload { value: vec![7; len_bytes].into(), ..Payload::default() }
+}
+
+pub fn success(len_bytes: usize) -> Outcome {
+    Outcome::Succeeded(Arc::new(payload(len_bytes)))
+}
+
+pub async fn spawn(
+    parent: &Attempt,
+    entrypoint: &str,
+    args: Payload,
+    count: usize,
+) -> Result<Vec<TaskId>, Stopped> {
+    let (spec, mut children) = (Spec { args, ..spec(entrypoint) }, Vec::new());
+    for _ in 0..count {
+        let child = next_child(parent, &spec).await?;
+        parent.spawn(Spawn::of(child, spec.clone().into()))?;
+        children.push(child);
+    }
+    Ok(children)
+}
+
+/// Waits until the parent may spawn, and gives the id of its next child with this spec.
+pub async fn next_child(parent: &Attempt, spec: &Spec) -> Result<TaskId, Stopped> {
+    thread_local!(static IDS: RefCell<HashMap<AttemptId, ChildIds>> = RefCell::default());
+    parent.await_room_to_spawn().await?;
+    Ok(IDS.with_borrow_mut(|ids| {
+        ids.entry(parent.id()).or_insert_with(|| parent.child_ids()).next(spec.hash())
+    }))
+}
+
+/// Waits for `count` of the tasks that the attempt has spawned or watched.
+pub async fn join(attempt: &Attempt, count: usize) -> Result<Vec<Outcome>, Stopped> {
+    let mut outcomes = Vec::new();
+    while outcomes.len() < count {
+        outcomes.extend(attempt.wait(None).await?.into_iter().map(|ended| ended.1));
+    }
+    Ok(outcomes)
+}

@@ -1,0 +1,177 @@
+//! Shows how much memory the collector and the compactor take on shard 0's leader.
+//!
+//!     cargo run --release -p kiln-store --example collector_memory -- PACKS
+//!
+//! The store is real. The four shards are not: they make their pages up, and so take no memory. Each
+//! pack has one small result with three copies. Seven in eleven are results of finished jobs, and
+//! the rest are those of inner tasks, as after a week of jobs of five tasks.
+#![allow(clippy::unwrap_used, clippy::print_stdout)]
+
+use std::{
+    ops::Range,
+    sync::{
+        Arc,
+        atomic::{AtomicU32, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use kiln_catalog::{AccountCommand, Answer, Command, Location, PackSummary, Query, Reply};
+use kiln_net::{Role, testing::Hub};
+use kiln_protocol::{LiveObjects, LiveObjectsCursor, LiveObjectsPage, RosterEntry};
+use kiln_store::{ObjectOwner, Shards, Store, StoreConfig, StoreError, Tuning, Wiring};
+use kiln_types::*;
+use tokio::sync::watch;
+
+/// The allocator of the `kiln` command.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+const SHARDS: u16 = 4;
+const PAGE_LEN: u32 = 1000;
+const USER: &str = "user-1000";
+const SIZE_BYTES: u32 = 20_000;
+
+#[derive(Default)]
+struct MadeUpShards {
+    packs_per_shard: u32,
+    scans_begun: AtomicU32,
+    recounts: AtomicU32,
+}
+
+fn node() -> NodeRef {
+    let address = ([127, 0, 0, 1], 1).into();
+    NodeRef { id: NodeId::from_name("node"), incarnation: Incarnation(0), address }
+}
+
+fn pack_id(shard: ShardId, index: u32) -> PackId {
+    PackId((u128::from(shard.0) << 32 | u128::from(index)).to_be_bytes())
+}
+
+fn is_a_jobs_result(index: &u32) -> bool {
+    index % 11 < 7
+}
+
+fn object(pack: PackId) -> Object {
+    let (hash, len_bytes) = (blake3::hash(&pack.0).into(), SIZE_BYTES.into());
+    let handle = Handle { kind: ObjectKind::Blob, len_bytes, hash };
+    Object { handle, home: Home::Pack { pack, holders: vec![node(); 3] } }
+}
+
+fn summary(shard: ShardId, index: u32) -> PackSummary {
+    let pack = pack_id(shard, index);
+    PackSummary {
+        location: Location { pack, holders: vec![node().into(); 3] },
+        digest: pack.0,
+        size_bytes: SIZE_BYTES,
+        writer: Some(USER.into()),
+        is_upload: false,
+        reused_by: None,
+        refs: Vec::new(),
+        names: vec![object(pack).handle; is_a_jobs_result(&index).into()],
+        superseded: Vec::new(),
+        held_ms: 0,
+        pruning: None,
+    }
+}
+
+impl MadeUpShards {
+    fn page_from(&self, start: u32) -> Range<u32> {
+        start..self.packs_per_shard.min(start + PAGE_LEN)
+    }
+}
+
+#[async_trait::async_trait]
+impl Shards for MadeUpShards {
+    fn count(&self) -> u16 {
+        SHARDS
+    }
+
+    async fn write(&self, _: ShardId, command: Command) -> Result<Reply, StoreError> {
+        let ends_recount = matches!(command, Command::Account(AccountCommand::EndRecount(_)));
+        self.recounts.fetch_add(ends_recount.into(), Relaxed);
+        Ok(if matches!(command, Command::Advance { .. }) { Reply::Clock(1) } else { Reply::Done })
+    }
+
+    async fn read(&self, shard: ShardId, query: Query) -> Result<Answer, StoreError> {
+        tokio::task::yield_now().await;
+        Ok(match query {
+            Query::Scan { after } => {
+                self.scans_begun.fetch_add((shard.0 == 0 && after.is_none()).into(), Relaxed);
+                let start = after.map_or(0, |it| u128::from_be_bytes(it.0) as u32 + 1);
+                let packs = self.page_from(start).map(|index| summary(shard, index)).collect();
+                Answer::Scanned { packs, is_truncated: true }
+            }
+            Query::UserPins { .. } => Answer::UserPins(Vec::new()),
+            _ => Answer::Short { packs: Vec::new(), next: None },
+        })
+    }
+
+    async fn roster(&self) -> Result<Vec<RosterEntry>, StoreError> {
+        Ok(Vec::new())
+    }
+
+    async fn live_objects(&self, call: LiveObjects) -> Result<LiveObjectsPage, StoreError> {
+        tokio::task::yield_now().await;
+        let start = match call.from {
+            Some(LiveObjectsCursor::Segment { number, .. }) => number,
+            _ => 0,
+        };
+        let page = self.page_from(start);
+        let (kept, spare) = page.clone().partition(is_a_jobs_result);
+        let objects = |indexes: Vec<u32>| {
+            Vec::from_iter(indexes.into_iter().map(|it| object(pack_id(call.shard, it))))
+        };
+        let next = LiveObjectsCursor::Segment { number: page.end, blocks_done: 0 };
+        Ok(LiveObjectsPage {
+            objects: vec![(ObjectOwner { user: USER.into(), is_live: false }, objects(kept))],
+            spare: objects(spare),
+            next: (!page.is_empty()).then_some(next),
+            ..LiveObjectsPage::default()
+        })
+    }
+}
+
+fn peak_resident_bytes() -> u64 {
+    let status = std::fs::read_to_string("/proc/self/status").unwrap();
+    let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
+    line.trim_end_matches("kB").trim().parse::<u64>().unwrap() * 1024
+}
+
+#[tokio::main(flavor = "current_thread")]
+async fn main() {
+    let pack_count: u32 = std::env::args().nth(1).map_or(1_000_000, |it| it.parse().unwrap());
+    let packs_per_shard = pack_count / u32::from(SHARDS);
+    let shards = Arc::new(MadeUpShards { packs_per_shard, ..MadeUpShards::default() });
+    let (dir, leading) = (tempfile::tempdir().unwrap(), watch::Sender::new([ShardId(0)].into()));
+    let me = NodeInfo {
+        node: node(),
+        name: "node".into(),
+        machine: String::new(),
+        slots: 1,
+        memory_bytes: 0,
+        disk_bytes: 0,
+        labels: Default::default(),
+    };
+    let tuning = Tuning { hold_ms: 100, ..Tuning::default() };
+    let config = StoreConfig { dir: dir.path().into(), budget_bytes: 0, copies: 2, me, tuning };
+    let wiring = Wiring {
+        network: Hub::new().endpoint("node", Role::Node).network(),
+        shards: shards.clone(),
+        runtime: tokio::runtime::Handle::current(),
+        partners: watch::channel(Vec::new()).1,
+        proxy: watch::channel(None).1,
+        down: watch::channel(Arc::default()).1,
+        leading: leading.subscribe(),
+        kv: None,
+    };
+    let _store = Store::open(config, wiring).unwrap();
+    // The collector has begun at most two scans more than it has ended recounts. The others are the
+    // compactor's, whose fourth begins once it has ended two rounds.
+    while shards.scans_begun.load(Relaxed) < shards.recounts.load(Relaxed) + 2 + 4 {
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+    let peak_bytes = peak_resident_bytes();
+    let (peak_mb, bytes_per_pack) = (peak_bytes / 1_000_000, peak_bytes / u64::from(pack_count));
+    println!("{pack_count} packs: at most {peak_mb} MB, or {bytes_per_pack} bytes a pack");
+}

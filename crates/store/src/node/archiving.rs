@@ -1,0 +1,162 @@
+//! Keeps the objects of reusable results after their jobs have expired, without listing them in the
+//! catalog.
+//!
+//! The catalog lives in its replicas' memory, and has no room for a week of results. So the
+//! collector marks the packs that are reachable from reusable results. When it later collects one,
+//! it records the pack's holders in the key-value store, and they move the pack to their archives
+//! instead of deleting it. A reuse hit asks them to restore the pack, which then joins the catalog
+//! again like any newly reported pack.
+
+use std::{
+    collections::{BTreeMap, HashMap},
+    sync::Arc,
+    time::Duration,
+};
+
+use futures::{StreamExt, future::join_all, stream};
+use kiln_catalog::{Location, PackSummary};
+use kiln_kv::{Key, KvEntry, Lookup};
+use kiln_types::{FIRST_OPERATOR, NodeId, NodeInfo, PackId};
+use parking_lot::Mutex;
+use tokio::{task::spawn_blocking, time::timeout};
+
+use super::StoreNode;
+use crate::{
+    disk::ArchiveUser,
+    wire::{Retire, Unarchive},
+};
+
+pub(super) const UNARCHIVES_AT_ONCE: usize = 8;
+/// Packs that take longer to restore cause a reuse miss. Their restoration continues, for the
+/// benefit of the next lookup.
+const UNARCHIVE_WITHIN: Duration = Duration::from_secs(15);
+const LOCATIONS_BYTES: usize = 1 << 20;
+/// At this size the table is cleared. Its packs are then deleted and not archived, which only
+/// causes reuse misses.
+const MAX_CANDIDATES: usize = 200_000;
+
+/// The packs here that go to the archive if the catalog says that they have been collected.
+#[derive(Default)]
+pub(super) struct ArchiveCandidates(Mutex<HashMap<PackId, ArchiveUser>>);
+
+impl ArchiveCandidates {
+    fn add(&self, pack: PackId, user: ArchiveUser) {
+        let mut packs = self.0.lock();
+        if packs.len() >= MAX_CANDIDATES {
+            packs.clear();
+        }
+        packs.insert(pack, user);
+    }
+}
+
+fn location_key(pack: PackId) -> Key {
+    Key(blake3::derive_key("kiln 2027-01 archived pack", &pack.0))
+}
+
+impl StoreNode {
+    /// Runs on the collector. Records the holders of those of `collected` that are to be archived.
+    pub(super) async fn note_archived(&self, collected: &[PackSummary]) {
+        let Some(kv) = &self.kv else { return };
+        let mut by_user = BTreeMap::<_, Vec<_>>::new();
+        for PackSummary { location: Location { pack, holders }, reused_by, .. } in collected {
+            let Some(user) = reused_by else { continue };
+            let holders = Vec::from_iter(holders.iter().map(|holder| holder.node.id));
+            let value = postcard::to_stdvec(&holders).expect("plain data always encodes").into();
+            by_user.entry(user).or_default().push(KvEntry {
+                key: location_key(*pack),
+                id: 0,
+                value,
+            });
+        }
+        for (user, entries) in by_user {
+            kv.put(user, entries).await;
+        }
+    }
+
+    /// Runs on a holder that is told of collected packs. It removes nothing yet: it reports each
+    /// pack, and acts on the catalog's reply.
+    pub(super) fn on_retire(&self, Retire(packs): Retire) {
+        for (pack, reused_by) in packs {
+            if let Some(user) = reused_by {
+                self.archive_candidates.add(pack, ArchiveUser::of(&user));
+            }
+            self.report_copy(pack);
+        }
+    }
+
+    /// Runs on a holder. Deletes or archives packs that the catalog says have been collected.
+    pub(super) async fn dispose_of(&self, packs: Vec<PackId>) {
+        let with_user = |pack| (pack, self.archive_candidates.0.lock().remove(&pack));
+        let (disk, packs) = (self.disk.clone(), Vec::from_iter(packs.into_iter().map(with_user)));
+        let dispose = move || {
+            for (pack, user) in packs {
+                if let Some(user) = user {
+                    disk.archive(pack, user);
+                }
+                disk.remove(pack);
+            }
+        };
+        _ = spawn_blocking(dispose).await;
+    }
+
+    /// Runs on a holder. Makes its copies of `packs` sound, by restoring them from the archive or
+    /// by checking those from before a restart. The work continues if the caller hangs up.
+    pub(super) async fn on_unarchive(self: Arc<Self>, Unarchive(packs): Unarchive) {
+        let all = stream::iter(packs).map(move |pack| self.clone().unarchive(pack));
+        _ = tokio::spawn(all.buffer_unordered(UNARCHIVES_AT_ONCE).count()).await;
+    }
+
+    async fn unarchive(self: Arc<Self>, pack: PackId) -> Option<()> {
+        let (disk, _turn) = (self.disk.clone(), self.unarchiving.acquire().await);
+        if disk.copy(pack).is_some() {
+            let check = move || {
+                if !disk.has_sound(pack) {
+                    disk.check(pack);
+                }
+            };
+            return spawn_blocking(check).await.ok();
+        }
+        self.check_open().ok()?;
+        let (whole, user) = spawn_blocking(move || disk.read_archived(pack)).await.ok()??;
+        // The catalog refuses a pack for a few periods after collecting it. If it does, the pack
+        // must return to the archive.
+        self.archive_candidates.add(pack, user);
+        self.disk.write_pack(whole).await.ok()?;
+        let disk = self.disk.clone();
+        spawn_blocking(move || disk.remove_archived(pack)).await.ok()
+    }
+
+    /// Asks every node in `up` that may have one of `packs` to make its copy sound.
+    pub(super) async fn request_unarchive(&self, packs: &[PackId], up: &[NodeInfo]) {
+        let up = HashMap::<_, _>::from_iter(up.iter().map(|info| (info.node.id, info.node)));
+        let mut by_holder = BTreeMap::<_, Vec<_>>::new();
+        for (&pack, mut holders) in packs.iter().zip(self.archive_holders(packs).await) {
+            holders.extend(self.cluster.holders(pack).iter().map(|holder| holder.id));
+            holders.sort();
+            holders.dedup();
+            for holder in holders.iter().filter_map(|id| up.get(id)) {
+                self.cluster.learn(pack, [*holder]);
+                by_holder.entry(holder.address).or_default().push(pack);
+            }
+        }
+        let ask = async |(holder, packs)| {
+            _ = timeout(UNARCHIVE_WITHIN, self.cluster.call(holder, &Unarchive(packs))).await;
+        };
+        join_all(Vec::from_iter(by_holder.into_iter().map(ask))).await;
+    }
+
+    async fn archive_holders(&self, packs: &[PackId]) -> Vec<Vec<NodeId>> {
+        let Some(kv) = &self.kv else { return vec![Vec::new(); packs.len()] };
+        let decode = |lookup| match lookup {
+            Lookup::Found(values) => values.first().and_then(|it| postcard::from_bytes(it).ok()),
+            Lookup::Missing | Lookup::Deferred => None,
+        };
+        let mut holders = Vec::new();
+        for batch in packs.chunks(1_000) {
+            let keys = Vec::from_iter(batch.iter().copied().map(location_key));
+            let lookups = kv.get(FIRST_OPERATOR, &keys, LOCATIONS_BYTES).await;
+            holders.extend(lookups.into_iter().map(|it| decode(it).unwrap_or_default()));
+        }
+        holders
+    }
+}

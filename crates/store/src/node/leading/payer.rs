@@ -1,0 +1,23 @@
+//! Says whose storage quota something is charged to, and why.
+
+use std::sync::Arc;
+
+/// The placeholder payer of objects whose cost several users share. No user has this name.
+pub(super) const NOBODY: &str = "";
+
+/// Why a user is charged for an object. If several reasons apply, the earliest in this list counts.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum ChargeReason {
+    Pinned,
+    Finished,
+    Running,
+    /// The user has held it recently, or wrote it and it has not been collected yet.
+    Recent,
+}
+
+/// The part of a user's account that something is charged to.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Payer {
+    pub reason: ChargeReason,
+    pub user: Arc<str>,
+}

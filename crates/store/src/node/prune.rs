@@ -1,0 +1,118 @@
+//! A holder's part in compaction: it follows links for the compactor, and rewrites pruned packs.
+//!
+//! A holder drops a record only once the catalog itself lists it as dropped. The smaller copy is
+//! fsynced before the old one is erased, and either copy has every record that is in use.
+
+use std::{collections::VecDeque, sync::Arc, time::Duration};
+
+use kiln_catalog::PackSummary;
+use kiln_format::{LinkedNode, PackManifest, Part, RecordKind};
+use kiln_types::{PackId, RecordSet};
+use tokio::{task::spawn_blocking, time::sleep};
+
+use super::StoreNode;
+use crate::{
+    StoreError,
+    error::Result,
+    wire::{TraceRecords, TracedRecords, VerifyError},
+};
+
+/// A holder reads at most this many nodes for one call, which bounds its reply to about 2 MB.
+const NODES_PER_CALL: usize = 512;
+/// Packs are rewritten one at a time and no faster than this, to leave the disk to builds.
+const REWRITE_BYTES_PER_S: f64 = 50e6;
+const INSPECTED_AT_ONCE: usize = 8192;
+
+impl StoreNode {
+    pub(super) async fn on_trace(
+        self: Arc<Self>,
+        request: TraceRecords,
+    ) -> Result<TracedRecords, VerifyError> {
+        let TraceRecords { pack, digest, from, mut known } = request;
+        let copy = self.disk.copy(pack).filter(|copy| copy.manifest.digest() == digest);
+        let manifest = &copy.as_ref().ok_or(VerifyError::Missing(pack))?.manifest;
+        let from = from.unwrap_or_else(|| manifest.slots.iter().map(|slot| slot.hash).collect());
+        let (mut waiting, find) = (VecDeque::from(from), manifest.index());
+        let (mut traced, mut node_count) = (TracedRecords::default(), 0);
+        while let Some(hash) = waiting.pop_front() {
+            let Some((number, slot)) = find(&hash).filter(|it| !known.contains(it.0)) else {
+                continue;
+            };
+            if slot.kind() == RecordKind::Node {
+                if node_count == NODES_PER_CALL {
+                    traced.links.push((pack, Part { hash, len_bytes: 0 }));
+                    continue;
+                }
+                node_count += 1;
+                let record = self.disk.record(pack, RecordKind::Node, &hash).await;
+                let node = record.and_then(|record| LinkedNode::decode(&hash, &record).ok());
+                for link in node.ok_or(VerifyError::Missing(pack))?.children() {
+                    match link.pack == pack {
+                        true => waiting.push_back(link.part.hash),
+                        false => traced.links.push((link.pack, link.part)),
+                    }
+                }
+            }
+            known.insert(number);
+            traced.records.insert(number);
+            traced.size_bytes += slot.len_bytes;
+        }
+        Ok(traced)
+    }
+
+    /// Rewrites those of `packs` that still have records which the catalog has dropped.
+    pub(super) async fn prune(&self, packs: &[PackId]) -> Result<()> {
+        let mut outcome = Ok(());
+        for packs in packs.chunks(INSPECTED_AT_ONCE) {
+            for summary in self.cluster.catalog.inspect(packs).await? {
+                let (pack, dropped) = (summary.location.pack, summary.dropped());
+                let Some(copy) = self.disk.copy(pack).filter(|_| !dropped.is_empty()) else {
+                    continue;
+                };
+                let PackManifest { len_bytes, .. } = copy.manifest;
+                if copy.manifest.digest() == summary.digest
+                    && !dropped.is_subset(&copy.manifest.dropped())
+                {
+                    outcome = self.rewrite(pack, dropped).await.and(outcome);
+                    sleep(Duration::from_secs_f64(f64::from(len_bytes) / REWRITE_BYTES_PER_S))
+                        .await;
+                }
+            }
+        }
+        outcome
+    }
+
+    /// Replaces this node's copy with one that lacks the `dropped` records. If the remaining
+    /// records are damaged, the copy is left for healing.
+    async fn rewrite(&self, pack: PackId, dropped: RecordSet) -> Result<()> {
+        let disk = self.disk.clone();
+        match spawn_blocking(move || disk.read_without(pack, &dropped)).await? {
+            Some(pruned) => self.disk.write_pack(pruned).await.map_err(StoreError::unavailable),
+            None => Ok(()),
+        }
+    }
+
+    /// The manifest of a pack as the catalog has it, even if its holders have yet to prune their copies.
+    pub(super) async fn listed_manifest(&self, summary: &PackSummary) -> Option<PackManifest> {
+        let (pack, dropped) = (self.cluster.learn_location(&summary.location), summary.dropped());
+        let fits =
+            |it: &PackManifest| it.digest() == summary.digest && it.dropped().is_subset(&dropped);
+        if let Some(copy) = self.disk.copy(pack).filter(|copy| fits(&copy.manifest)) {
+            return Some(copy.manifest.without(&dropped));
+        }
+        let manifest = self.cluster.manifest(pack).await?;
+        fits(&manifest).then(|| manifest.without(&dropped))
+    }
+
+    /// Whether this node's copy is missing records that the catalog expects it to have. That
+    /// happens if the copy was pruned, the pack was then collected, and it has since been restored
+    /// from other holders' archives.
+    pub(super) async fn is_overpruned(&self, pack: PackId) -> bool {
+        let dropped = self.disk.copy(pack).map(|it| it.manifest.dropped()).unwrap_or_default();
+        if dropped.is_empty() {
+            return false;
+        }
+        let listed = self.cluster.catalog.inspect(&[pack]).await.unwrap_or_default();
+        listed.iter().any(|summary| !dropped.is_subset(&summary.dropped()))
+    }
+}

@@ -1,0 +1,43 @@
+//! Chooses the nodes that a task's pack is stored on, and stores it there.
+
+use kiln_format::Pack;
+use kiln_types::NodeRef;
+use tokio::time::Instant;
+
+use super::StoreNode;
+use crate::{
+    cluster::{CopyGoal, Shipment, ranked},
+    error::Result,
+    wire::WritePack,
+};
+
+/// Packs below this size all go to the first partner, over one connection. Larger ones are spread
+/// over all the partners' disks.
+const SPREAD_FROM_BYTES: usize = 1 << 20;
+
+/// A pack that has been stored.
+#[derive(Clone)]
+pub(super) struct Shipped {
+    pub holders: Vec<NodeRef>,
+    /// When the successful try began: each holder has had the pack at some time since then. This is
+    /// long after the pack was sealed, if it had to wait for disk space.
+    pub since: Instant,
+}
+
+impl StoreNode {
+    /// Stores a pack on this node and on its partners. Fails at once if the cluster's disks are full.
+    pub(super) async fn ship_now(&self, pack: &Pack) -> Result<Shipped> {
+        let (partners, since) = (self.partners.borrow().clone(), Instant::now());
+        let mut preferred = match pack.data.len() < SPREAD_FROM_BYTES {
+            true => partners.iter().collect(),
+            false => ranked(pack.manifest.id, &partners),
+        };
+        preferred.retain(|partner| partner.node.id != self.me.node.id);
+        preferred.splice(..0, self.check_open().is_ok().then_some(&self.me));
+        let goal = CopyGoal { least: self.copies.into(), waits_for_slow_nodes: false };
+        let (own, request) =
+            (Some((self.me.node, &self.disk)), WritePack { pack: pack.clone(), key: None });
+        let holders = Shipment::new(&self.cluster, own, request, goal).run(preferred).await?;
+        Ok(Shipped { holders, since })
+    }
+}

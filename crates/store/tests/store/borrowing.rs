@@ -1,0 +1,114 @@
+//! Results that refer to others' packs, and putting lost packs back.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use kiln_store::{Durability, Scratch, StoreError, Tuning};
+use kiln_types::{Item, Object, Receipt, TreeEntry};
+
+use crate::rig::*;
+
+/// Repair never comes round, so every new copy is made for a result.
+const UNREPAIRED: Tuning = Tuning { repair_delay_ms: 600_000, hold_ms: 3_000, ..QUICK };
+
+async fn tree_of(scratch: &Scratch, blobs: &[Object]) -> Object {
+    let entry = |(at, object): (usize, &Object)| TreeEntry {
+        name: at.to_string(),
+        item: Item::File { object: object.clone(), executable: false },
+    };
+    scratch.make_tree(blobs.iter().enumerate().map(entry).collect()).await.unwrap()
+}
+
+async fn give(scratch: &Scratch, object: &Object) -> Result<(Object, Vec<Receipt>), StoreError> {
+    let given = scratch.persist(std::slice::from_ref(object), Durability::Result).await;
+    given.map(|(mut objects, receipts)| (objects.remove(0), receipts))
+}
+
+/// Four nodes, of which only 0 and 1 are up.
+fn rig_of_two(tuning: Tuning) -> Rig {
+    let mut rig = Rig::new(4, tuning);
+    [2, 3].into_iter().for_each(|index| rig.stop(index));
+    rig
+}
+
+/// Stops nodes 0 and 1, and starts 2 and 3.
+fn swap_nodes(rig: &mut Rig) {
+    [0, 1].into_iter().for_each(|index| rig.stop(index));
+    [2, 3].into_iter().for_each(|index| rig.start(index));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_wide_tree_is_passed_on_with_few_receipts_and_no_question_for_each_object() {
+    let rig = Rig::new(4, UNREPAIRED);
+    let make = async |seed| rig.result(seed as usize % 4, &data(seed, 5000)).await;
+    let blobs = futures::future::join_all((0..600).map(make)).await;
+    let parent = rig.store(0).scratch();
+    let (tree, _) = give(&parent, &tree_of(&parent, &blobs).await).await.unwrap();
+
+    let before = rig.ledger.inspections.load(Relaxed);
+    let (_, receipts) = give(&rig.store(0).scratch(), &tree).await.unwrap();
+    assert!((1..=11).contains(&receipts.len()), "one for each set of holders: {receipts:?}");
+    // A busy machine can make holders slow, and the catalog is then asked once for each batch.
+    assert!(rig.ledger.inspections.load(Relaxed) - before < 10);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_holder_that_is_cut_off_stops_counting_before_the_roster_says_so() {
+    let mut rig = rig_of_two(UNREPAIRED);
+    let blob = rig.result(0, &data(1, 9000)).await;
+    let inner = rig.store(0).scratch();
+    let (tree, _) = give(&inner, &tree_of(&inner, &[blob]).await).await.unwrap();
+    [2, 3].into_iter().for_each(|index| rig.start(index));
+    rig.endpoints[1].cut();
+
+    let (_, receipts) = give(&rig.store(2).scratch(), &tree).await.unwrap();
+    assert!(receipts.iter().all(|it| !it.holders.contains(&rig.info(1).node)), "{receipts:?}");
+    rig.stop(0);
+    let found = rig.store(3).lookup(&tree, "0").await.unwrap().unwrap();
+    let Item::File { object, .. } = found.item else { panic!() };
+    assert!(rig.store(3).read(&object, 0..9000).await.unwrap() == data(1, 9000));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_lost_pack_holds_a_result_up_only_if_the_result_needs_it() {
+    let mut rig = rig_of_two(Tuning { patience_ms: 1500, ..UNREPAIRED });
+    let lost = rig.result(0, &data(1, 9000)).await;
+    swap_nodes(&mut rig);
+    let scratch = rig.store(2).scratch();
+    let needy = tree_of(&scratch, std::slice::from_ref(&lost)).await;
+    let neighbour = write(&scratch, &data(2, 9000)).await;
+    assert_eq!(pack_of(&needy), pack_of(&neighbour));
+
+    give(&scratch, &neighbour).await.unwrap();
+    assert_eq!(give(&scratch, &needy).await, Err(StoreError::Lost { handle: needy.handle }));
+    assert_eq!(rig.store(2).writers_of_lost(needy.handle), [pack_of(&lost).writer()]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_result_of_many_packs_is_restored_under_its_old_ids_only_by_the_same_writes() {
+    let mut rig = rig_of_two(UNREPAIRED);
+    let run = async |scratch: &Scratch, seeds: [u64; 2]| {
+        let mut blobs = Vec::new();
+        for seed in seeds {
+            blobs.push(write(scratch, &data(seed, (3 + seed as usize) * MIB)).await);
+        }
+        blobs.sort_by_key(|blob| blob.handle.len_bytes);
+        [give(scratch, &tree_of(scratch, &blobs).await).await.unwrap().0]
+    };
+    let old = run(&rig.store(0).scratch(), [1, 2]).await;
+    rig.ledger.live.lock().extend(old.clone());
+    swap_nodes(&mut rig);
+
+    let writer = pack_of(&old[0]).writer();
+    for (seeds, is_restored) in [([2, 1], false), ([1, 2], true)] {
+        let scratch = rig.store(2).scratch();
+        let new = run(&scratch, seeds).await;
+        assert_eq!(new[0].handle, old[0].handle);
+        assert_eq!(scratch.restore(writer, &old, &new).await, Ok(is_restored));
+    }
+    let (_, receipts) = give(&rig.store(3).scratch(), &old[0]).await.unwrap();
+    assert!(receipts.iter().all(|it| it.holders.len() == 2));
+    let found = rig.store(3).lookup(&old[0], "1").await.unwrap().unwrap();
+    let Item::File { object, .. } = found.item else { panic!() };
+    assert_eq!(pack_of(&object).writer(), writer);
+    assert!(rig.store(3).read(&object, 0..u64::MAX).await.unwrap() == data(2, 5 * MIB));
+}

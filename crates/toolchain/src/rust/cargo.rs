@@ -1,0 +1,169 @@
+//! Runs Cargo on one crate of a project, in a way that gives the same bytes in any folder.
+
+use std::{
+    env, fs,
+    path::{Path, PathBuf},
+    process::Command,
+};
+
+use serde_json::Value;
+
+use super::{artifact::Artifact, blame::blame, debug_info};
+use crate::{
+    BuildOptions, BuildProfile, BuiltModule, Error, command, io_error, output,
+    setup::{CCompiler, cargo},
+};
+
+/// A project's folder, and the Cargo workspace that it is in.
+pub(super) struct Project<'a> {
+    pub folder: &'a Path,
+    options: &'a BuildOptions,
+    workspace_root: PathBuf,
+    /// The package id of each member of the workspace.
+    members: Vec<String>,
+    c_compiler: Option<CCompiler>,
+    /// A lock on the workspace. A build with other features writes to the same files, so it must
+    /// wait until this one has read them.
+    _lock: Option<fs::File>,
+}
+
+/// What to build.
+#[derive(Clone, Copy)]
+pub(super) enum CargoTarget<'a> {
+    /// The project's own library, as a module.
+    Library,
+    /// One of the project's dependencies, as a module.
+    Dependency(&'a Artifact),
+    /// One of the project's binaries.
+    Binary(&'a str),
+}
+
+impl<'a> Project<'a> {
+    pub(super) fn open(folder: &'a Path, options: &'a BuildOptions) -> Result<Self, Error> {
+        let ask = ["metadata", "--no-deps", "--format-version=1"];
+        let metadata = output(command("cargo").current_dir(folder).args(ask))?;
+        let metadata: Value = serde_json::from_str(&metadata).unwrap_or_default();
+        let members = serde_json::from_value(metadata["workspace_members"].clone());
+        let workspace_root = metadata["workspace_root"].as_str().map_or(folder, Path::new);
+        Ok(Self {
+            folder,
+            options,
+            workspace_root: workspace_root.into(),
+            members: members.unwrap_or_default(),
+            c_compiler: c_compiler(folder)?,
+            _lock: lock(workspace_root),
+        })
+    }
+
+    /// Builds `target`. Returns the core module, and every artifact that Cargo made for it.
+    pub(super) fn compile(
+        &self,
+        target: CargoTarget,
+    ) -> Result<(BuiltModule, Vec<Artifact>), Error> {
+        let mut cargo = cargo(self.folder, "rustc")?;
+        cargo.arg("--message-format=json-render-diagnostics");
+        self.choose_profile(&mut cargo);
+        self.choose_target(&mut cargo, target);
+        if let Some(compiler) = &self.c_compiler {
+            compiler.offer_to(&mut cargo);
+        }
+        let built = self.options.messages.compile(&mut cargo, |it| blame(self.folder, it))?;
+        let artifacts: Vec<_> = built.lines().filter_map(Artifact::parse).flatten().collect();
+        let module = artifacts.iter().rfind(|it| it.path.extension() == Some("wasm".as_ref()));
+        let module = module.ok_or_else(|| Error::NotAProject { folder: self.folder.into() })?;
+        if let CargoTarget::Dependency(wanted) = target
+            && let Some(feature) = wanted.features.iter().find(|it| !module.features.contains(it))
+        {
+            let package = wanted.package.clone();
+            let feature = feature.clone();
+            return Err(Error::FeatureOutsideWorkspace { package, feature });
+        }
+        let (linked, mut sources) = read_module(&module.path)?;
+        let wants_debug_info = artifacts.iter().any(Artifact::has_guest_debug_information);
+        // A later step reports a module that is malformed.
+        let wasm = debug_info::normalise(&linked, wants_debug_info).unwrap_or(linked);
+        sources.push(self.folder.join("Cargo.toml"));
+        Ok((BuiltModule { wasm, sources }, artifacts))
+    }
+
+    fn choose_profile(&self, cargo: &mut Command) {
+        let mut flags = vec![
+            "-Ctarget-feature=+simd128".into(),
+            // With a heap to start from, a small task never grows its memory. Growing and shrinking
+            // it changes a mapping, which interrupts every core that runs one of the node's threads.
+            "-Clink-arg=--initial-heap=131072".into(),
+        ];
+        // Panics name their files, so these folders' names would otherwise be in the module.
+        let folders = [(Some(self.workspace_root.clone()), ""), (cargo_home(), "/cargo")];
+        flags.extend(folders.into_iter().filter_map(|(folder, shown_as)| {
+            Some(format!("--remap-path-prefix={}={shown_as}", folder?.display()))
+        }));
+        cargo.arg("--release").env("CARGO_ENCODED_RUSTFLAGS", flags.join("\x1f"));
+        // Stripping would take the names and the lines out of backtraces.
+        cargo.env("CARGO_PROFILE_RELEASE_STRIP", "none");
+        match self.options.profile {
+            // CI often sets `CARGO_INCREMENTAL`, and must still get the same bytes as everyone else.
+            BuildProfile::Quick => cargo
+                .env("CARGO_INCREMENTAL", "1")
+                .env("CARGO_PROFILE_RELEASE_LTO", "false")
+                .env("CARGO_PROFILE_RELEASE_CODEGEN_UNITS", "256"),
+            BuildProfile::Release => cargo.env_remove("CARGO_INCREMENTAL"),
+        };
+    }
+
+    /// Adds the arguments that select `target`. They end after `--`, so arguments for rustc may
+    /// follow.
+    fn choose_target(&self, cargo: &mut Command, target: CargoTarget) {
+        match target {
+            CargoTarget::Library | CargoTarget::Binary(_) => {
+                cargo.args(self.options.features.iter().map(|it| format!("--features={it}")));
+                cargo.args(self.options.no_default_features.then_some("--no-default-features"));
+            }
+            // Cargo builds a workspace member without the features that other members enable for
+            // it, so pass those explicitly. A package outside the workspace gets the features that
+            // the workspace enables by default.
+            CargoTarget::Dependency(Artifact { package_id, features, .. }) => {
+                cargo.args(["--package", package_id]);
+                if self.members.contains(package_id) {
+                    cargo.args(["--no-default-features", "--features", &features.join(",")]);
+                }
+            }
+        }
+        match target {
+            CargoTarget::Binary(name) => cargo.args(["--bin", name, "--"]),
+            // Setting the crate type here, and not in Cargo.toml, leaves it an ordinary library for
+            // its own tests. Only this crate gets the `cfg`, so `#[kiln::task]` leaves out the
+            // tasks of its dependencies.
+            _ => cargo.args(["--lib", "--crate-type=cdylib", "--", "--cfg=kiln_module"]),
+        };
+    }
+}
+
+/// Some network file systems cannot lock a folder, which is no reason not to build.
+fn lock(folder: &Path) -> Option<fs::File> {
+    fs::File::open(folder).ok().filter(|folder| folder.lock().is_ok())
+}
+
+fn cargo_home() -> Option<PathBuf> {
+    env::var_os("CARGO_HOME").map(PathBuf::from).or_else(|| Some(env::home_dir()?.join(".cargo")))
+}
+
+/// Sets a C compiler up only for a project that may need one. Some that use the `cc` crate compile
+/// nothing for WebAssembly, so a failure here is only a warning.
+fn c_compiler(folder: &Path) -> Result<Option<CCompiler>, Error> {
+    if !CCompiler::is_ready() {
+        let crates = output(cargo(folder, "tree")?.args(["--edges=no-dev", "--prefix=none"]));
+        if !crates.is_ok_and(|crates| crates.lines().any(|line| line.starts_with("cc v"))) {
+            return Ok(None);
+        }
+    }
+    Ok(CCompiler::set_up().inspect_err(|error| eprintln!("warning: {error}")).ok())
+}
+
+/// The core module, and the sources that Cargo lists beside it.
+fn read_module(artifact: &Path) -> Result<(Vec<u8>, Vec<PathBuf>), Error> {
+    let core = fs::read(artifact).map_err(io_error(artifact))?;
+    let rule = fs::read_to_string(artifact.with_extension("d")).unwrap_or_default();
+    let listed = rule.split_once(": ").map_or("", |(_, listed)| listed).replace("\\ ", "\0");
+    Ok((core, listed.split_whitespace().map(|path| path.replace('\0', " ").into()).collect()))
+}

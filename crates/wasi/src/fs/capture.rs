@@ -1,0 +1,133 @@
+//! Turns files and folders into stored objects. This is the only way in which a guest's writes
+//! leave its file system.
+
+use std::{collections::HashMap, sync::Arc};
+
+use kiln_types::{Failure, FailureKind};
+
+use super::{FileData, FileSystem, FsNodeId, NodeData, node::NameBinding, paths::MAX_PATH_BYTES};
+use crate::{Errno, Halt, HostEntry, HostItem, ObjectId, Result, WasiHost};
+
+/// Which of a folder's contents to store.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Capture {
+    /// What the guest made, changed or moved there, and the folders that lead to it.
+    Changes,
+    /// All that the guest would see there.
+    Whole,
+}
+
+/// One frame of the explicit stack of folders that are being stored. Recursion would not do, since
+/// a guest can nest folders deeper than the node's stack allows.
+struct CaptureFrame {
+    name: Arc<str>,
+    path_bytes: usize,
+    capture: Capture,
+    /// The names that are still to be stored, in reverse order.
+    to_visit: Vec<(Arc<str>, NameBinding)>,
+    entries: Vec<HostEntry>,
+}
+
+impl FileSystem {
+    pub(crate) async fn capture_file(
+        &self,
+        host: &mut impl WasiHost,
+        id: FsNodeId,
+    ) -> Result<ObjectId> {
+        match &self[id].body {
+            NodeData::File { content: FileData::Stored(blob), .. } => Ok(*blob),
+            NodeData::File { content: FileData::Written(pages), .. } => {
+                Ok(host.make_blob(pages.pieces()).await?)
+            }
+            _ => Err(Errno::Isdir.into()),
+        }
+    }
+
+    pub(crate) async fn capture_folder(
+        &mut self,
+        host: &mut impl WasiHost,
+        id: FsNodeId,
+        capture: Capture,
+    ) -> Result<ObjectId> {
+        if let Some(tree) = self.untouched_tree(id).filter(|_| capture == Capture::Whole) {
+            return Ok(tree);
+        }
+        let mut visit = self.visit(host, id, "".into(), 0, capture).await?;
+        let mut ancestors: Vec<CaptureFrame> = Vec::new();
+        // A file with many names is hashed once.
+        let mut blobs = HashMap::new();
+        loop {
+            host.checkpoint().await?;
+            let Some((name, known)) = visit.to_visit.pop() else {
+                let Some(parent) = ancestors.pop() else {
+                    return Ok(host.make_tree(visit.entries).await?);
+                };
+                let done = std::mem::replace(&mut visit, parent);
+                if done.capture == Capture::Whole || !done.entries.is_empty() {
+                    let item = HostItem::Folder(host.make_tree(done.entries).await?);
+                    visit.entries.push(HostEntry { name: done.name.to_string(), item });
+                }
+                continue;
+            };
+            let Some((id, capture)) = self.wanted(known, visit.capture) else { continue };
+            let item = match (&self[id].body, self.untouched_tree(id)) {
+                (NodeData::Folder(_), None) => {
+                    let path_bytes = visit.path_bytes + name.len() + 1;
+                    let inner = self.visit(host, id, name, path_bytes, capture).await?;
+                    ancestors.push(std::mem::replace(&mut visit, inner));
+                    continue;
+                }
+                _ if capture == Capture::Changes => continue,
+                (NodeData::Folder(_), Some(tree)) => HostItem::Folder(tree),
+                (NodeData::Symlink(target), _) => HostItem::Symlink(target.to_string()),
+                (&NodeData::File { executable, .. }, _) => {
+                    let blob = match blobs.get(&id.0) {
+                        Some(&blob) => blob,
+                        None => self.capture_file(host, id).await?,
+                    };
+                    blobs.insert(id.0, blob);
+                    HostItem::File { blob, executable }
+                }
+            };
+            visit.entries.push(HostEntry { name: name.to_string(), item });
+        }
+    }
+
+    /// The node that a name leads to, and how much of it to store.
+    fn wanted(&self, name: NameBinding, of_folder: Capture) -> Option<(FsNodeId, Capture)> {
+        match name {
+            NameBinding::Removed | NameBinding::Scratch(_) => None,
+            NameBinding::Written(id) => Some((id, Capture::Whole)),
+            NameBinding::Stored(id) | NameBinding::Mounted(id) if self[id].is_written => {
+                Some((id, Capture::Whole))
+            }
+            NameBinding::Stored(id) | NameBinding::Mounted(id) => Some((id, of_folder)),
+        }
+    }
+
+    /// A folder's tree, if the guest has never looked inside it.
+    fn untouched_tree(&self, id: FsNodeId) -> Option<ObjectId> {
+        self.folder(id).ok().filter(|it| it.names.is_empty() && !it.is_listed)?.tree
+    }
+
+    async fn visit(
+        &mut self,
+        host: &mut impl WasiHost,
+        id: FsNodeId,
+        name: Arc<str>,
+        path_bytes: usize,
+        capture: Capture,
+    ) -> Result<CaptureFrame> {
+        if path_bytes > MAX_PATH_BYTES {
+            let message =
+                format!("the task left a folder whose path is over {MAX_PATH_BYTES} bytes");
+            return Err(Halt::from(Failure::new(FailureKind::Misuse, message)).into());
+        }
+        if capture == Capture::Whole {
+            self.load(host, id).await?;
+        }
+        let names = self.folder(id)?.names.iter().rev();
+        let to_visit = names.map(|(name, known)| (name.clone(), *known)).collect();
+        Ok(CaptureFrame { name, path_bytes, capture, to_visit, entries: Vec::new() })
+    }
+}

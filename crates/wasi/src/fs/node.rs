@@ -1,0 +1,166 @@
+//! A file, a folder or a symlink.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use super::Pages;
+use crate::{HostItem, ObjectId};
+
+/// The time of every file until the guest sets another: the start of 2000. Zero would be simpler,
+/// but some tools take it for a missing file, and ZIP cannot record it.
+pub(crate) const FILE_TIME_NS: u64 = 946_684_800 * 1_000_000_000;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct FsNodeId(pub(super) usize);
+
+pub(crate) struct FsNode {
+    pub(crate) inode: u64,
+    /// How many names lead to it.
+    pub(crate) links: u32,
+    /// How many descriptors lead to it.
+    pub(super) opens: u32,
+    /// Whether the guest made it, or changed its bytes.
+    pub(super) is_written: bool,
+    pub(crate) accessed_ns: u64,
+    pub(crate) modified_ns: u64,
+    pub(crate) body: NodeData,
+}
+
+pub(crate) enum NodeData {
+    File { content: FileData, executable: bool },
+    Folder(FolderData),
+    Symlink(Arc<str>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum FileType {
+    File,
+    Folder,
+    Symlink,
+}
+
+pub(crate) enum FileData {
+    Stored(ObjectId),
+    Written(Pages),
+}
+
+pub(crate) struct FolderData {
+    /// The stored tree beneath this folder. It supplies the names that are not in `names`.
+    pub(super) tree: Option<ObjectId>,
+    /// Whether all of the tree's names are in `names` by now.
+    pub(super) is_listed: bool,
+    pub(super) names: BTreeMap<Arc<str>, NameBinding>,
+    /// None for the root, and once the folder has been removed.
+    pub(super) parent: Option<FsNodeId>,
+}
+
+/// What a folder knows about one name.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum NameBinding {
+    /// The name comes from the folder's stored tree.
+    Stored(FsNodeId),
+    /// The name is a mount point. It is in neither the stored tree nor the guest's output.
+    Mounted(FsNodeId),
+    /// Like `Mounted`, but nothing below it is output either.
+    Scratch(FsNodeId),
+    /// The guest created this name, or moved or linked something to it.
+    Written(FsNodeId),
+    /// The guest removed this name. The marker hides the name in the stored tree, like an overlay
+    /// whiteout.
+    Removed,
+}
+
+/// Derives an inode number from a file's location, and never from its bytes. Clang treats two
+/// headers with the same inode as one file, and a task that saw a content-derived inode would
+/// depend on the whole file.
+pub(super) fn inode(folder_inode: u64, name: &str) -> u64 {
+    let mut hasher = blake3::Hasher::new();
+    hasher.update(&folder_inode.to_le_bytes()).update(name.as_bytes());
+    let [a, b, c, d, e, f, g, h, ..] = *hasher.finalize().as_bytes();
+    // Some programs keep inodes in signed integers, and some take zero for a deleted entry.
+    (u64::from_le_bytes([a, b, c, d, e, f, g, h]) >> 1).max(1)
+}
+
+/// The memory that is charged for a name. It takes about 100 bytes in its folder, and several times
+/// that while the folder is being stored.
+pub(super) fn name_bytes(name: &str) -> u64 {
+    768 + name.len() as u64
+}
+
+impl FsNode {
+    pub(super) fn new(inode: u64, body: NodeData) -> Self {
+        Self {
+            inode,
+            links: 0,
+            opens: 0,
+            is_written: false,
+            accessed_ns: FILE_TIME_NS,
+            modified_ns: FILE_TIME_NS,
+            body,
+        }
+    }
+
+    pub(crate) fn kind(&self) -> FileType {
+        match self.body {
+            NodeData::File { .. } => FileType::File,
+            NodeData::Folder(_) => FileType::Folder,
+            NodeData::Symlink(_) => FileType::Symlink,
+        }
+    }
+
+    /// The memory that is charged for this node. Its own size counts twice, since the table of
+    /// nodes may be half empty.
+    pub(super) fn size_bytes(&self) -> u64 {
+        2 * size_of::<Self>() as u64
+            + match &self.body {
+                NodeData::File { content: FileData::Written(pages), .. } => pages.len(),
+                NodeData::File { content: FileData::Stored(_), .. } => 0,
+                NodeData::Folder(folder) => folder.names.keys().map(|name| name_bytes(name)).sum(),
+                NodeData::Symlink(target) => target.len() as u64,
+            }
+    }
+}
+
+impl NodeData {
+    pub(crate) fn empty_file() -> Self {
+        Self::File { content: FileData::Written(Pages::default()), executable: false }
+    }
+}
+
+impl From<HostItem> for NodeData {
+    fn from(item: HostItem) -> Self {
+        match item {
+            HostItem::File { blob, executable } => {
+                Self::File { content: FileData::Stored(blob), executable }
+            }
+            HostItem::Folder(tree) => Self::Folder(FolderData {
+                tree: Some(tree),
+                is_listed: false,
+                ..FolderData::empty()
+            }),
+            HostItem::Symlink(target) => Self::Symlink(target.into()),
+        }
+    }
+}
+
+impl From<FolderData> for NodeData {
+    fn from(folder: FolderData) -> Self {
+        Self::Folder(folder)
+    }
+}
+
+impl FolderData {
+    pub(crate) fn empty() -> Self {
+        Self { tree: None, is_listed: true, names: BTreeMap::new(), parent: None }
+    }
+}
+
+impl NameBinding {
+    pub(super) fn node(self) -> Option<FsNodeId> {
+        match self {
+            Self::Stored(id) | Self::Mounted(id) | Self::Scratch(id) | Self::Written(id) => {
+                Some(id)
+            }
+            Self::Removed => None,
+        }
+    }
+}

@@ -1,0 +1,206 @@
+//! WASI preview 1: one process's arguments, descriptors, clocks and randomness.
+//!
+//! `functions` lists the calls. `descriptors`, `io`, `paths`, `stat`, `time` and `environment`
+//! answer them, with names and layouts as in WASI's `wasi_snapshot_preview1.witx`.
+
+#![allow(clippy::too_many_arguments, reason = "preview 1 fixes its functions' parameters")]
+
+mod descriptors;
+mod environment;
+mod functions;
+mod io;
+mod memory;
+mod paths;
+mod rights;
+mod stat;
+mod time;
+
+use std::time::Duration;
+
+use descriptors::{Descriptor, DescriptorKind, Descriptors};
+pub use functions::{FUNCTIONS, Function, MAX_PARAMS, MODULE, ParamType};
+use kiln_types::{Failure, FailureKind};
+
+use crate::{
+    Error, Halt, HostItem, ObjectId, Result, WasiHost,
+    fs::{Capture, FileSystem, FinalSymlink, FsNodeId, NodeData, PathBase, ROOT},
+};
+
+/// What a process starts with.
+#[derive(Clone, Debug, Default)]
+pub struct ProcessSetup {
+    /// Its arguments, beginning with its own name.
+    pub args: Vec<String>,
+    /// Its environment, each as `NAME=VALUE`.
+    pub env: Vec<String>,
+    /// Its standard input.
+    pub stdin: Stdin,
+    /// Files and trees, and the paths to put them at. Each tree is also a preopened folder.
+    pub mounts: Vec<(String, HostItem)>,
+    /// Whether standard output and standard error go to the log, or are kept for [`ProcessOutput`].
+    pub prints_to_log: bool,
+    /// Whether it may read the host's clocks. If not, it gets a simulated one.
+    pub has_real_clocks: bool,
+    /// What all its random bytes derive from.
+    pub seed: [u8; 32],
+}
+
+/// What a process reads from descriptor 0.
+#[derive(Clone, Copy, Debug, Default)]
+pub enum Stdin {
+    /// Nothing.
+    #[default]
+    Empty,
+    /// These bytes.
+    Blob(ObjectId),
+    /// Reading it ends the process. This lets a client find out whether a program needs input
+    /// before it waits for its own standard input.
+    Withheld,
+}
+
+/// What a process has produced.
+#[derive(Clone, Copy, Debug)]
+pub struct ProcessOutput {
+    /// A blob of its standard output.
+    pub stdout: ObjectId,
+    /// A blob of its standard error.
+    pub stderr: ObjectId,
+    /// A tree of the files that it made or changed, at their paths from the root.
+    pub files: ObjectId,
+}
+
+/// All the WASI state of one guest.
+pub struct Process {
+    args: Vec<String>,
+    env: Vec<String>,
+    fs: FileSystem,
+    descriptors: Descriptors,
+    /// Standard output and standard error are files without names. If they go to the log, they
+    /// hold only a line that has not ended yet.
+    streams: [FsNodeId; 2],
+    prints_to_log: bool,
+    /// None if the clocks are real.
+    simulated_time: Option<Duration>,
+    random: blake3::OutputReader,
+}
+
+impl Process {
+    /// Mounts what `setup` says, over a root that is otherwise empty but for `/tmp`.
+    pub async fn new(host: &mut impl WasiHost, setup: ProcessSetup) -> Result<Self, Halt> {
+        let ProcessSetup { args, env, stdin, mounts, prints_to_log, has_real_clocks, seed } = setup;
+        let mut fs = FileSystem::new();
+        let input = DescriptorKind::Input { is_withheld: matches!(stdin, Stdin::Withheld) };
+        let stdin = match stdin {
+            Stdin::Blob(blob) => {
+                fs.make(host, HostItem::File { blob, executable: false }.into())?
+            }
+            Stdin::Empty | Stdin::Withheld => fs.make(host, NodeData::empty_file())?,
+        };
+        let streams =
+            [fs.make(host, NodeData::empty_file())?, fs.make(host, NodeData::empty_file())?];
+        // Keep the streams alive even if the guest closes their descriptors.
+        streams.iter().for_each(|&stream| fs.open(stream));
+        let mut process = Self {
+            args,
+            env,
+            fs,
+            descriptors: Descriptors::default(),
+            streams,
+            prints_to_log,
+            simulated_time: (!has_real_clocks).then_some(Duration::ZERO),
+            random: blake3::Hasher::new_keyed(&seed).finalize_xof(),
+        };
+        let standard = [
+            (stdin, input),
+            (streams[0], DescriptorKind::Output),
+            (streams[1], DescriptorKind::Output),
+        ];
+        for (node, target) in standard {
+            process.open(host, Descriptor::new(node, target)).map_err(halt("open", "a stream"))?;
+        }
+        process.preopen(host, mounts).await?;
+        Ok(process)
+    }
+
+    async fn preopen(
+        &mut self,
+        host: &mut impl WasiHost,
+        mounts: Vec<(String, HostItem)>,
+    ) -> Result<(), Halt> {
+        // Outer mounts go first, so that the order in which they were given does not matter.
+        let mut by_depth: Vec<_> = mounts.into_iter().enumerate().collect();
+        by_depth.sort_by_key(|(_, (path, _))| {
+            path.split('/').filter(|name| !matches!(*name, "" | ".")).count()
+        });
+        let mut folders = Vec::new();
+        for (index, (path, item)) in by_depth {
+            let is_tree = matches!(item, HostItem::Folder(_));
+            let node = self.fs.mount(host, &path, item).await.map_err(halt("mount at", &path))?;
+            if is_tree {
+                folders.push((index, path, node));
+            }
+        }
+        // Number the descriptors in the order in which the mounts were given, since Go takes the
+        // first for its working folder.
+        folders.sort_by_key(|(index, ..)| *index);
+        if folders.iter().all(|&(.., node)| node != ROOT) {
+            folders.push((0, "/".into(), ROOT));
+        }
+        for (_, path, node) in folders {
+            let target =
+                DescriptorKind::Folder { preopened_as: Some(path.clone()), listing: Vec::new() };
+            self.open(host, Descriptor::new(node, target)).map_err(halt("open", &path))?;
+        }
+        self.fs.make_scratch_folder(host).await.map_err(halt("make", "/tmp"))
+    }
+
+    /// Puts a stored file or tree at `path`, for a guest that is already running.
+    pub async fn mount(
+        &mut self,
+        host: &mut impl WasiHost,
+        path: &str,
+        item: HostItem,
+    ) -> Result<()> {
+        self.fs.mount(host, path, item).await.map(drop)
+    }
+
+    /// Stores the file at `path` as a blob.
+    pub async fn store_file(&mut self, host: &mut impl WasiHost, path: &str) -> Result<ObjectId> {
+        let file = self.find(host, path).await?;
+        self.fs.capture_file(host, file).await
+    }
+
+    /// Stores the folder at `path` as a tree, with all that is in it.
+    pub async fn store_folder(&mut self, host: &mut impl WasiHost, path: &str) -> Result<ObjectId> {
+        let folder = self.find(host, path).await?;
+        self.fs.capture_folder(host, folder, Capture::Whole).await
+    }
+
+    async fn find(&mut self, host: &mut impl WasiHost, path: &str) -> Result<FsNodeId> {
+        self.fs.find(host, PathBase::ROOT, &format!("./{path}"), FinalSymlink::Follow).await
+    }
+
+    /// Stores what the process has printed and written. Nothing under the scratch `/tmp` is stored.
+    pub async fn finish(mut self, host: &mut impl WasiHost) -> Result<ProcessOutput, Halt> {
+        let stored = async {
+            Ok(ProcessOutput {
+                stdout: self.fs.capture_file(host, self.streams[0]).await?,
+                stderr: self.fs.capture_file(host, self.streams[1]).await?,
+                files: self.fs.capture_folder(host, ROOT, Capture::Changes).await?,
+            })
+        };
+        stored.await.map_err(halt("store", "/"))
+    }
+}
+
+/// Turns an error into a failure of the task, for operations that the guest did not call and so
+/// cannot handle.
+fn halt(verb: &str, path: &str) -> impl FnOnce(Error) -> Halt {
+    move |error| match error {
+        Error::Halt(halt) => halt,
+        Error::Errno(errno) => {
+            let message = format!("cannot {verb} `{path}`: {}", errno.describe());
+            Failure::new(FailureKind::Misuse, message).into()
+        }
+    }
+}

@@ -1,0 +1,125 @@
+//! Whatever a guest leaves in the file system is charged for, and no call is long between checkpoints.
+
+use kiln_wasi::{Halt, ProcessSetup};
+
+use crate::{
+    guest::{BUFFER, CREATE, Guest, MOUNT, READ, RESULT, WRITE, now},
+    host::{Content, folder},
+};
+
+const MIB: usize = 1 << 20;
+
+#[test]
+fn scratch_files_are_charged_for_only_while_they_exist() {
+    let mut guest = Guest::new(&folder(""));
+    for round in 0..1000 {
+        let path = format!("../tmp/{round}");
+        guest.write_file(&path, &[1; 100_000]);
+        guest.on_path("path_unlink_file", &path).unwrap();
+    }
+    assert!((100_000..110_000).contains(&guest.host.charged_bytes));
+}
+
+#[test]
+fn every_way_of_hoarding_reaches_the_limit() {
+    type Hoard = fn(&mut Guest, &str) -> Result<u32, Halt>;
+    fn open(guest: &mut Guest, path: &str, how: u64, rights: u64) -> Result<u32, Halt> {
+        let [path, len] = guest.path(0, path);
+        guest.try_call("path_open", &[MOUNT, 0, path, len, how, rights, 0, 0, RESULT])
+    }
+    let ways: [(&str, Hoard); 5] = [
+        ("descriptors", |it, _| open(it, "a", 0, READ)),
+        ("files", |it, name| open(it, name, CREATE, WRITE)),
+        ("a hole", |it, _| {
+            open(it, "a", 0, WRITE)?;
+            it.try_call("fd_filestat_set_size", &[5, 1 << 40])
+        }),
+        ("links", |it, name| {
+            let ([from, from_len], [to, to_len]) = (it.path(0, "a"), it.path(1, name));
+            it.try_call("path_link", &[MOUNT, 0, from, from_len, MOUNT, to, to_len])
+        }),
+        ("output", |it, _| {
+            it.memory[64..72].copy_from_slice(&(BUFFER | 100 << 32).to_le_bytes());
+            it.try_call("fd_write", &[1, 64, 1, RESULT])
+        }),
+    ];
+    for (way, hoard) in ways {
+        let mut guest = Guest::new(&folder("a=1"));
+        guest.host.limit_bytes = MIB as u64;
+        let ended = (0..20_000)
+            .map(|round| hoard(&mut guest, &round.to_string()))
+            .find(|it| !matches!(it, Ok(0)));
+        assert!(matches!(ended, Some(Err(Halt::Failed(_)))), "{way}: {ended:?}");
+    }
+}
+
+#[test]
+fn long_calls_pass_a_checkpoint_for_each_mebibyte_and_move_the_right_bytes() {
+    let bytes: Vec<_> = (0..8 * MIB).map(|index| (index % 251) as u8).collect();
+    let sources = Content::Folder([("large".into(), Content::File(bytes.clone()))].into());
+    let mut guest = Guest::new(&sources);
+    let fd = guest.open("large", 0, READ | WRITE).unwrap();
+    let mut check = |what, call: &dyn Fn(&mut Guest)| {
+        guest.host.checkpoint_count = 0;
+        call(&mut guest);
+        assert!(guest.host.checkpoint_count >= 7, "{what}");
+    };
+    check("a stored file's read", &|it| assert!(it.read_at(fd, 0, 9 * MIB).unwrap() == bytes));
+    check("the first write", &|it| it.write_at(fd, 1, &[1]).unwrap());
+    check("growth", &|it| it.call("fd_filestat_set_size", &[fd, 16 * MIB as u64]).unwrap());
+    check("a write", &|it| it.write_at(fd, 8 * MIB as u64 + 1, &bytes).unwrap());
+    let both = [&bytes[..], &[0], &bytes].concat();
+    check("a read", &|it| assert!(it.read_at(fd, 0, 17 * MIB).unwrap() == both));
+    check("randomness", &|it| it.call("random_get", &[0, 8 * MIB as u64]).unwrap());
+}
+
+#[test]
+fn folders_nested_too_deep_to_store_fail_the_task_and_not_the_node() {
+    let mut guest = Guest::new(&folder("a/"));
+    for _ in 0..20_000 {
+        guest.on_path("path_create_directory", "b").unwrap();
+        guest.rename("a", "b/a").and_then(|()| guest.rename("b", "a")).unwrap();
+    }
+    assert!(matches!(now(guest.process.finish(&mut guest.host)), Err(Halt::Failed(_))));
+}
+
+#[test]
+fn a_mount_whose_path_is_too_long_makes_no_folders() {
+    let mut guest = Guest::new(&folder(""));
+    let (item, before) = (guest.host.put("", &folder("")), guest.host.charged_bytes);
+    assert!(now(guest.process.mount(&mut guest.host, &"a/".repeat(10_000), item)).is_err());
+    assert_eq!(guest.host.charged_bytes, before);
+}
+
+#[test]
+fn what_is_printed_is_logged_by_the_line() {
+    let mut guest =
+        Guest::with(&[], ProcessSetup { prints_to_log: true, ..ProcessSetup::default() });
+    for (fd, text) in [(1, "one\nt"), (2, "error\n"), (1, "wo\n\nunfinished")] {
+        guest.write(fd, text.as_bytes()).unwrap();
+    }
+    now(guest.process.flush(&mut guest.host)).unwrap();
+    assert_eq!(guest.host.lines, ["one", "error", "two", "", "unfinished"]);
+    guest.write(1, &vec![b'x'; MIB]).unwrap();
+    assert!(guest.host.charged_bytes < 100_000, "a long line must be logged in pieces");
+}
+
+/// Storing a folder takes several copies of each entry, and a link is the cheapest entry to make.
+#[test]
+fn a_link_is_charged_enough_to_cover_storing_it() {
+    let mut guest = Guest::new(&folder("a=1"));
+    (0..10_000).for_each(|name| guest.link("a", &name.to_string()).unwrap());
+    assert!(guest.host.charged_bytes > 10_000 * 512);
+}
+
+#[test]
+fn names_are_limited_whatever_the_limit_on_memory() {
+    let mut guest = Guest::new(&folder("a=1"));
+    guest.host.limit_bytes = u64::MAX;
+    let ended = (0..2_000_000).position(|name| {
+        let ([from, from_len], [to, to_len]) =
+            (guest.path(0, "a"), guest.path(1, &name.to_string()));
+        guest.try_call("path_link", &[MOUNT, 0, from, from_len, MOUNT, to, to_len]).is_err()
+    });
+    assert!(ended.is_some_and(|count| count > 1_400_000), "{ended:?}");
+}

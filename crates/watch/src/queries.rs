@@ -1,0 +1,105 @@
+//! Queries the shards' leaders about jobs and tasks.
+
+use std::collections::BTreeMap;
+
+use futures::future::try_join_all;
+use kiln_client::{Client, Error};
+use kiln_protocol::watch::{
+    AttemptSnapshot, FindJobs, GetTasks, JobLookupError, JobView, ListJobs, Peek, PeekVia, Rerun,
+    Select, TaskView, TasksPage,
+};
+use kiln_types::{AttemptId, JobId, NodeId, ShardId, TaskId};
+
+pub(crate) fn or_client_error<T>(
+    answer: Result<T, JobLookupError>,
+    task: TaskId,
+) -> Result<T, Error> {
+    answer.map_err(|unseen| match unseen {
+        JobLookupError::Gone(gone) => Error::Gone(gone),
+        JobLookupError::Unknown => Error::UnknownTask(task),
+        JobLookupError::Forbidden => Error::NotOwner,
+    })
+}
+
+/// The jobs that the client may see: the live ones and then the finished, each newest first.
+///
+/// One user's few jobs may be spread over a hundred pages of other users' jobs. So each shard is
+/// read only until `is_enough` returns true, given the jobs found and the number of pages read so
+/// far.
+pub async fn jobs(
+    client: &Client,
+    user: Option<&str>,
+    is_enough: impl Fn(&[JobView], usize) -> bool,
+) -> Result<Vec<JobView>, Error> {
+    let is_enough = &is_enough;
+    let list = |shard| async move {
+        let mut call = ListJobs { shard, user: user.map(String::from), from: None };
+        let mut jobs = Vec::new();
+        let mut pages = 0;
+        loop {
+            let page = client.leaders().call(&call).await?;
+            jobs.extend(page.jobs);
+            (call.from, pages) = (page.next, pages + 1);
+            if call.from.is_none() || is_enough(&jobs, pages) {
+                return Ok::<_, Error>(jobs);
+            }
+        }
+    };
+    let mut jobs =
+        try_join_all(ShardId::all(client.leaders().shard_count()).map(list)).await?.concat();
+    // A job that ended between two pages may appear on both.
+    jobs.sort_by_key(|job| (job.id, u32::MAX - job.version));
+    jobs.dedup_by_key(|job| job.id);
+    jobs.sort_by_key(|job| (job.status.has_ended(), u64::MAX - job.submitted_unix_us));
+    Ok(jobs)
+}
+
+/// A few of the jobs that the client may see whose ids are from `first` to `last`, expired ones included.
+pub async fn jobs_between(client: &Client, first: JobId, last: JobId) -> Result<Vec<JobId>, Error> {
+    let find = |shard| async move { client.leaders().call(&FindJobs { shard, first, last }).await };
+    Ok(try_join_all(ShardId::all(client.leaders().shard_count()).map(find)).await?.concat())
+}
+
+/// One page of a job's tasks: those from index `from` onwards that have changed since version
+/// `since`.
+pub async fn page(
+    client: &Client,
+    job: JobId,
+    select: Select,
+    since: u32,
+    from: u32,
+) -> Result<TasksPage, Error> {
+    or_client_error(
+        client.leaders().call(&GetTasks { job, select, since, from }).await?,
+        job.root(),
+    )
+}
+
+/// One task with its logs, and the names of the nodes that it mentions.
+pub async fn one_task(
+    client: &Client,
+    task: TaskId,
+) -> Result<(TaskView, BTreeMap<NodeId, String>), Error> {
+    let mut page = page(client, task.job, Select::One(task), 0, 0).await?;
+    Ok((page.tasks.pop().ok_or(Error::UnknownTask(task))?, page.nodes))
+}
+
+/// What a node knows of some attempts of `job`, if it answers.
+pub(crate) async fn peek(
+    client: &Client,
+    job: JobId,
+    node: NodeId,
+    attempts: Vec<(AttemptId, u64)>,
+) -> Result<Option<Vec<AttemptSnapshot>>, Error> {
+    or_client_error(
+        client.leaders().call(&PeekVia { job, node, peek: Peek(attempts) }).await?,
+        job.root(),
+    )
+}
+
+/// Starts a job that runs `task` again with the same arguments, and reuses no result.
+pub async fn rerun(client: &Client, task: TaskId) -> Result<JobId, Error> {
+    let job = client.new_id_in(client.user(), task.job.shard(client.leaders().shard_count()));
+    or_client_error(client.leaders().call(&Rerun { task, job }).await?, task)??;
+    Ok(job)
+}

@@ -1,0 +1,104 @@
+//! How a job used its slots, and whether it had as many as the cluster could give.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use kiln_protocol::watch::{Fate, TaskView};
+use kiln_types::{Phase, Phases, Span};
+
+use crate::{Tasks, TimeSplit, time};
+
+/// A job that holds this share of the slots counts as filling the cluster. Tasks take a moment to
+/// start and to end, so even a full cluster is never used entirely.
+const FULL_SHARE: f64 = 0.7;
+/// Less queueing than this on the critical path needs no explanation.
+const NOTABLE_QUEUEING_SHARE: f64 = 0.25;
+
+/// The slots that a task and its descendants held, in attempts whose times are known.
+pub struct SlotUse {
+    /// The totals for each entrypoint, with the largest compute time first.
+    pub entrypoints: Vec<EntrypointUse>,
+    /// How many slots were held on average, from the task's spawn to its end.
+    pub mean_slots: f64,
+    /// How many more may have been held, by attempts that were stopped and whose times are not known.
+    pub unknown_slots: f64,
+    /// How many slots the cluster has now, which may differ from when the job ran.
+    pub cluster_slots: u64,
+}
+
+/// The tasks of one entrypoint.
+#[derive(Default)]
+pub struct EntrypointUse {
+    /// Its name.
+    pub entrypoint: String,
+    /// How many of its tasks held a slot.
+    pub tasks: u64,
+    /// Their total compute time, which may be more than a [`Span`] holds.
+    pub compute_ms: f64,
+    /// The longest compute time of one task.
+    pub longest: Span,
+}
+
+impl SlotUse {
+    /// Adds up `top`, which has ended, and all its descendants.
+    pub fn of(tasks: &Tasks, top: &TaskView, cluster_slots: u64) -> Self {
+        let mut by_name = BTreeMap::<&str, EntrypointUse>::new();
+        let parents = BTreeSet::from_iter(tasks.iter().filter_map(|task| task.parent));
+        let mut unknown_ms = 0.0;
+        for task in tasks.subtree(top) {
+            // A parent spends most of its time waiting, which takes no slot.
+            if !parents.contains(&task.index) {
+                let stopped = task.history.attempts.iter().filter(|attempt| {
+                    attempt.fate == Fate::Cancelled && attempt.phases == Phases::default()
+                });
+                unknown_ms += stopped.map(|it| (it.ended - it.began).ms()).sum::<f64>();
+            }
+            let attempts = task.history.attempts.iter();
+            let compute: Span = attempts.map(|attempt| attempt.phases[Phase::Computing]).sum();
+            if compute > Span::default() {
+                let entrypoint = &task.call.entrypoint;
+                let new = || EntrypointUse { entrypoint: entrypoint.clone(), ..Default::default() };
+                let total = by_name.entry(entrypoint).or_insert_with(new);
+                total.tasks += 1;
+                total.compute_ms += compute.ms();
+                total.longest = total.longest.max(compute);
+            }
+        }
+        let mut entrypoints = Vec::from_iter(by_name.into_values());
+        entrypoints.sort_by(|a, b| b.compute_ms.total_cmp(&a.compute_ms));
+        let compute_ms: f64 = entrypoints.iter().map(|it| it.compute_ms).sum();
+        let elapsed_ms = (top.history.ended - top.history.spawned).ms().max(f64::MIN_POSITIVE);
+        let (mean_slots, unknown_slots) = (compute_ms / elapsed_ms, unknown_ms / elapsed_ms);
+        Self { entrypoints, mean_slots, unknown_slots, cluster_slots }
+    }
+
+    /// Whether these tasks alone kept the cluster's slots busy.
+    pub fn filled_the_cluster(&self) -> bool {
+        self.would_fill(self.mean_slots)
+    }
+
+    fn would_fill(&self, slots: f64) -> bool {
+        self.cluster_slots > 0 && slots >= FULL_SHARE * self.cluster_slots as f64
+    }
+
+    /// A sentence or two for people. `path` is the critical path's split.
+    pub fn summary(&self, path: TimeSplit) -> String {
+        let Self { mean_slots, cluster_slots, .. } = self;
+        let held = format!("held {mean_slots:.1} of its {cluster_slots} slots on average");
+        let has_queued = path.queueing.ms() > NOTABLE_QUEUEING_SHARE * path.total().ms();
+        match (has_queued, self.filled_the_cluster()) {
+            (_, true) => format!(
+                "The cluster was full: these tasks {held}. More slots or less work would be quicker."
+            ),
+            _ if self.would_fill(mean_slots + self.unknown_slots) => format!(
+                "The cluster may have been full. These tasks {held}, not counting cancelled \
+                 attempts whose times are no longer known."
+            ),
+            (true, false) => format!(
+                "The cluster was not filled by these tasks, which {held}. For {} the slots that \
+                 suited them were other jobs', or were down.",
+                time(path.queueing)
+            ),
+            (false, false) => format!("The cluster's size was no limit: these tasks {held}."),
+        }
+    }
+}

@@ -1,0 +1,398 @@
+//! The interface through which a runner takes a slot, checks that it may run, and reports a result.
+
+mod children;
+mod memory;
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use kiln_protocol::{
+    MissingPacks, Recompute, Recovery,
+    events::{Action, AttemptReport},
+    session::{MAX_LOGGED_BYTES, RecomputeTarget, SMALL_REPORT_BYTES, Start, too_large_to_log},
+};
+use kiln_types::{
+    AttemptId, Failure, FailureKind, Hint, Outcome, Phases, ShardId, Span, Spec, Stopped, TaskId,
+};
+use parking_lot::Mutex;
+use tokio::time::{Instant, timeout};
+
+use crate::{
+    WorkerShared,
+    signal::{AttemptSignal, SlotHold},
+    slots::{AwayReason, Slots},
+    state::WorkerState,
+};
+
+/// A task is told that data is lost only once this many of its attempts have found it so.
+const MISSES_TO_CONFIRM_LOSS: u32 = 6;
+
+/// One attempt on this node. If it is dropped before it has finished, it is released to its leader,
+/// which runs the task again.
+///
+/// Every method that waits for long gives up the slot meanwhile, and returns holding one again.
+pub struct Attempt {
+    shared: Arc<WorkerShared>,
+    shard: ShardId,
+    id: AttemptId,
+    owner: Arc<str>,
+    spec: Arc<Spec>,
+    hint: Hint,
+    recomputes: Option<Arc<RecomputeTarget>>,
+    signal: Arc<AttemptSignal>,
+    disowned: Vec<TaskId>,
+    earlier_misses: u32,
+    /// The memory that it must still reserve before it starts.
+    unreserved_bytes: AtomicU64,
+    job_attempts: u32,
+    user: u64,
+    job_reuses: bool,
+    child_count: AtomicUsize,
+    /// A cached copy of [`Slots::held_time`]. Only this attempt's own calls change that.
+    held_time: Mutex<(Duration, Option<Instant>)>,
+    /// Its slot time when it was last made to pause for polling without ever waiting.
+    last_polling_pause: Mutex<Duration>,
+    /// How long it kept its slot during timer waits, for want of an idle permit. This is not
+    /// counted as slot time.
+    idle_slot_time: Mutex<Duration>,
+    /// When the end of another task last woke it.
+    woke_at: Mutex<Option<Instant>>,
+    has_reported: AtomicBool,
+}
+
+impl Attempt {
+    pub(crate) fn new(
+        shared: Arc<WorkerShared>,
+        shard: ShardId,
+        start: Start,
+        signal: Arc<AttemptSignal>,
+    ) -> Self {
+        Self {
+            shared,
+            shard,
+            id: start.attempt,
+            owner: start.owner,
+            spec: start.spec,
+            hint: start.hint,
+            recomputes: start.recomputes,
+            signal,
+            disowned: start.disowned,
+            job_attempts: start.share_rank.job_load,
+            user: start.share_rank.user,
+            job_reuses: start.job_reuses,
+            earlier_misses: start.misses,
+            unreserved_bytes: start.reserved_memory_bytes.into(),
+            child_count: AtomicUsize::new(0),
+            held_time: Mutex::default(),
+            last_polling_pause: Mutex::default(),
+            idle_slot_time: Mutex::default(),
+            woke_at: Mutex::default(),
+            has_reported: AtomicBool::new(false),
+        }
+    }
+
+    /// Which attempt this is.
+    pub fn id(&self) -> AttemptId {
+        self.id
+    }
+
+    /// The original task, if this attempt only recomputes that task's lost result.
+    pub fn recomputes(&self) -> Option<&RecomputeTarget> {
+        self.recomputes.as_deref()
+    }
+
+    /// The task id that the guest sees, which is the original's in a recomputation. Its children's
+    /// ids and its random numbers are derived from it.
+    pub fn original_task(&self) -> TaskId {
+        self.recomputes().map_or(self.id.task, |original| original.task)
+    }
+
+    /// Reports missing packs to the job's leader. Returns the state of each one's recovery, or an
+    /// empty list if the leader cannot be reached.
+    pub async fn ask_to_recompute(&self, missing: Vec<MissingPacks>) -> Vec<Recovery> {
+        let call = Recompute { asker: self.id.task, missing };
+        self.shared.leaders.call(&call).await.unwrap_or_default()
+    }
+
+    /// What it runs.
+    pub fn spec(&self) -> &Arc<Spec> {
+        &self.spec
+    }
+
+    /// The estimates of its duration and placement that its parent's node made.
+    pub fn hint(&self) -> Hint {
+        self.hint
+    }
+
+    /// The user whose job it is part of.
+    pub fn owner(&self) -> &Arc<str> {
+        &self.owner
+    }
+
+    /// The numeric id of [`Self::owner`].
+    pub fn user(&self) -> u64 {
+        self.user
+    }
+
+    /// How many attempts its job had under way in the whole cluster when this one was assigned.
+    pub fn job_attempts(&self) -> u32 {
+        self.job_attempts
+    }
+
+    /// Whether its job's tasks may reuse earlier results, and leave theirs for later ones.
+    pub fn job_reuses(&self) -> bool {
+        self.job_reuses
+    }
+
+    /// Returns when the attempt is stopped. A runner races this against all its own work.
+    pub async fn stopped(&self) -> Stopped {
+        self.signal.until(|| self.signal.is_stopped().then_some(Stopped)).await
+    }
+
+    /// Waits for a slot, so that a guest need not be set up until it can run.
+    pub async fn take_slot(&self) -> Result<(), Stopped> {
+        if self.signal.is(SlotHold::Held) {
+            return self.check_live();
+        }
+        self.with_slots(|slots| {
+            if !self.signal.is_stopped() && !self.signal.is(SlotHold::Held) {
+                slots.request(self.id);
+            }
+        });
+        let has_slot = || !self.signal.is(SlotHold::None) || self.signal.is_stopped();
+        self.signal.until(|| has_slot().then_some(())).await;
+        *self.held_time.lock() = self.shared.state.lock().slots.held_time(self.id);
+        self.check_live()
+    }
+
+    /// Waits for memory, a slot and a valid permit. Call this immediately before the guest's first
+    /// instruction.
+    ///
+    /// This is the node's part of promise 4. It returns the task's start time: a reading of the
+    /// clock at which the permit was valid and no stop had arrived.
+    pub async fn start(&self) -> Result<Duration, Stopped> {
+        let lease = self.shared.lease(self.shard);
+        self.reserve_memory().await?;
+        loop {
+            self.take_slot().await?;
+            let renewed = lease.renewed.notified();
+            // The order matters: read the clock, check the permit, then check for a stop. Any stop
+            // that was sent before the permit's grant has already arrived, and one that has not
+            // arrived by the last check is confirmed only after `now`.
+            let now = self.shared.config.clock.now();
+            if lease.lets_start(now) {
+                let mut state = self.shared.state.lock();
+                state.attempts.get_mut(&self.id).ok_or(Stopped)?.started = true;
+                state.set_has_guest(self.id, true);
+                return Ok(now);
+            }
+            self.release_slot(AwayReason::Fetching);
+            self.unless_stopped(renewed).await?;
+        }
+    }
+
+    /// Suspends the guest while it is preempted. Fails if the attempt has been stopped or its lease
+    /// has expired, as it may have after a long pause of the node. Call this at every Wasmtime
+    /// epoch and around every host call.
+    pub async fn checkpoint(&self) -> Result<(), Stopped> {
+        self.take_slot().await?;
+        if !self.shared.lease(self.shard).lets_run(self.shared.config.clock.now()) {
+            self.give_up();
+        }
+        self.check_live()
+    }
+
+    /// How long the attempt has held a slot.
+    pub fn slot_time(&self) -> Duration {
+        let (held, since) = *self.held_time.lock();
+        let held = held + since.map_or(Duration::ZERO, |since| since.elapsed());
+        held.saturating_sub(*self.idle_slot_time.lock())
+    }
+
+    /// Sleeps for `duration` of slot time, without giving up the slot. Time spent preempted does
+    /// not count.
+    pub async fn sleep(&self, duration: Duration) -> Result<(), Stopped> {
+        let end = self.slot_time().saturating_add(duration);
+        loop {
+            self.checkpoint().await?;
+            let Some(left) = end.checked_sub(self.slot_time()).filter(|left| !left.is_zero())
+            else {
+                return Ok(());
+            };
+            _ = timeout(left, self.until_interrupted()).await;
+        }
+    }
+
+    /// Awaits a fetch or a write. If `work` is not ready at once, another attempt may use the slot
+    /// meanwhile.
+    pub async fn without_slot<T>(&self, work: impl Future<Output = T>) -> Result<T, Stopped> {
+        let mut work = std::pin::pin!(work);
+        let first_try = std::future::poll_fn(|context| work.as_mut().poll(context).into()).await;
+        if let std::task::Poll::Ready(value) = first_try {
+            return Ok(value);
+        }
+        self.release_slot(AwayReason::Fetching);
+        let value = self.unless_stopped(work).await?;
+        self.checkpoint().await.map(|()| value)
+    }
+
+    /// Sets whether the attempt counts towards the load that the node reports to leaders. Call this
+    /// only while the attempt neither holds a slot nor waits for one.
+    pub fn count_as_load(&self, is_load: bool) {
+        self.release_slot(if is_load { AwayReason::Fetching } else { AwayReason::Waiting });
+    }
+
+    /// Stops the attempt, and hands its task back to run again.
+    pub fn give_up(&self) {
+        self.with_state(|state| state.end_attempt(self.id, Action::Release));
+    }
+
+    /// Reports that some data seems to be lost. This ends the attempt so that another can try
+    /// again, unless enough earlier attempts have already found the data missing. In that case it
+    /// returns `Ok`, and the guest may be told of the loss.
+    pub fn report_missing_data(&self) -> Result<(), Stopped> {
+        if self.earlier_misses + 1 < MISSES_TO_CONFIRM_LOSS {
+            self.with_state(|state| state.end_attempt(self.id, Action::DataNotFound));
+        }
+        self.check_live()
+    }
+
+    /// The attempt has met something that its spec does not determine, such as a refusal or a store
+    /// error. Its result will not be reused, nor that of any task that joins it.
+    pub fn taint(&self) {
+        if let Some(record) = self.shared.state.lock().attempts.get_mut(&self.id) {
+            record.is_tainted = true;
+        }
+    }
+
+    /// Whether it has been tainted, directly or by a task that it joined. A stopped attempt counts
+    /// as tainted.
+    pub fn is_tainted(&self) -> bool {
+        self.shared.state.lock().attempts.get(&self.id).is_none_or(|record| record.is_tainted)
+    }
+
+    /// Call once the guest will never run again, before its results are stored.
+    pub fn done_computing(&self) {
+        self.release_slot(AwayReason::Storing);
+        self.free_guest_memory();
+        self.shared.state.lock().set_has_guest(self.id, false);
+    }
+
+    /// Call before [`Self::finish`]. A large report waits here while its job or its user already
+    /// has many bytes in the outbox, and counts against its user's memory meanwhile. Otherwise one
+    /// job could queue any amount in front of other jobs' events.
+    pub async fn await_room_to_finish(&self, report: &AttemptReport) -> Result<(), Stopped> {
+        match report.size_bytes() > SMALL_REPORT_BYTES {
+            true => self.unless_stopped(self.room_in_outbox(0)).await,
+            false => Ok(()),
+        }
+    }
+
+    fn has_room_in_outbox(&self, child_count: usize) -> bool {
+        let mut state = self.shared.state.lock();
+        state.outbox(self.shard).has_room(self.user, self.id.task.job, child_count)
+    }
+
+    async fn room_in_outbox(&self, child_count: usize) {
+        let drained = self.shared.state.lock().outbox(self.shard).drained.clone();
+        loop {
+            let drained = drained.notified();
+            if self.has_room_in_outbox(child_count) {
+                return;
+            }
+            drained.await;
+        }
+    }
+
+    /// Offers the attempt's result to the ledger, which takes it only if the attempt is still live.
+    /// `OpenSession::send` in `worker/session/mod.rs` takes it from the outbox.
+    pub fn finish(&self, mut report: AttemptReport) {
+        if let Some(size_bytes) = too_large_to_log(&report) {
+            let message = format!(
+                "the result and the published names take {size_bytes} bytes and the limit is \
+                 {MAX_LOGGED_BYTES}; put the objects in a tree"
+            );
+            report = Outcome::from(Failure::new(FailureKind::Misuse, message)).into();
+            self.taint();
+        }
+        report.is_tainted = self.is_tainted();
+        report.awake = self.awake();
+        self.has_reported.store(true, Relaxed);
+        self.with_state(|state| {
+            report.phases = state.slots.phases(self.id).unwrap_or_default();
+            state.end_attempt(self.id, Action::Finish(report));
+        });
+    }
+
+    /// The time that it has spent in each phase, or `None` if its report already includes that.
+    pub fn unreported_phases(&self) -> Option<Phases> {
+        let is_unreported = !self.has_reported.load(Relaxed);
+        is_unreported.then(|| self.with_state(|state| state.slots.phases(self.id))).flatten()
+    }
+
+    /// The time since the end of another task last woke it.
+    fn awake(&self) -> Option<Span> {
+        self.woke_at.lock().map(|woke_at| woke_at.elapsed().into())
+    }
+
+    /// Returns when the attempt must stop, or give up its slot.
+    async fn until_interrupted(&self) {
+        let is_interrupted = || self.signal.is_stopped() || !self.signal.is(SlotHold::Held);
+        self.signal.until(|| is_interrupted().then_some(())).await;
+    }
+
+    fn release_slot(&self, reason: AwayReason) {
+        *self.held_time.lock() = self.with_slots(|slots| {
+            let reason = if self.signal.is_stopped() { AwayReason::Waiting } else { reason };
+            slots.release_slot(self.id, reason);
+            slots.held_time(self.id)
+        });
+    }
+
+    /// Changes the slots, and wakes the sessions only if the load has changed enough to report. A
+    /// guest releases its slot for every fetch, and that seldom changes the node's load.
+    fn with_slots<T>(&self, change: impl FnOnce(&mut Slots) -> T) -> T {
+        let mut state = self.shared.state.lock();
+        let before = state.slots.load(0);
+        let value = change(&mut state.slots);
+        if before.is_outdated_by(&state.slots.load(0)) {
+            state.load_changed();
+        }
+        value
+    }
+
+    /// Changes the worker's state, and wakes the sessions that report changes of load.
+    fn with_state<T>(&self, change: impl FnOnce(&mut WorkerState) -> T) -> T {
+        let mut state = self.shared.state.lock();
+        let value = change(&mut state);
+        state.load_changed();
+        value
+    }
+
+    fn check_live(&self) -> Result<(), Stopped> {
+        if self.signal.is_stopped() { Err(Stopped) } else { Ok(()) }
+    }
+
+    /// Awaits `work`, or drops it if the attempt is stopped first.
+    pub async fn unless_stopped<T>(&self, work: impl Future<Output = T>) -> Result<T, Stopped> {
+        tokio::select! {
+            biased;
+            stopped = self.stopped() => Err(stopped),
+            value = work => Ok(value),
+        }
+    }
+}
+
+impl Drop for Attempt {
+    fn drop(&mut self) {
+        self.with_state(|state| {
+            state.end_attempt(self.id, Action::Release);
+            state.slots.remove(self.id);
+        });
+    }
+}

@@ -1,0 +1,81 @@
+//! The node's end of a session's control connection, which carries renewals, grants and stops.
+
+use std::collections::BTreeMap;
+
+use kiln_net::{NetError, Receiver, Sender};
+use kiln_protocol::control::{ControlOrder, ControlRequest};
+use kiln_types::{AttemptId, ShardId};
+
+use crate::WorkerShared;
+
+pub(super) struct ControlChannel {
+    requests: Sender<Vec<ControlRequest>>,
+    pub(super) orders: Receiver<Vec<ControlOrder>>,
+    pub(super) unsent: Vec<ControlRequest>,
+    /// How many nodes the leader last said that it has.
+    pub(super) roster_size: u32,
+    /// Attempts whose stop may have overtaken their start, each with how many starts the leader had
+    /// sent before the stop. An entry is dropped once that many starts have arrived.
+    early_stops: BTreeMap<AttemptId, u64>,
+}
+
+impl Drop for ControlChannel {
+    fn drop(&mut self) {
+        self.requests.abort();
+    }
+}
+
+impl ControlChannel {
+    pub(super) fn new(
+        (requests, orders): (Sender<Vec<ControlRequest>>, Receiver<Vec<ControlOrder>>),
+    ) -> Self {
+        Self { requests, orders, unsent: Vec::new(), roster_size: 0, early_stops: BTreeMap::new() }
+    }
+
+    pub(super) fn handle_orders(
+        &mut self,
+        orders: Vec<ControlOrder>,
+        shared: &WorkerShared,
+        shard: ShardId,
+        starts_seen: u64,
+    ) {
+        let mut state = shared.state.lock();
+        for order in orders {
+            match order {
+                ControlOrder::Grant { sent, roster_size } => {
+                    shared.lease(shard).renew(sent);
+                    self.roster_size = roster_size;
+                    shared.leaders.set_roster_size(roster_size);
+                }
+                ControlOrder::Stop { attempt, starts_sent } => {
+                    if starts_seen < starts_sent && !state.attempts.contains_key(&attempt) {
+                        self.early_stops.insert(attempt, starts_sent);
+                    }
+                    state.stop(attempt);
+                }
+                ControlOrder::Confirm(number) => {
+                    self.unsent.push(ControlRequest::Confirmed(number))
+                }
+                ControlOrder::ShareRank(job, share_rank) => {
+                    state.slots.set_share_rank(job, share_rank)
+                }
+            }
+        }
+    }
+
+    /// Promise 4: whether a start that has just come was overtaken by its stop, and must be ignored.
+    pub(super) fn was_stopped(&self, attempt: AttemptId) -> bool {
+        self.early_stops.contains_key(&attempt)
+    }
+
+    pub(super) fn forget_early_stops(&mut self, starts_seen: u64) {
+        self.early_stops.retain(|_, starts_sent| starts_seen < *starts_sent);
+    }
+
+    pub(super) fn send(&mut self) -> Result<(), NetError> {
+        match self.unsent.is_empty() {
+            true => Ok(()),
+            false => self.requests.send(&std::mem::take(&mut self.unsent)),
+        }
+    }
+}

@@ -1,0 +1,347 @@
+//! The node's end of its session with one shard's leader.
+//!
+//! A session has two connections. This file serves the main one, which carries starts and outcomes
+//! to the node, and attempt events and load reports to the leader. Renewals and stops travel on the
+//! `control` connection, so that they never queue behind those.
+
+mod control;
+
+use std::{pin::pin, sync::Arc, time::Duration};
+
+use kiln_net::{NetError, Receiver, Sender};
+use kiln_protocol::{
+    LeaderRef,
+    control::{ControlRequest, ControlStream, Frames},
+    session::{
+        HealthCheck, Hello, LoadReport, NodeLoad, NodeRequest, Order, RENEW_EVERY, SUSPECT_AFTER,
+        SessionStream,
+    },
+};
+use kiln_types::{NodeRef, ShardId};
+use tokio::{
+    task::JoinSet,
+    time::{Instant, sleep, timeout},
+};
+
+use self::control::ControlChannel;
+use crate::{Attempt, Runner, WorkerShared, state::ShardOutbox};
+
+/// Events stay in the outbox while the connection has this much unsent.
+const MAX_BACKLOG_BYTES: usize = 8 << 20;
+/// A node stops sending after this many unanswered renewals. If it could send but not receive, and
+/// kept sending until the session timed out, its leader would notice only then, and replace its
+/// attempts late.
+const MAX_UNANSWERED_RENEWALS: u32 = 2;
+/// A renewal costs its leader about 50 µs. With more nodes than this, busy ones renew as seldom as
+/// idle ones, which leaves less slack in their permits.
+const LARGE_ROSTER: u32 = 2_000;
+/// A frame costs a leader more than an event in it does. So frames are rate limited to one in each
+/// `FRAME_GAP`, with bursts of up to `FRAME_BURST`.
+const FRAME_GAP: Duration = Duration::from_micros(300);
+const FRAME_BURST: u32 = 6;
+
+/// Keeps a session open with whoever leads `shard`, for ever.
+pub(crate) async fn maintain(shared: Arc<WorkerShared>, shard: ShardId, runner: Arc<dyn Runner>) {
+    let mut known = shared.leaders.watch(shard);
+    loop {
+        let leader = *known.borrow_and_update();
+        if let Some(leader) = leader {
+            let session =
+                async { OpenSession::new(&shared, shard, leader).await?.run(&*runner).await };
+            tokio::select! {
+                biased;
+                _ = known.changed() => continue,
+                Err::<(), _>(error) = session => tracing::debug!(%shard, %error, "session ended"),
+            }
+        }
+        shared.leaders.wait_before_retry(&mut known).await;
+    }
+}
+
+/// A session that the leader has accepted.
+struct OpenSession<'a> {
+    shared: &'a Arc<WorkerShared>,
+    shard: ShardId,
+    leader: LeaderRef,
+    requests: Sender<Vec<NodeRequest>>,
+    orders: Receiver<Vec<Order>>,
+    control: ControlChannel,
+    frames: Frames,
+    /// Orders that came with the welcome.
+    first_orders: Vec<Order>,
+    unsent: Vec<NodeRequest>,
+    starts_seen: u64,
+    starts_at_renewal: u64,
+    /// Whether the leader may believe that a parent computes here.
+    had_computing: bool,
+    reported: Option<LoadReport>,
+    reported_problems: Vec<String>,
+    reported_checks: Vec<HealthCheck>,
+    /// When the frames so far would all have been sent, at one in each [`FRAME_GAP`].
+    frames_end: Instant,
+    /// The probes of other nodes that the leader has asked for.
+    probes: JoinSet<Vec<NodeRef>>,
+}
+
+impl Drop for OpenSession<'_> {
+    fn drop(&mut self) {
+        self.requests.abort();
+    }
+}
+
+impl<'a> OpenSession<'a> {
+    async fn new(
+        shared: &'a Arc<WorkerShared>,
+        shard: ShardId,
+        leader: LeaderRef,
+    ) -> Result<Self, NetError> {
+        let (network, to) = (shared.leaders.network(), leader.address);
+        let opening = async {
+            tokio::try_join!(biased; network.open::<SessionStream>(to), network.open::<ControlStream>(to))
+        };
+        let ((requests, orders), control) =
+            timeout(SUSPECT_AFTER, opening).await.or(Err(NetError::Silent))??;
+        let mut open = Self {
+            shared,
+            shard,
+            leader,
+            requests,
+            orders,
+            control: ControlChannel::new(control),
+            frames: Frames { sent: 0, received: 1 },
+            first_orders: Vec::new(),
+            unsent: Vec::new(),
+            starts_seen: 0,
+            starts_at_renewal: 0,
+            had_computing: true,
+            reported: None,
+            reported_problems: Vec::new(),
+            reported_checks: Vec::new(),
+            frames_end: Instant::now(),
+            probes: JoinSet::new(),
+        };
+
+        open.first_orders = open.say_hello().await?;
+        if let [Order::Challenge] = open.first_orders[..] {
+            open.first_orders = open.say_hello().await?;
+        }
+        match open.first_orders.first() {
+            Some(&Order::Welcome(session)) if session.term >= leader.term => {
+                open.control.unsent.push(ControlRequest::Attach { shard, session });
+                Ok(open)
+            }
+            _ => Err(NetError::Closed),
+        }
+    }
+
+    /// Introduces the node and its attempts, and returns the leader's answer.
+    async fn say_hello(&mut self) -> Result<Vec<Order>, NetError> {
+        let (shared, shard) = (self.shared, self.shard);
+        let attempts = shared.state.lock().attempts_in(shard);
+        let shard_count = shared.leaders.shard_count();
+        let (info, uptime) = (shared.config.info.clone(), shared.began.elapsed());
+        let hello = Hello { shard, shard_count, info, uptime, attempts };
+        self.requests.send(&vec![NodeRequest::Hello(Box::new(hello))])?;
+        let answer = timeout(SUSPECT_AFTER, self.orders.recv()).await.or(Err(NetError::Silent))?;
+        Ok(answer.unwrap_or_default())
+    }
+
+    async fn run(mut self, runner: &dyn Runner) -> Result<(), NetError> {
+        let wake_session = self.shared.state.session_waker(self.shard);
+        let first_orders = std::mem::take(&mut self.first_orders);
+        self.handle_orders(first_orders, runner);
+        // Failed checks must be reported before the first load report, which makes the leader send
+        // work.
+        self.report_checks(runner);
+        let mut renewal = pin!(sleep(Duration::ZERO));
+        let (mut last_heard, mut unanswered) = (Instant::now(), 0);
+        loop {
+            let mut may_send = unanswered < MAX_UNANSWERED_RENEWALS;
+            let is_rate_limited = self.is_rate_limited();
+            tokio::select! {
+                biased;
+                () = &mut renewal => {
+                    if last_heard.elapsed() > SUSPECT_AFTER {
+                        return Err(NetError::Silent);
+                    }
+                    self.report_checks(runner);
+                    renewal.as_mut().reset(self.renew());
+                    unanswered += 1;
+                }
+                orders = self.control.orders.recv() => {
+                    (last_heard, unanswered, may_send) = (Instant::now(), 0, true);
+                    let orders = orders.ok_or(NetError::Closed)?;
+                    self.control.handle_orders(orders, self.shared, self.shard, self.starts_seen);
+                }
+                orders = self.orders.recv() => {
+                    (unanswered, may_send) = (0, true);
+                    self.frames.received += 1;
+                    self.handle_orders(orders.ok_or(NetError::Closed)?, runner);
+                }
+                Some(Ok(silent)) = self.probes.join_next() => {
+                    if !silent.is_empty() {
+                        self.unsent.push(NodeRequest::Unreachable(silent));
+                    }
+                }
+                () = wake_session.notified(), if !is_rate_limited => {}
+                () = sleep(FRAME_GAP), if is_rate_limited => {}
+            }
+            if may_send {
+                self.control.send()?;
+            }
+            if may_send && self.is_rate_limited() {
+                wake_session.notify_one();
+            } else if may_send {
+                self.send()?;
+            }
+        }
+    }
+
+    fn is_rate_limited(&self) -> bool {
+        self.frames_end > Instant::now() + FRAME_GAP * FRAME_BURST
+    }
+
+    fn report_checks(&mut self, runner: &dyn Runner) {
+        let mut failed = runner.failed_checks();
+        if self.shared.peer_check.has_failed() {
+            failed.push(HealthCheck::Peers);
+        }
+        if failed != self.reported_checks {
+            self.reported_checks.clone_from(&failed);
+            self.unsent.push(NodeRequest::FailedChecks(failed));
+        }
+    }
+
+    /// Queues a renewal, and returns when the next is due. All of a node's sessions renew at the
+    /// same moments, so that it wakes once for all of them.
+    fn renew(&mut self) -> Instant {
+        let sent = self.shared.config.clock.now();
+        self.control.unsent.push(ControlRequest::Renew { sent, frames: self.frames });
+        let problems = self.shared.leaders.network().problems().list();
+        if problems != self.reported_problems {
+            self.reported_problems.clone_from(&problems);
+            self.unsent.push(NodeRequest::Problems(problems));
+        }
+        let shared = self.shared;
+        let mut state = shared.state.lock();
+        let computing = state.computing_parents(self.shard);
+        let has_computing = !computing.is_empty();
+        if has_computing || self.had_computing {
+            self.had_computing = has_computing;
+            self.unsent.push(NodeRequest::Computing(computing));
+        }
+        let has_backlog = state.outbox(self.shard).has_backlog;
+        let reports_every_change = has_backlog || self.starts_seen > self.starts_at_renewal;
+        self.starts_at_renewal = self.starts_seen;
+        state.outbox(self.shard).reports_every_change = reports_every_change;
+        let load = state.slots.load(self.starts_seen);
+        // The first load report makes the leader send work. So it must follow the failed checks on
+        // the main connection, and is not sent on this one.
+        if self.reported.is_some() {
+            let report = self.next_report(load, state.outbox(self.shard));
+            self.control.unsent.extend(report.map(ControlRequest::Load));
+        }
+        let is_in_use = reports_every_change || state.has_attempts_in(self.shard);
+        let periods = if is_in_use && self.control.roster_size <= LARGE_ROSTER { 1 } else { 2 };
+        self.shared.next_tick(RENEW_EVERY * periods)
+    }
+
+    /// The next load report, or `None` if the leader already knows this load.
+    fn next_report(&mut self, load: NodeLoad, outbox: &mut ShardOutbox) -> Option<LoadReport> {
+        if self.reported.is_some_and(|last| last.load == load) {
+            return None;
+        }
+        outbox.was_offered_slot = load.free > 0;
+        outbox.believed_free = load.free;
+        let number = self.reported.map_or(0, |last| last.number + 1);
+        Some(*self.reported.insert(LoadReport { number, load }))
+    }
+
+    /// Carries out the leader's orders, and hands each newly started attempt to the runner, which is
+    /// `NodeRunner::run` in `node/attempt/runner.rs`.
+    fn handle_orders(&mut self, orders: Vec<Order>, runner: &dyn Runner) {
+        let (shared, shard) = (self.shared, self.shard);
+        let mut admitted = Vec::new();
+        let mut state = shared.state.lock();
+        for order in orders {
+            match order {
+                Order::Challenge => {}
+                Order::Welcome(_) => state.outbox(shard).rewind(),
+                Order::AnnounceTo(node) => shared.leaders.announce(node, shard, self.leader),
+                Order::Probe(nodes) => {
+                    let leaders = shared.leaders.clone();
+                    self.probes.spawn(async move { leaders.unreachable_among(nodes).await });
+                }
+                Order::Start(start) => {
+                    self.starts_seen += 1;
+                    state.outbox(shard).reports_every_change = true;
+                    state.outbox(shard).believed_free -= 1;
+                    if self.control.was_stopped(start.attempt) {
+                        continue;
+                    }
+                    let signal = state.admit(&start);
+                    admitted.push(Attempt::new(shared.clone(), shard, start, signal));
+                }
+                Order::Stop(attempt) => state.stop(attempt),
+                Order::Applied(through) => {
+                    if let Some(took) = state.outbox(shard).on_applied(through) {
+                        state.slots.queue_depth.round_trip.record(took);
+                    }
+                    state.evict();
+                }
+                Order::Watched(through) => {
+                    state.outbox(shard).watched = through;
+                    state.evict();
+                }
+                Order::AppliedEarlier(through) => _ = state.outbox(shard).on_applied(through),
+                Order::Ended { task, outcome, is_tainted } => {
+                    state.on_ended(shard, task, outcome.as_ref(), is_tainted)
+                }
+                Order::Cancelled(child) => state.on_cancelled(shard, child),
+                Order::Backlog(has_backlog) => {
+                    state.outbox(shard).has_backlog = has_backlog;
+                    state.outbox(shard).reports_every_change |= has_backlog;
+                }
+                Order::Revoked(revoked) => shared.revoked.send_modify(|all| all.extend(revoked)),
+                Order::Partners(partners) => drop(shared.partners.send_replace(partners)),
+                Order::Proxy(proxy) => _ = shared.proxy.send_replace(proxy),
+                Order::Down(addresses) => drop(shared.down.send_replace(addresses)),
+                Order::Draining(draining) => _ = shared.draining.send_replace(draining),
+            }
+        }
+        drop(state);
+        self.control.forget_early_stops(self.starts_seen);
+        if !admitted.is_empty() {
+            shared.busy.notify_one();
+        }
+        admitted.into_iter().for_each(|attempt| runner.run(attempt));
+    }
+
+    /// Sends what is in the outbox, with a load report if one is due. It comes to `Leader::on_requests`
+    /// in `shard/leader/on_node.rs`.
+    fn send(&mut self) -> Result<(), NetError> {
+        let shared = self.shared;
+        loop {
+            let has_room = self.requests.backlog_bytes() < MAX_BACKLOG_BYTES;
+            let mut state = shared.state.lock();
+            let load = state.slots.load(self.starts_seen);
+            let wants_load = state.wants_load(self.shard);
+            let outbox = state.outbox(self.shard);
+            if has_room {
+                self.unsent.extend(outbox.next_request());
+            }
+            let is_due = |last: LoadReport| last.load.is_outdated_by(&load) && wants_load;
+            if !self.unsent.is_empty() || self.reported.is_none_or(is_due) {
+                let report = self.next_report(load, outbox);
+                self.unsent.extend(report.map(NodeRequest::Load));
+            }
+            drop(state);
+            if self.unsent.is_empty() {
+                return Ok(());
+            }
+            self.requests.send(&std::mem::take(&mut self.unsent))?;
+            self.frames.sent += 1;
+            self.frames_end = self.frames_end.max(Instant::now()) + FRAME_GAP;
+        }
+    }
+}

@@ -1,0 +1,86 @@
+//! The status of one attempt: holding a slot, queued for one, or away.
+
+use std::{cmp::Reverse, sync::Arc, time::Duration};
+
+use kiln_types::{Phase, Phases};
+use tokio::time::Instant;
+
+use crate::signal::AttemptSignal;
+
+/// Why an attempt neither holds a slot nor is queued for one.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum AwayReason {
+    /// It waits for data and will soon be back, so it still counts towards the node's load.
+    Fetching,
+    /// It waits for other tasks, or has been stopped.
+    Waiting,
+    /// Its guest has ended, and its result is being stored.
+    Storing,
+}
+
+pub(super) struct SlotEntry {
+    pub(super) signal: Arc<AttemptSignal>,
+    pub(super) status: SlotStatus,
+    /// When its status last changed.
+    pub(super) since: Instant,
+    /// The time that it spent in each phase before that.
+    pub(super) spent: Phases<Duration>,
+    /// The longest path from its start to its job's end, or zero if that is unknown.
+    pub(super) expected: Duration,
+    /// Whether it has ever held a slot and given it up.
+    pub(super) has_held: bool,
+    /// It carries on from an earlier attempt, whose children have not all ended.
+    pub(super) resumes: bool,
+    /// When it arrived. This is cleared when it first requests a slot.
+    pub(super) fetching_since: Option<Instant>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum SlotStatus {
+    Away(AwayReason),
+    Queued(QueueKey),
+    Holding,
+}
+
+impl SlotStatus {
+    pub(super) fn phase(self) -> Phase {
+        match self {
+            Self::Away(AwayReason::Fetching) => Phase::Fetching,
+            Self::Away(AwayReason::Waiting) => Phase::Waiting,
+            Self::Away(AwayReason::Storing) => Phase::Storing,
+            Self::Queued(_) => Phase::Queueing,
+            Self::Holding => Phase::Computing,
+        }
+    }
+
+    /// Whether an attempt with this status counts towards the node's load.
+    pub(super) fn is_demand(self) -> bool {
+        !matches!(self, Self::Away(AwayReason::Waiting | AwayReason::Storing))
+    }
+}
+
+/// Orders a job's queue: by reason, then longest path first, and then in the order of the requests.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct QueueKey {
+    pub(super) reason: QueueReason,
+    path_s: Reverse<u64>,
+    pub(super) number: u64,
+}
+
+impl QueueKey {
+    /// Paths are compared in whole seconds. With a finer order, newcomers keep overtaking a slightly
+    /// shorter attempt, until it is overdue and has to be handed back.
+    pub(super) fn new(reason: QueueReason, path: Duration, number: u64) -> Self {
+        Self { reason, path_s: Reverse(path.as_secs()), number }
+    }
+}
+
+/// Why an attempt is queued, in order of priority.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum QueueReason {
+    /// It gave up its slot to wait, and the wait is over.
+    Woken,
+    Preempted,
+    /// It has never run.
+    Fresh,
+}

@@ -1,0 +1,298 @@
+//! Decides which attempts may compute. A free slot goes to the job with the best fair-share rank,
+//! and a job that is within its share may preempt one with a worse rank.
+
+mod entry;
+mod preemption;
+mod queue_depth;
+mod time_slicing;
+
+use std::{
+    collections::{BTreeMap, BTreeSet, HashMap},
+    sync::Arc,
+    time::Duration,
+};
+
+use kiln_protocol::session::{FairShareRank, NodeLoad};
+use kiln_types::{AttemptId, JobId, Phase, Phases};
+use tokio::time::Instant;
+
+pub(crate) use self::entry::AwayReason;
+use self::{
+    entry::{QueueKey, QueueReason, SlotEntry, SlotStatus},
+    queue_depth::QueueDepth,
+};
+use crate::signal::{AttemptSignal, SlotHold};
+
+pub(crate) struct Slots {
+    count: usize,
+    entries: HashMap<AttemptId, SlotEntry>,
+    jobs: BTreeMap<JobId, JobQueue>,
+    /// The attempts that hold a slot, each with when it got it.
+    holders: BTreeMap<AttemptId, Instant>,
+    /// The attempts that are away to fetch data.
+    fetching: BTreeSet<AttemptId>,
+    /// The jobs that have an attempt in their queue.
+    queued_jobs: BTreeSet<JobId>,
+    /// How many attempts hold a slot, are queued for one, or are fetching.
+    demand: i32,
+    request_count: u64,
+    peak: u32,
+    pub(crate) queue_depth: QueueDepth,
+    /// Set once the node is shutting down. It then reports no free slots.
+    pub(crate) is_closed: bool,
+}
+
+/// One job's attempts that are queued for a slot.
+#[derive(Default)]
+struct JobQueue {
+    share_rank: FairShareRank,
+    entry_count: usize,
+    queue: BTreeMap<QueueKey, (AttemptId, Instant)>,
+}
+
+impl Slots {
+    pub(crate) fn new(count: u32) -> Self {
+        Self {
+            count: count as usize,
+            entries: HashMap::new(),
+            jobs: BTreeMap::new(),
+            holders: BTreeMap::new(),
+            fetching: BTreeSet::new(),
+            queued_jobs: BTreeSet::new(),
+            demand: 0,
+            request_count: 0,
+            peak: 0,
+            queue_depth: QueueDepth::new(),
+            is_closed: false,
+        }
+    }
+
+    /// Registers a new attempt as fetching. It is expected to request a slot soon.
+    pub(crate) fn admit(
+        &mut self,
+        id: AttemptId,
+        signal: Arc<AttemptSignal>,
+        share_rank: FairShareRank,
+    ) {
+        let now = Instant::now();
+        let entry = SlotEntry {
+            signal,
+            status: SlotStatus::Away(AwayReason::Fetching),
+            since: now,
+            spent: Phases::default(),
+            expected: Duration::ZERO,
+            has_held: false,
+            resumes: false,
+            fetching_since: Some(now),
+        };
+        self.entries.insert(id, entry);
+        self.fetching.insert(id);
+        self.demand += 1;
+        self.jobs.entry(id.task.job).or_default().entry_count += 1;
+        self.note_share_rank(id.task.job, share_rank);
+    }
+
+    /// Sets the expected length of the path from the attempt's start to its job's end. Within a
+    /// job, the attempt with the longest path runs first and is preempted last.
+    pub(crate) fn set_expected_path(&mut self, id: AttemptId, expected: Duration) {
+        self.entries.entry(id).and_modify(|entry| entry.expected = expected);
+    }
+
+    /// Marks the attempt as a restarted parent, which queues with the priority of a woken one.
+    pub(crate) fn mark_resuming(&mut self, id: AttemptId) {
+        self.entries.entry(id).and_modify(|entry| entry.resumes = true);
+    }
+
+    pub(crate) fn set_share_rank(&mut self, job: JobId, share_rank: FairShareRank) {
+        self.note_share_rank(job, share_rank);
+        self.assign_slots();
+    }
+
+    /// Updates a job's rank, and copies the user's figures to all of that user's jobs. If their
+    /// figures were of different ages, a job could be preempted by one that it outranks, get the
+    /// slot straight back, and spin.
+    fn note_share_rank(&mut self, id: JobId, share_rank: FairShareRank) {
+        let Some(job) = self.jobs.get_mut(&id) else { return };
+        job.share_rank = share_rank;
+        for job in self.jobs.values_mut().filter(|job| job.share_rank.user == share_rank.user) {
+            job.share_rank.priority = share_rank.priority;
+            job.share_rank.user_load = share_rank.user_load;
+            job.share_rank.is_modest = share_rank.is_modest;
+        }
+    }
+
+    /// Queues the attempt for a slot. If it holds one now, it gives that up and queues like any
+    /// other.
+    pub(crate) fn request(&mut self, id: AttemptId) {
+        let Some(entry) = self.entries.get_mut(&id) else { return };
+        if let Some(since) = entry.fetching_since.take() {
+            self.queue_depth.fetch.record(since.elapsed());
+        }
+        if !matches!(entry.status, SlotStatus::Queued(_)) {
+            self.request_count += 1;
+            let reason = match entry.status {
+                SlotStatus::Holding => QueueReason::Preempted,
+                _ if entry.has_held || entry.resumes => QueueReason::Woken,
+                _ => QueueReason::Fresh,
+            };
+            let key = QueueKey::new(reason, entry.expected, self.request_count);
+            self.set_status(id, SlotStatus::Queued(key));
+            self.assign_slots();
+        }
+    }
+
+    pub(crate) fn release_slot(&mut self, id: AttemptId, reason: AwayReason) {
+        self.set_status(id, SlotStatus::Away(reason));
+        self.assign_slots();
+    }
+
+    /// Takes a stopped attempt out of the queue. If it holds a slot, it keeps that until its guest
+    /// has ended.
+    pub(crate) fn withdraw(&mut self, id: AttemptId) {
+        if !self.holders.contains_key(&id) {
+            self.set_status(id, SlotStatus::Away(AwayReason::Waiting));
+        }
+    }
+
+    pub(crate) fn remove(&mut self, id: AttemptId) {
+        self.release_slot(id, AwayReason::Waiting);
+        let Some(job) = self.entries.remove(&id).and(self.jobs.get_mut(&id.task.job)) else {
+            return;
+        };
+        job.entry_count -= 1;
+        if job.entry_count == 0 {
+            self.jobs.remove(&id.task.job);
+        }
+    }
+
+    /// How long the attempt has held a slot, and since when if it holds one now.
+    pub(crate) fn held_time(&self, id: AttemptId) -> (Duration, Option<Instant>) {
+        let held =
+            self.entries.get(&id).map_or(Duration::ZERO, |entry| entry.spent[Phase::Computing]);
+        (held, self.holders.get(&id).copied())
+    }
+
+    /// What the attempt is doing, and for how long it has been.
+    pub(crate) fn phase(&self, id: AttemptId) -> Option<(Phase, Duration)> {
+        self.entries.get(&id).map(|entry| (entry.status.phase(), entry.since.elapsed()))
+    }
+
+    /// The time that the attempt has spent in each phase so far.
+    pub(crate) fn phases(&self, id: AttemptId) -> Option<Phases> {
+        let &SlotEntry { status, since, mut spent, .. } = self.entries.get(&id)?;
+        spent[status.phase()] += since.elapsed();
+        Some(Phases(spent.0.map(Into::into)))
+    }
+
+    /// Whether the attempt holds or wants a slot, and has had one for longer than `least`.
+    pub(crate) fn has_computed_for(&self, id: AttemptId, least: Duration) -> bool {
+        let (held, since) = self.held_time(id);
+        self.entries.get(&id).is_some_and(|entry| !matches!(entry.status, SlotStatus::Away(_)))
+            && held + since.map_or(Duration::ZERO, |since| since.elapsed()) > least
+    }
+
+    pub(crate) fn peak(&mut self, reset: bool) -> u32 {
+        let next = if reset { self.holders.len() as u32 } else { self.peak };
+        std::mem::replace(&mut self.peak, next)
+    }
+
+    /// The number of slots minus the demand for them, which is negative when attempts are queued.
+    pub(crate) fn free(&self) -> i32 {
+        if self.is_closed { 0 } else { self.count as i32 - self.demand }
+    }
+
+    /// Whether `count` is more than half of the slots.
+    pub(crate) fn are_most(&self, count: i32) -> bool {
+        count > self.count as i32 / 2
+    }
+
+    pub(crate) fn load(&self, starts_seen: u64) -> NodeLoad {
+        if self.is_closed {
+            return NodeLoad { starts_seen, ..NodeLoad::default() };
+        }
+        let (free, heaviest) = (self.free(), self.heaviest());
+        NodeLoad { starts_seen, free, ahead: self.queue_depth.target(Instant::now()), heaviest }
+    }
+
+    /// Whether a queued attempt may soon be overdue, or the target queue depth has yet to decay to
+    /// zero.
+    pub(crate) fn needs_frequent_checks(&self) -> bool {
+        self.free() < 0 || self.load(0).ahead > 0
+    }
+
+    /// The attempts that have never run and have queued for too long, which should go to another
+    /// node. A restarted parent stays if it can take a slot from its own job.
+    pub(crate) fn overdue(&self) -> Vec<AttemptId> {
+        let queues = self.queued_jobs.iter().flat_map(|job| &self.jobs[job].queue);
+        let is_overdue = |since: Instant| since.elapsed() > self.queue_depth.window();
+        let may_leave = |key: &QueueKey, id: AttemptId| {
+            key.reason == QueueReason::Fresh
+                || !self.entries[&id].has_held
+                    && self.holders.keys().all(|holder| holder.task.job != id.task.job)
+        };
+        let overdue = queues.filter(|(key, (id, since))| is_overdue(*since) && may_leave(key, *id));
+        overdue.map(|(_, &(id, _))| id).collect()
+    }
+
+    fn assign_slots(&mut self) {
+        while self.holders.len() < self.count
+            && let Some(next) = self.next_to_run()
+        {
+            self.set_status(next, SlotStatus::Holding);
+        }
+        if self.jobs.len() > 1 {
+            self.preempt();
+        }
+    }
+
+    fn next_to_run(&self) -> Option<AttemptId> {
+        let heads =
+            self.queued_jobs.iter().filter_map(|job| self.jobs[job].queue.first_key_value());
+        let first = heads.min_by_key(|&(key, &(id, _))| (self.share_rank(id).sort_key(), key));
+        first.map(|(_, &(id, _))| self.next_in_rotation(id).unwrap_or(id))
+    }
+
+    fn share_rank(&self, id: AttemptId) -> FairShareRank {
+        self.jobs[&id.task.job].share_rank
+    }
+
+    /// Every change of an attempt's status goes through here, which keeps the counts and indexes
+    /// consistent.
+    fn set_status(&mut self, id: AttemptId, to: SlotStatus) {
+        let (Some(entry), Some(job)) = (self.entries.get_mut(&id), self.jobs.get_mut(&id.task.job))
+        else {
+            return;
+        };
+        let now = Instant::now();
+        self.demand += i32::from(to.is_demand()) - i32::from(entry.status.is_demand());
+        entry.spent[entry.status.phase()] += now - std::mem::replace(&mut entry.since, now);
+        match std::mem::replace(&mut entry.status, to) {
+            SlotStatus::Away(_) => drop(self.fetching.remove(&id)),
+            SlotStatus::Queued(key) => drop(job.queue.remove(&key)),
+            SlotStatus::Holding => {
+                self.holders.remove(&id);
+                entry.signal.set_hold(SlotHold::None);
+                if !std::mem::replace(&mut entry.has_held, true) {
+                    self.queue_depth.count_one(now);
+                }
+            }
+        }
+        match to {
+            SlotStatus::Away(AwayReason::Fetching) => drop(self.fetching.insert(id)),
+            SlotStatus::Away(_) => {}
+            SlotStatus::Queued(key) => drop(job.queue.insert(key, (id, now))),
+            SlotStatus::Holding => {
+                self.holders.insert(id, now);
+                self.peak = self.peak.max(self.holders.len() as u32);
+                entry.signal.set_hold(SlotHold::Held);
+            }
+        }
+        match job.queue.is_empty() {
+            true => self.queued_jobs.remove(&id.task.job),
+            false => self.queued_jobs.insert(id.task.job),
+        };
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,143 @@
+//! Keeps a node's attempts within its memory, by evicting some when they outgrow it.
+//!
+//! Tasks declare far more memory than they use, so only what they use is counted. An evicted
+//! attempt starts again from its spec, and first waits to reserve as much as it was seen to need.
+//! An attempt that has started never waits for memory, so memory cannot cause a deadlock.
+//!
+//! Only users who have more than an equal share lose attempts. Some attempts would never finish if
+//! they could always be evicted: a user's last one that does not wait for others, the oldest of the
+//! parents that cannot be parked, and parents that are costly to restart. For their sake the node goes
+//! over its memory by up to a quarter. Beyond that, the user who has most loses even those.
+
+use std::{cmp::Reverse, collections::BTreeMap};
+
+use kiln_protocol::events::Action;
+use kiln_types::AttemptId;
+
+use super::{AttemptState, WorkerState};
+
+/// What one attempt makes the node hold, besides the outcomes in its mailbox.
+#[derive(Default)]
+pub(crate) struct Footprint {
+    /// Its guest, with the tables and the log that count against the task's limit.
+    pub(crate) guest_bytes: u64,
+    /// The memory that has been reserved for its guest to grow into.
+    pub(crate) reserved_bytes: u64,
+    /// What it has written that is not on a disk yet.
+    pub(crate) buffered_bytes: u64,
+    pub(crate) spec_bytes: u64,
+}
+
+impl AttemptState {
+    pub(crate) fn memory_bytes(&self) -> u64 {
+        let Footprint { guest_bytes, reserved_bytes, buffered_bytes, spec_bytes } = self.footprint;
+        guest_bytes.max(reserved_bytes) + buffered_bytes + spec_bytes + self.ended.size_bytes()
+    }
+}
+
+pub(crate) struct MemoryUsage {
+    pub(crate) used_bytes: u64,
+    capacity_bytes: u64,
+}
+
+impl MemoryUsage {
+    pub(crate) fn new(capacity_bytes: u64) -> Self {
+        Self { used_bytes: 0, capacity_bytes }
+    }
+
+    fn excess_bytes(&self) -> u64 {
+        self.used_bytes.saturating_sub(self.capacity_bytes)
+    }
+
+    fn is_over_hard_limit(&self) -> bool {
+        self.excess_bytes() > self.capacity_bytes / 4
+    }
+}
+
+/// One user's attempts, youngest first.
+type Attempts<'a> = Vec<(AttemptId, &'a AttemptState)>;
+
+fn total_bytes(attempts: &[(AttemptId, &AttemptState)]) -> u64 {
+    attempts.iter().map(|(_, record)| record.memory_bytes()).sum()
+}
+
+impl WorkerState {
+    /// Applies `change` to an attempt, and updates the node's total. Every change of an attempt's
+    /// memory must go through here.
+    pub(crate) fn resize<T>(
+        &mut self,
+        id: AttemptId,
+        change: impl FnOnce(&mut AttemptState) -> T,
+    ) -> Option<T> {
+        let record = self.attempts.get_mut(&id)?;
+        self.memory.used_bytes -= record.memory_bytes();
+        let value = change(record);
+        self.memory.used_bytes += record.memory_bytes();
+        Some(value)
+    }
+
+    pub(crate) fn reclaim_memory(&mut self) {
+        while let Some(victim) = self.memory_victim() {
+            self.evict_for_memory(victim);
+        }
+    }
+
+    /// Reserves memory for an attempt that has not started, and returns whether it could. Other
+    /// attempts are evicted for it only if they would have been had it grown to that size.
+    pub(crate) fn reserve_memory(&mut self, id: AttemptId, size_bytes: u64) -> bool {
+        self.resize(id, |record| record.footprint.reserved_bytes = size_bytes);
+        while let Some(victim) = self.memory_victim() {
+            if victim == id {
+                self.resize(id, |record| record.footprint.reserved_bytes = 0);
+                return false;
+            }
+            self.evict_for_memory(victim);
+        }
+        true
+    }
+
+    fn evict_for_memory(&mut self, id: AttemptId) {
+        let memory_bytes = self.attempts[&id].footprint.guest_bytes.max(1);
+        tracing::info!(attempt = %id, memory_bytes, "evicting an attempt to free memory");
+        let action = self.park_action(id).unwrap_or(Action::Evict { memory_bytes });
+        self.end_attempt(id, action);
+    }
+
+    fn memory_victim(&self) -> Option<AttemptId> {
+        if self.memory.excess_bytes() == 0 {
+            return None;
+        }
+        let mut by_user = BTreeMap::<u64, Attempts>::new();
+        for (&id, record) in &self.attempts {
+            by_user.entry(record.user).or_default().push((id, record));
+        }
+        let share_bytes = self.memory.capacity_bytes / by_user.len().max(1) as u64;
+        let mut users: Vec<_> = by_user.into_values().collect();
+        users.retain(|attempts| total_bytes(attempts) > share_bytes);
+        users.iter_mut().for_each(|it| it.sort_by_key(|(_, record)| Reverse(record.arrival)));
+        users.sort_by_cached_key(|it| Reverse((total_bytes(it), it[0].1.arrival)));
+        let expendable = users.iter().find_map(|attempts| self.expendable(attempts));
+        expendable.or_else(|| {
+            let heaviest = users.first().filter(|_| self.memory.is_over_hard_limit())?;
+            let parent = heaviest.iter().find(|(_, record)| !record.open.is_empty());
+            parent.or(heaviest.first()).map(|&(id, _)| id)
+        })
+    }
+
+    /// Which of one user's attempts to evict, if any can be without endangering progress. Parents
+    /// are preferred if evicting them frees enough, since they may hold memory that their own
+    /// children need.
+    fn expendable(&self, attempts: &Attempts) -> Option<AttemptId> {
+        let (parents, leaves): (Attempts, Attempts) =
+            attempts.iter().partition(|(_, record)| !record.open.is_empty());
+        if leaves.len() > 1 && total_bytes(&parents) < self.memory.excess_bytes() {
+            return Some(leaves[0].0);
+        }
+        let cheap = parents.into_iter().filter(|(_, record)| !record.is_costly_to_restart);
+        let (waiting, active): (Attempts, Attempts) =
+            cheap.partition(|(_, record)| record.waits_without_timer());
+        let parkable = waiting.iter().filter(|&&(id, _)| self.is_caught_up(id));
+        let largest = parkable.max_by_key(|(_, record)| record.memory_bytes());
+        largest.or(active.first().filter(|_| active.len() > 1)).map(|&(id, _)| id)
+    }
+}

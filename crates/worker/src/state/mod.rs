@@ -1,0 +1,286 @@
+//! The worker's mutable state: its attempts, its slots and its outbox for each shard.
+
+mod bulk_window;
+mod eviction;
+mod lock;
+mod mailbox;
+mod memory;
+mod outbox;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use kiln_protocol::{
+    events::Action,
+    session::{RUN_LEASE, Start},
+};
+use kiln_types::{AttemptId, Outcome, ShardId, TaskId};
+use tokio::time::Instant;
+
+pub use self::eviction::max_guests;
+use self::{
+    eviction::{WaitState, WaitingParents},
+    mailbox::Mailbox,
+    memory::MemoryUsage,
+};
+pub(crate) use self::{lock::StateLock, memory::Footprint, outbox::ShardOutbox};
+use crate::{WorkerConfig, signal::AttemptSignal, slots::Slots};
+
+pub(crate) const CHECK_QUEUE_EVERY: Duration = Duration::from_millis(50);
+const CHECK_LEASES_EVERY: Duration = Duration::from_millis(500);
+/// A parent that has held a slot for less than this is taken to be only spawning and joining.
+const PARENT_COMPUTES_AFTER: Duration = Duration::from_millis(250);
+
+pub(crate) struct WorkerState {
+    /// The live attempts. An attempt is removed as soon as it is stopped.
+    pub(crate) attempts: BTreeMap<AttemptId, AttemptState>,
+    pub(crate) slots: Slots,
+    pub(crate) waiting_parents: WaitingParents,
+    pub(crate) memory: MemoryUsage,
+    /// How many of the attempts have a guest instance in the sandbox.
+    pub(crate) guest_count: usize,
+    outboxes: Vec<ShardOutbox>,
+    arrivals: u64,
+}
+
+/// What the worker tracks for one live attempt.
+pub(crate) struct AttemptState {
+    pub(crate) signal: Arc<AttemptSignal>,
+    pub(crate) user: u64,
+    /// Its sequence number in the order in which attempts arrived.
+    pub(crate) arrival: u64,
+    received: Instant,
+    pub(crate) started: bool,
+    pub(crate) has_guest: bool,
+    is_parent: bool,
+    /// Whether its outcome may depend on circumstances, and so must not be reused.
+    pub(crate) is_tainted: bool,
+    /// The tasks that it waits for, each with whether it is a child.
+    pub(crate) open: BTreeMap<TaskId, bool>,
+    /// Outcomes that it has not collected.
+    pub(crate) ended: Mailbox,
+    /// The outbox's sequence numbers for its latest event and its latest watch.
+    last_event: u64,
+    last_watch: u64,
+    pub(crate) footprint: Footprint,
+    pub(crate) is_costly_to_restart: bool,
+    /// Set while it is one of the [`WaitingParents`].
+    pub(crate) waiting: Option<WaitState>,
+}
+
+impl WorkerState {
+    pub(crate) fn new(config: &WorkerConfig, shard_count: u16) -> Self {
+        Self {
+            attempts: BTreeMap::new(),
+            slots: Slots::new(config.info.slots),
+            waiting_parents: WaitingParents::new(config.max_waiting_guests),
+            memory: MemoryUsage::new(config.info.memory_bytes),
+            guest_count: 0,
+            arrivals: 0,
+            outboxes: ShardId::all(shard_count).map(|_| ShardOutbox::default()).collect(),
+        }
+    }
+
+    pub(crate) fn outbox(&mut self, shard: ShardId) -> &mut ShardOutbox {
+        &mut self.outboxes[usize::from(shard.0)]
+    }
+
+    pub(crate) fn shard_of(&self, attempt: AttemptId) -> ShardId {
+        attempt.task.job.shard(self.outboxes.len() as u16)
+    }
+
+    pub(crate) fn outbox_of(&mut self, attempt: AttemptId) -> &mut ShardOutbox {
+        self.outbox(self.shard_of(attempt))
+    }
+
+    /// How often [`Self::housekeep`] must run, or `None` if there is nothing to do until an attempt
+    /// arrives.
+    pub(crate) fn housekeeping_period(&self) -> Option<Duration> {
+        if self.slots.needs_frequent_checks() {
+            return Some(CHECK_QUEUE_EVERY);
+        }
+        (!self.attempts.is_empty()).then_some(CHECK_LEASES_EVERY)
+    }
+
+    /// Wakes the sessions whose leaders want to hear of the new load.
+    pub(crate) fn load_changed(&mut self) {
+        for outbox in &mut self.outboxes {
+            outbox.needs_wake |= outbox.wants_load(&self.slots);
+        }
+    }
+
+    pub(crate) fn wants_load(&self, shard: ShardId) -> bool {
+        self.outboxes[usize::from(shard.0)].wants_load(&self.slots)
+    }
+
+    /// Registers an attempt that a leader has assigned to this node.
+    pub(crate) fn admit(&mut self, start: &Start) -> Arc<AttemptSignal> {
+        let (id, signal) = (start.attempt, Arc::<AttemptSignal>::default());
+        self.slots.admit(id, signal.clone(), start.share_rank);
+        self.slots.set_expected_path(id, start.hint.path.into());
+        if start.has_open_children {
+            self.slots.mark_resuming(id);
+        }
+        self.arrivals += 1;
+        let record = AttemptState {
+            signal: signal.clone(),
+            user: start.share_rank.user,
+            arrival: self.arrivals,
+            received: Instant::now(),
+            started: false,
+            has_guest: false,
+            is_parent: false,
+            is_tainted: false,
+            open: BTreeMap::new(),
+            ended: Mailbox::default(),
+            last_event: 0,
+            last_watch: 0,
+            footprint: Footprint {
+                spec_bytes: start.spec.size_bytes() as u64,
+                ..Footprint::default()
+            },
+            is_costly_to_restart: start.is_costly_to_restart,
+            waiting: None,
+        };
+        self.memory.used_bytes += record.memory_bytes();
+        self.attempts.insert(id, record);
+        self.load_changed();
+        signal
+    }
+
+    /// Queues an event for the ledger, unless the attempt has been stopped.
+    pub(crate) fn send_event(&mut self, id: AttemptId, action: Action) {
+        let shard = self.shard_of(id);
+        if let Some(record) = self.attempts.get_mut(&id) {
+            record.last_event = self.outboxes[usize::from(shard.0)].push(id, record.user, action);
+        }
+    }
+
+    /// Asks the leader to report the outcome of `task`, which is not one of the attempt's children.
+    pub(crate) fn watch(&mut self, id: AttemptId, task: TaskId) {
+        self.await_task(id, task, false);
+        let number = self.outbox_of(id).watch(task);
+        self.attempts.entry(id).and_modify(|record| record.last_watch = number);
+    }
+
+    /// Whether the leader has answered all of the attempt's spawns and watches. If so, the attempt
+    /// has been told of every such task that had already ended.
+    pub(crate) fn is_caught_up(&self, id: AttemptId) -> bool {
+        let ShardOutbox { applied, watched, .. } = self.outboxes[usize::from(self.shard_of(id).0)];
+        self.attempts.get(&id).is_none_or(|it| it.last_event <= applied && it.last_watch <= watched)
+    }
+
+    /// Queues the attempt's last event, and stops it.
+    pub(crate) fn end_attempt(&mut self, id: AttemptId, action: Action) {
+        self.send_event(id, action);
+        self.stop(id);
+    }
+
+    /// Stops an attempt. It can no longer start or send events, and its guest ends at its next
+    /// checkpoint.
+    pub(crate) fn stop(&mut self, id: AttemptId) {
+        self.stop_waiting(id);
+        let Some(record) = self.attempts.remove(&id) else { return };
+        self.memory.used_bytes -= record.memory_bytes();
+        self.guest_count -= usize::from(record.has_guest);
+        record.signal.stop();
+        self.slots.withdraw(id);
+        let outbox = self.outbox_of(id);
+        outbox.cancelling.retain(|_, (parent, _)| *parent != id);
+        for task in record.open.keys() {
+            let Some(waiting) = outbox.awaited.get_mut(task) else { continue };
+            waiting.remove(&id);
+            if waiting.is_empty() {
+                outbox.awaited.remove(task);
+            }
+        }
+        self.load_changed();
+    }
+
+    /// Arranges for the outcome of `task` to be delivered to the attempt's mailbox.
+    pub(crate) fn await_task(&mut self, id: AttemptId, task: TaskId, is_child: bool) {
+        let Some(record) = self.attempts.get_mut(&id) else { return };
+        record.is_parent |= is_child;
+        if record.open.insert(task, is_child).is_none() {
+            self.outbox_of(id).awaited.entry(task).or_default().insert(id);
+        }
+    }
+
+    /// Delivers the outcome of `task` to every attempt that waits for it, which wakes
+    /// [`Attempt::wait`](crate::Attempt::wait).
+    pub(crate) fn on_ended(
+        &mut self,
+        shard: ShardId,
+        task: TaskId,
+        outcome: Option<&Outcome>,
+        is_tainted: bool,
+    ) {
+        for id in self.outbox(shard).awaited.remove(&task).unwrap_or_default() {
+            self.stop_waiting(id);
+            let Some(record) = self.attempts.get_mut(&id) else { continue };
+            record.open.remove(&task);
+            record.is_tainted |= is_tainted;
+            record.signal.wake();
+            self.resize(id, |record| record.ended.push(task, outcome));
+        }
+    }
+
+    pub(crate) fn on_cancelled(&mut self, shard: ShardId, child: TaskId) {
+        let parent = self.outbox(shard).cancelling.remove(&child);
+        if let Some(record) = parent.and_then(|(parent, _)| self.attempts.get(&parent)) {
+            record.signal.wake();
+        }
+    }
+
+    pub(crate) fn has_attempts_in(&self, shard: ShardId) -> bool {
+        self.attempts.keys().any(|&id| self.shard_of(id) == shard)
+    }
+
+    /// The parents that do real work of their own, besides spawning and joining.
+    pub(crate) fn computing_parents(&self, shard: ShardId) -> Vec<AttemptId> {
+        let parents = self.attempts.iter().filter(|(_, record)| record.is_parent).map(|it| *it.0);
+        let computes = |&id: &AttemptId| self.slots.has_computed_for(id, PARENT_COMPUTES_AFTER);
+        parents.filter(|&id| self.shard_of(id) == shard).filter(computes).collect()
+    }
+
+    /// The attempts to list in a new session: the live ones, and those with events in the outbox.
+    pub(crate) fn attempts_in(&mut self, shard: ShardId) -> Vec<AttemptId> {
+        let mut ids: BTreeSet<_> = self.outbox(shard).pending_attempts().collect();
+        ids.extend(self.attempts.keys().filter(|&&id| self.shard_of(id) == shard));
+        ids.into_iter().collect()
+    }
+
+    /// Closes the slots and releases every attempt. Returns true once they were closed by an
+    /// earlier call and the ledgers have applied every event.
+    pub(crate) fn release_all(&mut self) -> bool {
+        let was_closed = std::mem::replace(&mut self.slots.is_closed, true);
+        for id in Vec::from_iter(self.attempts.keys().copied()) {
+            self.end_attempt(id, Action::Release);
+        }
+        self.load_changed();
+        was_closed && self.outboxes.iter().all(|outbox| outbox.pending_attempts().next().is_none())
+    }
+
+    /// Runs the time-based checks. It preempts for woken parents, ends time slices and reclaims
+    /// memory. Then it releases attempts whose lease has expired, or that have queued for so long
+    /// that another node could start them sooner.
+    pub(crate) fn housekeep(&mut self, lapsed: impl Fn(ShardId) -> bool) {
+        self.slots.preempt_for_woken();
+        self.slots.end_time_slices();
+        self.reclaim_memory();
+        let mut to_release = self.slots.overdue();
+        if ShardId::all(self.outboxes.len() as u16).any(&lapsed) {
+            // An attempt may arrive just before the grant that lets it start, so it is given one
+            // lease's time.
+            let is_due =
+                |record: &AttemptState| record.started || record.received.elapsed() > RUN_LEASE;
+            let due = self.attempts.iter().filter(|(_, record)| is_due(record)).map(|(&id, _)| id);
+            to_release.extend(due.filter(|&id| lapsed(self.shard_of(id))));
+        }
+        to_release.into_iter().for_each(|id| self.end_attempt(id, Action::Release));
+        self.load_changed();
+    }
+}

@@ -1,0 +1,189 @@
+//! The attempt events and watches that a node has for one shard. They are kept, across sessions,
+//! until the shard has applied them.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
+
+use kiln_protocol::{
+    events::{Action, AttemptEvent},
+    session::{NodeRequest, SMALL_REPORT_BYTES, fit_in_frame},
+};
+use kiln_types::{AttemptId, JobId, TaskId};
+use tokio::{sync::Notify, time::Instant};
+
+use super::bulk_window::{BulkWindow, ORDINARY_BYTES};
+use crate::slots::Slots;
+
+/// The window of bytes in flight to the ledger, which is divided equally among users. A spawn or a
+/// large result waits while its own user's part is full, and never because of other users.
+const WINDOW_BYTES: usize = 8 << 20;
+/// The window is divided into at least this many parts, since a new user's events queue behind all
+/// that are already in it.
+const LEAST_SHARES: usize = 6;
+/// Each job has this smaller window too. What a leader has been sent delays every other job, so
+/// hundreds of parents that start together must not all send their children at once.
+const JOB_WINDOW_BYTES: usize = 192 << 10;
+/// The job's window grows by this much for each child of the spawning parent, so that a very wide
+/// parent is not slowed.
+const EARNED_BYTES: usize = 256;
+/// The most that the job's window can grow by. This much keeps a leader busy for tens of
+/// milliseconds.
+const MAX_EARNED_BYTES: usize = 1 << 20;
+/// What an event counts for, besides its spec or its report.
+const EVENT_BYTES: usize = 1 << 10;
+
+#[derive(Default)]
+pub(crate) struct ShardOutbox {
+    /// Whether the session has something to send, and must be woken once the state is unlocked.
+    pub(super) needs_wake: bool,
+    /// Notified when events have been applied, which makes room in the windows.
+    pub(crate) drained: Arc<Notify>,
+    /// Whether every change of load is reported at once. A leader that is neither sending work nor
+    /// waiting for a free slot needs only the report that goes with each renewal.
+    pub(crate) reports_every_change: bool,
+    /// Whether the leader has tasks with nowhere to go.
+    pub(crate) has_backlog: bool,
+    /// The free slots in the last report, less the attempts that the leader has sent since.
+    pub(crate) believed_free: i32,
+    /// Whether the last report offered a free slot. If so, the leader is told at once when none is
+    /// left, or it would queue a task here while other nodes are idle.
+    pub(crate) was_offered_slot: bool,
+    /// The events after number `applied`, of which this session has sent the first `sent`.
+    unapplied: VecDeque<QueuedEvent>,
+    bytes_by_user: BTreeMap<u64, usize>,
+    bytes_by_job: BTreeMap<JobId, usize>,
+    bulk_bytes_by_user: BTreeMap<u64, usize>,
+    bulk_window: BulkWindow,
+    pub(crate) applied: u64,
+    sent: usize,
+    /// The event whose round trip is being timed, and when it was queued.
+    timed: Option<(u64, Instant)>,
+    /// For each task that has not ended, the attempts here that wait for it.
+    pub(crate) awaited: BTreeMap<TaskId, BTreeSet<AttemptId>>,
+    unsent_watches: Vec<TaskId>,
+    /// The number of the latest watch, and of the latest that a leader has answered.
+    watches: u64,
+    pub(crate) watched: u64,
+    /// The children being cancelled, each with its parent and that one's user.
+    pub(crate) cancelling: BTreeMap<TaskId, (AttemptId, u64)>,
+}
+
+struct QueuedEvent {
+    event: AttemptEvent,
+    user: u64,
+}
+
+impl ShardOutbox {
+    /// Returns the event's number.
+    pub(crate) fn push(&mut self, attempt: AttemptId, user: u64, action: Action) -> u64 {
+        *self.bytes_by_user.entry(user).or_default() += weight_bytes(&action);
+        *self.bytes_by_job.entry(attempt.task.job).or_default() += weight_bytes(&action);
+        *self.bulk_bytes_by_user.entry(user).or_default() += bulk_bytes(&action);
+        self.unapplied.push_back(QueuedEvent { event: AttemptEvent { attempt, action }, user });
+        self.needs_wake = true;
+        let number = self.applied + self.unapplied.len() as u64;
+        self.timed.get_or_insert_with(|| (number, Instant::now()));
+        number
+    }
+
+    /// Queues a watch of `task`, and returns its sequence number.
+    pub(crate) fn watch(&mut self, task: TaskId) -> u64 {
+        self.unsent_watches.push(task);
+        self.needs_wake = true;
+        self.watches += 1;
+        self.watches
+    }
+
+    /// Whether to report a change of load at once. While most slots are free, and the leader knows
+    /// that, the exact number is not worth a frame of its own.
+    pub(crate) fn wants_load(&self, slots: &Slots) -> bool {
+        let is_mostly_free = slots.are_most(slots.free().min(self.believed_free));
+        self.reports_every_change && (self.has_backlog || !is_mostly_free)
+            || self.was_offered_slot && slots.free() <= 0
+    }
+
+    /// Whether a parent in `job` that has spawned `child_count` children may spawn another.
+    pub(crate) fn has_room(&self, user: u64, job: JobId, child_count: usize) -> bool {
+        let job_bytes = self.bytes_by_job.get(&job).copied().unwrap_or(0);
+        let user_bytes = self.bytes_by_user.get(&user).copied().unwrap_or(0);
+        let bulk_bytes = self.bulk_bytes_by_user.get(&user).copied().unwrap_or(0);
+        user_bytes < WINDOW_BYTES / self.bytes_by_user.len().max(LEAST_SHARES)
+            && bulk_bytes < self.bulk_window.size_bytes()
+            && job_bytes < JOB_WINDOW_BYTES + MAX_EARNED_BYTES.min(EARNED_BYTES * child_count)
+    }
+
+    /// The attempts that have events which are not applied yet.
+    pub(crate) fn pending_attempts(&self) -> impl Iterator<Item = AttemptId> {
+        self.unapplied.iter().map(|queued| queued.event.attempt)
+    }
+
+    /// Drops the events up to number `through`. If one of them was being timed, returns its round
+    /// trip.
+    pub(crate) fn on_applied(&mut self, through: u64) -> Option<Duration> {
+        let count = (through.saturating_sub(self.applied) as usize).min(self.sent);
+        let most_bulk_bytes = self.bulk_bytes_by_user.values().copied().max().unwrap_or(0);
+        for QueuedEvent { event, user } in self.unapplied.drain(..count) {
+            subtract(&mut self.bulk_bytes_by_user, user, bulk_bytes(&event.action));
+            subtract(&mut self.bytes_by_user, user, weight_bytes(&event.action));
+            subtract(&mut self.bytes_by_job, event.attempt.task.job, weight_bytes(&event.action));
+        }
+        self.applied += count as u64;
+        self.sent -= count;
+        self.drained.notify_waiters();
+        let round_trip = self.timed.take_if(|(number, _)| *number <= self.applied)?.1.elapsed();
+        self.bulk_window.on_round_trip(round_trip, most_bulk_bytes);
+        Some(round_trip)
+    }
+
+    /// Prepares for a new session, whose leader must be sent everything that is outstanding again.
+    /// That includes cancels that were applied but not acknowledged.
+    pub(crate) fn rewind(&mut self) {
+        self.sent = 0;
+        self.bulk_window = BulkWindow::default();
+        self.unsent_watches = self.awaited.keys().copied().collect();
+        for (child, (parent, user)) in self.cancelling.clone() {
+            self.push(parent, user, Action::Cancel(child));
+        }
+    }
+
+    /// The next frame of events or watches that this session has not sent.
+    pub(crate) fn next_request(&mut self) -> Option<NodeRequest> {
+        let unsent = self.unapplied.range(self.sent..).map(|queued| &queued.event);
+        let count = fit_in_frame(unsent.clone());
+        if count > 0 {
+            let events = unsent.take(count).cloned().collect();
+            self.sent += count;
+            return Some(NodeRequest::Events { events, through: self.applied + self.sent as u64 });
+        }
+        let count = fit_in_frame(self.unsent_watches.iter());
+        let tasks = self.unsent_watches.drain(..count).collect();
+        let through = if self.unsent_watches.is_empty() { self.watches } else { self.watched };
+        (count > 0).then_some(NodeRequest::Watch { tasks, through })
+    }
+}
+
+fn subtract<K: Ord>(totals_bytes: &mut BTreeMap<K, usize>, key: K, size_bytes: usize) {
+    let left_bytes = totals_bytes.remove(&key).unwrap_or(0) - size_bytes;
+    if left_bytes > 0 {
+        totals_bytes.insert(key, left_bytes);
+    }
+}
+
+/// A small report never waits for room, and its acknowledgement may come late, so it does not count.
+fn bulk_bytes(action: &Action) -> usize {
+    match action {
+        Action::Finish(report) if report.size_bytes() <= SMALL_REPORT_BYTES => 0,
+        _ => weight_bytes(action).saturating_sub(EVENT_BYTES + ORDINARY_BYTES),
+    }
+}
+
+fn weight_bytes(action: &Action) -> usize {
+    match action {
+        Action::Spawn(spawn) => EVENT_BYTES + spawn.spec.size_bytes(),
+        Action::Finish(report) => EVENT_BYTES + report.size_bytes(),
+        _ => EVENT_BYTES,
+    }
+}

@@ -1,0 +1,49 @@
+# Borrowed bytes, and computing a lost result again
+
+A result could refer to a child's blob whose holders were both dead, and still be joined: only the packs that an
+attempt wrote itself had receipts. A review found it. `cli/tests/cluster/borrowing.rs` has the cases.
+
+## Who is asked whether a pack has two live copies
+
+| Option | Why not, or why |
+|---|---|
+| The catalog and the roster, as reuse does | The roster is about 120 KB at 1,000 nodes, for each result. A holder that has been paused still counts for 3 s. A pack is not in the catalog for its first 2.5 s. |
+| The hints, checked by the ledger | Hints are stale after repair and trimming, and say nothing of the packs below a tree. Each refusal runs the task again. |
+| **The holders themselves** | One call to each holder for each layer of references, however many objects there are. No leader is asked while all is well. |
+
+These were weighed by reasoning; only the last was built. A result that is all the attempt's own, and was stored in the
+last second, asks nobody. The answers become receipts, so the ledger still refuses a result whose holder crashes before
+the commit. A result that contains a whole 40 GB snapshot asks every holder of that snapshot.
+
+A pack's references cover all its records, so they can name a lost pack that the result does not need. When one is
+missing, `store/read/needs.rs` follows the result's own links before anything is waited for.
+
+## How the second run's bytes reach those who wait
+
+Trees, specs and outcomes link to packs by id, and a second run writes packs with new ids.
+
+| Option | Why not, or why |
+|---|---|
+| Change the ended task's hints | Trees that were built on the result, and siblings' specs, still lead to the lost packs. |
+| Aliases in the catalog | Readers, repair, collection, reuse and verification would all have to know of them. |
+| Run again under the old ids | A task that is not repeatable would store other bytes under ids whose holders may come back. |
+| **Run again under new ids, then rename the packs** | Equal writes fill equal packs. The catalog's digest proves it, and nothing else changes: the pack simply has new holders. |
+
+The second run is a task of its own (`ledger/recompute.rs`), since an ended task never changes. It takes its children's
+ids from the original, so a parent that is run again finds them as they ended and runs none of them.
+
+It does not help, and the task that needs the data fails as before, after six attempts and with the reason, when:
+- the result's handles differ;
+- the handles are the same but the task wrote in another order, and the data is reached through a tree. An object that is
+  read or returned by its own handle is still found, by its name;
+- the data is a module, an upload, an argument that a running parent wrote, or a part of a reused result that another task wrote.
+
+A name that a child publishes is checked when that child's result is accepted, and then gets a third copy. It is not
+checked again when the job ends.
+
+## A reader and a recomputation on one node
+
+A test failed now and then, with four runs of a task where there should be two. A node remembered one lost pack for each object. The reader of a lost tree blamed its
+old copy, and the tree's recomputation blamed a file in its new one. Where both ran on one node, the recomputation could be told that it waited for itself,
+and counted a miss. A node now remembers several causes. And an attempt whose result lacked something goes on once that is back, instead of starting again.
+The cause was read from the logs of one failure; no test forces that order.

@@ -1,0 +1,47 @@
+# Folders that change a little
+
+**Problem.** A snapshot changes by a few files between builds, but `kiln put` read and hashed all of it each time: for
+40 GB that is over a minute before a rebuild can begin. `kiln run` likewise fetched and wrote every output again, which
+also made every tool downstream take them for new.
+
+## Put: an index, as in Git
+
+The client keeps, for each path that it has stored, a tree of each file's device, inode, modification time and status
+change time, with the handle and pack that it got (`store/client/local/`). A put scans the metadata on up to 16
+threads. A file or a whole folder that is unchanged becomes one link to what is stored already.
+
+- **An edit that keeps size and modification time** still moves the status change time, which no program can set.
+- **Two writes in one clock tick** would leave it alone. So a file that changed within 20 ms of the scan is not trusted
+  (2 s if its file system keeps whole seconds), and is read again the next time.
+- **A damaged index** could name the wrong handle, so it has a checksum, and counts as empty if that fails.
+
+The index says what the cluster *had*. Since then it may have collected or lost any of it, and a put promises that all
+of it is stored. These were weighed by argument, and only the last was built:
+
+| How a put learns that old parts are still there | Against |
+|---|---|
+| Find the root by its handle, and pin it | Says nothing of a pack whose holders have all lost it. Putting again is how a user repairs that. |
+| Follow the packs' references in the catalog | A second kind of check, beside the one that new parts need anyway |
+| **A node follows every link, as for any upload** | Its cost grows with the number of files, and not only with the change |
+
+I expected that last check to take seconds, and to need a shortcut for subtrees that had been checked before. It did
+not: the whole put takes about as long as `find` does ([figures](../docs/performance.md)). If it fails, or old packs
+are still short of copies after 5 s, the put starts again without the index.
+
+**Left.** A changed file costs itself, the listings of the folders above it, and that check. A file is read whole,
+though only its changed chunks are sent. Like Git, the index misses a write through a memory mapping that was already
+dirty at the last put, and trusts a file server's clock to agree with the client's. `kiln put --reread` is the way out.
+
+## Ignore files
+
+Only `.kilnignore` is honoured, in the folder and in those above it, with the `ignore` crate's rules. `.gitignore` and
+`.ignore` are not, and hidden files are kept. Studios keep generated assets out of Git and vendored code out of searches,
+and a build needs both. A file that is silently left out is a wrong build, whereas one too many costs only time.
+
+## Outputs: compare, then write
+
+`kiln run` lists the outputs beside a scan of the folder (`store/client/sync.rs`). A file of the right length is hashed,
+unless the index knows it; all else that differs is fetched into a staging folder, and renamed into place once
+everything has arrived. Nothing about the last run is believed, so a file that someone edited or deleted is put right.
+
+**Left.** A file that differs is fetched whole, even if it is a package of which one texture changed.

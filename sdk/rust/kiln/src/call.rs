@@ -1,0 +1,123 @@
+//! A task that has been described, but not yet spawned.
+
+use std::{marker::PhantomData, ops::RangeBounds, time::Duration};
+
+use serde::Serialize;
+
+use crate::{Blob, Object, Result, payload, sys};
+
+/// An entrypoint with its arguments. Give it to [`spawn`](crate::spawn), or await it to spawn and
+/// join in one step. Its methods override what the entrypoint declares.
+#[must_use = "a call does nothing until it is spawned or awaited"]
+pub struct Call<T> {
+    pub(crate) child: Result<sys::Child>,
+    /// The length of the `crate_name::` prefix that the task's generated function put in front of
+    /// the entrypoint's name.
+    pub(crate) prefix_len: usize,
+    returns: PhantomData<fn() -> T>,
+}
+
+impl<T> Call<T> {
+    /// Calls an entrypoint by name. `args` is a tuple, such as `(source,)`, or `[(); 0]` for none.
+    /// A task of another crate is named like `textures::cook`.
+    pub fn named<A: Serialize>(entrypoint: &str, args: &A) -> Self {
+        let child = match payload::encode(args) {
+            Err(error) => Err(error.context(format_args!("the arguments of `{entrypoint}`"))),
+            Ok(args) => Ok(sys::Child {
+                module: None,
+                entrypoint: entrypoint.into(),
+                args,
+                labels: Vec::new(),
+                memory_bytes: None,
+                time_ms: None,
+                log_bytes: None,
+                write_bytes: None,
+                live_children: None,
+                retries: None,
+                cache: None,
+                reads: Vec::new(),
+            }),
+        };
+        Self { child, prefix_len: 0, returns: PhantomData }
+    }
+
+    /// Makes the call that a task's generated function returns. `crate_name` is empty if the task
+    /// is in the caller's own module.
+    #[doc(hidden)]
+    pub fn __of_task<A: Serialize>(crate_name: &str, entrypoint: &str, args: &A) -> Self {
+        let prefix =
+            if crate_name.is_empty() { String::new() } else { [crate_name, "::"].concat() };
+        let call = Self { prefix_len: prefix.len(), ..Self::named(entrypoint, args) };
+        call.with(|child| child.entrypoint.insert_str(0, &prefix))
+    }
+
+    fn with(mut self, change: impl FnOnce(&mut sys::Child)) -> Self {
+        if let Ok(child) = &mut self.child {
+            change(child);
+        }
+        self
+    }
+
+    /// Looks for the entrypoint in another module.
+    pub fn module(mut self, module: &Blob) -> Self {
+        let prefix_len = std::mem::take(&mut self.prefix_len);
+        self.with(|child| {
+            child.entrypoint.drain(..prefix_len);
+            child.module = Some(module.id());
+        })
+    }
+
+    /// Runs it only on a node that also has this label.
+    pub fn label(self, label: impl Into<String>) -> Self {
+        self.with(|child| child.labels.push(label.into()))
+    }
+
+    /// Limits its memory. No task gets over 4 GiB, whatever its limit.
+    pub fn memory_bytes(self, limit: u64) -> Self {
+        self.with(|child| child.memory_bytes = Some(limit))
+    }
+
+    /// Limits the time for which it holds a slot.
+    pub fn time(self, limit: Duration) -> Self {
+        self.with(|child| child.time_ms = Some(limit.as_millis().try_into().unwrap_or(u64::MAX)))
+    }
+
+    /// Limits its log volume.
+    pub fn log_bytes(self, limit: u64) -> Self {
+        self.with(|child| child.log_bytes = Some(limit))
+    }
+
+    /// Limits how much it writes to blobs and trees.
+    pub fn write_bytes(self, limit: u64) -> Self {
+        self.with(|child| child.write_bytes = Some(limit))
+    }
+
+    /// Limits its live children.
+    pub fn live_children(self, limit: u32) -> Self {
+        self.with(|child| child.live_children = Some(limit))
+    }
+
+    /// Runs it again this many times if it fails.
+    pub fn retries(self, retries: u32) -> Self {
+        self.with(|child| child.retries = Some(retries))
+    }
+
+    /// Allows or forbids the reuse of its result.
+    pub fn cache(self, cache: bool) -> Self {
+        self.with(|child| child.cache = Some(cache))
+    }
+
+    /// Hints that it will read `range` of `blob`, so that it is placed near those bytes.
+    /// Ignored unless `blob` is among its arguments. An empty range says that it reads none of it.
+    pub fn reads(self, blob: &Blob, range: impl RangeBounds<u64>) -> Self {
+        let range = crate::blob::bounds(range);
+        self.with(|child| {
+            if let Some(index) = child.args.objects.iter().position(|&id| id == blob.id()) {
+                let index = index as u32;
+                let start = range.start;
+                let end = range.end;
+                child.reads.push(sys::ReadHint { index, start, end });
+            }
+        })
+    }
+}

@@ -1,0 +1,180 @@
+//! The executor for a task's single future. When that future is pending, the guest waits in the
+//! host until a child ends or a timer fires, and then wakes only the futures concerned.
+
+use std::{
+    cell::RefCell,
+    collections::BTreeMap,
+    fmt,
+    pin::Pin,
+    sync::{
+        Arc, Mutex, MutexGuard, OnceLock, PoisonError, Weak,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    task::{Context, Poll, Wake, Waker},
+};
+
+use crate::{overlap, sys};
+
+/// The host is polled for ended children after this many polls, so that a future that keeps waking
+/// itself cannot starve them.
+const POLLS_BETWEEN_HOST_CALLS: u32 = 64;
+
+pub(crate) type Outcome = Result<sys::Received, sys::Failure>;
+
+/// A timer's deadline in nanoseconds, then a number that makes it unique.
+pub(crate) type TimerKey = (u64, u64);
+
+#[derive(Default)]
+pub(crate) struct WaitState {
+    /// Tasks whose end the host has yet to report.
+    pending: BTreeMap<sys::TaskId, Weak<JoinState>>,
+    /// Tasks from the arguments. Each is watched when it is first awaited.
+    given: BTreeMap<sys::TaskId, Arc<JoinState>>,
+    timers: BTreeMap<TimerKey, Waker>,
+    timer_count: u64,
+}
+
+thread_local! {
+    static WAITS: RefCell<WaitState> = RefCell::default();
+}
+
+/// What all clones of one [`Task`](crate::Task) share.
+pub(crate) struct JoinState {
+    pub(crate) id: sys::TaskId,
+    /// The task's entrypoint, which is known only if it is this task's child.
+    entrypoint: Option<String>,
+    watched: AtomicBool,
+    outcome: OnceLock<Outcome>,
+    wakers: Mutex<Vec<Waker>>,
+}
+
+impl JoinState {
+    fn new(id: sys::TaskId, entrypoint: Option<String>) -> Arc<Self> {
+        let watched = AtomicBool::new(false);
+        Arc::new(Self {
+            id,
+            entrypoint,
+            watched,
+            outcome: OnceLock::new(),
+            wakers: Mutex::default(),
+        })
+    }
+
+    fn expect_outcome(self: &Arc<Self>) {
+        self.watched.store(true, Relaxed);
+        WAITS.with_borrow_mut(|waits| waits.pending.insert(self.id, Arc::downgrade(self)));
+    }
+
+    fn wakers(&self) -> MutexGuard<'_, Vec<Waker>> {
+        self.wakers.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    pub(crate) fn poll(
+        self: &Arc<Self>,
+        waker: &Waker,
+        index: &mut Option<usize>,
+    ) -> Poll<&Outcome> {
+        if let Some(outcome) = self.outcome.get() {
+            return Poll::Ready(outcome);
+        }
+        if !self.watched.load(Relaxed) {
+            sys::watch(self.id);
+            self.expect_outcome();
+        }
+        let mut wakers = self.wakers();
+        match *index {
+            Some(index) => wakers[index].clone_from(waker),
+            None => {
+                *index = Some(wakers.len());
+                wakers.push(waker.clone());
+            }
+        }
+        Poll::Pending
+    }
+}
+
+impl fmt::Display for JoinState {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        match &self.entrypoint {
+            Some(entrypoint) => write!(f, "`{entrypoint}`"),
+            None => f.write_str("a joined task"),
+        }
+    }
+}
+
+pub(crate) fn spawned(id: sys::TaskId, entrypoint: String) -> Arc<JoinState> {
+    let join = JoinState::new(id, Some(entrypoint));
+    join.expect_outcome();
+    join
+}
+
+pub(crate) fn given(id: sys::TaskId) -> Arc<JoinState> {
+    WAITS.with_borrow_mut(|waits| {
+        waits.given.entry(id).or_insert_with(|| JoinState::new(id, None)).clone()
+    })
+}
+
+pub(crate) fn timer_key(deadline_ns: u64) -> TimerKey {
+    WAITS.with_borrow_mut(|waits| {
+        waits.timer_count += 1;
+        (deadline_ns, waits.timer_count)
+    })
+}
+
+/// Sets the timer, or with no waker clears it.
+pub(crate) fn set_timer(key: TimerKey, waker: Option<Waker>) {
+    // The old waker is dropped outside the borrow, since that can run any code.
+    let _old = WAITS.with_borrow_mut(|waits| match waker {
+        Some(waker) => waits.timers.insert(key, waker),
+        None => waits.timers.remove(&key),
+    });
+}
+
+struct Woken(AtomicBool);
+
+impl Wake for Woken {
+    fn wake(self: Arc<Self>) {
+        self.0.store(true, Relaxed);
+    }
+}
+
+pub(crate) fn block_on<T>(mut future: Pin<&mut dyn Future<Output = T>>) -> T {
+    let woken = Arc::new(Woken(AtomicBool::new(false)));
+    let waker = Waker::from(woken.clone());
+    let mut poll_count = 0u32;
+    loop {
+        if let Poll::Ready(value) = future.as_mut().poll(&mut Context::from_waker(&waker)) {
+            return value;
+        }
+        // A read that has yielded continues at the next poll, so it does not count as spinning.
+        let is_spinning = !overlap::take_has_yielded() && woken.0.load(Relaxed);
+        poll_count = poll_count.wrapping_add(is_spinning.into());
+        if is_spinning && poll_count.is_multiple_of(POLLS_BETWEEN_HOST_CALLS) {
+            wait(Some(0));
+        }
+        while !woken.0.swap(false, Relaxed) {
+            wait(next_deadline_ns().map(|at_ns| at_ns.saturating_sub(sys::monotonic_ns())));
+        }
+    }
+}
+
+fn next_deadline_ns() -> Option<u64> {
+    WAITS.with_borrow(|waits| waits.timers.first_key_value().map(|(key, _)| key.0))
+}
+
+/// Waits in the host, and then wakes the futures whose tasks have ended or whose timers have fired.
+fn wait(timeout_ns: Option<u64>) {
+    for sys::Ended { task, outcome } in sys::wait(timeout_ns) {
+        let join = WAITS.with_borrow_mut(|waits| waits.pending.remove(&task));
+        if let Some(join) = join.and_then(|join| join.upgrade()) {
+            join.outcome.get_or_init(|| outcome);
+            let wakers = std::mem::take(&mut *join.wakers());
+            wakers.into_iter().for_each(Waker::wake);
+        }
+    }
+    while next_deadline_ns().is_some_and(|at_ns| at_ns <= sys::monotonic_ns()) {
+        if let Some((_, waker)) = WAITS.with_borrow_mut(|waits| waits.timers.pop_first()) {
+            waker.wake();
+        }
+    }
+}

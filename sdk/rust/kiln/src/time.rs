@@ -1,0 +1,58 @@
+//! Clocks and timers, which all need the `clock` capability.
+
+use std::{
+    pin::Pin,
+    task::{Context, Poll},
+    time::Duration,
+};
+
+use crate::{executor, sys};
+
+/// Time since this attempt started.
+pub fn monotonic() -> Duration {
+    Duration::from_nanos(sys::monotonic_ns())
+}
+
+/// The processor time that this attempt has had.
+pub fn processor() -> Duration {
+    Duration::from_nanos(sys::processor_ns())
+}
+
+/// Blocks the whole task and keeps its slot, as if it were computing.
+pub fn sleep(duration: Duration) {
+    sys::sleep(nanoseconds(duration));
+}
+
+/// A future that is ready after `duration`. A task that awaits it gives its slot up.
+/// Once it has fired, the task's result is not reused: it may have been a timeout.
+pub fn timer(duration: Duration) -> Timer {
+    Timer(executor::timer_key(sys::monotonic_ns().saturating_add(nanoseconds(duration))))
+}
+
+fn nanoseconds(duration: Duration) -> u64 {
+    duration.as_nanos().try_into().unwrap_or(u64::MAX)
+}
+
+/// See [`timer`].
+#[must_use = "a timer does nothing unless it is awaited"]
+pub struct Timer(executor::TimerKey);
+
+impl Future for Timer {
+    type Output = ();
+
+    fn poll(self: Pin<&mut Self>, context: &mut Context) -> Poll<()> {
+        let (deadline_ns, _) = self.0;
+        if sys::monotonic_ns() >= deadline_ns {
+            sys::forbid_reuse();
+            return Poll::Ready(());
+        }
+        executor::set_timer(self.0, Some(context.waker().clone()));
+        Poll::Pending
+    }
+}
+
+impl Drop for Timer {
+    fn drop(&mut self) {
+        executor::set_timer(self.0, None);
+    }
+}

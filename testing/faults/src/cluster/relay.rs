@@ -1,0 +1,168 @@
+//! The process that passes on all connections to one node, and obeys orders on its standard input.
+//!
+//! Held bytes arrive when the cut heals, as TCP's would. Clients are never cut off, so they still
+//! reach a leader that has been replaced.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+    net::{Ipv4Addr, SocketAddr, SocketAddrV4},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Duration,
+};
+
+use anyhow::Result;
+use serde::{Deserialize, Serialize};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::{
+        TcpListener, TcpStream,
+        tcp::{OwnedReadHalf, OwnedWriteHalf},
+    },
+    sync::{Notify, watch},
+    task::JoinSet,
+    time::sleep,
+};
+
+pub const COMMAND: &str = "relay";
+
+const BUFFER_BYTES: usize = 64 * 1024;
+/// For each buffer.
+const SLOW_LINK_DELAY: Duration = Duration::from_millis(50);
+const RETRY_PAUSE: Duration = Duration::from_millis(5);
+const RETRIES: usize = 1_000;
+
+/// From one node to another, by their indices.
+pub type Link = (usize, usize);
+
+/// Each is answered with a line: whether it ended a cut that held bytes back.
+#[derive(Serialize, Deserialize)]
+pub enum Order {
+    Open(bool),
+    /// Ends the connections that others have made to the node, even across a cut.
+    HangUp,
+    Cut {
+        id: u64,
+        links: BTreeSet<Link>,
+        only_slows: bool,
+    },
+    Heal(u64),
+}
+
+struct Cut {
+    links: BTreeSet<Link>,
+    only_slows: bool,
+    held_bytes: AtomicBool,
+}
+
+type Cuts = BTreeMap<u64, Cut>;
+
+/// Passes connections from `front` on to `back`, until its standard input ends.
+pub fn run(front: SocketAddrV4, back: SocketAddrV4) -> Result<()> {
+    let runtime =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
+    let (cuts, mut listening) = (watch::Sender::<Cuts>::default(), JoinSet::new());
+    let hang_up = Arc::new(Notify::new());
+    for line in io::stdin().lines() {
+        let mut healed = None;
+        match serde_json::from_str(&line?)? {
+            Order::Open(true) => {
+                let listener = runtime.block_on(retry(|| TcpListener::bind(front)))?;
+                let listen = listen(listener, back, cuts.subscribe(), hang_up.clone());
+                listening.spawn_on(listen, runtime.handle());
+            }
+            Order::Open(false) => runtime.block_on(listening.shutdown()),
+            Order::HangUp => hang_up.notify_waiters(),
+            Order::Cut { id, links, only_slows } => {
+                let cut = Cut { links, only_slows, held_bytes: false.into() };
+                cuts.send_modify(|it| _ = it.insert(id, cut));
+            }
+            Order::Heal(id) => cuts.send_modify(|it| healed = it.remove(&id)),
+        }
+        println!("{}", healed.is_some_and(|cut| cut.held_bytes.into_inner()));
+    }
+    Ok(())
+}
+
+/// A node's address ends in one more than its index. Clients connect from the plain loopback address.
+fn node_at(address: SocketAddrV4) -> Option<usize> {
+    (*address.ip() != Ipv4Addr::LOCALHOST).then(|| usize::from(address.ip().octets()[3]) - 1)
+}
+
+async fn listen(
+    listener: TcpListener,
+    back: SocketAddrV4,
+    cuts: watch::Receiver<Cuts>,
+    hang_up: Arc<Notify>,
+) {
+    loop {
+        if let Ok((caller, SocketAddr::V4(from))) = listener.accept().await {
+            let connection = connect(caller, node_at(from).zip(node_at(back)), back, cuts.clone());
+            let hung_up = hang_up.clone().notified_owned();
+            tokio::spawn(async move {
+                tokio::select! {
+                    _ = connection => {}
+                    () = hung_up => {}
+                }
+            });
+        }
+    }
+}
+
+async fn connect(
+    caller: TcpStream,
+    link: Option<Link>,
+    back: SocketAddrV4,
+    cuts: watch::Receiver<Cuts>,
+) -> io::Result<()> {
+    // The node may be starting.
+    let callee = retry(|| TcpStream::connect(back)).await?;
+    caller.set_nodelay(true).and(callee.set_nodelay(true))?;
+    let (caller, callee) = (caller.into_split(), callee.into_split());
+    tokio::join!(
+        pump(caller.0, callee.1, link, cuts.clone()),
+        pump(callee.0, caller.1, link.map(|(from, to)| (to, from)), cuts),
+    );
+    Ok(())
+}
+
+async fn pump(
+    mut from: OwnedReadHalf,
+    mut to: OwnedWriteHalf,
+    link: Option<Link>,
+    mut cuts: watch::Receiver<Cuts>,
+) {
+    let mut buffer = Vec::with_capacity(BUFFER_BYTES);
+    let crosses = |cuts: &Cuts, only_slows: bool| {
+        let across = cuts.values().filter(|cut| link.is_some_and(|it| cut.links.contains(&it)));
+        let across = across.filter(|cut| cut.only_slows == only_slows);
+        across.inspect(|cut| cut.held_bytes.store(true, Ordering::Relaxed)).count() > 0
+    };
+    loop {
+        buffer.clear();
+        let ended = !matches!(from.read_buf(&mut buffer).await, Ok(1..));
+        if crosses(&cuts.borrow(), true) {
+            sleep(SLOW_LINK_DELAY).await;
+        }
+        // The end of a connection crosses a cut no better than its bytes do.
+        if cuts.wait_for(|cuts| !crosses(cuts, false)).await.is_err() || ended {
+            return;
+        }
+        if to.write_all(&buffer).await.is_err() {
+            return;
+        }
+    }
+}
+
+async fn retry<T, F: Future<Output = io::Result<T>>>(once: impl Fn() -> F) -> io::Result<T> {
+    for _ in 0..RETRIES {
+        match once().await {
+            Ok(done) => return Ok(done),
+            Err(_) => sleep(RETRY_PAUSE).await,
+        }
+    }
+    once().await
+}

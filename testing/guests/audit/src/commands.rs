@@ -1,0 +1,11 @@
+//! A task that runs a WASI command, so that the command's observations are folded into a parent's.
+
+use kiln::{
+    Blob, Result, Tree,
+    process::{Command, Output},
+};
+
+#[kiln::task(caps(spawn), grants(read, write, clock), cache, memory = "16 MiB")]
+async fn run_command(tool: Blob, steps: Vec<String>, input: Blob, sources: Tree) -> Result<Output> {
+    Command::new(tool).arg0("tool").args(steps).stdin(input).mount("/src", sources).output().await
+}

@@ -1,0 +1,116 @@
+//! Tasks that use files, and run commands.
+
+mod script;
+
+use std::io::Write;
+
+use anyhow::Context;
+use futures::future::try_join_all;
+use kiln::{Blob, Result, Tree, process::Command};
+
+/// Runs the steps with `sources` at `/src`, and gives that folder as they left it.
+#[kiln::task(caps(read, write, log, clock))]
+async fn script(sources: Tree, steps: Vec<String>) -> Result<Tree> {
+    kiln::fs::mount_at("/src", &sources)?;
+    steps.iter().for_each(|step| script::run(step));
+    kiln::fs::store_folder("/src")
+}
+
+#[kiln::task]
+async fn script_without_caps(steps: Vec<String>) {
+    steps.iter().for_each(|step| script::run(step));
+}
+
+/// Copies a file of the tree through a temporary one, and adds its own name to it.
+#[kiln::task(caps(read, write))]
+async fn sign(sources: Tree, name: String) -> anyhow::Result<Blob> {
+    let path = kiln::fs::mount(&sources)?.join(&name);
+    let mut copy = tempfile::NamedTempFile::new()?;
+    write!(copy, "{} {name}", std::fs::read_to_string(path).context("no such source")?)?;
+    Ok(kiln::fs::store_file(copy.path())?)
+}
+
+#[kiln::task]
+async fn parse(text: String) -> Result<u32> {
+    Ok(text.parse().context("not a number")?)
+}
+
+/// Runs the tool once for each script, and gives what each printed and the tree that it wrote.
+#[kiln::task(caps(spawn, read, write))]
+async fn run_all(
+    tool: Blob,
+    sources: Tree,
+    scripts: Vec<Vec<String>>,
+) -> Result<Vec<(String, Tree)>> {
+    let input = Blob::from_bytes(b"input")?;
+    let run = async |steps| {
+        let mut command = Command::new(tool);
+        command.arg0("tool").args(steps).env("KEY", "value").stdin(input);
+        let output = command.mount("/src", sources).mount("/etc/input", input).output().await?;
+        let output = output.exit_ok().await?;
+        Ok((String::from_utf8(output.stdout.bytes().await?)?, output.files))
+    };
+    try_join_all(scripts.iter().map(run)).await
+}
+
+/// Asks for eight random bytes at `address`, and says that these are the bounds of its memory.
+#[cfg(target_family = "wasm")]
+#[kiln::task]
+async fn lend(bounds: [u32; 4], address: u64) -> u32 {
+    const RANDOM_GET: u32 = 41;
+    #[link(wasm_import_module = "kiln:task/host@0.2.0")]
+    unsafe extern "C" {
+        #[rustfmt::skip]
+        fn wasi(
+            function: u32,
+            a: u64,
+            b: u64,
+            c: u64,
+            d: u64,
+            e: u64,
+            f: u64,
+            g: u64,
+            h: u64,
+            i: u64,
+            first: u32,
+            first_len: u32,
+            last: u32,
+            last_len: u32,
+        ) -> u32;
+    }
+    let [first, first_len, last, last_len] = bounds;
+    // SAFETY: the tests lend only a part of the stack that is never reached.
+    unsafe { wasi(RANDOM_GET, address, 8, 0, 0, 0, 0, 0, 0, 0, first, first_len, last, last_len) }
+}
+
+#[cfg(test)]
+#[kiln::task(name = "tool", caps(read, write))]
+async fn stand_in(
+    args: Vec<String>,
+    _env: Vec<String>,
+    stdin: Option<Blob>,
+    mounts: Vec<(String, kiln::process::Mount)>,
+) -> Result<kiln::process::Output> {
+    let (_, kiln::process::Mount::Folder(files)) = mounts[0] else { kiln::bail!("not a tree") };
+    let (stdout, stderr) = (Blob::from_bytes(args[0].as_bytes())?, stdin.unwrap());
+    Ok(kiln::process::Output { status: 0.into(), stdout, stderr, files })
+}
+
+#[cfg(test)]
+#[kiln::test]
+async fn a_task_can_stand_in_for_a_command() -> Result<()> {
+    let tool = Blob::from_bytes(b"")?;
+    let sources = Tree::from_paths([("a", tool)])?;
+    assert_eq!(run_all(tool, sources, vec![vec!["hi".into()]]).await?, [("hi".into(), sources)]);
+    Ok(())
+}
+
+#[cfg(test)]
+#[kiln::test]
+async fn mounting_and_storing_work_natively_too() -> Result<()> {
+    let sources = Tree::from_paths([("in/a.txt", Blob::from_bytes(b"hello")?)])?;
+    assert_eq!(sign(sources, "in/a.txt".into()).await?.bytes().await?, b"hello in/a.txt");
+    assert_eq!(kiln::fs::store_folder(kiln::fs::mount(&sources)?)?, sources);
+    assert!(kiln::fs::mount_at("/src", &sources).is_err());
+    Ok(())
+}

@@ -1,0 +1,88 @@
+//! Results that refer to what other tasks wrote.
+
+use futures::future::try_join_all;
+use kiln::{Blob, Result, Tree, time};
+
+/// Bytes that neither compress nor repeat.
+#[kiln::task(caps(write))]
+pub async fn write_noise(seed: u64, len_bytes: usize) -> Result<Blob> {
+    let mut state = seed.wrapping_mul(0x9e37_79b9_7f4a_7c15) | 1;
+    let words = std::iter::repeat_with(|| {
+        state ^= state << 13;
+        state ^= state >> 7;
+        state ^= state << 17;
+        state.to_le_bytes()
+    });
+    Blob::from_bytes(&words.take(len_bytes / 8).collect::<Vec<_>>().concat())
+}
+
+/// Logs and publishes, and gives 1.6 MB that differ on each run unless it `is_repeatable`.
+#[kiln::task(caps(write, clock, log, publish))]
+async fn make_part(is_repeatable: bool) -> Result<Blob> {
+    let now = time::monotonic().as_nanos() as u64;
+    kiln::log!("making the part");
+    kiln::publish(&format!("made-at-{now}"), &Blob::from_bytes(b"")?)?;
+    let mut writer = kiln::BlobWriter::new()?;
+    let numbers = (0..200_000).map(|at| if is_repeatable { at } else { at + now });
+    std::io::Write::write_all(
+        &mut writer,
+        &numbers.flat_map(u64::to_le_bytes).collect::<Vec<_>>(),
+    )?;
+    writer.finish()
+}
+
+/// Gives a tree of its own, with a child's blob in it at `part`.
+#[kiln::task(caps(spawn, write), grants(clock, log, publish))]
+async fn wrap_part(is_repeatable: bool) -> Result<Tree> {
+    Tree::from_paths([("part", make_part(is_repeatable).await?)])
+}
+
+/// Stands still until a node labelled `gate` runs a task.
+async fn pass_gate() -> Result<()> {
+    kiln::spawn(crate::nothing().label("gate")).await
+}
+
+/// Has a child make a blob, passes the gate, and gives the blob in a tree, at `part`.
+#[kiln::task(caps(spawn, write), grants(clock, log, publish))]
+async fn relay_part(is_repeatable: bool) -> Result<Tree> {
+    let part = make_part(is_repeatable).await?;
+    pass_gate().await?;
+    Tree::from_paths([("part", part)])
+}
+
+/// Has a child wrap a grandchild's blob, passes the gate, and reads the blob. Gives its length.
+#[kiln::task(caps(spawn, read), grants(write, clock, log, publish))]
+async fn read_wrapped_part() -> Result<usize> {
+    let tree = wrap_part(true).await?;
+    pass_gate().await?;
+    Ok(tree.file("part").await?.bytes().await?.len())
+}
+
+/// Passes the gate, and gives its argument back.
+#[kiln::task(caps(spawn))]
+async fn relay_argument(blob: Blob) -> Result<Blob> {
+    pass_gate().await.map(|()| blob)
+}
+
+/// A tree of `count` children's blobs.
+#[kiln::task(caps(spawn, write))]
+async fn gather_noise(seed: u64, count: u64) -> Result<Tree> {
+    let children = (0..count).map(|at| kiln::spawn(write_noise(seed + at, 8_000)));
+    let blobs = try_join_all(children).await?.into_iter().enumerate();
+    Tree::from_paths(blobs.map(|(at, blob)| (at.to_string(), blob)))
+}
+
+/// Has four children gather blobs, leaves them at risk for a second, and reads them all. Gives
+/// their total length.
+#[kiln::task(caps(spawn, read, clock), grants(write))]
+async fn read_gathered(seed: u64, count: u64) -> Result<usize> {
+    let children = (0..4).map(|at| kiln::spawn(gather_noise(seed + at * count, count)));
+    let (trees, mut len_bytes) = (try_join_all(children).await?, 0);
+    time::timer(std::time::Duration::from_secs(1)).await;
+    for tree in trees {
+        for blob in tree.files().await? {
+            len_bytes += blob.bytes().await?.len();
+        }
+    }
+    Ok(len_bytes)
+}

@@ -1,0 +1,78 @@
+//! Tasks for tests: one for each host call, and one for each way of misbehaving.
+
+mod borrowing;
+mod clocks;
+mod data;
+mod embedded;
+mod greedy;
+mod hostile;
+mod interpret;
+mod memory;
+mod nesting;
+mod order;
+mod program;
+mod raw;
+mod refusals;
+mod reuse;
+mod rules;
+mod taint;
+mod watching;
+
+use kiln::Result;
+use serde::{Deserialize, Serialize};
+
+#[kiln::task]
+async fn nothing() {}
+
+#[kiln::task]
+async fn add(a: u64, b: u64) -> u64 {
+    a + b
+}
+
+#[kiln::task]
+async fn echo(text: String) -> String {
+    text
+}
+
+#[derive(Serialize, Deserialize)]
+struct Point {
+    x: i32,
+    y: i32,
+}
+
+#[kiln::task]
+async fn flip(Point { x, y }: Point) -> Point {
+    Point { x: y, y: x }
+}
+
+/// `?` on an ordinary error.
+#[kiln::task]
+async fn parse(text: String) -> Result<i64> {
+    Ok(text.parse()?)
+}
+
+#[kiln::task]
+async fn fail(message: String) -> Result<()> {
+    kiln::bail!("{message}")
+}
+
+#[kiln::task(caps(log))]
+async fn say(lines: Vec<String>) {
+    lines.iter().for_each(|line| kiln::log!("{line}"));
+}
+
+/// The result of [`nan_bits`] on a node with `label`.
+#[kiln::task(caps(spawn), cache)]
+async fn nan_bits_on(label: String) -> kiln::Result<u32> {
+    nan_bits(0.0).label(&label).await
+}
+
+/// The bits of a NaN that the processor made.
+#[kiln::task(cache)]
+async fn nan_bits(zero: f32) -> u32 {
+    (zero / std::hint::black_box(zero)).to_bits()
+}
+
+/// Declares every setting.
+#[kiln::task(name = "declared", caps(read), grants(log), cache, retries = 2, memory = "64 MiB")]
+async fn declared_elsewhere(_sizes: Vec<(u32, String)>) {}

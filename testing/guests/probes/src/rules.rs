@@ -1,0 +1,172 @@
+//! Rules that a cluster and the native stand-in must both keep. The same task runs on each.
+
+use std::{io::Write, time::Duration};
+
+use futures::future::{Either, select, try_join_all};
+use kiln::{Blob, BlobWriter, Call, Content, ErrorKind, Result, Task, Tree};
+
+use crate::{add, echo, fail};
+
+const FOREVER: Duration = Duration::from_secs(3000);
+
+#[kiln::task(caps(spawn, read, write, publish, log, clock))]
+async fn rules() -> Result<()> {
+    failures().await;
+    capabilities().await?;
+    joins_and_cancels().await?;
+    objects().await
+}
+
+async fn kind_of<T>(task: impl IntoFuture<Output = Result<T>>) -> Option<ErrorKind> {
+    task.await.err().map(|error| error.kind())
+}
+
+#[kiln::task(caps(log, write), logs = "100 B", writes = "100 B")]
+async fn rule_breaker(way: String) -> String {
+    match way.as_str() {
+        "panic" => panic!("on purpose"),
+        "log" => kiln::log!("{:85}", ""),
+        "write" => _ = kiln::Blob::from_bytes(&[0; 101]),
+        "hang" => std::future::pending().await,
+        "result" => return "x".repeat(65_534),
+        _ => kiln::log!("{:84}", ""),
+    }
+    "x".repeat(65_533)
+}
+
+async fn failures() {
+    for (way, kind) in [
+        ("panic", Some(ErrorKind::Panic)),
+        ("log", Some(ErrorKind::LogLimit)),
+        ("write", Some(ErrorKind::WriteLimit)),
+        ("hang", Some(ErrorKind::Misuse)),
+        ("result", Some(ErrorKind::Misuse)),
+        ("just within the limits", None),
+    ] {
+        assert_eq!(kind_of(rule_breaker(way.into())).await, kind, "{way}");
+    }
+    assert_eq!(kind_of(rule_breaker("write".into()).write_bytes(101)).await, None);
+    assert_eq!(fail("no".into()).retries(1).await.unwrap_err().to_string(), "`fail`: no");
+    assert_eq!(kind_of(echo("x".repeat(65_533))).await, Some(ErrorKind::OversizedArguments));
+    let missing = Call::<()>::named("missing", &[(); 0]);
+    assert_eq!(kind_of(missing).await, Some(ErrorKind::UnknownEntrypoint));
+    assert_eq!(kind_of(Call::<u64>::named("add", &("one", 2))).await, Some(ErrorKind::Error));
+    assert_eq!(kind_of(rules().cache(true)).await, Some(ErrorKind::CachedPublisher));
+}
+
+/// Granting a capability is not having it.
+#[kiln::task(grants(spawn, read, write, publish, log, clock))]
+async fn overreach(cap: String, blob: Blob, task: Task<u64>) -> Result<()> {
+    match cap.as_str() {
+        "spawn" => _ = add(1, 2).await?,
+        "join" => _ = task.await?,
+        "read" => _ = blob.bytes().await?,
+        "write" => _ = Blob::from_bytes(b"")?,
+        "publish" => kiln::publish("name", &blob)?,
+        "log" => kiln::log!("line"),
+        "clock" => _ = kiln::time::monotonic(),
+        _ => {}
+    }
+    Ok(())
+}
+
+#[kiln::task(caps(spawn))]
+async fn overgrant() -> bool {
+    kind_of(rule_breaker(String::new())).await == Some(ErrorKind::MissingCapability)
+}
+
+async fn capabilities() -> Result<()> {
+    let (blob, task) = (Blob::from_bytes(b"bytes")?, kiln::spawn(add(1, 2)));
+    for cap in ["spawn", "join", "read", "write", "publish", "log", "clock"] {
+        let error = overreach(cap.into(), blob, task.clone()).await.unwrap_err();
+        assert_eq!(error.kind(), ErrorKind::Denied, "{error}");
+        assert!(error.to_string().contains(&format!("needs the `{cap}` capability")), "{error}");
+    }
+    assert!(overgrant().await?);
+    overreach("none".into(), blob, task).await
+}
+
+#[kiln::task(caps(clock))]
+async fn dawdle() -> u64 {
+    kiln::time::timer(FOREVER).await;
+    0
+}
+
+#[kiln::task(caps(spawn))]
+async fn successor(task: Task<u64>, cancels: bool) -> Result<u64> {
+    if cancels {
+        task.cancel();
+    }
+    Ok(task.await? + 1)
+}
+
+#[kiln::task(caps(spawn, clock), children = 1)]
+async fn crowd() -> bool {
+    let _first = kiln::spawn(dawdle());
+    kind_of(add(1, 2)).await == Some(ErrorKind::TooManyChildren)
+}
+
+async fn joins_and_cancels() -> Result<()> {
+    // More waiting tasks than there are slots.
+    let last = (0..100).fold(kiln::spawn(add(0, 0)), |task, _| kiln::spawn(successor(task, false)));
+    assert_eq!(last.await?, 100);
+    let sums = try_join_all((0..100).map(|n| kiln::spawn(add(n, n)))).await?;
+    assert!(sums.into_iter().eq((0..200).step_by(2)));
+    assert!(crowd().await?);
+
+    let slow = kiln::spawn(dawdle());
+    let race = select(slow.clone(), kiln::time::timer(Duration::from_millis(20))).await;
+    assert!(matches!(race, Either::Right(_)));
+    assert_eq!(kind_of(successor(slow.clone(), true)).await, Some(ErrorKind::Misuse));
+    slow.cancel();
+    assert_eq!(kind_of(slow).await, Some(ErrorKind::Cancelled));
+    Ok(())
+}
+
+async fn objects() -> Result<()> {
+    let bytes: Vec<_> = (0..1_000_000u32).map(|n| (n % 251) as u8).collect();
+    let mut writer = BlobWriter::new()?;
+    bytes.chunks(999).try_for_each(|piece| writer.write_all(piece))?;
+    let blob = writer.finish()?;
+    assert_eq!(blob, Blob::from_bytes(&bytes)?);
+    assert_eq!(blob.read(999_990..2_000_000).await?, bytes[999_990..]);
+    let writers: Vec<_> = (0..17).map(|_| BlobWriter::new()).collect();
+    assert_eq!(writers.into_iter().flatten().count(), 16);
+
+    let paths = [("b/c", blob.into()), ("a", Content::Symlink("b".into())), ("b/a", blob.into())];
+    let tree = Tree::from_paths(paths)?;
+    let names: Vec<_> = tree.walk().await?.into_iter().map(|entry| entry.name).collect();
+    assert_eq!(names, ["a", "b", "b/a", "b/c"]);
+    assert_eq!(tree.size_bytes(), 2_000_000);
+    assert_eq!(tree.folder("b").await?, Tree::from_paths([("a", blob), ("c", blob)])?);
+    assert_eq!(tree.file("b/c").await?, blob);
+    assert_eq!((tree.get("a/c").await?, tree.get("b/c/d").await?), (None, None));
+    assert!(tree.get("b/../a").await.is_err());
+    assert!(Tree::from_paths([("..", blob)]).is_err());
+    assert!(Tree::from_paths([("a", blob), ("a/b", blob)]).is_err());
+    kiln::publish("once", &tree)?;
+    assert!(kiln::publish("once", &blob).is_err() && kiln::publish("/a", &blob).is_err());
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use kiln::testing::{attempts, published};
+
+    use super::*;
+
+    #[kiln::test]
+    async fn the_stand_in_keeps_the_rules_that_a_cluster_does() -> Result<()> {
+        rules().await?;
+        assert_eq!(attempts("fail"), 2);
+        assert_eq!(published().into_keys().collect::<Vec<_>>(), ["once"]);
+        Ok(())
+    }
+
+    #[kiln::test]
+    async fn twenty_thousand_equal_cached_tasks_run_once() -> Result<()> {
+        try_join_all((0..20_000).map(|_| kiln::spawn(add(1, 2).cache(true)))).await?;
+        assert_eq!(attempts("add"), 1);
+        Ok(())
+    }
+}

@@ -1,0 +1,10 @@
+//! The paths of the modules that are built from `testing/guests`.
+//!
+//! Each test is a process of its own. If each built its guests, all would queue for Cargo's lock.
+
+/// A task for each host call, and one for each way of misbehaving.
+pub const PROBES: &str = concat!(env!("OUT_DIR"), "/probes.wasm");
+/// A WASI command that makes the file calls that its arguments name.
+pub const FILES_TOOL: &str = concat!(env!("OUT_DIR"), "/tool.wasm");
+/// The same code as a task, and a task that runs commands.
+pub const FILES_TASKS: &str = concat!(env!("OUT_DIR"), "/files.wasm");

@@ -1,0 +1,94 @@
+//! Runs the real consensus, ledger, shard, worker and net code on simulated time, under faults,
+//! and checks the promises. A seed decides everything, so a failure can be replayed.
+//!
+//! - `machine` is what is faked beneath that code: processes, their clocks, and the network.
+//! - `node` wires a node as the real binary does, with `workload`'s guests in place of WebAssembly.
+//! - `cluster` runs the nodes, and `faults` harms them.
+//! - `history` is what clients and guests saw, and `check` holds it against the promises.
+
+mod backlog;
+mod check;
+mod cluster;
+mod faults;
+mod history;
+mod machine;
+mod node;
+mod seeds;
+mod tap;
+mod workload;
+
+use std::time::Duration;
+
+use rand::{Rng as _, SeedableRng};
+
+use crate::{backlog::Backlog, cluster::SimCluster, faults::Faults, workload::client};
+pub use crate::{
+    history::EventCounts,
+    machine::process::now,
+    seeds::{SeedFailure, run_seeds},
+};
+
+type Rng = rand::rngs::SmallRng;
+
+const FAULTS_LAST: Duration = Duration::from_secs(30);
+/// How long a healthy cluster has for anything that it must do. Time in which a guest is at work is
+/// not counted, since a small cluster can come out of its faults with a long backlog.
+const WAIT_LIMIT: Duration = Duration::from_secs(15);
+/// Like [`WAIT_LIMIT`], but counting all time.
+const TOTAL_WAIT_LIMIT: Duration = Duration::from_secs(90);
+/// Replaces [`TOTAL_WAIT_LIMIT`] while the cluster works off its backlog.
+const BACKLOG_WAIT_LIMIT: Duration = Duration::from_secs(400);
+
+/// A run in which every promise held.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Passed {
+    /// A hash of every byte that crossed the network, and of when it did.
+    pub digest: u64,
+    /// How much happened.
+    pub totals: EventCounts,
+}
+
+/// Runs one seed, and says which promise broke if one did. A panic in a node unwinds through this.
+pub fn run(seed: u64) -> Result<Passed, String> {
+    let mut rng = Rng::seed_from_u64(seed);
+    let mut cluster = SimCluster::new(rng.random());
+    cluster.run_client("the cluster is bootstrapped", client::bootstrap)?;
+
+    let calm_at = cluster.now() + FAULTS_LAST;
+    let seed = rng.random();
+    let jobs = cluster.start_client(move |client| client.run_jobs(seed, calm_at));
+    let mut faults = Faults::new(rng.random(), calm_at);
+    while cluster.now() < calm_at {
+        faults.inject_due(&mut cluster);
+        cluster.step();
+    }
+    cluster.heal();
+    if let Some(vanished) = faults.vanished() {
+        let rest = cluster.nodes.iter().filter(|node| node.machine != vanished);
+        let rest = rest.map(node::SimNode::address).collect();
+        cluster.run_client("an operator forces recovery", move |client| {
+            client.force_recover_all(rest)
+        })?;
+    }
+    let (mut backlog, counting) = (Backlog::default(), cluster.start_client(client::count_waiting));
+    cluster.run_within(BACKLOG_WAIT_LIMIT, "promise 5: every job finishes", |cluster| {
+        backlog.sample(cluster);
+        jobs.is_finished()
+    })?;
+    counting.abort();
+    backlog.check()?;
+    cluster.run_until("every shard returns to full strength", SimCluster::is_healthy)?;
+    // Long enough for the last cancel's deadline for reachable nodes.
+    let quiet_at = cluster.now() + Duration::from_secs(3);
+    cluster.run_until("every guest stops", |it| it.now() > quiet_at && it.history.all_ended())?;
+
+    cluster.lose_power(Duration::ZERO);
+    if cluster.shape.replica_count == 4 {
+        cluster.power_off(rng.random_range(0..cluster.nodes.len()), 2 * TOTAL_WAIT_LIMIT);
+    }
+    cluster.run_client("the cluster recovers from power loss", client::SimClient::audit)?;
+    let mut record = cluster.history.lock();
+    let mut totals = check::all(&record)?;
+    totals.merge(record.take_totals());
+    Ok(Passed { digest: cluster.network.digest(), totals })
+}

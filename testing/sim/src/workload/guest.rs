@@ -1,0 +1,244 @@
+//! Guests that spawn, join, cancel, publish, sleep and fail. Each attempt's output is its own id,
+//! and some of what it spawns and cancels is its own choice, so a zombie's work would show.
+
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+
+use kiln_protocol::events::{AttemptReport, Spawn};
+use kiln_types::{
+    ChildIds, Failure, FailureKind, NodeInfo, NodeRef, Outcome, Payload, Publication, Receipt,
+    TaskId,
+};
+use kiln_worker::{Attempt, Runner, Stopped};
+use rand::{Rng as _, SeedableRng, seq::IndexedRandom};
+use tokio::sync::watch;
+
+use super::{Plan, object_holding, spec};
+use crate::{
+    Rng,
+    history::{AttemptRun, History, JoinRecord},
+    machine::network::Machine,
+    now,
+};
+
+#[derive(Clone)]
+pub(crate) struct SimRunner {
+    pub machine: Machine,
+    pub node: NodeRef,
+    pub partners: watch::Receiver<Vec<NodeInfo>>,
+    pub history: History,
+}
+
+impl Runner for SimRunner {
+    fn run(&self, attempt: Attempt) {
+        let plan = Plan::of(&attempt.spec().args);
+        let per_attempt_rng = Rng::seed_from_u64(plan.seed ^ u64::from(attempt.id().number) << 32);
+        let (host, attempt) = (self.clone(), Arc::new(attempt));
+        let per_task_rng = Rng::seed_from_u64(plan.seed);
+        let (child_ids, open) = (attempt.child_ids(), BTreeSet::new());
+        self.history.lock().received.insert(attempt.id());
+        self.history.lock().present.insert(attempt.id(), self.machine);
+        let mut guest = SimGuest {
+            host,
+            attempt: attempt.clone(),
+            child_ids,
+            plan,
+            per_task_rng,
+            per_attempt_rng,
+            open,
+        };
+        tokio::spawn(async move {
+            tokio::select! {
+                biased;
+                _ = attempt.stopped() => {}
+                _ = guest.run() => {}
+            }
+        });
+    }
+}
+
+struct SimGuest {
+    host: SimRunner,
+    attempt: Arc<Attempt>,
+    child_ids: ChildIds,
+    plan: Plan,
+    /// Makes the choices that are the same in every attempt of the task.
+    per_task_rng: Rng,
+    /// Makes the choices that differ from one attempt to the next.
+    per_attempt_rng: Rng,
+    /// The tasks that it has not seen end.
+    open: BTreeSet<TaskId>,
+}
+
+impl Drop for SimGuest {
+    fn drop(&mut self) {
+        self.host.history.lock().present.remove(&self.attempt.id());
+        self.host.history.lock().working.remove(&self.attempt.id());
+        self.note(|run| run.ended = Some(now()));
+    }
+}
+
+impl SimGuest {
+    async fn run(&mut self) -> Result<(), Stopped> {
+        // Fetching the module and the inputs can take long enough for a permit to lapse.
+        let setup = self.some_time(0.2);
+        self.attempt.without_slot(self.at_work(tokio::time::sleep(setup))).await?;
+        let more = self.time_lost();
+        self.attempt.without_slot(self.at_work(tokio::time::sleep(more))).await?;
+        self.start().await?;
+        for &sibling in &self.attempt.spec().args.tasks {
+            self.attempt.watch(sibling);
+            self.open.insert(sibling);
+        }
+        let waves = if self.plan.height > 0 { self.per_task_rng.random_range(1..=2) } else { 0 };
+        for _ in 0..waves {
+            self.wave().await?;
+        }
+        if waves == 0 {
+            self.join(0).await?;
+        }
+        // A long replacement gives the attempt that it replaced time to come back.
+        let work = self.some_time(if self.attempt.id().number > 1 { 0.6 } else { 0.2 });
+        self.at_work(self.attempt.sleep(work)).await?;
+        let more = self.time_lost();
+        self.at_work(self.attempt.sleep(more)).await?;
+        self.compute().await?;
+        self.finish();
+        Ok(())
+    }
+
+    /// Mostly short. With chance `long`, enough to outlast a lease.
+    fn some_time(&mut self, long: f64) -> Duration {
+        let most_ms = match self.per_attempt_rng.random::<f64>() / long {
+            ..0.15 => 14_000,
+            ..1.0 => 3_000,
+            _ => 300,
+        };
+        Duration::from_millis(self.per_attempt_rng.random_range(0..most_ms))
+    }
+
+    /// A guest on a faulty node often takes longer, and so is still there when it matters.
+    fn time_lost(&mut self) -> Duration {
+        let is_faulty = self.host.history.lock().is_faulty(self.host.machine);
+        let most_ms = [0, 4_000, 7_000, 20_000][self.per_attempt_rng.random_range(0..4)];
+        Duration::from_millis(self.per_attempt_rng.random_range(0..=most_ms) * u64::from(is_faulty))
+    }
+
+    async fn start(&mut self) -> Result<(), Stopped> {
+        let started = self.attempt.start().await?;
+        let (id, history) = (self.attempt.id(), &self.host.history);
+        tracing::debug!(%id, "started");
+        let (machine, spawned) = (self.host.machine, Vec::new());
+        let run =
+            AttemptRun { machine, started, active: started, ended: None, spawned, finished: None };
+        if history.lock().runs.insert(id, run).is_some() {
+            history.report_violation(format!("promise 2: {id} started twice"));
+        }
+        history.count(if id.number == 1 { "first attempts" } else { "later attempts" });
+        Ok(())
+    }
+
+    async fn at_work<T>(&self, work: impl Future<Output = T>) -> T {
+        self.host.history.lock().working.insert(self.attempt.id());
+        let value = work.await;
+        self.host.history.lock().working.remove(&self.attempt.id());
+        value
+    }
+
+    async fn compute(&self) -> Result<(), Stopped> {
+        self.attempt.checkpoint().await?;
+        self.note(|run| run.active = now());
+        Ok(())
+    }
+
+    async fn wave(&mut self) -> Result<(), Stopped> {
+        let mut children = Vec::new();
+        let mut seed = self.per_task_rng.random();
+        for _ in 0..self.per_task_rng.random_range(1..=3) {
+            let sibling = children.last().copied().filter(|_| self.per_task_rng.random_bool(0.15));
+            children.push(self.spawn(self.below(seed), sibling).await?);
+            // Some children have the same spec as the last.
+            seed =
+                if self.per_task_rng.random_bool(0.2) { seed } else { self.per_task_rng.random() };
+        }
+        if self.per_attempt_rng.random_bool(0.2) {
+            let seed = self.per_attempt_rng.random();
+            children.push(self.spawn(self.below(seed), None).await?);
+        }
+        if self.per_task_rng.random_bool(0.3) {
+            children.push(self.spawn(Plan::common(seed), None).await?);
+        }
+        if self.per_attempt_rng.random_bool(0.2) {
+            let patience = self.some_time(0.3);
+            self.collect(Some(patience)).await?;
+            let child = *children.choose(&mut self.per_attempt_rng).expect("a wave has a child");
+            let acknowledged = self.host.history.cancelling(child, Some(self.attempt.id()));
+            self.attempt.cancel(child).await?;
+            acknowledged();
+        }
+        // Now and then a child is left running.
+        let left = usize::from(self.per_attempt_rng.random_bool(0.15));
+        self.join(left).await
+    }
+
+    fn below(&self, seed: u64) -> Plan {
+        Plan { seed, height: self.plan.height - 1 }
+    }
+
+    async fn spawn(&mut self, plan: Plan, sibling: Option<TaskId>) -> Result<TaskId, Stopped> {
+        self.compute().await?;
+        let spec = spec(plan.args(sibling));
+        let hash = spec.hash();
+        self.attempt.await_room_to_spawn().await?;
+        let child = self.child_ids.next(hash);
+        self.attempt.spawn(Spawn::of(child, spec.into()))?;
+        self.host.history.lock().parents.insert(child, self.attempt.id().task);
+        if plan.is_common() {
+            self.host.history.lock().cached.insert(child, hash);
+        }
+        self.note(|run| run.spawned.push((child, hash)));
+        self.open.insert(child);
+        Ok(child)
+    }
+
+    async fn join(&mut self, left: usize) -> Result<(), Stopped> {
+        while self.open.len() > left {
+            self.collect(None).await?;
+        }
+        Ok(())
+    }
+
+    async fn collect(&mut self, limit: Option<Duration>) -> Result<(), Stopped> {
+        for (task, outcome) in self.attempt.wait(limit).await? {
+            let by = Some(self.attempt.id());
+            self.host.history.lock().joins.push(JoinRecord { task, outcome, by, published: None });
+            self.open.remove(&task);
+        }
+        self.compute().await
+    }
+
+    fn finish(&mut self) {
+        let id = self.attempt.id();
+        tracing::debug!(%id, "finished");
+        let outcome = match self.per_attempt_rng.random_bool(0.1) {
+            true => Failure::new(FailureKind::Error, id.to_string()).into(),
+            false => Outcome::Succeeded(Arc::new(Payload {
+                value: id.to_string().into(),
+                ..Payload::default()
+            })),
+        };
+        self.note(|run| run.finished = Some(outcome.clone()));
+        let object = object_holding(id.to_string());
+        let publication = Publication { name: id.task.to_string(), object };
+        let published = if self.plan.is_common() { Vec::new() } else { vec![publication] };
+        let partner = self.host.partners.borrow().first().map(|partner| partner.node);
+        let receipt = partner.map(|partner| Receipt { holders: vec![self.host.node, partner] });
+        let receipts =
+            receipt.filter(|_| self.per_attempt_rng.random_bool(0.2)).into_iter().collect();
+        self.attempt.done_computing();
+        self.attempt.finish(AttemptReport { published, receipts, ..outcome.into() });
+    }
+
+    fn note(&self, change: impl FnOnce(&mut AttemptRun)) {
+        self.host.history.lock().runs.get_mut(&self.attempt.id()).map(change);
+    }
+}

@@ -1,0 +1,121 @@
+//! Finds the tools that the checks need, or installs them.
+//!
+//! All but the browser go under `target/`, at the versions named here.
+
+use std::{
+    env,
+    io::{self, IsTerminal},
+    path::PathBuf,
+    process::{Command, Stdio},
+};
+
+use crate::{Result, cargo, python, root, step::run_aside};
+
+/// The Rust release that formats, lints and tests Kiln. `rust-version` in Cargo.toml is the oldest
+/// that builds it.
+///
+/// A `rust-toolchain.toml` would make rustup download this release even where the same compiler is
+/// installed as `stable`, which fails on a machine that cannot reach rustup's server.
+const RUST: &str = "1.95.0";
+const NEXTEST: &str = "0.9.143";
+const DENY: &str = "0.22.3";
+const RUFF: &str = "0.17.5";
+
+/// Fails unless this is the pinned compiler, since another has other lints.
+pub fn require_pinned_rust() -> Result {
+    let output = Command::new("rustc").current_dir(root()).arg("--version").output();
+    let version = output.map_err(|error| format!("rustc: {error}"))?.stdout;
+    let version = String::from_utf8_lossy(&version);
+    if version.split(' ').nth(1) == Some(RUST) {
+        return Ok(());
+    }
+    let version = version.trim();
+    Err(format!("Kiln is checked with Rust {RUST}, not {version}; run `cargo +{RUST} xtask test`"))
+}
+
+/// Cargo finds its subcommands on this path.
+pub fn search_path() -> std::ffi::OsString {
+    let inherited = env::var_os("PATH").unwrap_or_default();
+    let folders = [folder().join("bin")].into_iter().chain(env::split_paths(&inherited));
+    env::join_paths(folders).unwrap_or(inherited)
+}
+
+pub fn set_up_nextest() -> Result {
+    set_up_subcommand("nextest", NEXTEST)
+}
+
+pub fn set_up_deny() -> Result {
+    set_up_subcommand("deny", DENY)
+}
+
+fn set_up_subcommand(name: &str, version: &str) -> Result {
+    if succeeds(&mut cargo(&format!("{name} --version"))) {
+        return Ok(());
+    }
+    let mut install = cargo(&format!("install --quiet --locked --debug cargo-{name}@{version}"));
+    // The tool runs for a second, so the fastest build is the best.
+    run_aside(install.arg("--root").arg(folder()).env("CARGO_PROFILE_DEV_DEBUG", "0"))
+}
+
+/// Gives the command that runs the Python lint.
+pub fn ruff() -> std::result::Result<Command, String> {
+    let folder = folder().join(format!("ruff-{RUFF}"));
+    let program = folder.join("bin/ruff");
+    if !program.exists() {
+        let install = ["-m", "pip", "install", "--quiet", &format!("ruff=={RUFF}"), "--target"];
+        run_aside(python().args(install).arg(folder))?;
+    }
+    let mut command = Command::new(program);
+    command.current_dir(root());
+    Ok(command)
+}
+
+/// Installs what `bench/check.py` imports under `target/`, unless Python has it already.
+pub fn set_up_python() -> Result {
+    let check = python().args(["-c", "import blake3"]).stderr(Stdio::null()).status();
+    if check.map_err(|error| format!("python3: {error}; install Python 3.9 or later"))?.success() {
+        return Ok(());
+    }
+    run_aside(
+        python()
+            .args(["-m", "pip", "install", "--quiet", "--upgrade", "--target=target/python"])
+            .arg("--requirement=bench/requirements.txt"),
+    )
+    .map_err(|error| format!("{error}; install pip, or Python's blake3 package"))
+}
+
+/// The web page is tested in Chromium. If it is missing, this says that it will be installed, and
+/// asks first if somebody is there to answer. Gives the command that installs it.
+pub fn plan_browser() -> std::result::Result<Option<Command>, String> {
+    const ADVICE: &str = "install Chromium, or name such a browser in KILN_BROWSER";
+    const INSTALL: &str =
+        "apt-get update -qq && apt-get install -qq -y --no-install-recommends chromium";
+    let browser = env::var_os("KILN_BROWSER").unwrap_or("chromium".into());
+    if succeeds(Command::new(browser).arg("--version")) {
+        return Ok(None);
+    }
+    eprintln!(
+        "xtask: the web page's tests need a browser, so a SYSTEM PACKAGE will be installed, which \
+         only root can do:\n    {INSTALL}\nTo avoid that, {ADVICE}."
+    );
+    if io::stdin().is_terminal() && !user_agrees() {
+        return Err(format!("nothing was installed; {ADVICE}"));
+    }
+    let mut install = Command::new("sh");
+    install.args(["-c", INSTALL]).env("DEBIAN_FRONTEND", "noninteractive");
+    Ok(Some(install))
+}
+
+fn user_agrees() -> bool {
+    eprint!("Install it? [y/N] ");
+    let mut answer = String::new();
+    io::stdin().read_line(&mut answer).is_ok() && answer.trim().eq_ignore_ascii_case("y")
+}
+
+fn folder() -> PathBuf {
+    root().join("target/tools")
+}
+
+fn succeeds(command: &mut Command) -> bool {
+    command.output().is_ok_and(|output| output.status.success())
+}
