@@ -75,6 +75,13 @@ struct InFlightFetches {
     unsent: HashMap<(PackId, RecordKind), Vec<(Link, RecordSender)>>,
 }
 
+/// Why a record is wanted.
+#[derive(Clone, Copy)]
+enum Purpose {
+    Read,
+    Prefetch,
+}
+
 impl Records {
     pub fn new(
         cluster: Arc<Cluster>,
@@ -109,14 +116,13 @@ impl Records {
         let (mut records, mut missing) = (Vec::with_capacity(links.len()), Vec::new());
         for (index, link) in links.iter().enumerate() {
             let record = self.get_local(link).await.map(|it| admit(link, it)).transpose()?;
-            let is_coming = || self.flight(link.pack, link.part.hash).is_some() || self.has(link);
-            self.prefetch_counts.note_read(link, || record.is_some() || is_coming());
-            if record.is_none() {
-                missing.push(index);
+            match record {
+                Some(_) => self.prefetch_counts.note_read(link, || true),
+                None => missing.push(index),
             }
             records.push(record.unwrap_or_default());
         }
-        let flights = self.start_fetches(missing.iter().map(|&index| &links[index]));
+        let flights = self.start_fetches(missing.iter().map(|&index| &links[index]), Purpose::Read);
         for (index, flight) in missing.into_iter().zip(flights) {
             let stopping =
                 || FetchFailure::Failed(StoreError::unavailable("this process is stopping"));
@@ -146,7 +152,14 @@ impl Records {
     }
 
     /// Joins the fetch of each record, or queues a new one.
-    fn start_fetches<'a>(self: &Arc<Self>, links: impl Iterator<Item = &'a Link>) -> Vec<InFlight> {
+    ///
+    /// Prefetches and the reads that race with them are counted here, under one lock. So either the
+    /// prefetch is counted before its read, or the read starts the fetch and there is no prefetch.
+    fn start_fetches<'a>(
+        self: &Arc<Self>,
+        links: impl Iterator<Item = &'a Link>,
+        purpose: Purpose,
+    ) -> Vec<InFlight> {
         let InFlightFetches { under_way, unsent } = &mut *self.flights.lock();
         let mut enqueue = |link: &Link| {
             let ((sender, flight), route) = (oneshot::channel(), (link.pack, link.record_kind()));
@@ -157,9 +170,20 @@ impl Records {
             unsent.entry(route).or_insert_with(open).push((*link, sender));
             flight.shared()
         };
-        links
-            .map(|link| under_way.entry(key(link)).or_insert_with(|| enqueue(link)).clone())
-            .collect()
+        let join_or_enqueue = |link: &Link| {
+            // A fetch may have ended since the caller looked. It caches its chunks before it leaves `under_way`.
+            let is_here_or_coming = || {
+                under_way.contains_key(&key(link))
+                    || self.disk().is_some_and(|disk| disk.has(link.pack, &link.part.hash))
+            };
+            match purpose {
+                Purpose::Read => self.prefetch_counts.note_read(link, is_here_or_coming),
+                Purpose::Prefetch if is_here_or_coming() => {}
+                Purpose::Prefetch => self.prefetch_counts.note_fetch(link),
+            }
+            under_way.entry(key(link)).or_insert_with(|| enqueue(link)).clone()
+        };
+        links.map(join_or_enqueue).collect()
     }
 
     /// Sends all the fetches that are queued for one pack, in as few calls as possible.
@@ -284,9 +308,7 @@ impl Records {
     /// Starts to prefetch chunks into the cache.
     pub fn warm(self: &Arc<Self>, links: impl Iterator<Item = Link>) -> Vec<InFlight> {
         let missing: Vec<_> = links.filter(|link| self.has_disk() && !self.has(link)).collect();
-        let unbegun = missing.iter().filter(|it| self.flight(it.pack, it.part.hash).is_none());
-        unbegun.for_each(|link| self.prefetch_counts.note_fetch(link));
-        self.start_fetches(missing.iter())
+        self.start_fetches(missing.iter(), Purpose::Prefetch)
     }
 
     /// The fetch of a chunk, if one is under way.

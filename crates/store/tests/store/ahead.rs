@@ -1,6 +1,9 @@
 //! What is fetched before a task asks for it, and what is not.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use futures::FutureExt;
 use kiln_store::{Durability, MAX_WAITING_HINTS, ReadAhead, Store};
@@ -233,6 +236,24 @@ async fn hints_for_more_than_the_cache_holds_wait_their_turn_and_nothing_is_fetc
     }
     let stats = store.stats();
     assert_eq!((stats.fetched_bytes, stats.unread_bytes), (120 * 200_000, 0));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn files_that_are_read_just_as_they_are_prefetched_are_not_counted_as_unread() {
+    const FILE_COUNT: u64 = 3_000;
+    let (rig, tree) = tree_of(1, FILE_COUNT, 1).await;
+    let store = rig.store(FIRST_READER);
+    let (folder, aheads) = (child(store, &tree, 0).await, [store.read_ahead(), store.read_ahead()]);
+    for file in 0..FILE_COUNT {
+        let blob = child(store, &folder, file).await;
+        assert!(aheads.iter().all(|ahead| ahead.hint(&blob, 0..FILE_BYTES)));
+        // The read begins at every moment around that at which the prefetches do.
+        let read_at = Instant::now() + Duration::from_micros(file % 100);
+        while Instant::now() < read_at {}
+        store.read(&blob, 0..FILE_BYTES).await.unwrap();
+    }
+    assert_eq!(store.stats().unread_bytes, 0);
+    assert!(store.stats().prefetched_bytes > 0);
 }
 
 #[tokio::test]
