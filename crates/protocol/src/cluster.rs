@@ -194,7 +194,7 @@ shard_call!(Gossip, "shard.gossip", Node, (), |this, _| this.to);
 pub struct UserDemand {
     /// The user.
     pub user: Arc<str>,
-    /// Its tasks that have a node.
+    /// How many slots its tasks are using.
     pub running: u64,
     /// Its tasks that want one.
     pub waiting: u64,

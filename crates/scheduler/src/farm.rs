@@ -3,7 +3,6 @@
 use std::{
     cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
-    time::{Duration, Instant},
 };
 
 use kiln_protocol::session::{FairShareRank, NodeLoad};
@@ -13,8 +12,6 @@ use crate::{Needs, WaitingTask};
 
 /// How many nodes are compared to find the best one to preempt on.
 const PREEMPT_CHOICES: usize = 32;
-/// The time constant of [`Farm::mean_queues`].
-const QUEUES_AVERAGED_OVER: Duration = Duration::from_secs(1);
 
 /// The nodes that have a session.
 pub(crate) struct Farm {
@@ -29,11 +26,6 @@ pub(crate) struct Farm {
     restricted: BTreeMap<NodeId, Restriction>,
     slots: u64,
     free_slots: u64,
-    /// The sum of [`FarmNode::queue`].
-    queues: u64,
-    /// A moving average of `queues`, and when it was last brought up to date.
-    mean_queues: f64,
-    averaged_at: Option<Instant>,
     salt: u64,
     last_preempted: NodeId,
 }
@@ -73,11 +65,6 @@ impl FarmNode {
         self.free() + i64::from(self.load.ahead)
     }
 
-    /// The part of its queue that counts as capacity when fair shares are computed.
-    fn queue(&self) -> u64 {
-        self.load.ahead.min(self.info.slots).into()
-    }
-
     fn suits(&self, needs: &Needs) -> bool {
         self.info.suits(&needs.labels, needs.memory_bytes)
     }
@@ -94,9 +81,6 @@ impl Farm {
             restricted: BTreeMap::new(),
             slots: 0,
             free_slots: 0,
-            queues: 0,
-            mean_queues: 0.0,
-            averaged_at: None,
             salt,
             last_preempted: NodeId([0; 8]),
         }
@@ -196,23 +180,6 @@ impl Farm {
 
     pub(crate) fn free_and_total_slots(&self, id: NodeId) -> Option<(usize, usize)> {
         self.nodes.get(&id).map(|node| (node.free().max(0) as usize, node.info.slots as usize))
-    }
-
-    /// The capacity that fair shares divide: slots plus queues. Users' counts include tasks that
-    /// are queued on nodes, so this must too.
-    ///
-    /// Queues count by their average. When long tasks end together, nodes offer queues for just the
-    /// moment in which the next tasks are placed. A user who was entitled to a part of those would
-    /// take it in slots, by preemption, and keep them for as long as the tasks run.
-    pub(crate) fn capacity(&self) -> u64 {
-        self.slots + self.mean_queues.round() as u64
-    }
-
-    /// Brings [`Self::capacity`] up to date.
-    pub(crate) fn tick(&mut self, now: Instant) {
-        let elapsed = now - self.averaged_at.replace(now).unwrap_or(now);
-        let weight = 1.0 - (-elapsed.div_duration_f64(QUEUES_AVERAGED_OVER)).exp();
-        self.mean_queues += weight * (self.queues as f64 - self.mean_queues);
     }
 
     /// Whether any node has a slot that nothing wants.
@@ -343,14 +310,12 @@ impl Farm {
         let tie = u64::from_le_bytes(id.0).wrapping_mul(self.salt.wrapping_mul(2) | 1);
         self.by_free.remove(&(node.free(), tie, id));
         self.by_credit.remove(&(node.credit(), tie, id));
-        self.queues -= node.queue();
         let free_before = node.free();
         change(node);
         self.free_slots = self.free_slots + node.free().max(0) as u64 - free_before.max(0) as u64;
         if node.free() > free_before.max(0) {
             self.freed.insert(id);
         }
-        self.queues += node.queue();
         if node.free() > 0 {
             self.by_free.insert((node.free(), tie, id));
         }

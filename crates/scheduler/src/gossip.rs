@@ -49,7 +49,7 @@ impl GossipExchange {
         for (shard, _) in self.heard.extract_if(.., |_, (at, _)| *at + EXPIRES_AFTER < now) {
             shares.set_remote_demand(shard, Vec::new());
         }
-        shares.tick(farm.capacity());
+        shares.tick(farm.slots(), now);
         if now < self.sent_at + SEND_EVERY {
             return;
         }

@@ -131,7 +131,6 @@ impl Scheduler {
                 self.reuse.start_searches(out);
             }
             SchedulerEvent::Tick { node_count } => {
-                farm.tick(now);
                 self.quarantine.review_all(ledger, farm, now, out);
                 self.reuse.tick(now);
                 self.place_stuck_parents(ledger, now, out);

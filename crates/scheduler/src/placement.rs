@@ -51,7 +51,7 @@ impl Placement {
         if self.shares.waiting() == 0 {
             return placed;
         }
-        self.shares.refresh(self.farm.capacity());
+        self.shares.refresh(self.farm.slots());
         let mut turns: BinaryHeap<_> = self.shares.turns().map(Reverse).collect();
         let mut round = PlacementRound::default();
         while placed.len() < limit

@@ -9,7 +9,7 @@ use std::{
 
 use kiln_ledger::{Effect, Job, Ledger, Task, TaskState};
 use kiln_protocol::session::Start;
-use kiln_types::{AttemptId, NodeRef, Spec, SpecHash, TaskId};
+use kiln_types::{AttemptId, NodeRef, Phase, Spec, SpecHash, TaskId};
 
 use crate::{Decision, Scheduler, WaitingTask, waiting::tier};
 
@@ -22,6 +22,16 @@ const BACKLOG_LINGERS: Duration = Duration::from_secs(2);
 pub(crate) fn find(ledger: &Ledger, id: TaskId) -> Option<(&Job, &Task)> {
     let job = ledger.job(id.job)?;
     Some((job, job.tasks.get(&id)?))
+}
+
+/// How long an attempt kept other tasks from a slot, which its node also does while it fetches.
+///
+/// One that was released reports nothing, and counts as having had no slot. That is true of nearly
+/// all, which were queued on a node that two shards had filled at once.
+fn slot_time(ledger: &Ledger, attempt: AttemptId) -> Duration {
+    let records = ledger.task(attempt.task).into_iter().flat_map(|task| &task.history.attempts);
+    let phases = records.filter(|it| it.number == attempt.number).map(|it| it.phases);
+    phases.map(|it| Duration::from(it[Phase::Computing] + it[Phase::Fetching])).sum()
 }
 
 impl Scheduler {
@@ -45,6 +55,8 @@ impl Scheduler {
             Effect::Assigned { attempt, node } => self.start(ledger, attempt, node, now, out),
             Effect::Retired { attempt, node } => {
                 self.learn_speed(ledger, attempt, now);
+                let used = slot_time(ledger, attempt);
+                self.placement.shares.note_end(attempt.task, node.id, used, now);
                 self.stop_counting(attempt, node);
             }
             Effect::BecameParent { attempt, node } | Effect::Fenced { attempt, node } => {

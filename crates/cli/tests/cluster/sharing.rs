@@ -5,13 +5,10 @@ use crate::{
     trace::{events, is_of, owned, starts, traced},
 };
 
-/// Of the tasks that finish while ada's one job competes with bob's, the part that is ada's. Her job
-/// is in shard 0, and comes last. Four nodes have `slots` each, and a task takes long enough for about
-/// 27 to finish a second.
-///
-/// A share takes in tasks that are queued ahead, so a ratio needs long tasks and many slots.
-fn adas_part(slots: u32, users: &str, bobs_shards: &[u16]) -> f64 {
-    const COUNTED: usize = 160;
+/// Says of each of `count` tasks that finish while ada's one job competes with bob's whether it is
+/// ada's. Her job is in shard 0, and comes last. Four nodes have `slots` each, and a task takes long
+/// enough for about 27 to finish a second.
+fn compete(count: usize, slots: u32, users: &str, bobs_shards: &[u16]) -> Vec<bool> {
     let cluster = traced(&format!("--nodes 4 --slots {slots} --set users={users}"));
     let call = format!("tree 1 1000 {}", 150 * slots);
     let submit = |user, shard| cluster.submit(&format!("{call} {}", owned(user, shard)));
@@ -19,30 +16,34 @@ fn adas_part(slots: u32, users: &str, bobs_shards: &[u16]) -> f64 {
     let adas = [submit("ada", 0)];
     let since_adas_first = || {
         let all = events(&cluster, "stop", "tree").into_iter().map(|line| is_of(&line, &adas));
-        all.skip_while(|is_adas| !is_adas)
-            .skip(10 * slots as usize)
-            .take(COUNTED)
-            .collect::<Vec<_>>()
+        all.skip_while(|is_adas| !is_adas).skip(10 * slots as usize).take(count).collect::<Vec<_>>()
     };
-    wait_until("enough tasks have finished", || since_adas_first().len() == COUNTED);
-    since_adas_first().into_iter().filter(|&is_adas| is_adas).count() as f64 / COUNTED as f64
+    wait_until("enough tasks have finished", || since_adas_first().len() == count);
+    since_adas_first()
+}
+
+fn adas_part(are_adas: &[bool]) -> f64 {
+    are_adas.iter().filter(|&&is_adas| is_adas).count() as f64 / are_adas.len() as f64
 }
 
 #[test]
 fn weights_hold_across_shards() {
-    let part = adas_part(6, "{ada={weight=3}}", &[1]);
-    assert!((0.65..0.85).contains(&part), "{part} is not three quarters");
+    let are_adas = compete(960, 6, "{ada={weight=3}}", &[1]);
+    let (at_first, part) = (adas_part(&are_adas[..160]), adas_part(&are_adas));
+    println!("ada's part: {at_first:.3} at first, and {part:.3} in all");
+    assert!((0.65..0.85).contains(&at_first), "{at_first} is not three quarters");
+    assert!((0.72..=0.78).contains(&part), "{part} is not three quarters");
 }
 
 #[test]
 fn priorities_hold_across_shards() {
-    let part = adas_part(2, "{ada={priority=1},bob={weight=9}}", &[1]);
+    let part = adas_part(&compete(160, 2, "{ada={priority=1},bob={weight=9}}", &[1]));
     assert!(part > 0.9, "{part} is not all");
 }
 
 #[test]
 fn a_user_gains_nothing_by_splitting_work_into_jobs_in_several_shards() {
-    let part = adas_part(6, "{}", &[0, 1, 0, 1, 0, 1]);
+    let part = adas_part(&compete(160, 6, "{}", &[0, 1, 0, 1, 0, 1]));
     assert!(
         (0.35..0.65).contains(&part),
         "{part} is not half; shared by job it would be a seventh"

@@ -1,19 +1,21 @@
 //! The waiting tasks, by user and then by job, and how many slots each of those has.
 
 mod delay;
+mod overhead;
 
 use std::{
     cmp::Reverse,
     collections::{BTreeMap, BTreeSet, HashMap, hash_map::Entry},
     ops::Bound::{Excluded, Included, Unbounded},
     sync::Arc,
-    time::Instant,
+    time::{Duration, Instant},
 };
 
 use kiln_protocol::{UserDemand, session::FairShareRank};
 use kiln_types::{JobId, NodeId, ShardId, TaskId};
 use siphasher::sip::SipHasher13;
 
+use self::overhead::Overhead;
 use crate::{
     Farm, Needs, Policy, UserShare, WaitingTask,
     fairness::FairLevel,
@@ -52,22 +54,31 @@ pub(crate) struct Shares {
     places: HashMap<TaskId, (Arc<str>, QueueClass, QueuePosition)>,
     delayed: delay::Delayed,
     waiting_by_labels: BTreeMap<BTreeSet<String>, u64>,
-    /// The tasks that count towards a share. Each has its user, and its expected end if that is in
-    /// its job's slack.
-    charged: HashMap<(TaskId, NodeId), (Arc<str>, Option<Instant>)>,
+    /// The tasks that count towards a share.
+    charged: HashMap<(TaskId, NodeId), Charge>,
     other_shards: BTreeMap<ShardId, BTreeMap<Arc<str>, UserDemand>>,
     level: FairLevel,
     level_is_due: bool,
     /// The lowest priority among the users who have or want a slot in any shard.
     lowest_priority: i32,
     arrivals: u64,
-    /// The farm's capacity at the last [`Self::refresh`].
+    /// The farm's slots at the last [`Self::refresh`].
     slots: u64,
+    ticked_at: Option<Instant>,
+}
+
+struct Charge {
+    user: Arc<str>,
+    /// When the task was placed, unless that was by an earlier leader, or it is a parent.
+    placed_at: Option<Instant>,
+    /// Its expected end, if that is in its job's slack.
+    end: Option<Instant>,
 }
 
 #[derive(Default)]
 struct UserQueues {
     running: u64,
+    overhead: Overhead,
     waiting: u64,
     jobs: BTreeMap<JobId, JobQueues>,
     /// Its jobs that have a waiting task: the one with the fewest slots first, then the oldest.
@@ -77,6 +88,11 @@ struct UserQueues {
 }
 
 impl UserQueues {
+    /// How many slots its running tasks are using.
+    fn slots(&self) -> u64 {
+        self.overhead.slots_of(self.running)
+    }
+
     /// The jobs from `first` on, until they have had this many classes of needs.
     fn jobs_from(&self, first: Option<JobRank>, classes: usize) -> impl Iterator<Item = JobRank> {
         let ranks = self.order.range((first.map_or(Unbounded, Included), Unbounded));
@@ -164,6 +180,7 @@ impl Shares {
             lowest_priority: i32::MAX,
             arrivals: 0,
             slots: 0,
+            ticked_at: None,
         }
     }
 
@@ -252,19 +269,21 @@ impl Shares {
     /// Takes out a task that has been given a node, and charges it.
     pub(crate) fn start(&mut self, task: TaskId, node: NodeId, now: Instant) {
         if let Some((waiting, _)) = self.remove(task) {
-            self.charge_until(&waiting.user, task, node, delay::expected_end(&waiting, now));
+            let end = delay::expected_end(&waiting, now);
+            self.add_charge(task, node, Charge { user: waiting.user, placed_at: Some(now), end });
         }
     }
 
     /// Counts a task on a node towards its user's share, unless it is counted already.
     pub(crate) fn charge(&mut self, user: &Arc<str>, task: TaskId, node: NodeId) {
-        self.charge_until(user, task, node, None);
+        self.add_charge(task, node, Charge { user: user.clone(), placed_at: None, end: None });
     }
 
-    fn charge_until(&mut self, user: &Arc<str>, task: TaskId, node: NodeId, end: Option<Instant>) {
+    fn add_charge(&mut self, task: TaskId, node: NodeId, charge: Charge) {
         if let Entry::Vacant(entry) = self.charged.entry((task, node)) {
-            entry.insert((user.clone(), end));
-            self.update(user, task.job, (1, 0), |job| {
+            let (user, end) = (charge.user.clone(), charge.end);
+            entry.insert(charge);
+            self.update(&user, task.job, (1, 0), |job| {
                 job.running += 1;
                 if let Some(end) = end {
                     job.slack.ends.insert((end, task));
@@ -273,9 +292,20 @@ impl Shares {
         }
     }
 
+    /// Learns its user's overhead from an attempt that has ended, and that kept a slot from others for
+    /// `used`. Call this before [`Self::release`].
+    pub(crate) fn note_end(&mut self, task: TaskId, node: NodeId, used: Duration, now: Instant) {
+        if let Some(Charge { user, placed_at: Some(placed_at), .. }) =
+            self.charged.get(&(task, node))
+            && let Some(user) = self.users.get_mut(user)
+        {
+            user.overhead.record((now - *placed_at).saturating_sub(used));
+        }
+    }
+
     /// Stops counting a task that has left its node, or that mostly waits there.
     pub(crate) fn release(&mut self, task: TaskId, node: NodeId) {
-        if let Some((user, end)) = self.charged.remove(&(task, node)) {
+        if let Some(Charge { user, end, .. }) = self.charged.remove(&(task, node)) {
             self.update(&user, task.job, (-1, 0), |job| {
                 job.running -= 1;
                 if let Some(end) = end {
@@ -294,7 +324,7 @@ impl Shares {
     pub(crate) fn usage(&self) -> Vec<UserDemand> {
         let usage = |(name, user): (&Arc<str>, &UserQueues)| UserDemand {
             user: name.clone(),
-            running: user.running,
+            running: user.slots(),
             waiting: user.waiting,
         };
         largest(self.users.iter().map(usage).collect())
@@ -331,8 +361,10 @@ impl Shares {
         self.other_shards.insert(shard, by_user.collect());
     }
 
-    /// Recomputes the fair level, however many users there are.
-    pub(crate) fn tick(&mut self, slots: u64) {
+    /// Ages users' overheads, and recomputes the fair level however many users there are.
+    pub(crate) fn tick(&mut self, slots: u64, now: Instant) {
+        let elapsed = now - self.ticked_at.replace(now).unwrap_or(now);
+        self.users.values_mut().for_each(|user| user.overhead.decay(elapsed, user.running));
         self.level_is_due = true;
         self.refresh(slots);
     }
@@ -342,7 +374,7 @@ impl Shares {
         if !std::mem::take(&mut self.level_is_due) && self.users.len() > FEW_USERS {
             return;
         }
-        let here = self.users.iter().map(|(name, user)| (name, user.running + user.waiting));
+        let here = self.users.iter().map(|(name, user)| (name, user.slots() + user.waiting));
         let other_shards = self.other_shards.values().flatten();
         let mut wanted = BTreeMap::<&str, u64>::new();
         for (user, count) in
@@ -363,7 +395,7 @@ impl Shares {
     pub(crate) fn turn(&self, name: &Arc<str>) -> Option<Turn> {
         let &(_, first_job, _) = self.users.get(name)?.order.first()?;
         let share = self.share(name);
-        let load = share.load(self.running(name));
+        let load = share.load(self.slots_of(name));
         Some(Turn { priority: Reverse(share.priority), load, first_job, user: name.clone() })
     }
 
@@ -418,7 +450,7 @@ impl Shares {
     /// A job's fair-share rank if it had `more` slots than it has.
     fn share_rank_with(&self, name: &str, job: JobId, more: u32) -> FairShareRank {
         let (share, user) = (self.share(name), self.users.get(name));
-        let user_slots = self.running(name) + u64::from(more);
+        let user_slots = self.slots_of(name) + u64::from(more);
         let job_load =
             user.and_then(|user| user.jobs.get(&job)).map_or(0, |job| job.running) + more;
         let fair_slots = self.level.slots_for(share);
@@ -442,10 +474,10 @@ impl Shares {
         self.policy.get(user).copied().unwrap_or_default()
     }
 
-    /// How many of the user's tasks have a node, in all shards together.
-    fn running(&self, user: &str) -> u64 {
+    /// How many slots the user's tasks are using, in all shards together.
+    fn slots_of(&self, user: &str) -> u64 {
         let other_shards = self.other_shards.values().filter_map(|shard| shard.get(user));
-        let here = self.users.get(user).map_or(0, |user| user.running);
+        let here = self.users.get(user).map_or(0, UserQueues::slots);
         here + other_shards.map(|usage| usage.running).sum::<u64>()
     }
 

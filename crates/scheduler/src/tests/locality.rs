@@ -7,7 +7,7 @@ use super::*;
 fn taken_by_node_1(tasks: &[(Hint, Option<(u8, u64)>)]) -> usize {
     let mut rig = Rig::new(&[1, 1], Policy::new());
     rig.placement.farm.report(id(0), NodeLoad::default());
-    rig.placement.shares.tick(2);
+    rig.placement.shares.tick(2, Instant::now());
     for (hint, near) in tasks {
         let near = near.map(|(node, bytes)| Near { node: id(node), bytes });
         rig.enqueue("ada", 1, 1, |task| {

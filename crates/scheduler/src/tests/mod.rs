@@ -131,19 +131,39 @@ fn a_newcomer_preempts_up_to_its_share_and_no_further() {
 }
 
 #[test]
-fn a_queue_adds_to_a_share_only_if_it_lasts() {
-    for (lasts_ms, placed) in [(50, 4), (5_000, 6)] {
-        let mut rig = Rig::new(&[8], Policy::new());
-        rig.fill_with("ada", 1, 8);
-        let heaviest = Some((rig.placement.shares.share_rank("ada", JobId([1; 16])), 8));
-        // The queue is already full, so only preemption can place a task.
-        let load = NodeLoad { free: -4, ahead: 4, heaviest, ..NodeLoad::default() };
-        rig.placement.farm.report(id(0), load);
-        let began = Instant::now();
-        rig.placement.farm.tick(began);
-        rig.placement.farm.tick(began + Duration::from_millis(lasts_ms));
-        rig.enqueue("bob", 2, 100, |_| ());
-        assert_eq!(rig.place(), [(2, placed)].into(), "the queue lasted {lasts_ms} ms");
+fn a_queue_that_a_node_has_just_offered_adds_nothing_to_a_share() {
+    let mut rig = Rig::new(&[8], Policy::new());
+    rig.fill_with("ada", 1, 8);
+    let heaviest = Some((rig.placement.shares.share_rank("ada", JobId([1; 16])), 8));
+    // The queue is already full, so only preemption can place a task.
+    let load = NodeLoad { free: -4, ahead: 4, heaviest, ..NodeLoad::default() };
+    rig.placement.farm.report(id(0), load);
+    rig.enqueue("bob", 2, 100, |_| ());
+    assert_eq!(rig.place(), [(2, 4)].into());
+}
+
+#[test]
+fn up_to_half_of_a_users_tasks_do_not_count_while_their_last_ones_were_without_a_slot() {
+    // Each row has how many of 100 tasks have ended, the slot time of each in the second that it
+    // took, how long ago that was, and what the other tasks then count for.
+    for (ended_count, used_ms, ago_s, slots) in
+        [(20, 1_000, 0, 80), (20, 500, 0, 75), (20, 500, 10, 80), (80, 0, 0, 10)]
+    {
+        let (mut rig, began) = (Rig::new(&[100], Policy::new()), Instant::now());
+        rig.enqueue("ada", 1, 100, |_| ());
+        let placed = rig.placement.place(usize::MAX, began);
+        let (shares, ended) = (&mut rig.placement.shares, began + Duration::from_secs(1));
+        shares.tick(100, ended);
+        for &(task, node) in &placed[..ended_count] {
+            shares.note_end(task, node.id, Duration::from_millis(used_ms), ended);
+            shares.release(task, node.id);
+        }
+        shares.tick(100, ended + Duration::from_secs(ago_s));
+        assert_eq!(
+            shares.usage()[0].running,
+            slots,
+            "{ended_count} used {used_ms} ms {ago_s} s ago"
+        );
     }
 }
 

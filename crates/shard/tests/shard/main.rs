@@ -16,3 +16,4 @@ mod restarts;
 mod reuse;
 mod rig;
 mod sessions;
+mod sharing;

@@ -12,7 +12,7 @@ use std::{
 };
 
 use futures::future::BoxFuture;
-use kiln_net::{NetError, Network, Pipe, Transport, testing::Endpoint};
+use kiln_net::{NetError, Network, Pipe, Router, Transport, testing::Endpoint};
 use kiln_protocol::{GetRoster, Leaders, events::Spawn};
 use kiln_types::{AttemptId, ChildIds, NodeInfo, Outcome, Payload, Spec, Stopped, TaskId};
 use kiln_worker::{Attempt, LeaseClock, Runner, Worker, WorkerConfig};
@@ -55,23 +55,41 @@ impl Node {
 
     /// It has 1 GiB for guests.
     pub async fn with_slots(rig: &Rig, guest: Guest, slots: u32) -> Self {
+        Self::on("worker", rig.worker.clone(), rig, guest, slots).await
+    }
+
+    /// One of several nodes.
+    pub async fn named(name: &str, rig: &Rig, guest: Guest, slots: u32) -> Self {
+        let endpoint = rig.new_node(name);
+        endpoint.serve(Router::new());
+        Self::on(name, endpoint, rig, guest, slots).await
+    }
+
+    async fn on(name: &str, endpoint: Endpoint, rig: &Rig, guest: Guest, slots: u32) -> Self {
+        let info = NodeInfo { slots, ..info(name, &endpoint) };
         let node = Self {
             uplink: Default::default(),
             downlink: Default::default(),
-            endpoint: rig.worker.clone(),
+            endpoint,
             guest,
             network: Default::default(),
             runs: Default::default(),
         };
         let network = node.network.get_or_init(|| Network::new(Arc::new(node.clone()))).clone();
         let config = WorkerConfig {
-            info: NodeInfo { slots, ..info("worker", &rig.worker) },
+            info,
             max_waiting_guests: 1_000,
             clock: Box::new(PausedClock(Instant::now())),
         };
-        let leaders = Leaders::new(network, vec![rig.host.address()], 1);
+        let leaders = Leaders::new(network, vec![rig.host.address()], rig.peer.shard_count());
         Worker::new(config, leaders).start(Arc::new(node.clone()));
-        while rig.call(&GetRoster { shard: SHARD }).await.nodes.is_empty() {
+        while rig
+            .call(&GetRoster { shard: SHARD })
+            .await
+            .nodes
+            .iter()
+            .all(|it| it.info.name != name)
+        {
             sleep(Duration::from_millis(10)).await;
         }
         node

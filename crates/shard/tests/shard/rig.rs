@@ -1,4 +1,4 @@
-//! One shard in memory and on paused time.
+//! One shard, or a few, in memory and on paused time.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -22,6 +22,7 @@ use kiln_protocol::{
         Hello, LoadReport, NodeLoad, NodeRequest, Order, RENEW_EVERY, RUN_LEASE, SessionStream,
     },
 };
+use kiln_scheduler::Policy;
 use kiln_shard::{
     BlobStore, LocalShards, MemoryBlobs, MemoryResults, NotAdmitted, ResultStore, ShardEntry,
     ShardServices,
@@ -107,19 +108,26 @@ pub fn info(name: &str, endpoint: &Endpoint) -> NodeInfo {
 /// What each replica's node says when it is asked how late its threads wake.
 pub type WakeDelays = Arc<Mutex<BTreeMap<SocketAddr, Duration>>>;
 
+/// What all the replicas' nodes have in common.
+#[derive(Default)]
+struct Common {
+    policy: Policy,
+    results: MemoryResults,
+    blobs: MemoryBlobs,
+    wake_delays: WakeDelays,
+}
+
 async fn serve(
     name: &str,
     host: &Endpoint,
     disk: MemoryDisk,
     leaders: &Leaders,
-    results: &MemoryResults,
-    blobs: &MemoryBlobs,
-    wake_delays: &WakeDelays,
+    Common { policy, results, blobs, wake_delays }: &Common,
 ) -> Replicas<ShardEntry> {
     let info = info(name, host);
     let opened = Replicas::open(disk, &info, host.network(), Default::default());
     let (replicas, started) = opened.await.unwrap();
-    let shards = LocalShards::new(host.address(), leaders.clone(), Default::default());
+    let shards = LocalShards::new(host.address(), leaders.clone(), policy.clone());
 
     let mut router = Router::new();
     leaders.serve(&mut router);
@@ -155,25 +163,34 @@ impl Rig {
     }
 
     pub async fn with_followers(names: &[&str]) -> Self {
+        Self::new(names, 1, Policy::new()).await
+    }
+
+    /// The host has the only replica of each shard.
+    pub async fn with_shards(shard_count: u16, policy: Policy) -> Self {
+        Self::new(&[], shard_count, policy).await
+    }
+
+    async fn new(names: &[&str], shard_count: u16, policy: Policy) -> Self {
         let hub = Hub::new();
         let [host, worker] = ["host", "worker"].map(|name| hub.endpoint(name, Role::Node));
         let followers = Vec::from_iter(names.iter().map(|name| hub.endpoint(name, Role::Node)));
-        let leaders_for = |from: &Endpoint| Leaders::new(from.network(), vec![host.address()], 1);
+        let leaders_for =
+            |from: &Endpoint| Leaders::new(from.network(), vec![host.address()], shard_count);
         let (peer, user) = (leaders_for(&host), leaders_for(&hub.endpoint("ada", Role::User)));
-        let results = Default::default();
-        let blobs = Default::default();
-        let wake_delays = Default::default();
+        let common = Common { policy, ..Common::default() };
         let disk = MemoryDisk::default();
-        let mut replicas =
-            vec![serve("host", &host, disk.clone(), &peer, &results, &blobs, &wake_delays).await];
+        let mut replicas = vec![serve("host", &host, disk.clone(), &peer, &common).await];
         for (name, follower) in names.iter().zip(&followers) {
             let (disk, leaders) = (MemoryDisk::default(), leaders_for(follower));
-            replicas
-                .push(serve(name, follower, disk, &leaders, &results, &blobs, &wake_delays).await);
+            replicas.push(serve(name, follower, disk, &leaders, &common).await);
         }
         worker.serve(Router::new());
         let members = Vec::from_iter([&host].into_iter().chain(&followers).map(Endpoint::address));
-        kiln_consensus::bootstrap(&host.network(), SHARD, &members).await.unwrap();
+        for shard in ShardId::all(shard_count) {
+            kiln_consensus::bootstrap(&host.network(), shard, &members).await.unwrap();
+        }
+        let Common { results, blobs, wake_delays, .. } = common;
         let rig = Self {
             results,
             blobs,
@@ -204,6 +221,15 @@ impl Rig {
         let submit = Submit { user: Some(user.into()), ..submit(job, entrypoint) };
         self.peer.call(&submit).await.unwrap().unwrap();
         submit.job.root()
+    }
+
+    /// Submits the user's only job in `shard`.
+    pub async fn submit_to(&self, shard: u16, user: &str, entrypoint: &str) {
+        let mut jobs = (0_u128..).map(|number| JobId((number << 96).to_be_bytes()));
+        let job = jobs.find(|job| job.shard(self.peer.shard_count()) == ShardId(shard)).unwrap();
+        let submit =
+            Submit { job: job.marked_for(user), user: Some(user.into()), ..submit(0, entrypoint) };
+        self.peer.call(&submit).await.unwrap().unwrap();
     }
 
     /// Waits for the end, for longer than any test's job should take.
