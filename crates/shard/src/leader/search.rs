@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::future::join_all;
 use kiln_net::Batcher;
-use kiln_protocol::{ClaimKeys, GetProgress, KeyClaim, Leaders, TaskProgress};
+use kiln_protocol::{ClaimKeys, GetProgress, KeyClaim, Leaders, ShardCall, TaskProgress};
 use kiln_scheduler::{SearchQuery, SearchResult};
 use kiln_types::{ShardId, TaskId};
 use tokio::time::timeout;
@@ -34,8 +34,7 @@ impl ClaimBatchers {
         let leaders = leaders.clone();
         let claim_all = move |batch: Vec<Vec<KeyClaim>>| async move {
             let call = ClaimKeys { shard, claims: batch.concat() };
-            let owners = timeout(ASK_WITHIN, leaders.call(&call)).await.ok().and_then(Result::ok);
-            let mut owners = owners.into_iter().flatten();
+            let mut owners = ask(&leaders, &call).await.into_iter().flatten();
             batch.iter().map(|claims| owners.by_ref().take(claims.len()).collect()).collect()
         };
         match claims.len() <= FEW_CLAIMS {
@@ -101,13 +100,22 @@ async fn follow(
     let calls = by_shard.into_iter().map(async |(shard, owned)| {
         let tasks = owned.iter().map(|&(_, owner)| owner).collect();
         let call = GetProgress { shard, user: user.into(), tasks };
-        let answer = timeout(ASK_WITHIN, leaders.call(&call)).await.ok().and_then(Result::ok);
-        let mut progress = answer.unwrap_or_default();
+        let mut progress = ask(leaders, &call).await.unwrap_or_default();
         progress.resize(owned.len(), TaskProgress::Gone);
         let pairs = owned.into_iter().zip(progress);
         Vec::from_iter(pairs.map(|((claim, owner), it)| (claim, SearchResult::Owner(owner, it))))
     });
     join_all(Vec::from_iter(calls)).await.into_iter().flatten().collect()
+}
+
+/// Gives the shard's answer, if that comes within [`ASK_WITHIN`].
+async fn ask<C: ShardCall>(leaders: &Leaders, call: &C) -> Option<C::Answer> {
+    let answer = timeout(ASK_WITHIN, leaders.call(call)).await.ok().and_then(Result::ok);
+    if answer.is_none() {
+        let shard = call.shard(leaders.shard_count());
+        tracing::info!(%shard, "no answer about equal tasks, so some may run twice");
+    }
+    answer
 }
 
 fn group<T>(items: Vec<T>, shard_of: impl Fn(&T) -> ShardId) -> BTreeMap<ShardId, Vec<T>> {
