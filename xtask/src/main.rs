@@ -1,9 +1,10 @@
-//! `cargo xtask build | test | quick | lint | faults | fuzz | demo`. Each does all its own set-up.
+//! `cargo xtask build | test | quick | repeat | lint | faults | fuzz | demo`. Each does all its own set-up.
 //!
 //! The guests' compilers are set up by the first build script or test that needs them: see `crates/toolchain`.
 
 mod fuzz;
 mod harness;
+mod nextest;
 mod step;
 mod suite;
 mod tools;
@@ -20,6 +21,7 @@ const USAGE: &str = "usage: cargo xtask COMMAND
   build   leaves target/release/kiln ready to use
   test    runs every lint and every test
   quick   runs each crate's own tests, which start no cluster; further flags go to nextest
+  repeat  COUNT [nextest's flags]: runs the chosen tests COUNT times, and counts the failures of each
   lint    runs rustfmt, clippy, rustdoc, cargo-deny and ruff
   faults  runs a cluster under load and seeded faults: --seed S --duration 60s [--nodes N --shards K];
           `faults --help` shows the directed tests and the rest
@@ -40,6 +42,7 @@ fn main() -> ExitCode {
         ["build"] => build(),
         ["test"] => suite::test(),
         ["quick", ref flags @ ..] => suite::quick(flags),
+        ["repeat", count, ref flags @ ..] => nextest::repeat(count, flags),
         ["lint"] => suite::lint(),
         ["faults", ref flags @ ..] => harness::faults(flags),
         ["fuzz", target, ref flags @ ..] => fuzz::fuzz(target, flags),

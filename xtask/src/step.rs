@@ -9,20 +9,34 @@ use std::{
 
 use crate::Result;
 
+/// A failed step's error repeats this many lines from the end of each of its streams.
+const REPEATED_LINES: usize = 30;
+
 /// Its output is shown as it comes.
 pub fn run(command: &mut Command) -> Result {
     timed(command, Command::status)
 }
 
-/// For a step that runs beside others: its output is shown in one piece, when it ends.
+/// For a step that may run beside others: its output is shown in one piece, when it ends. If it
+/// fails, the error has the end of that output.
 pub fn run_aside(command: &mut Command) -> Result {
-    timed(command, |command| {
+    let mut ending = String::new();
+    let ran = timed(command, |command| {
         let output = command.output()?;
+        let [stdout, stderr] =
+            [&output.stdout, &output.stderr].map(|it| String::from_utf8_lossy(it));
         let _whole = io::stderr().lock();
-        eprint!("{}", String::from_utf8_lossy(&output.stderr));
-        print!("{}", String::from_utf8_lossy(&output.stdout));
+        eprint!("{stderr}");
+        print!("{stdout}");
+        ending = last_lines(&stdout) + &last_lines(&stderr);
         Ok(output.status)
-    })
+    });
+    ran.map_err(|error| error + &ending)
+}
+
+fn last_lines(text: &str) -> String {
+    let earlier_count = text.lines().count().saturating_sub(REPEATED_LINES);
+    text.lines().skip(earlier_count).map(|line| format!("\n    {line}")).collect()
 }
 
 fn timed(

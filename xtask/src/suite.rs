@@ -5,11 +5,7 @@
 
 use std::{path::Path, process::Command, thread};
 
-use crate::{
-    Result, cargo, harness, root,
-    step::{run, run_aside},
-    tools,
-};
+use crate::{Result, cargo, harness, nextest, root, step::run_aside, tools};
 
 const FORMAT: &str = "fmt --all --check";
 const CLIPPY: &str = "--workspace --all-targets -- -D warnings";
@@ -19,7 +15,8 @@ const GUEST_WORKSPACES: [&str; 3] = ["testing/guests", "bench/replay/guest", "ex
 type Failures = Vec<String>;
 type Lane<'a> = Box<dyn FnOnce() -> Failures + Send + 'a>;
 
-/// Goes on after a step fails, so that one run shows all that is wrong.
+/// Goes on after a step fails, so that one run shows all that is wrong. It ends with the
+/// message of each failure.
 pub fn test() -> Result {
     tools::require_pinned_rust()?;
     let install_browser = tools::plan_browser()?;
@@ -36,7 +33,7 @@ pub fn test() -> Result {
     lanes.extend(lint_lanes());
     lanes.extend(GUEST_WORKSPACES.map(|it| Box::new(move || check_guests(it)) as Lane));
     let mut failures = side_by_side(lanes);
-    failures.extend(["parts", "cluster"].into_iter().filter_map(|it| run(&mut nextest(it)).err()));
+    failures.extend(["parts", "cluster"].into_iter().filter_map(|it| nextest::test(it, &[]).err()));
     failures.extend(fault_tests(&apart));
     report(failures)
 }
@@ -44,7 +41,7 @@ pub fn test() -> Result {
 /// Each crate's own tests. `flags` go to nextest.
 pub fn quick(flags: &[&str]) -> Result {
     tools::set_up_nextest()?;
-    run(nextest("parts").args(flags))
+    nextest::test("parts", flags)
 }
 
 pub fn lint() -> Result {
@@ -67,14 +64,10 @@ fn in_turn(commands: impl IntoIterator<Item = Command>) -> Failures {
     commands.into_iter().filter_map(|mut command| run_aside(&mut command).err()).collect()
 }
 
-fn nextest(profile: &str) -> Command {
-    cargo(&format!("nextest run --workspace --profile={profile}"))
-}
-
 fn build_and_run_patient_tests() -> Failures {
     let built = in_turn([cargo("test --workspace --no-run")]);
     let tested = side_by_side(vec![
-        Box::new(|| in_turn([nextest("patient")])),
+        Box::new(|| Vec::from_iter(nextest::test("patient", &[]).err())),
         // nextest runs no documentation tests.
         Box::new(|| in_turn([cargo("test --workspace --no-fail-fast --doc")])),
     ]);
@@ -90,7 +83,7 @@ fn fault_tests(target: &Path) -> Failures {
         &["run", "--seed=1", "--duration=45s", "--rebuilds"],
         &["run", "--seed=1", "--duration=45s", "--edits"],
     ];
-    steps.iter().filter_map(|args| run(&mut harness::command(target, args)).err()).collect()
+    in_turn(steps.map(|args| harness::command(target, args)))
 }
 
 fn lint_lanes<'a>() -> Vec<Lane<'a>> {

@@ -12,6 +12,7 @@ use crate::{record::now_s, trial::cores};
 
 /// Most of a test's time is spent waiting, but each needs a core at once when a deadline runs.
 const CORES_PER_TEST: usize = 4;
+const SUMMARY_LINES: usize = 5;
 
 pub struct Test {
     pub name: String,
@@ -29,7 +30,7 @@ pub fn run_all(tests: Vec<Test>) -> Result<()> {
         let (word, detail) = match run() {
             Ok(detail) => ("ok", detail),
             Err(error) => {
-                failed.lock().push(name.clone());
+                failed.lock().push(summary(name, &error));
                 ("FAILED", format!("{error:#}\n"))
             }
         };
@@ -39,9 +40,16 @@ pub fn run_all(tests: Vec<Test>) -> Result<()> {
     alone.iter().for_each(run);
     side_by_side(&together, run);
     let failed = failed.into_inner();
-    ensure!(failed.is_empty(), "{} of {count} failed: {}", failed.len(), failed.join(", "));
+    ensure!(failed.is_empty(), "{} of {count} failed:\n{}", failed.len(), failed.join("\n"));
     println!("all {count} passed");
     Ok(())
+}
+
+/// The test's name and the end of its error, which is where a verdict has its violations.
+fn summary(name: &str, error: &anyhow::Error) -> String {
+    let message = format!("{error:#}");
+    let lines = Vec::from_iter(message.lines());
+    format!("{name}: {}", lines[lines.len().saturating_sub(SUMMARY_LINES)..].join("\n"))
 }
 
 fn side_by_side(tests: &[Test], run: impl Fn(&Test) + Sync) {

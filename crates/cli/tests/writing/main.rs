@@ -6,7 +6,7 @@
 mod examples;
 mod game;
 #[allow(dead_code, reason = "the tests in `cluster` use the rest")]
-#[path = "../cluster/harness.rs"]
+#[path = "../cluster/harness/mod.rs"]
 mod harness;
 mod misuse;
 mod modules;

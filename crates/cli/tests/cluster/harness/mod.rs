@@ -1,5 +1,7 @@
 //! A cluster for each test, and short ways to ask things of it.
 
+mod postmortem;
+
 use std::{
     fs,
     net::TcpListener,
@@ -219,17 +221,11 @@ impl Cluster {
 
 impl Drop for Cluster {
     fn drop(&mut self) {
-        let _ = self.command(&["cluster", "down"]).output();
-        let logs = fs::read_dir(self.dir.join("logs")).into_iter().flatten().flatten();
-        for log in logs.filter(|_| std::thread::panicking()) {
-            let text = fs::read_to_string(log.path()).unwrap_or_default();
-            let lines: Vec<_> = text.lines().collect();
-            eprintln!(
-                "--- {:?}\n{}",
-                log.file_name(),
-                lines[lines.len().saturating_sub(15)..].join("\n")
-            );
+        if std::thread::panicking() {
+            postmortem::print_logs(self);
+            postmortem::print_attempts(self);
         }
+        let _ = self.command(&["cluster", "down"]).output();
     }
 }
 
