@@ -3,7 +3,7 @@
 Each entry is one design decision: the problem, the options and their figures, the choice, and what went wrong.
 Entries say what was measured at the time. For today's figures, read [performance](../docs/performance.md). Older entries also use older names for things.
 
-The commits between d42fcdc and 7aa9a23 were lost, and their work survives as that one commit. A hash from that span still tells
+The commits between d42fcdc and dcd59c5 were lost, 7aa9a23 and 1ca3d52 among them, and their work survives as dcd59c5. A hash from that span still tells
 which runs shared their code, but it cannot be checked out. Nor can the designs that were built there and then removed.
 
 | Keeping the promises | |
@@ -21,6 +21,7 @@ which runs shared their code, but it cannot be checked out. Nor can the designs 
 | [fuzzing](fuzzing.md) | Coverage-guided fuzzing from ordinary tests |
 | [audit](audit.md) | Each independent check of the promises, with its counts and its failures |
 | [checks](checks.md) | Making the whole suite short and steady |
+| [same-verdict](same-verdict.md) | Five tests that came and went, and why weights did not hold across shards |
 
 | Data | |
 |---|---|

@@ -84,6 +84,7 @@ Queues now count by their average over a second. The test's limits did not chang
 | Their average | 69 to 74%, median 72 | 44 to 51% |
 
 The few points that are now missing are probably the time in which a user's task is on its way to a node, and counts without holding a slot.
+That was so, and [measuring that time](same-verdict.md#weights-across-shards) has since replaced counting the queues.
 
 ## Stragglers
 
