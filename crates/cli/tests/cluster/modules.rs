@@ -98,6 +98,7 @@ fn check_stops_within_two_seconds(functions: &str) {
     cluster.kiln(&["cancel", &job]).ok();
     let acknowledged = Instant::now();
     wait_until("it has stopped", || !events(&cluster, "stop", "tiny").is_empty());
+    println!("it stopped after {:?}", acknowledged.elapsed());
     assert!(acknowledged.elapsed() < Duration::from_secs(2), "{:?}", acknowledged.elapsed());
     assert_eq!(cluster.kiln(&["join", &job]).fails("cancelled")["attempts"], 1);
 }
