@@ -94,9 +94,6 @@ pub(super) async fn run(
     store.data_mut().wasi.setup = Some(Box::new(store.data_mut().command_setup()?));
     let ended = async {
         let instance = instance.instantiate_async(&mut store).await?;
-        if let Some(memory) = instance.get_memory(&mut store, "memory") {
-            store.data().handles.memory.huge_pages.note_memory(memory.data(&store));
-        }
         instance.get_typed_func::<(), ()>(&mut store, "_start")?.call_async(&mut store, ()).await
     };
     let ended = ended.await;

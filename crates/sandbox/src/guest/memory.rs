@@ -5,7 +5,6 @@ use std::sync::Arc;
 use kiln_types::{Failure, FailureKind, Stopped};
 use wasmtime::{ResourceLimiter, Result};
 
-use super::huge_pages::HugePages;
 use crate::{Host, MAX_MEMORY_BYTES, engine::MAX_TABLE_ELEMENTS};
 
 /// The host is told of growth in steps of one WebAssembly page.
@@ -20,7 +19,6 @@ pub(super) struct MemoryLimiter {
     /// The most that one host call has copied out of the guest. The node reserves that much in
     /// addition.
     arguments_bytes: u64,
-    pub(super) huge_pages: Arc<HugePages>,
 }
 
 impl MemoryLimiter {
@@ -31,7 +29,6 @@ impl MemoryLimiter {
             size_bytes: 0,
             outcomes_bytes: 0,
             arguments_bytes: 0,
-            huge_pages: Arc::default(),
         }
     }
 
@@ -102,7 +99,6 @@ impl ResourceLimiter for MemoryLimiter {
             return Ok(false);
         }
         self.grow(wanted.saturating_sub(now))?;
-        self.huge_pages.note_growth(wanted);
         Ok(true)
     }
 

@@ -16,7 +16,6 @@ mod dry_run;
 mod failure;
 mod files;
 mod handles;
-mod huge_pages;
 mod link;
 mod memory;
 mod module;

@@ -16,7 +16,6 @@ use super::{
     command,
     failure::{self, misuse},
     handles::Handles,
-    huge_pages::LocatingStr,
     memory::MemoryLimiter,
     tasks::size_bytes,
     wit,
@@ -98,9 +97,7 @@ impl GuestRun {
         let args = store.data_mut().handles.receive_args(&self.spec.args)?;
         let instance = instance.instantiate_async(&mut store).await?;
         let run = instance.get_typed_func(&mut store, run)?;
-        let huge_pages = store.data().handles.memory.huge_pages.clone();
-        let entrypoint = LocatingStr(&self.spec.entrypoint, &huge_pages);
-        let called = run.call_async(&mut store, (entrypoint, &args)).await;
+        let called = run.call_async(&mut store, (self.spec.entrypoint.as_str(), &args)).await;
         // Flush even if the task crashed, since it may have printed why.
         let flushed = store.data_mut().flush_streams().await;
         let (returned,): (Result<wit::Sent, wit::Error>,) = called?;
