@@ -62,7 +62,7 @@ pub struct Sandbox {
 }
 
 impl Sandbox {
-    /// Makes a sandbox. It starts no thread and maps no memory until it is first used.
+    /// Makes a sandbox. It starts only one idle thread, and maps no memory, until it is first used.
     pub fn new(mut config: SandboxConfig) -> Self {
         config.canonical_nans |= Nans::NATIVE == Nans::Canonical;
         Self {

@@ -10,8 +10,9 @@ use std::{
     cell::Cell,
     pin::Pin,
     sync::{
-        Arc,
+        Arc, LazyLock,
         atomic::{AtomicIsize, AtomicU32, AtomicUsize, Ordering::SeqCst},
+        mpsc,
     },
     task::{Context, Poll},
     thread,
@@ -19,6 +20,7 @@ use std::{
 
 use async_task::{Runnable, ScheduleInfo, Task, WithInfo};
 use crossbeam_deque::{Injector, Steal};
+use parking_lot::Mutex;
 use rustix::{
     io::Errno,
     process::{getpriority_process, setpriority_process},
@@ -44,6 +46,29 @@ pub(crate) fn wake_on_this_thread(wake: impl FnOnce()) {
     IS_ABOUT_TO_BE_FREE.set(false);
 }
 
+type Work = Box<dyn FnOnce() + Send>;
+
+/// A thread that starts another for each piece of work. A new thread has its starter's priority and may
+/// not raise it, so this one is started by [`Threads::new`], which no guest's thread calls.
+static STARTER: LazyLock<mpsc::Sender<Work>> = LazyLock::new(|| {
+    let (sender, receiver) = mpsc::channel::<Work>();
+    let start = |work| _ = thread::Builder::new().name("kiln-free".into()).spawn(work);
+    let serve = move || receiver.into_iter().for_each(start);
+    _ = thread::Builder::new().name("kiln-starter".into()).spawn(serve);
+    sender
+});
+
+/// Blocks while `work` is done at the node's own priority. If no thread can be started, this one does it.
+pub(crate) fn at_normal_priority<T: Send + 'static>(
+    work: impl FnOnce() -> T + Send + 'static,
+) -> T {
+    let work = Arc::new(Mutex::new(Some(work)));
+    let (theirs, (reply, result)) = (work.clone(), mpsc::channel());
+    _ = STARTER.send(Box::new(move || _ = theirs.lock().take().map(|work| reply.send(work()))));
+    let do_it_here = |_| work.lock().take().expect("the work has panicked on its thread")();
+    result.recv().unwrap_or_else(do_it_here)
+}
+
 pub(crate) struct Threads {
     max_count: usize,
     priority: i32,
@@ -58,6 +83,7 @@ pub(crate) struct Threads {
 
 impl Threads {
     pub(crate) fn new(max_count: usize) -> Arc<Self> {
+        LazyLock::force(&STARTER);
         Arc::new(Self {
             max_count: max_count.max(1),
             priority: getpriority_process(None).unwrap_or(0) + NICENESS,

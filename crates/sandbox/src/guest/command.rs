@@ -4,11 +4,12 @@
 use kiln_types::{Failure, FailureKind, ObjectKind, Outcome};
 use kiln_wasi::{HostItem, MAX_PARAMS, MODULE, ObjectId, Process, ProcessSetup, Stdin};
 use serde::{Deserialize, Serialize};
-use wasmtime::{Caller, Error, Extern, InstancePre, Linker, Module, Result, Store, format_err};
+use wasmtime::{Caller, Error, Extern, InstancePre, Linker, Module, Result, format_err};
 
 use super::{
     Guest,
     failure::{self, misuse},
+    store::GuestStore,
     wasi::{GuestExit, halt_to_error, unexpected},
     wit,
 };
@@ -87,18 +88,19 @@ async fn call(
 }
 
 pub(super) async fn run(
-    mut store: Store<Guest>,
+    mut owner: GuestStore,
     instance: &InstancePre<Guest>,
     lines: &LineTable,
 ) -> Result<Outcome> {
+    let store = owner.get();
     store.data_mut().wasi.setup = Some(Box::new(store.data_mut().command_setup()?));
     let ended = async {
-        let instance = instance.instantiate_async(&mut store).await?;
-        instance.get_typed_func::<(), ()>(&mut store, "_start")?.call_async(&mut store, ()).await
+        let instance = instance.instantiate_async(&mut *store).await?;
+        instance.get_typed_func::<(), ()>(&mut *store, "_start")?.call_async(&mut *store, ()).await
     };
     let ended = ended.await;
     // Dropping the store frees the guest's linear memory, which is not needed to store its files.
-    let mut guest = store.into_data();
+    let mut guest = owner.into_guest();
     let (code, crash) = match ended {
         Ok(()) => (Some(0), None),
         Err(error) if let Some(&GuestExit(code)) = error.downcast_ref() => (code, None),

@@ -32,6 +32,10 @@ impl MemoryLimiter {
         }
     }
 
+    pub(super) fn size_bytes(&self) -> u64 {
+        self.size_bytes
+    }
+
     /// Returns the size after adding `more_bytes`, or fails if that is over the limit.
     pub(super) fn size_with(&self, more_bytes: usize) -> Result<u64, Failure> {
         let size_bytes = self.size_bytes.saturating_add(more_bytes as u64);

@@ -21,6 +21,7 @@ mod memory;
 mod module;
 mod objects;
 mod run;
+mod store;
 mod tasks;
 mod trees;
 mod wasi;

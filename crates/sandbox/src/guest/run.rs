@@ -17,6 +17,7 @@ use super::{
     failure::{self, misuse},
     handles::Handles,
     memory::MemoryLimiter,
+    store::GuestStore,
     tasks::size_bytes,
     wit,
 };
@@ -77,7 +78,7 @@ impl GuestRun {
         }
     }
 
-    fn store(&self, engine: &Engine, checkpoint: Arc<Checkpoint>) -> Result<Store<Guest>> {
+    fn store(&self, engine: &Engine, checkpoint: Arc<Checkpoint>) -> Result<GuestStore> {
         let mut guest = self.guest(checkpoint);
         guest.handles.memory.grow(self.module.manifest().instance_bytes as usize)?;
         let mut store = Store::new(engine, guest);
@@ -85,25 +86,26 @@ impl GuestRun {
         store.set_hostcall_fuel(MAX_CALL_BYTES);
         store.set_epoch_deadline(0);
         store.epoch_deadline_callback(|store| store.data().checkpoint.clone().on_epoch());
-        Ok(store)
+        Ok(GuestStore::new(store))
     }
 
     async fn call_task(
         &self,
-        mut store: Store<Guest>,
+        mut owner: GuestStore,
         instance: &InstancePre<Guest>,
         run: &ComponentExportIndex,
     ) -> Result<Outcome> {
+        let store = owner.get();
         let args = store.data_mut().handles.receive_args(&self.spec.args)?;
-        let instance = instance.instantiate_async(&mut store).await?;
-        let run = instance.get_typed_func(&mut store, run)?;
-        let called = run.call_async(&mut store, (self.spec.entrypoint.as_str(), &args)).await;
+        let instance = instance.instantiate_async(&mut *store).await?;
+        let run = instance.get_typed_func(&mut *store, run)?;
+        let called = run.call_async(&mut *store, (self.spec.entrypoint.as_str(), &args)).await;
         // Flush even if the task crashed, since it may have printed why.
         let flushed = store.data_mut().flush_streams().await;
         let (returned,): (Result<wit::Sent, wit::Error>,) = called?;
         flushed?;
         Ok(match returned {
-            Ok(sent) => store.into_data().succeed(sent)?,
+            Ok(sent) => owner.into_guest().succeed(sent)?,
             Err(error) => with_advice(failure::returned(error)).into(),
         })
     }
