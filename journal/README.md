@@ -21,7 +21,7 @@ which runs shared their code, but it cannot be checked out. Nor can the designs 
 | [fuzzing](fuzzing.md) | Coverage-guided fuzzing from ordinary tests |
 | [audit](audit.md) | Each independent check of the promises, with its counts and its failures |
 | [checks](checks.md) | Making the whole suite short and steady |
-| [same-verdict](same-verdict.md) | Five tests that came and went, and why weights did not hold across shards |
+| [same-verdict](same-verdict.md) | Six tests that came and went, and why weights did not hold across shards |
 
 | Data | |
 |---|---|

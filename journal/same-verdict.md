@@ -12,6 +12,7 @@ One pass shows little, and a busy machine hides as much as it shows. All runs he
 | `a_wide_parent_s_results…` | One result of 100,120 bytes was read, and counted as unread | The store. [See below.](#a-prefetch-that-races-with-its-read) | Count both under one lock. |
 | `floods_of_handshakes…` | Over 2,500 open files | The listener did not wait for an aborted handshake to close its socket. | It waits. Without that line the test failed 2 runs in 152, and with it none in 132. |
 | `equal_tasks_that_are_wanted…` | Its message was not kept | **Not known.** It did not recur in 428 runs, 24 or 32 at once, 128 of them begun with no compiled module. | None. It now prints more. |
+| `a_task_that_fills_and_copies_four_gigabytes…` | It stopped after 2.1 s, in one of ten runs of all cluster tests | The sandbox. [See below.](#freeing-four-gigabytes) | Free large memories at the node's own priority. **The margin is still thin.** |
 
 The second and fourth had been cured before these runs. The open files are not counted at one instant, but that cannot overstate their peak: the kernel always gives out the lowest free number.
 
@@ -73,6 +74,30 @@ The bytes were always right, and only `unread_bytes` was wrong.
 
 The cluster test did not fail again in 101 runs. A test of the store that starts each of 3,000 reads within 100 µs of two prefetches failed five times in five, with 44 to 81 files miscounted.
 Both are now counted under the lock that decides who begins the fetch. The larger miscount in [read-around](read-around.md) probably has another cause, and is not fixed.
+
+## Freeing four gigabytes
+
+This test had [missed its deadline before](audit.md), beside compilers, and was left. A cancelled guest counts as stopped, and gives up its slot, once its memory is free.
+A small program that only frees 4 GiB showed where the time goes:
+
+| Seconds to free 4 GiB | Processor time | Beside the cluster tests |
+|---|---|---|
+| At a guest's niceness, 15 | 1.0 to 1.3 | 1.2 to **2.3** |
+| At the node's | 1.0 to 1.2 | 1.0 to 1.7 |
+| In huge pages | 0.03 | 0.03 to 0.07 |
+
+With four such programs beside the cluster tests, the test failed again at once, with 2.3 s.
+
+| Option | |
+|---|---|
+| Huge pages above a guest's first 256 MiB (1d2d089) | No gain in the test. Wasmtime shows a component's memory only once it is called, and this guest works in its start function. Memory that grows in small steps would get none either, and a review found that a page fault would cost too much for the bound between checks. A first guess, that the allocator had turned huge pages off, was wrong. |
+| Count a guest as stopped, and give up its slot, before its memory is free | Not built. It would make the deadline safe, but the test would then check less than it does. |
+| **Free 128 MiB or more on a thread that has the node's priority** | Chosen. The test did not change. |
+
+The two versions ran in turn, two tests at a time, beside a build of Kiln at a load of 35 to 85. Before, 9 runs of 20 missed the deadline, and took up to **19.4 s**. After, none of 20 did, and they took 0.8 to **1.96 s**.
+In the runs that were not starved, the new one was often 0.3 s slower. The old one was a release build and the new one was not, and that was not traced.
+
+**So the deadline can still be missed,** if the node gets less than about half a processor for that thread.
 
 ## Other suspects
 
