@@ -97,7 +97,8 @@ With four such programs beside the cluster tests, the test failed again at once,
 The two versions ran in turn, two tests at a time, beside a build of Kiln at a load of 35 to 85. Before, 9 runs of 20 missed the deadline, and took up to **19.4 s**. After, none of 20 did, and they took 0.8 to **1.96 s**.
 In the runs that were not starved, the new one was often 0.3 s slower. The old one was a release build and the new one was not, and that was not traced.
 
-**So the deadline can still be missed,** if the node gets less than about half a processor for that thread.
+**So the deadline can still be missed,** if the node gets less than about half a processor for that thread. An independent review also left these, by reading:
+the guest's own thread must still run just before and after; what the node holds for a guest, such as its scratch files, is still freed there; and several large guests that are cancelled at once were not measured.
 
 ## Other suspects
 
