@@ -29,8 +29,22 @@ not: the whole put takes about as long as `find` does ([figures](../docs/perform
 are still short of copies after 5 s, the put starts again without the index.
 
 **Left.** A changed file costs itself, the listings of the folders above it, and that check. A file is read whole,
-though only its changed chunks are sent. Like Git, the index misses a write through a memory mapping that was already
-dirty at the last put, and trusts a file server's clock to agree with the client's. `kiln put --reread` is the way out.
+though only its changed chunks are sent. A network file system may go on showing a file's old times after another machine has changed it. `kiln put --reread` is the way out.
+
+### Writes through a mapping
+
+Like Git, the index missed these, so a put gave the handle of the old bytes. On ext4 only the first write to a page changes the file's times, until
+the page has been written back. On a tmpfs none does, if the page was read first. Both were reproduced. The last option is the main one.
+
+| Option | Against |
+|---|---|
+| `fdatasync` each file before reading it, which protects its pages again | A flush of the disk for each of 500,000 files |
+| `syncfs` once | Each put waits for all that other programs have written. It is used only on overlayfs, where a lease was granted for a file that had been mapped and closed. |
+| Trust no file that changed in the last few minutes | After a checkout, every put in those minutes reads everything. |
+| **Trust a changed file only if the kernel grants a read lease,** which shows that nobody has it open for writing | Two calls that need `unsafe`, and an open for each file that has changed. Another user's files fall back on the row above. |
+
+Files on a tmpfs are never trusted. For other users' files it assumes that the kernel writes a page back within 15 minutes, where the default is 35 s; a suspend could break that.
+An overlay on top of a tmpfs is not recognised. For the microseconds of a lease, another program's non-blocking open for writing fails.
 
 ## Ignore files
 

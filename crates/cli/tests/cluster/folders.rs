@@ -3,9 +3,10 @@
 use std::{
     collections::BTreeMap,
     fs::{self, File},
+    io::{Read, Write},
     os::unix::fs::{FileExt, MetadataExt, PermissionsExt, symlink},
     path::{Path, PathBuf},
-    process::Command,
+    process::{Command, Stdio},
 };
 
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
@@ -209,4 +210,55 @@ fn what_ignore_files_name_is_left_out() {
     };
     assert_eq!(stored(&[], "some"), kept);
     assert_eq!(stored(&["--no-ignore"], "all").len(), kept.len() + ignored.len());
+}
+
+/// Maps a file, and adds one to its first byte for each line of input. It answers each with a line.
+const MAPPED_WRITER: &str = "
+import mmap, sys
+with open(sys.argv[1], 'r+b') as file:
+    mapping = mmap.mmap(file.fileno(), 0)
+for _ in sys.stdin:
+    mapping[0] = (mapping[0] + 1) % 256
+    print(flush=True)
+";
+
+fn assert_puts_notice_mapped_writes(cluster: &Cluster, folder: &str) {
+    let path = format!("{folder}/mapped");
+    fs::write(&path, noise(1 << 20)).unwrap();
+    let put_once_settled = || {
+        // No put trusts the times of a file that changed in the last 20 ms.
+        let age = || fs::metadata(&path).unwrap().modified().unwrap().elapsed();
+        wait_until("the file has settled", || age().is_ok_and(|it| it.as_millis() > 50));
+        assert_eq!(kiln(cluster, &["put", folder])["handle"], true_handle(cluster, folder));
+    };
+    put_once_settled();
+    let mut python = Command::new("python3");
+    python.args(["-c", MAPPED_WRITER, &path]).stdin(Stdio::piped()).stdout(Stdio::piped());
+    let mut writer = python.spawn().unwrap();
+    for _ in 0..3 {
+        writeln!(writer.stdin.as_ref().unwrap()).unwrap();
+        writer.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+        put_once_settled();
+    }
+    writer.wait().unwrap();
+}
+
+/// Reads every file, and leaves the test's indexes alone.
+fn true_handle(cluster: &Cluster, folder: &str) -> Value {
+    let mut command = cluster.command(&["put", folder, "--reread", "--json"]);
+    Running::start(command.env("XDG_CACHE_HOME", cluster.path("other"))).ok()["handle"].take()
+}
+
+#[test]
+fn a_put_notices_writes_through_a_mapping_and_trusts_the_file_again_once_that_is_closed() {
+    let cluster = Cluster::start();
+    let folder = write_project(&cluster);
+    assert_puts_notice_mapped_writes(&cluster, &folder);
+    put_until_nothing_is_read(&cluster, &folder);
+}
+
+#[test]
+fn a_put_notices_writes_through_a_mapping_in_a_folder_that_is_kept_in_memory() {
+    let (cluster, folder) = (Cluster::start(), tempfile::tempdir_in("/dev/shm").unwrap());
+    assert_puts_notice_mapped_writes(&cluster, folder.path().to_str().unwrap());
 }

@@ -11,7 +11,7 @@ use std::{
 use super::{EntryKind, LocalPath, ScannedEntry};
 
 /// The checksum depends on this, so raising the version here makes older files count as damaged.
-const CHECKSUM_CONTEXT: &str = "kiln local index, version 1";
+const CHECKSUM_CONTEXT: &str = "kiln local index, version 2";
 /// An index that has not been used for this long is deleted when another is saved.
 const KEEP_UNUSED: Duration = Duration::from_secs(30 * 24 * 3600);
 /// Anything that takes less work than reading this many bytes gets no index.

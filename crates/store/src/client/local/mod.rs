@@ -5,6 +5,7 @@
 //! same way.
 
 mod index;
+mod mappings;
 mod scan;
 
 use std::{
@@ -131,6 +132,10 @@ impl ScannedEntry {
 
     pub fn children_mut(&mut self) -> &mut [Self] {
         if let EntryKind::Folder(children) = &mut self.kind { children } else { &mut [] }
+    }
+
+    fn stamp(&self) -> Option<Stamp> {
+        if let EntryKind::File { stamp, .. } = self.kind { stamp } else { None }
     }
 
     /// The handle and the pack under which it was stored, if it has not changed since.

@@ -5,14 +5,17 @@ use std::{
     fs::{self, DirEntry, Metadata},
     io,
     os::unix::fs::PermissionsExt,
-    path::Path,
+    path::{Path, PathBuf},
     time::SystemTime,
 };
 
 use ignore::gitignore::Gitignore;
 use rayon::prelude::*;
 
-use super::{EntryKind, LocalPath, ScannedEntry, Stamp, in_path};
+use super::{
+    EntryKind, LocalPath, ScannedEntry, Stamp, in_path,
+    mappings::{FileSystem, MappingCheck},
+};
 
 /// The name of the files that say what to leave out, in the syntax of `.gitignore`.
 pub const IGNORE_FILE: &str = ".kilnignore";
@@ -27,14 +30,22 @@ type Rules<'a> = [&'a Gitignore];
 struct Scan {
     began: SystemTime,
     honours_ignore_files: bool,
+    /// `None` if no index is kept, so that no stamp is needed.
+    mappings: Option<MappingCheck>,
 }
 
 pub fn scan(local: &LocalPath, previous: Option<&ScannedEntry>) -> io::Result<ScannedEntry> {
-    let scan = Scan { began: SystemTime::now(), honours_ignore_files: local.honours_ignore_files };
+    let scan = Scan {
+        began: SystemTime::now(),
+        honours_ignore_files: local.honours_ignore_files,
+        mappings: local.index_prefix.is_some().then(MappingCheck::default),
+    };
     let metadata = fs::metadata(&local.path).map_err(|error| in_path(&local.path, error))?;
     if !metadata.is_dir() {
         // A pipe that is named on its own is read like a file.
-        return Ok(carry_over(OsString::new(), scan.file(&metadata), previous));
+        let file_system = FileSystem::of(&local.path);
+        let file = scan.file(|| local.path.clone(), &metadata, file_system, previous);
+        return Ok(carry_over(OsString::new(), file, previous));
     }
     let root = local.path.canonicalize()?;
     let mut above = Vec::new();
@@ -66,12 +77,13 @@ impl Scan {
         let own = if has_rules { self.read_rules(path)? } else { None };
         let rules: Vec<_> = above.iter().copied().chain(&own).collect();
 
+        let file_system = FileSystem::of(path);
         let earlier = previous.map_or(&[][..], ScannedEntry::children);
         let kept = entries.into_par_iter().filter(|(_, entry)| !is_ignored(&rules, entry));
         let children = kept.map(|(name, entry)| {
             let previous = earlier.binary_search_by(|it| it.name.cmp(&name)).ok();
             let previous = previous.map(|index| &earlier[index]);
-            Ok(carry_over(name, self.entry(&entry, &rules, previous)?, previous))
+            Ok(carry_over(name, self.entry(&entry, &rules, file_system, previous)?, previous))
         });
         children.collect::<io::Result<_>>().map(EntryKind::Folder)
     }
@@ -80,6 +92,7 @@ impl Scan {
         &self,
         entry: &DirEntry,
         rules: &Rules,
+        file_system: FileSystem,
         previous: Option<&ScannedEntry>,
     ) -> io::Result<EntryKind> {
         let failed = |error| in_path(&entry.path(), error);
@@ -89,17 +102,33 @@ impl Scan {
         } else if metadata.is_symlink() {
             Ok(EntryKind::Symlink(fs::read_link(entry.path()).map_err(failed)?.into()))
         } else if metadata.is_file() {
-            Ok(self.file(&metadata))
+            Ok(self.file(|| entry.path(), &metadata, file_system, previous))
         } else {
             Ok(EntryKind::Special)
         }
     }
 
-    fn file(&self, metadata: &Metadata) -> EntryKind {
+    fn file(
+        &self,
+        path: impl FnOnce() -> PathBuf,
+        metadata: &Metadata,
+        file_system: FileSystem,
+        previous: Option<&ScannedEntry>,
+    ) -> EntryKind {
+        let stamp = Stamp::of(metadata, self.began).filter(|_| metadata.is_file());
+        // A stamp that an earlier scan trusted still holds, since a new mapping's first write
+        // would have changed it.
+        let is_trusted = |stamp: &Stamp| {
+            previous.and_then(ScannedEntry::stamp) == Some(*stamp)
+                || self
+                    .mappings
+                    .as_ref()
+                    .is_some_and(|it| it.will_notice_writes(&path(), metadata, file_system))
+        };
         EntryKind::File {
             len_bytes: metadata.len(),
             executable: metadata.permissions().mode() & 0o100 != 0,
-            stamp: Stamp::of(metadata, self.began).filter(|_| metadata.is_file()),
+            stamp: stamp.filter(is_trusted),
         }
     }
 
