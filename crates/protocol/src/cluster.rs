@@ -195,7 +195,7 @@ pub struct UserDemand {
     /// The user.
     pub user: Arc<str>,
     /// How many slots its tasks are using.
-    pub running: u64,
+    pub slots: u64,
     /// Its tasks that want one.
     pub waiting: u64,
 }

@@ -1,11 +1,10 @@
-//! Starts a second attempt beside each one that `stragglers.rs` finds, and tells it how long attempts took.
+//! Starts a second attempt beside each one that `stragglers.rs` finds.
 
 use std::time::Instant;
 
 use kiln_ledger::Ledger;
-use kiln_types::{AttemptId, Phase};
 
-use crate::{Decision, Needs, Scheduler, tasks::find};
+use crate::{Decision, Needs, Scheduler};
 
 impl Scheduler {
     /// Gives each straggler a speculative attempt on another node, but only in a slot that no waiting
@@ -23,16 +22,6 @@ impl Scheduler {
                 self.stragglers.forget(of);
                 out.push(Decision::Speculate { of, node });
             }
-        }
-    }
-
-    /// If the attempt ended its task, how long it computed shows how fast its node is.
-    pub(crate) fn learn_speed(&mut self, ledger: &Ledger, attempt: AttemptId, now: Instant) {
-        let Some((job, task)) = find(ledger, attempt.task) else { return };
-        let record = task.history.attempts.iter().find(|it| it.number == attempt.number);
-        if let Some(record) = record.filter(|_| task.outcome().is_some()) {
-            let computed = record.phases[Phase::Computing].into();
-            self.stragglers.finished(attempt, &job.user, computed, now);
         }
     }
 }

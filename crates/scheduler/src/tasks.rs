@@ -24,16 +24,6 @@ pub(crate) fn find(ledger: &Ledger, id: TaskId) -> Option<(&Job, &Task)> {
     Some((job, job.tasks.get(&id)?))
 }
 
-/// How long an attempt kept other tasks from a slot, which its node also does while it fetches.
-///
-/// One that was released reports nothing, and counts as having had no slot. That is true of nearly
-/// all, which were queued on a node that two shards had filled at once.
-fn slot_time(ledger: &Ledger, attempt: AttemptId) -> Duration {
-    let records = ledger.task(attempt.task).into_iter().flat_map(|task| &task.history.attempts);
-    let phases = records.filter(|it| it.number == attempt.number).map(|it| it.phases);
-    phases.map(|it| Duration::from(it[Phase::Computing] + it[Phase::Fetching])).sum()
-}
-
 impl Scheduler {
     /// Acts on one effect of a command that the ledger has applied.
     pub(crate) fn on_effect(
@@ -54,9 +44,7 @@ impl Scheduler {
             Effect::Assigned { attempt, .. } if self.reuse.is_pending(attempt.task) => {}
             Effect::Assigned { attempt, node } => self.start(ledger, attempt, node, now, out),
             Effect::Retired { attempt, node } => {
-                self.learn_speed(ledger, attempt, now);
-                let used = slot_time(ledger, attempt);
-                self.placement.shares.note_end(attempt.task, node.id, used, now);
+                self.learn_from_end(ledger, attempt, node, now);
                 self.stop_counting(attempt, node);
             }
             Effect::BecameParent { attempt, node } | Effect::Fenced { attempt, node } => {
@@ -190,6 +178,22 @@ impl Scheduler {
         if task.is_root() {
             self.stragglers.forget_job(task.job);
         }
+    }
+
+    /// Learns how fast the attempt's node is, and how long the attempt kept other tasks from a slot,
+    /// which a node also does while it fetches.
+    ///
+    /// One that was released reports no times, and counts as having had no slot. That is true of
+    /// nearly all, which were queued on a node that two shards had filled at once.
+    fn learn_from_end(&mut self, ledger: &Ledger, attempt: AttemptId, node: NodeRef, now: Instant) {
+        let Some((job, task)) = find(ledger, attempt.task) else { return };
+        let record = task.history.attempts.iter().find(|it| it.number == attempt.number);
+        let time_in = |phase| record.map_or(Duration::ZERO, |it| it.phases[phase].into());
+        if record.is_some() && task.outcome().is_some() {
+            self.stragglers.finished(attempt, &job.user, time_in(Phase::Computing), now);
+        }
+        let used = time_in(Phase::Computing) + time_in(Phase::Fetching);
+        self.placement.shares.note_end(attempt.task, node.id, used, now);
     }
 
     /// The attempt is over, or has become a parent that mostly waits. So it no longer counts towards

@@ -159,7 +159,7 @@ pub fn user_id(name: &str) -> u64 {
 }
 
 fn largest(mut users: Vec<UserDemand>) -> Vec<UserDemand> {
-    users.sort_by_key(|usage| Reverse(usage.running + usage.waiting));
+    users.sort_by_key(|usage| Reverse(usage.slots + usage.waiting));
     users.truncate(USERS_REPORTED);
     users
 }
@@ -324,7 +324,7 @@ impl Shares {
     pub(crate) fn usage(&self) -> Vec<UserDemand> {
         let usage = |(name, user): (&Arc<str>, &UserQueues)| UserDemand {
             user: name.clone(),
-            running: user.slots(),
+            slots: user.slots(),
             waiting: user.waiting,
         };
         largest(self.users.iter().map(usage).collect())
@@ -338,19 +338,15 @@ impl Shares {
         let (here, mut totals) = (self.usage(), BTreeMap::<_, (u64, u64)>::new());
         for usage in self.other_shards.values().flat_map(BTreeMap::values).chain(&here) {
             let total = totals.entry(&usage.user).or_default();
-            *total = (total.0 + usage.running, total.1 + usage.waiting);
+            *total = (total.0 + usage.slots, total.1 + usage.waiting);
         }
         let besides = |shard| {
-            let rest = totals.iter().map(|(&user, &(running, waiting))| {
+            let rest = totals.iter().map(|(&user, &(slots, waiting))| {
                 let own = self.other_shards.get(&shard).and_then(|users| users.get(user));
-                let own = own.map_or((0, 0), |own| (own.running, own.waiting));
-                UserDemand {
-                    user: user.clone(),
-                    running: running - own.0,
-                    waiting: waiting - own.1,
-                }
+                let own = own.map_or((0, 0), |own| (own.slots, own.waiting));
+                UserDemand { user: user.clone(), slots: slots - own.0, waiting: waiting - own.1 }
             });
-            (shard, largest(rest.filter(|it| it.running + it.waiting > 0).collect()))
+            (shard, largest(rest.filter(|it| it.slots + it.waiting > 0).collect()))
         };
         shards.map(besides).collect()
     }
@@ -378,7 +374,7 @@ impl Shares {
         let other_shards = self.other_shards.values().flatten();
         let mut wanted = BTreeMap::<&str, u64>::new();
         for (user, count) in
-            here.chain(other_shards.map(|(name, it)| (name, it.running + it.waiting)))
+            here.chain(other_shards.map(|(name, it)| (name, it.slots + it.waiting)))
         {
             *wanted.entry(user).or_default() += count;
         }
@@ -478,7 +474,7 @@ impl Shares {
     fn slots_of(&self, user: &str) -> u64 {
         let other_shards = self.other_shards.values().filter_map(|shard| shard.get(user));
         let here = self.users.get(user).map_or(0, UserQueues::slots);
-        here + other_shards.map(|usage| usage.running).sum::<u64>()
+        here + other_shards.map(|usage| usage.slots).sum::<u64>()
     }
 
     /// Changes a job, adds to its user's counts, and keeps the indexes true.

@@ -102,7 +102,7 @@ fn a_user_gains_nothing_by_splitting_work_into_jobs() {
 #[test]
 fn slots_in_other_shards_count_towards_a_share() {
     let mut rig = Rig::new(&[6], Policy::new());
-    let usage = UserDemand { user: "ada".into(), running: 4, waiting: 0 };
+    let usage = UserDemand { user: "ada".into(), slots: 4, waiting: 0 };
     rig.placement.shares.set_remote_demand(ShardId(1), vec![usage]);
     rig.enqueue("ada", 1, 100, |_| ());
     rig.enqueue("bob", 2, 100, |_| ());
@@ -159,11 +159,7 @@ fn up_to_half_of_a_users_tasks_do_not_count_while_their_last_ones_were_without_a
             shares.release(task, node.id);
         }
         shares.tick(100, ended + Duration::from_secs(ago_s));
-        assert_eq!(
-            shares.usage()[0].running,
-            slots,
-            "{ended_count} used {used_ms} ms {ago_s} s ago"
-        );
+        assert_eq!(shares.usage()[0].slots, slots, "{ended_count} used {used_ms} ms {ago_s} s ago");
     }
 }
 
@@ -287,7 +283,7 @@ fn a_quarantined_node_gets_only_what_no_other_could_run_and_most_of_a_farm_is_ne
 fn each_shard_is_told_the_sum_of_all_the_others() {
     let mut rig = Rig::new(&[], Policy::new());
     rig.enqueue("ada", 1, 1, |_| ());
-    let ada = |running, waiting| vec![UserDemand { user: "ada".into(), running, waiting }];
+    let ada = |slots, waiting| vec![UserDemand { user: "ada".into(), slots, waiting }];
     rig.placement.shares.set_remote_demand(ShardId(1), ada(10, 0));
     rig.placement.shares.set_remote_demand(ShardId(2), ada(100, 0));
     let told = rig.placement.shares.usage_besides((1..4).map(ShardId));
