@@ -119,11 +119,14 @@ but it could hide an object, stall its repair, or have it collected. Each lie is
 | A pack under an id that another writer has used, or will use next | An upload's ids start with the hash of a secret, which goes with each pack. |
 | Other bytes under its own id, once another's upload has reused the first | The catalog keeps a digest of each manifest, and a node looks it up before it stores a client's pack. |
 | A true root with false links, as an upload or as a job's argument | A node has every link followed by a holder before it names or admits the object. That reads nodes, never chunks. |
-| Packs that refer to each other, so that none is the first to go | The collector breaks cycles among garbage. |
+| Packs that refer to each other, so that none is the first to go | The collector drops the garbage's names, and then breaks the cycle. |
 
 Ids that are hashes of their packs would do the work of both the secret and the digest. But a node's links name packs
 that are still being filled, so it would have meant another format. Letting false names stand and having readers try
 each copy was ruled out too: there is no end to how many one user can add.
 
-**Still open.** A user can fill the cluster. If they store a true copy of an object in packs that form a cycle, and
-someone takes it up at the moment that it is collected, that person finds it lost instead of unknown.
+**Cycles.** The collector used to ignore one reference of each cycle among garbage. That broke its own rule: a pack went while another, with a name, still
+referred to it. Whoever found that name just then held only its root, and so had an object that was lost. Holding every pack at each lookup by name was ruled out, since a
+submit would then walk its whole snapshot. I first left cycles to the compactor, which prunes a pack that stays unused for five rounds, names first. That deleted code and passed the tests.
+But a review found that nobody paid for a cycle meanwhile, and that it stayed for ever if leaders changed often or compaction was off. So when the garbage has a cycle, the collector now
+drops its names first, by a command that a hold defeats just as it does a collection.

@@ -61,6 +61,10 @@ impl Catalog {
                 packs.retain(|&pack| self.collect(pack, since_ms));
                 return Reply::Packs(packs);
             }
+            Command::Unname { mut packs, since_ms } => {
+                packs.retain(|&pack| !self.unname(pack, since_ms));
+                return Reply::Packs(packs);
+            }
             Command::Withdraw { pack, holder } => self.withdraw(pack, holder),
             Command::Release { pack, holder, remaining } => {
                 let is_released = self.release(pack, holder, &remaining);
@@ -246,16 +250,25 @@ impl Catalog {
     /// hold that comes before this in the log wins, and one that comes after it fails. That keeps
     /// collection from racing with a new use of the pack.
     fn collect(&mut self, pack: PackId, since_ms: u64) -> bool {
-        if self.packs.get(&pack).is_some_and(|entry| entry.held_ms >= since_ms) {
+        if !self.unname(pack, since_ms) {
             return false;
         }
         if let Some(entry) = self.packs.remove(&pack) {
-            for handle in entry.names {
-                self.names.remove(&(handle, pack));
-                self.superseded.remove(&(handle, pack));
-            }
             entry.hooks.into_iter().for_each(|hook| _ = self.hooks.remove(&(hook, pack)));
             self.collected.insert(pack, self.clock_ms);
+        }
+        true
+    }
+
+    /// Drops a pack's names and returns true, unless it has been held since `since_ms`.
+    fn unname(&mut self, pack: PackId, since_ms: u64) -> bool {
+        let Some(entry) = self.packs.get_mut(&pack) else { return true };
+        if entry.held_ms >= since_ms {
+            return false;
+        }
+        for handle in std::mem::take(&mut entry.names) {
+            self.names.remove(&(handle, pack));
+            self.superseded.remove(&(handle, pack));
         }
         true
     }

@@ -177,6 +177,9 @@ pub enum Command {
     MarkReusable { packs: Vec<PackId>, user: Arc<str> },
     /// Changes users' accounts, on shard 0.
     Account(AccountCommand),
+    /// Drops the names of those of `packs` that nobody has held since the clock read `since_ms`.
+    /// Replies with [`Reply::Packs`]: those that have been held.
+    Unname { packs: Vec<PackId>, since_ms: u64 },
 }
 
 impl Command {
@@ -199,6 +202,7 @@ impl Command {
             | Self::MarkReusable { packs, .. }
             | Self::Raise { packs, .. }
             | Self::Collect { packs, .. }
+            | Self::Unname { packs, .. }
             | Self::Pin { pin: Pin { packs, .. }, .. } => packs.len(),
             _ => 0,
         };

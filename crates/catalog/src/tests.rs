@@ -65,6 +65,21 @@ fn a_hold_before_collection_wins_and_one_after_it_fails() {
 }
 
 #[test]
+fn a_lookup_before_a_pack_is_unnamed_wins_and_one_after_it_fails() {
+    let mut catalog = Catalog::default();
+    catalog.apply(add(&[]));
+    catalog.apply(Command::Name(vec![(HANDLE, PACK)]));
+    let lookup = Command::HoldParts { parts: vec![(PACK, PackPart::Name(HANDLE))], user: None };
+    let unname = |since_ms| Command::Unname { packs: vec![PACK], since_ms };
+    catalog.apply(Command::Advance { period_ms: 10 });
+    catalog.apply(lookup.clone());
+    assert_eq!(catalog.apply(unname(10)), Reply::Packs(vec![PACK]));
+    assert_eq!(catalog.apply(lookup.clone()), Reply::Held { missing: vec![], valid_ms: 10 });
+    assert_eq!(catalog.apply(unname(20)), Reply::Packs(vec![]));
+    assert_eq!(catalog.apply(lookup), Reply::Held { missing: vec![PACK], valid_ms: 10 });
+}
+
+#[test]
 fn a_restarted_or_damaged_holder_counts_only_once_it_reports_its_copy_again() {
     let (a, b, b_again) = (node("a", "x", 1), node("b", "y", 1), node("b", "y", 2));
     let mut catalog = Catalog::default();

@@ -286,6 +286,13 @@ impl CatalogClient {
         Ok(self.scatter(packs, |&pack| pack, collect).await?.missing)
     }
 
+    /// Returns the packs that have been held, and so keep their names.
+    pub async fn unname(&self, packs: Vec<PackId>, since_ms: &[u64]) -> Result<Vec<PackId>> {
+        let since_ms = |shard: ShardId| since_ms.get(usize::from(shard.0)).copied().unwrap_or(0);
+        let unname = |shard, packs| Command::Unname { packs, since_ms: since_ms(shard) };
+        Ok(self.scatter(packs, |&pack| pack, unname).await?.missing)
+    }
+
     pub async fn advance(&self, shard: ShardId, period: Duration) -> Result<u64> {
         match self.write(shard, Command::Advance { period_ms: period.as_millis() as u64 }).await? {
             Reply::Clock(now_ms) => Ok(now_ms),

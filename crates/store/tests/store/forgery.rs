@@ -319,3 +319,25 @@ async fn packs_that_refer_to_each_other_are_collected() {
     }
     eventually("both are gone", async || rig.total(|it| it.packs) == 0).await;
 }
+
+/// Whoever finds an object by its name holds only the pack of its root, and relies on the rest.
+#[tokio::test(flavor = "multi_thread")]
+async fn packs_in_a_cycle_lose_their_names_before_any_is_collected() {
+    // The compactor might happen to prune the names first.
+    let rig = Rig::new(3, Tuning { hold_ms: 2000, compact: false, ..QUICK });
+    let blobs = [1, 2].map(|series| {
+        let (handle, packs) = pack_blob(packer(series), &[series]);
+        Link::root(handle, packs[0].manifest.id)
+    });
+    let mut trees = Vec::new();
+    for (series, others_blob) in [(1, blobs[1]), (2, blobs[0])] {
+        let mut packer = packer(series);
+        trees.push(folder_of(&mut packer, others_blob));
+        store(&rig, &pack_blob(packer, &[series]).1).await;
+    }
+    for tree in trees {
+        assert_eq!(commit(&rig, tree.handle(), tree.pack).await, Ok(()));
+    }
+    eventually("both are gone", async || rig.total(|it| it.packs) == 0).await;
+    assert_eq!(*rig.ledger.dangling_names.lock(), []);
+}

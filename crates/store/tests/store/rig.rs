@@ -26,7 +26,7 @@ use kiln_store::{
     Durability, ObjectOwner, Scratch, Shards, Stats, Store, StoreClient, StoreConfig, StoreError,
     Tuning, Wiring,
 };
-use kiln_types::{Home, Incarnation, NodeId, NodeInfo, NodeRef, Object, PackId, ShardId};
+use kiln_types::{Handle, Home, Incarnation, NodeId, NodeInfo, NodeRef, Object, PackId, ShardId};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
@@ -64,6 +64,25 @@ pub struct Ledger {
     /// Once the collector has collected something, it begins no further round while this is locked.
     pub next_round: tokio::sync::Mutex<()>,
     has_collected: AtomicBool,
+    /// Each name that still led to a pack when a pack that it refers to was collected.
+    pub dangling_names: Mutex<Vec<Handle>>,
+}
+
+impl Ledger {
+    /// Every pack in the catalog, if each shard's fit in one page.
+    fn packs(&self) -> Vec<PackSummary> {
+        let packs = |it: &Mutex<Catalog>| match it.lock().query(Query::Scan { after: None }) {
+            Answer::Scanned { packs, .. } => packs,
+            other => panic!("{other:?}"),
+        };
+        self.catalogs.iter().flat_map(packs).collect()
+    }
+
+    fn note_dangling_names(&self, collected: &[PackId]) {
+        let referrers = self.packs().into_iter();
+        let referrers = referrers.filter(|it| it.refs.iter().any(|it| collected.contains(it)));
+        self.dangling_names.lock().extend(referrers.flat_map(|it| it.names));
+    }
 }
 
 #[async_trait::async_trait]
@@ -86,7 +105,12 @@ impl Shards for Ledger {
         if is_too_large || self.denies_all.load(Relaxed) {
             return Ok(Reply::Denied);
         }
-        Ok(self.catalogs[usize::from(shard.0)].lock().apply(command))
+        let is_collect = matches!(command, Command::Collect { .. });
+        let reply = self.catalogs[usize::from(shard.0)].lock().apply(command);
+        if is_collect && let Reply::Packs(collected) = &reply {
+            self.note_dangling_names(collected);
+        }
+        Ok(reply)
     }
 
     async fn read(&self, shard: ShardId, query: Query) -> Result<Answer, StoreError> {
@@ -348,13 +372,9 @@ impl Rig {
         self.scanned(pack).into_iter().flat_map(|it| it.location.holders).collect()
     }
 
-    /// How many copies the catalog lists, if each shard's packs fit in one page.
+    /// How many copies the catalog lists.
     pub fn listed_copies(&self) -> u64 {
-        let packs = |it: &Mutex<Catalog>| match it.lock().query(Query::Scan { after: None }) {
-            Answer::Scanned { packs, .. } => packs,
-            other => panic!("{other:?}"),
-        };
-        self.ledger.catalogs.iter().flat_map(packs).map(|it| it.location.holders.len() as u64).sum()
+        self.ledger.packs().iter().map(|it| it.location.holders.len() as u64).sum()
     }
 
     pub fn scanned(&self, pack: PackId) -> Option<PackSummary> {

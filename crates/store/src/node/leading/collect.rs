@@ -97,7 +97,7 @@ impl StoreNode {
             let mut spare = &live.spare | &before.spare;
             self.evict(&mut spare, &packs).await?;
             remove_reachable(&mut packs, Vec::from_iter(spare));
-            break_cycles(&mut packs);
+            self.break_cycles(&mut packs, &since_ms).await?;
             self.sweep(packs, &since_ms).await?;
             catalog.account(AccountCommand::EndRecount(usage)).await?;
             problem.clear();
@@ -138,6 +138,28 @@ impl StoreNode {
         }
         for (user, packs) in by_user {
             self.cluster.catalog.mark_reusable(packs, user).await?;
+        }
+        Ok(())
+    }
+
+    /// Removes the references that close a cycle, since `sweep` would never find a pack in a cycle
+    /// to start with. Only a hostile client can create such packs.
+    ///
+    /// A hold on a root then no longer protects the rest of its object. Only a lookup by name relies
+    /// on that, so the garbage first loses its names. A pack that has been held meanwhile keeps
+    /// them, and stays with all that it refers to.
+    async fn break_cycles(&self, garbage: &mut Packs, since_ms: &[u64]) -> Result<()> {
+        let closing = references_closing_cycles(garbage);
+        if closing.is_empty() {
+            return Ok(());
+        }
+        let named = garbage.iter().filter(|(_, it)| it.names.len() + it.superseded.len() > 0);
+        let named = named.map(|(&pack, _)| pack).collect();
+        remove_reachable(garbage, self.cluster.catalog.unname(named, since_ms).await?);
+        for (pack, other) in closing {
+            if let Some(summary) = garbage.get_mut(&pack) {
+                summary.refs.retain(|&it| it != other);
+            }
         }
         Ok(())
     }
@@ -198,20 +220,24 @@ fn remove_reachable(packs: &mut Packs, mut roots: Vec<PackId>) {
     }
 }
 
-/// Removes the references that close a cycle, since `sweep` would never find a pack in a cycle to
-/// start with. Only a hostile client can create such packs.
-fn break_cycles(garbage: &mut Packs) {
-    let (mut seen, mut on_path) = (HashSet::new(), HashSet::new());
+/// Finds references without which there would be no cycle. Each is from its first pack to its second.
+fn references_closing_cycles(garbage: &Packs) -> Vec<(PackId, PackId)> {
+    let (mut seen, mut on_path, mut closing) = (HashSet::new(), HashSet::new(), Vec::new());
     // Each pack is visited on the way down, and again on the way up.
     let mut stack: Vec<_> = garbage.keys().map(|&pack| (pack, true)).collect();
     while let Some((pack, is_going_down)) = stack.pop() {
         if !is_going_down {
             on_path.remove(&pack);
-        } else if let Some(summary) = garbage.get_mut(&pack).filter(|_| seen.insert(pack)) {
+        } else if let Some(summary) = garbage.get(&pack).filter(|_| seen.insert(pack)) {
             on_path.insert(pack);
-            summary.refs.retain(|other| !on_path.contains(other));
             stack.push((pack, false));
-            stack.extend(summary.refs.iter().map(|&other| (other, true)));
+            for &other in &summary.refs {
+                match on_path.contains(&other) {
+                    true => closing.push((pack, other)),
+                    false => stack.push((other, true)),
+                }
+            }
         }
     }
+    closing
 }
