@@ -38,8 +38,19 @@ It does not help, and the task that needs the data fails as before, after six at
   read or returned by its own handle is still found, by its name;
 - the data is a module, an upload, an argument that a running parent wrote, or a part of a reused result that another task wrote.
 
-A name that a child publishes is checked when that child's result is accepted, and then gets a third copy. It is not
-checked again when the job ends.
+## Names that children publish
+
+A name that a child publishes is checked when that child's result is accepted, and then gets a third copy. It was not checked again, so a job
+whose disks had been wiped since then succeeded, with outputs that nobody could read. These were weighed by reasoning, and only the last was built.
+
+| Option | Why not, or why |
+|---|---|
+| The ledger keeps each name's receipts, and checks them at the job's end | They are stale after any restart or repair, and the ledger could only run the root again. |
+| Each outcome carries its descendants' names up to the root | Every join would pay for them, at every level. |
+| **The root asks its leader for the names, and confirms them as it does its result** | Copying and recomputing then need no change. It costs a call and a quorum's round trip, beside the storing of the result, for a root that has children which may publish. |
+
+A review of that found two more cases. If only another copy of an object is left, the root publishes the name again, or the job would not keep that copy.
+And a root that has started again asks only once its spawns are in the ledger, since they decide whose names count. No test forces that second order.
 
 ## A reader and a recomputation on one node
 

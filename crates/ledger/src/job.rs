@@ -240,22 +240,30 @@ impl Job {
     /// Promise 2, for effects: a staged name becomes visible only if the job has succeeded and each
     /// ancestor's accepted attempt spawned the task that staged it.
     pub(crate) fn reveal_publications(&mut self) {
-        let staged = std::mem::take(&mut self.staged);
-        if staged.is_empty() || !matches!(self.outcome(), Some(Outcome::Succeeded(_))) {
-            return;
+        if matches!(self.outcome(), Some(Outcome::Succeeded(_)))
+            && let Some((_, root)) = self.tasks.first()
+        {
+            self.published.append(&mut self.names_staged_under(root.accepted));
+        }
+        self.staged = Vec::new();
+    }
+
+    /// The names that the job would show if `root_attempt` were its root's accepted attempt.
+    pub fn names_staged_under(&self, root_attempt: Option<u32>) -> BTreeMap<String, Object> {
+        if self.staged.is_empty() {
+            return BTreeMap::new();
         }
         // Parents come before their children, so one pass settles every task.
         let mut wanted = Vec::with_capacity(self.tasks.len());
         for task in self.tasks.values() {
             let parent = task.parent.and_then(|parent| self.tasks.get_full(&parent));
             wanted.push(parent.is_none_or(|(index, _, parent)| {
-                wanted[index] && parent.accepted == Some(task.spawned_by)
+                let accepted = if parent.parent.is_none() { root_attempt } else { parent.accepted };
+                wanted[index] && accepted == Some(task.spawned_by)
             }));
         }
-        for (task, Publication { name, object }) in staged {
-            if self.tasks.get_index_of(&task).is_some_and(|index| wanted[index]) {
-                self.published.insert(name, object);
-            }
-        }
+        let is_wanted = |task| self.tasks.get_index_of(task).is_some_and(|index| wanted[index]);
+        let staged = self.staged.iter().filter(|(task, _)| is_wanted(task));
+        staged.map(|(_, it)| (it.name.clone(), it.object.clone())).collect()
     }
 }

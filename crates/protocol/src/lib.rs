@@ -117,6 +117,7 @@ fn fuzz_protocol_wire() {
         call::<outcomes::GetOutcomes>(),
         call::<audit::ReadAudit>(),
         call::<audit::ReportAction>(),
+        call::<outcomes::GetStagedNames>(),
     ];
     kiln_fuzz::wire("protocol_wire", &methods);
 }

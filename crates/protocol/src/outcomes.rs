@@ -1,8 +1,10 @@
-//! How a node fetches the outcomes that [`Order::Ended`](crate::session::Order::Ended) left out to
-//! save room.
+//! How a node fetches what [`Order::Ended`](crate::session::Order::Ended) leaves out: large
+//! outcomes, and the names that tasks have published.
+
+use std::collections::BTreeMap;
 
 use kiln_net::{Access, Call, Lane};
-use kiln_types::{JobId, Outcome, ShardId, TaskId};
+use kiln_types::{AttemptId, JobId, Object, Outcome, ShardId, TaskId};
 use serde::{Deserialize, Serialize};
 
 use crate::{NotLeader, ShardCall};
@@ -32,5 +34,28 @@ impl ShardCall for GetOutcomes {
 
     fn shard(&self, shard_count: u16) -> ShardId {
         self.job.shard(shard_count)
+    }
+}
+
+/// Asks which names the descendants of a job's root have published so far, with their objects.
+/// The ledger's limit on a job's names keeps the answer within one frame.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetStagedNames {
+    /// The root's attempt. Names that only its other attempts' children published are left out.
+    pub root: AttemptId,
+}
+
+impl Call for GetStagedNames {
+    const METHOD: &'static str = "shard.staged_names";
+    const LANE: Lane = Lane::Bulk;
+    const ACCESS: Access = Access::Node;
+    type Reply = Result<BTreeMap<String, Object>, NotLeader>;
+}
+
+impl ShardCall for GetStagedNames {
+    type Answer = BTreeMap<String, Object>;
+
+    fn shard(&self, shard_count: u16) -> ShardId {
+        self.root.task.job.shard(shard_count)
     }
 }

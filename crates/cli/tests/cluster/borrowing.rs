@@ -10,6 +10,7 @@ use serde_json::Value;
 
 use crate::{
     harness::{Cluster, PROBES, noise, text, wait_until},
+    storage::total,
     trace::{starts, traced},
 };
 
@@ -28,7 +29,11 @@ struct Gated {
 
 impl Gated {
     fn start(call: impl FnOnce(&Cluster) -> String) -> Self {
-        let cluster = with_stores("--slots 1 --set store.repair_delay_ms=600000");
+        Self::start_with("", call)
+    }
+
+    fn start_with(flags: &str, call: impl FnOnce(&Cluster) -> String) -> Self {
+        let cluster = with_stores(&format!("--slots 1 --set store.repair_delay_ms=600000 {flags}"));
         // The module is read before any of its holders goes.
         cluster.result("add 1 2 --label gate");
         let before = stored_bytes(&cluster);
@@ -50,6 +55,10 @@ impl Gated {
 
     /// Empties every store, and puts only the module back.
     fn wipe_stores_and_open_gate(&self) {
+        self.wipe_stores_and_open_gate_after(|| {});
+    }
+
+    fn wipe_stores_and_open_gate_after(&self, refill: impl FnOnce()) {
         for name in STORES {
             self.cluster.kill(name);
             erase_store(&self.cluster, name);
@@ -60,6 +69,7 @@ impl Gated {
             self.cluster.status().nodes[7..].iter().all(|it| it.up)
         });
         self.cluster.put(&PROBES);
+        refill();
         self.open_gate();
         up.finish();
     }
@@ -149,6 +159,53 @@ fn a_lost_result_that_comes_out_differently_fails_whoever_needs_it_and_says_so()
     let failed = gated.cluster.kiln(&["join", &gated.job]).fails("error");
     let message = text(&failed["error"]["message"]);
     assert!(message.contains("make_part") && message.contains("different"), "{message}");
+}
+
+#[test]
+fn a_lost_blob_that_a_child_published_is_computed_again_before_the_job_ends() {
+    for (call, maker, bytes) in [
+        ("have_part_published true", "make_part", the_part()),
+        ("have_zeros_published", "publish_zeros", vec![0; 1 << 20]),
+    ] {
+        let gated = Gated::start(|_| call.into());
+        gated.wipe_stores_and_open_gate();
+        let joined = gated.join();
+        assert_eq!(starts(&gated.cluster, maker), 2);
+        assert!(gated.cluster.get(&joined["published"]["part"]) == bytes);
+    }
+}
+
+#[test]
+fn a_job_fails_if_what_a_child_published_is_lost_and_comes_out_differently() {
+    let gated = Gated::start(|_| "have_part_published false".into());
+    gated.wipe_stores_and_open_gate();
+    let failed = gated.cluster.kiln(&["join", &gated.job]).fails("error");
+    let message = text(&failed["error"]["message"]);
+    assert!(message.contains("make_part") && message.contains("different"), "{message}");
+}
+
+#[test]
+fn a_job_keeps_the_copy_that_stands_in_for_what_a_child_published() {
+    let gated =
+        Gated::start_with("--set store.hold_ms=2000", |_| "have_part_published false".into());
+    let cluster = &gated.cluster;
+    let tasks = cluster.kiln(&["tasks", &gated.job]).ok();
+    let mut tasks = tasks["tasks"].as_array().unwrap().iter();
+    let maker = tasks.find(|it| it["entrypoint"] == "make_part").unwrap();
+    let handle = cluster.kiln(&["join", &text(&maker["task"])]).ok()["result"].take();
+    let bytes = cluster.get(&handle);
+    gated.wipe_stores_and_open_gate_after(|| _ = cluster.put(&cluster.write("copy", &bytes)));
+    assert_eq!(gated.join()["published"]["part"], handle);
+
+    // Each marker is unpinned after the copy, so once both have gone, the copy could have too.
+    cluster.kiln(&["unpin", &text(&handle)]).ok();
+    for _ in 0..2 {
+        let limit_bytes = total(cluster, "durable_bytes") + 1_000_000;
+        let marker = cluster.put(&cluster.write("marker", noise(5_000_000)));
+        cluster.kiln(&["unpin", &marker]).ok();
+        wait_until("the marker is collected", || total(cluster, "durable_bytes") < limit_bytes);
+    }
+    assert!(cluster.get(&handle) == bytes);
 }
 
 #[test]

@@ -26,7 +26,7 @@ fn busy_cluster(flags: &str) -> Cluster {
     Cluster::start_with(&format!("--slots 2 {timings} {flags}"))
 }
 
-fn total(cluster: &Cluster, figure: &str) -> usize {
+pub fn total(cluster: &Cluster, figure: &str) -> usize {
     let storage = cluster.kiln(&["storage"]).ok();
     storage["nodes"]
         .as_array()

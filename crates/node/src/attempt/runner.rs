@@ -10,7 +10,9 @@ use futures::FutureExt;
 use kiln_protocol::{events::AttemptReport, session::HealthCheck};
 use kiln_sandbox::Module;
 use kiln_store::{Durability, StoreError};
-use kiln_types::{Failure, FailureKind, Object, Outcome, Payload, Publication, Receipt, Stopped};
+use kiln_types::{
+    Cap, Failure, FailureKind, Home, Object, Outcome, Payload, Publication, Receipt, Stopped,
+};
 use kiln_worker::Attempt;
 use tokio::time::{sleep, timeout};
 
@@ -172,14 +174,16 @@ async fn store_results(
             published.into_iter().map(|it| (it.name, it.object)).unzip();
         let mut result = Payload::clone(payload);
         host.scratch.spill(result.excess_inline_blobs(), durability).await?;
-        let ((objects, receipts), (outputs, more_receipts)) = tokio::try_join!(
+        let ((objects, receipts), (outputs, output_receipts), (moved, staged_receipts)) = tokio::try_join!(
             host.scratch.persist(&result.objects, durability),
             host.scratch.persist(&outputs, Durability::Output),
+            confirm_staged_names(host, &names),
         )?;
         *payload = Arc::new(Payload { value: result.value, objects, tasks: Vec::new() });
         let published = names.into_iter().zip(outputs);
         report.published = published.map(|(name, object)| Publication { name, object }).collect();
-        report.receipts = [receipts, more_receipts].concat();
+        report.published.extend(moved);
+        report.receipts = [receipts, output_receipts, staged_receipts].concat();
         report.writer = host.scratch.writer_id();
     }
     if let Some(original) = host.attempt.recomputes() {
@@ -203,6 +207,37 @@ async fn store_results(
         }
     }
     Ok(report)
+}
+
+/// The names that a root's descendants published appear when it ends, which may be long after
+/// their objects were stored. So it confirms their copies as if they were part of its result.
+/// Its `own` names replace any equal ones.
+///
+/// Returns the names whose objects are now found only in other packs. The root must publish those
+/// again, or the job would not keep those packs.
+async fn confirm_staged_names(
+    host: &AttemptHost,
+    own: &[String],
+) -> Result<(Vec<Publication>, Vec<Receipt>), StoreError> {
+    let spec = host.attempt.spec();
+    let may_have_any = host.spawns.has_sent_any() && (spec.caps | spec.grants).allows(Cap::Publish);
+    if !(host.attempt.id().task.is_root() && may_have_any) {
+        return Ok((Vec::new(), Vec::new()));
+    }
+    let staged = host.attempt.staged_names().await;
+    let mut staged = staged.map_err(|error| StoreError::Unavailable(error.to_string()))?;
+    own.iter().for_each(|name| _ = staged.remove(name));
+    let objects = Vec::from_iter(staged.values().cloned());
+    let (confirmed, receipts) = host.scratch.persist(&objects, Durability::Result).await?;
+    let mut moved = Vec::new();
+    for ((name, old), object) in staged.into_iter().zip(confirmed) {
+        if let (Home::Pack { pack: old, .. }, Home::Pack { pack, .. }) = (&old.home, &object.home)
+            && old != pack
+        {
+            moved.push(Publication { name, object });
+        }
+    }
+    Ok((moved, receipts))
 }
 
 async fn store_log(

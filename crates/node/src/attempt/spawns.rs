@@ -230,6 +230,11 @@ impl Spawns {
         self.until(|queue| !queue.is_sending).await;
     }
 
+    /// Whether any child has been sent.
+    pub(crate) fn has_sent_any(&self) -> bool {
+        self.sent_count.load(Relaxed) > 0
+    }
+
     /// Like [`Self::sent`], but gives up the guest's slot while it waits.
     pub(crate) async fn await_sent(&self) -> Result<(), Stopped> {
         self.without_slot(self.sent()).await

@@ -19,7 +19,7 @@ use kiln_protocol::{
     Cancel, CatalogRead, CatalogWrite, ClaimKeys, Delete, DrainNode, GetProgress, GetRoster,
     Gossip, Recompute, ShardCall,
     control::ControlStream,
-    outcomes::{GetOutcomes, OUTCOMES_BYTES},
+    outcomes::{GetOutcomes, GetStagedNames, OUTCOMES_BYTES},
     session::SessionStream,
 };
 use kiln_types::{Outcome, TaskId};
@@ -59,6 +59,12 @@ impl LocalShards {
         });
         self.route(router, |inbox, _, call: GetOutcomes| async move {
             inbox.ask(move |_, state| first_outcomes(state, &call.tasks)).await
+        });
+        self.route(router, |inbox, _, GetStagedNames { root }| async move {
+            let names = move |_: &Leader, state: &ShardState| {
+                state.ledger.job(root.task.job).map(|job| job.names_staged_under(Some(root.number)))
+            };
+            Ok(inbox.ask_confirmed(names).await?.unwrap_or_default())
         });
         self.route(router, |inbox, _, gossip: Gossip| async move {
             inbox.call(|reply| LeaderCall::Gossip { gossip, reply }).await

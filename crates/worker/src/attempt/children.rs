@@ -1,12 +1,13 @@
 //! An attempt as a parent: it spawns other tasks, waits for them and cancels them.
 
-use std::{sync::atomic::Ordering::Relaxed, time::Duration};
+use std::{collections::BTreeMap, sync::atomic::Ordering::Relaxed, time::Duration};
 
 use kiln_protocol::{
+    NoLeader,
     events::{Action, Spawn},
-    outcomes::GetOutcomes,
+    outcomes::{GetOutcomes, GetStagedNames},
 };
-use kiln_types::{ChildIds, Outcome, Stopped, TaskId};
+use kiln_types::{ChildIds, Object, Outcome, Stopped, TaskId};
 use tokio::time::{Instant, timeout};
 
 use super::Attempt;
@@ -114,6 +115,15 @@ impl Attempt {
             }
         }
         self.shared.state.lock().resize(self.id, |it| it.ended.collect(fetched)).ok_or(Stopped)
+    }
+
+    /// For a job's root, asks its leader which names its descendants have published.
+    pub async fn staged_names(&self) -> Result<BTreeMap<String, Object>, NoLeader> {
+        // A later attempt's spawn may reattach it to a child that has published already.
+        if self.id.number > 1 {
+            self.until_outbox(|outbox| outbox.pending_attempts().all(|it| it != self.id)).await;
+        }
+        self.shared.leaders.call(&GetStagedNames { root: self.id }).await
     }
 
     /// Cancels a child, and returns once that is acknowledged.

@@ -26,7 +26,7 @@ use crate::{
     WorkerShared,
     signal::{AttemptSignal, SlotHold},
     slots::{AwayReason, Slots},
-    state::WorkerState,
+    state::{ShardOutbox, WorkerState},
 };
 
 /// A task is told that data is lost only once this many of its attempts have found it so.
@@ -299,10 +299,16 @@ impl Attempt {
     }
 
     async fn room_in_outbox(&self, child_count: usize) {
+        let (user, job) = (self.user, self.id.task.job);
+        self.until_outbox(|outbox| outbox.has_room(user, job, child_count)).await;
+    }
+
+    /// Waits until `holds` is true, which is checked whenever the shard has applied events.
+    async fn until_outbox(&self, holds: impl Fn(&ShardOutbox) -> bool) {
         let drained = self.shared.state.lock().outbox(self.shard).drained.clone();
         loop {
             let drained = drained.notified();
-            if self.has_room_in_outbox(child_count) {
+            if holds(self.shared.state.lock().outbox(self.shard)) {
                 return;
             }
             drained.await;

@@ -50,6 +50,32 @@ async fn relay_part(is_repeatable: bool) -> Result<Tree> {
     Tree::from_paths([("part", part)])
 }
 
+/// Publishes a child's blob as `part`.
+#[kiln::task(caps(spawn, publish), grants(write, clock, log))]
+async fn publish_part(is_repeatable: bool) -> Result<()> {
+    kiln::publish("part", &make_part(is_repeatable).await?)
+}
+
+/// Has a child publish a blob, and passes the gate. Its own result refers to nothing.
+#[kiln::task(caps(spawn), grants(write, clock, log, publish))]
+async fn have_part_published(is_repeatable: bool) -> Result<()> {
+    publish_part(is_repeatable).await?;
+    pass_gate().await
+}
+
+/// Publishes a megabyte as `part`, and returns nothing.
+#[kiln::task(caps(write, publish))]
+async fn publish_zeros() -> Result<()> {
+    kiln::publish("part", &Blob::from_bytes(&vec![0; 1 << 20])?)
+}
+
+/// Has a child publish a blob that it wrote itself, and passes the gate.
+#[kiln::task(caps(spawn), grants(write, publish))]
+async fn have_zeros_published() -> Result<()> {
+    publish_zeros().await?;
+    pass_gate().await
+}
+
 /// Has a child wrap a grandchild's blob, passes the gate, and reads the blob. Gives its length.
 #[kiln::task(caps(spawn, read), grants(write, clock, log, publish))]
 async fn read_wrapped_part() -> Result<usize> {
