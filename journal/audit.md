@@ -2,6 +2,17 @@
 
 Each was done by someone who had written none of the code. The newest comes first. [The guarantees](../docs/guarantees.md) say what they cannot check.
 
+## Found by reading since
+
+An independent reader went through the whole journal for [promises that are known to be broken](../docs/guarantees.md#known-broken-promises). Three remarks under "Left" or "Still open"
+turned out to be wrong answers or lost data, and no checker looked for any of them. Each got a test that failed before its fix.
+
+| Bug | Test |
+|---|---|
+| [A put gave the handle of a file's old bytes](folders.md#writes-through-a-mapping), after a write through a memory mapping. | cli `a_put_notices_writes_through_a_mapping_*` |
+| [A job succeeded although what its child had published was lost.](borrowed-bytes.md#names-that-children-publish) | cli `a_lost_blob_that_a_child_published_*` |
+| [A name outlived a part of its object](collection.md#not-believing-clients), if a hostile client had stored it in a cycle of packs. | store `packs_in_a_cycle_*` |
+
 ## The audit of 1ca3d52
 
 Release builds, on new seeds. The runs on separate machines and the seeded runs were made independently. The author of the last two fixes started the runs on 100 nodes, the simulation, the fuzzers

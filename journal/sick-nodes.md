@@ -104,4 +104,4 @@ an election during it, still costs that shard one crash more each time.
 
 In seed 19017 a put of 70 KB took 3.3 s, and its small job missed its deadline. A half-connected node had been quarantined for 6 s, but a client's upload
 chose among all nodes that were up, and allows a slow holder 3 s. That was read from the code, and not traced. An upload now offers its packs to quarantined nodes
-last, and asks them last to verify it. They are not left out, because they may be needed for a second copy. `kiln pin` still asks any node.
+last, and asks them last to verify it. They are not left out, because they may be needed for a second copy. So does `kiln pin`.
