@@ -39,7 +39,7 @@ the page has been written back. On a tmpfs none does, if the page was read first
 | Option | Against |
 |---|---|
 | `fdatasync` each file before reading it, which protects its pages again | A flush of the disk for each of 500,000 files |
-| `syncfs` once | Each put waits for all that other programs have written. It is used only on overlayfs, where a lease was granted for a file that had been mapped and closed. |
+| `syncfs` once | Each put waits for all that other programs have written. It is used only on overlayfs, where a lease was granted for a file that had been mapped and closed. A `volatile` overlay ignores it, and falls back on the next row. |
 | Trust no file that changed in the last few minutes | After a checkout, every put in those minutes reads everything. |
 | **Trust a changed file only if the kernel grants a read lease,** which shows that nobody has it open for writing | Two calls that need `unsafe`, and an open for each file that has changed. Another user's files fall back on the row above. |
 

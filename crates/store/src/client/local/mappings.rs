@@ -5,7 +5,7 @@
 
 use std::{
     collections::BTreeMap,
-    fs::{File, Metadata},
+    fs::{self, File, Metadata},
     io,
     os::{
         fd::AsRawFd,
@@ -58,8 +58,11 @@ impl MappingCheck {
         match on {
             FileSystem::InMemory => false,
             FileSystem::Overlay => {
-                let sync = || open().is_ok_and(|file| rustix::fs::syncfs(file).is_ok());
+                let sync = || {
+                    !has_volatile_overlay() && open().is_ok_and(|it| rustix::fs::syncfs(it).is_ok())
+                };
                 *self.synced.lock().entry(metadata.dev()).or_insert_with(sync)
+                    || has_been_written_back(metadata)
             }
             FileSystem::Other => match open().and_then(take_read_lease) {
                 Ok(()) => true,
@@ -69,6 +72,12 @@ impl MappingCheck {
             },
         }
     }
+}
+
+/// An overlay that was mounted as `volatile` only pretends to sync.
+fn has_volatile_overlay() -> bool {
+    let is_volatile = |mount: &str| mount.contains(" overlay ") && mount.contains("volatile");
+    fs::read_to_string("/proc/self/mounts").map_or(true, |mounts| mounts.lines().any(is_volatile))
 }
 
 fn has_been_written_back(metadata: &Metadata) -> bool {
