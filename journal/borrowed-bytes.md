@@ -52,6 +52,9 @@ whose disks had been wiped since then succeeded, with outputs that nobody could 
 A review of that found two more cases. If only another copy of an object is left, the root publishes the name again, or the job would not keep that copy.
 And a root that has started again asks only once its spawns are in the ledger, since they decide whose names count. No test forces that second order.
 
+**Left.** If the root does not wait for a child, and that child ends while the root is storing its result, names from below it appear without a second check.
+Checking those too could fail a job over a name that never appears. A name that is published again also counts twice against the job's 8 MiB.
+
 ## A reader and a recomputation on one node
 
 A test failed now and then, with four runs of a task where there should be two. A node remembered one lost pack for each object. The reader of a lost tree blamed its

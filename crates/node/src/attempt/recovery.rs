@@ -111,8 +111,8 @@ pub(crate) async fn restore(
     let message = if handles(objects) != handles(&original.objects) {
         "it gave a different result, so the lost one cannot be made again"
     } else if !scratch.restore(original.writer, &original.objects, objects).await? {
-        "it gave the same result, but wrote it in another order, so trees that link to the lost \
-         copy cannot use this one"
+        "it gave the same result, but wrote other bytes or wrote them in another order, so trees and \
+         names that lead to the lost copy cannot use this one"
     } else {
         return Ok(None);
     };

@@ -156,7 +156,8 @@ async fn store_results(
     // All of these stay in memory until the report is sent, and there are two copies of the names
     // and the log.
     let names_bytes: usize = published.iter().map(Publication::size_bytes).sum();
-    host.attempt.set_memory((outcome.size_bytes() + 2 * (names_bytes + log.len())) as u64);
+    let held_bytes = outcome.size_bytes() + 2 * (names_bytes + log.len());
+    host.attempt.set_memory(held_bytes as u64);
     let mut report = AttemptReport::from(outcome);
     // Timing decides whether the guest's own write is refused for quota, or only the storing of its
     // result. Both must give the same kind of failure.
@@ -177,12 +178,10 @@ async fn store_results(
         let ((objects, receipts), (outputs, output_receipts), (moved, staged_receipts)) = tokio::try_join!(
             host.scratch.persist(&result.objects, durability),
             host.scratch.persist(&outputs, Durability::Output),
-            confirm_staged_names(host, &names),
+            confirm_staged_names(host, &names, held_bytes),
         )?;
         *payload = Arc::new(Payload { value: result.value, objects, tasks: Vec::new() });
-        let published = names.into_iter().zip(outputs);
-        report.published = published.map(|(name, object)| Publication { name, object }).collect();
-        report.published.extend(moved);
+        report.published = [publications(names, outputs), moved].concat();
         report.receipts = [receipts, output_receipts, staged_receipts].concat();
         report.writer = host.scratch.writer_id();
     }
@@ -211,13 +210,15 @@ async fn store_results(
 
 /// The names that a root's descendants published appear when it ends, which may be long after
 /// their objects were stored. So it confirms their copies as if they were part of its result.
-/// Its `own` names replace any equal ones.
+/// Its `own` names replace any equal ones. Three copies of the rest are kept meanwhile, on top of
+/// the attempt's `held_bytes`.
 ///
 /// Returns the names whose objects are now found only in other packs. The root must publish those
 /// again, or the job would not keep those packs.
 async fn confirm_staged_names(
     host: &AttemptHost,
     own: &[String],
+    held_bytes: usize,
 ) -> Result<(Vec<Publication>, Vec<Receipt>), StoreError> {
     let spec = host.attempt.spec();
     let may_have_any = host.spawns.has_sent_any() && (spec.caps | spec.grants).allows(Cap::Publish);
@@ -227,17 +228,23 @@ async fn confirm_staged_names(
     let staged = host.attempt.staged_names().await;
     let mut staged = staged.map_err(|error| StoreError::Unavailable(error.to_string()))?;
     own.iter().for_each(|name| _ = staged.remove(name));
+    let staged_bytes: usize = staged.iter().map(|(name, it)| name.len() + it.size_bytes()).sum();
+    host.attempt.set_memory((held_bytes + 3 * staged_bytes) as u64);
     let objects = Vec::from_iter(staged.values().cloned());
-    let (confirmed, receipts) = host.scratch.persist(&objects, Durability::Result).await?;
-    let mut moved = Vec::new();
-    for ((name, old), object) in staged.into_iter().zip(confirmed) {
-        if let (Home::Pack { pack: old, .. }, Home::Pack { pack, .. }) = (&old.home, &object.home)
-            && old != pack
-        {
-            moved.push(Publication { name, object });
-        }
-    }
-    Ok((moved, receipts))
+    let (confirmed, mut receipts) = host.scratch.persist(&objects, Durability::Result).await?;
+    let has_moved = |old: &Object, new: &Object| match (&old.home, &new.home) {
+        (Home::Pack { pack: old, .. }, Home::Pack { pack: new, .. }) => old != new,
+        _ => false,
+    };
+    let moved = staged.into_iter().zip(confirmed).filter(|((_, old), new)| has_moved(old, new));
+    let (names, moved): (Vec<_>, Vec<_>) = moved.map(|((name, _), new)| (name, new)).unzip();
+    let (moved, more_receipts) = host.scratch.persist(&moved, Durability::Output).await?;
+    receipts.extend(more_receipts);
+    Ok((publications(names, moved), receipts))
+}
+
+fn publications(names: Vec<String>, objects: Vec<Object>) -> Vec<Publication> {
+    names.into_iter().zip(objects).map(|(name, object)| Publication { name, object }).collect()
 }
 
 async fn store_log(
