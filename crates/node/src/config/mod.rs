@@ -52,13 +52,16 @@ pub struct NodeConfig {
     #[serde(default)]
     pub alone: bool,
     /// Set if its machine has other nodes too. They then hold large jobs back while it is short of
-    /// processors, so that small jobs can pass.
+    /// processors, so that small jobs can pass: with 1,000 nodes on one machine, their p99 is 10.8 s
+    /// without it. It is off by default because it can delay a build by 10 s, and a machine with
+    /// one node needs no such help. See "Crowding" in `journal/cost.md`.
     #[serde(default)]
     pub shares_machine: bool,
     /// Where compiled modules are kept. Nodes on one machine should share it. Default: in `dir`.
     pub module_cache: Option<PathBuf>,
     /// Set on every node of a farm that mixes x86-64 and Arm, so that all compute the same bits and
-    /// can reuse each other's results. Tasks that are heavy with floats then take about twice as long.
+    /// can reuse each other's results. It is off by default because tasks that are heavy with floats
+    /// then take about twice as long. See "NaNs" in `journal/native-speed.md`.
     #[serde(default)]
     pub canonical_nans: bool,
     /// How many waiting parents it keeps in memory. The rest are parked, and restart when a task
