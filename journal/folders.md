@@ -46,6 +46,13 @@ the page has been written back. On a tmpfs none does, if the page was read first
 Files on a tmpfs are never trusted. For other users' files it assumes that the kernel writes a page back within 15 minutes, where the default is 35 s; a suspend could break that.
 An overlay on top of a tmpfs is not recognised. For the microseconds of a lease, another program's non-blocking open for writing fails.
 
+It costs nothing that shows. These are seconds for `bench/data.py reput --nodes 8`, three times each in turn:
+
+| | First put | Unchanged | One file changed |
+|---|---|---|---|
+| Before | 4.7, 4.7, 5.5 | 1.1 to 2.8 | 1.3 to 1.7 |
+| With leases (`89bddc5`) | 3.9, 5.2, 5.3 | 1.1 to 2.2 | 1.4 to 1.7 |
+
 ## Ignore files
 
 Only `.kilnignore` is honoured, in the folder and in those above it, with the `ignore` crate's rules. `.gitignore` and

@@ -42,7 +42,7 @@ ignores `--features`, and the module silently lacked a feature. That is now refu
 ## The edit loop
 
 `bench/edit_loop.py` times `kiln run` after a one-line edit, five times. The pipeline uses `regex`, `toml` and `serde_json`, and
-the costly crate `image` and `texpresso`. **All of this is from a busy machine**, at a load of 50 to 70 on 32 cores.
+the costly crate `image` and `texpresso`. **All but the last row is from a busy machine**, at a load of 50 to 70 on 32 cores.
 d42fcdc is a release build of `kiln`, and the others are development builds unless they say so.
 
 | | No edit | Edit the pipeline | Results reused, of 5 | Edit the costly crate | Five large images |
@@ -54,9 +54,10 @@ d42fcdc is a release build of `kiln`, and the others are development builds unle
 | Default, at load 53 | 0.6-1.0 s | 2.2-2.7 s | 5 | 3.7-4.5 s | 1.2-1.3 s |
 | Default, release build of `kiln`, at load 41 | 0.5-0.8 s | 2.1-2.7 s | 5 | 3.5-4.3 s | 0.8-1.1 s |
 | The same, at load 143 | 1.3-2.3 s | 6.5-8.1 s | 5 | 11-13 s | 3.1-8.8 s |
+| The same at `9663761`, on another machine, which was idle | 0.8-1.0 s | 2.9-3.2 s | 5 | 4.7-5.0 s | 1.4-1.7 s |
 
 The last column is a whole `kiln run --no-cache`, so the build with nothing to do is in it too. It shows that the default build is not much
-slower to run, and is too coarse to show more.
+slower to run, and is too coarse to show more. The idle machine was no faster, so load does not explain the miss of 3 s.
 
 Only turning `lto` off was tried first, by hand on a like project. An edit to the pipeline took 2.0-2.7 s, but one to the costly crate 6.3-7.8 s, with
 15 s of processor time, since the generic code that it uses was optimised again. Incremental builds made that 2.7-3.3 s, with 1.1 s.
