@@ -57,7 +57,7 @@ d42fcdc is a release build of `kiln`, and the others are development builds unle
 | The same at `9663761`, on another machine, which was idle | 0.8-1.0 s | 2.9-3.2 s | 5 | 4.7-5.0 s | 1.4-1.7 s |
 
 The last column is a whole `kiln run --no-cache`, so the build with nothing to do is in it too. It shows that the default build is not much
-slower to run, and is too coarse to show more. The idle machine was no faster, so load does not explain the miss of 3 s.
+slower to run, and is too coarse to show more. The target of 3 s was missed on the idle machine too. That was another machine, so it does not show what load costs.
 
 Only turning `lto` off was tried first, by hand on a like project. An edit to the pipeline took 2.0-2.7 s, but one to the costly crate 6.3-7.8 s, with
 15 s of processor time, since the generic code that it uses was optimised again. Incremental builds made that 2.7-3.3 s, with 1.1 s.
