@@ -122,7 +122,7 @@ but it could hide an object, stall its repair, or have it collected. Each lie is
 | Packs that refer to each other, so that none is the first to go | The collector drops the garbage's names, and then breaks the cycle. |
 
 Ids that are hashes of their packs would do the work of both the secret and the digest. But a node's links name packs
-that are still being filled, so it would have meant another format. Letting false names stand and having readers try
+that are still being filled, so it would have meant another format. (That proved too weak, and an upload's ids [are now hashes](bugs/users-two-packs-one-id-hide-object.md).) Letting false names stand and having readers try
 each copy was ruled out too: there is no end to how many one user can add.
 
 **Cycles.** The collector used to ignore one reference of each cycle among garbage. That broke its own rule: a pack went while another, with a name, still

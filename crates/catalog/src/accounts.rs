@@ -152,7 +152,12 @@ impl StorageAccounts {
             AccountCommand::Upload { user, pack, size_bytes } => {
                 return self.upload(user, pack, size_bytes);
             }
-            AccountCommand::BeginRecount => self.update_all(|_, it| it.uncounted_bytes = 0),
+            AccountCommand::BeginRecount => self.update_all(|_, account| {
+                account.uncounted_bytes = 0;
+                // The recount drops the charge for a pack that was never stored, so that charge
+                // cannot cover further copies.
+                account.uploads.clear();
+            }),
             AccountCommand::EndRecount(figures) => self.end_recount(figures),
             AccountCommand::SetQuota { user, quota_bytes } => {
                 self.by_user.entry(user).or_default().quota_bytes = quota_bytes;
@@ -334,6 +339,19 @@ mod tests {
             AccountCommand::Upload { user: "ada".into(), pack: PackId([1; 16]), size_bytes: 400 };
         (0..3).for_each(|_| assert!(matches!(accounts.apply(upload.clone()), Reply::Allowance(_))));
         assert_eq!(accounts.total_bytes, 400);
+    }
+
+    #[test]
+    fn a_charge_that_a_recount_has_dropped_pays_for_no_later_copy() {
+        let mut accounts = accounts();
+        let upload =
+            AccountCommand::Upload { user: "ada".into(), pack: PackId([1; 16]), size_bytes: 400 };
+        accounts.apply(upload.clone());
+        accounts.apply(AccountCommand::BeginRecount);
+        let counted = StorageUsage { pinned_bytes: 1, ..StorageUsage::default() };
+        accounts.apply(AccountCommand::EndRecount(vec![("ada".into(), counted)]));
+        accounts.apply(upload);
+        assert_eq!(accounts.total_bytes, 401);
     }
 
     #[test]

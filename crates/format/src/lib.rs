@@ -18,6 +18,7 @@ mod recent;
 mod record;
 #[cfg(test)]
 mod tests;
+mod upload_key;
 
 pub use builder::{BlobBuilder, BlobHasher, TreeBuilder, blob_handle};
 pub use chunker::{Boundaries, Chunk, Chunker, MAX_CHUNK_BYTES};
@@ -28,6 +29,7 @@ pub use packer::Packer;
 pub use range_proof::{ChunkProof, RangeProof};
 pub use recent::RecentMap;
 pub use record::{RecordKind, chunk_hash};
+pub use upload_key::UploadKey;
 
 /// A BLAKE3 hash of a chunk or a node.
 pub type Hash = [u8; 32];

@@ -132,8 +132,8 @@ impl PackManifest {
         chunks.iter().step_by(step).map(|slot| prefix(&slot.hash)).collect()
     }
 
-    /// A hash of the manifest that the pack was written with. An id alone does not identify a
-    /// pack's contents, since its writer chooses it.
+    /// A hash of the manifest that the pack was written with. A task's pack needs it, since its id
+    /// is only a number, and a recomputation may write other bytes under that.
     pub fn digest(&self) -> [u8; 16] {
         if let Some(pruned) = &self.pruned {
             return pruned.digest;

@@ -11,7 +11,7 @@ use kiln_types::{MAX_PACK_RECORDS, ObjectKind, PackId, RecordSet};
 
 use crate::{
     Chunk, Fingerprints, FormatError, Hash, Link, LinkShape, LinkedNode, MerkleNode, Pack,
-    PackManifest, Part, RecentMap, RecordSlot,
+    PackManifest, Part, RecentMap, RecordKind, RecordSlot, UploadKey,
     fingerprint::Fingerprint,
     node::MAX_FAN_OUT,
     pack::{MAX_PACK_BYTES, MAX_REFS},
@@ -40,6 +40,15 @@ pub struct Packer {
     reused: BTreeMap<PackId, RecordSet>,
     avoided: BTreeMap<PackId, RecordSet>,
     sealed: Vec<Pack>,
+    upload: Option<UploadIds>,
+}
+
+/// An uploaded pack's id is its hash, so until the pack is sealed, links name it by a *draft* id.
+#[derive(Debug)]
+struct UploadIds {
+    key: UploadKey,
+    by_draft: BTreeMap<PackId, PackId>,
+    drafts: BTreeMap<PackId, PackId>,
 }
 
 #[derive(Debug)]
@@ -64,7 +73,20 @@ impl Packer {
             reused: BTreeMap::new(),
             avoided: BTreeMap::new(),
             sealed: Vec::new(),
+            upload: None,
         }
+    }
+
+    /// A packer for a client, whose packs' ids are [bound to their bytes](UploadKey). Its links
+    /// must be passed through [`Self::settled`] before anything but this packer is given them.
+    pub fn for_upload(key: UploadKey, copies: u8) -> Self {
+        let ids = UploadIds { key, by_draft: BTreeMap::new(), drafts: BTreeMap::new() };
+        Self { upload: Some(ids), ..Self::new(key.seed(), copies) }
+    }
+
+    /// The link with the id that its pack was given when it was sealed.
+    pub fn settled(&self, link: Link) -> Link {
+        Link { pack: self.upload.as_ref().map_or(link.pack, |ids| ids.settled(link.pack)), ..link }
     }
 
     /// Links to the records of a pack that is stored already, instead of storing them again.
@@ -123,8 +145,12 @@ impl Packer {
     pub(crate) fn add_node(
         &mut self,
         node: MerkleNode,
-        packs: Vec<PackId>,
+        mut packs: Vec<PackId>,
     ) -> Result<Link, FormatError> {
+        // A node that named one pack by both its ids would change its length when it is sealed.
+        if let Some(UploadIds { drafts, .. }) = &self.upload {
+            packs.iter_mut().for_each(|pack| *pack = *drafts.get(pack).unwrap_or(pack));
+        }
         let len_bytes = node.len_bytes().ok_or(FormatError::Malformed("it is too long"))?;
         let shape = LinkShape { kind: node.kind(), level: Some(node.level()) };
         let apart = self.keeps_nodes_apart && !matches!(node, MerkleNode::Blob { level: 1, .. });
@@ -203,8 +229,12 @@ impl Packer {
 
     fn seal(&mut self, apart: bool) {
         let open = if apart { self.nodes.take() } else { self.chunks.take() };
-        let Some(OpenPack { id, slots, refs, data }) = open else { return };
-        let manifest = PackManifest {
+        let Some(OpenPack { id, slots, refs, mut data }) = open else { return };
+        // A pack's hash covers the ids of those that it links to, so they must be sealed first.
+        if self.upload.is_some() && self.chunks.as_ref().is_some_and(|it| refs.contains(&it.id)) {
+            self.seal(false);
+        }
+        let mut manifest = PackManifest {
             id,
             copies: self.copies,
             len_bytes: data.len() as u32,
@@ -212,7 +242,39 @@ impl Packer {
             slots: slots.into_values().collect(),
             pruned: None,
         };
+        if let Some(ids) = &mut self.upload {
+            ids.bind(&mut manifest, &mut data).expect("a packer's own records are well formed");
+        }
         self.sealed.push(Pack { manifest, data: data.into() });
         self.keeps_nodes_apart = true;
+    }
+}
+
+impl UploadIds {
+    fn settled(&self, pack: PackId) -> PackId {
+        self.by_draft.get(&pack).copied().unwrap_or(pack)
+    }
+
+    /// Gives a full pack its id, and replaces every draft id in it.
+    fn bind(&mut self, manifest: &mut PackManifest, data: &mut [u8]) -> Result<(), FormatError> {
+        self.relink(manifest, data)?;
+        let (draft, id) = (manifest.id, self.key.id_of(manifest, data)?);
+        self.by_draft.insert(draft, id);
+        self.drafts.insert(id, draft);
+        self.relink(manifest, data)
+    }
+
+    fn relink(&self, manifest: &mut PackManifest, data: &mut [u8]) -> Result<(), FormatError> {
+        for slot in manifest.slots.iter_mut().filter(|slot| slot.kind() == RecordKind::Node) {
+            let mut node = LinkedNode::decode(&slot.hash, &data[slot.range()])?;
+            node.packs.iter_mut().for_each(|pack| *pack = self.settled(*pack));
+            let encoded = node.encode();
+            slot.links_sum = encoded.links_sum;
+            data[slot.range()].copy_from_slice(&encoded.record);
+        }
+        manifest.id = self.settled(manifest.id);
+        manifest.refs.iter_mut().for_each(|pack| *pack = self.settled(*pack));
+        manifest.refs.sort();
+        Ok(())
     }
 }

@@ -164,3 +164,24 @@ fn a_blob_s_node_is_refused_if_its_parts_are_too_short_for_its_level() {
     }
     assert!(!decodes(18, 1 << 60));
 }
+
+#[test]
+fn an_upload_s_packs_are_named_by_their_hashes_and_all_its_links_lead_to_them() {
+    let (key, bytes) = (UploadKey([1; 32]), stream(9 << 20));
+    let mut packer = Packer::for_upload(key, 3);
+    // So many folders fill a pack of nodes while the pack of chunks that it links to is open.
+    let (mut top, blob) = (TreeBuilder::default(), write_blob(&mut packer, &bytes, 1 << 20));
+    for index in 0..2 * kiln_types::MAX_PACK_RECORDS {
+        let (mut folder, name) = (TreeBuilder::default(), format!("{index:06}"));
+        let file = write_blob(&mut packer, &[(index / 100) as u8], 1);
+        folder.push(&mut packer, name.clone(), file, false).unwrap();
+        let folder = folder.finish(&mut packer).unwrap();
+        top.push(&mut packer, name, folder, false).unwrap();
+    }
+    let top = top.finish(&mut packer).unwrap();
+    packer.flush();
+    let (blob, top, packs) = (packer.settled(blob), packer.settled(top), sealed(packer));
+    assert!(packs.values().all(|pack| key.owns(pack) && !UploadKey([2; 32]).owns(pack)));
+    assert!(read(&packs, blob) == bytes);
+    assert_eq!(read(&packs, top).len(), 2 * kiln_types::MAX_PACK_RECORDS);
+}

@@ -4,7 +4,9 @@ use std::{net::SocketAddr, ops::Range};
 
 use bytes::Bytes;
 use kiln_catalog::PackFacts;
-use kiln_format::{Fingerprints, Hash, Link, Pack, PackManifest, Part, RangeProof, RecordKind};
+use kiln_format::{
+    Fingerprints, Hash, Link, Pack, PackManifest, Part, RangeProof, RecordKind, UploadKey,
+};
 use kiln_net::{Access, Call, Lane};
 use kiln_types::{Handle, NodeRef, Object, PackId, RecordSet};
 use serde::{Deserialize, Serialize};
@@ -153,32 +155,8 @@ struct SharedPack {
 pub(crate) struct WritePack {
     #[serde(with = "SharedPack")]
     pub pack: Pack,
-    /// Proves that the sender may use the pack's id. Only nodes may leave it out.
+    /// Proves that the pack's id is the hash of these bytes. Only nodes may leave it out.
     pub key: Option<UploadKey>,
-}
-
-/// The secret of one upload. The ids of its packs start with the secret's hash, so nobody else can
-/// store anything under them, not even under those that it has yet to use.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub(crate) struct UploadKey([u8; 32]);
-
-impl UploadKey {
-    const PREFIX_BYTES: usize = 12;
-
-    pub fn random() -> Self {
-        Self(rand::random())
-    }
-
-    /// The id from which the upload's pack ids count up.
-    pub fn seed(&self) -> PackId {
-        let (hash, mut seed) = (blake3::derive_key("kiln 2027-01 upload", &self.0), [0; 16]);
-        seed[..Self::PREFIX_BYTES].copy_from_slice(&hash[..Self::PREFIX_BYTES]);
-        PackId(seed)
-    }
-
-    pub fn owns(&self, pack: PackId) -> bool {
-        pack.0.starts_with(&self.seed().0[..Self::PREFIX_BYTES])
-    }
 }
 
 /// Why a node did not store a pack.

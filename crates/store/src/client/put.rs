@@ -141,7 +141,7 @@ async fn pack_and_ship(
     mut batches: stream::BoxStream<'static, Result<Matched>>,
     report: impl Fn(Progress),
 ) -> Result<(Link, Vec<Link>, Progress)> {
-    let mut assembler = Assembler::new(Packer::new(upload.seed, COPIES));
+    let mut assembler = Assembler::new(Packer::for_upload(upload.key, COPIES));
     let (mut progress, mut shipping) = (Progress::default(), JoinSet::new());
     let mut is_ended = false;
     while !(is_ended && shipping.is_empty()) {
@@ -164,7 +164,9 @@ async fn pack_and_ship(
         report(progress);
     }
     let unfinished = || StoreError::Invalid("the upload ended inside a folder".into());
-    Ok((assembler.root.ok_or_else(unfinished)?, assembler.finished, progress))
+    let Assembler { packer, root, finished, .. } = assembler;
+    let links = finished.into_iter().map(|link| packer.settled(link)).collect();
+    Ok((packer.settled(root.ok_or_else(unfinished)?), links, progress))
 }
 
 /// Builds the object's Merkle tree and packs from the upload's steps.

@@ -12,7 +12,7 @@ use futures::{
     future::{BoxFuture, Shared, WeakShared, try_join_all},
 };
 use kiln_catalog::{Location, PackPart};
-use kiln_format::{Chunk, Fingerprints, Hash, Link, Pack};
+use kiln_format::{Chunk, Fingerprints, Hash, Link, Pack, UploadKey};
 use kiln_types::{Home, NodeRef, PackId, RecordSet};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
@@ -27,7 +27,7 @@ use crate::{
     StoreError,
     cluster::{Cluster, CopyGoal, HoldOutcome, Shipment},
     error::Result,
-    wire::{CommitUpload, UploadKey, WritePack},
+    wire::{CommitUpload, WritePack},
 };
 
 /// An upload that nobody pins or uses is kept for this long.
@@ -46,8 +46,8 @@ type Reuse = BoxFuture<'static, Result<Option<Arc<Fingerprints>>>>;
 
 pub(super) struct Upload {
     cluster: Arc<Cluster>,
-    key: UploadKey,
-    pub seed: PackId,
+    pub key: UploadKey,
+    seed: PackId,
     layout: Mutex<Arc<UploadLayout>>,
     scattered: Mutex<Scattered>,
     small_uploads: Arc<SmallUploads>,
@@ -55,6 +55,8 @@ pub(super) struct Upload {
     asking: Mutex<BTreeMap<PackId, WeakShared<Reuse>>>,
     /// Every pack that the object may refer to, with the nodes that gave this upload a receipt for it.
     used: Mutex<BTreeMap<PackId, Vec<NodeRef>>>,
+    /// Those of them that this upload wrote.
+    own: Mutex<BTreeSet<PackId>>,
     /// The records of other writers' packs that the object links to so far.
     reused: Mutex<BTreeMap<PackId, RecordSet>>,
     /// Records of stored packs that have been pruned or may be soon, so that the object must not
@@ -70,7 +72,7 @@ impl Upload {
         cluster: Arc<Cluster>,
         small_uploads: Arc<SmallUploads>,
     ) -> Result<Arc<Self>> {
-        let key = UploadKey::random();
+        let key = UploadKey(rand::random());
         let seed = key.seed();
         let roster = cluster.catalog.roster().await?;
         let layout = Mutex::new(Arc::new(UploadLayout::new(seed, &roster)));
@@ -83,6 +85,7 @@ impl Upload {
             small_uploads,
             asking: Mutex::default(),
             used: Mutex::default(),
+            own: Mutex::default(),
             reused: Mutex::default(),
             unlinkable: Mutex::default(),
             unreported: Mutex::default(),
@@ -187,7 +190,7 @@ impl Upload {
 
     /// What the object may need of a pack that it uses.
     fn part_of(&self, pack: PackId) -> PackPart {
-        match pack.writer() == self.seed.writer() {
+        match self.own.lock().contains(&pack) {
             true => PackPart::All,
             false => PackPart::Records(self.reused.lock().get(&pack).cloned().unwrap_or_default()),
         }
@@ -197,6 +200,7 @@ impl Upload {
     pub async fn ship(self: Arc<Self>, pack: Pack, offset_bytes: u64) -> Result<u64> {
         let (layout, id, len_bytes) =
             (self.layout.lock().clone(), pack.manifest.id, pack.data.len());
+        self.own.lock().insert(id);
         self.unreported.lock().insert(id);
         self.used.lock().insert(id, Vec::new());
         let targets = match self.small_uploads.group_for(&pack, offset_bytes, &layout) {
@@ -232,7 +236,7 @@ impl Upload {
             sleep(pause).await;
             pause = self.hold().await?.map_or(pause, |valid| MIN_RENEWAL.max(valid / 3));
             let mut stored = Vec::from_iter(self.used.lock().keys().copied());
-            stored.retain(|pack| pack.writer() != self.seed.writer());
+            stored.retain(|pack| !self.own.lock().contains(pack));
             self.find_unlinkable(&stored).await?;
         }
     }

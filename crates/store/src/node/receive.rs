@@ -7,14 +7,14 @@ use std::sync::Arc;
 
 use futures::future::{OptionFuture, join, try_join_all};
 use kiln_catalog::{Command, LiveNodes, PackFacts, PackReport, Query};
-use kiln_format::{Link, PackManifest};
+use kiln_format::{Link, Pack, UploadKey};
 use kiln_net::{Peer, Role};
 use kiln_types::{FIRST_OPERATOR, NodeRef, PackId};
 
 use super::{StoreNode, persist::OUTPUT_COPIES};
 use crate::{
     cluster::facts,
-    wire::{CommitUpload, UploadKey, VerifyError, WritePack, WritePackError},
+    wire::{CommitUpload, VerifyError, WritePack, WritePackError},
 };
 
 impl StoreNode {
@@ -24,7 +24,7 @@ impl StoreNode {
         WritePack { pack, key }: WritePack,
     ) -> Result<NodeRef, WritePackError> {
         let is_from_client = peer.role != Role::Node;
-        let claim = is_from_client.then(|| self.check_claim(&pack.manifest, key));
+        let claim = is_from_client.then(|| self.check_claim(&pack, key));
         // The catalog's answer is on its way while the pack is verified.
         let (claimed, verified) = join(OptionFuture::from(claim), async { pack.verify() }).await;
         verified.map_err(|error| WritePackError::Failed(error.to_string()))?;
@@ -39,6 +39,16 @@ impl StoreNode {
         if let Some(facts) = upload.as_ref().filter(|_| peer.role == Role::User) {
             self.charge_upload(writer, facts).await?;
         }
+        // This is spawned, so that the catalog learns who wrote the pack even if they hang up.
+        let kept = tokio::spawn(self.keep(pack, upload)).await;
+        kept.map_err(|error| WritePackError::Failed(error.to_string()))?
+    }
+
+    async fn keep(
+        self: Arc<Self>,
+        pack: Pack,
+        upload: Option<PackFacts>,
+    ) -> Result<NodeRef, WritePackError> {
         self.disk.write_pack(pack).await?;
         if let Some(facts) = upload {
             self.inventory.report_soon(PackReport {
@@ -53,17 +63,16 @@ impl StoreNode {
         self.check_open().map(|()| self.me.node)
     }
 
-    /// Checks that a client may store this pack under its id. Once the catalog lists a pack, other
-    /// users' uploads may refer to it, so from then on not even its writer may store other bytes
-    /// under that id, on any node.
-    async fn check_claim(
-        &self,
-        pack: &PackManifest,
-        key: Option<UploadKey>,
-    ) -> Result<(), WritePackError> {
-        if !key.is_some_and(|key| key.owns(pack.id)) {
-            return Err(WritePackError::Failed("the pack's id is not the sender's to use".into()));
+    /// Checks that a client may store this pack under its id. The id must be its hash, so that
+    /// not even its writer can store other bytes under that id, on any node, at any time. An id is
+    /// too short to rule out a collision that cost a fortune, so the catalog is asked as well.
+    async fn check_claim(&self, pack: &Pack, key: Option<UploadKey>) -> Result<(), WritePackError> {
+        if !key.is_some_and(|key| key.owns(pack)) {
+            return Err(WritePackError::Failed(
+                "the pack's id is not the hash of its bytes".into(),
+            ));
         }
+        let pack = &pack.manifest;
         if pack.pruned.is_some() {
             return Err(WritePackError::Failed("only its holders may prune a pack".into()));
         }

@@ -4,15 +4,15 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use kiln_catalog::Command;
-use kiln_format::{BlobBuilder, Chunk, Chunker, Link, Pack, PackManifest, Packer, TreeBuilder};
+use kiln_format::{
+    BlobBuilder, Chunk, Chunker, Link, Pack, PackManifest, Packer, TreeBuilder, UploadKey,
+};
 use kiln_net::{Access, Call, Lane};
 use kiln_store::{Durability, Shards, Tuning};
 use kiln_types::{Handle, Home, NodeRef, Object, PackId};
 use serde::{Deserialize, Serialize};
 
 use crate::rig::*;
-
-const KEY: [u8; 32] = [5; 32];
 
 #[derive(Serialize, Deserialize)]
 struct WritePack(Pack, Option<[u8; 32]>);
@@ -49,12 +49,14 @@ impl Call for CommitUpload {
     type Reply = Result<(), VerifyError>;
 }
 
-/// A packer whose ids [`KEY`] owns, and which differ from those of other `series`.
+/// The packer of one upload.
 fn packer(series: u8) -> Packer {
-    let mut seed = [0; 16];
-    seed[..12].copy_from_slice(&blake3::derive_key("kiln 2027-01 upload", &KEY)[..12]);
-    seed[12] = series;
-    Packer::new(PackId(seed), 2)
+    Packer::for_upload(UploadKey([series; 32]), 2)
+}
+
+/// A packer that chooses its ids, as only a node may.
+fn node_packer(series: u8) -> Packer {
+    Packer::new(PackId([series; 16]), 2)
 }
 
 /// The blob's handle, and its packs with the root's last.
@@ -70,7 +72,7 @@ fn pack_blob(mut packer: Packer, bytes: &[u8]) -> (Handle, Vec<Pack>) {
 
 /// A sound pack of other bytes.
 fn impostor(id: PackId) -> Pack {
-    let mut pack = pack_blob(packer(0), b"other").1.remove(0);
+    let mut pack = pack_blob(packer(1), b"other").1.remove(0);
     pack.manifest.id = id;
     pack
 }
@@ -85,8 +87,16 @@ fn forge(series: u8, bytes: &Bytes, elsewhere: PackId) -> (Handle, Vec<Pack>) {
 }
 
 async fn offer(rig: &Rig, index: usize, pack: &Pack) -> Result<NodeRef, WritePackError> {
-    let request = WritePack(pack.clone(), Some(KEY));
+    let key = (1..=3).map(|series| UploadKey([series; 32])).find(|key| key.owns(pack));
+    let request = WritePack(pack.clone(), Some(key.map_or([1; 32], |key| key.0)));
     rig.user_network().call(rig.endpoints[index].address(), &request).await.unwrap()
+}
+
+/// Stores a pack on a node in the name of a node, which may use any id.
+async fn plant(rig: &Rig, index: usize, pack: &Pack) {
+    let (node, request) = (&rig.endpoints[index], WritePack(pack.clone(), None));
+    node.network().call(node.address(), &request).await.unwrap().unwrap();
+    rig.await_report(index, pack.manifest.id).await;
 }
 
 /// Stores packs on the first two nodes, and returns the id of the last.
@@ -141,6 +151,25 @@ async fn a_user_cannot_swap_their_own_pack_once_another_s_upload_may_refer_to_it
     for index in 0..4 {
         offer(&rig, index, &impostor(pack)).await.unwrap_err();
     }
+}
+
+/// The catalog cannot object: it has not heard of the id yet, or has forgotten it.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_user_cannot_store_other_bytes_or_links_under_their_own_id_that_is_not_listed() {
+    let (rig, (file, _)) = (Rig::new(1, QUICK), pack_blob(packer(2), b"bytes"));
+    let [honest, relinked] = [8, 9].map(|elsewhere| {
+        let mut packer = packer(1);
+        folder_of(&mut packer, Link::root(file, PackId([elsewhere; 16])));
+        packer.flush();
+        packer.take_sealed().remove(0)
+    });
+    let id = honest.manifest.id;
+    let relinked = Pack { manifest: PackManifest { id, ..relinked.manifest }, ..relinked };
+    for other in [relinked, impostor(id)] {
+        other.verify().unwrap();
+        offer(&rig, 0, &other).await.unwrap_err();
+    }
+    offer(&rig, 0, &honest).await.unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -251,7 +280,7 @@ async fn a_long_chain_of_packs_below_a_file_adds_few_round_trips_to_a_result_tha
         link = folder_of(&mut packer, link);
     }
     packer.flush();
-    let mut packs = packer.take_sealed();
+    let (mut packs, link) = (packer.take_sealed(), packer.settled(link));
     let mut packer = self::packer(2);
     folder_of(&mut packer, link);
     let (handle, top) = pack_blob(packer, &data(1, 9000));
@@ -302,20 +331,20 @@ async fn a_tree_that_repeats_itself_without_end_is_checked_at_once() {
     }
     packer.flush();
     store(&rig, &packer.take_sealed()).await;
-    assert_eq!(commit(&rig, root.handle(), root.pack).await, Ok(()));
+    assert_eq!(commit(&rig, root.handle(), packer.settled(root).pack).await, Ok(()));
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn packs_that_refer_to_each_other_are_collected() {
     let rig = Rig::new(2, COLLECTING);
     let (handle, _) = pack_blob(packer(3), b"bytes");
-    let [a, b] = [1, 2].map(|series| pack_blob(packer(series), b"bytes").1[0].manifest.id);
+    let [a, b] = [1, 2].map(|series| pack_blob(node_packer(series), b"bytes").1[0].manifest.id);
     for (series, other) in [(1, b), (2, a)] {
-        let mut packer = packer(series);
+        let mut packer = node_packer(series);
         folder_of(&mut packer, Link::root(handle, other));
         let pack = pack_blob(packer, b"bytes").1.remove(0);
         assert_eq!(pack.manifest.refs, [other]);
-        offer(&rig, 0, &pack).await.unwrap();
+        plant(&rig, 0, &pack).await;
     }
     eventually("both are gone", async || rig.total(|it| it.packs) == 0).await;
 }
@@ -326,14 +355,16 @@ async fn packs_in_a_cycle_lose_their_names_before_any_is_collected() {
     // The compactor might happen to prune the names first.
     let rig = Rig::new(3, Tuning { hold_ms: 2000, compact: false, ..QUICK });
     let blobs = [1, 2].map(|series| {
-        let (handle, packs) = pack_blob(packer(series), &[series]);
+        let (handle, packs) = pack_blob(node_packer(series), &[series]);
         Link::root(handle, packs[0].manifest.id)
     });
     let mut trees = Vec::new();
     for (series, others_blob) in [(1, blobs[1]), (2, blobs[0])] {
-        let mut packer = packer(series);
+        let mut packer = node_packer(series);
         trees.push(folder_of(&mut packer, others_blob));
-        store(&rig, &pack_blob(packer, &[series]).1).await;
+        let pack = pack_blob(packer, &[series]).1.remove(0);
+        plant(&rig, 0, &pack).await;
+        plant(&rig, 1, &pack).await;
     }
     for tree in trees {
         assert_eq!(commit(&rig, tree.handle(), tree.pack).await, Ok(()));
