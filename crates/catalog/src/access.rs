@@ -40,6 +40,7 @@ impl Query {
             | Self::Named(_)
             | Self::Superseded(_)
             | Self::Hooked(_)
+            | Self::Version
             | Self::Inspect(_) => Some(self),
             Self::Pins { after, .. } => Some(Self::Pins { user: Some(sender.into()), after }),
             // A count that began at a chosen id would show where packs' ids lie.
@@ -50,6 +51,7 @@ impl Query {
             Self::Accounts(_) => Some(Self::Accounts(Some(sender.into()))),
             Self::Scan { .. }
             | Self::Allowances
+            | Self::Claims(_)
             | Self::UserPins { .. }
             | Self::Short { .. }
             | Self::Surplus { .. } => None,
@@ -70,10 +72,13 @@ impl Answer {
             | Self::Hooked(_)
             | Self::Pins(_)
             | Self::Bytes(_)
+            | Self::Version(_)
             | Self::Accounts(_) => self,
-            Self::UserPins(_) | Self::Allowances(_) | Self::Short { .. } | Self::Denied => {
-                Self::Denied
-            }
+            Self::UserPins(_)
+            | Self::Claims(_)
+            | Self::Allowances(_)
+            | Self::Short { .. }
+            | Self::Denied => Self::Denied,
         }
     }
 }

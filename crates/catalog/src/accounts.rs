@@ -38,8 +38,9 @@ pub enum AccountCommand {
     /// Replaces the previous recount, and all that was reported before this one began, with these
     /// figures.
     EndRecount(Vec<(Arc<str>, StorageUsage)>),
-    /// Sets a user's quota or, with `None`, goes back to the default.
-    SetQuota { user: Arc<str>, quota_bytes: Option<u64> },
+    /// Sets a user's quota or, with `None`, goes back to the default. It is outdated if any quota
+    /// has been set since `seen_version`.
+    SetQuota { user: Arc<str>, quota_bytes: Option<u64>, seen_version: u64 },
 }
 
 /// What one user is charged for.
@@ -159,7 +160,7 @@ impl StorageAccounts {
                 account.uploads.clear();
             }),
             AccountCommand::EndRecount(figures) => self.end_recount(figures),
-            AccountCommand::SetQuota { user, quota_bytes } => {
+            AccountCommand::SetQuota { user, quota_bytes, .. } => {
                 self.by_user.entry(user).or_default().quota_bytes = quota_bytes;
             }
         }

@@ -1,19 +1,13 @@
 //! Applies commands.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-};
+use std::collections::BTreeSet;
 
-use kiln_types::{Handle, NodeId, NodeRef, PackId, RecordSet};
+use kiln_types::{Handle, NodeRef, PackId, RecordSet};
 
 use crate::{
-    Catalog, Command, Holder, PackPart, PackReport, Pin, Pruning, Reply, UnusedParts,
-    state::{OwnPins, PackEntry, Pinned},
+    AccountCommand, Catalog, Command, PackPart, PackReport, Pruning, Reply, UnusedParts,
+    state::PackEntry,
 };
-
-/// Restarts leave stale holders behind, up to this bound.
-const MAX_HOLDERS: usize = 12;
 
 /// Any client can write a pack. These limits keep it from having one copied to every node, or from
 /// making an entry too large for the collector to read. No honestly written pack exceeds them.
@@ -21,9 +15,6 @@ const MAX_COPIES: u8 = 3;
 const MAX_REFS: usize = 1024;
 const MAX_HOOKS: usize = 4;
 const MAX_NAMES: usize = 8192;
-
-/// The most pins that one user may have in one shard. A pin need not name anything that is stored.
-pub(crate) const MAX_USER_PINS: usize = if cfg!(test) { 100 } else { 100_000 };
 
 /// How many of the collector's periods a collected pack is remembered for.
 pub const COLLECTED_PERIODS: u64 = 5;
@@ -33,7 +24,12 @@ impl Catalog {
     pub fn apply(&mut self, command: Command) -> Reply {
         match command {
             Command::Add(packs) => {
-                return Reply::Packs(packs.into_iter().filter_map(|it| self.add(it)).collect());
+                return Reply::Packs(
+                    packs.into_iter().filter_map(|it| self.add(it, None)).collect(),
+                );
+            }
+            Command::Report { holder, number, copies } => {
+                return self.report(holder, number, copies);
             }
             Command::Hold(packs) => return self.hold(packs),
             Command::HoldParts { parts, user } => return self.hold_parts(parts, user),
@@ -49,14 +45,22 @@ impl Catalog {
                 }
                 return Reply::Packs(Vec::new());
             }
-            Command::Account(command) => return self.accounts.apply(command),
+            Command::Account(command) => return self.account(command),
             Command::Name(names) => {
                 names.iter().for_each(|&(handle, pack)| self.name(handle, pack));
                 return self.hold(names.into_iter().map(|(_, pack)| pack).collect());
             }
             Command::Raise { packs, copies } => return self.raise(&packs, copies.min(MAX_COPIES)),
-            Command::Announce { period_ms } => self.period_ms = period_ms,
-            Command::Advance { period_ms } => return self.advance(period_ms),
+            Command::Announce { period_ms } => {
+                self.period_ms = period_ms;
+                return Reply::Clock(self.clock_ms);
+            }
+            Command::Advance { period_ms, from_ms } => {
+                if from_ms == self.clock_ms {
+                    self.advance(period_ms);
+                }
+                return Reply::Clock(self.clock_ms);
+            }
             Command::Collect { mut packs, since_ms } => {
                 packs.retain(|&pack| self.collect(pack, since_ms));
                 return Reply::Packs(packs);
@@ -65,22 +69,58 @@ impl Catalog {
                 packs.retain(|&pack| !self.unname(pack, since_ms));
                 return Reply::Packs(packs);
             }
-            Command::Withdraw { pack, holder } => self.withdraw(pack, holder),
-            Command::Release { pack, holder, remaining } => {
-                let is_released = self.release(pack, holder, &remaining);
-                return Reply::Packs(Vec::from_iter(is_released.then_some(pack)));
+            Command::Release { pack, holder, number, remaining } => {
+                return self.release(pack, (holder, number), &remaining);
             }
             Command::Supersede { handle, pack } => self.supersede(handle, pack),
-            Command::Pin { pin, user } => return self.pin(pin, user),
-            Command::Unpin { handle, user } => self.unpin(handle, user),
+            Command::Pin { pin, user, seen_version, claim } => {
+                return self.pin(pin, user, seen_version, claim);
+            }
+            Command::Unpin { handle, user, seen_version } => {
+                return self.unpin(handle, user, seen_version);
+            }
+            Command::Claim { user, claim } => return self.claim(user, claim),
+            Command::EndClaims { user, ids } => {
+                ids.into_iter().for_each(|id| _ = self.end_claim(&user, id));
+            }
             Command::Forget(node) => self.forget(node),
         }
         Reply::Done
     }
 
-    /// Records a pack and its holders. Returns the pack's id if it has been collected, or if
-    /// another pack has that id.
-    fn add(&mut self, PackReport { facts, holders, names }: PackReport) -> Option<PackId> {
+    /// Whether it is an unpin or a change of a quota that would now do nothing, since another has
+    /// come between.
+    pub fn is_overtaken(&self, command: &Command) -> bool {
+        match *command {
+            Command::Unpin { handle, ref user, seen_version } => {
+                self.was_unpinned(handle, user, seen_version)
+                    || self.may_be_repinned(handle, user, seen_version)
+            }
+            Command::Account(AccountCommand::SetQuota { seen_version, .. }) => {
+                self.quotas_version > seen_version
+            }
+            _ => false,
+        }
+    }
+
+    fn account(&mut self, command: AccountCommand) -> Reply {
+        if let AccountCommand::SetQuota { seen_version, .. } = command {
+            if self.quotas_version > seen_version {
+                return Reply::Outdated;
+            }
+            self.quotas_version = self.next_version();
+        }
+        self.accounts.apply(command)
+    }
+
+    /// Records a pack and its holders. `own` is the node that speaks for its own copy, if any, and
+    /// whether that is sound. Returns the pack's id if it has been collected, or if another pack
+    /// has that id.
+    pub(crate) fn add(
+        &mut self,
+        PackReport { facts, holders, names }: PackReport,
+        own: Option<(NodeRef, bool)>,
+    ) -> Option<PackId> {
         let pack = facts.id;
         let has_id_conflict =
             self.packs.get(&pack).is_some_and(|entry| entry.digest != facts.digest);
@@ -97,10 +137,12 @@ impl Catalog {
                 digest: facts.digest,
                 held_ms: self.clock_ms,
                 pruning,
+                refs: facts.refs.clone(),
                 ..PackEntry::default()
             }
         });
-        if !entry.reconcile(&facts.dropped, &holders) {
+        let had_vouched = own.is_some_and(|(node, _)| entry.withdraw(node));
+        if !entry.reconcile(&facts.dropped, had_vouched) {
             return None;
         }
         // A copy that has yet to be pruned would bring back references that nothing needs.
@@ -109,8 +151,11 @@ impl Catalog {
                 entry.hooks.iter().for_each(|&hook| _ = self.hooks.remove(&(hook, pack)));
                 self.hooks.extend(facts.hooks.iter().map(|&hook| (hook, pack)));
             }
-            (entry.size_bytes, entry.refs, entry.hooks) =
-                (facts.size_bytes, facts.refs, facts.hooks);
+            (entry.size_bytes, entry.hooks) = (facts.size_bytes, facts.hooks);
+            // Its holder learns which references a pruned copy keeps only by rewriting it.
+            if facts.refs.len() < entry.refs.len() {
+                entry.refs = facts.refs;
+            }
         }
         entry.is_upload |= facts.is_upload;
         if facts.writer.is_some() {
@@ -120,41 +165,12 @@ impl Catalog {
         }
         entry.writer = entry.writer.take().or(facts.writer);
         entry.copies = entry.copies.max(facts.copies.min(MAX_COPIES));
-        holders.into_iter().for_each(|node| add_holder(&mut entry.holders, node));
+        holders.into_iter().for_each(|node| entry.add_hearsay(node));
+        if let Some((node, true)) = own {
+            entry.add_sound(node);
+        }
         names.into_iter().for_each(|handle| self.name(handle, pack));
         None
-    }
-
-    fn withdraw(&mut self, pack: PackId, node: NodeRef) {
-        let holders = self.packs.get_mut(&pack).into_iter().flat_map(|entry| &mut entry.holders);
-        holders.filter(|holder| holder.node == node).for_each(|holder| holder.sound = false);
-    }
-
-    fn forget(&mut self, node: NodeId) {
-        let is_its = |holder: &Holder| holder.node.id == node;
-        let held = self.packs.iter().filter(|(_, entry)| entry.holders.iter().any(is_its));
-        for pack in Vec::from_iter(held.map(|(&pack, _)| pack)) {
-            self.packs[&pack].holders.retain(|holder| !is_its(holder));
-        }
-    }
-
-    /// Removes a surplus holder, and returns whether it did. The log orders releases, so two of
-    /// them can never each rely on the other's copy.
-    fn release(&mut self, pack: PackId, holder: NodeId, remaining: &[NodeRef]) -> bool {
-        let holds_have_lapsed =
-            self.packs.get(&pack).is_some_and(|entry| self.holds_have_lapsed(entry));
-        let Some(entry) = self.packs.get_mut(&pack).filter(|_| holds_have_lapsed) else {
-            return false;
-        };
-        let stays = |it: &&Holder| it.sound && it.node.id != holder && remaining.contains(&it.node);
-        let staying: BTreeSet<_> =
-            entry.holders.iter().filter(stays).map(|it| it.node.id).collect();
-        let is_enough = staying.len() >= remaining.len().max(entry.least_copies().into());
-        if is_enough {
-            entry.holders.retain(|it| it.node.id != holder);
-            entry.written_copies = entry.written_copies.saturating_sub(1);
-        }
-        is_enough
     }
 
     fn hold(&mut self, packs: Vec<PackId>) -> Reply {
@@ -199,51 +215,12 @@ impl Catalog {
         Reply::Packs(Vec::from_iter(refs))
     }
 
-    fn pin(&mut self, pin: Pin, user: Option<String>) -> Reply {
-        let Pin { handle, left_ms, packs, shared_bytes, mut note } = pin;
-        let old = self.pins.get(&handle).and_then(|pins| pins.get(&user));
-        let (is_new, old_bytes) = (old.is_none(), old.map_or(0, |old| old.shared_bytes));
-        if let Some(user) = user.clone() {
-            let own = self.pins_by_user.entry(user).or_default();
-            if is_new && own.handles.len() >= MAX_USER_PINS {
-                return Reply::Denied;
-            }
-            own.handles.insert(handle);
-            own.shared_bytes =
-                own.shared_bytes.saturating_sub(old_bytes).saturating_add(shared_bytes);
-        }
-        let until_ms = left_ms.map_or(u64::MAX, |left_ms| self.clock_ms.saturating_add(left_ms));
-        let pinned = self.pins.entry(handle).or_default().entry(user).or_default();
-        pinned.until_ms = until_ms.max(pinned.until_ms);
-        pinned.pack = packs.first().copied().or(pinned.pack);
-        pinned.shared_bytes = shared_bytes;
-        if note.label.is_empty() {
-            Arc::make_mut(&mut note).label.clone_from(&pinned.note.label);
-        }
-        pinned.note = note;
-        Reply::Pinned { is_new }
-    }
-
-    fn unpin(&mut self, handle: Handle, user: Option<String>) {
-        let Some(pins) = self.pins.get_mut(&handle) else { return };
-        let ended = pins.extract_if(.., |owner, _| user.is_none() || *owner == user);
-        ended.for_each(|pin| unlist(&mut self.pins_by_user, handle, pin));
-        if pins.is_empty() {
-            self.pins.remove(&handle);
-        }
-    }
-
-    fn advance(&mut self, period_ms: u64) -> Reply {
+    fn advance(&mut self, period_ms: u64) {
+        self.expire_pins();
         let now_ms = self.clock_ms.saturating_add(period_ms);
         let memory_ms = period_ms.saturating_mul(COLLECTED_PERIODS);
         (self.clock_ms, self.period_ms) = (now_ms, period_ms);
-        self.pins.retain(|&handle, pins| {
-            let ended = pins.extract_if(.., |_, pinned| pinned.until_ms < now_ms);
-            ended.for_each(|pin| unlist(&mut self.pins_by_user, handle, pin));
-            !pins.is_empty()
-        });
         self.collected.retain(|_, at_ms| now_ms - *at_ms <= memory_ms);
-        Reply::Clock(now_ms)
     }
 
     /// Removes a pack unless it has been held since `since_ms`, and returns whether it is gone. A
@@ -279,20 +256,18 @@ impl PackEntry {
     /// missing than the catalog expects is never deleted for that, since it may be the only one
     /// left.
     ///
-    /// If its holder is already listed, this catalog was recovered from a state before the pruning,
-    /// and records the pruning now. Otherwise the copy was pruned before the pack was last
-    /// collected, and does not count.
-    fn reconcile(&mut self, dropped: &RecordSet, holders: &[NodeRef]) -> bool {
+    /// If its holder `had_vouched` for a fuller copy, this catalog was recovered from a state before
+    /// the pruning, and records the pruning now. Otherwise the copy was pruned before the pack was
+    /// last collected, and does not count.
+    fn reconcile(&mut self, dropped: &RecordSet, had_vouched: bool) -> bool {
         if self.pruning.as_ref().map_or(dropped.is_empty(), |it| dropped.is_subset(&it.dropped)) {
             return true;
         }
-        let is_listed = |node: &NodeRef| self.holders.iter().any(|it| it.node.id == node.id);
-        let has_changed = !holders.is_empty() && holders.iter().all(is_listed);
-        if has_changed {
+        if had_vouched {
             let pruning = self.pruning.get_or_insert_default();
             pruning.dropped = pruning.dropped.union(dropped);
         }
-        has_changed
+        had_vouched
     }
 }
 
@@ -300,28 +275,4 @@ impl PackEntry {
 fn refused(unused: Vec<UnusedParts>, mut apply: impl FnMut(UnusedParts) -> bool) -> Reply {
     let outcomes = unused.into_iter().map(|unused| (unused.pack, apply(unused)));
     Reply::Packs(outcomes.filter(|(_, is_done)| !is_done).map(|(pack, _)| pack).collect())
-}
-
-fn unlist(
-    by_user: &mut BTreeMap<String, OwnPins>,
-    handle: Handle,
-    (user, pinned): (Option<String>, Pinned),
-) {
-    if let Some(own) = user.and_then(|user| by_user.get_mut(&user)) {
-        own.handles.remove(&handle);
-        own.shared_bytes = own.shared_bytes.saturating_sub(pinned.shared_bytes);
-    }
-}
-
-/// Adds a holder. Another incarnation of the same node stays listed, because incarnations have no
-/// order, and this report may be a delayed one from the older.
-fn add_holder(holders: &mut Vec<Holder>, node: NodeRef) {
-    holders.retain(|holder| holder.node != node);
-    if holders.len() >= MAX_HOLDERS {
-        let repeats = |old: &Holder| holders.iter().filter(|it| it.node.id == old.node.id).count();
-        let oldest_repeat = holders.iter().position(|old| repeats(old) > 1);
-        holders.remove(oldest_repeat.unwrap_or(0));
-    }
-    holders.reserve_exact(1);
-    holders.push(Holder { node, sound: true });
 }

@@ -4,14 +4,17 @@
 //! A pack's entry lives in the shard that its id hashes to. So do its *names*, the handles of the
 //! objects whose roots it has, and its *hooks*, a sample of its chunks' hashes for deduplication. A
 //! pin lives in the shard of its handle. A *hold* keeps a pack from being collected for one period
-//! of the garbage collector. Every command is safe to repeat.
+//! of the garbage collector. A command may arrive twice, or long after its sender has
+//! gone, so each that could undo something newer says what it saw, and is refused if that has changed.
 //!
 //! The catalog's clock is logical. Only the collector advances it, after it has waited that long.
 
 mod access;
 mod accounts;
 mod apply;
+mod holders;
 mod messages;
+mod pins;
 mod pruning;
 mod query;
 mod state;
@@ -23,8 +26,10 @@ pub use accounts::{
 };
 pub use apply::COLLECTED_PERIODS;
 pub use messages::{
-    Answer, Command, Holder, LiveNodes, Location, MAX_BATCH_LEN, MisreplicatedPack, PackFacts,
-    PackReport, PackSummary, Pin, PinNote, Query, Reply, ShortCounts, UserPin,
+    Answer, Command, CopyOrders, CopyReport, Holder, LiveNodes, Location, MAX_BATCH_LEN,
+    MisreplicatedPack, PackFacts, PackReport, PackSummary, Pin, PinNote, Query, Reply, ShortCounts,
+    Standing, UserPin,
 };
+pub use pins::Claim;
 pub use pruning::{PackPart, PackParts, Pruning, UnusedParts};
 pub use state::Catalog;

@@ -9,7 +9,9 @@ use std::{
 use kiln_types::{Handle, Incarnation, NodeId, NodeInfo, NodeRef, PackId, RecordSet};
 use serde::{Deserialize, Serialize};
 
-use crate::{AccountCommand, Allowances, OverQuota, PackPart, Pruning, Statement, UnusedParts};
+use crate::{
+    AccountCommand, Allowances, Claim, OverQuota, PackPart, Pruning, Statement, UnusedParts,
+};
 
 /// The most items in one command. Commands are applied on the thread that also renews leases, so
 /// each must be quick.
@@ -45,10 +47,28 @@ pub struct PackFacts {
 pub struct PackReport {
     /// The pack.
     pub facts: PackFacts,
-    /// Nodes that have fsynced it.
+    /// Nodes that are said to have it. Each counts only once it has said so itself.
     pub holders: Vec<NodeRef>,
     /// Objects whose roots are in the pack, and which are wholly durable.
     pub names: Vec<Handle>,
+}
+
+/// What a node says of a pack, and of its own copy as it is now.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CopyReport {
+    /// If the node has a copy of any kind, these are its facts and the node is among the holders.
+    pub report: PackReport,
+    /// Whether the node vouches for its copy. If not, the copy no longer counts.
+    pub is_sound: bool,
+}
+
+/// What a node is to do with the very copies that it has reported.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CopyOrders {
+    /// The packs that have been collected, or whose id another pack has.
+    pub delete: Vec<PackId>,
+    /// The packs that have been pruned further than the copy, each with all that has been dropped.
+    pub prune: Vec<(PackId, RecordSet)>,
 }
 
 /// A node that has, or had, a copy.
@@ -57,13 +77,31 @@ pub struct Holder {
     /// The incarnation of the node that reported the copy. After a restart, the node must report it
     /// again.
     pub node: NodeRef,
-    /// False once the node has found damage. The copy is still worth reading, but does not count.
-    pub sound: bool,
+    /// What is known of the copy. Any is worth trying to read.
+    pub standing: Standing,
+}
+
+/// What the catalog knows of a copy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Standing {
+    /// Its holder vouched for it, and has since found it damaged or its disk failed.
+    Withdrawn,
+    /// Its holder vouches for it. No other copy counts.
+    Sound,
+    /// Its holder has not vouched for it, or not yet. Usually the pack's writer named it.
+    Hearsay,
+}
+
+impl Holder {
+    /// Whether the node vouches for its copy.
+    pub fn is_sound(&self) -> bool {
+        self.standing == Standing::Sound
+    }
 }
 
 impl From<NodeRef> for Holder {
     fn from(node: NodeRef) -> Self {
-        Self { node, sound: true }
+        Self { node, standing: Standing::Sound }
     }
 }
 
@@ -128,15 +166,16 @@ pub struct UserPin {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "each variant's comment covers its fields")]
 pub enum Command {
-    /// Records packs and their holders. A new pack starts out held. Replies with [`Reply::Packs`]:
-    /// those that have been collected, or whose id another pack has. Their holders should delete them.
+    /// Records packs, and their holders as hearsay. A new pack starts out held. Replies with
+    /// [`Reply::Packs`]: those that have been collected, or whose id another pack has.
     Add(Vec<PackReport>),
-    /// Says that `holder`'s copy is damaged, so that it no longer counts.
-    Withdraw { pack: PackId, holder: NodeRef },
+    /// Like `Add`, and also says whether `holder`'s own copies are sound. Replies with
+    /// [`Reply::Orders`], or is outdated unless `number` is the highest that `holder` has sent.
+    Report { holder: NodeRef, number: u64, copies: Vec<CopyReport> },
     /// Removes `holder` from the pack's list, if the `remaining` holders are enough and are all
-    /// still listed, and nobody has held the pack recently. Replies with [`Reply::Packs`], which
-    /// has the pack if the copy may be deleted.
-    Release { pack: PackId, holder: NodeId, remaining: Vec<NodeRef> },
+    /// still listed, and nobody has held the pack recently. It is numbered among the holder's
+    /// reports. Replies with [`Reply::Packs`], which has the pack if the copy may be deleted.
+    Release { pack: PackId, holder: NodeRef, number: u64, remaining: Vec<NodeRef> },
     /// Keeps packs, and all that they refer to, from being collected for a while. Their unused parts
     /// may still be pruned. Replies with [`Reply::Held`].
     Hold(Vec<PackId>),
@@ -153,14 +192,17 @@ pub enum Command {
     /// the references of each pack whose factor changed.
     Raise { packs: Vec<PackId>, copies: u8 },
     /// Pins an object, unless `user` has pinned it for longer already. `None` is the operators.
-    /// Replies with [`Reply::Pinned`].
-    Pin { pin: Pin, user: Option<String> },
-    /// Removes the pin that `user` has on an object or, with `None`, everyone's.
-    Unpin { handle: Handle, user: Option<String> },
-    /// Says what a new collector's period is, and so how long a hold lasts.
+    /// It is outdated if the object has been unpinned since `seen_version`, or if `claim` has ended.
+    Pin { pin: Pin, user: Option<String>, seen_version: u64, claim: Option<u64> },
+    /// Removes the pin that `user` has on an object or, with `None`, everyone's. It is outdated if
+    /// one of those has been made or renewed since `seen_version`.
+    Unpin { handle: Handle, user: Option<String>, seen_version: u64 },
+    /// Says what a new collector's period is, and so how long a hold lasts. Replies with
+    /// [`Reply::Clock`].
     Announce { period_ms: u64 },
-    /// Moves the clock on by the collector's period. Replies with [`Reply::Clock`].
-    Advance { period_ms: u64 },
+    /// Moves the clock on by the collector's period, if it still reads `from_ms`. Replies with
+    /// [`Reply::Clock`].
+    Advance { period_ms: u64, from_ms: u64 },
     /// Collects those of `packs` that nobody has held since the clock read `since_ms`. Replies with
     /// [`Reply::Packs`]: those that are gone.
     Collect { packs: Vec<PackId>, since_ms: u64 },
@@ -180,6 +222,10 @@ pub enum Command {
     /// Drops the names of those of `packs` that nobody has held since the clock read `since_ms`.
     /// Replies with [`Reply::Packs`]: those that have been held.
     Unname { packs: Vec<PackId>, since_ms: u64 },
+    /// Takes room for a pin that is to be checked. Replies with [`Reply::Claimed`].
+    Claim { user: String, claim: Claim },
+    /// Ends these claims, so that their pins cannot be made.
+    EndClaims { user: String, ids: Vec<u64> },
 }
 
 impl Command {
@@ -187,6 +233,8 @@ impl Command {
     pub fn is_oversized(&self) -> bool {
         let len = match self {
             Self::Add(packs) => packs.len(),
+            Self::Report { copies, .. } => copies.len(),
+            Self::EndClaims { ids, .. } => ids.len(),
             Self::Name(names) => names.len(),
             Self::HoldParts { parts, .. } => {
                 let is_oversized =
@@ -225,12 +273,9 @@ pub enum Reply {
         /// period.
         valid_ms: u64,
     },
-    /// The object is pinned.
-    Pinned {
-        /// Whether that user had no pin on it before.
-        is_new: bool,
-    },
-    /// The clock's new reading, in milliseconds.
+    /// The id of the new claim.
+    Claimed(u64),
+    /// The clock's reading, in milliseconds.
     Clock(u64),
     /// The write may go ahead. The node may write this many more bytes for the user before it asks again.
     Allowance(u64),
@@ -239,6 +284,10 @@ pub enum Reply {
     /// The shard would not log it, because it is too large or only nodes may send it. Or it is a pin,
     /// and its user has too many.
     Denied,
+    /// It was not applied, because something newer has been. Its sender may look again and retry.
+    Outdated,
+    /// What a holder is to do with the copies that it reported.
+    Orders(CopyOrders),
 }
 
 /// A question for the catalog.
@@ -263,7 +312,7 @@ pub enum Query {
     Pins { user: Option<String>, after: Option<Handle> },
     /// Everyone's, with only what the collector needs. Gives [`Answer::UserPins`].
     UserPins { after: Option<Handle> },
-    /// The sum of [`Pin::shared_bytes`] over one user's pins. Gives [`Answer::Bytes`].
+    /// The sum of [`Pin::shared_bytes`] over one user's pins and claims. Gives [`Answer::Bytes`].
     SharedBytes(String),
     /// One user's account, or everyone's. Gives [`Answer::Accounts`].
     Accounts(Option<Arc<str>>),
@@ -275,6 +324,10 @@ pub enum Query {
     CountShort { live_nodes: Arc<LiveNodes>, readable: Arc<LiveNodes>, after: Option<PackId> },
     /// Like [`Self::Short`], for those that have more than they need and that nobody has held recently.
     Surplus { live_nodes: LiveNodes, after: Option<PackId> },
+    /// What a change to a pin or a quota must say that it saw. Gives [`Answer::Version`].
+    Version,
+    /// One user's claims, with their ids. Gives [`Answer::Claims`].
+    Claims(String),
 }
 
 /// What a [`Query`] gives back.
@@ -302,6 +355,8 @@ pub enum Answer {
     },
     /// Users may not ask that.
     Denied,
+    Version(u64),
+    Claims(Vec<(u64, Claim)>),
 }
 
 /// What the collector needs to know of a pack.
@@ -414,14 +469,16 @@ impl LiveNodes {
     }
 
     /// Those of `holders` that have no copy that counts: they are down, draining or damaged, or have
-    /// restarted and not yet checked.
+    /// restarted and not yet checked. One that is up and has yet to report a new copy is left out.
     pub fn lapsed(&self, holders: &[Holder]) -> BTreeSet<NodeId> {
         let counts = |id| holders.iter().any(|it| it.node.id == id && self.counts(it));
-        holders.iter().map(|it| it.node.id).filter(|&id| !counts(id)).collect()
+        let is_new = |it: &Holder| it.standing == Standing::Hearsay && self.counts(&it.node.into());
+        let ids = holders.iter().filter(|it| !is_new(it)).map(|it| it.node.id);
+        ids.filter(|&id| !counts(id)).collect()
     }
 
     fn machine_of(&self, holder: &Holder) -> Option<u32> {
         let &(incarnation, machine) = self.nodes.get(&holder.node.id)?;
-        (holder.sound && incarnation == holder.node.incarnation).then_some(machine)
+        (holder.is_sound() && incarnation == holder.node.incarnation).then_some(machine)
     }
 }

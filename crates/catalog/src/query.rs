@@ -11,7 +11,8 @@ use imbl::OrdSet;
 use kiln_types::{Handle, PackId};
 
 use crate::{
-    Answer, Catalog, LiveNodes, MisreplicatedPack, PackSummary, Pin, Query, ShortCounts, UserPin,
+    Answer, Catalog, Claim, LiveNodes, MisreplicatedPack, PackSummary, Pin, Query, ShortCounts,
+    UserPin,
     accounts::COPIES,
     state::{PackEntry, Pinned},
 };
@@ -46,8 +47,12 @@ impl Catalog {
             Query::Pins { user, after } => self.pins(user, after),
             Query::UserPins { after } => self.user_pins(after),
             Query::SharedBytes(user) => {
-                Answer::Bytes(self.pins_by_user.get(&user).map_or(0, |it| it.shared_bytes))
+                let pinned_bytes = self.pins_by_user.get(&user).map_or(0, |it| it.shared_bytes);
+                let claimed = self.claims(&user).map(|(_, claim)| claim.shared_bytes);
+                Answer::Bytes(claimed.fold(pinned_bytes, u64::saturating_add))
             }
+            Query::Claims(user) => Answer::Claims(self.claims(&user).collect()),
+            Query::Version => Answer::Version(self.version),
             Query::Accounts(user) => Answer::Accounts(self.accounts.statements(user)),
             Query::Allowances => Answer::Allowances(self.accounts.allowances()),
             Query::Short { live_nodes, after } => {
@@ -66,6 +71,11 @@ impl Catalog {
                 Answer::Short { packs, next }
             }
         }
+    }
+
+    fn claims(&self, user: &str) -> impl Iterator<Item = (u64, Claim)> {
+        let claims = self.pins_by_user.get(user).into_iter().flat_map(|own| &own.claims);
+        claims.map(|(&id, claimed)| (id, claimed.claim))
     }
 
     fn hooked(&self, hooks: Vec<u64>) -> Answer {

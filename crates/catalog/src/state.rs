@@ -3,10 +3,14 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use imbl::{OrdMap, OrdSet};
-use kiln_types::{Handle, PackId};
+use kiln_types::{Handle, Incarnation, NodeId, PackId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Holder, Location, PinNote, Pruning, accounts::StorageAccounts};
+use crate::{
+    Holder, Location, PinNote, Pruning,
+    accounts::StorageAccounts,
+    pins::{Claimed, Unpins},
+};
 
 /// One shard's record of packs and pins. Its large parts are shared, so that a copy for a snapshot
 /// takes no time.
@@ -19,6 +23,13 @@ pub struct Catalog {
     /// Each user's pin on each object, since two may store the same bytes without knowing it.
     pub(crate) pins: BTreeMap<Handle, BTreeMap<Option<String>, Pinned>>,
     pub(crate) pins_by_user: BTreeMap<String, OwnPins>,
+    pub(crate) unpins: OrdMap<Option<String>, Unpins>,
+    /// Goes up with each change to a pin, a claim or a quota.
+    pub(crate) version: u64,
+    /// The version that the last change to a quota made.
+    pub(crate) quotas_version: u64,
+    /// The number of each node's last report or release, for its latest few incarnations.
+    pub(crate) report_numbers: OrdMap<NodeId, Vec<(Incarnation, u64)>>,
     /// When each recently collected pack was collected. A holder that reports one of these is told
     /// to delete it, so a pack cannot reappear while its copies are being deleted.
     pub(crate) collected: BTreeMap<PackId, u64>,
@@ -51,6 +62,10 @@ pub(crate) struct PackEntry {
 pub(crate) struct Pinned {
     /// When the pin expires, by the catalog's clock. `u64::MAX` means never.
     pub until_ms: u64,
+    /// The version that its last renewal made.
+    pub version: u64,
+    /// What the command that set the rest had seen. One that saw less may only extend the pin.
+    pub seen_version: u64,
     pub pack: Option<PackId>,
     pub shared_bytes: u64,
     pub note: Arc<PinNote>,
@@ -62,6 +77,7 @@ pub(crate) struct OwnPins {
     pub handles: OrdSet<Handle>,
     /// The sum over those pins.
     pub shared_bytes: u64,
+    pub claims: BTreeMap<u64, Claimed>,
 }
 
 impl PackEntry {
@@ -81,6 +97,11 @@ impl Catalog {
     /// that name any of its holders.
     pub(crate) fn holds_have_lapsed(&self, entry: &PackEntry) -> bool {
         self.clock_ms - entry.held_ms > self.period_ms
+    }
+
+    pub(crate) fn next_version(&mut self) -> u64 {
+        self.version += 1;
+        self.version
     }
 
     /// Says what each node may store, from which users' default quotas follow.

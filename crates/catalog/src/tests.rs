@@ -1,5 +1,7 @@
 //! The catalog's rules, one at a time.
 
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
 use kiln_types::{Handle, Incarnation, NodeId, NodeInfo, NodeRef, ObjectKind, PackId, RecordSet};
 
 use crate::*;
@@ -36,15 +38,33 @@ fn add(holders: &[&NodeInfo]) -> Command {
     Command::Add(vec![PackReport { facts, holders, names: vec![] }])
 }
 
+/// Has the holder itself report what [`add`] would, under a number above all before.
+fn vouch_for(holder: &NodeInfo, added: Command, is_sound: bool) -> Command {
+    static NUMBER: AtomicU64 = AtomicU64::new(1);
+    let Command::Add(reports) = added else { panic!() };
+    let copies = reports.into_iter().map(|report| CopyReport { report, is_sound }).collect();
+    Command::Report { holder: holder.node, number: NUMBER.fetch_add(1, Relaxed), copies }
+}
+
+fn vouch(catalog: &mut Catalog, holders: &[&NodeInfo]) {
+    holders.iter().for_each(|it| _ = catalog.apply(vouch_for(it, add(&[it]), true)));
+}
+
+fn advance(catalog: &mut Catalog) -> Reply {
+    catalog.apply(Command::Advance { period_ms: 10, from_ms: catalog.clock_ms })
+}
+
+fn pin_now(pin: Pin, user: Option<String>) -> Command {
+    Command::Pin { pin, user, seen_version: u64::MAX, claim: None }
+}
+
 fn is_short(catalog: &Catalog, up: &[&NodeInfo]) -> bool {
     let query = Query::Short { live_nodes: LiveNodes::of(up.iter().copied()), after: None };
     matches!(catalog.query(query), Answer::Short { packs, .. } if !packs.is_empty())
 }
 
 fn collect_at_next_round(catalog: &mut Catalog, between: Command) -> Reply {
-    let Reply::Clock(since_ms) = catalog.apply(Command::Advance { period_ms: 10 }) else {
-        panic!()
-    };
+    let Reply::Clock(since_ms) = advance(catalog) else { panic!() };
     catalog.apply(between);
     catalog.apply(Command::Collect { packs: vec![PACK], since_ms })
 }
@@ -71,7 +91,7 @@ fn a_lookup_before_a_pack_is_unnamed_wins_and_one_after_it_fails() {
     catalog.apply(Command::Name(vec![(HANDLE, PACK)]));
     let lookup = Command::HoldParts { parts: vec![(PACK, PackPart::Name(HANDLE))], user: None };
     let unname = |since_ms| Command::Unname { packs: vec![PACK], since_ms };
-    catalog.apply(Command::Advance { period_ms: 10 });
+    advance(&mut catalog);
     catalog.apply(lookup.clone());
     assert_eq!(catalog.apply(unname(10)), Reply::Packs(vec![PACK]));
     assert_eq!(catalog.apply(lookup.clone()), Reply::Held { missing: vec![], valid_ms: 10 });
@@ -83,13 +103,13 @@ fn a_lookup_before_a_pack_is_unnamed_wins_and_one_after_it_fails() {
 fn a_restarted_or_damaged_holder_counts_only_once_it_reports_its_copy_again() {
     let (a, b, b_again) = (node("a", "x", 1), node("b", "y", 1), node("b", "y", 2));
     let mut catalog = Catalog::default();
-    catalog.apply(add(&[&a, &b]));
+    vouch(&mut catalog, &[&a, &b]);
     assert!(!is_short(&catalog, &[&a, &b]));
     assert!(is_short(&catalog, &[&a, &b_again]));
-    catalog.apply(add(&[&b_again]));
-    catalog.apply(add(&[&b]));
+    vouch(&mut catalog, &[&b_again]);
+    vouch(&mut catalog, &[&b]);
     assert!(!is_short(&catalog, &[&a, &b_again]));
-    catalog.apply(Command::Withdraw { pack: PACK, holder: a.node });
+    catalog.apply(vouch_for(&a, add(&[&a]), false));
     assert!(is_short(&catalog, &[&a, &b_again]));
 }
 
@@ -97,7 +117,7 @@ fn a_restarted_or_damaged_holder_counts_only_once_it_reports_its_copy_again() {
 fn copies_on_one_machine_are_enough_only_while_there_is_no_other() {
     let (a, b, c) = (node("a", "x", 1), node("b", "x", 1), node("c", "y", 1));
     let mut catalog = Catalog::default();
-    catalog.apply(add(&[&a, &b]));
+    vouch(&mut catalog, &[&a, &b]);
     assert!(!is_short(&catalog, &[&a, &b]));
     assert!(is_short(&catalog, &[&a, &b, &c]));
 }
@@ -113,7 +133,7 @@ fn a_timed_pin_lapses_but_never_shortens_a_lasting_one() {
         note: Default::default(),
     };
     let other = Handle { len_bytes: 1, ..HANDLE };
-    catalog.apply(Command::Pin { pin: lasting.clone(), user: None });
+    catalog.apply(pin_now(lasting.clone(), None));
     for handle in [HANDLE, other] {
         let pin = Pin {
             handle,
@@ -122,9 +142,12 @@ fn a_timed_pin_lapses_but_never_shortens_a_lasting_one() {
             shared_bytes: 0,
             note: Default::default(),
         };
-        catalog.apply(Command::Pin { pin, user: None });
+        catalog.apply(pin_now(pin, None));
     }
-    catalog.apply(Command::Advance { period_ms: 10 });
+    // They may have been made at the very end of the first period.
+    advance(&mut catalog);
+    assert_eq!(catalog.pins.len(), 2);
+    advance(&mut catalog);
     assert_eq!(catalog.query(Query::Pins { user: None, after: None }), Answer::Pins(vec![lasting]));
 }
 
@@ -132,10 +155,11 @@ fn a_timed_pin_lapses_but_never_shortens_a_lasting_one() {
 fn a_holder_of_other_bytes_under_a_pack_s_id_is_told_to_delete_them_and_does_not_count() {
     let (a, b) = (node("a", "x", 1), node("b", "y", 1));
     let mut catalog = Catalog::default();
-    catalog.apply(add(&[&a]));
+    vouch(&mut catalog, &[&a]);
     let Command::Add(mut impostor) = add(&[&b]) else { panic!() };
     impostor[0].facts.digest[0] = 1;
-    assert_eq!(catalog.apply(Command::Add(impostor)), Reply::Packs(vec![PACK]));
+    let orders = CopyOrders { delete: vec![PACK], prune: vec![] };
+    assert_eq!(catalog.apply(vouch_for(&b, Command::Add(impostor), true)), Reply::Orders(orders));
     assert!(is_short(&catalog, &[&a, &b]));
 }
 
@@ -144,14 +168,17 @@ fn a_copy_is_released_only_once_holds_have_lapsed_and_never_by_counting_on_a_rel
     let (a, b, c) = (node("a", "x", 1), node("b", "y", 1), node("c", "z", 1));
     let mut catalog = Catalog::default();
     let release = |catalog: &mut Catalog, holder: &NodeInfo, remaining: &[&NodeInfo]| {
-        let (holder, remaining) = (holder.node.id, remaining.iter().map(|it| it.node).collect());
-        catalog.apply(Command::Release { pack: PACK, holder, remaining })
+        let Command::Report { holder, number, .. } = vouch_for(holder, add(&[]), true) else {
+            panic!()
+        };
+        let remaining = remaining.iter().map(|it| it.node).collect();
+        catalog.apply(Command::Release { pack: PACK, holder, number, remaining })
             == Reply::Packs(vec![PACK])
     };
-    catalog.apply(add(&[&a, &b, &c]));
+    vouch(&mut catalog, &[&a, &b, &c]);
     for _ in 0..2 {
         assert!(!release(&mut catalog, &a, &[&b, &c]));
-        catalog.apply(Command::Advance { period_ms: 10 });
+        advance(&mut catalog);
     }
     assert!(!release(&mut catalog, &a, &[&b]) && !release(&mut catalog, &a, &[&a, &b]));
     assert!(release(&mut catalog, &a, &[&b, &c]));
@@ -205,24 +232,17 @@ fn one_user_can_have_only_so_many_pins_and_gets_them_back_as_they_end() {
             shared_bytes: 0,
             note: Default::default(),
         };
-        Command::Pin { pin, user: Some(user.into()) }
+        pin_now(pin, Some(user.into()))
     };
-    let limit = apply::MAX_USER_PINS;
+    let limit = pins::MAX_USER_PINS;
     for _ in 0..2 {
-        assert!(
-            (0..limit)
-                .all(|it| catalog.apply(pin(it, "mallory")) == Reply::Pinned { is_new: true })
-        );
+        assert!((0..limit).all(|it| catalog.apply(pin(it, "mallory")) == Reply::Done));
         assert_eq!(catalog.apply(pin(limit, "mallory")), Reply::Denied);
-        assert_eq!(
-            catalog.apply(pin(0, "mallory")),
-            Reply::Pinned { is_new: false },
-            "it only renews"
-        );
-        assert_eq!(catalog.apply(pin(limit, "alice")), Reply::Pinned { is_new: true });
-        catalog.apply(Command::Unpin { handle: handle(0), user: None });
-        assert_eq!(catalog.apply(pin(limit, "mallory")), Reply::Pinned { is_new: true });
-        catalog.apply(Command::Advance { period_ms: 10 });
+        assert_eq!(catalog.apply(pin(0, "mallory")), Reply::Done, "it only renews");
+        assert_eq!(catalog.apply(pin(limit, "alice")), Reply::Done);
+        catalog.apply(Command::Unpin { handle: handle(0), user: None, seen_version: u64::MAX });
+        assert_eq!(catalog.apply(pin(limit, "mallory")), Reply::Done);
+        (0..2).for_each(|_| _ = advance(&mut catalog));
     }
 }
 
@@ -300,11 +320,12 @@ fn no_repeated_or_delayed_command_undoes_a_rescue() {
 fn a_copy_that_lacks_more_than_it_should_is_kept_and_counts_only_if_it_was_listed() {
     let (mut catalog, [listed, other]) =
         (Catalog::default(), ["a", "b"].map(|it| node(it, "m", 1)));
-    catalog.apply(add(&[&listed]));
+    vouch(&mut catalog, &[&listed]);
     for (holder, dropped) in [(&other, records(&[])), (&listed, records(&[3]))] {
         let Command::Add(mut added) = add(&[holder]) else { panic!() };
         added[0].facts.dropped = records(&[3]);
-        assert_eq!(catalog.apply(Command::Add(added)), Reply::Packs(vec![]));
+        let reply = catalog.apply(vouch_for(holder, Command::Add(added), true));
+        assert_eq!(reply, Reply::Orders(CopyOrders::default()));
         let summary = summary(&catalog);
         assert_eq!((summary.dropped(), summary.location.holders.len()), (dropped, 1));
     }
@@ -321,4 +342,35 @@ fn a_rescue_that_comes_between_a_scan_and_the_next_condemnation_is_seen_by_one_s
         catalog.apply(Command::Condemn { unused: unused(round - 1, &[1]), round });
         assert_eq!(summary(&catalog).pruning.unwrap().rescues().contains_key("eve"), is_seen);
     }
+}
+
+#[test]
+fn another_s_word_lists_a_copy_but_neither_makes_it_count_nor_prunes_the_pack() {
+    let (mut catalog, a, b) = (Catalog::default(), node("a", "x", 1), node("b", "y", 1));
+    vouch(&mut catalog, &[&a]);
+    catalog.apply(add(&[&a, &b]));
+    let holders = summary(&catalog).location.holders;
+    assert!(holders.len() == 2 && is_short(&catalog, &[&a, &b]));
+    assert!(LiveNodes::of([&a, &b]).lapsed(&holders).is_empty(), "it is merely new");
+    let Command::Add(mut pruned) = add(&[&b]) else { panic!() };
+    pruned[0].facts.dropped = records(&[3]);
+    catalog.apply(vouch_for(&b, Command::Add(pruned), true));
+    assert!(summary(&catalog).dropped().is_empty() && is_short(&catalog, &[&a, &b]));
+}
+
+#[test]
+fn a_command_that_is_older_than_the_unpins_that_are_remembered_is_refused() {
+    let mut catalog = Catalog::default();
+    let unpin = |handle, seen_version| Command::Unpin { handle, user: None, seen_version };
+    for number in 0..=pins::MAX_UNPINS {
+        catalog.apply(unpin(Handle { hash: numbered(number), ..HANDLE }, u64::MAX));
+    }
+    let handle = Handle { hash: numbered(0), ..HANDLE };
+    let pin =
+        Pin { handle, left_ms: None, packs: vec![], shared_bytes: 0, note: Default::default() };
+    let late = Command::Pin { pin, user: Some("eve".into()), seen_version: 0, claim: None };
+    assert_eq!(
+        [late, unpin(handle, 0)].map(|it| catalog.apply(it)),
+        [Reply::Outdated, Reply::Outdated]
+    );
 }

@@ -90,7 +90,11 @@ impl Shards for MadeUpShards {
     async fn write(&self, _: ShardId, command: Command) -> Result<Reply, StoreError> {
         let ends_recount = matches!(command, Command::Account(AccountCommand::EndRecount(_)));
         self.recounts.fetch_add(ends_recount.into(), Relaxed);
-        Ok(if matches!(command, Command::Advance { .. }) { Reply::Clock(1) } else { Reply::Done })
+        Ok(if matches!(command, Command::Announce { .. } | Command::Advance { .. }) {
+            Reply::Clock(1)
+        } else {
+            Reply::Done
+        })
     }
 
     async fn read(&self, shard: ShardId, query: Query) -> Result<Answer, StoreError> {

@@ -179,8 +179,8 @@ pub(crate) enum WritePackError {
 pub(crate) struct CommitUpload {
     pub handle: Handle,
     pub pack: PackId,
-    /// For how long it is to be pinned, if at all.
-    pub pin_ms: Option<u64>,
+    /// For how long it is to be pinned, if at all, and the version that is in [`PinObject`].
+    pub pin: Option<(u64, u64)>,
     /// What the list of pins is to call it.
     pub label: String,
 }
@@ -194,6 +194,8 @@ pub(crate) struct PinObject {
     pub left_ms: Option<u64>,
     /// What the list of pins is to call it. If this is empty, it keeps any earlier label.
     pub label: String,
+    /// The version of the object's shard that the client read before its first try.
+    pub seen_version: u64,
 }
 
 /// Asks a holder to check that these links into its pack lead to the records that they claim.
@@ -252,6 +254,8 @@ pub(crate) enum VerifyError {
     OverQuota(kiln_catalog::OverQuota),
     #[error("{0}")]
     Refused(String),
+    #[error("other commands keep changing your pins; try again")]
+    Outdated,
 }
 
 impl From<StoreError> for VerifyError {
@@ -271,7 +275,9 @@ impl From<VerifyError> for StoreError {
             VerifyError::FalseLink(_) | VerifyError::TooLarge => {
                 Self::Invalid(format!("the object was refused: {error}"))
             }
-            VerifyError::Missing(_) | VerifyError::Unavailable(_) => Self::unavailable(error),
+            VerifyError::Missing(_) | VerifyError::Unavailable(_) | VerifyError::Outdated => {
+                Self::unavailable(error)
+            }
             VerifyError::OverQuota(over) => Self::OverQuota(over),
             VerifyError::Refused(reason) => Self::Invalid(reason),
         }
@@ -314,6 +320,10 @@ pub(crate) struct CopyList {
 /// need be.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Replicate(pub PackId);
+
+/// Asks a node to report its copies of these packs to the catalog now. It replies once it has tried.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Vouch(pub Vec<PackId>);
 
 /// Asks a holder to delete its copy, if the catalog agrees that the copies on `remaining` are
 /// enough.
@@ -406,6 +416,7 @@ calls! {
     GetFingerprints => Option<Description<Fingerprints>>, "store.fingerprints", Anyone;
     ListCopies => CopyList, "store.list_copies", Node;
     Replicate => Result<(), WritePackError>, "store.replicate", Node;
+    Vouch => (), "store.vouch", Node;
     Release => (), "store.release", Node;
     Retire => (), "store.retire", Node;
     Prune => (), "store.prune", Node;

@@ -48,7 +48,8 @@ pub(crate) fn on_node(
 /// The events for a write to the catalog.
 pub(crate) fn on_catalog(catalog: &Catalog, peer: &Peer, command: &Command) -> Vec<AuditEvent> {
     match command {
-        Command::Account(AccountCommand::SetQuota { user, quota_bytes }) => {
+        _ if catalog.is_overtaken(command) => Vec::new(),
+        Command::Account(AccountCommand::SetQuota { user, quota_bytes, .. }) => {
             let quota = match *quota_bytes {
                 None => "default".into(),
                 Some(UNLIMITED_BYTES) => "unlimited".into(),
@@ -56,8 +57,7 @@ pub(crate) fn on_catalog(catalog: &Catalog, peer: &Peer, command: &Command) -> V
             };
             vec![AuditEvent::new(&peer.name, AuditAction::SetQuota, user, quota)]
         }
-        // A node ends a user's pin only when it has just made it, and found it to be over their quota.
-        Command::Unpin { handle, user } if peer.role == Role::Operator => {
+        Command::Unpin { handle, user, .. } if peer.role == Role::Operator => {
             let is_ended = |owner: &&str| user.as_deref().is_none_or(|user| user == *owner);
             let owners = catalog.users_pinning(handle).filter(is_ended);
             owners.filter_map(|owner| on_others(peer, AuditAction::Unpin, owner, handle)).collect()

@@ -18,7 +18,7 @@ use futures::future::try_join_all;
 use kiln_catalog::{AccountCommand, Command, Pin, Statement};
 use kiln_format::Link;
 use kiln_net::Network;
-use kiln_types::Handle;
+use kiln_types::{Handle, ShardId};
 pub use local::{IGNORE_FILE, LocalPath};
 pub use put::{Progress, Stored};
 pub use source::Piece;
@@ -92,14 +92,17 @@ impl StoreClient {
         // The empty blob is always there.
         let Some(Link { pack, .. }) = self.hinted_root(&object) else { return Ok(true) };
         let left_ms = duration.map(|it| it.as_millis().try_into().unwrap_or(u64::MAX));
-        let (cluster, request) =
-            (self.cluster(), PinObject { handle, pack, left_ms, label: self.label.to_string() });
+        let (cluster, label) = (self.cluster(), &*self.label);
+        let request =
+            |seen_version| PinObject { handle, pack, left_ms, label: label.into(), seen_version };
         let (roster, deadline) =
             (cluster.catalog.full_roster().await?, Instant::now() + cluster.tuning.patience());
         let nodes = candidates(pack, &roster);
         let node_for = |turn: usize| Some(nodes.get(turn % nodes.len().max(1))?.node.address);
         let pack_count = (handle.len_bytes / TYPICAL_PACK_BYTES).min(MAX_EXPECTED_PACKS) as usize;
-        match verify_links::call(&cluster.network, node_for, &request, pack_count, deadline).await {
+        match verify_links::call_to_pin(cluster, node_for, (handle, request), pack_count, deadline)
+            .await
+        {
             Err(VerifyError::Missing(_) | VerifyError::FalseLink(_)) => Ok(false),
             verdict => Ok(verdict.map(|()| true)?),
         }
@@ -107,8 +110,9 @@ impl StoreClient {
 
     /// Ends this user's pin on an object, an upload's included. An operator ends everyone's.
     pub async fn unpin(&self, handle: Handle) -> Result<()> {
-        let (catalog, unpin) = (&self.cluster().catalog, Command::Unpin { handle, user: None });
-        catalog.write(catalog.shard_of(&handle.hash), unpin).await.map(drop)
+        let catalog = &self.cluster().catalog;
+        let unpin = |seen_version| Command::Unpin { handle, user: None, seen_version };
+        catalog.write_current(catalog.shard_of(&handle.hash), unpin).await
     }
 
     /// What each user stores, and may store. A user is told only of their own.
@@ -119,10 +123,16 @@ impl StoreClient {
     /// Sets a user's storage quota or, with `None`, restores the default. Returns false unless the
     /// caller is an operator.
     pub async fn set_quota(&self, user: &str, quota_bytes: Option<u64>) -> Result<bool> {
-        let command = AccountCommand::SetQuota { user: user.into(), quota_bytes };
-        match self.cluster().catalog.account(command).await {
+        let set = |seen_version| {
+            Command::Account(AccountCommand::SetQuota {
+                user: user.into(),
+                quota_bytes,
+                seen_version,
+            })
+        };
+        match self.cluster().catalog.write_current(ShardId(0), set).await {
             Err(crate::StoreError::Invalid(_)) => Ok(false),
-            outcome => outcome.map(|_| true),
+            outcome => outcome.map(|()| true),
         }
     }
 

@@ -265,7 +265,7 @@ impl Upload {
             let layout = self.layout.lock().clone();
             let listed = BTreeSet::from_iter(found.iter().map(|it| it.location.pack));
             for Location { pack, holders } in found.into_iter().map(|it| it.location) {
-                let sound = holders.iter().filter(|it| it.sound).map(|it| it.node);
+                let sound = holders.iter().filter(|it| it.is_sound()).map(|it| it.node);
                 let is_listed = unconfirmed.get(&pack).is_none_or(|it| holders.len() >= it.len());
                 if layout.is_durable(&Vec::from_iter(sound)) && (is_listed || pause == MAX_POLL) {
                     unconfirmed.remove(&pack);
@@ -295,15 +295,16 @@ impl Upload {
     pub async fn commit(&self, root: Link, label: &str, patience: Duration) -> Result<()> {
         let deadline = Instant::now() + patience;
         self.await_copies(deadline).await?;
-        let request = CommitUpload {
+        let request = |seen_version| CommitUpload {
             handle: root.handle(),
             pack: root.pack,
-            pin_ms: Some(PINNED_MS),
+            pin: Some((PINNED_MS, seen_version)),
             label: label.into(),
         };
         let (node_for, pack_count) =
             (|turn| self.layout.lock().any_node(turn), self.used.lock().len());
-        Ok(verify_links::call(&self.cluster.network, node_for, &request, pack_count, deadline)
+        let request = (root.handle(), request);
+        Ok(verify_links::call_to_pin(&self.cluster, node_for, request, pack_count, deadline)
             .await?)
     }
 }

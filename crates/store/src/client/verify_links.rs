@@ -3,19 +3,44 @@
 use std::{net::SocketAddr, time::Duration};
 
 use kiln_net::{Call, Network};
+use kiln_types::Handle;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::{StoreError, wire::VerifyError};
+use crate::{StoreError, cluster::Cluster, wire::VerifyError};
 
 const TIMEOUT: Duration = Duration::from_secs(5);
 const TIMEOUT_PER_PACK: Duration = Duration::from_millis(5);
 const MIN_TRIES: usize = 3;
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
+const LONGEST_BACKOFF: Duration = Duration::from_secs(8);
+
+/// Makes a call that pins `handle`. Each try carries the version of the object's shard from before
+/// it began, so one that a node finishes after this has returned cannot undo a later unpin.
+pub(super) async fn call_to_pin<C: Call<Reply = Result<(), VerifyError>>>(
+    cluster: &Cluster,
+    node_for: impl Fn(usize) -> Option<SocketAddr>,
+    (handle, request): (Handle, impl Fn(u64) -> C),
+    pack_count: usize,
+    deadline: Instant,
+) -> Result<(), VerifyError> {
+    let (shard, mut backoff) = (cluster.catalog.shard_of(&handle.hash), RETRY_PAUSE);
+    loop {
+        let request = request(cluster.catalog.version(shard).await?);
+        match call(&cluster.network, &node_for, &request, pack_count, deadline).await {
+            // The pause is random, so that pins which compete for a quota take turns.
+            Err(VerifyError::Outdated) if Instant::now() < deadline => {
+                sleep(backoff.mul_f64(rand::random())).await;
+                backoff = (backoff * 2).min(LONGEST_BACKOFF);
+            }
+            verdict => return verdict,
+        }
+    }
+}
 
 /// Sends `request` to the node that `node_for` gives for each try, until one accepts it or refuses
 /// it for good, or the `deadline` passes. Any node can answer, and a slow one may be cut off from
 /// the catalog, so each try goes to another.
-pub(super) async fn call(
+async fn call(
     network: &Network,
     node_for: impl Fn(usize) -> Option<SocketAddr>,
     request: &impl Call<Reply = Result<(), VerifyError>>,

@@ -9,13 +9,13 @@ use std::{
 
 use futures::{Stream, future::try_join_all, stream::FuturesUnordered};
 use kiln_catalog::{
-    AccountCommand, Allowances, Answer, Command, LiveNodes, Location, MAX_BATCH_LEN,
-    MisreplicatedPack, PackFacts, PackPart, PackReport, PackSummary, Pin, Query, Reply,
-    ShortCounts, Statement, UnusedParts, UserPin,
+    AccountCommand, Allowances, Answer, Claim, Command, CopyOrders, CopyReport, LiveNodes,
+    Location, MAX_BATCH_LEN, MisreplicatedPack, PackFacts, PackPart, PackReport, PackSummary, Pin,
+    Query, Reply, ShortCounts, Statement, UnusedParts, UserPin,
 };
 use kiln_format::PackManifest;
 use kiln_protocol::{LiveObjects, LiveObjectsPage, RosterEntry};
-use kiln_types::{Handle, NodeInfo, PackId, ShardId};
+use kiln_types::{Handle, NodeInfo, NodeRef, PackId, ShardId};
 use serde::Serialize;
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -98,6 +98,45 @@ impl CatalogClient {
             reply => return Ok(reply),
         };
         Err(StoreError::Invalid(reason.into()))
+    }
+
+    /// Commits a command that says which version of the shard it saw, anew while it is outdated.
+    pub async fn write_current(
+        &self,
+        shard: ShardId,
+        command: impl Fn(u64) -> Command,
+    ) -> Result<()> {
+        let write = async || match self.write(shard, command(self.version(shard).await?)).await? {
+            Reply::Outdated => Err(StoreError::unavailable("other commands keep changing it")),
+            _ => Ok(()),
+        };
+        self.retry(write).await
+    }
+
+    pub async fn version(&self, shard: ShardId) -> Result<u64> {
+        match self.read(shard, Query::Version).await? {
+            Answer::Version(version) => Ok(version),
+            _ => Err(mismatch()),
+        }
+    }
+
+    /// Returns the claim's id in `shard`.
+    pub async fn claim(&self, shard: ShardId, user: &str, claim: Claim) -> Result<u64> {
+        match self.write(shard, Command::Claim { user: user.into(), claim }).await? {
+            Reply::Claimed(id) => Ok(id),
+            _ => Err(mismatch()),
+        }
+    }
+
+    pub async fn claims(&self, shard: ShardId, user: &str) -> Result<Vec<(u64, Claim)>> {
+        match self.read(shard, Query::Claims(user.into())).await? {
+            Answer::Claims(claims) => Ok(claims),
+            _ => Err(mismatch()),
+        }
+    }
+
+    pub async fn end_claims(&self, shard: ShardId, user: &str, ids: Vec<u64>) -> Result<()> {
+        self.write(shard, Command::EndClaims { user: user.into(), ids }).await.map(drop)
     }
 
     /// Changes users' accounts.
@@ -216,7 +255,33 @@ impl CatalogClient {
         Ok(held)
     }
 
-    /// Reports packs and their holders. Returns the packs that have been collected.
+    /// Reports `holder`'s copies of one shard's packs, under the numbers after `last_number`.
+    pub async fn report(
+        &self,
+        shard: ShardId,
+        (holder, last_number): (NodeRef, &mut u64),
+        copies: Vec<CopyReport>,
+    ) -> Result<CopyOrders> {
+        let mut orders = CopyOrders::default();
+        for copies in batches(copies) {
+            let CopyOrders { delete, prune } = loop {
+                *last_number += 1;
+                let report =
+                    Command::Report { holder, number: *last_number, copies: copies.clone() };
+                match self.write(shard, report).await? {
+                    Reply::Orders(orders) => break orders,
+                    // An earlier try was committed, and its reply lost.
+                    Reply::Outdated => {}
+                    _ => return Err(mismatch()),
+                }
+            };
+            orders.delete.extend(delete);
+            orders.prune.extend(prune);
+        }
+        Ok(orders)
+    }
+
+    /// Lists packs, and their holders as hearsay. Returns the packs that have been collected.
     pub async fn add(&self, packs: Vec<PackReport>) -> Result<Vec<PackId>> {
         Ok(self.scatter(packs, |it| it.facts.id, |_, packs| Command::Add(packs)).await?.missing)
     }
@@ -293,8 +358,20 @@ impl CatalogClient {
         Ok(self.scatter(packs, |&pack| pack, unname).await?.missing)
     }
 
-    pub async fn advance(&self, shard: ShardId, period: Duration) -> Result<u64> {
-        match self.write(shard, Command::Advance { period_ms: period.as_millis() as u64 }).await? {
+    /// Announces the collector's period or, given the clock's last reading, advances it by that.
+    /// Returns its reading.
+    pub async fn tick(
+        &self,
+        shard: ShardId,
+        period: Duration,
+        from_ms: Option<u64>,
+    ) -> Result<u64> {
+        let period_ms = period.as_millis() as u64;
+        let command = match from_ms {
+            Some(from_ms) => Command::Advance { period_ms, from_ms },
+            None => Command::Announce { period_ms },
+        };
+        match self.write(shard, command).await? {
             Reply::Clock(now_ms) => Ok(now_ms),
             _ => Err(mismatch()),
         }

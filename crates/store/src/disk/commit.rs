@@ -7,6 +7,7 @@ use std::{
 
 use kiln_format::{Pack, PackManifest};
 use kiln_types::PackId;
+use rustix::io::Errno;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
 use super::{Condition, Disk, DiskEvent, PackCopy, segment::Appender};
@@ -23,6 +24,8 @@ pub(super) struct CommitQueue {
 
 struct PackWrite {
     pack: Pack,
+    /// Set if the pack is this copy, pruned. It then takes the place of no other.
+    prunes: Option<Arc<PackCopy>>,
     done: oneshot::Sender<Result<(), WritePackError>>,
     _room: OwnedSemaphorePermit,
 }
@@ -30,10 +33,27 @@ struct PackWrite {
 impl Disk {
     /// Succeeds only once `pack` is fsynced: a full disk or a failed fsync is never a copy.
     pub async fn write_pack(self: &Arc<Self>, pack: Pack) -> Result<(), WritePackError> {
-        let is_same = |copy: Arc<PackCopy>| copy.manifest == pack.manifest;
-        if self.copy(pack.manifest.id).is_some_and(is_same) && self.has_sound(pack.manifest.id) {
+        let is_kept = self.copy(pack.manifest.id).is_some_and(|it| it.covers(&pack.manifest));
+        if is_kept && !self.health.has_failed() {
             return Ok(());
         }
+        self.enqueue(pack, None).await
+    }
+
+    /// Replaces `old` with its pruned form, unless it has been retired or replaced by then.
+    pub async fn write_pruned(
+        self: &Arc<Self>,
+        old: Arc<PackCopy>,
+        pruned: Pack,
+    ) -> Result<(), WritePackError> {
+        self.enqueue(pruned, Some(old)).await
+    }
+
+    async fn enqueue(
+        self: &Arc<Self>,
+        pack: Pack,
+        prunes: Option<Arc<PackCopy>>,
+    ) -> Result<(), WritePackError> {
         if self.health.has_failed() {
             return Err(WritePackError::Failed("its disk has failed, or hangs".into()));
         }
@@ -42,14 +62,17 @@ impl Disk {
         let queue = queue.as_ref().ok_or_else(stopped)?;
         let room = queue.room.clone().try_acquire_many_owned(size_bytes(&pack) as u32);
         let (done, outcome) = oneshot::channel();
-        let write = PackWrite { pack, done, _room: room.or(Err(WritePackError::Busy))? };
+        let write = PackWrite { pack, prunes, done, _room: room.or(Err(WritePackError::Busy))? };
         queue.writes.send(write).map_err(|_| stopped())?;
         outcome.await.map_err(|_| stopped())?
     }
 
     pub fn has_sound(&self, pack: PackId) -> bool {
-        !self.health.has_failed()
-            && self.copy(pack).is_some_and(|copy| copy.condition() == Condition::Sound)
+        self.copy(pack).is_some_and(|copy| self.is_sound(&copy))
+    }
+
+    pub fn is_sound(&self, copy: &PackCopy) -> bool {
+        !self.health.has_failed() && copy.condition() == Condition::Sound
     }
 
     fn commit(&self, appender: &mut Option<Appender>, waiting: Vec<PackWrite>) {
@@ -83,7 +106,7 @@ impl Disk {
             }
             appended = self.health.watch(|| self.append(appender, &batch));
         }
-        let outcome = appended.map(|copies| self.announce(copies)).map_err(|error| {
+        let outcome = appended.map(|copies| self.announce(copies, &batch)).map_err(|error| {
             tracing::warn!(%error, "could not write packs");
             if is_full(&error) {
                 WritePackError::Full
@@ -112,17 +135,36 @@ impl Disk {
             _ = self.events.send(DiskEvent::SegmentChanged);
         }
         let roomy = current.take().filter(|appender| appender.len_bytes < SEGMENT_BYTES);
-        let mut appender = roomy.map_or_else(|| Appender::create(&self.packs_dir), Ok)?;
+        let mut appender =
+            roomy.map_or_else(|| Appender::create(&self.packs_dir, &self.segment_prefix), Ok)?;
         let copies = appender.append(batch.iter().map(|write| &write.pack))?;
+        self.read_back(&copies).inspect_err(|_| copies.iter().for_each(PackCopy::erase))?;
         *current = Some(appender);
         Ok(copies)
     }
 
-    fn announce(&self, copies: Vec<PackCopy>) {
-        for copy in copies {
-            let pack = copy.manifest.id;
-            self.install(copy);
-            _ = self.events.send(DiskEvent::Written(pack));
+    /// Reads the new copies for which old ones are to be erased. A disk that cannot give back what
+    /// it has just taken has failed.
+    fn read_back(&self, copies: &[PackCopy]) -> io::Result<()> {
+        let mut replacements = copies.iter().filter(|it| self.copy(it.manifest.id).is_some());
+        replacements.try_for_each(|copy| match copy.count_faults()? {
+            0 => Ok(()),
+            _ => Err(Errno::IO.into()),
+        })
+    }
+
+    fn announce(&self, copies: Vec<PackCopy>, batch: &[PackWrite]) {
+        for (copy, write) in copies.into_iter().zip(batch) {
+            let is_wanted = |new: &PackCopy, current: Option<&Arc<PackCopy>>| match &write.prunes {
+                Some(old) => {
+                    current.is_some_and(|it| Arc::ptr_eq(it, old))
+                        && old.condition() != Condition::Retired
+                }
+                None => current.is_none_or(|it| !it.covers(&new.manifest)),
+            };
+            if self.install(copy, is_wanted) {
+                _ = self.events.send(DiskEvent::Written(write.pack.manifest.id));
+            }
         }
     }
 }

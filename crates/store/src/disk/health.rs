@@ -10,7 +10,10 @@ use std::{
 use rustix::io::Errno;
 use tokio::{sync::Notify, time::sleep};
 
-use super::Disk;
+use super::{
+    Disk,
+    segment::{BLOCK_BYTES, read_uncached},
+};
 
 /// A hang is detected over this many checks, so that a pause of the whole process counts as just
 /// one of them.
@@ -68,15 +71,18 @@ fn is_writing(progress: u64) -> bool {
 }
 
 impl Disk {
-    /// Clears a failure if no write still hangs and a new one can be fsynced. It blocks.
+    /// Clears a failure if no write still hangs and a new one can be fsynced and read back. It
+    /// blocks.
     pub fn probe(&self) {
         let path = self.packs_dir.with_file_name("trial");
         let write = || {
-            let mut file = File::create(&path)?;
-            file.write_all(b"kiln").and_then(|()| file.sync_all())?;
-            fs::remove_file(&path)
+            let (mut file, block) =
+                (File::create(&path)?, [rand::random::<u8>(); BLOCK_BYTES as usize]);
+            file.write_all(&block).and_then(|()| file.sync_all())?;
+            let read = read_uncached(&path, 0, block.len())?;
+            fs::remove_file(&path).map(|()| read == block[..])
         };
-        if !is_writing(self.health.progress.load(SeqCst)) && write().is_ok() {
+        if !is_writing(self.health.progress.load(SeqCst)) && write().unwrap_or(false) {
             self.health.has_failed.store(false, SeqCst);
         }
     }

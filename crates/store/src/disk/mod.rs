@@ -24,7 +24,7 @@ use std::{
 pub(crate) use archive::ArchiveUser;
 use bytes::Bytes;
 use kiln_format::{Hash, Pack, RecordKind};
-use kiln_types::{PackId, RecordSet};
+use kiln_types::PackId;
 use parking_lot::Mutex;
 pub(crate) use segment::{Condition, PackCopy};
 use tokio::{runtime::Handle, sync::mpsc, task::spawn_blocking};
@@ -44,6 +44,8 @@ pub(crate) enum DiskEvent {
 
 pub(crate) struct Disk {
     packs_dir: PathBuf,
+    /// What the names of this run's segments start with.
+    segment_prefix: String,
     budget_bytes: u64,
     runtime: Handle,
     events: mpsc::UnboundedSender<DiskEvent>,
@@ -78,6 +80,7 @@ impl Disk {
             archive: archive::PackArchive::open(dir.join("archive"), budget_bytes),
             cache: cache::ChunkCache::open(dir.join("cache"), budget_bytes),
             packs_dir,
+            segment_prefix: format!("{:016x}", rand::random::<u64>()),
             budget_bytes,
             runtime,
             events,
@@ -87,26 +90,34 @@ impl Disk {
             committer: OnceLock::new(),
             health: health::DiskHealth::default(),
         };
-        let paths = entries(&disk.packs_dir).map(|entry| entry.path());
-        disk.unscanned.lock().segments.extend(paths);
         disk.retry_unscanned();
         disk.cache.shrink_to(disk.cache_limit_bytes());
         Ok(disk)
     }
 
-    fn install(&self, copy: PackCopy) {
+    /// Makes `copy` this node's copy of its pack if that `is_wanted` in place of the current one.
+    /// Erases the one that is left over, and returns whether `copy` stays.
+    fn install(
+        &self,
+        copy: PackCopy,
+        is_wanted: impl FnOnce(&PackCopy, Option<&Arc<PackCopy>>) -> bool,
+    ) -> bool {
         self.durable_bytes.fetch_add(copy.size_bytes(), Relaxed);
-        let replaced = self.copies.lock().insert(copy.manifest.id, Arc::new(copy));
-        if let Some(old) = replaced {
-            self.erase(&old);
-        }
+        let (pack, copy, mut copies) = (copy.manifest.id, Arc::new(copy), self.copies.lock());
+        let stays = is_wanted(&copy, copies.get(&pack));
+        let left_over = if stays { copies.insert(pack, copy) } else { Some(copy) };
+        drop(copies);
+        left_over.inspect(|it| self.erase(it));
+        stays
     }
 
-    /// Deletes a pack. It blocks.
-    pub fn remove(&self, pack: PackId) {
-        let removed = self.copies.lock().remove(&pack);
-        if let Some(old) = removed {
-            self.erase(&old);
+    /// Deletes a copy, unless another has replaced it. It blocks.
+    pub fn remove(&self, copy: &Arc<PackCopy>) {
+        let mut copies = self.copies.lock();
+        if copies.get(&copy.manifest.id).is_some_and(|it| Arc::ptr_eq(it, copy)) {
+            copies.remove(&copy.manifest.id);
+            drop(copies);
+            self.erase(copy);
         }
     }
 
@@ -137,10 +148,13 @@ impl Disk {
         copy.size_bytes()
     }
 
+    /// A copy that has been replaced or removed may have been erased under its reader.
+    fn is_current(&self, copy: &PackCopy) -> bool {
+        self.copy(copy.manifest.id).is_some_and(|it| std::ptr::eq(&*it, copy))
+    }
+
     fn found_damage(&self, copy: &PackCopy) {
-        // A copy that has been replaced or removed may have been erased under its reader.
-        let is_current = self.copy(copy.manifest.id).is_some_and(|it| std::ptr::eq(&*it, copy));
-        if is_current && copy.fail_check() {
+        if self.is_current(copy) && copy.fail_check() {
             tracing::warn!(pack = %copy.manifest.id, "found damage in a pack");
             _ = self.events.send(DiskEvent::Damaged(copy.manifest.id));
         }
@@ -238,21 +252,19 @@ impl Disk {
     }
 
     /// Copies a pack that is about to be removed to the archive, if there is room. It blocks.
-    pub fn archive(&self, pack: PackId, user: ArchiveUser) {
-        let Some(copy) = self.copy(pack) else { return };
-        let Ok(whole) = copy.read_all() else { return };
+    pub fn archive(&self, copy: &PackCopy, user: ArchiveUser) {
+        let Some(whole) = copy.read_all().ok().filter(|_| self.is_current(copy)) else { return };
         let room_bytes = self.room_bytes().saturating_add(copy.size_bytes());
         if self.archive.insert(&whole, user, archive_share(room_bytes)).is_ok() {
             self.cache.shrink_to(room_bytes.saturating_sub(self.archive.size_bytes()));
         }
     }
 
-    /// Reads a pack without these records, and verifies the rest. It blocks.
-    pub fn read_without(&self, pack: PackId, records: &RecordSet) -> Option<Pack> {
-        let copy = self.copy(pack)?;
-        let pruned = copy.read_all().ok().and_then(|whole| whole.without(records).ok());
+    /// Reads a copy without the records that it is to drop, and verifies the rest. It blocks.
+    pub fn read_pruned(&self, copy: &PackCopy) -> Option<Pack> {
+        let pruned = copy.read_all().ok().and_then(|whole| whole.without(&copy.dropped()).ok());
         if pruned.is_none() {
-            self.found_damage(&copy);
+            self.found_damage(copy);
         }
         pruned
     }

@@ -19,12 +19,13 @@ use std::{
 
 use bytes::Bytes;
 use kiln_format::{Pack, PackManifest, RecordSlot};
+use kiln_types::RecordSet;
 use parking_lot::Mutex;
 use rustix::fs::{Advice, FallocateFlags, OFlags, SeekFrom, fadvise, fallocate, seek};
 
 use super::{Extent, create_file};
 
-const BLOCK_BYTES: u64 = 4096;
+pub(super) const BLOCK_BYTES: u64 = 4096;
 const MAGIC: [u8; 4] = *b"PACK";
 const PREFIX_BYTES: usize = 24;
 const MAX_MANIFEST_BYTES: usize = 1 << 20;
@@ -87,34 +88,34 @@ impl SegmentFile {
         let manifest: PackManifest = postcard::from_bytes(is_intact.then_some(encoded)?).ok()?;
         manifest.check().ok().map(|()| manifest)
     }
+}
 
-    /// Reads whole blocks from the disk itself, as a restart would. The page cache would hide rot
-    /// for as long as it had the bytes. The result is short if the file is.
-    fn read_uncached(&self, offset: u64, len_bytes: usize) -> io::Result<Bytes> {
-        let open = |flags: OFlags| {
-            File::options().read(true).custom_flags(flags.bits() as i32).open(&self.path)
-        };
-        let read = |file: File| {
-            let mut buffer = vec![0; len_bytes + BLOCK_BYTES as usize];
-            let start = buffer.as_ptr().addr().wrapping_neg() % BLOCK_BYTES as usize;
-            let (mut end, limit) = (start, start + len_bytes);
-            let file_bytes = file.metadata()?.len().saturating_sub(offset);
-            while end < limit && ((end - start) as u64) < file_bytes {
-                match file.read_at(&mut buffer[end..limit], offset + (end - start) as u64)? {
-                    0 => break,
-                    read_bytes => end += read_bytes,
-                }
+/// Reads whole blocks from the disk itself, as a restart would. The page cache would hide rot
+/// for as long as it had the bytes. The result is short if the file is.
+pub(super) fn read_uncached(path: &Path, offset: u64, len_bytes: usize) -> io::Result<Bytes> {
+    let open =
+        |flags: OFlags| File::options().read(true).custom_flags(flags.bits() as i32).open(path);
+    let read = |file: File| {
+        let mut buffer = vec![0; len_bytes + BLOCK_BYTES as usize];
+        let start = buffer.as_ptr().addr().wrapping_neg() % BLOCK_BYTES as usize;
+        let (mut end, limit) = (start, start + len_bytes);
+        let file_bytes = file.metadata()?.len().saturating_sub(offset);
+        while end < limit && ((end - start) as u64) < file_bytes {
+            match file.read_at(&mut buffer[end..limit], offset + (end - start) as u64)? {
+                0 => break,
+                read_bytes => end += read_bytes,
             }
-            io::Result::Ok(Bytes::from(buffer).slice(start..end))
-        };
-        match open(OFlags::DIRECT).and_then(read) {
-            // This file system has no direct reads.
-            Err(error) if error.kind() == io::ErrorKind::InvalidInput => {
-                fadvise(&self.file, offset, NonZeroU64::new(len_bytes as u64), Advice::DontNeed)?;
-                open(OFlags::empty()).and_then(read)
-            }
-            outcome => outcome,
         }
+        io::Result::Ok(Bytes::from(buffer).slice(start..end))
+    };
+    match open(OFlags::DIRECT).and_then(read) {
+        // This file system has no direct reads.
+        Err(error) if error.kind() == io::ErrorKind::InvalidInput => {
+            let file = open(OFlags::empty())?;
+            fadvise(&file, offset, NonZeroU64::new(len_bytes as u64), Advice::DontNeed)?;
+            read(file)
+        }
+        outcome => outcome,
     }
 }
 
@@ -130,6 +131,8 @@ pub(crate) enum Condition {
     Unchecked,
     Sound,
     Damaged,
+    /// The catalog has ordered its deletion. It can still be read, but never counts again.
+    Retired,
 }
 
 /// This node's copy of a pack.
@@ -139,6 +142,8 @@ pub(crate) struct PackCopy {
     offset: u64,
     data_offset: u64,
     condition: Mutex<Condition>,
+    /// The records that the catalog has ordered this copy to drop.
+    to_drop: Mutex<RecordSet>,
 }
 
 impl PackCopy {
@@ -148,8 +153,8 @@ impl PackCopy {
         (manifest, data_offset): (PackManifest, u64),
     ) -> Self {
         *segment.ref_count.lock() += 1;
-        let condition = Mutex::new(Condition::Unchecked);
-        Self { manifest, segment: segment.clone(), offset, data_offset, condition }
+        let (condition, to_drop) = (Mutex::new(Condition::Unchecked), Mutex::default());
+        Self { manifest, segment: segment.clone(), offset, data_offset, condition, to_drop }
     }
 
     pub fn condition(&self) -> Condition {
@@ -163,9 +168,36 @@ impl PackCopy {
         }
     }
 
-    /// Marks the copy as damaged. Returns false if it was already.
+    /// Marks the copy as damaged. Returns false if it was already, or has been retired.
     pub(super) fn fail_check(&self) -> bool {
-        std::mem::replace(&mut *self.condition.lock(), Condition::Damaged) != Condition::Damaged
+        let mut condition = self.condition.lock();
+        let is_news = matches!(*condition, Condition::Unchecked | Condition::Sound);
+        if is_news {
+            *condition = Condition::Damaged;
+        }
+        is_news
+    }
+
+    pub fn retire(&self) {
+        *self.condition.lock() = Condition::Retired;
+    }
+
+    /// From now on the copy is taken to lack these records, although it has yet to be rewritten.
+    pub fn order_to_drop(&self, records: &RecordSet) {
+        let mut to_drop = self.to_drop.lock();
+        *to_drop = to_drop.union(records);
+    }
+
+    /// The records that it lacks, or has been ordered to drop.
+    pub fn dropped(&self) -> RecordSet {
+        self.manifest.dropped().union(&self.to_drop.lock())
+    }
+
+    /// Whether it is sound, and will keep every record that `manifest` lists.
+    pub(super) fn covers(&self, manifest: &PackManifest) -> bool {
+        self.condition() == Condition::Sound
+            && self.manifest.digest() == manifest.digest()
+            && self.dropped().is_subset(&manifest.dropped())
     }
 
     fn end_offset(&self) -> u64 {
@@ -190,7 +222,7 @@ impl PackCopy {
 
     /// How many of its records are bad on disk, plus one if a restart would not find it.
     pub(super) fn count_faults(&self) -> io::Result<usize> {
-        let frame = self.segment.read_uncached(self.offset, self.size_bytes() as usize)?;
+        let frame = read_uncached(&self.segment.path, self.offset, self.size_bytes() as usize)?;
         let is_findable = self.segment.parse_header(self.offset, &frame).is_some();
         let data = frame.get((self.data_offset - self.offset) as usize..).unwrap_or_default();
         let is_good =
@@ -270,9 +302,10 @@ pub(super) struct Appender {
 }
 
 impl Appender {
-    pub fn create(dir: &Path) -> io::Result<Self> {
+    /// The new segment's name starts with `prefix`.
+    pub fn create(dir: &Path, prefix: &str) -> io::Result<Self> {
         fs::create_dir_all(dir)?;
-        let path = dir.join(format!("{:016x}.seg", rand::random::<u64>()));
+        let path = dir.join(format!("{prefix}{:08x}.seg", rand::random::<u32>()));
         let appender =
             Self { segment: SegmentFile::new(path.clone(), create_file(&path)?), len_bytes: 0 };
         // The file's name must survive a power loss, and so must those of the folders above it,

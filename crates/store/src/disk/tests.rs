@@ -87,6 +87,39 @@ fn a_read_error_in_a_scrub_withdraws_a_copy_but_does_not_delete_it() {
 }
 
 #[test]
+fn a_disk_that_cannot_read_back_what_it_heals_has_failed() {
+    run(tempfile::tempdir().unwrap().path(), &[libc::SYS_pread64], async |disk| {
+        disk.write_pack(pack()).await.unwrap();
+        disk.check(PACK);
+        let damaged = disk.copy(PACK).unwrap();
+        assert!(disk.write_pack(pack()).await.is_err());
+        assert!(Arc::ptr_eq(&damaged, &disk.copy(PACK).unwrap()), "a read error deleted a copy");
+        disk.probe();
+        assert!(disk.health.has_failed());
+    });
+}
+
+#[test]
+fn packs_that_cannot_be_listed_at_start_up_are_found_once_they_can() {
+    let (dir, mut blinded) = (tempfile::tempdir().unwrap(), None);
+    run(dir.path(), &[], async |disk| disk.write_pack(pack()).await.unwrap());
+    let (other, mut newer) = (PackId([8; 16]), pack());
+    newer.manifest.id = other;
+    run(dir.path(), &[libc::SYS_getdents64], async |disk| {
+        disk.write_pack(newer).await.unwrap();
+        blinded = Some(disk);
+    });
+    let disk = blinded.unwrap();
+    assert!(disk.copy(PACK).is_none());
+    assert!(disk.scan_failure().is_some() && disk.retry_unscanned());
+    // The segment that this run wrote must not be taken for a second copy.
+    for pack in [PACK, other] {
+        disk.check(pack);
+        assert!(disk.has_sound(pack));
+    }
+}
+
+#[test]
 fn a_scrub_reads_the_disk_and_not_the_page_cache() {
     let disk_reads = || {
         let figures = fs::read_to_string("/proc/thread-self/io").unwrap_or_default();

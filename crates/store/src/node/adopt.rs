@@ -8,7 +8,7 @@ use std::{
 };
 
 use futures::{StreamExt, stream};
-use kiln_catalog::{Holder, LiveNodes, PackReport, PackSummary};
+use kiln_catalog::{Holder, LiveNodes, PackSummary};
 use kiln_format::Link;
 use kiln_types::{Home, NodeInfo, NodeRef, Object, PackId};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
@@ -167,15 +167,8 @@ impl StoreNode {
         up: &[NodeInfo],
         live_nodes: &LiveNodes,
     ) -> Result<Durable> {
-        let (catalog, mut durable) = (&self.cluster.catalog, Durable::new());
         let is_enough = |holders: &[Holder]| live_nodes.is_durable(holders, self.copies);
-        let listed = async { catalog.hold(packs.into()).await.and(catalog.inspect(packs).await) };
-        for summary in within(CATALOG_WAIT, listed).await? {
-            let pack = self.cluster.learn_location(&summary.location);
-            if is_enough(&summary.location.holders) {
-                durable.insert(pack, summary.into());
-            }
-        }
+        let mut durable = self.hold_listed(packs, is_enough).await?;
         let unconfirmed =
             Vec::from_iter(packs.iter().copied().filter(|it| !durable.contains_key(it)));
         if unconfirmed.is_empty() {
@@ -183,29 +176,40 @@ impl StoreNode {
         }
         let are_enough =
             |nodes: &[NodeRef]| is_enough(&Vec::from_iter(nodes.iter().copied().map(Holder::from)));
-        let mut reports = self.find_unlisted(&unconfirmed, up, are_enough).await;
-        reports.retain(|report| are_enough(&report.holders));
-        let held = Vec::from_iter(reports.iter().map(|it| it.facts.id));
-        // Adding a pack holds it only if it is new, and another holder may have just reported it.
-        let register = async {
-            let refused = catalog.add(reports).await?;
-            catalog.hold(held.clone()).await?;
-            Ok((refused, catalog.inspect(&held).await?))
-        };
-        let (refused, listed) = within(CATALOG_WAIT, register).await?;
-        durable.extend(listed.into_iter().map(|it| (it.location.pack, it.into())));
-        refused.iter().for_each(|pack| _ = durable.remove(pack));
+        let mut found = self.find_unlisted(&unconfirmed, up, are_enough).await;
+        found.retain(|(_, holders)| are_enough(holders));
+        // A holder may be about to delete or prune a copy that it has not vouched for.
+        self.ask_to_vouch(&found).await;
+        let found = Vec::from_iter(found.into_iter().map(|(pack, _)| pack));
+        durable.extend(self.hold_listed(&found, is_enough).await?);
         Ok(durable)
     }
 
-    /// Finds sound copies that the catalog does not list: those that are new, were written before
+    /// Holds `packs`, and returns those for which enough holders have vouched.
+    async fn hold_listed(
+        &self,
+        packs: &[PackId],
+        is_enough: impl Fn(&[Holder]) -> bool,
+    ) -> Result<Durable> {
+        let (catalog, mut durable) = (&self.cluster.catalog, Durable::new());
+        let listed = async { catalog.hold(packs.into()).await.and(catalog.inspect(packs).await) };
+        for summary in within(CATALOG_WAIT, listed).await? {
+            let pack = self.cluster.learn_location(&summary.location);
+            if is_enough(&summary.location.holders) {
+                durable.insert(pack, summary.into());
+            }
+        }
+        Ok(durable)
+    }
+
+    /// Finds sound copies that the catalog does not count: those that are new, were written before
     /// their holder restarted, or are archived.
     async fn find_unlisted(
         self: &Arc<Self>,
         packs: &[PackId],
         up: &[NodeInfo],
         are_enough: impl Fn(&[NodeRef]) -> bool + Copy,
-    ) -> Vec<PackReport> {
+    ) -> Vec<(PackId, Vec<NodeRef>)> {
         let is_durable = |copies: &ReportedCopies| are_enough(&copies.holders());
         let mut all = self.cluster.count_copies(packs, HOLDERS_WAIT, is_durable).await;
         let short = Vec::from_iter(all.iter().filter(|it| !is_durable(it.1)).map(|it| *it.0));
@@ -213,24 +217,22 @@ impl StoreNode {
             self.request_unarchive(&short, up).await;
             all.extend(self.cluster.count_copies(&short, LAST_HOLDERS_WAIT, is_durable).await);
         }
-        let as_report = |copies: ReportedCopies| {
-            let holders = copies.holders();
-            Some(PackReport { facts: copies.facts?, holders, names: Vec::new() })
-        };
-        let (mut reports, short): (Vec<_>, Vec<_>) =
-            all.into_values().filter_map(as_report).partition(|it| are_enough(&it.holders));
+        let (mut found, short): (Vec<_>, Vec<_>) = all
+            .into_iter()
+            .map(|(pack, it)| (pack, it.holders()))
+            .partition(|it| are_enough(&it.1));
         // Archives are never repaired, so one of a pack's two copies may be gone. Copy the other.
-        let copy = |report: PackReport| {
+        let copy = |(pack, _): (PackId, Vec<NodeRef>)| {
             let this = self.clone();
             async move {
-                let whole = this.clone().reassemble(report.facts.id).await.ok()?;
-                Some(PackReport { holders: this.ship_now(&whole).await.ok()?.holders, ..report })
+                let whole = this.clone().reassemble(pack).await.ok()?;
+                Some((pack, this.ship_now(&whole).await.ok()?.holders))
             }
         };
-        let lone = Vec::from_iter(short.into_iter().filter(|it| !it.holders.is_empty()));
+        let lone = Vec::from_iter(short.into_iter().filter(|it| !it.1.is_empty()));
         let copies = stream::iter(lone).map(copy).buffer_unordered(COPIES_AT_ONCE);
         let copied: Vec<_> = copies.take_until(sleep(COPYING_WAIT)).collect().await;
-        reports.extend(copied.into_iter().flatten());
-        reports
+        found.extend(copied.into_iter().flatten());
+        found
     }
 }

@@ -22,7 +22,7 @@ use tokio::{task::spawn_blocking, time::timeout};
 
 use super::StoreNode;
 use crate::{
-    disk::ArchiveUser,
+    disk::{ArchiveUser, PackCopy},
     wire::{Retire, Unarchive},
 };
 
@@ -84,19 +84,10 @@ impl StoreNode {
         }
     }
 
-    /// Runs on a holder. Deletes or archives packs that the catalog says have been collected.
-    pub(super) async fn dispose_of(&self, packs: Vec<PackId>) {
-        let with_user = |pack| (pack, self.archive_candidates.0.lock().remove(&pack));
-        let (disk, packs) = (self.disk.clone(), Vec::from_iter(packs.into_iter().map(with_user)));
-        let dispose = move || {
-            for (pack, user) in packs {
-                if let Some(user) = user {
-                    disk.archive(pack, user);
-                }
-                disk.remove(pack);
-            }
-        };
-        _ = spawn_blocking(dispose).await;
+    /// Runs on a holder. Deletes or archives a copy that the catalog says has been collected.
+    pub(super) fn dispose_of(&self, copy: Arc<PackCopy>) {
+        let user = self.archive_candidates.0.lock().remove(&copy.manifest.id);
+        self.inventory.retire(copy, user);
     }
 
     /// Runs on a holder. Makes its copies of `packs` sound, by restoring them from the archive or

@@ -1,12 +1,12 @@
-//! Scrubs and heals this node's copies of packs, and reports them to the catalog.
+//! Scrubs and heals this node's copies of packs, and keeps the queues of work on them.
 //!
 //! Every holder reports its own copies, under its current incarnation. So after a restart, a copy
 //! does not count until the first scrub has read it and reported it again.
 
 use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
 
-use futures::{FutureExt, StreamExt, stream};
-use kiln_catalog::{Command, PackReport};
+use futures::{FutureExt, StreamExt, future::join_all, stream};
+use kiln_catalog::PackReport;
 use kiln_format::{Pack, PackManifest, RecordKind};
 use kiln_types::PackId;
 use parking_lot::Mutex;
@@ -16,11 +16,11 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use super::StoreNode;
+use super::{StoreNode, reports::ShardReports};
 use crate::{
     StoreError,
-    cluster::{FetchFailure, Preference, WantedRecords, facts},
-    disk::{Condition, DiskEvent},
+    cluster::{FetchFailure, Preference, WantedRecords},
+    disk::{ArchiveUser, Condition, DiskEvent, PackCopy},
     error::Result,
     wire::{FetchMode, WritePackError},
 };
@@ -34,7 +34,7 @@ const HEALS_AT_ONCE: usize = 4;
 const RECORDS_PER_FETCH: usize = 32;
 
 /// A queue for one background task, with at most one item for each pack.
-struct Worklist<T> {
+pub(super) struct Worklist<T> {
     items: Mutex<BTreeMap<PackId, T>>,
     added: Notify,
     /// Ends the batching delay early.
@@ -48,59 +48,89 @@ impl<T> Default for Worklist<T> {
 }
 
 impl<T> Worklist<T> {
-    async fn take_after(&self, delay: Duration) -> BTreeMap<PackId, T> {
+    fn add(&self, pack: PackId, item: T) {
+        self.merge(pack, |_| item);
+    }
+
+    /// Adds an item that is made from the pack's earlier one, if it has one.
+    pub fn merge(&self, pack: PackId, make: impl FnOnce(Option<T>) -> T) {
+        let mut items = self.items.lock();
+        let item = make(items.remove(&pack));
+        items.insert(pack, item);
+        self.added.notify_one();
+    }
+
+    /// Waits until there is work, and then for more to gather.
+    pub async fn gather(&self, delay: Duration) {
         self.added.notified().await;
         _ = timeout(delay, self.flushed.notified()).await;
+    }
+
+    pub fn take(&self) -> BTreeMap<PackId, T> {
         mem::take(&mut *self.items.lock())
+    }
+
+    async fn take_after(&self, delay: Duration) -> BTreeMap<PackId, T> {
+        self.gather(delay).await;
+        self.take()
+    }
+
+    fn flush(&self) {
+        if !self.items.lock().is_empty() {
+            self.flushed.notify_one();
+        }
     }
 }
 
 #[derive(Default)]
 pub(super) struct Inventory {
-    unreported: Worklist<PackReport>,
+    /// One for each shard, so that one that is out of reach holds up no other's.
+    pub reports: Vec<ShardReports>,
     damaged: Worklist<()>,
-    /// Packs that the catalog may have pruned.
+    /// Packs whose copies have been ordered to drop records.
     unpruned: Worklist<()>,
+    /// Copies that are to be deleted, each with the user for whom it is first to be archived.
+    retired: Worklist<(Arc<PackCopy>, Option<ArchiveUser>)>,
     scrub_wanted: Notify,
-    /// Held while this node reports or releases copies, so that the catalog sees those in order.
-    pub report_lock: tokio::sync::Mutex<()>,
 }
 
 impl Inventory {
-    /// Adds a report to the next batch for the catalog, merging it with any other for the same
-    /// pack.
-    pub fn report_soon(&self, mut report: PackReport) {
-        let mut unreported = self.unreported.items.lock();
-        if let Some(PackReport { facts, holders, names }) = unreported.remove(&report.facts.id) {
-            report.facts.writer = report.facts.writer.or(facts.writer);
-            report.facts.is_upload |= facts.is_upload;
-            report.holders.retain(|holder| !holders.contains(holder));
-            report.holders.extend(holders);
-            report.names.extend(names);
-            report.names.sort();
-            report.names.dedup();
-        }
-        unreported.insert(report.facts.id, report);
-        self.unreported.added.notify_one();
+    pub fn new(shard_count: usize) -> Self {
+        let reports = (0..shard_count).map(|_| ShardReports::default()).collect();
+        Self { reports, ..Self::default() }
     }
 
-    /// Sends the next batch without waiting for more to gather.
+    pub fn reports_of(&self, pack: PackId) -> &ShardReports {
+        &self.reports[usize::from(pack.shard(self.reports.len() as u16).0)]
+    }
+
+    /// Adds a report to the next batch for the catalog, merging it with any other for the same
+    /// pack. What it says of this node's own copy is filled in when it is sent.
+    pub fn report_soon(&self, report: PackReport) {
+        self.reports_of(report.facts.id).add(report);
+    }
+
+    /// Sends the next batches without waiting for more to gather.
     pub fn report_now(&self) {
-        self.unreported.flushed.notify_one();
+        self.reports.iter().for_each(|reports| reports.unsent.flush());
     }
 
     pub fn scrub_soon(&self) {
         self.scrub_wanted.notify_one();
     }
 
-    pub fn prune_soon(&self, packs: Vec<PackId>) {
-        self.unpruned.items.lock().extend(packs.into_iter().map(|pack| (pack, ())));
-        self.unpruned.added.notify_one();
+    pub fn prune_soon(&self, pack: PackId) {
+        self.unpruned.add(pack, ());
+    }
+
+    /// Has a copy deleted. From now on this node does not vouch for it.
+    pub fn retire(&self, copy: Arc<PackCopy>, archive_for: Option<ArchiveUser>) {
+        copy.retire();
+        self.retired.add(copy.manifest.id, (copy, archive_for));
     }
 
     fn heal_soon(&self, pack: PackId) {
-        self.damaged.items.lock().insert(pack, ());
-        self.damaged.added.notify_one();
+        self.damaged.add(pack, ());
     }
 }
 
@@ -115,6 +145,8 @@ impl StoreNode {
                     DiskEvent::Written(pack) => self.report_copy(pack),
                     DiskEvent::SegmentChanged => self.inventory.scrub_soon(),
                     DiskEvent::Damaged(pack) => {
+                        self.report_copy(pack);
+                        self.inventory.report_now();
                         self.inventory.heal_soon(pack);
                         // One damaged pack suggests that there are others.
                         self.inventory.scrub_soon();
@@ -124,50 +156,34 @@ impl StoreNode {
         };
         tokio::join!(
             listen,
-            self.report_forever(),
+            join_all(self.cluster.catalog.shards().map(|shard| self.report_forever(shard))),
+            self.finish_scan(),
             self.scrub_forever(),
             self.heal_forever(),
-            self.prune_forever()
+            self.prune_forever(),
+            self.dispose_forever()
         );
     }
 
-    /// Queues a report of this node's copy. Even an unsound copy is reported, because the reply
-    /// says whether the pack has been collected.
-    pub(super) fn report_copy(&self, pack: PackId) {
-        let Some(copy) = self.disk.copy(pack) else { return };
-        let holders = vec![self.me.node];
-        self.inventory.report_soon(PackReport {
-            facts: facts(&copy.manifest),
-            holders,
-            names: Vec::new(),
-        });
-    }
-
-    async fn report_forever(&self) {
-        // A failure is shown at once, since each try has already been retried for `patience_ms`.
+    /// Keeps trying to read the folder and the segments that could not be read at the start.
+    async fn finish_scan(&self) {
         let mut problem = self.cluster.network.problems().after(Duration::ZERO);
         loop {
-            let batch =
-                self.inventory.unreported.take_after(self.cluster.tuning.report_delay()).await;
-            let _reporting = self.inventory.report_lock.lock().await;
-            self.withdraw_if_failed(batch.keys().copied().collect()).await;
-            let without_unsound_copy = |mut report: PackReport| {
-                let is_sound = self.disk.has_sound(report.facts.id);
-                report.holders.retain(|&holder| is_sound || holder != self.me.node);
-                report
+            let disk = self.disk.clone();
+            let Ok(Some(failure)) = spawn_blocking(move || disk.scan_failure()).await else {
+                return;
             };
-            let report = self
-                .cluster
-                .catalog
-                .add(batch.values().cloned().map(without_unsound_copy).collect())
-                .await;
-            problem.track("reporting new packs to the catalog", &report);
-            match report {
-                Ok(collected) if collected.is_empty() => {}
-                Ok(collected) => self.dispose_of(collected).await,
-                Err(_) => batch.into_values().for_each(|report| self.inventory.report_soon(report)),
+            problem.report(format_args!("some of its stored packs cannot be read: {failure}"));
+            sleep(self.cluster.tuning.repair_delay()).await;
+            if self.retry_unscanned().await {
+                self.inventory.scrub_soon();
             }
         }
+    }
+
+    async fn retry_unscanned(&self) -> bool {
+        let disk = self.disk.clone();
+        spawn_blocking(move || disk.retry_unscanned()).await.unwrap_or(false)
     }
 
     async fn scrub_forever(&self) {
@@ -183,21 +199,40 @@ impl StoreNode {
                     sleep(Duration::from_secs_f64(read_bytes as f64 * seconds_per_byte)).await;
                 }
             }
-            self.inventory.prune_soon(self.disk.pack_ids());
             seconds_per_byte = 1.0 / SCRUB_BYTES_PER_S;
             _ = timeout(pause, self.inventory.scrub_wanted.notified()).await;
-            let disk = self.disk.clone();
-            _ = spawn_blocking(move || disk.retry_unscanned()).await;
+            self.retry_unscanned().await;
         }
     }
 
-    /// Rewrites the packs that the catalog has pruned. Any that fail are tried again after the next
-    /// scrub.
+    /// Rewrites the copies that have been ordered to drop records.
     async fn prune_forever(&self) {
-        let mut problem = self.cluster.network.problems().after(self.cluster.tuning.hold());
+        let (period, mut delay) = (self.cluster.tuning.hold(), Duration::ZERO);
+        let mut problem = self.cluster.network.problems().after(period);
         loop {
-            let packs = self.inventory.unpruned.take_after(Duration::ZERO).await;
-            problem.track("pruning packs", &self.prune(&Vec::from_iter(packs.into_keys())).await);
+            let mut outcome = Ok(());
+            for pack in self.inventory.unpruned.take_after(delay).await.into_keys() {
+                if let Err(error) = self.prune(pack).await {
+                    self.inventory.prune_soon(pack);
+                    outcome = Err(error);
+                }
+            }
+            problem.track("pruning packs", &outcome);
+            delay = if outcome.is_ok() { Duration::ZERO } else { period / 2 };
+        }
+    }
+
+    async fn dispose_forever(&self) {
+        loop {
+            let retired = self.inventory.retired.take_after(Duration::ZERO).await;
+            let disk = self.disk.clone();
+            let dispose = move || {
+                for (copy, archive_for) in retired.into_values() {
+                    archive_for.into_iter().for_each(|user| disk.archive(&copy, user));
+                    disk.remove(&copy);
+                }
+            };
+            _ = spawn_blocking(dispose).await;
         }
     }
 
@@ -230,8 +265,6 @@ impl StoreNode {
         if self.disk.copy(pack).is_none_or(|copy| copy.condition() != Condition::Damaged) {
             return true;
         }
-        let (catalog, holder) = (&self.cluster.catalog, self.me.node);
-        _ = catalog.write(catalog.shard_of(&pack.0), Command::Withdraw { pack, holder }).await;
         let healed = self.clone().ensure_copy(pack).await;
         match &healed {
             Ok(()) => tracing::info!(%pack, "healed a pack"),
@@ -240,17 +273,23 @@ impl StoreNode {
         healed.is_ok()
     }
 
-    /// Makes sure that this node has a sound copy, and that the catalog hears of it.
+    /// Makes sure that this node has a sound copy, and that the catalog hears of it. It succeeds only
+    /// if that copy has just been read from the disk.
     pub(super) async fn ensure_copy(self: Arc<Self>, pack: PackId) -> Result<(), WritePackError> {
+        let failed = |reason: &str| Err(WritePackError::Failed(reason.into()));
+        if self.disk.health.has_failed() {
+            return failed("its disk has failed, or hangs");
+        }
         self.check(pack).await;
         if !self.disk.has_sound(pack) || self.is_overpruned(pack).await {
             let reassembled = self.clone().reassemble(pack).await;
             self.disk
                 .write_pack(reassembled.map_err(|error| WritePackError::Failed(error.to_string()))?)
                 .await?;
+            self.check(pack).await;
         }
         self.report_copy(pack);
-        Ok(())
+        if self.disk.has_sound(pack) { Ok(()) } else { failed("its copy cannot be read") }
     }
 
     /// Rebuilds a pack record by record, from this disk and from other holders. So two copies that

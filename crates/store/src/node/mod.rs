@@ -2,7 +2,8 @@
 //!
 //! A task's writes pass through `scratch`, `ship`, `persist` and `confirm_copies`, in that order. A
 //! client's come through `receive` and `verify_links`. `serve` routes all incoming calls,
-//! `inventory` scrubs and reports this node's copies, and `leading` has the work of shard leaders.
+//! `inventory` scrubs this node's copies, `reports` tells the catalog of them,
+//! and `leading` has the work of shard leaders.
 
 mod adopt;
 mod archiving;
@@ -20,6 +21,7 @@ mod proxy;
 mod prune;
 mod quota;
 mod receive;
+mod reports;
 mod restore;
 mod scratch;
 mod serve;
@@ -103,12 +105,12 @@ impl Store {
             copies: copies.max(1),
             id_start: rand::random(),
             partners,
+            inventory: inventory::Inventory::new(cluster.catalog.shards().count()),
             is_closed: AtomicBool::new(false),
             cluster,
             disk,
             reader,
             scratches,
-            inventory: inventory::Inventory::default(),
             kv,
             archive_candidates: archiving::ArchiveCandidates::default(),
             unarchiving: Semaphore::new(archiving::UNARCHIVES_AT_ONCE),

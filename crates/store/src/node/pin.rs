@@ -3,14 +3,16 @@
 //! Data that another user wrote costs a pin nothing while that user needs it too. But they may
 //! release it at any time, and pinned data is never taken away. So the quota must have room for it
 //! from the start.
+//!
+//! The check comes first, and the pin is then committed once. Nothing here ever removes a pin.
 
 use std::{sync::Arc, time::UNIX_EPOCH};
 
 use futures::future::try_join_all;
-use kiln_catalog::{Command, OverQuota, Pin, PinNote, Reply, Statement, UNLIMITED_BYTES};
+use kiln_catalog::{Claim, Command, OverQuota, Pin, PinNote, Reply, Statement, UNLIMITED_BYTES};
 use kiln_format::Link;
 use kiln_net::{Peer, Role};
-use kiln_types::Handle;
+use kiln_types::{PackId, ShardId};
 
 use super::{StoreNode, persist::OUTPUT_COPIES, verify_links::Reached};
 use crate::{
@@ -19,80 +21,114 @@ use crate::{
     wire::{PinObject, VerifyError},
 };
 
+type ClaimIds = Vec<(ShardId, Vec<u64>)>;
+
 impl StoreNode {
     pub(super) async fn on_pin(
         self: Arc<Self>,
         peer: Arc<Peer>,
         request: PinObject,
     ) -> Result<(), VerifyError> {
-        let PinObject { handle, pack, left_ms, label } = request;
-        let root = Link::root(handle, pack);
+        let root = Link::root(request.handle, request.pack);
         let reached = self.walk(&peer.name, vec![root], None).await?;
-        let packs = self.pin(&peer, root, left_ms, &label, reached).await?;
+        let packs = self.pin(&peer, request, reached).await?;
         Ok(self.cluster.raise_copies_of_needed(packs, OUTPUT_COPIES).await?)
     }
 
-    /// Pins the object under `root`, holds the records that it has `reached`, and returns their packs.
+    /// Pins an object, holds the records that its walk has `reached`, and returns their packs.
     pub(super) async fn pin(
-        self: &Arc<Self>,
+        &self,
         peer: &Peer,
-        root: Link,
-        left_ms: Option<u64>,
-        label: &str,
+        PinObject { handle, pack, left_ms, label, seen_version }: PinObject,
         reached: Reached,
-    ) -> Result<Vec<kiln_types::PackId>, VerifyError> {
+    ) -> Result<Vec<PackId>, VerifyError> {
+        let catalog = &self.cluster.catalog;
         let user = (peer.role == Role::User).then(|| peer.name.clone());
         let shared_bytes = user.as_ref().map_or(0, |user| reached.bytes_of_others(user));
+        let claim = match &user {
+            Some(user) => self.claim_room(user, Claim { handle, pack, shared_bytes }).await?,
+            None => None,
+        };
         let unix_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
-        let note = PinNote::new(label, &peer.name, unix_ms).into();
-        let pin =
-            Pin { handle: root.handle(), left_ms, packs: vec![root.pack], shared_bytes, note };
-        // This is spawned, so that a refused pin is removed again even if the caller hangs up.
-        tokio::spawn(self.clone().add_pin(pin, user)).await.map_err(StoreError::from)??;
+        let note = PinNote::new(&label, &peer.name, unix_ms).into();
+        let pin = Pin { handle, left_ms, packs: vec![pack], shared_bytes, note };
+        let command = Command::Pin { pin, user, seen_version, claim };
+        if catalog.write(catalog.shard_of(&handle.hash), command).await? == Reply::Outdated {
+            return Err(VerifyError::Outdated);
+        }
         // The hold comes after the pin, so that the records are protected without a gap however
         // long the pin took.
         self.hold_reached(&peer.name, reached).await
     }
 
-    /// Adds the pin, and removes it again if it exceeds the quota. It is added before it is
-    /// checked, so that concurrent pins see each other.
-    async fn add_pin(self: Arc<Self>, pin: Pin, user: Option<String>) -> Result<()> {
-        let (catalog, Pin { handle, shared_bytes, .. }) = (&self.cluster.catalog, pin.clone());
-        let statement = match &user {
-            Some(user) => Some(catalog.statement(user).await?),
-            None => None,
-        };
-        let statement = statement.filter(|it| it.quota_bytes != UNLIMITED_BYTES);
-        if let Some(statement) = &statement {
-            statement.room_after(0).map_err(StoreError::OverQuota)?;
+    /// Checks that a pin fits in its user's quota. Returns the id of its claim, if it needs one.
+    /// That is made before the check, so that concurrent pins see each other.
+    async fn claim_room(&self, user: &str, claim: Claim) -> Result<Option<u64>, VerifyError> {
+        let catalog = &self.cluster.catalog;
+        let statement = catalog.statement(user).await?;
+        if statement.quota_bytes == UNLIMITED_BYTES {
+            return Ok(None);
         }
-        let shard = catalog.shard_of(&handle.hash);
-        let reply = catalog.write(shard, Command::Pin { pin, user: user.clone() }).await?;
-        let is_new = reply == Reply::Pinned { is_new: true };
-        let Some(statement) = statement.filter(|_| shared_bytes > 0) else { return Ok(()) };
-        let outcome = self.check_pins(&statement, handle).await;
-        if outcome.is_err() && is_new {
-            catalog.write(shard, Command::Unpin { handle, user }).await?;
+        statement.room_after(0).map_err(VerifyError::OverQuota)?;
+        if claim.shared_bytes == 0 {
+            return Ok(None);
         }
-        outcome
+        let shard = catalog.shard_of(&claim.handle.hash);
+        let id = catalog.claim(shard, user, claim).await?;
+        let checked = self.check_pins(&statement, Link::root(claim.handle, claim.pack)).await;
+        if checked.is_err() {
+            _ = catalog.end_claims(shard, user, vec![id]).await;
+        }
+        checked.map(|()| Some(id))
     }
 
-    /// Checks that all of a user's pins fit in their quota. The cheap sum counts data twice if two
-    /// pins share it, so if that sum is too large, the pinned objects are walked for the exact
-    /// size.
-    async fn check_pins(&self, statement: &Statement, newest: Handle) -> Result<()> {
-        let (catalog, Statement { user, usage, .. }) = (&self.cluster.catalog, statement);
+    /// Checks that all of a user's pins and claims fit in their quota. The cheap sum counts data
+    /// twice if two share it, so if that sum is too large, the objects are walked for the exact size.
+    async fn check_pins(&self, statement: &Statement, newest: Link) -> Result<(), VerifyError> {
+        let (catalog, user) = (&self.cluster.catalog, &*statement.user);
         let sums = try_join_all(catalog.shards().map(|it| catalog.shared_bytes(it, user))).await?;
         if statement.room_after(sums.into_iter().fold(0, u64::saturating_add)).is_ok() {
             return Ok(());
         }
-        let pins = try_join_all(catalog.shards().map(|it| catalog.pins(it, Some(user)))).await?;
-        let roots = |pin: Pin| pin.packs.into_iter().map(move |pack| Link::root(pin.handle, pack));
-        let reached =
-            self.walk(user, pins.into_iter().flatten().flat_map(roots).collect(), None).await;
-        let reached = reached.map_err(|error| {
+        for _ in 0..2 {
+            // Claims are read first, so that one that becomes a pin meanwhile is seen as either.
+            let (rivals, claimed) = self.other_claims(user, newest).await?;
+            let pins =
+                try_join_all(catalog.shards().map(|it| catalog.pins(it, Some(user)))).await?;
+            let roots = |pin: Pin| pin.packs.into_iter().map(move |it| Link::root(pin.handle, it));
+            let pinned = Vec::from_iter(pins.into_iter().flatten().flat_map(roots).chain([newest]));
+            let verdict = self.check_size(statement, [&pinned[..], &claimed].concat()).await;
+            if verdict.is_ok() || rivals.is_empty() {
+                return Ok(verdict?);
+            }
+            // Only pins are a reason to refuse. A claim may be that of a try which has died, so the
+            // others are ended, and any that is alive tries again.
+            self.check_size(statement, pinned).await?;
+            let end = |(shard, ids)| catalog.end_claims(shard, user, ids);
+            try_join_all(rivals.into_iter().map(end)).await?;
+        }
+        Err(VerifyError::Outdated)
+    }
+
+    /// A user's claims to other roots than `own`: their ids in each shard, and those roots.
+    async fn other_claims(&self, user: &str, own: Link) -> Result<(ClaimIds, Vec<Link>)> {
+        let (catalog, mut ids, mut roots) = (&self.cluster.catalog, Vec::new(), Vec::new());
+        let all = try_join_all(catalog.shards().map(|it| catalog.claims(it, user))).await?;
+        for (shard, claims) in catalog.shards().zip(all) {
+            let claims = claims.into_iter().map(|(id, it)| (id, Link::root(it.handle, it.pack)));
+            let (its_ids, its_roots): (Vec<_>, Vec<_>) = claims.filter(|it| it.1 != own).unzip();
+            ids.extend((!its_ids.is_empty()).then_some((shard, its_ids)));
+            roots.extend(its_roots);
+        }
+        Ok((ids, roots))
+    }
+
+    /// Checks that all that `roots` lead to fits in a user's quota, beside their jobs' data.
+    async fn check_size(&self, statement: &Statement, roots: Vec<Link>) -> Result<()> {
+        let Statement { user, usage, .. } = statement;
+        let reached = self.walk(user, roots, None).await.map_err(|error| {
             StoreError::Unavailable(format!(
-                "cannot tell whether {newest} fits beside your other pins: {error}"
+                "cannot tell whether the object fits beside your other pins: {error}"
             ))
         })?;
         let used_bytes = reached.size_bytes() + usage.finished_bytes + usage.running_bytes;

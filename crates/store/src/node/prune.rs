@@ -1,13 +1,13 @@
 //! A holder's part in compaction: it follows links for the compactor, and rewrites pruned packs.
 //!
-//! A holder drops a record only once the catalog itself lists it as dropped. The smaller copy is
-//! fsynced before the old one is erased, and either copy has every record that is in use.
+//! A holder drops a record only on an order for that very copy (`reports.rs`). The smaller copy is
+//! fsynced and read back before the old one is erased, and either has every record that is in use.
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use kiln_catalog::PackSummary;
 use kiln_format::{LinkedNode, PackManifest, Part, RecordKind};
-use kiln_types::{PackId, RecordSet};
+use kiln_types::PackId;
 use tokio::{task::spawn_blocking, time::sleep};
 
 use super::StoreNode;
@@ -21,7 +21,6 @@ use crate::{
 const NODES_PER_CALL: usize = 512;
 /// Packs are rewritten one at a time and no faster than this, to leave the disk to builds.
 const REWRITE_BYTES_PER_S: f64 = 50e6;
-const INSPECTED_AT_ONCE: usize = 8192;
 
 impl StoreNode {
     pub(super) async fn on_trace(
@@ -60,34 +59,21 @@ impl StoreNode {
         Ok(traced)
     }
 
-    /// Rewrites those of `packs` that still have records which the catalog has dropped.
-    pub(super) async fn prune(&self, packs: &[PackId]) -> Result<()> {
-        let mut outcome = Ok(());
-        for packs in packs.chunks(INSPECTED_AT_ONCE) {
-            for summary in self.cluster.catalog.inspect(packs).await? {
-                let (pack, dropped) = (summary.location.pack, summary.dropped());
-                let Some(copy) = self.disk.copy(pack).filter(|_| !dropped.is_empty()) else {
-                    continue;
-                };
-                let PackManifest { len_bytes, .. } = copy.manifest;
-                if copy.manifest.digest() == summary.digest
-                    && !dropped.is_subset(&copy.manifest.dropped())
-                {
-                    outcome = self.rewrite(pack, dropped).await.and(outcome);
-                    sleep(Duration::from_secs_f64(f64::from(len_bytes) / REWRITE_BYTES_PER_S))
-                        .await;
-                }
+    /// Replaces this node's copy with one that lacks the records that it has been ordered to drop.
+    /// If the remaining records are damaged, the copy is left for healing.
+    pub(super) async fn prune(&self, pack: PackId) -> Result<()> {
+        let Some(copy) =
+            self.disk.copy(pack).filter(|it| !it.dropped().is_subset(&it.manifest.dropped()))
+        else {
+            return Ok(());
+        };
+        sleep(Duration::from_secs_f64(f64::from(copy.manifest.len_bytes) / REWRITE_BYTES_PER_S))
+            .await;
+        let (disk, old) = (self.disk.clone(), copy.clone());
+        match spawn_blocking(move || disk.read_pruned(&old)).await? {
+            Some(pruned) => {
+                self.disk.write_pruned(copy, pruned).await.map_err(StoreError::unavailable)
             }
-        }
-        outcome
-    }
-
-    /// Replaces this node's copy with one that lacks the `dropped` records. If the remaining
-    /// records are damaged, the copy is left for healing.
-    async fn rewrite(&self, pack: PackId, dropped: RecordSet) -> Result<()> {
-        let disk = self.disk.clone();
-        match spawn_blocking(move || disk.read_without(pack, &dropped)).await? {
-            Some(pruned) => self.disk.write_pack(pruned).await.map_err(StoreError::unavailable),
             None => Ok(()),
         }
     }
@@ -108,7 +94,7 @@ impl StoreNode {
     /// happens if the copy was pruned, the pack was then collected, and it has since been restored
     /// from other holders' archives.
     pub(super) async fn is_overpruned(&self, pack: PackId) -> bool {
-        let dropped = self.disk.copy(pack).map(|it| it.manifest.dropped()).unwrap_or_default();
+        let dropped = self.disk.copy(pack).map(|it| it.dropped()).unwrap_or_default();
         if dropped.is_empty() {
             return false;
         }

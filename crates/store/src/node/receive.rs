@@ -14,7 +14,7 @@ use kiln_types::{FIRST_OPERATOR, NodeRef, PackId};
 use super::{StoreNode, persist::OUTPUT_COPIES};
 use crate::{
     cluster::facts,
-    wire::{CommitUpload, VerifyError, WritePack, WritePackError},
+    wire::{CommitUpload, PinObject, VerifyError, WritePack, WritePackError},
 };
 
 impl StoreNode {
@@ -87,7 +87,7 @@ impl StoreNode {
     pub(super) async fn on_commit(
         self: Arc<Self>,
         peer: Arc<Peer>,
-        CommitUpload { handle, pack, pin_ms, label }: CommitUpload,
+        CommitUpload { handle, pack, pin, label }: CommitUpload,
     ) -> Result<(), VerifyError> {
         let (cluster, catalog) = (&self.cluster, &self.cluster.catalog);
         let (roster, earlier) =
@@ -96,8 +96,12 @@ impl StoreNode {
         let least = if roster.len() == 1 { 1 } else { self.copies };
         let (root, copies) = (Link::root(handle, pack), Some((&live_nodes, least)));
         let reached = self.walk(&peer.name, vec![root], copies).await?;
-        let mut packs = match pin_ms {
-            Some(_) => self.pin(&peer, root, pin_ms, &label, reached).await?,
+        let mut packs = match pin {
+            Some((left_ms, seen_version)) => {
+                let request =
+                    PinObject { handle, pack, left_ms: Some(left_ms), label, seen_version };
+                self.pin(&peer, request, reached).await?
+            }
             None => self.hold_reached(&peer.name, reached).await?,
         };
         let (mut pack, mut earlier) = (pack, earlier);

@@ -11,15 +11,14 @@ use kiln_format::{
 use kiln_net::{Call, Peer, Role, Router};
 use kiln_types::{NodeRef, Object, PackId};
 
-use super::StoreNode;
+use super::{StoreNode, reports::facts_of_copy};
 use crate::{
     GetStats, IsSettled, ReadThrough,
-    cluster::facts,
     wire::{
         CopyList, Describe, Description, FetchByProxy, FetchMode, FetchRangeProofs, FetchRecords,
         FetchReply, Fetched, GetFingerprints, ListCopies, MAX_DIRECTIONS, MAX_FETCH_RECORDS,
         MAX_LISTED_COPIES, MAX_PROVED_RANGE_BYTES, MAX_RANGE_PROOFS, Prune, RangeRequest,
-        Replicate, Retire, Unarchive,
+        Replicate, Retire, Unarchive, Vouch,
     },
 };
 
@@ -34,7 +33,8 @@ pub(super) fn add_routes(node: &Arc<StoreNode>, router: &mut Router) {
     route(node, router, |node, peer, pin| node.on_pin(peer, pin));
     route(node, router, |node, _, follow| node.on_verify_links(follow));
     route(node, router, |node, _, trace| node.on_trace(trace));
-    route(node, router, |node, _, Prune(packs)| async move { node.inventory.prune_soon(packs) });
+    route(node, router, |node, _, Prune(packs)| async move { node.report_copies_now(packs) });
+    route(node, router, |node, _, Vouch(packs)| node.on_vouch(packs));
     route(node, router, |node, _, Describe(pack)| async move { node.on_describe(pack) });
     route(node, router, |node, _, request| async move { node.on_get_fingerprints(&request) });
     route(node, router, |node, _, ListCopies(packs)| async move { node.on_list_copies(&packs) });
@@ -168,7 +168,7 @@ impl StoreNode {
 
     fn on_list_copies(&self, packs: &[PackId]) -> CopyList {
         let copy =
-            |&pack| Some((facts(&self.disk.copy(pack)?.manifest), self.disk.has_sound(pack)));
+            |&pack| self.disk.copy(pack).map(|it| (facts_of_copy(&it), self.disk.is_sound(&it)));
         let copies = packs.iter().take(MAX_LISTED_COPIES).map(copy).collect();
         CopyList { holder: self.me.node, machine: self.me.machine.clone(), copies }
     }

@@ -132,7 +132,7 @@ impl Store {
         self.on_runtime(|cluster| async move {
             if cluster.catalog.inspect(&[pack]).await?.is_empty() {
                 cluster.learn(pack, holders);
-                cluster.hold_hinted(vec![pack]).await?;
+                node.ask_to_vouch(&[(pack, cluster.holders(pack))]).await;
             }
             match node.verify_links(&user, vec![Link::root(handle, pack)], None).await {
                 Ok(_) => Ok(Some(cluster.hinted(handle, pack))),

@@ -6,6 +6,8 @@ mod borrowing;
 mod faults;
 mod forgery;
 mod hostile;
+mod late_copies;
+mod late_pins;
 mod objects;
 mod pruning;
 mod quotas;

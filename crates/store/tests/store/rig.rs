@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    fmt::Debug,
     fs,
     os::unix::fs::FileExt,
     path::PathBuf,
@@ -66,9 +67,55 @@ pub struct Ledger {
     has_collected: AtomicBool,
     /// Each name that still led to a pack when a pack that it refers to was collected.
     pub dangling_names: Mutex<Vec<Handle>>,
+    /// While this is set, each command is added to it.
+    pub log: Mutex<Option<Vec<(ShardId, Command)>>>,
+    /// Commands of this name are applied twice, as when a reply is lost.
+    pub repeated: Mutex<Option<&'static str>>,
+    /// While this is set, it catches the answers to requests.
+    pub delay: Mutex<Option<Delay>>,
+}
+
+/// Holds back the answers to the commands and queries that have these names.
+#[derive(Clone)]
+pub struct Delay {
+    names: &'static [&'static str],
+    pub caught: Arc<AtomicUsize>,
+    /// Ends the wait. An error is given in place of the answer.
+    pub outcome: watch::Sender<Option<Result<(), StoreError>>>,
+}
+
+fn is_named(request: &impl Debug, name: &str) -> bool {
+    format!("{request:?}").starts_with(name)
 }
 
 impl Ledger {
+    pub fn delay(&self, names: &'static [&'static str]) -> Delay {
+        let delay = Delay { names, caught: Arc::default(), outcome: watch::Sender::default() };
+        self.delay.lock().insert(delay).clone()
+    }
+
+    pub fn start_log(&self) {
+        *self.log.lock() = Some(Vec::new());
+    }
+
+    /// Ends the log. Returns a function that applies all of it again, as a slow network might.
+    pub fn late_copies(&self) -> impl FnOnce() {
+        let log = self.log.lock().take().unwrap();
+        move || {
+            for (shard, command) in log {
+                self.catalogs[usize::from(shard.0)].lock().apply(command);
+            }
+        }
+    }
+
+    async fn deliver<T>(&self, request: impl Debug, answer: T) -> Result<T, StoreError> {
+        let applies = |delay: &Delay| delay.names.iter().any(|name| is_named(&request, name));
+        let Some(delay) = self.delay.lock().clone().filter(applies) else { return Ok(answer) };
+        delay.caught.fetch_add(1, Relaxed);
+        let outcome = delay.outcome.subscribe().wait_for(Option::is_some).await.unwrap().clone();
+        outcome.unwrap().map(|()| answer)
+    }
+
     /// Every pack in the catalog, if each shard's fit in one page.
     fn packs(&self) -> Vec<PackSummary> {
         let packs = |it: &Mutex<Catalog>| match it.lock().query(Query::Scan { after: None }) {
@@ -106,11 +153,16 @@ impl Shards for Ledger {
             return Ok(Reply::Denied);
         }
         let is_collect = matches!(command, Command::Collect { .. });
-        let reply = self.catalogs[usize::from(shard.0)].lock().apply(command);
+        self.log.lock().iter_mut().for_each(|log| log.push((shard, command.clone())));
+        let catalog = &self.catalogs[usize::from(shard.0)];
+        if self.repeated.lock().is_some_and(|name| is_named(&command, name)) {
+            catalog.lock().apply(command.clone());
+        }
+        let reply = catalog.lock().apply(command.clone());
         if is_collect && let Reply::Packs(collected) = &reply {
             self.note_dangling_names(collected);
         }
-        Ok(reply)
+        self.deliver(command, reply).await
     }
 
     async fn read(&self, shard: ShardId, query: Query) -> Result<Answer, StoreError> {
@@ -120,7 +172,8 @@ impl Shards for Ledger {
         }
         self.allowance_reads.fetch_add(matches!(query, Query::Allowances).into(), Relaxed);
         self.inspections.fetch_add(matches!(query, Query::Inspect(_)).into(), Relaxed);
-        Ok(self.catalogs[usize::from(shard.0)].lock().query(query))
+        let answer = self.catalogs[usize::from(shard.0)].lock().query(query.clone());
+        self.deliver(query, answer).await
     }
 
     async fn roster(&self) -> Result<Vec<RosterEntry>, StoreError> {
@@ -202,9 +255,20 @@ impl Ledger {
         _ = self.accounts_are_cut_off.subscribe().wait_for(|is_cut_off| !is_cut_off).await;
     }
 
+    /// Moves every shard's clock on by a period.
+    pub fn advance(&self, period_ms: u64) {
+        for catalog in &self.catalogs {
+            let mut catalog = catalog.lock();
+            let Reply::Clock(from_ms) = catalog.apply(Command::Announce { period_ms }) else {
+                panic!()
+            };
+            catalog.apply(Command::Advance { period_ms, from_ms });
+        }
+    }
+
     /// Counts the collector's rounds, without changing anything.
     pub fn clock_ms(&self) -> u64 {
-        let reply = self.catalogs[0].lock().clone().apply(Command::Advance { period_ms: 0 });
+        let reply = self.catalogs[0].lock().clone().apply(Command::Announce { period_ms: 0 });
         if let Reply::Clock(now_ms) = reply { now_ms } else { 0 }
     }
 }

@@ -45,7 +45,7 @@ async fn check_copies(disk: Disk) -> &'static str {
             let record = disk.record(copy.manifest.id, slot.kind(), &slot.hash).await;
             assert!(record.map_or(!is_sound, |record| slot.kind().verifies(&slot.hash, &record)));
         }
-        disk.remove(copy.manifest.id);
+        disk.remove(&copy);
         end = if is_sound { "sound" } else { "damaged" };
     }
     assert_eq!(disk.stats().durable_bytes, 0);

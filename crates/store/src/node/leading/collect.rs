@@ -21,7 +21,7 @@ use futures::{
     future::{join, try_join_all},
     stream,
 };
-use kiln_catalog::{AccountCommand, Command, PackSummary};
+use kiln_catalog::{AccountCommand, PackSummary};
 use kiln_net::{Call, Problem};
 use kiln_types::{PackId, ShardId};
 use tokio::{
@@ -75,13 +75,13 @@ impl StoreNode {
         let (catalog, period) = (&self.cluster.catalog, self.cluster.tuning.hold());
         // The catalog's clock advances only after a full wait. Otherwise each election would use up
         // one period of every timed pin.
-        let announce = Command::Announce { period_ms: period.as_millis() as u64 };
-        try_join_all(catalog.shards().map(|it| catalog.write(it, announce.clone()))).await?;
+        let mut since_ms =
+            try_join_all(catalog.shards().map(|it| catalog.tick(it, period, None))).await?;
         sleep(period).await;
         let (_, mut last_live, _) = self.scan().await?;
         loop {
-            let since_ms =
-                try_join_all(catalog.shards().map(|it| catalog.advance(it, period))).await?;
+            let advance = |(shard, from_ms)| catalog.tick(shard, period, Some(from_ms));
+            since_ms = try_join_all(catalog.shards().zip(since_ms).map(advance)).await?;
             sleep(period).await;
             catalog.account(AccountCommand::BeginRecount).await?;
             let (mut packs, live, roots) = self.scan().await?;

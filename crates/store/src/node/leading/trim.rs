@@ -4,12 +4,10 @@
 //! A copy is deleted only after all the remaining copies have been read from their disks, and only
 //! if the catalog still lists those when it removes this one.
 
-use std::sync::Arc;
-
 use futures::{StreamExt, future::join_all, stream};
-use kiln_catalog::{Command, Holder, LiveNodes, MisreplicatedPack, Reply};
+use kiln_catalog::{Holder, LiveNodes, MisreplicatedPack};
 use kiln_types::{NodeRef, ShardId};
-use tokio::{task::spawn_blocking, time::sleep};
+use tokio::time::sleep;
 
 use crate::{
     cluster::rank,
@@ -45,25 +43,6 @@ impl StoreNode {
         if join_all(checks).await.iter().all(|reply| matches!(reply, Ok(Ok(())))) {
             _ = self.cluster.call(holder.address, &request).await;
         }
-    }
-
-    pub(in crate::node) async fn on_release(self: Arc<Self>, Release { pack, remaining }: Release) {
-        // This is spawned, so that it finishes even if the caller hangs up.
-        let release = async move {
-            let (catalog, _reporting) =
-                (&self.cluster.catalog, self.inventory.report_lock.lock().await);
-            let command = Command::Release { pack, holder: self.me.node.id, remaining };
-            if catalog.write(catalog.shard_of(&pack.0), command).await
-                == Ok(Reply::Packs(vec![pack]))
-            {
-                let disk = self.disk.clone();
-                _ = spawn_blocking(move || disk.remove(pack)).await;
-            } else {
-                // An earlier try may have been committed without an answer.
-                self.report_copy(pack);
-            }
-        };
-        _ = tokio::spawn(release).await;
     }
 }
 

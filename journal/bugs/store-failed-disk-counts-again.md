@@ -1,0 +1,11 @@
+# A writer's report made a copy on a failed disk count again
+
+**Found** independently, at bdb6977.
+
+**How it showed.** A parent kept passing one blob to children. 35 s after a holder's fsyncs began to fail, no other copy had been made.
+
+**Cause.** Each `persist` reported the holders of the pack's first receipts, and the catalog listed them as sound, which undid the holder's own withdrawal.
+
+**Fix.** Another node's word is [hearsay](suspect-phantom-holder.md), and changes nothing that is listed. A withdrawal is now an ordinary numbered report, so no late one of the holder's own undoes it.
+
+**Test.** `a_writer_s_report_does_not_make_a_damaged_copy_count_again` in `crates/store/tests/store/late_copies.rs`, which failed without the fix.
