@@ -35,7 +35,7 @@ An old attempt cancels a child; its replacement spawns the same spec and must no
 | **Give the new child another id** | The child's finished descendants are done again, unless they are cached. |
 
 A child's id is a hash of its parent's, its spec, and which occurrence of that spec it is. Each start
-lists the ids that earlier attempts cancelled, and the node skips those occurrences. The sibling's spec
+lists the children that earlier attempts cancelled, and the node [derives new ids for those alone](bugs/ledger-equal-siblings-shift.md). The sibling's spec
 contains the new id, so it is a new task too. A *client's* cancel is not on that list, and sticks.
 
 With twins, two live attempts could disagree about a child. So only a task with no children gets a

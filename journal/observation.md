@@ -109,18 +109,17 @@ The other granted the folders along a path, and now has a test of its own.
 
 ## Wrong guesses
 
-Both were found by an independent attack.
+All were found by independent attacks.
 
 - **"A lookup and a listing agree."** A user can upload a folder whose index lies, so that a listed name cannot be looked up. A guest
   then saw a mixture of the two, and its record matched an honest tree. The store now refuses such a listing, and the recorder counts a
   folder that contradicts itself as read whole. The random trees had all been honest.
+- **"A record is true of whichever run's result is under its key."** Two runs may read different things. [A record now names its result](bugs/reuse-record-of-another-run.md).
 - **"A check is cheap."** A record of 100,000 failed lookups, checked for thousands of children at once, stopped the threads that move
   data for everyone. Checks now yield, and each user has 4 MiB of records open at a time.
 
 ## Left
 
-- A record is saved when its attempt succeeds, before the ledger has accepted it. It leads only to an exact key, and only accepted results
-  are stored under those. So a superseded attempt's record can mislead only if the task's result depends on time, which `cache` says it does not.
 - Siblings' records do not share storage. Each is compressed alone. Their folders' contents rarely match exactly, so sharing would need a dictionary.
   In `sources`, a compile has 75% of its files in common with a sibling and 49% with any other, and files' hashes are most of a record. So a dictionary would save
   two to four times at best, and each lookup would wait for it, and miss with it. It was not built.

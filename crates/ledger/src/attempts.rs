@@ -92,6 +92,7 @@ impl Ledger {
         debug_assert!(task.outcome().is_none(), "{id} has ended, and cannot have another attempt");
         debug_assert!(task.live().len() < 2, "{id} already has a speculative attempt");
         job.counts.attempts += 1;
+        task.supersede_attempts();
         task.attempts += 1;
         let attempt = AttemptId { task: id, number: task.attempts };
         task.state = TaskState::Running(
@@ -123,13 +124,13 @@ impl Ledger {
             Action::Spawn(spawn) => self.spawn(attempt, spawn),
             Action::Cancel(child) => self.cancel_child(attempt, child),
             Action::Finish(report) => self.finish(attempt, report),
-            Action::Park { open_children, others } => {
-                if self.survives_eviction(attempt, 0) {
+            Action::Park { open_children, others, is_crowded_out } => {
+                if self.survives_eviction(attempt, 0, is_crowded_out) {
                     self.park(attempt, open_children, others);
                 }
             }
-            Action::Evict { memory_bytes } => {
-                if self.survives_eviction(attempt, memory_bytes) {
+            Action::Evict { memory_bytes, is_crowded_out } => {
+                if self.survives_eviction(attempt, memory_bytes, is_crowded_out) {
                     self.requeue(attempt, AttemptExit::Retired);
                 }
             }
@@ -146,16 +147,23 @@ impl Ledger {
     /// Retries a task that has failed and has retries left. Otherwise it accepts the outcome, which leads
     /// through [`Self::accept`] and [`Self::end`] to [`Self::record_outcome`].
     fn finish(&mut self, attempt: AttemptId, report: AttemptReport) {
+        self.orphan_unclaimed_children(attempt);
         let Some(task) = self.task(attempt.task) else { return };
         let succeeded = matches!(report.outcome, Outcome::Succeeded(_));
         // A small log is kept in the ledger itself, and so are those of a few failed attempts.
         let is_log_kept = (task.failures as usize) < MAX_RECORDS;
         let log_bytes = report.log.as_ref().filter(|_| is_log_kept).map_or(0, Object::size_bytes);
-        if log_bytes > 0 && !self.charge(attempt.task.job, log_bytes as u64) {
+        if log_bytes > 0 && !self.charge(attempt.task, log_bytes as u64, 0) {
             return;
         }
         let Some(job) = self.jobs.get_mut(&attempt.task.job).map(Arc::make_mut) else { return };
         let Some(task) = job.tasks.get_mut(&attempt.task) else { return };
+        // Twins write everything twice, so one alone may yet fit in the quota.
+        let is_over_quota =
+            matches!(&report.outcome, Outcome::Failed(it) if it.kind == FailureKind::OverQuota);
+        if is_over_quota && task.live().len() > 1 {
+            return self.requeue(attempt, AttemptExit::Retired);
+        }
         if !succeeded && task.failures < task.spec.options.retries {
             task.failures += 1;
             return self.requeue(attempt, AttemptExit::Retired);

@@ -91,5 +91,6 @@ pub enum Effect {
     /// The task has its outcome.
     Ended(TaskId),
     /// The child has ended, and its parent's attempt on `node` must be told, with `Order::Ended`.
+    /// A recomputation's child may still be open, and the node must then be told once it ends.
     NotifyParent { child: TaskId, node: NodeRef },
 }

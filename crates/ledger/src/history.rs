@@ -29,6 +29,8 @@ pub struct Activity {
     pub version: u32,
     /// When `version` last increased.
     pub changed: Span,
+    /// When one of its recomputations last ended. A job may outlast the longest [`Span`].
+    recomputed_unix_us: u64,
     /// The start time and index of each running task, so the one that has run longest is first.
     pub running: BTreeSet<(Span, u32)>,
     /// How many of its tasks are [`TaskStatus::Waiting`].
@@ -105,6 +107,9 @@ impl Ledger {
             }
             job.activity.changed = job.activity.age(self.stamp_unix_us);
             job.update_history(id, effect, &mut details);
+            if *effect == Effect::Ended(id) && job.tasks[&id].recomputes.is_some() {
+                job.activity.recomputed_unix_us = self.stamp_unix_us;
+            }
             if *effect == Effect::Ended(id.job.root()) {
                 self.live_jobs.remove(&(job.activity.submitted_unix_us, id.job));
             }
@@ -191,6 +196,13 @@ impl Activity {
     pub fn age(&self, unix_us: u64) -> Span {
         self.changed
             .max(Duration::from_micros(unix_us.saturating_sub(self.submitted_unix_us)).into())
+    }
+
+    /// How long before `unix_us` this recomputation ended. In a job that is over five days old, it
+    /// is how long ago the job's latest did.
+    pub fn since_end_of(&self, recomputation: &Task, unix_us: u64) -> Duration {
+        let since_latest = Duration::from_micros(unix_us.saturating_sub(self.recomputed_unix_us));
+        since_latest.max((self.age(unix_us) - recomputation.history.ended).into())
     }
 
     /// Brings a task's status up to date, and the totals with it.

@@ -8,12 +8,15 @@ use std::{
 use indexmap::IndexMap;
 use kiln_protocol::{Counts, session::RecomputeTarget, watch::TaskHistory};
 use kiln_types::{
-    Hint, JobKey, Near, NodeRef, Object, Outcome, Payload, Publication, Spec, SpecHash, TaskId,
-    WriterId,
+    Disowned, Equivalent, Hint, JobKey, Near, NodeRef, Object, Outcome, Payload, Publication, Spec,
+    TaskId, WriterId,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Activity, restarts::TaskRestarts};
+use crate::{
+    Activity,
+    restarts::{TaskRestarts, Weight},
+};
 
 /// A tree of tasks.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -31,8 +34,7 @@ pub struct Job {
     /// The named objects that the job has published. It is empty until the job has succeeded.
     pub published: BTreeMap<String, Object>,
     pub(crate) key: Option<JobKey>,
-    /// The names that accepted attempts have published, in order of acceptance. They stay hidden
-    /// until the job succeeds.
+    /// The names that accepted attempts have published. They stay hidden until the job succeeds.
     pub(crate) staged: Vec<(TaskId, Publication)>,
     /// Maps a task to the parked tasks that wait for it, not counting its parent.
     pub(crate) parked_on: BTreeMap<TaskId, BTreeSet<TaskId>>,
@@ -41,8 +43,8 @@ pub struct Job {
     pub(crate) writers: BTreeMap<WriterId, TaskId>,
     /// The total size of the job's specs, results, logs and staged names.
     pub(crate) size_bytes: u64,
-    /// The total size of `staged`.
-    pub(crate) staged_bytes: u64,
+    /// What counts against the job's limits: all its tasks but orphans and their descendants.
+    pub(crate) wanted: Weight,
 }
 
 /// All that the ledger records of one task.
@@ -54,9 +56,9 @@ pub struct Task {
     pub near: Vec<Near>,
     /// Predictions from an earlier job. The scheduler uses them, and the ledger only stores them.
     pub hint: Hint,
-    /// The reuse key of an earlier task whose result is valid for this one too, if the spawn named
-    /// one. It is cleared if this task runs after all.
-    pub equivalent: Option<Box<SpecHash>>,
+    /// An earlier task whose result is valid for this one too, if the spawn named one. It is
+    /// cleared if this task runs after all.
+    pub equivalent: Option<Box<Equivalent>>,
     /// `None` for the root.
     pub parent: Option<TaskId>,
     /// The task that it runs again, if its only purpose is to bring back a lost result.
@@ -82,10 +84,18 @@ pub struct Task {
     pub(crate) waves: u32,
     /// The latest attempt of its parent that spawned it.
     pub(crate) spawned_by: u32,
+    /// How many other children that attempt had spawned before it.
+    pub(crate) birth_order: u32,
+    /// How many children its latest attempt has spawned, or reattached to.
+    pub(crate) spawn_count: u32,
+    /// What it adds to its job.
+    pub(crate) weight: Weight,
     /// The attempt whose result was accepted.
     pub(crate) accepted: Option<u32>,
-    /// Cancelled children that later attempts must not reattach to.
-    pub(crate) disowned: Vec<TaskId>,
+    /// The children that the attempts before its latest have cancelled.
+    pub(crate) disowned: Disowned,
+    /// The children that its latest attempt has cancelled.
+    pub(crate) cancelled: Vec<TaskId>,
     pub(crate) restarts: TaskRestarts,
     /// Attempts that failed and were retried.
     pub(crate) failures: u32,
@@ -122,6 +132,7 @@ pub struct LiveAttempt {
 impl Task {
     pub(crate) fn new(spec: Arc<Spec>) -> Self {
         Self {
+            weight: Weight { tasks: 1, size_bytes: spec.size_bytes() as u64, staged_bytes: 0 },
             spec,
             near: Vec::new(),
             hint: Hint::default(),
@@ -139,8 +150,11 @@ impl Task {
             open_children: 0,
             waves: 0,
             spawned_by: 0,
+            birth_order: 0,
+            spawn_count: 0,
             accepted: None,
-            disowned: Vec::new(),
+            disowned: Disowned::default(),
+            cancelled: Vec::new(),
             restarts: TaskRestarts::default(),
             failures: 0,
             crashes: 0,
@@ -186,9 +200,8 @@ impl Task {
         self.open_children > 0
     }
 
-    /// The children that earlier attempts cancelled. A new attempt skips these ids, and so starts
-    /// such a child afresh; otherwise a superseded attempt's cancel would show.
-    pub fn disowned(&self) -> &[TaskId] {
+    /// The children that its latest attempt must start afresh, since earlier ones cancelled them.
+    pub fn disowned(&self) -> &Disowned {
         &self.disowned
     }
 
@@ -217,7 +230,8 @@ impl Job {
     /// Copies a finished job with only its root task, which is all that a join of the job needs.
     pub fn without_inner_tasks(&self) -> Self {
         let root = |(&id, root): (&TaskId, &Task)| {
-            (id, Task { children: Vec::new(), disowned: Vec::new(), ..root.clone() })
+            let (children, disowned, cancelled) = Default::default();
+            (id, Task { children, disowned, cancelled, ..root.clone() })
         };
         Self {
             user: self.user.clone(),
@@ -249,21 +263,26 @@ impl Job {
     }
 
     /// The names that the job would show if `root_attempt` were its root's accepted attempt.
+    ///
+    /// Of equal names, a task's own wins over its descendants', and those under a later child win
+    /// over those under an earlier one. The order in which tasks ended cannot decide, since a restart
+    /// may repeat an early step after a later one has ended.
     pub fn names_staged_under(&self, root_attempt: Option<u32>) -> BTreeMap<String, Object> {
-        if self.staged.is_empty() {
-            return BTreeMap::new();
+        let mut by_task = BTreeMap::<_, Vec<_>>::new();
+        self.staged.iter().for_each(|(task, it)| by_task.entry(task).or_default().push(it));
+        let (mut names, mut unvisited) = (BTreeMap::new(), Vec::from_iter(self.tasks.first()));
+        while !by_task.is_empty()
+            && let Some((id, task)) = unvisited.pop()
+        {
+            for Publication { name, object } in by_task.remove(id).into_iter().flatten().rev() {
+                names.entry(name.clone()).or_insert_with(|| object.clone());
+            }
+            let accepted = if id.is_root() { root_attempt } else { task.accepted };
+            let children = task.children.iter().filter_map(|id| self.tasks.get_key_value(id));
+            let first = unvisited.len();
+            unvisited.extend(children.filter(|(_, child)| accepted == Some(child.spawned_by)));
+            unvisited[first..].sort_by_key(|(_, child)| child.birth_order);
         }
-        // Parents come before their children, so one pass settles every task.
-        let mut wanted = Vec::with_capacity(self.tasks.len());
-        for task in self.tasks.values() {
-            let parent = task.parent.and_then(|parent| self.tasks.get_full(&parent));
-            wanted.push(parent.is_none_or(|(index, _, parent)| {
-                let accepted = if parent.parent.is_none() { root_attempt } else { parent.accepted };
-                wanted[index] && accepted == Some(task.spawned_by)
-            }));
-        }
-        let is_wanted = |task| self.tasks.get_index_of(task).is_some_and(|index| wanted[index]);
-        let staged = self.staged.iter().filter(|(task, _)| is_wanted(task));
-        staged.map(|(_, it)| (it.name.clone(), it.object.clone())).collect()
+        names
     }
 }

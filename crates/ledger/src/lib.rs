@@ -140,6 +140,11 @@ impl Ledger {
             .is_some_and(|task| task.live().iter().any(|live| live.number == attempt.number))
     }
 
+    /// Whether the attempt's outcome is its task's, and its job is live or recent.
+    pub fn is_accepted(&self, attempt: AttemptId) -> bool {
+        self.task(attempt.task).is_some_and(|task| task.accepted == Some(attempt.number))
+    }
+
     fn task_mut(&mut self, id: TaskId) -> Option<&mut Task> {
         self.jobs.get_mut(&id.job).map(Arc::make_mut)?.tasks.get_mut(&id)
     }

@@ -2,10 +2,10 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use kiln_types::{Failure, JobId, Refusal};
+use kiln_types::{Failure, Refusal, TaskId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Job, Ledger, Submission, tree::MAX_JOB_TASKS};
+use crate::{Job, Ledger, Submission, restarts::Weight, tree::MAX_JOB_TASKS};
 
 const MAX_LIVE_JOBS: u64 = if cfg!(test) { 50 } else { 20_000 };
 /// Room for two jobs of the largest size.
@@ -65,19 +65,19 @@ impl Quotas {
 }
 
 impl Ledger {
-    /// Charges `size_bytes` to a live job and its user. If the user has no room, this fails the job
-    /// and returns false.
-    pub(crate) fn charge(&mut self, id: JobId, size_bytes: u64) -> bool {
-        let Some(job) = self.jobs.get_mut(&id).map(Arc::make_mut) else { return false };
+    /// Charges `size_bytes` to a task, its live job and its user. Of those, `staged_bytes` count
+    /// against the job's limit on names. If the user has no room, this fails the job and returns false.
+    pub(crate) fn charge(&mut self, id: TaskId, size_bytes: u64, staged_bytes: u64) -> bool {
+        let Some(job) = self.jobs.get_mut(&id.job).map(Arc::make_mut) else { return false };
         let live_bytes = self.quotas.0.get(&job.user).map_or(0, |used| used.size_bytes);
         if live_bytes + self.retention.recent.weight_bytes(&job.user) + size_bytes > MAX_HELD_BYTES
         {
             let limit =
                 format!("{MAX_HELD_BYTES} bytes in jobs that are live or have only just ended");
-            self.end(id.root(), Failure::from(Refusal::TooMuchLiveWork { limit }).into());
+            self.end(id.job.root(), Failure::from(Refusal::TooMuchLiveWork { limit }).into());
             return false;
         }
-        job.size_bytes += size_bytes;
+        job.add_weight(id, Weight { tasks: 0, size_bytes, staged_bytes });
         self.quotas.add(&job.user, 0, size_bytes);
         true
     }

@@ -61,6 +61,7 @@ impl Ledger {
         let task = job.tasks.get(&original)?;
         let mut ancestors = std::iter::successors(task.parent, |it| job.tasks.get(it)?.parent);
         let parent = ancestors.find(|&it| self.outcome(it).is_none())?;
+        // The accepted attempt's own cancels are not among these, so the same children are found.
         let (spec, disowned) = (task.spec.clone(), task.disowned.clone());
         let objects = task.outcome()?.objects().to_vec();
         // No attempt has the number 0, so nothing that is published below here is ever revealed.

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use kiln_types::{JobId, Outcome, Refusal, Spec, SpecHash, TaskId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Effect, Job, Submission, Task, TaskState};
+use crate::{Effect, Job, Submission, Task, TaskState, restarts::Weight};
 
 /// The stand-ins go into the log together, and are gathered on the leader's thread.
 const MAX_STAND_IN_BYTES: usize = 8 << 20;
@@ -49,12 +49,11 @@ impl Submission {
 
 impl Job {
     pub(crate) fn add_stand_in(&mut self, StandIn { id, spec, outcome }: StandIn) -> Effect {
-        self.counts.tasks += 1;
         self.counts.ended += 1;
-        self.size_bytes += (spec.size_bytes() + outcome.size_bytes()) as u64;
+        let weight = Weight { size_bytes: outcome.size_bytes() as u64, ..Weight::default() };
         let (parent, state) = (Some(id.job.root()), TaskState::Ended(outcome));
-        self.tasks
-            .insert(id, Task { parent, depth: 1, state, is_tainted: true, ..Task::new(spec) });
+        self.add_task(id, Task { parent, depth: 1, state, is_tainted: true, ..Task::new(spec) });
+        self.add_weight(id, weight);
         Effect::Ended(id)
     }
 }

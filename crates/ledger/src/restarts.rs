@@ -3,16 +3,20 @@
 //!
 //! A parent that starts again usually spawns the same children, and reattaches to them. One that has
 //! cancelled a child, or whose spawns depend on timing, makes new ones instead. Those that it leaves
-//! unclaimed are *orphans*. They cannot be cancelled, since it may yet come to spawn them.
+//! unclaimed are *orphans*. They cannot be cancelled, since it may yet come to spawn them. But the job
+//! would not have them if nothing had restarted, so they do not count against its limits.
+//!
+//! A child that is spawned beside orphans may become one itself. So it is *doubtful*, and is no sign
+//! of progress until a later attempt has reattached to it.
 
-use std::sync::Arc;
+use std::{mem, sync::Arc};
 
 use kiln_types::{AttemptId, Failure, FailureKind, TaskId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Effect, Ledger, Task, TaskState};
+use crate::{Effect, Job, Ledger, Task, TaskState, tree::MAX_CANCELLED_CHILDREN};
 
-/// A task fails once this many of its evictions have left new orphans.
+/// A task fails once this many evictions in a row have undone all that its attempts had spawned.
 const MAX_WASTED_RESTARTS: u8 = 10;
 
 /// What a task's earlier attempts have shown. It is all zero for a task that has run only once.
@@ -20,19 +24,70 @@ const MAX_WASTED_RESTARTS: u8 = 10;
 pub(crate) struct TaskRestarts {
     /// The most memory that an attempt had when it was evicted.
     memory_bytes: u64,
-    /// The most orphans that it had at any eviction, and how many evictions raised that figure.
+    /// How many of its children are orphans.
     orphans: u32,
+    /// How many evictions it has had with doubtful children, since one last proved to be wanted.
     wasted: u8,
-    /// The number of its latest attempt that spawned a child which no earlier attempt had spawned.
+    /// The number of its latest attempt that has departed from what the one before it spawned.
     diverged_in: u32,
-    /// Whether it is an orphan itself, and how many orphans there are among it and its ancestors.
+    is_doubtful: bool,
     is_orphan: bool,
-    orphaned_depth: u32,
+    /// Whether it is an orphan, or below one.
+    is_unwanted: bool,
 }
 
 impl TaskRestarts {
     pub(crate) fn of_child(&self) -> Self {
-        Self { orphaned_depth: self.orphaned_depth, ..Self::default() }
+        Self { is_doubtful: self.orphans > 0, is_unwanted: self.is_unwanted, ..Self::default() }
+    }
+
+    /// Whether this task's spawn and end count as its parent's progress.
+    pub(crate) fn is_progress(&self) -> bool {
+        !self.is_doubtful
+    }
+}
+
+/// What some tasks count for against their job's limits.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Weight {
+    pub(crate) tasks: u64,
+    /// Their specs, results, logs and staged names.
+    pub(crate) size_bytes: u64,
+    /// Their staged names alone.
+    pub(crate) staged_bytes: u64,
+}
+
+impl Weight {
+    pub(crate) fn add(&mut self, other: Self) {
+        self.tasks += other.tasks;
+        self.size_bytes += other.size_bytes;
+        self.staged_bytes += other.staged_bytes;
+    }
+
+    fn subtract(&mut self, other: Self) {
+        self.tasks -= other.tasks;
+        self.size_bytes -= other.size_bytes;
+        self.staged_bytes -= other.staged_bytes;
+    }
+}
+
+impl Job {
+    pub(crate) fn add_task(&mut self, id: TaskId, task: Task) {
+        self.counts.tasks += 1;
+        self.size_bytes += task.weight.size_bytes;
+        if task.is_wanted() {
+            self.wanted.add(task.weight);
+        }
+        self.tasks.insert(id, task);
+    }
+
+    pub(crate) fn add_weight(&mut self, id: TaskId, weight: Weight) {
+        let task = &mut self.tasks[&id];
+        task.weight.add(weight);
+        self.size_bytes += weight.size_bytes;
+        if task.is_wanted() {
+            self.wanted.add(weight);
+        }
     }
 }
 
@@ -54,7 +109,19 @@ impl Task {
     /// Returns false for an orphan and its descendants, which run only when their job has no other
     /// waiting task.
     pub fn is_wanted(&self) -> bool {
-        self.restarts.orphaned_depth == 0
+        !self.restarts.is_unwanted
+    }
+
+    /// Call this before each attempt begins.
+    pub(crate) fn supersede_attempts(&mut self) {
+        self.disowned.extend(&mem::take(&mut self.cancelled), MAX_CANCELLED_CHILDREN);
+        self.spawn_count = 0;
+    }
+
+    /// The place of the child that its live attempt is spawning, among that attempt's children.
+    pub(crate) fn next_birth_order(&mut self) -> u32 {
+        self.spawn_count += 1;
+        self.spawn_count - 1
     }
 
     /// Whether an earlier attempt of its parent spawned it, and attempt `number` has not spawned it
@@ -66,15 +133,19 @@ impl Task {
 
 impl Ledger {
     /// Records that a node has evicted a live attempt to free memory. If evictions keep undoing the
-    /// task's progress, this fails the task and returns false.
-    pub(crate) fn survives_eviction(&mut self, attempt: AttemptId, memory_bytes: u64) -> bool {
+    /// task's progress, this fails the task and returns false. Those that other users caused never count.
+    pub(crate) fn survives_eviction(
+        &mut self,
+        attempt: AttemptId,
+        memory_bytes: u64,
+        is_crowded_out: bool,
+    ) -> bool {
         let children = self.task(attempt.task).map_or(&[][..], |task| &task.children);
-        let children = children.iter().filter_map(|&child| self.task(child));
-        let orphans = children.filter(|child| child.is_unclaimed_by(attempt.number)).count() as u32;
+        let has_doubtful = (children.iter().filter_map(|&child| self.task(child)))
+            .any(|child| child.restarts.is_doubtful && child.spawned_by == attempt.number);
         let Some(Task { restarts, .. }) = self.task_mut(attempt.task) else { return false };
         restarts.memory_bytes = restarts.memory_bytes.max(memory_bytes);
-        restarts.wasted += u8::from(orphans > restarts.orphans);
-        restarts.orphans = restarts.orphans.max(orphans);
+        restarts.wasted += u8::from(has_doubtful && restarts.orphans > 0 && !is_crowded_out);
         if restarts.wasted < MAX_WASTED_RESTARTS {
             return true;
         }
@@ -87,11 +158,28 @@ impl Ledger {
         false
     }
 
-    /// Call this when an attempt spawns a new child. Any child of an earlier attempt that it has
-    /// not spawned again becomes an orphan.
+    /// Gives a live attempt a child that an earlier one spawned.
+    pub(crate) fn reattach(&mut self, attempt: AttemptId, id: TaskId) -> Option<()> {
+        if self.task(id).filter(|child| child.is_unclaimed_by(attempt.number))?.restarts.is_orphan {
+            self.orphan_unclaimed_children(attempt);
+        }
+        let birth_order = self.task_mut(attempt.task)?.next_birth_order();
+        let child = self.task_mut(id)?;
+        (child.spawned_by, child.birth_order) = (attempt.number, birth_order);
+        if mem::take(&mut child.restarts.is_doubtful) {
+            let parent = self.task_mut(attempt.task)?;
+            parent.restarts.wasted = 0;
+            parent.note_progress();
+        }
+        self.set_orphan(id, false)
+    }
+
+    /// Call this when an attempt departs from the one before it: it spawns a new child or an
+    /// orphan, or it finishes. Any child of an earlier attempt that it has not spawned again
+    /// becomes an orphan.
     pub(crate) fn orphan_unclaimed_children(&mut self, AttemptId { task, number }: AttemptId) {
         let Some(parent) = self.task_mut(task).filter(|_| number > 1) else { return };
-        if std::mem::replace(&mut parent.restarts.diverged_in, number) == number {
+        if mem::replace(&mut parent.restarts.diverged_in, number) == number {
             return;
         }
         for child in parent.children.clone() {
@@ -101,23 +189,29 @@ impl Ledger {
         }
     }
 
-    pub(crate) fn set_orphan(&mut self, id: TaskId, is_orphan: bool) {
-        let Some(job) = self.jobs.get_mut(&id.job).map(Arc::make_mut) else { return };
-        let Some(task) = job.tasks.get_mut(&id) else { return };
-        if std::mem::replace(&mut task.restarts.is_orphan, is_orphan) == is_orphan {
-            return;
-        }
-        let mut subtree = vec![id];
-        while let Some(id) = subtree.pop() {
-            let Some(task) = job.tasks.get_mut(&id).filter(|it| it.outcome().is_none()) else {
+    fn set_orphan(&mut self, id: TaskId, is_orphan: bool) -> Option<()> {
+        let job = self.jobs.get_mut(&id.job).map(Arc::make_mut)?;
+        let task = job.tasks.get_mut(&id).filter(|it| it.restarts.is_orphan != is_orphan)?;
+        task.restarts.is_orphan = is_orphan;
+        let parent = task.parent?;
+        let parent = &mut job.tasks[&parent].restarts;
+        parent.orphans = parent.orphans.saturating_add_signed(if is_orphan { 1 } else { -1 });
+        let mut subtree = Vec::from_iter((!parent.is_unwanted).then_some(id));
+        while let Some(below) = subtree.pop() {
+            let task = &mut job.tasks[&below];
+            if below != id && task.restarts.is_orphan {
                 continue;
-            };
-            let depth = &mut task.restarts.orphaned_depth;
-            *depth = depth.saturating_add_signed(if is_orphan { 1 } else { -1 });
+            }
+            task.restarts.is_unwanted = is_orphan;
+            match is_orphan {
+                true => job.wanted.subtract(task.weight),
+                false => job.wanted.add(task.weight),
+            }
             subtree.extend(&task.children);
             if task.state == TaskState::Waiting {
-                self.effects.push(Effect::Reranked(id));
+                self.effects.push(Effect::Reranked(below));
             }
         }
+        Some(())
     }
 }

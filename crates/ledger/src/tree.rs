@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use indexmap::IndexMap;
 use kiln_protocol::{Counts, events::Spawn};
-use kiln_types::{AttemptId, Failure, Home, Outcome, Payload, Publication, Refusal, TaskId};
+use kiln_types::{AttemptId, Failure, Home, JobId, Outcome, Payload, Publication, Refusal, TaskId};
 
 use crate::{Effect, Job, Ledger, Submission, Task, TaskState, attempts::AttemptExit};
 
@@ -15,7 +15,7 @@ const MAX_JOB_BYTES: u64 = 1 << 30;
 const MAX_STAGED_BYTES: u64 = 8 << 20;
 /// The ids of a task's cancelled children are sent with each of its later attempts in one message,
 /// so their number is limited.
-const MAX_CANCELLED_CHILDREN: usize = 250_000;
+pub(crate) const MAX_CANCELLED_CHILDREN: usize = if cfg!(test) { 250 } else { 250_000 };
 
 impl Ledger {
     pub(crate) fn submit(&mut self, submission: Submission) {
@@ -26,17 +26,18 @@ impl Ledger {
         let mut job = Job {
             user,
             reuse,
-            size_bytes: spec.size_bytes() as u64,
-            tasks: IndexMap::from([(id.root(), Task::new(spec))]),
-            counts: Counts { tasks: 1, ..Counts::default() },
+            size_bytes: 0,
+            tasks: IndexMap::with_capacity(1),
+            counts: Counts::default(),
             activity: Default::default(),
             published: BTreeMap::new(),
             key,
             staged: Vec::new(),
             parked_on: BTreeMap::new(),
             writers: BTreeMap::new(),
-            staged_bytes: 0,
+            wanted: Default::default(),
         };
+        job.add_task(id.root(), Task::new(spec));
         self.effects.extend(stand_ins.into_iter().map(|stand_in| job.add_stand_in(stand_in)));
         self.keys.extend(key.map(|key| (key, id)));
         self.quotas.open(&job);
@@ -65,11 +66,11 @@ impl Ledger {
                 self.effects.push(Effect::NotifyParent { child: spawn.child, node: this.node });
             }
             Some(child) if child.parent == Some(attempt.task) => {
-                child.spawned_by = attempt.number;
                 if child.outcome().is_some() {
                     self.effects.push(Effect::NotifyParent { child: spawn.child, node: this.node });
                 }
-                self.set_orphan(spawn.child, false);
+                self.reattach(attempt, spawn.child);
+                self.fails_for_its_names(attempt.task.job);
             }
             None if spawn.child.job == attempt.task.job => {
                 self.orphan_unclaimed_children(attempt);
@@ -86,7 +87,7 @@ impl Ledger {
     ) {
         let eligible = self.roster.check_eligible(&spec.options);
         let Some(job) = self.jobs.get_mut(&id.job).map(Arc::make_mut) else { return };
-        if job.counts.tasks >= MAX_JOB_TASKS || job.size_bytes >= MAX_JOB_BYTES {
+        if job.wanted.tasks >= MAX_JOB_TASKS || job.wanted.size_bytes >= MAX_JOB_BYTES {
             // The parent fails, not the child: a record of each refusal would itself have no bound.
             let limit = format!("{MAX_JOB_TASKS} tasks or {MAX_JOB_BYTES} bytes of arguments");
             return self.end(attempt.task, Failure::from(Refusal::JobTooLarge { limit }).into());
@@ -94,8 +95,6 @@ impl Ledger {
         if let Err(refusal) = self.quotas.check(&job.user, 0) {
             return self.end(attempt.task, Failure::from(refusal).into());
         }
-        job.counts.tasks += 1;
-        job.size_bytes += spec.size_bytes() as u64;
         self.quotas.add(&job.user, 1, spec.size_bytes() as u64);
 
         let parent = &mut job.tasks[&attempt.task];
@@ -103,7 +102,10 @@ impl Ledger {
         parent.waves += u32::from(parent.has_children() && parent.open_children == 0);
         parent.children.push(id);
         parent.open_children += 1;
-        parent.note_progress();
+        let restarts = parent.restarts.of_child();
+        if restarts.is_progress() {
+            parent.note_progress();
+        }
         let child = Task {
             near,
             hint,
@@ -112,10 +114,11 @@ impl Ledger {
             depth: parent.depth + 1,
             stage: parent.stage.saturating_add(parent.waves),
             spawned_by: attempt.number,
-            restarts: parent.restarts.of_child(),
+            birth_order: parent.next_birth_order(),
+            restarts,
             ..Task::new(spec)
         };
-        job.tasks.insert(id, child);
+        job.add_task(id, child);
         match eligible {
             Ok(()) => self.effects.push(Effect::Ready(id)),
             Err(refusal) => self.accept(id, Failure::from(refusal).into(), Vec::new()),
@@ -129,11 +132,11 @@ impl Ledger {
             return;
         }
         let Some(parent) = self.task_mut(attempt.task) else { return };
-        if parent.disowned.len() >= MAX_CANCELLED_CHILDREN {
+        if parent.cancelled.len() >= MAX_CANCELLED_CHILDREN {
             let limit = format!("{MAX_CANCELLED_CHILDREN} children cancelled by one task");
             return self.end(attempt.task, Failure::from(Refusal::JobTooLarge { limit }).into());
         }
-        parent.disowned.push(id);
+        parent.cancelled.push(id);
         self.end(id, Outcome::Cancelled);
     }
 
@@ -153,21 +156,37 @@ impl Ledger {
     /// Ends a task with its result. If the job or its user has no room for the result, the whole
     /// job fails instead.
     pub(crate) fn accept(&mut self, id: TaskId, outcome: Outcome, published: Vec<Publication>) {
-        let staged_bytes = published.iter().map(Publication::size_bytes).sum::<usize>() as u64;
-        if !self.charge(id.job, outcome.size_bytes() as u64 + staged_bytes) {
+        let Some(job) = self.job(id.job) else { return };
+        // A root publishes a name again if its object has moved. That makes the job no more names.
+        let replaced = match id.is_root() && !published.is_empty() {
+            true => job.names_staged_under(job.tasks[&id].accepted),
+            false => BTreeMap::new(),
+        };
+        let bytes_of = |it: &Publication| it.size_bytes() as u64;
+        let added = published.iter().filter(|it| !replaced.contains_key(&it.name));
+        let size_bytes = outcome.size_bytes() as u64 + published.iter().map(bytes_of).sum::<u64>();
+        if !self.charge(id, size_bytes, added.map(bytes_of).sum())
+            || self.fails_for_its_names(id.job)
+        {
             return;
         }
         let Some(job) = self.jobs.get_mut(&id.job).map(Arc::make_mut) else { return };
-        job.staged_bytes += staged_bytes;
         job.staged.extend(published.into_iter().map(|staged| (id, staged)));
-        let limit = if job.staged_bytes > MAX_STAGED_BYTES {
-            format!("{MAX_STAGED_BYTES} bytes of published names and handles")
-        } else if job.size_bytes > MAX_JOB_BYTES && !id.is_root() {
-            format!("{MAX_JOB_BYTES} bytes of arguments and results")
-        } else {
+        if job.wanted.size_bytes <= MAX_JOB_BYTES || id.is_root() {
             return self.end(id, outcome);
-        };
+        }
+        let limit = format!("{MAX_JOB_BYTES} bytes of arguments and results");
         self.end(id.job.root(), Failure::from(Refusal::JobTooLarge { limit }).into());
+    }
+
+    /// Fails the job if it has staged more names than a join can return, and says whether it did.
+    fn fails_for_its_names(&mut self, id: JobId) -> bool {
+        let is_over = self.job(id).is_some_and(|job| job.wanted.staged_bytes > MAX_STAGED_BYTES);
+        if is_over {
+            let limit = format!("{MAX_STAGED_BYTES} bytes of published names and handles");
+            self.end(id.root(), Failure::from(Refusal::JobTooLarge { limit }).into());
+        }
+        is_over
     }
 
     /// Marks one task as ended, and wakes the tasks that wait for it. If it is a root, its job
@@ -192,9 +211,12 @@ impl Ledger {
 
         let mut to_wake = Vec::from_iter(job.parked_on.remove(&id).unwrap_or_default());
         if let (Some(parent_id), spawned_by) = (task.parent, task.spawned_by) {
+            let is_progress = task.restarts.is_progress();
             let parent = &mut job.tasks[&parent_id];
             parent.open_children -= 1;
-            parent.note_progress();
+            if is_progress {
+                parent.note_progress();
+            }
             let spawner = parent.live().iter().find(|live| live.number == spawned_by);
             self.effects
                 .extend(spawner.map(|live| Effect::NotifyParent { child: id, node: live.node }));

@@ -81,8 +81,8 @@ fn valid_record() -> ObservationRecord {
 fn fold(record: &ObservationRecord, tree: Object) -> ObservationRecord {
     let (mut parent, child) = (Recorder::new(&[tree], true), JobId([0; 16]).root());
     parent.pass_to_child(child, &[0]);
-    parent.child_succeeded(child);
-    parent.take_passed().into_iter().for_each(|(_, passed)| parent.fold(passed, Some(record)));
+    parent.child_succeeded(child, &Default::default());
+    parent.take_passed().into_iter().for_each(|(.., passed)| parent.fold(passed, Some(record)));
     parent.record()
 }
 

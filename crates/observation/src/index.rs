@@ -9,8 +9,9 @@
 //! 3. The answers to a shape's questions lead to the task that got those same answers.
 //!
 //! Only the last step must be right, and its key is a hash of all the questions and all the answers.
-//! The index holds no results. It gives the reuse key of an equivalent task, and a result is stored
-//! under that key only if the ledger accepted it.
+//! The index holds no results. It gives the reuse key of an equivalent task, and the digest of the result
+//! that was made from those answers. Another run of that task may have read other things, and its
+//! result may be the one under that key. So a record never counts for any result but its own.
 //!
 //! The first two steps are written twice: once for the task's user, and once for everyone. A search
 //! tries its own user's entries first, so that other users' records cannot use up its time.
@@ -18,7 +19,7 @@
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::join_all;
-use kiln_types::{Spec, SpecHash};
+use kiln_types::{Equivalent, ResultDigest, Spec, SpecHash};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{
@@ -63,24 +64,79 @@ pub struct RecordIndexEntry {
 /// An earlier task whose result is good for a spec.
 #[derive(Clone, Debug)]
 pub struct Match {
-    /// The earlier task's [reuse key](Spec::reuse_key).
-    pub key: SpecHash,
+    /// The earlier task, and its result.
+    pub equivalent: Equivalent,
     /// What the spec's own task would observe if it ran, unless that record is too large to keep in
     /// memory.
     pub record: Option<ObservationRecord>,
-    /// The reuse key under which a record with those questions is stored.
-    pub shape: SpecHash,
+    /// The record whose questions were asked.
+    shape: RecordRef,
+}
+
+impl Match {
+    /// Says where to learn what the spec's task observed, once it has ended with `result`. It may
+    /// have run after all, or have taken another result. It then has a record under its `own` key.
+    pub fn record_for(found: Option<Self>, own: SpecHash, result: ResultDigest) -> ChildRecord {
+        match found.filter(|found| found.equivalent.result == result) {
+            Some(Self { record: Some(record), .. }) => ChildRecord::Found(record),
+            Some(Self { shape, .. }) => ChildRecord::Stored(shape),
+            None => ChildRecord::Stored(RecordRef { key: own, result, fingerprint: None }),
+        }
+    }
+}
+
+/// What a cached child observed in order to give the result that its parent joined.
+#[derive(Debug)]
+pub enum ChildRecord {
+    /// It observed this.
+    Found(ObservationRecord),
+    /// It asked this record's questions. The record may have yet to be stored.
+    Stored(RecordRef),
+}
+
+/// Names one run's record, which a later run's may replace in the index.
+#[derive(Clone, Copy, Debug)]
+pub struct RecordRef {
+    key: SpecHash,
+    result: ResultDigest,
+    /// Set if only a record with these very questions will do.
+    fingerprint: Option<Digest>,
+}
+
+impl RecordRef {
+    /// The record, and the memory reservation to hold while working on it.
+    pub async fn get<I: RecordIndex>(
+        self,
+        index: &I,
+    ) -> Option<(ObservationRecord, I::Reservation)> {
+        let (RunRecord { result, record }, reservation) = run_of(index, self.key).await?;
+        let has_questions = self.fingerprint.is_none_or(|it| it == record.fingerprint());
+        (result == self.result && has_questions).then_some((record, reservation))
+    }
+}
+
+/// What one run observed, and what it gave.
+#[derive(Serialize, Deserialize)]
+struct RunRecord<R = ObservationRecord> {
+    result: ResultDigest,
+    record: R,
+}
+
+impl RunRecord {
+    fn reference(&self, key: SpecHash) -> RecordRef {
+        RecordRef { key, result: self.result, fingerprint: Some(self.record.fingerprint()) }
+    }
 }
 
 #[derive(Clone, Copy, Serialize)]
 enum IndexKey<'a> {
-    /// Maps a task's reuse key to its record.
+    /// Maps a task's reuse key to the [`RunRecord`] of its latest run.
     Record(SpecHash),
     /// Maps an identity to its selectors.
     Selectors(Scope<'a>, SpecHash),
     /// Maps an identity and a selector's fingerprint to shapes.
     Shapes(Scope<'a>, SpecHash, Digest),
-    /// Maps an identity and a record's fingerprint to a task's reuse key.
+    /// Maps an identity and a record's fingerprint to an [`Equivalent`].
     Task(SpecHash, Digest),
 }
 
@@ -98,21 +154,23 @@ struct ShapeRef {
     size_bytes: usize,
 }
 
-/// What to put in the index for a task of `user`'s that succeeded, and was not tainted.
+/// What to put in the index for a task of `user`'s whose `result` was accepted, and not tainted.
 pub fn entries(
     user: &str,
     spec: &Spec,
+    result: ResultDigest,
     record: &ObservationRecord,
     selector: &ObservationRecord,
 ) -> Vec<RecordIndexEntry> {
     let exact = spec.reuse_key();
     let identity = spec.identity();
-    let mut entries = vec![IndexKey::Record(exact).entry(0, record)];
+    let mut entries = vec![IndexKey::Record(exact).entry(0, &RunRecord { result, record })];
     let args = record.args.open().unwrap_or_default().children;
     // A task that observed all its arguments whole can match only by its reuse key, so it needs no
     // other entries.
     if !args.iter().all(|arg| arg.asked.has(Questions::WHOLE)) {
-        entries.push(IndexKey::Task(identity, record.fingerprint()).entry(0, &exact));
+        let equivalent = Equivalent { key: exact, result };
+        entries.push(IndexKey::Task(identity, record.fingerprint()).entry(0, &equivalent));
         let id = shape_id(record);
         let shape = ShapeRef { key: exact, size_bytes: record.args.size_bytes() };
         for scope in [Scope::User(user), Scope::Shared] {
@@ -124,12 +182,16 @@ pub fn entries(
     entries
 }
 
-/// The record of the task with this reuse key, and the memory reservation to hold while working on
-/// it.
+/// The latest record of the task with this reuse key, whatever its result, and the memory
+/// reservation to hold while working on it.
 pub async fn record_of<I: RecordIndex>(
     index: &I,
     key: SpecHash,
 ) -> Option<(ObservationRecord, I::Reservation)> {
+    run_of(index, key).await.map(|(run, reservation)| (run.record, reservation))
+}
+
+async fn run_of<I: RecordIndex>(index: &I, key: SpecHash) -> Option<(RunRecord, I::Reservation)> {
     IndexKey::Record(key).get(index).await.pop()?.open(index).await
 }
 
@@ -148,8 +210,11 @@ pub async fn find<O: ObjectReader>(
         IndexKey::Selectors(Scope::Shared, identity).get(index),
     );
     if let Some(own) = own.pop() {
-        let record = (own.size_bytes <= MAX_KEPT_BYTES).then(|| own.decode()).flatten();
-        return Some(Match { key: exact, record, shape: exact });
+        let is_kept = own.size_bytes <= MAX_KEPT_BYTES;
+        let run: RunRecord = if is_kept { own.decode()? } else { own.open(index).await?.0 };
+        let (equivalent, shape) =
+            (Equivalent { key: exact, result: run.result }, run.reference(exact));
+        return Some(Match { equivalent, record: is_kept.then_some(run.record), shape });
     }
     let search = IndexSearch { spec, identity, index, checker };
     let mut tried = Vec::new();
@@ -210,14 +275,16 @@ impl<I: RecordIndex, O: ObjectReader> IndexSearch<'_, I, O> {
     }
 
     async fn try_shape(&self, shape: SpecHash) -> Option<Match> {
-        let (earlier, _reservation) = record_of(self.index, shape).await?;
-        let record = self.replay(&earlier).await?;
-        let key = match record.fingerprint() {
-            answers if answers == earlier.fingerprint() => shape,
+        let (earlier, _reservation) = run_of(self.index, shape).await?;
+        let record = self.replay(&earlier.record).await?;
+        let equivalent = match record.fingerprint() {
+            answers if answers == earlier.record.fingerprint() => {
+                Equivalent { key: shape, result: earlier.result }
+            }
             answers => IndexKey::Task(self.identity, answers).decoded(self.index).await.pop()?,
         };
         let record = (record.args.size_bytes() <= MAX_KEPT_BYTES).then_some(record);
-        Some(Match { key, record, shape })
+        Some(Match { equivalent, record, shape: earlier.reference(shape) })
     }
 
     async fn replay(&self, record: &ObservationRecord) -> Option<ObservationRecord> {
@@ -268,7 +335,10 @@ impl StoredValue {
         Some(Self { compressed: stored.slice_ref(compressed), size_bytes })
     }
 
-    async fn open<I: RecordIndex>(self, index: &I) -> Option<(ObservationRecord, I::Reservation)> {
+    async fn open<T: DeserializeOwned, I: RecordIndex>(
+        self,
+        index: &I,
+    ) -> Option<(T, I::Reservation)> {
         let reservation = index.reserve(self.size_bytes).await;
         Some((self.decode()?, reservation))
     }

@@ -21,7 +21,9 @@ mod tests;
 
 pub use check::{Abandoned, Checker, ObjectReader};
 pub use difference::{Difference, DifferenceKind, differences};
-pub use index::{Match, RecordIndex, RecordIndexEntry, entries, find, record_of};
+pub use index::{
+    ChildRecord, Match, RecordIndex, RecordIndexEntry, RecordRef, entries, find, record_of,
+};
 pub use record::{
     Digest, EncodedSubtrie, FoundItem, ObservationRecord, PAGE_LEN, PartQuestion, Questions,
     Subtrie, TrieNode,

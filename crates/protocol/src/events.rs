@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use kiln_types::{
-    AttemptId, Hint, Near, Object, Outcome, Phases, Publication, Receipt, Span, Spec, SpecHash,
+    AttemptId, Equivalent, Hint, Near, Object, Outcome, Phases, Publication, Receipt, Span, Spec,
     TaskId, WriterId,
 };
 use serde::{Deserialize, Serialize};
@@ -35,11 +35,15 @@ pub enum Action {
         open_children: u32,
         /// The other tasks that it waits for.
         others: Vec<TaskId>,
+        /// Whether it could have stayed, but for other users' attempts.
+        is_crowded_out: bool,
     },
     /// Gives up the attempt to free its memory. The next will wait until it can have as much.
     Evict {
         /// How much memory its guest was using.
         memory_bytes: u64,
+        /// Whether it could have stayed, but for other users' attempts.
+        is_crowded_out: bool,
     },
     /// Gives up the attempt. The task waits for another.
     Release,
@@ -59,10 +63,10 @@ pub struct Spawn {
     pub near: Vec<Near>,
     /// Predictions about it from an earlier job.
     pub hint: Hint,
-    /// The reuse key of an earlier task whose result is valid for the child, because everything
+    /// An earlier task whose result is valid for the child, because everything
     /// that the earlier task observed is the same in the child's arguments. It is not part of the
     /// spec, because a guest must not be able to set it.
-    pub equivalent: Option<SpecHash>,
+    pub equivalent: Option<Equivalent>,
     /// Proof that the objects which this attempt wrote for the spec are on two nodes.
     pub receipts: Vec<Receipt>,
     /// How long before this spawn the parent was last woken by the end of another task.
@@ -91,6 +95,8 @@ pub struct AttemptReport {
     pub outcome: Outcome,
     /// Whether it met a refusal, a store error, a fired timeout or a tainted task's outcome.
     pub is_tainted: bool,
+    /// Whether its node waits for [`Order::Accepted`](crate::session::Order::Accepted).
+    pub awaits_acceptance: bool,
     /// The names that it staged.
     pub published: Vec<Publication>,
     /// Its log lines, if it wrote any.
@@ -120,6 +126,7 @@ impl From<Outcome> for AttemptReport {
         Self {
             outcome,
             is_tainted: false,
+            awaits_acceptance: false,
             writer: None,
             published: Vec::new(),
             log: None,

@@ -12,7 +12,7 @@ use std::{
 
 use kiln_net::{Access, Revoked, Stream};
 use kiln_types::{
-    AttemptId, Hint, NodeInfo, NodeRef, Object, Outcome, ShardId, Spec, TaskId, WriterId,
+    AttemptId, Disowned, Hint, NodeInfo, NodeRef, Object, Outcome, ShardId, Spec, TaskId, WriterId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -157,8 +157,11 @@ pub enum Order {
     /// with [`GetOutcomes`](crate::outcomes::GetOutcomes) once a guest is ready to take it.
     /// `Leader::on_effect` in `shard/leader/tasks.rs` has it sent.
     Ended { task: TaskId, outcome: Option<Outcome>, is_tainted: bool },
-    /// The node's cancel of this task is acknowledged.
-    Cancelled(TaskId),
+    /// The ledger has accepted this attempt's result. It is sent only if the report asked, and
+    /// before the [`Order::Applied`] that covers the report.
+    Accepted(AttemptId),
+    /// This attempt's cancel of its child is acknowledged.
+    Cancelled { parent: AttemptId, child: TaskId },
     /// Whether the shard has tasks with nowhere to go, and so must hear of a free slot at once.
     Backlog(bool),
     /// Live nodes to keep second copies on. Only shard 0 sends these.
@@ -186,8 +189,8 @@ pub struct Start {
     pub recomputes: Option<Arc<RecomputeTarget>>,
     /// Whether its job's tasks may reuse earlier results, and leave theirs for later ones.
     pub job_reuses: bool,
-    /// Children that earlier attempts cancelled, whose ids this one must skip.
-    pub disowned: Vec<TaskId>,
+    /// Children that earlier attempts cancelled, which this one must start afresh.
+    pub disowned: Disowned,
     /// How many earlier attempts could not find some data, since the task last made progress.
     pub misses: u32,
     /// The memory that the node must reserve before it starts the attempt. It is zero unless an

@@ -33,9 +33,14 @@ impl Scheduler {
         }
     }
 
-    /// A job's root is queued early whatever else waits.
+    /// A job's root is queued early whatever else waits, but not while two submits of its id are on
+    /// their way. They may differ, and only the ledger knows which it will take.
     pub(crate) fn expect_root(&mut self, ledger: &Ledger, job: &Submission, now: Instant) {
-        if ledger.would_accept(job) {
+        let submits = self.uncommitted_submits.entry(job.job.root()).or_default();
+        *submits += 1;
+        if *submits > 1 {
+            self.forget_unless_made(ledger, job.job.root());
+        } else if ledger.would_accept(job) {
             let waiting =
                 WaitingTask::new(job.job.root(), &job.user, &job.spec, &[], &Hint::default());
             self.enqueue(waiting, &job.spec, job.reuse, None, now);
@@ -43,7 +48,14 @@ impl Scheduler {
     }
 
     /// Drops a task that was queued when it was proposed, if the ledger has not made it after all.
-    pub(crate) fn forget_if_refused(&mut self, ledger: &Ledger, task: TaskId) {
+    pub(crate) fn on_creation_committed(&mut self, ledger: &Ledger, task: TaskId) {
+        if let Some(submits @ 2..) = self.uncommitted_submits.remove(&task) {
+            self.uncommitted_submits.insert(task, submits - 1);
+        }
+        self.forget_unless_made(ledger, task);
+    }
+
+    fn forget_unless_made(&mut self, ledger: &Ledger, task: TaskId) {
         if ledger.task(task).is_none() {
             self.forget(task);
         }

@@ -39,7 +39,7 @@ mod waiting;
 mod tests;
 
 use std::{
-    collections::{BTreeSet, HashSet},
+    collections::{BTreeSet, HashMap, HashSet},
     sync::Arc,
     time::Instant,
 };
@@ -75,6 +75,8 @@ pub struct Scheduler {
     adoption: Adoption,
     reuse: ReuseLookups,
     early: Option<EarlyAssignment>,
+    /// For each root, how many submits have been proposed and have yet to commit.
+    uncommitted_submits: HashMap<TaskId, u32>,
     placement: Placement,
     /// The tasks whose assignment has been decided, and has not yet committed.
     assigning: HashSet<TaskId>,
@@ -103,6 +105,7 @@ impl Scheduler {
             adoption,
             reuse: ReuseLookups::default(),
             early: None,
+            uncommitted_submits: HashMap::new(),
             placement,
             assigning: HashSet::new(),
             backlog_seen: None,
@@ -142,7 +145,7 @@ impl Scheduler {
             SchedulerEvent::SpawnProposed { parent, spawn } => {
                 self.expect_child(ledger, parent, spawn, now)
             }
-            SchedulerEvent::CreationCommitted(task) => self.forget_if_refused(ledger, task),
+            SchedulerEvent::CreationCommitted(task) => self.on_creation_committed(ledger, task),
             SchedulerEvent::Effect(effect) => self.on_effect(ledger, effect, now, out),
             SchedulerEvent::AssignCommitted(placed) => {
                 self.on_assign_committed(ledger, placed, now);

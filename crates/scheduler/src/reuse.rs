@@ -13,7 +13,7 @@ use std::{
 
 use kiln_ledger::Ledger;
 use kiln_protocol::{KeyClaim, TaskProgress, session::next_frame};
-use kiln_types::{Payload, Spec, SpecHash, TaskId};
+use kiln_types::{Equivalent, Payload, Spec, SpecHash, TaskId};
 
 use crate::{Decision, Shares, WaitingTask};
 
@@ -49,8 +49,8 @@ pub struct ReuseRequest {
     pub task: TaskId,
     /// From [`Spec::reuse_key`].
     pub key: SpecHash,
-    /// The key of another task whose result is as good, if its parent's node found one.
-    pub equivalent: Option<SpecHash>,
+    /// Another task whose result is as good, if its parent's node found one.
+    pub equivalent: Option<Equivalent>,
     /// What it would run.
     pub spec: Arc<Spec>,
 }
@@ -126,7 +126,7 @@ impl ReuseLookups {
     pub(crate) fn start_lookup(
         &mut self,
         spec: &Arc<Spec>,
-        equivalent: Option<SpecHash>,
+        equivalent: Option<Equivalent>,
         waiting: WaitingTask,
         now: Instant,
     ) {
@@ -204,8 +204,10 @@ impl ReuseLookups {
         out: &mut Vec<Decision>,
     ) {
         let mut hits = VecDeque::new();
-        for (KeyClaim { task, displaces, .. }, found) in found {
-            let Some(lookup) = self.lookups.get_mut(&task) else { continue };
+        for (KeyClaim { task, key, displaces }, found) in found {
+            // The search may have been for a submit that was refused, whose id another has taken.
+            let lookup = self.lookups.get_mut(&task).filter(|lookup| lookup.wanted.key == key);
+            let Some(lookup) = lookup else { continue };
             lookup.has_answer = true;
             match found {
                 SearchResult::Result(result) => hits.push_back((task, result)),

@@ -9,7 +9,7 @@ use std::{
 
 use kiln_ledger::{Effect, Job, Ledger, Task, TaskState};
 use kiln_protocol::session::Start;
-use kiln_types::{AttemptId, NodeRef, Phase, Spec, SpecHash, TaskId};
+use kiln_types::{AttemptId, Equivalent, NodeRef, Phase, Spec, TaskId};
 
 use crate::{Decision, Scheduler, WaitingTask, waiting::tier};
 
@@ -82,7 +82,7 @@ impl Scheduler {
         waiting: WaitingTask,
         spec: &Arc<Spec>,
         may_reuse: bool,
-        equivalent: Option<SpecHash>,
+        equivalent: Option<Equivalent>,
         now: Instant,
     ) {
         if self.is_pending(waiting.task) {
@@ -135,7 +135,7 @@ impl Scheduler {
             spec: task.spec.clone(),
             recomputes: task.recomputes.clone(),
             job_reuses: job.reuse,
-            disowned: task.disowned().to_vec(),
+            disowned: task.disowned().clone(),
             misses: task.misses,
             reserved_memory_bytes: task.reserved_memory_bytes(),
             is_costly_to_restart: task.is_costly_to_restart(),

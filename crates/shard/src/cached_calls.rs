@@ -77,7 +77,7 @@ impl CachedCall {
             }
             _ => return None,
         };
-        let (spec, equivalent) = (task.spec.clone(), task.equivalent.as_deref().copied());
+        let (spec, equivalent) = (task.spec.clone(), task.equivalent.as_ref().map(|it| it.key));
         Some(Self {
             index,
             spec,

@@ -1,8 +1,51 @@
 //! Names a task's children, so that each of its attempts gives the same child the same id.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap};
+
+use serde::{Deserialize, Serialize};
 
 use crate::{SpecHash, TaskId};
+
+/// The children that a task's earlier attempts cancelled. A later attempt gives each a new id, and
+/// so starts it afresh. Otherwise a superseded attempt's cancel would show. Its siblings keep theirs.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Disowned {
+    /// The generation of the latest new ids. Each restart after a cancel begins another.
+    latest: u32,
+    /// The generation in which all the children last got new ids, or zero.
+    floor: u32,
+    /// For each child that has been cancelled since then, its first id and its present generation.
+    generations: BTreeMap<TaskId, u32>,
+}
+
+impl Disowned {
+    /// Whether no earlier attempt has cancelled a child.
+    pub fn is_empty(&self) -> bool {
+        self.latest == 0
+    }
+
+    /// Adds the children that one attempt has cancelled. If more than `max_count` would have to be
+    /// remembered, every child gets a new id instead, which takes no list.
+    pub fn extend(&mut self, cancelled: &[TaskId], max_count: usize) {
+        if cancelled.is_empty() {
+            return;
+        }
+        let first_ids = self.generations.iter().map(|(&id, &it)| (id.in_generation(it), id));
+        let first_ids = HashMap::<_, _>::from_iter(first_ids);
+        self.latest += 1;
+        let first_id = |id| *first_ids.get(id).unwrap_or(id);
+        self.generations.extend(cancelled.iter().map(|id| (first_id(id), self.latest)));
+        if self.generations.len() > max_count {
+            self.floor = self.latest;
+            self.generations.clear();
+        }
+    }
+
+    fn present_id(&self, id: TaskId) -> TaskId {
+        let first = id.in_generation(self.floor);
+        self.generations.get(&first).map_or(first, |&it| first.in_generation(it))
+    }
+}
 
 /// Generates the ids of one attempt's children.
 ///
@@ -10,26 +53,22 @@ use crate::{SpecHash, TaskId};
 /// finds the children that it has already spawned, and their results.
 pub struct ChildIds {
     parent: TaskId,
-    disowned: HashSet<TaskId>,
+    disowned: Disowned,
     /// How many ids have been used for each spec.
     occurrences: HashMap<SpecHash, u32>,
 }
 
 impl ChildIds {
-    /// The `disowned` children were cancelled by earlier attempts, so their ids are skipped.
-    pub fn new(parent: TaskId, disowned: &[TaskId]) -> Self {
-        Self { parent, disowned: disowned.iter().copied().collect(), occurrences: HashMap::new() }
+    /// For an attempt that has not spawned yet.
+    pub fn new(parent: TaskId, disowned: &Disowned) -> Self {
+        Self { parent, disowned: disowned.clone(), occurrences: HashMap::new() }
     }
 
     /// The id of the next child with this spec.
     pub fn next(&mut self, spec: SpecHash) -> TaskId {
         let occurrence = self.occurrences.entry(spec).or_default();
-        loop {
-            let child = self.parent.child(spec, *occurrence);
-            *occurrence += 1;
-            if !self.disowned.contains(&child) {
-                return child;
-            }
-        }
+        let child = self.parent.child(spec, *occurrence);
+        *occurrence += 1;
+        self.disowned.present_id(child)
     }
 }

@@ -88,6 +88,17 @@ impl TaskId {
         Self { job: self.job, key }
     }
 
+    /// The id of a task that takes this one's place. Generation zero is this task itself.
+    pub(crate) fn in_generation(self, generation: u32) -> Self {
+        match generation {
+            0 => self,
+            _ => {
+                let key = derive("kiln replacement", &[&self.key, &generation.to_le_bytes()]);
+                Self { job: self.job, key }
+            }
+        }
+    }
+
     /// Whether this is the top of its job's tree.
     pub fn is_root(self) -> bool {
         self == self.job.root()

@@ -15,7 +15,7 @@ mod timing;
 mod tree;
 
 pub use caps::{Cap, Caps};
-pub use child_ids::ChildIds;
+pub use child_ids::{ChildIds, Disowned};
 pub use hint::{Hint, LastRun, Near, ProfileId};
 pub use ids::{
     AttemptId, FIRST_OPERATOR, Incarnation, JobId, JobKey, NodeId, ParseError, ShardId, SpecHash,
@@ -28,8 +28,8 @@ pub use object::{Handle, Home, MAX_INLINE_BYTES, Object, ObjectKind, PackId, Rec
 pub use outcome::{Failure, FailureKind, Outcome, Publication, Refusal, Stopped};
 pub use records::{MAX_PACK_RECORDS, RecordSet};
 pub use spec::{
-    HANDLE_BYTES, Limits, MAX_PAYLOAD_BYTES, MAX_SHOWN_PATH_BYTES, NAMED_OBJECTS, Options, Payload,
-    Read, Spec,
+    Equivalent, HANDLE_BYTES, Limits, MAX_PAYLOAD_BYTES, MAX_SHOWN_PATH_BYTES, NAMED_OBJECTS,
+    Options, Payload, Read, ResultDigest, Spec,
 };
 pub use timing::{Phase, Phases, Span};
 pub use tree::{Ancestors, Item, TreeEntry};

@@ -32,7 +32,31 @@ pub struct Payload {
     pub tasks: Vec<TaskId>,
 }
 
+/// A hash of a result's value and handles, which does not depend on where its objects are.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ResultDigest([u8; 32]);
+
+/// An earlier task that observed nothing which differs in another task's arguments.
+///
+/// Two runs of one spec may read different things, and give different results. So what is stored
+/// under `key` will do for the other task only if it is the result that was made from those reads.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Equivalent {
+    /// The earlier task's [reuse key](Spec::reuse_key).
+    pub key: SpecHash,
+    /// What the run that made those observations gave.
+    pub result: ResultDigest,
+}
+
 impl Payload {
+    /// What tells this result from any other.
+    pub fn digest(&self) -> ResultDigest {
+        let handles = Vec::from_iter(self.objects.iter().map(|object| object.handle));
+        let encoded = postcard::to_stdvec(&(&self.value, handles));
+        let encoded = encoded.expect("plain data always encodes");
+        ResultDigest(blake3::derive_key("kiln 2027-01 result digest", &encoded))
+    }
+
     /// Its weight against [`MAX_PAYLOAD_BYTES`], which does not depend on where its objects are.
     pub fn size_bytes(&self) -> usize {
         self.value.len() + HANDLE_BYTES * (self.objects.len() + self.tasks.len())

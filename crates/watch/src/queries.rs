@@ -1,6 +1,6 @@
 //! Queries the shards' leaders about jobs and tasks.
 
-use std::collections::BTreeMap;
+use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
 
 use futures::future::try_join_all;
 use kiln_client::{Client, Error};
@@ -8,7 +8,7 @@ use kiln_protocol::watch::{
     AttemptSnapshot, FindJobs, GetTasks, JobLookupError, JobView, ListJobs, Peek, PeekVia, Rerun,
     Select, TaskView, TasksPage,
 };
-use kiln_types::{AttemptId, JobId, NodeId, ShardId, TaskId};
+use kiln_types::{AttemptId, JobId, NodeId, ShardId, Span, TaskId};
 
 pub(crate) fn or_client_error<T>(
     answer: Result<T, JobLookupError>,
@@ -21,7 +21,8 @@ pub(crate) fn or_client_error<T>(
     })
 }
 
-/// The jobs that the client may see: the live ones and then the finished, each newest first.
+/// The jobs that the client may see: the live ones, newest first, and then the finished, the last
+/// to end first. That is also the order in which each shard lists them.
 ///
 /// One user's few jobs may be spread over a hundred pages of other users' jobs. So each shard is
 /// read only until `is_enough` returns true, given the jobs found and the number of pages read so
@@ -50,8 +51,27 @@ pub async fn jobs(
     // A job that ended between two pages may appear on both.
     jobs.sort_by_key(|job| (job.id, u32::MAX - job.version));
     jobs.dedup_by_key(|job| job.id);
-    jobs.sort_by_key(|job| (job.status.has_ended(), u64::MAX - job.submitted_unix_us));
+    jobs.sort_by_key(|job| {
+        Reverse((ended_unix_us(job).unwrap_or(u64::MAX), job.submitted_unix_us))
+    });
     Ok(jobs)
+}
+
+/// The job that the client's user submitted last.
+pub async fn latest_job(client: &Client) -> Result<Option<JobId>, Error> {
+    // Jobs further down a shard's list ended earlier still, and so were submitted before then.
+    let is_enough = |jobs: &[JobView], _| {
+        let last = jobs.last().filter(|last| last.elapsed < Span::MAX);
+        let ended = last.and_then(ended_unix_us);
+        ended.is_some_and(|ended| jobs.iter().any(|job| job.submitted_unix_us > ended))
+    };
+    let jobs = jobs(client, Some(client.user()), is_enough).await?;
+    Ok(jobs.iter().max_by_key(|job| job.submitted_unix_us).map(|job| job.id))
+}
+
+fn ended_unix_us(job: &JobView) -> Option<u64> {
+    let elapsed_us = Duration::from(job.elapsed).as_micros() as u64;
+    job.status.has_ended().then(|| job.submitted_unix_us.saturating_add(elapsed_us))
 }
 
 /// A few of the jobs that the client may see whose ids are from `first` to `last`, expired ones included.

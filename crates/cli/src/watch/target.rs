@@ -5,7 +5,7 @@ use std::str::FromStr;
 use anyhow::{Context, Result, bail};
 use kiln_client::Client;
 use kiln_types::{JobId, ParseError, TaskId};
-use kiln_watch::{JobView, Select};
+use kiln_watch::Select;
 
 /// The shortest accepted prefix of a job's id. The web page shows this many digits.
 const MIN_PREFIX_DIGITS: usize = 8;
@@ -86,10 +86,8 @@ impl TargetArgs {
         if let Some(task) = self.task {
             return task.resolve(client).await;
         }
-        let is_enough = |jobs: &[JobView], _| jobs.last().is_some_and(|job| job.status.has_ended());
-        let jobs = kiln_watch::jobs(client, Some(client.user()), is_enough).await?;
-        let latest = jobs.iter().max_by_key(|job| job.submitted_unix_us);
-        Ok(latest.context("you have no jobs; name one, or start one with `kiln run`")?.id.root())
+        let latest = kiln_watch::latest_job(client).await?;
+        Ok(latest.context("you have no jobs; name one, or start one with `kiln run`")?.root())
     }
 }
 

@@ -5,6 +5,7 @@ mod borrowing;
 mod browser;
 mod configuration;
 mod crashes;
+mod earlier_runs;
 mod embedded;
 mod folders;
 mod full_disks;

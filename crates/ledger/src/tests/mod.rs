@@ -5,7 +5,9 @@ mod history;
 mod promises;
 mod random;
 mod recompute;
+mod restarts;
 mod retention;
+mod same_result;
 mod sweep;
 
 use std::{collections::BTreeSet, sync::Arc};
@@ -120,6 +122,12 @@ impl Rig {
         self.spawn_spec(attempt, spec(entrypoint)).0
     }
 
+    /// What a node would make of the order to start the task's latest attempt.
+    fn child_ids(&self, id: TaskId) -> ChildIds {
+        let task = self.ledger.task(id).unwrap();
+        ChildIds::new(task.recomputes.as_ref().map_or(id, |it| it.task), task.disowned())
+    }
+
     fn finish(&mut self, attempt: AttemptId, outcome: Outcome) -> Vec<Effect> {
         self.send_event(attempt, Action::Finish(outcome.into()))
     }
@@ -147,6 +155,9 @@ impl Rig {
                 assert!(task.state != TaskState::Parked || open_children > 0 || awaits_other);
                 live.extend(task.live().iter().map(|it| (it.node, id, it.number)));
             }
+            let mut wanted = crate::restarts::Weight::default();
+            job.tasks.values().filter(|it| it.is_wanted()).for_each(|it| wanted.add(it.weight));
+            assert_eq!(wanted, job.wanted);
             let open = job.tasks.keys().filter(is_open);
             assert_eq!(open.clone().count() as u64, job.counts.tasks - job.counts.ended);
             let parents = open.filter(|&id| job.tasks[id].has_children());

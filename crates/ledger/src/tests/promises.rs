@@ -80,7 +80,11 @@ fn a_guests_cancel_is_disowned_by_later_attempts_and_a_clients_is_not() {
     let (by_guest, by_client) = (rig.spawn(old, "a"), rig.spawn(old, "b"));
     rig.send_event(old, Action::Cancel(by_guest));
     rig.apply(LedgerCommand::Cancel { task: by_client });
-    assert_eq!(rig.ledger.task(JOB.root()).unwrap().disowned(), [by_guest]);
+    rig.lose(0);
+    rig.assign(JOB.root(), 1);
+    let mut ids = rig.child_ids(JOB.root());
+    assert_eq!(rig.ledger.task(ids.next(spec("a").hash())).map(|it| &it.state), None);
+    assert_eq!(ids.next(spec("b").hash()), by_client);
 }
 
 #[test]
@@ -163,7 +167,7 @@ fn a_parked_parent_wakes_when_a_child_ends_even_if_that_was_just_before_it_parke
         let root = rig.assign(JOB.root(), 0);
         let (child, _) = (rig.spawn(root, "a"), rig.spawn(root, "b"));
         let child = rig.assign(child, 1);
-        let park = Action::Park { open_children: 2, others: Vec::new() };
+        let park = Action::Park { open_children: 2, others: Vec::new(), is_crowded_out: false };
         let mut steps = [(root, park), (child, Action::Finish(value(1).into()))];
         steps.rotate_left(missed.into());
         let [first, second] = steps.map(|(attempt, action)| rig.send_event(attempt, action));

@@ -24,8 +24,16 @@ pub(super) fn random_command(
         5 => LedgerCommand::Speculate { of: attempt, node: info.node },
         6 => event(Action::Release),
         7 => event(Action::Cancel(other)),
-        8 => event(Action::Park { open_children: record.open_children, others: Vec::new() }),
-        9 => event(Action::Park { open_children: record.open_children, others: vec![other] }),
+        8 => event(Action::Park {
+            open_children: record.open_children,
+            others: Vec::new(),
+            is_crowded_out: false,
+        }),
+        9 => event(Action::Park {
+            open_children: record.open_children,
+            others: vec![other],
+            is_crowded_out: false,
+        }),
         10..13 if !task.is_root() => event(Action::Finish(value(rng.random()).into())),
         13..16 if !past.is_empty() => past.choose(rng).unwrap().clone(),
         16..28 => {

@@ -65,3 +65,19 @@ fn a_cancel_stops_a_recomputation_below_it_and_a_failed_one_is_the_last() {
     rig.finish(last, Failure::new(FailureKind::Error, "it differs").into());
     assert_eq!(rig.ledger.recomputations(JOB, WRITER).unwrap().next, None);
 }
+
+#[test]
+fn time_passes_after_a_recomputation_however_old_its_job_is() {
+    const WEEK_US: u64 = 7 * 86_400_000_000;
+    let mut rig = Rig::new();
+    let root = rig.assign(JOB.root(), 0);
+    let maker = rig.spawn(root, "maker");
+    let first = rig.assign(maker, 1);
+    finish_publishing(&mut rig, first, "first");
+    rig.ledger.stamp(WEEK_US);
+    let again = recompute(&mut rig);
+    let attempt = rig.assign(again, 1);
+    rig.finish(attempt, value(1));
+    let job = rig.ledger.job(JOB).unwrap();
+    assert_eq!(job.activity.since_end_of(&job.tasks[&again], WEEK_US + 60_000_000).as_secs(), 60);
+}

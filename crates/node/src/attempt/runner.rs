@@ -126,7 +126,7 @@ async fn report(host: Arc<AttemptHost>, outcome: Outcome) {
     match stored.await {
         Ok(report) => {
             _ = host.attempt.await_room_to_finish(&report).await;
-            host.spawns.observer.save();
+            host.spawns.observer.save(&report.outcome);
             host.node.trace.offered(&host.attempt);
             host.attempt.finish(report);
         }

@@ -3,7 +3,7 @@
 //! As a parent spawns, its node looks for an earlier task that is equivalent to each cached child
 //! (`observer`). That spreads the work of a large build over its parents' nodes, and leaves each
 //! with the records that it needs for its own. A root has no parent, so its leader's node looks.
-//! Once an attempt has succeeded, its record is completed and stored in the background (`save`).
+//! Once an attempt has been accepted, its record is completed and stored in the background (`save`).
 //!
 //! Any failure here only causes a cache miss.
 

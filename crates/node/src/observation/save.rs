@@ -3,8 +3,8 @@
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
-use kiln_observation::{ObservationRecord, PassedObjects, RecordIndexEntry, Recorder, record_of};
-use kiln_types::{Spec, SpecHash, TaskId};
+use kiln_observation::{ChildRecord, Match, PassedObjects, RecordIndexEntry, RecordRef, Recorder};
+use kiln_types::{ResultDigest, Spec, SpecHash, TaskId};
 use tokio::{
     task::spawn_blocking,
     time::{Instant, sleep, timeout_at},
@@ -26,29 +26,35 @@ const CHILDREN_AT_ONCE: usize = 256;
 /// work.
 const MAX_INLINE_BYTES: usize = 2 << 20;
 
-/// How to learn what a cached child observed.
-pub(super) enum ChildRecord {
-    /// The child's record, which was computed when an equivalent task was found.
-    Found(ObservationRecord, #[expect(dead_code, reason = "it is only held")] MemoryCharge),
-    /// The task with this reuse key stores a record that has the same questions.
-    Stored(SpecHash),
+/// A cached child, and what was found for it when it was spawned.
+pub(super) struct CachedChild {
+    pub(super) key: SpecHash,
+    pub(super) found: Option<Match>,
+    /// Pays for the record in `found`.
+    pub(super) _charge: Option<MemoryCharge>,
 }
 
 /// What a successful attempt leaves behind.
 pub(super) struct UnsavedRecord {
     pub(super) user: Arc<str>,
     pub(super) spec: Arc<Spec>,
+    pub(super) result: ResultDigest,
     pub(super) recorder: Recorder,
-    pub(super) children: HashMap<TaskId, ChildRecord>,
+    pub(super) children: HashMap<TaskId, CachedChild>,
 }
 
 impl Observations {
-    pub(super) fn save(self: &Arc<Self>, mut unsaved: UnsavedRecord) {
+    pub(super) fn save(
+        self: &Arc<Self>,
+        mut unsaved: UnsavedRecord,
+        is_accepted: impl Future<Output = bool> + Send + 'static,
+    ) {
         let (this, user) = (self.clone(), unsaved.user.clone());
         let Some(charge) = self.unsaved.charge(&user, unsaved.recorder.size_bytes()) else {
             return;
         };
         self.bulk.spawn(async move {
+            is_accepted.await.then_some(())?;
             let charge = this.fold_children(&mut unsaved, charge).await?;
             let entries = match unsaved.recorder.size_bytes() {
                 ..=MAX_INLINE_BYTES => unsaved.entries(),
@@ -69,10 +75,10 @@ impl Observations {
     ) -> Option<MemoryCharge> {
         let UnsavedRecord { user, recorder, children, .. } = unsaved;
         let mut awaited = Vec::new();
-        for (child, passed) in recorder.take_passed() {
-            match children.remove(&child) {
-                Some(ChildRecord::Found(record, _)) => recorder.fold(passed, Some(&record)),
-                Some(ChildRecord::Stored(key)) => awaited.push((key, passed)),
+        for (child, result, passed) in recorder.take_passed() {
+            match children.remove(&child).map(|it| Match::record_for(it.found, it.key, result)) {
+                Some(ChildRecord::Found(record)) => recorder.fold(passed, Some(&record)),
+                Some(ChildRecord::Stored(record)) => awaited.push((record, passed)),
                 None => recorder.fold(passed, None),
             }
             tokio::task::consume_budget().await;
@@ -96,29 +102,29 @@ impl Observations {
         charge.resized(recorder.size_bytes())
     }
 
-    /// Folds in the record under each key, with its questions asked of the objects that were passed
+    /// Folds in each stored record, with its questions asked of the objects that were passed
     /// to that child. Returns the entries of `passed` whose records could not be fetched.
     async fn fold_stored(
         &self,
         user: &str,
         recorder: &mut Recorder,
-        passed: Vec<(SpecHash, PassedObjects)>,
-    ) -> Vec<(SpecHash, PassedObjects)> {
+        passed: Vec<(RecordRef, PassedObjects)>,
+    ) -> Vec<(RecordRef, PassedObjects)> {
         let deadline = Instant::now() + FIND_WITHIN;
         with_index(self, user, |index| async move {
             let (index, mut fetches, mut missing) = (&index, FuturesUnordered::new(), Vec::new());
-            for (key, passed) in passed {
+            for (stored, passed) in passed {
                 let objects = recorder.passed_objects(&passed);
                 let fetch = timeout_at(deadline, async move {
-                    let (record, _permit) = record_of(index, key).await?;
+                    let (record, _permit) = stored.get(index).await?;
                     self.checker.replay(&record, objects).await.ok()
                 });
-                fetches.push(async move { (key, passed, fetch.await) });
+                fetches.push(async move { (stored, passed, fetch.await) });
             }
-            while let Some((key, passed, record)) = fetches.next().await {
+            while let Some((stored, passed, record)) = fetches.next().await {
                 match record {
                     Ok(Some(record)) => recorder.fold(passed, Some(&record)),
-                    Ok(None) | Err(_) => missing.push((key, passed)),
+                    Ok(None) | Err(_) => missing.push((stored, passed)),
                 }
             }
             missing
@@ -130,6 +136,7 @@ impl Observations {
 impl UnsavedRecord {
     fn entries(mut self) -> Vec<RecordIndexEntry> {
         let record = self.recorder.record();
-        kiln_observation::entries(&self.user, &self.spec, &record, &self.recorder.selector(&record))
+        let selector = self.recorder.selector(&record);
+        kiln_observation::entries(&self.user, &self.spec, self.result, &record, &selector)
     }
 }

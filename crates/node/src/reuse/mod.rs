@@ -9,7 +9,7 @@ use futures::future::join_all;
 use kiln_kv::{Key, Kv, KvEntry, Lookup};
 use kiln_shard::{AcceptedResult, LOOKUP_BYTES, ResultStore, ReuseRequest, StoredResult};
 use kiln_store::{Durability, Store};
-use kiln_types::{Payload, SpecHash};
+use kiln_types::{Equivalent, Payload, ResultDigest, SpecHash};
 use tokio::{runtime, time::timeout};
 
 pub(crate) use self::{directory::ReplicaDirectory, why::Explainer};
@@ -23,6 +23,34 @@ pub(crate) struct ReusableResults {
     store: Store,
     observations: Arc<Observations>,
     bulk: runtime::Handle,
+}
+
+/// Where to look for a task's result.
+#[derive(Clone, Copy)]
+struct Candidate {
+    key: SpecHash,
+    /// Under another task's key, only the result that was made from the matching reads will do.
+    only: Option<ResultDigest>,
+}
+
+impl Candidate {
+    fn own(wanted: &ReuseRequest) -> Self {
+        Self { key: wanted.key, only: None }
+    }
+
+    fn other(wanted: &ReuseRequest, equivalent: Option<Equivalent>) -> Option<Self> {
+        let Equivalent { key, result } = equivalent.filter(|it| it.key != wanted.key)?;
+        Some(Self { key, only: Some(result) })
+    }
+
+    fn accept(self, stored: StoredResult) -> StoredResult {
+        match stored {
+            StoredResult::Hit(it) if self.only.is_some_and(|only| only != it.digest()) => {
+                StoredResult::Miss
+            }
+            stored => stored,
+        }
+    }
 }
 
 #[async_trait::async_trait]
@@ -57,10 +85,10 @@ impl ReusableResults {
     }
 
     async fn find_usable(&self, user: &str, wanted: &[ReuseRequest]) -> Vec<StoredResult> {
-        let keys = Vec::from_iter(wanted.iter().map(|it| it.equivalent.unwrap_or(it.key)));
-        let mut stored = self.look_up(user, &keys).await;
-        let (indices, keys) = self.second_choices(user, wanted, &stored).await;
-        for (index, found) in indices.into_iter().zip(self.look_up(user, &keys).await) {
+        let first = |it| Candidate::other(it, it.equivalent).unwrap_or(Candidate::own(it));
+        let mut stored = self.look_up(user, &Vec::from_iter(wanted.iter().map(first))).await;
+        let (indices, seconds) = self.second_choices(user, wanted, &stored).await;
+        for (index, found) in indices.into_iter().zip(self.look_up(user, &seconds).await) {
             stored[index] = found;
         }
         let roots = wanted.iter().zip(&mut stored).filter(|(wanted, _)| wanted.task.is_root());
@@ -68,10 +96,11 @@ impl ReusableResults {
         stored
     }
 
-    async fn look_up(&self, user: &str, keys: &[SpecHash]) -> Vec<StoredResult> {
-        let keys = Vec::from_iter(keys.iter().copied().map(result_key));
+    async fn look_up(&self, user: &str, candidates: &[Candidate]) -> Vec<StoredResult> {
+        let keys = Vec::from_iter(candidates.iter().map(|it| result_key(it.key)));
         let lookups = self.kv.get(user, &keys, LOOKUP_BYTES).await;
-        let mut stored = Vec::from_iter(lookups.into_iter().map(decode));
+        let found = candidates.iter().zip(lookups).map(|(it, lookup)| it.accept(decode(lookup)));
+        let mut stored = Vec::from_iter(found);
         self.adopt(user, &mut stored).await;
         stored
     }
@@ -84,18 +113,18 @@ impl ReusableResults {
         user: &str,
         wanted: &[ReuseRequest],
         stored: &[StoredResult],
-    ) -> (Vec<usize>, Vec<SpecHash>) {
+    ) -> (Vec<usize>, Vec<Candidate>) {
         let misses =
             wanted.iter().enumerate().filter(|it| matches!(stored[it.0], StoredResult::Miss));
         let (roots, children): (Vec<_>, Vec<_>) = misses.partition(|it| it.1.task.is_root());
         let specs = Vec::from_iter(roots.iter().map(|(_, root)| &*root.spec));
         let matches = roots.iter().zip(self.observations.find(user, &specs).await);
         let of_roots = matches.filter_map(|(&(index, root), found)| {
-            found.filter(|found| found.key != root.key).map(|found| (index, found.key))
+            Some((index, Candidate::other(root, found.map(|found| found.equivalent))?))
         });
         let children =
-            children.iter().filter(|(_, it)| it.equivalent.is_some_and(|key| key != it.key));
-        of_roots.chain(children.map(|&(index, child)| (index, child.key))).unzip()
+            children.iter().filter(|(_, it)| Candidate::other(it, it.equivalent).is_some());
+        of_roots.chain(children.map(|&(index, child)| (index, Candidate::own(child)))).unzip()
     }
 
     /// Promise 1 holds for a hit too: a result whose bytes are not on two nodes now is a miss.
@@ -150,4 +179,13 @@ fn decode(lookup: Lookup) -> StoredResult {
         Lookup::Missing => StoredResult::Miss,
         Lookup::Deferred => StoredResult::Deferred,
     }
+}
+
+#[test]
+fn another_tasks_result_is_taken_only_if_it_is_the_one_that_was_made_from_the_matching_reads() {
+    let result = |byte| Arc::new(Payload { value: vec![byte].into(), ..Payload::default() });
+    let other = Candidate { key: SpecHash([0; 32]), only: Some(result(1).digest()) };
+    let is_hit =
+        |byte| matches!(other.accept(StoredResult::Hit(result(byte))), StoredResult::Hit(_));
+    assert_eq!([1, 2].map(is_hit), [true, false]);
 }

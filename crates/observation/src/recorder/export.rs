@@ -1,6 +1,6 @@
 //! Turns the table of an attempt that has ended into a record, and folds in its children's records.
 
-use kiln_types::{Home, Item, Object, TaskId};
+use kiln_types::{Home, Item, Object, ResultDigest, TaskId};
 
 use super::{ObjectId, PassedObjects, Recorder, ranges::minimal_ranges};
 use crate::record::{
@@ -15,10 +15,11 @@ const DEPTHS: [usize; 8] = [MAX_DEPTH, 8, 5, 4, 3, 2, 1, 0];
 const MAX_FOLDED_BYTES: usize = 64 << 20;
 
 impl Recorder {
-    /// Takes the objects that were passed to each child that succeeded. Each entry must then be
-    /// given to [`fold`](Self::fold).
-    pub fn take_passed(&mut self) -> Vec<(TaskId, PassedObjects)> {
-        self.passed.extract_if(|_, passed| passed.has_succeeded).collect()
+    /// Takes the objects that were passed to each child that succeeded, with that child's result.
+    /// Each entry must then be given to [`fold`](Self::fold), with the record of that very result.
+    pub fn take_passed(&mut self) -> Vec<(TaskId, ResultDigest, PassedObjects)> {
+        let succeeded = self.passed.extract_if(|_, passed| passed.result.is_some());
+        succeeded.filter_map(|(child, passed)| Some((child, passed.result?, passed))).collect()
     }
 
     /// Resolves the objects that were passed to a child, each with its position in the child's

@@ -21,7 +21,9 @@ use std::{
 use ahash::RandomState;
 use bytes::Bytes;
 use hashbrown::HashTable;
-use kiln_types::{Handle, Home, Item, Object, ObjectKind, TaskId, TreeEntry};
+use kiln_types::{
+    Handle, Home, Item, Object, ObjectKind, Payload, ResultDigest, TaskId, TreeEntry,
+};
 
 use self::ranges::OpenRuns;
 use crate::record::{Digest, FoundItem, Questions, item_of, object_of, page_digest};
@@ -33,7 +35,7 @@ pub type ObjectId = u32;
 const ROW_BYTES: usize = 200;
 const HOME_BYTES: usize = 128;
 const PART_BYTES: usize = 96;
-const PASSED_BYTES: usize = 160;
+const PASSED_BYTES: usize = 192;
 
 const MAX_NAME_BYTES: usize = 255;
 
@@ -90,7 +92,8 @@ struct FirstRead {
 pub struct PassedObjects {
     /// The objects, each with its position in the child's arguments.
     objects: Vec<(usize, ObjectId)>,
-    has_succeeded: bool,
+    /// Set once the child has succeeded.
+    result: Option<ResultDigest>,
 }
 
 impl Recorder {
@@ -246,15 +249,15 @@ impl Recorder {
         let objects: Vec<_> = recorded.collect();
         if !objects.is_empty() {
             self.size_bytes += PASSED_BYTES + size_of_val(&objects[..]);
-            self.passed.insert(child, PassedObjects { objects, has_succeeded: false });
+            self.passed.insert(child, PassedObjects { objects, result: None });
         }
     }
 
     /// Notes that a child has succeeded. Only a child that succeeded leaves a record of what it
     /// observed.
-    pub fn child_succeeded(&mut self, child: TaskId) {
+    pub fn child_succeeded(&mut self, child: TaskId, result: &Payload) {
         if let Some(passed) = self.passed.get_mut(&child) {
-            passed.has_succeeded = true;
+            passed.result = Some(result.digest());
         }
     }
 

@@ -45,8 +45,8 @@ fn a_folder_that_shows_a_child_something_else_than_its_parent_counts_whole() {
         child.observe_entry(row);
         list(&mut parent);
         parent.pass_to_child(task, &[0]);
-        parent.child_succeeded(task);
-        for (_, passed) in parent.take_passed() {
+        parent.child_succeeded(task, &Default::default());
+        for (.., passed) in parent.take_passed() {
             parent.fold(passed, Some(&child.record()));
         }
         assert_eq!(observes_whole(parent), is_lie);

@@ -57,6 +57,10 @@ impl GuestRun {
             Ok(outcome) => Ok(outcome),
             Err(error) if error.is::<Stopped>() => Err(Stopped),
             Err(error) if checkpoint.has_started() || failure::is_guests_fault(&error) => {
+                // Wasmtime's own errors are mostly the guest's misuse, but may be the machine's.
+                if !failure::is_guests_fault(&error) {
+                    self.host.taint();
+                }
                 Ok(with_advice(failure::trapped(&error, &self.module.lines)).into())
             }
             Err(error) => {

@@ -210,7 +210,7 @@ impl Guest {
             if let Some(id) = self.handles.end(task) {
                 if let Outcome::Succeeded(result) = &outcome {
                     self.host.joined(id, &result.objects);
-                    self.handles.objects.child_succeeded(task);
+                    self.handles.objects.child_succeeded(task, result);
                 }
                 self.ended_bytes += weight_bytes(&outcome);
                 self.ended.push_back((id, outcome));

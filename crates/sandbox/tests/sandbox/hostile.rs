@@ -73,3 +73,16 @@ async fn breaking_the_boundarys_rules_fails() {
     check("return_task", NONE, Misuse, "returned a task handle", "").await;
     check("wait_for_nothing", NONE, Misuse, "not for any task", "").await;
 }
+
+#[tokio::test]
+async fn an_error_of_wasmtimes_own_may_be_the_machines_and_so_taints() {
+    for (probe, is_tainted) in [("garbled_log", true), ("return_task", false)] {
+        let farm = Farm::new();
+        let host = farm.host();
+        assert_eq!(
+            failure(host.run(farm.spec(probe, NONE, &[]).await).await.unwrap()).kind,
+            Misuse
+        );
+        assert_eq!(host.record.lock().is_tainted, is_tainted, "{probe}");
+    }
+}

@@ -135,7 +135,36 @@ fn a_new_leader_places_the_waiting_tasks_and_leaves_the_running_ones() {
     ]);
 }
 
-/// Tasks and nodes go by their names. A task that is named "cached" is marked `cache`.
+#[test]
+fn a_job_takes_nothing_from_a_refused_submit_that_had_its_id() {
+    check(&[
+        (Connect("a", 1), &[]),
+        (ProposeSubmit("job", "cached"), &[]),
+        (Schedule, &["search for job"]),
+        (ProposeSubmit("job", "plain"), &[]),
+        (ProposeSubmit("job", "cached"), &[]),
+        (Schedule, &[]),
+        (Hit, &[]),
+        (RefuseSubmit("job"), &[]),
+        (CommitSubmit("job", "plain"), &[]),
+        (RefuseSubmit("job"), &[]),
+        (Schedule, &["assign job to a"]),
+    ]);
+    // The search outlasts the submit that it was for.
+    check(&[
+        (Connect("a", 1), &[]),
+        (ProposeSubmit("job", "cached"), &[]),
+        (Schedule, &["search for job"]),
+        (RefuseSubmit("job"), &[]),
+        (ProposeSubmit("job", "cached too"), &[]),
+        (CommitSubmit("job", "cached too"), &[]),
+        (Hit, &[]),
+        (Schedule, &["search for job"]),
+        (Hit, &["reuse for job"]),
+    ]);
+}
+
+/// Tasks and nodes go by their names. A task whose name begins with "cached" is marked `cache`.
 #[derive(Clone, Copy, Debug)]
 enum Step {
     /// A node joins, and reports this many free slots.
@@ -145,6 +174,11 @@ enum Step {
     Lose(&'static str),
     /// A job with this root commits.
     Submit(&'static str),
+    /// The leader is about to propose a job of this name, with this entrypoint.
+    ProposeSubmit(&'static str, &'static str),
+    CommitSubmit(&'static str, &'static str),
+    /// The job's oldest submit commits, and the ledger drops it.
+    RefuseSubmit(&'static str),
     /// The leader is about to propose a parent's spawn of a child.
     ProposeSpawn(&'static str, &'static str),
     CommitSpawn(&'static str, &'static str),
@@ -213,17 +247,19 @@ impl Shard {
                 self.apply(LedgerCommand::Lose { node, liveness: Liveness::Silent });
             }
             Submit(name) => {
-                let job = JobId([self.tasks.len() as u8; 16]);
-                self.tasks.insert(name, job.root());
-                self.apply(LedgerCommand::Submit(Submission {
-                    job,
-                    key: None,
-                    user: USER.into(),
-                    spec: spec(name),
-                    reuse: true,
-                    stand_ins: Vec::new(),
-                }));
+                let job = self.submission(name, name);
+                self.apply(LedgerCommand::Submit(job));
             }
+            ProposeSubmit(name, entrypoint) => {
+                let job = self.submission(name, entrypoint);
+                self.handle(SchedulerEvent::SubmitProposed(&job));
+            }
+            CommitSubmit(name, entrypoint) => {
+                let job = self.submission(name, entrypoint);
+                self.apply(LedgerCommand::Submit(job));
+                self.handle(SchedulerEvent::CreationCommitted(self.tasks[name]));
+            }
+            RefuseSubmit(name) => self.handle(SchedulerEvent::CreationCommitted(self.tasks[name])),
             ProposeSpawn(parent, child) => {
                 let (parent, spawn) = self.spawn(parent, child);
                 self.handle(SchedulerEvent::SpawnProposed { parent, spawn: &spawn });
@@ -245,6 +281,13 @@ impl Shard {
                 self.handle(SchedulerEvent::Adopt);
             }
         }
+    }
+
+    fn submission(&mut self, name: &'static str, entrypoint: &str) -> Submission {
+        let new = JobId([self.tasks.len() as u8; 16]).root();
+        let job = self.tasks.entry(name).or_insert(new).job;
+        let (user, spec) = (USER.into(), spec(entrypoint));
+        Submission { job, key: None, user, spec, reuse: true, stand_ins: Vec::new() }
     }
 
     fn spawn(&mut self, parent: &str, child: &'static str) -> (AttemptId, Spawn) {
@@ -344,7 +387,7 @@ fn spec(name: &str) -> Arc<Spec> {
         params: Vec::new(),
         caps: Default::default(),
         grants: Default::default(),
-        options: Options { cache: name == "cached", ..Options::default() },
+        options: Options { cache: name.starts_with("cached"), ..Options::default() },
     };
     let module = Handle { kind: ObjectKind::Blob, len_bytes: 1, hash: [0; 32] };
     Arc::new(entrypoint.spec(module.into(), Payload::default()))

@@ -221,8 +221,8 @@ impl Leader {
         while let Some(requester) = self.cancels.next_to_acknowledge() {
             match requester {
                 Requester::Client(reply) => _ = reply.send(()),
-                Requester::Node { node, session, task } => {
-                    self.sessions.order_in(node, session, Order::Cancelled(task));
+                Requester::Node { node, session, parent, child } => {
+                    self.sessions.order_in(node, session, Order::Cancelled { parent, child });
                 }
             }
         }

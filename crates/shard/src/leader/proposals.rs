@@ -66,9 +66,11 @@ pub(super) struct AppliedEvents {
     pub(super) through: u64,
     /// Whether the node is waiting to hear that the batch has been applied.
     pub(super) is_awaited: bool,
-    /// The tasks that the batch spawns, and those that it cancels.
+    /// The tasks that the batch spawns, and those that it cancels, each with its parent's attempt.
     pub(super) children: Vec<TaskId>,
-    pub(super) cancels: Vec<TaskId>,
+    pub(super) cancels: Vec<(AttemptId, TaskId)>,
+    /// The attempts whose node waits to hear whether their outcomes are accepted.
+    pub(super) offers: Vec<AttemptId>,
 }
 
 pub(super) struct Proposals {

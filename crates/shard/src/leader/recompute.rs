@@ -35,7 +35,7 @@ fn recover(
     };
     if let Some((id, last)) = last {
         let mut lineage = std::iter::successors(Some(asker), |&it| ledger.task(it)?.parent);
-        let since_end = Duration::from(job.activity.age(proposals.unix_us()) - last.history.ended);
+        let since_end = job.activity.since_end_of(last, proposals.unix_us());
         match last.outcome() {
             // The asker is the recomputation or is below it, and so would wait for itself.
             None if lineage.any(|it| it == id) => return Recovery::None,

@@ -31,17 +31,19 @@ impl Leader {
         events: Vec<AttemptEvent>,
         through: u64,
     ) {
-        let (mut children, mut cancels) = (Vec::new(), Vec::new());
+        let (mut children, mut cancels, mut offers) = (Vec::new(), Vec::new(), Vec::new());
         for event in &events {
             match &event.action {
                 Action::Spawn(spawn) => children.push(spawn.child),
-                Action::Cancel(child) => cancels.push(*child),
+                Action::Cancel(child) => cancels.push((event.attempt, *child)),
+                Action::Finish(report) if report.awaits_acceptance => offers.push(event.attempt),
                 _ => {}
             }
         }
         // The node holds back its next large report until it hears that this one has been applied.
         let is_awaited = !children.is_empty() || events.iter().any(is_large_report);
-        let applied = AppliedEvents { node, session, through, is_awaited, children, cancels };
+        let applied =
+            AppliedEvents { node, session, through, is_awaited, children, cancels, offers };
 
         let looked_up = self.queue_children_early(state, &events);
         let own = events.into_iter().filter(|event| !is_another_nodes(state, node, event.attempt));
@@ -61,6 +63,10 @@ impl Leader {
             Effect::Fenced { attempt, node } => {
                 self.counters.attempts_fenced += 1;
                 self.stop(attempt, node);
+            }
+            // A recomputation may have spawned a child that another task has under way.
+            Effect::NotifyParent { child, node } if ledger.outcome(child).is_none() => {
+                self.waiters.add_node(child, node.id);
             }
             Effect::NotifyParent { child, node } => {
                 self.sessions.tell_ended(ledger, node.id, child)
@@ -124,18 +130,22 @@ impl Leader {
 
     /// Acknowledges a batch of a node's events, once the effects of all of them have been acted on.
     pub(super) fn on_applied(&mut self, state: &ShardState, events: AppliedEvents) {
-        let AppliedEvents { node, session, through, is_awaited, children, cancels } = events;
+        let AppliedEvents { node, session, through, is_awaited, children, cancels, offers } =
+            events;
+        let (accepted, refused): (Vec<_>, Vec<_>) =
+            offers.into_iter().partition(|&attempt| state.ledger.is_accepted(attempt));
+        accepted.into_iter().for_each(|it| self.sessions.order(node, Order::Accepted(it)));
         // While there is a backlog, the node sizes its queue by how soon this answer comes.
-        let is_urgent = is_awaited || self.scheduler.has_backlog();
+        let is_urgent = is_awaited || !refused.is_empty() || self.scheduler.has_backlog();
         self.sessions.tell_applied(node, session, through, is_urgent);
         for child in children {
             self.tell_scheduler(state, SchedulerEvent::CreationCommitted(child));
         }
-        for task in cancels {
+        for (parent, child) in cancels {
             self.cancels.on_committed(
                 &state.ledger,
-                task.job,
-                Requester::Node { node, session, task },
+                child.job,
+                Requester::Node { node, session, parent, child },
             );
         }
     }

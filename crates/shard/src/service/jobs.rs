@@ -11,7 +11,7 @@ use kiln_protocol::{
     session::too_large_to_log,
     watch::JobLookupError,
 };
-use kiln_types::{JobId, JobKey, Refusal, TaskId};
+use kiln_types::{JobId, JobKey, Refusal, Spec, TaskId};
 use tokio::time::timeout;
 
 use super::{
@@ -48,6 +48,11 @@ pub(super) async fn submit(
     let services = inbox.ask(|leader, _| leader.services()).await?;
     let spec = match services.admit(&user, &submit).await {
         Ok(spec) => Arc::new(spec),
+        // A job may be kept for longer than its arguments are, and needs none of them to be found.
+        Err(NotAdmitted::Refused(refusal @ Refusal::UnknownObject { .. })) => {
+            let found = find_repeated(&inbox, peer.clone(), user, key, submit).await?;
+            return Ok(found.ok_or(refusal.into()));
+        }
         Err(NotAdmitted::Refused(refusal)) => return Ok(Err(refusal.into())),
         Err(NotAdmitted::Unavailable) => return Err(NotLeader),
     };
@@ -57,6 +62,30 @@ pub(super) async fn submit(
         return Ok(Err(Refusal::OversizedArguments { size_bytes: size_bytes as u64 }.into()));
     }
     commit_submission(&inbox, &peer, job, event).await
+}
+
+/// The job that `submit` repeats, if its id or key finds one that made the same call.
+async fn find_repeated(
+    inbox: &Inbox,
+    peer: Arc<Peer>,
+    user: Arc<str>,
+    key: Option<JobKey>,
+    submit: Submit,
+) -> Result<Option<JobId>, NotLeader> {
+    inbox.confirm().await?;
+    let own_id = submit.job;
+    let Some(id) = inbox.ask(move |_, state| state.ledger.find_job(own_id, key)).await? else {
+        return Ok(None);
+    };
+    let if_same = move |job: &Job, _| {
+        let found = &job.tasks[0].spec;
+        let (entrypoint, args) = (submit.entrypoint.clone(), submit.args.clone());
+        let mut asked =
+            Spec { module: submit.module.into(), entrypoint, args, ..Spec::clone(found) };
+        submit.overrides.clone().apply(&mut asked.options);
+        (job.user == user && asked.hash() == found.hash()).then_some(id)
+    };
+    Ok(find(inbox, peer, id, JobDetail::Root, if_same).await?.ok())
 }
 
 /// Puts a job in the ledger, unless its id or key finds one.

@@ -1,18 +1,27 @@
 //! A parent that starts again, and does not spawn the same children as before.
 
-use std::time::Duration;
+use std::{cell::RefCell, time::Duration};
 
 use futures::{FutureExt, future::BoxFuture};
-use kiln_types::{FailureKind, Outcome, Payload, Stopped};
+use kiln_protocol::{
+    MissingPacks, Recompute,
+    events::{Action, AttemptReport, Spawn},
+};
+use kiln_types::{FailureKind, Outcome, Payload, Receipt, Stopped, WriterId};
 use kiln_worker::Attempt;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use crate::{
     node::{Node, join, payload, spawn, success},
-    rig::Rig,
+    rig::{Rig, spec, value},
 };
 
 const SECOND: Duration = Duration::from_secs(1);
+
+thread_local! {
+    /// What each attempt at `offers` has heard of its outcome.
+    static ACCEPTED: RefCell<Vec<bool>> = RefCell::default();
+}
 
 fn guest(attempt: &Attempt) -> BoxFuture<'_, Result<Outcome, Stopped>> {
     let number = attempt.id().number as usize;
@@ -43,6 +52,14 @@ fn guest(attempt: &Attempt) -> BoxFuture<'_, Result<Outcome, Stopped>> {
                     attempt.give_up();
                 }
                 join(attempt, 10).await?;
+            }
+            "offers" => {
+                let acceptance = attempt.acceptance();
+                tokio::spawn(acceptance.map(|it| ACCEPTED.with_borrow_mut(|all| all.push(it))));
+                if number == 1 {
+                    let receipts = vec![Receipt { holders: Vec::new() }];
+                    attempt.finish(AttemptReport { receipts, ..success(0).into() });
+                }
             }
             "second" => attempt.sleep(SECOND).await?,
             _ => attempt.sleep(Duration::MAX).await?,
@@ -81,4 +98,37 @@ async fn the_children_that_a_restarted_parent_wants_run_before_those_it_does_not
     let began = Instant::now();
     assert_eq!(run("changes_its_mind").await, (success(0), 2));
     assert!(began.elapsed() < 10 * SECOND, "ten tasks on two slots took {:?}", began.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_hears_which_attempt_was_accepted_so_that_only_that_one_leaves_a_record() {
+    assert_eq!(run("offers").await, (success(0), 2));
+    sleep(SECOND).await;
+    assert_eq!(ACCEPTED.take(), [false, true]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_recomputation_hears_of_the_end_of_a_child_that_another_task_has_under_way() {
+    let (rig, writer) = (Rig::start().await, WriterId([7; 12]));
+    let mut worker = rig.worker().await;
+    let asker = rig.submit(1, "root").await;
+    let root = worker.next_start().await;
+    worker.spawn(root, spec("maker"));
+    let maker = worker.next_start().await;
+    let report = AttemptReport { writer: Some(writer), ..value("made").into() };
+    worker.send_event(maker, Action::Finish(report));
+    worker.next_outcome(&rig, asker.job).await;
+    worker.spawn(root, spec("shared"));
+    let shared = worker.next_start().await;
+    // The child's own parent no longer waits for it on this node.
+    worker.send_event(root, Action::Release);
+    worker.next_start().await;
+
+    let missing = vec![MissingPacks { writer, silent: Vec::new() }];
+    rig.peer.call(&Recompute { asker, missing }).await.unwrap();
+    let again = worker.next_start().await;
+    worker.send_event(again, Action::Spawn(Spawn::of(shared.task, spec("shared").into())));
+    sleep(SECOND).await;
+    worker.send_event(shared, Action::Finish(value("shared").into()));
+    assert_eq!(worker.next_outcome(&rig, asker.job).await, value("shared"));
 }

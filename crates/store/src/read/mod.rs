@@ -144,14 +144,17 @@ impl Reader {
             return Err(StoreError::Invalid(format!("{handle} is not a {kind:?}").to_lowercase()));
         }
         let first = self.root(object).await?;
-        let mut outcome = walk(first).await;
+        let outcome = walk(first).await;
         if matches!(outcome, Err(FetchFailure::Lost(_))) {
             let mut packs = self.on_runtime(|it| async move { it.named(handle).await }).await?;
             packs.retain(|&pack| pack != first.pack);
-            while let (Err(FetchFailure::Lost(_)), Some(pack)) =
-                (outcome.as_ref().map(drop), packs.pop())
-            {
-                outcome = walk(Link::root(handle, pack)).await;
+            // Any one copy would do, so each that is lost is a cause. The hinted one is the likeliest
+            // to be the reader's own job's, which can be computed again, so it is blamed last.
+            while let Some(pack) = packs.pop() {
+                match walk(Link::root(handle, pack)).await {
+                    Err(FetchFailure::Lost(lost)) => self.cluster().missing.blame(handle, lost),
+                    other => return other.map_err(|failure| self.explain(handle, failure)),
+                }
             }
         }
         outcome.map_err(|failure| self.explain(handle, failure))

@@ -112,3 +112,16 @@ async fn a_result_of_many_packs_is_restored_under_its_old_ids_only_by_the_same_w
     assert_eq!(pack_of(&object).writer(), writer);
     assert!(rig.store(3).read(&object, 0..u64::MAX).await.unwrap() == data(2, 5 * MIB));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_writer_of_every_lost_copy_of_an_object_is_named() {
+    let mut rig = rig_of_two(Tuning { patience_ms: 1500, hold_ms: 600_000, ..UNREPAIRED });
+    let earlier = rig.client().put_bytes(data(1, 9000)).await.unwrap().object;
+    let own = rig.result(0, &data(1, 9000)).await;
+    assert_ne!(pack_of(&own), pack_of(&earlier));
+    swap_nodes(&mut rig);
+
+    assert_eq!(rig.store(2).read(&own, 0..9).await, Err(StoreError::Lost { handle: own.handle }));
+    let writers = [&own, &earlier].map(|object| pack_of(object).writer());
+    assert_eq!(rig.store(2).writers_of_lost(own.handle), writers);
+}

@@ -17,10 +17,14 @@ use kiln_protocol::{
     session::{MAX_LOGGED_BYTES, RecomputeTarget, SMALL_REPORT_BYTES, Start, too_large_to_log},
 };
 use kiln_types::{
-    AttemptId, Failure, FailureKind, Hint, Outcome, Phases, ShardId, Span, Spec, Stopped, TaskId,
+    AttemptId, Disowned, Failure, FailureKind, Hint, Outcome, Phases, ShardId, Span, Spec, Stopped,
+    TaskId,
 };
 use parking_lot::Mutex;
-use tokio::time::{Instant, timeout};
+use tokio::{
+    sync::oneshot,
+    time::{Instant, timeout},
+};
 
 use crate::{
     WorkerShared,
@@ -45,7 +49,7 @@ pub struct Attempt {
     hint: Hint,
     recomputes: Option<Arc<RecomputeTarget>>,
     signal: Arc<AttemptSignal>,
-    disowned: Vec<TaskId>,
+    disowned: Disowned,
     earlier_misses: u32,
     /// The memory that it must still reserve before it starts.
     unreserved_bytes: AtomicU64,
@@ -315,6 +319,16 @@ impl Attempt {
         }
     }
 
+    /// Says in due course whether the ledger has accepted this attempt's outcome. Call this before
+    /// [`Self::finish`].
+    pub fn acceptance(&self) -> impl Future<Output = bool> + Send + use<> {
+        let (sender, accepted) = oneshot::channel();
+        if let Some(record) = self.shared.state.lock().attempts.get_mut(&self.id) {
+            record.on_accepted = Some(sender);
+        }
+        async { accepted.await.is_ok() }
+    }
+
     /// Offers the attempt's result to the ledger, which takes it only if the attempt is still live.
     /// `OpenSession::send` in `worker/session/mod.rs` takes it from the outbox.
     pub fn finish(&self, mut report: AttemptReport) {
@@ -331,6 +345,12 @@ impl Attempt {
         self.has_reported.store(true, Relaxed);
         self.with_state(|state| {
             report.phases = state.slots.phases(self.id).unwrap_or_default();
+            if let Some(sender) =
+                state.attempts.get_mut(&self.id).and_then(|it| it.on_accepted.take())
+            {
+                report.awaits_acceptance = true;
+                state.outbox(self.shard).offered.insert(self.id, sender);
+            }
             state.end_attempt(self.id, Action::Finish(report));
         });
     }

@@ -297,7 +297,10 @@ impl<'a> OpenSession<'a> {
                 Order::Ended { task, outcome, is_tainted } => {
                     state.on_ended(shard, task, outcome.as_ref(), is_tainted)
                 }
-                Order::Cancelled(child) => state.on_cancelled(shard, child),
+                Order::Accepted(attempt) => {
+                    _ = state.outbox(shard).offered.remove(&attempt).map(|it| it.send(()));
+                }
+                Order::Cancelled { parent, child } => state.on_cancelled(parent, child),
                 Order::Backlog(has_backlog) => {
                     state.outbox(shard).has_backlog = has_backlog;
                     state.outbox(shard).reports_every_change |= has_backlog;

@@ -129,7 +129,22 @@ impl WorkerState {
     pub(crate) fn park_action(&self, id: AttemptId) -> Option<Action> {
         let open = &self.attempts.get(&id).filter(|record| record.waits_without_timer())?.open;
         let others: Vec<_> = open.iter().filter(|(_, child)| !**child).map(|it| *it.0).collect();
-        Some(Action::Park { open_children: (open.len() - others.len()) as u32, others })
+        let open_children = (open.len() - others.len()) as u32;
+        Some(Action::Park { open_children, others, is_crowded_out: self.is_crowded_out(id) })
+    }
+
+    /// Whether an attempt that is being evicted would have been spared if its user had had the node
+    /// to themselves. The ledger then does not hold the eviction against it.
+    pub(super) fn is_crowded_out(&self, id: AttemptId) -> bool {
+        self.attempts.get(&id).is_some_and(|evicted| {
+            let own = || self.attempts.values().filter(|it| it.user == evicted.user);
+            let own_waiting = || own().filter(|it| it.waiting.is_some()).count();
+            evicted.is_costly_to_restart
+                && own().count() < self.attempts.len()
+                && own().map(AttemptState::memory_bytes).sum::<u64>()
+                    <= self.memory.hard_limit_bytes()
+                && own_waiting() <= self.waiting_parents.max_count.max(1)
+        })
     }
 
     /// The next parent to evict, if there are too many. A parent whose spawns or watches are

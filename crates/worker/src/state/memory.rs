@@ -50,7 +50,11 @@ impl MemoryUsage {
     }
 
     fn is_over_hard_limit(&self) -> bool {
-        self.excess_bytes() > self.capacity_bytes / 4
+        self.used_bytes > self.hard_limit_bytes()
+    }
+
+    pub(super) fn hard_limit_bytes(&self) -> u64 {
+        self.capacity_bytes.saturating_add(self.capacity_bytes / 4)
     }
 }
 
@@ -99,7 +103,8 @@ impl WorkerState {
     fn evict_for_memory(&mut self, id: AttemptId) {
         let memory_bytes = self.attempts[&id].footprint.guest_bytes.max(1);
         tracing::info!(attempt = %id, memory_bytes, "evicting an attempt to free memory");
-        let action = self.park_action(id).unwrap_or(Action::Evict { memory_bytes });
+        let evict = || Action::Evict { memory_bytes, is_crowded_out: self.is_crowded_out(id) };
+        let action = self.park_action(id).unwrap_or_else(evict);
         self.end_attempt(id, action);
     }
 

@@ -6,6 +6,8 @@ mod lock;
 mod mailbox;
 mod memory;
 mod outbox;
+#[cfg(test)]
+mod tests;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -18,7 +20,7 @@ use kiln_protocol::{
     session::{RUN_LEASE, Start},
 };
 use kiln_types::{AttemptId, Outcome, ShardId, TaskId};
-use tokio::time::Instant;
+use tokio::{sync::oneshot, time::Instant};
 
 pub use self::eviction::max_guests;
 use self::{
@@ -58,6 +60,8 @@ pub(crate) struct AttemptState {
     is_parent: bool,
     /// Whether its outcome may depend on circumstances, and so must not be reused.
     pub(crate) is_tainted: bool,
+    /// Whom to tell if its outcome is accepted.
+    pub(crate) on_accepted: Option<oneshot::Sender<()>>,
     /// The tasks that it waits for, each with whether it is a child.
     pub(crate) open: BTreeMap<TaskId, bool>,
     /// Outcomes that it has not collected.
@@ -134,6 +138,7 @@ impl WorkerState {
             has_guest: false,
             is_parent: false,
             is_tainted: false,
+            on_accepted: None,
             open: BTreeMap::new(),
             ended: Mailbox::default(),
             last_event: 0,
@@ -228,10 +233,13 @@ impl WorkerState {
         }
     }
 
-    pub(crate) fn on_cancelled(&mut self, shard: ShardId, child: TaskId) {
-        let parent = self.outbox(shard).cancelling.remove(&child);
-        if let Some(record) = parent.and_then(|(parent, _)| self.attempts.get(&parent)) {
-            record.signal.wake();
+    /// An acknowledgement counts only for the attempt that asked. If that one had been fenced, its
+    /// cancel did nothing, and its replacement must wait for its own.
+    pub(crate) fn on_cancelled(&mut self, parent: AttemptId, child: TaskId) {
+        let cancelling = &mut self.outbox_of(parent).cancelling;
+        if cancelling.get(&child).is_some_and(|&(asker, _)| asker == parent) {
+            cancelling.remove(&child);
+            self.attempts.get(&parent).inspect(|record| record.signal.wake());
         }
     }
 

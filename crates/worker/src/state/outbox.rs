@@ -12,7 +12,10 @@ use kiln_protocol::{
     session::{NodeRequest, SMALL_REPORT_BYTES, fit_in_frame},
 };
 use kiln_types::{AttemptId, JobId, TaskId};
-use tokio::{sync::Notify, time::Instant};
+use tokio::{
+    sync::{Notify, oneshot},
+    time::Instant,
+};
 
 use super::bulk_window::{BulkWindow, ORDINARY_BYTES};
 use crate::slots::Slots;
@@ -69,6 +72,8 @@ pub(crate) struct ShardOutbox {
     pub(crate) watched: u64,
     /// The children being cancelled, each with its parent and that one's user.
     pub(crate) cancelling: BTreeMap<TaskId, (AttemptId, u64)>,
+    /// Whom to tell of each reported outcome that is accepted. The rest are dropped once applied.
+    pub(crate) offered: BTreeMap<AttemptId, oneshot::Sender<()>>,
 }
 
 struct QueuedEvent {
@@ -126,6 +131,9 @@ impl ShardOutbox {
         let count = (through.saturating_sub(self.applied) as usize).min(self.sent);
         let most_bulk_bytes = self.bulk_bytes_by_user.values().copied().max().unwrap_or(0);
         for QueuedEvent { event, user } in self.unapplied.drain(..count) {
+            if matches!(event.action, Action::Finish(_)) {
+                self.offered.remove(&event.attempt);
+            }
             subtract(&mut self.bulk_bytes_by_user, user, bulk_bytes(&event.action));
             subtract(&mut self.bytes_by_user, user, weight_bytes(&event.action));
             subtract(&mut self.bytes_by_job, event.attempt.task.job, weight_bytes(&event.action));

@@ -30,6 +30,14 @@ async fn aliased_labels(count: usize) {
     _ = raw::spawn(&child);
 }
 
+/// `misuse`: logs a line that is not UTF-8, which Wasmtime itself refuses.
+#[kiln::task(caps(log))]
+#[allow(unsafe_code)]
+async fn garbled_log() {
+    // SAFETY: only the string's address and length are used.
+    raw::log(unsafe { std::str::from_utf8_unchecked(std::hint::black_box(&[0xff])) });
+}
+
 /// Makes any host calls, for the fuzzer.
 #[kiln::task(caps(spawn, read, write, publish, log, clock), time = "50 ms", children = 8)]
 async fn script(steps: Vec<Step>, _blob: Blob, _tree: Tree, _task: Task<()>) {

@@ -63,3 +63,22 @@ async fn straggle() -> Result<u64> {
     try_join_all((0..10).map(|_| kiln::spawn(nothing()))).await?;
     varying(4 * time::monotonic().as_millis() as u64 + 4_000).await
 }
+
+/// Both names, in an order that differs from job to job.
+#[kiln::task]
+async fn candidates() -> Vec<String> {
+    std::collections::HashSet::from(["a", "b"]).into_iter().map(String::from).collect()
+}
+
+/// A large blob that begins with the bytes of whichever candidate comes first.
+#[kiln::task(caps(spawn, read, write), cache)]
+async fn cook_either(asset: u32, sources: kiln::Tree) -> Result<Blob> {
+    let mut bytes = sources.file(&candidates().await?[0]).await?.bytes().await?;
+    bytes.extend((0..50_000).flat_map(|number| [asset, number]).flat_map(u32::to_le_bytes));
+    Blob::from_bytes(&bytes)
+}
+
+#[kiln::task(caps(spawn), grants(read, write), cache)]
+async fn build_either(asset: u32, sources: kiln::Tree) -> Result<Blob> {
+    cook_either(asset, sources).await
+}

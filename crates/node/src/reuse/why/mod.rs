@@ -89,7 +89,7 @@ impl Explainer {
         reused
             .into_iter()
             .zip(matches)
-            .for_each(|(call, it)| call.equivalent = it.map(|it| it.key));
+            .for_each(|(call, it)| call.equivalent = it.map(|it| it.equivalent.key));
         let entries = spawn_blocking(move || {
             let summaries =
                 |job: &CachedCalls| Vec::from_iter(job.calls.iter().map(CallSummary::of));

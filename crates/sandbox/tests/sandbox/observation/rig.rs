@@ -8,7 +8,7 @@ use kiln_observation::{
     Abandoned, Checker, Digest, ObjectReader, ObservationRecord, PAGE_LEN, RecordIndex,
     RecordIndexEntry,
 };
-use kiln_types::{Item, Object, Outcome, Spec, SpecHash, TreeEntry};
+use kiln_types::{Item, Object, Outcome, Payload, Spec, SpecHash, TreeEntry};
 use serde::Serialize;
 
 use super::random::{Folder, Node, Snapshot, Step};
@@ -41,7 +41,7 @@ async fn run(farm: &Farm, spec: Arc<Spec>) -> Run {
     let outcome = host.run(spec.clone()).await.unwrap();
     let recorder = host.record.lock().observed.take();
     let Some(mut recorder) = recorder else { return Run { spec, outcome, observed: None } };
-    for (child, passed) in recorder.take_passed() {
+    for (child, _, passed) in recorder.take_passed() {
         let observed = Box::pin(run(farm, host.spec_of(child))).await.observed;
         recorder.fold(passed, observed.as_ref().map(|(record, _)| record));
     }
@@ -69,8 +69,10 @@ pub struct MemoryIndex(pub HashMap<Digest, Vec<(u64, Bytes)>>);
 
 impl MemoryIndex {
     pub fn add(&mut self, spec: &Spec, record: &ObservationRecord, selector: &ObservationRecord) {
+        // Each spec is run only once, so its key is enough to tell its result.
+        let result = Payload::default().digest();
         for RecordIndexEntry { key, id, value } in
-            kiln_observation::entries("ada", spec, record, selector)
+            kiln_observation::entries("ada", spec, result, record, selector)
         {
             let values = self.0.entry(key).or_default();
             values.retain(|(other, _)| *other != id);
@@ -82,7 +84,7 @@ impl MemoryIndex {
     /// The reuse key of a task whose result would be reused for `spec`.
     pub async fn find(&self, farm: &Farm, spec: &Spec) -> Option<SpecHash> {
         let checker = Checker::new(Reader(farm.store.clone()));
-        Some(kiln_observation::find("ada", spec, self, &checker).await?.key)
+        Some(kiln_observation::find("ada", spec, self, &checker).await?.equivalent.key)
     }
 }
 

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use kiln_ledger::{Ledger, LedgerCommand};
 use kiln_protocol::session::SessionId;
-use kiln_types::{JobId, NodeId, NodeRef, TaskId};
+use kiln_types::{AttemptId, JobId, NodeId, NodeRef, TaskId};
 use tokio::{sync::oneshot, time::Instant};
 
 use self::fences::Fences;
@@ -19,11 +19,12 @@ use super::{AfterCommit, Proposals, leases::Grant};
 /// Who waits for a cancel to be acknowledged.
 pub(super) enum Requester {
     Client(oneshot::Sender<()>),
-    /// A parent on this node has cancelled its child, `task`.
+    /// A parent on this node has cancelled its child.
     Node {
         node: NodeId,
         session: SessionId,
-        task: TaskId,
+        parent: AttemptId,
+        child: TaskId,
     },
 }
 

@@ -1,0 +1,216 @@
+//! Nothing that an earlier attempt did misleads a later one, or is held against it.
+
+use super::*;
+use crate::tree::{MAX_CANCELLED_CHILDREN, MAX_JOB_TASKS};
+
+/// An attempt that names its children as a node does.
+struct Parent {
+    attempt: AttemptId,
+    ids: ChildIds,
+}
+
+impl Parent {
+    /// Starts the task's next attempt, after releasing the last if that is still live.
+    fn start(rig: &mut Rig, task: TaskId) -> Self {
+        let number = rig.ledger.task(task).unwrap().attempts;
+        rig.send_event(AttemptId { task, number }, Action::Release);
+        Self { attempt: rig.assign(task, 0), ids: rig.child_ids(task) }
+    }
+
+    fn spawn(&mut self, rig: &mut Rig, entrypoint: impl ToString) -> TaskId {
+        let spec = Arc::new(spec(&entrypoint.to_string()));
+        let child = self.ids.next(spec.hash());
+        rig.send_event(self.attempt, Action::Spawn(Spawn::of(child, spec)));
+        child
+    }
+
+    fn spawn_and_cancel(&mut self, rig: &mut Rig, entrypoint: impl ToString) -> TaskId {
+        let child = self.spawn(rig, entrypoint);
+        assert_eq!(rig.state(child), &TaskState::Waiting, "an earlier attempt's cancel shows");
+        rig.send_event(self.attempt, Action::Cancel(child));
+        child
+    }
+
+    /// Spawns a child, which publishes these names unless it has ended already.
+    fn run(&mut self, rig: &mut Rig, entrypoint: impl ToString, published: Vec<Publication>) {
+        let child = self.spawn(rig, entrypoint);
+        if rig.state(child) == &TaskState::Waiting {
+            let attempt = rig.assign(child, 1);
+            rig.send_event(attempt, finish_with(published));
+        }
+    }
+
+    fn succeed(self, rig: &mut Rig, published: Vec<Publication>) {
+        rig.send_event(self.attempt, finish_with(published));
+        assert_eq!(rig.ledger.outcome(self.attempt.task), Some(&value(0)));
+    }
+}
+
+fn finish_with(published: Vec<Publication>) -> Action {
+    Action::Finish(AttemptReport { published, ..value(0).into() })
+}
+
+/// Over half of the names that a job may have.
+fn many_names(byte: u8) -> Vec<Publication> {
+    let name = |number| Publication { name: format!("{number:4000}"), object: object(byte) };
+    (0..1_200).map(name).collect()
+}
+
+#[test]
+fn a_child_that_was_cancelled_gets_a_new_id_and_its_equal_siblings_keep_theirs() {
+    let mut rig = Rig::new();
+    let [first, second, third] = [(); 3].map(|()| {
+        let mut root = Parent::start(&mut rig, JOB.root());
+        root.spawn_and_cancel(&mut rig, "sample");
+        [(); 2].map(|()| root.spawn(&mut rig, "sample"))
+    });
+    assert_eq!([second, third], [first, first]);
+}
+
+#[test]
+fn a_recomputation_finds_the_children_of_the_accepted_attempt() {
+    let (mut rig, writer) = (Rig::new(), WriterId([7; 12]));
+    let maker = Parent::start(&mut rig, JOB.root()).spawn(&mut rig, "maker");
+    Parent::start(&mut rig, maker).spawn_and_cancel(&mut rig, "sample");
+    let mut accepted = Parent::start(&mut rig, maker);
+    let children =
+        [accepted.spawn_and_cancel(&mut rig, "sample"), accepted.spawn(&mut rig, "sample")];
+    let report = AttemptReport { writer: Some(writer), ..value(0).into() };
+    rig.send_event(accepted.attempt, Action::Finish(report));
+
+    let task = rig.ledger.recomputations(JOB, writer).unwrap().next.unwrap();
+    rig.apply(LedgerCommand::Recompute { task, writer });
+    let mut again = Parent::start(&mut rig, task);
+    assert_eq!([(); 2].map(|()| again.spawn(&mut rig, "sample")), children);
+}
+
+#[test]
+fn an_early_step_that_runs_again_does_not_replace_a_later_steps_name() {
+    let mut rig = Rig::new();
+    let out = |byte| vec![Publication { name: "out".into(), object: object(byte) }];
+    let [_, root] = ["draft", "another draft"].map(|draft| {
+        let mut root = Parent::start(&mut rig, JOB.root());
+        root.run(&mut rig, draft, out(1));
+        root.run(&mut rig, "finish", out(2));
+        root
+    });
+    root.succeed(&mut rig, Vec::new());
+    assert_eq!(rig.ledger.job(JOB).unwrap().published["out"], object(2));
+}
+
+#[test]
+fn earlier_attempts_cancels_do_not_count_against_a_tasks_limit() {
+    // With other children each time, there come to be too many to list.
+    for are_the_same in [true, false] {
+        let mut rig = Rig::new();
+        let [.., root] = [0, 1, 2, 0].map(|wave| {
+            let mut root = Parent::start(&mut rig, JOB.root());
+            for number in 0..MAX_CANCELLED_CHILDREN {
+                let wave = if are_the_same { 0 } else { wave };
+                root.spawn_and_cancel(&mut rig, format!("{wave} {number}"));
+            }
+            root
+        });
+        root.succeed(&mut rig, Vec::new());
+    }
+}
+
+#[test]
+fn orphans_do_not_count_against_a_jobs_limit_on_tasks() {
+    let mut rig = Rig::new();
+    let [_, root] = ["first", "second"].map(|wave| {
+        let mut root = Parent::start(&mut rig, JOB.root());
+        let middle = root.spawn(&mut rig, wave);
+        let mut middle = Parent::start(&mut rig, middle);
+        (0..MAX_JOB_TASKS * 3 / 5).for_each(|number| _ = middle.spawn(&mut rig, number));
+        middle.succeed(&mut rig, Vec::new());
+        root
+    });
+    root.succeed(&mut rig, Vec::new());
+}
+
+#[test]
+fn only_the_names_that_a_job_could_show_count_against_its_limit() {
+    let mut rig = Rig::new();
+    for child in ["first", "second", "first"] {
+        Parent::start(&mut rig, JOB.root()).run(&mut rig, child, many_names(1));
+    }
+    Parent::start(&mut rig, JOB.root()).succeed(&mut rig, many_names(2));
+}
+
+#[test]
+fn a_job_cannot_pass_its_limit_on_names_by_reattaching_to_orphans() {
+    let mut rig = Rig::new();
+    Parent::start(&mut rig, JOB.root()).run(&mut rig, "first", many_names(1));
+    let mut root = Parent::start(&mut rig, JOB.root());
+    root.run(&mut rig, "second", many_names(1));
+    root.spawn(&mut rig, "first");
+    assert!(matches!(rig.ledger.outcome(JOB.root()), Some(Outcome::Failed(_))));
+}
+
+#[test]
+fn a_name_that_the_root_publishes_again_counts_once() {
+    let mut rig = Rig::new();
+    let mut root = Parent::start(&mut rig, JOB.root());
+    root.run(&mut rig, "child", many_names(1));
+    root.succeed(&mut rig, many_names(2));
+    assert!(rig.ledger.job(JOB).unwrap().published.values().all(|it| *it == object(2)));
+}
+
+#[test]
+fn a_parent_that_gets_further_each_time_is_not_failed_for_its_evictions() {
+    // It is evicted after each step, and again before it has spawned anything. One that cancels a
+    // child leaves an orphan each time, but still gets further.
+    for cancels in [false, true] {
+        let mut rig = Rig::new();
+        for steps in 1..30 {
+            let mut root = Parent::start(&mut rig, JOB.root());
+            if cancels {
+                root.spawn_and_cancel(&mut rig, "optional");
+            }
+            (0..steps).for_each(|step| root.run(&mut rig, step, Vec::new()));
+            rig.send_event(root.attempt, Action::Evict { memory_bytes: 1, is_crowded_out: false });
+            assert_eq!(rig.state(JOB.root()), &TaskState::Waiting);
+            let root = Parent::start(&mut rig, JOB.root());
+            rig.send_event(root.attempt, Action::Evict { memory_bytes: 1, is_crowded_out: false });
+            assert_eq!(rig.state(JOB.root()), &TaskState::Waiting);
+        }
+        assert_eq!(rig.ledger.task(JOB.root()).unwrap().is_costly_to_restart(), cancels);
+    }
+}
+
+#[test]
+fn children_that_no_later_attempt_wants_are_no_progress() {
+    let mut rig = Rig::new();
+    let mut miss_after = |children: &[u32]| {
+        let mut root = Parent::start(&mut rig, JOB.root());
+        children.iter().for_each(|child| root.run(&mut rig, child, Vec::new()));
+        rig.send_event(root.attempt, Action::DataNotFound);
+        rig.ledger.task(JOB.root()).unwrap().misses
+    };
+    assert_eq!([1, 2, 3, 4].map(|time| miss_after(&[time])), [1, 2, 3, 4]);
+    assert_eq!(miss_after(&[5, 4]), 1, "the last attempt's work was of use after all");
+}
+
+#[test]
+fn evictions_that_other_users_cause_fail_no_parent() {
+    for is_crowded_out in [true, false] {
+        let mut rig = Rig::new();
+        for time in 0..=10 {
+            let mut root = Parent::start(&mut rig, JOB.root());
+            root.spawn(&mut rig, time);
+            rig.send_event(root.attempt, Action::Evict { memory_bytes: 1, is_crowded_out });
+        }
+        assert_eq!(rig.ledger.outcome(JOB.root()).is_none(), is_crowded_out);
+    }
+}
+
+#[test]
+fn a_task_does_not_fail_for_what_its_speculative_twin_has_written() {
+    let mut rig = Rig::new();
+    let first = rig.assign(JOB.root(), 0);
+    rig.apply(LedgerCommand::Speculate { of: first, node: node(1).node });
+    rig.finish(AttemptId { number: 2, ..first }, Failure::new(FailureKind::OverQuota, "").into());
+    rig.finish(first, value(1));
+    assert_eq!(rig.ledger.outcome(JOB.root()), Some(&value(1)));
+}

@@ -1,0 +1,79 @@
+//! What is true of one attempt is not taken to be true of another.
+
+use kiln_types::*;
+
+use super::*;
+use crate::LeaseClock;
+
+struct StoppedClock;
+
+impl LeaseClock for StoppedClock {
+    fn now(&self) -> Duration {
+        Duration::ZERO
+    }
+}
+
+fn state() -> WorkerState {
+    let (id, address) = (NodeId([0; 8]), ([127, 0, 0, 1], 1).into());
+    let info = NodeInfo {
+        node: NodeRef { id, incarnation: Incarnation(0), address },
+        name: String::new(),
+        machine: String::new(),
+        slots: 4,
+        memory_bytes: 1000 << 20,
+        disk_bytes: 0,
+        labels: BTreeSet::new(),
+    };
+    let clock = Box::new(StoppedClock);
+    WorkerState::new(&WorkerConfig { info, max_waiting_guests: 10, clock }, 1)
+}
+
+/// Admits the root of a user's job, which is costly to restart.
+fn admit(state: &mut WorkerState, user: u8, size_mib: u64) -> AttemptId {
+    let attempt = AttemptId { task: JobId([user; 16]).root(), number: 2 };
+    let (name, params, caps, grants, options) = Default::default();
+    let module = Handle { kind: ObjectKind::Blob, len_bytes: 1, hash: [0; 32] };
+    let spec =
+        Entrypoint { name, params, caps, grants, options }.spec(module.into(), Payload::default());
+    let mut start = Start {
+        attempt,
+        owner: "".into(),
+        spec: spec.into(),
+        recomputes: None,
+        job_reuses: false,
+        disowned: Disowned::default(),
+        misses: 0,
+        reserved_memory_bytes: 0,
+        is_costly_to_restart: true,
+        has_open_children: false,
+        share_rank: Default::default(),
+        hint: Hint::default(),
+    };
+    start.share_rank.user = user.into();
+    state.admit(&start);
+    state.resize(attempt, |record| record.footprint.guest_bytes = size_mib << 20);
+    attempt
+}
+
+#[test]
+fn an_attempt_is_crowded_out_only_if_its_user_alone_would_fit() {
+    for (size_mib, is_crowded_out) in [(900, true), (1300, false)] {
+        let mut state = state();
+        let attempt = admit(&mut state, 1, size_mib);
+        assert!(!state.is_crowded_out(attempt));
+        admit(&mut state, 2, 400);
+        assert_eq!(state.is_crowded_out(attempt), is_crowded_out);
+    }
+}
+
+#[test]
+fn an_attempt_does_not_take_the_acknowledgement_of_its_predecessors_cancel() {
+    let mut state = state();
+    let parent = admit(&mut state, 1, 0);
+    let child = parent.task.child(SpecHash([0; 32]), 0);
+    state.outbox_of(parent).cancelling.insert(child, (parent, 1));
+    for (number, is_pending) in [(1, true), (2, false)] {
+        state.on_cancelled(AttemptId { number, ..parent }, child);
+        assert_eq!(state.outbox_of(parent).cancelling.contains_key(&child), is_pending);
+    }
+}
