@@ -4,6 +4,9 @@
 40 GB that is over a minute before a rebuild can begin. `kiln run` likewise fetched and wrote every output again, which
 also made every tool downstream take them for new.
 
+Much of what follows was later found to be unsafe, and replaced: see [what the index now trusts](bugs/k6-index-trusted-without-proof.md),
+[ignore files](bugs/client-kilnignore-braces.md) and [the writer](bugs/client-parallel-runs-delete-outputs.md).
+
 ## Put: an index, as in Git
 
 The client keeps, for each path that it has stored, a tree of each file's device, inode, modification time and status
@@ -61,7 +64,7 @@ and a build needs both. A file that is silently left out is a wrong build, where
 
 ## Outputs: compare, then write
 
-`kiln run` lists the outputs beside a scan of the folder (`store/client/sync.rs`). A file of the right length is hashed,
+`kiln run` lists the outputs beside a scan of the folder (`store/client/write/sync.rs`). A file of the right length is hashed,
 unless the index knows it; all else that differs is fetched into a staging folder, and renamed into place once
 everything has arrived. Nothing about the last run is believed, so a file that someone edited or deleted is put right.
 

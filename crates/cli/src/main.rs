@@ -13,6 +13,7 @@ mod objects;
 mod operate;
 mod output;
 mod process;
+mod signals;
 mod units;
 mod watch;
 

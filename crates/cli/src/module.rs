@@ -3,6 +3,7 @@
 use std::{
     fmt::Display,
     fs,
+    io::Write,
     path::{Path, PathBuf},
 };
 
@@ -18,7 +19,7 @@ use serde_json::json;
 use crate::{
     Context,
     node::compiler,
-    output::{name_list, printable},
+    output::{name_list, printable, write_file},
 };
 
 #[derive(clap::Args)]
@@ -85,8 +86,7 @@ pub fn build(context: &Context, args: BuildArgs) -> Result<()> {
         modules.insert(embedded.name.clone(), embedded.handle.to_string().into());
     }
     if let Some(path) = output {
-        fs::write(&path, &module.wasm)
-            .with_context(|| format!("cannot write {}", path.display()))?;
+        write_file(&path, |mut file| file.write_all(&module.wasm))?;
     }
     let json = json!({ "bytes": module.wasm.len(), "entrypoints": signatures, "modules": modules });
     context.print(json, printable(&signatures.join("\n")))

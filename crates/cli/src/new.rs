@@ -44,9 +44,12 @@ pub fn new(context: &Context, NewArgs { folder, sdk_only }: NewArgs) -> Result<(
         ensure!(folder.join("Cargo.toml").exists(), "{shown} has no Cargo.toml; drop --sdk-only");
         format!("wrote the SDK in {}", sdk.display())
     } else {
-        let is_free = fs::read_dir(&folder).map_or(true, |mut entries| entries.next().is_none());
+        let name = package_name(&folder)?;
+        // It is made first, because that may change where a path such as `a/../b` leads.
+        let entries = fs::create_dir_all(&folder).and_then(|()| fs::read_dir(&folder));
+        let is_free = entries.with_context(unwritable)?.next().is_none();
         ensure!(is_free, "{shown} is not empty; choose another folder");
-        write_template(&folder, &package_name(&folder)?).with_context(unwritable)?;
+        write_template(&folder, &name).with_context(unwritable)?;
         format!("made {shown}; next:\n    cd {shown}\n    cargo test\n    kiln run . report texts")
     };
     write_sdk(&sdk).with_context(unwritable)?;

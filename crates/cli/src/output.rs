@@ -2,10 +2,12 @@
 
 use std::{
     fmt::Display,
+    fs::{self, File},
     io::{self, Write},
+    path::Path,
 };
 
-use anyhow::Result;
+use anyhow::{Context as _, Result};
 use indicatif::{ProgressBar, ProgressStyle};
 use time::UtcDateTime;
 
@@ -22,6 +24,21 @@ pub fn line(text: impl Display) -> Result<()> {
 /// Writes a line to standard error, if it is still open.
 pub fn note(text: impl Display) {
     let _ = writeln!(io::stderr(), "{text}");
+}
+
+/// Writes a result to `path`, which may be a device or a pipe. A file is synced, since a file server
+/// may report a full disk only then. One that is cut off is removed, or `make` would take it as built.
+pub fn write_file<T>(path: &Path, write: impl FnOnce(&File) -> io::Result<T>) -> Result<T> {
+    let write = || {
+        let file = File::create(path)?;
+        if !file.metadata()?.is_file() {
+            return write(&file);
+        }
+        write(&file).and_then(|written| file.sync_all().map(|()| written)).inspect_err(|_| {
+            _ = if path.is_symlink() { file.set_len(0) } else { fs::remove_file(path) };
+        })
+    };
+    write().with_context(|| format!("cannot write {}", path.display()))
 }
 
 /// Replaces the control characters in a guest's text, which could otherwise manipulate the

@@ -25,7 +25,10 @@ mod read;
 mod tuning;
 mod wire;
 
-pub use client::{IGNORE_FILE, LocalPath, Piece, Progress, ShortPack, StoreClient, Stored, Wanted};
+pub use client::{
+    IGNORE_FILE, LocalPath, Original, Piece, Progress, ShortPack, Staged, StoreClient, Stored,
+    Wanted, check_output_folder,
+};
 pub use cluster::Shards;
 pub use config::{StoreConfig, Wiring};
 pub use error::StoreError;

@@ -4,24 +4,30 @@
 //! unless it fails, or standard error is a terminal.
 
 use std::{
-    fs,
     io::{self, IsTerminal, Write},
-    path::{Path, PathBuf},
+    path::{Component, Path, PathBuf},
     process::ExitCode,
 };
 
 use anyhow::{Context as _, Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use kiln_client::{Blob, Client, JobRequest, Joined, Tree};
+use kiln_store::Original;
 use kiln_types::{Handle, MAX_ENTRYPOINT_BYTES, Object, ObjectKind, TaskId};
-use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::{
+    event::{PollFd, PollFlags, Timespec, poll},
+    fs::{FileType, fstat},
+};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
-use super::{run::until_interrupted, submit::JobArgs};
+use super::{
+    run::until_interrupted,
+    submit::{JobArgs, submit_job},
+};
 use crate::{
     Context, cluster,
-    objects::{download, upload},
+    objects::{fetch, fetch_progress, upload},
     output::{self, note},
     watch::live,
 };
@@ -81,9 +87,9 @@ pub async fn exec(context: &Context, args: ExecArgs) -> Result<ExitCode> {
 
     // Standard input may be a terminal, or a pipe that nobody will ever close. So if it has no data
     // yet, the program first runs without it. It is run again with the input only if it tries to
-    // read it.
+    // read it. A key must find the same job each time, however fast a pipe happens to fill.
     let mut stdin = None;
-    let was_ready = is_stdin_ready();
+    let was_ready = is_stdin_ready() && !(args.options.has_key() && is_stdin_a_pipe());
     let mut is_wanted = was_ready;
     let (task, joined, code, output) = loop {
         if is_wanted {
@@ -103,7 +109,7 @@ pub async fn exec(context: &Context, args: ExecArgs) -> Result<ExitCode> {
             None => is_wanted = true,
         }
     };
-    deliver(context, &client, &output, args.output.as_deref()).await?;
+    deliver(context, &client, &output, &args).await?;
     if let Some(path) = args.unmounted(words).filter(|_| code != 0 && io::stderr().is_terminal()) {
         note(format!("note: it cannot see {path}, or any file here; try `--dir .::/`"));
     }
@@ -138,6 +144,16 @@ impl ExecArgs {
         words.iter().find(|word| self.dirs.is_empty() && Path::new(word).exists())
     }
 
+    /// The mounts that came from this machine's disk.
+    fn originals(&self) -> Vec<Original> {
+        let original = |(source, guest_path): (&str, &str)| {
+            let parts = Path::new(guest_path).components();
+            let inside = parts.filter(|it| matches!(it, Component::Normal(_))).collect();
+            source.parse::<Handle>().is_err().then(|| Original { inside, path: source.into() })
+        };
+        self.dirs.iter().map(|dir| source_and_guest_path(dir)).filter_map(original).collect()
+    }
+
     fn env(&self) -> Vec<String> {
         let with_value = |variable: &String| {
             if variable.contains('=') {
@@ -150,8 +166,12 @@ impl ExecArgs {
     }
 }
 
+fn source_and_guest_path(dir: &str) -> (&str, &str) {
+    dir.split_once("::").unwrap_or((dir, dir))
+}
+
 async fn mount(client: &Client, dir: &str) -> Result<(String, Mount)> {
-    let (source, guest_path) = dir.split_once("::").unwrap_or((dir, dir));
+    let (source, guest_path) = source_and_guest_path(dir);
     let object = stored(client, source).await?;
     let mount = match object.handle.kind {
         ObjectKind::Blob => Mount::File(object.try_into()?),
@@ -175,40 +195,44 @@ fn is_stdin_ready() -> bool {
     !stdin.is_terminal() && poll(&mut wanted, Some(&Timespec::default())) == Ok(1)
 }
 
+fn is_stdin_a_pipe() -> bool {
+    let kind = fstat(io::stdin()).map(|it| FileType::from_raw_mode(it.st_mode));
+    matches!(kind, Ok(FileType::Fifo | FileType::Socket))
+}
+
 async fn run(client: &Client, job: &JobRequest) -> Result<(TaskId, Joined)> {
     let wait = async |task| {
-        if io::stderr().is_terminal() {
-            Ok(live::follow_quietly(client, task).await?)
+        let joined = if io::stderr().is_terminal() {
+            live::follow_quietly(client, task).await?
         } else {
-            Ok(client.join(task).await?)
-        }
+            client.join(task).await?
+        };
+        joined.payload()?;
+        Ok(joined)
     };
-    until_interrupted(client, job, false, |_| (), wait).await
+    until_interrupted(client, submit_job(client, job), false, |_| (), wait).await
 }
 
 async fn deliver(
     context: &Context,
     client: &Client,
     output: &CommandResult,
-    folder: Option<&Path>,
+    args: &ExecArgs,
 ) -> Result<()> {
     if !context.json {
         copy(client, &output.stdout, io::stdout()).await?;
     }
     copy(client, &output.stderr, io::stderr()).await?;
-    let Some(folder) = folder else {
+    let Some(folder) = &args.output else {
         if output.files.handle().len_bytes > 0 && io::stderr().is_terminal() {
             note("note: it wrote files, which `-o OUT` would fetch");
         }
         return Ok(());
     };
     let unwritable = || format!("cannot write the program's files in {}", folder.display());
-    fs::create_dir_all(folder).with_context(unwritable)?;
-    let staging = tempfile::Builder::new().prefix(".fetching-").tempdir_in(folder);
-    let staging = staging.with_context(unwritable)?;
-    let fetched = staging.path().join("files");
-    download(client, output.files.object(), &fetched).await?;
-    merge(&fetched, folder).with_context(unwritable)
+    let (files, originals) = (output.files.object(), args.originals());
+    let stage = client.store().stage_merge(files, folder, originals, fetch_progress());
+    fetch(stage).await.map(drop).with_context(unwritable)
 }
 
 async fn copy(client: &Client, blob: &Blob, mut stream: impl Write) -> Result<()> {
@@ -220,23 +244,6 @@ async fn copy(client: &Client, blob: &Blob, mut stream: impl Write) -> Result<()
         match stream.write_all(&piece).and_then(|()| stream.flush()) {
             Err(error) if error.kind() == io::ErrorKind::BrokenPipe => break,
             written => written?,
-        }
-    }
-    Ok(())
-}
-
-/// Moves the contents of `from` into `to`. It replaces files and symlinks, but never follows a
-/// symlink or removes a folder, because the program chose these names and an earlier run may have
-/// left symlinks in `to`.
-fn merge(from: &Path, to: &Path) -> io::Result<()> {
-    for entry in fs::read_dir(from)?.collect::<Result<Vec<_>, _>>()? {
-        let new = entry.path();
-        let path = to.join(entry.file_name());
-        let old_is_folder = path.symlink_metadata().ok().map(|old| old.is_dir());
-        match (entry.file_type()?.is_dir(), old_is_folder) {
-            (true, Some(true)) => merge(&new, &path)?,
-            (true, Some(false)) => fs::remove_file(&path).and_then(|()| fs::rename(new, path))?,
-            _ => fs::rename(new, path)?,
         }
     }
     Ok(())

@@ -5,22 +5,17 @@
 //! another output's symlink.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, btree_map::Entry},
     ffi::OsString,
-    fs, io,
     path::{Component, Path, PathBuf},
 };
 
-use anyhow::{Result, ensure};
-use kiln_client::{Client, Joined, json};
-use kiln_store::{LocalPath, Wanted};
-use kiln_types::Object;
+use anyhow::{Result, bail, ensure};
+use kiln_client::{Client, Error, Joined, json};
+use kiln_store::{LocalPath, Wanted, check_output_folder};
+use kiln_types::{Item, Object};
 
-use crate::{objects::until_signalled, output};
-
-const MARK: &str = ".kiln-outputs";
-const MARK_TEXT: &str =
-    "`kiln run` writes a job's outputs here, and replaces any of the same name.\n";
+use crate::objects::{fetch, fetch_progress};
 
 #[derive(clap::Args)]
 pub struct OutputArgs {
@@ -36,13 +31,7 @@ pub struct OutputArgs {
 impl OutputArgs {
     /// Refuses a folder that holds someone else's files.
     pub fn check(&self) -> Result<()> {
-        let is_free = match fs::read_dir(&self.output) {
-            Ok(mut entries) => entries.next().is_none() || self.output.join(MARK).exists(),
-            Err(error) => error.kind() == io::ErrorKind::NotFound,
-        };
-        let advice = "outputs replace what has their name, so give --output a new or empty folder";
-        ensure!(self.no_fetch || is_free, "{} is in use; {advice}", self.output.display());
-        Ok(())
+        if self.no_fetch { Ok(()) } else { Ok(check_output_folder(&self.output)?) }
     }
 
     /// Fetches the outputs, and returns their paths. Earlier outputs stay until all the new ones
@@ -53,13 +42,13 @@ impl OutputArgs {
             return Ok(Vec::new());
         }
         check_names(&outputs)?;
+        let mut entries = BTreeMap::new();
+        for (name, object) in &outputs {
+            insert(client, &mut entries, name, object).await?;
+        }
         self.check()?;
-        fs::create_dir_all(&self.output)?;
-        fs::write(self.output.join(MARK), MARK_TEXT)?;
         let local = LocalPath { honours_ignore_files: false, ..client.local_path(&self.output) };
-        let counter = output::byte_counter("fetching");
-        let progress = move |bytes| counter.set_position(bytes);
-        until_signalled(client.store().sync(local, nested(&outputs), progress)).await?;
+        fetch(client.store().stage_sync(local, entries, fetch_progress())).await?;
         Ok(outputs.keys().map(|name| self.output.join(name)).collect())
     }
 }
@@ -74,30 +63,38 @@ fn outputs_of(joined: &Joined) -> BTreeMap<&Path, &Object> {
 fn check_names<T>(outputs: &BTreeMap<&Path, T>) -> Result<()> {
     for name in outputs.keys() {
         let is_plain = name.components().all(|part| matches!(part, Component::Normal(_)));
-        let is_inside_another = name.ancestors().skip(1).any(|outer| outputs.contains_key(outer));
         ensure!(is_plain && name.file_name().is_some(), "{name:?} is not a relative path");
-        ensure!(!is_inside_another, "{name:?} is inside another output");
     }
     Ok(())
 }
 
-/// Groups outputs into the folders that their names imply. The names must have passed
-/// [`check_names`].
-fn nested(outputs: &BTreeMap<&Path, &Object>) -> BTreeMap<OsString, Wanted> {
-    let (mut entries, mut folders) = (BTreeMap::new(), BTreeMap::<_, BTreeMap<_, _>>::new());
-    for (name, &object) in outputs {
-        let mut parts = name.components();
-        let Some(first) = parts.next().map(|part| part.as_os_str().to_owned()) else { continue };
-        let rest = parts.as_path();
-        if rest.as_os_str().is_empty() {
-            entries.insert(first, Wanted::Item(object.clone().into()));
-        } else {
-            folders.entry(first).or_default().insert(rest, object);
+/// Puts an output in the folders that its name implies, which may be those of a tree that is an
+/// output too. The name must have passed [`check_names`], and come after those above it.
+async fn insert(
+    client: &Client,
+    mut entries: &mut BTreeMap<OsString, Wanted>,
+    name: &Path,
+    object: &Object,
+) -> Result<()> {
+    for part in name.parent().into_iter().flatten() {
+        let outer = entries.entry(part.into()).or_insert(Wanted::Folder(BTreeMap::new()));
+        if let Wanted::Item(Item::Folder(tree)) = outer {
+            *outer = Wanted::Folder(client.store().entries(tree).await.map_err(Error::from)?);
         }
+        let Wanted::Folder(inner) = outer else {
+            bail!("{name:?} is inside a file or a symlink of another output")
+        };
+        entries = inner;
     }
-    entries
-        .extend(folders.into_iter().map(|(name, inside)| (name, Wanted::Folder(nested(&inside)))));
-    entries
+    match entries.entry(name.file_name().unwrap_or_default().into()) {
+        Entry::Vacant(free) => _ = free.insert(Wanted::Item(object.clone().into())),
+        Entry::Occupied(taken) => ensure!(
+            matches!(taken.get(), Wanted::Item(Item::File { object: it, .. } | Item::Folder(it))
+                if it.handle == object.handle),
+            "{name:?} is inside another output, which has something else of that name"
+        ),
+    }
+    Ok(())
 }
 
 #[cfg(test)]
@@ -109,8 +106,7 @@ mod tests {
         let check =
             |names: &[&str]| check_names(&names.iter().map(|it| (Path::new(it), ())).collect());
         assert!(check(&["a/b", "a/c", "ab"]).is_ok());
-        for names in [&["../a"][..], &["/etc/a"], &["a/../../b"], &[""], &["."], &["a", "a/link/b"]]
-        {
+        for names in [&["../a"][..], &["/etc/a"], &["a/../../b"], &[""], &["."]] {
             assert!(check(names).is_err(), "{names:?}");
         }
     }

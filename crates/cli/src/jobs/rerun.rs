@@ -1,10 +1,12 @@
 //! `kiln rerun`: runs one task again as a job of its own.
 
 use anyhow::Result;
-use kiln_client::Error;
-use tokio::signal::ctrl_c;
+use kiln_types::TaskId;
 
-use super::join::join;
+use super::{
+    join::{JoinReport, wait},
+    run::until_interrupted,
+};
 use crate::{
     Context,
     output::note,
@@ -13,14 +15,14 @@ use crate::{
 
 pub async fn rerun(context: &Context, task: TaskSelector) -> Result<()> {
     let client = context.connect().await?;
-    let job = kiln_watch::rerun(&client, task.resolve(&client).await?).await?;
-    note(format!("job {job}"));
-    web::print_link(context, &client, job);
-    tokio::select! {
-        joined = join(context, &client, job.root()) => joined,
-        Ok(()) = ctrl_c() => {
-            client.cancel(job.root()).await?;
-            Err(Error::Cancelled.into())
-        }
-    }
+    let task = task.resolve(&client).await?;
+    let submit = async { Ok(kiln_watch::rerun(&client, task).await?.root()) };
+    let announce = |root: TaskId| {
+        note(format!("job {}", root.job));
+        web::print_link(context, &client, root.job);
+    };
+    let wait = async |root| wait(context, &client, root).await;
+    let (_, (_, JoinReport { json, text })) =
+        until_interrupted(&client, submit, false, announce, wait).await?;
+    context.print(json, text)
 }

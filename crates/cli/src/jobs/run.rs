@@ -1,12 +1,12 @@
 //! `kiln run`: from a project to its outputs, in one command.
 
+use std::{pin::pin, time::Duration};
+
 use anyhow::{Context as _, Result, bail, ensure};
-use kiln_client::{Client, JobRequest};
+use futures::future::join;
+use kiln_client::Client;
 use kiln_types::TaskId;
-use tokio::{
-    signal::unix::{SignalKind, signal},
-    sync::OnceCell,
-};
+use tokio::{sync::OnceCell, time::sleep};
 
 use super::{
     join::{JoinReport, wait},
@@ -16,8 +16,12 @@ use super::{
 use crate::{
     Context, cluster,
     output::{note, printable},
+    signals::{STOP, Signals},
     watch::web,
 };
+
+/// However many signals come, a cancel has this long to reach the cluster.
+const CANCEL_PATIENCE: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub struct RunArgs {
@@ -44,7 +48,7 @@ pub async fn run(context: &Context, RunArgs { submit, outputs, detach }: RunArgs
     };
     let wait = async |task| wait(context, &client, task).await;
     let (task, (joined, JoinReport { mut json, text })) =
-        until_interrupted(&client, &job, detach, announce, wait).await?;
+        until_interrupted(&client, submit_job(&client, &job), detach, announce, wait).await?;
     let paths = outputs.fetch(&client, &joined).await.with_context(|| {
         let advice = format!("`kiln join {task}` lists them for `kiln get`");
         format!("the job succeeded, but its outputs were not fetched ({advice})")
@@ -57,47 +61,45 @@ pub async fn run(context: &Context, RunArgs { submit, outputs, detach }: RunArgs
     context.print(json, text)
 }
 
-/// Submits `job` and waits for it. Ctrl-C or SIGTERM cancels it, unless it is to be detached.
+/// Submits a job and waits for it. Ctrl-C or SIGTERM cancels it, unless it is to be detached.
+/// `wait` must fail unless the job succeeded.
 pub async fn until_interrupted<T>(
     client: &Client,
-    job: &JobRequest,
+    submit: impl Future<Output = Result<TaskId>>,
     detach: bool,
     announce: impl FnOnce(TaskId),
     wait: impl AsyncFn(TaskId) -> Result<T>,
 ) -> Result<(TaskId, T)> {
-    let accepted = OnceCell::new();
-    let submit = || accepted.get_or_try_init(|| submit_job(client, job));
+    let (mut submit, accepted) = (pin!(submit), OnceCell::new());
     let advice = |command| match accepted.get() {
         Some(task) => format!("`kiln {command} {task}`"),
         None => format!("`kiln jobs`, and then `kiln {command}`"),
     };
     let run = async {
-        let task = *submit().await?;
+        let task = *accepted.get_or_try_init(|| &mut submit).await?;
         announce(task);
-        Ok((task, wait(task).await?))
+        anyhow::Ok((task, wait(task).await?))
     };
-    let mut signals = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
-    let mut interrupted = async || {
-        tokio::select! {
-            _ = signals.0.recv() => {}
-            _ = signals.1.recv() => {}
-        }
+    let has_ended = || format!("the job had ended already, and {} has its result", advice("join"));
+    let mut signals = Signals::catch(STOP)?;
+    let reason = tokio::select! {
+        ran = run => return ran.and_then(|it| signals.release().with_context(has_ended).map(|()| it)),
+        reason = signals.next() => reason,
     };
-    tokio::select! {
-        ran = run => return ran,
-        () = interrupted() => {}
-    }
     ensure!(!detach, "stopped waiting; {} waits again", advice("join"));
     note("cancelling; press Ctrl-C again to leave without waiting");
     let cancel = async {
         // Wait for the submit to finish first. If it were still in flight, it could arrive after
         // the cancel.
-        let task = *submit().await?;
+        let task = *accepted.get_or_try_init(|| &mut submit).await?;
         client.cancel(task).await?;
-        Ok((task, wait(task).await?))
+        wait(task).await?;
+        Err(reason.context(has_ended()))
     };
     tokio::select! {
         cancelled = cancel => cancelled,
-        () = interrupted() => bail!("the job may still run; try {}", advice("cancel")),
+        _ = join(sleep(CANCEL_PATIENCE), signals.next()) => {
+            bail!("the job may still run; try {}", advice("cancel"))
+        }
     }
 }

@@ -58,6 +58,10 @@ pub struct JobArgs {
 }
 
 impl JobArgs {
+    pub fn has_key(&self) -> bool {
+        self.key.is_some()
+    }
+
     pub fn apply(self, job: JobRequest) -> JobRequest {
         if self.memory > Some(MAX_MEMORY_BYTES) {
             note("warning: no task gets over 4GiB of memory, whatever its limit");

@@ -7,12 +7,14 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, Result};
 use kiln_client::{Client, Error, path_label};
-use kiln_store::{LocalPath, Progress, StoreError, Stored};
-use kiln_types::{Handle, Object};
+use kiln_store::{LocalPath, Progress, Staged, StoreError, Stored};
+use kiln_types::Handle;
 use serde_json::json;
-use tokio::signal::unix::{SignalKind, signal};
 
-use crate::{Context, output};
+use crate::{
+    Context, output,
+    signals::{STOP_OR_HANGUP, Signals},
+};
 
 #[derive(clap::Args)]
 pub struct PutArgs {
@@ -72,7 +74,9 @@ async fn upload_local(client: &Client, local: LocalPath, label: Option<String>) 
 pub async fn get(context: &Context, GetArgs { handle, output: path }: GetArgs) -> Result<()> {
     let client = context.connect().await?;
     let object = client.resolve(handle).await?;
-    download(&client, &object, &path).await?;
+    let signals = fetch(client.store().stage_get(&object, &path, fetch_progress())).await?;
+    // A get that fails leaves nothing, so no signal may fail it from here on.
+    std::mem::forget(signals);
     if context.json {
         output::line(json!({ "handle": handle.to_string(), "path": path.to_string_lossy() }))
     } else {
@@ -80,20 +84,20 @@ pub async fn get(context: &Context, GetArgs { handle, output: path }: GetArgs) -
     }
 }
 
-/// Writes `object` at `path`, or fails and leaves nothing there.
-pub async fn download(client: &Client, object: &Object, path: &Path) -> Result<()> {
+/// Shows how many bytes have been fetched.
+pub fn fetch_progress() -> impl Fn(u64) {
     let counter = output::byte_counter("fetching");
-    until_signalled(client.store().get(object, path, move |bytes| counter.set_position(bytes)))
-        .await
+    move |bytes| counter.set_position(bytes)
 }
 
-/// Runs `fetch`, and stops it on Ctrl-C or SIGTERM. Dropping a fetch removes its partial files,
-/// which would stay behind if the signal killed the process.
-pub async fn until_signalled(fetch: impl Future<Output = Result<(), StoreError>>) -> Result<()> {
-    let mut terminations = signal(SignalKind::terminate())?;
-    tokio::select! {
-        fetched = fetch => Ok(fetched.map_err(Error::from)?),
-        _ = tokio::signal::ctrl_c() => anyhow::bail!("interrupted"),
-        _ = terminations.recv() => anyhow::bail!("terminated"),
-    }
+/// Downloads with `stage`, and moves that into place. A signal stops the download, which removes
+/// its files. It does not stop the moves, and stays caught until what this returns is dropped.
+pub async fn fetch(stage: impl Future<Output = Result<Staged, StoreError>>) -> Result<Signals> {
+    let mut signals = Signals::catch(STOP_OR_HANGUP)?;
+    let staged = tokio::select! {
+        staged = stage => staged.map_err(Error::from)?,
+        reason = signals.next() => return Err(reason),
+    };
+    staged.commit().await.map_err(Error::from)?;
+    Ok(signals)
 }

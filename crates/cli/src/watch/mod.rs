@@ -9,14 +9,14 @@ mod target;
 pub mod web;
 mod why;
 
-use std::{fs::File, io::BufWriter, path::PathBuf};
+use std::{io::BufWriter, path::PathBuf};
 
-use anyhow::{Context as _, Result};
+use anyhow::Result;
 use kiln_watch::{Select, Tasks};
 use serde_json::json;
 pub use target::TaskSelector;
 
-use crate::Context;
+use crate::{Context, output::write_file};
 
 #[derive(clap::Subcommand)]
 pub enum WatchCommand {
@@ -56,9 +56,10 @@ impl WatchCommand {
 async fn trace(context: &Context, target: target::TargetArgs, output: PathBuf) -> Result<()> {
     let client = context.connect().await?;
     let tasks = Tasks::fetch(&client, target.resolve(&client).await?.job, Select::All).await?;
-    let write = || kiln_watch::write_trace(&tasks, BufWriter::new(File::create(&output)?));
-    let attempts = write().with_context(|| format!("cannot write {}", output.display()))?;
-    let json = json!({ "job": tasks.job.id.to_string(), "file": output, "attempts": attempts });
+    let attempts =
+        write_file(&output, |file| kiln_watch::write_trace(&tasks, BufWriter::new(file)))?;
+    let file = output.to_string_lossy();
+    let json = json!({ "job": tasks.job.id.to_string(), "file": file, "attempts": attempts });
     let path = output.display();
     context
         .print(json, format!("{path} has {attempts} attempts; open it at https://ui.perfetto.dev"))

@@ -15,6 +15,7 @@ mod history;
 mod hostile;
 mod jobs;
 mod load;
+mod local_disk;
 mod log_weight;
 mod maintenance;
 mod memory;

@@ -31,7 +31,7 @@ fn files_and_folders_come_back_as_they_went_in() {
     assert_eq!(cluster.put(&copy), tree);
 }
 
-fn flip_bytes_in_large_files(dir: &Path) {
+pub fn flip_bytes_in_large_files(dir: &Path) {
     for path in fs::read_dir(dir).unwrap().map(|entry| entry.unwrap().path()) {
         if path.is_dir() {
             flip_bytes_in_large_files(&path);

@@ -37,7 +37,11 @@ fn exec_has_the_programs_streams_and_code_and_adds_its_files_to_a_folder() {
     let steps = ["name", "env", "append /src/a -more", "mkdir linked", "write linked/b new"];
     let mut exec = cluster.command(&["exec", "--dir", &dir, "--env", "A=b c", "-o", &out, &TOOL]);
     exec.args(steps).args(["write /tmp/c scratch", "warn --json", "exit 3"]);
-    let ran = exec.stdin(Stdio::null()).output().unwrap();
+    // The symlink is the user's, so it is neither followed nor replaced.
+    assert_eq!(exec.stdin(Stdio::null()).output().unwrap().status.code(), Some(1));
+    assert_eq!(fs::read_to_string(&outside).unwrap(), "old");
+    fs::remove_file(cluster.path("out/linked")).unwrap();
+    let ran = exec.output().unwrap();
     assert_eq!(String::from_utf8_lossy(&ran.stderr), "--json\n");
     assert_eq!(String::from_utf8_lossy(&ran.stdout), "tool.wasm\n[(\"A\", \"b c\")]\n");
     assert_eq!(ran.status.code(), Some(3));

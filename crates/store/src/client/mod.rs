@@ -1,16 +1,16 @@
 //! Puts objects into a cluster, and gets them out, from a process that is not a node.
 
-mod get;
+mod folder;
 mod layout;
 mod local;
 mod put;
 mod put_path;
 mod read_buffer;
 mod source;
-mod sync;
 mod under_replicated;
 mod upload;
 mod verify_links;
+mod write;
 
 use std::{ops::Deref, sync::Arc, time::Duration};
 
@@ -22,9 +22,9 @@ use kiln_types::{Handle, ShardId};
 pub use local::{IGNORE_FILE, LocalPath};
 pub use put::{Progress, Stored};
 pub use source::Piece;
-pub use sync::Wanted;
 use tokio::{sync::Semaphore, time::Instant};
 pub use under_replicated::ShortPack;
+pub use write::{Original, Staged, Wanted, check_output_folder};
 
 use crate::{
     Reader, Shards, Tuning,
@@ -149,12 +149,6 @@ impl Deref for StoreClient {
     fn deref(&self) -> &Reader {
         &self.reader
     }
-}
-
-async fn scan(local: &Arc<LocalPath>) -> Result<local::ScannedEntry> {
-    let local = local.clone();
-    let scanned = tokio::task::spawn_blocking(move || local.scan()).await?;
-    scanned.map_err(|error| crate::StoreError::Local(error.to_string()))
 }
 
 fn local_error(path: &std::path::Path, error: impl std::fmt::Display) -> crate::StoreError {

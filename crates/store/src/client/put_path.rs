@@ -1,29 +1,58 @@
 //! Uploads a file or a folder, reading only what has changed since it was last uploaded.
+//!
+//! A put first scans, and later reads. If the two disagree, or a file changes as it is read, it
+//! starts again.
 
 use std::{
+    collections::HashSet,
     ffi::OsStr,
     fs::File,
-    io,
+    io::{self, Read},
+    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
 use kiln_format::Link;
 use kiln_types::{Home, Object};
+use parking_lot::Mutex;
+use rustix::io::Errno;
 use tokio::{sync::mpsc, task::spawn_blocking};
 
 use super::{
     Piece, Progress, StoreClient, Stored,
-    local::{EntryKind, KnownObject, LocalPath, ScannedEntry, in_path},
+    folder::{Folder, in_path},
+    local::{
+        CheckedFile, EntryKind, KnownObject, LocalPath, Scanned, ScannedEntry, Stamp, Verdict,
+        inode_of,
+    },
 };
 use crate::{StoreError, error::Result};
 
+/// How many times a put starts, if what it stores keeps changing.
+const MAX_TRIES: usize = 3;
 /// Up to three times this many files are open at once.
 const FILES_AHEAD: usize = 48;
 /// How long to wait for parts that an earlier upload stored. It is short, since they can simply be
 /// sent again.
 const PATIENCE_WITH_OLD_PARTS: Duration = Duration::from_secs(5);
+
+/// One try at reading what a scan found.
+struct Reading {
+    local: Arc<LocalPath>,
+    /// The root, if it is a folder.
+    folder: Option<Arc<Folder>>,
+    /// The last try leaves out what has gone, or temporary files could fail every put.
+    is_last: bool,
+    /// Whether the disk was found to be no longer as it was scanned.
+    has_changed: AtomicBool,
+    /// The stamps that were not proved as their files were read.
+    unproved: Mutex<HashSet<Stamp>>,
+}
 
 impl StoreClient {
     /// Stores a file or a folder. If it is interrupted, doing it again sends only what is missing.
@@ -32,11 +61,35 @@ impl StoreClient {
         local: impl Into<LocalPath>,
         progress: impl Fn(Progress),
     ) -> Result<Stored> {
-        let local = Arc::new(local.into());
-        let mut root = Arc::new(super::scan(&local).await?);
+        let (local, mut tries) = (Arc::new(local.into()), 0);
+        loop {
+            tries += 1;
+            let (scanning, is_last) = (local.clone(), tries == MAX_TRIES);
+            let scanned = spawn_blocking(move || scanning.scan()).await?;
+            let Scanned { root, folder, has_missed } =
+                scanned.map_err(|error| StoreError::Local(error.to_string()))?;
+            if has_missed && !is_last {
+                continue;
+            }
+            let (local, folder) = (local.clone(), folder.map(Arc::new));
+            let (has_changed, unproved) = Default::default();
+            let reading = Arc::new(Reading { local, folder, is_last, has_changed, unproved });
+            match self.put_root(&reading, Arc::new(root), &progress).await {
+                Err(StoreError::Local(_)) if reading.has_changed.load(Relaxed) && !is_last => {}
+                outcome => return outcome,
+            }
+        }
+    }
+
+    async fn put_root(
+        &self,
+        reading: &Arc<Reading>,
+        mut root: Arc<ScannedEntry>,
+        progress: impl Fn(Progress),
+    ) -> Result<Stored> {
         if root.has_stored_parts() {
             let patience = PATIENCE_WITH_OLD_PARTS.min(self.cluster().tuning.patience());
-            match self.put_scanned(&local, &mut root, patience, &progress).await {
+            match self.put_scanned(reading, &mut root, patience, &progress).await {
                 // The cluster has collected or lost some of what the index remembers.
                 Err(
                     StoreError::Lost { .. }
@@ -49,26 +102,31 @@ impl StoreClient {
                 outcome => return outcome,
             }
         }
-        self.put_scanned(&local, &mut root, self.cluster().tuning.patience(), &progress).await
+        self.put_scanned(reading, &mut root, self.cluster().tuning.patience(), &progress).await
     }
 
     /// Uploads what has changed in `root`. However little that is, a node verifies that the whole
     /// object is stored before this returns.
     async fn put_scanned(
         &self,
-        local: &Arc<LocalPath>,
+        reading: &Arc<Reading>,
         root: &mut Arc<ScannedEntry>,
         patience: Duration,
         progress: impl Fn(Progress),
     ) -> Result<Stored> {
-        let pieces = walk_ahead(local.path.clone(), root.clone());
+        let pieces = walk_ahead(reading.clone(), root.clone());
         let (stored, links) = self.upload(pieces, patience, progress).await?;
-        if root.stored().is_none() {
-            let (local, mut root) =
-                (local.clone(), std::mem::replace(root, Arc::new(ScannedEntry::EMPTY)));
+        // If something was left out, the links no longer line up with the scan.
+        if root.stored().is_none() && !reading.has_changed.load(Relaxed) {
+            let (reading, mut root) =
+                (reading.clone(), std::mem::replace(root, Arc::new(ScannedEntry::EMPTY)));
             let remember = move || {
-                note_links(Arc::make_mut(&mut root), &mut links.into_iter());
-                local.remember(&root);
+                note_links(
+                    Arc::make_mut(&mut root),
+                    &mut links.into_iter(),
+                    &reading.unproved.lock(),
+                );
+                reading.local.remember(&root);
             };
             spawn_blocking(remember).await?;
         }
@@ -77,9 +135,14 @@ impl StoreClient {
 }
 
 /// `links` has one for each file and folder that [`walk`] gave, in the order in which they ended.
-fn note_links(scanned: &mut ScannedEntry, links: &mut impl Iterator<Item = Link>) {
+fn note_links(
+    scanned: &mut ScannedEntry,
+    links: &mut impl Iterator<Item = Link>,
+    unproved: &HashSet<Stamp>,
+) {
     if scanned.stored().is_none() {
-        scanned.children_mut().iter_mut().for_each(|child| note_links(child, links));
+        scanned.children_mut().iter_mut().for_each(|child| note_links(child, links, unproved));
+        scanned.forget_stamp_if(|stamp| unproved.contains(stamp));
     }
     if !matches!(scanned.kind, EntryKind::Symlink(_)) {
         scanned.content =
@@ -88,10 +151,13 @@ fn note_links(scanned: &mut ScannedEntry, links: &mut impl Iterator<Item = Link>
 }
 
 /// Walks on a thread of its own, so that opening files does not hold up reading them.
-fn walk_ahead(path: PathBuf, root: Arc<ScannedEntry>) -> impl Iterator<Item = io::Result<Piece>> {
+fn walk_ahead(
+    reading: Arc<Reading>,
+    root: Arc<ScannedEntry>,
+) -> impl Iterator<Item = io::Result<Piece>> {
     let (groups, mut receiver) = mpsc::channel(1);
     spawn_blocking(move || {
-        let mut pieces = walk(path, &root).peekable();
+        let mut pieces = walk(&reading, &root).peekable();
         while pieces.peek().is_some()
             && groups.blocking_send(Vec::from_iter(pieces.by_ref().take(FILES_AHEAD))).is_ok()
         {
@@ -100,41 +166,135 @@ fn walk_ahead(path: PathBuf, root: Arc<ScannedEntry>) -> impl Iterator<Item = io
     std::iter::from_fn(move || receiver.blocking_recv()).flatten()
 }
 
+/// An entry that has yet to be walked.
+struct Unwalked<'a> {
+    /// The folder that it is in, unless it is the root.
+    parent: Option<Arc<Folder>>,
+    path: PathBuf,
+    scanned: &'a ScannedEntry,
+}
+
 /// Opens the files that have changed, and does not enter the folders that have not.
-fn walk(path: PathBuf, root: &ScannedEntry) -> impl Iterator<Item = io::Result<Piece>> {
+fn walk(reading: &Arc<Reading>, root: &ScannedEntry) -> impl Iterator<Item = io::Result<Piece>> {
     // `None` ends a folder.
-    let mut stack = vec![Some((path, root))];
+    let path = reading.local.path.clone();
+    let mut stack = vec![Some(Unwalked { parent: None, path, scanned: root })];
     std::iter::from_fn(move || {
-        let Some((path, scanned)) = stack.pop()? else { return Some(Ok(Piece::EndFolder)) };
-        let piece = piece(&path, scanned).map_err(|error| in_path(&path, error));
-        if let Ok(Piece::StartFolder { .. }) = piece {
-            stack.push(None);
-            stack.extend(scanned.children().iter().rev().map(|it| Some((path.join(&it.name), it))));
+        loop {
+            let Some(entry) = stack.pop()? else { return Some(Ok(Piece::EndFolder)) };
+            match reading.piece(&entry, &mut stack) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound && entry.parent.is_some() => {
+                    let changed = reading.changed();
+                    if !reading.is_last {
+                        return Some(Err(in_path(&entry.path, changed)));
+                    }
+                }
+                piece => return Some(piece.map_err(|error| in_path(&entry.path, error))),
+            }
         }
-        Some(piece)
     })
 }
 
-fn piece(path: &Path, scanned: &ScannedEntry) -> io::Result<Piece> {
-    let text = |text: &OsStr| {
-        text.to_str().map(String::from).ok_or_else(|| io::Error::other("not UTF-8; rename it"))
-    };
-    // The root's name appears only in errors.
-    let is_root = scanned.name.is_empty();
-    let name = if is_root { path.display().to_string() } else { text(&scanned.name)? };
-    let executable = matches!(scanned.kind, EntryKind::File { executable: true, .. });
-    if let Some((handle, pack)) = scanned.stored() {
-        let object = Object { handle, home: Home::Pack { pack, holders: Vec::new() } };
-        return Ok(Piece::Stored { name, executable, object });
-    }
-    match &scanned.kind {
-        EntryKind::File { .. } => {
-            Ok(Piece::File { name, executable, bytes: Box::new(File::open(path)?) })
+impl Reading {
+    /// Also pushes a folder's entries on `stack`.
+    fn piece<'a>(
+        self: &Arc<Self>,
+        entry: &Unwalked<'a>,
+        stack: &mut Vec<Option<Unwalked<'a>>>,
+    ) -> io::Result<Piece> {
+        let Unwalked { parent, path, scanned } = entry;
+        // The root's name appears only in errors.
+        let name = if parent.is_none() { path.display().to_string() } else { text(&scanned.name)? };
+        let executable = matches!(scanned.kind, EntryKind::File { executable: true, .. });
+        if let Some((handle, pack)) = scanned.stored() {
+            let object = Object { handle, home: Home::Pack { pack, holders: Vec::new() } };
+            return Ok(Piece::Stored { name, executable, object });
         }
-        EntryKind::Symlink(to) => Ok(Piece::Symlink { name, to: text(to)? }),
-        EntryKind::Folder(_) => Ok(Piece::StartFolder { name }),
-        EntryKind::Special => Err(io::Error::other(
-            "not a file, a folder or a symlink; remove it, or name it in .kilnignore",
-        )),
+        match &scanned.kind {
+            &EntryKind::File { stamp, .. } => {
+                let file = self.open_file(parent.as_deref(), &scanned.name, path)?;
+                let executable = file.metadata()?.mode() & 0o100 != 0;
+                let (file, reading) = (CheckedFile::new(file, stamp), self.clone());
+                Ok(Piece::File {
+                    name,
+                    executable,
+                    bytes: Box::new(Watched { file, stamp, reading }),
+                })
+            }
+            EntryKind::Symlink(to) => Ok(Piece::Symlink { name, to: text(to)? }),
+            EntryKind::Folder { inode, children } => {
+                let parent = match parent {
+                    Some(parent) => {
+                        Some(Arc::new(self.open_folder(parent, &scanned.name, *inode)?))
+                    }
+                    None => self.folder.clone(),
+                };
+                let unwalked = |it: &'a ScannedEntry| {
+                    Some(Unwalked {
+                        parent: parent.clone(),
+                        path: path.join(&it.name),
+                        scanned: it,
+                    })
+                };
+                stack.push(None);
+                stack.extend(children.iter().rev().map(unwalked));
+                Ok(Piece::StartFolder { name })
+            }
+            EntryKind::Special => Err(io::Error::other(
+                "not a file, a folder or a symlink; remove it, or name it in .kilnignore",
+            )),
+        }
+    }
+
+    fn open_file(&self, parent: Option<&Folder>, name: &OsStr, path: &Path) -> io::Result<File> {
+        // The user named the root, so it may be a symlink or a pipe.
+        let Some(parent) = parent else { return File::open(path) };
+        let file = parent.open_file(name).map_err(|error| self.explain(error))?;
+        if file.metadata()?.is_file() { Ok(file) } else { Err(self.changed()) }
+    }
+
+    fn open_folder(&self, parent: &Folder, name: &OsStr, inode: Option<u64>) -> io::Result<Folder> {
+        let folder = parent.child(name).map_err(|error| self.explain(error))?;
+        if inode_of(&folder) == inode { Ok(folder) } else { Err(self.changed()) }
+    }
+
+    /// Recognises the errors of opening what has become another kind of thing.
+    fn explain(&self, error: io::Error) -> io::Error {
+        match Errno::from_io_error(&error) {
+            Some(Errno::LOOP | Errno::NOTDIR | Errno::NXIO) => self.changed(),
+            _ => error,
+        }
+    }
+
+    fn changed(&self) -> io::Error {
+        self.has_changed.store(true, Relaxed);
+        io::Error::other(
+            "it keeps changing; store it once it is at rest, or name it in .kilnignore",
+        )
+    }
+}
+
+fn text(text: &OsStr) -> io::Result<String> {
+    text.to_str().map(String::from).ok_or_else(|| io::Error::other("not UTF-8; rename it"))
+}
+
+/// A file that tells its [`Reading`] how it ended.
+struct Watched {
+    file: CheckedFile,
+    stamp: Option<Stamp>,
+    reading: Arc<Reading>,
+}
+
+impl Read for Watched {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let len_bytes = self.file.read(buffer)?;
+        if len_bytes == 0 {
+            match self.file.verdict()? {
+                Verdict::Stamped => {}
+                Verdict::Unstamped => self.reading.unproved.lock().extend(self.stamp),
+                Verdict::Torn => return Err(self.reading.changed()),
+            }
+        }
+        Ok(len_bytes)
     }
 }

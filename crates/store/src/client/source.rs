@@ -11,7 +11,7 @@ use kiln_format::Boundaries;
 use kiln_types::Object;
 use tokio::sync::mpsc;
 
-use super::{local::in_path, read_buffer::ReadBuffer};
+use super::{folder::in_path, read_buffer::ReadBuffer};
 use crate::{StoreError, error::Result, read::inline_bytes};
 
 const BATCH_STEPS: usize = 8192;

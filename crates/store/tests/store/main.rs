@@ -8,6 +8,7 @@ mod forgery;
 mod hostile;
 mod late_copies;
 mod late_pins;
+mod local_disk;
 mod objects;
 mod pruning;
 mod quotas;

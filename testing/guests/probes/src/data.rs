@@ -178,6 +178,11 @@ async fn publish_tree(name: String, tree: Tree) -> Result<()> {
     kiln::publish(&name, &tree)
 }
 
+#[kiln::task(caps(publish))]
+async fn publish_under_each(names: Vec<String>, tree: Tree) -> Result<()> {
+    names.iter().try_for_each(|name| kiln::publish(name, &tree))
+}
+
 #[kiln::task(caps(write, publish))]
 async fn publish_then_fail(name: String) -> Result<()> {
     kiln::publish(&name, &Blob::from_bytes(b"never seen")?)?;

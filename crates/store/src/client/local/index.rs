@@ -9,9 +9,10 @@ use std::{
 };
 
 use super::{EntryKind, LocalPath, ScannedEntry};
+use crate::client::folder::boot_id;
 
 /// The checksum depends on this, so raising the version here makes older files count as damaged.
-const CHECKSUM_CONTEXT: &str = "kiln local index, version 2";
+const CHECKSUM_CONTEXT: &str = "kiln local index, version 3";
 /// An index that has not been used for this long is deleted when another is saved.
 const KEEP_UNUSED: Duration = Duration::from_secs(30 * 24 * 3600);
 /// Anything that takes less work than reading this many bytes gets no index.
@@ -26,8 +27,10 @@ fn index_path(local: &LocalPath) -> Option<PathBuf> {
     Some(name.into())
 }
 
+/// Stamps hold only until the machine stops, so an index from an earlier boot counts as damaged too.
 fn checksum(bytes: &[u8]) -> [u8; 32] {
-    blake3::derive_key(CHECKSUM_CONTEXT, bytes)
+    let boot = boot_id().unwrap_or_else(rand::random).to_le_bytes();
+    blake3::Hasher::new_derive_key(CHECKSUM_CONTEXT).update(&boot).update(bytes).finalize().into()
 }
 
 pub fn load(local: &LocalPath) -> Option<ScannedEntry> {

@@ -2,25 +2,30 @@
 //!
 //! A [`scan`] looks only at metadata. The [`index`] that the last scan left says which object each
 //! file was, and that still holds for every file whose [`Stamp`] is unchanged. Git's index works the
-//! same way.
+//! same way. A stamp goes into the index only if it was proved as the file was [`read`].
 
+mod ignore;
 mod index;
-mod mappings;
+mod read;
 mod scan;
+mod stamp;
 
 use std::{
-    ffi::OsString,
-    fs::Metadata,
+    ffi::{OsStr, OsString},
     io,
-    os::unix::fs::MetadataExt,
+    os::fd::AsFd,
     path::{Path, PathBuf},
-    time::{Duration, SystemTime},
 };
 
+pub use ignore::IGNORE_FILE;
 use kiln_types::{Handle, PackId};
+pub(super) use read::{CheckedFile, Verdict, hash_file};
+pub(super) use scan::inode_of;
 use serde::{Deserialize, Serialize};
+use stamp::Mount;
+pub(super) use stamp::Stamp;
 
-pub use scan::IGNORE_FILE;
+use super::folder::Folder;
 
 /// A file or a folder on this machine, and how to treat it.
 #[derive(Clone, Debug)]
@@ -49,6 +54,15 @@ impl<P: AsRef<Path> + ?Sized> From<&P> for LocalPath {
     }
 }
 
+/// What a scan found.
+pub(super) struct Scanned {
+    pub root: ScannedEntry,
+    /// The root, if it is a folder.
+    pub folder: Option<Folder>,
+    /// Whether something was left out because it went during the scan.
+    pub has_missed: bool,
+}
+
 /// One name in a folder, or the root, whose name is empty.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct ScannedEntry {
@@ -67,8 +81,11 @@ pub(super) enum EntryKind {
         stamp: Option<Stamp>,
     },
     Symlink(OsString),
-    /// In byte order of name.
-    Folder(Vec<ScannedEntry>),
+    Folder {
+        inode: Option<u64>,
+        /// In byte order of name.
+        children: Vec<ScannedEntry>,
+    },
     /// A device, a socket or a pipe.
     Special,
 }
@@ -81,38 +98,32 @@ pub(super) struct KnownObject {
     pub pack: Option<PackId>,
 }
 
-/// Changes whenever a file's bytes do. A program can set the modification time back, but not the
-/// status change time.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Stamp {
-    device: u64,
-    inode: u64,
-    modified_ns: i64,
-    changed_ns: i64,
-}
-
-impl Stamp {
-    /// Times advance in ticks, so a second write in the tick of the first leaves them unchanged. A
-    /// stamp is therefore given only if that tick was over by `now`.
-    fn of(metadata: &Metadata, now: SystemTime) -> Option<Self> {
-        let ns = |secs: i64, nanos: i64| secs.saturating_mul(1_000_000_000).saturating_add(nanos);
-        let changed_ns = ns(metadata.ctime(), metadata.ctime_nsec());
-        let has_whole_seconds = metadata.ctime_nsec() == 0;
-        let tick = Duration::from_millis(if has_whole_seconds { 2_000 } else { 20 });
-        let settled = SystemTime::UNIX_EPOCH + Duration::from_nanos(changed_ns.try_into().ok()?);
-        (settled + tick < now).then(|| Self {
-            device: metadata.dev(),
-            inode: metadata.ino(),
-            modified_ns: ns(metadata.mtime(), metadata.mtime_nsec()),
-            changed_ns,
-        })
-    }
-}
-
 impl LocalPath {
     /// Looks at everything under the path. Blocks.
-    pub(super) fn scan(&self) -> io::Result<ScannedEntry> {
-        scan::scan(self, self.trusts_index.then(|| index::load(self)).flatten().as_ref())
+    pub(super) fn scan(&self) -> io::Result<Scanned> {
+        scan::scan(self)
+    }
+
+    /// Looks at everything under these names in `folder`, which is this path, opened. Blocks.
+    pub(super) fn scan_entries(
+        &self,
+        folder: &Folder,
+        names: Vec<OsString>,
+    ) -> io::Result<Vec<ScannedEntry>> {
+        scan::scan_entries(self, folder, names)
+    }
+
+    pub(super) fn join(&self, name: &OsStr) -> Self {
+        Self { path: self.path.join(name), ..self.clone() }
+    }
+
+    fn previous(&self) -> Option<ScannedEntry> {
+        self.trusts_index.then(|| index::load(self)).flatten()
+    }
+
+    /// If no index is kept, no stamp is needed.
+    fn mount_of(&self, file: impl AsFd) -> Option<Mount> {
+        self.index_prefix.as_ref().and_then(|_| Mount::of(file))
     }
 
     /// Notes `root` for the next scan. Blocks.
@@ -127,15 +138,21 @@ impl ScannedEntry {
     pub const EMPTY: Self = Self { name: OsString::new(), kind: EntryKind::Special, content: None };
 
     pub fn children(&self) -> &[Self] {
-        if let EntryKind::Folder(children) = &self.kind { children } else { &[] }
+        if let EntryKind::Folder { children, .. } = &self.kind { children } else { &[] }
     }
 
     pub fn children_mut(&mut self) -> &mut [Self] {
-        if let EntryKind::Folder(children) = &mut self.kind { children } else { &mut [] }
+        if let EntryKind::Folder { children, .. } = &mut self.kind { children } else { &mut [] }
     }
 
-    fn stamp(&self) -> Option<Stamp> {
+    pub fn stamp(&self) -> Option<Stamp> {
         if let EntryKind::File { stamp, .. } = self.kind { stamp } else { None }
+    }
+
+    pub fn forget_stamp_if(&mut self, is_unproved: impl FnOnce(&mut Stamp) -> bool) {
+        if let EntryKind::File { stamp, .. } = &mut self.kind {
+            stamp.take_if(is_unproved);
+        }
     }
 
     /// The handle and the pack under which it was stored, if it has not changed since.
@@ -152,8 +169,4 @@ impl ScannedEntry {
         self.content = None;
         self.children_mut().iter_mut().for_each(Self::forget_contents);
     }
-}
-
-pub(super) fn in_path(path: &Path, error: io::Error) -> io::Error {
-    io::Error::new(error.kind(), format!("{}: {error}", path.display()))
 }

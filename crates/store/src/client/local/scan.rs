@@ -1,157 +1,222 @@
 //! Walks a folder's metadata on several threads, and carries over what is known of unchanged files.
 
 use std::{
-    ffi::OsString,
-    fs::{self, DirEntry, Metadata},
-    io,
-    os::unix::fs::PermissionsExt,
-    path::{Path, PathBuf},
-    time::SystemTime,
+    ffi::{OsStr, OsString},
+    fs::File,
+    io::{self, Read},
+    os::unix::ffi::OsStringExt,
+    path::Path,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
 };
 
-use ignore::gitignore::Gitignore;
 use rayon::prelude::*;
+use rustix::{
+    fs::{FileType, Mode, OFlags, Stat, fstat, openat, readlinkat},
+    io::Errno,
+};
 
 use super::{
-    EntryKind, LocalPath, ScannedEntry, Stamp, in_path,
-    mappings::{FileSystem, MappingCheck},
+    EntryKind, LocalPath, Scanned, ScannedEntry,
+    ignore::{IGNORE_FILE, IgnoreFile},
+    stamp::{Mount, Stamp},
 };
-
-/// The name of the files that say what to leave out, in the syntax of `.gitignore`.
-pub const IGNORE_FILE: &str = ".kilnignore";
+use crate::client::{
+    folder::{Folder, MAX_PATH_BYTES, file_type, in_path, is_on_known_disk},
+    write::is_temporary,
+};
 
 const MAX_THREADS: usize = 16;
 /// The walk recurses, and a path can be 2,000 folders deep.
 const STACK_BYTES: usize = 64 << 20;
 
 /// The ignore files that apply in a folder, the nearest last.
-type Rules<'a> = [&'a Gitignore];
+type Rules<'a> = [&'a IgnoreFile];
 
-struct Scan {
-    began: SystemTime,
-    honours_ignore_files: bool,
-    /// `None` if no index is kept, so that no stamp is needed.
-    mappings: Option<MappingCheck>,
+struct Scan<'a> {
+    local: &'a LocalPath,
+    /// The path of the root, without symlinks if ignore files need that.
+    root: &'a Path,
+    /// Whether something went, or became something else, after it was listed.
+    has_missed: AtomicBool,
 }
 
-pub fn scan(local: &LocalPath, previous: Option<&ScannedEntry>) -> io::Result<ScannedEntry> {
-    let scan = Scan {
-        began: SystemTime::now(),
-        honours_ignore_files: local.honours_ignore_files,
-        mappings: local.index_prefix.is_some().then(MappingCheck::default),
-    };
-    let metadata = fs::metadata(&local.path).map_err(|error| in_path(&local.path, error))?;
-    if !metadata.is_dir() {
+/// A folder that is being scanned.
+struct Parent<'a> {
+    folder: &'a Folder,
+    mount: Option<Mount>,
+    rules: &'a Rules<'a>,
+}
+
+pub fn scan(local: &LocalPath) -> io::Result<Scanned> {
+    let failed = |error: io::Error| in_path(&local.path, error);
+    let opened = rustix::fs::open(&local.path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty());
+    let opened = opened.map_err(|error| failed(error.into()))?;
+    let stat = fstat(&opened)?;
+    if file_type(&stat) != FileType::Directory {
         // A pipe that is named on its own is read like a file.
-        let file_system = FileSystem::of(&local.path);
-        let file = scan.file(|| local.path.clone(), &metadata, file_system, previous);
-        return Ok(carry_over(OsString::new(), file, previous));
+        let (kind, previous) = (file(&stat, local.mount_of(&opened)), local.previous());
+        let root = carry_over(OsString::new(), kind, previous.as_ref());
+        return Ok(Scanned { root, folder: None, has_missed: false });
     }
-    let root = local.path.canonicalize()?;
-    let mut above = Vec::new();
-    for folder in root.ancestors().skip(1).filter(|it| it.join(IGNORE_FILE).is_file()) {
-        above.splice(0..0, scan.read_rules(folder)?);
-    }
+    let root = local.path.canonicalize().map_err(failed)?;
+    let (folder, previous) = (Folder::open(&local.path).map_err(failed)?, local.previous());
+    let scan = Scan { local, root: &root, has_missed: false.into() };
+    let above = scan.rules_above()?;
+    let walk = || scan.folder(&folder, &root, &Vec::from_iter(&above), previous.as_ref());
+    let root = carry_over(OsString::new(), on_threads(walk)?, previous.as_ref());
+    Ok(Scanned { root, folder: Some(folder), has_missed: scan.has_missed.into_inner() })
+}
+
+/// Scans those of `names` that are in `folder`, which is at `local`. Each has an index of its own.
+pub fn scan_entries(
+    local: &LocalPath,
+    folder: &Folder,
+    names: Vec<OsString>,
+) -> io::Result<Vec<ScannedEntry>> {
+    let parent = Parent { folder, mount: local.mount_of(folder), rules: &[] };
+    let entries = names.into_par_iter().map(|name| {
+        let local = local.join(&name);
+        let scan = Scan { local: &local, root: &local.path, has_missed: false.into() };
+        scan.entry(&parent, name, &local.path, local.previous().as_ref())
+    });
+    on_threads(|| entries.filter_map(Result::transpose).collect())
+}
+
+fn on_threads<T: Send>(work: impl FnOnce() -> io::Result<T> + Send) -> io::Result<T> {
     let thread_count = std::thread::available_parallelism().map_or(1, usize::from).min(MAX_THREADS);
     let threads = rayon::ThreadPoolBuilder::new().num_threads(thread_count).stack_size(STACK_BYTES);
-    let threads = threads.build().map_err(io::Error::other)?;
-    let folder = threads.install(|| scan.folder(&root, &Vec::from_iter(&above), previous))?;
-    Ok(carry_over(OsString::new(), folder, previous))
+    threads.build().map_err(io::Error::other)?.install(work)
 }
 
-impl Scan {
+impl Scan<'_> {
     fn folder(
         &self,
+        folder: &Folder,
         path: &Path,
         above: &Rules,
         previous: Option<&ScannedEntry>,
     ) -> io::Result<EntryKind> {
-        let entries = fs::read_dir(path).and_then(|entries| {
-            entries
-                .map(|entry| entry.map(|it| (it.file_name(), it)))
-                .collect::<io::Result<Vec<_>>>()
-        });
-        let mut entries = entries.map_err(|error| in_path(path, error))?;
-        entries.sort_unstable_by(|a, b| a.0.cmp(&b.0));
-        let has_rules = entries.iter().any(|(name, _)| name == IGNORE_FILE);
-        let own = if has_rules { self.read_rules(path)? } else { None };
+        let names = folder.names().map_err(|error| in_path(path, error))?;
+        let has_rules = self.local.honours_ignore_files && names.iter().any(|it| it == IGNORE_FILE);
+        let own = has_rules.then(|| read_rules(folder, path)).transpose()?;
         let rules: Vec<_> = above.iter().copied().chain(&own).collect();
 
-        let file_system = FileSystem::of(path);
+        let parent = Parent { folder, mount: self.local.mount_of(folder), rules: &rules };
         let earlier = previous.map_or(&[][..], ScannedEntry::children);
-        let kept = entries.into_par_iter().filter(|(_, entry)| !is_ignored(&rules, entry));
-        let children = kept.map(|(name, entry)| {
+        let children = names.into_par_iter().filter(|name| !is_temporary(name)).map(|name| {
             let previous = earlier.binary_search_by(|it| it.name.cmp(&name)).ok();
-            let previous = previous.map(|index| &earlier[index]);
-            Ok(carry_over(name, self.entry(&entry, &rules, file_system, previous)?, previous))
+            let path = path.join(&name);
+            self.entry(&parent, name, &path, previous.map(|index| &earlier[index]))
         });
-        children.collect::<io::Result<_>>().map(EntryKind::Folder)
+        let children = children.filter_map(Result::transpose).collect::<io::Result<_>>()?;
+        Ok(EntryKind::Folder { inode: inode_of(folder), children })
     }
 
+    /// Returns `None` if it is ignored, or is no longer there.
     fn entry(
         &self,
-        entry: &DirEntry,
-        rules: &Rules,
-        file_system: FileSystem,
+        parent: &Parent,
+        name: OsString,
+        path: &Path,
         previous: Option<&ScannedEntry>,
-    ) -> io::Result<EntryKind> {
-        let failed = |error| in_path(&entry.path(), error);
-        let metadata = entry.metadata().map_err(failed)?;
-        if metadata.is_dir() {
-            self.folder(&entry.path(), rules, previous)
-        } else if metadata.is_symlink() {
-            Ok(EntryKind::Symlink(fs::read_link(entry.path()).map_err(failed)?.into()))
-        } else if metadata.is_file() {
-            Ok(self.file(|| entry.path(), &metadata, file_system, previous))
-        } else {
-            Ok(EntryKind::Special)
-        }
-    }
-
-    fn file(
-        &self,
-        path: impl FnOnce() -> PathBuf,
-        metadata: &Metadata,
-        file_system: FileSystem,
-        previous: Option<&ScannedEntry>,
-    ) -> EntryKind {
-        let stamp = Stamp::of(metadata, self.began).filter(|_| metadata.is_file());
-        // A stamp that an earlier scan trusted still holds, since a new mapping's first write
-        // would have changed it.
-        let is_trusted = |stamp: &Stamp| {
-            previous.and_then(ScannedEntry::stamp) == Some(*stamp)
-                || self
-                    .mappings
-                    .as_ref()
-                    .is_some_and(|it| it.will_notice_writes(&path(), metadata, file_system))
-        };
-        EntryKind::File {
-            len_bytes: metadata.len(),
-            executable: metadata.permissions().mode() & 0o100 != 0,
-            stamp: stamp.filter(is_trusted),
-        }
-    }
-
-    /// A rule that cannot be read is an error, since the files that it names would be sent.
-    fn read_rules(&self, folder: &Path) -> io::Result<Option<Gitignore>> {
-        if !self.honours_ignore_files {
+    ) -> io::Result<Option<ScannedEntry>> {
+        let stat = parent.folder.stat(&name).map_err(|error| in_path(path, error))?;
+        let is_folder = stat.as_ref().map(file_type) == Some(FileType::Directory);
+        if ignored_by(parent.rules, path, is_folder).is_some() {
             return Ok(None);
         }
-        let path = folder.join(IGNORE_FILE);
-        let mut builder = ignore::gitignore::GitignoreBuilder::new(folder);
-        let rules = builder.add(&path).map_or_else(|| builder.build(), Err);
-        rules.map(Some).map_err(io::Error::other)
+        if path.as_os_str().len() - self.root.as_os_str().len() > MAX_PATH_BYTES + 1 {
+            return Err(in_path(path, Errno::NAMETOOLONG.into()));
+        }
+        let kind = stat.map(|stat| self.kind(parent, &name, path, &stat, previous));
+        let kind = kind.transpose()?.flatten();
+        self.has_missed.fetch_or(kind.is_none(), Relaxed);
+        Ok(kind.map(|kind| carry_over(name, kind, previous)))
+    }
+
+    /// Returns `None` if it is no longer what `stat` says.
+    fn kind(
+        &self,
+        parent: &Parent,
+        name: &OsStr,
+        path: &Path,
+        stat: &Stat,
+        previous: Option<&ScannedEntry>,
+    ) -> io::Result<Option<EntryKind>> {
+        let unless_changed = |error: io::Error| match Errno::from_io_error(&error) {
+            Some(Errno::NOENT | Errno::NOTDIR | Errno::INVAL) => Ok(None),
+            _ => Err(in_path(path, error)),
+        };
+        match file_type(stat) {
+            FileType::Directory => match parent.folder.child(name) {
+                Ok(folder) => match self.folder(&folder, path, parent.rules, previous) {
+                    Err(_) if matches!(parent.folder.stat(name), Ok(None)) => Ok(None),
+                    kind => kind.map(Some),
+                },
+                Err(error) => unless_changed(error),
+            },
+            FileType::Symlink => match readlinkat(parent.folder, name, Vec::new()) {
+                Ok(to) => Ok(Some(EntryKind::Symlink(OsString::from_vec(to.into_bytes())))),
+                Err(error) => unless_changed(error.into()),
+            },
+            FileType::RegularFile => Ok(Some(file(stat, parent.mount))),
+            _ => Ok(Some(EntryKind::Special)),
+        }
+    }
+
+    /// Reads the ignore files above the root. Like `git add`, it refuses a root that they exclude.
+    fn rules_above(&self) -> io::Result<Vec<IgnoreFile>> {
+        let (mut above, mut path) = (Vec::new(), std::path::PathBuf::new());
+        for name in self.root.iter().filter(|_| self.local.honours_ignore_files) {
+            if path.is_absolute() && path.join(IGNORE_FILE).is_file() {
+                above.push(read_rules(&Folder::open(&path)?, &path)?);
+            }
+            path.push(name);
+            if let Some(file) = ignored_by(&Vec::from_iter(&above), &path, true) {
+                let (file, path) = (file.folder.join(IGNORE_FILE), path.display());
+                let advice = "`kiln put --no-ignore` stores it all the same";
+                return Err(io::Error::other(format!(
+                    "{} excludes {path}; {advice}",
+                    file.display()
+                )));
+            }
+        }
+        Ok(above)
     }
 }
 
-/// The nearest ignore file that mentions the entry decides.
-fn is_ignored(rules: &Rules, entry: &DirEntry) -> bool {
-    if rules.is_empty() {
-        return false;
+fn file(stat: &Stat, mount: Option<Mount>) -> EntryKind {
+    EntryKind::File {
+        len_bytes: stat.st_size as u64,
+        executable: stat.st_mode & 0o100 != 0,
+        stamp: Stamp::of(stat, mount).filter(|_| file_type(stat) == FileType::RegularFile),
     }
-    let (path, is_folder) = (entry.path(), entry.file_type().is_ok_and(|it| it.is_dir()));
-    let mut verdicts = rules.iter().rev().map(|rules| rules.matched(&path, is_folder));
-    verdicts.find(|verdict| !verdict.is_none()).is_some_and(|verdict| verdict.is_ignore())
+}
+
+/// What tells a folder from one that takes its name. Other file systems may renumber a folder.
+pub fn inode_of(folder: &Folder) -> Option<u64> {
+    fstat(folder).ok().filter(|_| is_on_known_disk(folder)).map(|it| it.st_ino)
+}
+
+/// An ignore file that cannot be read is an error, since the files that it names would be sent.
+fn read_rules(folder: &Folder, path: &Path) -> io::Result<IgnoreFile> {
+    let read = || {
+        let (flags, mut text) = (OFlags::NONBLOCK | OFlags::NOCTTY | OFlags::CLOEXEC, Vec::new());
+        let mut file = File::from(openat(folder, IGNORE_FILE, flags, Mode::empty())?);
+        if !file.metadata()?.is_file() {
+            return Err(io::Error::other("not a file"));
+        }
+        file.read_to_end(&mut text)?;
+        IgnoreFile::parse(path, &text)
+    };
+    read().map_err(|error| in_path(&path.join(IGNORE_FILE), error))
+}
+
+/// The nearest ignore file that mentions the path decides.
+fn ignored_by<'a>(rules: &Rules<'a>, path: &Path, is_folder: bool) -> Option<&'a IgnoreFile> {
+    let mut verdicts =
+        rules.iter().rev().filter_map(|it| Some((*it, it.ignores(path, is_folder)?)));
+    verdicts.next().and_then(|(file, ignores)| ignores.then_some(file))
 }
 
 /// Gives `kind` the content that `previous` had, if nothing has changed.
@@ -163,12 +228,11 @@ fn carry_over(name: OsString, kind: EntryKind, previous: Option<&ScannedEntry>) 
 fn is_unchanged(now: &EntryKind, previous: &ScannedEntry) -> bool {
     match (now, &previous.kind) {
         (EntryKind::File { len_bytes, stamp, .. }, EntryKind::File { stamp: earlier, .. }) => {
-            // The lengths differ for a file in /proc, whose stamp says nothing of its bytes.
             let had_that_length =
                 previous.content.is_some_and(|it| it.handle.len_bytes == *len_bytes);
             stamp.is_some() && stamp == earlier && had_that_length
         }
-        (EntryKind::Folder(children), EntryKind::Folder(earlier)) => {
+        (EntryKind::Folder { children, .. }, EntryKind::Folder { children: earlier, .. }) => {
             children.len() == earlier.len() && children.iter().zip(earlier).all(is_same_entry)
         }
         _ => false,

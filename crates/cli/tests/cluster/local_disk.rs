@@ -1,0 +1,345 @@
+//! What `get`, `run`, `exec` and `put` do to the user's own files, and when they are signalled.
+
+use std::{
+    fs::{self, Permissions},
+    io::{Read, Write},
+    os::unix::fs::{MetadataExt, PermissionsExt, symlink},
+    path::Path,
+    process::{Child, Command, Stdio},
+};
+
+use kiln_test_modules::FILES_TOOL;
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+
+use crate::{
+    harness::{Cluster, PROBES, Running, noise, text, wait_until},
+    objects::flip_bytes_in_large_files,
+};
+
+fn one_node() -> Cluster {
+    Cluster::start_with("--nodes 1 --slots 2")
+}
+
+/// A command that runs in the test's own folder, with indexes of its own.
+fn here(cluster: &Cluster, args: &[&str]) -> Command {
+    let mut command = cluster.command(args);
+    command.current_dir(cluster.path("")).env("XDG_CACHE_HOME", cluster.path("cache"));
+    command
+}
+
+fn succeeds(cluster: &Cluster, args: &[&str]) -> bool {
+    Running::start(&mut here(cluster, args)).finish().0
+}
+
+fn read(cluster: &Cluster, name: &str) -> String {
+    fs::read_to_string(cluster.path(name)).unwrap()
+}
+
+fn names(folder: &str) -> Vec<String> {
+    let entries = fs::read_dir(folder).unwrap();
+    let mut names =
+        Vec::from_iter(entries.map(|it| it.unwrap().file_name().into_string().unwrap()));
+    names.sort();
+    names
+}
+
+#[test]
+fn a_path_through_a_folder_that_is_missing_gets_past_no_guard() {
+    let cluster = one_node();
+    cluster.write("game/src/lib.rs", "mine");
+    assert!(!succeeds(
+        &cluster,
+        &["run", &PROBES, "publish_text", "src/a", "b", "-o", "x/../game"]
+    ));
+    assert!(!succeeds(&cluster, &["new", "y/../game"]));
+    assert_eq!(names(&cluster.path("game")), ["src"]);
+    assert_eq!(read(&cluster, "game/src/lib.rs"), "mine");
+}
+
+#[test]
+fn the_mark_of_an_output_folder_is_neither_followed_nor_planted() {
+    let cluster = one_node();
+    let notes = cluster.write("notes", "mine");
+    fs::create_dir(cluster.path("out")).unwrap();
+    symlink(notes, cluster.path("out/.kiln-outputs")).unwrap();
+    assert!(!succeeds(&cluster, &["run", &PROBES, "publish_text", "a", "b", "-o", "out"]));
+    assert_eq!(read(&cluster, "notes"), "mine");
+
+    cluster.write("game/main.c", "mine");
+    assert!(!succeeds(
+        &cluster,
+        &["exec", "-o", ".", FILES_TOOL, "mkdir game", "write game/.kiln-outputs x"]
+    ));
+    assert_eq!(names(&cluster.path("game")), ["main.c"]);
+}
+
+#[test]
+fn an_output_may_be_inside_a_tree_that_is_an_output_too() {
+    let cluster = one_node();
+    cluster.write("in/sub/file", "text");
+    symlink(cluster.path("in/sub"), cluster.path("in/link")).unwrap();
+    let publish = |names| succeeds(&cluster, &["run", &PROBES, "publish_under_each", names, "in"]);
+    assert!(publish(r#"["game", "game/sub/more"]"#));
+    assert_eq!(names(&cluster.path("kiln-out/game/sub")), ["file", "more"]);
+    assert_eq!(read(&cluster, "kiln-out/game/sub/more/sub/file"), "text");
+    assert!(!publish(r#"["game", "game/link/more"]"#) && !publish(r#"["game", "game/sub"]"#));
+    assert_eq!(names(&cluster.path("in/sub")), ["file"]);
+}
+
+#[test]
+fn exec_and_get_keep_the_modes_of_files() {
+    let cluster = one_node();
+    let modes = [("src/secret", 0o600), ("script", 0o700)];
+    for (name, mode) in modes {
+        fs::set_permissions(cluster.write(name, "old"), Permissions::from_mode(mode)).unwrap();
+    }
+    let mode_of = |name: &str| fs::metadata(cluster.path(name)).unwrap().mode() & 0o777;
+    for out in ["out", "."] {
+        let exec = ["exec", "--dir", "src", "--dir", "script", "-o", out, FILES_TOOL];
+        assert!(succeeds(
+            &cluster,
+            &[&exec[..], &["append src/secret +", "append script +"]].concat()
+        ));
+        for (name, mode) in modes.map(|(name, mode)| (format!("{out}/{name}"), mode)) {
+            assert_eq!((read(&cluster, &name), mode_of(&name)), ("old+".into(), mode), "{name}");
+        }
+    }
+    assert!(succeeds(
+        &cluster,
+        &["get", &cluster.put(&cluster.path("script")), "-o", "src/secret"]
+    ));
+    assert_eq!(mode_of("src/secret"), 0o600);
+}
+
+#[test]
+fn exec_moves_nothing_if_a_symlink_or_a_folder_is_in_the_way() {
+    let cluster = one_node();
+    let shared = cluster.write("shared/a.c", "mine");
+    symlink("shared", cluster.path("src")).unwrap();
+    symlink(&shared, cluster.path("main.c")).unwrap();
+    for step in ["write src/a.o new", "append main.c +", "write shared new"] {
+        let exec = ["exec", "--dir", "src", "--dir", "main.c", "-o", ".", FILES_TOOL];
+        assert!(!succeeds(&cluster, &[&exec[..], &["write first new", step]].concat()), "{step}");
+        assert!(["src", "main.c"].iter().all(|it| Path::new(&cluster.path(it)).is_symlink()));
+        assert!(!Path::new(&cluster.path("first")).exists());
+        assert_eq!(names(&cluster.path("shared")), ["a.c"]);
+        assert_eq!(read(&cluster, "shared/a.c"), "mine");
+    }
+}
+
+#[test]
+fn a_get_neither_replaces_nor_follows_a_symlink() {
+    let cluster = one_node();
+    let blob = cluster.put(&cluster.write("new", "new"));
+    symlink(cluster.write("old", "old"), cluster.path("link")).unwrap();
+    assert!(!succeeds(&cluster, &["get", &blob, "-o", "link"]));
+    assert!(Path::new(&cluster.path("link")).is_symlink() && read(&cluster, "old") == "old");
+}
+
+#[test]
+fn a_get_that_is_hung_up_on_leaves_nothing_and_the_next_removes_what_a_killed_one_left() {
+    let cluster = Cluster::start();
+    let stuck = cluster.put(&cluster.write("large", noise(2 << 20)));
+    // A get of it waits for the node that is down, which might have a good copy.
+    let dirs = ["n0", "n1"].map(|name| cluster.node(name).dir.unwrap());
+    cluster.kill("n2");
+    dirs.iter().for_each(|dir| flip_bytes_in_large_files(&dir.join("store")));
+    let (out, target) = (cluster.path("out"), cluster.path("out/target"));
+    fs::create_dir(&out).unwrap();
+    for (signal, left_count) in [(Signal::HUP, 0), (Signal::KILL, 1)] {
+        // The test itself may have been started under `nohup`.
+        let reset = "import os, signal, sys; signal.signal(1, signal.SIG_DFL); os.execv(sys.argv[1], sys.argv[1:])";
+        let mut get =
+            wrapped(&["python3", "-c", reset], &cluster.command(&["get", &stuck, "-o", &target]));
+        let mut get = Running::start(&mut get);
+        wait_until("it has begun", || !names(&out).is_empty());
+        get.signal(signal);
+        assert!(!get.finish().0);
+        assert_eq!(names(&out).len(), left_count);
+    }
+    cluster.up();
+    cluster.kiln(&["get", &cluster.put(&cluster.write("small", "text")), "-o", &target]).ok();
+    assert_eq!(names(&out), ["target"]);
+}
+
+/// `kiln build -o` writes its file in the same way, but under this limit it cannot check the module.
+#[test]
+fn a_file_that_cannot_be_written_whole_is_removed() {
+    let cluster = one_node();
+    let job = text(&cluster.run("varying 1").ok()["job"]);
+    let limited = ["sh", "-c", r#"trap "" XFSZ; ulimit -f 0; exec "$@""#, "sh"];
+    let ran = wrapped(&limited, &here(&cluster, &["trace", &job, "-o", "trace"])).output().unwrap();
+    assert!(String::from_utf8_lossy(&ran.stderr).contains("cannot write trace"), "{ran:?}");
+    assert!(!Path::new(&cluster.path("trace")).exists());
+}
+
+/// `command`, as the last arguments of `wrapper`.
+fn wrapped(wrapper: &[&str], command: &Command) -> Command {
+    let mut outer = Command::new(wrapper[0]);
+    outer.args(&wrapper[1..]).arg(command.get_program()).args(command.get_args());
+    outer.current_dir(command.get_current_dir().unwrap_or(".".as_ref()));
+    for (name, value) in command.get_envs() {
+        match value {
+            Some(value) => outer.env(name, value),
+            None => outer.env_remove(name),
+        };
+    }
+    outer
+}
+
+fn job_count(cluster: &Cluster, state: &str) -> usize {
+    cluster.kiln(&["jobs"]).ok().to_string().matches(&format!("\"{state}\"")).count()
+}
+
+fn start_piped(cluster: &Cluster, args: &[&str]) -> Child {
+    cluster.command(args).stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap()
+}
+
+#[test]
+fn a_signal_ends_an_exec_that_waits_for_its_input_or_for_its_reader() {
+    let cluster = one_node();
+    let mut reads = start_piped(&cluster, &["exec", FILES_TOOL, "copy-input"]);
+    wait_until("it has run without its input", || job_count(&cluster, "succeeded") > 0);
+    let mut prints = start_piped(&cluster, &["exec", FILES_TOOL, "repeat 200000 print 0123456789"]);
+    prints.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+    for exec in [&mut reads, &mut prints] {
+        kill_process(Pid::from_child(exec), Signal::TERM).unwrap();
+        wait_until("it ends", || exec.try_wait().unwrap().is_some());
+        assert!(!exec.wait().unwrap().success());
+    }
+}
+
+#[test]
+fn two_signals_at_once_still_cancel_the_job() {
+    let cluster = one_node();
+    for round in 1..=5 {
+        let mut run = cluster.run("spin");
+        wait_until("its job is accepted", || run.stderr().contains("job "));
+        // Signals of one kind could be merged, and while it is stopped it acts on neither.
+        [Signal::STOP, Signal::TERM, Signal::INT, Signal::CONT]
+            .into_iter()
+            .for_each(|it| run.signal(it));
+        assert!(!run.finish().0);
+        wait_until("the job is cancelled", || {
+            cluster.running() == 0 && job_count(&cluster, "cancelled") >= round
+        });
+    }
+}
+
+#[test]
+fn a_key_finds_the_same_exec_however_fast_its_input_comes() {
+    let cluster = one_node();
+    let args = ["exec", "--key", "once", FILES_TOOL, "copy-input"];
+    let mut late = start_piped(&cluster, &args);
+    wait_until("it has run without its input", || job_count(&cluster, "succeeded") > 0);
+    late.stdin.take().unwrap().write_all(b"text").unwrap();
+    assert_eq!(late.wait_with_output().unwrap().stdout, b"text");
+
+    let (input, mut producer) = std::io::pipe().unwrap();
+    producer.write_all(b"text").unwrap();
+    drop(producer);
+    assert_eq!(cluster.command(&args).stdin(input).output().unwrap().stdout, b"text");
+}
+
+#[test]
+fn braces_are_plain_in_an_ignore_file_and_a_folder_that_one_excludes_is_refused() {
+    let cluster = one_node();
+    cluster.write("in/.kilnignore", "{a}.key\nprivate/\n");
+    ["in/{a}.key", "in/a.key", "in/private/keys/b"]
+        .iter()
+        .for_each(|name| _ = cluster.write(name, ""));
+    cluster.kiln(&["get", &cluster.put(&cluster.path("in")), "-o", &cluster.path("out")]).ok();
+    assert_eq!(names(&cluster.path("out")), [".kilnignore", "a.key"]);
+    for folder in ["in/private", "in/private/keys"] {
+        assert!(!succeeds(&cluster, &["put", folder]));
+        assert!(succeeds(&cluster, &["put", "--no-ignore", folder]));
+    }
+}
+
+/// Makes `in`, which is worth an index, and waits until its times can be trusted.
+fn write_settled(cluster: &Cluster) {
+    cluster.write("in/large", noise(2 << 20));
+    let put = || Running::start(&mut here(cluster, &["put", "in", "--json"])).ok();
+    wait_until("nothing is read", || put()["read_bytes"] == 0);
+    fs::remove_dir_all(cluster.path("cache")).unwrap();
+}
+
+/// Runs `script`, in which `"$@"` is a put of `at`, with mounts of its own. Returns each put's
+/// report, or `None` if this machine does not allow such mounts.
+fn puts_with_mounts(cluster: &Cluster, script: &str) -> Option<Vec<Value>> {
+    let script = format!("mkdir -p at layers; {script}");
+    let put = here(cluster, &["put", "at", "--json"]);
+    let ran = wrapped(&["unshare", "-Urm", "sh", "-ec", &script, "sh"], &put).output().ok()?;
+    let errors = String::from_utf8_lossy(&ran.stderr);
+    if errors.starts_with("unshare:") || errors.starts_with("mount:") {
+        eprintln!("nothing was tested: {errors}");
+        return None;
+    }
+    assert!(ran.status.success(), "{errors}");
+    Some(
+        serde_json::Deserializer::from_slice(&ran.stdout).into_iter().map(Result::unwrap).collect(),
+    )
+}
+
+/// An overlay hides whether a file is being written or mapped, and what file system is below it.
+#[test]
+fn files_on_an_overlay_are_read_every_time() {
+    let cluster = one_node();
+    write_settled(&cluster);
+    let script = r#"mount -t tmpfs none layers; mkdir layers/upper layers/work
+        mount -t overlay -o lowerdir=in,upperdir=layers/upper,workdir=layers/work none at
+        "$@"; "$@""#;
+    let Some(puts) = puts_with_mounts(&cluster, script) else { return };
+    assert_eq!(puts[1]["read_bytes"], puts[1]["bytes"]);
+}
+
+/// The second mount could be of another image, with the same device, inodes and times.
+#[test]
+fn files_are_read_again_once_their_file_system_has_been_mounted_again() {
+    let cluster = one_node();
+    write_settled(&cluster);
+    let script = r#"mount --bind -o ro in at; "$@"; umount at; mount --bind -o ro in at; "$@""#;
+    let Some(puts) = puts_with_mounts(&cluster, script) else { return };
+    assert_eq!(puts[1]["read_bytes"], puts[1]["bytes"]);
+}
+
+/// Puts the clock 20 minutes ahead, and refuses leases, as the kernel does for another user's file.
+const CLOCK_AHEAD_AND_NO_LEASES: &str = "
+#define _GNU_SOURCE
+#include <errno.h>
+#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+int clock_gettime(clockid_t clock, struct timespec *now) {
+    int result = syscall(SYS_clock_gettime, clock, now);
+    if (clock == CLOCK_REALTIME) now->tv_sec += 20 * 60;
+    return result;
+}
+int fcntl(int file, int command, long argument) {
+    if (command == 1024) return errno = EACCES, -1;
+    return syscall(SYS_fcntl, file, command, argument);
+}
+";
+
+#[test]
+fn no_clock_makes_a_file_trusted_that_may_be_open_for_writing() {
+    let cluster = one_node();
+    write_settled(&cluster);
+    let (source, shim) =
+        (cluster.write("shim.c", CLOCK_AHEAD_AND_NO_LEASES), cluster.path("shim.so"));
+    assert!(
+        Command::new("cc")
+            .args(["-shared", "-fPIC", "-o", &shim, &source])
+            .status()
+            .unwrap()
+            .success()
+    );
+    let put =
+        || Running::start(here(&cluster, &["put", "in", "--json"]).env("LD_PRELOAD", &shim)).ok();
+    let (first, second) = (put(), put());
+    assert_eq!(
+        (text(&second["handle"]), &second["read_bytes"]),
+        (text(&first["handle"]), &first["bytes"])
+    );
+}

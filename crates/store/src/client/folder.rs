@@ -1,0 +1,183 @@
+//! An open folder on the client's disk.
+//!
+//! A path can lead somewhere else each time it is looked up. So the path that a user gave is looked
+//! up once, and all below it is reached from the open folder, a name at a time, through no symlink.
+
+use std::{
+    ffi::{OsStr, OsString},
+    fs::{self, File},
+    io,
+    os::{
+        fd::{AsFd, BorrowedFd, OwnedFd},
+        unix::ffi::OsStrExt,
+    },
+    path::Path,
+    time::Duration,
+};
+
+use rustix::{
+    fs::{AtFlags, Dir, FileType, Mode, OFlags, Stat, openat, statat, unlinkat},
+    io::Errno,
+};
+
+/// The longest path inside a tree that is stored or written. It bounds how deep a walk goes.
+pub const MAX_PATH_BYTES: usize = 4095;
+
+/// `PATH` needs no right to read the folder.
+const FOLDER_FLAGS: OFlags = OFlags::PATH.union(OFlags::DIRECTORY).union(OFlags::CLOEXEC);
+const LEASE_PAUSE: Duration = Duration::from_millis(10);
+
+pub struct Folder(OwnedFd);
+
+impl Folder {
+    /// Opens a path that the user gave, so it follows symlinks.
+    pub fn open(path: &Path) -> io::Result<Self> {
+        Ok(Self(rustix::fs::open(or_dot(path), FOLDER_FLAGS, Mode::empty())?))
+    }
+
+    /// Like [`Self::open`], but first makes, durably, the folders of `path` that are missing.
+    pub fn create(path: &Path) -> io::Result<Self> {
+        let missing = Vec::from_iter(path.ancestors().take_while(|it| !or_dot(it).exists()));
+        fs::create_dir_all(path)?;
+        for parent in missing.iter().filter_map(|it| it.parent()) {
+            match Self::open(parent)?.sync() {
+                Err(error) if error.kind() == io::ErrorKind::PermissionDenied => rustix::fs::sync(),
+                synced => synced?,
+            }
+        }
+        Self::open(path)
+    }
+
+    pub fn child(&self, name: impl AsRef<OsStr>) -> io::Result<Self> {
+        Ok(Self(openat(self, name.as_ref(), FOLDER_FLAGS | OFlags::NOFOLLOW, Mode::empty())?))
+    }
+
+    /// The folder at a relative path that has only plain names. It may be empty.
+    pub fn descend(&self, path: &Path) -> io::Result<Self> {
+        let mut names = path.iter();
+        let Some(first) = names.next() else { return self.0.try_clone().map(Self) };
+        names.try_fold(self.child(first)?, |folder, name| folder.child(name))
+    }
+
+    /// The folder that holds a relative path, and the path's name in it.
+    pub fn locate<'a>(&self, path: &'a Path) -> io::Result<(Self, &'a OsStr)> {
+        let (parent, name) = path.parent().zip(path.file_name()).ok_or(Errno::INVAL)?;
+        Ok((self.descend(parent)?, name))
+    }
+
+    /// The names in it, in byte order.
+    pub fn names(&self) -> io::Result<Vec<OsString>> {
+        let mut names = Vec::new();
+        for entry in Dir::new(self.reopen()?)? {
+            match entry?.file_name().to_bytes() {
+                b"." | b".." => {}
+                name => names.push(OsStr::from_bytes(name).to_owned()),
+            }
+        }
+        names.sort_unstable();
+        names.dedup();
+        Ok(names)
+    }
+
+    /// The metadata of what has this name, if anything does.
+    pub fn stat(&self, name: impl AsRef<OsStr>) -> io::Result<Option<Stat>> {
+        match statat(self, name.as_ref(), AtFlags::SYMLINK_NOFOLLOW) {
+            Err(Errno::NOENT) => Ok(None),
+            stat => Ok(Some(stat?)),
+        }
+    }
+
+    pub fn type_of(&self, name: impl AsRef<OsStr>) -> io::Result<Option<FileType>> {
+        Ok(self.stat(name)?.as_ref().map(file_type))
+    }
+
+    /// Opens a file for reading. It fails on a symlink, and does not wait for a pipe's writer.
+    pub fn open_file(&self, name: &OsStr) -> io::Result<File> {
+        let flags = OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::NOCTTY | OFlags::CLOEXEC;
+        loop {
+            match openat(self, name, flags, Mode::empty()) {
+                // A file server has a lease on it, which the kernel is now breaking.
+                Err(Errno::WOULDBLOCK) => std::thread::sleep(LEASE_PAUSE),
+                opened => return Ok(opened?.into()),
+            }
+        }
+    }
+
+    /// A descriptor of the same folder that can be listed, locked and synced.
+    pub fn reopen(&self) -> io::Result<File> {
+        Ok(openat(self, ".", OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())?.into())
+    }
+
+    /// Makes its entries durable.
+    pub fn sync(&self) -> io::Result<()> {
+        match rustix::fs::fsync(self.reopen()?) {
+            // Some network file systems have no such call, as their server does each change at once.
+            Err(Errno::INVAL) => Ok(()),
+            synced => Ok(synced?),
+        }
+    }
+
+    /// Removes `name`, and all that is below it. It is no error if that has gone already.
+    pub fn remove_all(&self, name: &OsStr) -> io::Result<()> {
+        // The folders that are being emptied, each with the names that are left in it.
+        let mut stack = vec![(self.descend("".as_ref())?, vec![name.to_owned()])];
+        while let Some((folder, names)) = stack.last_mut() {
+            match names.last() {
+                Some(name) if folder.type_of(name)? == Some(FileType::Directory) => {
+                    let inner = folder.child(name)?;
+                    // Nothing can be removed from a folder that is read-only.
+                    _ = inner.reopen().map(|it| rustix::fs::fchmod(it, Mode::RWXU));
+                    let names = inner.names()?;
+                    stack.push((inner, names));
+                }
+                Some(_) => folder.unlink(names.pop(), AtFlags::empty())?,
+                None => {
+                    stack.pop();
+                    if let Some((parent, names)) = stack.last_mut() {
+                        parent.unlink(names.pop(), AtFlags::REMOVEDIR)?;
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn unlink(&self, name: Option<OsString>, flags: AtFlags) -> io::Result<()> {
+        match name.map(|name| unlinkat(self, name, flags)) {
+            None | Some(Err(Errno::NOENT)) => Ok(()),
+            Some(removed) => Ok(removed?),
+        }
+    }
+}
+
+impl AsFd for Folder {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.0.as_fd()
+    }
+}
+
+pub fn file_type(stat: &Stat) -> FileType {
+    FileType::from_raw_mode(stat.st_mode)
+}
+
+/// Whether `file` is on a local disk's file system that is known to move a file's status change
+/// time at each change, and to report each failed write when it is synced as a whole.
+pub fn is_on_known_disk(file: impl AsFd) -> bool {
+    use libc::{BTRFS_SUPER_MAGIC, EXT4_SUPER_MAGIC, F2FS_SUPER_MAGIC, XFS_SUPER_MAGIC};
+    let known = [EXT4_SUPER_MAGIC, XFS_SUPER_MAGIC, BTRFS_SUPER_MAGIC, F2FS_SUPER_MAGIC];
+    rustix::fs::fstatfs(file).is_ok_and(|it| known.contains(&it.f_type))
+}
+
+/// A number that is new each time this machine starts.
+pub fn boot_id() -> Option<u128> {
+    let text = fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
+    u128::from_str_radix(&text.trim().replace('-', ""), 16).ok()
+}
+
+pub fn in_path(path: &Path, error: io::Error) -> io::Error {
+    io::Error::new(error.kind(), format!("{}: {error}", path.display()))
+}
+
+fn or_dot(path: &Path) -> &Path {
+    if path.as_os_str().is_empty() { Path::new(".") } else { path }
+}

@@ -1,0 +1,223 @@
+//! Downloads objects into a staging folder, and makes them durable there.
+
+use std::{
+    fs::File,
+    io::{self, Write},
+    os::fd::IntoRawFd,
+    path::{Path, PathBuf},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
+    },
+};
+
+use futures::{Stream, StreamExt, TryStreamExt, stream};
+use kiln_types::{Item, Object};
+use parking_lot::Mutex;
+use rustix::{
+    fs::{Mode, OFlags, mkdirat, openat, symlinkat},
+    io::Errno,
+};
+
+use super::{
+    Original, Wanted, check_not_temporary,
+    merge::mode_for_copy,
+    staging::{NEW, Site, Staging},
+};
+use crate::{
+    StoreError,
+    client::{
+        StoreClient,
+        folder::{Folder, MAX_PATH_BYTES},
+    },
+    error::Result,
+    read::inline_handle,
+};
+
+const FILES_AT_ONCE: usize = 32;
+pub const PAGE_LEN: usize = 1024;
+
+/// Where something is built, and where it is to go.
+#[derive(Clone)]
+pub struct Place {
+    /// Relative to the staging folder.
+    pub staged: PathBuf,
+    /// Relative to the target.
+    pub path: PathBuf,
+}
+
+impl Place {
+    /// The place of a write's `index`th item.
+    pub fn new(index: usize, path: impl Into<PathBuf>) -> Self {
+        Self { staged: Path::new(NEW).join(index.to_string()), path: path.into() }
+    }
+
+    pub fn join(&self, name: impl AsRef<Path>) -> Self {
+        Self { staged: self.staged.join(&name), path: self.path.join(&name) }
+    }
+}
+
+/// A folder whose entries after some name have yet to be listed.
+type Unlisted = (Place, Object, Option<String>);
+
+pub struct Download<'a> {
+    client: &'a StoreClient,
+    staging: &'a Staging,
+    originals: Arc<[Original]>,
+    /// How many files and folders have been made.
+    made_count: AtomicUsize,
+    /// The folders among them, which are synced once they are full.
+    folders: Mutex<Vec<Place>>,
+}
+
+impl<'a> Download<'a> {
+    pub fn new(client: &'a StoreClient, staging: &'a Staging, originals: Vec<Original>) -> Self {
+        let (made_count, folders) = Default::default();
+        Self { client, staging, originals: originals.into(), made_count, folders }
+    }
+
+    /// Builds each item at its place, durably. `progress` is given the bytes written so far.
+    pub async fn run(self, items: Vec<(Place, Wanted)>, progress: impl Fn(u64)) -> Result<()> {
+        let written_bytes = AtomicU64::new(0);
+        let wrote = |len_bytes| progress(written_bytes.fetch_add(len_bytes, Relaxed) + len_bytes);
+        let is_one_file = matches!(items[..], [(_, Wanted::Item(Item::File { .. }))]);
+        let write = |file| self.write_file(file, if is_one_file { 12 } else { 2 }, &wrote);
+        self.files(items).try_for_each_concurrent(FILES_AT_ONCE, write).await?;
+        self.sync().await
+    }
+
+    /// Makes the folders and symlinks among and inside `items`, and yields the files.
+    fn files(
+        &self,
+        items: Vec<(Place, Wanted)>,
+    ) -> impl Stream<Item = Result<(Place, Object, bool)>> + '_ {
+        let next_page = move |(mut items, mut unlisted): (Vec<_>, Vec<Unlisted>)| async move {
+            if items.is_empty() {
+                let Some((place, tree, after)) = unlisted.pop() else {
+                    return Ok::<_, StoreError>(None);
+                };
+                let page = self.client.list(&tree, after.as_deref(), PAGE_LEN).await?;
+                if let Some(last) = page.get(PAGE_LEN - 1) {
+                    unlisted.push((place.clone(), tree, Some(last.name.clone())));
+                }
+                items.extend(
+                    page.into_iter().map(|it| (place.join(it.name), Wanted::Item(it.item))),
+                );
+            }
+            let (mut files, mut inner) = (Vec::new(), Vec::new());
+            for (place, wanted) in items {
+                match wanted {
+                    Wanted::Item(Item::File { object, executable }) => {
+                        files.push(Ok((place, object, executable)));
+                    }
+                    Wanted::Item(Item::Folder(tree)) => {
+                        self.make_folder(&place).await?;
+                        unlisted.push((place, tree, None));
+                    }
+                    Wanted::Item(Item::Symlink(to)) => {
+                        self.make(&place, 0, |at, name, _| symlinkat(to, at, name)).await?;
+                    }
+                    Wanted::Folder(entries) => {
+                        self.make_folder(&place).await?;
+                        inner.extend(entries.into_iter().map(|(name, it)| (place.join(name), it)));
+                    }
+                }
+            }
+            Ok(Some((stream::iter(files), (inner, unlisted))))
+        };
+        stream::try_unfold((items, Vec::new()), next_page).try_flatten()
+    }
+
+    async fn make_folder(&self, place: &Place) -> Result<()> {
+        self.make(place, 0o777, |at, name, mode| mkdirat(at, name, mode | Mode::RWXU)).await?;
+        self.made_count.fetch_add(1, Relaxed);
+        self.folders.lock().push(place.clone());
+        Ok(())
+    }
+
+    async fn write_file(
+        &self,
+        (place, blob, executable): (Place, Object, bool),
+        pieces_at_once: usize,
+        wrote: &impl Fn(u64),
+    ) -> Result<()> {
+        if blob.handle.len_bytes == 0 && blob.handle != inline_handle(&[]) {
+            return Err(StoreError::Invalid(format!("{} cannot exist", blob.handle)));
+        }
+        let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
+        let mode = if executable { 0o777 } else { 0o666 };
+        let created = self.make(&place, mode, move |at, name, mode| openat(at, name, flags, mode));
+        let mut file = File::from(created.await?);
+        let mut pieces = self.client.stream_ahead(&blob, 0..u64::MAX, pieces_at_once);
+        while let Some(piece) = pieces.try_next().await? {
+            let len_bytes = piece.len() as u64;
+            file = self.at(&place, move |_, _| file.write_all(&piece).map(|()| file)).await?;
+            wrote(len_bytes);
+        }
+        let made_count = self.made_count.fetch_add(1, Relaxed) + 1;
+        // A file server reports a failed write only to the descriptor that wrote.
+        let finish = move |site: &Site, _: &Place| {
+            if !site.is_synced_as_a_whole(made_count) {
+                file.sync_all()?;
+            }
+            close(file)
+        };
+        self.at(&place, finish).await
+    }
+
+    /// Makes durable the folders, and the files that were not synced one by one.
+    async fn sync(&self) -> Result<()> {
+        let made_count = self.made_count.load(Relaxed);
+        let sync_all = move |site: &Site| {
+            site.is_synced_as_a_whole(made_count).then(|| site.sync_all()).transpose()
+        };
+        if self.staging.run(sync_all).await?.is_some() {
+            return Ok(());
+        }
+        let folders = std::mem::take(&mut *self.folders.lock());
+        let sync = |place| self.at(place, |site, it| site.staging.descend(&it.staged)?.sync());
+        stream::iter(&folders).map(Ok).try_for_each_concurrent(FILES_AT_ONCE, sync).await
+    }
+
+    /// `create` is given the parent, the name and the mode. It must fail if the name is taken.
+    async fn make<T: Send + 'static>(
+        &self,
+        place: &Place,
+        mode: u32,
+        create: impl FnOnce(Folder, &Path, Mode) -> Result<T, Errno> + Send + 'static,
+    ) -> Result<T> {
+        let originals = self.originals.clone();
+        let make = move |site: &Site, Place { staged, path }: &Place| {
+            let mut below_first = path.iter();
+            below_first.next();
+            if below_first.as_path().as_os_str().len() > MAX_PATH_BYTES {
+                return Err(Errno::NAMETOOLONG.into());
+            }
+            path.file_name().map_or(Ok(()), check_not_temporary)?;
+            let (parent, name) = site.staging.locate(staged)?;
+            let mode = Mode::from_raw_mode(mode_for_copy(&originals, path, mode));
+            create(parent, name.as_ref(), mode).map_err(super::moves::explain_clash)
+        };
+        self.at(place, make).await
+    }
+
+    /// Does blocking work, whose errors name the place.
+    fn at<T, W>(&self, place: &Place, work: W) -> impl Future<Output = Result<T>> + use<'_, T, W>
+    where
+        T: Send + 'static,
+        W: FnOnce(&Site, &Place) -> io::Result<T> + Send + 'static,
+    {
+        let place = place.clone();
+        self.staging
+            .run(move |site| work(site, &place).map_err(|it| site.error_at(&place.path, it)))
+    }
+}
+
+/// Dropping a file throws away the error of closing it, which is where a file server that is full
+/// may say so.
+#[allow(unsafe_code, reason = "the standard library cannot report that error")]
+fn close(file: File) -> io::Result<()> {
+    // SAFETY: the descriptor was `file`'s alone, and is not used again.
+    let is_closed = unsafe { libc::close(file.into_raw_fd()) == 0 };
+    if is_closed { Ok(()) } else { Err(io::Error::last_os_error()) }
+}

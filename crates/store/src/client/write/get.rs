@@ -1,0 +1,74 @@
+//! Writes one object at a path, all or nothing, even across a power loss.
+//!
+//! That takes one rename, so it needs no lock.
+
+use std::{ffi::OsStr, io, path::Path};
+
+use kiln_types::{Object, ObjectKind};
+use rustix::fs::FileType;
+
+use super::{
+    Staged, Wanted,
+    download::{Download, Place},
+    moves::{Executable, Moves},
+    staging::Staging,
+};
+use crate::{
+    client::{StoreClient, folder::Folder, local_error},
+    error::Result,
+};
+
+impl StoreClient {
+    /// Writes `object` at `path`, or fails and leaves `path` as it was. A file replaces a file, and
+    /// a folder only an empty folder. `progress` is given the bytes written so far.
+    pub async fn get(&self, object: &Object, path: &Path, progress: impl Fn(u64)) -> Result<()> {
+        self.stage_get(object, path, progress).await?.commit().await
+    }
+
+    /// The part of [`Self::get`] that can be abandoned.
+    pub async fn stage_get(
+        &self,
+        object: &Object,
+        path: &Path,
+        progress: impl Fn(u64),
+    ) -> Result<Staged> {
+        let (kind, text) = (object.handle.kind, path.as_os_str().as_encoded_bytes());
+        let can_be_file = !text.ends_with(b"/") && !text.ends_with(b"/.");
+        let name = path.file_name().filter(|_| can_be_file || kind == ObjectKind::Tree);
+        let Some((parent, name)) = path.parent().zip(name) else {
+            return Err(local_error(
+                path,
+                "this names a folder; give the path of what is to be made",
+            ));
+        };
+        let failed = |error| local_error(path, error);
+        let target = Folder::open(parent).map_err(failed)?;
+        check_replaceable(&target, name, kind).map_err(failed)?;
+        let (staging, place) = (Staging::new(target, parent).await?, Place::new(0, name));
+        let items = vec![(place.clone(), Wanted::Item(object.clone().into()))];
+        Download::new(self, &staging, Vec::new()).run(items, progress).await?;
+        let plan = move |moves: &mut Moves| {
+            check_replaceable(&moves.site.target, place.path.as_os_str(), kind)
+                .map_err(|error| moves.site.error_at(&place.path, error))?;
+            moves.replace(&place, Executable::AlsoIfOldWas)
+        };
+        Ok(Staged { staging, plan: Box::new(plan) })
+    }
+}
+
+fn check_replaceable(folder: &Folder, name: &OsStr, kind: ObjectKind) -> io::Result<()> {
+    let is_empty = || folder.child(name).and_then(|it| it.names()).is_ok_and(|it| it.is_empty());
+    Err(io::Error::other(match (folder.type_of(name)?, kind) {
+        (None, _) | (Some(FileType::RegularFile), ObjectKind::Blob) => return Ok(()),
+        (Some(FileType::Directory), ObjectKind::Tree) if is_empty() => return Ok(()),
+        (Some(FileType::Directory), _) => {
+            "a folder is there already; remove it, or choose another path"
+        }
+        (Some(FileType::RegularFile), _) => {
+            "a file is there already; remove it, or choose another path"
+        }
+        // An earlier download may have made it, so it is not followed either.
+        (Some(FileType::Symlink), _) => "a symlink is there; remove it, or name what it leads to",
+        _ => "not a file or a folder; choose another path",
+    }))
+}

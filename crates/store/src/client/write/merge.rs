@@ -1,0 +1,166 @@
+//! Adds the files that a program wrote to a folder of the user's, and leaves its others alone.
+
+use std::{
+    ffi::OsStr,
+    fs, io,
+    os::unix::fs::MetadataExt,
+    path::{Path, PathBuf},
+};
+
+use kiln_types::Object;
+use rustix::fs::{FileType, Stat};
+
+use super::{
+    Staged, Wanted,
+    download::{Download, Place},
+    lock::Lock,
+    moves::{Executable, Moves, explain_clash},
+    reserved_name,
+    staging::Staging,
+    sync::{MARK, create_folder},
+};
+use crate::{
+    client::{
+        StoreClient,
+        folder::{Folder, file_type},
+        local_error,
+    },
+    error::Result,
+};
+
+/// A file or a folder on this machine, from which a part of a tree was derived.
+#[derive(Clone, Debug)]
+pub struct Original {
+    /// The part's relative path in the tree.
+    pub inside: PathBuf,
+    /// Where the original is.
+    pub path: PathBuf,
+}
+
+/// What to do with one entry of a staged folder.
+enum MergeStep {
+    Add,
+    Replace,
+    Enter,
+}
+
+impl StoreClient {
+    /// Prepares to add the contents of `tree` to the folder `path`, which is made if need be. Files
+    /// and symlinks replace those of their names. If anything else is in the way, nothing changes.
+    /// A file keeps the permissions of the one that it replaces, or else of its original.
+    pub async fn stage_merge(
+        &self,
+        tree: &Object,
+        path: &Path,
+        originals: Vec<Original>,
+        progress: impl Fn(u64),
+    ) -> Result<Staged> {
+        let target = create_folder(path).await?;
+        let to_lock = target.descend("".as_ref()).map_err(|error| local_error(path, error))?;
+        let (mut staging, root) = (Staging::new(target, path).await?, Place::new(0, ""));
+        let items = vec![(root.clone(), Wanted::Item(tree.clone().into()))];
+        Download::new(self, &staging, originals.clone()).run(items, progress).await?;
+        staging.target_lock = Some(Lock::take(&to_lock, path).await?);
+        let plan = move |moves: &mut Moves| {
+            // The first pass moves nothing, and finds what is in the way.
+            merge(moves, &root, &originals, |_, _, _| Ok(()))?;
+            merge(moves, &root, &originals, |moves, step, place| match step {
+                MergeStep::Add => moves.add(place),
+                MergeStep::Replace => moves.replace(place, Executable::AlsoIfOldWas),
+                MergeStep::Enter => Ok(()),
+            })
+        };
+        Ok(Staged { staging, plan: Box::new(plan) })
+    }
+}
+
+fn merge(
+    moves: &mut Moves,
+    root: &Place,
+    originals: &[Original],
+    take: impl Fn(&mut Moves, &MergeStep, &Place) -> io::Result<()>,
+) -> io::Result<()> {
+    let (site, mut unmerged) = (moves.site, vec![root.clone()]);
+    while let Some(parent) = unmerged.pop() {
+        let failed = |error| site.error_at(&parent.path, error);
+        let new = site.staging.descend(&parent.staged).map_err(failed)?;
+        let old = site.target.descend(&parent.path).map_err(failed)?;
+        let mut existing = Existing { folder: old, names: Vec::new() };
+        for name in new.names().map_err(failed)? {
+            let place = parent.join(&name);
+            let mut try_once = || {
+                let step = choose(&new, &mut existing, &name, originals);
+                let step = step.map_err(|error| site.error_at(&place.path, error))?;
+                take(moves, &step, &place).map(|()| step)
+            };
+            // Another program may have just made the same folder.
+            let step = match try_once() {
+                Err(error) if error.kind() == io::ErrorKind::AlreadyExists => try_once()?,
+                step => step?,
+            };
+            unmerged.extend(matches!(step, MergeStep::Enter).then_some(place));
+        }
+    }
+    Ok(())
+}
+
+/// A folder of the user's, and its names when it was last listed.
+struct Existing {
+    folder: Folder,
+    names: Vec<std::ffi::OsString>,
+}
+
+impl Existing {
+    /// What has exactly this name. On a disk that ignores case, `main.C` must not find `main.c`.
+    fn find(&mut self, name: &OsStr) -> io::Result<Option<Stat>> {
+        let Some(stat) = self.folder.stat(name)? else { return Ok(None) };
+        let is_listed = |this: &Self| this.names.binary_search_by(|it| (**it).cmp(name)).is_ok();
+        if !is_listed(self) {
+            self.names = self.folder.names()?;
+        }
+        if is_listed(self) { Ok(Some(stat)) } else { Err(explain_clash(rustix::io::Errno::EXIST)) }
+    }
+}
+
+fn choose(
+    new: &Folder,
+    existing: &mut Existing,
+    name: &OsStr,
+    originals: &[Original],
+) -> io::Result<MergeStep> {
+    use FileType::{Directory, RegularFile, Symlink};
+    let (new, old) = (new.type_of(name)?.ok_or(io::ErrorKind::NotFound)?, existing.find(name)?);
+    // A new mark would let `kiln run` delete the user's files here.
+    let is_mark = name.eq_ignore_ascii_case(MARK);
+    if is_mark && (new, old.as_ref().map(file_type)) != (RegularFile, Some(RegularFile)) {
+        return Err(reserved_name());
+    }
+    let Some(old) = old else { return Ok(MergeStep::Add) };
+    // The program was given what such a link leads to, and knew nothing of the link.
+    let is_original = |it: &Original| {
+        fs::symlink_metadata(&it.path)
+            .is_ok_and(|it| (it.dev(), it.ino()) == (old.st_dev, old.st_ino))
+    };
+    let in_the_way = match (new, file_type(&old)) {
+        (Directory, Directory) => return Ok(MergeStep::Enter),
+        (_, Symlink) if new == Directory || originals.iter().any(is_original) => {
+            "a symlink, which is never followed,"
+        }
+        (RegularFile | Symlink, RegularFile | Symlink) => return Ok(MergeStep::Replace),
+        (_, Directory) => "a folder",
+        _ => "a file",
+    };
+    Err(io::Error::other(format!(
+        "{in_the_way} is in the way; remove it, or choose another folder"
+    )))
+}
+
+/// The mode for a new file or folder at `path`: that of its original if it has one, as with `cp`.
+pub fn mode_for_copy(originals: &[Original], path: &Path, default: u32) -> u32 {
+    let around = originals.iter().filter_map(|it| Some((it, path.strip_prefix(&it.inside).ok()?)));
+    let innermost = around.max_by_key(|(it, _)| it.inside.iter().count());
+    let original = innermost.map(|(it, rest)| PathBuf::from_iter(it.path.iter().chain(rest)));
+    let Some(original) = original.and_then(|it| fs::metadata(it).ok()) else { return default };
+    let mode = original.mode() & if original.is_file() { 0o777 } else { default };
+    mode | default & 0o700 | default & (mode & 0o044) >> 2
+}

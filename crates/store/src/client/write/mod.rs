@@ -1,0 +1,75 @@
+//! Writes objects to the client's disk, for `kiln get`, `kiln run` and `kiln exec`.
+//!
+//! Every write has two phases. First all that is needed is downloaded into a [`staging`] folder,
+//! and made durable. That can be abandoned at any time, and leaves nothing. Then it is renamed into
+//! place by [`moves`], which is never abandoned, and is undone if it fails.
+//!
+//! Nothing is written outside the target, since no name in a tree can have a `/` or be `..`, and
+//! since every path is reached from an open [`Folder`](super::folder::Folder), through no symlink.
+
+mod download;
+mod get;
+mod lock;
+mod merge;
+mod moves;
+mod staging;
+mod sync;
+
+use std::{
+    collections::BTreeMap,
+    ffi::{OsStr, OsString},
+    io,
+};
+
+use kiln_types::Item;
+pub use merge::Original;
+use moves::Moves;
+use staging::Staging;
+pub use sync::check_output_folder;
+
+use crate::error::Result;
+
+/// What should be at a path.
+#[derive(Debug)]
+pub enum Wanted {
+    /// This file, tree or symlink.
+    Item(Item),
+    /// A folder with these entries and no others. Each name is one part of a path.
+    Folder(BTreeMap<OsString, Wanted>),
+}
+
+/// Says what goes where. It runs once everything has been downloaded.
+type Plan = Box<dyn FnOnce(&mut Moves) -> io::Result<()> + Send>;
+
+/// A download that has arrived, and has changed nothing yet. Dropping it removes it.
+#[must_use = "nothing is written until it is committed"]
+pub struct Staged {
+    staging: Staging,
+    plan: Plan,
+}
+
+impl Staged {
+    /// Moves it all into place, durably, or fails and puts back what was there. If this future is
+    /// dropped once the first file has moved, the drop waits until the last one has.
+    pub async fn commit(self) -> Result<()> {
+        let Self { staging, plan } = self;
+        let moved = staging.run(|site| Moves::carry_out(site, plan)).await;
+        // What was replaced is removed with the staging folder, which may take a while.
+        _ = tokio::task::spawn_blocking(|| drop(staging)).await;
+        moved
+    }
+}
+
+/// Whether `name` is that of a staging folder or a lock, which are no part of a user's files.
+pub fn is_temporary(name: &OsStr) -> bool {
+    name == lock::NAME || staging::is_staging_name(name)
+}
+
+/// Refuses to make what a later command would take for its own, even on a disk that ignores case.
+fn check_not_temporary(name: &OsStr) -> io::Result<()> {
+    if is_temporary(&name.to_ascii_lowercase()) { Err(reserved_name()) } else { Ok(()) }
+}
+
+fn reserved_name() -> io::Error {
+    io::Error::other("Kiln keeps this name for a file of its own")
+}

@@ -1,0 +1,232 @@
+//! Renames what has been staged into place, and undoes that if any of it fails.
+//!
+//! What is replaced or removed is kept in the staging folder until the end.
+
+use std::{
+    collections::BTreeSet,
+    ffi::OsStr,
+    fs::File,
+    io,
+    path::{Path, PathBuf},
+};
+
+use rustix::{
+    fs::{
+        AtFlags, FileType, Gid, Mode, RenameFlags, Stat, Uid, XattrFlags, fchmod, fchown,
+        fgetxattr, fremovexattr, fsetxattr, fstat, linkat, mkdirat, renameat, renameat_with,
+    },
+    io::Errno,
+};
+
+use super::{Plan, download::Place, staging::Site};
+use crate::client::folder::{Folder, file_type};
+
+const ACL: &str = "system.posix_acl_access";
+const MAX_ACL_BYTES: usize = 64 << 10;
+
+/// Whether a file that replaces another is executable.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Executable {
+    /// If it was staged so.
+    AsStaged,
+    /// Also if the old one was. A blob has no mode, and a WASI program cannot change one.
+    AlsoIfOldWas,
+}
+
+/// How to undo one move.
+enum Undo {
+    /// Moves what is new back to the staging folder.
+    TakeOut(Place),
+    /// Moves what is old back from the staging folder, over whatever is at its path.
+    PutBack(Place),
+    MakeFolder(PathBuf, Mode),
+    /// What was there could not be kept.
+    Impossible,
+}
+
+pub struct Moves<'a> {
+    pub site: &'a Site,
+    undo: Vec<Undo>,
+    changed_folders: BTreeSet<PathBuf>,
+}
+
+impl<'a> Moves<'a> {
+    pub fn carry_out(site: &'a Site, plan: Plan) -> io::Result<()> {
+        let mut moves = Self { site, undo: Vec::new(), changed_folders: BTreeSet::new() };
+        let Err(error) = plan(&mut moves).and_then(|()| moves.sync()) else { return Ok(()) };
+        let not_undone = moves.undo.iter().rev().filter(|it| it.carry_out(site).is_err()).count();
+        _ = moves.sync();
+        if not_undone == 0 {
+            return Err(error);
+        }
+        Err(io::Error::other(format!("{error}; {not_undone} of the changes could not be undone")))
+    }
+
+    /// Puts what is staged where nothing is. It fails with `AlreadyExists` if something is.
+    pub fn add(&mut self, place: &Place) -> io::Result<()> {
+        self.at(&place.path, |this, folder, name| {
+            let (from, staged) = this.site.staging.locate(&place.staged)?;
+            let renamed = match renameat_with(&from, staged, folder, name, RenameFlags::NOREPLACE) {
+                // This file system has only the plain call.
+                Err(Errno::INVAL | Errno::NOSYS | Errno::OPNOTSUPP) => match folder.stat(name)? {
+                    Some(_) => Err(Errno::EXIST),
+                    None => renameat(&from, staged, folder, name),
+                },
+                renamed => renamed,
+            };
+            renamed.map_err(explain_clash)?;
+            this.undo.push(Undo::TakeOut(place.clone()));
+            Ok(())
+        })
+    }
+
+    /// Puts a file or a symlink in place of either, or a folder in place of an empty one. That is
+    /// one step, so the path is never missing.
+    pub fn replace(&mut self, place: &Place, executable: Executable) -> io::Result<()> {
+        self.at(&place.path, |this, folder, name| {
+            let (from, staged) = this.site.staging.locate(&place.staged)?;
+            let old = folder.stat(name)?;
+            if let Some(old) = &old
+                && file_type(old) != FileType::Symlink
+                && from.type_of(staged)? == Some(file_type(old))
+            {
+                let old_file = folder.open_file(name).ok();
+                keep_access(&from.open_file(staged)?, old, old_file, executable)?;
+            }
+            let kept = this.place_for_old(&place.path);
+            let link = || linkat(folder, name, &this.site.staging, &kept.staged, AtFlags::empty());
+            let undo = match old {
+                None => vec![Undo::TakeOut(place.clone())],
+                Some(old) if file_type(&old) == FileType::Directory => vec![
+                    Undo::MakeFolder(kept.path, Mode::from_raw_mode(old.st_mode)),
+                    Undo::TakeOut(place.clone()),
+                ],
+                Some(_) if link().is_ok() => vec![Undo::PutBack(kept)],
+                Some(_) => vec![Undo::Impossible],
+            };
+            renameat(&from, staged, folder, name)?;
+            this.undo.extend(undo);
+            Ok(())
+        })
+    }
+
+    /// Removes whatever is at `path`, and all below it.
+    pub fn remove(&mut self, path: &Path) -> io::Result<()> {
+        self.at(path, |this, folder, name| {
+            let kept = this.place_for_old(path);
+            match renameat(folder, name, &this.site.staging, &kept.staged) {
+                Err(Errno::NOENT) if folder.stat(name)?.is_none() => {}
+                // An overlay cannot rename a folder of its lower layer.
+                Err(Errno::XDEV) => {
+                    this.undo.push(Undo::Impossible);
+                    folder.remove_all(name)?;
+                }
+                renamed => renamed.map(|()| this.undo.push(Undo::PutBack(kept)))?,
+            }
+            Ok(())
+        })
+    }
+
+    fn place_for_old(&self, path: &Path) -> Place {
+        Place { staged: format!("old-{}", self.undo.len()).into(), path: path.into() }
+    }
+
+    /// `change` is given the folder that holds `path`, and its name there.
+    fn at(
+        &mut self,
+        path: &Path,
+        change: impl FnOnce(&mut Self, &Folder, &OsStr) -> io::Result<()>,
+    ) -> io::Result<()> {
+        let site = self.site;
+        self.changed_folders.extend(path.parent().map(Path::to_owned));
+        let changed = site.target.locate(path).and_then(|(at, name)| change(self, &at, name));
+        changed.map_err(|error| site.error_at(path, error))
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        if self.site.is_synced_as_a_whole(self.changed_folders.len()) {
+            return self.site.sync_all();
+        }
+        self.changed_folders.iter().try_for_each(|path| {
+            match self.site.target.descend(path).and_then(|folder| folder.sync()) {
+                // A folder that may be written to but not read cannot be opened for this.
+                Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
+                    self.site.sync_all()
+                }
+                synced => synced.map_err(|error| self.site.error_at(path, error)),
+            }
+        })
+    }
+}
+
+impl Undo {
+    fn carry_out(&self, Site { target, staging, .. }: &Site) -> io::Result<()> {
+        let rename = |(from, old), (to, new)| {
+            Ok(renameat::<&OsStr, &OsStr, Folder, Folder>(from, old, to, new)?)
+        };
+        match self {
+            Self::TakeOut(it) => rename(target.locate(&it.path)?, staging.locate(&it.staged)?),
+            Self::PutBack(it) => rename(staging.locate(&it.staged)?, target.locate(&it.path)?),
+            Self::MakeFolder(path, mode) => {
+                target.locate(path).and_then(|(folder, name)| Ok(mkdirat(folder, name, *mode)?))
+            }
+            Self::Impossible => Err(io::ErrorKind::Unsupported.into()),
+        }
+    }
+}
+
+/// Gives `new` the owner and the permissions of what it replaces, so that a private file stays so.
+fn keep_access(
+    new: &File,
+    old: &Stat,
+    old_file: Option<File>,
+    executable: Executable,
+) -> io::Result<()> {
+    let staged = fstat(new)?;
+    let mut mode = old.st_mode & if file_type(old) == FileType::Directory { 0o7777 } else { 0o777 };
+    match (staged.st_mode & 0o100 != 0, mode & 0o100 != 0) {
+        (true, false) => mode |= 0o100 | (mode & 0o044) >> 2,
+        (false, true) if executable == Executable::AsStaged => mode &= !0o111,
+        _ => {}
+    }
+    let (acl, staged_acl) = (old_file.as_ref().and_then(acl_of), acl_of(new));
+    let is_same_owner = (staged.st_uid, staged.st_gid) == (old.st_uid, old.st_gid);
+    if is_same_owner && acl == staged_acl && mode == staged.st_mode & 0o7777 {
+        return Ok(());
+    }
+    let has_group =
+        staged.st_gid == old.st_gid || fchown(new, None, Some(Gid::from_raw(old.st_gid))).is_ok();
+    if !has_group {
+        // Another group gets no more than everyone had.
+        mode &= !0o070 | (mode & 0o007) << 3;
+    }
+    match acl {
+        Some(acl) => fsetxattr(new, ACL, &acl, XattrFlags::empty())?,
+        None if staged_acl.is_some() => fremovexattr(new, ACL)?,
+        None => {}
+    }
+    match fchmod(new, Mode::from_raw_mode(mode)) {
+        // This file system keeps no modes.
+        Err(Errno::PERM | Errno::NOSYS | Errno::OPNOTSUPP) => {}
+        changed => changed?,
+    }
+    // Only root may give a file away.
+    _ = fchown(new, Some(Uid::from_raw(old.st_uid)), None);
+    new.sync_all()
+}
+
+fn acl_of(file: &File) -> Option<Vec<u8>> {
+    fgetxattr(file, ACL, &mut [0u8; 0]).ok()?;
+    let mut acl = vec![0; MAX_ACL_BYTES];
+    let len_bytes = fgetxattr(file, ACL, &mut acl[..]).ok()?;
+    Some(acl[..len_bytes].into())
+}
+
+/// Says why a name that was free by comparison of bytes may be taken.
+pub fn explain_clash(error: Errno) -> io::Error {
+    if !matches!(error, Errno::EXIST | Errno::NOTEMPTY) {
+        return error.into();
+    }
+    let why = "something is there already, perhaps under a name that this disk takes for the same";
+    io::Error::new(io::ErrorKind::AlreadyExists, why)
+}

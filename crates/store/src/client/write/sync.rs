@@ -1,0 +1,282 @@
+//! Brings an output folder up to date with some objects, writing only the files that differ.
+//!
+//! An output replaces all that had its name, so the folder must be one that Kiln has marked as its
+//! own. It is locked from the comparison until the last move.
+
+use std::{
+    collections::BTreeMap,
+    ffi::{OsStr, OsString},
+    io::{self, Write},
+    path::{Component, Path, PathBuf},
+    sync::Arc,
+};
+
+use futures::{StreamExt, TryStreamExt, stream};
+use kiln_types::{Item, Object};
+use rustix::{
+    fs::{FileType, Mode, OFlags, openat},
+    io::Errno,
+};
+use tokio::task::spawn_blocking;
+
+use super::{
+    Staged, Wanted, check_not_temporary,
+    download::{Download, PAGE_LEN, Place},
+    is_temporary,
+    lock::Lock,
+    moves::{Executable, Moves, explain_clash},
+    reserved_name,
+    staging::Staging,
+};
+use crate::{
+    StoreError,
+    client::{
+        StoreClient,
+        folder::Folder,
+        local::{EntryKind, LocalPath, ScannedEntry, hash_file},
+        local_error,
+    },
+    error::Result,
+};
+
+pub const MARK: &str = ".kiln-outputs";
+const MARK_TEXT: &str =
+    "`kiln run` writes a job's outputs here, and replaces any of the same name.\n";
+
+const COMPARISONS_AT_ONCE: usize = 32;
+
+/// One step from what is on the disk to what is wanted.
+enum SyncChange {
+    Remove,
+    Add(Wanted),
+    /// Puts a file or a symlink in place of either.
+    Replace(Wanted),
+}
+
+/// A path in the output folder, what should be there, and what is.
+type Pair<'a> = (PathBuf, Option<Wanted>, Option<&'a mut ScannedEntry>);
+
+/// The output folder, as it was found.
+struct Found {
+    /// What has exactly the name of an output.
+    entries: Vec<ScannedEntry>,
+    /// Outputs whose names lead to something that is spelt otherwise, as where case is ignored.
+    aliases: Vec<OsString>,
+}
+
+impl StoreClient {
+    /// Prepares to give the folder `local` these entries, and to leave its others alone. The folder
+    /// is made if need be, and must pass [`check_output_folder`]. `progress` is given the bytes
+    /// written so far.
+    pub async fn stage_sync(
+        &self,
+        local: LocalPath,
+        entries: BTreeMap<OsString, Wanted>,
+        progress: impl Fn(u64),
+    ) -> Result<Staged> {
+        let (local, names) = (Arc::new(local), Vec::from_iter(entries.keys().cloned()));
+        let failed = |error| local_error(&local.path, error);
+        for name in &names {
+            check_name(name).map_err(|error| local_error(&local.path.join(name), error))?;
+        }
+        let target = Arc::new(create_folder(&local.path).await?);
+        let lock = Lock::take(&target, &local.path).await?;
+        check_is_ours(&target).map_err(failed)?;
+        let mut staging =
+            Staging::new(target.descend("".as_ref()).map_err(failed)?, &local.path).await?;
+        staging.target_lock = Some(lock);
+        staging
+            .run(|site| mark(&site.target).map_err(|it| site.error_at(MARK.as_ref(), it)))
+            .await?;
+
+        let (scanned, folder) = (local.clone(), target.clone());
+        let found = spawn_blocking(move || find(&scanned, &folder, names)).await?;
+        let Found { entries: mut found, aliases } =
+            found.map_err(|error| StoreError::Local(error.to_string()))?;
+        let mut changes = self.changes(&target, pair_up("".as_ref(), entries, &mut found)).await?;
+        changes.sort_by_key(|(_, change)| !matches!(change, SyncChange::Remove));
+        let kept = Vec::from_iter(found.iter().map(|it| it.name.clone()).chain([MARK.into()]));
+        let remembered = local.clone();
+        spawn_blocking(move || found.iter().for_each(|it| remembered.join(&it.name).remember(it)))
+            .await?;
+
+        let (mut items, mut steps) = (Vec::new(), Vec::<(Place, Move)>::new());
+        for (index, (path, change)) in changes.into_iter().enumerate() {
+            let place = Place::new(index, path);
+            let (step, wanted): (Move, _) = match change {
+                SyncChange::Remove => (|moves, it| moves.remove(&it.path), None),
+                SyncChange::Add(wanted) => (|moves, it| moves.add(it), Some(wanted)),
+                SyncChange::Replace(wanted) => {
+                    (|moves, it| moves.replace(it, Executable::AsStaged), Some(wanted))
+                }
+            };
+            items.extend(wanted.map(|wanted| (place.clone(), wanted)));
+            steps.push((place, step));
+        }
+        Download::new(self, &staging, Vec::new()).run(items, progress).await?;
+        let plan = move |moves: &mut Moves| {
+            aliases.iter().try_for_each(|alias| remove_alias(moves, alias.as_ref(), &kept))?;
+            steps.iter().try_for_each(|(place, step)| step(moves, place))
+        };
+        Ok(Staged { staging, plan: Box::new(plan) })
+    }
+
+    /// Compares a level at a time.
+    async fn changes(
+        &self,
+        target: &Arc<Folder>,
+        mut pairs: Vec<Pair<'_>>,
+    ) -> Result<Vec<(PathBuf, SyncChange)>> {
+        let mut changes = Vec::new();
+        while !pairs.is_empty() {
+            let level = Vec::from_iter(pairs.drain(..).map(|pair| self.compare(target, pair)));
+            let mut level = stream::iter(level).buffer_unordered(COMPARISONS_AT_ONCE);
+            while let Some((path, own, inside)) = level.try_next().await? {
+                changes.extend(own.into_iter().map(|change| (path.clone(), change)));
+                pairs.extend(inside);
+            }
+        }
+        Ok(changes)
+    }
+
+    /// Returns what must change at the path itself, and the pairs inside it.
+    async fn compare<'a>(
+        &self,
+        target: &Arc<Folder>,
+        (path, wanted, found): Pair<'a>,
+    ) -> Result<(PathBuf, Vec<SyncChange>, Vec<Pair<'a>>)> {
+        let changed = |path, changes| Ok((path, changes, Vec::new()));
+        let Some(wanted) = wanted else { return changed(path, vec![SyncChange::Remove]) };
+        let Some(found) = found else { return changed(path, vec![SyncChange::Add(wanted)]) };
+        let entries = match (wanted, matches!(found.kind, EntryKind::Folder { .. })) {
+            (Wanted::Folder(entries), true) => entries,
+            (Wanted::Item(Item::Folder(tree)), true) => self.entries(&tree).await?,
+            (Wanted::Item(item @ (Item::File { .. } | Item::Symlink(_))), false) => {
+                let is_there = is_same(target, &path, &item, found).await?;
+                let change = (!is_there).then_some(SyncChange::Replace(Wanted::Item(item)));
+                return changed(path, Vec::from_iter(change));
+            }
+            (wanted, _) => return changed(path, vec![SyncChange::Remove, SyncChange::Add(wanted)]),
+        };
+        let inside = pair_up(&path, entries, found.children_mut());
+        Ok((path, Vec::new(), inside))
+    }
+
+    /// The entries of `tree`, to which more can be added.
+    pub async fn entries(&self, tree: &Object) -> Result<BTreeMap<OsString, Wanted>> {
+        let (mut entries, mut after) = (BTreeMap::new(), None);
+        loop {
+            let page = self.list(tree, after.as_deref(), PAGE_LEN).await?;
+            after = page.get(PAGE_LEN - 1).map(|last| last.name.clone());
+            entries.extend(page.into_iter().map(|it| (it.name.into(), Wanted::Item(it.item))));
+            if after.is_none() {
+                return Ok(entries);
+            }
+        }
+    }
+}
+
+type Move = fn(&mut Moves, &Place) -> io::Result<()>;
+
+/// Refuses a folder that holds someone else's files. This is only an early warning, since
+/// [`StoreClient::stage_sync`] checks the folder that it has opened and locked.
+pub fn check_output_folder(path: &Path) -> Result<()> {
+    // `build/../game` leads nowhere now, but will lead to `game` once `build` has been made.
+    let mut eventual = PathBuf::new();
+    for part in path.components() {
+        if part != Component::ParentDir || Path::new(".").join(&eventual).exists() {
+            eventual.push(part);
+        } else {
+            eventual.pop();
+        }
+    }
+    match Folder::open(&eventual) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        opened => opened.and_then(|it| check_is_ours(&it)).map_err(|it| local_error(path, it)),
+    }
+}
+
+fn check_is_ours(folder: &Folder) -> io::Result<()> {
+    // The mark is looked for last, as another command makes it before it writes any output.
+    let is_empty = folder.names()?.iter().all(|name| is_temporary(name));
+    if is_empty || folder.type_of(MARK)? == Some(FileType::RegularFile) {
+        return Ok(());
+    }
+    let advice = "outputs replace what has their name, so give --output a new or empty folder";
+    Err(io::Error::other(format!("it is in use; {advice}")))
+}
+
+/// The mark is durable before any output is, or a power loss could leave a folder that is refused.
+fn mark(folder: &Folder) -> io::Result<()> {
+    let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
+    match openat(folder, MARK, flags, Mode::from_raw_mode(0o666)) {
+        Err(Errno::EXIST) => Ok(()),
+        made => std::fs::File::from(made?).write_all(MARK_TEXT.as_bytes()).and(folder.sync()),
+    }
+}
+
+fn check_name(name: &OsStr) -> io::Result<()> {
+    if Path::new(name).file_name() != Some(name) {
+        return Err(io::Error::other("not a plain name"));
+    }
+    if name.eq_ignore_ascii_case(MARK) { Err(reserved_name()) } else { check_not_temporary(name) }
+}
+
+pub async fn create_folder(path: &Path) -> Result<Folder> {
+    let path = path.to_owned();
+    spawn_blocking(move || Folder::create(&path).map_err(|error| local_error(&path, error))).await?
+}
+
+/// Scans only what has the outputs' names. The rest may be another command's.
+fn find(local: &LocalPath, folder: &Folder, names: Vec<OsString>) -> io::Result<Found> {
+    let failed = |error| crate::client::folder::in_path(&local.path, error);
+    let listed = folder.names().map_err(failed)?;
+    let (exact, others): (Vec<_>, Vec<_>) =
+        names.into_iter().partition(|name| listed.binary_search(name).is_ok());
+    let aliases = others.into_iter().filter(|name| matches!(folder.stat(name), Ok(Some(_))));
+    Ok(Found { entries: local.scan_entries(folder, exact)?, aliases: aliases.collect() })
+}
+
+/// Removes what `alias` leads to, unless that is one of `kept`.
+fn remove_alias(moves: &mut Moves, alias: &Path, kept: &[OsString]) -> io::Result<()> {
+    moves.remove(alias)?;
+    if kept.iter().all(|name| matches!(moves.site.target.stat(name), Ok(Some(_)))) {
+        return Ok(());
+    }
+    Err(moves.site.error_at(alias, explain_clash(Errno::EXIST)))
+}
+
+fn pair_up<'a>(
+    folder: &Path,
+    mut wanted: BTreeMap<OsString, Wanted>,
+    found: &'a mut [ScannedEntry],
+) -> Vec<Pair<'a>> {
+    let existing =
+        |it: &'a mut ScannedEntry| (folder.join(&it.name), wanted.remove(&it.name), Some(it));
+    let mut pairs: Vec<_> = found.iter_mut().map(existing).collect();
+    pairs.extend(wanted.into_iter().map(|(name, new)| (folder.join(name), Some(new), None)));
+    pairs
+}
+
+/// A file is read only if it has the right length and the index does not know its handle.
+async fn is_same(
+    target: &Arc<Folder>,
+    path: &Path,
+    wanted: &Item,
+    found: &mut ScannedEntry,
+) -> Result<bool> {
+    let handle = match (wanted, &found.kind) {
+        (Item::Symlink(wanted), EntryKind::Symlink(to)) => return Ok(to == wanted.as_str()),
+        (
+            Item::File { object, executable: wanted },
+            EntryKind::File { len_bytes, executable, .. },
+        ) if wanted == executable && object.handle.len_bytes == *len_bytes => object.handle,
+        _ => return Ok(false),
+    };
+    if found.content.is_none() {
+        let (target, path, entry) = (target.clone(), path.to_owned(), found.clone());
+        // A file that cannot be read is simply replaced.
+        *found = spawn_blocking(move || hash_file(&target, &path, entry)).await?;
+    }
+    Ok(found.content.is_some_and(|content| content.handle == handle))
+}

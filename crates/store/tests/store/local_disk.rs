@@ -1,0 +1,274 @@
+//! Puts and downloads while the client's own disk changes or fails. A progress callback runs in the
+//! middle of each, so that is where the disk is changed.
+
+use std::{
+    collections::BTreeMap,
+    fs::{self, File},
+    os::unix::fs::{FileExt, symlink},
+    path::{Path, PathBuf},
+    sync::{Arc, Once, mpsc},
+    time::Duration,
+};
+
+use kiln_store::{LocalPath, StoreClient, StoreError, Wanted};
+use kiln_types::Object;
+use seccompiler::{BpfProgram, SeccompAction, SeccompFilter};
+use tempfile::TempDir;
+
+use crate::rig::*;
+
+type Files = BTreeMap<String, String>;
+
+/// More than a put reads before it first reports its progress.
+const LARGE_BYTES: u64 = 128 << 20;
+
+struct Disk {
+    client: StoreClient,
+    dir: TempDir,
+    _rig: Rig,
+}
+
+impl Disk {
+    fn new() -> Self {
+        let (rig, dir) =
+            (Rig::new(1, QUICK), TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap());
+        Self { client: rig.client(), dir, _rig: rig }
+    }
+
+    fn path(&self, name: &str) -> PathBuf {
+        self.dir.path().join(name)
+    }
+
+    fn write(&self, name: &str, text: &str) {
+        fs::create_dir_all(self.path(name).parent().unwrap()).unwrap();
+        fs::write(self.path(name), text).unwrap();
+    }
+
+    async fn tree(&self, files: &Files) -> Object {
+        let folder = format!("tree{}", rand::random::<u64>());
+        files.iter().for_each(|(name, text)| self.write(&format!("{folder}/{name}"), text));
+        self.client.put_path(&self.path(&folder), |_| {}).await.unwrap().object
+    }
+
+    /// Writes `tree` at `out/game`.
+    async fn sync(&self, tree: &Object, midway: impl Fn()) -> Result<(), StoreError> {
+        let entries = [("game".into(), Wanted::Item(tree.clone().into()))].into();
+        let (local, once) = (LocalPath::from(&self.path("out")), Once::new());
+        fs::create_dir_all(&local.path).unwrap();
+        self.client.stage_sync(local, entries, |_| once.call_once(&midway)).await?.commit().await
+    }
+
+    /// Stores `in`, with an index.
+    async fn put(&self, midway: impl Fn()) -> Object {
+        let index_prefix = Some(self.path("indexes/"));
+        let (local, once) = (LocalPath { index_prefix, ..(&self.path("in")).into() }, Once::new());
+        self.client.put_path(local, |_| once.call_once(&midway)).await.unwrap().object
+    }
+
+    async fn assert_is_as_on_disk(&self, stored: Object) {
+        let reread = self.client.put_path(&self.path("in"), |_| {}).await.unwrap();
+        assert_eq!(stored.handle, reread.object.handle);
+    }
+
+    /// Makes files in `in` that keep a put from opening those after `m` before its first progress.
+    async fn write_ballast(&self) {
+        (0..200).for_each(|number| self.write(&format!("in/m{number}"), ""));
+        File::create(self.path("in/large")).unwrap().set_len(LARGE_BYTES).unwrap();
+        let age = || self.path("in/large").metadata().unwrap().modified().unwrap().elapsed();
+        eventually("their times can be trusted", async || {
+            age().is_ok_and(|it| it.as_millis() > 50)
+        })
+        .await;
+    }
+}
+
+fn files(files: &[(&str, &str)]) -> Files {
+    files.iter().map(|&(name, text)| (name.into(), text.into())).collect()
+}
+
+fn files_in(folder: &Path) -> Files {
+    let mut files = Files::new();
+    for entry in fs::read_dir(folder).unwrap().map(Result::unwrap) {
+        let name = entry.file_name().into_string().unwrap();
+        if entry.file_type().unwrap().is_dir() {
+            let inside = files_in(&entry.path()).into_iter();
+            files.extend(inside.map(|(inner, text)| (format!("{name}/{inner}"), text)));
+        } else if entry.file_type().unwrap().is_file() {
+            files.insert(name, fs::read_to_string(entry.path()).unwrap());
+        }
+    }
+    files
+}
+
+/// Runs `work` on threads on which this system call fails.
+fn with_failing(call: i64, work: impl Future<Output = ()> + Send) {
+    let run = || {
+        let (fail, arch) = (SeccompAction::Errno(libc::EIO as u32), std::env::consts::ARCH);
+        let rules = [(call, Vec::new())].into();
+        let filter =
+            SeccompFilter::new(rules, SeccompAction::Allow, fail, arch.try_into().unwrap());
+        seccompiler::apply_filter(&BpfProgram::try_from(filter.unwrap()).unwrap()).unwrap();
+        tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(work);
+    };
+    tokio::task::block_in_place(|| std::thread::scope(|it| it.spawn(run).join().unwrap()));
+}
+
+/// On a disk that ignores case, a job's own outputs could make this change.
+#[tokio::test(flavor = "multi_thread")]
+async fn outputs_follow_no_symlink_that_takes_a_folders_place_and_a_failure_undoes_every_move() {
+    let disk = Disk::new();
+    let old = [("changed", "old"), ("gone/file", "old"), ("near/a/main.c", "old")];
+    disk.sync(&disk.tree(&files(&old)).await, || {}).await.unwrap();
+    disk.write("src/a/main.c", "mine");
+    let new = files(&[("added", "new"), ("changed", "new"), ("near/a/main.c", "the job's")]);
+    let swap = || {
+        fs::remove_dir_all(disk.path("out/game/near")).unwrap();
+        symlink(disk.path("src"), disk.path("out/game/near")).unwrap();
+    };
+    let synced = disk.sync(&disk.tree(&new).await, swap).await;
+    assert_eq!(files_in(&disk.path("src")), files(&[("a/main.c", "mine")]));
+    assert!(synced.is_err());
+    assert_eq!(files_in(&disk.path("out/game")), files(&old[..2]));
+}
+
+/// On a disk that ignores case, `Rock.png` is there when `rock.png` is moved in.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_output_that_was_taken_for_new_replaces_nothing() {
+    let disk = Disk::new();
+    disk.sync(&disk.tree(&files(&[("a", "")])).await, || {}).await.unwrap();
+    let new = disk.tree(&files(&[("a", ""), ("rock.png", "lower")])).await;
+    assert!(disk.sync(&new, || disk.write("out/game/rock.png", "upper")).await.is_err());
+    assert_eq!(files_in(&disk.path("out/game")), files(&[("a", ""), ("rock.png", "upper")]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn two_runs_at_once_leave_the_outputs_of_one_of_them() {
+    let disk = Arc::new(Disk::new());
+    let version = |a, b| files(&[("a", a), ("b", b)]);
+    disk.sync(&disk.tree(&version("0", "0")).await, || {}).await.unwrap();
+    let (first, second) =
+        (disk.tree(&version("1", "0")).await, disk.tree(&version("0", "1")).await);
+    let (start, (ended, has_ended)) = (Arc::new(tokio::sync::Notify::new()), mpsc::channel());
+    let (other, started) = (disk.clone(), start.clone());
+    let second = tokio::spawn(async move {
+        started.notified().await;
+        other.sync(&second, || {}).await.unwrap();
+        ended.send(()).unwrap();
+    });
+    let let_it_overtake = || {
+        start.notify_one();
+        _ = has_ended.recv_timeout(Duration::from_secs(1));
+    };
+    disk.sync(&first, let_it_overtake).await.unwrap();
+    second.await.unwrap();
+    assert_eq!(files_in(&disk.path("out/game")), version("0", "1"));
+    assert_eq!(fs::read_dir(disk.path("out")).unwrap().count(), 2, "only the mark is beside it");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_run_that_is_dropped_finishes_the_moves_that_it_has_begun() {
+    let disk = Arc::new(Disk::new());
+    let version =
+        |text: &str| Files::from_iter((0..1000).map(|it| (format!("{text}{it}"), text.into())));
+    disk.sync(&disk.tree(&version("old")).await, || {}).await.unwrap();
+    let (new, other) = (disk.tree(&version("new")).await, disk.clone());
+    let modified = || disk.path("out/game").metadata().unwrap().modified().unwrap();
+    let (before, run) = (modified(), tokio::spawn(async move { other.sync(&new, || {}).await }));
+    while modified() == before && !run.is_finished() {
+        std::thread::yield_now();
+    }
+    run.abort();
+    _ = run.await;
+    assert!(files_in(&disk.path("out/game")) == version("new"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_run_fails_and_changes_nothing_unless_the_folders_that_it_changed_are_fsynced() {
+    let disk = Disk::new();
+    let old = files(&[("a", "kept"), ("b", "removed")]);
+    disk.sync(&disk.tree(&old).await, || {}).await.unwrap();
+    let new = disk.tree(&files(&[("a", "kept")])).await;
+    with_failing(libc::SYS_fsync, async { assert!(disk.sync(&new, || {}).await.is_err()) });
+    assert_eq!(files_in(&disk.path("out/game")), old);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_get_fails_if_a_file_cannot_be_closed() {
+    let disk = Disk::new();
+    let (blob, path) = (disk.client.put_bytes(data(1, 9)).await.unwrap().object, disk.path("got"));
+    with_failing(libc::SYS_close, async {
+        assert!(disk.client.get(&blob, &path, |_| {}).await.is_err());
+    });
+    assert!(!path.exists());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_put_beside_a_get_stores_nothing_of_its_staging_folder() {
+    let disk = Arc::new(Disk::new());
+    disk.write("in/a", "mine");
+    let (alone, blob) = (disk.put(|| {}).await, disk.client.put_bytes(data(1, 9)).await.unwrap());
+    let put = |_| {
+        let runtime = tokio::runtime::Handle::current();
+        let beside = tokio::task::block_in_place(|| runtime.block_on(disk.put(|| {})));
+        assert_eq!(beside.handle, alone.handle);
+    };
+    disk.client.get(&blob.object, &disk.path("in/got"), put).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_folder_that_is_swapped_during_a_put_and_swapped_back_does_not_poison_the_index() {
+    let disk = Disk::new();
+    disk.write("in/tools/VERSION", "1.0.0");
+    disk.write("other/VERSION", "2.0.0");
+    disk.write_ballast().await;
+    let swap = || {
+        for (from, to) in [("in/tools", "aside"), ("other", "in/tools"), ("aside", "other")] {
+            fs::rename(disk.path(from), disk.path(to)).unwrap();
+        }
+    };
+    disk.put(swap).await;
+    swap();
+    disk.assert_is_as_on_disk(disk.put(|| {}).await).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_put_follows_no_symlink_that_takes_the_place_of_a_file_or_a_folder() {
+    for (name, outside) in [("in/z/notes", "home/notes"), ("in/z", "home")] {
+        let disk = Disk::new();
+        disk.write("in/z/notes", "notes");
+        disk.write("home/notes", "a key");
+        disk.write_ballast().await;
+        let swap = || {
+            fs::rename(disk.path(name), disk.path("aside")).unwrap();
+            symlink(disk.path(outside), disk.path(name)).unwrap();
+        };
+        disk.assert_is_as_on_disk(disk.put(swap).await).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_put_starts_again_if_a_file_goes_or_is_overwritten_as_it_is_read() {
+    let disk = Disk::new();
+    disk.write("in/z.tmp", "text");
+    disk.write_ballast().await;
+    let overwrite = || {
+        let file = File::options().write(true).open(disk.path("in/large")).unwrap();
+        [0, LARGE_BYTES - 1].into_iter().for_each(|at| file.write_all_at(b"x", at).unwrap());
+    };
+    disk.assert_is_as_on_disk(disk.put(overwrite).await).await;
+    fs::remove_dir_all(disk.path("indexes")).unwrap();
+    let rename = || fs::rename(disk.path("in/z.tmp"), disk.path("in/z")).unwrap();
+    disk.assert_is_as_on_disk(disk.put(rename).await).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_tree_with_the_longest_paths_can_be_put_and_got() {
+    let disk = Disk::new();
+    let mut tree = disk.tree(&files(&[("f", "deep")])).await;
+    for _ in 0..16 {
+        let entry = kiln_types::TreeEntry { name: "d".repeat(254), item: tree.into() };
+        tree = disk.client.put_tree(vec![entry]).await.unwrap().object;
+    }
+    disk.client.get(&tree, &disk.path("in"), |_| {}).await.unwrap();
+    disk.assert_is_as_on_disk(tree).await;
+}
