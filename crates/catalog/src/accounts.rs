@@ -20,6 +20,8 @@ pub(crate) const COPIES: u64 = 3;
 const UNREPORTED_DIVISOR: u64 = 4;
 /// The copies of an uploaded pack arrive within a few packs of each other.
 const REMEMBERED_UPLOADS: usize = 64;
+/// A user has one `Spend` in flight on each node, and few are committed without an answer.
+const REMEMBERED_SPENDS: usize = 256;
 /// The most users in [`Allowances`], so that it is no larger than the catalog's other answers.
 const MAX_ALLOWANCES: usize = 4096;
 
@@ -28,8 +30,9 @@ const MAX_ALLOWANCES: usize = 4096;
 #[allow(missing_docs, reason = "each variant's comment covers its fields")]
 pub enum AccountCommand {
     /// Reports what a node's tasks have written for `user`, and asks to write more. Replies with
-    /// [`Reply::Allowance`] or [`Reply::OverQuota`].
-    Spend { user: Arc<str>, written_bytes: u64, wanted_bytes: u64 },
+    /// [`Reply::Allowance`] or [`Reply::OverQuota`]. A repeat, which has the same random `id`, is
+    /// not charged again.
+    Spend { user: Arc<str>, id: u64, written_bytes: u64, wanted_bytes: u64 },
     /// Asks to keep a pack that `user` is uploading. Each holder asks. The first three copies are
     /// charged once, and each further one a third as much. Replies likewise.
     Upload { user: Arc<str>, pack: PackId, size_bytes: u64 },
@@ -130,6 +133,8 @@ struct StorageAccount {
     uncounted_bytes: u64,
     /// The latest packs that they have uploaded, each with how many copies.
     uploads: VecDeque<(PackId, u64)>,
+    /// The ids of their latest spends, each with whether it was allowed.
+    spends: VecDeque<(u64, bool)>,
     /// Their quota as it was when they were last allowed to write.
     last_quota_bytes: Option<u64>,
 }
@@ -146,9 +151,8 @@ impl StorageAccount {
 impl StorageAccounts {
     pub(crate) fn apply(&mut self, command: AccountCommand) -> Reply {
         match command {
-            AccountCommand::Spend { user, written_bytes, wanted_bytes } => {
-                self.charge(&user, written_bytes);
-                return self.spend(&user, wanted_bytes);
+            AccountCommand::Spend { user, id, written_bytes, wanted_bytes } => {
+                return self.spend_once(user, id, written_bytes, wanted_bytes);
             }
             AccountCommand::Upload { user, pack, size_bytes } => {
                 return self.upload(user, pack, size_bytes);
@@ -210,6 +214,29 @@ impl StorageAccounts {
         let capacity_bytes = self.disk_bytes / self.node_count.clamp(1, COPIES);
         let own_bytes = self.by_user.get(user).map_or(0, StorageAccount::counted_bytes);
         capacity_bytes.saturating_sub(self.total_bytes.saturating_sub(own_bytes)) / 2
+    }
+
+    fn spend_once(
+        &mut self,
+        user: Arc<str>,
+        id: u64,
+        written_bytes: u64,
+        wanted_bytes: u64,
+    ) -> Reply {
+        let mut spends = self.by_user.get(&user).into_iter().flat_map(|account| &account.spends);
+        match spends.find(|it| it.0 == id) {
+            Some((_, true)) => {
+                let room_bytes = self.statement(&user).room_after(0).unwrap_or(0);
+                return Reply::Allowance(self.allowance_bytes(room_bytes));
+            }
+            Some((_, false)) => {}
+            None => self.charge(&user, written_bytes),
+        }
+        let reply = self.spend(&user, wanted_bytes);
+        let spends = &mut self.by_user.entry(user).or_default().spends;
+        spends.push_front((id, matches!(reply, Reply::Allowance(_))));
+        spends.truncate(REMEMBERED_SPENDS);
+        reply
     }
 
     fn spend(&mut self, user: &Arc<str>, wanted_bytes: u64) -> Reply {
@@ -283,6 +310,8 @@ impl StorageAccounts {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
     use super::*;
 
     /// Room for 1,000 bytes, in three copies.
@@ -293,7 +322,9 @@ mod tests {
     }
 
     fn may_write(accounts: &mut StorageAccounts, user: &str, wanted_bytes: u64) -> bool {
-        let spend = AccountCommand::Spend { user: user.into(), written_bytes: 0, wanted_bytes };
+        static ID: AtomicU64 = AtomicU64::new(0);
+        let id = ID.fetch_add(1, Relaxed);
+        let spend = AccountCommand::Spend { user: user.into(), id, written_bytes: 0, wanted_bytes };
         matches!(accounts.apply(spend), Reply::Allowance(_))
     }
 

@@ -406,6 +406,8 @@ pub struct MisreplicatedPack {
     pub location: Location,
     /// How many it should have.
     pub copies: u8,
+    /// The user who wrote it.
+    pub writer: Option<Arc<str>>,
 }
 
 /// How many packs are short of copies.

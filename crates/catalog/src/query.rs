@@ -158,6 +158,7 @@ impl Catalog {
                 packs.push(MisreplicatedPack {
                     location: entry.location(pack),
                     copies: entry.copies,
+                    writer: entry.writer.clone(),
                 });
             }
         }

@@ -83,7 +83,7 @@ impl Disk {
                 continue;
             }
             // A healed or pruned copy takes the room of the one that it replaces.
-            let is_replacement = self.copy(write.pack.manifest.id).is_some();
+            let is_replacement = self.is_replacement(&write);
             match spare_bytes.checked_sub(if is_replacement { 0 } else { size_bytes(&write.pack) })
             {
                 Some(left_bytes) => {
@@ -97,24 +97,56 @@ impl Disk {
             return;
         }
         self.shrink_evictable(spare_bytes);
-        let mut appended = self.health.watch(|| self.append(appender, &batch));
+        let outcome = self.store(appender, &batch);
+        for write in batch {
+            let outcome = match outcome {
+                Err(WritePackError::Full) if self.is_replacement(&write) => {
+                    self.store_in_reserve(appender, &write)
+                }
+                _ => outcome.clone(),
+            };
+            _ = write.done.send(outcome);
+        }
+    }
+
+    fn is_replacement(&self, write: &PackWrite) -> bool {
+        self.copy(write.pack.manifest.id).is_some()
+    }
+
+    /// The erasure of the old copy gives the room back.
+    fn store_in_reserve(
+        &self,
+        appender: &mut Option<Appender>,
+        write: &PackWrite,
+    ) -> Result<(), WritePackError> {
+        self.reserve.release();
+        let outcome = self.store(appender, std::slice::from_ref(write));
+        _ = self.reserve.fill(0);
+        outcome
+    }
+
+    fn store(
+        &self,
+        appender: &mut Option<Appender>,
+        batch: &[PackWrite],
+    ) -> Result<(), WritePackError> {
+        let mut appended = self.health.watch(|| self.append(appender, batch));
         // Something else has filled the disk. The cache goes first, and then the archive by halves.
         while appended.as_ref().is_err_and(is_full) && self.evictable_bytes() > 0 {
             match self.cache.size_bytes() {
                 0 => self.archive.shrink_to(self.archive.size_bytes() / 2),
                 _ => self.cache.shrink_to(0),
             }
-            appended = self.health.watch(|| self.append(appender, &batch));
+            appended = self.health.watch(|| self.append(appender, batch));
         }
-        let outcome = appended.map(|copies| self.announce(copies, &batch)).map_err(|error| {
+        appended.map(|copies| self.announce(copies, batch)).map_err(|error| {
             tracing::warn!(%error, "could not write packs");
             if is_full(&error) {
                 WritePackError::Full
             } else {
                 WritePackError::Failed(error.to_string())
             }
-        });
-        batch.into_iter().for_each(|write| _ = write.done.send(outcome.clone()));
+        })
     }
 
     /// Whether a different pack has the same id. Writers choose their packs' ids, so a client could
@@ -137,6 +169,10 @@ impl Disk {
         let roomy = current.take().filter(|appender| appender.len_bytes < SEGMENT_BYTES);
         let mut appender =
             roomy.map_or_else(|| Appender::create(&self.packs_dir, &self.segment_prefix), Ok)?;
+        // A new pack is taken only if room is left to replace it. Not every file system can keep any.
+        let new = batch.iter().filter(|write| !self.is_replacement(write));
+        let reserved = new.map(|it| size_bytes(&it.pack)).max().map(|it| self.reserve.fill(it));
+        reserved.filter(|it| it.as_ref().is_err_and(is_full)).transpose()?;
         let copies = appender.append(batch.iter().map(|write| &write.pack))?;
         self.read_back(&copies).inspect_err(|_| copies.iter().for_each(PackCopy::erase))?;
         *current = Some(appender);
@@ -162,6 +198,7 @@ impl Disk {
                 }
                 None => current.is_none_or(|it| !it.covers(&new.manifest)),
             };
+            self.reserve.allow_for(copy.size_bytes());
             if self.install(copy, is_wanted) {
                 _ = self.events.send(DiskEvent::Written(write.pack.manifest.id));
             }

@@ -5,6 +5,7 @@ mod cache;
 mod commit;
 mod health;
 mod recover;
+mod reserve;
 mod segment;
 #[cfg(test)]
 mod tests;
@@ -54,6 +55,7 @@ pub(crate) struct Disk {
     durable_bytes: AtomicU64,
     /// The queue of the commit thread, which the first write starts.
     committer: OnceLock<Option<commit::CommitQueue>>,
+    reserve: reserve::Reserve,
     archive: archive::PackArchive,
     cache: cache::ChunkCache,
     pub health: health::DiskHealth,
@@ -79,6 +81,7 @@ impl Disk {
         let disk = Self {
             archive: archive::PackArchive::open(dir.join("archive"), budget_bytes),
             cache: cache::ChunkCache::open(dir.join("cache"), budget_bytes),
+            reserve: reserve::Reserve::new(dir.join("reserve")),
             packs_dir,
             segment_prefix: format!("{:016x}", rand::random::<u64>()),
             budget_bytes,

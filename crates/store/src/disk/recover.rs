@@ -91,6 +91,7 @@ impl Disk {
     /// and one is erased only if the other is sound. Of two sound ones the fuller stays, since the
     /// catalog may no longer want it pruned.
     fn recover(&self, copy: PackCopy) -> Option<UnreadableSpot> {
+        self.reserve.allow_for(copy.size_bytes());
         let other = match self.copies.lock().entry(copy.manifest.id) {
             Entry::Occupied(other) => other.get().clone(),
             Entry::Vacant(vacancy) => {

@@ -19,8 +19,17 @@ fn pack() -> Pack {
 
 /// One run of a node on `dir`, in which each of the system calls in `failing` gives `EIO`.
 fn run(dir: &Path, failing: &[i64], test: impl AsyncFnOnce(Arc<Disk>) + Send) {
+    run_with_error(dir, failing, libc::EIO, test);
+}
+
+fn run_with_error(
+    dir: &Path,
+    failing: &[i64],
+    errno: i32,
+    test: impl AsyncFnOnce(Arc<Disk>) + Send,
+) {
     let rules = failing.iter().map(|&call| (call, Vec::new())).collect();
-    let (fail, arch) = (SeccompAction::Errno(libc::EIO as u32), std::env::consts::ARCH);
+    let (fail, arch) = (SeccompAction::Errno(errno as u32), std::env::consts::ARCH);
     let filter = SeccompFilter::new(rules, SeccompAction::Allow, fail, arch.try_into().unwrap());
     let filter = BpfProgram::try_from(filter.unwrap()).unwrap();
     let node = || {
@@ -96,6 +105,17 @@ fn a_disk_that_cannot_read_back_what_it_heals_has_failed() {
         assert!(Arc::ptr_eq(&damaged, &disk.copy(PACK).unwrap()), "a read error deleted a copy");
         disk.probe();
         assert!(disk.health.has_failed());
+    });
+}
+
+#[test]
+fn only_a_replacement_is_written_while_no_room_can_be_kept_for_one() {
+    let (dir, mut newer) = (tempfile::tempdir().unwrap(), pack());
+    newer.manifest.id = PackId([8; 16]);
+    run(dir.path(), &[], async |disk| disk.write_pack(pack()).await.unwrap());
+    run_with_error(dir.path(), &[libc::SYS_fallocate], libc::ENOSPC, async |disk| {
+        assert_eq!(disk.write_pack(newer).await, Err(WritePackError::Full));
+        assert_eq!(disk.write_pruned(disk.copy(PACK).unwrap(), pack()).await, Ok(()));
     });
 }
 

@@ -110,6 +110,27 @@ impl StoreNode {
         }
     }
 
+    /// Gets new receipts for just these packs of an attempt's own. Its first ones may name a node
+    /// whose disk has since failed, which the ledger cannot tell.
+    pub(super) async fn confirm_own_copies(
+        self: Arc<Self>,
+        packs: Vec<PackId>,
+        owner: Weak<WriteOwner>,
+    ) -> Result<BTreeSet<Receipt>> {
+        let (mut survey, mut short) = (CopySurvey::default(), Vec::new());
+        for (pack, copies) in self.count_copies(&packs).await? {
+            match self.is_durable(&copies) {
+                true => survey.add_receipt(&copies),
+                false => short.push((pack, copies.silent)),
+            }
+        }
+        self.copy_now(short, &mut survey, &owner).await?;
+        match survey.missing.is_empty() {
+            true => Ok(survey.receipts),
+            false => Err(StoreError::unavailable("what the attempt wrote has been lost")),
+        }
+    }
+
     /// Counts the copies of every pack reachable from `start`, a layer at a time, and copies those
     /// that are under-replicated.
     async fn survey(

@@ -125,7 +125,13 @@ impl Scratch {
         }
         let mut pending =
             self.await_packs(roots.iter().map(|it| it.1).collect(), durability).await?;
-        if durability != Durability::Arguments && !pending.unconfirmed.is_empty() {
+        if durability == Durability::Arguments {
+            let old = Vec::from_iter(pending.unconfirmed.extract_if(.., |&it| self.owns(it)));
+            if !old.is_empty() {
+                let confirm = node.clone().confirm_own_copies(old, self.owner());
+                pending.receipts.extend(node.reader.on_runtime(|_| confirm).await?);
+            }
+        } else if !pending.unconfirmed.is_empty() {
             let node = node.clone();
             pending =
                 self.0.node.reader.on_runtime(|_| pending.with_copies_confirmed(node)).await?;
@@ -179,7 +185,7 @@ impl Scratch {
         for (pack, Sealed { facts, receipts }) in needed {
             let Shipped { mut holders, since: at } = receipts.await?;
             holders.sort();
-            if at.elapsed() < FRESH_FOR || durability == Durability::Arguments {
+            if at.elapsed() < FRESH_FOR {
                 pending.receipts.insert(Receipt { holders: holders.clone() });
             } else {
                 pending.unconfirmed.insert(pack);

@@ -162,7 +162,9 @@ impl StoreNode {
     fn renew(self: &Arc<Self>, user: Arc<str>, written_bytes: u64, wanted_bytes: u64) -> Renewal {
         let this = self.clone();
         let task = self.cluster.runtime.spawn(async move {
-            let spend = AccountCommand::Spend { user: user.clone(), written_bytes, wanted_bytes };
+            let id = rand::random();
+            let spend =
+                AccountCommand::Spend { user: user.clone(), id, written_bytes, wanted_bytes };
             let (outcome, period) =
                 (this.cluster.catalog.charge(spend).await, this.cluster.tuning.hold());
             this.quota_meters.with(&user, |it| it.end_renewal(written_bytes, &outcome, period));

@@ -5,11 +5,11 @@
 
 use std::sync::Arc;
 
-use futures::future::{OptionFuture, join, try_join_all};
+use futures::future::{OptionFuture, join};
 use kiln_catalog::{Command, LiveNodes, PackFacts, PackReport, Query};
 use kiln_format::{Link, Pack, UploadKey};
 use kiln_net::{Peer, Role};
-use kiln_types::{FIRST_OPERATOR, NodeRef, PackId};
+use kiln_types::{FIRST_OPERATOR, NodeRef};
 
 use super::{StoreNode, persist::OUTPUT_COPIES};
 use crate::{
@@ -121,11 +121,15 @@ impl StoreNode {
         if !missing.is_empty() {
             return Err(VerifyError::Missing(pack));
         }
-        // An earlier copy may be partly lost, and this one is known to be whole.
-        let supersede = |pack: PackId| {
-            catalog.write(catalog.shard_of(&pack.0), Command::Supersede { handle, pack })
-        };
-        try_join_all(earlier.into_iter().filter(|&it| it != pack).map(supersede)).await?;
+        // An earlier copy may be partly lost, and this one is known to be whole. One that is whole
+        // too keeps its name, since a pin on it would otherwise need both, and pay for both.
+        for pack in earlier.into_iter().filter(|&it| it != pack) {
+            if self.walk(&peer.name, vec![Link::root(handle, pack)], copies).await.is_err() {
+                catalog
+                    .write(catalog.shard_of(&pack.0), Command::Supersede { handle, pack })
+                    .await?;
+            }
+        }
         Ok(())
     }
 }

@@ -3,7 +3,7 @@
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
-use kiln_catalog::Command;
+use kiln_catalog::{Answer, Command, Query};
 use kiln_format::{
     BlobBuilder, Chunk, Chunker, Link, Pack, PackManifest, Packer, TreeBuilder, UploadKey,
 };
@@ -233,6 +233,28 @@ async fn a_later_copy_of_a_pinned_object_adds_nothing_to_what_the_pin_costs() {
     let accounts = rig.client().usage().await.unwrap();
     let pinned_bytes: u64 = accounts.iter().map(|it| it.usage.pinned_bytes).sum();
     assert!((9000..MIB as u64).contains(&pinned_bytes), "the pin costs {pinned_bytes} bytes");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn committing_a_named_copy_takes_the_name_from_no_whole_one() {
+    let (rig, bytes) = (Rig::new(3, QUICK), data(1, 9000));
+    let object = rig.client().put_bytes(bytes.clone()).await.unwrap().object;
+    let (handle, pinned, grafted) = (object.handle, pack_of(&object), graft(&rig, &bytes).await);
+    let scratch = rig.store(0).scratch();
+    scratch
+        .persist(
+            &[Object {
+                handle,
+                home: Home::Pack { pack: grafted, holders: vec![rig.info(0).node] },
+            }],
+            Durability::Output,
+        )
+        .await
+        .unwrap();
+    commit(&rig, handle, grafted).await.unwrap();
+    // Its pin would otherwise need both copies, and pay for both.
+    let superseded = rig.ledger.read(pinned.shard(3), Query::Superseded(handle)).await;
+    assert_eq!(superseded, Ok(Answer::Locations(Vec::new())));
 }
 
 async fn charged_bytes(rig: &Rig, user: &str) -> u64 {

@@ -2,7 +2,7 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use kiln_catalog::Command;
+use kiln_catalog::{Command, PackFacts, PackReport};
 use kiln_store::{IsSettled, Shards, StoreError, Tuning};
 use kiln_types::{Handle, Home, Item, Object, ObjectKind, PackId, TreeEntry};
 
@@ -90,6 +90,31 @@ async fn packs_with_many_references_all_reach_the_catalog_and_can_all_be_inspect
     let (network, address) = (rig.endpoints[1].network(), rig.info(0).node.address);
     let is_settled = async || network.call(address, &IsSettled).await.unwrap();
     eventually("every page of the catalog's answer is seen", is_settled).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_long_chain_of_packs_does_not_hold_up_the_collector() {
+    let rig = Rig::new(1, COLLECTING);
+    rig.ledger.collects_slowly.store(true, Relaxed);
+    let id = |number: u128| PackId(number.to_be_bytes());
+    let link = |number| {
+        let facts = PackFacts {
+            id: id(number),
+            digest: [0; 16],
+            copies: 1,
+            size_bytes: 1,
+            writer: None,
+            is_upload: true,
+            refs: vec![id(number + 1)],
+            hooks: Vec::new(),
+            dropped: Default::default(),
+        };
+        PackReport { facts, holders: Vec::new(), names: Vec::new() }
+    };
+    // With a commit for each, these would take five minutes.
+    let catalog = &rig.ledger.catalogs[usize::from(id(0).shard(3).0)];
+    catalog.lock().apply(Command::Add((0..3000).map(link).collect()));
+    eventually("they are collected", async || catalog.lock().pack_count() == 0).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -3,7 +3,7 @@
 use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
 use kiln_catalog::{COLLECTED_PERIODS, Command, PackParts, UnusedParts};
-use kiln_store::{Durability, StoreError};
+use kiln_store::{Durability, StoreError, Tuning};
 use kiln_types::{Object, PackId};
 use tokio::time::sleep;
 
@@ -126,4 +126,18 @@ async fn a_damaged_copy_that_the_catalog_does_not_know_is_collected() {
     await_collections(&rig).await;
     rig.start(1);
     eventually("the torn one is too", async || rig.total(|it| it.packs) == 0).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_argument_gets_no_old_receipt_for_a_copy_that_no_longer_counts() {
+    let mut rig = Rig::new(3, Tuning { repair_delay_ms: 3_600_000, ..QUICK });
+    let scratch = rig.store(0).scratch();
+    let objects = [write(&scratch, &data(1, 9000)).await];
+    let (_, first) = scratch.persist(&objects, Durability::Arguments).await.unwrap();
+    let old = rig.info(1).node;
+    assert!(first[0].holders.contains(&old));
+    rig.wipe(1);
+    sleep(Duration::from_millis(1100)).await;
+    let (_, later) = scratch.persist(&objects, Durability::Arguments).await.unwrap();
+    assert!(later[0].holders.len() >= 2 && !later[0].holders.contains(&old), "{later:?}");
 }

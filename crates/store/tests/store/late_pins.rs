@@ -3,7 +3,7 @@
 use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
 use futures::future::join_all;
-use kiln_store::{StoreClient, StoreError, Tuning};
+use kiln_store::{Durability, StoreClient, StoreError, Tuning};
 use kiln_types::Handle;
 use tokio::time::Instant;
 
@@ -118,4 +118,15 @@ async fn a_timed_pin_lasts_its_time_though_the_clock_s_commands_are_repeated() {
     assert_eq!(client.pin(handle, Some(lasts)).await, Ok(true));
     eventually("it ends", async || client.pins().await.unwrap().is_empty()).await;
     assert!(began.elapsed() >= lasts, "{:?}", began.elapsed());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_task_s_write_is_charged_once_though_its_report_is_repeated() {
+    let rig = Rig::new(2, QUICK);
+    *rig.ledger.repeated.lock() = Some("Account(Spend");
+    let eve = eve_with_quota(&rig, 3 * MIB / 2).await;
+    let scratch = rig.store(0).scratch_for("eve".into());
+    let object = write(&scratch, &data(1, MIB)).await;
+    scratch.persist(&[object], Durability::Result).await.unwrap();
+    assert!(eve.usage().await.unwrap()[0].usage.total_bytes() < 5 * MIB as u64 / 4);
 }

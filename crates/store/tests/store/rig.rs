@@ -67,6 +67,8 @@ pub struct Ledger {
     has_collected: AtomicBool,
     /// Each name that still led to a pack when a pack that it refers to was collected.
     pub dangling_names: Mutex<Vec<Handle>>,
+    /// While this is set, each `Collect` takes [`SLOW_PAGE`].
+    pub collects_slowly: AtomicBool,
     /// While this is set, each command is added to it.
     pub log: Mutex<Option<Vec<(ShardId, Command)>>>,
     /// Commands of this name are applied twice, as when a reply is lost.
@@ -153,6 +155,9 @@ impl Shards for Ledger {
             return Ok(Reply::Denied);
         }
         let is_collect = matches!(command, Command::Collect { .. });
+        if is_collect && self.collects_slowly.load(Relaxed) {
+            tokio::time::sleep(SLOW_PAGE).await;
+        }
         self.log.lock().iter_mut().for_each(|log| log.push((shard, command.clone())));
         let catalog = &self.catalogs[usize::from(shard.0)];
         if self.repeated.lock().is_some_and(|name| is_named(&command, name)) {

@@ -26,7 +26,7 @@ use kiln_net::{Call, Problem};
 use kiln_types::{PackId, ShardId};
 use tokio::{
     sync::watch,
-    time::{sleep, timeout},
+    time::{Instant, sleep, timeout},
 };
 
 use super::{
@@ -37,6 +37,9 @@ use crate::{error::Result, node::StoreNode, wire::Retire};
 
 const NOTIFY_TIMEOUT: Duration = Duration::from_secs(2);
 const PACKS_PER_NOTICE: usize = 65_536;
+/// Each layer of references costs a commit, and anyone can build a long chain of packs. So past this
+/// many layers a sweep keeps to their order only for a quarter of a period.
+const UNTIMED_LAYERS: usize = 16;
 
 /// What one scan found to be referred to.
 #[derive(Clone)]
@@ -164,6 +167,14 @@ impl StoreNode {
         Ok(())
     }
 
+    /// Returns the garbage that may be collected in any order, for the reason that `break_cycles`
+    /// gives.
+    async fn unname_all(&self, garbage: &mut Packs, since_ms: &[u64]) -> Result<Vec<PackId>> {
+        let held = self.cluster.catalog.unname(garbage.keys().copied().collect(), since_ms).await?;
+        remove_reachable(garbage, held);
+        Ok(garbage.keys().copied().collect())
+    }
+
     /// Collects `garbage`, referrers first. A pack that is held meanwhile survives, along with
     /// every pack that it refers to.
     async fn sweep(&self, mut garbage: Packs, since_ms: &[u64]) -> Result<()> {
@@ -175,7 +186,13 @@ impl StoreNode {
         let mut layer: Vec<_> =
             referrer_counts.iter().filter(|it| *it.1 == 0).map(|it| *it.0).collect();
         let mut by_holder = BTreeMap::<_, Vec<_>>::new();
+        let (deadline, mut depth) = (Instant::now() + self.cluster.tuning.hold() / 4, 0);
         while !layer.is_empty() {
+            depth += 1;
+            if depth > UNTIMED_LAYERS && Instant::now() > deadline {
+                layer = self.unname_all(&mut garbage, since_ms).await?;
+                referrer_counts.clear();
+            }
             let gone = self.cluster.catalog.collect(std::mem::take(&mut layer), since_ms).await?;
             let gone =
                 Vec::from_iter(gone.iter().filter_map(|pack| garbage.remove(pack)).map(|it| *it));

@@ -97,9 +97,7 @@ impl StoreNode {
         short.retain(|it| {
             short_since.get(&it.location.pack).is_some_and(|&since| now - since >= delay)
         });
-        // Packs with the fewest copies go first. Ties are shuffled, so that packs that keep failing
-        // do not block the rest.
-        short.sort_by_cached_key(|it| (counted(it), rand::random::<u32>()));
+        sort_for_repair(&mut short, counted);
         *state = RepairState { live_nodes: live_nodes.clone(), short_since, idle_rounds: 0 };
 
         let is_drain = !short.is_empty() && self.cluster.catalog.sources().await?.len() > up.len();
@@ -125,6 +123,17 @@ impl StoreNode {
     }
 }
 
+/// Writers take turns, so that one user's packs cannot keep another's waiting. Within a turn and
+/// among one writer's packs, those with the fewest copies go first. Ties are shuffled, so that packs
+/// that keep failing do not block the rest.
+fn sort_for_repair(short: &mut [MisreplicatedPack], counted: impl Fn(&MisreplicatedPack) -> usize) {
+    short.sort_by_cached_key(|it| (counted(it), rand::random::<u32>()));
+    let mut turns = BTreeMap::<_, usize>::new();
+    short.sort_by_cached_key(|it| {
+        *turns.entry(it.writer.clone()).and_modify(|it| *it += 1).or_default()
+    });
+}
+
 /// The nodes on which a new copy would help, best first. Those on a machine with no copy come
 /// first, and among them former holders, which may still have the pack.
 fn targets<'a>(
@@ -148,4 +157,24 @@ fn targets<'a>(
         rest.sort_by_cached_key(|info| (used.contains(&&info.machine), rand::random::<u32>()));
     }
     targets
+}
+
+#[cfg(test)]
+mod tests {
+    use kiln_catalog::Location;
+
+    use super::*;
+
+    #[test]
+    fn one_user_s_shorter_packs_do_not_all_go_before_another_s() {
+        let pack = |writer: &str, copies| MisreplicatedPack {
+            location: Location { pack: PackId(rand::random()), holders: Vec::new() },
+            copies,
+            writer: Some(writer.into()),
+        };
+        let mut short = vec![pack("mallory", 1); 100];
+        short.extend([pack("alice", 3), pack("alice", 2)]);
+        sort_for_repair(&mut short, |it| it.copies.into());
+        assert_eq!(Vec::from_iter(short[..5].iter().map(|it| it.copies)), [1, 2, 1, 3, 1]);
+    }
 }
