@@ -18,8 +18,8 @@ must protect packs in other shards. So shard 0's leader marks and sweeps, every 
 - A collected pack is remembered for five periods, and holders delete only when the catalog says so.
   Otherwise a late report could bring a pack back while its copies were being deleted.
 
-One assumption about time remains: a hold must be turned into a committed job or result within a period,
-two minutes by default. The collector times that on its own monotonic clock, and the catalog's clock moves
+A hold must be turned into a committed job or result within a period, two minutes by default. That was once an assumption,
+and [is now checked](bugs/k1-stalled-commit.md). The collector times that on its own monotonic clock, and the catalog's clock moves
 only when the collector says. A cluster that is switched off for a week loses no pin.
 
 A `put` pins its object for a day, since nothing else refers to it yet. `kiln unpin` ends that early.

@@ -33,7 +33,7 @@ removes the dead references. The collector does the rest.
 ## Why it loses nothing
 
 The claim is that a record is never pruned while a job, a pin or a name leads to it, or while someone who was told that they have it
-is putting it into one. It rests on the collector's one assumption: a hold becomes a committed job, result or pin within a period.
+is putting it into one. It rests on the collector's rule: a hold becomes a committed job, result or name within a period, [or that is refused](bugs/k1-stalled-commit.md).
 
 1. **Whoever took the record up before it was condemned** has it in a job, a pin or a name a period later, or has renewed their hold. The round that
    prunes begins at least a period after the catalog confirmed the condemnation, and marks afresh.
@@ -120,7 +120,5 @@ With up to 80,000 packs, on a busy machine, a round took 0.4 to 1.9 s.
 
 - What a task wrote and a reusable result leads to stays whole until disks are 80% full, because stored results cannot be listed. Nobody pays for it.
 - A stored result misses if it needs a part of an upload that has been pruned.
-- An attempt that is paused for over two periods in the middle of storing its output, while its job is deleted, can give a name to an object that has lost a part.
-  Readers then go on to another copy, if there is one.
 - Marking starts afresh in each round, and keeps a few hundred bytes for each pack on shard 0's leader. Rounds are spaced by four times their length, up to eight periods.
   A studio's millions of packs have not been tried. A user who pays for a very deep tree can make rounds slow, which delays compaction and the charges that follow from it.

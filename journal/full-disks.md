@@ -13,7 +13,7 @@ Only the last was built. The default of ten minutes is longer than the six that 
 A guest that waits for the store has no slot, but its node still counts it as work and so is sent no more. One that waits
 for disk space therefore stops counting. That alone would let a node run a whole build into its memory, so once
 256 MiB waits, those attempts count again. Waiting packs take turns to retry, since each try may go to 48 nodes.
-A log never waits: it must not hold up the outcome that it explains.
+A log used not to wait, and was dropped. [It now waits too](bugs/k2-dropped-log.md).
 
 The first version threw the attempt away just as room came back. A pack's age was counted from when it was sealed, so
 one that had waited looked as if it had been collected and forgotten. Its age now counts from the try that stored it.

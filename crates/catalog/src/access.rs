@@ -52,6 +52,7 @@ impl Query {
             Self::Scan { .. }
             | Self::Allowances
             | Self::Claims(_)
+            | Self::Epoch
             | Self::UserPins { .. }
             | Self::Short { .. }
             | Self::Surplus { .. } => None,
@@ -76,6 +77,7 @@ impl Answer {
             | Self::Accounts(_) => self,
             Self::UserPins(_)
             | Self::Claims(_)
+            | Self::Epoch(_)
             | Self::Allowances(_)
             | Self::Short { .. }
             | Self::Denied => Self::Denied,

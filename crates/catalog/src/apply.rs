@@ -46,7 +46,12 @@ impl Catalog {
                 return Reply::Packs(Vec::new());
             }
             Command::Account(command) => return self.account(command),
-            Command::Name(names) => {
+            Command::OpenEpoch(epoch) => self.latest_epoch = self.latest_epoch.max(epoch),
+            Command::CloseEpochsBefore(epoch) => {
+                self.oldest_open_epoch = self.oldest_open_epoch.max(epoch);
+            }
+            Command::Name(_, epoch) if !self.is_open(epoch) => return Reply::Lapsed,
+            Command::Name(names, _) => {
                 names.iter().for_each(|&(handle, pack)| self.name(handle, pack));
                 return self.hold(names.into_iter().map(|(_, pack)| pack).collect());
             }
@@ -169,7 +174,7 @@ impl Catalog {
         if let Some((node, true)) = own {
             entry.add_sound(node);
         }
-        names.into_iter().for_each(|handle| self.name(handle, pack));
+        self.name_if_self_contained(names, pack);
         None
     }
 
@@ -182,6 +187,17 @@ impl Catalog {
             }
         }
         Reply::Held { missing, valid_ms: self.period_ms }
+    }
+
+    /// A report may come late, and has no epoch. So its names count only in a pack that refers to no
+    /// other and has lost nothing, and they rescue all of it.
+    fn name_if_self_contained(&mut self, names: Vec<Handle>, pack: PackId) {
+        let entry = self.packs.get_mut(&pack).filter(|it| it.refs.is_empty() && !names.is_empty());
+        let is_whole =
+            |it: &mut Box<Pruning>| it.dropped.is_empty() && it.rescue(PackPart::All, None);
+        if entry.is_some_and(|entry| entry.pruning.as_mut().is_none_or(is_whole)) {
+            names.into_iter().for_each(|handle| self.name(handle, pack));
+        }
     }
 
     fn name(&mut self, handle: Handle, pack: PackId) {

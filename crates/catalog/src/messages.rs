@@ -6,7 +6,7 @@ use std::{
     sync::Arc,
 };
 
-use kiln_types::{Handle, Incarnation, NodeId, NodeInfo, NodeRef, PackId, RecordSet};
+use kiln_types::{Handle, HoldEpoch, Incarnation, NodeId, NodeInfo, NodeRef, PackId, RecordSet};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -49,7 +49,8 @@ pub struct PackReport {
     pub facts: PackFacts,
     /// Nodes that are said to have it. Each counts only once it has said so itself.
     pub holders: Vec<NodeRef>,
-    /// Objects whose roots are in the pack, and which are wholly durable.
+    /// Objects whose roots are in the pack, and which are wholly durable. They are ignored unless
+    /// the pack has all of them itself, since only [`Command::Name`] can vouch for other packs.
     pub names: Vec<Handle>,
 }
 
@@ -182,8 +183,9 @@ pub enum Command {
     /// Like `Hold`, and also keeps these parts from being pruned. A pack that no longer has its
     /// part counts as missing. `user` pays for the parts that no job or pin needs.
     HoldParts { parts: Vec<(PackId, PackPart)>, user: Option<Arc<str>> },
-    /// Makes objects findable by handle, and holds their packs. Replies with [`Reply::Held`].
-    Name(Vec<(Handle, PackId)>),
+    /// Makes objects findable by handle, and holds their packs. The sender has held all of each
+    /// object since this epoch opened. Replies with [`Reply::Held`] or [`Reply::Lapsed`].
+    Name(Vec<(Handle, PackId)>, HoldEpoch),
     /// Says that `handle` has a better copy than the one in `pack`. The superseded copy is then
     /// found, and kept by pins, only while the object has no other. So this can never leave the
     /// object without a copy.
@@ -226,6 +228,10 @@ pub enum Command {
     Claim { user: String, claim: Claim },
     /// Ends these claims, so that their pins cannot be made.
     EndClaims { user: String, ids: Vec<u64> },
+    /// Makes this the latest epoch, unless a later one is.
+    OpenEpoch(HoldEpoch),
+    /// From now on, the shard refuses references that were held only before this epoch opened.
+    CloseEpochsBefore(HoldEpoch),
 }
 
 impl Command {
@@ -235,7 +241,7 @@ impl Command {
             Self::Add(packs) => packs.len(),
             Self::Report { copies, .. } => copies.len(),
             Self::EndClaims { ids, .. } => ids.len(),
-            Self::Name(names) => names.len(),
+            Self::Name(names, _) => names.len(),
             Self::HoldParts { parts, .. } => {
                 let is_oversized =
                     |part: &_| matches!(part, PackPart::Records(it) if it.is_oversized());
@@ -288,6 +294,8 @@ pub enum Reply {
     Outdated,
     /// What a holder is to do with the copies that it reported.
     Orders(CopyOrders),
+    /// Nothing was done, because the command's epoch is closed. The sender must hold its objects again.
+    Lapsed,
 }
 
 /// A question for the catalog.
@@ -328,6 +336,8 @@ pub enum Query {
     Version,
     /// One user's claims, with their ids. Gives [`Answer::Claims`].
     Claims(String),
+    /// The latest epoch that has been opened. Gives [`Answer::Epoch`].
+    Epoch,
 }
 
 /// What a [`Query`] gives back.
@@ -357,6 +367,7 @@ pub enum Answer {
     Denied,
     Version(u64),
     Claims(Vec<(u64, Claim)>),
+    Epoch(HoldEpoch),
 }
 
 /// What the collector needs to know of a pack.

@@ -54,6 +54,7 @@ impl Catalog {
             Query::Claims(user) => Answer::Claims(self.claims(&user).collect()),
             Query::Version => Answer::Version(self.version),
             Query::Accounts(user) => Answer::Accounts(self.accounts.statements(user)),
+            Query::Epoch => Answer::Epoch(self.latest_epoch),
             Query::Allowances => Answer::Allowances(self.accounts.allowances()),
             Query::Short { live_nodes, after } => {
                 let (packs, next) = self.short(&live_nodes, after);

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use imbl::{OrdMap, OrdSet};
-use kiln_types::{Handle, Incarnation, NodeId, PackId};
+use kiln_types::{Handle, HoldEpoch, Incarnation, NodeId, PackId};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -36,6 +36,8 @@ pub struct Catalog {
     pub(crate) accounts: StorageAccounts,
     pub(crate) clock_ms: u64,
     pub(crate) period_ms: u64,
+    pub(crate) latest_epoch: HoldEpoch,
+    pub(crate) oldest_open_epoch: HoldEpoch,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -102,6 +104,11 @@ impl Catalog {
     pub(crate) fn next_version(&mut self) -> u64 {
         self.version += 1;
         self.version
+    }
+
+    /// Whether what has been held since `epoch` opened is sure to be there still.
+    pub fn is_open(&self, epoch: HoldEpoch) -> bool {
+        epoch >= self.oldest_open_epoch
     }
 
     /// Says what each node may store, from which users' default quotas follow.

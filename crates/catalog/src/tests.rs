@@ -73,7 +73,7 @@ fn collect_at_next_round(catalog: &mut Catalog, between: Command) -> Reply {
 fn a_hold_before_collection_wins_and_one_after_it_fails() {
     let mut catalog = Catalog::default();
     catalog.apply(add(&[]));
-    catalog.apply(Command::Name(vec![(HANDLE, PACK)]));
+    catalog.apply(Command::Name(vec![(HANDLE, PACK)], kiln_types::HoldEpoch(u64::MAX)));
     let hold = Command::Hold(vec![PACK]);
     assert_eq!(collect_at_next_round(&mut catalog, hold.clone()), Reply::Packs(vec![]));
     // A holder's repeated report is no reason to keep a pack.
@@ -88,7 +88,7 @@ fn a_hold_before_collection_wins_and_one_after_it_fails() {
 fn a_lookup_before_a_pack_is_unnamed_wins_and_one_after_it_fails() {
     let mut catalog = Catalog::default();
     catalog.apply(add(&[]));
-    catalog.apply(Command::Name(vec![(HANDLE, PACK)]));
+    catalog.apply(Command::Name(vec![(HANDLE, PACK)], kiln_types::HoldEpoch(u64::MAX)));
     let lookup = Command::HoldParts { parts: vec![(PACK, PackPart::Name(HANDLE))], user: None };
     let unname = |since_ms| Command::Unname { packs: vec![PACK], since_ms };
     advance(&mut catalog);
@@ -373,4 +373,31 @@ fn a_command_that_is_older_than_the_unpins_that_are_remembered_is_refused() {
         [late, unpin(handle, 0)].map(|it| catalog.apply(it)),
         [Reply::Outdated, Reply::Outdated]
     );
+}
+
+#[test]
+fn a_name_is_refused_once_the_epoch_of_its_holds_has_been_closed() {
+    let (mut catalog, [old, new]) = (Catalog::default(), [1, 2].map(kiln_types::HoldEpoch));
+    catalog.apply(add(&[]));
+    catalog.apply(Command::CloseEpochsBefore(new));
+    // A late copy of an earlier command opens nothing again.
+    catalog.apply(Command::CloseEpochsBefore(old));
+    assert_eq!(catalog.apply(Command::Name(vec![(HANDLE, PACK)], old)), Reply::Lapsed);
+    assert!(catalog.names.is_empty());
+    catalog.apply(Command::Name(vec![(HANDLE, PACK)], new));
+    assert!(!catalog.names.is_empty());
+}
+
+#[test]
+fn a_report_names_nothing_that_may_have_lost_a_part() {
+    let Command::Add(reports) = add(&[]) else { panic!() };
+    let whole = PackReport { names: vec![HANDLE], ..reports[0].clone() };
+    let (mut borrowing, mut pruned) = (whole.clone(), whole.clone());
+    borrowing.facts.refs.push(PackId([2; 16]));
+    pruned.facts.dropped.insert(0);
+    for (report, is_named) in [(whole, true), (borrowing, false), (pruned, false)] {
+        let mut catalog = Catalog::default();
+        catalog.apply(Command::Add(vec![report]));
+        assert_eq!(!catalog.names.is_empty(), is_named);
+    }
 }

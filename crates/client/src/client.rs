@@ -141,12 +141,20 @@ impl Client {
         let max_wait = self.leaders.patience();
         let permit = timeout(max_wait, window.acquire()).await;
         let _permit = permit.map_err(|_| window.timeout_error(shard, max_wait))?;
+        let mut named = Vec::new();
         loop {
             // The call is boxed to keep this future small, since many may be waiting for a permit.
             let result = Box::pin(self.leaders.call(&job.request(id))).await?;
             window.note_answer();
             match result {
                 Err(SubmitError::Overloaded) if began.elapsed() < max_wait => {}
+                Err(SubmitError::Refused(Refusal::UnknownObject { handle }))
+                    if job.args.objects.contains(&handle.into())
+                        && !named.contains(&handle)
+                        && Box::pin(self.name_from_jobs(handle)).await =>
+                {
+                    named.push(handle);
+                }
                 result => return Ok(result?),
             }
         }

@@ -19,6 +19,7 @@ mod drain;
 mod error;
 mod job;
 pub mod json;
+mod naming;
 mod objects;
 mod status;
 mod trust;

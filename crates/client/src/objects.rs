@@ -55,7 +55,11 @@ impl Client {
 
     /// Finds out where `handle` is stored.
     pub async fn resolve(&self, handle: Handle) -> Result<Object, Error> {
-        Ok(self.store.resolve(handle).await?.ok_or(Refusal::UnknownObject { handle })?)
+        let mut found = self.store.resolve(handle).await?;
+        if found.is_none() && Box::pin(self.name_from_jobs(handle)).await {
+            found = self.store.resolve(handle).await?;
+        }
+        Ok(found.ok_or(Refusal::UnknownObject { handle })?)
     }
 
     /// Reads a whole blob into memory.

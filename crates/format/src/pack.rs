@@ -16,6 +16,8 @@ pub const MAX_PACK_BYTES: usize = 9 << 20;
 pub(crate) const MAX_REFS: usize = 1024;
 
 const HOOKS_PER_PACK: usize = 4;
+/// What a record's slot takes in each holder's memory, and at most about as much on its disk.
+const SLOT_BYTES: u32 = size_of::<RecordSlot>() as u32;
 
 /// Where one record lies in its pack.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,6 +36,11 @@ impl RecordSlot {
     /// What sort of record it holds.
     pub fn kind(&self) -> RecordKind {
         if self.links_sum == 0 { RecordKind::Chunk } else { RecordKind::Node }
+    }
+
+    /// What the record takes up, with this slot.
+    pub fn size_bytes(&self) -> u32 {
+        self.len_bytes.saturating_add(SLOT_BYTES)
     }
 
     /// Its place in the pack's data.
@@ -101,7 +108,12 @@ impl PackManifest {
     /// What those of `records` that it has take up.
     pub fn size_of(&self, records: &RecordSet) -> u32 {
         let slots = self.numbered_slots().filter(|&(number, _)| records.contains(number));
-        slots.map(|(_, slot)| slot.len_bytes).sum()
+        slots.map(|(_, slot)| slot.size_bytes()).sum()
+    }
+
+    /// What all its records take up.
+    pub fn size_bytes(&self) -> u32 {
+        self.slots.iter().map(RecordSlot::size_bytes).fold(0, u32::saturating_add)
     }
 
     /// The manifest of a copy from which `records` have been pruned too. It keeps all of this

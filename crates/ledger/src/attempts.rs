@@ -6,7 +6,9 @@ use kiln_protocol::{
     Liveness,
     events::{Action, AttemptEvent, AttemptReport},
 };
-use kiln_types::{AttemptId, Failure, FailureKind, NodeInfo, NodeRef, Object, Outcome, TaskId};
+use kiln_types::{
+    AttemptId, Failure, FailureKind, NamesDigest, NodeInfo, NodeRef, Object, Outcome, TaskId,
+};
 
 use crate::{Effect, Ledger, LiveAttempt, RosterMember, TaskState, history::MAX_RECORDS};
 
@@ -120,6 +122,9 @@ impl Ledger {
             // task simply runs again.
             return self.requeue(attempt, AttemptExit::Fenced);
         }
+        if self.would_show_unconfirmed_names(attempt, &action) {
+            return self.requeue(attempt, AttemptExit::Fenced);
+        }
         match action {
             Action::Spawn(spawn) => self.spawn(attempt, spawn),
             Action::Cancel(child) => self.cancel_child(attempt, child),
@@ -142,6 +147,17 @@ impl Ledger {
                 self.requeue(attempt, AttemptExit::Retired);
             }
         }
+    }
+
+    /// Promise 1, for names: a child that a root did not wait for may have ended while the root's
+    /// report was on its way, and brought names whose copies nobody has counted since they were staged.
+    fn would_show_unconfirmed_names(&self, attempt: AttemptId, action: &Action) -> bool {
+        let Action::Finish(AttemptReport { confirmed_names: Some(confirmed), .. }) = action else {
+            return false;
+        };
+        let names =
+            self.job(attempt.task.job).map(|it| it.names_staged_under(Some(attempt.number)));
+        names.is_some_and(|names| NamesDigest::of(&names) != *confirmed)
     }
 
     /// Retries a task that has failed and has retries left. Otherwise it accepts the outcome, which leads

@@ -5,13 +5,16 @@
 
 use std::sync::Arc;
 
-use kiln_types::{JobId, Outcome, Refusal, Spec, SpecHash, TaskId};
+use kiln_types::{JobId, Object, ObjectKind, Outcome, Refusal, Spec, SpecHash, TaskId};
 use serde::{Deserialize, Serialize};
 
 use crate::{Effect, Job, Submission, Task, TaskState, restarts::Weight};
 
 /// The stand-ins go into the log together, and are gathered on the leader's thread.
 const MAX_STAND_IN_BYTES: usize = 8 << 20;
+
+/// Each may have to be searched.
+const MAX_TREES_ABOVE: usize = 16;
 
 /// A task that is in a new job only to be joined.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -45,9 +48,31 @@ impl Submission {
         }
         Some(Ok(Self { job: new, key: None, user, spec: Arc::new(spec), reuse: false, stand_ins }))
     }
+
+    /// The objects that the job's root is given, in its spec or as the results of stand-ins.
+    pub fn objects_mut(&mut self) -> impl Iterator<Item = &mut Object> {
+        let results = self.stand_ins.iter_mut().filter_map(|it| match &mut it.outcome {
+            Outcome::Succeeded(result) => Some(&mut Arc::make_mut(result).objects),
+            Outcome::Failed(_) | Outcome::Cancelled => None,
+        });
+        Arc::make_mut(&mut self.spec).objects_mut().chain(results.flatten())
+    }
 }
 
 impl Job {
+    /// The trees that a task's ancestors were given, the root's first. Its own arguments may be
+    /// files or folders of those.
+    pub fn trees_above(&self, id: TaskId) -> Vec<Object> {
+        let parent = |task: &&Task| self.tasks.get(&task.parent?);
+        let ancestors = Vec::from_iter(std::iter::successors(self.tasks.get(&id), parent).skip(1));
+        let given = ancestors.into_iter().rev().flat_map(|task| &task.spec.args.objects);
+        given
+            .filter(|it| it.handle.kind == ObjectKind::Tree)
+            .take(MAX_TREES_ABOVE)
+            .cloned()
+            .collect()
+    }
+
     pub(crate) fn add_stand_in(&mut self, StandIn { id, spec, outcome }: StandIn) -> Effect {
         self.counts.ended += 1;
         let weight = Weight { size_bytes: outcome.size_bytes() as u64, ..Weight::default() };

@@ -6,8 +6,8 @@
 use std::sync::Arc;
 
 use kiln_types::{
-    AttemptId, Equivalent, Hint, Near, Object, Outcome, Phases, Publication, Receipt, Span, Spec,
-    TaskId, WriterId,
+    AttemptId, Equivalent, Hint, HoldEpoch, NamesDigest, Near, Object, Outcome, Phases,
+    Publication, Receipt, Span, Spec, TaskId, WriterId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -52,6 +52,16 @@ pub enum Action {
     DataNotFound,
 }
 
+impl Action {
+    /// The epoch of the holds that keep its objects until it commits.
+    pub fn held(&self) -> Option<HoldEpoch> {
+        match self {
+            Self::Spawn(Spawn { held, .. }) | Self::Finish(AttemptReport { held, .. }) => *held,
+            _ => None,
+        }
+    }
+}
+
 /// A child to make.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Spawn {
@@ -69,6 +79,8 @@ pub struct Spawn {
     pub equivalent: Option<Equivalent>,
     /// Proof that the objects which this attempt wrote for the spec are on two nodes.
     pub receipts: Vec<Receipt>,
+    /// Dates the holds on the spec's objects, if the job does not keep them all already.
+    pub held: Option<HoldEpoch>,
     /// How long before this spawn the parent was last woken by the end of another task.
     pub awake: Option<Span>,
 }
@@ -83,6 +95,7 @@ impl Spawn {
             hint: Hint::default(),
             equivalent: None,
             receipts: Vec::new(),
+            held: None,
             awake: None,
         }
     }
@@ -103,6 +116,11 @@ pub struct AttemptReport {
     pub log: Option<Object>,
     /// Proof that the objects in the outcome, the published names and the log are on two nodes.
     pub receipts: Vec<Receipt>,
+    /// Dates the holds on those objects, if any of them is stored.
+    pub held: Option<HoldEpoch>,
+    /// The names that a root's descendants have staged, whose copies the receipts also prove. It is
+    /// `None` if they can have staged none.
+    pub confirmed_names: Option<NamesDigest>,
     /// The common prefix of the ids of the packs that it wrote, if its result may be in any of
     /// them.
     pub writer: Option<WriterId>,
@@ -131,6 +149,8 @@ impl From<Outcome> for AttemptReport {
             published: Vec::new(),
             log: None,
             receipts: Vec::new(),
+            held: None,
+            confirmed_names: None,
             phases: Phases::default(),
             awake: None,
         }

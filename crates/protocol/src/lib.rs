@@ -118,6 +118,8 @@ fn fuzz_protocol_wire() {
         call::<audit::ReadAudit>(),
         call::<audit::ReportAction>(),
         call::<outcomes::GetStagedNames>(),
+        call::<outcomes::IsLive>(),
+        call::<watch::NameInJob>(),
     ];
     kiln_fuzz::wire("protocol_wire", &methods);
 }

@@ -59,3 +59,22 @@ impl ShardCall for GetStagedNames {
         self.root.task.job.shard(shard_count)
     }
 }
+
+/// Asks whether an attempt is live, and so whether its job still keeps all that it was given.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct IsLive(pub AttemptId);
+
+impl Call for IsLive {
+    const METHOD: &'static str = "shard.is_live";
+    const LANE: Lane = Lane::Bulk;
+    const ACCESS: Access = Access::Node;
+    type Reply = Result<bool, NotLeader>;
+}
+
+impl ShardCall for IsLive {
+    type Answer = bool;
+
+    fn shard(&self, shard_count: u16) -> ShardId {
+        self.0.task.job.shard(shard_count)
+    }
+}

@@ -277,6 +277,30 @@ pub struct AttemptSnapshot {
     pub log: Bytes,
 }
 
+/// Makes an object that one of a job's tasks was given, returned or logged findable by its handle.
+/// Only a job's outputs are that from the start, since a name costs a commit and the catalog's memory.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NameInJob {
+    /// The job.
+    pub job: JobId,
+    /// The object.
+    pub handle: Handle,
+    /// The index of the first task to look at.
+    pub from: u32,
+}
+shard_call!(NameInJob, "job.name", Anyone, Result<Naming, JobLookupError>, |this, n| this.job.shard(n));
+
+/// What came of a [`NameInJob`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Naming {
+    /// The object can now be found by its handle.
+    Named,
+    /// The job does not have it, or no longer has all of it.
+    Absent,
+    /// The tasks before this index do not have it.
+    Next(u32),
+}
+
 /// Starts a job that runs one task of another again, and reuses no result.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Rerun {

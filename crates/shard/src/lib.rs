@@ -31,7 +31,7 @@ use kiln_net::Peer;
 use kiln_protocol::{Leaders, Misses, NotLeader, Submit};
 use kiln_scheduler::Policy;
 pub use kiln_scheduler::ReuseRequest;
-use kiln_types::{Refusal, ShardId, Spec};
+use kiln_types::{HoldEpoch, Object, Refusal, ShardId, Spec};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
 
@@ -48,6 +48,27 @@ pub use crate::{
 pub trait ShardServices: Send + Sync + 'static {
     /// Turns a submit into a root task's spec, if its module can run and its objects are durable.
     async fn admit(&self, user: &str, submit: &Submit) -> Result<Spec, NotAdmitted>;
+
+    /// Finds and holds each of `objects` afresh, as [`Self::admit`] would. One that cannot be found
+    /// by itself is looked for inside `trees`.
+    async fn admit_again(
+        &self,
+        _user: &str,
+        objects: Vec<Object>,
+        _trees: Vec<Object>,
+    ) -> Result<Vec<Object>, NotAdmitted> {
+        Ok(objects)
+    }
+
+    /// Makes one of a job's objects findable by its handle. Returns whether it is all still stored.
+    async fn name(&self, _user: &str, _object: Object) -> Result<bool, NotLeader> {
+        Ok(false)
+    }
+
+    /// The epoch that dates whatever these services hold from now on.
+    async fn hold_epoch(&self) -> HoldEpoch {
+        HoldEpoch::default()
+    }
 
     /// Where reusable results are kept.
     fn results(&self) -> &dyn ResultStore;

@@ -35,7 +35,7 @@ pub use error::StoreError;
 pub use kiln_catalog::{Pin, PinNote, ShortCounts, Statement, UNLIMITED_BYTES};
 pub use kiln_protocol::ObjectOwner;
 pub use kiln_types::{Item, TreeEntry};
-pub use node::{BlobWriter, Durability, Scratch, Store, TreeWriter};
+pub use node::{BlobWriter, Durability, HoldDate, Lender, Scratch, Store, TreeWriter};
 pub use read::{MAX_WAITING_HINTS, ReadAhead, Reader};
 pub use tuning::Tuning;
 pub use wire::{GetStats, IsSettled, ReadThrough, Stats};

@@ -13,8 +13,8 @@ pub struct Tuning {
     /// How long a task's write waits for room, while every disk is full, before it fails. Space that
     /// is freed takes up to three `hold_ms` to come back.
     pub full_wait_ms: u64,
-    /// The garbage collector's period, which is also the shortest time that a hold lasts. It must
-    /// be longer than a submit or a result can take to commit. An unused object is deleted after
+    /// The garbage collector's period, which is also the shortest time that a hold lasts. A submit
+    /// or a result that takes longer than this to commit may be refused, and is then made again. An unused object is deleted after
     /// two or three periods.
     pub hold_ms: u64,
     /// Whether unused records are pruned from packs that are still in use. If not, a pack and every

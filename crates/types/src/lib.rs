@@ -24,8 +24,10 @@ pub use ids::{
 pub use manifest::{EmbeddedModule, Entrypoint, MAX_ENTRYPOINT_BYTES, Manifest, Param};
 pub use nans::Nans;
 pub use node::{NodeInfo, NodeRef};
-pub use object::{Handle, Home, MAX_INLINE_BYTES, Object, ObjectKind, PackId, Receipt, WriterId};
-pub use outcome::{Failure, FailureKind, Outcome, Publication, Refusal, Stopped};
+pub use object::{
+    Handle, HoldEpoch, Home, MAX_INLINE_BYTES, Object, ObjectKind, PackId, Receipt, WriterId,
+};
+pub use outcome::{Failure, FailureKind, NamesDigest, Outcome, Publication, Refusal, Stopped};
 pub use records::{MAX_PACK_RECORDS, RecordSet};
 pub use spec::{
     Equivalent, HANDLE_BYTES, Limits, MAX_PAYLOAD_BYTES, MAX_SHOWN_PATH_BYTES, NAMED_OBJECTS,

@@ -142,3 +142,12 @@ pub struct Receipt {
     /// The nodes that confirmed.
     pub holders: Vec<NodeRef>,
 }
+
+/// Dates a hold, without a clock. Before the collector or the compactor looks for garbage, it
+/// *opens* a new epoch, waits a period, and *closes* all earlier ones in every shard's log.
+///
+/// Whoever starts to use stored data notes the latest epoch, then holds the data, and sends that
+/// epoch with the reference. A shard refuses a reference from a closed epoch, since the scan may
+/// have missed it. So a stall can cost a retry, but never the data.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct HoldEpoch(pub u64);

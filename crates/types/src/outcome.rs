@@ -1,6 +1,10 @@
 //! How a task can end, and why it might never be accepted.
 
-use std::{collections::BTreeSet, fmt, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+    sync::Arc,
+};
 
 use serde::{Deserialize, Serialize};
 
@@ -76,6 +80,17 @@ impl Publication {
     /// Roughly what it takes up in memory.
     pub fn size_bytes(&self) -> usize {
         self.name.len() + self.object.size_bytes()
+    }
+}
+
+/// A hash of some published names, and of their objects.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NamesDigest([u8; 32]);
+
+impl NamesDigest {
+    /// The digest of these names.
+    pub fn of(names: &BTreeMap<String, Object>) -> Self {
+        Self(blake3::hash(&postcard::to_stdvec(names).expect("plain data always encodes")).into())
     }
 }
 

@@ -28,7 +28,9 @@ pub struct PinArgs {
 }
 
 pub async fn pin(context: &Context, PinArgs { handle, duration, label }: PinArgs) -> Result<()> {
-    let store = context.connect().await?.store().labelled(&label.unwrap_or_default());
+    let client = context.connect().await?;
+    let store = client.store().labelled(&label.unwrap_or_default());
+    client.resolve(handle).await?;
     if !store.pin(handle, duration).await.map_err(Error::from)? {
         return Err(Error::from(Refusal::UnknownObject { handle }).into());
     }

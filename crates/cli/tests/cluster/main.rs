@@ -12,6 +12,7 @@ mod full_disks;
 mod handles;
 mod harness;
 mod history;
+mod holds;
 mod hostile;
 mod jobs;
 mod load;

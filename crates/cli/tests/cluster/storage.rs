@@ -185,7 +185,7 @@ async fn only_nodes_may_collect_or_say_what_exists_and_where() {
     let commands = [
         Command::Collect { packs: Vec::new(), since_ms: u64::MAX },
         Command::Add(Vec::new()),
-        Command::Name(Vec::new()),
+        Command::Name(Vec::new(), kiln_types::HoldEpoch(u64::MAX)),
         Command::Supersede { handle, pack: PackId([0; 16]) },
     ];
     for command in commands {
@@ -228,7 +228,7 @@ fn a_job_that_reuses_an_inner_task_s_result_gives_a_handle_that_can_be_fetched()
 
 #[test]
 fn a_log_that_cannot_be_stored_does_not_fail_its_task() {
-    let cluster = Cluster::start_with("--set disk_bytes=8000000");
+    let cluster = Cluster::start_with("--set disk_bytes=8000000 --set store.full_wait_ms=1000");
     cluster.result("add 1 2");
     let mut len_bytes = 4 * MIB;
     for round in 0.. {
@@ -239,7 +239,9 @@ fn a_log_that_cannot_be_stored_does_not_fail_its_task() {
         }
     }
     let lines = serde_json::json!(vec!["x".repeat(1000); 50]);
-    cluster.result(&format!("say {lines}"));
+    let job = text(&cluster.run(&format!("say {lines}")).ok()["job"]);
+    let log = cluster.kiln(&["logs", &job]).finish().1;
+    assert!(log.contains("disks are full") && log.contains(&"x".repeat(1000)), "{log}");
 }
 
 #[test]

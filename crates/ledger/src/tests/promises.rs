@@ -267,3 +267,28 @@ fn a_task_fails_and_says_why_once_the_last_node_with_its_label_is_removed() {
     let refusal = Failure::from(Refusal::NoNodeWithLabels { labels });
     assert_eq!(rig.state(job.root()), &TaskState::Ended(refusal.into()));
 }
+
+#[test]
+fn a_root_is_not_accepted_with_names_whose_copies_it_has_not_confirmed() {
+    let mut rig = Rig::new();
+    let report = |rig: &Rig, root: AttemptId| {
+        let names = rig.ledger.job(JOB).unwrap().names_staged_under(Some(root.number));
+        let confirmed_names = Some(NamesDigest::of(&names));
+        Action::Finish(AttemptReport { confirmed_names, ..value(0).into() })
+    };
+    let first = rig.assign(JOB.root(), 0);
+    let unwaited = rig.spawn(first, "unwaited");
+    let unwaited = rig.assign(unwaited, 1);
+    let leaf = rig.spawn(unwaited, "leaf");
+    let leaf = rig.assign(leaf, 2);
+    rig.send_event(leaf, publishing("asset"));
+    let overtaken = report(&rig, first);
+    rig.finish(unwaited, value(0));
+    rig.send_event(first, overtaken);
+    assert_eq!(*rig.state(JOB.root()), TaskState::Waiting);
+
+    let second = rig.assign(JOB.root(), 0);
+    rig.spawn(second, "unwaited");
+    rig.send_event(second, report(&rig, second));
+    assert_eq!(Vec::from_iter(rig.ledger.job(JOB).unwrap().published.keys()), ["asset"]);
+}

@@ -10,7 +10,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use kiln_observation::{PAGE_LEN, Recorder};
 use kiln_sandbox::HostError;
-use kiln_store::{BlobWriter, MAX_WAITING_HINTS, ReadAhead, Scratch, Store, StoreError};
+use kiln_store::{BlobWriter, Lender, MAX_WAITING_HINTS, ReadAhead, Scratch, Store, StoreError};
 use kiln_types::{
     Ancestors, Cap, EmbeddedModule, Manifest, Object, Outcome, Publication, Refusal, Spec, Stopped,
     TaskId, TreeEntry,
@@ -21,7 +21,7 @@ use parking_lot::Mutex;
 use super::{
     buffers::{Buffers, OpenWriter},
     context::NodeContext,
-    embedded::ExtractedModules,
+    embedded::extract,
     logs::AttemptLog,
     recovery::with_recovery,
     result_prefetch::ResultPrefetch,
@@ -41,7 +41,6 @@ pub(crate) struct AttemptHost {
     pub(crate) scratch: Scratch,
     pub(crate) spawns: Arc<Spawns>,
     published: Mutex<Vec<Publication>>,
-    extracted: ExtractedModules,
     log: AttemptLog,
     buffers: Arc<Buffers>,
     pub(crate) ahead: Arc<ReadAhead>,
@@ -65,6 +64,7 @@ impl AttemptHost {
         let scratch = node.store.scratch_for(attempt.owner().clone());
         let attempt = Arc::new(attempt);
         scratch.set_attempt(attempt.id());
+        scratch.set_lender(Lender::Job(Arc::new(attempt.liveness_check())));
         let ahead = Arc::new(node.store.read_ahead());
         Self {
             spawns: Spawns::new(node.clone(), attempt.clone(), scratch.clone()),
@@ -75,7 +75,6 @@ impl AttemptHost {
             attempt,
             scratch,
             published: Mutex::default(),
-            extracted: ExtractedModules::default(),
             ahead,
             result_prefetch: ResultPrefetch::default(),
             has_dropped_hints: OnceLock::new(),
@@ -99,6 +98,19 @@ impl AttemptHost {
             with_recovery(&self.node.store, &self.attempt, work),
         )
         .await
+    }
+
+    /// Like [`Self::fetch`], for entries of a tree, which the guest may go on to link to.
+    async fn fetch_from<T>(
+        &self,
+        tree: &Object,
+        work: impl Future<Output = Result<T, StoreError>>,
+    ) -> Result<T, HostError> {
+        let read = async {
+            let entries = work.await?;
+            Box::pin(self.scratch.hold_stand_in(tree)).await.map(|()| entries)
+        };
+        self.fetch(read).await
     }
 
     fn after_hint(&self, was_taken: bool) {
@@ -206,7 +218,7 @@ impl kiln_sandbox::Host for AttemptHost {
     }
 
     async fn extract(&self, outer: &Object, inner: &EmbeddedModule) -> Result<Object, HostError> {
-        self.fetch(self.extracted.get(&self.node, &self.attempt, outer, inner)).await
+        self.fetch(extract(&self.node, &self.attempt, &self.scratch, outer, inner)).await
     }
 
     async fn read(&self, blob: &Object, range: Range<u64>) -> Result<Vec<Bytes>, HostError> {
@@ -245,7 +257,7 @@ impl kiln_sandbox::Host for AttemptHost {
         }
         self.ahead.note_lookup_miss(tree);
         // Boxed, so that the usual lookup is a small future.
-        Box::pin(self.fetch(self.node.store.lookup(tree, name))).await
+        Box::pin(self.fetch_from(tree, self.node.store.lookup(tree, name))).await
     }
 
     async fn list(
@@ -255,7 +267,7 @@ impl kiln_sandbox::Host for AttemptHost {
         limit: usize,
     ) -> Result<Vec<TreeEntry>, HostError> {
         self.ahead.note_lookup(tree);
-        self.fetch(self.node.store.list(tree, after, limit)).await
+        self.fetch_from(tree, self.node.store.list(tree, after, limit)).await
     }
 
     async fn create(&self) -> Result<Box<dyn kiln_sandbox::BlobSink>, HostError> {

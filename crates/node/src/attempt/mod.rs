@@ -22,3 +22,7 @@ pub(crate) use self::{
     context::NodeContext, logs::AttemptLogs, runner::NodeRunner, throttle::LoadThrottle,
     trace::AttemptTrace,
 };
+
+/// How often an attempt holds its objects again before a spawn or a report, because that took so
+/// long. After that it sends it all the same, and the leader judges whether it is in time.
+const MAX_RENEWALS: usize = 3;

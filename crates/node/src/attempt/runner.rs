@@ -4,19 +4,21 @@
 //! 2. `compute` takes a slot and runs the guest, on a guest thread.
 //! 3. `report` makes the result durable, and gives it to the worker for the ledger.
 
-use std::{ops::Range, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
 
 use futures::FutureExt;
 use kiln_protocol::{events::AttemptReport, session::HealthCheck};
 use kiln_sandbox::Module;
 use kiln_store::{Durability, StoreError};
 use kiln_types::{
-    Cap, Failure, FailureKind, Home, Object, Outcome, Payload, Publication, Receipt, Stopped,
+    Cap, Failure, FailureKind, Home, MAX_INLINE_BYTES, NamesDigest, Object, Outcome, Payload,
+    Publication, Receipt, Spec, Stopped,
 };
 use kiln_worker::Attempt;
 use tokio::time::{sleep, timeout};
 
 use super::{
+    MAX_RENEWALS,
     context::NodeContext,
     host::AttemptHost,
     recovery::{restore, with_recovery_and_retry},
@@ -39,8 +41,11 @@ impl kiln_worker::Runner for NodeRunner {
     fn run(&self, attempt: Attempt) {
         let host = Arc::new(AttemptHost::new(self.0.clone(), attempt));
         let inputs = inputs_to_prefetch(host.attempt.spec());
-        match self.0.modules.sandbox.loaded(host.attempt.spec().module.handle) {
-            Some(module) if inputs.is_empty() => compute(host, module),
+        let spec = host.attempt.spec().clone();
+        match self.0.modules.sandbox.loaded(spec.module.handle) {
+            Some(module) if inputs.is_empty() && !host.attempt.follows_a_miss() => {
+                compute(host, module, spec)
+            }
             _ => drop(self.0.bulk.spawn(until_stopped(host, move |host| prepare(host, inputs)))),
         }
     }
@@ -81,8 +86,10 @@ async fn prepare(host: Arc<AttemptHost>, inputs: Vec<(Object, Range<u64>)>) {
         throttle.await_room(host.attempt.job_attempts()).await;
     }
     let prefetch = timeout(PREFETCH_WAIT, host.ahead.start(&inputs));
-    match tokio::join!(node.modules.load(&host.attempt), prefetch).0 {
-        Ok(module) => compute(host, module),
+    let (module, spec, _) =
+        tokio::join!(node.modules.load(&host.attempt), with_readable_arguments(&host), prefetch);
+    match module {
+        Ok(module) => compute(host, module, spec),
         Err(error) => {
             let refusal = classify_module_error(&host.attempt, error);
             fail_or_give_up(&host.attempt, refusal.map(|it| Failure::from(it).into())).await
@@ -90,12 +97,24 @@ async fn prepare(host: Arc<AttemptHost>, inputs: Vec<(Object, Range<u64>)>) {
     }
 }
 
-fn compute(host: Arc<AttemptHost>, module: Module) {
+/// The attempt's spec. If an earlier attempt has missed some data, each argument that cannot be read
+/// is replaced by another copy, if there is one. Otherwise the result would link to the lost one.
+async fn with_readable_arguments(host: &AttemptHost) -> Arc<Spec> {
+    let mut spec = host.attempt.spec().clone();
+    if host.attempt.follows_a_miss() {
+        let arguments = &mut Arc::make_mut(&mut spec).args.objects;
+        // If this fails, the attempt meets the loss as the last one did.
+        _ = host.scratch.relocate_unreadable(arguments).await;
+    }
+    spec
+}
+
+fn compute(host: Arc<AttemptHost>, module: Module, spec: Arc<Spec>) {
     let node = host.node.clone();
     let run = until_stopped(host, async move |host| {
         host.attempt.reserve_memory().await.ok()?;
         host.attempt.take_slot().await.ok()?;
-        let (node, spec) = (&host.node, host.attempt.spec().clone());
+        let node = &host.node;
         host.ahead.note_arguments(&spec.args.objects);
         let Ok(outcome) = node.modules.sandbox.run(&module, spec, host.clone()).await else {
             if host.was_refused_memory.get().is_some() {
@@ -120,12 +139,11 @@ async fn report(host: Arc<AttemptHost>, outcome: Outcome) {
     let stored = yield_while_writes_wait(store, attempt, false, async {
         host.spawns.sent().await;
         let (published, log) = host.take_effects();
-        let work = || store_results(&host, outcome.clone(), published.clone(), &log);
+        let work = || prepare_report(&host, &outcome, &published, &log);
         with_recovery_and_retry(store, attempt, work).await
     });
     match stored.await {
         Ok(report) => {
-            _ = host.attempt.await_room_to_finish(&report).await;
             host.spawns.observer.save(&report.outcome);
             host.node.trace.offered(&host.attempt);
             host.attempt.finish(report);
@@ -143,6 +161,34 @@ async fn fail_or_give_up(attempt: &Attempt, failure: Result<Outcome, Stopped>) {
     match failure {
         Ok(outcome) => attempt.finish(outcome.into()),
         Err(Stopped) => sleep(GIVE_UP_PAUSE).await,
+    }
+}
+
+/// Returns a report that can be sent at once. One part of it may wait for minutes, as for disk space,
+/// while the others' holds and names lapse and more children end. Then all of it is stored again,
+/// which writes nothing new.
+async fn prepare_report(
+    host: &AttemptHost,
+    outcome: &Outcome,
+    published: &[Publication],
+    log: &[u8],
+) -> Result<AttemptReport, StoreError> {
+    let (store, mut renewals) = (&host.node.store, 0);
+    loop {
+        let date = store.date_holds().await;
+        let mut report = store_results(host, outcome.clone(), published.to_vec(), log).await?;
+        _ = host.attempt.await_room_to_finish(&report).await;
+        // Only the end of one of a root's own children changes these, so they settle.
+        if let Some(confirmed) = report.confirmed_names
+            && confirmed != NamesDigest::of(&staged_names(host).await?)
+        {
+            continue;
+        }
+        report.held = (!report.receipts.is_empty()).then_some(date.epoch);
+        if report.held.is_none() || store.is_fresh(date) || renewals == MAX_RENEWALS {
+            return Ok(report);
+        }
+        renewals += 1;
     }
 }
 
@@ -175,14 +221,15 @@ async fn store_results(
             published.into_iter().map(|it| (it.name, it.object)).unzip();
         let mut result = Payload::clone(payload);
         host.scratch.spill(result.excess_inline_blobs(), durability).await?;
-        let ((objects, receipts), (outputs, output_receipts), (moved, staged_receipts)) = tokio::try_join!(
+        let ((objects, receipts), (outputs, output_receipts), staged) = tokio::try_join!(
             host.scratch.persist(&result.objects, durability),
             host.scratch.persist(&outputs, Durability::Output),
             confirm_staged_names(host, &names, held_bytes),
         )?;
         *payload = Arc::new(Payload { value: result.value, objects, tasks: Vec::new() });
-        report.published = [publications(names, outputs), moved].concat();
-        report.receipts = [receipts, output_receipts, staged_receipts].concat();
+        report.confirmed_names = staged.digest;
+        report.published = [publications(names, outputs), staged.moved].concat();
+        report.receipts = [receipts, output_receipts, staged.receipts].concat();
         report.writer = host.scratch.writer_id();
     }
     if let Some(original) = host.attempt.recomputes() {
@@ -196,37 +243,43 @@ async fn store_results(
         return Ok(report);
     }
     if !log.is_empty() {
-        match store_log(host, log).await {
-            Ok((mut log, receipts)) => {
-                report.log = log.pop();
-                report.receipts.extend(receipts);
-            }
+        let (mut log, receipts) = match store_log(host, log).await {
             // A log is a diagnostic, and must not change the outcome that it explains.
-            Err(error) => tracing::warn!(attempt = %host.attempt.id(), %error, "dropped a log"),
-        }
+            Err(error) if !error.is_transient() => store_log(host, &abridged(log, &error)).await?,
+            outcome => outcome?,
+        };
+        report.log = log.pop();
+        report.receipts.extend(receipts);
     }
     Ok(report)
+}
+
+#[derive(Default)]
+struct ConfirmedNames {
+    /// `None` if the attempt can have no such names.
+    digest: Option<NamesDigest>,
+    /// The names whose objects are now found only in other packs. The root must publish those
+    /// again, or the job would not keep those packs.
+    moved: Vec<Publication>,
+    receipts: Vec<Receipt>,
 }
 
 /// The names that a root's descendants published appear when it ends, which may be long after
 /// their objects were stored. So it confirms their copies as if they were part of its result.
 /// Its `own` names replace any equal ones. Three copies of the rest are kept meanwhile, on top of
 /// the attempt's `held_bytes`.
-///
-/// Returns the names whose objects are now found only in other packs. The root must publish those
-/// again, or the job would not keep those packs.
 async fn confirm_staged_names(
     host: &AttemptHost,
     own: &[String],
     held_bytes: usize,
-) -> Result<(Vec<Publication>, Vec<Receipt>), StoreError> {
+) -> Result<ConfirmedNames, StoreError> {
     let spec = host.attempt.spec();
     let may_have_any = host.spawns.has_sent_any() && (spec.caps | spec.grants).allows(Cap::Publish);
     if !(host.attempt.id().task.is_root() && may_have_any) {
-        return Ok((Vec::new(), Vec::new()));
+        return Ok(ConfirmedNames::default());
     }
-    let staged = host.attempt.staged_names().await;
-    let mut staged = staged.map_err(|error| StoreError::Unavailable(error.to_string()))?;
+    let mut staged = staged_names(host).await?;
+    let digest = Some(NamesDigest::of(&staged));
     own.iter().for_each(|name| _ = staged.remove(name));
     let staged_bytes: usize = staged.iter().map(|(name, it)| name.len() + it.size_bytes()).sum();
     host.attempt.set_memory((held_bytes + 3 * staged_bytes) as u64);
@@ -240,7 +293,11 @@ async fn confirm_staged_names(
     let (names, moved): (Vec<_>, Vec<_>) = moved.map(|((name, _), new)| (name, new)).unzip();
     let (moved, more_receipts) = host.scratch.persist(&moved, Durability::Output).await?;
     receipts.extend(more_receipts);
-    Ok((publications(names, moved), receipts))
+    Ok(ConfirmedNames { digest, moved: publications(names, moved), receipts })
+}
+
+async fn staged_names(host: &AttemptHost) -> Result<BTreeMap<String, Object>, StoreError> {
+    host.attempt.staged_names().await.map_err(|error| StoreError::Unavailable(error.to_string()))
 }
 
 fn publications(names: Vec<String>, objects: Vec<Object>) -> Vec<Publication> {
@@ -251,8 +308,19 @@ async fn store_log(
     host: &AttemptHost,
     log: &[u8],
 ) -> Result<(Vec<Object>, Vec<Receipt>), StoreError> {
-    host.scratch.stop_waiting_for_room();
     let mut writer = host.scratch.writer();
     writer.write(log).await?;
-    host.scratch.persist(&[writer.finish().await?], Durability::Result).await
+    // A job's log is given with its result, so its handle must work as soon as that one's does.
+    let is_output = host.attempt.id().task.is_root() && log.len() > MAX_INLINE_BYTES;
+    let durability = if is_output { Durability::Output } else { Durability::Result };
+    host.scratch.persist(&[writer.finish().await?], durability).await
+}
+
+/// The end of a log that cannot be stored, and why. It is small enough to go in the ledger.
+fn abridged(log: &[u8], why: &StoreError) -> Vec<u8> {
+    let mut text = format!("kiln: the start of this log could not be stored: {why}");
+    text.truncate(text.floor_char_boundary(MAX_INLINE_BYTES / 2));
+    let end = &log[log.len().saturating_sub(MAX_INLINE_BYTES - text.len() - 1)..];
+    let first_char = end.iter().position(|byte| byte & 0xc0 != 0x80).unwrap_or(end.len());
+    [text.as_bytes(), b"\n", &end[first_char..]].concat()
 }

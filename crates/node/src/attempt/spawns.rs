@@ -16,13 +16,14 @@ use std::{
 
 use futures::{FutureExt, StreamExt, TryStreamExt, future::join_all, stream};
 use kiln_protocol::events::Spawn;
-use kiln_store::{Durability, Scratch, StoreError};
-use kiln_types::{ChildIds, Receipt, Spec, Stopped, TaskId};
+use kiln_store::{Durability, HoldDate, Scratch, StoreError};
+use kiln_types::{ChildIds, HoldEpoch, Receipt, Spec, Stopped, TaskId};
 use kiln_worker::Attempt;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use super::{
+    MAX_RENEWALS,
     context::NodeContext,
     recovery::with_recovery,
     store_errors::{classify, unstorable},
@@ -166,12 +167,15 @@ impl Spawns {
             Some((self.change(SpawnQueue::next_batch)?, ()))
         });
         let stored = batches.then(|batch| self.store_arguments(batch));
-        let looked_up = stored.map_ok(|(batch, receipts)| self.look_up(batch, receipts).map(Ok));
+        let looked_up = stored.map_ok(|(batch, receipts, date)| {
+            self.look_up(batch, receipts).map(move |spawns| Ok((spawns, date)))
+        });
         let mut batches = looked_up.try_buffered(MAX_BATCHES).boxed();
-        while let Some(spawns) = batches.try_next().await? {
+        while let Some((spawns, date)) = batches.try_next().await? {
+            let held = self.renew_holds(&spawns, date).await?;
             for spawn in spawns {
                 let child = spawn.child;
-                if self.attempt.spawn(spawn).is_ok() {
+                if self.attempt.spawn(Spawn { held, ..spawn }).is_ok() {
                     self.node.trace.spawned(&self.attempt, child);
                 }
             }
@@ -183,7 +187,8 @@ impl Spawns {
     async fn store_arguments(
         &self,
         mut batch: ChildBatch,
-    ) -> Result<(ChildBatch, Vec<Receipt>), StoreError> {
+    ) -> Result<(ChildBatch, Vec<Receipt>, HoldDate), StoreError> {
+        let date = self.node.store.date_holds().await;
         let mut receipts = self.spill(&mut batch).await?;
         let objects: Vec<_> = batch.iter().flat_map(|(_, spec)| spec.objects()).cloned().collect();
         let persist = self.scratch.persist(&objects, Durability::Arguments);
@@ -191,7 +196,30 @@ impl Spawns {
         receipts.extend(more);
         let targets = batch.iter_mut().flat_map(|(_, spec)| spec.objects_mut());
         targets.zip(stored).for_each(|(target, object)| *target = object);
-        Ok((batch, receipts))
+        Ok((batch, receipts, date))
+    }
+
+    /// Holds a batch's objects again if much time has passed since `date`, as after a wait for disk
+    /// space. Returns the epoch of the holds, unless the job keeps all those objects already.
+    async fn renew_holds(
+        &self,
+        spawns: &[Spawn],
+        mut date: HoldDate,
+    ) -> Result<Option<HoldEpoch>, StoreError> {
+        if spawns.iter().all(|it| it.receipts.is_empty()) && !self.scratch.has_found_any() {
+            return Ok(None);
+        }
+        for _ in 0..MAX_RENEWALS {
+            if self.node.store.is_fresh(date) {
+                break;
+            }
+            date = self.node.store.date_holds().await;
+            let objects = Vec::from_iter(spawns.iter().flat_map(|it| it.spec.objects()).cloned());
+            for scratch in std::iter::once(&self.scratch).chain(self.spilled.get()) {
+                Box::pin(scratch.persist(&objects, Durability::Arguments)).await?;
+            }
+        }
+        Ok(Some(date.epoch))
     }
 
     async fn spill(&self, batch: &mut [(TaskId, Spec)]) -> Result<Vec<Receipt>, StoreError> {

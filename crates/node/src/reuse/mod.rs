@@ -8,8 +8,8 @@ use std::{sync::Arc, time::Duration};
 use futures::future::join_all;
 use kiln_kv::{Key, Kv, KvEntry, Lookup};
 use kiln_shard::{AcceptedResult, LOOKUP_BYTES, ResultStore, ReuseRequest, StoredResult};
-use kiln_store::{Durability, Store};
-use kiln_types::{Equivalent, Payload, ResultDigest, SpecHash};
+use kiln_store::{Durability, Lender, Store};
+use kiln_types::{Equivalent, HoldEpoch, Payload, ResultDigest, SpecHash};
 use tokio::{runtime, time::timeout};
 
 pub(crate) use self::{directory::ReplicaDirectory, why::Explainer};
@@ -85,6 +85,7 @@ impl ReusableResults {
     }
 
     async fn find_usable(&self, user: &str, wanted: &[ReuseRequest]) -> Vec<StoredResult> {
+        let held = self.store.date_holds().await.epoch;
         let first = |it| Candidate::other(it, it.equivalent).unwrap_or(Candidate::own(it));
         let mut stored = self.look_up(user, &Vec::from_iter(wanted.iter().map(first))).await;
         let (indices, seconds) = self.second_choices(user, wanted, &stored).await;
@@ -92,7 +93,7 @@ impl ReusableResults {
             stored[index] = found;
         }
         let roots = wanted.iter().zip(&mut stored).filter(|(wanted, _)| wanted.task.is_root());
-        join_all(Vec::from_iter(roots.map(|(_, stored)| self.make_outputs(stored)))).await;
+        join_all(Vec::from_iter(roots.map(|(_, stored)| self.make_outputs(stored, held)))).await;
         stored
     }
 
@@ -144,9 +145,10 @@ impl ReusableResults {
 
     /// Makes a reused root's objects into outputs. Users fetch a job's result by handle alone,
     /// which need not be possible for an inner task's result.
-    async fn make_outputs(&self, stored: &mut StoredResult) {
+    async fn make_outputs(&self, stored: &mut StoredResult, held: HoldEpoch) {
         let StoredResult::Hit(result) = stored else { return };
         let scratch = self.store.scratch();
+        scratch.set_lender(Lender::Holds(held));
         let made =
             timeout(MAKE_OUTPUTS_WITHIN, scratch.persist(&result.objects, Durability::Output));
         let objects = made.await.ok().and_then(Result::ok).map(|(objects, _)| objects);

@@ -27,6 +27,8 @@ impl BlobStore for SegmentStore {
             writer.write(&bytes).await?;
             let blob = [writer.finish().await?];
             let (mut stored, receipts) = scratch.persist(&blob, Durability::Output).await?;
+            // The ledger has three copies or more, and is about to let go of these jobs.
+            scratch.await_third_copies().await?;
             Ok(StoredBlob { object: stored.remove(0), receipts, hold: Box::new(scratch) })
         })
         .await

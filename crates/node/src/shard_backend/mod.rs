@@ -9,12 +9,13 @@ use std::{
 };
 
 use kiln_ledger::Job;
-use kiln_protocol::{Misses, Submit};
+use kiln_protocol::{Misses, NotLeader, Submit};
 use kiln_sandbox::UserKey;
 use kiln_scheduler::user_id;
 use kiln_shard::{BlobStore, CachedCalls, HistorySettings, NotAdmitted, ResultStore};
-use kiln_store::Store;
-use kiln_types::{MAX_SHOWN_PATH_BYTES, NAMED_OBJECTS, Object, Payload, Refusal, Spec};
+use kiln_store::{Durability, Lender, Store, StoreError};
+use kiln_types::{HoldEpoch, MAX_SHOWN_PATH_BYTES, NAMED_OBJECTS, Object, Payload, Refusal, Spec};
+use tokio::task::JoinSet;
 
 use self::archive::SegmentStore;
 use crate::{
@@ -50,6 +51,39 @@ impl kiln_shard::ShardServices for ShardBackend {
         })?;
         spec.check(submit.allow).map_err(NotAdmitted::Refused)?;
         Ok(spec)
+    }
+
+    async fn admit_again(
+        &self,
+        user: &str,
+        objects: Vec<Object>,
+        trees: Vec<Object>,
+    ) -> Result<Vec<Object>, NotAdmitted> {
+        let (store, user) = (self.store.clone(), user.to_owned());
+        let admitted = self.on_bulk(async move { store.admit_all(&user, objects, trees).await });
+        admitted.await.map_err(|error| match error {
+            StoreError::Lost { handle } => NotAdmitted::Refused(Refusal::UnknownObject { handle }),
+            _ => NotAdmitted::Unavailable,
+        })
+    }
+
+    async fn name(&self, user: &str, object: Object) -> Result<bool, NotLeader> {
+        let (store, user) = (self.store.clone(), Arc::<str>::from(user));
+        let named = self.on_bulk(async move {
+            let scratch = store.scratch_for(user.clone());
+            scratch.stop_waiting_for_room();
+            scratch.set_lender(Lender::Holds(store.date_holds().await.epoch));
+            let admitted = store.admit_all(&user, vec![object], Vec::new()).await?;
+            scratch.persist(&admitted, Durability::Output).await
+        });
+        match named.await {
+            Err(error) if error.is_transient() => Err(NotLeader),
+            outcome => Ok(outcome.is_ok()),
+        }
+    }
+
+    async fn hold_epoch(&self) -> HoldEpoch {
+        self.store.date_holds().await.epoch
     }
 
     fn results(&self) -> &dyn ResultStore {
@@ -95,6 +129,16 @@ impl ShardBackend {
         let (modules, store, profiles) = (modules.clone(), store.clone(), profiles.clone());
         let segments = SegmentStore { store: store.clone(), bulk: bulk.clone() };
         Self { modules, store, results, explainer, profiles, segments, history }
+    }
+
+    /// Keeps `work` off the control thread, and ends it with its caller.
+    async fn on_bulk<T: Send + 'static>(
+        &self,
+        work: impl Future<Output = Result<T, StoreError>> + Send + 'static,
+    ) -> Result<T, StoreError> {
+        let mut task = JoinSet::new();
+        task.spawn_on(work, &self.segments.bulk);
+        task.join_next().await.expect("it has a task")?
     }
 
     async fn spec(&self, user: &str, submit: &Submit) -> Result<Spec, ModuleError> {

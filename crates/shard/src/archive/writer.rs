@@ -67,9 +67,11 @@ impl ArchiveWriter {
             let whose = owner.clone();
             let batch = self.ask(move |ledger| ledger.next_batch(whose, due_before)).await?;
             let Some(&(first, _)) = batch.jobs.first() else { continue };
+            let held = self.services.hold_epoch().await;
             match self.store(batch).await {
                 Ok((archival, _hold)) => {
-                    self.commit(LedgerCommand::Archive(Box::new(archival))).await?
+                    let archival = Box::new(archival);
+                    self.inbox.call(|reply| LeaderCall::Archive { archival, held, reply }).await?
                 }
                 Err(error) => tracing::warn!(?owner, %error, "cannot archive finished jobs yet"),
             }

@@ -62,13 +62,14 @@ impl LeaderIo {
         let (leaders, services) = (self.leaders.clone(), self.services.clone());
         let (log_budget, batchers) = (self.inbox.log_budget.clone(), self.claim_batchers.clone());
         self.spawn(async move {
+            let held = services.hold_epoch().await;
             let found = search(&leaders, &batchers, services.results(), &user, queries).await;
             let results = found.iter().filter_map(|(_, found)| match found {
                 SearchResult::Result(result) => Some(result.clone()),
                 _ => None,
             });
             let room = log_budget.reserve(&Vec::from_iter(results)).await;
-            Finished::Search { user, found, room }
+            Finished::Search { user, found, held, room }
         });
     }
 }

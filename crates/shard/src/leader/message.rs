@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use kiln_ledger::{ArchiveSegment, Job, LedgerCommand, Submission};
+use kiln_ledger::{Archival, ArchiveSegment, Job, LedgerCommand, Submission};
 use kiln_net::Peer;
 use kiln_protocol::{
     DrainStep, Gossip, KeyClaim, Recompute, Recovery, SubmitError,
@@ -11,7 +11,7 @@ use kiln_protocol::{
     session::{Hello, NodeRequest, SessionId},
 };
 use kiln_scheduler::SearchResult;
-use kiln_types::{Incarnation, JobId, JobKey, NodeId, NodeRef, TaskId};
+use kiln_types::{HoldEpoch, Incarnation, JobId, JobKey, NodeId, NodeRef, TaskId};
 use tokio::{sync::oneshot, time::Instant};
 
 use super::{
@@ -72,9 +72,11 @@ pub(crate) enum LeaderCall {
         key: Option<JobKey>,
         reply: ReplySender<Option<AdmissionTicket>>,
     },
-    /// Replies once the job has committed, or has been refused.
+    /// Replies once the job has committed, or has been refused. If the epoch in which its objects
+    /// were `held` is closed there is no reply, so the client sends it again.
     Submit {
         job: Box<Submission>,
+        held: HoldEpoch,
         event: Option<AuditEvent>,
         room: Reservation,
         reply: ReplySender<SubmitReply>,
@@ -85,6 +87,8 @@ pub(crate) enum LeaderCall {
     Cancel { task: TaskId, reply: ReplySender<()> },
     /// Replies once the command has committed.
     Commit { command: Box<LedgerCommand>, reply: ReplySender<()> },
+    /// Replies once the archival has committed, or has been dropped because its hold has lapsed.
+    Archive { archival: Box<Archival>, held: HoldEpoch, reply: ReplySender<()> },
     /// Replies once the step has committed.
     Drain { node: NodeId, step: DrainStep, asker: Arc<Peer>, reply: ReplySender<()> },
     /// Replies with the catalog's answer, once the command has committed.
@@ -138,7 +142,12 @@ pub(crate) enum Finished {
     /// A quorum has been asked to confirm this leader, for a round of lease renewals.
     LeaseRound { is_confirmed: bool },
     /// A search for reusable results has ended. `room` is reserved in the log for those that it found.
-    Search { user: Arc<str>, found: Vec<(KeyClaim, SearchResult)>, room: Reservation },
+    Search {
+        user: Arc<str>,
+        found: Vec<(KeyClaim, SearchResult)>,
+        held: HoldEpoch,
+        room: Reservation,
+    },
     /// The results of these tasks have been sent to the reuse store.
     Recording { user: Arc<str>, tasks: Vec<TaskId> },
     /// These replicas' threads wake much sooner than the leader's, in a measurement that `began` then.

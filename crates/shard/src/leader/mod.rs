@@ -173,7 +173,10 @@ impl Leader {
                 let (sessions, ledger) = (&mut self.sessions, &state.ledger);
                 self.leases.finish_round(is_confirmed, sessions, ledger, &self.scheduler);
             }
-            Finished::Search { user, found, room } => {
+            Finished::Search { user, mut found, held, room } => {
+                if !self.proposals.is_in_time(&state.catalog, held) {
+                    search::forget_hits(&mut found);
+                }
                 self.tell_scheduler(state, SchedulerEvent::SearchFinished { user, found });
                 self.proposals.keep_until_committed(room);
             }

@@ -20,7 +20,9 @@ impl Leader {
             LeaderCall::Admit { user, job, key, reply } => {
                 self.admission.request(ledger, &self.scheduler, user, job, key, reply);
             }
-            LeaderCall::Submit { job, event, room, reply } => {
+            LeaderCall::Submit { held, .. } if !self.proposals.is_in_time(&state.catalog, held) => {
+            }
+            LeaderCall::Submit { job, event, room, reply, .. } => {
                 self.proposals.audit(&state.audit, event);
                 self.submit(state, job, reply);
                 self.proposals.keep_until_committed(room);
@@ -34,6 +36,12 @@ impl Leader {
             }
             LeaderCall::Commit { command, reply } => {
                 self.proposals.propose(vec![*command], AfterCommit::Reply(reply))
+            }
+            LeaderCall::Archive { archival, held, reply } => {
+                let is_in_time = self.proposals.is_in_time(&state.catalog, held);
+                let commands =
+                    Vec::from_iter(is_in_time.then_some(LedgerCommand::Archive(archival)));
+                self.proposals.propose(commands, AfterCommit::Reply(reply))
             }
             LeaderCall::Drain { node, step, asker, reply } => {
                 let event = audit::on_node(ledger.roster(), &asker, self.io.shard, node, step);

@@ -5,6 +5,7 @@
 
 use std::{collections::VecDeque, time::Duration};
 
+use kiln_catalog::{Catalog, Command};
 use kiln_consensus::Leadership;
 use kiln_ledger::{LedgerCommand, Submission};
 use kiln_protocol::{
@@ -12,7 +13,7 @@ use kiln_protocol::{
     events::{Action, AttemptEvent},
     session::{Hello, SessionId},
 };
-use kiln_types::{AttemptId, Incarnation, JobId, NodeId, NodeRef, TaskId};
+use kiln_types::{AttemptId, HoldEpoch, Incarnation, JobId, NodeId, NodeRef, TaskId};
 use tokio::time::Instant;
 
 use super::{SubmitReply, message::ReplySender, sessions::Orders};
@@ -82,11 +83,20 @@ pub(super) struct Proposals {
     pending: VecDeque<(AfterCommit, Option<Reservation>)>,
     /// The only pending proposal, if it is being held back until this task has been looked up.
     held: Option<(TaskId, ShardEntry)>,
+    /// This leader has proposed to close the epochs before this one.
+    oldest_open_epoch: HoldEpoch,
 }
 
 impl Proposals {
     pub(super) fn new(leadership: Leadership<ShardEntry>, began_unix: Duration) -> Self {
-        Self { leadership, began: Instant::now(), began_unix, pending: VecDeque::new(), held: None }
+        let (began, pending, oldest_open_epoch) = (Instant::now(), VecDeque::new(), HoldEpoch(0));
+        Self { leadership, began, began_unix, pending, held: None, oldest_open_epoch }
+    }
+
+    /// Whether a reference that is proposed now will commit before `epoch` is closed, and so before
+    /// the scan that could take its objects for garbage. Every new reference must pass this.
+    pub(super) fn is_in_time(&self, catalog: &Catalog, epoch: HoldEpoch) -> bool {
+        catalog.is_open(epoch) && epoch >= self.oldest_open_epoch
     }
 
     /// The time that entries are stamped with. Setting the wall clock does not move it within a term.
@@ -100,6 +110,9 @@ impl Proposals {
 
     pub(super) fn propose_change(&mut self, change: StateChange, then: AfterCommit) {
         self.release_held();
+        if let StateChange::Catalog(Command::CloseEpochsBefore(epoch)) = change {
+            self.oldest_open_epoch = self.oldest_open_epoch.max(epoch);
+        }
         let entry = self.enter(change, then);
         self.leadership.propose(entry);
     }

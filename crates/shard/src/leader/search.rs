@@ -75,6 +75,12 @@ pub(super) async fn search(
     found
 }
 
+/// Has the tasks that found a result look again, because the holds on those results have lapsed.
+pub(super) fn forget_hits(found: &mut [(KeyClaim, SearchResult)]) {
+    let hits = found.iter_mut().filter(|it| matches!(it.1, SearchResult::Result(_)));
+    hits.for_each(|(_, hit)| *hit = SearchResult::Unknown);
+}
+
 /// Claims each task's reuse key. Returns the owner for each task whose key was already taken.
 async fn claim(
     leaders: &Leaders,

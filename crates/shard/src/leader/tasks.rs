@@ -6,7 +6,7 @@
 //! 4. It carries those out. Each is an order to a node, background work, or another proposal, which
 //!    comes back at step 2.
 
-use std::mem;
+use std::{collections::BTreeSet, mem};
 
 use kiln_ledger::{Effect, LedgerCommand};
 use kiln_protocol::{
@@ -45,10 +45,29 @@ impl Leader {
         let applied =
             AppliedEvents { node, session, through, is_awaited, children, cancels, offers };
 
+        self.release_lapsed(state, node, &events);
         let looked_up = self.queue_children_early(state, &events);
         let own = events.into_iter().filter(|event| !is_another_nodes(state, node, event.attempt));
         let commands = own.map(LedgerCommand::Attempt).collect();
         self.proposals.propose_creation(looked_up, commands, AfterCommit::Applied(applied));
+    }
+
+    /// Takes away the attempts whose events have come after their holds lapsed, so that the ledger
+    /// ignores those events. Their tasks run again.
+    fn release_lapsed(&mut self, state: &ShardState, node: NodeId, events: &[AttemptEvent]) {
+        let ShardState { ledger, catalog, .. } = state;
+        let has_lapsed = |AttemptEvent { attempt, action }: &&AttemptEvent| {
+            // A child that exists has its spec already, as when a spawn is sent again.
+            let is_known = matches!(action, Action::Spawn(it) if ledger.task(it.child).is_some());
+            action.held().is_some_and(|epoch| !self.proposals.is_in_time(catalog, epoch))
+                && !is_known
+                && ledger.is_live(*attempt)
+                && !is_another_nodes(state, node, *attempt)
+        };
+        let lapsed = BTreeSet::from_iter(events.iter().filter(has_lapsed).map(|it| it.attempt));
+        if let Some(member) = ledger.roster().member(node) {
+            self.proposals.propose_release(member.info.node, Vec::from_iter(lapsed));
+        }
     }
 
     /// Step 2: acts on one effect of a command that the ledger has applied.

@@ -11,7 +11,7 @@ use kiln_protocol::{
     session::too_large_to_log,
     watch::JobLookupError,
 };
-use kiln_types::{JobId, JobKey, Refusal, Spec, TaskId};
+use kiln_types::{HoldEpoch, JobId, JobKey, Refusal, Spec, TaskId};
 use tokio::time::timeout;
 
 use super::{
@@ -46,6 +46,7 @@ pub(super) async fn submit(
     let Some(_ticket) = ticket.await? else { return Ok(Err(SubmitError::Overloaded)) };
     let _turn = shards.context().limiter.take(&peer).await;
     let services = inbox.ask(|leader, _| leader.services()).await?;
+    let held = services.hold_epoch().await;
     let spec = match services.admit(&user, &submit).await {
         Ok(spec) => Arc::new(spec),
         // A job may be kept for longer than its arguments are, and needs none of them to be found.
@@ -61,7 +62,7 @@ pub(super) async fn submit(
     if let Some(size_bytes) = too_large_to_log(&job) {
         return Ok(Err(Refusal::OversizedArguments { size_bytes: size_bytes as u64 }.into()));
     }
-    commit_submission(&inbox, &peer, job, event).await
+    commit_submission(&inbox, &peer, job, held, event).await
 }
 
 /// The job that `submit` repeats, if its id or key finds one that made the same call.
@@ -88,15 +89,18 @@ async fn find_repeated(
     Ok(find(inbox, peer, id, JobDetail::Root, if_same).await?.ok())
 }
 
-/// Puts a job in the ledger, unless its id or key finds one.
+/// Puts a job in the ledger, unless its id or key finds one. Its objects have been held since the
+/// epoch `held` opened.
 pub(crate) async fn commit_submission(
     inbox: &Inbox,
     peer: &Peer,
     job: Submission,
+    held: HoldEpoch,
     event: Option<AuditEvent>,
 ) -> Result<Result<JobId, SubmitError>, NotLeader> {
     let room = inbox.log_budget.reserve(&job).await;
-    let reply = inbox.call(|reply| LeaderCall::Submit { job: Box::new(job), event, room, reply });
+    let job = Box::new(job);
+    let reply = inbox.call(|reply| LeaderCall::Submit { job, held, event, room, reply });
     let (id, segment, job) = match reply.await? {
         SubmitReply::Decided(answer) => return Ok(answer),
         SubmitReply::Archived(id, segment, job) => (id, segment, job),

@@ -19,7 +19,7 @@ use kiln_protocol::{
     Cancel, CatalogRead, CatalogWrite, ClaimKeys, Delete, DrainNode, GetProgress, GetRoster,
     Gossip, Recompute, ShardCall,
     control::ControlStream,
-    outcomes::{GetOutcomes, GetStagedNames, OUTCOMES_BYTES},
+    outcomes::{GetOutcomes, GetStagedNames, IsLive, OUTCOMES_BYTES},
     session::SessionStream,
 };
 use kiln_types::{Outcome, TaskId};
@@ -65,6 +65,9 @@ impl LocalShards {
                 state.ledger.job(root.task.job).map(|job| job.names_staged_under(Some(root.number)))
             };
             Ok(inbox.ask_confirmed(names).await?.unwrap_or_default())
+        });
+        self.route(router, |inbox, _, IsLive(attempt)| async move {
+            inbox.ask_confirmed(move |_, state| state.ledger.is_live(attempt)).await
         });
         self.route(router, |inbox, _, gossip: Gossip| async move {
             inbox.call(|reply| LeaderCall::Gossip { gossip, reply }).await

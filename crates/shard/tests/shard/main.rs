@@ -5,6 +5,7 @@ mod archive;
 mod cancels;
 mod clients;
 mod congestion;
+mod holds;
 mod leadership;
 mod memory;
 mod node;

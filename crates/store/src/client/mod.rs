@@ -18,7 +18,7 @@ use futures::future::try_join_all;
 use kiln_catalog::{AccountCommand, Command, Pin, Statement};
 use kiln_format::Link;
 use kiln_net::Network;
-use kiln_types::{Handle, ShardId};
+use kiln_types::{Handle, NodeRef, ShardId};
 pub use local::{IGNORE_FILE, LocalPath};
 pub use put::{Progress, Stored};
 pub use source::Piece;
@@ -93,10 +93,17 @@ impl StoreClient {
         let Some(Link { pack, .. }) = self.hinted_root(&object) else { return Ok(true) };
         let left_ms = duration.map(|it| it.as_millis().try_into().unwrap_or(u64::MAX));
         let (cluster, label) = (self.cluster(), &*self.label);
-        let request =
-            |seen_version| PinObject { handle, pack, left_ms, label: label.into(), seen_version };
         let (roster, deadline) =
             (cluster.catalog.full_roster().await?, Instant::now() + cluster.tuning.patience());
+        // A client is not told which nodes are down, so it may have found a copy that has no holder.
+        let is_up =
+            |node: &NodeRef| roster.iter().any(|it| it.is_up() && it.info.node.id == node.id);
+        let pack = match cluster.holders(pack).iter().any(is_up) {
+            true => pack,
+            false => cluster.hold_root(None, handle, is_up).await?.unwrap_or(pack),
+        };
+        let request =
+            |seen_version| PinObject { handle, pack, left_ms, label: label.into(), seen_version };
         let nodes = candidates(pack, &roster);
         let node_for = |turn: usize| Some(nodes.get(turn % nodes.len().max(1))?.node.address);
         let pack_count = (handle.len_bytes / TYPICAL_PACK_BYTES).min(MAX_EXPECTED_PACKS) as usize;

@@ -245,7 +245,8 @@ impl Upload {
     async fn hold(&self) -> Result<Option<Duration>> {
         let all = Vec::from_iter(self.used.lock().keys().copied());
         let parts = all.iter().map(|&pack| (pack, self.part_of(pack))).collect();
-        let HoldOutcome { missing, valid } = self.cluster.catalog.hold_parts(None, parts).await?;
+        let HoldOutcome { missing, valid, .. } =
+            self.cluster.catalog.hold_parts(None, parts).await?;
         let (missing, mut unreported) = (BTreeSet::from_iter(missing), self.unreported.lock());
         all.iter().filter(|pack| !missing.contains(pack)).for_each(|it| _ = unreported.remove(it));
         missing.is_subset(&unreported).then_some(valid).ok_or(StoreError::UploadStalled)

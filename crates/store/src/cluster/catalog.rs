@@ -15,7 +15,7 @@ use kiln_catalog::{
 };
 use kiln_format::PackManifest;
 use kiln_protocol::{LiveObjects, LiveObjectsPage, RosterEntry};
-use kiln_types::{Handle, NodeInfo, NodeRef, PackId, ShardId};
+use kiln_types::{Handle, HoldEpoch, NodeInfo, NodeRef, PackId, ShardId};
 use serde::Serialize;
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -26,14 +26,14 @@ const RETRY_PAUSE: Duration = Duration::from_millis(200);
 /// A command ends at [`MAX_BATCH_LEN`] items, or with the item that takes it past this.
 const BATCH_BYTES: usize = 256 << 10;
 
-/// Even a tiny pack takes an entry in the catalog, and one in each holder's memory.
-const MIN_PACK_CHARGE_BYTES: u32 = 1024;
+/// Even a tiny pack takes a block of each holder's disk.
+const MIN_PACK_CHARGE_BYTES: u32 = 4096;
 
 /// What the catalog records about the pack that has this manifest. The caller fills in the writer.
 pub(crate) fn facts(manifest: &PackManifest) -> PackFacts {
     let PackManifest { id, copies, refs, .. } = manifest;
     let (digest, hooks) = (manifest.digest(), manifest.hooks());
-    let size_bytes = manifest.len_bytes.max(MIN_PACK_CHARGE_BYTES);
+    let size_bytes = manifest.size_bytes().max(MIN_PACK_CHARGE_BYTES);
     PackFacts {
         id: *id,
         digest,
@@ -52,6 +52,8 @@ pub(crate) struct HoldOutcome {
     pub missing: Vec<PackId>,
     /// How long the holds last, or `None` if the collector has not announced its period yet.
     pub valid: Option<Duration>,
+    /// Whether a shard refused the command's epoch.
+    has_lapsed: bool,
 }
 
 pub(crate) struct CatalogClient {
@@ -241,11 +243,15 @@ impl CatalogClient {
             }
             Ok::<_, StoreError>(replies)
         });
-        let mut held = HoldOutcome { missing: Vec::new(), valid: None };
+        let mut held = HoldOutcome { missing: Vec::new(), valid: None, has_lapsed: false };
         for reply in try_join_all(writes).await?.into_iter().flatten() {
             let (packs, valid_ms) = match reply {
                 Reply::Packs(packs) => (packs, 0),
                 Reply::Held { missing, valid_ms } => (missing, valid_ms),
+                Reply::Lapsed => {
+                    held.has_lapsed = true;
+                    continue;
+                }
                 _ => return Err(mismatch()),
             };
             held.missing.extend(packs);
@@ -312,9 +318,23 @@ impl CatalogClient {
         Ok(self.scatter(unused, |it| it.pack, |_, unused| Command::Prune(unused)).await?.missing)
     }
 
-    /// Makes objects findable by handle. Returns the packs that the catalog does not have.
-    pub async fn name(&self, names: Vec<(Handle, PackId)>) -> Result<Vec<PackId>> {
-        Ok(self.scatter(names, |it| it.1, |_, names| Command::Name(names)).await?.missing)
+    /// Makes objects findable by handle, which have been held since `epoch` opened. Returns the
+    /// packs that the catalog does not have, or `None` if that epoch is closed.
+    pub async fn name(
+        &self,
+        names: Vec<(Handle, PackId)>,
+        epoch: HoldEpoch,
+    ) -> Result<Option<Vec<PackId>>> {
+        let held = self.scatter(names, |it| it.1, |_, names| Command::Name(names, epoch)).await?;
+        Ok((!held.has_lapsed).then_some(held.missing))
+    }
+
+    /// The latest epoch that has been opened on `shard`.
+    pub async fn epoch(&self, shard: ShardId) -> Result<HoldEpoch> {
+        match self.read(shard, Query::Epoch).await? {
+            Answer::Epoch(epoch) => Ok(epoch),
+            _ => Err(mismatch()),
+        }
     }
 
     /// Raises the replication factor of `packs`, and of every pack reachable from them, to

@@ -15,7 +15,7 @@ use futures::{
 use kiln_catalog::{Location, PackPart, PackReport, Query};
 use kiln_format::{Fingerprints, Hash, PackManifest, RecentMap};
 use kiln_net::Call;
-use kiln_types::{Handle, Home, NodeRef, Object, PackId};
+use kiln_types::{Handle, HoldEpoch, Home, NodeRef, Object, PackId};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
@@ -34,8 +34,8 @@ type HolderLookup = Shared<BoxFuture<'static, Result<()>>>;
 pub(super) struct Locations {
     holders: Mutex<RecentMap<PackId, Vec<NodeRef>>>,
     lookups: Mutex<HashMap<PackId, HolderLookup>>,
-    /// Each object's pack, and until when its hold need not be renewed.
-    roots: Mutex<RecentMap<Handle, (PackId, Instant)>>,
+    /// Each object's pack, the epoch of its hold, and until when that need not be renewed.
+    roots: Mutex<RecentMap<Handle, (PackId, HoldEpoch, Instant)>>,
 }
 
 impl Default for Locations {
@@ -121,51 +121,60 @@ impl Cluster {
         Ok(try_join_all(searches).await?.concat())
     }
 
-    /// A pack that has the object's root, if that is known and still held.
+    /// A pack that has the object's root, if that is known, and has been held since the latest epoch
+    /// opened.
     pub fn held_root(&self, handle: Handle) -> Option<PackId> {
-        let &mut (pack, until) = self.locations.roots.lock().get(&handle)?;
-        (Instant::now() < until).then_some(pack)
+        let &mut (pack, epoch, until) = self.locations.roots.lock().get(&handle)?;
+        let is_held = Instant::now() < until && epoch == self.epoch();
+        (is_held && self.holders(pack).iter().any(|it| self.is_up(it))).then_some(pack)
     }
 
-    /// Finds a pack that has the object's root, and holds it.
-    pub async fn hold_root(&self, handle: Handle) -> Result<Option<PackId>> {
-        self.hold_root_for(None, handle).await
+    /// As far as this process has been told.
+    pub fn is_up(&self, node: &NodeRef) -> bool {
+        !self.health.is_down(node.address)
     }
 
-    /// Like [`Self::hold_root`], but charges the hold to `user`.
-    pub async fn hold_root_for(
+    /// Finds a pack that has the object's root, and holds it at `user`'s expense. A copy none of
+    /// whose holders `is_up` is only a last resort.
+    pub async fn hold_root(
         &self,
         user: Option<&str>,
         handle: Handle,
+        is_up: impl Fn(&NodeRef) -> bool,
     ) -> Result<Option<PackId>> {
-        match self.hold_first(user, handle, Query::Named(handle)).await? {
-            None => self.hold_first(user, handle, Query::Superseded(handle)).await,
-            found => Ok(found),
-        }
-    }
-
-    async fn hold_first(
-        &self,
-        user: Option<&str>,
-        handle: Handle,
-        query: Query,
-    ) -> Result<Option<PackId>> {
-        let (mut answers, mut outcome) = (self.catalog.search(query), Ok(None));
-        while let Some(answer) = answers.next().await {
-            for location in answer.iter().flatten() {
-                let (pack, asked) = (self.learn_location(location), Instant::now());
-                let held =
-                    self.catalog.hold_parts(user, vec![(pack, PackPart::Name(handle))]).await?;
-                if held.missing.is_empty() {
-                    let until =
-                        asked + (held.valid.unwrap_or_default() / 4).min(Duration::from_secs(60));
-                    self.locations.roots.lock().insert(handle, (pack, until));
-                    return Ok(Some(pack));
+        let mut last_resorts = Vec::new();
+        for query in [Query::Named(handle), Query::Superseded(handle)] {
+            let (mut answers, mut outcome) = (self.catalog.search(query), Ok(()));
+            while let Some(answer) = answers.next().await {
+                for location in answer.iter().flatten() {
+                    let pack = self.learn_location(location);
+                    if !location.holders.iter().any(|it| is_up(&it.node)) {
+                        last_resorts.push(pack);
+                    } else if self.hold_name(user, handle, pack).await? {
+                        return Ok(Some(pack));
+                    }
                 }
+                outcome = answer.and(outcome);
             }
-            outcome = answer.and(outcome);
+            outcome?;
         }
-        outcome
+        for pack in last_resorts {
+            if self.hold_name(user, handle, pack).await? {
+                return Ok(Some(pack));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Returns false if the pack no longer has that name.
+    async fn hold_name(&self, user: Option<&str>, handle: Handle, pack: PackId) -> Result<bool> {
+        let (epoch, asked) = (self.epoch(), Instant::now());
+        let held = self.catalog.hold_parts(user, vec![(pack, PackPart::Name(handle))]).await?;
+        if held.missing.is_empty() {
+            let until = asked + (held.valid.unwrap_or_default() / 4).min(Duration::from_secs(60));
+            self.locations.roots.lock().insert(handle, (pack, epoch, until));
+        }
+        Ok(held.missing.is_empty())
     }
 
     /// Fetches the manifest of a pack from the first known holder that has a sound copy, or else

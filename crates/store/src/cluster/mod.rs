@@ -24,7 +24,7 @@ pub(crate) use count_copies::ReportedCopies;
 pub(crate) use fetch::{FetchFailure, WantedRecords};
 use kiln_net::{Call, NetError, Network};
 use kiln_protocol::RosterEntry;
-use kiln_types::{NodeId, NodeInfo, PackId};
+use kiln_types::{HoldEpoch, NodeId, NodeInfo, PackId};
 pub use shards::Shards;
 pub(crate) use ship::{CopyGoal, Shipment};
 use tokio::sync::watch;
@@ -46,6 +46,8 @@ pub(crate) struct Cluster {
     pub missing: missing::MissingTracker,
     /// Odd, and different in each process. It spreads readers over holders.
     salt: u64,
+    /// The latest epoch that this process has heard of. A client never hears of one.
+    epoch: watch::Sender<Option<HoldEpoch>>,
     health: peer_health::PeerHealth,
     locations: locate::Locations,
     proxy: proxy::ProxyClient,
@@ -70,6 +72,7 @@ impl Cluster {
             network,
             missing: missing::MissingTracker::default(),
             salt: rand::random::<u64>() | 1,
+            epoch: watch::Sender::default(),
             health: peer_health::PeerHealth::new(down),
             locations: locate::Locations::default(),
             proxy: proxy::ProxyClient::new(proxy),
@@ -79,6 +82,23 @@ impl Cluster {
     pub async fn call<C: Call>(&self, to: SocketAddr, request: &C) -> Result<C::Reply, NetError> {
         let reply = tokio::time::timeout(CALL_TIMEOUT, self.network.call(to, request)).await;
         reply.unwrap_or(Err(NetError::Silent)).inspect_err(|_| self.health.suspect(to))
+    }
+
+    /// An epoch that has been opened, and so dates any hold that is made after this call.
+    pub fn epoch(&self) -> HoldEpoch {
+        self.epoch.borrow().unwrap_or_default()
+    }
+
+    /// Like [`Self::epoch`], but a node that has just started first waits to hear of one.
+    pub async fn await_epoch(&self) -> HoldEpoch {
+        if self.epoch.borrow().is_none() {
+            _ = self.epoch.subscribe().wait_for(Option::is_some).await;
+        }
+        self.epoch()
+    }
+
+    pub fn learn_epoch(&self, epoch: HoldEpoch) {
+        self.epoch.send_modify(|known| *known = Some(epoch).max(*known));
     }
 
     /// Raises the replication factor of the packs that an object needs. The packs that those merely

@@ -39,8 +39,12 @@ impl PeerHealth {
     }
 
     pub fn is_suspect(&self, peer: SocketAddr) -> bool {
-        let is_down = self.down.borrow().contains(&peer);
-        is_down || self.suspects.lock().get(&peer).is_some_and(|since| since.elapsed() < SUSPICION)
+        self.is_down(peer)
+            || self.suspects.lock().get(&peer).is_some_and(|since| since.elapsed() < SUSPICION)
+    }
+
+    pub fn is_down(&self, peer: SocketAddr) -> bool {
+        self.down.borrow().contains(&peer)
     }
 
     /// Returns once the peer is said to be down, if it ever is.

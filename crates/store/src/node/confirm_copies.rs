@@ -28,6 +28,10 @@ const RETRY_PAUSE: Duration = Duration::from_millis(500);
 /// packs below it. So at this depth the result's own links are followed, to find the packs that it
 /// really needs.
 const MAX_LAYERS: usize = 24;
+/// The same goes for width. A result may lead to this many packs, and one more for each megabyte
+/// that it has, before its links are followed.
+const PACKS_OF_ANY_RESULT: u64 = 256;
+const BYTES_PER_FURTHER_PACK: u64 = 1 << 20;
 const COPIES_AT_ONCE: usize = 8;
 /// Past this many receipts, further ones are added only for holders that none names yet. That
 /// bounds their number by the number of nodes.
@@ -132,7 +136,7 @@ impl StoreNode {
     }
 
     /// Counts the copies of every pack reachable from `start`, a layer at a time, and copies those
-    /// that are under-replicated.
+    /// that `roots` need and that are under-replicated.
     async fn survey(
         self: &Arc<Self>,
         roots: &[Link],
@@ -143,18 +147,21 @@ impl StoreNode {
         let mut survey = CopySurvey { covers_all_packs: seen.is_empty(), ..CopySurvey::default() };
         let mut layer = Vec::from_iter(start);
         seen.extend(&layer);
-        let (mut depth, mut is_last_layer) = (0, false);
-        while !(layer.is_empty() || is_last_layer) {
+        let len_bytes = roots.iter().map(|it| it.part.len_bytes).fold(0, u64::saturating_add);
+        let max_packs =
+            seen.len() as u64 + PACKS_OF_ANY_RESULT + len_bytes / BYTES_PER_FURTHER_PACK;
+        let (mut depth, mut has_tried_links, mut linked) = (0, false, None);
+        let mut short = Vec::new();
+        while !layer.is_empty() && linked.is_none() {
             depth += 1;
-            let is_missing = |pack| survey.missing.contains_key(&pack);
-            if depth == MAX_LAYERS
-                && let Ok(linked) = self.reader.packs_linked(roots, is_missing).await
-            {
-                layer.retain(|pack| linked.contains_key(pack));
-                layer.extend(linked.into_keys().filter(|&pack| seen.insert(pack)));
-                is_last_layer = true;
+            let is_far = depth == MAX_LAYERS || seen.len() as u64 > max_packs;
+            if is_far && !std::mem::replace(&mut has_tried_links, true) {
+                linked = self.packs_linked(roots, &survey).await;
             }
-            let mut short = Vec::new();
+            if let Some(linked) = &linked {
+                layer.retain(|pack| linked.contains(pack));
+                layer.extend(linked.iter().filter(|&&pack| seen.insert(pack)));
+            }
             for (pack, copies) in self.count_copies(&std::mem::take(&mut layer)).await? {
                 let refs = copies.facts.iter().flat_map(|facts| &facts.refs);
                 layer.extend(refs.filter(|&&other| seen.insert(other)));
@@ -164,9 +171,21 @@ impl StoreNode {
                     Some(_) => short.push((pack, copies.silent)),
                 }
             }
-            self.copy_now(short, &mut survey, owner).await?;
         }
+        // A copy takes time and may wait for room, so none is made that the result can do without.
+        let of_roots = BTreeSet::from_iter(roots.iter().map(|root| root.pack));
+        if linked.is_none() && !short.iter().all(|(pack, _)| of_roots.contains(pack)) {
+            linked = self.packs_linked(roots, &survey).await;
+        }
+        short.retain(|(pack, _)| linked.as_ref().is_none_or(|linked| linked.contains(pack)));
+        self.copy_now(short, &mut survey, owner).await?;
         Ok(survey)
+    }
+
+    /// The packs that links from `roots` lead into, if all those links can be read.
+    async fn packs_linked(&self, roots: &[Link], survey: &CopySurvey) -> Option<BTreeSet<PackId>> {
+        let linked = self.reader.packs_linked(roots, |pack| survey.missing.contains_key(&pack));
+        Some(linked.await.ok()?.into_keys().collect())
     }
 
     /// Counts each pack's copies on the holders that hints name. Where those are too few, it also

@@ -12,6 +12,8 @@ mod descendants;
 mod disk_failure;
 mod disk_space;
 mod draining;
+mod epochs;
+mod found;
 mod inventory;
 mod leading;
 mod location_hints;
@@ -39,10 +41,11 @@ use std::{
     },
 };
 
+pub use epochs::HoldDate;
 use kiln_net::Router;
 use kiln_protocol::MissingPacks;
 use kiln_types::{Handle, NodeInfo, WriterId};
-pub use persist::Durability;
+pub use persist::{Durability, Lender};
 pub use scratch::{BlobWriter, Scratch, TreeWriter};
 use tokio::{
     sync::{Semaphore, mpsc, watch},
@@ -125,6 +128,7 @@ impl Store {
         });
         let mut upkeep = JoinSet::new();
         upkeep.spawn_on(node.clone().run_inventory(disk_events), &runtime);
+        upkeep.spawn_on(node.clone().follow_epochs(), &runtime);
         upkeep.spawn_on(node.clone().renew_holds(), &runtime);
         upkeep.spawn_on(node.clone().refresh_allowances(), &runtime);
         upkeep.spawn_on(node.clone().watch_disk(), &runtime);

@@ -6,9 +6,10 @@ use std::{
     time::Duration,
 };
 
+use futures::future::BoxFuture;
 use kiln_catalog::{COLLECTED_PERIODS, PackPart, PackReport};
 use kiln_format::Link;
-use kiln_types::{Handle, Home, Object, PackId, Receipt, WriterId};
+use kiln_types::{Handle, HoldEpoch, Home, Object, PackId, Receipt, WriterId};
 use tokio::time::Instant;
 
 use super::{
@@ -22,6 +23,8 @@ use crate::{StoreError, error::Result, read::inline_bytes};
 pub(super) const OUTPUT_COPIES: u8 = 3;
 /// If a pack was stored longer ago than this, its holders are asked whether they still have it.
 const FRESH_FOR: Duration = Duration::from_secs(1);
+/// How often objects are held again, if their holds lapse on the way to the catalog.
+const MAX_LAPSES: usize = 3;
 
 /// How durable an object must be, and how it can be found.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -37,13 +40,22 @@ pub enum Durability {
     Output,
 }
 
+/// What keeps the objects that a scratch borrows from other writers. A plain hold on their packs
+/// does not keep their records from being pruned.
+#[derive(Clone)]
+pub enum Lender {
+    /// A job, for as long as this function says that the scratch's attempt is live.
+    Job(Arc<dyn Fn() -> BoxFuture<'static, bool> + Send + Sync>),
+    /// Holds that were made since this epoch opened.
+    Holds(HoldEpoch),
+}
+
 /// What the catalog must be told about some objects before the ledger may refer to them.
 struct PendingReport {
     /// The packs that this attempt wrote.
     own: Vec<PackReport>,
-    /// Those of the attempt's own packs that are old enough to depend on renewed holds, and when
-    /// each was stored.
-    aged: BTreeMap<PackId, Instant>,
+    /// When each of those was stored, and the epoch in which it was sealed.
+    stored: BTreeMap<PackId, (Instant, HoldEpoch)>,
     /// Other writers' packs that the attempt's own packs refer to.
     borrowed: BTreeSet<PackId>,
     /// Outputs whose roots are in other writers' packs.
@@ -59,19 +71,45 @@ struct PendingReport {
 impl Scratch {
     /// Waits until everything that `objects` refer to is durable. Returns the objects with hints
     /// that other nodes can use, and the receipts that the ledger will check.
+    ///
+    /// All that the objects need has then been held since any [`HoldDate`](super::HoldDate) that was
+    /// taken before this call. So to renew a date, take another and call this again.
     pub async fn persist(
         &self,
         objects: &[Object],
         durability: Durability,
     ) -> Result<(Vec<Object>, Vec<Receipt>)> {
         let (mut objects, mut relocated) = (objects.to_vec(), BTreeSet::new());
-        loop {
+        let mut lapses = 0;
+        while lapses < MAX_LAPSES {
+            self.use_found_copies(&mut objects);
             match self.persist_as_hinted(&mut objects, durability).await {
+                Ok(Some(receipts)) => return Ok((objects, receipts)),
+                Ok(None) => lapses += 1,
                 Err(StoreError::Lost { handle })
-                    if relocated.insert(handle) && self.relocate(&mut objects, handle).await? => {}
-                outcome => return outcome.map(|receipts| (objects, receipts)),
+                    if relocated.insert(handle)
+                        && self.relocate_among(&objects, handle).await? => {}
+                Err(error) => return Err(error),
             }
         }
+        Err(StoreError::unavailable("the catalog takes longer to answer than a hold lasts"))
+    }
+
+    /// Waits until each pack that it has persisted has three copies, or one on every node that is
+    /// up and has a disk. Otherwise repair makes an output's third copy some time later.
+    pub async fn await_third_copies(&self) -> Result<()> {
+        let (node, sealed) = (self.0.node.clone(), self.0.state.lock().sealed.clone());
+        let copy = async move {
+            let up = node.cluster.catalog.nodes_up().await?;
+            let least = up.iter().filter(|it| it.disk_bytes > 0).count().min(OUTPUT_COPIES.into());
+            for (pack, Sealed { receipts, .. }) in sealed {
+                if receipts.await?.holders.len() < least {
+                    node.ship_to(least, &node.clone().reassemble(pack).await?).await?;
+                }
+            }
+            Ok(())
+        };
+        self.0.node.reader.on_runtime(|_| copy).await
     }
 
     /// Moves inline blobs into a pack, persists that, and gives them hints in place of their bytes.
@@ -89,25 +127,21 @@ impl Scratch {
         Ok(receipts)
     }
 
-    /// Points the hints of a lost object at another stored copy of it, if there is one. Returns
-    /// whether any hint changed.
-    async fn relocate(&self, objects: &mut [Object], handle: Handle) -> Result<bool> {
-        let reader = &self.0.node.reader;
-        let found = reader.on_runtime(|it| async move { it.hold_root(handle).await }).await?;
-        let Some(pack) = found else { return Ok(false) };
-        let mut has_changed = false;
-        for object in objects.iter_mut().filter(|object| object.handle == handle) {
-            has_changed |= reader.hinted_root(object).is_some_and(|root| root.pack != pack);
-            *object = reader.cluster().hinted(handle, pack);
+    /// Finds another stored copy of the lost one of `objects`. Returns whether there is one.
+    async fn relocate_among(&self, objects: &[Object], handle: Handle) -> Result<bool> {
+        let lost = objects.iter().find(|object| object.handle == handle);
+        match lost.and_then(|object| self.0.node.reader.hinted_root(object)) {
+            Some(root) => self.relocate(root, false).await,
+            None => Ok(false),
         }
-        Ok(has_changed)
     }
 
+    /// Returns `None` if the holds lapsed before the objects could be named.
     async fn persist_as_hinted(
         &self,
         objects: &mut [Object],
         durability: Durability,
-    ) -> Result<Vec<Receipt>> {
+    ) -> Result<Option<Vec<Receipt>>> {
         let (node, is_output) = (&self.0.node, durability == Durability::Output);
         let mut roots = Vec::new();
         for (index, object) in objects.iter().enumerate() {
@@ -121,7 +155,7 @@ impl Scratch {
             }
         }
         if roots.is_empty() {
-            return Ok(Vec::new());
+            return self.hold_found(node.cluster.epoch()).await.map(|()| Some(Vec::new()));
         }
         let mut pending =
             self.await_packs(roots.iter().map(|it| it.1).collect(), durability).await?;
@@ -137,22 +171,28 @@ impl Scratch {
                 self.0.node.reader.on_runtime(|_| pending.with_copies_confirmed(node)).await?;
         }
         let receipts = std::mem::take(&mut pending.receipts);
+        let epoch = node.cluster.epoch();
+        self.hold_found(epoch).await?;
 
         // A pack that refers to no other can wait for the next batch of reports. Hints lead to it,
         // the collector cannot drop a pack that it has not heard of, and each holder reports it
         // even if this node dies.
         if !is_output
-            && pending.aged.is_empty()
+            && pending.aged(node, epoch).is_empty()
             && pending.own.iter().all(|it| it.facts.refs.is_empty())
         {
             pending.own.into_iter().for_each(|report| node.inventory.report_soon(report));
         } else {
-            node.reader.on_runtime(|_| pending.report_to_catalog(node.clone(), is_output)).await?;
+            let lender = self.0.lender.get().cloned();
+            let report = pending.report_to_catalog(node.clone(), is_output, epoch, lender);
+            if !node.reader.on_runtime(|_| report).await? {
+                return Ok(None);
+            }
         }
         for (index, root) in roots {
             objects[index] = node.cluster.hinted(root.handle(), root.pack);
         }
-        Ok(receipts.into_iter().collect())
+        Ok(Some(receipts.into_iter().collect()))
     }
 
     /// Ships the packs that are still open, and waits until every pack of this attempt's that is
@@ -174,7 +214,7 @@ impl Scratch {
         }
         let mut pending = PendingReport {
             own: Vec::new(),
-            aged: BTreeMap::new(),
+            stored: BTreeMap::new(),
             borrowed,
             names,
             roots,
@@ -182,7 +222,7 @@ impl Scratch {
             unconfirmed,
             receipts: BTreeSet::new(),
         };
-        for (pack, Sealed { facts, receipts }) in needed {
+        for (pack, Sealed { facts, receipts, epoch }) in needed {
             let Shipped { mut holders, since: at } = receipts.await?;
             holders.sort();
             if at.elapsed() < FRESH_FOR {
@@ -190,9 +230,7 @@ impl Scratch {
             } else {
                 pending.unconfirmed.insert(pack);
             }
-            if at.elapsed() > self.0.node.cluster.tuning.hold() / 2 {
-                pending.aged.insert(pack, at);
-            }
+            pending.stored.insert(pack, (at, epoch));
             pending.own.push(PackReport {
                 facts,
                 holders,
@@ -246,14 +284,34 @@ impl PendingReport {
         node.cluster.hold_hinted(Vec::from_iter(BTreeSet::from_iter(packs))).await
     }
 
-    /// Holds and registers the packs. Fails if any was collected or pruned before that.
-    async fn report_to_catalog(mut self, node: Arc<StoreNode>, is_output: bool) -> Result<()> {
-        let (cluster, catalog) = (node.cluster.clone(), &node.cluster.catalog);
-        let hold_whole = |packs: Vec<PackId>| {
-            catalog.hold_parts(None, packs.into_iter().map(|pack| (pack, PackPart::All)).collect())
+    /// Those of the attempt's own packs that cannot rely on the hold that a new pack starts with.
+    fn aged(&self, node: &StoreNode, epoch: HoldEpoch) -> Vec<PackId> {
+        let is_aged = |&(at, sealed): &(Instant, HoldEpoch)| {
+            sealed < epoch || at.elapsed() > node.cluster.tuning.hold() / 2
         };
-        let hold_aged = hold_whole(self.aged.keys().copied().collect());
-        let (held, unfound) = futures::try_join!(hold_aged, self.hold_borrowed(&node))?;
+        self.stored.iter().filter(|it| is_aged(it.1)).map(|it| *it.0).collect()
+    }
+
+    /// Holds and registers the packs, and then names the objects. Fails if any pack was collected or
+    /// pruned before that. Returns false if `epoch`, which dates the holds, was closed first.
+    async fn report_to_catalog(
+        mut self,
+        node: Arc<StoreNode>,
+        is_output: bool,
+        epoch: HoldEpoch,
+        lender: Option<Lender>,
+    ) -> Result<bool> {
+        let (cluster, catalog) = (node.cluster.clone(), &node.cluster.catalog);
+        let lender = lender.filter(|_| !(self.borrowed.is_empty() && self.names.is_empty()));
+        let mut to_raise: Vec<_> = self.names.iter().map(|&(_, pack)| pack).collect();
+        if is_output {
+            self.own.iter_mut().for_each(|report| report.facts.copies = OUTPUT_COPIES);
+        }
+        let (epoch, (), unfound) = futures::try_join!(
+            epoch_of_loan(lender, epoch),
+            self.register_own(&node, epoch),
+            self.hold_borrowed(&node)
+        )?;
         if !unfound.is_empty() {
             self.unconfirmed.extend(unfound);
             self = self.with_copies_confirmed(node.clone()).await?;
@@ -261,31 +319,56 @@ impl PendingReport {
                 return Err(StoreError::Unavailable(format!("no holder of pack {pack} answers")));
             }
         }
-        let Self { mut own, aged, borrowed, names, .. } = self;
-        let mut to_raise: Vec<_> = names.iter().map(|&(_, pack)| pack).collect();
-        if is_output {
-            own.iter_mut().for_each(|report| report.facts.copies = OUTPUT_COPIES);
-            to_raise.extend(borrowed);
+        let Self { own, borrowed, mut names, .. } = self;
+        // The other packs' names went in their reports.
+        for report in own.into_iter().filter(|it| !it.facts.refs.is_empty()) {
+            names.extend(report.names.into_iter().map(|handle| (handle, report.facts.id)));
         }
-        // A pack that the catalog does not have may only have been slow to reach a disk. If it was
-        // collected, `add` says so, but only for as long as the catalog remembers collected packs;
-        // two periods of that are left as a margin. If it was pruned, the second hold fails.
-        let remembered = cluster.tuning.hold() * (COLLECTED_PERIODS as u32 - 2);
-        let may_be_forgotten = |pack| aged.get(pack).is_none_or(|at| at.elapsed() > remembered);
-        if held.missing.iter().any(may_be_forgotten)
-            || !catalog.add(own).await?.is_empty()
-            || !hold_whole(held.missing).await?.missing.is_empty()
-            || !catalog.name(names).await?.is_empty()
-        {
-            return Err(StoreError::unavailable(
-                "what the attempt wrote was collected while it was cut off",
-            ));
+        let Some(missing) = catalog.name(names, epoch).await? else { return Ok(false) };
+        if !missing.is_empty() {
+            return Err(collected());
         }
+        to_raise.extend(borrowed.into_iter().filter(|_| is_output));
         if !to_raise.is_empty() {
             tokio::spawn(
                 async move { cluster.catalog.raise_copies(to_raise, OUTPUT_COPIES).await },
             );
         }
-        Ok(())
+        Ok(true)
     }
+
+    /// Has the catalog list the attempt's own packs, and hold them whole.
+    async fn register_own(&self, node: &StoreNode, epoch: HoldEpoch) -> Result<()> {
+        let catalog = &node.cluster.catalog;
+        let hold_whole = |packs: Vec<PackId>| {
+            catalog.hold_parts(None, packs.into_iter().map(|pack| (pack, PackPart::All)).collect())
+        };
+        let unheld = hold_whole(self.aged(node, epoch)).await?.missing;
+        // A pack that the catalog does not have may only have been slow to reach a disk. If it was
+        // collected, `add` says so, but only for as long as the catalog remembers collected packs;
+        // two periods of that are left as a margin. If it was pruned, the second hold fails.
+        let remembered = node.cluster.tuning.hold() * (COLLECTED_PERIODS as u32 - 2);
+        let may_be_forgotten =
+            |pack| self.stored.get(pack).is_none_or(|(at, _)| at.elapsed() > remembered);
+        let is_gone = unheld.iter().any(may_be_forgotten)
+            || !catalog.add(self.own.clone()).await?.is_empty()
+            || !hold_whole(unheld).await?.missing.is_empty();
+        if is_gone { Err(collected()) } else { Ok(()) }
+    }
+}
+
+/// The epoch since whose opening the borrowed objects are known to have been kept. A job that still
+/// refers to them after `epoch` has opened keeps them as long as a hold of that epoch would.
+async fn epoch_of_loan(lender: Option<Lender>, epoch: HoldEpoch) -> Result<HoldEpoch> {
+    match lender {
+        Some(Lender::Job(is_live)) if !is_live().await => {
+            Err(StoreError::unavailable("the attempt's leader does not confirm that it is live"))
+        }
+        Some(Lender::Holds(held)) => Ok(held.min(epoch)),
+        _ => Ok(epoch),
+    }
+}
+
+fn collected() -> StoreError {
+    StoreError::unavailable("what the attempt wrote was collected while it was cut off")
 }

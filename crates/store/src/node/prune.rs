@@ -54,7 +54,7 @@ impl StoreNode {
             }
             known.insert(number);
             traced.records.insert(number);
-            traced.size_bytes += slot.len_bytes;
+            traced.size_bytes += slot.size_bytes();
         }
         Ok(traced)
     }

@@ -96,6 +96,7 @@ impl StoreNode {
         let least = if roster.len() == 1 { 1 } else { self.copies };
         let (root, copies) = (Link::root(handle, pack), Some((&live_nodes, least)));
         let reached = self.walk(&peer.name, vec![root], copies).await?;
+        let mut epoch = cluster.await_epoch().await;
         let mut packs = match pin {
             Some((left_ms, seen_version)) => {
                 let request =
@@ -108,17 +109,22 @@ impl StoreNode {
         // An upload must never replace a complete copy of the same object, because other users may
         // depend on that copy.
         if let Some(&first) = earlier.first().filter(|_| !earlier.contains(&pack))
-            && let Ok(its_packs) =
-                self.verify_links(&peer.name, vec![Link::root(handle, first)], copies).await
+            && let Ok(reached) =
+                self.walk(&peer.name, vec![Link::root(handle, first)], copies).await
         {
-            packs.extend(its_packs);
-            (pack, earlier) = (first, Vec::new());
+            let its_epoch = cluster.epoch();
+            if let Ok(its_packs) = self.hold_reached(&peer.name, reached).await {
+                packs.extend(its_packs);
+                (pack, epoch, earlier) = (first, its_epoch, Vec::new());
+            }
         }
         let (missing, ()) = futures::try_join!(
-            catalog.name(vec![(handle, pack)]),
+            catalog.name(vec![(handle, pack)], epoch),
             cluster.raise_copies_of_needed(packs, OUTPUT_COPIES)
         )?;
-        if !missing.is_empty() {
+        let lapsed =
+            || VerifyError::Unavailable("the node stalled while it checked the object".into());
+        if !missing.ok_or_else(lapsed)?.is_empty() {
             return Err(VerifyError::Missing(pack));
         }
         // An earlier copy may be partly lost, and this one is known to be whole. One that is whole

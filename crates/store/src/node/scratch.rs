@@ -3,7 +3,7 @@
 
 use std::{
     collections::{BTreeMap, HashMap, VecDeque},
-    sync::{Arc, Weak, atomic::Ordering::Relaxed},
+    sync::{Arc, OnceLock, Weak, atomic::Ordering::Relaxed},
     time::Duration,
 };
 
@@ -17,12 +17,13 @@ use kiln_format::{
     BlobBuilder, Chunk, Chunker, FormatError, Hash, Link, Pack, Packer, TreeBuilder,
 };
 use kiln_types::{
-    AttemptId, Home, Item, MAX_INLINE_BYTES, Object, ObjectKind, PackId, TreeEntry, WriterId,
+    AttemptId, HoldEpoch, Home, Item, MAX_INLINE_BYTES, Object, ObjectKind, PackId, TreeEntry,
+    WriterId,
 };
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use super::{StoreNode, ship::Shipped, waiting::WriteOwner};
+use super::{Lender, StoreNode, found::Found, ship::Shipped, waiting::WriteOwner};
 use crate::{
     StoreError,
     cluster::facts,
@@ -47,13 +48,15 @@ pub(super) struct ScratchInner {
     pub writer: WriterId,
     owner: Arc<WriteOwner>,
     /// Whose quota it is charged to.
-    user: Option<Arc<str>>,
+    pub user: Option<Arc<str>>,
+    pub lender: OnceLock<Lender>,
     pub state: Mutex<ScratchState>,
 }
 
 pub(super) struct ScratchState {
     pub packer: Packer,
     pub sealed: BTreeMap<PackId, Sealed>,
+    pub found: Found,
     /// Sealed packs that may be on no disk yet, oldest first.
     shipping: VecDeque<(Pack, Receipts)>,
     is_listed: bool,
@@ -63,9 +66,11 @@ pub(super) struct ScratchState {
 pub(super) struct Sealed {
     pub facts: PackFacts,
     pub receipts: Receipts,
+    /// A new pack starts out held, so this dates that hold.
+    pub epoch: HoldEpoch,
 }
 
-/// The scratches that have been written to.
+/// The scratches that have been written to, or have found something.
 #[derive(Default)]
 pub(super) struct Scratches {
     all: Mutex<HashMap<WriterId, Weak<ScratchInner>>>,
@@ -81,6 +86,7 @@ impl Scratch {
         let state = ScratchState {
             packer,
             sealed: BTreeMap::new(),
+            found: Found::default(),
             shipping: VecDeque::new(),
             is_listed: false,
         };
@@ -88,6 +94,7 @@ impl Scratch {
             node,
             owner: Arc::default(),
             user,
+            lender: OnceLock::new(),
             writer: PackId(seed).writer(),
             state: Mutex::new(state),
         }))
@@ -111,6 +118,12 @@ impl Scratch {
     /// for.
     pub fn set_attempt(&self, attempt: AttemptId) {
         self.0.owner.attempt.get_or_init(|| attempt);
+    }
+
+    /// Says what keeps the other writers' objects that it is given. Unless this is called, the caller
+    /// answers for those.
+    pub fn set_lender(&self, lender: Lender) {
+        self.0.lender.get_or_init(|| lender);
     }
 
     /// From now on, a write for which there is no room fails at once.
@@ -194,14 +207,19 @@ impl Scratch {
             oldest.await?;
         }
         let mut state = self.0.state.lock();
+        self.list(&mut state);
+        let added = add(&mut state.packer);
+        self.ship_sealed(&mut state, 2);
+        Ok(added?)
+    }
+
+    /// Has its records found by this node's readers, and its holds renewed.
+    pub(super) fn list(&self, state: &mut ScratchState) {
         if !std::mem::replace(&mut state.is_listed, true) {
             let scratches = &self.0.node.scratches;
             scratches.all.lock().insert(self.0.writer, Arc::downgrade(&self.0));
             scratches.added.notify_one();
         }
-        let added = add(&mut state.packer);
-        self.ship_sealed(&mut state, 2);
-        Ok(added?)
     }
 
     pub(super) fn ship_sealed(&self, state: &mut ScratchState, copies: u8) {
@@ -211,8 +229,9 @@ impl Scratch {
         for mut pack in state.packer.take_sealed() {
             pack.manifest.copies = copies;
             let facts = PackFacts { writer: self.0.user.clone(), ..facts(&pack.manifest) };
+            let epoch = self.0.node.cluster.epoch();
             let receipts = self.0.node.ship_written(pack.clone(), facts.clone(), self.owner());
-            let sealed = Sealed { facts, receipts: receipts.clone() };
+            let sealed = Sealed { facts, receipts: receipts.clone(), epoch };
             state.sealed.insert(pack.manifest.id, sealed);
             state.shipping.push_back((pack, receipts));
         }
@@ -346,7 +365,7 @@ impl StoreNode {
         self.cluster.runtime.spawn(ship).map(|outcome| outcome?).boxed().shared()
     }
 
-    /// Keeps the packs of long attempts from being collected or pruned. If a renewal fails,
+    /// Keeps what long attempts have written or found from being collected or pruned. If a renewal fails,
     /// `persist` detects the loss.
     pub(super) async fn renew_holds(self: Arc<Self>) {
         let period = self.cluster.tuning.hold() / 3;
@@ -360,7 +379,9 @@ impl StoreNode {
             let scratches: Vec<_> = self.scratches.all.lock().values().cloned().collect();
             let mut packs = Vec::new();
             for scratch in scratches.iter().filter_map(Weak::upgrade) {
-                packs.extend(scratch.state.lock().sealed.keys().map(|&it| (it, PackPart::All)));
+                let state = scratch.state.lock();
+                packs.extend(state.sealed.keys().map(|&it| (it, PackPart::All)));
+                packs.extend(state.found.older_than(HoldEpoch(u64::MAX)));
             }
             let held = self.cluster.catalog.hold_parts(None, packs).await;
             problem.track("keeping running tasks' writes from being collected", &held);

@@ -27,6 +27,11 @@ pub(super) struct Shipped {
 impl StoreNode {
     /// Stores a pack on this node and on its partners. Fails at once if the cluster's disks are full.
     pub(super) async fn ship_now(&self, pack: &Pack) -> Result<Shipped> {
+        self.ship_to(self.copies.into(), pack).await
+    }
+
+    /// Like [`Self::ship_now`], but needs `least` copies.
+    pub(super) async fn ship_to(&self, least: usize, pack: &Pack) -> Result<Shipped> {
         let (partners, since) = (self.partners.borrow().clone(), Instant::now());
         let mut preferred = match pack.data.len() < SPREAD_FROM_BYTES {
             true => partners.iter().collect(),
@@ -34,7 +39,7 @@ impl StoreNode {
         };
         preferred.retain(|partner| partner.node.id != self.me.node.id);
         preferred.splice(..0, self.check_open().is_ok().then_some(&self.me));
-        let goal = CopyGoal { least: self.copies.into(), waits_for_slow_nodes: false };
+        let goal = CopyGoal { least, waits_for_slow_nodes: false };
         let (own, request) =
             (Some((self.me.node, &self.disk)), WritePack { pack: pack.clone(), key: None });
         let holders = Shipment::new(&self.cluster, own, request, goal).run(preferred).await?;

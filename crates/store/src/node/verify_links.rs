@@ -6,7 +6,7 @@
 //! leads into. No chunk is read, since holders verify every chunk on arrival.
 
 use std::{
-    collections::{BTreeMap, HashSet, VecDeque},
+    collections::{BTreeMap, BTreeSet, HashSet, VecDeque},
     hash::{BuildHasher, RandomState},
     sync::Arc,
     time::Duration,
@@ -141,6 +141,36 @@ impl Store {
             }
         })
         .await
+    }
+
+    /// Admits each of `objects`, whose hints may be long out of date. One that is no longer found by
+    /// itself may be inside a later copy of one of `trees`. Fails with [`StoreError::Lost`] if any
+    /// is nowhere.
+    pub async fn admit_all(
+        &self,
+        user: &str,
+        objects: Vec<Object>,
+        trees: Vec<Object>,
+    ) -> Result<Vec<Object>> {
+        let distinct = BTreeMap::from_iter(objects.iter().map(|it| (it.handle, it.clone())));
+        let mut wanted = BTreeSet::from_iter(distinct.keys().copied());
+        let admit = |object: Object| async move { self.admit(user, &object).await };
+        let admitted = stream::iter(distinct.into_values()).map(admit).buffered(CALLS_AT_ONCE);
+        let admitted: Vec<_> = admitted.try_collect().await?;
+        let mut found =
+            BTreeMap::from_iter(admitted.into_iter().flatten().map(|it| (it.handle, it)));
+        for tree in trees {
+            wanted.retain(|handle| !found.contains_key(handle));
+            if !wanted.is_empty()
+                && let Some(tree) = self.admit(user, &tree).await?
+            {
+                let inside = self.find_within(&tree, &wanted).await?;
+                found.extend(inside.into_iter().map(|it| (it.handle, it)));
+            }
+        }
+        let take =
+            |Object { handle, .. }| found.get(&handle).cloned().ok_or(StoreError::Lost { handle });
+        objects.into_iter().map(take).collect()
     }
 }
 
@@ -297,7 +327,7 @@ impl StoreNode {
             let found = find(&link.part.hash).filter(|(_, slot)| fits(slot, &link));
             let (number, slot) = found.ok_or(VerifyError::FalseLink(pack))?;
             if records.insert(number) {
-                size_bytes += slot.len_bytes;
+                size_bytes += slot.size_bytes();
             }
             if is_node {
                 node_count += 1;

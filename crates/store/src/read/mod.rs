@@ -34,6 +34,7 @@ const CACHED_NODES: usize = 7_000;
 /// A leaf of long symlinks can take 270 KB, so few nodes above this size are kept.
 const LARGE_NODE_BYTES: usize = 6 << 10;
 const CACHED_LARGE_NODES: usize = 64;
+const REMEMBERED_STAND_INS: usize = 4096;
 
 /// A cache of decoded Merkle nodes. The key includes the pack, because another stored copy of the
 /// same node has other links. Each node is kept with the link that it was first checked against.
@@ -50,6 +51,8 @@ pub struct Reader {
 struct ReaderMemory {
     nodes: Nodes,
     large_nodes: Nodes,
+    /// For each tree whose hinted copy was lost, the pack of the copy that was last read instead.
+    stand_ins: Mutex<RecentMap<Link, PackId>>,
     ahead: ahead::Totals,
     range_proofs: Arc<range_proofs::RangeProofs>,
 }
@@ -59,6 +62,7 @@ impl Reader {
         let memory = ReaderMemory {
             nodes: RecentMap::new(CACHED_NODES).into(),
             large_nodes: RecentMap::new(CACHED_LARGE_NODES).into(),
+            stand_ins: RecentMap::new(REMEMBERED_STAND_INS).into(),
             ahead: ahead::Totals::default(),
             range_proofs: range_proofs::RangeProofs::new(records.clone()),
         };
@@ -103,8 +107,10 @@ impl Reader {
             Some(pack) => Some(pack),
             None => {
                 let user = user.map(str::to_owned);
-                self.on_runtime(|it| async move { it.hold_root_for(user.as_deref(), handle).await })
-                    .await?
+                self.on_runtime(|it| async move {
+                    it.hold_root(user.as_deref(), handle, |node| it.is_up(node)).await
+                })
+                .await?
             }
         };
         Ok(pack.map(|pack| self.cluster().hinted(handle, pack)))
@@ -153,11 +159,28 @@ impl Reader {
             while let Some(pack) = packs.pop() {
                 match walk(Link::root(handle, pack)).await {
                     Err(FetchFailure::Lost(lost)) => self.cluster().missing.blame(handle, lost),
-                    other => return other.map_err(|failure| self.explain(handle, failure)),
+                    other => {
+                        if other.is_ok() && kind == ObjectKind::Tree {
+                            self.memory.stand_ins.lock().insert(first, pack);
+                        }
+                        return other.map_err(|failure| self.explain(handle, failure));
+                    }
                 }
             }
         }
         outcome.map_err(|failure| self.explain(handle, failure))
+    }
+
+    /// The pack of the copy that has been read in place of the one that `tree` hints at, if any.
+    pub(crate) fn stand_in(&self, tree: &Object) -> Option<PackId> {
+        let Home::Pack { pack, .. } = tree.home else { return None };
+        self.memory.stand_ins.lock().peek(&Link::root(tree.handle, pack)).copied()
+    }
+
+    pub(crate) fn forget_stand_in(&self, tree: &Object) {
+        if let Home::Pack { pack, .. } = tree.home {
+            self.memory.stand_ins.lock().remove(&Link::root(tree.handle, pack));
+        }
     }
 
     fn cache_entry(&self, link: &Link) -> Option<(Link, Arc<LinkedNode>)> {

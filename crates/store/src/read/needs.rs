@@ -1,10 +1,10 @@
 //! Finds which packs an object really needs, by following its links. A pack's list of references is
 //! only an upper bound, since it covers all of the pack's records.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use kiln_format::{Link, RecordKind};
-use kiln_types::{Handle, PackId};
+use kiln_types::{Handle, Object, ObjectKind, PackId};
 
 use super::Reader;
 use crate::{StoreError, cluster::FetchFailure, error::Result};
@@ -59,6 +59,30 @@ impl Reader {
             }
         }
         Ok(needed)
+    }
+
+    /// Those of the `wanted` files and folders that are somewhere inside `tree`.
+    pub async fn find_within(
+        &self,
+        tree: &Object,
+        wanted: &BTreeSet<Handle>,
+    ) -> Result<Vec<Object>> {
+        let (mut unread, mut seen) = (vec![self.root(tree).await?], HashSet::new());
+        let mut found = BTreeMap::new();
+        while !unread.is_empty() && found.len() < wanted.len() && seen.len() < MAX_NODES {
+            let step = unread.split_off(unread.len().saturating_sub(NODES_AT_ONCE));
+            let nodes = self.nodes(&step).await.map_err(|it| self.explain(tree.handle, it))?;
+            for link in nodes.iter().flat_map(|node| node.children()) {
+                if wanted.contains(&link.handle()) {
+                    found.insert(link.handle(), link.pack);
+                }
+                if link.shape.kind == ObjectKind::Tree && seen.insert((link.pack, link.part.hash)) {
+                    unread.push(link);
+                }
+            }
+            tokio::task::consume_budget().await;
+        }
+        Ok(found.into_iter().map(|(handle, pack)| self.cluster().hinted(handle, pack)).collect())
     }
 
     /// Converts a failed fetch into the error for a read of `handle`, and records which pack was

@@ -228,7 +228,13 @@ async fn a_later_copy_of_a_pinned_object_adds_nothing_to_what_the_pin_costs() {
     assert_eq!(pack_of(&found), pack_of(&object), "an upload displaced a whole copy");
 
     // A task's output gets its name all the same.
-    rig.ledger.write(grafted.shard(3), Command::Name(vec![(handle, grafted)])).await.unwrap();
+    rig.ledger
+        .write(
+            grafted.shard(3),
+            Command::Name(vec![(handle, grafted)], kiln_types::HoldEpoch(u64::MAX)),
+        )
+        .await
+        .unwrap();
     await_collections(&rig).await;
     let accounts = rig.client().usage().await.unwrap();
     let pinned_bytes: u64 = accounts.iter().map(|it| it.usage.pinned_bytes).sum();
@@ -315,6 +321,32 @@ async fn a_long_chain_of_packs_below_a_file_adds_few_round_trips_to_a_result_tha
     scratch.persist(&[object], Durability::Result).await.unwrap();
     let layer_count = rig.ledger.inspections.load(Relaxed) - before;
     assert!(layer_count < CHAIN_LEN / 3, "{layer_count}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_result_copies_none_of_the_packs_that_its_file_s_first_writer_attached() {
+    let rig = Rig::new(3, Tuning { repair_delay_ms: 3_600_000, ..QUICK });
+    let (junk, packs) = pack_blob(packer(1), &data(2, MIB));
+    let (attached, mut packer) = (packs[0].manifest.id, packer(2));
+    offer(&rig, 0, &packs[0]).await.unwrap();
+    rig.await_report(0, attached).await;
+    folder_of(&mut packer, Link::root(junk, attached));
+    let (handle, top) = pack_blob(packer, &data(1, 9000));
+    let home = Home::Pack { pack: store(&rig, &top).await, holders: Vec::new() };
+    rig.store(2).scratch().persist(&[Object { handle, home }], Durability::Result).await.unwrap();
+    assert!(rig.total(|it| it.durable_bytes) < 2 * MIB as u64);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_pack_of_tiny_records_is_charged_about_what_it_takes() {
+    let (rig, mut packer) = (Rig::new(1, QUICK), packer(1));
+    for number in 0..4000_u16 {
+        let chunk = Chunk::new(number.to_le_bytes().to_vec().into());
+        BlobBuilder::default().push(&mut packer, &chunk).unwrap();
+    }
+    packer.flush();
+    offer(&rig, 0, &packer.take_sealed()[0]).await.unwrap();
+    assert!(charged_bytes(&rig, "ada").await >= rig.total(|it| it.durable_bytes));
 }
 
 #[tokio::test(flavor = "multi_thread")]

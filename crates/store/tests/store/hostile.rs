@@ -37,7 +37,13 @@ async fn a_pinned_object_outlives_a_false_copy_that_claims_to_supersede_it() {
     let (handle, pack) = (object.handle, pack_of(&object));
     client.pin(handle, None).await.unwrap();
     let other = pack_of(&client.put_bytes(data(2, 9000)).await.unwrap().object);
-    rig.ledger.write(other.shard(3), Command::Name(vec![(handle, other)])).await.unwrap();
+    rig.ledger
+        .write(
+            other.shard(3),
+            Command::Name(vec![(handle, other)], kiln_types::HoldEpoch(u64::MAX)),
+        )
+        .await
+        .unwrap();
     rig.ledger.write(pack.shard(3), Command::Supersede { handle, pack }).await.unwrap();
     await_collections(&rig).await;
     assert_eq!(rig.client().read(&handle.into(), 0..9).await, Ok(data(1, 9)));

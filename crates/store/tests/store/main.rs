@@ -5,6 +5,7 @@ mod ahead;
 mod borrowing;
 mod faults;
 mod forgery;
+mod holds;
 mod hostile;
 mod late_copies;
 mod late_pins;

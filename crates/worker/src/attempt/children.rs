@@ -1,11 +1,11 @@
 //! An attempt as a parent: it spawns other tasks, waits for them and cancels them.
 
-use std::{collections::BTreeMap, sync::atomic::Ordering::Relaxed, time::Duration};
+use std::{collections::BTreeMap, pin::Pin, sync::atomic::Ordering::Relaxed, time::Duration};
 
 use kiln_protocol::{
     NoLeader,
     events::{Action, Spawn},
-    outcomes::{GetOutcomes, GetStagedNames},
+    outcomes::{GetOutcomes, GetStagedNames, IsLive},
 };
 use kiln_types::{ChildIds, Object, Outcome, Stopped, TaskId};
 use tokio::time::{Instant, timeout};
@@ -124,6 +124,18 @@ impl Attempt {
             self.until_outbox(|outbox| outbox.pending_attempts().all(|it| it != self.id)).await;
         }
         self.shared.leaders.call(&GetStagedNames { root: self.id }).await
+    }
+
+    /// Returns a function that asks the leader whether this attempt is live, and that does not keep
+    /// the attempt from being dropped. It gives false if no leader answers.
+    pub fn liveness_check(
+        &self,
+    ) -> impl Fn() -> Pin<Box<dyn Future<Output = bool> + Send>> + use<> {
+        let (shared, id) = (self.shared.clone(), self.id);
+        move || {
+            let leaders = shared.leaders.clone();
+            Box::pin(async move { leaders.call(&IsLive(id)).await.unwrap_or(false) })
+        }
     }
 
     /// Cancels a child, and returns once that is acknowledged.

@@ -123,6 +123,11 @@ impl Attempt {
         self.shared.leaders.call(&call).await.unwrap_or_default()
     }
 
+    /// Whether earlier attempts have ended because they could not find some data.
+    pub fn follows_a_miss(&self) -> bool {
+        self.earlier_misses > 0
+    }
+
     /// What it runs.
     pub fn spec(&self) -> &Arc<Spec> {
         &self.spec

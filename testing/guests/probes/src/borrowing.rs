@@ -6,6 +6,10 @@ use kiln::{Blob, Result, Tree, time};
 /// Bytes that neither compress nor repeat.
 #[kiln::task(caps(write))]
 pub async fn write_noise(seed: u64, len_bytes: usize) -> Result<Blob> {
+    noise(seed, len_bytes)
+}
+
+fn noise(seed: u64, len_bytes: usize) -> Result<Blob> {
     let mut state = seed.wrapping_mul(0x9e37_79b9_7f4a_7c15) | 1;
     let words = std::iter::repeat_with(|| {
         state ^= state << 13;
@@ -111,4 +115,23 @@ async fn read_gathered(seed: u64, count: u64) -> Result<usize> {
         }
     }
     Ok(len_bytes)
+}
+
+/// Publishes a tree of `part` as `tree`, and gives noise.
+#[kiln::task(caps(write, publish))]
+async fn publish_and_write(part: Blob, len_bytes: usize) -> Result<Blob> {
+    kiln::publish("tree", &Tree::from_paths([("part", part)])?)?;
+    noise(1, len_bytes)
+}
+
+/// Gives a tree of `part`.
+#[kiln::task(caps(write))]
+async fn wrap_argument(part: Blob) -> Result<Tree> {
+    Tree::from_paths([("part", part)])
+}
+
+/// Has a child wrap the file `part` of `tree`.
+#[kiln::task(caps(spawn, read), grants(write))]
+async fn have_file_wrapped(tree: Tree) -> Result<()> {
+    kiln::spawn(wrap_argument(tree.file("part").await?)).await.map(drop)
 }

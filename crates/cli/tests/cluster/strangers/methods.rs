@@ -29,6 +29,7 @@ const FOR_USERS: &[&str] = &[
     "job.join",
     "job.list",
     "job.misses",
+    "job.name",
     "job.peek",
     "job.rerun",
     "job.submit",

@@ -2,6 +2,7 @@
 //! a client asks.
 
 mod listing;
+mod naming;
 mod views;
 
 use std::{sync::Arc, time::Duration};
@@ -9,7 +10,7 @@ use std::{sync::Arc, time::Duration};
 use kiln_ledger::Submission;
 use kiln_net::{Peer, Router};
 use kiln_protocol::{
-    ExplainMisses, Leaders, ShardCall, SubmitError,
+    ExplainMisses, Leaders, NotLeader, ShardCall, SubmitError,
     audit::AuditAction,
     session::too_large_to_log,
     watch::{AttemptSnapshot, FindJobs, GetTasks, PEEK_ATTEMPTS, PeekVia, Rerun, WhyQueued},
@@ -18,7 +19,7 @@ use kiln_types::{JobId, Refusal};
 use tokio::time::timeout;
 
 use crate::{
-    CachedCalls, LocalShards,
+    CachedCalls, LocalShards, NotAdmitted,
     access::may_take_id,
     archive::JobDetail,
     audit,
@@ -32,6 +33,7 @@ const PEEK_WITHIN: Duration = Duration::from_secs(2);
 impl LocalShards {
     pub(crate) fn add_watch_routes(&self, router: &mut Router) {
         self.route(router, listing::page);
+        self.route(router, naming::name);
         self.route(router, |inbox, peer, FindJobs { first, last, .. }| async move {
             inbox.ask(move |_, state| listing::ids_between(&state.ledger, &peer, first, last)).await
         });
@@ -98,7 +100,7 @@ async fn peek(
 }
 
 /// The spec is taken from the ledger, because an inner task's arguments cannot be found by their
-/// handles alone.
+/// handles alone. The old job may no longer keep them, so they are admitted as a submit's are.
 async fn rerun(
     shards: LocalShards,
     peer: Arc<Peer>,
@@ -121,15 +123,27 @@ async fn rerun(
     let submission =
         find_audited(&inbox, peer.clone(), call.task.job, JobDetail::AllTasks, move |job, _| {
             let event = audit::on_others(&asker, AuditAction::RerunTask, &job.user, call.task);
-            Some((Submission::rerun(job, call.task, call.job, user)?, event))
+            Some((
+                Submission::rerun(job, call.task, call.job, user)?,
+                job.trees_above(call.task),
+                event,
+            ))
         });
-    let (submission, event) = match submission.await? {
-        Ok((Ok(submission), event)) => (submission, event),
-        Ok((Err(refusal), _)) => return Ok(Ok(Err(refusal.into()))),
+    let (mut submission, trees, event) = match submission.await? {
+        Ok((Ok(submission), trees, event)) => (submission, trees, event),
+        Ok((Err(refusal), ..)) => return Ok(Ok(Err(refusal.into()))),
         Err(error) => return Ok(Err(error)),
     };
+    let services = inbox.ask(|leader, _| leader.services()).await?;
+    let held = services.hold_epoch().await;
+    let objects = Vec::from_iter(submission.objects_mut().map(|it| it.clone()));
+    match services.admit_again(&submission.user, objects, trees).await {
+        Ok(found) => submission.objects_mut().zip(found).for_each(|(old, new)| *old = new),
+        Err(NotAdmitted::Refused(refusal)) => return Ok(Ok(Err(refusal.into()))),
+        Err(NotAdmitted::Unavailable) => return Err(NotLeader),
+    }
     if let Some(size_bytes) = too_large_to_log(&submission) {
         return Ok(Ok(Err(Refusal::OversizedArguments { size_bytes: size_bytes as u64 }.into())));
     }
-    commit_submission(&inbox, &peer, submission, event).await.map(Ok)
+    commit_submission(&inbox, &peer, submission, held, event).await.map(Ok)
 }

@@ -4,7 +4,7 @@
 //! Three rules keep it from racing with a new reference, on any shard:
 //! - Anyone who starts to use a pack first holds it, and then has a whole period to get it into a
 //!   job or a pin. A pack is collected only if it has not been held since a period before the scan
-//!   began.
+//!   began. A reference that comes later than that is refused (`node/epochs.rs`).
 //! - A pack is collected only after every pack that refers to it. So a hold on an object's root,
 //!   which the root's shard orders against the collection, protects the rest of the object.
 //! - A pack that was live in one scan also survives the next, since a scan is not a snapshot.
@@ -85,7 +85,7 @@ impl StoreNode {
         loop {
             let advance = |(shard, from_ms)| catalog.tick(shard, period, Some(from_ms));
             since_ms = try_join_all(catalog.shards().zip(since_ms).map(advance)).await?;
-            sleep(period).await;
+            self.outwait_holds(period).await?;
             catalog.account(AccountCommand::BeginRecount).await?;
             let (mut packs, live, roots) = self.scan().await?;
             let before = std::mem::replace(&mut last_live, live.clone());

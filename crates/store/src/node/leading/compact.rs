@@ -5,7 +5,7 @@
 //! valid. Promise 1 rests on these rules, for which `journal/compaction.md` has the argument:
 //! - A record is pruned only if it was condemned a whole period before a scan, and that scan found
 //!   no job, pin or name that leads to it. Anyone who started to use it before it was condemned has
-//!   put it in one of those by then.
+//!   put it in one of those by then, or will be refused (`node/epochs.rs`).
 //! - Anyone who starts to use it later holds it, which rescues it (`catalog/pruning.rs`).
 //! - An object that can be found by its handle is complete. So names are pruned first, by the same
 //!   rules.
@@ -69,8 +69,13 @@ impl StoreNode {
         let mut pause = period;
         loop {
             // During this pause, anyone who started to use a record before it was condemned gets it
-            // into a job or a pin.
-            sleep(pause.clamp(period, period * MAX_PAUSE_PERIODS)).await;
+            // into a job or a pin, or is refused.
+            let waited = self.outwait_holds(pause.clamp(period, period * MAX_PAUSE_PERIODS)).await;
+            if waited.is_err() {
+                problem.track("compacting packs", &waited);
+                sleep(period).await;
+                continue;
+            }
             let started = Instant::now();
             let outcome = self.compact(&state).await;
             tracing::debug!(took = ?started.elapsed(), "finished a round of compaction");

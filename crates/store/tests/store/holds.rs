@@ -1,0 +1,137 @@
+//! What a writer relies on is held until its reference commits, or it is told that it was not.
+
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering::Relaxed},
+};
+
+use futures::FutureExt;
+use kiln_store::{Durability, Lender, StoreError, Tuning};
+use kiln_types::{Item, Object, TreeEntry};
+use tokio::sync::Notify;
+
+use crate::rig::*;
+
+/// Repair never comes round.
+const UNREPAIRED: Tuning = Tuning { repair_delay_ms: 600_000, patience_ms: 1500, ..QUICK };
+
+fn entry(name: &str, object: &Object) -> TreeEntry {
+    TreeEntry { name: name.into(), item: Item::File { object: object.clone(), executable: false } }
+}
+
+/// Two files in one pack, which a job keeps.
+async fn two_files(rig: &Rig) -> Vec<Object> {
+    let scratch = rig.store(0).scratch();
+    let files = [write(&scratch, &data(1, 100_000)).await, write(&scratch, &data(2, MIB)).await];
+    let files = scratch.persist(&files, Durability::Output).await.unwrap().0;
+    rig.ledger.live.lock().extend(files.clone());
+    files
+}
+
+/// Has the job let go of the second of [`two_files`], and waits until that is pruned.
+async fn prune_second(rig: &Rig, files: &[Object]) {
+    rig.ledger.live.lock().truncate(1);
+    let is_pruned = async || !rig.scanned(pack_of(&files[1])).unwrap().dropped().is_empty();
+    eventually("it is pruned", is_pruned).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_writer_that_stalls_while_its_job_lets_go_of_a_file_names_no_tree_of_it() {
+    let rig = Rig::new(3, COLLECTING);
+    let (files, scratch) = (two_files(&rig).await, rig.store(1).scratch());
+    let tree = [scratch.make_tree(vec![entry("b", &files[1])]).await.unwrap()];
+    // The leader's first answer is yes, but the writer stalls before it hears that.
+    let ([asked, woken], is_live) =
+        ([(); 2].map(|()| Arc::new(Notify::new())), AtomicBool::new(true));
+    let signals = (asked.clone(), woken.clone());
+    scratch.set_lender(Lender::Job(Arc::new(move || {
+        let (was_live, (asked, woken)) = (is_live.swap(false, Relaxed), signals.clone());
+        asked.notify_one();
+        async move { was_live && woken.notified().map(|()| true).await }.boxed()
+    })));
+    let stall = async {
+        asked.notified().await;
+        prune_second(&rig, &files).await;
+        woken.notify_one();
+    };
+    let (outcome, ()) = tokio::join!(scratch.persist(&tree, Durability::Output), stall);
+    assert!(outcome.is_err());
+    assert_eq!(rig.client().resolve(tree[0].handle).await, Ok(None));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn what_an_attempt_has_found_by_its_handle_is_kept_while_it_lives() {
+    let rig = Rig::new(3, Tuning { hold_ms: 2000, ..QUICK });
+    let (files, scratch) = (two_files(&rig).await, rig.store(1).scratch());
+    let found = scratch.resolve(files[1].handle).await.unwrap().unwrap();
+    let marker = rig.client().put_bytes(data(3, 9000)).await.unwrap().object;
+    rig.ledger.live.lock().clear();
+    await_collections(&rig).await;
+    rig.client().unpin(marker.handle).await.unwrap();
+    eventually("later garbage has gone", async || rig.scanned(pack_of(&marker)).is_none()).await;
+    let (given, _) = scratch.persist(&[found], Durability::Arguments).await.unwrap();
+    assert!(rig.store(2).read(&given[0], 0..u64::MAX).await.unwrap() == data(2, MIB));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_old_hint_is_admitted_again_only_as_a_copy_that_is_there() {
+    let rig = Rig::new(3, COLLECTING);
+    let files = two_files(&rig).await;
+    let scratch = rig.store(0).scratch();
+    let old_tree = scratch.make_tree(vec![entry("b", &files[1])]).await.unwrap();
+    prune_second(&rig, &files).await;
+    let admit = || rig.store(1).admit_all("ada", files.clone(), vec![old_tree.handle.into()]);
+    assert_eq!(admit().await, Err(StoreError::Lost { handle: files[1].handle }));
+
+    let scratch = rig.store(0).scratch();
+    let copy = write(&scratch, &data(2, MIB)).await;
+    let tree = [scratch.make_tree(vec![entry("b", &copy)]).await.unwrap()];
+    let (tree, _) = scratch.persist(&tree, Durability::Output).await.unwrap();
+    rig.ledger.live.lock().extend(tree);
+    assert_eq!(pack_of(&admit().await.unwrap()[1]), pack_of(&copy));
+}
+
+/// The same bytes twice: whole on nodes 0 and 1, and named more recently on 2 and 3, which are down.
+/// Gives those two copies.
+async fn whole_and_dead_copies() -> (Rig, [Object; 2]) {
+    let (mut rig, mut copies) = (Rig::new(4, UNREPAIRED), Vec::new());
+    for index in [0, 2] {
+        rig.partners.send_replace(vec![rig.info(index + 1)]);
+        let scratch = rig.store(index).scratch();
+        let blob = [write(&scratch, &data(1, 9000)).await];
+        copies.extend(scratch.persist(&blob, Durability::Output).await.unwrap().0);
+    }
+    [2, 3].into_iter().for_each(|index| rig.stop(index));
+    rig.down.send_replace(Arc::new([2, 3].map(|index| rig.info(index).node.address).into()));
+    (rig, copies.try_into().unwrap())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_copy_whose_holders_are_down_hides_no_whole_one() {
+    // Which copy the catalog gives first is chance.
+    for _ in 0..6 {
+        let (rig, [whole, dead]) = whole_and_dead_copies().await;
+        let admitted = rig.store(0).admit("ada", &dead.handle.into()).await.unwrap().unwrap();
+        assert_eq!(pack_of(&admitted), pack_of(&whole));
+
+        assert_eq!(rig.client().pin(dead.handle, None).await, Ok(true));
+
+        let mut arguments = [dead.clone()];
+        rig.store(1).scratch().relocate_unreadable(&mut arguments).await.unwrap();
+        assert_eq!(pack_of(&arguments[0]), pack_of(&whole));
+
+        let result = rig.store(1).scratch().persist(&[dead], Durability::Result).await.unwrap().0;
+        assert_eq!(pack_of(&result[0]), pack_of(&whole));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_writer_can_wait_for_the_third_copy_that_repair_would_make_later() {
+    let rig = Rig::new(4, Tuning { repair_delay_ms: 600_000, ..QUICK });
+    rig.ledger.roster.lock().iter_mut().for_each(|it| it.info.disk_bytes = 1 << 30);
+    let scratch = rig.store(0).scratch();
+    let blob = [write(&scratch, &data(1, 7 * MIB)).await];
+    scratch.persist(&blob, Durability::Output).await.unwrap();
+    scratch.await_third_copies().await.unwrap();
+    assert!(rig.total(|it| it.durable_bytes) >= 3 * 7 * MIB as u64);
+}

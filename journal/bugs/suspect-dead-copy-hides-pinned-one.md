@@ -1,0 +1,10 @@
+# A job failed with "every copy is lost" while its argument was pinned and whole
+**Found** independently, at bdb6977.
+
+**How it showed.** The same bytes were stored twice, and the holders of the newer copy were killed. A job that was given the handle, and returned it, failed after six attempts.
+
+**Cause.** A lookup by name took the copy that was held last, whether or not it had a holder. Looking for another copy was the same lookup.
+
+**Fix.** A node's lookup takes a copy with no holder that is up only as a last resort, and so does a pin. A result whose copy is lost moves to another whose links holders vouch for now. An attempt that follows a miss does that for its arguments before it starts, so that trees which it makes link to the whole copy. `kiln get` may still wait for a dead copy before it goes on to the whole one.
+
+**Test.** `a_copy_whose_holders_are_down_hides_no_whole_one` in `crates/store/tests/store/holds.rs`. It fails with the fix switched off.

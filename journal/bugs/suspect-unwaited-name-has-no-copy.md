@@ -1,0 +1,10 @@
+# A job succeeded with a published name that had no live copy
+**Found** independently, at bdb6977.
+
+**How it showed.** A root did not wait for a child, which ended while the root was storing its result. A name from below that child was shown, though both its holders were down.
+
+**Cause.** The root confirmed the copies of the names that were staged when it asked. The ledger showed those that were staged when its report committed.
+
+**Fix.** The report has a digest of the names that were confirmed, and the ledger refuses it if it would show others. The root then runs again. To make that rare, it asks once more just before it reports, and confirms again if they have changed. That is one more read for a root whose descendants may publish.
+
+**Test.** `a_root_is_not_accepted_with_names_whose_copies_it_has_not_confirmed` in `crates/ledger/src/tests/promises.rs`. It fails with the check switched off.
