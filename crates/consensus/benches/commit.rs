@@ -124,7 +124,7 @@ fn main() {
     let members = ["a", "b", "c"].map(start);
     runtime().block_on(async {
         let operator = authority.issue("operator", Role::Operator).unwrap();
-        bootstrap(&Tls::network(&operator, Runtimes::current()), ShardId(0), &members)
+        bootstrap(&Tls::network(&operator, Runtimes::current()), ShardId(0), 1, &members)
             .await
             .unwrap();
     });

@@ -7,6 +7,9 @@ use std::{net::SocketAddr, time::Duration};
 pub struct ConsensusConfig {
     /// Nodes to ask when a replica's peers are not where its log says, as after they have all moved.
     pub contacts: Vec<SocketAddr>,
+    /// How many shards this node takes the cluster to have. It runs no replica of a shard that was
+    /// bootstrapped with another number.
+    pub shard_count: u16,
     /// How long a replica may be silent before its leader replaces it. One whose node says that it
     /// is gone is replaced at once.
     pub replace_after: Duration,
@@ -19,8 +22,23 @@ impl Default for ConsensusConfig {
     fn default() -> Self {
         Self {
             contacts: Vec::new(),
+            shard_count: 1,
             replace_after: Duration::from_secs(45),
             snapshot_after_bytes: 8 << 20,
+        }
+    }
+}
+
+impl ConsensusConfig {
+    /// A leader with the wrong number would not see some shards' pins and jobs, and would collect
+    /// their objects.
+    pub(crate) fn check_shard_count(&self, theirs: u16) -> Result<(), String> {
+        let ours = self.shard_count;
+        match theirs == ours {
+            true => Ok(()),
+            false => {
+                Err(format!("the cluster has {theirs} shards, and this side's `shards` is {ours}"))
+            }
         }
     }
 }

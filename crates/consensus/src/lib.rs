@@ -24,7 +24,7 @@ mod storage;
 pub use config::ConsensusConfig;
 pub use disk::{DiskFile, FolderDisk, LazyBytes, MemoryDisk, MemoryImage, NewFile, ReplicaDisk};
 pub use event::{LogCommand, Replica, ReplicaEvent};
-pub use operator::{OperatorError, bootstrap, force_recover, status_at};
+pub use operator::{OperatorError, bootstrap, force_recover, is_bootstrapped, status_at};
 pub use replica::leadership::{Leadership, LeadershipLost, MAX_COMMAND_BYTES};
 pub use replicas::Replicas;
 pub use status::{MemberStatus, ReplicaRole, ReplicaStatus};

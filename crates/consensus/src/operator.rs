@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use kiln_net::{Call, Network};
 use kiln_types::ShardId;
 use tokio::time::sleep;
@@ -25,6 +25,7 @@ use crate::{
 };
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(30);
+const WITNESS_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Why an operator's request was not carried out. Each may be made again.
 #[derive(Debug, thiserror::Error)]
@@ -79,13 +80,23 @@ async fn inspect(
     Err(refused(address, "it cannot read its disk"))
 }
 
-/// Makes `shard`, with a replica on each of `members`. The first is asked to lead. The shard keeps
-/// this number of replicas for life.
+/// Whether any of `nodes` that answers holds `shard`, or has ever known a leader of it.
+pub async fn is_bootstrapped(network: &Network, shard: ShardId, nodes: &[SocketAddr]) -> bool {
+    let probe = &Probe { shard, from: None };
+    let reports =
+        join_all(nodes.iter().map(|&at| peers::call(network, at, probe, WITNESS_TIMEOUT)));
+    reports.await.iter().flatten().any(ProbeReply::shows_shard)
+}
+
+/// Makes `shard`, which is one of `shard_count`, with a replica on each of `members`. The first is
+/// asked to lead. The shard keeps this number of replicas for life.
 ///
-/// If any of them already holds the shard this does nothing, so it may be retried or repeated.
+/// If any of them holds the shard or knows of it, this does nothing, so it may be retried or
+/// repeated.
 pub async fn bootstrap(
     network: &Network,
     shard: ShardId,
+    shard_count: u16,
     members: &[SocketAddr],
 ) -> Result<(), OperatorError> {
     let reports = try_join_all(members.iter().map(|&at| inspect(network, shard, at))).await?;
@@ -93,7 +104,7 @@ pub async fn bootstrap(
     if nodes.is_empty() || nodes.len() != members.len() {
         return Err(OperatorError::BadMembers);
     }
-    if reports.iter().filter_map(|it| it.disk_state.progress()).any(|it| it.last.is_some()) {
+    if reports.iter().any(ProbeReply::shows_shard) {
         return Ok(());
     }
     if let Some(report) = reports.iter().find(|it| matches!(it.disk_state, DiskState::Damaged)) {
@@ -101,12 +112,14 @@ pub async fn bootstrap(
     }
 
     let contacts: Vec<_> = reports.iter().map(|report| report.from.clone()).collect();
-    let hosts = members.iter().zip(&reports).map(async |(&address, report)| {
+    let mut ids = Vec::new();
+    for (&address, report) in members.iter().zip(&reports) {
         let replaces = report.disk_state.progress().map(|progress| progress.id);
-        let create = CreateReplica { shard, replaces, contacts: contacts.clone() };
-        ask(network, address, create).await?.map_err(|reason| refused(address, reason))
-    });
-    let ids = try_join_all(hosts.collect::<Vec<_>>()).await?;
+        let (origin, contacts) = (ids.first().copied(), contacts.clone());
+        let create =
+            CreateReplica { shard, shard_count, origin, is_bootstrap: true, replaces, contacts };
+        ids.push(ask(network, address, create).await?.map_err(|reason| refused(address, reason))?);
+    }
 
     let envelope = RaftEnvelope { shard, to: ids[0], from: contacts[0].clone() };
     let replicas: BTreeMap<_, _> = ids.into_iter().zip(contacts).collect();

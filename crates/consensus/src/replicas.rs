@@ -3,14 +3,14 @@
 use std::{collections::BTreeMap, io, sync::Arc};
 
 use kiln_net::Network;
-use kiln_types::{Incarnation, NodeInfo, ShardId};
+use kiln_types::{Incarnation, NodeInfo, ShardId, ShardIdentity};
 use parking_lot::Mutex;
 use tokio::{runtime, sync::mpsc};
 
 use crate::{
     ConsensusConfig, LogCommand, Replica, ReplicaDisk, ReplicaStatus,
     peers::Peers,
-    raft::{RaftMember, Runtime},
+    raft::{RaftMember, ReplicaId, Runtime},
     replica::{Lifecycle, ReplicaHandle},
     storage::ReplicaFiles,
 };
@@ -26,6 +26,7 @@ struct ReplicasInner<C> {
     runtime: runtime::Handle,
     started: mpsc::Sender<Replica<C>>,
     handles: Mutex<BTreeMap<ShardId, Arc<ReplicaHandle>>>,
+    origins: Mutex<BTreeMap<ShardId, ReplicaId>>,
 }
 
 impl<C> Clone for Replicas<C> {
@@ -55,11 +56,18 @@ impl<C: LogCommand> Replicas<C> {
             runtime: runtime::Handle::current(),
             started,
             handles: Mutex::default(),
+            origins: Mutex::default(),
         }));
         for shard in names.iter().filter_map(|name| ReplicaFiles::shard_of(name)) {
             this.handle_for(shard);
         }
         Ok((this, replicas))
+    }
+
+    /// Notes that `shard` has had a leader. This node then takes no part in another bootstrap of it,
+    /// and hosts no replica of a shard that came from one.
+    pub fn belong_to(&self, shard: ShardId, identity: ShardIdentity) {
+        self.0.origins.lock().insert(shard, identity.origin);
     }
 
     /// Each replica here, by shard.
@@ -82,6 +90,14 @@ impl<C: LogCommand> Replicas<C> {
     pub async fn stop(&self) {
         let handles: Vec<_> = self.0.handles.lock().values().cloned().collect();
         futures::future::join_all(handles.iter().map(|handle| handle.stop())).await;
+    }
+
+    pub(crate) fn known_origin(&self, shard: ShardId) -> Option<ReplicaId> {
+        self.0.origins.lock().get(&shard).copied()
+    }
+
+    pub(crate) fn config(&self) -> &ConsensusConfig {
+        &self.0.config
     }
 
     pub(crate) fn me(&self) -> &RaftMember {

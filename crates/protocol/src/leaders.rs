@@ -4,7 +4,7 @@ use std::{
     collections::BTreeSet,
     net::SocketAddr,
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicU32, Ordering::Relaxed},
     },
     time::Duration,
@@ -12,7 +12,7 @@ use std::{
 
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use kiln_net::{Access, Call, Lane, NetError, Network, Router};
-use kiln_types::{NodeRef, ShardId};
+use kiln_types::{NodeRef, ShardId, ShardIdentity};
 use serde::{Deserialize, Serialize};
 use tokio::{
     sync::{Mutex, Notify, watch},
@@ -43,6 +43,8 @@ const CALL_TIMEOUT: Duration = JOIN_POLL.saturating_mul(4);
 /// The leader of a shard in one term.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LeaderRef {
+    /// Which shard it leads, besides its number.
+    pub identity: ShardIdentity,
     /// Greater for each later leader.
     pub term: u64,
     /// Where it listens.
@@ -99,6 +101,8 @@ pub struct Leaders {
     network: Network,
     contacts: Arc<[SocketAddr]>,
     known: Arc<[watch::Sender<Option<LeaderRef>>]>,
+    /// Each is that of the first leader that was known.
+    identities: Arc<[OnceLock<ShardIdentity>]>,
     search: Arc<Mutex<Search>>,
     /// Notified by each announcement, even of a leader that is already known. An announcement means
     /// that the leader has room for this node to connect.
@@ -157,6 +161,7 @@ impl Leaders {
             network,
             contacts: contacts.into(),
             known: ShardId::all(shard_count.max(1)).map(|_| watch::Sender::new(None)).collect(),
+            identities: ShardId::all(shard_count.max(1)).map(|_| OnceLock::new()).collect(),
             search: Arc::default(),
             announced: Arc::default(),
             patience: Duration::from_secs(60),
@@ -268,8 +273,19 @@ impl Leaders {
         self.contacts.iter().for_each(|&contact| self.announce(contact, shard, leader));
     }
 
-    /// Notes a leader, unless a later one is known.
+    /// Takes `identity` for that of `shard`, unless it has another already or is of a cluster with
+    /// another number of shards. Returns whether the shard now has that identity.
+    pub fn belong_to(&self, shard: ShardId, identity: ShardIdentity) -> bool {
+        let own = self.identities.get(usize::from(shard.0));
+        identity.shard_count == self.shard_count()
+            && own.is_some_and(|own| *own.get_or_init(|| identity) == identity)
+    }
+
+    /// Notes a leader, unless a later one is known, or it leads another shard with that number.
     pub fn learn(&self, shard: ShardId, leader: LeaderRef) {
+        if !self.belong_to(shard, leader.identity) {
+            return;
+        }
         let Some(known) = self.known.get(usize::from(shard.0)) else { return };
         known.send_if_modified(|known| {
             let is_later = known.is_none_or(|known| known.term < leader.term);
@@ -400,12 +416,35 @@ impl Leaders {
                 Ok(Err(error)) if !error.is_transient() => {
                     search.mismatch(format!("{contact}: {error}"));
                 }
-                Ok(Ok(leaders)) => (ShardId::all(self.shard_count()).zip(leaders))
-                    .filter_map(|(shard, leader)| Some((shard, leader?)))
-                    .for_each(|(shard, leader)| self.learn(shard, leader)),
+                Ok(Ok(leaders)) => {
+                    for (shard, leader) in ShardId::all(self.shard_count()).zip(leaders) {
+                        match leader {
+                            Some(it) if self.belong_to(shard, it.identity) => self.learn(shard, it),
+                            Some(_) => search.mismatch(format!(
+                                "{contact} has a shard {shard} from another bootstrap"
+                            )),
+                            None => {}
+                        }
+                    }
+                }
                 Ok(Err(error)) => search.last_error = Some(format!("{contact}: {error}")),
                 Err(_) => search.last_error = Some(format!("{contact} did not answer")),
             }
         }
     }
+}
+
+#[tokio::test]
+async fn a_leader_of_another_bootstrap_or_number_of_shards_is_not_followed() {
+    let node = kiln_net::testing::Hub::new().endpoint("node", kiln_net::Role::Node);
+    let (leaders, shard) = (Leaders::new(node.network(), Vec::new(), 2), ShardId(0));
+    let leader = |shard_count, origin, term| LeaderRef {
+        identity: ShardIdentity { shard_count, origin },
+        term,
+        address: node.address(),
+    };
+    for announced in [leader(1, 7, 5), leader(2, 7, 1), leader(2, 8, 9)] {
+        leaders.learn(shard, announced);
+    }
+    assert_eq!(*leaders.watch(shard).borrow(), Some(leader(2, 7, 1)));
 }

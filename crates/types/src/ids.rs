@@ -150,6 +150,16 @@ impl ShardId {
     }
 }
 
+/// What a shard is given when it is bootstrapped, and keeps for life. Its replicas store it and its
+/// leaders announce it, so that no node works for a shard that only has the right number.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardIdentity {
+    /// How many shards its cluster has.
+    pub shard_count: u16,
+    /// The id of its first replica, which differs for each bootstrap.
+    pub origin: u64,
+}
+
 impl fmt::Display for ShardId {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         self.0.fmt(f)

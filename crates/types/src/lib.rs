@@ -18,8 +18,8 @@ pub use caps::{Cap, Caps};
 pub use child_ids::{ChildIds, Disowned};
 pub use hint::{Hint, LastRun, Near, ProfileId};
 pub use ids::{
-    AttemptId, FIRST_OPERATOR, Incarnation, JobId, JobKey, NodeId, ParseError, ShardId, SpecHash,
-    TaskId,
+    AttemptId, FIRST_OPERATOR, Incarnation, JobId, JobKey, NodeId, ParseError, ShardId,
+    ShardIdentity, SpecHash, TaskId,
 };
 pub use manifest::{EmbeddedModule, Entrypoint, MAX_ENTRYPOINT_BYTES, Manifest, Param};
 pub use nans::Nans;

@@ -107,8 +107,11 @@ impl Boot {
         let calls = dialer(&network, machine, Peer { name: info.name.clone(), role: Role::Node });
         let leaders = Leaders::new(calls.clone(), shape.contacts.clone(), shape.shard_count)
             .with_backoff(node.incarnation.0);
-        let consensus =
-            kiln_consensus::ConsensusConfig { contacts: shape.contacts, ..shape.consensus };
+        let consensus = kiln_consensus::ConsensusConfig {
+            contacts: shape.contacts,
+            shard_count: shape.shard_count,
+            ..shape.consensus
+        };
         let opened = Replicas::open(disk, &info, calls, consensus).await;
         let (replicas, started) = opened.expect("a disk in memory can be listed");
         let (max_waiting_guests, clock) = (shape.max_waiting_guests, Box::new(SimulatedClock));

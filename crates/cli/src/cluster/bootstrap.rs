@@ -39,7 +39,8 @@ pub async fn run(context: &Context, folder: &ClusterFolder) -> Result<()> {
 /// `credential` names another.
 ///
 /// Bootstrapping a shard again after its initial members lost their disks would fork its history. So `bootstrapped`
-/// is recorded before any client can use the cluster, and nothing is bootstrapped after that.
+/// is recorded before any client can use the cluster, and nothing is bootstrapped after that. The
+/// folder may be a backup from before then, so the nodes record it too, and are asked first.
 pub async fn until_ready(
     folder: &ClusterFolder,
     credential: Option<&Path>,
@@ -74,16 +75,22 @@ async fn bootstrap_all(network: &Network, file: &ClusterFile) -> Result<()> {
         let node = node.ok_or_else(|| anyhow!("cluster.json has no node `{name}`"))?;
         anyhow::Ok(resolve(&node.address)?)
     };
+    let shard_count = file.shards.len() as u16;
+    let contacts = Vec::from_iter(file.contacts.iter().filter_map(|it| resolve(it).ok()));
     let bootstrap = async |(shard, names): (ShardId, &Vec<String>)| {
+        if kiln_consensus::is_bootstrapped(network, shard, &contacts).await {
+            return Ok(());
+        }
         let members = names.iter().map(member).collect::<Result<Vec<_>>>()?;
         anyhow::Ok(
-            timeout(BOOTSTRAP_TIMEOUT, kiln_consensus::bootstrap(network, shard, &members))
-                .await??,
+            timeout(
+                BOOTSTRAP_TIMEOUT,
+                kiln_consensus::bootstrap(network, shard, shard_count, &members),
+            )
+            .await??,
         )
     };
-    try_join_all(ShardId::all(file.shards.len() as u16).zip(&file.shards).map(bootstrap))
-        .await
-        .map(drop)
+    try_join_all(ShardId::all(shard_count).zip(&file.shards).map(bootstrap)).await.map(drop)
 }
 
 /// Describes what the cluster is still waiting for, or returns `None` if it is ready.

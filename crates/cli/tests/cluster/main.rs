@@ -1,6 +1,7 @@
 //! Drives real node processes through the real command and the client library.
 #![allow(clippy::unwrap_used)]
 
+mod belonging;
 mod borrowing;
 mod browser;
 mod configuration;

@@ -142,9 +142,14 @@ impl<C: LogCommand> Replicas<C> {
     }
 
     async fn on_probe(self, probe: Probe) -> ProbeReply {
-        let from = self.me().clone();
+        let (from, knows_shard) = (self.me().clone(), self.known_origin(probe.shard).is_some());
         let Some(handle) = self.handle(probe.shard) else {
-            return ProbeReply { from, disk_state: DiskState::Nothing, is_removed: false };
+            return ProbeReply {
+                from,
+                disk_state: DiskState::Nothing,
+                is_removed: false,
+                knows_shard,
+            };
         };
         let mut is_removed = false;
         if let Some((id, member)) = &probe.from {
@@ -153,11 +158,27 @@ impl<C: LogCommand> Replicas<C> {
                 is_removed = running.is_removed_for_good(*id).await;
             }
         }
-        ProbeReply { from, disk_state: handle.disk_state().await, is_removed }
+        ProbeReply { from, disk_state: handle.disk_state().await, is_removed, knows_shard }
     }
 
     async fn on_create_replica(self, request: CreateReplica) -> Result<ReplicaId, String> {
+        self.check_identity(&request).await?;
         self.handle_for(request.shard).create(request).await
+    }
+
+    /// Refuses a replica of any shard but the one that this node knows under that number.
+    async fn check_identity(&self, request: &CreateReplica) -> Result<(), String> {
+        self.config().check_shard_count(request.shard_count)?;
+        let held = self.clone().on_probe(Probe { shard: request.shard, from: None }).await;
+        let held = held.disk_state.progress().filter(|it| it.last.is_some());
+        let known = self.known_origin(request.shard).or(held.and_then(|it| it.origin));
+        match known {
+            Some(_) if request.is_bootstrap => Err("the shard is bootstrapped already".into()),
+            Some(_) if known != request.origin => {
+                Err("it belongs to another shard with this number".into())
+            }
+            _ => Ok(()),
+        }
     }
 
     async fn on_status(self, _: GetStatus) -> Vec<ReplicaStatus> {

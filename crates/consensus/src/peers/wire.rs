@@ -149,6 +149,8 @@ pub(crate) struct ProbeReply {
     pub disk_state: DiskState,
     /// A confirmed leader says that the replica which asked is not a member, and never will be.
     pub is_removed: bool,
+    /// Whether the node has ever known a leader of the shard, even if it holds no replica.
+    pub knows_shard: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -160,10 +162,19 @@ pub(crate) enum DiskState {
     Replica(ReplicaProgress),
 }
 
+impl ProbeReply {
+    /// Whether this proves that the shard has been bootstrapped.
+    pub fn shows_shard(&self) -> bool {
+        self.knows_shard || self.disk_state.progress().is_some_and(|it| it.last.is_some())
+    }
+}
+
 /// The state of a replica's vote, log and membership, as reported to a probe.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct ReplicaProgress {
     pub id: ReplicaId,
+    /// Its shard's [`origin`](kiln_types::ShardIdentity::origin), unless its files are damaged.
+    pub origin: Option<ReplicaId>,
     pub vote: Option<Vote>,
     /// The end of its log, fsynced or not.
     pub last: Option<LogId>,
@@ -200,6 +211,11 @@ impl DiskState {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct CreateReplica {
     pub shard: ShardId,
+    pub shard_count: u16,
+    /// `None` for a shard's first replica, whose own id becomes the origin.
+    pub origin: Option<ReplicaId>,
+    /// Whether the sender takes the shard to be new.
+    pub is_bootstrap: bool,
     /// The only undamaged replica that may be erased to make room, so that a delayed request does
     /// no harm.
     pub replaces: Option<ReplicaId>,

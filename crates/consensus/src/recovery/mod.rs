@@ -100,7 +100,12 @@ impl ProbeRound {
             }
             match calls.next().await {
                 None => break,
-                Some((node, Ok(report))) if report.from.node == node => {
+                Some((node, Ok(mut report))) if report.from.node == node => {
+                    // A replica of another shard with this number knows nothing about this one.
+                    let theirs = report.disk_state.progress().and_then(|it| it.origin);
+                    if own.origin.zip(theirs).is_some_and(|(ours, theirs)| ours != theirs) {
+                        (report.disk_state, report.is_removed) = (DiskState::Nothing, false);
+                    }
                     handle.peers.note(node, report.from.address);
                     unasked.extend(report.disk_state.progress().into_iter().flat_map(members_of));
                     round.is_removed |= report.is_removed;
@@ -212,6 +217,7 @@ pub(crate) async fn probe_contacts(handle: &ReplicaHandle) -> Vec<RaftMember> {
 pub(crate) async fn is_unwanted(handle: &ReplicaHandle, known: &[RaftMember]) -> bool {
     let nobody = ReplicaProgress {
         id: 0,
+        origin: None,
         vote: None,
         last: None,
         floor: None,
@@ -280,6 +286,7 @@ mod tests {
             let last = Some(LogId::new(CommittedLeaderIdOf::<Types>::new(1), id));
             ReplicaProgress {
                 id,
+                origin: None,
                 vote: None,
                 last,
                 floor: None,

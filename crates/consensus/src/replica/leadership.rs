@@ -7,7 +7,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use kiln_types::{NodeId, NodeInfo};
+use kiln_types::{NodeId, NodeInfo, ShardIdentity};
 use parking_lot::Mutex;
 use tokio::{
     sync::{Notify, watch},
@@ -52,6 +52,11 @@ impl<C> Leadership<C> {
     /// that regains its quorum starts a new leadership with no election.
     pub fn term(&self) -> u64 {
         self.leader.leadership_id
+    }
+
+    /// Which shard this is.
+    pub fn identity(&self) -> ShardIdentity {
+        self.leader.running.shard
     }
 
     /// Succeeds once a quorum has confirmed this leader, in answer to messages sent after the call

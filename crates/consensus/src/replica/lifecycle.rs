@@ -2,6 +2,7 @@
 
 use std::{io, sync::Arc, time::Duration};
 
+use kiln_types::ShardIdentity;
 use tokio::{
     sync::mpsc,
     task::JoinHandle,
@@ -125,8 +126,13 @@ impl<C: LogCommand> Lifecycle<C> {
     }
 
     async fn recover(&mut self, mut saved: SavedReplica) -> LifecycleStep {
-        let ReplicaIdentity { id, contacts } = saved.log.identity.clone();
+        let ReplicaIdentity { id, shard, contacts } = saved.log.identity.clone();
         let own = progress(&saved);
+        if let Err(reason) = self.handle.config.check_shard_count(shard.shard_count) {
+            tracing::error!(shard = %self.handle.shard(), "a replica cannot run: {reason}");
+            self.handle.enter(ReplicaPhase::Failed(reason, DiskState::Replica(own)));
+            return await_request(&mut self.requests, Some(id)).await;
+        }
         self.handle.enter(ReplicaPhase::Recovering {
             progress: own.clone(),
             reason: None,
@@ -150,7 +156,9 @@ impl<C: LogCommand> Lifecycle<C> {
         self.handle.enter(ReplicaPhase::Loading);
         self.last_id = self.last_id.wrapping_add(1);
         let id = self.last_id;
-        let log = LogContents::new(ReplicaIdentity { id, contacts: create.contacts });
+        let origin = create.origin.unwrap_or(id);
+        let shard = ShardIdentity { shard_count: create.shard_count, origin };
+        let log = LogContents::new(ReplicaIdentity { id, shard, contacts: create.contacts });
         let started = match self.handle.files.erase().await {
             Ok(()) => self.start(SavedReplica { log, tail: None, snapshot: None }, None).await,
             Err(error) => Err(error),
@@ -187,7 +195,7 @@ impl<C: LogCommand> Lifecycle<C> {
             Ok((raft.map_err(io::Error::other)?, growth))
         };
         let (raft, growth) = built.await.inspect_err(|_: &io::Error| log.close())?;
-        let running = Arc::new(RunningReplica::new(raft, log, identity.contacts, floor, growth));
+        let running = Arc::new(RunningReplica::new(raft, log, identity, floor, growth));
         handle.enter(ReplicaPhase::Running(running.clone()));
         _ = self.started.send(Replica { shard: handle.shard(), events }).await;
         Ok(ReplicaParts { running, event_sender, snapshots, writer })
@@ -231,6 +239,7 @@ fn progress(saved: &SavedReplica) -> ReplicaProgress {
     let (id, vote) = (saved.log.identity.id, saved.log.vote);
     ReplicaProgress {
         id,
+        origin: Some(saved.log.identity.shard.origin),
         vote,
         last: saved.last(),
         floor: None,

@@ -152,7 +152,9 @@ impl MembershipRepair<'_> {
             return Err(format!("{} holds a replica that may still be needed", host.address));
         }
         let contacts = members.nodes().map(|(_, member)| member.clone()).collect();
-        let request = CreateReplica { shard, replaces, contacts };
+        let (shard_count, origin) = (running.shard.shard_count, Some(running.shard.origin));
+        let request =
+            CreateReplica { shard, shard_count, origin, is_bootstrap: false, replaces, contacts };
         let hosted = self.handle.peers.call(&host, &request, LEARNER_TIMEOUT).await;
         let id = hosted.map_err(|error| error.to_string())??;
 

@@ -2,6 +2,7 @@
 
 use std::{convert::Infallible, future::pending, sync::Arc, time::Duration};
 
+use kiln_types::ShardIdentity;
 use openraft::{Instant as _, ReadPolicy, ServerState, async_runtime::WatchReceiver};
 use parking_lot::Mutex;
 use tokio::{sync::Notify, time::sleep};
@@ -12,12 +13,13 @@ use crate::{
     peers::wire::{ReplicaProgress, SnapshotId},
     raft::{LogId, Metrics, RaftMember, ReplicaId},
     recovery::rule,
-    storage::RaftLog,
+    storage::{RaftLog, ReplicaIdentity},
 };
 
 pub(crate) struct RunningReplica {
     pub raft: Raft,
     pub log: RaftLog,
+    pub shard: ShardIdentity,
     pub contacts: Vec<RaftMember>,
     /// The pieces so far of a leader's snapshot.
     pub incoming: Mutex<Option<(SnapshotId, Vec<u8>)>>,
@@ -33,13 +35,14 @@ impl RunningReplica {
     pub fn new(
         raft: Raft,
         log: RaftLog,
-        contacts: Vec<RaftMember>,
+        ReplicaIdentity { shard, contacts, .. }: ReplicaIdentity,
         floor: Option<LogId>,
         growth: Arc<Notify>,
     ) -> Self {
         Self {
             raft,
             log,
+            shard,
             contacts,
             incoming: Mutex::default(),
             growth,
@@ -107,9 +110,10 @@ impl RunningReplica {
     /// Asks Raft itself, since its metrics may lag behind what it has sent.
     pub async fn progress(&self) -> Option<ReplicaProgress> {
         let (id, heard) = (self.id(), self.silence().is_some_and(|it| it < HEARTBEAT * 3 / 2));
-        let floor = *self.floor.lock();
+        let (floor, origin) = (*self.floor.lock(), Some(self.shard.origin));
         let progress = self.raft.with_raft_state(move |state| ReplicaProgress {
             id,
+            origin,
             floor,
             vote: Some(*state.vote_ref()),
             last: state.log_ids.last().copied(),
@@ -126,6 +130,7 @@ impl RunningReplica {
         let (last, members) = (self.log.last_durable().max(snapshot), members.membership().clone());
         ReplicaProgress {
             id: self.id(),
+            origin: Some(self.shard.origin),
             vote: self.log.vote(),
             last,
             floor: None,

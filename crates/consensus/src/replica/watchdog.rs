@@ -148,7 +148,15 @@ mod tests {
 
     fn progress(id: ReplicaId, vote: Vote) -> ReplicaProgress {
         let members = members_for_tests(3);
-        ReplicaProgress { id, vote: Some(vote), last: None, floor: None, members, led: false }
+        ReplicaProgress {
+            id,
+            origin: None,
+            vote: Some(vote),
+            last: None,
+            floor: None,
+            members,
+            led: false,
+        }
     }
 
     #[test]

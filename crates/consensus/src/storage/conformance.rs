@@ -32,7 +32,7 @@ struct SuiteBuilder;
 impl StoreBuilder<Types, Padded, StateMachine> for SuiteBuilder {
     async fn build(&self) -> Result<((), Padded, StateMachine), StorageError<Types>> {
         let files = files(MemoryDisk::default());
-        let contents = LogContents::new(ReplicaIdentity { id: OWNER, contacts: Vec::new() });
+        let contents = LogContents::new(ReplicaIdentity::for_tests(OWNER));
         let (log, _writer) = RaftLog::open(&files, contents, None).await.unwrap();
         let snapshots = Arc::new(Snapshots::new(files, OWNER));
         Ok((

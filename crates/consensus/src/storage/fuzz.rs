@@ -33,7 +33,7 @@ fn seed(last: &LogRecord) -> Vec<u8> {
     let pieces = [
         encode(&header),
         state.into(),
-        encode(&ReplicaIdentity { id: OWNER, contacts: Vec::new() }),
+        encode(&ReplicaIdentity::for_tests(OWNER)),
         encode(&LogRecord::Vote(Vote::new(1, OWNER))),
         appends.collect(),
         encode(&(LogRecord::Purge(entry(0).log_id), LogRecord::Truncate(3))),

@@ -6,6 +6,7 @@
 
 use std::{borrow::Cow, collections::VecDeque, io};
 
+use kiln_types::ShardIdentity;
 use openraft::LogIdOptionExt;
 use serde::{Deserialize, Serialize};
 
@@ -26,8 +27,16 @@ pub(super) fn index_too_high() -> io::Error {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct ReplicaIdentity {
     pub id: ReplicaId,
+    pub shard: ShardIdentity,
     /// Whom to ask about the shard while the log names no members.
     pub contacts: Vec<RaftMember>,
+}
+
+#[cfg(test)]
+impl ReplicaIdentity {
+    pub fn for_tests(id: ReplicaId) -> Self {
+        Self { id, shard: ShardIdentity { shard_count: 1, origin: id }, contacts: Vec::new() }
+    }
 }
 
 /// One change to a log.

@@ -26,7 +26,7 @@ pub(super) fn files(disk: impl ReplicaDisk) -> ReplicaFiles {
 
 /// A log of `count` entries, each fsynced by itself.
 async fn log_of(files: &ReplicaFiles, count: u64) -> Vec<u8> {
-    let mut contents = LogContents::new(ReplicaIdentity { id: OWNER, contacts: Vec::new() });
+    let mut contents = LogContents::new(ReplicaIdentity::for_tests(OWNER));
     contents.vote = Some(Vote::new(1, OWNER));
     let mut file = LogFile::create(files, contents).await.unwrap();
     for index in 0..count {

@@ -43,7 +43,7 @@ pub struct Node {
     /// What the rest of the node would make its calls on.
     pub network: Network,
     pub applied: Arc<Mutex<Applied>>,
-    replicas: Option<Replicas<String>>,
+    pub replicas: Option<Replicas<String>>,
 }
 
 pub struct Cluster {
@@ -104,7 +104,7 @@ impl Cluster {
 
     pub async fn bootstrap(&self, replica_count: usize) {
         let members: Vec<_> = self.nodes.iter().map(|node| node.endpoint.address()).collect();
-        bootstrap(&self.operator(), SHARD, &members[..replica_count]).await.unwrap();
+        bootstrap(&self.operator(), SHARD, 1, &members[..replica_count]).await.unwrap();
     }
 
     pub fn operator(&self) -> Network {

@@ -4,5 +4,6 @@
 mod bad_disks;
 mod cluster;
 mod four;
+mod identity;
 mod leading;
 mod replacing;

@@ -43,6 +43,7 @@ pub struct Credential {
     own: Arc<Certified>,
     /// The subject of the authority's certificate.
     authority: Arc<[u8]>,
+    cluster_id: u64,
     configs: Arc<RwLock<(Arc<ClientConfig>, Arc<ServerConfig>)>>,
     revocations: Revocations,
 }
@@ -66,12 +67,14 @@ impl Credential {
         let key = PrivateKeyDer::from_pem_slice(pem.as_bytes()).map_err(damaged)?;
         let mut roots = RootCertStore::empty();
         roots.add(chain.remove(0)).map_err(damaged)?;
+        let key_end = roots.roots[0].subject_public_key_info.last_chunk();
+        let cluster_id = key_end.map_or(0, |&bytes| u64::from_be_bytes(bytes));
         let (authority, roots) = (Arc::<[u8]>::from(&*roots.roots[0].subject), Arc::new(roots));
         let own = certified(&chain, &authority).ok_or_else(|| damaged("it names nobody"))?.into();
         let client = client_config(roots.clone(), chain.clone(), key.clone_key());
         let configs = (client.map_err(damaged)?.into(), server_config(roots, chain, key)?.into());
         let (configs, revocations) = (Arc::new(configs.into()), Revocations::default());
-        Ok(Self { pem: pem.into(), own, authority, configs, revocations })
+        Ok(Self { pem: pem.into(), own, authority, cluster_id, configs, revocations })
     }
 
     /// The file's text, which is a secret.
@@ -82,6 +85,11 @@ impl Credential {
     /// Whom it was issued to.
     pub fn holder(&self) -> &Peer {
         &self.own.identity.holder
+    }
+
+    /// Tells its cluster from others. It is part of the authority's public key.
+    pub fn cluster_id(&self) -> u64 {
+        self.cluster_id
     }
 
     /// What its certificate says.

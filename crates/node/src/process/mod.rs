@@ -1,6 +1,7 @@
 //! Starts a node: creates its runtimes, builds and connects its parts, and serves until it is told
 //! to stop.
 
+mod belonging;
 mod contacts;
 mod credentials;
 mod data_dir;
@@ -70,7 +71,7 @@ pub fn run(config: NodeConfig, compiler: Compiler) -> Result<()> {
 }
 
 async fn serve(config: NodeConfig, compiler: Compiler, runtimes: Runtimes) -> Result<()> {
-    let ResolvedConfig { credential, advertise, contacts: configured } =
+    let ResolvedConfig { credential, belonging, advertise, contacts: configured } =
         ResolvedConfig::of(&config)?;
     let _data_dir_lock = data_dir::lock(&config.dir)?;
     let listener = Listener::bind(config.listen)
@@ -80,7 +81,11 @@ async fn serve(config: NodeConfig, compiler: Compiler, runtimes: Runtimes) -> Re
 
     let network = Tls::network(&credential, runtimes.clone());
     let contacts = [configured.clone(), contacts::load(&config.dir)].concat();
-    let consensus = kiln_consensus::ConsensusConfig { contacts, ..Default::default() };
+    let consensus = kiln_consensus::ConsensusConfig {
+        contacts,
+        shard_count: config.shards,
+        ..Default::default()
+    };
     let leaders = Leaders::new(network.clone(), consensus.contacts.clone(), config.shards)
         .with_backoff(info.node.incarnation.0);
     let worker = Worker::new(worker_config(&config, &info), leaders.clone());
@@ -90,6 +95,7 @@ async fn serve(config: NodeConfig, compiler: Compiler, runtimes: Runtimes) -> Re
 
     let disk = FolderDisk::new(config.dir.join("ledger"));
     let (replicas, opened) = Replicas::open(disk, &info, network.clone(), consensus).await?;
+    tokio::spawn(belonging.bind(leaders.clone(), replicas.clone()));
     let (kv, kv_host) = start_kv(&config, address, &leaders, &replicas, &runtimes);
 
     let wiring = Wiring {

@@ -5,7 +5,7 @@ use std::net::{SocketAddr, ToSocketAddrs};
 use anyhow::{Context as _, Result, ensure};
 use kiln_net::{Credential, Role};
 
-use super::data_dir;
+use super::{belonging::Belonging, data_dir};
 use crate::NodeConfig;
 
 /// Fails if a node could not start with `config`. It changes nothing, and does not check whether
@@ -17,6 +17,7 @@ pub fn check(config: &NodeConfig) -> Result<()> {
 /// The credential and the addresses that a configuration refers to, loaded and resolved.
 pub(crate) struct ResolvedConfig {
     pub(crate) credential: Credential,
+    pub(crate) belonging: Belonging,
     pub(crate) advertise: Option<SocketAddr>,
     pub(crate) contacts: Vec<SocketAddr>,
 }
@@ -35,6 +36,7 @@ impl ResolvedConfig {
             config.name
         );
         data_dir::check_format(&config.dir)?;
+        let belonging = Belonging::check(config, &credential)?;
         let advertise =
             config.advertise.as_deref().map(resolve).transpose().context("`advertise`")?;
         // A machine that was retired may have left DNS too.
@@ -42,7 +44,7 @@ impl ResolvedConfig {
         let contacts = config.contacts.iter().filter_map(|it| resolve(it).inspect_err(warn).ok());
         let contacts = Vec::from_iter(contacts);
         ensure!(!contacts.is_empty(), "`contacts`: none is a known host and port");
-        Ok(Self { credential, advertise, contacts })
+        Ok(Self { credential, belonging, advertise, contacts })
     }
 }
 

@@ -102,7 +102,8 @@ impl Leader {
         inbox: Inbox,
         state: &ShardState,
     ) -> Self {
-        let me = kiln_protocol::LeaderRef { term: leadership.term(), address: context.address };
+        let (identity, term) = (leadership.identity(), leadership.term());
+        let me = kiln_protocol::LeaderRef { identity, term, address: context.address };
         tracing::info!(%shard, term = me.term, "leading");
         let (leaders, ledger, now) = (context.leaders.clone(), &state.ledger, Instant::now());
         let predecessor = leaders.watch(shard).borrow().map(|it| it.address);

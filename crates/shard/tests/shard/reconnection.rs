@@ -177,7 +177,8 @@ async fn searches_past_a_dead_leader(fault: fn(&Endpoint)) -> usize {
     let (dead, live) = (rig.new_node("dead"), rig.new_node("live"));
     fault(&dead);
     let (informed, mut router) = (Leaders::new(live.network(), vec![], SHARDS), Router::new());
-    informed.learn(SHARD, LeaderRef { term: 2, address: live.address() });
+    let identity = kiln_types::ShardIdentity { shard_count: SHARDS, origin: 0 };
+    informed.learn(SHARD, LeaderRef { identity, term: 2, address: live.address() });
     informed.serve(&mut router);
     live.serve(router);
 
@@ -187,7 +188,7 @@ async fn searches_past_a_dead_leader(fault: fn(&Endpoint)) -> usize {
         let contacts = vec![live.address(), dead.address()];
         let node = Leaders::new(rig.worker.network(), contacts, SHARDS).with_backoff(seed);
         node.set_roster_size(1000);
-        let replaced = LeaderRef { term: 1, address: dead.address() };
+        let replaced = LeaderRef { identity, term: 1, address: dead.address() };
         ShardId::all(SHARDS).for_each(|shard| node.learn(shard, replaced));
         let (mut known, mut searches) = (node.watch(SHARD), 0);
         while *known.borrow() == Some(replaced) {

@@ -125,7 +125,9 @@ async fn serve(
     Common { policy, results, blobs, wake_delays }: &Common,
 ) -> Replicas<ShardEntry> {
     let info = info(name, host);
-    let opened = Replicas::open(disk, &info, host.network(), Default::default());
+    let shard_count = leaders.shard_count();
+    let config = kiln_consensus::ConsensusConfig { shard_count, ..Default::default() };
+    let opened = Replicas::open(disk, &info, host.network(), config);
     let (replicas, started) = opened.await.unwrap();
     let shards = LocalShards::new(host.address(), leaders.clone(), policy.clone());
 
@@ -188,7 +190,7 @@ impl Rig {
         worker.serve(Router::new());
         let members = Vec::from_iter([&host].into_iter().chain(&followers).map(Endpoint::address));
         for shard in ShardId::all(shard_count) {
-            kiln_consensus::bootstrap(&host.network(), shard, &members).await.unwrap();
+            kiln_consensus::bootstrap(&host.network(), shard, shard_count, &members).await.unwrap();
         }
         let Common { results, blobs, wake_delays, .. } = common;
         let rig = Self {

@@ -25,11 +25,12 @@ pub(crate) struct SimClient {
 }
 
 pub(crate) async fn bootstrap(client: SimClient) {
-    for shard in ShardId::all(client.leaders.shard_count()) {
+    let shard_count = client.leaders.shard_count();
+    for shard in ShardId::all(shard_count) {
         let hosts = client.nodes.iter().copied().cycle().skip(shard.0.into());
         let members: Vec<_> = hosts.take(client.replica_count).collect();
         if let Err(error) =
-            kiln_consensus::bootstrap(client.leaders.network(), shard, &members).await
+            kiln_consensus::bootstrap(client.leaders.network(), shard, shard_count, &members).await
         {
             return client.history.report_violation(error.to_string());
         }
