@@ -30,7 +30,8 @@ After each fsync it writes a 16-byte *seal*, with no fsync, which the next frame
 with anything sound after it was once durable, so it is damage; a bad frame at the very end is a torn
 write. The tests flip each of a small log's 3,008 bits: all are reported but the seal's 128, which hold
 no data. One case cannot be told apart: power is lost before the seal is written back, *and* the last
-frame is then damaged. That is logged, and treated as an old disk.
+frame is then damaged. That is logged, and treated as an old disk. A shard's only replica has nobody to
+catch up from, so it [fsyncs the seal too](bugs/k5-lost-seal.md).
 
 The log since the last snapshot is also in memory. Trimming writes a new file. A start [writes only the last frame
 again](restarts.md), since after a crash or a failed fsync that one may be only in the kernel's

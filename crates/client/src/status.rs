@@ -46,7 +46,7 @@ pub struct NodeStatus {
     pub name: String,
     /// Whether it has a session with any shard's leader.
     pub up: bool,
-    /// Whether it has a session with every shard's leader.
+    /// Whether it has a session with every shard's leader, and is not known to be beyond dialling.
     pub ready: bool,
     /// Whether an operator is draining it.
     pub draining: bool,
@@ -106,19 +106,25 @@ impl ClusterStatus {
 
     fn merge(shard_count: u16, views: &BTreeMap<ShardId, RosterView>) -> Self {
         let mut nodes = BTreeMap::new();
+        let first = views.get(&ShardId(0)).into_iter().flat_map(|view| &view.nodes);
+        let undialable = first.filter(|it| it.connected && !it.is_up()).map(|it| it.info.node.id);
+        let undialable = BTreeSet::from_iter(undialable);
         for view in views.values() {
             for seen in &view.nodes {
                 let id = seen.info.node.id;
                 let (node, sessions) =
                     nodes.entry(id).or_insert_with(|| (NodeStatus::new(&seen.info), 0));
-                *sessions += u16::from(seen.connected);
-                (node.up, node.ready) = (*sessions > 0, *sessions == shard_count);
+                *sessions += u16::from(seen.connected && seen.is_up());
+                (node.up, node.ready) = (node.up || seen.connected, *sessions == shard_count);
                 node.leader |= view.leader == id;
                 node.draining |= seen.draining;
                 node.running += seen.running;
                 // A node reports the same problems to every shard, so one shard's list is enough.
-                // Prefer that of a shard that has quarantined it.
-                if node.problems.is_empty() || seen.quarantined && !node.quarantined {
+                // Prefer that of a shard that has quarantined it, unless shard 0 cannot dial it.
+                let is_undialable = undialable.contains(&id);
+                if node.problems.is_empty()
+                    || seen.quarantined && !node.quarantined && !is_undialable
+                {
                     node.problems.clone_from(&seen.problems);
                 }
                 node.quarantined |= seen.quarantined;

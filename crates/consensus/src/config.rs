@@ -10,6 +10,9 @@ pub struct ConsensusConfig {
     /// How many shards this node takes the cluster to have. It runs no replica of a shard that was
     /// bootstrapped with another number.
     pub shard_count: u16,
+    /// Whether each write to a log takes a second fsync, so that damage to it after a power loss is
+    /// noticed. Only a replica that has no other to catch up from needs that.
+    pub syncs_seals: bool,
     /// How long a replica may be silent before its leader replaces it. One whose node says that it
     /// is gone is replaced at once.
     pub replace_after: Duration,
@@ -23,6 +26,7 @@ impl Default for ConsensusConfig {
         Self {
             contacts: Vec::new(),
             shard_count: 1,
+            syncs_seals: false,
             replace_after: Duration::from_secs(45),
             snapshot_after_bytes: 8 << 20,
         }

@@ -111,7 +111,11 @@ impl<C: LogCommand> Replicas<C> {
     pub(crate) fn handle_for(&self, shard: ShardId) -> Arc<ReplicaHandle> {
         let node = &self.0;
         let start = || {
-            let files = ReplicaFiles { disk: node.disk.clone(), shard };
+            let files = ReplicaFiles {
+                disk: node.disk.clone(),
+                shard,
+                syncs_seals: node.config.syncs_seals,
+            };
             let (handle, requests) =
                 ReplicaHandle::new(files, node.peers.clone(), node.config.clone());
             // An incarnation is random, so ids that count up from it do not collide.

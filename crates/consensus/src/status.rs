@@ -1,9 +1,11 @@
 //! What a replica says of itself to people, and to callers that look for a leader.
 
-use std::net::SocketAddr;
+use std::{net::SocketAddr, time::Duration};
 
 use kiln_types::{NodeId, ShardId};
 use serde::{Deserialize, Serialize};
+
+use crate::config::QUORUM_TIMEOUT;
 
 /// One replica's view of its shard.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -12,6 +14,8 @@ pub struct ReplicaStatus {
     pub shard: ShardId,
     /// What this replica is doing.
     pub role: ReplicaRole,
+    /// Its Raft term, or zero if it is not running. A leader with a lower one has been replaced.
+    pub term: u64,
     /// Who it believes leads.
     pub leader: Option<SocketAddr>,
     /// The shard's replicas, as far as it knows.
@@ -19,7 +23,9 @@ pub struct ReplicaStatus {
     /// Whether it leads a change of members that has not committed. Until it has, an election may
     /// need a majority of the old members too, of whom one is already gone.
     pub is_changing_members: bool,
-    /// Why it is recovering or has failed, as a sentence.
+    /// Whether it has lost touch with its shard, and no other replica answered its last probes.
+    pub is_alone: bool,
+    /// Why it is recovering, has failed or is out of touch, as a sentence.
     pub trouble: Option<String>,
 }
 
@@ -28,7 +34,7 @@ impl ReplicaStatus {
     pub fn reason_to_wait(&self) -> Option<&str> {
         match self.role {
             _ if self.is_changing_members => Some("it is replacing another replica"),
-            ReplicaRole::Leader | ReplicaRole::Voter => None,
+            ReplicaRole::Leader | ReplicaRole::Voter => self.trouble.as_deref(),
             _ => Some(self.trouble.as_deref().unwrap_or("it is catching up")),
         }
     }
@@ -58,4 +64,13 @@ pub struct MemberStatus {
     pub address: SocketAddr,
     /// Whether it counts towards a majority.
     pub voter: bool,
+    /// How long ago the last message that it answered was sent. Only a leader knows.
+    pub silence: Option<Duration>,
+}
+
+impl MemberStatus {
+    /// Whether it answers the leader that gave this status.
+    pub fn is_in_touch(&self) -> bool {
+        self.silence.is_some_and(|silence| silence < QUORUM_TIMEOUT)
+    }
 }

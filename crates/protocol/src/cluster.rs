@@ -1,9 +1,9 @@
 //! What anyone may ask about the cluster's nodes.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, path::PathBuf, sync::Arc, time::Duration};
 
 use kiln_net::{Access, Call, Lane};
-use kiln_types::{NodeId, NodeInfo, ShardId};
+use kiln_types::{NodeId, NodeInfo, NodeRef, ShardId};
 use serde::{Deserialize, Serialize};
 
 /// Lists the nodes that a shard knows. Shard 0's list is the cluster's.
@@ -69,13 +69,13 @@ pub struct ShardCounters {
 pub struct RosterEntry {
     /// What it says of itself.
     pub info: NodeInfo,
-    /// What the ledger records.
+    /// What the ledger records, except that a node which cannot be dialled is silent.
     pub liveness: Liveness,
     /// Whether an operator is emptying it.
     pub draining: bool,
     /// Whether the leader keeps work from it. Its problems say why.
     pub quarantined: bool,
-    /// Whether it is up and has a session with this leader.
+    /// Whether the ledger has it as up, and it has a session with this leader.
     pub connected: bool,
     /// Its live attempts in this shard.
     pub running: u32,
@@ -84,7 +84,7 @@ pub struct RosterEntry {
 }
 
 impl RosterEntry {
-    /// Whether the ledger has the node as up, whether or not it is draining or quarantined.
+    /// Whether the node is up, whether or not it is draining or quarantined.
     pub fn is_up(&self) -> bool {
         self.liveness == Liveness::Up
     }
@@ -124,6 +124,50 @@ pub enum DrainStep {
     Undo,
     /// Takes it off the roster and out of the catalog, provided that it is down.
     Forget,
+}
+
+/// Asks which process listens at an address.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Identify;
+
+impl Call for Identify {
+    const METHOD: &'static str = "node.identify";
+    const LANE: Lane = Lane::Control;
+    const ACCESS: Access = Access::Operator;
+    type Reply = NodeProcess;
+}
+
+/// The process that runs a node.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NodeProcess {
+    /// The node.
+    pub node: NodeRef,
+    /// Its process's id.
+    pub pid: u32,
+    /// Its folder.
+    pub dir: PathBuf,
+}
+
+/// Asks a node for the configuration that it runs with, as TOML.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetConfig;
+
+impl Call for GetConfig {
+    const METHOD: &'static str = "node.config";
+    const LANE: Lane = Lane::Control;
+    const ACCESS: Access = Access::Operator;
+    type Reply = String;
+}
+
+/// Has a node ping some others. It replies with those that did not answer.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PingPeers(pub Vec<NodeRef>);
+
+impl Call for PingPeers {
+    const METHOD: &'static str = "node.ping_peers";
+    const LANE: Lane = Lane::Control;
+    const ACCESS: Access = Access::Operator;
+    type Reply = Vec<NodeRef>;
 }
 
 /// Asks one node for its counters.

@@ -46,8 +46,9 @@ pub mod trust;
 pub mod watch;
 
 pub use cluster::{
-    DrainNode, DrainStep, GetNodeStats, GetRoster, Gossip, Liveness, MeasureWakeDelay, NodeStats,
-    RosterEntry, RosterView, ShardCounters, UserDemand,
+    DrainNode, DrainStep, GetConfig, GetNodeStats, GetRoster, Gossip, Identify, Liveness,
+    MeasureWakeDelay, NodeProcess, NodeStats, PingPeers, RosterEntry, RosterView, ShardCounters,
+    UserDemand,
 };
 pub use jobs::{
     Cancel, CancelReply, Counts, Delete, DeleteReply, Ended, JOIN_POLL, JobGone, Join, JoinReply,
@@ -120,6 +121,9 @@ fn fuzz_protocol_wire() {
         call::<outcomes::GetStagedNames>(),
         call::<outcomes::IsLive>(),
         call::<watch::NameInJob>(),
+        call::<Identify>(),
+        call::<GetConfig>(),
+        call::<PingPeers>(),
     ];
     kiln_fuzz::wire("protocol_wire", &methods);
 }

@@ -75,7 +75,7 @@ pub struct LiveObjects {
     /// The last page's `next`, or `None` to begin.
     pub from: Option<LiveObjectsCursor>,
 }
-shard_call!(LiveObjects, "shard.live_objects", Node, Result<LiveObjectsPage, LostJobs>, |this, _| {
+shard_call!(LiveObjects, "shard.live_objects", Operator, Result<LiveObjectsPage, LostJobs>, |this, _| {
     this.shard
 });
 

@@ -125,6 +125,28 @@ pub struct Hello {
     /// The attempts that it is running, and any ended ones whose last event has not been
     /// acknowledged.
     pub attempts: Vec<AttemptId>,
+    /// How long its configuration says to keep finished jobs.
+    pub retention: Retention,
+}
+
+/// How long finished jobs are kept. A shard goes by the longest that any of its nodes asks for, so
+/// that one node's file cannot make them expire early.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Retention {
+    /// For their records, results and logs.
+    pub jobs: Duration,
+    /// For the objects in their tasks' arguments and inner results.
+    pub inner_objects: Duration,
+}
+
+impl Retention {
+    /// The shortest that satisfies both.
+    pub fn longest(self, other: Self) -> Self {
+        Self {
+            jobs: self.jobs.max(other.jobs),
+            inner_objects: self.inner_objects.max(other.inner_objects),
+        }
+    }
 }
 
 /// From a leader to a node. `OpenSession::handle_orders` in `worker/session/mod.rs` carries each one out.

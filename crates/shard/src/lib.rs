@@ -31,7 +31,7 @@ use kiln_net::Peer;
 use kiln_protocol::{Leaders, Misses, NotLeader, Submit};
 use kiln_scheduler::Policy;
 pub use kiln_scheduler::ReuseRequest;
-use kiln_types::{HoldEpoch, Object, Refusal, ShardId, Spec};
+use kiln_types::{HoldEpoch, NodeRef, Object, Refusal, ShardId, Spec};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
 
@@ -122,6 +122,7 @@ struct SharedContext {
     inboxes: Mutex<BTreeMap<ShardId, Inbox>>,
     limiter: call_limiter::CallLimiter,
     leading: watch::Sender<BTreeSet<ShardId>>,
+    undialable: watch::Sender<BTreeSet<NodeRef>>,
 }
 
 impl LocalShards {
@@ -134,6 +135,7 @@ impl LocalShards {
             inboxes: Mutex::default(),
             limiter: call_limiter::CallLimiter::default(),
             leading: watch::Sender::default(),
+            undialable: watch::Sender::default(),
         }))
     }
 
@@ -156,6 +158,12 @@ impl LocalShards {
     /// Follows the shards that this node leads.
     pub fn leading(&self) -> watch::Receiver<BTreeSet<ShardId>> {
         self.0.leading.subscribe()
+    }
+
+    /// Names the nodes that have sessions, but do not answer at their addresses. While this node leads
+    /// shard 0, their copies do not count and they are nobody's partners. Each call replaces the last.
+    pub fn set_undialable(&self, nodes: BTreeSet<NodeRef>) {
+        self.0.undialable.send_if_modified(|old| std::mem::replace(old, nodes) != *old);
     }
 
     fn context(&self) -> &SharedContext {

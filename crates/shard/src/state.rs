@@ -1,11 +1,18 @@
 //! What a shard's replicas agree on, and the entries of its log.
 
-use std::io::{self, BufWriter, Write};
+use std::{
+    collections::BTreeMap,
+    io::{self, BufWriter, Write},
+};
 
 use kiln_catalog::Catalog;
 use kiln_consensus::LazyBytes;
 use kiln_ledger::{Effect, Ledger, LedgerCommand};
-use kiln_protocol::{audit::AuditEvent, session::MAX_LOGGED_BYTES};
+use kiln_protocol::{
+    audit::AuditEvent,
+    session::{MAX_LOGGED_BYTES, Retention},
+};
+use kiln_types::NodeId;
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -44,6 +51,7 @@ pub(crate) enum StateChange {
     Catalog(kiln_catalog::Command),
     Registry(registry::RegistryCommand),
     Audit { event: AuditEvent, unix_us: u64 },
+    Retention(NodeId, Retention),
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -52,6 +60,8 @@ pub(crate) struct ShardState {
     pub(crate) catalog: Catalog,
     pub(crate) registry: Registry,
     pub(crate) audit: AuditLog,
+    /// What each node asked for when it last joined.
+    retentions: BTreeMap<NodeId, Retention>,
 }
 
 impl ShardState {
@@ -68,7 +78,11 @@ impl ShardState {
                 let changes_roster = commands
                     .iter()
                     .any(|it| matches!(it, LedgerCommand::Join(_) | LedgerCommand::Forget(_)));
+                let forgets = commands.iter().any(|it| matches!(it, LedgerCommand::Forget(_)));
                 commands.into_iter().for_each(|command| self.ledger.apply(command, effects));
+                if forgets {
+                    self.retentions.retain(|&node, _| self.ledger.roster().member(node).is_some());
+                }
                 if changes_roster {
                     self.catalog
                         .set_disks(self.ledger.roster().members().map(|it| it.info.disk_bytes));
@@ -83,8 +97,21 @@ impl ShardState {
                 self.audit.append(event, unix_us);
                 None
             }
+            StateChange::Retention(node, retention) => {
+                self.retentions.insert(node, retention);
+                None
+            }
             StateChange::Catalog(command) => Some(self.catalog.apply(command)),
         }
+    }
+
+    pub(crate) fn retention_of(&self, node: NodeId) -> Retention {
+        self.retentions.get(&node).copied().unwrap_or_default()
+    }
+
+    /// The longest retention that any node asks for, even one that is down, and at least `own`.
+    pub(crate) fn retention(&self, own: Retention) -> Retention {
+        self.retentions.values().copied().fold(own, Retention::longest)
     }
 
     /// This costs only a copy, which shares nearly all its memory with the state.

@@ -38,4 +38,4 @@ pub use kiln_types::{Item, TreeEntry};
 pub use node::{BlobWriter, Durability, HoldDate, Lender, Scratch, Store, TreeWriter};
 pub use read::{MAX_WAITING_HINTS, ReadAhead, Reader};
 pub use tuning::Tuning;
-pub use wire::{GetStats, IsSettled, ReadThrough, Stats};
+pub use wire::{FlushReports, GetStats, IsSettled, ReadThrough, Stats};

@@ -356,6 +356,10 @@ pub struct ReadThrough(pub Object);
 #[derive(Serialize, Deserialize)]
 pub struct IsSettled;
 
+/// Has a node send the catalog the reports that it has queued. If that works, it replies with who it is.
+#[derive(Serialize, Deserialize)]
+pub struct FlushReports;
+
 /// Asks a node for its [`Stats`].
 #[derive(Serialize, Deserialize)]
 pub struct GetStats;
@@ -423,5 +427,6 @@ calls! {
     Unarchive => (), "store.unarchive", Node;
     ReadThrough => Result<(), String>, "store.read_through", Operator;
     IsSettled => bool, "store.is_settled", Operator;
+    FlushReports => Option<NodeRef>, "store.flush_reports", Operator;
     GetStats => Stats, "store.stats", Anyone;
 }

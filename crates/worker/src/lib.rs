@@ -69,6 +69,8 @@ pub struct WorkerConfig {
     pub max_waiting_guests: usize,
     /// The clock by which leases expire.
     pub clock: Box<dyn LeaseClock>,
+    /// How long the node asks each shard to keep finished jobs.
+    pub retention: kiln_protocol::session::Retention,
 }
 
 /// One node's part in running tasks.

@@ -53,6 +53,7 @@ fn random_shape(rng: &mut Rng) -> SimConfig {
         max_waiting_guests: pick(rng, &[1, 4, 1000, 1000]),
         consensus: kiln_consensus::ConsensusConfig {
             shard_count: 1,
+            syncs_seals: false,
             contacts: Vec::new(),
             replace_after: Duration::from_secs(pick(rng, &[2, 5, 45])),
             snapshot_after_bytes: pick(rng, &[2 << 10, 32 << 10, 8 << 20]),

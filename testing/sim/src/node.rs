@@ -115,7 +115,12 @@ impl Boot {
         let opened = Replicas::open(disk, &info, calls, consensus).await;
         let (replicas, started) = opened.expect("a disk in memory can be listed");
         let (max_waiting_guests, clock) = (shape.max_waiting_guests, Box::new(SimulatedClock));
-        let worker = kiln_worker::WorkerConfig { info, max_waiting_guests, clock };
+        let worker = kiln_worker::WorkerConfig {
+            info,
+            max_waiting_guests,
+            clock,
+            retention: Default::default(),
+        };
         let worker = Worker::new(worker, leaders.clone());
         let shards = LocalShards::new(node.address, leaders.clone(), Default::default());
 

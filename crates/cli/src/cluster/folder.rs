@@ -5,6 +5,7 @@
 //! authority.pem                signs credentials; no node needs it
 //! operator.pem                 what the commands use
 //! config/NAME/node.toml        with credential.pem, all that a node needs to start
+//! first-node.toml              what new nodes start from, once the first node has been removed
 //! nodes/NAME/  logs/NAME.log   a local node's state and its log
 //! modules/                     compiled modules, which local nodes share
 //! ```
@@ -22,6 +23,7 @@ use kiln_types::FIRST_OPERATOR;
 
 pub const OPERATOR_FILE: &str = "operator.pem";
 pub const CREDENTIAL_FILE: &str = "credential.pem";
+const FIRST_NODE_FILE: &str = "first-node.toml";
 const AUTHORITY_FILE: &str = "authority.pem";
 
 /// An open cluster folder. It holds a lock, so no other `kiln cluster` command can change the
@@ -58,6 +60,23 @@ impl ClusterFolder {
 
     pub fn config(&self, name: &str) -> PathBuf {
         self.path.join("config").join(name).join("node.toml")
+    }
+
+    /// The configuration that was planned for the first node, unless this is a user's folder.
+    pub fn first_config(&self, file: &ClusterFile) -> Option<PathBuf> {
+        let kept = Some(self.path.join(FIRST_NODE_FILE)).filter(|it| it.exists());
+        kept.or_else(|| Some(self.config(&file.nodes.first()?.name)))
+    }
+
+    /// Keeps [`Self::first_config`] for later nodes, if it is that of one of `removed`.
+    pub fn keep_first_config(&self, file: &ClusterFile, removed: &[String]) -> Result<()> {
+        let first = self
+            .first_config(file)
+            .filter(|it| removed.iter().any(|name| self.config(name) == *it));
+        match first.and_then(|path| fs::read_to_string(path).ok()) {
+            Some(text) => write_private(&self.path.join(FIRST_NODE_FILE), &text),
+            None => Ok(()),
+        }
     }
 
     pub fn log(&self, name: &str) -> PathBuf {

@@ -1,15 +1,26 @@
 //! `kiln cluster force-recover`: restores a quorum when a replica will never return.
 
-use anyhow::{Result, ensure};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    net::SocketAddr,
+};
+
+use anyhow::{Result, bail, ensure};
 use futures::future::join_all;
-use kiln_client::{Settings, resolve};
+use kiln_client::resolve;
 use kiln_consensus::{OperatorError, ReplicaRole};
-use kiln_net::{Runtimes, Tls};
-use kiln_types::ShardId;
+use kiln_net::Network;
+use kiln_protocol::{Identify, session::PROBE_TIMEOUT};
+use kiln_types::{NodeId, ShardId};
 use serde_json::json;
+use tokio::time::timeout;
 
 use super::folder::ClusterFolder;
-use crate::{Context, operate::audit::report_force_recovery, output::note};
+use crate::{
+    Context,
+    operate::{audit::report_force_recovery, replicas::ReplicaSurvey},
+    output::note,
+};
 
 #[derive(clap::Args)]
 pub struct ForceRecoverArgs {
@@ -27,16 +38,28 @@ pub async fn run(
     folder: &ClusterFolder,
     ForceRecoverArgs { nodes, shard }: ForceRecoverArgs,
 ) -> Result<()> {
-    let entries = folder.read()?.nodes;
-    let settings = Settings::read(folder.path(), context.credential.as_deref())?;
-    let network = Tls::network(&settings.credential, Runtimes::current());
+    let client = context.connect_to(folder.path()).await?;
+    let network = client.leaders().network().clone();
+    let planned = folder.read()?.nodes;
+    let mut addresses = Vec::from_iter(
+        planned
+            .iter()
+            .filter_map(|it| nodes.contains(&it.name).then(|| resolve(&it.address).ok())?),
+    );
+    let survey = ReplicaSurvey::take(&client).await;
+    addresses.extend(survey.shards().flat_map(|it| survey.members(it)).map(|it| it.address));
+    addresses.extend(client.contacts());
+    let found = identify(&network, addresses.into_iter().collect()).await;
     let is_wanted = |id: ShardId| shard.is_none_or(|wanted| wanted == id.0);
 
     // Collect every waiting replica first, because recovering one may end the wait of another.
     let mut waiting = Vec::new();
     for node in &nodes {
-        let entry = entries.iter().find(|entry| entry.name == *node);
-        let address = resolve(entry.map_or(node, |entry| &entry.address))?;
+        let address = match found.get(&NodeId::from_name(node)) {
+            Some(&address) => address,
+            None if node.contains(':') => resolve(node)?,
+            None => bail!("no node called `{node}` answers; start it, or give its HOST:PORT"),
+        };
         for replica in kiln_consensus::status_at(&network, address).await? {
             if replica.role == ReplicaRole::Recovering && is_wanted(replica.shard) {
                 waiting.push((node, address, replica.shard));
@@ -67,4 +90,17 @@ pub async fn run(
     let json = recovered.iter().map(|(node, shard)| json!({ "node": node, "shard": shard }));
     let lines = recovered.iter().map(|(node, shard)| format!("{node} may vote in shard {shard}"));
     context.print(json!({ "recovered": Vec::from_iter(json) }), Vec::from_iter(lines).join("\n"))
+}
+
+/// Which node is at each of `addresses` now. It need not be the one that was planned there, and
+/// invited nodes were not planned at all.
+async fn identify(
+    network: &Network,
+    addresses: BTreeSet<SocketAddr>,
+) -> BTreeMap<NodeId, SocketAddr> {
+    let ask = async |address| {
+        let process = timeout(PROBE_TIMEOUT, network.call(address, &Identify)).await.ok()?.ok()?;
+        Some((process.node.id, address))
+    };
+    join_all(addresses.into_iter().map(ask)).await.into_iter().flatten().collect()
 }

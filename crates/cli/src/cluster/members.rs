@@ -3,10 +3,12 @@
 use std::{path::PathBuf, time::Duration};
 
 use anyhow::{Context as _, Result, ensure};
-use kiln_client::ClusterFile;
+use kiln_client::{ClusterFile, NodeStatus};
 use kiln_net::{Identity, Role};
 use kiln_node::{NodeConfig, write_private};
+use kiln_protocol::GetConfig;
 use serde_json::json;
+use tokio::time::{Instant, sleep};
 
 use super::{
     config::{ConfigOverride, RemoteNode, apply, template},
@@ -15,13 +17,15 @@ use super::{
 };
 use crate::{Context, units};
 
+const RETRY_GAP: Duration = Duration::from_millis(200);
+
 #[derive(clap::Args)]
 pub struct NewNodeArgs {
     /// The new node's name, and the address at which the other nodes reach it.
     #[arg(value_name = "NAME=HOST:PORT")]
     node: RemoteNode,
-    /// Sets a field of the node's configuration. Its slots, memory, disk, log, users, limits and
-    /// store settings default to those of the cluster's first node.
+    /// Sets a field of the node's configuration. Its slots, memory, disk, log and limits default
+    /// to those of the cluster's first node, and what all nodes share to the running cluster's.
     #[arg(long, value_name = "FIELD=VALUE")]
     set: Vec<ConfigOverride>,
 }
@@ -43,29 +47,57 @@ pub struct UserArgs {
 }
 
 /// The configuration of a node that is new to the cluster.
-pub fn new_config(folder: &ClusterFolder, args: &NewNodeArgs) -> Result<NodeConfig> {
+pub async fn new_config(
+    context: &Context,
+    folder: &ClusterFolder,
+    args: &NewNodeArgs,
+) -> Result<NodeConfig> {
     let file = folder.read()?;
-    let first = file
-        .nodes
-        .first()
-        .context("this is a user's folder; run this where the cluster was made")?;
-    let first = NodeConfig::read(&folder.config(&first.name))?;
+    let first = folder.first_config(&file);
+    let first = first.context("this is a user's folder; run this where the cluster was made")?;
+    let first = NodeConfig::read(&first)?;
     ensure!(!first.alone, "a cluster of one node cannot grow; make a new one of three or more");
+    // What must be the same on every node is changed in the nodes' own files, and not in this folder.
+    let shared =
+        if file.bootstrapped { leaders_config(context, folder).await? } else { first.clone() };
     let like = NodeConfig {
         contacts: file.contacts.clone(),
-        shards: first.shards,
-        users: first.users,
+        shards: shared.shards,
+        users: shared.users,
+        store: shared.store,
+        history: shared.history,
+        canonical_nans: shared.canonical_nans,
         limits: first.limits,
-        store: first.store,
         log: first.log,
+        reuse_bytes: first.reuse_bytes,
         ..template(first.slots, first.memory_bytes, first.disk_bytes)?
     };
     apply(&args.set, &args.node.config(&like))
 }
 
+/// The configuration that shard 0's leader runs with.
+async fn leaders_config(context: &Context, folder: &ClusterFolder) -> Result<NodeConfig> {
+    let client = context.connect_to(folder.path()).await?;
+    if !client.is_operator() {
+        return Err(kiln_client::Error::NotOperator.into());
+    }
+    let deadline = Instant::now() + context.timeout;
+    loop {
+        let status = client.status().await?;
+        let leads = |node: &&NodeStatus| status.shards[0].leader.as_ref() == Some(&node.name);
+        if let Some(leader) = status.nodes.iter().find(leads)
+            && let Ok(text) = client.leaders().network().call(leader.address, &GetConfig).await
+        {
+            return toml::from_str(&text).context("cannot read the leader's configuration");
+        }
+        ensure!(Instant::now() < deadline, "shard 0 has no leader that answers");
+        sleep(RETRY_GAP).await;
+    }
+}
+
 pub async fn add_node(context: &Context, folder: &ClusterFolder, args: NewNodeArgs) -> Result<()> {
     let mut file = folder.read()?;
-    let config = new_config(folder, &args)?;
+    let config = new_config(context, folder, &args).await?;
     let name = &config.name;
     ensure!(
         file.nodes.iter().all(|node| node.name != *name),

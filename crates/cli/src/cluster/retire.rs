@@ -30,6 +30,7 @@ pub async fn remove(context: &Context, args: RemoveArgs) -> Result<()> {
     let folder = ClusterFolder::open(&context.cluster_dir()?)?;
     let names = &args.nodes.names;
     let mut file = folder.read()?;
+    folder.keep_first_config(&file, names)?;
     let gone = Vec::from_iter(file.nodes.extract_if(.., |node| names.contains(&node.name)));
     replace_contacts(&folder, &mut file, &drained)?;
     folder.write(&file)?;
@@ -49,14 +50,15 @@ fn replace_contacts(
     file: &mut ClusterFile,
     drained: &DrainedNodes,
 ) -> Result<()> {
-    let stays = |contact: &String| resolve(contact).is_ok_and(|it| !drained.nodes.contains(&it));
+    // A name that does not resolve just now may well do so later.
+    let stays = |contact: &String| !resolve(contact).is_ok_and(|it| drained.nodes.contains(&it));
     let count = file.contacts.len();
     file.contacts.retain(stays);
-    let left = file.contacts.len();
-    if left == count {
+    let known = Vec::from_iter(file.contacts.iter().filter_map(|contact| resolve(contact).ok()));
+    let left = known.len();
+    if file.contacts.len() == count && left > 0 {
         return Ok(());
     }
-    let known = Vec::from_iter(file.contacts.iter().filter_map(|contact| resolve(contact).ok()));
     let new = drained.replicas.iter().filter(|address| !known.contains(address));
     file.contacts.extend(new.map(ToString::to_string));
     file.nodes.iter().try_for_each(|node| set_contacts(folder, &node.name, &file.contacts))?;

@@ -63,7 +63,7 @@ pub struct RenewArgs {
 }
 
 pub async fn invite(context: &Context, folder: &ClusterFolder, args: InviteArgs) -> Result<()> {
-    let config = members::new_config(folder, &args.node)?;
+    let config = members::new_config(context, folder, &args.node).await?;
     let authority = folder.authority()?;
     let client = context.connect_to(folder.path()).await?;
     let token = JoinToken {

@@ -3,8 +3,11 @@
 use std::{fs, num::NonZeroUsize, process::Child, time::Duration};
 
 use anyhow::{Context as _, Result, anyhow, bail, ensure};
+use futures::{StreamExt, stream};
 use kiln_client::{ClusterFile, NodeEntry};
+use kiln_net::{Credential, Runtimes, Tls};
 use kiln_node::NodeConfig;
+use kiln_protocol::{Identify, NodeProcess, session::PROBE_TIMEOUT};
 use serde_json::json;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -29,6 +32,7 @@ const REPLICA_COUNT: usize = 16;
 /// starts doubles each time, and they span about three seconds.
 const STARTS_PER_NODE: u32 = 6;
 const FIRST_START_GAP: Duration = Duration::from_millis(100);
+const CALLS_AT_ONCE: usize = 128;
 const WATCH_INTERVAL: Duration = Duration::from_millis(100);
 
 /// These flags apply only to a new cluster. After that, each node's own configuration file decides.
@@ -94,6 +98,10 @@ pub async fn bring_up(
     let mut nodes = Vec::from_iter(names.iter().map(|name| LocalNode::new(name)));
     let mut awaited = String::new();
     let ready = async {
+        // A node that started beside a running copy of the cluster would join it, with an old disk.
+        if file.bootstrapped {
+            count_own_nodes(folder, &file).await?;
+        }
         loop {
             start_missing(folder, &mut nodes)?;
             tokio::select! {
@@ -101,9 +109,11 @@ pub async fn bring_up(
                 error = restart_failed_nodes(folder, &mut nodes) => return Err(error),
             }
             // A shard may not yet have noticed that a node was killed a moment ago.
-            if names.iter().all(|name| process::runs(&folder.config(name))) {
+            let all_run = names.iter().all(|name| process::runs(&folder.config(name)));
+            if all_run && count_own_nodes(folder, &file).await? == names.len() {
                 return Ok(());
             }
+            awaited = "every node to answer at its address".into();
             sleep(WATCH_INTERVAL).await;
         }
     };
@@ -118,6 +128,32 @@ pub async fn bring_up(
         format!("the cluster is not ready (see {dir}/logs; `kiln cluster down` stops it)")
     })?;
     Ok(file)
+}
+
+/// How many of the folder's nodes answer at their addresses. It fails if another process does. A copy
+/// of the folder has the same addresses, names and keys, so only the process tells them apart.
+async fn count_own_nodes(folder: &ClusterFolder, file: &ClusterFile) -> Result<usize> {
+    let credential = Credential::load(&folder.path().join(&file.credential))?;
+    let network = &Tls::network(&credential, Runtimes::current());
+    let ask = |node: NodeEntry| async move {
+        // Its own file has the address that it uses now.
+        let config = NodeConfig::read(&node.config)?;
+        let network = network.with_own_connections();
+        let answer = timeout(PROBE_TIMEOUT, network.call(config.listen, &Identify)).await;
+        let Ok(Ok(NodeProcess { pid, dir, .. })) = answer else { return Ok(0) };
+        let is_own = process::find(&node.config).is_some_and(|it| it.as_raw_pid() as u32 == pid)
+            || config.dir.canonicalize().is_ok_and(|own| own == dir);
+        ensure!(
+            is_own,
+            "the address of {} is taken by the node in {}; stop that copy of the cluster first",
+            node.name,
+            dir.display()
+        );
+        Ok(1)
+    };
+    let answers =
+        stream::iter(Vec::from_iter(local(file).cloned())).map(ask).buffer_unordered(CALLS_AT_ONCE);
+    answers.collect::<Vec<_>>().await.into_iter().sum()
 }
 
 fn create(folder: &ClusterFolder, args: &UpArgs) -> Result<ClusterFile> {

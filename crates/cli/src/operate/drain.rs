@@ -11,16 +11,20 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Result, ensure};
-use futures::future::{join_all, try_join_all};
+use anyhow::{Result, bail, ensure};
+use futures::future::try_join_all;
 use kiln_client::{Client, DrainStep, NodeStatus};
 use kiln_net::Principal;
-use kiln_store::{IsSettled, Shards, ShortPack};
+use kiln_store::Shards;
 use kiln_types::{NodeId, ShardId};
 use serde_json::json;
-use tokio::time::{Instant, timeout};
+use tokio::time::Instant;
 
-use super::{find, health::HealthReport};
+use super::{
+    find,
+    health::HealthReport,
+    safety::{Departure, counted},
+};
 use crate::{
     Context,
     output::{name_list, note},
@@ -157,9 +161,27 @@ impl<'a> DrainOperation<'a> {
     }
 
     async fn begin(&self, report: &HealthReport) -> Result<()> {
-        self.nodes(report)?;
+        let in_service = self.nodes(report)?.into_iter().filter(|node| !node.draining);
+        let in_service = Vec::from_iter(in_service.map(|node| &node.name));
+        self.ensure_enough_stay(report, NodeStatus::is_in_service)?;
+        self.take(DrainStep::Begin).await?;
+        // Of two drains that begin together, at least one sees the other now.
+        let report = self.check_health().await?;
+        if let Err(too_few) = self.ensure_enough_stay(&report, |node| !node.draining) {
+            let undo = in_service.into_iter().map(|name| self.client.drain(name, DrainStep::Undo));
+            try_join_all(undo).await?;
+            bail!("other nodes began to drain at the same time: {too_few}");
+        }
+        Ok(())
+    }
+
+    fn ensure_enough_stay(
+        &self,
+        report: &HealthReport,
+        serves: fn(&NodeStatus) -> bool,
+    ) -> Result<()> {
         let HealthReport { status, survey, .. } = report;
-        let stays = |node: &&NodeStatus| node.is_in_service() && !self.names.contains(&node.name);
+        let stays = |node: &&NodeStatus| serves(node) && !self.names.contains(&node.name);
         let left = status.nodes.iter().filter(stays).count();
         let needed =
             status.shards.iter().map(|it| survey.voter_count(it.shard)).fold(1, usize::max);
@@ -168,16 +190,13 @@ impl<'a> DrainOperation<'a> {
             "that would leave {left} nodes in service, and a shard's replicas need {needed}; \
              add a node first, or just stop this one if it is coming back"
         );
-        self.take(DrainStep::Begin).await
+        Ok(())
     }
 
     async fn until_empty(&self, grace: Duration) -> Result<DrainedNodes> {
         let began = Instant::now();
         let mut said = String::new();
         let mut said_at = Instant::now();
-        // The count of packs is reliable only if it was taken after the stores had reported all
-        // theirs.
-        let mut is_settled = false;
         loop {
             let report = self.check_health().await?;
             let nodes = self.nodes(&report)?;
@@ -185,8 +204,8 @@ impl<'a> DrainOperation<'a> {
                 nodes.iter().all(|it| it.draining),
                 "someone has put the nodes back in service"
             );
-            let mut left = self.remaining_work(&report, &nodes).await;
-            if left.is_empty() && is_settled {
+            let left = self.remaining_work(&report, &nodes).await;
+            if left.is_empty() {
                 let shards = report.status.shards.iter();
                 let replicas = shards
                     .flat_map(|it| report.survey.members(it.shard))
@@ -200,10 +219,6 @@ impl<'a> DrainOperation<'a> {
             if began.elapsed() >= grace && nodes.iter().any(|node| node.running > 0) {
                 self.take(DrainStep::Evict).await?;
             }
-            is_settled = left.is_empty() && self.are_settled(&nodes).await;
-            if left.is_empty() {
-                left.push("the last packs to be reported".into());
-            }
             let message = format!("waiting for {}", left.join("; "));
             if message != said && said_at.elapsed() >= REPORT_EVERY {
                 note(&message);
@@ -216,35 +231,20 @@ impl<'a> DrainOperation<'a> {
     /// Describes the attempts, replicas and packs that still depend on `nodes`, or why that is not
     /// known.
     async fn remaining_work(&self, report: &HealthReport, nodes: &[&NodeStatus]) -> Vec<String> {
-        let Some(short) = report.short_packs(&self.client, self.max_wait).await else {
-            return vec!["every shard to answer".into()];
+        let departure = Departure {
+            client: &self.client,
+            max_wait: self.max_wait,
+            nodes: self.names.iter().map(|name| NodeId::from_name(name)).collect(),
+            abandons_data: self.abandon_data,
         };
-        let ids = Vec::from_iter(self.names.iter().map(|name| NodeId::from_name(name)));
-        let rests_here = |pack: &&ShortPack| ids.iter().any(|id| pack.lapsed.contains(id));
-        let (moving, unreadable): (Vec<_>, Vec<_>) =
-            short.iter().filter(rests_here).partition(|pack| pack.readable_copies > 0);
-        let may_have_replica = |&shard: &ShardId| report.survey.may_have_replica_on(shard, &ids);
-        let counts = [
-            (nodes.iter().map(|node| node.running as usize).sum(), "attempts to end"),
-            (
-                report.status.shards.iter().map(|it| it.shard).filter(may_have_replica).count(),
-                "replicas to move",
-            ),
-            (moving.len(), "packs to be copied"),
-            (
-                if self.abandon_data { 0 } else { unreadable.len() },
-                "packs whose every holder is down (`remove --abandon-data` gives them up)",
-            ),
-        ];
-        let counts = counts.into_iter().filter(|&(count, _)| count > 0);
-        counts.map(|(count, what)| format!("{count} {what}")).collect()
-    }
-
-    async fn are_settled(&self, nodes: &[&NodeStatus]) -> bool {
-        let ask = async |node: &&NodeStatus| {
-            let call = self.client.leaders().network().call(node.address, &IsSettled);
-            !node.up || matches!(timeout(self.max_wait, call).await, Ok(Ok(true)))
-        };
-        join_all(nodes.iter().map(ask)).await.into_iter().all(|is_settled| is_settled)
+        let attempts = nodes.iter().map(|node| node.running as usize).sum();
+        let may_have_replica =
+            |&it: &ShardId| report.survey.may_have_replica_on(it, &departure.nodes);
+        let replicas = report.survey.shards().filter(may_have_replica).count();
+        let counts = [counted(attempts, "attempts to end"), counted(replicas, "replicas to move")];
+        let mut left = Vec::from_iter(counts.into_iter().flatten());
+        left.extend(departure.packs_left().await);
+        // The full test calls every node, so it is made only once the leaders know of no obstacle.
+        if left.is_empty() { departure.obstacles().await } else { left }
     }
 }

@@ -1,10 +1,14 @@
 //! Checks the health of a whole cluster, and describes what is wrong with it.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use anyhow::Result;
 use kiln_client::{Client, ClusterStatus, Demand, NodeStatus};
-use kiln_store::{ShortCounts, ShortPack, Stats};
+use kiln_store::{ShortCounts, Stats};
+use kiln_types::NodeId;
 use serde::Serialize;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -24,6 +28,8 @@ pub struct HealthReport {
     pub packs: Option<ShortCounts>,
     /// The nodes that were asked about their stores, and answered.
     pub stores: Vec<(NodeStatus, Stats)>,
+    /// The nodes that are up, but did not answer when they were asked.
+    pub silent: Vec<String>,
     pub took: Duration,
 }
 
@@ -59,25 +65,29 @@ impl HealthReport {
         };
         let (survey, packs) = tokio::join!(ReplicaSurvey::take(client), count);
         let survey = survey.with_names(status.nodes.iter().map(|node| &node.name));
-        Self { status, survey, packs, stores: Vec::new(), took: began.elapsed() }
+        Self {
+            status,
+            survey,
+            packs,
+            stores: Vec::new(),
+            silent: Vec::new(),
+            took: began.elapsed(),
+        }
     }
 
     pub async fn take(client: &Client, max_wait: Duration) -> Result<Self> {
         Ok(Self::of(client, client.status().await?, max_wait).await)
     }
 
-    /// The packs that are short of copies, if they could be counted. Only an operator may list them.
-    pub async fn short_packs(&self, client: &Client, max_wait: Duration) -> Option<Vec<ShortPack>> {
-        match self.packs?.short {
-            0 => Some(Vec::new()),
-            _ => timeout(max_wait, client.store().short_packs()).await.ok()?.ok(),
-        }
-    }
-
     /// Waits until the next check is due. Checking a large catalog loads the leaders, so the pause
     /// grows with the time that this check took.
     pub async fn pause(&self) {
         sleep((self.took * 2).clamp(LEAST_PAUSE, LONGEST_PAUSE)).await;
+    }
+
+    /// The same, for a check that `began` with this report and did more.
+    pub async fn pause_after(&self, began: Instant) {
+        sleep(began.elapsed().clamp(LEAST_PAUSE, LONGEST_PAUSE)).await;
     }
 
     pub fn capacity(&self) -> Capacity {
@@ -106,8 +116,10 @@ impl HealthReport {
             .iter()
             .filter(|(_, store)| store.room_bytes < store.durable_bytes / FULL_RATIO);
         let full = Vec::from_iter(full.map(|(node, _)| &*node.name));
+        let silent = Vec::from_iter(self.silent.iter().map(String::as_str));
         let nodes = [
             (down, "down; start or remove them"),
+            (silent, "up, but no answer came from its address; check `advertise` and firewalls"),
             (full, "nearly out of room for copies; raise disk_bytes, add nodes or unpin"),
         ];
         let nodes = nodes.iter().filter(|(names, _)| !names.is_empty());
@@ -117,6 +129,7 @@ impl HealthReport {
         });
         self.shard_problems()
             .into_iter()
+            .chain(self.machine_problems())
             .chain(self.pack_problems())
             .chain(nodes)
             .chain(self.node_problems())
@@ -142,6 +155,25 @@ impl HealthReport {
         [self.leaderless(), self.survey.problems()].concat()
     }
 
+    /// A cluster on one machine never claimed to outlive it, so that is no problem.
+    fn machine_problems(&self) -> Vec<String> {
+        if self.has_one_machine() { Vec::new() } else { self.fragile_shards() }
+    }
+
+    fn has_one_machine(&self) -> bool {
+        BTreeSet::from_iter(self.status.nodes.iter().map(|node| &node.machine)).len() <= 1
+    }
+
+    /// The shards that would not outlive some machine or, if there is only one, some node.
+    pub fn fragile_shards(&self) -> Vec<String> {
+        let by_node = self.has_one_machine();
+        let machines = self.status.nodes.iter().map(|it| {
+            (NodeId::from_name(&it.name), if by_node { &*it.name } else { &*it.machine })
+        });
+        let machines = BTreeMap::from_iter(machines);
+        self.survey.fragile_shards(|node| machines.get(&node).copied())
+    }
+
     fn leaderless(&self) -> Vec<String> {
         let shards = self.status.shards.iter().filter(|shard| shard.leader.is_none());
         let lines = Vec::from_iter(shards.map(|it| format!("shard {} has NO LEADER", it.shard)));
@@ -150,7 +182,11 @@ impl HealthReport {
     }
 
     fn pack_problems(&self) -> Vec<String> {
-        let Some(ShortCounts { in_repair, unreadable, .. }) = self.packs else { return Vec::new() };
+        let Some(ShortCounts { in_repair, unreadable, .. }) = self.packs else {
+            return vec![
+                "the packs could not be counted in time, so some may be short of copies".into(),
+            ];
+        };
         let counts = [
             (unreadable, "have no checked copy on a node that is up; bring their holders back"),
             (in_repair - unreadable, "need another copy, which is made where there is room"),

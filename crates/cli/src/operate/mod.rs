@@ -7,6 +7,7 @@ pub mod metrics;
 pub mod outage;
 mod quorum;
 pub mod replicas;
+mod safety;
 pub mod status;
 pub mod storage;
 pub mod wait;

@@ -38,7 +38,8 @@ fn advise(members: &[ShardMember]) -> Option<String> {
     if able_count >= needed_count {
         return None;
     }
-    let silent = voters(|it| matches!(it.answer, ReplicaAnswer::Silent)).join(", ");
+    let silent =
+        voters(|it| it.is_cut_off || matches!(it.answer, ReplicaAnswer::Silent)).join(", ");
     let failed = voters(|it| it.role() == Some(ReplicaRole::Failed)).join(", ");
     let recovering = voters(|it| it.role() == Some(ReplicaRole::Recovering));
 

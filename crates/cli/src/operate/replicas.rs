@@ -28,10 +28,15 @@ pub struct ReplicaSurvey {
 
 /// One of a shard's members, and its answer to the status request.
 pub struct ShardMember<'a> {
+    pub node: NodeId,
     pub address: SocketAddr,
     pub name: Option<&'a str>,
     pub is_voter: bool,
     pub answer: ReplicaAnswer<'a>,
+    /// What the shard's leader says of it, if there is a leader.
+    pub seen_by_leader: Option<&'a MemberStatus>,
+    /// Whether it reaches no other replica, although some other one is running.
+    pub is_cut_off: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -49,7 +54,7 @@ impl ShardMember<'_> {
     }
 
     pub fn can_vote(&self) -> bool {
-        matches!(self.role(), Some(ReplicaRole::Leader | ReplicaRole::Voter))
+        !self.is_cut_off && matches!(self.role(), Some(ReplicaRole::Leader | ReplicaRole::Voter))
     }
 
     pub fn role(&self) -> Option<ReplicaRole> {
@@ -60,11 +65,14 @@ impl ShardMember<'_> {
     }
 
     /// The member's problem, if it has one that makes it unsafe for the shard to lose another node.
-    fn problem(&self) -> Option<&str> {
+    pub fn problem(&self) -> Option<&str> {
         match self.answer {
             ReplicaAnswer::Silent => Some("it does not answer"),
             ReplicaAnswer::Missing => Some("its node is up, but no longer has it"),
-            ReplicaAnswer::Replica(replica) => replica.reason_to_wait(),
+            ReplicaAnswer::Replica(replica) => replica.reason_to_wait().or_else(|| {
+                let is_unheard = self.seen_by_leader.is_some_and(|it| !it.is_in_touch());
+                is_unheard.then_some("its leader does not hear from it")
+            }),
         }
     }
 
@@ -84,17 +92,16 @@ impl ReplicaSurvey {
         let leaders = client.leaders();
         let known =
             ShardId::all(leaders.shard_count()).filter_map(|shard| *leaders.watch(shard).borrow());
-        let first =
+        let mut unasked: BTreeSet<_> =
             known.map(|leader| leader.address).chain(client.contacts().iter().copied()).collect();
         let mut survey = Self { shard_count: leaders.shard_count(), ..Self::default() };
-        survey.ask(client, &first).await;
-        let named = survey
-            .replicas
-            .values()
-            .flat_map(|replica| &replica.members)
-            .map(|member| member.address);
-        let rest = named.filter(|address| !first.contains(address)).collect();
-        survey.ask(client, &rest).await;
+        let mut asked = BTreeSet::new();
+        while !unasked.is_empty() {
+            survey.ask(client, &unasked).await;
+            asked.append(&mut unasked);
+            let named = survey.replicas.values().flat_map(|replica| &replica.members);
+            unasked.extend(named.map(|it| it.address).filter(|it| !asked.contains(it)));
+        }
         survey
     }
 
@@ -126,11 +133,16 @@ impl ReplicaSurvey {
         let lists = self.leader(shard).map_or_else(|| heard.collect(), |leader| vec![leader]);
         let listed = lists.into_iter().flat_map(|replica| &replica.members);
         let by_address = BTreeMap::from_iter(listed.map(|member| (member.address, member)));
-        let describe = |&MemberStatus { node, address, voter }| ShardMember {
+        let answer = |address| self.replicas.get(&(shard, address));
+        let running_count = by_address.keys().filter(|&&it| answer(it).is_some()).count();
+        let describe = |member @ &MemberStatus { node, address, voter, .. }| ShardMember {
+            node,
             address,
+            seen_by_leader: self.leader(shard).and(Some(member)),
+            is_cut_off: running_count > 1 && answer(address).is_some_and(|it| it.is_alone),
             name: self.names.get(&node).map(String::as_str),
             is_voter: voter,
-            answer: match self.replicas.get(&(shard, address)) {
+            answer: match answer(address) {
                 Some(replica) => ReplicaAnswer::Replica(replica),
                 None if self.answered.contains(&address) => ReplicaAnswer::Missing,
                 None => ReplicaAnswer::Silent,
@@ -143,9 +155,12 @@ impl ReplicaSurvey {
         self.members(shard).iter().map(ShardMember::to_json).collect()
     }
 
-    /// How many replicas `shard` keeps. One that is being replaced may count twice.
+    /// How many replicas `shard` keeps, or at least keeps if one is being replaced.
     pub fn voter_count(&self, shard: ShardId) -> usize {
-        self.leader(shard).map_or(0, |it| it.members.iter().filter(|member| member.voter).count())
+        self.leader(shard).map_or(0, |leader| {
+            let voters = leader.members.iter().filter(|member| member.voter).count();
+            voters.saturating_sub(leader.is_changing_members.into())
+        })
     }
 
     pub fn able_to_vote(&self, shard: ShardId) -> usize {
@@ -157,8 +172,31 @@ impl ReplicaSurvey {
         self.leader(shard).is_none_or(|it| it.members.iter().any(|it| nodes.contains(&it.node)))
     }
 
-    fn leader(&self, shard: ShardId) -> Option<&ReplicaStatus> {
-        self.replicas.values().find(|it| it.shard == shard && it.role == ReplicaRole::Leader)
+    /// A leader that is cut off calls itself one for ever, so it must have a quorum and the latest term.
+    pub fn leader(&self, shard: ShardId) -> Option<&ReplicaStatus> {
+        let mut heard = self.replicas.values().filter(|it| it.shard == shard);
+        let term = heard.clone().map(|it| it.term).max()?;
+        heard.find(|it| it.role == ReplicaRole::Leader && it.term == term && it.trouble.is_none())
+    }
+
+    /// A sentence for each shard that would lose its quorum with one machine, where `machine_of`
+    /// gives each node's.
+    pub fn fragile_shards<'a>(
+        &self,
+        machine_of: impl Fn(NodeId) -> Option<&'a str>,
+    ) -> Vec<String> {
+        let describe = |shard| {
+            let mut counts = BTreeMap::<_, usize>::new();
+            for voter in self.leader(shard)?.members.iter().filter(|it| it.voter) {
+                *counts.entry(machine_of(voter.node)?).or_default() += 1;
+            }
+            let total: usize = counts.values().sum();
+            let (machine, most) = counts.into_iter().max_by_key(|&(_, count)| count)?;
+            (2 * most >= total).then(|| {
+                format!("shard {shard} would stop without {machine}, which has {most} of its {total} replicas")
+            })
+        };
+        self.shards().filter_map(describe).collect()
     }
 
     /// A sentence for each replica that could not vote now. A shard with no such replica can safely
@@ -169,6 +207,8 @@ impl ReplicaSurvey {
             let members = self.members(shard);
             if members.is_empty() {
                 problems.push(format!("shard {shard}: no node in reach knows its replicas"));
+            } else if self.leader(shard).is_none() {
+                problems.push(format!("shard {shard}: no replica in reach leads it"));
             }
             problems.extend(members.iter().filter_map(|member| {
                 let ShardMember { address, name, .. } = member;

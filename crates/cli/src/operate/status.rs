@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use anyhow::Result;
+use futures::future::join_all;
 use indicatif::DecimalBytes;
 use kiln_client::{Client, ClusterStatus, NodeStatus, ShardStatus};
 use serde_json::{Value, json};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::{
     health::{ClusterHealth, HealthReport, kind_of_node},
@@ -70,11 +71,22 @@ pub async fn report(context: &Context, client: &Client) -> Result<Value> {
 async fn health_report(client: &Client, status: ClusterStatus) -> HealthReport {
     let asked =
         if status.nodes.len() <= MAX_STORES_ASKED { status.nodes.clone() } else { Vec::new() };
-    let (report, stores) = tokio::join!(
+    let (silent, report, stores) = tokio::join!(
+        silent_among(client, &asked),
         HealthReport::of(client, status, MAX_WAIT),
-        storage::ask_nodes(client, asked, STORE_MAX_WAIT),
+        storage::ask_nodes(client, asked.clone(), STORE_MAX_WAIT),
     );
-    HealthReport { stores, ..report }
+    HealthReport { stores, silent, ..report }
+}
+
+/// The names of the nodes that are ready by their leaders' account, but do not answer a ping.
+async fn silent_among(client: &Client, nodes: &[NodeStatus]) -> Vec<String> {
+    let ping = async |node: &NodeStatus| {
+        let answer = timeout(MAX_WAIT, client.leaders().ping(node.address)).await;
+        (answer != Ok(true)).then(|| node.name.clone())
+    };
+    let pings = Vec::from_iter(nodes.iter().filter(|node| node.ready).map(ping));
+    join_all(pings).await.into_iter().flatten().collect()
 }
 
 fn to_json(report: &HealthReport) -> Result<Value> {

@@ -3,12 +3,10 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Result, bail};
-use kiln_store::ShortPack;
-use kiln_types::PackId;
 use serde_json::json;
 use tokio::time::Instant;
 
-use super::health::HealthReport;
+use super::{health::HealthReport, safety};
 use crate::{Context, output::name_list};
 
 #[derive(clap::Args)]
@@ -23,16 +21,15 @@ pub async fn run(context: &Context, WaitArgs { nodes }: WaitArgs) -> Result<()> 
     if !client.is_operator() {
         return Err(kiln_client::Error::NotOperator.into());
     }
-    let mut short_so_far = None;
     loop {
+        let began = Instant::now();
         let report = HealthReport::take(&client, context.timeout).await?;
         let mut awaited = report.shard_problems();
         awaited.extend(absent(&report, &nodes));
-        // A node's copies do not count while it is down, so check the packs only once it is back.
-        match &report.short_packs(&client, context.timeout).await {
-            _ if !awaited.is_empty() => short_so_far = None,
-            Some(short) => awaited.extend(still_short(&mut short_so_far, short)),
-            None => awaited.push("the packs could not be counted".into()),
+        awaited.extend(report.fragile_shards());
+        // The full test calls every node, so it is made only once the leaders know of no obstacle.
+        if awaited.is_empty() {
+            awaited = safety::obstacles_to_losing_a_machine(&client, context.timeout).await;
         }
         if awaited.is_empty() {
             return context.print(json!({ "ready": true }), "ready: another machine may go");
@@ -43,7 +40,7 @@ pub async fn run(context: &Context, WaitArgs { nodes }: WaitArgs) -> Result<()> 
                 awaited.join("; ")
             );
         }
-        report.pause().await;
+        report.pause_after(began).await;
     }
 }
 
@@ -56,16 +53,4 @@ fn absent(report: &HealthReport, named: &[String]) -> Option<String> {
     };
     absent.retain(|name| !ready.contains(name));
     (!absent.is_empty()).then(|| format!("{} must join", name_list(&absent)))
-}
-
-/// Describes the packs that are still under-replicated. Under load there are always new packs whose
-/// second holder has not reported yet, so only packs that were short at every check count.
-fn still_short(short_so_far: &mut Option<BTreeSet<PackId>>, short: &[ShortPack]) -> Option<String> {
-    let now = short.iter().filter(|it| it.readable_copies < 2 || !it.lapsed.is_empty());
-    let always = now
-        .map(|it| it.pack)
-        .filter(|it| short_so_far.as_ref().is_none_or(|short_so_far| short_so_far.contains(it)))
-        .collect();
-    let count = short_so_far.insert(always).len();
-    (count > 0).then(|| format!("{count} packs are short of copies"))
 }

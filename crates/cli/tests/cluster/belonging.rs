@@ -1,6 +1,6 @@
 //! What the cluster knows of itself outweighs one node's file, and the operator's.
 
-use std::fs;
+use std::{fs, process::Command, time::Duration};
 
 use serde_json::Value;
 
@@ -62,4 +62,65 @@ fn bootstrapping_from_an_old_backup_of_the_folder_makes_no_second_shard() {
     assert_eq!(replicas(&cluster), before);
     let log = fs::read_to_string(cluster.dir.join("logs/n0.log")).unwrap();
     assert!(log.matches("leading shard=0 term=1\n").count() <= 1, "{log}");
+}
+
+#[test]
+fn a_new_node_keeps_jobs_for_as_long_as_the_running_ones_do() {
+    let cluster = Cluster::start_with(
+        "--nodes 3 --slots 1 --set history.keep_ms=2592000000 --set canonical_nans=true",
+    );
+    // The folder has only what was planned, and the nodes' own files may have been changed since.
+    edit(&cluster.node("n0").config, "keep_ms = 2592000000", "keep_ms = 1000");
+    cluster.kiln(&words("cluster add-node d=localhost:4")).ok();
+    let added = fs::read_to_string(cluster.node("d").config).unwrap();
+    assert!(added.contains("keep_ms = 2592000000") && added.contains("canonical_nans = true"));
+}
+
+#[test]
+fn a_leader_expires_no_job_that_another_node_would_keep() {
+    let cluster = Cluster::start_with(
+        "--nodes 7 --slots 1 --set history.archive_every_ms=120 --set history.keep_ms=100 \
+         --set n6:history.keep_ms=2592000000",
+    );
+    cluster.kill("n6");
+    let job = cluster.submit("add 1 2");
+    assert_eq!(cluster.kiln(&["join", &job]).ok()["result"], 3);
+    // Nothing shows that a job has not expired, so this waits many times as long as that would take.
+    std::thread::sleep(Duration::from_secs(5));
+    assert_eq!(cluster.kiln(&["join", &job]).ok()["result"], 3);
+    assert!(cluster.status().nodes[0].problems.iter().any(|it| it.contains("`history`")));
+}
+
+#[test]
+fn a_new_node_starts_from_the_first_ones_configuration_even_once_that_is_removed() {
+    let cluster = Cluster::start_with("--nodes 4 --slots 1 --set n0:slots=3");
+    cluster.kiln(&words("cluster drain n0")).ok();
+    cluster.kill("n0");
+    wait_until("n0 is seen to be down", || !cluster.status().nodes[0].up);
+    cluster.kiln(&words("cluster remove n0")).ok();
+    // A folder whose planned nodes have all been replaced by invited ones lists none.
+    let mut file = kiln_client::ClusterFile::read(&cluster.dir).unwrap();
+    let (path, whole) = (cluster.dir.join("cluster.json"), serde_json::to_vec(&file).unwrap());
+    file.nodes.clear();
+    fs::write(&path, serde_json::to_vec(&file).unwrap()).unwrap();
+    let (is_added, _) = cluster.kiln(&words("cluster add-node d=localhost:4")).finish();
+    fs::write(path, whole).unwrap();
+    assert!(is_added);
+    let added = fs::read_to_string(cluster.dir.join("config/d/node.toml")).unwrap();
+    assert!(added.contains("\nslots = 3"), "{added}");
+}
+
+#[test]
+fn up_on_a_copy_of_a_running_cluster_starts_nothing() {
+    let (cluster, copy) = (Cluster::start(), Cluster::unmade());
+    cluster.kiln(&["cluster", "down"]).ok();
+    fs::create_dir_all(copy.dir.parent().unwrap()).unwrap();
+    assert!(
+        Command::new("cp").arg("-a").args([&cluster.dir, &copy.dir]).status().unwrap().success()
+    );
+    cluster.up();
+    cluster.kill("n2");
+    let said = text(&copy.kiln(&["cluster", "up"]).fails("other")["error"]["message"]);
+    assert!(said.contains("stop that copy of the cluster first"), "{said}");
+    assert_eq!(copy.kiln(&["cluster", "down"]).ok()["stopped"], 0);
 }

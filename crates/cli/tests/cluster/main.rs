@@ -36,6 +36,7 @@ mod read_ahead;
 mod refusals;
 mod replay;
 mod reuse;
+mod safety;
 mod scaling;
 mod sharing;
 mod storage;

@@ -1,7 +1,10 @@
 //! The handle through which the rest of the crate reaches a node's replica of one shard. It
 //! outlives the replica's restarts and replacements.
 
-use std::sync::Arc;
+use std::{
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use kiln_types::ShardId;
 use openraft::ServerState;
@@ -14,6 +17,7 @@ use tokio::{
 use super::RunningReplica;
 use crate::{
     ConsensusConfig, MemberStatus, ReplicaRole, ReplicaStatus,
+    config::QUORUM_TIMEOUT,
     peers::{
         Peers,
         wire::{CreateReplica, DiskState, ReplicaProgress},
@@ -162,9 +166,11 @@ impl ReplicaHandle {
         let status = |role, members: &Membership, trouble| ReplicaStatus {
             shard: self.shard(),
             role,
+            term: 0,
             leader: None,
-            members: describe(members),
+            members: describe(members, |_| None),
             is_changing_members: false,
+            is_alone: false,
             trouble,
         };
         Some(match phase {
@@ -191,21 +197,35 @@ impl ReplicaHandle {
                 let is_joint = members.membership().get_joint_config().len() > 1;
                 let is_changing_members =
                     role == ReplicaRole::Leader && (is_joint || !is_committed);
+                let leads = role == ReplicaRole::Leader;
+                let is_out_of_touch = running.silence().is_none_or(|it| it > QUORUM_TIMEOUT);
+                let trouble = is_out_of_touch.then(|| match leads {
+                    true => "most of the other replicas do not answer it".into(),
+                    false => "it hears from no leader".into(),
+                });
+                let silence = |id| running.silence_of(id).filter(|_| leads);
                 ReplicaStatus {
+                    term: running.metric(|it| it.current_term),
                     leader,
+                    members: describe(members.membership(), silence),
                     is_changing_members,
-                    ..status(role, members.membership(), None)
+                    is_alone: is_out_of_touch && running.is_alone.load(Relaxed),
+                    ..status(role, &Membership::default(), trouble)
                 }
             }
         })
     }
 }
 
-fn describe(members: &Membership) -> Vec<MemberStatus> {
+fn describe(
+    members: &Membership,
+    silence: impl Fn(ReplicaId) -> Option<Duration>,
+) -> Vec<MemberStatus> {
     let describe = |(id, member): (&ReplicaId, &RaftMember)| MemberStatus {
         node: member.node,
         address: member.address,
         voter: is_voter(members, *id),
+        silence: silence(*id),
     };
     members.nodes().map(describe).collect()
 }

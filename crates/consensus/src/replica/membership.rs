@@ -9,14 +9,12 @@ use std::{
     time::Duration,
 };
 
-use openraft::{
-    ChangeMembers, Instant as _, raft::Precondition, type_config::alias::CommittedLeaderIdOf,
-};
+use openraft::{ChangeMembers, raft::Precondition, type_config::alias::CommittedLeaderIdOf};
 use tokio::time::{Instant, sleep};
 
 use super::{ReplicaHandle, leadership::LeaderState};
 use crate::{
-    config::HEARTBEAT,
+    config::{HEARTBEAT, QUORUM_TIMEOUT},
     peers::wire::{CreateReplica, DiskState, Probe},
     raft::{Membership, RaftMember, ReplicaId, Types},
 };
@@ -68,7 +66,47 @@ impl MembershipRepair<'_> {
                 return self.replace(&members, id, host).await;
             }
         }
-        self.evacuate(&members).await
+        if members.nodes().any(|(_, it)| self.leader.leaving.lock().contains(&it.node)) {
+            return self.evacuate(&members).await;
+        }
+        self.spread(&members).await
+    }
+
+    /// Moves one replica off a machine that has several, if a machine that has fewer is in service.
+    /// Replicas double up while too few machines are, and would otherwise stay so.
+    async fn spread(&mut self, members: &Membership) -> Result<(), String> {
+        // A replica that is away may be replaced soon, and that must not wait for this.
+        if members.nodes().any(|(&id, _)| self.silence(id, self.began) > QUORUM_TIMEOUT) {
+            return Ok(());
+        }
+        let others = members.nodes().filter(|(id, _)| **id != self.leader.running.id());
+        let neighbours = |(&id, it): (_, &RaftMember)| {
+            (self.machines_besides(members, it).get(&self.machine_of(it)).copied(), id, it.clone())
+        };
+        let most = others.map(neighbours).max_by_key(|&(count, id, _)| (count, id));
+        let Some((Some(count), id, crowded)) = most else { return Ok(()) };
+        let machines = self.machines_besides(members, &crowded);
+        match self.next_host(members, &crowded, false) {
+            Some(host) if machines.get(&host.machine) < Some(&count) => {
+                self.replace(members, id, host).await
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// How many of the members other than `one` each machine has.
+    fn machines_besides(&self, members: &Membership, one: &RaftMember) -> BTreeMap<String, usize> {
+        let mut counts = BTreeMap::new();
+        for (_, member) in members.nodes().filter(|(_, it)| it.node != one.node) {
+            *counts.entry(self.machine_of(member)).or_default() += 1;
+        }
+        counts
+    }
+
+    /// A node's configuration may have changed since the log recorded its machine.
+    fn machine_of(&self, member: &RaftMember) -> String {
+        let hosts = self.leader.hosts.lock();
+        hosts.iter().find(|it| it.node == member.node).unwrap_or(member).machine.clone()
     }
 
     /// Replaces one replica on a node that is being drained. If only the leader's own is left, it
@@ -114,7 +152,7 @@ impl MembershipRepair<'_> {
     }
 
     /// The next host to try in place of `lost`: the same node if it has only lost its replica, and
-    /// otherwise preferably a machine with no replica.
+    /// otherwise one on a machine with the fewest replicas.
     fn next_host(
         &self,
         members: &Membership,
@@ -124,10 +162,9 @@ impl MembershipRepair<'_> {
         let staying = || members.nodes().map(|(_, it)| it).filter(|it| it.node != lost.node);
         let mut hosts = self.leader.hosts.lock().clone();
         hosts.retain(|host| host.node != lost.node && staying().all(|it| it.node != host.node));
-        let shares_machine = |host: &RaftMember| staying().any(|it| it.machine == host.machine);
-        if !hosts.iter().all(shares_machine) {
-            hosts.retain(|host| !shares_machine(host));
-        }
+        let machines = self.machines_besides(members, lost);
+        let fewest = hosts.iter().map(|host| machines.get(&host.machine)).min().flatten();
+        hosts.retain(|host| machines.get(&host.machine) == fewest);
         // Each shard starts at a different host, so that one does not inherit all of a dead node's.
         let start = usize::from(self.handle.shard().0) % hosts.len().max(1);
         hosts.rotate_left(start);
@@ -213,7 +250,6 @@ impl MembershipRepair<'_> {
     }
 
     fn silence(&self, id: ReplicaId, since: Instant) -> Duration {
-        let heard = self.leader.running.metric(|it| *it.heartbeat.as_ref()?.get(&id)?);
-        heard.map_or(since.elapsed(), |at| at.elapsed())
+        self.leader.running.silence_of(id).unwrap_or(since.elapsed())
     }
 }

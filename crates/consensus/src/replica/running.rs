@@ -1,6 +1,11 @@
 //! A replica that is taking part in Raft.
 
-use std::{convert::Infallible, future::pending, sync::Arc, time::Duration};
+use std::{
+    convert::Infallible,
+    future::pending,
+    sync::{Arc, atomic::AtomicBool},
+    time::Duration,
+};
 
 use kiln_types::ShardIdentity;
 use openraft::{Instant as _, ReadPolicy, ServerState, async_runtime::WatchReceiver};
@@ -27,6 +32,8 @@ pub(crate) struct RunningReplica {
     pub growth: Arc<Notify>,
     /// Held by a leader while it changes the membership.
     pub changing: tokio::sync::Mutex<()>,
+    /// Set by the watchdog, when no other replica has answered its probes.
+    pub is_alone: AtomicBool,
     /// See [`rule::Floor::log`]. It is cleared once it has been reached.
     floor: Mutex<Option<LogId>>,
 }
@@ -47,6 +54,7 @@ impl RunningReplica {
             incoming: Mutex::default(),
             growth,
             changing: tokio::sync::Mutex::default(),
+            is_alone: AtomicBool::new(false),
             floor: Mutex::new(floor),
         }
     }
@@ -105,6 +113,12 @@ impl RunningReplica {
             ServerState::Leader => it.last_quorum_acked.map(|at| at.elapsed()),
             _ => it.last_leader_contact.map(|at| at.elapsed()),
         })
+    }
+
+    /// How long ago this leader sent the last message that the replica `id` has answered.
+    pub fn silence_of(&self, id: ReplicaId) -> Option<Duration> {
+        let heard = self.metric(|it| *it.heartbeat.as_ref()?.get(&id)?);
+        if id == self.id() { Some(Duration::ZERO) } else { heard.map(|at| at.elapsed()) }
     }
 
     /// Asks Raft itself, since its metrics may lag behind what it has sent.

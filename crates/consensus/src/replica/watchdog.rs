@@ -4,7 +4,7 @@
 //! Raft's timeouts are long, so that a stalled machine causes no election. A leader that is known
 //! to be dead, or whose machine is out of reach, need not be waited for.
 
-use std::time::Duration;
+use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
 use kiln_types::NodeId;
 use openraft::raft::TransferLeaderRequest;
@@ -42,6 +42,7 @@ pub(super) async fn until_removed(handle: &ReplicaHandle, running: &RunningRepli
         let time_limit = if leads { QUORUM_TIMEOUT } else { SUSPECT_AFTER };
         if let Some(left) = running.silence().and_then(|silence| time_limit.checked_sub(silence)) {
             last_contact = Instant::now();
+            running.is_alone.store(false, Relaxed);
             sleep(left.clamp(HEARTBEAT / 10, 2 * SUSPECT_AFTER)).await;
             continue;
         }
@@ -65,6 +66,7 @@ pub(super) async fn until_removed(handle: &ReplicaHandle, running: &RunningRepli
             if round.is_removed {
                 return;
             }
+            running.is_alone.store(round.answers.len() == 1, Relaxed);
             if !running.is_behind() {
                 hasten_election(running, &own, &round, first_term, cut_off).await;
             } else if let FloorSearch::Floor(floor) =

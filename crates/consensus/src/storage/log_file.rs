@@ -3,9 +3,14 @@
 //! Nothing is written past a frame until that frame is fsynced, and then a *seal* is: an empty
 //! frame, which the next real one overwrites. So a bad frame with any frame after it was once
 //! durable and has been damaged, while one with nothing after it is a write that was cut short.
+//!
+//! A power loss can take the seal, and damage to the last frame then looks like a torn write. The
+//! replica gets that frame back from the others, as it would after any loss of its disk's latest
+//! writes. A shard's only replica has nobody to ask, so it fsyncs the seal too.
 
 use std::{borrow::Cow, collections::VecDeque, io};
 
+use bytes::Bytes;
 use kiln_types::ShardIdentity;
 use openraft::LogIdOptionExt;
 use serde::{Deserialize, Serialize};
@@ -157,15 +162,17 @@ pub(super) struct LogFile {
     file: Box<dyn DiskFile>,
     salt: u64,
     end: usize,
+    syncs_seal: bool,
 }
 
 impl LogFile {
     /// Writes `contents` as a new file.
     pub async fn create(files: &ReplicaFiles, contents: LogContents) -> io::Result<Self> {
+        let syncs_seal = files.syncs_seals;
         let (salt, source) =
             (contents.identity.id, LazyBytes::new(move |out| contents.encode(out)));
         let NewFile { file, length_bytes } = files.disk.replace(&files.log_name(), source).await?;
-        Ok(Self { file, salt, end: length_bytes as usize - frame::HEAD_BYTES })
+        Ok(Self { file, salt, end: length_bytes as usize - frame::HEAD_BYTES, syncs_seal })
     }
 
     /// Reopens the file that ends in `tail`, and makes the tail and the vote in `contents` durable.
@@ -176,7 +183,8 @@ impl LogFile {
         tail: Tail,
     ) -> io::Result<Self> {
         let NewFile { file, .. } = files.disk.reopen(&files.log_name()).await?;
-        let mut this = Self { file, salt: contents.identity.id, end: tail.offset };
+        let syncs_seal = files.syncs_seals;
+        let mut this = Self { file, salt: contents.identity.id, end: tail.offset, syncs_seal };
         // These are the very bytes that are there, so a crash now cannot tear a frame that was durable.
         if !tail.records.is_empty() {
             this.append(&tail.records).await?;
@@ -193,6 +201,11 @@ impl LogFile {
         let frame = frame::encode(self.salt, self.end, records)?;
         let offset = self.end as u64;
         self.end += frame.len();
-        self.file.write(offset, frame, frame::encode(self.salt, self.end, &[])?).await
+        let seal = frame::encode(self.salt, self.end, &[])?;
+        self.file.write(offset, frame, seal.clone()).await?;
+        if self.syncs_seal {
+            self.file.write(self.end as u64, seal, Bytes::new()).await?;
+        }
+        Ok(())
     }
 }

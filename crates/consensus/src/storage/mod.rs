@@ -62,6 +62,8 @@ fn decode_header<H: DeserializeOwned>(file: &[u8]) -> Result<(H, usize), Replica
 pub(crate) struct ReplicaFiles {
     pub disk: Arc<dyn ReplicaDisk>,
     pub shard: ShardId,
+    /// See [`ConsensusConfig::syncs_seals`](crate::ConsensusConfig::syncs_seals).
+    pub syncs_seals: bool,
 }
 
 /// All that a replica had on disk.

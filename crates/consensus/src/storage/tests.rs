@@ -21,7 +21,7 @@ pub(super) fn entry(index: u64) -> RaftEntry {
 }
 
 pub(super) fn files(disk: impl ReplicaDisk) -> ReplicaFiles {
-    ReplicaFiles { disk: Arc::new(disk), shard: ShardId(0) }
+    ReplicaFiles { disk: Arc::new(disk), shard: ShardId(0), syncs_seals: false }
 }
 
 /// A log of `count` entries, each fsynced by itself.
@@ -69,6 +69,16 @@ async fn a_log_goes_on_over_a_torn_write_that_is_longer_than_what_follows() {
     files.disk.replace(&files.log_name(), torn.into()).await.unwrap();
     append(&mut resume(&files).await, 2).await.unwrap();
     assert_eq!(files.load().await.unwrap().unwrap().last(), Some(entry(2).log_id));
+}
+
+#[tokio::test]
+async fn an_only_replica_tells_damage_after_a_power_loss_from_a_torn_write() {
+    let disk = MemoryDisk::default();
+    let files = ReplicaFiles { syncs_seals: true, ..files(disk.clone()) };
+    log_of(&files, 1).await;
+    disk.lose_power(|| false);
+    disk.flip_bits(|bits| bits - 8 * 2 * frame::HEAD_BYTES);
+    assert!(matches!(files.load().await, Err(ReplicaLoadError::Damaged(_))));
 }
 
 fn flips(file: &[u8]) -> impl Iterator<Item = Vec<u8>> {

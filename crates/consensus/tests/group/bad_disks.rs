@@ -177,3 +177,20 @@ async fn a_leader_whose_fsync_hangs_steps_down_and_does_not_keep_the_others_from
     sleep(12 * A_WHILE).await;
     cluster.settle(&[0, 1, 2], &cluster.list(cluster.leader().await.0)).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn damage_to_the_last_write_after_a_power_loss_loses_nothing_that_was_committed() {
+    let mut cluster = Cluster::new(3, 3).await;
+    cluster.commit("a").await;
+    cluster.kill(2).await;
+    cluster.commit("b").await;
+    // Both lose their seals with the power, and node 1 then seems never to have had its last write.
+    cluster.kill(0).await;
+    cluster.kill(1).await;
+    cluster.nodes[1].disk.flip_bits(|bits| bits - 1);
+    cluster.start(1).await;
+    cluster.start(2).await;
+    cluster.stays_leaderless().await;
+    cluster.start(0).await;
+    cluster.settle(&[0, 1, 2], &["a", "b"]).await;
+}

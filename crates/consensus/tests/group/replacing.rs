@@ -157,3 +157,33 @@ async fn an_old_disk_that_names_replaced_peers_does_not_block_recovery_from_powe
     }
     cluster.settle(&[0, 1, 3], &["a", "b"]).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn replicas_that_doubled_up_are_spread_again_when_a_machine_returns() {
+    let mut cluster = Cluster::new(4, 3).await;
+    cluster.commit("a").await;
+    cluster.nodes[3].info.machine = cluster.nodes[0].info.machine.clone();
+    let infos = [0, 1, 3, 2].map(|node| cluster.nodes[node].info.clone());
+    cluster.leader().await.1.offer_hosts(infos[..3].into());
+    cluster.kill(2).await;
+    cluster.settle(&[0, 1, 3], &["a"]).await;
+
+    cluster.start(2).await;
+    cluster.leader().await.1.offer_hosts(infos.into());
+    cluster.until("the second on one machine is erased", |it| it.role(3).is_none()).await;
+    cluster.settle(&[0, 1, 2], &["a"]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replica_that_is_cut_off_gives_a_reason_to_wait_and_so_does_its_leader() {
+    for node in [0, 2] {
+        let cluster = Cluster::new(3, 3).await;
+        cluster.commit("a").await;
+        cluster.nodes[node].endpoint.cut();
+        sleep(A_WHILE).await;
+        let cut_off = cluster.status(node).unwrap();
+        assert!(cut_off.reason_to_wait().is_some() && cut_off.is_alone, "{cut_off:?}");
+        let members = cluster.status(cluster.leader().await.0).unwrap().members;
+        assert_eq!(members.iter().filter(|it| it.is_in_touch()).count(), 2);
+    }
+}

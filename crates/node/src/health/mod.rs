@@ -1,5 +1,6 @@
 //! Checks that a node makes of itself. A leader quarantines a node that reports a failed check.
 
+pub(crate) mod callbacks;
 mod descriptors;
 mod self_check;
 pub(crate) mod wake_delay;

@@ -14,7 +14,9 @@ use anyhow::{Context as _, Result};
 use kiln_consensus::{FolderDisk, Replicas};
 use kiln_kv::{Kv, KvHost};
 use kiln_net::{Listener, Network, Router, Runtimes, Tls};
-use kiln_protocol::{GetNodeStats, Leaders, NodeStats};
+use kiln_protocol::{
+    GetConfig, GetNodeStats, Identify, Leaders, NodeProcess, NodeStats, PingPeers,
+};
 use kiln_sandbox::{Compiler, Sandbox};
 use kiln_shard::LocalShards;
 use kiln_store::{Store, Wiring};
@@ -35,7 +37,7 @@ pub use self::{credentials::write_private, preflight::check};
 use crate::{
     NodeConfig,
     attempt::{AttemptLogs, AttemptTrace, LoadThrottle, NodeContext, NodeRunner},
-    health::{DescriptorCheck, MemoryCheck, wake_delay},
+    health::{DescriptorCheck, MemoryCheck, callbacks, wake_delay},
     hints::Profiles,
     modules::{ModuleLoader, SharedCode},
     observation::Observations,
@@ -84,6 +86,7 @@ async fn serve(config: NodeConfig, compiler: Compiler, runtimes: Runtimes) -> Re
     let consensus = kiln_consensus::ConsensusConfig {
         contacts,
         shard_count: config.shards,
+        syncs_seals: config.alone,
         ..Default::default()
     };
     let leaders = Leaders::new(network.clone(), consensus.contacts.clone(), config.shards)
@@ -123,15 +126,18 @@ async fn serve(config: NodeConfig, compiler: Compiler, runtimes: Runtimes) -> Re
     wake_delay::serve(&mut router);
     logs.serve(&mut router, worker.clone(), store.clone());
     serve_stats(&mut router, worker.clone(), store.clone(), observations.clone());
+    serve_self(&mut router, &config, info.node, leaders.clone());
     credentials::follow_revocations(
         credential.revocations().clone(),
         &config.dir,
         worker.revoked(),
     );
     credentials::serve(&mut router, credential.clone(), config.credential.clone());
-    let _server = listener.with_limits(config.limits).serve(&credential, router, runtimes)?;
+    let _server =
+        listener.with_limits(config.limits).serve(&credential, router, runtimes.clone())?;
 
     shards.start(opened, Arc::new(ShardBackend::new(&context, config.history)));
+    runtimes.bulk.spawn(callbacks::run_while_leading(info.node, shards.clone(), leaders.clone()));
     start_sessions(worker.clone(), NodeRunner(context.clone()))?;
     let terminate = signal(SignalKind::terminate())?;
     tracing::info!(name = config.name, %address, "started");
@@ -195,7 +201,8 @@ fn describe(config: &NodeConfig, address: SocketAddr) -> NodeInfo {
 
 fn worker_config(config: &NodeConfig, info: &NodeInfo) -> kiln_worker::WorkerConfig {
     let (max_waiting_guests, clock) = (config.max_waiting_guests, Box::new(BootClock));
-    kiln_worker::WorkerConfig { info: info.clone(), max_waiting_guests, clock }
+    let retention = config.history.retention();
+    kiln_worker::WorkerConfig { info: info.clone(), max_waiting_guests, clock, retention }
 }
 
 fn store_config(config: &NodeConfig, info: &NodeInfo) -> kiln_store::StoreConfig {
@@ -230,6 +237,19 @@ fn sandbox(config: &NodeConfig, compiler: Compiler) -> Sandbox {
         threads: config.slots as usize + 1,
         max_guests: kiln_worker::max_guests(config.max_waiting_guests) as u32,
     })
+}
+
+/// Answers who this node is, how it is configured, and whom it can reach.
+fn serve_self(router: &mut Router, config: &NodeConfig, node: NodeRef, leaders: Leaders) {
+    let dir = config.dir.canonicalize().unwrap_or_default().to_string_lossy().into_owned().into();
+    let process = NodeProcess { node, pid: std::process::id(), dir };
+    router.on_call(move |_, Identify| std::future::ready(process.clone()));
+    let text = toml::to_string(config).unwrap_or_default();
+    router.on_call(move |_, GetConfig| std::future::ready(text.clone()));
+    router.on_call(move |_, PingPeers(nodes)| {
+        let leaders = leaders.clone();
+        async move { leaders.unreachable_among(nodes).await }
+    });
 }
 
 fn serve_stats(router: &mut Router, worker: Worker, store: Store, observations: Arc<Observations>) {

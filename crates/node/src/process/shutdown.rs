@@ -12,6 +12,8 @@ use tokio::{signal::unix::Signal, time::timeout};
 const HAND_OVER_WITHIN: Duration = Duration::from_secs(5);
 /// A record or a profile that is lost only costs the next build some time.
 const SAVE_RECORDS_WITHIN: Duration = Duration::from_secs(1);
+/// A pack that goes unreported is reported by its other holder, or after the restart.
+const REPORT_PACKS_WITHIN: Duration = Duration::from_secs(1);
 
 /// Waits for `terminate`, and then hands the node's leaderships and attempts to other nodes.
 /// `saved` must return once the node's pending records and profiles are stored.
@@ -33,7 +35,9 @@ pub(crate) async fn until_handed_over(
     tracing::info!("stopping");
     store.set_closed(true);
     let saved = timeout(SAVE_RECORDS_WITHIN, saved);
-    let hand_over = async { tokio::join!(worker.stop(), replicas.transfer_leaderships(), saved) };
+    let reported = timeout(REPORT_PACKS_WITHIN, store.flush_reports());
+    let hand_over =
+        async { tokio::join!(worker.stop(), replicas.transfer_leaderships(), saved, reported) };
     match timeout(HAND_OVER_WITHIN, hand_over).await {
         Ok(_) => tracing::info!("stopped"),
         Err(_) => tracing::warn!("stopped before every shard had heard; they will find out"),

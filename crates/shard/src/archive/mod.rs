@@ -12,6 +12,7 @@ pub(crate) mod writer;
 
 use std::{sync::Arc, time::Duration};
 
+use kiln_protocol::session::Retention;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
@@ -24,7 +25,8 @@ use crate::ShardServices;
 
 const DAY_MS: u64 = 24 * 3600 * 1000;
 
-/// How long finished jobs are kept. All of a cluster's nodes should have the same.
+/// How long finished jobs are kept. All of a cluster's nodes should have the same. If they do not,
+/// the longest times apply.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct HistorySettings {
@@ -45,12 +47,12 @@ impl Default for HistorySettings {
 }
 
 impl HistorySettings {
-    fn keep(&self) -> Duration {
-        Duration::from_millis(self.keep_ms)
-    }
-
-    pub(crate) fn inner_objects(&self) -> Duration {
-        Duration::from_millis(self.inner_objects_ms)
+    /// What a node with these settings asks of the shards.
+    pub fn retention(&self) -> Retention {
+        Retention {
+            jobs: Duration::from_millis(self.keep_ms),
+            inner_objects: Duration::from_millis(self.inner_objects_ms),
+        }
     }
 
     fn archive_every(&self) -> Duration {

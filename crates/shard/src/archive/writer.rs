@@ -44,8 +44,9 @@ impl ArchiveWriter {
                 Vec::from_iter(self.ask(Ledger::busy_users).await?.into_iter().map(Some));
             // This comes first in a leadership, so that it is reached even if leaders change often.
             if round == 0 {
-                self.commit(LedgerCommand::Expire { now: self.now(), keep: self.settings.keep() })
-                    .await?;
+                let own = self.settings.retention();
+                let keep = self.inbox.ask(move |_, state| state.retention(own).jobs).await?;
+                self.commit(LedgerCommand::Expire { now: self.now(), keep }).await?;
                 owners.push(None);
                 passed_over.clear();
             }

@@ -30,13 +30,13 @@ mod tasks;
 mod transfer;
 mod waiters;
 
-use std::{mem, sync::Arc};
+use std::{collections::BTreeSet, mem, sync::Arc};
 
 use kiln_consensus::Leadership;
 use kiln_protocol::{Liveness, ShardCounters, session::Order};
 use kiln_scheduler::{Decision, Scheduler, SchedulerEvent};
-use kiln_types::ShardId;
-use tokio::time::Instant;
+use kiln_types::{NodeRef, ShardId};
+use tokio::{sync::watch, time::Instant};
 
 use self::{
     admission::Admission,
@@ -76,6 +76,8 @@ pub(crate) struct Leader {
     leases: Leases,
     /// Whether the roster has changed since consensus and the nodes were last told of it.
     has_roster_changed: bool,
+    /// See [`LocalShards::set_undialable`](crate::LocalShards::set_undialable).
+    undialable: watch::Receiver<BTreeSet<NodeRef>>,
 
     /// Holds submits back under overload.
     admission: Admission,
@@ -119,6 +121,7 @@ impl Leader {
             detector: FailureDetector::start(&io, &mut sessions, ledger.roster(), predecessor, now),
             leases: Leases::default(),
             has_roster_changed: true,
+            undialable: context.undialable.subscribe(),
             admission: Admission::new(shard_count),
             cancels: Cancels::new(sessions.contacts().map(|it| (it.node, it.last_grant)), now),
             waiters: TaskWaiters::new(now),
@@ -202,6 +205,7 @@ impl Leader {
         self.leases.start_round(&self.io);
         self.detector.watch(&self.io, &self.cancels.overdue_nodes(now), now);
         self.cancels.review_fences(now, |node| self.detector.is_out_of_reach(&self.sessions, node));
+        self.has_roster_changed |= self.undialable.borrow_and_update().has_changed();
         if mem::take(&mut self.has_roster_changed) {
             self.spread_roster(state);
         }
@@ -233,12 +237,17 @@ impl Leader {
         self.sessions.flush(self.cancels.latest_fence());
     }
 
+    fn is_undialable(&self, node: NodeRef) -> bool {
+        self.io.shard == ShardId(0) && self.undialable.borrow().contains(&node)
+    }
+
     /// Tells consensus which nodes may host replicas, and tells each node where to keep second copies.
     fn spread_roster(&mut self, state: &ShardState) {
         let members = || state.ledger.roster().members();
         let draining = members().filter(|member| member.draining);
         self.io.leadership.evacuate(draining.map(|member| member.info.node.id).collect());
-        let up = Vec::from_iter(members().filter(|it| it.is_in_service()).map(|it| &it.info));
+        let mut up = Vec::from_iter(members().filter(|it| it.is_in_service()).map(|it| &it.info));
+        up.retain(|info| !self.is_undialable(info.node));
         if self.io.shard == ShardId(0) {
             self.sessions.send_partners(&up);
         }

@@ -14,7 +14,7 @@ use kiln_types::{AttemptId, Incarnation, NodeId, NodeRef, ShardId, TaskId};
 use tokio::time::Instant;
 
 use super::{AfterCommit, FromNode, Leader, message::ReplySender, sessions::Orders};
-use crate::state::ShardState;
+use crate::state::{ShardState, StateChange};
 
 impl Leader {
     pub(super) fn on_node(&mut self, state: &ShardState, message: FromNode) {
@@ -71,7 +71,12 @@ impl Leader {
         if is_new && self.scheduler.has_seen(node.id) {
             commands.push(LedgerCommand::CountRestart(node));
         }
+        let retention = hello.retention;
         self.proposals.propose(commands, AfterCommit::Welcome { hello, orders, reply });
+        if retention != state.retention_of(node.id) {
+            let change = StateChange::Retention(node.id, retention);
+            self.proposals.propose_change(change, AfterCommit::Nothing);
+        }
     }
 
     /// Opens the session of a node whose join has committed, and reconciles the attempts that the node

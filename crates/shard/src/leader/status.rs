@@ -4,7 +4,7 @@ use std::{cmp::Reverse, collections::BTreeSet, sync::Arc};
 
 use kiln_consensus::Leadership;
 use kiln_ledger::RosterMember;
-use kiln_protocol::{Liveness, RosterEntry, RosterView, TaskProgress};
+use kiln_protocol::{Liveness, RosterEntry, RosterView, TaskProgress, session::Retention};
 use kiln_scheduler::Scheduler;
 use kiln_types::{Incarnation, NodeId, TaskId};
 
@@ -12,6 +12,10 @@ use super::Leader;
 use crate::{ShardEntry, ShardServices, state::ShardState};
 
 const LABEL_SETS_SHOWN: usize = 32;
+const UNDIALABLE: &str = "it cannot be dialled at its address, so its copies do not count; check \
+    its `advertise` and its firewall";
+const SHORTER_RETENTION: &str = "its `history` has shorter times than another node's, and the \
+    longest apply; give every node the same";
 
 impl Leader {
     pub(crate) fn term(&self) -> u64 {
@@ -56,7 +60,9 @@ impl Leader {
 
     pub(crate) fn roster_view(&self, state: &ShardState) -> RosterView {
         let members = state.ledger.roster().members();
-        let nodes = Vec::from_iter(members.map(|member| self.node_status(member)));
+        let longest = state.retention(Retention::default());
+        let asks_less = |it: &RosterMember| state.retention_of(it.info.node.id) != longest;
+        let nodes = Vec::from_iter(members.map(|it| self.node_status(it, asks_less(it))));
         let me = nodes.iter().map(|it| it.info.node).find(|it| it.address == self.io.me.address);
         RosterView {
             leader: me.map_or(NodeId([0; 8]), |node| node.id),
@@ -67,14 +73,17 @@ impl Leader {
         }
     }
 
-    fn node_status(&self, member: &RosterMember) -> RosterEntry {
+    fn node_status(&self, member: &RosterMember, asks_less: bool) -> RosterEntry {
         let node = member.info.node.id;
         let quarantine = self.scheduler.quarantine_reason(node);
         let mut problems = Vec::from_iter(quarantine.map(|reason| reason.to_string()));
+        let is_silent = member.liveness == Liveness::Up && self.is_undialable(member.info.node);
+        problems.extend(is_silent.then(|| UNDIALABLE.into()));
+        problems.extend(asks_less.then(|| SHORTER_RETENTION.into()));
         problems.extend_from_slice(self.sessions.problems(node));
         RosterEntry {
             info: member.info.clone(),
-            liveness: member.liveness,
+            liveness: if is_silent { Liveness::Silent } else { member.liveness },
             draining: member.draining,
             quarantined: quarantine.is_some(),
             connected: member.liveness == Liveness::Up && self.sessions.is_connected(node),

@@ -65,10 +65,13 @@ pub(crate) async fn page(
         }
         Some(LiveObjectsCursor::Segment { number, blocks_done }) => (number, blocks_done as usize),
     };
-    let copy = inbox
-        .ask_confirmed(|_, state| (state.ledger.archive().clone(), state.ledger.retention_clock()));
-    let (archive, now) = copy.await?;
-    match page_of_archive(&inbox.archive, archive, now, number, block).await {
+    let own = inbox.archive.services().history().retention();
+    let copy = inbox.ask_confirmed(move |_, state| {
+        let (now, kept_for) = (state.ledger.retention_clock(), state.retention(own).inner_objects);
+        (state.ledger.archive().clone(), now.saturating_sub(kept_for))
+    });
+    let (archive, spare_since) = copy.await?;
+    match page_of_archive(&inbox.archive, archive, spare_since, number, block).await {
         Ok(Ok(page)) => Ok(Ok(page)),
         // Nothing is collected while a segment cannot be read, since its jobs' results would go too.
         Ok(Err(lost)) => {
@@ -100,11 +103,10 @@ async fn page_of_ledger(
 async fn page_of_archive(
     reader: &ArchiveReader,
     archive: JobArchive,
-    now: Duration,
+    spare_since: Duration,
     first_number: u32,
     blocks_done: usize,
 ) -> Result<Result<LiveObjectsPage, Vec<JobId>>, BlobError> {
-    let spare_since = now.saturating_sub(reader.services().history().inner_objects());
     let (unread, next) = next_blocks(&archive, spare_since, first_number, blocks_done);
     let reads =
         unread.iter().map(|it| reader.references(&it.segment, &it.segment.file.blocks[it.block]));

@@ -106,7 +106,12 @@ impl Congested {
         leaders.serve(&mut router);
         endpoint.serve(router);
         let (info, clock) = (info(name, &endpoint), Box::new(PausedClock(Instant::now())));
-        let config = kiln_worker::WorkerConfig { info, max_waiting_guests: 1, clock };
+        let config = kiln_worker::WorkerConfig {
+            info,
+            max_waiting_guests: 1,
+            clock,
+            retention: Default::default(),
+        };
         kiln_worker::Worker::new(config, leaders).start(Arc::new(NoGuests));
     }
 }

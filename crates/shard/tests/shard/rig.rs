@@ -326,7 +326,14 @@ impl Worker {
     ) -> Self {
         let (requests, orders) = from.network().open::<SessionStream>(leader).await.unwrap();
         let (uptime, attempts) = (Duration::ZERO, attempts.into());
-        let hello = Hello { shard: SHARD, shard_count: 1, info, uptime, attempts };
+        let hello = Hello {
+            shard: SHARD,
+            shard_count: 1,
+            info,
+            uptime,
+            attempts,
+            retention: Default::default(),
+        };
         let control = from.network().open::<ControlStream>(leader).await.unwrap();
         let worker = Self { hello, requests, orders, control, unread: VecDeque::new(), events: 0 };
         worker.say_hello();

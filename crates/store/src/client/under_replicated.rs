@@ -4,7 +4,9 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use futures::future::try_join_all;
 use kiln_catalog::{LiveNodes, Location, MisreplicatedPack, ShortCounts};
-use kiln_types::{NodeId, PackId};
+use kiln_protocol::LiveObjectsPage;
+use kiln_types::{Home, NodeId, NodeInfo, PackId};
+use parking_lot::Mutex;
 
 use super::StoreClient;
 use crate::error::Result;
@@ -16,26 +18,56 @@ pub struct ShortPack {
     pub pack: PackId,
     /// How many of its copies can be read now, those on draining nodes included.
     pub readable_copies: usize,
+    /// Whether two of its copies count, on two machines if there are that many.
+    pub has_spare_copy: bool,
     /// Its holders whose copies do not count: they are down, draining or damaged, or have restarted
-    /// and not checked the copy yet. If this is empty, the pack is merely new.
+    /// and not checked the copy yet. If this is empty, the pack is new or has been abandoned.
     pub lapsed: BTreeSet<NodeId>,
 }
 
 impl StoreClient {
-    /// The packs that have fewer copies than they should. New ones may, for a few seconds. Only an
-    /// operator may list them.
-    pub async fn short_packs(&self) -> Result<Vec<ShortPack>> {
-        let (catalog, (live_nodes, readable)) =
-            (&self.cluster().catalog, self.live_and_readable_nodes().await?);
+    /// The packs that have fewer copies than they should on `staying`. New ones may, for a few
+    /// seconds. Copies on `leaving` can be read, but do not count. Only an operator may list them.
+    pub async fn short_packs(
+        &self,
+        staying: &[NodeInfo],
+        leaving: &[NodeInfo],
+    ) -> Result<Vec<ShortPack>> {
+        let (catalog, live_nodes) = (&self.cluster().catalog, LiveNodes::of(staying));
+        let readable = LiveNodes::of(staying.iter().chain(leaving));
         let short =
             try_join_all(catalog.shards().map(|it| catalog.under_replicated(it, &live_nodes)))
                 .await?;
         let describe = |MisreplicatedPack { location: Location { pack, holders }, .. }| ShortPack {
             pack,
             readable_copies: holders.iter().filter(|it| readable.counts(it)).count(),
+            has_spare_copy: live_nodes.is_durable(&holders, 2),
             lapsed: live_nodes.lapsed(&holders),
         };
         Ok(short.into_iter().flatten().map(describe).collect())
+    }
+
+    /// The packs that jobs need and that were stored on any of `nodes`, but that the catalog has not
+    /// heard of. Holders report in batches, so they may have stopped first. This reads every job's
+    /// references, and only an operator may.
+    pub async fn unlisted_packs(&self, nodes: &[NodeId]) -> Result<BTreeSet<PackId>> {
+        let (catalog, packs) = (&self.cluster().catalog, Mutex::new(BTreeSet::new()));
+        let take = |page: LiveObjectsPage| {
+            let needed = page.objects.into_iter().flat_map(|(_, objects)| objects);
+            for object in needed.chain(page.shared) {
+                if let Home::Pack { pack, holders } = object.home
+                    && (holders.is_empty() || holders.iter().any(|it| nodes.contains(&it.id)))
+                {
+                    packs.lock().insert(pack);
+                }
+            }
+        };
+        try_join_all(catalog.shards().map(|shard| catalog.live_objects(shard, take))).await?;
+        let mut packs = packs.into_inner();
+        for listed in catalog.inspect(&Vec::from_iter(packs.clone())).await? {
+            packs.remove(&listed.location.pack);
+        }
+        Ok(packs)
     }
 
     /// How many [`Self::short_packs`] there are, which any user may ask.

@@ -18,6 +18,11 @@ impl Store {
     pub fn set_closed(&self, is_closed: bool) {
         self.node.is_closed.store(is_closed, SeqCst);
     }
+
+    /// Tells the catalog at once of every pack that has been stored here so far.
+    pub async fn flush_reports(&self) {
+        self.node.clone().flush_reports().await;
+    }
 }
 
 impl StoreNode {

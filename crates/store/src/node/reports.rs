@@ -102,6 +102,17 @@ impl StoreNode {
         _ = tokio::spawn(send).await;
     }
 
+    /// Sends all that is queued, and returns whether every shard has it now.
+    pub(super) async fn flush_reports(self: Arc<Self>) -> bool {
+        // This is spawned, so that no batch is lost if the caller hangs up.
+        let send = async move {
+            let sent =
+                join_all(self.cluster.catalog.shards().map(|it| self.send_reports(it))).await;
+            sent.iter().all(Result::is_ok)
+        };
+        tokio::spawn(send).await.unwrap_or(false)
+    }
+
     /// Sends all that is queued for a shard. If that fails, it is queued again.
     async fn send_reports(&self, shard: ShardId) -> Result<()> {
         let reports = &self.inventory.reports[usize::from(shard.0)];

@@ -13,7 +13,7 @@ use kiln_types::{NodeRef, Object, PackId};
 
 use super::{StoreNode, reports::facts_of_copy};
 use crate::{
-    GetStats, IsSettled, ReadThrough,
+    FlushReports, GetStats, IsSettled, ReadThrough,
     wire::{
         CopyList, Describe, Description, FetchByProxy, FetchMode, FetchRangeProofs, FetchRecords,
         FetchReply, Fetched, GetFingerprints, ListCopies, MAX_DIRECTIONS, MAX_FETCH_RECORDS,
@@ -47,6 +47,9 @@ pub(super) fn add_routes(node: &Arc<StoreNode>, router: &mut Router) {
     route(node, router, |node, _, release| node.on_release(release));
     route(node, router, |node, _, ReadThrough(blob)| node.on_read_through(blob));
     route(node, router, |node, _, GetStats| async move { node.stats() });
+    route(node, router, |node, _, FlushReports| async move {
+        node.clone().flush_reports().await.then_some(node.me.node)
+    });
     route(node, router, |node, _, IsSettled| async move { node.is_settled().await });
     route(node, router, |node, _, retire: Retire| async move { node.on_retire(retire) });
     route(node, router, |node, _, unarchive: Unarchive| node.on_unarchive(unarchive));

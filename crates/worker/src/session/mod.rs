@@ -140,7 +140,8 @@ impl<'a> OpenSession<'a> {
         let attempts = shared.state.lock().attempts_in(shard);
         let shard_count = shared.leaders.shard_count();
         let (info, uptime) = (shared.config.info.clone(), shared.began.elapsed());
-        let hello = Hello { shard, shard_count, info, uptime, attempts };
+        let retention = shared.config.retention;
+        let hello = Hello { shard, shard_count, info, uptime, attempts, retention };
         self.requests.send(&vec![NodeRequest::Hello(Box::new(hello))])?;
         let answer = timeout(SUSPECT_AFTER, self.orders.recv()).await.or(Err(NetError::Silent))?;
         Ok(answer.unwrap_or_default())

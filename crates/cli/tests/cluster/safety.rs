@@ -1,0 +1,151 @@
+//! `drain`, `remove` and `wait` call a step safe only on fresh evidence, and `status` agrees.
+
+use std::{fs, path::Path};
+
+use kiln_client::{ClusterFile, DrainStep};
+
+use crate::harness::{Cluster, Running, noise, text, wait_until, words};
+
+/// `n6` and `n7` have no replicas.
+const EIGHT: &str = r#"--nodes 8 --slots 1 --set n6:labels=["six"]"#;
+const NO_REPAIR: &str = "--set store.repair_delay_ms=3600000 --set store.hold_ms=20000";
+
+fn run(cluster: &Cluster, line: &str) -> Running {
+    cluster.kiln(&words(line))
+}
+
+#[track_caller]
+fn refusal(cluster: &Cluster, line: &str) -> String {
+    text(&run(cluster, line).fails("other")["error"]["message"])
+}
+
+fn start(cluster: &Cluster, name: &str) -> Running {
+    let node = cluster.kiln(&["node", "--config", cluster.node(name).config.to_str().unwrap()]);
+    await_state(cluster, name, true);
+    node
+}
+
+fn await_state(cluster: &Cluster, name: &str, is_up: bool) {
+    wait_until("the node's state is seen", || {
+        cluster.status().nodes.iter().any(|node| node.name == name && node.up == is_up)
+    });
+}
+
+fn kill(cluster: &Cluster, name: &str) {
+    cluster.kill(name);
+    await_state(cluster, name, false);
+}
+
+/// The nodes whose packs have these bytes.
+fn holders(cluster: &Cluster, mark: &[u8]) -> Vec<String> {
+    let entries =
+        |dir: &Path| fs::read_dir(dir).into_iter().flatten().flatten().map(|it| it.path());
+    let has_mark = |dir: &Path| {
+        let packs =
+            entries(&dir.join("store")).filter(|it| it.to_string_lossy().contains("packs-v"));
+        let mut files = packs.flat_map(|it| entries(&it)).flat_map(fs::read);
+        files.any(|bytes| bytes.windows(mark.len()).any(|it| it == mark))
+    };
+    let nodes = ClusterFile::read(&cluster.dir).unwrap().nodes.into_iter();
+    nodes.filter(|node| has_mark(node.dir.as_ref().unwrap())).map(|node| node.name).collect()
+}
+
+fn put_a_pack_on(cluster: &Cluster, name: &str) {
+    wait_until("an upload has reached the node", || {
+        let bytes = noise(rand::random_range(20_000..60_000));
+        cluster.put(&cluster.write("file", &bytes));
+        holders(cluster, &bytes[..32]).iter().any(|it| it == name)
+    });
+}
+
+/// Runs a job on `n6` whose log is stored, and gives that log's two holders.
+fn store_a_log(cluster: &Cluster) -> Vec<String> {
+    let line = "in-the-log".repeat(2_000);
+    cluster.run(&format!(r#"say ["{line}"] --label six"#)).ok();
+    holders(cluster, &line.as_bytes()[..1_000])
+}
+
+#[test]
+fn a_drain_is_not_safe_once_another_has_taken_every_other_node_out_of_service() {
+    let cluster = Cluster::start_with(&format!("{EIGHT} {NO_REPAIR}"));
+    put_a_pack_on(&cluster, "n7");
+    let mut drain = run(&cluster, "cluster drain n6 n7");
+    wait_until("it has begun", || drain.stderr().contains("packs to be copied"));
+
+    // This is what a second drain does, if it counted the nodes before the first began.
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let client = runtime.block_on(cluster.client());
+    for index in 0..6 {
+        runtime.block_on(client.drain(&format!("n{index}"), DrainStep::Begin)).unwrap();
+    }
+    wait_until("it knows", || drain.has_ended() || drain.stderr().contains("nodes in service"));
+    assert!(!drain.has_ended(), "{}", drain.stdout());
+}
+
+#[test]
+fn a_drain_waits_for_a_pack_whose_holders_died_before_they_reported_it() {
+    let cluster = Cluster::start_with(EIGHT);
+    let names = store_a_log(&cluster);
+    names.iter().for_each(|name| cluster.kill(name));
+    names.iter().for_each(|name| await_state(&cluster, name, false));
+    let mut drain = run(&cluster, &format!("cluster drain {}", names.join(" ")));
+    wait_until("it knows", || drain.has_ended() || drain.stderr().contains("--abandon-data"));
+    assert!(!drain.has_ended(), "{}", drain.stdout());
+    cluster.up();
+    drain.ok();
+}
+
+#[test]
+fn wait_returns_after_data_is_abandoned() {
+    let cluster = Cluster::start_with(&format!("{EIGHT} --set store.repair_delay_ms=1000"));
+    let names = store_a_log(&cluster);
+    run(&cluster, "cluster wait").ok();
+    names.iter().for_each(|name| kill(&cluster, name));
+    run(&cluster, &format!("cluster remove --abandon-data {}", names.join(" "))).ok();
+    run(&cluster, "cluster wait").ok();
+}
+
+#[test]
+fn a_node_that_cannot_be_dialled_does_not_pass_and_its_packs_are_copied() {
+    let cluster = Cluster::start_with(&format!("{EIGHT} --set store.repair_delay_ms=1000"));
+    put_a_pack_on(&cluster, "n7");
+    kill(&cluster, "n7");
+    let config = cluster.node("n7").config;
+    let stale = format!("advertise = \"127.0.0.1:1\"\n{}", fs::read_to_string(&config).unwrap());
+    fs::write(config, stale).unwrap();
+    let _node = start(&cluster, "n7");
+    assert!(refusal(&cluster, "cluster wait n7 --timeout 10s").contains("n7 must"));
+    assert_eq!(run(&cluster, "status").ok()["health"], "degraded");
+
+    wait_until("the cluster has noticed", || {
+        cluster.status().nodes[7].problems.iter().any(|it| it.contains("cannot be dialled"))
+    });
+    run(&cluster, "cluster wait n0").ok();
+}
+
+#[test]
+fn wait_counts_packs_that_lose_a_copy_while_it_waits() {
+    let cluster = Cluster::start_with(&format!("{EIGHT} {NO_REPAIR}"));
+    kill(&cluster, "n7");
+    put_a_pack_on(&cluster, "n6");
+    let seventh = start(&cluster, "n7");
+    kill(&cluster, "n6");
+    wait_until("n6's pack is short", || {
+        run(&cluster, "status").ok()["packs"]["in_repair"].as_u64() > Some(0)
+    });
+
+    let wait = run(&cluster, "cluster wait n0 --timeout 20s");
+    put_a_pack_on(&cluster, "n7");
+    drop(seventh);
+    await_state(&cluster, "n7", false);
+    let _sixth = start(&cluster, "n6");
+    wait.fails("other");
+}
+
+#[test]
+fn a_machine_with_most_of_a_shards_replicas_may_not_go() {
+    let cluster = Cluster::start_with("--nodes 3 --slots 1 --set n0:machine=other");
+    let said = refusal(&cluster, "cluster wait --timeout 10s");
+    assert!(said.contains("would stop without localhost, which has 2 of its 3 replicas"), "{said}");
+    assert_eq!(run(&cluster, "status").ok()["health"], "degraded");
+}
