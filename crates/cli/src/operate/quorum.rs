@@ -43,6 +43,9 @@ fn advise(members: &[ShardMember]) -> Option<String> {
     let failed = voters(|it| it.role() == Some(ReplicaRole::Failed)).join(", ");
     let recovering = voters(|it| it.role() == Some(ReplicaRole::Recovering));
 
+    let gone =
+        Vec::from_iter([&*silent, &*failed].into_iter().filter(|it| !it.is_empty())).join(", ");
+
     let mut sentences = vec![format!(
         "{able_count} of {voter_count} replicas can vote, and {needed_count} are needed."
     )];
@@ -55,11 +58,11 @@ fn advise(members: &[ShardMember]) -> Option<String> {
     let missing_count = needed_count.saturating_sub(able_count + recovering.len());
     if missing_count > 0 {
         sentences.push(format!("At least {missing_count} must return with the disk that it had."));
-    } else if silent.is_empty() {
+    } else if gone.is_empty() {
         sentences.push(format!("Wait for {} to catch up.", recovering.join(", ")));
     } else {
         sentences.push(format!(
-            "If {silent} will never return, an operator can run `kiln cluster force-recover {}`. \
+            "If {gone} will never return, an operator can run `kiln cluster force-recover {}`. \
              That is safe only if no disk of {} was restored from a copy.",
             recovering.join(" "),
             recovering.join(", "),

@@ -129,6 +129,12 @@ impl ProbeRound {
         own.members.nodes().all(|(_, it)| it.node == node || self.answers.contains_key(&it.node))
     }
 
+    /// The node whose log is the longest, if that is longer than `own`.
+    pub fn furthest_ahead_of(&self, own: &ReplicaProgress) -> Option<NodeId> {
+        let logs = self.answers.iter().filter_map(|(&node, it)| Some((it.progress()?.last, node)));
+        logs.filter(|&(last, _)| last > own.last).max().map(|(_, node)| node)
+    }
+
     /// The highest term and log end among the answers, even if some answers are missing.
     pub fn furthest(&self) -> Floor {
         let floor = |progress: &ReplicaProgress| Floor {
@@ -238,15 +244,18 @@ pub(crate) enum FloorSearch {
     Incomplete(NoFloor, Floor),
 }
 
-/// Probes the other replicas [`ROUNDS`] times, and combines the floors that the rounds give.
+/// Probes the other replicas [`ROUNDS`] times, and combines the floors that the rounds give. The node
+/// `ignored` counts as silent, whatever it says.
 pub(crate) async fn search_for_floor(
     handle: &ReplicaHandle,
     own: &ReplicaProgress,
     contacts: &[RaftMember],
+    ignored: Option<NodeId>,
 ) -> FloorSearch {
     let mut floor = Floor::default();
     for _ in 0..ROUNDS {
-        let round = ask_for_floor(handle, own, contacts).await;
+        let mut round = ask_for_floor(handle, own, contacts).await;
+        round.answers.retain(|&node, _| Some(node) != ignored);
         match round.floor(own) {
             _ if round.is_removed => return FloorSearch::Removed,
             Ok(found) => floor = floor.max(found),

@@ -110,10 +110,11 @@ impl ReplicaHandle {
     /// Tells a recovering replica to stop waiting for its peers. Returns false if it is not
     /// recovering.
     pub fn force_recover(&self) -> bool {
-        let ReplicaPhase::Recovering { is_forced, .. } = &mut *self.phase.lock() else {
-            return false;
-        };
-        *is_forced = true;
+        match &mut *self.phase.lock() {
+            ReplicaPhase::Recovering { is_forced, .. } => *is_forced = true,
+            ReplicaPhase::Running(it) if it.is_behind() => it.is_forced.store(true, Relaxed),
+            _ => return false,
+        }
         true
     }
 

@@ -273,7 +273,7 @@ async fn find_floor(
     let (mut contacts, known_count) = (contacts.to_vec(), contacts.len());
     let (mut pause, mut next_probe) = (Duration::from_millis(20), Instant::now() + FAILURE_PAUSE);
     loop {
-        match search_for_floor(handle, own, &contacts).await {
+        match search_for_floor(handle, own, &contacts, None).await {
             FloorSearch::Floor(floor) => return Some(floor),
             FloorSearch::Removed => return None,
             FloorSearch::Incomplete(reason, best) if handle.note_wait(reason.to_string()) => {

@@ -34,6 +34,8 @@ pub(crate) struct RunningReplica {
     pub changing: tokio::sync::Mutex<()>,
     /// Set by the watchdog, when no other replica has answered its probes.
     pub is_alone: AtomicBool,
+    /// Set by an operator, while it is below its floor and has no leader.
+    pub is_forced: AtomicBool,
     /// See [`rule::Floor::log`]. It is cleared once it has been reached.
     floor: Mutex<Option<LogId>>,
 }
@@ -55,6 +57,7 @@ impl RunningReplica {
             growth,
             changing: tokio::sync::Mutex::default(),
             is_alone: AtomicBool::new(false),
+            is_forced: AtomicBool::new(false),
             floor: Mutex::new(floor),
         }
     }

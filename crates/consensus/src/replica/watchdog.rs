@@ -22,6 +22,8 @@ const SUSPECT_AFTER: Duration = Duration::from_millis(200);
 /// After this long, every peer that it knows may have been replaced, so it also probes the
 /// configured contacts.
 const PROBE_CONTACTS_AFTER: Duration = Duration::from_secs(10);
+/// After this long with no leader, a replica that is below its floor tries to do without one answer.
+const STUCK_AFTER: Duration = Duration::from_secs(10);
 const PROBE_TIMEOUT: Duration = Duration::from_millis(500);
 /// Every node dials a new leader, which may overflow its machine's accept queue. So an unanswered
 /// probe of the machine counts only against a leader whose term is at least this old.
@@ -43,6 +45,7 @@ pub(super) async fn until_removed(handle: &ReplicaHandle, running: &RunningRepli
         if let Some(left) = running.silence().and_then(|silence| time_limit.checked_sub(silence)) {
             last_contact = Instant::now();
             running.is_alone.store(false, Relaxed);
+            running.is_forced.store(false, Relaxed);
             sleep(left.clamp(HEARTBEAT / 10, 2 * SUSPECT_AFTER)).await;
             continue;
         }
@@ -69,13 +72,33 @@ pub(super) async fn until_removed(handle: &ReplicaHandle, running: &RunningRepli
             running.is_alone.store(round.answers.len() == 1, Relaxed);
             if !running.is_behind() {
                 hasten_election(running, &own, &round, first_term, cut_off).await;
-            } else if let FloorSearch::Floor(floor) =
-                search_for_floor(handle, &own, &running.contacts).await
-            {
-                running.lower_floor(floor.log);
+            } else {
+                lower_floor(handle, running, &own, None).await;
+                // The floor may be an entry that only one replica has. If that could lead, it would by now.
+                let is_stuck = last_contact.elapsed() > STUCK_AFTER;
+                if let Some(furthest) = round.furthest_ahead_of(&own).filter(|_| is_stuck) {
+                    lower_floor(handle, running, &own, Some(furthest)).await;
+                }
             }
         }
         sleep((last_contact.elapsed() / 8).clamp(HEARTBEAT / 4, 5 * HEARTBEAT)).await;
+    }
+}
+
+/// Searches for a floor again, without the node `ignored`. If too few answer, only an operator can
+/// make it go by those that do.
+async fn lower_floor(
+    handle: &ReplicaHandle,
+    running: &RunningReplica,
+    own: &ReplicaProgress,
+    ignored: Option<NodeId>,
+) {
+    match search_for_floor(handle, own, &running.contacts, ignored).await {
+        FloorSearch::Floor(floor) => running.lower_floor(floor.log),
+        FloorSearch::Incomplete(_, best) if running.is_forced.load(Relaxed) => {
+            running.lower_floor(best.log)
+        }
+        FloorSearch::Incomplete(..) | FloorSearch::Removed => {}
     }
 }
 

@@ -7,3 +7,4 @@ mod four;
 mod identity;
 mod leading;
 mod replacing;
+mod stuck;
