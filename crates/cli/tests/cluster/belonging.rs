@@ -56,12 +56,14 @@ fn bootstrapping_from_an_old_backup_of_the_folder_makes_no_second_shard() {
     cluster.kiln(&words("cluster drain n0 n1 n2")).ok();
     cluster.kiln(&words("cluster undrain n0 n1 n2")).ok();
     let before = replicas(&cluster);
+    let log = |name| cluster.node(name).dir.unwrap().join("ledger/shard-0.log");
+    let has_replica = || ["n0", "n1", "n2"].into_iter().any(|name| log(name).exists());
+    wait_until("the replicas that were replaced are erased", || !has_replica());
 
     edit(&cluster.dir.join("cluster.json"), r#""founded": true"#, r#""founded": false"#);
     cluster.kiln(&["cluster", "bootstrap"]).ok();
     assert_eq!(replicas(&cluster), before);
-    let log = fs::read_to_string(cluster.dir.join("logs/n0.log")).unwrap();
-    assert!(log.matches("leading shard=0 term=1\n").count() <= 1, "{log}");
+    assert!(!has_replica());
 }
 
 #[test]
