@@ -430,6 +430,8 @@ pub struct ShortCounts {
     pub in_repair: u64,
     /// Of those, the ones of which no node that is up has a checked copy.
     pub unreadable: u64,
+    /// Of all that are short, the ones whose every holder has been removed.
+    pub abandoned: u64,
 }
 
 impl AddAssign for ShortCounts {
@@ -437,6 +439,7 @@ impl AddAssign for ShortCounts {
         self.short += more.short;
         self.in_repair += more.in_repair;
         self.unreadable += more.unreadable;
+        self.abandoned += more.abandoned;
     }
 }
 

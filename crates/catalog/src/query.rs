@@ -214,6 +214,7 @@ fn count(short: &[MisreplicatedPack], live_nodes: &LiveNodes, readable: &LiveNod
         short: short.len() as u64,
         in_repair: in_repair.len() as u64,
         unreadable: unreadable.count() as u64,
+        abandoned: short.iter().filter(|it| it.location.holders.is_empty()).count() as u64,
     }
 }
 

@@ -223,11 +223,15 @@ impl Client {
 async fn probe(network: &Network, contacts: &[SocketAddr]) -> Result<(), NetError> {
     let ask = |&to| network.call(to, &GetNodeStats { reset_peak: false });
     let mut replies: FuturesUnordered<_> = contacts.iter().take(PROBED_CONTACTS).map(ask).collect();
-    let mut result = Ok(());
+    let (mut result, mut rest) = (Ok(()), contacts.iter().skip(PROBED_CONTACTS));
     while let Some(reply) = replies.next().await {
         match reply {
             Ok(_) | Err(NetError::Denied(_)) => return Ok(()),
-            Err(error @ (NetError::Untrusted(_) | NetError::Version { .. })) => result = Err(error),
+            Err(error @ (NetError::Untrusted(_) | NetError::Version { .. })) => {
+                // A retired contact's address may now be another cluster's.
+                replies.extend(rest.by_ref().map(ask));
+                result = Err(error);
+            }
             Err(error) if error.is_revoked_or_expired() => return Err(error),
             Err(_) => {}
         }

@@ -7,7 +7,7 @@ use std::{
 };
 
 use futures::future::{join_all, try_join_all};
-use kiln_net::{Call, Network};
+use kiln_net::{Call, NetError, Network};
 use kiln_types::ShardId;
 use tokio::time::sleep;
 
@@ -15,7 +15,7 @@ use crate::{
     ReplicaStatus,
     config::HEARTBEAT,
     peers::{
-        self,
+        self, CallError,
         wire::{
             CreateReplica, DiskState, ForceRecover, GetStatus, Initialize, Probe, ProbeReply,
             RaftEnvelope,
@@ -41,6 +41,9 @@ pub enum OperatorError {
         /// What went wrong.
         reason: String,
     },
+    /// A node has restarted, and admits no user until it has heard from shard 0.
+    #[error("{0} has restarted, and answers only operators until shard 0 has a leader")]
+    Starting(SocketAddr),
     /// A node said no.
     #[error("{address} refused: {reason}")]
     Refused {
@@ -57,7 +60,10 @@ async fn ask<C: Call>(
     request: C,
 ) -> Result<C::Reply, OperatorError> {
     let reply = peers::call(network, address, &request, CALL_TIMEOUT).await;
-    reply.map_err(|error| OperatorError::Unreachable { address, reason: error.to_string() })
+    reply.map_err(|error| match error {
+        CallError::Net(NetError::Starting) => OperatorError::Starting(address),
+        error => OperatorError::Unreachable { address, reason: error.to_string() },
+    })
 }
 
 fn refused(address: SocketAddr, reason: impl Into<String>) -> OperatorError {

@@ -12,6 +12,8 @@ use crate::config::QUORUM_TIMEOUT;
 pub struct ReplicaStatus {
     /// Which shard.
     pub shard: ShardId,
+    /// The node that it is on.
+    pub node: NodeId,
     /// What this replica is doing.
     pub role: ReplicaRole,
     /// Its Raft term, or zero if it is not running. A leader with a lower one has been replaced.
@@ -62,6 +64,8 @@ pub struct MemberStatus {
     pub node: NodeId,
     /// Where the log says that node listens.
     pub address: SocketAddr,
+    /// Where that node last called from, which may be newer.
+    pub latest_address: SocketAddr,
     /// Whether it counts towards a majority.
     pub voter: bool,
     /// How long ago the last message that it answered was sent. Only a leader knows.

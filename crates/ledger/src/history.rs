@@ -79,6 +79,11 @@ impl Ledger {
         })
     }
 
+    /// The time stamp of the latest log entry.
+    pub fn latest_stamp(&self) -> Duration {
+        Duration::from_micros(self.stamp_unix_us)
+    }
+
     /// Sets the time stamp for the commands that are applied next.
     pub fn stamp(&mut self, unix_us: u64) {
         self.stamp_unix_us = unix_us;

@@ -73,6 +73,12 @@ pub trait ShardServices: Send + Sync + 'static {
     /// Where reusable results are kept.
     fn results(&self) -> &dyn ResultStore;
 
+    /// When, by the wall clock, this node last found that it had no reusable results at all. Earlier
+    /// ones may have been deleted on purpose.
+    fn results_kept_since(&self) -> Duration {
+        Duration::ZERO
+    }
+
     /// Where finished jobs are archived.
     fn blobs(&self) -> &dyn BlobStore;
 

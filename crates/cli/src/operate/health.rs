@@ -182,7 +182,7 @@ impl HealthReport {
     }
 
     fn pack_problems(&self) -> Vec<String> {
-        let Some(ShortCounts { in_repair, unreadable, .. }) = self.packs else {
+        let Some(ShortCounts { in_repair, unreadable, abandoned, .. }) = self.packs else {
             return vec![
                 "the packs could not be counted in time, so some may be short of copies".into(),
             ];
@@ -190,6 +190,10 @@ impl HealthReport {
         let counts = [
             (unreadable, "have no checked copy on a node that is up; bring their holders back"),
             (in_repair - unreadable, "need another copy, which is made where there is room"),
+            (
+                abandoned,
+                "were abandoned; put their objects again, or unpin them and delete their jobs",
+            ),
         ];
         let counts = counts.into_iter().filter(|&(count, _)| count > 0);
         counts.map(|(count, what)| format!("{count} packs {what}")).collect()

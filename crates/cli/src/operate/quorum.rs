@@ -6,12 +6,19 @@ use kiln_consensus::ReplicaRole;
 
 use super::replicas::{ReplicaAnswer, ReplicaSurvey, ShardMember};
 
+const ONLY_OPERATORS: &str = "the nodes in reach have restarted, and answer only operators until shard 0 \
+    has a leader. An operator's `kiln status` says how to recover.";
+
 /// A paragraph for each shard that has no quorum, which ends with how to recover. Shards that are
 /// in the same state share a paragraph.
 pub fn lost_quorums(survey: &ReplicaSurvey) -> Vec<String> {
     let mut shards_by_advice = BTreeMap::<_, Vec<_>>::new();
     for shard in survey.shards() {
-        if let Some(advice) = advise(&survey.members(shard)) {
+        let advice = match &survey.members(shard)[..] {
+            [] if survey.has_starting_nodes() => Some(ONLY_OPERATORS.into()),
+            members => advise(members),
+        };
+        if let Some(advice) = advice {
             shards_by_advice.entry(advice).or_default().push(shard.to_string());
         }
     }

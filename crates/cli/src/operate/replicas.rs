@@ -9,7 +9,7 @@ use std::{
 
 use futures::future::join_all;
 use kiln_client::Client;
-use kiln_consensus::{MemberStatus, ReplicaRole, ReplicaStatus};
+use kiln_consensus::{MemberStatus, OperatorError, ReplicaRole, ReplicaStatus};
 use kiln_types::{NodeId, ShardId};
 use serde_json::{Value, json};
 use tokio::time::timeout;
@@ -20,9 +20,11 @@ const ASK_TIMEOUT: Duration = Duration::from_secs(1);
 #[derive(Default)]
 pub struct ReplicaSurvey {
     shard_count: u16,
-    replicas: BTreeMap<(ShardId, SocketAddr), ReplicaStatus>,
-    /// The nodes that answered, whether or not they have a replica.
-    answered: BTreeSet<SocketAddr>,
+    replicas: BTreeMap<(ShardId, NodeId), ReplicaStatus>,
+    /// The addresses that answered, each with its node if that has any replica.
+    answered: BTreeMap<SocketAddr, Option<NodeId>>,
+    /// The addresses of nodes that have restarted, and do not admit this user yet.
+    starting: BTreeSet<SocketAddr>,
     names: BTreeMap<NodeId, String>,
 }
 
@@ -44,6 +46,8 @@ pub enum ReplicaAnswer<'a> {
     Silent,
     /// The node is up, but has no replica of the shard. It has lost its disk.
     Missing,
+    /// The node has restarted, and tells only operators more until shard 0 has a leader.
+    Starting,
     Replica(&'a ReplicaStatus),
 }
 
@@ -60,6 +64,7 @@ impl ShardMember<'_> {
     pub fn role(&self) -> Option<ReplicaRole> {
         match self.answer {
             ReplicaAnswer::Replica(replica) => Some(replica.role),
+            ReplicaAnswer::Starting => Some(ReplicaRole::Recovering),
             ReplicaAnswer::Silent | ReplicaAnswer::Missing => None,
         }
     }
@@ -68,6 +73,7 @@ impl ShardMember<'_> {
     pub fn problem(&self) -> Option<&str> {
         match self.answer {
             ReplicaAnswer::Silent => Some("it does not answer"),
+            ReplicaAnswer::Starting => Some("its node has restarted, and waits for shard 0"),
             ReplicaAnswer::Missing => Some("its node is up, but no longer has it"),
             ReplicaAnswer::Replica(replica) => replica.reason_to_wait().or_else(|| {
                 let is_unheard = self.seen_by_leader.is_some_and(|it| !it.is_in_touch());
@@ -79,6 +85,7 @@ impl ShardMember<'_> {
     fn to_json(&self) -> Value {
         let role = match self.answer {
             ReplicaAnswer::Silent => "silent".into(),
+            ReplicaAnswer::Starting => "recovering".into(),
             ReplicaAnswer::Missing => "missing".into(),
             ReplicaAnswer::Replica(replica) => format!("{:?}", replica.role).to_lowercase(),
         };
@@ -100,7 +107,11 @@ impl ReplicaSurvey {
             survey.ask(client, &unasked).await;
             asked.append(&mut unasked);
             let named = survey.replicas.values().flat_map(|replica| &replica.members);
-            unasked.extend(named.map(|it| it.address).filter(|it| !asked.contains(it)));
+            unasked.extend(
+                named
+                    .flat_map(|it| [it.address, it.latest_address])
+                    .filter(|it| !asked.contains(it)),
+            );
         }
         survey
     }
@@ -115,12 +126,23 @@ impl ReplicaSurvey {
     async fn ask(&mut self, client: &Client, nodes: &BTreeSet<SocketAddr>) {
         let ask = async |&address| {
             let call = kiln_consensus::status_at(client.leaders().network(), address);
-            Some((address, timeout(ASK_TIMEOUT, call).await.ok()?.ok()?))
+            Some((address, timeout(ASK_TIMEOUT, call).await.ok()?))
         };
-        for (address, replicas) in join_all(nodes.iter().map(ask)).await.into_iter().flatten() {
-            self.answered.insert(address);
-            self.replicas.extend(replicas.into_iter().map(|it| ((it.shard, address), it)));
+        for (address, answer) in join_all(nodes.iter().map(ask)).await.into_iter().flatten() {
+            match answer {
+                Ok(replicas) => {
+                    self.answered.insert(address, replicas.first().map(|it| it.node));
+                    self.replicas.extend(replicas.into_iter().map(|it| ((it.shard, it.node), it)));
+                }
+                Err(OperatorError::Starting(_)) => _ = self.starting.insert(address),
+                Err(_) => {}
+            }
         }
+    }
+
+    /// Whether some node is running, but would not tell this user about its replicas.
+    pub fn has_starting_nodes(&self) -> bool {
+        !self.starting.is_empty()
     }
 
     pub fn shards(&self) -> impl Iterator<Item = ShardId> + use<> {
@@ -132,23 +154,33 @@ impl ReplicaSurvey {
         let heard = self.replicas.values().filter(|replica| replica.shard == shard);
         let lists = self.leader(shard).map_or_else(|| heard.collect(), |leader| vec![leader]);
         let listed = lists.into_iter().flat_map(|replica| &replica.members);
-        let by_address = BTreeMap::from_iter(listed.map(|member| (member.address, member)));
-        let answer = |address| self.replicas.get(&(shard, address));
-        let running_count = by_address.keys().filter(|&&it| answer(it).is_some()).count();
-        let describe = |member @ &MemberStatus { node, address, voter, .. }| ShardMember {
-            node,
-            address,
-            seen_by_leader: self.leader(shard).and(Some(member)),
-            is_cut_off: running_count > 1 && answer(address).is_some_and(|it| it.is_alone),
-            name: self.names.get(&node).map(String::as_str),
-            is_voter: voter,
-            answer: match answer(address) {
-                Some(replica) => ReplicaAnswer::Replica(replica),
-                None if self.answered.contains(&address) => ReplicaAnswer::Missing,
-                None => ReplicaAnswer::Silent,
-            },
+        let by_node = BTreeMap::from_iter(listed.map(|member| (member.node, member)));
+        let running_count =
+            by_node.keys().filter(|&&it| self.replicas.contains_key(&(shard, it))).count();
+        let describe = |member @ &MemberStatus { node, latest_address, voter, .. }| {
+            let answered_at = self.answered.iter().find(|&(_, &it)| it == Some(node));
+            let address = answered_at.map_or(latest_address, |(&address, _)| address);
+            let replica = self.replicas.get(&(shard, node));
+            ShardMember {
+                node,
+                address,
+                seen_by_leader: self.leader(shard).and(Some(member)),
+                is_cut_off: running_count > 1 && replica.is_some_and(|it| it.is_alone),
+                name: self.names.get(&node).map(String::as_str),
+                is_voter: voter,
+                answer: match (replica, self.answered.get(&address)) {
+                    (Some(replica), _) => ReplicaAnswer::Replica(replica),
+                    (None, Some(there)) if there.is_none_or(|it| it == node) => {
+                        ReplicaAnswer::Missing
+                    }
+                    _ if self.starting.contains(&address) => ReplicaAnswer::Starting,
+                    _ => ReplicaAnswer::Silent,
+                },
+            }
         };
-        by_address.into_values().map(describe).collect()
+        let mut members = Vec::from_iter(by_node.into_values().map(describe));
+        members.sort_by_key(|member| member.address);
+        members
     }
 
     pub fn members_json(&self, shard: ShardId) -> Value {

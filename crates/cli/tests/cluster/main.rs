@@ -1,6 +1,7 @@
 //! Drives real node processes through the real command and the client library.
 #![allow(clippy::unwrap_used)]
 
+mod addresses;
 mod belonging;
 mod borrowing;
 mod browser;

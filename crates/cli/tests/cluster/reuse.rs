@@ -58,6 +58,19 @@ fn a_result_whose_bytes_are_lost_is_a_miss() {
 }
 
 #[test]
+fn deleting_reuse_on_every_stopped_node_forgets_even_the_latest_results() {
+    let cluster = Cluster::start();
+    cluster.run("part 0 100").ok();
+    cluster.kiln(&["cluster", "down"]).ok();
+    for name in ["n0", "n1", "n2"] {
+        std::fs::remove_dir_all(cluster.node(name).dir.unwrap().join("reuse")).unwrap();
+    }
+    cluster.up();
+    cluster.kiln(&["cluster", "wait"]).ok();
+    assert_eq!(counts(&cluster.run("part 0 100").ok()), json!([1, 0]));
+}
+
+#[test]
 fn failures_are_not_cached() {
     let cluster = traced(NODES);
     for runs in 1..=2 {

@@ -3,6 +3,7 @@
 use std::{fs, path::Path};
 
 use kiln_client::{ClusterFile, DrainStep};
+use kiln_types::NodeId;
 
 use crate::harness::{Cluster, Running, noise, text, wait_until, words};
 
@@ -84,7 +85,14 @@ fn a_drain_is_not_safe_once_another_has_taken_every_other_node_out_of_service() 
 
 #[test]
 fn a_drain_waits_for_a_pack_whose_holders_died_before_they_reported_it() {
-    let cluster = Cluster::start_with(EIGHT);
+    // A node's first partner is the next in order of id. These two gather reports for 30 s.
+    let mut ring = Vec::from_iter((0..8).map(|index| format!("n{index}")));
+    ring.sort_by_key(|name| NodeId::from_name(name));
+    let slow = ring.iter().cycle().skip_while(|name| *name != "n6").take(2).map(|name| {
+        format!(" --set {name}:store.repair_delay_ms=120000 --set {name}:store.hold_ms=300000")
+    });
+    let flags = format!("{EIGHT} --set store.repair_delay_ms=1000{}", String::from_iter(slow));
+    let cluster = Cluster::start_with(&flags);
     let names = store_a_log(&cluster);
     names.iter().for_each(|name| cluster.kill(name));
     names.iter().for_each(|name| await_state(&cluster, name, false));
@@ -103,6 +111,9 @@ fn wait_returns_after_data_is_abandoned() {
     names.iter().for_each(|name| kill(&cluster, name));
     run(&cluster, &format!("cluster remove --abandon-data {}", names.join(" "))).ok();
     run(&cluster, "cluster wait").ok();
+    wait_until("status says so", || {
+        run(&cluster, "status").ok()["problems"].to_string().contains("were abandoned")
+    });
 }
 
 #[test]

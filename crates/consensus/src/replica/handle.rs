@@ -166,10 +166,11 @@ impl ReplicaHandle {
         let phase = self.phase.lock().clone();
         let status = |role, members: &Membership, trouble| ReplicaStatus {
             shard: self.shard(),
+            node: self.peers.me.node,
             role,
             term: 0,
             leader: None,
-            members: describe(members, |_| None),
+            members: describe(&self.peers, members, |_| None),
             is_changing_members: false,
             is_alone: false,
             trouble,
@@ -208,7 +209,7 @@ impl ReplicaHandle {
                 ReplicaStatus {
                     term: running.metric(|it| it.current_term),
                     leader,
-                    members: describe(members.membership(), silence),
+                    members: describe(&self.peers, members.membership(), silence),
                     is_changing_members,
                     is_alone: is_out_of_touch && running.is_alone.load(Relaxed),
                     ..status(role, &Membership::default(), trouble)
@@ -219,12 +220,14 @@ impl ReplicaHandle {
 }
 
 fn describe(
+    peers: &Peers,
     members: &Membership,
     silence: impl Fn(ReplicaId) -> Option<Duration>,
 ) -> Vec<MemberStatus> {
     let describe = |(id, member): (&ReplicaId, &RaftMember)| MemberStatus {
         node: member.node,
         address: member.address,
+        latest_address: peers.address(member),
         voter: is_voter(members, *id),
         silence: silence(*id),
     };

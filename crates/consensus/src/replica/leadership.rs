@@ -54,6 +54,11 @@ impl<C> Leadership<C> {
         self.leader.leadership_id
     }
 
+    /// The node that leads. A dead one may have had the same address.
+    pub fn node(&self) -> NodeId {
+        self.leader.running.node
+    }
+
     /// Which shard this is.
     pub fn identity(&self) -> ShardIdentity {
         self.leader.running.shard

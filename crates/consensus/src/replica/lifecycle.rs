@@ -195,7 +195,8 @@ impl<C: LogCommand> Lifecycle<C> {
             Ok((raft.map_err(io::Error::other)?, growth))
         };
         let (raft, growth) = built.await.inspect_err(|_: &io::Error| log.close())?;
-        let running = Arc::new(RunningReplica::new(raft, log, identity, floor, growth));
+        let running =
+            Arc::new(RunningReplica::new(raft, log, handle.peers.me.node, identity, floor, growth));
         handle.enter(ReplicaPhase::Running(running.clone()));
         _ = self.started.send(Replica { shard: handle.shard(), events }).await;
         Ok(ReplicaParts { running, event_sender, snapshots, writer })

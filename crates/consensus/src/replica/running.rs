@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use kiln_types::ShardIdentity;
+use kiln_types::{NodeId, ShardIdentity};
 use openraft::{Instant as _, ReadPolicy, ServerState, async_runtime::WatchReceiver};
 use parking_lot::Mutex;
 use tokio::{sync::Notify, time::sleep};
@@ -24,6 +24,7 @@ use crate::{
 pub(crate) struct RunningReplica {
     pub raft: Raft,
     pub log: RaftLog,
+    pub node: NodeId,
     pub shard: ShardIdentity,
     pub contacts: Vec<RaftMember>,
     /// The pieces so far of a leader's snapshot.
@@ -44,6 +45,7 @@ impl RunningReplica {
     pub fn new(
         raft: Raft,
         log: RaftLog,
+        node: NodeId,
         ReplicaIdentity { shard, contacts, .. }: ReplicaIdentity,
         floor: Option<LogId>,
         growth: Arc<Notify>,
@@ -51,6 +53,7 @@ impl RunningReplica {
         Self {
             raft,
             log,
+            node,
             shard,
             contacts,
             incoming: Mutex::default(),

@@ -5,13 +5,15 @@
 use std::{
     fs::{self, File, TryLockError},
     path::Path,
-    time::{Duration, Instant},
+    time::{Duration, Instant, UNIX_EPOCH},
 };
 
 use anyhow::{Context as _, Result, ensure};
 use kiln_types::DISK_VERSION;
 
 const FORMAT_PREFIX: &str = "format-v";
+pub(crate) const REUSE_DIR: &str = "reuse";
+const REUSE_SINCE_FILE: &str = "reuse-since";
 /// The kernel lets go of a lock a moment after its process is seen to have ended.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -50,4 +52,16 @@ pub(crate) fn lock(dir: &Path) -> Result<File> {
         tracing::warn!(%error, ?dir, "cannot write to the node's folder");
     }
     Ok(lock)
+}
+
+/// When the node last started without a folder of reusable results, in time since 1970. Call this
+/// before that folder is opened.
+pub(crate) fn results_kept_since(dir: &Path) -> Duration {
+    let (path, now) = (dir.join(REUSE_SINCE_FILE), UNIX_EPOCH.elapsed().unwrap_or_default());
+    if !dir.join(REUSE_DIR).exists() {
+        _ = fs::write(path, now.as_millis().to_string());
+        return now;
+    }
+    let noted = fs::read_to_string(path).ok().and_then(|text| text.parse().ok());
+    noted.map(Duration::from_millis).filter(|&noted| noted <= now).unwrap_or_default()
 }

@@ -99,6 +99,7 @@ async fn serve(config: NodeConfig, compiler: Compiler, runtimes: Runtimes) -> Re
     let disk = FolderDisk::new(config.dir.join("ledger"));
     let (replicas, opened) = Replicas::open(disk, &info, network.clone(), consensus).await?;
     tokio::spawn(belonging.bind(leaders.clone(), replicas.clone()));
+    let results_kept_since = data_dir::results_kept_since(&config.dir);
     let (kv, kv_host) = start_kv(&config, address, &leaders, &replicas, &runtimes);
 
     let wiring = Wiring {
@@ -136,7 +137,7 @@ async fn serve(config: NodeConfig, compiler: Compiler, runtimes: Runtimes) -> Re
     let _server =
         listener.with_limits(config.limits).serve(&credential, router, runtimes.clone())?;
 
-    shards.start(opened, Arc::new(ShardBackend::new(&context, config.history)));
+    shards.start(opened, Arc::new(ShardBackend::new(&context, config.history, results_kept_since)));
     runtimes.bulk.spawn(callbacks::run_while_leading(info.node, shards.clone(), leaders.clone()));
     start_sessions(worker.clone(), NodeRunner(context.clone()))?;
     let terminate = signal(SignalKind::terminate())?;
@@ -223,7 +224,7 @@ fn start_kv(
     runtimes: &Runtimes,
 ) -> (Kv, KvHost) {
     let directory = Arc::new(ReplicaDirectory::new(leaders.clone(), replicas.clone()));
-    let (dir, budget_bytes) = (config.dir.join("reuse"), config.reuse_bytes());
+    let (dir, budget_bytes) = (config.dir.join(data_dir::REUSE_DIR), config.reuse_bytes());
     let (config, network) = (kiln_kv::KvConfig { dir, budget_bytes, address }, leaders.network());
     let host = KvHost::start(config, network.clone(), directory.clone(), &runtimes.bulk);
     (Kv::new(network.clone(), directory), host)

@@ -37,6 +37,7 @@ pub(crate) struct ShardBackend {
     profiles: Arc<Profiles>,
     segments: SegmentStore,
     history: HistorySettings,
+    results_kept_since: Duration,
 }
 
 #[async_trait::async_trait]
@@ -90,6 +91,10 @@ impl kiln_shard::ShardServices for ShardBackend {
         &self.results
     }
 
+    fn results_kept_since(&self) -> Duration {
+        self.results_kept_since
+    }
+
     fn blobs(&self) -> &dyn BlobStore {
         &self.segments
     }
@@ -120,7 +125,11 @@ impl kiln_shard::ShardServices for ShardBackend {
 }
 
 impl ShardBackend {
-    pub(crate) fn new(context: &NodeContext, history: HistorySettings) -> Self {
+    pub(crate) fn new(
+        context: &NodeContext,
+        history: HistorySettings,
+        results_kept_since: Duration,
+    ) -> Self {
         let NodeContext { modules, store, kv, observations, profiles, bulk, .. } = context;
         let explainer =
             Explainer::new(kv.clone(), observations.clone(), modules.clone(), bulk.clone());
@@ -128,7 +137,7 @@ impl ShardBackend {
             ReusableResults::new(kv.clone(), store.clone(), observations.clone(), bulk.clone());
         let (modules, store, profiles) = (modules.clone(), store.clone(), profiles.clone());
         let segments = SegmentStore { store: store.clone(), bulk: bulk.clone() };
-        Self { modules, store, results, explainer, profiles, segments, history }
+        Self { modules, store, results, explainer, profiles, segments, history, results_kept_since }
     }
 
     /// Keeps `work` off the control thread, and ends it with its caller.

@@ -111,7 +111,9 @@ impl ResultWriter {
     /// Records the most recent results again, because the previous leader may have stopped between
     /// accepting and recording them.
     pub(super) fn record_latest_results(&mut self, io: &LeaderIo, ledger: &Ledger) {
-        let latest = ledger.recently_succeeded(MAYBE_UNRECORDED);
+        let kept_for = ledger.latest_stamp().checked_sub(io.services.results_kept_since());
+        let Some(kept_for) = kept_for else { return };
+        let latest = ledger.recently_succeeded(MAYBE_UNRECORDED.min(kept_for));
         for task in latest {
             self.record_result(ledger, task);
             if task.is_root()

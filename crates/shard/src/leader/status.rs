@@ -63,9 +63,8 @@ impl Leader {
         let longest = state.retention(Retention::default());
         let asks_less = |it: &RosterMember| state.retention_of(it.info.node.id) != longest;
         let nodes = Vec::from_iter(members.map(|it| self.node_status(it, asks_less(it))));
-        let me = nodes.iter().map(|it| it.info.node).find(|it| it.address == self.io.me.address);
         RosterView {
-            leader: me.map_or(NodeId([0; 8]), |node| node.id),
+            leader: self.io.leadership.node(),
             nodes,
             waiting: self.scheduler.waiting(),
             waiting_by_labels: self.most_awaited_labels(),

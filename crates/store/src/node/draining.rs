@@ -59,6 +59,7 @@ impl StoreNode {
         for &pack in &packs {
             self.report_copy(pack);
         }
+        self.inventory.report_now();
         packs.is_empty()
     }
 }

@@ -121,7 +121,7 @@ async fn a_user_is_still_told_how_many_packs_are_short_of_copies() {
         let Answer::Counts { counts, next: None } = answer else { panic!("{answer:?}") };
         total += counts;
     }
-    assert_eq!(total, ShortCounts { short: 1, in_repair: 1, unreadable: 1 });
+    assert_eq!(total, ShortCounts { short: 1, in_repair: 1, unreadable: 1, abandoned: 0 });
     assert_eq!(eve.store().count_short_packs().await.unwrap().unreadable, 0);
 }
 

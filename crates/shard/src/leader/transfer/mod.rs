@@ -6,6 +6,7 @@ mod starvation;
 use std::time::Duration;
 
 use kiln_ledger::Ledger;
+use kiln_protocol::Liveness;
 use kiln_scheduler::Scheduler;
 use kiln_types::{NodeInfo, NodeRef, ShardId};
 use tokio::time::Instant;
@@ -72,7 +73,9 @@ impl Transfer {
         }
         self.consider_at = now + CONSIDER_EVERY;
         let leading = self.leading_nodes(io, ledger, now);
-        let Some(&me) = leading.iter().find(|it| it.node.address == io.me.address) else { return };
+        let Some(&me) = leading.iter().find(|it| it.node.id == io.leadership.node()) else {
+            return;
+        };
         let is_slow = scheduler.is_slow(me.node.id) && now >= self.ignores_slowness_until;
         self.slow_since = is_slow.then(|| self.slow_since.unwrap_or(now));
         let slow_span = LEAST_SLOW_SPAN.max(SLOW_SPAN_PER_NODE * sessions.node_count() as u32);
@@ -124,11 +127,14 @@ impl Transfer {
             self.leaders = leaders;
             self.leaders_changed_at = now;
         }
-        let shards_led = |info: &NodeInfo| {
-            self.leaders.iter().flatten().filter(|it| it.address == info.node.address).count()
+        // A dead node's successor may have taken over its address.
+        let node_at = |address| {
+            let there = ledger.roster().members().filter(|it| it.info.node.address == address);
+            there.max_by_key(|it| {
+                (it.info.node.id == io.leadership.node(), it.liveness == Liveness::Up)
+            })
         };
-        let infos = ledger.roster().members().map(|member| &member.info);
-        infos.flat_map(|info| std::iter::repeat_n(info, shards_led(info))).collect()
+        self.leaders.iter().flatten().filter_map(|it| Some(&node_at(it.address)?.info)).collect()
     }
 
     /// The target is measured first. Otherwise a shard that had left a starved node would be sent back

@@ -1,0 +1,100 @@
+//! An address says where a node was, and not which node is there.
+
+use std::fs;
+
+use kiln_client::ClusterFile;
+use serde_json::Value;
+
+use crate::harness::{Cluster, Running, places, text, wait_until, words};
+
+fn start(cluster: &Cluster, name: &str) -> Running {
+    cluster.kiln(&["node", "--config", cluster.node(name).config.to_str().unwrap()])
+}
+
+fn await_advice(cluster: &Cluster, flags: &str, advice: &str) {
+    wait_until(&format!("status says {advice}"), || {
+        let (_, json) = cluster.kiln(&words(&format!("status --timeout 1s {flags}"))).finish();
+        let status: Value = serde_json::from_str(&json).unwrap();
+        status["error"]["message"].as_str().is_some_and(|message| message.contains(advice))
+    });
+}
+
+#[test]
+fn replicas_that_have_swapped_addresses_are_each_known_by_name() {
+    let cluster = Cluster::start();
+    ["n0", "n2"].into_iter().for_each(|name| cluster.kill(name));
+    let [old, new] =
+        ["n0", "n2"].map(|name| format!("listen = \"{}\"", cluster.node(name).address));
+    let config = cluster.node("n0").config;
+    fs::write(&config, fs::read_to_string(&config).unwrap().replace(&old, &new)).unwrap();
+    let mut moved = start(&cluster, "n0");
+    wait_until("n2's port is free for n0", || {
+        if moved.has_ended() {
+            moved = start(&cluster, "n0");
+        }
+        moved.stderr().contains("started")
+    });
+
+    await_advice(
+        &cluster,
+        "",
+        "If n2 will never return, an operator can run `kiln cluster force-recover n0`",
+    );
+    cluster.kiln(&words("cluster force-recover n2")).fails("other");
+    cluster.kiln(&words("cluster force-recover n0")).ok();
+    assert_eq!(cluster.result("add 1 2"), 3);
+}
+
+#[test]
+fn a_user_is_given_the_same_way_out_of_a_lost_quorum_as_an_operator() {
+    let cluster = Cluster::start();
+    let folder = cluster.path("ada");
+    cluster.kiln(&["cluster", "add-user", "ada", "-o", &folder]).ok();
+    ["n2", "n1"].into_iter().for_each(|name| cluster.kill(name));
+    let _restarted = start(&cluster, "n1");
+    await_advice(&cluster, &format!("--cluster {folder}"), "`kiln cluster force-recover n1`");
+}
+
+#[test]
+fn a_contact_that_is_now_another_clusters_locks_nobody_out() {
+    let (cluster, other) = (Cluster::start(), Cluster::start_with("--nodes 1 --slots 1"));
+    let mut file = ClusterFile::read(&cluster.dir).unwrap();
+    let gone = places(["a", "b"]).map(|place| place.split_once('=').unwrap().1.to_owned());
+    file.contacts.splice(..0, gone.into_iter().chain([other.node("n0").address]));
+    fs::write(ClusterFile::path(&cluster.dir), serde_json::to_vec(&file).unwrap()).unwrap();
+    assert_eq!(cluster.status().nodes.len(), 3);
+}
+
+#[test]
+fn a_dead_node_does_not_lead_because_its_successor_at_that_address_does() {
+    // Their ids decided which of the two was taken for the leader.
+    let id = kiln_types::NodeId::from_name;
+    let successor = (0..).map(|it| format!("e{it}")).find(|name| id(name) > id("n2")).unwrap();
+    let cluster = Cluster::start_with("--nodes 3 --slots 1 --set store.repair_delay_ms=1000");
+    cluster.kill("n2");
+    let place = format!("{successor}={}", cluster.node("n2").address);
+    let listen = format!("listen=\"{}\"", cluster.node("n2").address);
+    cluster
+        .kiln(&["cluster", "add-node", &place, "--set", &listen, "--set", "machine=localhost"])
+        .ok();
+    let mut node = start(&cluster, &successor);
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let client = runtime.block_on(cluster.client());
+    let drain = |name| runtime.block_on(client.drain(name, kiln_client::DrainStep::Begin)).unwrap();
+    drain("n2");
+    wait_until("it has n2's replicas", || {
+        if node.has_ended() {
+            node = start(&cluster, &successor);
+        }
+        cluster.kiln(&["cluster", "wait", &successor, "--timeout", "5s"]).finish().0
+    });
+
+    // No replica can leave these, so each passes the lead on until it is with the successor.
+    ["n0", "n1"].into_iter().for_each(drain);
+    let mut leader = Value::Null;
+    wait_until("neither leads", || {
+        leader = cluster.kiln(&["status"]).ok()["shards"][0]["leader"].take();
+        leader.is_string() && leader != "n0" && leader != "n1"
+    });
+    assert_eq!(text(&leader), successor);
+}
