@@ -71,7 +71,7 @@ the 200 nodes above, `kiln metrics` took 0.23 s and printed 78 kB, which `promto
 Postcard writes no names, so a changed type is misread and not refused. `xtask/tests/formats.rs` hashes the source of
 every type that is sent or stored. Tracing the types through serde would be exact, but it needs each private type
 to be named and exported, and a forgotten one passes unseen. Reading the source errs the other way: a rename
-trips it. It does not see openraft's own types, or frames that are written by hand.
+trips it. It [also records](bugs/k9-unversioned-frames.md) openraft's and postcard's versions, and the functions that write frames by hand.
 
 A folder's version is the name of an empty file, so that a flipped bit cannot keep a node from starting.
 

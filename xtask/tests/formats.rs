@@ -2,7 +2,8 @@
 //!
 //! Postcard writes no names and no shapes, so a reader with another idea of a type gets nonsense and
 //! not an error. `formats.txt` records a hash of the source of each such type. This sees private
-//! types too, but not those of libraries, nor bytes that are written by hand.
+//! types too. It also records the functions that lay bytes out by hand, and the versions of the
+//! libraries whose encodings are used.
 #![allow(clippy::unwrap_used)]
 
 use std::{
@@ -42,6 +43,20 @@ const STORED: [&str; 8] = [
     "shard::ShardState",
 ];
 
+/// Their own types are sent and stored, or they encode Kiln's.
+const LIBRARIES: [&str; 2] = ["openraft", "postcard"];
+
+/// The files that write frames by hand, each with the functions, types and constants that do so.
+const BY_HAND: [(&str, &str, &[&str]); 7] = [
+    ("wire", "net/src/frame.rs", &["FrameKind", "header"]),
+    ("wire", "net/src/hello.rs", &["write"]),
+    ("disk", "consensus/src/storage/frame.rs", &["MARK", "head", "encode"]),
+    ("disk", "consensus/src/storage/mod.rs", &["encode_header"]),
+    ("disk", "format/src/record.rs", &["encode", "node_hash", "links_sum"]),
+    ("disk", "shard/src/archive/format.rs", &["append"]),
+    ("disk", "store/src/disk/segment.rs", &["checksum", "header_len_bytes"]),
+];
+
 /// The items that decide an encoding, by `crate::Name`.
 type Items = BTreeMap<String, Source>;
 
@@ -61,7 +76,8 @@ fn no_type_that_is_sent_or_stored_changes_unless_its_version_is_raised() {
     CRATES.iter().for_each(|name| {
         read_folder(&here.join("../crates").join(name).join("src"), name, &mut items)
     });
-    let (now, path) = (describe(&items), here.join("tests/formats.txt"));
+    let now = [describe(&items), describe_frames(here), describe_libraries(here)].concat();
+    let path = here.join("tests/formats.txt");
     if std::env::var_os("KILN_BLESS").is_some() {
         fs::write(&path, &now).unwrap();
     }
@@ -89,6 +105,45 @@ fn describe(items: &Items) -> String {
         format!("{kind} {name} {}\n", &blake3::hash(words.join(" ").as_bytes()).to_hex()[..12])
     };
     items.iter().filter(|(name, _)| all.contains(name.as_str())).map(line).collect()
+}
+
+fn describe_frames(here: &Path) -> String {
+    let mut lines = String::new();
+    for (kind, path, names) in BY_HAND {
+        let text = fs::read_to_string(here.join("../crates").join(path)).unwrap();
+        let items = syn::parse_file(&text).unwrap().items;
+        for name in names {
+            let mut words = Vec::new();
+            items.iter().flat_map(|it| named(it, name)).for_each(|it| add_words(it, &mut words));
+            assert!(!words.is_empty(), "{path} has no `{name}`");
+            let hash = blake3::hash(words.join(" ").as_bytes()).to_hex();
+            lines += &format!("{kind} {path}::{name} {}\n", &hash[..12]);
+        }
+    }
+    lines
+}
+
+/// The source of `item` or of its method, if that is called `name`.
+fn named(item: &Item, name: &str) -> Option<TokenStream> {
+    match item {
+        Item::Fn(it) if it.sig.ident == name => Some(it.to_token_stream()),
+        Item::Const(it) if it.ident == name => Some(it.to_token_stream()),
+        Item::Enum(it) if it.ident == name => Some(it.to_token_stream()),
+        Item::Impl(it) => it.items.iter().find_map(|it| match it {
+            syn::ImplItem::Fn(it) if it.sig.ident == name => Some(it.to_token_stream()),
+            _ => None,
+        }),
+        _ => None,
+    }
+}
+
+fn describe_libraries(here: &Path) -> String {
+    let lock = fs::read_to_string(here.join("../Cargo.lock")).unwrap();
+    let line = |name| {
+        let (_, after) = lock.split_once(&format!("name = \"{name}\"\nversion = \"")).unwrap();
+        format!("disk {name} {}\n", after.split_once('"').unwrap().0)
+    };
+    LIBRARIES.map(line).concat()
 }
 
 /// The items in `unread`, and all that they name. It goes by names alone,

@@ -89,8 +89,9 @@ fn a_dead_node_does_not_lead_because_its_successor_at_that_address_does() {
         cluster.kiln(&["cluster", "wait", &successor, "--timeout", "5s"]).finish().0
     });
 
-    // No replica can leave these, so each passes the lead on until it is with the successor.
-    ["n0", "n1"].into_iter().for_each(drain);
+    // A draining node passes the lead on, and only the successor is left to take it.
+    cluster.kill("n1");
+    drain("n0");
     let mut leader = Value::Null;
     wait_until("neither leads", || {
         leader = cluster.kiln(&["status"]).ok()["shards"][0]["leader"].take();

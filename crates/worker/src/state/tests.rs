@@ -25,7 +25,10 @@ fn state() -> WorkerState {
         labels: BTreeSet::new(),
     };
     let clock = Box::new(StoppedClock);
-    WorkerState::new(&WorkerConfig { info, max_waiting_guests: 10, clock }, 1)
+    WorkerState::new(
+        &WorkerConfig { info, max_waiting_guests: 10, clock, retention: Default::default() },
+        1,
+    )
 }
 
 /// Admits the root of a user's job, which is costly to restart.
