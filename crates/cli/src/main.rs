@@ -129,7 +129,14 @@ enum ClientCommand {
     Bench(bench::BenchCommand),
 }
 
-fn main() -> ExitCode {
+fn main() {
+    let code = run_command();
+    _ = std::io::stdout().flush();
+    // An `ExitCode` does not tell its number.
+    signals::exit((0..=u8::MAX).find(|it| ExitCode::from(*it) == code).unwrap_or(1).into())
+}
+
+fn run_command() -> ExitCode {
     let Cli { command, context } = Cli::parse();
     raise_open_file_limit();
     let succeeded = |()| ExitCode::SUCCESS;

@@ -9,9 +9,13 @@ use std::{
 
 use anyhow::{Context as _, Result};
 use indicatif::{ProgressBar, ProgressStyle};
+use parking_lot::Mutex;
 use time::UtcDateTime;
 
 const NAMES_SHOWN: usize = 8;
+
+/// The notes so far, while they are being held back.
+static HELD_NOTES: Mutex<Option<Vec<String>>> = Mutex::new(None);
 
 /// Writes a line to standard output. A reader that has gone away is not an error.
 pub fn line(text: impl Display) -> Result<()> {
@@ -23,7 +27,19 @@ pub fn line(text: impl Display) -> Result<()> {
 
 /// Writes a line to standard error, if it is still open.
 pub fn note(text: impl Display) {
-    let _ = writeln!(io::stderr(), "{text}");
+    match &mut *HELD_NOTES.lock() {
+        Some(held) => held.push(text.to_string()),
+        None => _ = writeln!(io::stderr(), "{text}"),
+    }
+}
+
+/// Runs `command`, and shows its notes only if it fails.
+pub async fn quietly<T>(command: impl Future<Output = Result<T>>) -> Result<T> {
+    *HELD_NOTES.lock() = Some(Vec::new());
+    let outcome = command.await;
+    let held = HELD_NOTES.lock().take();
+    held.iter().flatten().filter(|_| outcome.is_err()).for_each(note);
+    outcome
 }
 
 /// Writes a result to `path`, which may be a device or a pipe. A file is synced, since a file server

@@ -84,8 +84,16 @@ fn deliver(kind: SignalKind) {
     let catcher = CATCHER.lock();
     if !catcher.as_ref().is_some_and(|(kinds, to)| kinds.contains(&kind) && to.send(kind).is_ok()) {
         // This is the code that a shell reports for a process that a signal has killed.
-        std::process::exit(128 + kind.as_raw_value());
+        exit(128 + kind.as_raw_value());
     }
+}
+
+/// Ends the process, and runs no library's destructor. The TLS library's would take locks that make
+/// a thread abort if it is still connecting.
+#[allow(unsafe_code, reason = "the standard library's `exit` runs destructors")]
+pub fn exit(code: i32) -> ! {
+    // SAFETY: it takes only an integer, and may be called at any time.
+    unsafe { libc::_exit(code) }
 }
 
 fn is_ignored(kind: SignalKind) -> bool {

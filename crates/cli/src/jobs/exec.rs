@@ -74,6 +74,11 @@ struct CommandResult {
 }
 
 pub async fn exec(context: &Context, args: ExecArgs) -> Result<ExitCode> {
+    let command = run_and_deliver(context, args);
+    if io::stderr().is_terminal() { command.await } else { output::quietly(command).await }
+}
+
+async fn run_and_deliver(context: &Context, args: ExecArgs) -> Result<ExitCode> {
     let (tool, words) = args.command.split_first().context("name a program to run")?;
     let name = args.name(tool)?;
     let env = args.env();

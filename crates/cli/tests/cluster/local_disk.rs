@@ -13,7 +13,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
 use crate::{
-    harness::{Cluster, PROBES, Running, noise, text, wait_until},
+    harness::{Cluster, PROBES, Running, noise, text, wait_until, words},
     objects::flip_bytes_in_large_files,
 };
 
@@ -72,6 +72,32 @@ fn the_mark_of_an_output_folder_is_neither_followed_nor_planted() {
         &["exec", "-o", ".", FILES_TOOL, "mkdir game", "write game/.kiln-outputs x"]
     ));
     assert_eq!(names(&cluster.path("game")), ["main.c"]);
+}
+
+#[test]
+fn an_output_folder_may_be_moved_or_restored_but_a_copy_of_its_mark_marks_no_other() {
+    let cluster = one_node();
+    let run =
+        |out| succeeds(&cluster, &["run", &PROBES, "publish_text", "assets/a", "b", "-o", out]);
+    let shell = |script| {
+        let status =
+            Command::new("sh").args(["-ec", script]).current_dir(cluster.path("")).status();
+        assert!(status.unwrap().success());
+    };
+    cluster.write("game/assets/hero", "mine");
+    assert!(run("out"));
+    shell("cp -a out/. game; cp -a out cached; mv out moved; mv cached out");
+    assert!(!run("game") && run("moved") && run("out"));
+    assert!(!succeeds(&cluster, &["exec", "-o", "game", FILES_TOOL, "write .kiln-outputs forged"]));
+    assert_eq!(read(&cluster, "game/assets/hero"), "mine");
+}
+
+#[test]
+fn exec_writes_no_note_of_its_own_to_a_pipe() {
+    let cluster = Cluster::unmade();
+    cluster.kiln(&words("cluster up --nodes 1 --disk-budget 2GiB --memory 6GiB")).ok();
+    let ran = cluster.command(&["exec", "--memory", "5GiB", FILES_TOOL, "warn theirs"]).output();
+    assert_eq!(String::from_utf8_lossy(&ran.unwrap().stderr), "theirs\n");
 }
 
 #[test]
@@ -326,15 +352,7 @@ int fcntl(int file, int command, long argument) {
 fn no_clock_makes_a_file_trusted_that_may_be_open_for_writing() {
     let cluster = one_node();
     write_settled(&cluster);
-    let (source, shim) =
-        (cluster.write("shim.c", CLOCK_AHEAD_AND_NO_LEASES), cluster.path("shim.so"));
-    assert!(
-        Command::new("cc")
-            .args(["-shared", "-fPIC", "-o", &shim, &source])
-            .status()
-            .unwrap()
-            .success()
-    );
+    let shim = library(&cluster, CLOCK_AHEAD_AND_NO_LEASES);
     let put =
         || Running::start(here(&cluster, &["put", "in", "--json"]).env("LD_PRELOAD", &shim)).ok();
     let (first, second) = (put(), put());
@@ -342,4 +360,21 @@ fn no_clock_makes_a_file_trusted_that_may_be_open_for_writing() {
         (text(&second["handle"]), &second["read_bytes"]),
         (text(&first["handle"]), &first["bytes"])
     );
+}
+
+/// Compiles C, for `LD_PRELOAD`.
+fn library(cluster: &Cluster, source: &str) -> String {
+    let (source, path) = (cluster.write("shim.c", source), cluster.path("shim.so"));
+    let compiled = Command::new("cc").args(["-shared", "-fPIC", "-o", &path, &source]).status();
+    assert!(compiled.unwrap().success());
+    path
+}
+
+/// The TLS library's destructor makes a thread abort that is still connecting.
+#[test]
+fn a_command_exits_without_running_destructors_beside_its_threads() {
+    let cluster = one_node();
+    let aborts = "#include <stdlib.h>\n__attribute__((destructor)) void end(void) { abort(); }";
+    let mut jobs = cluster.command(&["jobs", "--json"]);
+    Running::start(jobs.env("LD_PRELOAD", library(&cluster, aborts))).ok();
 }

@@ -14,10 +14,11 @@ use super::{
     Staged, Wanted,
     download::{Download, Place},
     lock::Lock,
+    mark::{self, MARK},
     moves::{Executable, Moves, explain_clash},
     reserved_name,
     staging::Staging,
-    sync::{MARK, create_folder},
+    sync::create_folder,
 };
 use crate::{
     client::{
@@ -129,12 +130,14 @@ fn choose(
     originals: &[Original],
 ) -> io::Result<MergeStep> {
     use FileType::{Directory, RegularFile, Symlink};
-    let (new, old) = (new.type_of(name)?.ok_or(io::ErrorKind::NotFound)?, existing.find(name)?);
     // A new mark would let `kiln run` delete the user's files here.
-    let is_mark = name.eq_ignore_ascii_case(MARK);
-    if is_mark && (new, old.as_ref().map(file_type)) != (RegularFile, Some(RegularFile)) {
-        return Err(reserved_name());
+    if name.eq_ignore_ascii_case(MARK) {
+        let old = mark::read(&existing.folder)?;
+        if name != MARK || old.is_none() || old != mark::read(new)? {
+            return Err(reserved_name());
+        }
     }
+    let (new, old) = (new.type_of(name)?.ok_or(io::ErrorKind::NotFound)?, existing.find(name)?);
     let Some(old) = old else { return Ok(MergeStep::Add) };
     // The program was given what such a link leads to, and knew nothing of the link.
     let is_original = |it: &Original| {

@@ -10,6 +10,7 @@
 mod download;
 mod get;
 mod lock;
+mod mark;
 mod merge;
 mod moves;
 mod staging;

@@ -6,27 +6,24 @@
 use std::{
     collections::BTreeMap,
     ffi::{OsStr, OsString},
-    io::{self, Write},
+    io,
     path::{Component, Path, PathBuf},
     sync::Arc,
 };
 
 use futures::{StreamExt, TryStreamExt, stream};
 use kiln_types::{Item, Object};
-use rustix::{
-    fs::{FileType, Mode, OFlags, openat},
-    io::Errno,
-};
+use rustix::io::Errno;
 use tokio::task::spawn_blocking;
 
 use super::{
     Staged, Wanted, check_not_temporary,
     download::{Download, PAGE_LEN, Place},
-    is_temporary,
     lock::Lock,
+    mark::{self, MARK},
     moves::{Executable, Moves, explain_clash},
     reserved_name,
-    staging::Staging,
+    staging::{Site, Staging},
 };
 use crate::{
     StoreError,
@@ -38,10 +35,6 @@ use crate::{
     },
     error::Result,
 };
-
-pub const MARK: &str = ".kiln-outputs";
-const MARK_TEXT: &str =
-    "`kiln run` writes a job's outputs here, and replaces any of the same name.\n";
 
 const COMPARISONS_AT_ONCE: usize = 32;
 
@@ -81,13 +74,17 @@ impl StoreClient {
         }
         let target = Arc::new(create_folder(&local.path).await?);
         let lock = Lock::take(&target, &local.path).await?;
-        check_is_ours(&target).map_err(failed)?;
+        let is_marked = mark::check(&target, &local.path).map_err(failed)?;
         let mut staging =
             Staging::new(target.descend("".as_ref()).map_err(failed)?, &local.path).await?;
         staging.target_lock = Some(lock);
-        staging
-            .run(|site| mark(&site.target).map_err(|it| site.error_at(MARK.as_ref(), it)))
-            .await?;
+        if !is_marked {
+            let path = local.path.clone();
+            let mark = move |site: &Site| {
+                mark::write(site, &path).map_err(|it| site.error_at(MARK.as_ref(), it))
+            };
+            staging.run(mark).await?;
+        }
 
         let (scanned, folder) = (local.clone(), target.clone());
         let found = spawn_blocking(move || find(&scanned, &folder, names)).await?;
@@ -192,26 +189,10 @@ pub fn check_output_folder(path: &Path) -> Result<()> {
     }
     match Folder::open(&eventual) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-        opened => opened.and_then(|it| check_is_ours(&it)).map_err(|it| local_error(path, it)),
-    }
-}
-
-fn check_is_ours(folder: &Folder) -> io::Result<()> {
-    // The mark is looked for last, as another command makes it before it writes any output.
-    let is_empty = folder.names()?.iter().all(|name| is_temporary(name));
-    if is_empty || folder.type_of(MARK)? == Some(FileType::RegularFile) {
-        return Ok(());
-    }
-    let advice = "outputs replace what has their name, so give --output a new or empty folder";
-    Err(io::Error::other(format!("it is in use; {advice}")))
-}
-
-/// The mark is durable before any output is, or a power loss could leave a folder that is refused.
-fn mark(folder: &Folder) -> io::Result<()> {
-    let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
-    match openat(folder, MARK, flags, Mode::from_raw_mode(0o666)) {
-        Err(Errno::EXIST) => Ok(()),
-        made => std::fs::File::from(made?).write_all(MARK_TEXT.as_bytes()).and(folder.sync()),
+        opened => opened
+            .and_then(|it| mark::check(&it, &eventual))
+            .map(drop)
+            .map_err(|it| local_error(path, it)),
     }
 }
 
