@@ -320,7 +320,8 @@ pub enum Query {
     Pins { user: Option<String>, after: Option<Handle> },
     /// Everyone's, with only what the collector needs. Gives [`Answer::UserPins`].
     UserPins { after: Option<Handle> },
-    /// The sum of [`Pin::shared_bytes`] over one user's pins and claims. Gives [`Answer::Bytes`].
+    /// The bytes of one user's pins and claims that their account may not include: those that
+    /// others wrote, and all of the latest. Gives [`Answer::Bytes`].
     SharedBytes(String),
     /// One user's account, or everyone's. Gives [`Answer::Accounts`].
     Accounts(Option<Arc<str>>),

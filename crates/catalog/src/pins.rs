@@ -27,6 +27,8 @@ pub(crate) const MAX_UNPINS: usize = 512;
 /// A user's oldest claim makes way for a further one, and any ends after this long.
 const MAX_CLAIMS: usize = 256;
 const CLAIM_LASTS_MS: u64 = 600_000;
+/// A recount has seen a pin once this many periods have passed, besides the one in which it was made.
+const PERIODS_TO_BILL: u64 = 2;
 
 /// Room in a user's quota for a pin that is being checked. It keeps nothing alive, and is not listed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,6 +39,8 @@ pub struct Claim {
     pub pack: PackId,
     /// As in [`Pin`].
     pub shared_bytes: u64,
+    /// The rest of its bytes. They count like shared ones until a recount must have charged them.
+    pub own_bytes: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -91,9 +95,9 @@ impl Catalog {
         Reply::Claimed(id)
     }
 
-    /// Ends a claim, and returns whether it still stood.
-    pub(crate) fn end_claim(&mut self, user: &str, id: u64) -> bool {
-        self.pins_by_user.get_mut(user).is_some_and(|own| own.claims.remove(&id).is_some())
+    /// Ends a claim, and returns it if it still stood.
+    pub(crate) fn end_claim(&mut self, user: &str, id: u64) -> Option<Claim> {
+        Some(self.pins_by_user.get_mut(user)?.claims.remove(&id)?.claim)
     }
 
     pub(crate) fn pin(
@@ -103,7 +107,8 @@ impl Catalog {
         seen_version: u64,
         claim: Option<u64>,
     ) -> Reply {
-        let has_room = user.as_ref().zip(claim).is_none_or(|(user, id)| self.end_claim(user, id));
+        let claimed = user.as_ref().zip(claim).map(|(user, id)| self.end_claim(user, id));
+        let has_room = claimed.is_none_or(|it| it.is_some());
         let old = self.pins.get(&pin.handle).and_then(|pins| pins.get(&user));
         // A repeat has used up its claim, and needs none.
         let is_repeat = old.is_some_and(|old| old.pack.as_ref() == pin.packs.first());
@@ -117,11 +122,18 @@ impl Catalog {
         if old.is_none() && own.is_some_and(|own| own.handles.len() >= MAX_USER_PINS) {
             return Reply::Denied;
         }
-        self.add_pin(pin, user, seen_version.min(self.version));
+        let own_bytes = claimed.flatten().map(|it| it.own_bytes);
+        self.add_pin(pin, user, seen_version.min(self.version), own_bytes);
         Reply::Done
     }
 
-    fn add_pin(&mut self, pin: Pin, user: Option<String>, seen_version: u64) {
+    fn add_pin(
+        &mut self,
+        pin: Pin,
+        user: Option<String>,
+        seen_version: u64,
+        own_bytes: Option<u64>,
+    ) {
         let (Pin { handle, left_ms, packs, shared_bytes, mut note }, version) =
             (pin, self.next_version());
         let until_ms = left_ms.map_or(u64::MAX, |left_ms| self.clock_ms.saturating_add(left_ms));
@@ -130,14 +142,18 @@ impl Catalog {
         if seen_version < pinned.seen_version {
             return;
         }
+        let old_bytes = pinned.unpaid_bytes();
+        pinned.pack = packs.first().copied().or(pinned.pack);
+        (pinned.seen_version, pinned.shared_bytes) = (seen_version, shared_bytes);
+        if let Some(own_bytes) = own_bytes {
+            (pinned.unbilled_bytes, pinned.renewed_ms) = (own_bytes, self.clock_ms);
+        }
         if let Some(user) = user {
             let own = self.pins_by_user.entry(user).or_default();
             own.handles.insert(handle);
-            own.shared_bytes =
-                own.shared_bytes.saturating_sub(pinned.shared_bytes).saturating_add(shared_bytes);
+            own.unpaid_bytes =
+                own.unpaid_bytes.saturating_sub(old_bytes).saturating_add(pinned.unpaid_bytes());
         }
-        pinned.pack = packs.first().copied().or(pinned.pack);
-        (pinned.seen_version, pinned.shared_bytes) = (seen_version, shared_bytes);
         if note.label.is_empty() {
             Arc::make_mut(&mut note).label.clone_from(&pinned.note.label);
         }
@@ -178,15 +194,32 @@ impl Catalog {
     /// Call this before the clock moves. A pin may have been made at the very end of a period, so
     /// that period does not count toward its time.
     pub(crate) fn expire_pins(&mut self) {
-        let now_ms = self.clock_ms;
+        let (now_ms, billed_after_ms) =
+            (self.clock_ms, self.period_ms.saturating_mul(PERIODS_TO_BILL));
         self.pins.retain(|&handle, pins| {
             let ended = pins.extract_if(.., |_, pinned| pinned.until_ms <= now_ms);
             ended.for_each(|pin| unlist(&mut self.pins_by_user, handle, pin));
+            for (user, pinned) in pins.iter_mut() {
+                if pinned.unbilled_bytes > 0
+                    && now_ms - pinned.renewed_ms >= billed_after_ms
+                    && let Some(own) = user.as_ref().and_then(|it| self.pins_by_user.get_mut(it))
+                {
+                    let billed_bytes = std::mem::take(&mut pinned.unbilled_bytes);
+                    own.unpaid_bytes = own.unpaid_bytes.saturating_sub(billed_bytes);
+                }
+            }
             !pins.is_empty()
         });
         for own in self.pins_by_user.values_mut() {
             own.claims.retain(|_, claimed| claimed.until_ms > now_ms);
         }
+    }
+}
+
+impl Pinned {
+    /// What its user's account may not include.
+    fn unpaid_bytes(&self) -> u64 {
+        self.shared_bytes.saturating_add(self.unbilled_bytes)
     }
 }
 
@@ -197,6 +230,6 @@ fn unlist(
 ) {
     if let Some(own) = user.and_then(|user| by_user.get_mut(&user)) {
         own.handles.remove(&handle);
-        own.shared_bytes = own.shared_bytes.saturating_sub(pinned.shared_bytes);
+        own.unpaid_bytes = own.unpaid_bytes.saturating_sub(pinned.unpaid_bytes());
     }
 }

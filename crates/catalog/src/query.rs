@@ -47,8 +47,9 @@ impl Catalog {
             Query::Pins { user, after } => self.pins(user, after),
             Query::UserPins { after } => self.user_pins(after),
             Query::SharedBytes(user) => {
-                let pinned_bytes = self.pins_by_user.get(&user).map_or(0, |it| it.shared_bytes);
-                let claimed = self.claims(&user).map(|(_, claim)| claim.shared_bytes);
+                let pinned_bytes = self.pins_by_user.get(&user).map_or(0, |it| it.unpaid_bytes);
+                let claimed =
+                    self.claims(&user).flat_map(|(_, it)| [it.shared_bytes, it.own_bytes]);
                 Answer::Bytes(claimed.fold(pinned_bytes, u64::saturating_add))
             }
             Query::Claims(user) => Answer::Claims(self.claims(&user).collect()),

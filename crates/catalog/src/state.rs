@@ -70,6 +70,9 @@ pub(crate) struct Pinned {
     pub seen_version: u64,
     pub pack: Option<PackId>,
     pub shared_bytes: u64,
+    /// Its user's own bytes, until a recount after `renewed_ms` must have charged them.
+    pub unbilled_bytes: u64,
+    pub renewed_ms: u64,
     pub note: Arc<PinNote>,
 }
 
@@ -77,8 +80,8 @@ pub(crate) struct Pinned {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct OwnPins {
     pub handles: OrdSet<Handle>,
-    /// The sum over those pins.
-    pub shared_bytes: u64,
+    /// The sum of those pins' shared and unbilled bytes.
+    pub unpaid_bytes: u64,
     pub claims: BTreeMap<u64, Claimed>,
 }
 

@@ -24,11 +24,13 @@ pub(super) async fn call_to_pin<C: Call<Reply = Result<(), VerifyError>>>(
     deadline: Instant,
 ) -> Result<(), VerifyError> {
     let (shard, mut backoff) = (cluster.catalog.shard_of(&handle.hash), RETRY_PAUSE);
+    let mut tries = 0;
     loop {
+        tries += 1;
         let request = request(cluster.catalog.version(shard).await?);
         match call(&cluster.network, &node_for, &request, pack_count, deadline).await {
             // The pause is random, so that pins which compete for a quota take turns.
-            Err(VerifyError::Outdated) if Instant::now() < deadline => {
+            Err(VerifyError::Outdated) if Instant::now() < deadline || tries < MIN_TRIES => {
                 sleep(backoff.mul_f64(rand::random())).await;
                 backoff = (backoff * 2).min(LONGEST_BACKOFF);
             }

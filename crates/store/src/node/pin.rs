@@ -2,7 +2,7 @@
 //!
 //! Data that another user wrote costs a pin nothing while that user needs it too. But they may
 //! release it at any time, and pinned data is never taken away. So the quota must have room for it
-//! from the start.
+//! from the start. A user's own data may be unpaid for too, as a finished job's arguments are.
 //!
 //! The check comes first, and the pin is then committed once. Nothing here ever removes a pin.
 
@@ -45,8 +45,11 @@ impl StoreNode {
         let catalog = &self.cluster.catalog;
         let user = (peer.role == Role::User).then(|| peer.name.clone());
         let shared_bytes = user.as_ref().map_or(0, |user| reached.bytes_of_others(user));
+        let own_bytes = reached.size_bytes() - shared_bytes;
         let claim = match &user {
-            Some(user) => self.claim_room(user, Claim { handle, pack, shared_bytes }).await?,
+            Some(user) => {
+                self.claim_room(user, Claim { handle, pack, shared_bytes, own_bytes }).await?
+            }
             None => None,
         };
         let unix_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
@@ -70,12 +73,9 @@ impl StoreNode {
             return Ok(None);
         }
         statement.room_after(0).map_err(VerifyError::OverQuota)?;
-        if claim.shared_bytes == 0 {
-            return Ok(None);
-        }
         let shard = catalog.shard_of(&claim.handle.hash);
         let id = catalog.claim(shard, user, claim).await?;
-        let checked = self.check_pins(&statement, Link::root(claim.handle, claim.pack)).await;
+        let checked = self.check_pins(&statement, claim).await;
         if checked.is_err() {
             _ = catalog.end_claims(shard, user, vec![id]).await;
         }
@@ -84,7 +84,8 @@ impl StoreNode {
 
     /// Checks that all of a user's pins and claims fit in their quota. The cheap sum counts data
     /// twice if two share it, so if that sum is too large, the objects are walked for the exact size.
-    async fn check_pins(&self, statement: &Statement, newest: Link) -> Result<(), VerifyError> {
+    async fn check_pins(&self, statement: &Statement, claim: Claim) -> Result<(), VerifyError> {
+        let (newest, is_shared) = (Link::root(claim.handle, claim.pack), claim.shared_bytes > 0);
         let (catalog, user) = (&self.cluster.catalog, &*statement.user);
         let sums = try_join_all(catalog.shards().map(|it| catalog.shared_bytes(it, user))).await?;
         if statement.room_after(sums.into_iter().fold(0, u64::saturating_add)).is_ok() {
@@ -96,14 +97,23 @@ impl StoreNode {
             let pins =
                 try_join_all(catalog.shards().map(|it| catalog.pins(it, Some(user)))).await?;
             let roots = |pin: Pin| pin.packs.into_iter().map(move |it| Link::root(pin.handle, it));
-            let pinned = Vec::from_iter(pins.into_iter().flatten().flat_map(roots).chain([newest]));
-            let verdict = self.check_size(statement, [&pinned[..], &claimed].concat()).await;
-            if verdict.is_ok() || rivals.is_empty() {
-                return Ok(verdict?);
+            // An older pin of the same object is about to be replaced, perhaps because it is lost.
+            let others = pins.into_iter().flatten().filter(|pin| pin.handle != claim.handle);
+            let pinned = Vec::from_iter(others.flat_map(roots).chain([newest]));
+            let all = [&pinned[..], &claimed].concat();
+            let mut verdict = self.check_size(statement, all, is_shared).await;
+            if verdict.is_ok() {
+                return Ok(());
+            } else if !rivals.is_empty() {
+                verdict = self.check_size(statement, pinned, is_shared).await;
+            }
+            match verdict {
+                // A pin that is lost or out of reach must not stop its user from storing new data.
+                Err(StoreError::Unavailable(_)) if !is_shared => return Ok(()),
+                verdict => verdict?,
             }
             // Only pins are a reason to refuse. A claim may be that of a try which has died, so the
             // others are ended, and any that is alive tries again.
-            self.check_size(statement, pinned).await?;
             let end = |(shard, ids)| catalog.end_claims(shard, user, ids);
             try_join_all(rivals.into_iter().map(end)).await?;
         }
@@ -123,15 +133,24 @@ impl StoreNode {
         Ok((ids, roots))
     }
 
-    /// Checks that all that `roots` lead to fits in a user's quota, beside their jobs' data.
-    async fn check_size(&self, statement: &Statement, roots: Vec<Link>) -> Result<()> {
+    /// Checks that all that `roots` lead to fits in a user's quota, beside their jobs' data. If the
+    /// new object has only their own data, which may be those jobs', only their own in pins counts.
+    async fn check_size(
+        &self,
+        statement: &Statement,
+        roots: Vec<Link>,
+        is_shared: bool,
+    ) -> Result<()> {
         let Statement { user, usage, .. } = statement;
         let reached = self.walk(user, roots, None).await.map_err(|error| {
             StoreError::Unavailable(format!(
                 "cannot tell whether the object fits beside your other pins: {error}"
             ))
         })?;
-        let used_bytes = reached.size_bytes() + usage.finished_bytes + usage.running_bytes;
+        let used_bytes = match is_shared {
+            true => reached.size_bytes() + usage.finished_bytes + usage.running_bytes,
+            false => reached.size_bytes() - reached.bytes_of_others(user),
+        };
         // A default quota is half of the space that other users leave. So it grows by half of the
         // shared bytes if they release those.
         let growth_bytes = if statement.is_default { reached.bytes_of_others(user) / 2 } else { 0 };

@@ -85,6 +85,16 @@ async fn a_pin_that_is_over_the_quota_is_never_listed_and_takes_no_room() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_refused_pin_does_not_extend_an_older_one() {
+    let rig = Rig::new(3, QUICK);
+    let (eve, handle) = (rig.client_of("eve"), put(&rig.client(), 1, 2 * MIB).await);
+    assert_eq!(eve.pin(handle, Some(Duration::from_secs(3600))).await, Ok(true));
+    eve_with_quota(&rig, MIB).await;
+    assert!(matches!(eve.pin(handle, None).await, Err(StoreError::OverQuota(_))));
+    assert!(eve.pins().await.unwrap()[0].left_ms.is_some());
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn concurrent_pins_fill_a_quota_and_do_not_pass_it() {
     let rig = Rig::new(3, QUICK);
     let (ada, eve) = (rig.client(), eve_with_quota(&rig, 350_000).await);

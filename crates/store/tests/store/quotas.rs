@@ -2,6 +2,7 @@
 
 use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
+use kiln_catalog::{AccountCommand, Command};
 use kiln_store::{Durability, Scratch, StoreError};
 use kiln_types::{AttemptId, JobId};
 use tokio::time::timeout;
@@ -97,4 +98,23 @@ async fn a_put_or_a_pin_past_the_quota_waits_out_a_cut_and_is_then_refused() {
     let (put, pin, ()) = tokio::join!(eve.put_bytes(data(2, 2 * MIB)), eve.pin(handle, None), heal);
     assert!(matches!(put, Err(StoreError::OverQuota(_))), "{put:?}");
     assert!(matches!(pin, Err(StoreError::OverQuota(_))), "{pin:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_user_cannot_pin_past_their_quota_what_they_wrote_and_no_longer_pay_for() {
+    let rig = Rig::new(3, QUICK);
+    let (eve, mut handles) = (rig.client_of("eve"), Vec::new());
+    for seed in 0..3 {
+        handles.push(eve.put_bytes(data(seed, 600_000)).await.unwrap().object.handle);
+        eve.unpin(handles[seed as usize]).await.unwrap();
+    }
+    // A recount charges nobody for a finished job's arguments.
+    for command in [AccountCommand::BeginRecount, AccountCommand::EndRecount(Vec::new())] {
+        rig.ledger.catalogs[0].lock().apply(Command::Account(command));
+    }
+    rig.client().set_quota("eve", Some(MIB as u64)).await.unwrap();
+    assert_eq!(eve.pin(handles[0], None).await, Ok(true));
+    assert!(matches!(eve.pin(handles[1], None).await, Err(StoreError::OverQuota(_))));
+    assert!(matches!(eve.put_bytes(data(2, 600_000)).await, Err(StoreError::OverQuota(_))));
+    assert_eq!(eve.pin(handles[0], None).await, Ok(true));
 }

@@ -1,0 +1,16 @@
+# A user could pin any multiple of their quota
+
+**Found** independently, at bdb6977.
+
+**How it showed.** A user with a quota of 4 MB gave six files of 3 MB to jobs, unpinning each, and then pinned them all within one period.
+
+**Cause.** A pin was checked only if another user had written some of it. But a finished job's arguments cost their writer nothing either.
+
+**Fix.** Every pin of a user who has a quota makes [a claim](store-pin-undone.md), and their own bytes in it count until a recount must have charged them. If the
+cheap sum is then too large, their pins are walked, and what they wrote of those must fit in the quota. It costs every such put or pin one commit and one
+read of each shard, and the walk when it is near the quota or follows many large puts (not measured).
+
+**Test.** `a_user_cannot_pin_past_their_quota_what_they_wrote_and_no_longer_pay_for` in `crates/store/tests/store/quotas.rs`, which failed without the fix.
+
+**Still open.** While one of the user's other pins cannot be walked, a pin of their own data is let through, so that a lost object does not stop their puts.
+A job that returns such data keeps it without a check.
