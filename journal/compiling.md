@@ -60,5 +60,5 @@ cancelled guest stopped 15 s late. A module's names are now left out if one is o
 
 A failed allocation aborts the compiler, whether the module's budget refused it or the machine did. At first a crash was blamed on the module if the
 machine could compile an empty one. So a machine with memory for that, but not for a large tool, failed the tool's tasks. Now it must also be able to
-map the module's whole budget. Otherwise the attempt is handed back. The price is that a module which crashes the compiler is never refused
+map the module's whole budget. Otherwise the attempt is handed back. The price is that a module which crashes the compiler is refused [only after ten minutes](bugs/k13-compiler-dies-everywhere.md)
 on a farm where every machine has such a limit.

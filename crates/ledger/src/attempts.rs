@@ -10,11 +10,20 @@ use kiln_types::{
     AttemptId, Failure, FailureKind, NamesDigest, NodeInfo, NodeRef, Object, Outcome, TaskId,
 };
 
-use crate::{Effect, Ledger, LiveAttempt, RosterMember, TaskState, history::MAX_RECORDS};
+use crate::{Effect, Ledger, LiveAttempt, RosterMember, Task, TaskState, history::MAX_RECORDS};
 
 /// A task fails once this many nodes in a row have died under it, with no progress in between.
 /// A node that dies by itself does not get that far with any task, because leaders quarantine it.
 const MAX_CRASHES: u32 = 10;
+/// After this many, it runs beside no other such task, so that they do not share the blame.
+const SUSPECT_CRASHES: u32 = 5;
+
+impl Task {
+    /// Whether it may be what has been killing its nodes.
+    pub fn is_suspect(&self) -> bool {
+        self.crashes >= SUSPECT_CRASHES
+    }
+}
 
 /// Why an attempt stopped being live, which decides whether its node must be told.
 #[derive(Clone, Copy)]
@@ -52,20 +61,23 @@ impl Ledger {
             return;
         }
         member.liveness = liveness;
+        let mut most_crashes = None;
         for attempt in member.attempts.clone() {
             let Some(task) = self.task_mut(attempt.task) else { continue };
             // A parent that waits for its children is unlikely to be what killed the node.
-            task.crashes += u32::from(liveness == Liveness::Crashed && task.open_children == 0);
+            let was_running = task.open_children == 0 && task.standing_by != Some(attempt.number);
+            task.crashes += u32::from(liveness == Liveness::Crashed && was_running);
             let crashes = task.crashes;
-            if let (Liveness::Crashed, Some(member)) = (liveness, self.roster.member_mut(node.id)) {
-                member.restarts.note_loss(crashes);
-            }
+            most_crashes = most_crashes.max(Some(crashes));
             if crashes < MAX_CRASHES {
                 self.requeue(attempt, AttemptExit::Fenced);
             } else {
                 let message = format!("{MAX_CRASHES} nodes in a row died while running this task");
                 self.end(attempt.task, Failure::new(FailureKind::KillsNodes, message).into());
             }
+        }
+        if let (Liveness::Crashed, Some(crashes)) = (liveness, most_crashes) {
+            self.roster.note_loss(node.id, crashes);
         }
     }
 
@@ -140,6 +152,12 @@ impl Ledger {
                 }
             }
             Action::Release => self.requeue(attempt, AttemptExit::Retired),
+            Action::StandBy(is_standing_by) => {
+                if let Some(task) = self.task_mut(attempt.task) {
+                    task.standing_by = is_standing_by.then_some(attempt.number);
+                }
+            }
+            Action::CompilerDied { spent } => self.note_compiler_death(attempt, spent),
             Action::DataNotFound => {
                 if let Some(task) = self.task_mut(attempt.task) {
                     task.misses += 1;
@@ -217,7 +235,7 @@ impl Ledger {
     }
 
     /// Ends an attempt without a result. Its task waits again, unless it has another live attempt.
-    fn requeue(&mut self, attempt: AttemptId, exit: AttemptExit) {
+    pub(crate) fn requeue(&mut self, attempt: AttemptId, exit: AttemptExit) {
         self.drop_attempt(attempt, exit);
         let Some(task) = self.task_mut(attempt.task) else { return };
         if matches!(&task.state, TaskState::Running(live) if live.is_empty()) {

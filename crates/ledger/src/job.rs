@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Activity,
+    compiler_deaths::CompilerDeaths,
     restarts::{TaskRestarts, Weight},
 };
 
@@ -101,6 +102,10 @@ pub struct Task {
     pub(crate) failures: u32,
     /// Nodes that died under it since it last made progress.
     pub(crate) crashes: u32,
+    /// The attempt that its node is holding back, if any.
+    pub(crate) standing_by: Option<u32>,
+    /// Set if the compiler has died of its module since it last made progress.
+    pub(crate) compiler_deaths: Option<Box<CompilerDeaths>>,
     /// Attempts that could not find some data, since it last made progress.
     pub misses: u32,
 }
@@ -158,6 +163,8 @@ impl Task {
             restarts: TaskRestarts::default(),
             failures: 0,
             crashes: 0,
+            standing_by: None,
+            compiler_deaths: None,
             misses: 0,
         }
     }
@@ -166,6 +173,7 @@ impl Task {
     pub(crate) fn note_progress(&mut self) {
         self.crashes = 0;
         self.misses = 0;
+        self.compiler_deaths = None;
     }
 
     /// How it ended, if it has.

@@ -6,6 +6,7 @@
 
 mod attempts;
 mod command;
+mod compiler_deaths;
 mod eligibility;
 mod history;
 mod job;

@@ -49,7 +49,7 @@ pub struct Restarts {
 impl Restarts {
     /// Records that the node crashed while running a task which has now lost `lost_attempts` in a
     /// row, on any nodes.
-    pub(crate) fn note_loss(&mut self, lost_attempts: u32) {
+    fn note_loss(&mut self, lost_attempts: u32) {
         let lost_here = lost_attempts.min(self.count.saturating_add(1));
         self.most_lost_by_a_task = self.most_lost_by_a_task.max(lost_here);
     }
@@ -137,6 +137,18 @@ impl Roster {
         }
         member.info = info;
         member.liveness = Liveness::Up;
+    }
+
+    /// Records that a node crashed under a task which has now lost `lost_attempts` in a row. That also
+    /// counts against the other nodes of its machine that keep restarting. Otherwise a machine that keeps
+    /// rebooting could take the task on each of its nodes in turn, and none would be kept out for long.
+    pub(crate) fn note_loss(&mut self, id: NodeId, lost_attempts: u32) {
+        let Some(machine) = self.member(id).map(|it| it.info.machine.clone()) else { return };
+        for RosterMember { info, restarts, .. } in self.members.values_mut() {
+            if info.node.id == id || restarts.count > 0 && info.machine == machine {
+                restarts.note_loss(lost_attempts);
+            }
+        }
     }
 
     pub(crate) fn count_restart(&mut self, node: NodeRef) {

@@ -3,7 +3,7 @@
 //! A node sends these to the job's leader, which writes them to the shard's log unchanged. So they are
 //! part of the disk format as well as the wire format.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use kiln_types::{
     AttemptId, Equivalent, Hint, HoldEpoch, NamesDigest, Near, Object, Outcome, Phases,
@@ -50,6 +50,13 @@ pub enum Action {
     /// Gives up the attempt because it could not find some data. The ledger counts these, so that
     /// the loss is reported only after several.
     DataNotFound,
+    /// Gives up the attempt because the compiler died of its module, on a node that compiles others.
+    CompilerDied {
+        /// How long the attempt has taken.
+        spent: Duration,
+    },
+    /// Says whether the attempt is being held back. While it is, its node's crash is not its fault.
+    StandBy(bool),
 }
 
 impl Action {

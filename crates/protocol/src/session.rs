@@ -220,6 +220,8 @@ pub struct Start {
     pub reserved_memory_bytes: u64,
     /// Whether evicting it would make its children's work be done again.
     pub is_costly_to_restart: bool,
+    /// Whether so many nodes have died under its task that it must not run beside another such.
+    pub is_suspect: bool,
     /// Whether earlier attempts left children that have not ended.
     pub has_open_children: bool,
     /// Its job's fair-share rank, which decides who gets a slot first on the node.

@@ -91,9 +91,22 @@ pub struct TaskView {
     pub may_log: bool,
     /// The start of its failure's message, if it has failed.
     pub error: Option<String>,
+    /// What tells that message from others that start alike, if it is longer.
+    pub long_error: Option<LongError>,
     /// What has happened to it. Its attempts have their logs only if those were asked for,
     /// and then the accepted one has too.
     pub history: TaskHistory,
+}
+
+/// Stands for the whole of a failure's message.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LongError {
+    /// Its length.
+    pub len_bytes: usize,
+    /// From [`Failure::digest_of`](kiln_types::Failure::digest_of).
+    pub digest: u64,
+    /// Its last characters.
+    pub end: String,
 }
 
 impl TaskView {

@@ -52,6 +52,16 @@ async fn the_compilers_exit_says_whose_fault_a_failure_is() {
             "{script}"
         );
     }
+    let is_killed_for_this_module =
+        &format!("[ $(stat -Lc %s /dev/stdin) -le 8 ] || kill -KILL $$; {run_real}");
+    for (script, is_death) in [
+        (is_killed_for_this_module.as_str(), true),
+        (has_memory_only_for_an_empty_module, true),
+        ("kill -KILL $$", false),
+    ] {
+        let error = load(shell(script), &tiny).await.err().unwrap();
+        assert_eq!(error.is_compiler_death(), is_death, "{script}");
+    }
 }
 
 async fn load(compiler: Compiler, wasm: &[u8]) -> Result<Module, ModuleLoadError<Stopped>> {

@@ -246,12 +246,12 @@ impl Farm {
         let avoids_slow =
             !tolerates_slow_node && !self.slow.is_empty() && self.nodes.values().any(healthy_fit);
         let fits = |node: &FarmNode| may_run(node) && (!avoids_slow || is_healthy(node));
-        let free_besides = |avoided| {
-            let is_wanted = |node: &FarmNode| Some(node.info.node.id) != avoided;
+        let free_besides = |avoided: &[NodeId]| {
+            let is_wanted = |node: &FarmNode| !avoided.contains(&node.info.node.id);
             self.best(waiting, &self.by_free, |it| it.free() > 0 && fits(it) && is_wanted(it))
         };
-        let last_resort = || waiting.avoided.and_then(|_| free_besides(None));
-        if let Some(id) = free_besides(waiting.avoided).or_else(last_resort) {
+        let last_resort = || waiting.avoided.first().and_then(|_| free_besides(&[]));
+        if let Some(id) = free_besides(&waiting.avoided).or_else(last_resort) {
             return self.hold(id);
         }
         if let Some(id) = self.preemptible(share_rank, fits) {

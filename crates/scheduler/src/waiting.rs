@@ -30,8 +30,8 @@ pub(crate) struct WaitingTask {
     /// Identifies the tree that it is given, if nothing else says where it should run. A node may then
     /// claim it, and so become the one node that it is near.
     pub(crate) tree: Option<u64>,
-    /// A node that keeps handing it back, and that gets it only if no other has a free slot.
-    pub(crate) avoided: Option<NodeId>,
+    /// The nodes that keep handing it back, and that get it only if no other has a free slot.
+    pub(crate) avoided: Vec<NodeId>,
     /// The timings of its counterpart in an earlier job. It is `None` once the task has lost an
     /// attempt.
     pub(crate) last_run: Option<LastRun>,
@@ -65,7 +65,7 @@ impl WaitingTask {
             needs: Needs::of(spec),
             near: near.to_vec(),
             tree: near.is_empty().then(|| largest_tree(spec)).flatten(),
-            avoided: None,
+            avoided: Vec::new(),
             last_run: hint.last_run,
             tier: 0,
             length: PathEstimate::new(hint, 0),
@@ -79,13 +79,19 @@ impl WaitingTask {
         let mut waiting = Self {
             tier: tier(job, task),
             length: PathEstimate::new(&task.hint, task.stage),
-            avoided: node_that_keeps_releasing(task),
+            avoided: [
+                node_that_keeps_releasing(task).as_slice(),
+                task.nodes_that_cannot_compile_it(),
+            ]
+            .concat(),
             ..Self::new(id, &job.user, &task.spec, near, &task.hint)
         };
         // If the task is restarting, the node that it was expected to run on may have lost it.
         let is_restart = waiting.tier == RESTART_TIER;
         let last_node = waiting.last_run.take_if(|_| is_restart).map(|run| run.node);
-        waiting.near.retain(|near| ![last_node, waiting.avoided].contains(&Some(near.node)));
+        waiting
+            .near
+            .retain(|near| last_node != Some(near.node) && !waiting.avoided.contains(&near.node));
         waiting
     }
 }

@@ -8,7 +8,7 @@ use kiln_format::{
     Fingerprints, Hash, Link, Pack, PackManifest, Part, RangeProof, RecordKind, UploadKey,
 };
 use kiln_net::{Access, Call, Lane};
-use kiln_types::{Handle, NodeRef, Object, PackId, RecordSet};
+use kiln_types::{Handle, NodeId, NodeRef, Object, PackId, RecordSet};
 use serde::{Deserialize, Serialize};
 
 use crate::StoreError;
@@ -70,6 +70,8 @@ pub(crate) struct FetchReply {
     /// A few descendants of the served tree nodes from the same pack, sent unasked to save round
     /// trips.
     pub below: Vec<(Hash, Bytes)>,
+    /// The node that answers, which may not be the one that had this address when a hint was made.
+    pub server: NodeId,
 }
 
 /// The answer for one record.

@@ -106,6 +106,12 @@ pub struct Failure {
 }
 
 impl Failure {
+    /// A short hash of a message.
+    pub fn digest_of(message: &str) -> u64 {
+        let hash = blake3::hash(message.as_bytes());
+        u64::from_le_bytes(std::array::from_fn(|index| hash.as_bytes()[index]))
+    }
+
     /// A failure with no backtrace.
     pub fn new(kind: FailureKind, message: impl Into<String>) -> Self {
         Self { kind, message: message.into(), backtrace: Vec::new() }

@@ -1,6 +1,9 @@
 //! Finds the task that a failure began in.
 
+use std::cmp::Reverse;
+
 use kiln_protocol::watch::TaskView;
+use kiln_types::Failure;
 
 use crate::Tasks;
 
@@ -16,20 +19,38 @@ pub fn failure_path<'a>(
 ) -> Vec<&'a TaskView> {
     let mut awaited = tasks.awaited();
     let mut origin = failed;
-    let is_cause = |task: &&TaskView| task.error.as_ref().is_some_and(|it| message.contains(it));
     while let Some(cause) = awaited.remove(&origin.index).and_then(|all| {
-        let rank = |it: &&TaskView| {
-            (usize::MAX - it.error.as_ref().map_or(0, String::len), it.history.ended)
-        };
-        all.into_iter().filter(is_cause).min_by_key(rank)
+        let rank = |it: &'a TaskView| Some((Reverse(part_in(message, it)?), it.history.ended, it));
+        all.into_iter().filter_map(rank).min_by_key(|&(part, ended, _)| (part, ended))
     }) {
-        origin = cause;
+        origin = cause.2;
     }
     tasks.path_to(origin)
 }
 
+/// What a long message has in place of its middle. See `truncate_middle` in `sandbox/text.rs`.
+const GAP: &str = " ... ";
+
+/// How many bytes of the task's own message are known to be in `message`, if it is there at all.
+fn part_in(message: &str, task: &TaskView) -> Option<usize> {
+    let start = task.error.as_deref()?;
+    let from_start = &message[message.find(start)?..];
+    let Some(long) = &task.long_error else { return Some(start.len()) };
+    let is_whole = |at: usize| {
+        let part = message[at..].get(..long.len_bytes).filter(|part| part.starts_with(start));
+        part.is_some_and(|part| Failure::digest_of(part) == long.digest)
+    };
+    if message.char_indices().any(|(at, _)| is_whole(at)) {
+        return Some(long.len_bytes);
+    }
+    let (_, after_gap) = from_start.split_once(GAP)?;
+    after_gap.contains(&long.end).then_some(start.len())
+}
+
 #[cfg(test)]
 mod tests {
+    use kiln_protocol::watch::LongError;
+
     use super::*;
     use crate::testing::{job, task};
 
@@ -53,5 +74,28 @@ mod tests {
         };
         assert_eq!(path("packing: file 12"), [0, 3, 4]);
         assert_eq!(path("out of memory"), [0]);
+    }
+
+    #[test]
+    fn failures_that_start_alike_are_told_apart() {
+        let failed = |index, message: &str| TaskView {
+            error: Some(message[..6].into()),
+            long_error: Some(LongError {
+                len_bytes: message.len(),
+                digest: Failure::digest_of(message),
+                end: message[message.len() - 4..].into(),
+            }),
+            ..task(index, Some(0), [0, 0, u64::from(index)])
+        };
+        let tasks = job(vec![
+            task(0, None, [0, 0, 9]),
+            failed(1, "banner: a.c is bad"),
+            failed(2, "banner: b.c is bad"),
+            failed(3, "banner: c.c is gone"),
+        ]);
+        let blamed = |message| failure_path(&tasks, tasks.at(0).unwrap(), message).pop().unwrap();
+        assert_eq!(blamed("building: banner: b.c is bad").index, 2);
+        assert_eq!(blamed("building: banner ... gone").index, 3);
+        assert_eq!(blamed("banner: out of memory").index, 0);
     }
 }

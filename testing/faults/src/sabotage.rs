@@ -36,7 +36,11 @@ const WARM_RESTART: &str = "caches_and_records_outlive_a_restart_or_are_missed";
 static ALL: [Sabotage; 15] = [
     Sabotage {
         name: "the quarantine of crash loops",
-        edits: &[NO_QUARANTINE],
+        // Trying suspects one at a time also spares most of the tasks of a node that keeps crashing.
+        edits: &[
+            NO_QUARANTINE,
+            ("crates/ledger/src/attempts.rs", "pub fn is_suspect(&self) -> bool {", "return false"),
+        ],
         scenario: "a_crash_looping_node_fails_no_task",
         breaks: Promise::NothingLost,
     },

@@ -214,3 +214,55 @@ fn a_task_does_not_fail_for_what_its_speculative_twin_has_written() {
     rig.finish(first, value(1));
     assert_eq!(rig.ledger.outcome(JOB.root()), Some(&value(1)));
 }
+
+#[test]
+fn a_crash_does_not_count_against_an_attempt_that_is_standing_by() {
+    let mut rig = Rig::new();
+    let killer = JobId([2; 16]);
+    rig.submit(killer, spec("killer"));
+    for times in 1..=10 {
+        let attempts = [JOB, killer].map(|job| rig.assign(job.root(), 0));
+        if rig.ledger.task(JOB.root()).unwrap().is_suspect() {
+            attempts.iter().for_each(|&it| _ = rig.send_event(it, Action::StandBy(true)));
+            rig.send_event(attempts[1], Action::StandBy(false));
+        }
+        rig.apply(LedgerCommand::Join(restarted(node(0), times)));
+    }
+    assert_eq!([JOB, killer].map(|job| rig.ledger.outcome(job.root()).is_some()), [false, true]);
+}
+
+#[test]
+fn what_a_rebooting_machine_costs_a_task_counts_against_all_its_nodes() {
+    let mut rig = Rig::new();
+    let sick =
+        |number, times| NodeInfo { machine: "sick".into(), ..restarted(node(number), times) };
+    for (number, times) in [3, 4, 5, 6].into_iter().zip(1..) {
+        rig.apply(LedgerCommand::Join(sick(number, times - 1)));
+        rig.assign(JOB.root(), number);
+        for info in [3, 4, 5, 6].map(|number| sick(number, times)) {
+            rig.apply(LedgerCommand::Join(info.clone()));
+            rig.apply(LedgerCommand::CountRestart(info.node));
+        }
+    }
+    let lost = |number| rig.ledger.roster().member(node(number).node.id).unwrap().restarts;
+    assert_eq!([0, 3, 6].map(|number| lost(number).most_lost_by_a_task), [0, 4, 4]);
+}
+
+#[test]
+fn a_task_fails_once_the_compiler_has_kept_dying_of_its_module_on_every_node() {
+    let mut rig = Rig::new();
+    let mut die = |number, minutes: u64| {
+        let attempt = rig.assign(JOB.root(), number);
+        let spent = std::time::Duration::from_secs(60 * minutes);
+        rig.send_event(attempt, Action::CompilerDied { spent });
+        rig.ledger.outcome(JOB.root()).is_some()
+    };
+    assert_eq!([die(0, 1), die(1, 1), die(2, 1), die(0, 7)], [false, false, false, true]);
+
+    let mut rig = Rig::new();
+    for number in [0, 1, 0, 1] {
+        let attempt = rig.assign(JOB.root(), number);
+        rig.send_event(attempt, Action::CompilerDied { spent: std::time::Duration::MAX });
+    }
+    assert_eq!(rig.state(JOB.root()), &TaskState::Waiting, "another node may yet compile it");
+}

@@ -2,7 +2,7 @@
 
 mod shared_code;
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use kiln_net::{Problem, Problems};
@@ -10,11 +10,18 @@ use kiln_sandbox::{Module, ModuleLoadError, Sandbox, UserKey};
 use kiln_store::{Store, StoreError};
 use kiln_types::{Manifest, Object, Refusal};
 use kiln_worker::Attempt;
-use tokio::{runtime, task::JoinSet};
+use tokio::{
+    runtime,
+    task::JoinSet,
+    time::{Instant, sleep},
+};
 
 use self::shared_code::MIN_SHARED_MODULE_BYTES;
 pub(crate) use self::shared_code::SharedCode;
 use crate::health::SelfCheck;
+
+/// A node waits this long to hand back an attempt whose compiler died, in case it is chosen again.
+const COMPILER_DEATH_PAUSE: Duration = Duration::from_millis(250);
 
 /// Why a module cannot be used.
 pub(crate) enum ModuleError {
@@ -119,7 +126,7 @@ impl ModuleLoader {
     /// Fetches and compiles the attempt's module. Call this on the bulk runtime.
     pub(crate) async fn load(&self, attempt: &Attempt) -> Result<Module, ModuleError> {
         let (user, module) = (UserKey(attempt.user()), &attempt.spec().module);
-        let (handle, wasm) = (module.handle, self.fetch(module));
+        let (handle, wasm, began) = (module.handle, self.fetch(module), Instant::now());
         let loaded = if handle.len_bytes < MIN_SHARED_MODULE_BYTES {
             self.sandbox.load(user, handle, wasm).await
         } else {
@@ -128,6 +135,13 @@ impl ModuleLoader {
         };
         if let Err(ModuleLoadError::Io(_)) = loaded {
             self.compiler_check.request();
+        }
+        if let Err(error) = &loaded
+            && error.is_compiler_death()
+        {
+            tracing::warn!(attempt = %attempt.id(), %error, "the compiler died");
+            sleep(COMPILER_DEATH_PAUSE).await;
+            attempt.report_compiler_death(began.elapsed());
         }
         Ok(loaded?)
     }

@@ -58,14 +58,17 @@ impl Compiler {
         wasm: &[u8],
         mut while_waiting: impl FnMut(),
     ) -> io::Result<CompilerReply> {
-        if let Some(verdict) = self.run_once(request, wasm, &mut while_waiting)? {
-            return Ok(verdict);
+        match self.run_once(request, wasm, &mut while_waiting) {
+            Ok(Some(verdict)) => return Ok(verdict),
+            Ok(None) => {}
+            Err(error) => return self.check(request).and(Err(died(error))),
         }
         // The child crashed. That is the module's fault only if this machine can handle a harmless
         // module, and would have given the child its full memory limit. A failed allocation aborts
         // the child in the same way whether the limit or the machine refused it.
         self.check(request)?;
-        self.check(&CompilerRequest::InspectWithMemory(request.limits(wasm.len()).memory_bytes))?;
+        self.check(&CompilerRequest::InspectWithMemory(request.limits(wasm.len()).memory_bytes))
+            .map_err(died)?;
         Ok(Err(bad_module(CRASHED)))
     }
 
@@ -104,6 +107,15 @@ impl Compiler {
         output.take(MAX_REPLY_BYTES).read_to_end(&mut reply)?;
         verdict(status, &reply)
     }
+}
+
+/// The compiler did not finish with a module, on a machine where it does with a harmless one.
+#[derive(Debug, thiserror::Error)]
+#[error(transparent)]
+pub(super) struct CompilerDied(io::Error);
+
+fn died(error: io::Error) -> io::Error {
+    io::Error::other(CompilerDied(error))
 }
 
 fn memory_file(bytes: &[u8]) -> io::Result<File> {

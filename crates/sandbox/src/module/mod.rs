@@ -62,6 +62,16 @@ pub enum ModuleLoadError<E> {
     Io(#[from] io::Error),
 }
 
+impl<E> ModuleLoadError<E> {
+    /// Whether the compiler died of this module alone. Either it or this node may be at fault.
+    pub fn is_compiler_death(&self) -> bool {
+        let is_death = |cause: &(dyn std::error::Error + Send + Sync + 'static)| {
+            cause.is::<compiler::CompilerDied>()
+        };
+        matches!(self, Self::Io(error) if error.get_ref().is_some_and(is_death))
+    }
+}
+
 fn bad_module(reason: impl std::fmt::Display) -> Refusal {
     Refusal::BadModule { reason: shorten(format!("{reason:#}")) }
 }

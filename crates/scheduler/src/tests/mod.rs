@@ -54,7 +54,7 @@ impl Rig {
                 needs: Default::default(),
                 near: Vec::new(),
                 tree: None,
-                avoided: None,
+                avoided: Vec::new(),
                 last_run: None,
                 tier: 0,
                 length: Default::default(),
@@ -297,7 +297,7 @@ fn a_job_whose_every_task_has_its_own_limit_on_memory_has_few_queues() {
         let task = JobId([1; 16]).root().child(SpecHash([0; 32]), number);
         let needs = Needs { memory_bytes: u64::from(number) * 50_000, ..Needs::default() };
         shares.enqueue(WaitingTask {
-            avoided: None,
+            avoided: Vec::new(),
             task,
             user: "ada".into(),
             needs,

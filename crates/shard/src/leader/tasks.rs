@@ -41,7 +41,11 @@ impl Leader {
             }
         }
         // The node holds back its next large report until it hears that this one has been applied.
-        let is_awaited = !children.is_empty() || events.iter().any(is_large_report);
+        // It also waits to begin a suspect's trial.
+        let is_awaited = !children.is_empty()
+            || events
+                .iter()
+                .any(|it| is_large_report(it) || matches!(it.action, Action::StandBy(_)));
         let applied =
             AppliedEvents { node, session, through, is_awaited, children, cancels, offers };
 

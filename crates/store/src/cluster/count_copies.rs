@@ -72,18 +72,18 @@ impl Cluster {
             );
         }
         calls.sort_by_cached_key(|&(address, _)| self.is_suspect(address));
-        let ask = |(address, call)| async move { (self.call(address, &call).await, address, call) };
+        let ask = |(address, call)| async move { (self.call(address, &call).await, call) };
         let mut replies = stream::iter(calls).map(ask).buffer_unordered(CALLS_AT_ONCE);
 
         let mut short: BTreeSet<_> = all.keys().copied().collect();
         while !short.is_empty()
-            && let Ok(Some((reply, address, ListCopies(asked)))) =
-                timeout(patience, replies.next()).await
+            && let Ok(Some((reply, ListCopies(asked)))) = timeout(patience, replies.next()).await
         {
             let Ok(CopyList { holder, machine, copies }) = reply else { continue };
             for (pack, copy) in asked.into_iter().zip(copies) {
                 let Some(known) = all.get_mut(&pack) else { continue };
-                known.silent.retain(|it| it.address != address);
+                // Another node may have taken a holder's address, and cannot answer for it.
+                known.silent.retain(|it| it.id != holder.id);
                 let Some((facts, is_sound)) = copy.filter(|it| it.0.id == pack) else { continue };
                 if known.agrees_with(facts) && is_sound {
                     known.sound.insert(holder, machine.clone());

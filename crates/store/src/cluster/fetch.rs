@@ -12,7 +12,7 @@ use bytes::Bytes;
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use kiln_format::{Hash, RecordKind};
 use kiln_net::NetError;
-use kiln_types::PackId;
+use kiln_types::{NodeId, NodeRef, PackId};
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::{Cluster, Preference};
@@ -58,6 +58,8 @@ struct RecordFetch<'a, F> {
     awaited: Vec<Referral>,
     /// The holders that have said in this round that they do not have the remaining records.
     lacking: BTreeSet<SocketAddr>,
+    /// Who they are. Another node may have taken a holder's address, and cannot answer for it.
+    lacking_ids: BTreeSet<NodeId>,
     has_seen_false_record: bool,
 }
 
@@ -78,6 +80,7 @@ impl Cluster {
             calls: FuturesUnordered::new(),
             awaited: Vec::new(),
             lacking: BTreeSet::new(),
+            lacking_ids: BTreeSet::new(),
             has_seen_false_record: false,
         };
         let (mut pause, mut empty_rounds) = (MIN_PAUSE, 0);
@@ -89,15 +92,13 @@ impl Cluster {
                 self.missing.found(pack);
                 return Ok(());
             }
+            let silent = search.silent();
+            let is_empty = silent.is_empty();
             if has_catalog_answered {
-                let mut silent = self.holders(pack);
-                silent.retain(|it| {
-                    holders.contains(&it.address) && !search.lacking.contains(&it.address)
-                });
                 self.missing.note(pack, silent);
+                self.follow_moves(pack).await;
             }
             // A single round could miss a copy that is being healed or moved, so a loss takes two.
-            let is_empty = holders.iter().all(|holder| search.lacking.contains(holder));
             empty_rounds = if is_empty && has_catalog_answered { empty_rounds + 1 } else { 0 };
             if empty_rounds == 2 {
                 return Err(FetchFailure::Lost(pack));
@@ -126,10 +127,18 @@ impl<F: FnMut(Hash, Bytes) + Send> RecordFetch<'_, F> {
         self.cluster.sources(self.wanted.pack, self.wanted.preference)
     }
 
+    /// The known holders but this node that have not said in this round that they lack the records.
+    fn silent(&self) -> Vec<NodeRef> {
+        let mut holders = self.cluster.holders(self.wanted.pack);
+        holders.retain(|it| Some(it.id) != self.cluster.id && !self.lacking_ids.contains(&it.id));
+        holders
+    }
+
     /// Asks each holder in turn, as soon as the last has failed or been slow. Returns them all.
     async fn round(&mut self) -> Vec<SocketAddr> {
         let holders = self.sources();
         self.lacking.clear();
+        self.lacking_ids.clear();
         for &holder in &holders {
             let mode = self.wanted.mode;
             self.try_holder(holder).await;
@@ -197,7 +206,7 @@ impl<F: FnMut(Hash, Bytes) + Send> RecordFetch<'_, F> {
         if let Some(index) = self.awaited.iter().position(|&it| it == from) {
             self.awaited.remove(index);
         }
-        let Ok(FetchReply { answers, directions, below }) = reply else { return };
+        let Ok(FetchReply { answers, directions, below, server }) = reply else { return };
         self.cluster.learn_directions(directions);
         for (hash, node) in below.into_iter().take(MAX_NODES_BELOW) {
             let is_unasked =
@@ -224,7 +233,10 @@ impl<F: FnMut(Hash, Bytes) + Send> RecordFetch<'_, F> {
                     self.wanted.mode = FetchMode::Direct;
                     referrals.entry(peer).or_insert((depth.max(1), Vec::new())).1.push(hash);
                 }
-                Fetched::Missing => _ = self.lacking.insert(from.peer),
+                Fetched::Missing => {
+                    self.lacking.insert(from.peer);
+                    self.lacking_ids.insert(server);
+                }
                 Fetched::Record(_) if !request.verify => false_records.push(hash),
                 Fetched::Record(_) | Fetched::Ask(_) => health.suspect(from.peer),
             }
@@ -243,12 +255,10 @@ impl<F: FnMut(Hash, Bytes) + Send> RecordFetch<'_, F> {
     /// Decides what a timeout means. The data counts as lost only if the cluster agrees that the
     /// silent holders are down. Otherwise the fault may be this process's own.
     async fn give_up(&mut self, has_catalog_answered: bool) -> FetchFailure {
-        let mut silent = self.sources();
-        silent.retain(|holder| !self.lacking.contains(holder));
+        let silent = BTreeSet::from_iter(self.silent().iter().map(|holder| holder.id));
         match timeout(MAX_PAUSE * 5, self.cluster.catalog.sources()).await {
             Ok(Ok(up))
-                if has_catalog_answered
-                    && !up.iter().any(|it| silent.contains(&it.node.address)) =>
+                if has_catalog_answered && !up.iter().any(|it| silent.contains(&it.node.id)) =>
             {
                 FetchFailure::Lost(self.wanted.pack)
             }

@@ -61,7 +61,7 @@ impl Cluster {
             None => all.insert(pack, Vec::new()),
         };
         for holder in holders {
-            if known.iter().all(|it| it.address != holder.address) {
+            if known.iter().all(|it| (it.id, it.address) != (holder.id, holder.address)) {
                 known.truncate(MAX_HOLDERS - 1);
                 known.insert(0, holder);
             }

@@ -6,6 +6,7 @@ mod count_copies;
 mod fetch;
 mod locate;
 mod missing;
+mod moves;
 mod peer_health;
 mod proxy;
 mod shards;
@@ -24,7 +25,7 @@ pub(crate) use count_copies::ReportedCopies;
 pub(crate) use fetch::{FetchFailure, WantedRecords};
 use kiln_net::{Call, NetError, Network};
 use kiln_protocol::RosterEntry;
-use kiln_types::{HoldEpoch, NodeId, NodeInfo, PackId};
+use kiln_types::{HoldEpoch, NodeId, NodeInfo, NodeRef, PackId};
 pub use shards::Shards;
 pub(crate) use ship::{CopyGoal, Shipment};
 use tokio::sync::watch;
@@ -41,6 +42,7 @@ pub(crate) struct Cluster {
     pub tuning: Tuning,
     /// Where this process listens, if it is a node.
     pub address: Option<SocketAddr>,
+    id: Option<NodeId>,
     pub sent_bytes: AtomicU64,
     pub network: Network,
     pub missing: missing::MissingTracker,
@@ -50,6 +52,7 @@ pub(crate) struct Cluster {
     epoch: watch::Sender<Option<HoldEpoch>>,
     health: peer_health::PeerHealth,
     locations: locate::Locations,
+    roster: moves::RecentRoster,
     proxy: proxy::ProxyClient,
 }
 
@@ -59,7 +62,7 @@ impl Cluster {
         shards: Arc<dyn Shards>,
         runtime: tokio::runtime::Handle,
         tuning: Tuning,
-        address: Option<SocketAddr>,
+        me: Option<NodeRef>,
         proxy: watch::Receiver<Option<SocketAddr>>,
         down: watch::Receiver<Arc<BTreeSet<SocketAddr>>>,
     ) -> Arc<Self> {
@@ -67,7 +70,8 @@ impl Cluster {
             catalog: CatalogClient::new(shards, tuning.patience()),
             runtime,
             tuning,
-            address,
+            address: me.map(|me| me.address),
+            id: me.map(|me| me.id),
             sent_bytes: AtomicU64::new(0),
             network,
             missing: missing::MissingTracker::default(),
@@ -75,6 +79,7 @@ impl Cluster {
             epoch: watch::Sender::default(),
             health: peer_health::PeerHealth::new(down),
             locations: locate::Locations::default(),
+            roster: moves::RecentRoster::default(),
             proxy: proxy::ProxyClient::new(proxy),
         })
     }

@@ -202,6 +202,9 @@ impl StoreNode {
             for summary in cluster.catalog.inspect(&short).await? {
                 cluster.learn_location(&summary.location);
             }
+            for &pack in short.iter().filter(|pack| all[pack].facts.is_none()) {
+                cluster.follow_moves(pack).await;
+            }
             all.extend(cluster.count_copies(&short, SECOND_WAIT, is_durable).await);
         }
         Ok(all)

@@ -98,8 +98,8 @@ impl Store {
         let Wiring { network, shards, runtime, partners, proxy, down, leading, kv } = wiring;
         let (events, disk_events) = mpsc::unbounded_channel();
         let disk = Arc::new(Disk::open(&dir, budget_bytes, runtime.clone(), events)?);
-        let address = Some(me.node.address);
-        let cluster = Cluster::new(network, shards, runtime.clone(), tuning, address, proxy, down);
+        let cluster =
+            Cluster::new(network, shards, runtime.clone(), tuning, Some(me.node), proxy, down);
         let scratches = Arc::new(scratch::Scratches::default());
         let reader =
             Reader::new(Records::new(cluster.clone(), Some((disk.clone(), scratches.clone()))));

@@ -72,6 +72,7 @@ impl StoreNode {
     ) -> FetchReply {
         fetch.hashes.truncate(MAX_FETCH_RECORDS);
         let FetchRecords { pack, kind, hashes, mode, verify } = fetch;
+        let server = self.me.node.id;
         // A damaged disk could give another user's bytes in place of those that were asked for.
         let verify = verify || role != Role::Node;
         let mut referrals = match (mode, self.disk.copy(pack)) {
@@ -103,7 +104,7 @@ impl StoreNode {
             answers.push(record.map_or(Fetched::Missing, Fetched::Record));
         }
         if kind == RecordKind::Chunk {
-            return FetchReply { answers, directions: Vec::new(), below: Vec::new() };
+            return FetchReply { answers, directions: Vec::new(), below: Vec::new(), server };
         }
         let decode = |(hash, answer): (&Hash, &Fetched)| match answer {
             Fetched::Record(record) => LinkedNode::decode(hash, record).ok(),
@@ -115,7 +116,7 @@ impl StoreNode {
             let len_bytes = below.iter().map(|(_, record)| record.len() as u64).sum();
             self.cluster.sent_bytes.fetch_add(len_bytes, Relaxed);
         }
-        FetchReply { answers, directions: self.directions(pack, &nodes).await, below }
+        FetchReply { answers, directions: self.directions(pack, &nodes).await, below, server }
     }
 
     async fn directions(&self, pack: PackId, nodes: &[LinkedNode]) -> Vec<(PackId, Vec<NodeRef>)> {

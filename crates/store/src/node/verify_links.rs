@@ -291,7 +291,10 @@ impl StoreNode {
             (!counts, self.cluster.is_suspect(holder.node.address))
         });
         let mut error = VerifyError::Missing(pack);
-        for address in holders.iter().map(|holder| holder.node.address) {
+        let listed = Vec::from_iter(holders.iter().map(|holder| holder.node));
+        let moved = stream::once(self.cluster.moved(&listed)).flat_map(stream::iter);
+        let mut nodes = stream::iter(listed.clone()).chain(moved).boxed();
+        while let Some(address) = nodes.next().await.map(|node| node.address) {
             match timeout(HOLDER_TIMEOUT, self.cluster.call(address, request)).await {
                 Ok(Ok(Err(VerifyError::Missing(_)))) => {}
                 Ok(Ok(verdict)) => return verdict,

@@ -328,3 +328,17 @@ async fn a_pin_is_not_sent_to_a_quarantined_node() {
         |index: usize| network.is_connected(rig.info(index).node.address, kiln_net::Lane::Bulk);
     assert_eq!([0, 1, 2, 3].map(was_called), [false, true, true, true]);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_that_has_taken_a_holders_address_does_not_make_its_data_lost() {
+    let mut rig = Rig::new(5, Tuning { repair_delay_ms: 600_000, ..QUICK });
+    (2..5).for_each(|index| rig.stop(index));
+    // The catalog never hears where the holders are.
+    rig.ledger.denies_all.store(true, std::sync::atomic::Ordering::Relaxed);
+    let mut object = rig.result(0, &data(1, 9000)).await;
+    (2..5).for_each(|index| rig.start(index));
+    // The hint is from a time when other nodes' addresses were the holders'.
+    let kiln_types::Home::Pack { holders, .. } = &mut object.home else { panic!() };
+    (2..).zip(holders).for_each(|(index, it)| it.address = rig.info(index).node.address);
+    assert!(rig.store(4).read(&object, 0..9000).await.unwrap() == data(1, 9000));
+}

@@ -2,6 +2,7 @@
 
 mod children;
 mod memory;
+mod trial;
 
 use std::{
     sync::{
@@ -259,6 +260,12 @@ impl Attempt {
     /// Stops the attempt, and hands its task back to run again.
     pub fn give_up(&self) {
         self.with_state(|state| state.end_attempt(self.id, Action::Release));
+    }
+
+    /// Like [`Self::give_up`], because the compiler has died of the attempt's module. The ledger fails
+    /// a task that has `spent` too long like that.
+    pub fn report_compiler_death(&self, spent: Duration) {
+        self.with_state(|state| state.end_attempt(self.id, Action::CompilerDied { spent }));
     }
 
     /// Reports that some data seems to be lost. This ends the attempt so that another can try

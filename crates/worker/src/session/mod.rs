@@ -47,7 +47,7 @@ pub(crate) async fn maintain(shared: Arc<WorkerShared>, shard: ShardId, runner: 
         let leader = *known.borrow_and_update();
         if let Some(leader) = leader {
             let session =
-                async { OpenSession::new(&shared, shard, leader).await?.run(&*runner).await };
+                async { OpenSession::new(&shared, shard, leader).await?.run(&runner).await };
             tokio::select! {
                 biased;
                 _ = known.changed() => continue,
@@ -147,7 +147,7 @@ impl<'a> OpenSession<'a> {
         Ok(answer.unwrap_or_default())
     }
 
-    async fn run(mut self, runner: &dyn Runner) -> Result<(), NetError> {
+    async fn run(mut self, runner: &Arc<dyn Runner>) -> Result<(), NetError> {
         let wake_session = self.shared.state.session_waker(self.shard);
         let first_orders = std::mem::take(&mut self.first_orders);
         self.handle_orders(first_orders, runner);
@@ -202,7 +202,7 @@ impl<'a> OpenSession<'a> {
         self.frames_end > Instant::now() + FRAME_GAP * FRAME_BURST
     }
 
-    fn report_checks(&mut self, runner: &dyn Runner) {
+    fn report_checks(&mut self, runner: &Arc<dyn Runner>) {
         let mut failed = runner.failed_checks();
         if self.shared.peer_check.has_failed() {
             failed.push(HealthCheck::Peers);
@@ -260,7 +260,7 @@ impl<'a> OpenSession<'a> {
 
     /// Carries out the leader's orders, and hands each newly started attempt to the runner, which is
     /// `NodeRunner::run` in `node/attempt/runner.rs`.
-    fn handle_orders(&mut self, orders: Vec<Order>, runner: &dyn Runner) {
+    fn handle_orders(&mut self, orders: Vec<Order>, runner: &Arc<dyn Runner>) {
         let (shared, shard) = (self.shared, self.shard);
         let mut admitted = Vec::new();
         let mut state = shared.state.lock();
@@ -281,7 +281,10 @@ impl<'a> OpenSession<'a> {
                         continue;
                     }
                     let signal = state.admit(&start);
-                    admitted.push(Attempt::new(shared.clone(), shard, start, signal));
+                    admitted.push((
+                        start.is_suspect,
+                        Attempt::new(shared.clone(), shard, start, signal),
+                    ));
                 }
                 Order::Stop(attempt) => state.stop(attempt),
                 Order::Applied(through) => {
@@ -318,7 +321,12 @@ impl<'a> OpenSession<'a> {
         if !admitted.is_empty() {
             shared.busy.notify_one();
         }
-        admitted.into_iter().for_each(|attempt| runner.run(attempt));
+        for (is_suspect, attempt) in admitted {
+            match is_suspect {
+                false => runner.run(attempt),
+                true => drop(tokio::spawn(run_on_trial(runner.clone(), attempt))),
+            }
+        }
     }
 
     /// Sends what is in the outbox, with a load report if one is due. It comes to `Leader::on_requests`
@@ -347,5 +355,12 @@ impl<'a> OpenSession<'a> {
             self.frames.sent += 1;
             self.frames_end = self.frames_end.max(Instant::now()) + FRAME_GAP;
         }
+    }
+}
+
+async fn run_on_trial(runner: Arc<dyn Runner>, attempt: Attempt) {
+    if let Ok(trial) = attempt.await_trial().await {
+        runner.run(attempt);
+        trial.await;
     }
 }

@@ -48,6 +48,7 @@ fn admit(state: &mut WorkerState, user: u8, size_mib: u64) -> AttemptId {
         misses: 0,
         reserved_memory_bytes: 0,
         is_costly_to_restart: true,
+        is_suspect: false,
         has_open_children: false,
         share_rank: Default::default(),
         hint: Hint::default(),

@@ -4,9 +4,9 @@ use bytes::Bytes;
 use kiln_ledger::{Job, Roster};
 use kiln_protocol::{
     session::fit_in_frame,
-    watch::{CallView, Fate, GetTasks, JobView, Select, TaskView, TasksPage},
+    watch::{CallView, Fate, GetTasks, JobView, LongError, Select, TaskView, TasksPage},
 };
-use kiln_types::{Cap, JobId, NAMED_OBJECTS, Outcome, Spec};
+use kiln_types::{Cap, Failure, JobId, NAMED_OBJECTS, Outcome, Spec};
 
 /// A page ends after this many tasks have been looked at, whether or not they were wanted.
 /// That keeps the leader's pause to a millisecond or two.
@@ -94,8 +94,8 @@ fn task_view(job: &Job, index: usize, with_logs: bool) -> Option<TaskView> {
             (true, _) => {}
         }
     }
-    let error = match task.outcome() {
-        Some(Outcome::Failed(failure)) => Some(start_of(&failure.message)),
+    let message = match task.outcome() {
+        Some(Outcome::Failed(failure)) => Some(failure.message.as_str()),
         _ => None,
     };
     Some(TaskView {
@@ -105,7 +105,8 @@ fn task_view(job: &Job, index: usize, with_logs: bool) -> Option<TaskView> {
         given: task.spec.args.tasks.iter().filter_map(place).collect(),
         call: call_view(&task.spec),
         may_log: task.spec.caps.allows(Cap::Log),
-        error,
+        error: message.map(start_of),
+        long_error: message.and_then(long_error),
         history,
     })
 }
@@ -116,6 +117,12 @@ fn call_view(spec: &Spec) -> CallView {
     let paths = spec.paths.iter().cloned().chain(std::iter::repeat(String::new()));
     let handles = spec.args.objects.iter().take(NAMED_OBJECTS).map(|object| object.handle);
     CallView { entrypoint: start_of(&spec.entrypoint), args, objects: handles.zip(paths).collect() }
+}
+
+fn long_error(message: &str) -> Option<LongError> {
+    let (last_left_out, left_out) = message.char_indices().nth_back(TEXT_CHARS)?;
+    let end = message[last_left_out + left_out.len_utf8()..].into();
+    Some(LongError { len_bytes: message.len(), digest: Failure::digest_of(message), end })
 }
 
 fn start_of(text: &str) -> String {
