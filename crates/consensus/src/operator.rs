@@ -9,7 +9,7 @@ use std::{
 use futures::future::{join_all, try_join_all};
 use kiln_net::{Call, NetError, Network};
 use kiln_types::ShardId;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::{
     ReplicaStatus,
@@ -25,7 +25,7 @@ use crate::{
 };
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(30);
-const WITNESS_TIMEOUT: Duration = Duration::from_secs(2);
+const WITNESS_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Why an operator's request was not carried out. Each may be made again.
 #[derive(Debug, thiserror::Error)]
@@ -86,12 +86,25 @@ async fn inspect(
     Err(refused(address, "it cannot read its disk"))
 }
 
-/// Whether any of `nodes` that answers holds `shard`, or has ever known a leader of it.
-pub async fn is_bootstrapped(network: &Network, shard: ShardId, nodes: &[SocketAddr]) -> bool {
-    let probe = &Probe { shard, from: None };
-    let reports =
-        join_all(nodes.iter().map(|&at| peers::call(network, at, probe, WITNESS_TIMEOUT)));
-    reports.await.iter().flatten().any(ProbeReply::shows_shard)
+/// Whether any of `nodes` or `others` holds `shard`, or has ever known a leader of it. The answer is
+/// no only if all of `nodes` have given one.
+pub async fn is_bootstrapped(
+    network: &Network,
+    shard: ShardId,
+    nodes: &[SocketAddr],
+    others: &[SocketAddr],
+) -> Result<bool, OperatorError> {
+    let ask = async |&address| {
+        let report = timeout(WITNESS_TIMEOUT, inspect(network, shard, address)).await;
+        let late =
+            || OperatorError::Unreachable { address, reason: CallError::Timeout.to_string() };
+        Ok(report.map_err(|_| late())??.shows_shard())
+    };
+    let answers = join_all(Vec::from_iter(nodes.iter().chain(others).map(ask))).await;
+    if answers.iter().any(|it| matches!(it, Ok(true))) {
+        return Ok(true);
+    }
+    answers.into_iter().take(nodes.len()).try_for_each(|it| it.map(drop)).map(|()| false)
 }
 
 /// Makes `shard`, which is one of `shard_count`, with a replica on each of `members`. The first is

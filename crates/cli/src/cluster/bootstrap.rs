@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, path::Path, time::Duration};
 
-use anyhow::{Result, anyhow};
+use anyhow::{Result, anyhow, bail};
 use futures::future::try_join_all;
 use kiln_client::{Client, ClusterFile, Settings, resolve};
 use kiln_net::{Credential, Network, Runtimes, Tls};
@@ -76,10 +76,18 @@ async fn bootstrap_all(network: &Network, file: &ClusterFile) -> Result<()> {
         anyhow::Ok(resolve(&node.address)?)
     };
     let shard_count = file.shards.len() as u16;
-    let contacts = Vec::from_iter(file.contacts.iter().filter_map(|it| resolve(it).ok()));
+    let planned = BTreeSet::from_iter(file.shards.iter().flatten()).into_iter().map(member);
+    let (planned, unresolved): (Vec<_>, Vec<_>) = planned.partition(Result::is_ok);
+    let planned = Vec::from_iter(planned.into_iter().flatten());
+    let contacts = file.contacts.iter().filter_map(|it| resolve(it).ok());
+    let others = Vec::from_iter(contacts.filter(|it| !planned.contains(it)));
     let bootstrap = async |(shard, names): (ShardId, &Vec<String>)| {
-        if kiln_consensus::is_bootstrapped(network, shard, &contacts).await {
+        // This shard's own members may all have been wiped, so those of every shard must answer.
+        if kiln_consensus::is_bootstrapped(network, shard, &planned, &others).await? {
             return Ok(());
+        }
+        if let Some(Err(error)) = unresolved.first() {
+            bail!("{error:#}");
         }
         let members = names.iter().map(member).collect::<Result<Vec<_>>>()?;
         anyhow::Ok(

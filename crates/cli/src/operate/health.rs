@@ -152,7 +152,17 @@ impl HealthReport {
     /// The problems of shards and their replicas. While there are any, a shard may not survive the
     /// loss of another node.
     pub fn shard_problems(&self) -> Vec<String> {
-        [self.leaderless(), self.survey.problems()].concat()
+        [self.leaderless(), self.survey.problems(), Vec::from_iter(self.too_few_nodes())].concat()
+    }
+
+    /// No more copies of a pack are asked for than there are nodes to keep them, so the counts of
+    /// packs do not show this.
+    fn too_few_nodes(&self) -> Option<String> {
+        let needed = self.survey.shards().map(|shard| self.survey.voter_count(shard)).max()?;
+        let staying = self.status.nodes.iter().filter(|node| !node.draining).count();
+        (staying < needed.min(self.status.nodes.len())).then(|| {
+            format!("only {staying} nodes are not draining, and {needed} are needed; undrain some")
+        })
     }
 
     /// A cluster on one machine never claimed to outlive it, so that is no problem.

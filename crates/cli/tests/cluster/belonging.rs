@@ -126,3 +126,21 @@ fn up_on_a_copy_of_a_running_cluster_starts_nothing() {
     assert!(said.contains("stop that copy of the cluster first"), "{said}");
     assert_eq!(copy.kiln(&["cluster", "down"]).ok()["stopped"], 0);
 }
+
+#[test]
+fn wiped_nodes_are_not_bootstrapped_while_those_that_know_better_are_down() {
+    let cluster = Cluster::start_with("--nodes 6 --slots 1");
+    cluster.kiln(&words("cluster drain n0 n1 n2")).ok();
+    cluster.kiln(&["cluster", "down"]).ok();
+    let wiped = ["n0", "n1", "n2"].map(|name| cluster.node(name));
+    let _running = wiped.each_ref().map(|it| {
+        fs::remove_dir_all(it.dir.as_ref().unwrap()).unwrap();
+        let mut node = cluster.kiln(&["node", "--config", it.config.to_str().unwrap()]);
+        wait_until("it has started", || node.has_ended() || node.stderr().contains("started"));
+        node
+    });
+
+    edit(&cluster.dir.join("cluster.json"), r#""founded": true"#, r#""founded": false"#);
+    cluster.kiln(&words("cluster bootstrap --timeout 3s")).fails("other");
+    assert!(wiped.iter().all(|it| !it.dir.as_ref().unwrap().join("ledger/shard-0.log").exists()));
+}

@@ -81,6 +81,8 @@ fn a_drain_is_not_safe_once_another_has_taken_every_other_node_out_of_service() 
     }
     wait_until("it knows", || drain.has_ended() || drain.stderr().contains("nodes in service"));
     assert!(!drain.has_ended(), "{}", drain.stdout());
+    assert_eq!(run(&cluster, "status").ok()["health"], "degraded");
+    run(&cluster, "cluster wait --timeout 2s").fails("other");
 }
 
 #[test]
