@@ -4,11 +4,14 @@ use std::{fs, path::Path};
 
 use kiln_client::{ClusterFile, DrainStep};
 use kiln_types::NodeId;
+use rustix::process::{Pid, Signal, kill_process};
 
 use crate::harness::{Cluster, Running, noise, text, wait_until, words};
 
 /// `n6` and `n7` have no replicas.
-const EIGHT: &str = r#"--nodes 8 --slots 1 --set n6:labels=["six"]"#;
+const EIGHT: &str = "--nodes 8 --slots 1";
+const GATED: &str =
+    r#"--nodes 8 --slots 0 --set n6:slots=1 --set n7:slots=1 --set n7:labels=["gate"]"#;
 const NO_REPAIR: &str = "--set store.repair_delay_ms=3600000 --set store.hold_ms=20000";
 
 fn run(cluster: &Cluster, line: &str) -> Running {
@@ -59,11 +62,13 @@ fn put_a_pack_on(cluster: &Cluster, name: &str) {
     });
 }
 
-/// Runs a job on `n6` whose log is stored, and gives that log's two holders.
-fn store_a_log(cluster: &Cluster) -> Vec<String> {
-    let line = "in-the-log".repeat(2_000);
-    cluster.run(&format!(r#"say ["{line}"] --label six"#)).ok();
-    holders(cluster, &line.as_bytes()[..1_000])
+/// Has `n6` store an inner result for a job that then waits, and gives that result's two holders.
+/// The cluster must have been started with [`GATED`].
+fn store_an_inner_result(cluster: &Cluster) -> Vec<String> {
+    kill(cluster, "n7");
+    cluster.submit("order 1 50000 true");
+    wait_until("it is made", || cluster.status().demand.iter().any(|it| it.slots == 0));
+    holders(cluster, b" \xe8\x03\x00\x000 ")
 }
 
 #[test]
@@ -88,17 +93,17 @@ fn a_drain_is_not_safe_once_another_has_taken_every_other_node_out_of_service() 
 #[test]
 fn a_drain_waits_for_a_pack_whose_holders_died_before_they_reported_it() {
     // A node's first partner is the next in order of id. These two gather reports for 30 s.
-    let mut ring = Vec::from_iter((0..8).map(|index| format!("n{index}")));
+    let mut ring = Vec::from_iter((0..7).map(|index| format!("n{index}")));
     ring.sort_by_key(|name| NodeId::from_name(name));
     let slow = ring.iter().cycle().skip_while(|name| *name != "n6").take(2).map(|name| {
         format!(" --set {name}:store.repair_delay_ms=120000 --set {name}:store.hold_ms=300000")
     });
-    let flags = format!("{EIGHT} --set store.repair_delay_ms=1000{}", String::from_iter(slow));
+    let flags = format!("{GATED} --set store.repair_delay_ms=1000{}", String::from_iter(slow));
     let cluster = Cluster::start_with(&flags);
-    let names = store_a_log(&cluster);
+    let names = store_an_inner_result(&cluster);
     names.iter().for_each(|name| cluster.kill(name));
     names.iter().for_each(|name| await_state(&cluster, name, false));
-    let mut drain = run(&cluster, &format!("cluster drain {}", names.join(" ")));
+    let mut drain = run(&cluster, &format!("cluster drain --grace 1s {}", names.join(" ")));
     wait_until("it knows", || drain.has_ended() || drain.stderr().contains("--abandon-data"));
     assert!(!drain.has_ended(), "{}", drain.stdout());
     cluster.up();
@@ -107,12 +112,18 @@ fn a_drain_waits_for_a_pack_whose_holders_died_before_they_reported_it() {
 
 #[test]
 fn wait_returns_after_data_is_abandoned() {
-    let cluster = Cluster::start_with(&format!("{EIGHT} --set store.repair_delay_ms=1000"));
-    let names = store_a_log(&cluster);
-    run(&cluster, "cluster wait").ok();
-    names.iter().for_each(|name| kill(&cluster, name));
+    let cluster = Cluster::start_with(&format!("{GATED} --set store.repair_delay_ms=1000"));
+    let names = store_an_inner_result(&cluster);
+    run(&cluster, "cluster wait n0").ok();
+    // Both go before repair can make another copy.
+    let pids = names.iter().map(|name| cluster.node(name).pid.unwrap());
+    for pid in Vec::from_iter(pids) {
+        kill_process(Pid::from_raw(pid as i32).unwrap(), Signal::STOP).unwrap();
+    }
+    names.iter().for_each(|name| cluster.kill(name));
+    names.iter().for_each(|name| await_state(&cluster, name, false));
     run(&cluster, &format!("cluster remove --abandon-data {}", names.join(" "))).ok();
-    run(&cluster, "cluster wait").ok();
+    run(&cluster, "cluster wait n0").ok();
     wait_until("status says so", || {
         run(&cluster, "status").ok()["problems"].to_string().contains("were abandoned")
     });
