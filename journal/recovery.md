@@ -31,7 +31,7 @@ what makes that safe.
 | damaged | As for empty. The files are kept until a leader asks for their place, or has replaced the replica elsewhere. |
 | full, or failing fsync | The replica stops without acknowledging, and tries again every 2 s as a restart. Meanwhile it still answers its restarting peers. |
 | hung | The same, once a write has taken 10 s, and 1 s more for each 10 MiB. Seconds are counted one by one, so a pause of the process is not taken for a hang. The write may yet land, so the replica starts again only after it has returned. |
-| on a node that stays silent | After 45 s the leader replaces it, on a machine with no replica if there is one. If it returns, it erases itself once a leader that a quorum has just confirmed says that it is no member. |
+| on a node that stays silent | After 45 s the leader replaces it, on a machine with no replica if there is one, and spreads the replicas again once there is. If it returns, it erases itself once a leader that a quorum has just confirmed says that it is no member. |
 
 ## Doing without one
 

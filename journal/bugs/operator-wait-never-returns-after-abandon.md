@@ -1,0 +1,15 @@
+# After `remove --abandon-data`, `wait` never returned, while `status` said healthy
+
+**Found** independently, at bdb6977.
+
+**How it showed.** `wait` failed with "10 packs are short of copies" for as long as anything referred to them.
+
+**Cause.** A pack with no holder left was short for ever to `wait`, and merely new to `status`.
+
+**Fix.** `wait` passes over such packs, since no machine's loss can harm them. `status` counts them as abandoned, and is degraded until
+nothing refers to them.
+
+**Test.** `wait_returns_after_data_is_abandoned` in `crates/cli/tests/cluster/safety.rs`. It failed without the fix. The script and its
+control now hold.
+
+**Still open.** No command says which objects or jobs the abandoned packs belong to.
