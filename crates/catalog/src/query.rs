@@ -25,8 +25,9 @@ const PAGE_BYTES: usize = 512 << 10;
 /// With their notes, these take about as much as a page of packs.
 const PINS_PAGE_LEN: usize = 1024;
 
-/// The most packs that one name or hook gives.
+/// The most packs that one hook gives. One name gives as many, and then only those that add a holder.
 const MAX_MATCHES: usize = 4;
+const MAX_NAMED_COPIES: usize = 16;
 
 /// The packs that were wanted from a page, and where the next page starts.
 type Selection = (Vec<MisreplicatedPack>, Option<PackId>);
@@ -91,7 +92,16 @@ impl Catalog {
     fn last_held(&self, packs: impl Iterator<Item = PackId>) -> Answer {
         let mut packs: Vec<_> = packs.take(PAGE_LEN).collect();
         packs.sort_by_key(|pack| Reverse(self.packs.get(pack).map(|it| it.held_ms)));
-        self.locations(packs.into_iter().take(MAX_MATCHES))
+        // The latest copies may all be on the same nodes, which must not hide others when they are down.
+        let (mut nodes, mut count) = (BTreeSet::new(), 0);
+        packs.retain(|pack| {
+            let known_count = nodes.len();
+            let holders = self.packs.get(pack).into_iter().flat_map(|it| &it.holders);
+            nodes.extend(holders.map(|holder| holder.node.id));
+            count += 1;
+            count <= MAX_MATCHES || nodes.len() > known_count
+        });
+        self.locations(packs.into_iter().take(MAX_NAMED_COPIES))
     }
 
     fn locations(&self, packs: impl Iterator<Item = PackId>) -> Answer {

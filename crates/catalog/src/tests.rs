@@ -401,3 +401,16 @@ fn a_report_names_nothing_that_may_have_lost_a_part() {
         assert_eq!(!catalog.names.is_empty(), is_named);
     }
 }
+
+#[test]
+fn many_recent_copies_on_the_same_nodes_do_not_hide_an_older_one_elsewhere() {
+    let (mut catalog, a, b) = (Catalog::default(), node("a", "x", 1), node("b", "y", 1));
+    for number in 0..20 {
+        let Command::Add(mut reports) = add(&[if number == 0 { &a } else { &b }]) else { panic!() };
+        (reports[0].facts.id, reports[0].names) = (PackId([number; 16]), vec![HANDLE]);
+        catalog.apply(Command::Add(reports));
+        advance(&mut catalog);
+    }
+    let Answer::Locations(found) = catalog.query(Query::Named(HANDLE)) else { panic!() };
+    assert_eq!(Vec::from_iter(found.iter().map(|it| it.pack.0[0])), [19, 18, 17, 16, 0]);
+}

@@ -21,12 +21,14 @@ use tokio::time::{Instant, timeout};
 
 use super::{Cluster, ReportedCopies};
 use crate::{
+    StoreError,
     error::Result,
     wire::MAX_DIRECTIONS,
     wire::{Describe, Description, GetFingerprints},
 };
 
 const MAX_HOLDERS: usize = 16;
+const MAX_LOOKUPS: usize = 8;
 const HOLDERS_TIMEOUT: Duration = Duration::from_secs(10);
 
 type HolderLookup = Shared<BoxFuture<'static, Result<()>>>;
@@ -142,12 +144,31 @@ impl Cluster {
         handle: Handle,
         is_up: impl Fn(&NodeRef) -> bool,
     ) -> Result<Option<PackId>> {
+        // A shard lists only a few copies. If those all go before they can be held, it may have more.
+        for _ in 0..MAX_LOOKUPS {
+            let mut has_listed_any = false;
+            let found = self.hold_listed(user, handle, &is_up, &mut has_listed_any).await?;
+            if found.is_some() || !has_listed_any {
+                return Ok(found);
+            }
+        }
+        Err(StoreError::Unavailable(format!("copies of {handle} are being collected")))
+    }
+
+    async fn hold_listed(
+        &self,
+        user: Option<&str>,
+        handle: Handle,
+        is_up: &impl Fn(&NodeRef) -> bool,
+        has_listed_any: &mut bool,
+    ) -> Result<Option<PackId>> {
         let mut last_resorts = Vec::new();
         for query in [Query::Named(handle), Query::Superseded(handle)] {
             let (mut answers, mut outcome) = (self.catalog.search(query), Ok(()));
             while let Some(answer) = answers.next().await {
                 for location in answer.iter().flatten() {
                     let pack = self.learn_location(location);
+                    *has_listed_any = true;
                     if !location.holders.iter().any(|it| is_up(&it.node)) {
                         last_resorts.push(pack);
                     } else if self.hold_name(user, handle, pack).await? {

@@ -105,7 +105,7 @@ impl StoreNode {
             }
             None => self.hold_reached(&peer.name, reached).await?,
         };
-        let (mut pack, mut earlier) = (pack, earlier);
+        let (own_epoch, mut pack, mut earlier) = (epoch, pack, earlier);
         // An upload must never replace a complete copy of the same object, because other users may
         // depend on that copy.
         if let Some(&first) = earlier.first().filter(|_| !earlier.contains(&pack))
@@ -126,6 +126,12 @@ impl StoreNode {
             || VerifyError::Unavailable("the node stalled while it checked the object".into());
         if !missing.ok_or_else(lapsed)?.is_empty() {
             return Err(VerifyError::Missing(pack));
+        }
+        // The pin keeps the upload's own copy anyway, so that is the last resort if the other is lost.
+        if pin.is_some() && pack != root.pack {
+            let pack = root.pack;
+            catalog.name(vec![(handle, pack)], own_epoch).await?.ok_or_else(lapsed)?;
+            catalog.write(catalog.shard_of(&pack.0), Command::Supersede { handle, pack }).await?;
         }
         // An earlier copy may be partly lost, and this one is known to be whole. One that is whole
         // too keeps its name, since a pin on it would otherwise need both, and pay for both.

@@ -32,7 +32,7 @@ impl Call for WritePack {
 }
 
 #[derive(Serialize, Deserialize)]
-struct CommitUpload(Handle, PackId, Option<u64>, String);
+struct CommitUpload(Handle, PackId, Option<(u64, u64)>, String);
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
 enum VerifyError {
@@ -261,6 +261,28 @@ async fn committing_a_named_copy_takes_the_name_from_no_whole_one() {
     // Its pin would otherwise need both copies, and pay for both.
     let superseded = rig.ledger.read(pinned.shard(3), Query::Superseded(handle)).await;
     assert_eq!(superseded, Ok(Answer::Locations(Vec::new())));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_pinned_later_copy_is_found_once_the_holders_of_the_first_are_down() {
+    let (mut rig, bytes) =
+        (Rig::new(5, Tuning { repair_delay_ms: 3_600_000, ..QUICK }), data(1, 9000));
+    rig.partners.send_replace(vec![rig.info(4)]);
+    let scratch = rig.store(3).scratch();
+    let first = scratch.persist(&[write(&scratch, &bytes).await], Durability::Output).await;
+    let first = pack_of(&first.unwrap().0[0]);
+    rig.await_report(3, first).await;
+    rig.await_report(4, first).await;
+    let (handle, packs) = pack_blob(packer(1), &bytes);
+    let later = store(&rig, &packs).await;
+    let pinned = CommitUpload(handle, later, Some((u64::MAX, u64::MAX)), String::new());
+    rig.user_network().call(rig.endpoints[2].address(), &pinned).await.unwrap().unwrap();
+    assert_eq!(pack_of(&rig.store(0).resolve(handle).await.unwrap().unwrap()), first);
+
+    [3, 4].into_iter().for_each(|index| rig.stop(index));
+    let down = [3, 4].map(|index| rig.info(index).node.address);
+    rig.down.send_replace(std::sync::Arc::new(down.into()));
+    assert_eq!(pack_of(&rig.store(0).resolve(handle).await.unwrap().unwrap()), later);
 }
 
 async fn charged_bytes(rig: &Rig, user: &str) -> u64 {
