@@ -14,7 +14,11 @@ use std::{
 use rustix::fs::{FileType, Mode, OFlags, openat, renameat};
 
 use super::{is_temporary, staging::Site};
-use crate::client::folder::Folder;
+use crate::{
+    StoreError,
+    client::{folder::Folder, local_error},
+    error::Result,
+};
 
 pub const MARK: &str = ".kiln-outputs";
 const TEXT: &str = "`kiln run` writes a job's outputs here, and replaces any of the same name.";
@@ -22,9 +26,10 @@ const MAX_BYTES: u64 = 4096;
 
 /// Refuses `folder`, which is at `path`, unless it is empty or has its own mark. Returns whether it
 /// has that mark.
-pub fn check(folder: &Folder, path: &Path) -> io::Result<bool> {
+pub fn check(folder: &Folder, path: &Path) -> Result<bool> {
     // The mark is read last, as another command makes it before it writes any output.
-    let (names, mark) = (folder.names()?, read(folder)?);
+    let failed = |error| local_error(path, error);
+    let (names, mark) = (folder.names().map_err(failed)?, read(folder).map_err(failed)?);
     let ours = identities(folder, path);
     let mut lines = mark.iter().flat_map(|text| text.split(|it| *it == b'\n'));
     if lines.any(|line| ours.iter().any(|it| it.as_bytes() == line)) {
@@ -34,11 +39,11 @@ pub fn check(folder: &Folder, path: &Path) -> io::Result<bool> {
         return Ok(false);
     }
     let why = match mark {
-        Some(_) => "its mark was made for another folder, or by an older Kiln",
-        None => "it is in use",
+        Some(_) => ", and its mark was made for another folder, or by an older Kiln",
+        None => "",
     };
     let advice = "outputs replace what has their name, so give --output a new or empty folder";
-    Err(io::Error::other(format!("{why}; {advice}")))
+    Err(StoreError::Local(format!("{} is in use{why}; {advice}", path.display())))
 }
 
 /// Marks the target, which is at `path`. The mark is whole and durable before any output is there,

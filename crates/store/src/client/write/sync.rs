@@ -74,7 +74,7 @@ impl StoreClient {
         }
         let target = Arc::new(create_folder(&local.path).await?);
         let lock = Lock::take(&target, &local.path).await?;
-        let is_marked = mark::check(&target, &local.path).map_err(failed)?;
+        let is_marked = mark::check(&target, &local.path)?;
         let mut staging =
             Staging::new(target.descend("".as_ref()).map_err(failed)?, &local.path).await?;
         staging.target_lock = Some(lock);
@@ -189,10 +189,7 @@ pub fn check_output_folder(path: &Path) -> Result<()> {
     }
     match Folder::open(&eventual) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-        opened => opened
-            .and_then(|it| mark::check(&it, &eventual))
-            .map(drop)
-            .map_err(|it| local_error(path, it)),
+        opened => mark::check(&opened.map_err(|it| local_error(path, it))?, &eventual).map(drop),
     }
 }
 
