@@ -266,3 +266,29 @@ fn a_task_fails_once_the_compiler_has_kept_dying_of_its_module_on_every_node() {
     }
     assert_eq!(rig.state(JOB.root()), &TaskState::Waiting, "another node may yet compile it");
 }
+
+/// Expected to fail: see `journal/bugs/suspect-cancels-count-twice.md`.
+#[test]
+#[should_panic = "TooMuchLiveWork"]
+fn orphans_do_not_count_against_a_users_limit_on_tasks() {
+    let mut rig = Rig::new();
+    for wave in 0..3 {
+        let mut root = Parent::start(&mut rig, JOB.root());
+        (0..MAX_JOB_TASKS * 4 / 5).for_each(|it| _ = root.spawn(&mut rig, format!("{wave} {it}")));
+    }
+    assert_eq!(rig.ledger.outcome(JOB.root()), None);
+}
+
+/// Expected to fail: see `journal/bugs/k10-innocent-beside-killer.md`.
+#[test]
+#[should_panic = "KillsNodes"]
+fn a_task_does_not_fail_because_one_new_task_after_another_kills_its_node() {
+    let mut rig = Rig::new();
+    for times in 1..=10 {
+        let killer = JobId([1 + times; 16]);
+        rig.submit(killer, spec("killer"));
+        _ = [JOB, killer].map(|job| rig.assign(job.root(), 0));
+        rig.apply(LedgerCommand::Join(restarted(node(0), times.into())));
+    }
+    assert_eq!(rig.ledger.outcome(JOB.root()), None);
+}
