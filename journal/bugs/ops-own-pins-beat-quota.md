@@ -11,6 +11,7 @@ cheap sum is then too large, their pins are walked, and what they wrote of those
 read of each shard, and the walk when it is near the quota or follows many large puts (not measured).
 
 **Test.** `a_user_cannot_pin_past_their_quota_what_they_wrote_and_no_longer_pay_for` in `crates/store/tests/store/quotas.rs`, which failed without the fix.
+The script now holds.
 
 **Still open.** While one of the user's other pins cannot be walked, a pin of their own data is let through, so that a lost object does not stop their puts.
 A job that returns such data keeps it without a check.

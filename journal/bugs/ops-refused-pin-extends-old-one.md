@@ -9,3 +9,4 @@
 **Fix.** That of [store-pin-undone](store-pin-undone.md): nothing is committed until the check has passed.
 
 **Test.** `a_refused_pin_does_not_extend_an_older_one` in `crates/store/tests/store/late_pins.rs`. It was written after the fix, and not seen to fail.
+The script now holds.

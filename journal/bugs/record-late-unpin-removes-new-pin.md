@@ -11,3 +11,4 @@ unpinned since, and is refused if it has been pinned since; a client that is sti
 one read for each put, pin, unpin and change of a quota (not measured), and each shard remembers each user's last 512 unpins.
 
 **Test.** `a_late_unpin_leaves_the_pin_of_a_later_put` and `a_late_change_of_a_quota_leaves_a_later_one` in `crates/store/tests/store/late_pins.rs`, which failed without the fix.
+The script and its control now hold.

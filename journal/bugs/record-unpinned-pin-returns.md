@@ -10,3 +10,4 @@
 saw less than the pin that is there may extend it, but replaces neither its label nor its pack. A node now gives a pin up when its caller hangs up.
 
 **Test.** `a_late_pin_undoes_neither_an_unpin_nor_a_later_label` in `crates/store/tests/store/late_pins.rs`, which failed without the fix.
+The script and its control now hold.

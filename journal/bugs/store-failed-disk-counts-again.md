@@ -11,3 +11,4 @@ A child's arguments that were stored over a second ago get new receipts from the
 spawns one round trip (not measured).
 
 **Test.** `a_writer_s_report_does_not_make_a_damaged_copy_count_again` and `an_argument_gets_no_old_receipt_for_a_copy_that_no_longer_counts` in `crates/store/tests/store/late_copies.rs`, which failed without the fix.
+The script and its control now hold. With the catalog's change alone, repair's copy took 33 s in one run and over the script's 35 s in another, since an idle repair looks only every 27 s.

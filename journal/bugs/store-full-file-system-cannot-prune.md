@@ -11,3 +11,4 @@ full is written in that room. A failed rewrite is tried again after half a perio
 A program that takes the room in the moment that it is given up can still stall compaction until something else is freed.
 
 **Test.** `only_a_replacement_is_written_while_no_room_can_be_kept_for_one` in `crates/store/src/disk/tests.rs`, which failed without the fix. It fills no real file system.
+The script and its control now hold.

@@ -12,3 +12,4 @@ still stands. Only pins are a reason to refuse: if the object would fit but for 
 their clients try again. It costs one more commit for a user's put or pin that shares another's data (not measured), and changes the wire and disk formats.
 
 **Test.** `a_try_whose_check_fails_leaves_the_pin_that_another_try_made` and `concurrent_pins_fill_a_quota_and_do_not_pass_it` in `crates/store/tests/store/late_pins.rs`, which failed without the fix.
+The script and its control now hold.

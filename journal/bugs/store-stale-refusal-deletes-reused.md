@@ -11,3 +11,4 @@ reported as retired before it makes the next. So no copy counts between the cata
 out of reach no longer delays the others' reports and withdrawals.
 
 **Test.** `an_old_refusal_deletes_nothing_that_has_been_adopted_since` in `crates/store/tests/store/late_copies.rs`, which failed without the fix.
+Under the script's cut the second job now runs again in place of reusing, and all its blobs can be read. The control still reuses.

@@ -9,3 +9,4 @@
 **Fix.** The holder of an unsound copy is listed as [hearsay](suspect-phantom-holder.md), so it is told, and deletes it.
 
 **Test.** `a_damaged_copy_that_the_catalog_does_not_know_is_collected` in `crates/store/tests/store/late_copies.rs`, which failed without the fix.
+The script and its control now hold.

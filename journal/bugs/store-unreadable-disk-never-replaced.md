@@ -10,3 +10,4 @@
 trial write can be read back too. It costs one uncached read of each healed or pruned pack (not measured).
 
 **Test.** `a_disk_that_cannot_read_back_what_it_heals_has_failed` in `crates/store/src/disk/tests.rs`, which failed without the fix.
+The script and its control now hold.

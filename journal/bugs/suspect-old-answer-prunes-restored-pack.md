@@ -11,3 +11,4 @@ pruned, and the rewrite replaces no other. No other write replaces a sound copy 
 adopts extra pruning only from a holder that had itself vouched for a fuller copy.
 
 **Test.** `an_old_answer_prunes_nothing_that_has_been_adopted_since` in `crates/store/tests/store/late_copies.rs`, which failed without the fix.
+The script and its control now hold.

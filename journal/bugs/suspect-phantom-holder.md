@@ -12,3 +12,4 @@ node's highest. Reuse asks holders that have not reported yet to do so at once, 
 not reported it cannot reach its shard's leader. The wire and disk formats change. The cost in time was not measured.
 
 **Test.** `late_reports_do_not_make_deleted_copies_count` in `crates/store/tests/store/late_copies.rs`, which failed without the fix.
+The script and its control now hold.

@@ -9,3 +9,4 @@
 **Fix.** The same.
 
 **Test.** `a_try_whose_check_fails_leaves_the_pin_that_another_try_made` in `crates/store/tests/store/late_pins.rs`, which failed without the fix. It reaches that function through a pin.
+The script and its control now hold.

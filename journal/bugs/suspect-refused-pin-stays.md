@@ -9,3 +9,4 @@
 **Fix.** Nothing is pinned until the check has passed: see [store-pin-undone](store-pin-undone.md). So a refused pin no longer extends an older one either.
 
 **Test.** `a_pin_that_is_over_the_quota_is_never_listed_and_takes_no_room` in `crates/store/tests/store/late_pins.rs`, which failed without the fix.
+The script and its control now hold.

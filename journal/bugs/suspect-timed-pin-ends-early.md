@@ -9,3 +9,4 @@
 **Fix.** `Advance` names the reading that it follows, and does nothing otherwise. The first period no longer counts, so a pin may last up to a period longer than before.
 
 **Test.** `a_timed_pin_lasts_its_time_though_the_clock_s_commands_are_repeated` in `crates/store/tests/store/late_pins.rs`, which failed without the fix.
+The script and its control now hold.

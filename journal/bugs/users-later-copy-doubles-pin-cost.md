@@ -9,3 +9,4 @@
 **Fix.** A commit supersedes only the copies that fail a walk. It costs a walk of each other named copy (not measured).
 
 **Test.** `committing_a_named_copy_takes_the_name_from_no_whole_one` in `crates/store/tests/store/forgery.rs`, which failed without the fix.
+The script and its control now hold.

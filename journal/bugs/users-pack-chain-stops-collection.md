@@ -9,3 +9,4 @@
 **Fix.** Past 16 layers and a quarter of a period, the rest of the garbage loses its names and is collected in any order, as garbage with cycles already was.
 
 **Test.** `a_long_chain_of_packs_does_not_hold_up_the_collector` in `crates/store/tests/store/hostile.rs`, which failed without the fix.
+The script, ported to the new pack ids, now has the quota back after two periods.
