@@ -13,7 +13,7 @@ use tokio::sync::Notify;
 use crate::rig::*;
 
 /// Repair never comes round.
-const UNREPAIRED: Tuning = Tuning { repair_delay_ms: 600_000, patience_ms: 1500, ..QUICK };
+const UNREPAIRED: Tuning = Tuning { repair_delay_ms: 600_000, ..QUICK };
 
 fn entry(name: &str, object: &Object) -> TreeEntry {
     TreeEntry { name: name.into(), item: Item::File { object: object.clone(), executable: false } }
@@ -110,7 +110,7 @@ async fn whole_and_dead_copies() -> (Rig, [Object; 2]) {
 async fn a_copy_whose_holders_are_down_hides_no_whole_one() {
     // Which copy the catalog gives first is chance.
     for _ in 0..6 {
-        let (rig, [whole, dead]) = whole_and_dead_copies().await;
+        let (mut rig, [whole, dead]) = whole_and_dead_copies().await;
         let admitted = rig.store(0).admit("ada", &dead.handle.into()).await.unwrap().unwrap();
         assert_eq!(pack_of(&admitted), pack_of(&whole));
 
@@ -120,6 +120,8 @@ async fn a_copy_whose_holders_are_down_hides_no_whole_one() {
         rig.store(1).scratch().relocate_unreadable(&mut arguments).await.unwrap();
         assert_eq!(pack_of(&arguments[0]), pack_of(&whole));
 
+        // A result waits out the store's patience for holders that are down, but not for empty ones.
+        [2, 3].into_iter().for_each(|index| rig.wipe(index));
         let result = rig.store(1).scratch().persist(&[dead], Durability::Result).await.unwrap().0;
         assert_eq!(pack_of(&result[0]), pack_of(&whole));
     }
