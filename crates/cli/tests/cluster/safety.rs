@@ -63,9 +63,8 @@ fn put_a_pack_on(cluster: &Cluster, name: &str) {
 }
 
 /// Has `n6` store an inner result for a job that then waits, and gives that result's two holders.
-/// The cluster must have been started with [`GATED`].
+/// The cluster must have been started with [`GATED`], and `n7` must be down.
 fn store_an_inner_result(cluster: &Cluster) -> Vec<String> {
-    kill(cluster, "n7");
     cluster.submit("order 1 50000 true");
     wait_until("it is made", || cluster.status().demand.iter().any(|it| it.slots == 0));
     holders(cluster, b" \xe8\x03\x00\x000 ")
@@ -95,11 +94,24 @@ fn a_drain_waits_for_a_pack_whose_holders_died_before_they_reported_it() {
     // A node's first partner is the next in order of id. These two gather reports for 30 s.
     let mut ring = Vec::from_iter((0..7).map(|index| format!("n{index}")));
     ring.sort_by_key(|name| NodeId::from_name(name));
-    let slow = ring.iter().cycle().skip_while(|name| *name != "n6").take(2).map(|name| {
+    let pair =
+        Vec::from_iter(ring.iter().cycle().skip_while(|name| *name != "n6").take(2).cloned());
+    let slow = pair.iter().map(|name| {
         format!(" --set {name}:store.repair_delay_ms=120000 --set {name}:store.hold_ms=300000")
     });
     let flags = format!("{GATED} --set store.repair_delay_ms=1000{}", String::from_iter(slow));
     let cluster = Cluster::start_with(&flags);
+    kill(&cluster, "n7");
+    // They would be slow to repair as leaders, so their replicas are moved away.
+    for verb in ["drain", "undrain"] {
+        run(&cluster, &format!("cluster {verb} {}", pair.join(" "))).ok();
+    }
+    // A user's first write on a node is reported at once.
+    cluster.result("write_pattern 20000");
+    wait_until("that has all its copies", || {
+        run(&cluster, "cluster wait n6").ok();
+        run(&cluster, "status").ok()["packs"]["short"] == 0
+    });
     let names = store_an_inner_result(&cluster);
     names.iter().for_each(|name| cluster.kill(name));
     names.iter().for_each(|name| await_state(&cluster, name, false));
@@ -113,6 +125,7 @@ fn a_drain_waits_for_a_pack_whose_holders_died_before_they_reported_it() {
 #[test]
 fn wait_returns_after_data_is_abandoned() {
     let cluster = Cluster::start_with(&format!("{GATED} --set store.repair_delay_ms=1000"));
+    kill(&cluster, "n7");
     let names = store_an_inner_result(&cluster);
     run(&cluster, "cluster wait n0").ok();
     // Both go before repair can make another copy.
