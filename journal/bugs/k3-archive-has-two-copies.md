@@ -5,6 +5,6 @@
 
 **Cause.** A segment was stored as any output is: on two nodes, with the third copy left to repair.
 
-**Fix.** The writer waits for three copies, or one on each node that is up and has a disk. If there is no room for the third, the jobs stay in the ledger.
+**Fix.** The writer offers the segment to the nodes that are up until three have it. It makes do with two only if the rest are full, have failed or do not answer, since [waiting for those stopped all expiry](one-full-disk-stops-expiry.md). Repair then makes the third when it can.
 
 **Test.** `a_writer_can_wait_for_the_third_copy_that_repair_would_make_later` in `crates/store/tests/store/holds.rs`. It fails with the wait switched off. It tests the store's part, and not that the archive calls it.

@@ -207,7 +207,7 @@ impl Upload {
             Some(group) => layout.targets_in_group(id, group),
             None => layout.targets(&pack, offset_bytes, &mut self.scattered.lock()),
         };
-        let goal = CopyGoal { least: layout.least, waits_for_slow_nodes: true };
+        let goal = CopyGoal { least: layout.least, wanted: COPIES, waits_for_slow_nodes: true };
         let request = WritePack { pack, key: Some(self.key) };
         let holders = Shipment::new(&self.cluster, None, request, goal).run(targets).await?;
         self.used.lock().insert(id, holders);

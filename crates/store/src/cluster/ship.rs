@@ -30,6 +30,8 @@ const SLOW_BYTES_PER_S: f64 = 10e6;
 pub(crate) struct CopyGoal {
     /// The shipment fails if it gets fewer copies than this.
     pub least: usize,
+    /// It aims for this many, if the pack's manifest asks for fewer.
+    pub wanted: u8,
     /// Whether to wait for slow nodes, for the sake of more than `least`.
     pub waits_for_slow_nodes: bool,
 }
@@ -108,7 +110,7 @@ impl<'a> Shipment<'a> {
     /// Offers the pack to each of `untried` at most once. Returns whether it is durable.
     async fn pass(&mut self, mut untried: Vec<&NodeInfo>) -> bool {
         let Self { cluster, own, request, goal, receipts, refusals } = self;
-        let (cluster, health, CopyGoal { least, waits_for_slow_nodes }) =
+        let (cluster, health, CopyGoal { least, wanted, waits_for_slow_nodes }) =
             (*cluster, &cluster.health, *goal);
         let machines = untried.iter().map(|it| &it.machine).chain(receipts.iter().map(|it| &it.1));
         let least_machines = machines.collect::<BTreeSet<_>>().len().min(least);
@@ -116,7 +118,7 @@ impl<'a> Shipment<'a> {
             receipts.len() >= least
                 && receipts.iter().map(|it| &it.1).collect::<BTreeSet<_>>().len() >= least_machines
         };
-        let copies = usize::from(request.pack.manifest.copies).max(least);
+        let copies = usize::from(request.pack.manifest.copies.max(wanted)).max(least);
         let allowance = Duration::from_secs_f64(request.pack.data.len() as f64 / SLOW_BYTES_PER_S);
         let allowance =
             if waits_for_slow_nodes { allowance + Duration::from_secs(3) } else { allowance };

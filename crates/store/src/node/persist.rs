@@ -95,16 +95,16 @@ impl Scratch {
         Err(StoreError::unavailable("the catalog takes longer to answer than a hold lasts"))
     }
 
-    /// Waits until each pack that it has persisted has three copies, or one on every node that is
-    /// up and has a disk. Otherwise repair makes an output's third copy some time later.
+    /// Waits until each pack that it has persisted has three copies, or one on every node that can
+    /// take one. Otherwise repair makes an output's third copy some time later.
     pub async fn await_third_copies(&self) -> Result<()> {
         let (node, sealed) = (self.0.node.clone(), self.0.state.lock().sealed.clone());
         let copy = async move {
-            let up = node.cluster.catalog.nodes_up().await?;
-            let least = up.iter().filter(|it| it.disk_bytes > 0).count().min(OUTPUT_COPIES.into());
             for (pack, Sealed { receipts, .. }) in sealed {
-                if receipts.await?.holders.len() < least {
-                    node.ship_to(least, &node.clone().reassemble(pack).await?).await?;
+                let holders = receipts.await?.holders;
+                if holders.len() < OUTPUT_COPIES.into() {
+                    let whole = node.clone().reassemble(pack).await?;
+                    node.ship_widely(whole, &holders, OUTPUT_COPIES).await?;
                 }
             }
             Ok(())

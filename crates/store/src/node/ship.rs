@@ -6,7 +6,7 @@ use tokio::time::Instant;
 
 use super::StoreNode;
 use crate::{
-    cluster::{CopyGoal, Shipment, ranked},
+    cluster::{CopyGoal, Shipment, candidates, ranked},
     error::Result,
     wire::WritePack,
 };
@@ -27,11 +27,6 @@ pub(super) struct Shipped {
 impl StoreNode {
     /// Stores a pack on this node and on its partners. Fails at once if the cluster's disks are full.
     pub(super) async fn ship_now(&self, pack: &Pack) -> Result<Shipped> {
-        self.ship_to(self.copies.into(), pack).await
-    }
-
-    /// Like [`Self::ship_now`], but needs `least` copies.
-    pub(super) async fn ship_to(&self, least: usize, pack: &Pack) -> Result<Shipped> {
         let (partners, since) = (self.partners.borrow().clone(), Instant::now());
         let mut preferred = match pack.data.len() < SPREAD_FROM_BYTES {
             true => partners.iter().collect(),
@@ -39,10 +34,30 @@ impl StoreNode {
         };
         preferred.retain(|partner| partner.node.id != self.me.node.id);
         preferred.splice(..0, self.check_open().is_ok().then_some(&self.me));
-        let goal = CopyGoal { least, waits_for_slow_nodes: false };
+        let goal = CopyGoal {
+            least: self.copies.into(),
+            wanted: self.copies,
+            waits_for_slow_nodes: false,
+        };
         let (own, request) =
             (Some((self.me.node, &self.disk)), WritePack { pack: pack.clone(), key: None });
         let holders = Shipment::new(&self.cluster, own, request, goal).run(preferred).await?;
         Ok(Shipped { holders, since })
+    }
+
+    /// Offers a pack to every node that is up, its `holders` first, until `wanted` of them have it.
+    /// It makes do with fewer only if the rest are full, have failed or do not answer.
+    pub(super) async fn ship_widely(
+        &self,
+        pack: Pack,
+        holders: &[NodeRef],
+        wanted: u8,
+    ) -> Result<()> {
+        let roster = self.cluster.catalog.roster().await?;
+        let mut nodes = candidates(pack.manifest.id, &roster);
+        nodes.sort_by_key(|info| !holders.contains(&info.node));
+        let goal = CopyGoal { least: self.copies.into(), wanted, waits_for_slow_nodes: true };
+        let (own, request) = (Some((self.me.node, &self.disk)), WritePack { pack, key: None });
+        Shipment::new(&self.cluster, own, request, goal).run(nodes).await.map(drop)
     }
 }

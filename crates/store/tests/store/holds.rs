@@ -130,10 +130,20 @@ async fn a_copy_whose_holders_are_down_hides_no_whole_one() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_writer_can_wait_for_the_third_copy_that_repair_would_make_later() {
     let rig = Rig::new(4, Tuning { repair_delay_ms: 600_000, ..QUICK });
-    rig.ledger.roster.lock().iter_mut().for_each(|it| it.info.disk_bytes = 1 << 30);
     let scratch = rig.store(0).scratch();
     let blob = [write(&scratch, &data(1, 7 * MIB)).await];
     scratch.persist(&blob, Durability::Output).await.unwrap();
     scratch.await_third_copies().await.unwrap();
     assert!(rig.total(|it| it.durable_bytes) >= 3 * 7 * MIB as u64);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_writer_makes_do_with_two_copies_if_no_node_has_room_for_a_third() {
+    let mut rig = Rig::new(3, UNREPAIRED);
+    rig.ledger.roster.lock().iter_mut().for_each(|it| it.info.disk_bytes = 1 << 30);
+    rig.budget_bytes = 1000;
+    rig.wipe(2);
+    let scratch = rig.store(0).scratch();
+    scratch.persist(&[write(&scratch, &data(1, MIB)).await], Durability::Output).await.unwrap();
+    assert_eq!(scratch.await_third_copies().await, Ok(()));
 }
