@@ -7,7 +7,7 @@ machine's restart stopped the shard.
 
 **Cause.** Nothing spread replicas again, and neither `status` nor `wait` looked at machines.
 
-**Fix.** A leader moves a replica off a machine that has several whenever one with fewer is in service. While a machine has half or more of
+**Fix.** A leader moves a replica off a machine that has several if one with fewer is in service, and [that helps](revops-spread-makes-new-machine-fatal.md). While a machine has half or more of
 a shard's replicas, `status` is degraded and `wait` does not return. So on two machines, or with two replicas, `wait` now always fails and
 says why. A cluster on one machine is judged by its nodes.
 

@@ -1,7 +1,7 @@
 //! Makes one node's configuration: from a template, its address, and any `--set`.
 
 use std::{
-    net::{Ipv4Addr, Ipv6Addr, SocketAddr},
+    net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
     str::FromStr,
 };
 
@@ -33,6 +33,10 @@ impl FromStr for RemoteNode {
 }
 
 impl RemoteNode {
+    pub fn is_on_loopback(&self) -> bool {
+        self.host.trim_matches(['[', ']']).parse().is_ok_and(|ip: IpAddr| ip.is_loopback())
+    }
+
     /// Returns a copy of `like` with this node's name and addresses.
     pub fn config(&self, like: &NodeConfig) -> NodeConfig {
         let any = if self.host.starts_with('[') {

@@ -14,6 +14,7 @@ use super::{
     config::{ConfigOverride, RemoteNode, apply, template},
     folder::{CREDENTIAL_FILE, ClusterFolder},
     plan,
+    up::LOCAL_MACHINE,
 };
 use crate::{Context, units};
 
@@ -72,7 +73,11 @@ pub async fn new_config(
         reuse_bytes: first.reuse_bytes,
         ..template(first.slots, first.memory_bytes, first.disk_bytes)?
     };
-    apply(&args.set, &args.node.config(&like))
+    let mut config = args.node.config(&like);
+    if first.machine == LOCAL_MACHINE && args.node.is_on_loopback() {
+        config.machine = first.machine;
+    }
+    apply(&args.set, &config)
 }
 
 /// The configuration that shard 0's leader runs with.

@@ -20,6 +20,7 @@ use super::{
 };
 use crate::{Context, output::note, process, units};
 
+pub const LOCAL_MACHINE: &str = "localhost";
 const DEFAULT_NODES: usize = 3;
 /// Enough for a task with the default limit, with room to raise it.
 const LEAST_DEFAULT_MEMORY_BYTES: u64 = 1 << 30;
@@ -175,7 +176,7 @@ fn create(folder: &ClusterFolder, args: &UpArgs) -> Result<ClusterFile> {
     let node = |(index, listen)| NodeConfig {
         reuse_bytes,
         name: format!("n{index}"),
-        machine: "localhost".into(),
+        machine: LOCAL_MACHINE.into(),
         dir: format!("../../nodes/n{index}").into(),
         listen,
         module_cache: Some("../../modules".into()),

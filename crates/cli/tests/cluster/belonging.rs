@@ -144,3 +144,11 @@ fn wiped_nodes_are_not_bootstrapped_while_those_that_know_better_are_down() {
     cluster.kiln(&words("cluster bootstrap --timeout 3s")).fails("other");
     assert!(wiped.iter().all(|it| !it.dir.as_ref().unwrap().join("ledger/shard-0.log").exists()));
 }
+
+#[test]
+fn a_node_that_is_added_to_a_local_cluster_on_loopback_is_on_the_same_machine() {
+    let cluster = Cluster::start();
+    cluster.kiln(&words("cluster add-node d=127.0.0.1:4")).ok();
+    let added = fs::read_to_string(cluster.node("d").config).unwrap();
+    assert!(added.contains(r#"machine = "localhost""#), "{added}");
+}

@@ -36,6 +36,11 @@ pub(super) async fn run(handle: &ReplicaHandle, leader: &LeaderState) -> Infalli
     }
 }
 
+/// Whether a shard of `total` replicas stops without a machine that has `count` of them.
+fn is_vital(count: usize, total: usize) -> bool {
+    2 * count >= total
+}
+
 struct MembershipRepair<'a> {
     handle: &'a ReplicaHandle,
     leader: &'a LeaderState,
@@ -85,13 +90,17 @@ impl MembershipRepair<'_> {
         };
         let most = others.map(neighbours).max_by_key(|&(count, id, _)| (count, id));
         let Some((Some(count), id, crowded)) = most else { return Ok(()) };
-        let machines = self.machines_besides(members, &crowded);
-        match self.next_host(members, &crowded, false) {
-            Some(host) if machines.get(&host.machine) < Some(&count) => {
-                self.replace(members, id, host).await
-            }
-            _ => Ok(()),
+        let Some(host) = self.next_host(members, &crowded, false) else { return Ok(()) };
+        let (machines, total) = (self.machines_besides(members, &crowded), members.nodes().count());
+        let beside = machines.get(&host.machine).copied().unwrap_or(0);
+        let offered = Vec::from_iter(self.leader.hosts.lock().iter().map(|it| it.machine.clone()));
+        let machine_count = BTreeSet::from_iter(machines.keys().chain(&offered)).len();
+        // A move must lead towards a shard that outlives any machine, and make no other one vital.
+        let helps = !is_vital(count, total) || !is_vital(total.div_ceil(machine_count), total);
+        if beside < count && helps && !is_vital(beside + 1, total) {
+            self.replace(members, id, host).await?;
         }
+        Ok(())
     }
 
     /// How many of the members other than `one` each machine has.
@@ -152,7 +161,7 @@ impl MembershipRepair<'_> {
     }
 
     /// The next host to try in place of `lost`: the same node if it has only lost its replica, and
-    /// otherwise one on a machine with the fewest replicas.
+    /// otherwise one on a machine with the fewest replicas, unless that would make it vital.
     fn next_host(
         &self,
         members: &Membership,
@@ -163,8 +172,13 @@ impl MembershipRepair<'_> {
         let mut hosts = self.leader.hosts.lock().clone();
         hosts.retain(|host| host.node != lost.node && staying().all(|it| it.node != host.node));
         let machines = self.machines_besides(members, lost);
-        let fewest = hosts.iter().map(|host| machines.get(&host.machine)).min().flatten();
-        hosts.retain(|host| machines.get(&host.machine) == fewest);
+        let total = members.nodes().count();
+        let crowding = |host: &RaftMember| {
+            let beside = machines.get(&host.machine).copied().unwrap_or(0);
+            (beside > 0 && !is_vital(beside, total) && is_vital(beside + 1, total), beside)
+        };
+        let least = hosts.iter().map(crowding).min();
+        hosts.retain(|host| Some(crowding(host)) == least);
         // Each shard starts at a different host, so that one does not inherit all of a dead node's.
         let start = usize::from(self.handle.shard().0) % hosts.len().max(1);
         hosts.rotate_left(start);

@@ -187,3 +187,18 @@ async fn a_replica_that_is_cut_off_gives_a_reason_to_wait_and_so_does_its_leader
         assert_eq!(members.iter().filter(|it| it.is_in_touch()).count(), 2);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn replicas_do_not_move_to_a_second_machine_where_that_would_not_help() {
+    for replica_count in [3, 4] {
+        let cluster = Cluster::new(6, replica_count).await;
+        cluster.commit("a").await;
+        let on_two_machines = cluster.nodes.iter().enumerate().map(|(index, node)| {
+            let machine = if index < replica_count { "steady" } else { "added" }.into();
+            kiln_types::NodeInfo { machine, ..node.info.clone() }
+        });
+        cluster.leader().await.1.offer_hosts(on_two_machines.collect());
+        sleep(A_WHILE).await;
+        assert!((replica_count..6).all(|node| cluster.role(node).is_none()));
+    }
+}
