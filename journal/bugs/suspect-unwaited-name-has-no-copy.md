@@ -5,6 +5,6 @@
 
 **Cause.** The root confirmed the copies of the names that were staged when it asked. The ledger showed those that were staged when its report committed.
 
-**Fix.** The report has a digest of the names that were confirmed, and the ledger refuses it if it would show others. The root then runs again. To make that rare, it asks once more just before it reports, and confirms again if they have changed. That is one more read for a root whose descendants may publish.
+**Fix.** The report has a digest of the names that were confirmed, and the ledger refuses it if it would show others. The root then runs again. So that this need not happen, a root that returns with children still open first [stops them from adding names](root-cannot-end-while-children-publish.md), which costs it a commit.
 
 **Test.** `a_root_is_not_accepted_with_names_whose_copies_it_has_not_confirmed` in `crates/ledger/src/tests/promises.rs`. It fails with the check switched off.

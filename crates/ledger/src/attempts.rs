@@ -140,7 +140,17 @@ impl Ledger {
         match action {
             Action::Spawn(spawn) => self.spawn(attempt, spawn),
             Action::Cancel(child) => self.cancel_child(attempt, child),
-            Action::Finish(report) => self.finish(attempt, report),
+            Action::Finish(report) => match self.returned_parent(attempt.task) {
+                Some(root) => self.cancel_child(root, attempt.task),
+                None => self.finish(attempt, report),
+            },
+            Action::Return => {
+                if let Some(job) = self.jobs.get_mut(&attempt.task.job)
+                    && attempt.task.is_root()
+                {
+                    Arc::make_mut(job).returned = Some(attempt.number);
+                }
+            }
             Action::Park { open_children, others, is_crowded_out } => {
                 if self.survives_eviction(attempt, 0, is_crowded_out) {
                     self.park(attempt, open_children, others);
@@ -167,8 +177,8 @@ impl Ledger {
         }
     }
 
-    /// Promise 1, for names: a child that a root did not wait for may have ended while the root's
-    /// report was on its way, and brought names whose copies nobody has counted since they were staged.
+    /// Promise 1, for names: a root is not accepted with names whose copies nobody has counted since
+    /// they were staged. [`Action::Return`] keeps that from happening, in all but the largest jobs.
     fn would_show_unconfirmed_names(&self, attempt: AttemptId, action: &Action) -> bool {
         let Action::Finish(AttemptReport { confirmed_names: Some(confirmed), .. }) = action else {
             return false;

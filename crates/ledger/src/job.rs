@@ -37,6 +37,9 @@ pub struct Job {
     pub(crate) key: Option<JobKey>,
     /// The names that accepted attempts have published. They stay hidden until the job succeeds.
     pub(crate) staged: Vec<(TaskId, Publication)>,
+    /// The root's attempt whose guest has returned, if it has said so. While that is live, the names
+    /// that it would show do not change.
+    pub(crate) returned: Option<u32>,
     /// Maps a task to the parked tasks that wait for it, not counting its parent.
     pub(crate) parked_on: BTreeMap<TaskId, BTreeSet<TaskId>>,
     /// Maps each writer of packs to the task that would have to run again if those packs were lost.

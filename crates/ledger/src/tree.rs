@@ -4,7 +4,9 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use indexmap::IndexMap;
 use kiln_protocol::{Counts, events::Spawn};
-use kiln_types::{AttemptId, Failure, Home, JobId, Outcome, Payload, Publication, Refusal, TaskId};
+use kiln_types::{
+    AttemptId, Cap, Failure, Home, JobId, Outcome, Payload, Publication, Refusal, TaskId,
+};
 
 use crate::{Effect, Job, Ledger, Submission, Task, TaskState, attempts::AttemptExit};
 
@@ -33,6 +35,7 @@ impl Ledger {
             published: BTreeMap::new(),
             key,
             staged: Vec::new(),
+            returned: None,
             parked_on: BTreeMap::new(),
             writers: BTreeMap::new(),
             wanted: Default::default(),
@@ -123,6 +126,18 @@ impl Ledger {
             Ok(()) => self.effects.push(Effect::Ready(id)),
             Err(refusal) => self.accept(id, Failure::from(refusal).into(), Vec::new()),
         }
+    }
+
+    /// The root's attempt, if it has returned and the end of its child `id` could add to its names.
+    pub(crate) fn returned_parent(&self, id: TaskId) -> Option<AttemptId> {
+        let (job, root) = (self.job(id.job)?, id.job.root());
+        let (attempt, child) =
+            (AttemptId { task: root, number: job.returned? }, job.tasks.get(&id)?);
+        // The root may be waiting for a recomputation, which has no names.
+        let may_publish = child.recomputes.is_none() && child.spec.grantable().allows(Cap::Publish);
+        let can_cancel = job.tasks[&root].cancelled.len() < MAX_CANCELLED_CHILDREN;
+        (child.parent == Some(root) && may_publish && can_cancel && self.is_live(attempt))
+            .then_some(attempt)
     }
 
     pub(crate) fn cancel_child(&mut self, attempt: AttemptId, id: TaskId) {

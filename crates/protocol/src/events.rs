@@ -57,6 +57,9 @@ pub enum Action {
     },
     /// Says whether the attempt is being held back. While it is, its node's crash is not its fault.
     StandBy(bool),
+    /// A root's guest has returned, and its node is about to confirm the copies of the job's names.
+    /// From now on, a child that would add to those is cancelled instead, as the root's end would do.
+    Return,
 }
 
 impl Action {

@@ -292,3 +292,23 @@ fn a_root_is_not_accepted_with_names_whose_copies_it_has_not_confirmed() {
     rig.send_event(second, report(&rig, second));
     assert_eq!(Vec::from_iter(rig.ledger.job(JOB).unwrap().published.keys()), ["asset"]);
 }
+
+#[test]
+fn children_that_end_after_their_root_has_returned_are_cancelled_and_do_not_hold_it_up() {
+    let mut rig = Rig::new();
+    let root = rig.assign(JOB.root(), 0);
+    let [early, late] = ["early", "late"].map(|name| {
+        let caps = Caps::from_iter([Cap::Publish]);
+        let child = rig.spawn_spec(root, Spec { caps, ..spec(name) }).0;
+        rig.assign(child, 1)
+    });
+    rig.send_event(early, publishing("early"));
+    rig.send_event(root, Action::Return);
+    let names = rig.ledger.job(JOB).unwrap().names_staged_under(Some(root.number));
+    rig.send_event(late, publishing("late"));
+    let confirmed_names = Some(NamesDigest::of(&names));
+    rig.send_event(root, Action::Finish(AttemptReport { confirmed_names, ..value(0).into() }));
+    assert_eq!(rig.ledger.outcome(JOB.root()), Some(&value(0)));
+    assert_eq!(rig.ledger.outcome(late.task), Some(&Outcome::Cancelled));
+    assert_eq!(Vec::from_iter(rig.ledger.job(JOB).unwrap().published.keys()), ["early"]);
+}

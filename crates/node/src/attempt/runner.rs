@@ -4,7 +4,7 @@
 //! 2. `compute` takes a slot and runs the guest, on a guest thread.
 //! 3. `report` makes the result durable, and gives it to the worker for the ledger.
 
-use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
+use std::{ops::Range, sync::Arc, time::Duration};
 
 use futures::FutureExt;
 use kiln_protocol::{events::AttemptReport, session::HealthCheck};
@@ -165,7 +165,7 @@ async fn fail_or_give_up(attempt: &Attempt, failure: Result<Outcome, Stopped>) {
 }
 
 /// Returns a report that can be sent at once. One part of it may wait for minutes, as for disk space,
-/// while the others' holds and names lapse and more children end. Then all of it is stored again,
+/// while the others' holds and names lapse. Then all of it is stored again,
 /// which writes nothing new.
 async fn prepare_report(
     host: &AttemptHost,
@@ -178,12 +178,6 @@ async fn prepare_report(
         let date = store.date_holds().await;
         let mut report = store_results(host, outcome.clone(), published.to_vec(), log).await?;
         _ = host.attempt.await_room_to_finish(&report).await;
-        // Only the end of one of a root's own children changes these, so they settle.
-        if let Some(confirmed) = report.confirmed_names
-            && confirmed != NamesDigest::of(&staged_names(host).await?)
-        {
-            continue;
-        }
         report.held = (!report.receipts.is_empty()).then_some(date.epoch);
         if report.held.is_none() || store.is_fresh(date) || renewals == MAX_RENEWALS {
             return Ok(report);
@@ -278,7 +272,8 @@ async fn confirm_staged_names(
     if !(host.attempt.id().task.is_root() && may_have_any) {
         return Ok(ConfirmedNames::default());
     }
-    let mut staged = staged_names(host).await?;
+    let staged = host.attempt.staged_names().await;
+    let mut staged = staged.map_err(|error| StoreError::Unavailable(error.to_string()))?;
     let digest = Some(NamesDigest::of(&staged));
     own.iter().for_each(|name| _ = staged.remove(name));
     let staged_bytes: usize = staged.iter().map(|(name, it)| name.len() + it.size_bytes()).sum();
@@ -294,10 +289,6 @@ async fn confirm_staged_names(
     let (moved, more_receipts) = host.scratch.persist(&moved, Durability::Output).await?;
     receipts.extend(more_receipts);
     Ok(ConfirmedNames { digest, moved: publications(names, moved), receipts })
-}
-
-async fn staged_names(host: &AttemptHost) -> Result<BTreeMap<String, Object>, StoreError> {
-    host.attempt.staged_names().await.map_err(|error| StoreError::Unavailable(error.to_string()))
 }
 
 fn publications(names: Vec<String>, objects: Vec<Object>) -> Vec<Publication> {

@@ -43,6 +43,7 @@ impl Leader {
         // The node holds back its next large report until it hears that this one has been applied.
         // It also waits to begin a suspect's trial.
         let is_awaited = !children.is_empty()
+            || events.iter().any(|event| matches!(event.action, Action::Return))
             || events
                 .iter()
                 .any(|it| is_large_report(it) || matches!(it.action, Action::StandBy(_)));

@@ -117,10 +117,18 @@ impl Attempt {
         self.shared.state.lock().resize(self.id, |it| it.ended.collect(fetched)).ok_or(Stopped)
     }
 
-    /// For a job's root, asks its leader which names its descendants have published.
+    /// For a job's root whose guest has returned, asks its leader which names its descendants have
+    /// published. Children that have not ended yet will add none.
     pub async fn staged_names(&self) -> Result<BTreeMap<String, Object>, NoLeader> {
+        let has_open_children = self.with_state(|state| {
+            let has_any = state.attempts.get(&self.id).is_some_and(|it| !it.open.is_empty());
+            if has_any {
+                state.send_event(self.id, Action::Return);
+            }
+            has_any
+        });
         // A later attempt's spawn may reattach it to a child that has published already.
-        if self.id.number > 1 {
+        if has_open_children || self.id.number > 1 {
             self.until_outbox(|outbox| outbox.pending_attempts().all(|it| it != self.id)).await;
         }
         self.shared.leaders.call(&GetStagedNames { root: self.id }).await
