@@ -13,5 +13,7 @@ a row the node's copies do not count, so they are repaired, and it is nobody's p
 measured. `status` is also degraded, and no longer healthy, if it cannot count the packs in two seconds, which a farm with millions of them
 may often see.
 
+That was later [made more careful](revops-leader-cannot-dial-puts-on-one-machine.md).
+
 **Test.** `a_node_that_cannot_be_dialled_does_not_pass_and_its_packs_are_copied` in `crates/cli/tests/cluster/safety.rs`. It failed without
 the fix. The script and its control now hold.

@@ -8,11 +8,11 @@ use std::{
     time::Duration,
 };
 
-use futures::future::{join, join_all};
+use futures::future::join_all;
 use kiln_net::Network;
-use kiln_protocol::{GetRoster, Identify, Leaders, session::PROBE_TIMEOUT};
+use kiln_protocol::{GetRoster, Identify, Leaders, PingPeers, RosterEntry, session::PROBE_TIMEOUT};
 use kiln_shard::LocalShards;
-use kiln_types::{NodeRef, ShardId};
+use kiln_types::{NodeInfo, NodeRef, ShardId};
 use tokio::time::{Instant, sleep, timeout};
 
 const ROUND_GAP: Duration = Duration::from_secs(2);
@@ -20,10 +20,22 @@ const ROUND_GAP: Duration = Duration::from_secs(2);
 const CALLS_PER_ROUND: usize = 32;
 const RECHECK_AFTER: Duration = Duration::from_secs(10);
 const FAILURES_IN_A_ROW: u32 = 3;
+const WITNESSES: usize = 3;
+const MOST_COPIES: usize = 3;
+
+#[derive(Debug, PartialEq)]
+enum Verdict {
+    Answered,
+    Undialable,
+    /// The fault may lie with the caller.
+    Unclear,
+}
 
 #[derive(Clone, Copy, Default)]
 struct Callback {
     last: Option<Instant>,
+    /// The same, if it answered then.
+    answered: Option<Instant>,
     failures: u32,
 }
 
@@ -51,43 +63,149 @@ pub(crate) async fn run_while_leading(me: NodeRef, shards: LocalShards, leaders:
 }
 
 async fn call_back_forever(me: NodeRef, shards: &LocalShards, leaders: &Leaders) {
-    let mut nodes = BTreeMap::<NodeRef, Callback>::new();
+    let mut callbacks = BTreeMap::<NodeRef, Callback>::new();
     loop {
         sleep(ROUND_GAP).await;
         let Ok(roster) = leaders.call(&GetRoster { shard: ShardId(0) }).await else { continue };
         // A session that closes for a moment must not make its node look new.
-        let present = roster.nodes.iter().filter(|it| it.connected || it.is_up());
-        let present = present.map(|it| it.info.node).filter(|&node| node != me);
-        nodes = present.map(|node| (node, nodes.get(&node).copied().unwrap_or_default())).collect();
-        call_some(me, leaders.network(), &mut nodes).await;
-        let failed = nodes.iter().filter(|(_, it)| it.failures >= FAILURES_IN_A_ROW);
-        shards.set_undialable(failed.map(|(&node, _)| node).collect());
+        let present = Vec::from_iter(roster.nodes.iter().filter(|it| it.connected || it.is_up()));
+        let others = present.iter().map(|it| it.info.node).filter(|&node| node != me);
+        callbacks =
+            others.map(|it| (it, callbacks.get(&it).copied().unwrap_or_default())).collect();
+        let witnesses = witnesses(me, &present, &callbacks);
+        call_some(leaders.network(), &witnesses, &mut callbacks).await;
+        let failed = callbacks.iter().filter(|(_, it)| it.failures >= FAILURES_IN_A_ROW);
+        let serving = present.iter().filter(|it| !it.draining).map(|it| &it.info);
+        shards.set_undialable(spareable(failed.map(|(&node, _)| node), serving));
     }
 }
 
-async fn call_some(me: NodeRef, network: &Network, nodes: &mut BTreeMap<NodeRef, Callback>) {
-    let mut due = Vec::from_iter(nodes.iter_mut().filter(|(_, it)| it.is_due()));
-    if due.is_empty() {
-        return;
-    }
+/// The nodes that have answered most recently, on other machines than this one if there are any.
+fn witnesses(
+    me: NodeRef,
+    present: &[&RosterEntry],
+    callbacks: &BTreeMap<NodeRef, Callback>,
+) -> Vec<NodeRef> {
+    let here = present.iter().find(|it| it.info.node == me).map(|it| &it.info.machine);
+    let is_elsewhere = |it: &RosterEntry| Some(&it.info.machine) != here;
+    let has_others = present.iter().any(|it| is_elsewhere(it));
+    let fit = present.iter().filter(|it| is_elsewhere(it) || !has_others).map(|it| it.info.node);
+    let mut fit =
+        Vec::from_iter(fit.filter_map(|node| Some((callbacks.get(&node)?.answered?, node))));
+    fit.sort();
+    fit.into_iter().rev().take(WITNESSES).map(|(_, node)| node).collect()
+}
+
+async fn call_some(
+    network: &Network,
+    witnesses: &[NodeRef],
+    callbacks: &mut BTreeMap<NodeRef, Callback>,
+) {
+    let mut due = Vec::from_iter(callbacks.iter_mut().filter(|(_, it)| it.is_due()));
     due.sort_by_key(|(_, it)| it.turn());
     due.truncate(CALLS_PER_ROUND);
-    let calls = Vec::from_iter(due.iter().map(|&(&node, _)| answers(network, node)));
-    // If this node cannot even call itself, it is short of time or of descriptors, and the others'
-    // silence says nothing about them.
-    let (can_call, answered) = join(answers(network, me), join_all(calls)).await;
-    for ((_, callback), has_answered) in due.into_iter().zip(answered) {
-        let failures = callback.failures.saturating_add(can_call.into());
-        *callback = Callback {
-            last: Some(Instant::now()),
-            failures: if has_answered { 0 } else { failures },
+    let calls = Vec::from_iter(due.iter().map(|&(&node, _)| call_back(network, witnesses, node)));
+    for ((_, callback), verdict) in due.into_iter().zip(join_all(calls).await) {
+        let now = Some(Instant::now());
+        *callback = match verdict {
+            Verdict::Answered => Callback { last: now, answered: now, failures: 0 },
+            Verdict::Unclear => Callback { last: now, answered: None, failures: 0 },
+            Verdict::Undialable => Callback {
+                last: now,
+                answered: None,
+                failures: callback.failures.saturating_add(1),
+            },
         };
     }
 }
 
-/// It dials anew, since a firewall may let an old connection through.
-async fn answers(network: &Network, node: NodeRef) -> bool {
-    let network = network.with_own_connections();
-    let answer = timeout(PROBE_TIMEOUT, network.call(node.address, &Identify)).await;
-    matches!(answer, Ok(Ok(process)) if process.node == node)
+/// It dials anew, since a firewall may let an old connection through. Silence may be this node's own
+/// fault, so it counts only if some witness can be dialled, and none of those reaches `node` either.
+async fn call_back(network: &Network, witnesses: &[NodeRef], node: NodeRef) -> Verdict {
+    let network = &network.with_own_connections();
+    match timeout(PROBE_TIMEOUT, network.call(node.address, &Identify)).await {
+        Ok(Ok(process)) if process.node == node => return Verdict::Answered,
+        Ok(Ok(_)) => return Verdict::Undialable,
+        _ => {}
+    }
+    let ping = &PingPeers(vec![node]);
+    let ask = |it: &NodeRef| timeout(2 * PROBE_TIMEOUT, network.call(it.address, ping));
+    let answers =
+        join_all(Vec::from_iter(witnesses.iter().filter(|&&it| it != node).map(ask))).await;
+    let silent = Vec::from_iter(answers.into_iter().flatten().flatten());
+    match !silent.is_empty() && silent.iter().all(|it| !it.is_empty()) {
+        true => Verdict::Undialable,
+        false => Verdict::Unclear,
+    }
+}
+
+/// As many of `failed` as `serving` can do without. With too few nodes or machines up, fewer copies
+/// of new packs are asked for, and a wrong verdict must never cause that.
+fn spareable<'a>(
+    failed: impl Iterator<Item = NodeRef>,
+    serving: impl Iterator<Item = &'a NodeInfo>,
+) -> BTreeSet<NodeRef> {
+    let mut machines = BTreeMap::from_iter(serving.map(|it| (it.node, &it.machine)));
+    let breadth = |machines: &BTreeMap<NodeRef, &String>| {
+        let distinct = BTreeSet::from_iter(machines.values()).len();
+        (machines.len().min(MOST_COPIES), distinct.min(MOST_COPIES))
+    };
+    let needed = breadth(&machines);
+    let can_spare = |node: &NodeRef| {
+        let Some(machine) = machines.remove(node) else { return true };
+        let is_enough = breadth(&machines) == needed;
+        machines.extend((!is_enough).then_some((*node, machine)));
+        is_enough
+    };
+    failed.filter(can_spare).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use kiln_net::{Role, Router, testing::Hub};
+    use kiln_types::{Incarnation, NodeId};
+
+    use super::*;
+
+    fn node(name: &str, address: std::net::SocketAddr) -> NodeRef {
+        NodeRef { id: NodeId::from_name(name), incarnation: Incarnation(0), address }
+    }
+
+    #[tokio::test]
+    async fn a_node_is_blamed_only_if_a_witness_cannot_reach_it_either() {
+        let hub = Hub::new();
+        let [leader, silent, agrees, disagrees] =
+            ["leader", "silent", "agrees", "disagrees"].map(|name| hub.endpoint(name, Role::Node));
+        for (witness, does_agree) in [(&agrees, true), (&disagrees, false)] {
+            let mut router = Router::new();
+            router.on_call(move |_, PingPeers(nodes)| {
+                std::future::ready(if does_agree { nodes } else { Vec::new() })
+            });
+            witness.serve(router);
+        }
+        let [target, unreached, agrees, disagrees] =
+            [("a", &silent), ("b", &silent), ("c", &agrees), ("d", &disagrees)]
+                .map(|(name, it)| node(name, it.address()));
+        let network = leader.network();
+        assert_eq!(call_back(&network, &[agrees, unreached], target).await, Verdict::Undialable);
+        assert_eq!(call_back(&network, &[agrees, disagrees], target).await, Verdict::Unclear);
+        assert_eq!(call_back(&network, &[unreached], target).await, Verdict::Unclear);
+    }
+
+    #[test]
+    fn three_machines_always_go_on_counting() {
+        let info = |name: &str| NodeInfo {
+            node: node(name, ([10, 0, 0, 1], 1).into()),
+            name: name.into(),
+            machine: name[..1].into(),
+            slots: 0,
+            memory_bytes: 0,
+            disk_bytes: 0,
+            labels: BTreeSet::new(),
+        };
+        let all = ["a0", "a1", "b0", "b1", "c0", "c1", "d0", "d1"].map(info);
+        let spared = spareable(all[2..].iter().map(|it| it.node), all.iter());
+        let left = all.iter().filter(|it| !spared.contains(&it.node));
+        assert_eq!(Vec::from_iter(left.map(|it| &*it.name)), ["a0", "a1", "c1", "d1"]);
+    }
 }
