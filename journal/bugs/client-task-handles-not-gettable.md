@@ -7,6 +7,6 @@
 
 **Fix.** When a handle has no name, the client asks the leaders of the user's latest jobs whether any task was given it, returned it or logged it (`NameInJob`). The leader's node verifies that copy and names it. `get`, `pin` and `submit` all do this. Naming everything at once would put a commit on the path of every task. It adds a call to the wire protocol, and a mistyped handle now costs a call for each of those jobs.
 
-**Test.** `every_handle_that_a_job_shows_can_be_fetched_pinned_and_given_to_another_job` in `crates/cli/tests/cluster/holds.rs`. It fails with the search switched off.
+**Test.** `every_handle_that_a_job_shows_can_be_fetched_pinned_and_given_to_another_job` in `crates/cli/tests/cluster/holds.rs`. It fails with the search switched off. The script that showed it now holds, and so does its control.
 
 **Still open.** Only the latest 200 jobs of each shard that the user may see are searched, for at most 15 s. A handle from an older job is still refused.

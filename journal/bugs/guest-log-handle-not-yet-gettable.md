@@ -7,4 +7,4 @@
 
 **Fix.** A root's log of over 4 KiB is stored as an output, which costs a commit. Any other [is named when it is asked for](client-task-handles-not-gettable.md).
 
-**Test.** `every_handle_that_a_job_shows_can_be_fetched_pinned_and_given_to_another_job` in `crates/cli/tests/cluster/holds.rs`. It fails with the search switched off.
+**Test.** `every_handle_that_a_job_shows_can_be_fetched_pinned_and_given_to_another_job` in `crates/cli/tests/cluster/holds.rs`. It fails with the search switched off. The script that showed it now holds, and so does its control.

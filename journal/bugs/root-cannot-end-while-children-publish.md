@@ -7,4 +7,4 @@
 
 **Fix.** A root that returns with children still open commits `Action::Return` before it asks for the names. While that attempt is live, a child that may publish is cancelled when it tries to end, as the root's end would have done a moment later. Cancelling them all at once would have met the limit on cancelled children in a wide job. Showing only the confirmed names would have hidden those of a child that succeeded.
 
-**Test.** `children_that_end_after_their_root_has_returned_are_cancelled_and_do_not_hold_it_up` in `crates/ledger/src/tests/promises.rs`. It fails with the cancelling switched off.
+**Test.** `children_that_end_after_their_root_has_returned_are_cancelled_and_do_not_hold_it_up` in `crates/ledger/src/tests/promises.rs`. It fails with the cancelling switched off. The script that showed it now holds, and so does its control.

@@ -7,4 +7,4 @@
 
 **Fix.** If storing a report has taken a quarter of a period and a new [epoch](k1-stalled-commit.md) has opened, all of it is persisted again (`prepare_report`). That writes nothing new, but holds, counts and names everything afresh. A report that is late all the same is refused.
 
-**Test.** `what_a_job_published_while_its_result_waited_for_room_can_be_fetched` in `crates/cli/tests/cluster/holds.rs`. It fails with the fix switched off.
+**Test.** `what_a_job_published_while_its_result_waited_for_room_can_be_fetched` in `crates/cli/tests/cluster/holds.rs`. It fails with the fix switched off. The script that showed it now holds, and so does its control.

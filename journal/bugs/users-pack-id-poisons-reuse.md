@@ -7,4 +7,4 @@
 
 **Fix.** [An uploaded pack's id is its hash](users-two-packs-one-id-hide-object.md), so only the same bytes can ever be stored under it.
 
-**Test.** `a_user_cannot_store_other_bytes_or_links_under_their_own_id_that_is_not_listed` in `crates/store/tests/store/forgery.rs`.
+**Test.** `a_user_cannot_store_other_bytes_or_links_under_their_own_id_that_is_not_listed` in `crates/store/tests/store/forgery.rs`. It fails with the check switched off. The script that showed it, ported to the new ids, now holds, and so does its control.

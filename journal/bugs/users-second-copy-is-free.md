@@ -7,4 +7,4 @@
 
 **Fix.** [An uploaded pack's id is its hash](users-two-packs-one-id-hide-object.md), so it fixes the size. A recount begins by forgetting the ids. A pack whose copies arrive on both sides of that moment is charged twice until the next recount.
 
-**Test.** `a_user_cannot_store_other_bytes_or_links_under_their_own_id_that_is_not_listed` in `crates/store/tests/store/forgery.rs`, and `a_charge_that_a_recount_has_dropped_pays_for_no_later_copy` in `crates/catalog/src/accounts.rs`.
+**Test.** `a_user_cannot_store_other_bytes_or_links_under_their_own_id_that_is_not_listed` in `crates/store/tests/store/forgery.rs`, and `a_charge_that_a_recount_has_dropped_pays_for_no_later_copy` in `crates/catalog/src/accounts.rs`. Each fails with its fix switched off. The script that showed it, ported to the new ids, now holds, and so does its control.

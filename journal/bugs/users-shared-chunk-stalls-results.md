@@ -7,6 +7,6 @@
 
 **Fix.** Past 256 packs, and one more for each megabyte of the result, its own links say which packs are counted. Only packs that it links to are ever copied. So a wide tree of small blobs now has its Merkle nodes read before it is accepted, which was not measured.
 
-**Test.** `a_result_copies_none_of_the_packs_that_its_file_s_first_writer_attached` in `crates/store/tests/store/forgery.rs`. It fails with the fix switched off. No test covers the bound on counting.
+**Test.** `a_result_copies_none_of_the_packs_that_its_file_s_first_writer_attached` in `crates/store/tests/store/forgery.rs`. It fails with the fix switched off. No test covers the bound on counting. The script that showed it, ported to the new ids, now holds, and so does its control.
 
 **Still open.** A lookup for reuse still holds every pack that references lead to, and a pin or an output still has them all raised to three copies in the background.

@@ -11,4 +11,4 @@ The packer links by draft ids, and replaces them as it seals each pack. A write 
 It changes the wire protocol. An upload's packs now fall in all shards, and its Merkle nodes (not its chunks) are encoded and hashed a few more times, which was not measured.
 An id has 128 bits, so a writer who can afford 2^64 hashes could still make two packs with one id. The catalog's digest is still checked for that reason.
 
-**Test.** `a_user_cannot_store_other_bytes_or_links_under_their_own_id_that_is_not_listed` in `crates/store/tests/store/forgery.rs`.
+**Test.** `a_user_cannot_store_other_bytes_or_links_under_their_own_id_that_is_not_listed` in `crates/store/tests/store/forgery.rs`. It fails with the check switched off. The script that showed it, ported to the new ids, now holds, and so does its control.
