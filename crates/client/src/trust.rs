@@ -85,10 +85,15 @@ impl Client {
         Ok(invitation)
     }
 
-    /// Revokes all the credentials of a user or node, and returns whether the cluster knew of any.
+    /// Revokes all the credentials of a user or node, whether or not the cluster knows of any.
     /// Nodes that can reach shard 0 learn of it at once, and the others when they next reach it.
-    pub async fn revoke(&self, subject: Principal) -> Result<bool, Error> {
-        Ok(self.leaders().call(&Revoke(subject)).await??)
+    pub async fn revoke(&self, subject: Principal) -> Result<(), Error> {
+        Ok(self.leaders().call(&Revoke { subject, only_if_known: false }).await?.map(drop)?)
+    }
+
+    /// The same, but it changes nothing and returns false if the cluster has never heard of them.
+    pub async fn revoke_if_known(&self, subject: Principal) -> Result<bool, Error> {
+        Ok(self.leaders().call(&Revoke { subject, only_if_known: true }).await??)
     }
 
     /// The enrolled users and their roles. A revoked user has no role.

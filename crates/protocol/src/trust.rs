@@ -17,10 +17,15 @@ pub struct Enrol {
 }
 shard_call!(Enrol, "trust.enrol", OperatorOnly, Result<u32, TrustError>, |_, _| REGISTRY_SHARD);
 
-/// Makes every credential that has been issued to a subject worthless. The answer says whether the
-/// cluster knew of any.
+/// Makes every credential that has been issued to a subject worthless. The answer says whether it
+/// did so.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Revoke(pub Principal);
+pub struct Revoke {
+    /// Whose credentials end.
+    pub subject: Principal,
+    /// Whether to change nothing if the cluster has never heard of the subject.
+    pub only_if_known: bool,
+}
 shard_call!(Revoke, "trust.revoke", OperatorOnly, Result<bool, TrustError>, |_, _| REGISTRY_SHARD);
 
 /// Lists the people who have been enrolled, with their roles. One who is revoked has none.
@@ -86,6 +91,8 @@ pub enum TrustError {
         "that name is taken; choose another, or first end its credentials with `kiln cluster revoke`"
     )]
     NameInUse,
+    #[error("only an operator may have that name; choose another")]
+    ReservedName,
     #[error("the cluster has as many names as it can record; use a revoked one again")]
     TooManyNames,
     #[error("you cannot revoke yourself; add another operator, and have them do it")]
@@ -102,7 +109,7 @@ impl TrustError {
     /// A stable name, for scripts.
     pub fn code(&self) -> &'static str {
         match self {
-            Self::NameInUse => "name_in_use",
+            Self::NameInUse | Self::ReservedName => "name_in_use",
             Self::TooManyNames => "too_many_names",
             Self::OwnCredential => "forbidden",
             Self::TokenUsed => "token_used",

@@ -4,15 +4,16 @@ use std::collections::BTreeMap;
 
 use kiln_net::{InvitationShare, Principal, Revoked, Role};
 use kiln_protocol::trust::{Invite, Redeem, TrustError};
+use kiln_types::FIRST_OPERATOR;
 use serde::{Deserialize, Serialize};
 
 /// Bounds the list of the revoked, which every node is sent whole when it joins.
 const MAX_NAMES: usize = 50_000;
 
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Registry {
-    /// Those who were given a credential, and have not been revoked since. Those that a cluster was
-    /// planned with are not here.
+    /// Those who were given a credential, and have not been revoked since. The nodes that a cluster
+    /// was planned with are not here.
     enrolled: BTreeMap<Principal, Role>,
     revoked: Revoked,
     /// The latest invitation for each node, by the node's name.
@@ -33,6 +34,17 @@ pub(crate) enum RegistryCommand {
     Revoke(Principal),
     Invite(Invite),
     Redeem(String, Redeem),
+}
+
+impl Default for Registry {
+    fn default() -> Self {
+        let enrolled = BTreeMap::from([(first_operator(), Role::Operator)]);
+        Self { enrolled, revoked: Revoked::new(), invitations: BTreeMap::new() }
+    }
+}
+
+fn first_operator() -> Principal {
+    Principal::Person(FIRST_OPERATOR.into())
 }
 
 impl Registry {
@@ -78,6 +90,10 @@ impl Registry {
         has_joined: bool,
     ) -> Result<(), TrustError> {
         match self.enrolled.get(subject) {
+            // This name has no storage quota, so it stays an operator's even once it is revoked.
+            _ if *subject == first_operator() && role != Role::Operator => {
+                Err(TrustError::ReservedName)
+            }
             _ if self.is_revoked(subject) => Ok(()),
             _ if has_joined => Err(TrustError::NameInUse),
             Some(&known) if known != role => Err(TrustError::NameInUse),
@@ -107,6 +123,11 @@ impl Registry {
     /// The subject's current generation. Credentials of earlier generations are revoked.
     pub(crate) fn generation(&self, subject: &Principal) -> u32 {
         self.revoked.get(subject).copied().unwrap_or(0)
+    }
+
+    /// The generation to issue a credential in, if the subject is now enrolled in that role.
+    pub(crate) fn enrolled_generation(&self, subject: &Principal, role: Role) -> Option<u32> {
+        (self.enrolled.get(subject) == Some(&role)).then(|| self.generation(subject))
     }
 
     pub(crate) fn knows(&self, subject: &Principal) -> bool {

@@ -93,9 +93,7 @@ pub async fn join(context: &Context, JoinArgs { token, output }: JoinArgs) -> Re
 
 pub async fn users(context: &Context, dir: &Path) -> Result<()> {
     let mut people = context.connect_to(dir).await?.people().await?;
-    if people.iter().all(|(name, _)| name != FIRST_OPERATOR) {
-        people.insert(0, (FIRST_OPERATOR.into(), Some(kiln_net::Role::Operator)));
-    }
+    people.sort_by_key(|(name, _)| name != FIRST_OPERATOR);
     let rows = people
         .iter()
         .map(|(name, role)| (name, role.map_or("revoked".into(), |it| it.to_string())));
@@ -107,19 +105,18 @@ pub async fn users(context: &Context, dir: &Path) -> Result<()> {
 
 pub async fn revoke(context: &Context, dir: &Path, args: RevokeArgs) -> Result<()> {
     let RevokeArgs { name, node } = args;
-    let (subject, was_planned) = if node {
-        (
-            Principal::Node(name.clone()),
-            ClusterFile::read(dir)?.nodes.iter().any(|it| it.name == name),
-        )
+    let subject = if node { Principal::Node } else { Principal::Person }(name.clone());
+    let client = context.connect_to(dir).await?;
+    // Shard 0 does not know of a planned node until it joins.
+    if node && ClusterFile::read(dir)?.nodes.iter().any(|it| it.name == name) {
+        client.revoke(subject).await?;
     } else {
-        (Principal::Person(name.clone()), name == FIRST_OPERATOR)
-    };
-    let was_known = context.connect_to(dir).await?.revoke(subject).await?;
-    ensure!(
-        was_known || was_planned,
-        "the cluster knew no `{name}`, so check the name, and add --node if it is a node's"
-    );
+        ensure!(
+            client.revoke_if_known(subject).await?,
+            "the cluster knows no `{name}`, so nothing was revoked; check the name, add --node if it \
+             is a node's, and revoke a node that has never joined from the folder where it was planned"
+        );
+    }
     let note =
         format!("{name} is revoked; a node that is out of reach hears of it when it returns");
     context.print(json!({ "revoked": name }), note)
@@ -132,7 +129,8 @@ pub async fn renew(context: &Context, folder: &ClusterFolder, args: RenewArgs) -
     let mut renewed = Vec::new();
     for path in if files.is_empty() { &own[..] } else { &files } {
         let old = Credential::load(path)?;
-        let new = old.renewed(&authority.renew(old.certified(), valid_for)?)?;
+        let certified = authority.verify(&old).with_context(|| path.display().to_string())?;
+        let new = old.renewed(&authority.renew(&certified, valid_for)?)?;
         write_private(path, new.pem())?;
         renewed.push(new.holder().name.clone());
     }

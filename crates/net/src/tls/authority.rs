@@ -24,7 +24,8 @@ pub struct Authority {
     pub(super) issuer: Issuer<'static, KeyPair>,
 }
 
-/// An identity, and the public key that the authority has bound to it.
+/// An identity, and the public key that the authority has bound to it. Other crates get one only from
+/// a handshake or from [`Authority::verify`], since renewing it signs whatever it says.
 pub struct Certified {
     /// Whom the key belongs to.
     pub identity: Identity,
@@ -73,6 +74,11 @@ impl Authority {
         Credential::from_pem(&(self.sign(identity, &key)? + &key.serialize_pem()))
     }
 
+    /// What this authority certified in `credential`, even if that has expired.
+    pub fn verify(&self, credential: &Credential) -> Result<Certified, CredentialError> {
+        credential.verified_by(&self.certificate_pem)
+    }
+
     /// Signs a new certificate for the same holder and key, valid for `time` from now. Pass the
     /// result to [`Credential::renewed`].
     pub fn renew(
@@ -80,6 +86,9 @@ impl Authority {
         old: &Certified,
         time: Option<Duration>,
     ) -> Result<String, CredentialError> {
+        if old.identity.holder.role == Role::Invitee {
+            return Err(CredentialError::IsToken);
+        }
         self.sign(&old.identity.clone().lasting(time), old)
     }
 

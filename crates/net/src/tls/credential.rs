@@ -7,7 +7,7 @@ use rustls::{
     ClientConfig, RootCertStore, ServerConfig,
     client::Resumption,
     pki_types::{CertificateDer, PrivateKeyDer, UnixTime, pem::PemObject},
-    server::{NoServerSessionStorage, WebPkiClientVerifier},
+    server::{NoServerSessionStorage, WebPkiClientVerifier, danger::ClientCertVerifier},
     time_provider::TimeProvider,
     version::TLS13,
 };
@@ -29,6 +29,10 @@ pub enum CredentialError {
         "`{0}` cannot be a name; use 1 to 64 letters, digits and `-_.@`, beginning with a letter or digit"
     )]
     BadName(String),
+    #[error("this credential was altered, or the cluster's authority did not sign it")]
+    NotSigned,
+    #[error("a token cannot be renewed; make a new one with `kiln cluster invite`")]
+    IsToken,
 }
 
 pub(super) fn damaged(error: impl ToString) -> CredentialError {
@@ -58,18 +62,11 @@ impl Credential {
 
     /// Reads what [`Self::pem`] gave.
     pub fn from_pem(pem: &str) -> Result<Self, CredentialError> {
-        let certificates: Result<Vec<_>, _> =
-            CertificateDer::pem_slice_iter(pem.as_bytes()).collect();
-        let mut chain = certificates.map_err(damaged)?;
-        if chain.len() < 2 {
-            return Err(damaged("it should hold two certificates"));
-        }
+        let (chain, roots) = (chain_of(pem)?, roots_of(pem)?);
         let key = PrivateKeyDer::from_pem_slice(pem.as_bytes()).map_err(damaged)?;
-        let mut roots = RootCertStore::empty();
-        roots.add(chain.remove(0)).map_err(damaged)?;
         let key_end = roots.roots[0].subject_public_key_info.last_chunk();
         let cluster_id = key_end.map_or(0, |&bytes| u64::from_be_bytes(bytes));
-        let (authority, roots) = (Arc::<[u8]>::from(&*roots.roots[0].subject), Arc::new(roots));
+        let authority = Arc::<[u8]>::from(&*roots.roots[0].subject);
         let own = certified(&chain, &authority).ok_or_else(|| damaged("it names nobody"))?.into();
         let client = client_config(roots.clone(), chain.clone(), key.clone_key());
         let configs = (client.map_err(damaged)?.into(), server_config(roots, chain, key)?.into());
@@ -92,9 +89,23 @@ impl Credential {
         self.cluster_id
     }
 
-    /// What its certificate says.
-    pub fn certified(&self) -> &Certified {
-        &self.own
+    /// What its certificate says. Whoever has the file can edit that, so see [`Self::verify`].
+    pub fn identity(&self) -> &Identity {
+        &self.own.identity
+    }
+
+    /// Fails unless the authority that the file itself trusts has signed its certificate.
+    pub fn verify(&self) -> Result<(), CredentialError> {
+        self.verified_by(&self.pem).map(drop)
+    }
+
+    /// Checks the certificate as a node does in a handshake, against the first one in `authority_pem`.
+    pub(super) fn verified_by(&self, authority_pem: &str) -> Result<Certified, CredentialError> {
+        let (chain, roots) = (chain_of(&self.pem)?, roots_of(authority_pem)?);
+        let verifier = client_verifier(roots.clone())?;
+        let verdict = verifier.verify_client_cert(&chain[0], &chain[1..], FixedTime::NOW);
+        let certified = verdict.ok().and_then(|_| certified(&chain, &roots.roots[0].subject));
+        certified.ok_or(CredentialError::NotSigned)
     }
 
     /// The revocation list that is applied to connections made or accepted with this credential.
@@ -138,6 +149,20 @@ impl Credential {
     }
 }
 
+/// The certificates that follow the authority's. There is at least one.
+fn chain_of(pem: &str) -> Result<Vec<CertificateDer<'static>>, CredentialError> {
+    let chain: Result<Vec<_>, _> = CertificateDer::pem_slice_iter(pem.as_bytes()).skip(1).collect();
+    let chain = Some(chain.map_err(damaged)?).filter(|chain| !chain.is_empty());
+    chain.ok_or_else(|| damaged("it should hold two certificates"))
+}
+
+/// Trusts only the first certificate in `pem`.
+fn roots_of(pem: &str) -> Result<Arc<RootCertStore>, CredentialError> {
+    let mut roots = RootCertStore::empty();
+    roots.add(CertificateDer::from_pem_slice(pem.as_bytes()).map_err(damaged)?).map_err(damaged)?;
+    Ok(roots.into())
+}
+
 fn certified(chain: &[CertificateDer], authority: &[u8]) -> Option<Certified> {
     let key_info = webpki::EndEntityCert::try_from(chain.first()?).ok()?.subject_public_key_info();
     Some(Certified {
@@ -163,9 +188,13 @@ pub(super) fn random<const N: usize>() -> Result<[u8; N], CredentialError> {
 #[derive(Debug)]
 struct FixedTime;
 
+impl FixedTime {
+    const NOW: UnixTime = UnixTime::since_unix_epoch(Duration::from_secs(1_000_000_000));
+}
+
 impl TimeProvider for FixedTime {
     fn current_time(&self) -> Option<UnixTime> {
-        Some(UnixTime::since_unix_epoch(Duration::from_secs(1_000_000_000)))
+        Some(Self::NOW)
     }
 }
 
@@ -191,16 +220,21 @@ fn client_config(
     Ok(config)
 }
 
+fn client_verifier(
+    roots: Arc<RootCertStore>,
+) -> Result<Arc<dyn ClientCertVerifier>, CredentialError> {
+    WebPkiClientVerifier::builder_with_provider(roots, provider()).build().map_err(damaged)
+}
+
 fn server_config(
     roots: Arc<RootCertStore>,
     chain: Vec<CertificateDer<'static>>,
     key: PrivateKeyDer<'static>,
 ) -> Result<ServerConfig, CredentialError> {
-    let verifier = WebPkiClientVerifier::builder_with_provider(roots, provider()).build();
     let mut config = ServerConfig::builder_with_details(provider(), Arc::new(FixedTime))
         .with_protocol_versions(&[&TLS13])
         .map_err(damaged)?
-        .with_client_cert_verifier(verifier.map_err(damaged)?)
+        .with_client_cert_verifier(client_verifier(roots)?)
         .with_single_cert(chain, key)
         .map_err(damaged)?;
     config.session_storage = Arc::new(NoServerSessionStorage {});

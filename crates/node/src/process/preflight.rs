@@ -26,7 +26,8 @@ impl ResolvedConfig {
     pub(crate) fn of(config: &NodeConfig) -> Result<Self> {
         let credential = Credential::load(&config.credential)?;
         let (holder, path) = (credential.holder(), config.credential.display());
-        let has_expired = credential.certified().identity.time_left().is_zero();
+        credential.verify().with_context(|| format!("`credential`: {path}"))?;
+        let has_expired = credential.identity().time_left().is_zero();
         ensure!(!has_expired, "`credential`: {path} has expired; run `kiln cluster renew` on it");
         ensure!(holder.role == Role::Node, "`credential`: {path} is a person's, not a node's");
         ensure!(

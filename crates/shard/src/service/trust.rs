@@ -25,7 +25,7 @@ pub(crate) fn add_routes(shards: &LocalShards, router: &mut Router) {
     shards.route(router, redeem);
     shards.route(router, |inbox, peer, invite: Invite| async move {
         let event = AuditEvent::new(&peer.name, AuditAction::InviteNode, &invite.name, "");
-        commit(&inbox, RegistryCommand::Invite(invite), Some(event)).await
+        commit(&inbox, RegistryCommand::Invite(invite), event).await
     });
     shards.route(router, |inbox, _, ListPeople| async move {
         inbox.ask_confirmed(|_, state| state.registry.people()).await
@@ -35,38 +35,50 @@ pub(crate) fn add_routes(shards: &LocalShards, router: &mut Router) {
 async fn commit(
     inbox: &Inbox,
     command: RegistryCommand,
-    event: Option<AuditEvent>,
+    event: AuditEvent,
 ) -> Result<(), NotLeader> {
-    inbox.call(|reply| LeaderCall::WriteRegistry { command: Box::new(command), event, reply }).await
+    let (command, event) = (Box::new(command), Some(event));
+    inbox.call(|reply| LeaderCall::WriteRegistry { command, event, reply }).await
 }
 
 async fn enrol(inbox: Inbox, peer: Arc<Peer>, Enrol { name, role }: Enrol) -> TrustReply<u32> {
     let event = AuditEvent::new(&peer.name, AuditAction::AddCredential, &name, role);
     let subject = Principal::from(&Peer { name, role });
-    let asked = subject.clone();
-    let check =
-        move |state: &ShardState| state.registry.may_enrol(&asked, role, has_joined(state, &asked));
-    if let Err(refusal) = inbox.ask_confirmed(move |_, state| check(state)).await? {
-        return Ok(Err(refusal));
+    // A revocation, or an enrolment in another role, may commit beside this one. A generation is
+    // given out only while the name is enrolled in it, since only then can it be revoked.
+    loop {
+        let asked = subject.clone();
+        let check = move |state: &ShardState| {
+            state.registry.may_enrol(&asked, role, has_joined(state, &asked))
+        };
+        if let Err(refusal) = inbox.ask_confirmed(move |_, state| check(state)).await? {
+            return Ok(Err(refusal));
+        }
+        commit(&inbox, RegistryCommand::Enrol(subject.clone(), role), event.clone()).await?;
+        let asked = subject.clone();
+        let enrolled = inbox.ask(move |_, state| state.registry.enrolled_generation(&asked, role));
+        if let Some(generation) = enrolled.await? {
+            return Ok(Ok(generation));
+        }
     }
-    commit(&inbox, RegistryCommand::Enrol(subject.clone(), role), Some(event)).await?;
-    inbox.ask(move |_, state| Ok(state.registry.generation(&subject))).await
 }
 
-async fn revoke(inbox: Inbox, peer: Arc<Peer>, Revoke(subject): Revoke) -> TrustReply<bool> {
+async fn revoke(inbox: Inbox, peer: Arc<Peer>, call: Revoke) -> TrustReply<bool> {
+    let Revoke { subject, only_if_known } = call;
     if subject == Principal::from(&*peer) {
         return Ok(Err(TrustError::OwnCredential));
     }
     let asked = subject.clone();
-    let was_known = inbox
-        .ask(move |_, state| state.registry.knows(&asked) || has_joined(state, &asked))
-        .await?;
+    let knows = move |state: &ShardState| state.registry.knows(&asked) || has_joined(state, &asked);
+    if only_if_known && !inbox.ask_confirmed(move |_, state| knows(state)).await? {
+        return Ok(Ok(false));
+    }
     let event = match &subject {
         Principal::Person(name) => AuditEvent::new(&peer.name, AuditAction::Revoke, name, "person"),
         Principal::Node(name) => AuditEvent::new(&peer.name, AuditAction::Revoke, name, "node"),
     };
-    commit(&inbox, RegistryCommand::Revoke(subject), Some(event)).await?;
-    Ok(Ok(was_known))
+    commit(&inbox, RegistryCommand::Revoke(subject), event).await?;
+    Ok(Ok(true))
 }
 
 /// The token's expiry is not checked here: its pass stops opening connections then.
@@ -74,13 +86,14 @@ async fn redeem(inbox: Inbox, peer: Arc<Peer>, redeem: Redeem) -> TrustReply<Inv
     if peer.role != Role::Invitee {
         return Ok(Err(TrustError::TokenWithdrawn));
     }
-    // Only the claim that can succeed is recorded, or an invitee could flood the audit log.
+    // Only the claim that can succeed is committed, or an invitee could flood the log.
     let (name, id) = (peer.name.clone(), redeem.id);
     let is_open =
         inbox.ask_confirmed(move |_, state| state.registry.is_unclaimed(&name, id)).await?;
-    let event =
-        is_open.then(|| AuditEvent::new(&peer.name, AuditAction::RedeemInvitation, &peer.name, ""));
-    commit(&inbox, RegistryCommand::Redeem(peer.name.clone(), redeem.clone()), event).await?;
+    if is_open {
+        let event = AuditEvent::new(&peer.name, AuditAction::RedeemInvitation, &peer.name, "");
+        commit(&inbox, RegistryCommand::Redeem(peer.name.clone(), redeem.clone()), event).await?;
+    }
     inbox.ask(move |_, state| state.registry.share_for(&peer.name, &redeem)).await
 }
 

@@ -2,6 +2,7 @@
 
 use std::{fs, net::TcpListener};
 
+use base64::{Engine, prelude::BASE64_STANDARD};
 use kiln_client::JoinToken;
 use kiln_net::{Lane, NetError, Runtimes, Tls};
 
@@ -46,7 +47,7 @@ fn a_token_that_is_expired_replaced_withdrawn_or_mangled_is_refused_and_says_whi
     let cluster = Cluster::start();
     let token = invite(&cluster, "late", "--valid-for 1s");
     let pass = token.parse::<JoinToken>().unwrap().invitation.pass().unwrap();
-    wait_until("it expires", || pass.certified().identity.time_left().is_zero());
+    wait_until("it expires", || pass.identity().time_left().is_zero());
     join(&cluster, &token, "late").fails("token_expired");
 
     let [first, second] = [(); 2].map(|()| invite(&cluster, "n3", ""));
@@ -85,13 +86,39 @@ async fn running_nodes_are_renewed_in_place_and_keep_their_keys() {
     let cluster = Cluster::start();
     let key =
         || credential_of(&cluster, "n1").pem().split("PRIVATE KEY").nth(1).unwrap().to_owned();
-    let (old_key, old) = (key(), credential_of(&cluster, "n1").certified().identity.clone());
+    let (old_key, old) = (key(), credential_of(&cluster, "n1").identity().clone());
     let report = cluster.kiln(&words("cluster renew --valid-for 3650d")).ok();
     assert_eq!(report["renewed"], serde_json::json!(["operator", "n0", "n1", "n2"]));
 
     let dialler = Tls::new(&credential_of(&cluster, "n0"), Runtimes::current());
     let shown = dialler.certified_at(address(&cluster, "n1")).await.unwrap().identity;
     assert!(shown.expires_s > old.expires_s && key() == old_key);
-    assert_eq!(shown, credential_of(&cluster, "n1").certified().identity);
+    assert_eq!(&shown, credential_of(&cluster, "n1").identity());
     assert_eq!(cluster.result("add 1 2"), 3);
+}
+
+/// The same credential, with one piece of its holder's certificate overwritten.
+fn edited(pem: &str, old: &str, new: &str) -> String {
+    let mut parts = Vec::from_iter(pem.split("-----").map(String::from));
+    let mut der = BASE64_STANDARD.decode(parts[6].replace(['\n', '\r'], "")).unwrap();
+    let at = der.windows(old.len()).position(|it| it == old.as_bytes()).unwrap();
+    der[at..at + old.len()].copy_from_slice(new.as_bytes());
+    parts[6] = format!("\n{}\n", BASE64_STANDARD.encode(der));
+    parts.join("-----")
+}
+
+#[test]
+fn a_credential_that_was_edited_is_neither_renewed_nor_taken_for_a_nodes() {
+    let cluster = Cluster::start();
+    let ada = add_user(&cluster, "adalove").credential;
+    let forged = edited(ada.pem(), "kiln:user:adalove:0", "kiln:operator:ada:9");
+    let path = cluster.write("forged.pem", &forged);
+    cluster.kiln(&["cluster", "renew", &path]).fails("other");
+    assert_eq!(std::fs::read_to_string(path).unwrap(), forged);
+
+    let config = cluster.node("n1").config;
+    let forged = edited(credential_of(&cluster, "n1").pem(), "node:n1:0", "node:n1:9");
+    std::fs::write(config.with_file_name("credential.pem"), forged).unwrap();
+    let mut check = cluster.kiln(&["node", "--check", "--config", config.to_str().unwrap()]);
+    assert!(!check.finish().0);
 }

@@ -1,8 +1,8 @@
 //! Revocation reaches every node, ends open connections and lasts.
 
-use std::fs;
+use std::{fs, time::Duration};
 
-use kiln_net::{Lane, NetError};
+use kiln_net::{Lane, NetError, Principal, Role};
 use rustix::process::{Pid, Signal, kill_process};
 
 use super::*;
@@ -98,8 +98,56 @@ async fn a_revoked_node_is_out_though_it_runs_on_and_led_shard_zero() {
     wait_until("it is seen to be down", || !cluster.status().nodes[index].up);
     assert_eq!(cluster.result("fan 20"), 190);
 
-    dialler.revocations().merge(&[(kiln_net::Principal::Node(name.into()), 1)].into());
+    dialler.revocations().merge(&[(Principal::Node(name.into()), 1)].into());
     raw::until_closed(&mut dialled).await;
     let refused = raw::connect(&dialler, leader, Lane::Control).await.err();
     assert!(matches!(refused, Some(NetError::Untrusted(_))), "{refused:?}");
+}
+
+#[test]
+fn a_revoke_that_fails_records_nothing_and_fails_again() {
+    let cluster = Cluster::start();
+    let users = cluster.kiln(&["cluster", "users"]).ok();
+    for _ in 0..2 {
+        cluster.kiln(&words("cluster revoke n1")).fails("other");
+        cluster.kiln(&words("cluster revoke operator --node")).fails("other");
+    }
+    assert_eq!(cluster.kiln(&["cluster", "users"]).ok(), users);
+}
+
+#[test]
+fn no_user_can_take_the_first_operators_name() {
+    let cluster = Cluster::start();
+    let add = format!("cluster add-user operator -o {}", cluster.path("namesake"));
+    cluster.kiln(&words(&add)).fails("name_in_use");
+}
+
+#[tokio::test]
+async fn a_credential_that_is_added_beside_a_revoke_is_ended_by_the_next() {
+    let cluster = Cluster::start();
+    let client = cluster.client().await;
+    for round in 0..100 {
+        let name = format!("user{round}");
+        let revoke = || client.revoke(Principal::Person(name.clone()));
+        let soon = async {
+            tokio::time::sleep(Duration::from_millis(round % 4)).await;
+            revoke().await
+        };
+        let (added, revoked) = tokio::join!(client.enrol(&name, Role::User), soon);
+        revoked.unwrap();
+        revoke().await.unwrap();
+        let first_valid = client.enrol(&name, Role::User).await.unwrap().generation;
+        assert!(added.unwrap().generation < first_valid, "{name} cannot be revoked");
+    }
+}
+
+#[tokio::test]
+async fn a_name_that_is_added_in_two_roles_at_once_gets_only_one() {
+    let cluster = Cluster::start();
+    let client = cluster.client().await;
+    for name in (0..20).map(|round| format!("person{round}")) {
+        let (user, operator) =
+            tokio::join!(client.enrol(&name, Role::User), client.enrol(&name, Role::Operator));
+        assert_ne!(user.is_ok(), operator.is_ok());
+    }
 }
