@@ -15,15 +15,17 @@ use crate::Context;
 static TEMPLATE: Dir = include_dir!("$CARGO_MANIFEST_DIR/template");
 static SDK: Dir = include_dir!("$CARGO_MANIFEST_DIR/../../sdk/rust/kiln/src");
 static MACROS: Dir = include_dir!("$CARGO_MANIFEST_DIR/../../sdk/rust/macros/src");
+static VALUE: Dir = include_dir!("$CARGO_MANIFEST_DIR/../../sdk/rust/value/src");
 
 /// The crate that has the template's costly tasks.
 const INNER_CRATE: &str = "counting";
 /// Where the SDK goes in a project, which depends on `crates/sdk` inside it. The other files are
 /// placed where the SDK's relative paths expect them.
 const SDK_FOLDER: &str = "vendor/kiln";
-const SDK_FILES: [(&str, &str); 3] = [
+const SDK_FILES: [(&str, &str); 4] = [
     ("crates/sdk/Cargo.toml", include_str!("../../../sdk/rust/kiln/Cargo.toml")),
     ("crates/macros/Cargo.toml", include_str!("../../../sdk/rust/macros/Cargo.toml")),
+    ("crates/value/Cargo.toml", include_str!("../../../sdk/rust/value/Cargo.toml")),
     ("wit/kiln.wit", kiln_toolchain::WIT),
 ];
 
@@ -66,7 +68,7 @@ fn package_name(folder: &Path) -> Result<String> {
         "`{name}` cannot name a project; use a letter, then letters, digits, - and _"
     );
     let is_taken =
-        ["kiln", "kiln-sdk", "kiln-sdk-macros", "futures", "serde", INNER_CRATE].contains(&&*name);
+        ["kiln", "kiln-sdk", "kiln-sdk-macros", "kiln-sdk-value", "futures", "serde", INNER_CRATE].contains(&&*name);
     ensure!(!is_taken, "the project will depend on a crate called `{name}`; choose another name");
     Ok(name.into())
 }
@@ -86,6 +88,7 @@ fn write_template(folder: &Path, name: &str) -> io::Result<()> {
 fn write_sdk(folder: &Path) -> io::Result<()> {
     extract(&SDK, &folder.join("crates/sdk/src"))?;
     extract(&MACROS, &folder.join("crates/macros/src"))?;
+    extract(&VALUE, &folder.join("crates/value/src"))?;
     fs::create_dir_all(folder.join("wit"))?;
     SDK_FILES.iter().try_for_each(|(path, text)| fs::write(folder.join(path), text))
 }

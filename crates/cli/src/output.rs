@@ -3,7 +3,7 @@
 use std::{
     fmt::Display,
     fs::{self, File},
-    io::{self, Write},
+    io::{self, IsTerminal, Write},
     path::Path,
 };
 
@@ -61,6 +61,11 @@ pub fn write_file<T>(path: &Path, write: impl FnOnce(&File) -> io::Result<T>) ->
 /// terminal.
 pub fn printable(text: &str) -> String {
     text.replace(|c: char| c.is_control() && !matches!(c, '\n' | '\t'), "\u{fffd}")
+}
+
+/// A guest's text for standard output. A file or a pipe gets it unchanged.
+pub fn for_stdout(text: &str) -> String {
+    if io::stdout().is_terminal() { printable(text) } else { text.into() }
 }
 
 /// A date and a time of day, in UTC.

@@ -1,14 +1,22 @@
-//! Arguments and results as JSON, for callers that do not know their types. A handle is a string.
+//! Arguments and results as JSON, for callers that do not know their types. A handle is a string,
+//! and so is a number that JSON cannot hold.
 
+use std::{cell::RefCell, fmt};
+
+use kiln_sdk_value::{Kind, Sender};
 use kiln_types::{Handle, Object, ObjectKind, Param, Payload};
-use rmpv::Value as Packed;
-use serde_json::{Value, json};
+use serde::{
+    Deserialize, Deserializer,
+    de::{MapAccess, SeqAccess, Visitor},
+};
+use serde_json::{Map, Value};
 
-use crate::{Error, value::intern};
+use crate::{
+    Error,
+    value::{intern, kind_of},
+};
 
-/// The deepest nesting that is decoded. A guest chooses how deep its result is, and printing it
-/// recurses.
-const MAX_DEPTH: usize = 256;
+const NOT_FINITE: [&str; 3] = ["inf", "-inf", "NaN"];
 
 /// Encodes one value for each of `params`, after checking those whose shapes are well known.
 pub fn encode_args(params: &[Param], args: &[Value]) -> Result<Payload, Error> {
@@ -18,23 +26,24 @@ pub fn encode_args(params: &[Param], args: &[Value]) -> Result<Payload, Error> {
         let given = args.len();
         return Err(Error::BadArguments(format!("it takes ({params}), and {given} were given")));
     }
-    let mut objects = Vec::new();
-    let mut values = Vec::new();
+    let bad = |error: &dyn fmt::Display| Error::BadArguments(error.to_string());
+    let (objects, mut value) = (RefCell::default(), Vec::new());
+    rmp::encode::write_array_len(&mut value, args.len() as u32).map_err(|error| bad(&error))?;
     for (Param { name, shape }, arg) in params.iter().zip(args) {
         if !fits(shape, arg) {
             return Err(Error::BadArguments(format!(
                 "`{name}` must be a {shape}, and {arg} is not"
             )));
         }
-        values.push(if is_text(shape) { arg.clone() } else { index_handles(arg, &mut objects) });
+        let sender = Argument { objects: &objects, shape: innermost(shape) };
+        value.extend(kiln_sdk_value::encode(arg, &sender).map_err(|error| bad(&error))?);
     }
-    Ok(Payload { objects, ..crate::encode_args(&values)? })
+    Ok(Payload { value: value.into(), objects: objects.into_inner(), tasks: Vec::new() })
 }
 
 /// Decodes any result. Byte strings become arrays of numbers, and map keys become strings.
 pub fn decode(payload: &Payload) -> Result<Value, Error> {
-    let packed = rmpv::decode::read_value_with_max_depth(&mut &payload.value[..], MAX_DEPTH);
-    Ok(unpack(packed.map_err(|error| Error::BadResult(error.to_string()))?, &payload.objects))
+    crate::decode(payload).map(|Printed(value)| value)
 }
 
 /// Splits `std::vec::Vec<u8>` into `Vec` and `u8`.
@@ -44,10 +53,38 @@ pub fn split_shape(shape: &str) -> (&str, &str) {
     (outer.rsplit("::").next().unwrap_or(outer).trim(), inner.strip_suffix('>').unwrap_or(inner))
 }
 
-fn is_text(shape: &str) -> bool {
+/// Whether an argument of type `shape` is the text that was given, whatever that looks like.
+pub fn is_text(shape: &str) -> bool {
+    matches!(split_shape(shape).0, "String" | "PathBuf" | "char")
+}
+
+fn innermost(shape: &str) -> &str {
     match split_shape(shape) {
-        ("Vec" | "Option", inner) => is_text(inner),
-        (outer, _) => outer == "String",
+        ("Vec" | "Option", inner) => innermost(inner),
+        _ => shape,
+    }
+}
+
+/// Sends one argument, whose strings may be handles.
+struct Argument<'a> {
+    objects: &'a RefCell<Vec<Object>>,
+    /// Its type, without any `Vec` or `Option` around it.
+    shape: &'a str,
+}
+
+impl Sender for Argument<'_> {
+    fn index(&self, _: kiln_sdk_value::Handle) -> Option<u32> {
+        None
+    }
+
+    fn index_of_text(&self, text: &str) -> Option<(Kind, u32)> {
+        let is_exact = |handle: &Handle| self.is_text_a_handle() || handle.to_string() == text;
+        let handle = text.parse().ok().filter(|it| !is_text(self.shape) && is_exact(it))?;
+        Some((kind_of(handle), intern(&mut self.objects.borrow_mut(), &handle.into()) as u32))
+    }
+
+    fn is_text_a_handle(&self) -> bool {
+        matches!(split_shape(self.shape), ("Blob" | "Tree", ""))
     }
 }
 
@@ -62,7 +99,14 @@ fn fits(shape: &str, value: &Value) -> bool {
         ("Tree", "") => is_handle(ObjectKind::Tree),
         ("String", _) => value.is_string(),
         ("bool", _) => value.is_boolean(),
-        ("f32" | "f64", _) => value.is_number(),
+        ("f32" | "f64", _) if NOT_FINITE.iter().any(|text| value == text) => true,
+        ("f32", _) => value.as_f64().is_some_and(|number| (number as f32).is_finite()),
+        ("f64", _) => value.is_number(),
+        ("u128", _) => value.is_u64() || value.as_str().is_some_and(|it| it.parse::<u128>().is_ok()),
+        ("i128", _) => {
+            let is_digits = value.as_str().is_some_and(|it| it.parse::<i128>().is_ok());
+            value.is_u64() || value.is_i64() || is_digits
+        }
         ("u8", _) => is_unsigned(u8::MAX.into()),
         ("u16", _) => is_unsigned(u16::MAX.into()),
         ("u32" | "usize", _) => is_unsigned(u32::MAX.into()),
@@ -83,56 +127,88 @@ fn handle_in(value: &Value) -> Option<Handle> {
     value.as_str()?.parse().ok()
 }
 
-fn key_of(kind: ObjectKind) -> &'static str {
-    match kind {
-        ObjectKind::Blob => "$blob",
-        ObjectKind::Tree => "$tree",
+/// Any value, as the JSON that would be read back as it.
+struct Printed(Value);
+
+impl<'de> Deserialize<'de> for Printed {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_any(Printer).map(Self)
     }
 }
 
-fn index_handles(value: &Value, table: &mut Vec<Object>) -> Value {
-    match (value, handle_in(value)) {
-        (_, Some(handle)) => json!({ key_of(handle.kind): intern(table, &handle.into()) }),
-        (Value::Array(items), _) => items.iter().map(|item| index_handles(item, table)).collect(),
-        (Value::Object(fields), _) => {
-            fields.iter().map(|(key, field)| (key.clone(), index_handles(field, table))).collect()
+struct Printer;
+
+macro_rules! printed_as {
+    ($($method:ident($value:ident: $type:ty) => $json:expr,)*) => {$(
+        fn $method<E>(self, $value: $type) -> Result<Value, E> {
+            Ok($json.into())
         }
-        _ => value.clone(),
+    )*};
+}
+
+impl<'de> Visitor<'de> for Printer {
+    type Value = Value;
+
+    fn expecting(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str("any value")
+    }
+
+    printed_as! {
+        visit_bool(truth: bool) => truth,
+        visit_i64(number: i64) => number,
+        visit_u64(number: u64) => number,
+        visit_i128(number: i128) => number.to_string(),
+        visit_u128(number: u128) => number.to_string(),
+        // Widening it would add digits that it never had.
+        visit_f32(number: f32) => float(number.to_string().parse().unwrap_or(f64::NAN)),
+        visit_f64(number: f64) => float(number),
+        visit_str(text: &str) => text,
+        visit_bytes(bytes: &[u8]) => bytes,
+    }
+
+    fn visit_unit<E>(self) -> Result<Value, E> {
+        Ok(Value::Null)
+    }
+
+    fn visit_some<D: Deserializer<'de>>(self, inner: D) -> Result<Value, D::Error> {
+        inner.deserialize_any(self)
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut items: A) -> Result<Value, A::Error> {
+        let mut all = Vec::new();
+        while let Some(Printed(item)) = items.next_element()? {
+            all.push(item);
+        }
+        Ok(all.into())
+    }
+
+    fn visit_map<A: MapAccess<'de>>(self, mut entries: A) -> Result<Value, A::Error> {
+        let mut all = Map::new();
+        while let Some((Printed(key), Printed(value))) = entries.next_entry()? {
+            all.insert(key_text(key).map_err(serde::de::Error::custom)?, value);
+        }
+        Ok(all.into())
     }
 }
 
-fn unpack(packed: Packed, table: &[Object]) -> Value {
-    match packed {
-        Packed::Nil => Value::Null,
-        Packed::Boolean(truth) => truth.into(),
-        Packed::Integer(n) => n.as_u64().map_or_else(|| n.as_i64().into(), Value::from),
-        Packed::F32(number) => number.into(),
-        Packed::F64(number) => number.into(),
-        Packed::String(text) => String::from_utf8_lossy(text.as_bytes()).into(),
-        Packed::Binary(bytes) | Packed::Ext(_, bytes) => bytes.into(),
-        Packed::Array(items) => items.into_iter().map(|item| unpack(item, table)).collect(),
-        Packed::Map(fields) => match indexed_handle(&fields, table) {
-            Some(handle) => handle.to_string().into(),
-            None => fields
-                .into_iter()
-                .map(|(key, field)| (key_text(key), unpack(field, table)))
-                .collect(),
-        },
-    }
+fn float(number: f64) -> Value {
+    if number.is_finite() { number.into() } else { number.to_string().into() }
 }
 
-fn indexed_handle(fields: &[(Packed, Packed)], table: &[Object]) -> Option<Handle> {
-    let [(key, index)] = fields else { return None };
-    let handle = table.get(usize::try_from(index.as_u64()?).ok()?)?.handle;
-    (key.as_str()? == key_of(handle.kind)).then_some(handle)
-}
-
-fn key_text(key: Packed) -> String {
-    key.as_str().map_or_else(|| key.to_string(), String::from)
+/// A key that is a map is quoted again at each level, which doubles its length. So that is bounded.
+fn key_text(key: Value) -> Result<String, &'static str> {
+    let Value::String(text) = key else {
+        let text = key.to_string();
+        let is_bounded = !text.contains(&"\\".repeat(15));
+        return is_bounded.then_some(text).ok_or("its maps' keys are nested too deeply to print");
+    };
+    Ok(text)
 }
 
 #[cfg(test)]
 mod tests {
+    use serde_json::json;
+
     use super::*;
 
     fn encode(shape: &str, arg: &Value) -> Result<Payload, Error> {

@@ -4,6 +4,7 @@
 
 use std::cell::RefCell;
 
+use kiln_sdk_value::{Kind, Mention, Receiver, Sender};
 use kiln_types::{Handle, Object, ObjectKind, Payload};
 use serde::{
     Deserialize, Deserializer, Serialize, Serializer,
@@ -13,6 +14,10 @@ use serde::{
 
 use crate::Error;
 
+/// The deepest nesting that is decoded. A guest chooses how deep its result is, and decoding and
+/// printing it recurse.
+const MAX_DEPTH: u32 = 256;
+
 thread_local! {
     static TABLE: RefCell<Option<Vec<Object>>> = const { RefCell::new(None) };
 }
@@ -21,7 +26,7 @@ thread_local! {
 pub fn encode_args(args: &impl Serialize) -> Result<Payload, Error> {
     const NIL: [u8; 1] = [0xc0];
     const EMPTY_ARRAY: [u8; 1] = [0x90];
-    let (value, objects) = with_table(Vec::new(), || rmp_serde::to_vec_named(args));
+    let (value, objects) = with_table(Vec::new(), || kiln_sdk_value::encode(args, &Typed));
     let value = value.map_err(|error| Error::BadArguments(error.to_string()))?;
     let value = if value == NIL { EMPTY_ARRAY.into() } else { value };
     Ok(Payload { value: value.into(), objects, tasks: Vec::new() })
@@ -29,8 +34,59 @@ pub fn encode_args(args: &impl Serialize) -> Result<Payload, Error> {
 
 /// Decodes a task's result.
 pub fn decode<T: DeserializeOwned>(payload: &Payload) -> Result<T, Error> {
-    let (value, _) = with_table(payload.objects.clone(), || rmp_serde::from_slice(&payload.value));
+    let decode = || kiln_sdk_value::decode(&payload.value, &Incoming(&payload.objects));
+    let (value, _) = with_table(payload.objects.clone(), decode);
     value.map_err(|error| Error::BadResult(error.to_string()))
+}
+
+pub(crate) fn kind_of(handle: Handle) -> Kind {
+    match handle.kind {
+        ObjectKind::Blob => Kind::Blob,
+        ObjectKind::Tree => Kind::Tree,
+    }
+}
+
+/// Sends values whose handles have put themselves in [`TABLE`]. A handle's id is its index there.
+struct Typed;
+
+impl Sender for Typed {
+    fn index(&self, handle: kiln_sdk_value::Handle) -> Option<u32> {
+        TABLE.with_borrow(|table| Incoming(table.as_ref()?).handle(handle.kind, handle.id))?;
+        Some(handle.id)
+    }
+
+    fn index_of_text(&self, _: &str) -> Option<(Kind, u32)> {
+        None
+    }
+}
+
+/// A result's objects. A value of any type but a handle's gets their text.
+struct Incoming<'a>(&'a [Object]);
+
+impl Receiver for Incoming<'_> {
+    fn handle(&self, kind: Kind, id: u32) -> Option<kiln_sdk_value::Handle> {
+        let is_there = kind_of(self.0.get(id as usize)?.handle) == kind;
+        is_there.then_some(kiln_sdk_value::Handle { kind, id })
+    }
+
+    fn lend(&self, handle: kiln_sdk_value::Handle, _: bool) -> Option<String> {
+        Some(self.0.get(handle.id as usize)?.handle.to_string())
+    }
+
+    fn max_depth(&self) -> u32 {
+        MAX_DEPTH
+    }
+}
+
+/// The object in [`TABLE`] that `mention` names.
+fn mentioned(mention: &Mention) -> Option<Object> {
+    TABLE.with_borrow(|table| match mention {
+        Mention::Handle(handle) => table.as_ref()?.get(handle.id as usize).cloned(),
+        Mention::Text(text) => {
+            let handle = text.parse().ok()?;
+            table.as_ref()?.iter().find(|object| object.handle == handle).cloned()
+        }
+    })
 }
 
 fn with_table<T>(objects: Vec<Object>, code: impl FnOnce() -> T) -> (T, Vec<Object>) {
@@ -49,16 +105,10 @@ pub(crate) fn intern(table: &mut Vec<Object>, object: &Object) -> usize {
 const NO_TABLE: &str = "a handle can be encoded only as part of a task's arguments or result";
 
 macro_rules! handle_type {
-    ($(#[$doc:meta])* $name:ident, $index:ident, $key:literal) => {
+    ($(#[$doc:meta])* $name:ident) => {
         $(#[$doc])*
         #[derive(Clone, Debug)]
         pub struct $name(Object);
-
-        #[derive(Serialize, Deserialize)]
-        struct $index {
-            #[serde(rename = $key)]
-            index: usize,
-        }
 
         impl $name {
             /// The handle that names its content.
@@ -94,14 +144,14 @@ macro_rules! handle_type {
         impl Serialize for $name {
             fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
                 let index = TABLE.with_borrow_mut(|table| Some(intern(table.as_mut()?, &self.0)));
-                $index { index: index.ok_or_else(|| S::Error::custom(NO_TABLE))? }.serialize(serializer)
+                let id = index.ok_or_else(|| S::Error::custom(NO_TABLE))? as u32;
+                kiln_sdk_value::Handle { kind: Kind::$name, id }.serialize(serializer)
             }
         }
 
         impl<'de> Deserialize<'de> for $name {
             fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-                let $index { index } = $index::deserialize(deserializer)?;
-                let object = TABLE.with_borrow(|table| table.as_ref()?.get(index).cloned());
+                let object = mentioned(&Mention::deserialize(deserializer)?);
                 let object = object.ok_or_else(|| D::Error::custom("no such handle in the table"))?;
                 object.try_into().map_err(D::Error::custom)
             }
@@ -111,11 +161,11 @@ macro_rules! handle_type {
 
 handle_type!(
     /// Stored bytes, as an argument or a result.
-    Blob, BlobIndex, "$blob"
+    Blob
 );
 handle_type!(
     /// A stored folder, as an argument or a result.
-    Tree, TreeIndex, "$tree"
+    Tree
 );
 
 #[cfg(test)]

@@ -105,9 +105,22 @@ impl ArgsPrinter<'_> {
         let mut rest = self.bytes;
         let mut key = String::new();
         if count == 1 && string(&mut rest, &mut key).is_some() && key.starts_with('$') {
-            self.bytes = rest;
-            return self.handle(&key[1..]);
+            let own_entries = std::mem::replace(&mut self.bytes, rest);
+            match &*key {
+                "$blob" | "$tree" | "$task" => return self.handle(&key[1..]),
+                "$int" => return string(&mut self.bytes, &mut self.out),
+                "$map" => return decode::read_map_len(&mut self.bytes).ok().and_then(|n| self.entries(n)),
+                "$some" => {
+                    self.out.push_str("Some(");
+                    return self.value().map(|()| self.out.push(')'));
+                }
+                _ => self.bytes = own_entries,
+            }
         }
+        self.entries(count)
+    }
+
+    fn entries(&mut self, count: u32) -> Option<()> {
         self.out.push('{');
         for index in 0..count {
             self.out.push_str(if index > 0 { ", " } else { "" });

@@ -39,6 +39,8 @@ struct LogCursor {
     /// The start of a line whose end has not come.
     partial: Vec<u8>,
     is_done: bool,
+    /// Whether the log is stored, and could not be read.
+    is_unreadable: bool,
 }
 
 type LogSource<'a> = (&'a TaskView, &'a AttemptRecord);
@@ -51,6 +53,11 @@ impl LogFollower {
     /// Leaves superseded attempts out unless `with_superseded`.
     pub fn new(with_superseded: bool) -> Self {
         Self { with_superseded, cursors: HashMap::new() }
+    }
+
+    /// Whether every stored log that was to be shown could be read.
+    pub fn is_whole(&self) -> bool {
+        !self.cursors.values().any(|cursor| cursor.is_unreadable)
     }
 
     /// Shows the new lines of `top` and its descendants. `tasks` must have been fetched with their
@@ -141,6 +148,7 @@ impl LogCursor {
             match client.store().read(log, from..from + READ_BYTES).await {
                 Ok(bytes) => self.take(source, from, &bytes, show),
                 Err(error) => {
+                    self.is_unreadable = true;
                     return remark(source, &format!("cannot read its log: {error}"), show);
                 }
             }

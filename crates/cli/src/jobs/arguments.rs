@@ -114,13 +114,16 @@ fn shown_name(path: &Path) -> String {
     path.file_name().unwrap_or_default().to_string_lossy().into()
 }
 
-/// Parses an argument as JSON, or failing that takes it as a string, so that handles and names need
-/// no quotes.
+/// Takes text and paths as they are. Parses the rest as JSON, or failing that takes it as a string, so
+/// that handles and names need no quotes.
 fn value(shape: &str, word: &str) -> Value {
     let parsed = serde_json::from_str::<Value>(word).ok();
     match json::split_shape(shape) {
         ("Option", inner) if word != "null" => value(inner, word),
-        ("Blob" | "Tree" | "String", _) => parsed.filter(Value::is_string).unwrap_or(word.into()),
+        _ if json::is_text(shape) => word.into(),
+        ("Blob" | "Tree", _) => word.into(),
+        // JSON would round an integer of over 64 bits.
+        ("u128" | "i128", _) => parsed.filter(|it| !it.is_f64()).unwrap_or(word.into()),
         _ => parsed.unwrap_or(word.into()),
     }
 }
@@ -155,4 +158,26 @@ fn check_path(param: &Param, kind: ObjectKind, path: &Path) -> Result<(), Error>
         Err(error) => format!("{shown} cannot be read: {error}"),
     };
     Err(Error::BadArguments(format!("`{param}` needs {wanted} or a handle, and {problem}")))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn text_reaches_a_task_as_it_was_given() {
+        for shape in ["String", "Option<String>", "PathBuf", "Blob"] {
+            for word in [r#""Hello""#, r#""C:\temp\new""#, "12", "[1]"] {
+                assert_eq!(value(shape, word), word);
+            }
+        }
+    }
+
+    #[test]
+    fn numbers_reach_a_task_as_they_were_given() {
+        for number in (0..10_000).map(|_| rand::random::<f64>() * 1000.0) {
+            assert_eq!(value("f64", &number.to_string()), number);
+        }
+        assert_eq!(value("u128", &u128::MAX.to_string()), u128::MAX.to_string());
+    }
 }

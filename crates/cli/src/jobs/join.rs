@@ -50,7 +50,7 @@ pub async fn wait(
     let published = published.map(|(name, object)| format!("\npublished {name} {}", object.handle));
     let text = result.as_str().map_or_else(|| format!("{result:#}"), String::from);
     fields["result"] = result;
-    let text = output::printable(&(text + &published.collect::<String>()));
+    let text = output::for_stdout(&(text + &published.collect::<String>()));
     Ok((joined, JoinReport { json: fields, text }))
 }
 

@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::Result;
+use anyhow::{Context as _, Result, ensure};
 use kiln_watch::{LogFollower, LogLine, Select, Tasks, fate_word};
 use serde_json::json;
 use tokio::time::sleep;
@@ -13,7 +13,7 @@ use tokio::time::sleep;
 use super::target;
 use crate::{
     Context,
-    output::{note, printable},
+    output::{for_stdout, note, printable},
 };
 
 const FOLLOW_EVERY: Duration = Duration::from_millis(400);
@@ -38,13 +38,23 @@ pub async fn show(
     let id = target.resolve(&client).await?;
     let mut tasks = Tasks::fetch(&client, id.job, Select::WithLogs).await?;
     let mut logs = LogFollower::new(superseded);
-    let mut is_read = true;
     let mut is_last = tasks.is_final();
     loop {
         let top = tasks.find(id)?;
-        let print = |line: LogLine| is_read &= print(&line, context.json).is_ok();
+        let mut printed = Ok(());
+        let print = |line: LogLine| {
+            if printed.is_ok() {
+                printed = print(&line, context.json);
+            }
+        };
         logs.show_new_lines(&client, &tasks, top, print).await?;
-        if is_last || !follow || !is_read {
+        match printed {
+            // The reader has all that it wants.
+            Err(error) if error.kind() == io::ErrorKind::BrokenPipe => return Ok(()),
+            printed => printed.context("cannot write the log")?,
+        }
+        if is_last || !follow {
+            ensure!(logs.is_whole(), "some logs could not be read, as is noted above");
             return Ok(());
         }
         // The task may have ended during the last pass over its job, so make one more pass.
@@ -72,7 +82,7 @@ fn print(&LogLine { task, attempt, text, is_remark }: &LogLine, as_json: bool) -
         })
         .to_string()
     } else {
-        printable(&format!("{source} {text}"))
+        for_stdout(&format!("{source} {text}"))
     };
     writeln!(io::stdout(), "{line}")
 }

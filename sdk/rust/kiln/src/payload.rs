@@ -4,8 +4,12 @@
 //! Serde has no way to pass context to a value, so the tables sit in a thread-local for as long
 //! as one value is being encoded or decoded.
 
-use std::{cell::RefCell, collections::BTreeMap};
+use std::{
+    cell::RefCell,
+    collections::{BTreeMap, BTreeSet},
+};
 
+use kiln_sdk_value::{Handle, Kind, Mention, Receiver, Sender};
 use serde::{
     Deserialize, Deserializer, Serialize, Serializer,
     de::{DeserializeOwned, Error as _},
@@ -14,21 +18,13 @@ use serde::{
 
 use crate::{Error, Result, sys};
 
+/// Each level of a type such as `Option<Box<Self>>` counts twice.
+const MAX_DEPTH: u32 = 2048;
+
 /// A [`Blob`](crate::Blob) or a [`Tree`](crate::Tree).
 pub trait Object {
     #[doc(hidden)]
     fn id(&self) -> sys::ObjectId;
-}
-
-/// How a handle appears inside a value: an index into one of the tables.
-#[derive(Serialize, Deserialize)]
-pub(crate) enum HandleIndex {
-    #[serde(rename = "$blob")]
-    Blob(u32),
-    #[serde(rename = "$tree")]
-    Tree(u32),
-    #[serde(rename = "$task")]
-    Task(u32),
 }
 
 /// Ids in order of first appearance, so that equal values encode equally on every attempt. Objects
@@ -53,42 +49,100 @@ impl Table {
 struct Outgoing {
     objects: Table,
     tasks: Table,
+    /// The handles that typed values have said that they hold.
+    typed: BTreeSet<Handle>,
 }
 
-struct Incoming {
-    objects: Vec<sys::Object>,
-    tasks: Vec<sys::TaskId>,
+/// The handles that this attempt has given to values of other types, such as a `serde_json::Value`.
+/// Such a value may be encoded much later, and must then name the same handles.
+#[derive(Default)]
+struct Lent {
+    handles: BTreeSet<Handle>,
+    texts: BTreeMap<String, Handle>,
 }
 
 thread_local! {
     static OUTGOING: RefCell<Option<Outgoing>> = const { RefCell::new(None) };
-    static INCOMING: RefCell<Option<Incoming>> = const { RefCell::new(None) };
+    /// The handles that came with the value that is being decoded.
+    static INCOMING: RefCell<Option<BTreeSet<Handle>>> = const { RefCell::new(None) };
+    static LENT: RefCell<Lent> = RefCell::default();
 }
 
 const OUTSIDE: &str =
     "a handle can travel only in a task's arguments or result; to store blobs, make a `Tree`";
 
+struct Attempt;
+
+impl Sender for Attempt {
+    fn index(&self, handle: Handle) -> Option<u32> {
+        OUTGOING.with_borrow_mut(|outgoing| {
+            let Outgoing { objects, tasks, typed } = outgoing.as_mut()?;
+            let is_ours =
+                typed.contains(&handle) || LENT.with_borrow(|lent| lent.handles.contains(&handle));
+            let table = if handle.kind == Kind::Task { tasks } else { objects };
+            is_ours.then(|| table.index(handle.id))
+        })
+    }
+
+    fn index_of_text(&self, text: &str) -> Option<(Kind, u32)> {
+        let handle = lent_as(text)?;
+        Some((handle.kind, self.index(handle)?))
+    }
+}
+
+fn lent_as(text: &str) -> Option<Handle> {
+    LENT.with_borrow(|lent| lent.texts.get(text).copied())
+}
+
+struct Incoming<'a>(&'a sys::Received);
+
+impl Receiver for Incoming<'_> {
+    fn handle(&self, kind: Kind, index: u32) -> Option<Handle> {
+        let handle = match kind {
+            Kind::Task => Handle { kind, id: *self.0.tasks.get(index as usize)? },
+            _ => self.0.objects.get(index as usize).map(|it| object_handle(it.kind, it.id))?,
+        };
+        (handle.kind == kind).then_some(handle)
+    }
+
+    fn lend(&self, handle: Handle, may_be_text: bool) -> Option<String> {
+        let text = (may_be_text && handle.kind != Kind::Task).then(|| sys::describe(handle.id));
+        LENT.with_borrow_mut(|lent| {
+            lent.handles.insert(handle);
+            lent.texts.extend(text.clone().map(|text| (text, handle)));
+        });
+        text
+    }
+
+    fn max_depth(&self) -> u32 {
+        MAX_DEPTH
+    }
+}
+
+fn object_handle(kind: sys::Kind, id: sys::ObjectId) -> Handle {
+    Handle { kind: if kind == sys::Kind::Blob { Kind::Blob } else { Kind::Tree }, id }
+}
+
 pub(crate) fn encode(value: &impl Serialize) -> Result<sys::Sent> {
     let outer = OUTGOING.replace(Some(Outgoing::default()));
-    let value = rmp_serde::to_vec_named(value);
-    let Outgoing { objects, tasks } = OUTGOING.replace(outer).unwrap_or_default();
+    let value = kiln_sdk_value::encode(value, &Attempt);
+    let Outgoing { objects, tasks, .. } = OUTGOING.replace(outer).unwrap_or_default();
     Ok(sys::Sent { value: value?, objects: objects.ids, tasks: tasks.ids })
 }
 
 pub(crate) fn decode<T: DeserializeOwned>(payload: &sys::Received) -> Result<T> {
-    let tables = Incoming { objects: payload.objects.clone(), tasks: payload.tasks.clone() };
-    let outer = INCOMING.replace(Some(tables));
-    let value = rmp_serde::from_slice(&payload.value);
+    let objects = payload.objects.iter().map(|it| object_handle(it.kind, it.id));
+    let tasks = payload.tasks.iter().map(|&id| Handle { kind: Kind::Task, id });
+    let outer = INCOMING.replace(Some(objects.chain(tasks).collect()));
+    let value = kiln_sdk_value::decode(&payload.value, &Incoming(payload));
     INCOMING.set(outer);
     value.map_err(Error::msg)
 }
 
-fn mention<S: Serializer>(
-    serializer: S,
-    add: impl FnOnce(&mut Outgoing) -> HandleIndex,
-) -> Result<S::Ok, S::Error> {
-    let mention = OUTGOING.with_borrow_mut(|tables| tables.as_mut().map(add));
-    mention.ok_or_else(|| S::Error::custom(OUTSIDE))?.serialize(serializer)
+fn mention<S: Serializer>(handle: Handle, serializer: S) -> Result<S::Ok, S::Error> {
+    let added = OUTGOING.with_borrow_mut(|it| it.as_mut().map(|it| it.typed.insert(handle)));
+    added.ok_or_else(|| S::Error::custom(OUTSIDE))?;
+    handle.serialize(serializer)
 }
 
 pub(crate) fn serialize_object<S: Serializer>(
@@ -96,28 +150,30 @@ pub(crate) fn serialize_object<S: Serializer>(
     id: sys::ObjectId,
     serializer: S,
 ) -> Result<S::Ok, S::Error> {
-    mention(serializer, |tables| match kind {
-        sys::Kind::Blob => HandleIndex::Blob(tables.objects.index(id)),
-        sys::Kind::Tree => HandleIndex::Tree(tables.objects.index(id)),
-    })
+    mention(object_handle(kind, id), serializer)
 }
 
 pub(crate) fn serialize_task<S: Serializer>(
     id: sys::TaskId,
     serializer: S,
 ) -> Result<S::Ok, S::Error> {
-    mention(serializer, |tables| HandleIndex::Task(tables.tasks.index(id)))
+    mention(Handle { kind: Kind::Task, id }, serializer)
 }
 
-fn resolve<'de, D: Deserializer<'de>, T>(
-    deserializer: D,
+fn resolve<'de, D: Deserializer<'de>>(
+    kind: Kind,
     expected: &str,
-    find: impl FnOnce(&Incoming, HandleIndex) -> Option<T>,
-) -> Result<T, D::Error> {
+    deserializer: D,
+) -> Result<u32, D::Error> {
     let wrong = || D::Error::custom(format_args!("expected the handle of a {expected}"));
-    let mention = HandleIndex::deserialize(deserializer).map_err(|_| wrong())?;
-    INCOMING.with_borrow(|tables| {
-        find(tables.as_ref().ok_or_else(|| D::Error::custom(OUTSIDE))?, mention).ok_or_else(wrong)
+    let handle = match Mention::deserialize(deserializer).map_err(|_| wrong())? {
+        Mention::Handle(handle) => Some(handle),
+        Mention::Text(text) => lent_as(&text),
+    };
+    INCOMING.with_borrow(|incoming| {
+        let incoming = incoming.as_ref().ok_or_else(|| D::Error::custom(OUTSIDE))?;
+        let handle = handle.filter(|it| it.kind == kind && incoming.contains(it));
+        handle.map(|it| it.id).ok_or_else(wrong)
     })
 }
 
@@ -125,22 +181,16 @@ pub(crate) fn deserialize_object<'de, D: Deserializer<'de>>(
     kind: sys::Kind,
     deserializer: D,
 ) -> Result<sys::ObjectId, D::Error> {
-    let expected = if kind == sys::Kind::Blob { "blob" } else { "tree" };
-    resolve(deserializer, expected, |tables, mention| match mention {
-        HandleIndex::Blob(index) | HandleIndex::Tree(index) => {
-            tables.objects.get(index as usize).filter(|it| it.kind == kind).map(|it| it.id)
-        }
-        HandleIndex::Task(_) => None,
-    })
+    match kind {
+        sys::Kind::Blob => resolve(Kind::Blob, "blob", deserializer),
+        sys::Kind::Tree => resolve(Kind::Tree, "tree", deserializer),
+    }
 }
 
 pub(crate) fn deserialize_task<'de, D: Deserializer<'de>>(
     deserializer: D,
 ) -> Result<sys::TaskId, D::Error> {
-    resolve(deserializer, "task", |tables, mention| match mention {
-        HandleIndex::Task(index) => tables.tasks.get(index as usize).copied(),
-        HandleIndex::Blob(_) | HandleIndex::Tree(_) => None,
-    })
+    resolve(Kind::Task, "task", deserializer)
 }
 
 /// What `Blob` and `Tree` have in common.
@@ -213,5 +263,34 @@ mod tests {
         let sent = encode(&(blob(9), blob(4), blob(9))).unwrap();
         assert_eq!(sent.objects, [9, 4]);
         assert_eq!(sent.value, b"\x93\x81\xa5$blob\x00\x81\xa5$blob\x01\x81\xa5$blob\x00");
+    }
+
+    /// What the receiver would decode, if its ids were the sender's. Every object is a blob.
+    fn arrived<T: DeserializeOwned>(sent: sys::Sent) -> T {
+        let blob = |id| sys::Object { id, kind: sys::Kind::Blob };
+        let objects = sent.objects.into_iter().map(blob).collect();
+        decode(&sys::Received { value: sent.value, objects, tasks: sent.tasks }).unwrap()
+    }
+
+    #[test]
+    fn a_handle_in_an_untyped_value_is_passed_on_as_itself() {
+        let icon: serde_json::Value = arrived(encode(&Blob::from_raw(7)).unwrap());
+        let (output, icon): (Blob, Blob) = arrived(encode(&(Blob::from_raw(3), icon)).unwrap());
+        assert_eq!((output.id(), icon.id()), (3, 7));
+    }
+
+    #[test]
+    fn an_ordinary_map_is_never_taken_for_a_handle() {
+        for key in ["$blob", "$kiln::blob"] {
+            let map = serde_json::json!({ key: 0 });
+            let sent = encode(&(Blob::from_raw(5), &map)).unwrap();
+            assert_eq!(arrived::<(Blob, serde_json::Value)>(sent).1, map);
+        }
+    }
+
+    #[test]
+    fn something_that_holds_nothing_is_not_nothing() {
+        let values = (Some(None::<u32>), Some(()), Some(Some(None::<()>)), None::<Option<u8>>);
+        assert_eq!(values, arrived(encode(&values).unwrap()));
     }
 }

@@ -1,0 +1,94 @@
+//! How a handle looks to Serde.
+//!
+//! An untyped value may keep a handle after the table that it came with has gone. So Serde never
+//! sees an index, but an id that stays good for as long as its owner runs.
+
+use std::fmt;
+
+use serde::{
+    Deserialize, Deserializer, Serialize, Serializer,
+    de::{Error as _, MapAccess, Visitor},
+    ser::SerializeMap,
+};
+
+/// Asks the decoder for a handle, where it might otherwise give the handle's text.
+pub(crate) const WANTS_HANDLE: &str = "$kiln::handle";
+
+/// What a handle names.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[allow(missing_docs, reason = "the names say it")]
+pub enum Kind {
+    Blob,
+    Tree,
+    Task,
+}
+
+impl Kind {
+    pub(crate) const ALL: [Self; 3] = [Self::Blob, Self::Tree, Self::Task];
+
+    /// The key of its index, in the encoding.
+    pub(crate) fn index_key(self) -> &'static str {
+        ["$blob", "$tree", "$task"][self as usize]
+    }
+
+    /// The key of its id, to Serde.
+    pub(crate) fn id_key(self) -> &'static str {
+        ["$kiln::blob", "$kiln::tree", "$kiln::task"][self as usize]
+    }
+}
+
+/// A handle, as the one who encodes or decodes it knows it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Handle {
+    /// What it names.
+    pub kind: Kind,
+    /// Its owner's number for it.
+    pub id: u32,
+}
+
+impl Serialize for Handle {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let mut map = serializer.serialize_map(Some(1))?;
+        map.serialize_entry(self.kind.id_key(), &self.id)?;
+        map.end()
+    }
+}
+
+/// What is found where a handle is expected.
+pub enum Mention {
+    /// A handle.
+    Handle(Handle),
+    /// Text, which [`Receiver::lend`](crate::Receiver::lend) may have given in place of one.
+    Text(String),
+}
+
+impl<'de> Deserialize<'de> for Mention {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_newtype_struct(WANTS_HANDLE, MentionVisitor)
+    }
+}
+
+struct MentionVisitor;
+
+impl<'de> Visitor<'de> for MentionVisitor {
+    type Value = Mention;
+
+    fn expecting(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str("a handle")
+    }
+
+    fn visit_newtype_struct<D: Deserializer<'de>>(self, inner: D) -> Result<Mention, D::Error> {
+        inner.deserialize_any(self)
+    }
+
+    fn visit_str<E>(self, text: &str) -> Result<Mention, E> {
+        Ok(Mention::Text(text.into()))
+    }
+
+    fn visit_map<A: MapAccess<'de>>(self, mut map: A) -> Result<Mention, A::Error> {
+        let handle = map.next_entry::<String, u32>()?.and_then(|(key, id)| {
+            Some(Handle { kind: Kind::ALL.into_iter().find(|it| it.id_key() == key)?, id })
+        });
+        handle.map(Mention::Handle).ok_or_else(|| A::Error::custom("expected a handle"))
+    }
+}
