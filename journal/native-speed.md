@@ -29,7 +29,7 @@ NaN different signs, so a result from one is not what the other would compute.
 | **A job's specs name their NaNs, and a node with other ones taints what it runs** | Keys, records and taint needed no change. A mixed farm reuses less and says so, until it sets `canonical_nans`. |
 
 It was tested with a canonical node standing in for an Arm one, and never on Arm. Where both operands are NaNs, which payload
-survives can depend on the compiler's order of operands, so it may change with Wasmtime's version. No key covers that.
+survives can depend on the compiler's order of operands, so it may change with Wasmtime's version. So native NaNs [name that version too](bugs/k8-nans-after-upgrade.md).
 
 ## clang
 

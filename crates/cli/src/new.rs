@@ -68,7 +68,8 @@ fn package_name(folder: &Path) -> Result<String> {
         "`{name}` cannot name a project; use a letter, then letters, digits, - and _"
     );
     let is_taken =
-        ["kiln", "kiln-sdk", "kiln-sdk-macros", "kiln-sdk-value", "futures", "serde", INNER_CRATE].contains(&&*name);
+        ["kiln", "kiln-sdk", "kiln-sdk-macros", "kiln-sdk-value", "futures", "serde", INNER_CRATE]
+            .contains(&&*name);
     ensure!(!is_taken, "the project will depend on a crate called `{name}`; choose another name");
     Ok(name.into())
 }

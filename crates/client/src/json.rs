@@ -102,7 +102,9 @@ fn fits(shape: &str, value: &Value) -> bool {
         ("f32" | "f64", _) if NOT_FINITE.iter().any(|text| value == text) => true,
         ("f32", _) => value.as_f64().is_some_and(|number| (number as f32).is_finite()),
         ("f64", _) => value.is_number(),
-        ("u128", _) => value.is_u64() || value.as_str().is_some_and(|it| it.parse::<u128>().is_ok()),
+        ("u128", _) => {
+            value.is_u64() || value.as_str().is_some_and(|it| it.parse::<u128>().is_ok())
+        }
         ("i128", _) => {
             let is_digits = value.as_str().is_some_and(|it| it.parse::<i128>().is_ok());
             value.is_u64() || value.is_i64() || is_digits

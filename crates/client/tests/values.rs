@@ -155,7 +155,9 @@ impl Generator {
             7 => Any::Adjacent(Adjacent::Empty),
             8 => Any::Untagged(Untagged::Other { inner: inner(true) }),
             9 => Any::Untagged(Untagged::Nothing(Nothing)),
-            10 => Any::Flattened(Outer { first: 1, rest: [("a".into(), *inner(true))].into() }.into()),
+            10 => {
+                Any::Flattened(Outer { first: 1, rest: [("a".into(), *inner(true))].into() }.into())
+            }
             11 if !is_buffered => Any::Keys([(-7, *inner(false))].into(), [(true, ())].into()),
             _ => self.leaf(is_buffered),
         }

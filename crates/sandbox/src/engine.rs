@@ -17,7 +17,7 @@ pub(crate) const FEATURES: WasmFeatures = WasmFeatures::WASM2
 pub(crate) const MAX_TABLES: u32 = 3;
 pub(crate) const MAX_TABLE_ELEMENTS: usize = 100_000;
 pub(crate) const MAX_CORE_INSTANCES: u32 = 64;
-pub(crate) const CAPTURED_FRAMES: usize = 48;
+const CAPTURED_FRAMES: usize = 48;
 
 /// A guest's stack. It is twice Wasmtime's default, which clang overflows on an expression of 333
 /// terms. A deeper stack takes longer to unwind, so `MAX_TAIL` in `sandbox/module/rewrite/gaps.rs` must
@@ -46,6 +46,8 @@ fn config(max_guests: u32, canonical_nans: bool) -> Config {
         .wasm_features(WasmFeatures::all(), false)
         .wasm_features(FEATURES, true)
         .epoch_interruption(true)
+        // This copies no memory. It is the only way to read the stack pointer of a guest that has trapped.
+        .coredump_on_trap(true)
         .max_wasm_stack(STACK_BYTES)
         .async_stack_size(STACK_BYTES + HOST_STACK_BYTES)
         .cranelift_nan_canonicalization(canonical_nans)

@@ -9,7 +9,7 @@ mod setup;
 
 use std::{
     ffi::OsStr,
-    io::{self, BufRead, BufReader, IsTerminal},
+    io::{self, BufRead, BufReader, IsTerminal, Write},
     path::{Path, PathBuf},
     process::{Command, Stdio},
 };
@@ -104,7 +104,7 @@ impl CompilerMessages {
                             // Cargo runs once for each module, so hide its "Finished" lines: the
                             // user sees one build.
                             if !line.contains("`release` profile [") {
-                                eprint!("{line}");
+                                note(&line);
                             }
                             shown += &line;
                         }
@@ -182,14 +182,19 @@ pub enum Error {
     )]
     SameName { name: String },
     #[error(
-        "the module `{package}` cannot get its feature `{feature}` from the command line, since it is \
+        "the module `{module}` cannot get the feature `{feature}` from the command line, since it is \
          outside the workspace; make it a member, or turn the feature on in Cargo.toml"
     )]
-    FeatureOutsideWorkspace { package: String, feature: String },
+    FeatureOutsideWorkspace { module: String, feature: String },
     #[error("the project does not fit this version of Kiln; try `kiln new --sdk-only`: {reason}")]
     NotAComponent { reason: String },
     #[error("{}: {error}", path.display())]
     Io { path: PathBuf, error: io::Error },
+}
+
+/// Writes to standard error, if it is still open.
+fn note(text: &str) {
+    _ = io::stderr().write_all(text.as_bytes());
 }
 
 fn io_error(path: impl AsRef<Path>) -> impl FnOnce(io::Error) -> Error {

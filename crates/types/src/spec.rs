@@ -19,7 +19,7 @@ const HINT_BYTES: usize = 64;
 
 /// What crosses a task's boundary: a small value, and the handles that it mentions.
 ///
-/// The value is MessagePack with named fields, and arguments are an array. A handle appears in it
+/// The value is MessagePack as `kiln-sdk-value` writes it, and arguments are an array. A handle appears in it
 /// as `{"$blob": i}` or `{"$tree": i}`, an index into `objects`, or `{"$task": i}`, one into
 /// `tasks`. The runtime reads the tables, and looks into the value only for hints and explanations.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

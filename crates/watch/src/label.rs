@@ -109,7 +109,11 @@ impl ArgsPrinter<'_> {
             match &*key {
                 "$blob" | "$tree" | "$task" => return self.handle(&key[1..]),
                 "$int" => return string(&mut self.bytes, &mut self.out),
-                "$map" => return decode::read_map_len(&mut self.bytes).ok().and_then(|n| self.entries(n)),
+                "$map" => {
+                    return decode::read_map_len(&mut self.bytes)
+                        .ok()
+                        .and_then(|n| self.entries(n));
+                }
                 "$some" => {
                     self.out.push_str("Some(");
                     return self.value().map(|()| self.out.push(')'));

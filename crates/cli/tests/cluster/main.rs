@@ -45,6 +45,7 @@ mod strangers;
 mod taint;
 mod tools;
 mod trace;
+mod values;
 mod watching;
 mod web;
 mod wild;

@@ -10,6 +10,7 @@ mod game;
 mod harness;
 mod misuse;
 mod modules;
+mod rebuilding;
 mod running;
 mod tutorial;
 

@@ -98,7 +98,7 @@ pub(super) async fn run(
         let instance = instance.instantiate_async(&mut *store).await?;
         instance.get_typed_func::<(), ()>(&mut *store, "_start")?.call_async(&mut *store, ()).await
     };
-    let ended = ended.await;
+    let ended = ended.await.map_err(|error| failure::noting_overflow(store, error));
     // Dropping the store frees the guest's linear memory, which is not needed to store its files.
     let mut guest = owner.into_guest();
     let (code, crash) = match ended {

@@ -1,17 +1,21 @@
 //! Turns whatever ended a guest into a failure that a person can act on, of bounded size.
 
 use kiln_types::{Failure, FailureKind};
-use wasmtime::{Error, Trap, WasmBacktrace};
+use wasmtime::{Error, Mutability, Store, Trap, WasmCoreDump};
 
 use super::{
     backtrace::{self, MAX_FRAME_BYTES, MAX_FRAMES},
     wit,
 };
 use crate::{
-    engine::CAPTURED_FRAMES,
     line_table::LineTable,
     text::{shorten, truncate_middle},
 };
+
+/// An address from here up is taken for a negative one.
+const WRAPPED: u64 = 0xf000_0000;
+/// A function that calls no other may use this much stack without moving the stack pointer.
+const RED_ZONE_BYTES: u64 = 128;
 
 pub(super) fn misuse(message: impl Into<String>) -> Failure {
     Failure::new(FailureKind::Misuse, message)
@@ -39,10 +43,7 @@ pub(super) fn trapped(error: &Error, lines: &LineTable) -> Failure {
 pub(super) fn cause(error: &Error) -> Failure {
     let (kind, message) = match (error.downcast_ref::<Failure>(), error.downcast_ref::<Trap>()) {
         (Some(failure), _) => (failure.kind.clone(), failure.message.clone()),
-        (_, Some(&trap)) if overflowed_stack(trap, error) => {
-            let message = "the task ran out of stack; recurse less, or box large values";
-            (FailureKind::StackOverflow, message.into())
-        }
+        (_, Some(Trap::StackOverflow)) => return stack_overflow(),
         (_, Some(trap @ Trap::MemoryOutOfBounds)) => {
             (FailureKind::Trap, format!("{trap}; in safe Rust, that means too much on the stack"))
         }
@@ -54,21 +55,34 @@ pub(super) fn cause(error: &Error) -> Failure {
     Failure::new(kind, shorten(message))
 }
 
-/// Whether a trap was a stack overflow. Compilers keep a shadow stack at the bottom of linear
-/// memory, which overflows by wrapping around to very high addresses. Wasmtime reports the faulting
-/// address only as text, and not at all for a bulk copy. In that case the only sign is a backtrace
-/// too deep to capture.
-fn overflowed_stack(trap: Trap, error: &Error) -> bool {
-    let wrapped = |cause: String| {
+fn stack_overflow() -> Failure {
+    let message = "the task ran out of stack; recurse less, or box large values";
+    Failure::new(FailureKind::StackOverflow, message)
+}
+
+/// Marks a trap that was an overflow of the stack that compilers keep at the bottom of linear memory.
+///
+/// That stack overflows by wrapping around to very high addresses. But so does a null pointer with
+/// something subtracted, and only the stack pointer tells the two apart.
+pub(super) fn noting_overflow<T>(store: &mut Store<T>, error: Error) -> Error {
+    let has_overflowed = error.downcast_ref() == Some(&Trap::MemoryOutOfBounds)
+        && fault_address(&error).is_none_or(|address| address >= WRAPPED)
+        && stack_pointer(store, &error).is_some_and(|it| !(RED_ZONE_BYTES..WRAPPED).contains(&it));
+    if has_overflowed { error.context(stack_overflow()) } else { error }
+}
+
+/// Wasmtime reports this only as text, and not at all for a bulk copy.
+fn fault_address(error: &Error) -> Option<u64> {
+    error.chain().find_map(|cause| {
+        let cause = cause.to_string();
         let address = cause.strip_prefix("memory fault at wasm address 0x")?.split(' ').next()?;
-        u64::from_str_radix(address, 16).ok().filter(|&address| address >= 0xf000_0000)
-    };
-    let is_deep = |backtrace: &WasmBacktrace| backtrace.frames().len() >= CAPTURED_FRAMES;
-    match trap {
-        Trap::MemoryOutOfBounds => {
-            error.downcast_ref().is_some_and(is_deep)
-                || error.chain().any(|cause| wrapped(cause.to_string()).is_some())
-        }
-        trap => trap == Trap::StackOverflow,
-    }
+        u64::from_str_radix(address, 16).ok()
+    })
+}
+
+/// Linkers make it the first global that can change.
+fn stack_pointer<T>(store: &mut Store<T>, error: &Error) -> Option<u64> {
+    let globals = error.downcast_ref::<WasmCoreDump>()?.globals();
+    let global = globals.iter().find(|it| it.ty(&*store).mutability() == Mutability::Var)?;
+    global.get(store).i32().map(|pointer| pointer.cast_unsigned().into())
 }

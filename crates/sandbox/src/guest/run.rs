@@ -104,6 +104,7 @@ impl GuestRun {
         let instance = instance.instantiate_async(&mut *store).await?;
         let run = instance.get_typed_func(&mut *store, run)?;
         let called = run.call_async(&mut *store, (self.spec.entrypoint.as_str(), &args)).await;
+        let called = called.map_err(|error| failure::noting_overflow(store, error));
         // Flush even if the task crashed, since it may have printed why.
         let flushed = store.data_mut().flush_streams().await;
         let (returned,): (Result<wit::Sent, wit::Error>,) = called?;

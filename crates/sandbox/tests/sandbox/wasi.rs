@@ -93,6 +93,30 @@ async fn an_exit_code_or_a_crash_is_a_result_that_keeps_the_streams() {
 }
 
 #[tokio::test]
+async fn a_bad_pointer_is_a_crash_at_any_depth_and_not_a_stack_overflow() {
+    let farm = Farm::new();
+    let descend = async |depth: u32, frame_bytes: u32, address: u32| {
+        let program = format!(
+            r#"(module (memory (export "memory") 2) (global $sp (mut i32) (i32.const 65536))
+                (func $descend (param $left i32)
+                    (global.set $sp (i32.sub (global.get $sp) (i32.const {frame_bytes})))
+                    (i32.store (global.get $sp) (i32.const 0))
+                    (if (local.get $left)
+                        (then (call $descend (i32.sub (local.get $left) (i32.const 1)))))
+                    (drop (i32.load (i32.const {address}))))
+                (func (export "_start") (call $descend (i32.const {depth}))))"#
+        );
+        let (wasm, none) = (wat::parse_str(program).unwrap().into(), [(); 0]);
+        spec(&farm, &wasm, "tool", (none, none, (), none), "").await
+    };
+    for (depth, address) in [(60, 0x4000_0000), (3, 0xffff_fff0)] {
+        assert_eq!(output(&farm, descend(depth, 16, address).await).await.0, 134);
+    }
+    let overflow = failure(run(&farm, descend(100, 1024, 0).await).await);
+    assert_eq!(overflow.kind, FailureKind::StackOverflow);
+}
+
+#[tokio::test]
 async fn files_output_and_sleep_count_against_the_tasks_limits() {
     let farm = Farm::new();
     let limited = async |steps| {

@@ -68,7 +68,7 @@ impl Artifact {
         self.path.extension() == Some("rlib".as_ref()) && self.is_for_guest()
     }
 
-    fn is_for_guest(&self) -> bool {
+    pub(super) fn is_for_guest(&self) -> bool {
         self.path.iter().any(|name| name == TARGET)
     }
 }

@@ -8,9 +8,9 @@ use std::{
 
 use serde_json::Value;
 
-use super::{artifact::Artifact, blame::blame, debug_info};
+use super::{artifact::Artifact, blame::blame, debug_info, target_folder::TargetFolder};
 use crate::{
-    BuildOptions, BuildProfile, BuiltModule, Error, command, io_error, output,
+    BuildOptions, BuildProfile, BuiltModule, Error, command, io_error, note, output,
     setup::{CCompiler, cargo},
 };
 
@@ -22,9 +22,7 @@ pub(super) struct Project<'a> {
     /// The package id of each member of the workspace.
     members: Vec<String>,
     c_compiler: Option<CCompiler>,
-    /// A lock on the workspace. A build with other features writes to the same files, so it must
-    /// wait until this one has read them.
-    _lock: Option<fs::File>,
+    target_folder: TargetFolder,
 }
 
 /// What to build.
@@ -33,7 +31,11 @@ pub(super) enum CargoTarget<'a> {
     /// The project's own library, as a module.
     Library,
     /// One of the project's dependencies, as a module.
-    Dependency(&'a Artifact),
+    Dependency {
+        wanted: &'a Artifact,
+        /// All that Cargo made for the project's own library.
+        in_project: &'a [Artifact],
+    },
     /// One of the project's binaries.
     Binary(&'a str),
 }
@@ -45,13 +47,15 @@ impl<'a> Project<'a> {
         let metadata: Value = serde_json::from_str(&metadata).unwrap_or_default();
         let members = serde_json::from_value(metadata["workspace_members"].clone());
         let workspace_root = metadata["workspace_root"].as_str().map_or(folder, Path::new);
+        let configured = metadata["target_directory"].as_str().map(PathBuf::from);
+        let configured = configured.unwrap_or_else(|| workspace_root.join("target"));
         Ok(Self {
             folder,
             options,
             workspace_root: workspace_root.into(),
             members: members.unwrap_or_default(),
             c_compiler: c_compiler(folder)?,
-            _lock: lock(workspace_root),
+            target_folder: TargetFolder::open(&configured, workspace_root, options.messages)?,
         })
     }
 
@@ -62,6 +66,7 @@ impl<'a> Project<'a> {
     ) -> Result<(BuiltModule, Vec<Artifact>), Error> {
         let mut cargo = cargo(self.folder, "rustc")?;
         cargo.arg("--message-format=json-render-diagnostics");
+        self.target_folder.offer_to(&mut cargo);
         self.choose_profile(&mut cargo);
         self.choose_target(&mut cargo, target);
         if let Some(compiler) = &self.c_compiler {
@@ -71,19 +76,36 @@ impl<'a> Project<'a> {
         let artifacts: Vec<_> = built.lines().filter_map(Artifact::parse).flatten().collect();
         let module = artifacts.iter().rfind(|it| it.path.extension() == Some("wasm".as_ref()));
         let module = module.ok_or_else(|| Error::NotAProject { folder: self.folder.into() })?;
-        if let CargoTarget::Dependency(wanted) = target
-            && let Some(feature) = wanted.features.iter().find(|it| !module.features.contains(it))
-        {
-            let package = wanted.package.clone();
-            let feature = feature.clone();
-            return Err(Error::FeatureOutsideWorkspace { package, feature });
+        if let CargoTarget::Dependency { wanted, in_project } = target {
+            self.check_features(wanted, in_project, &artifacts)?;
         }
         let (linked, mut sources) = read_module(&module.path)?;
+        self.target_folder.note_sources(&sources)?;
         let wants_debug_info = artifacts.iter().any(Artifact::has_guest_debug_information);
         // A later step reports a module that is malformed.
         let wasm = debug_info::normalise(&linked, wants_debug_info).unwrap_or(linked);
         sources.push(self.folder.join("Cargo.toml"));
         Ok((BuiltModule { wasm, sources }, artifacts))
+    }
+
+    /// Cargo takes no features for a package outside the workspace. So this fails if the project
+    /// has one, in `wanted` or anything that it uses, that is missing from what was `built`.
+    fn check_features(
+        &self,
+        wanted: &Artifact,
+        in_project: &[Artifact],
+        built: &[Artifact],
+    ) -> Result<(), Error> {
+        if self.members.contains(&wanted.package_id) {
+            return Ok(());
+        }
+        let missing = built.iter().filter(|it| it.is_for_guest()).find_map(|built| {
+            let is_same = |it: &&Artifact| it.is_for_guest() && it.package_id == built.package_id;
+            let mut features = in_project.iter().find(is_same)?.features.iter();
+            Some(format!("{}/{}", built.package, features.find(|it| !built.features.contains(it))?))
+        });
+        let module = wanted.package.clone();
+        missing.map_or(Ok(()), |feature| Err(Error::FeatureOutsideWorkspace { module, feature }))
     }
 
     fn choose_profile(&self, cargo: &mut Command) {
@@ -122,7 +144,7 @@ impl<'a> Project<'a> {
             // Cargo builds a workspace member without the features that other members enable for
             // it, so pass those explicitly. A package outside the workspace gets the features that
             // the workspace enables by default.
-            CargoTarget::Dependency(Artifact { package_id, features, .. }) => {
+            CargoTarget::Dependency { wanted: Artifact { package_id, features, .. }, .. } => {
                 cargo.args(["--package", package_id]);
                 if self.members.contains(package_id) {
                     cargo.args(["--no-default-features", "--features", &features.join(",")]);
@@ -139,11 +161,6 @@ impl<'a> Project<'a> {
     }
 }
 
-/// Some network file systems cannot lock a folder, which is no reason not to build.
-fn lock(folder: &Path) -> Option<fs::File> {
-    fs::File::open(folder).ok().filter(|folder| folder.lock().is_ok())
-}
-
 fn cargo_home() -> Option<PathBuf> {
     env::var_os("CARGO_HOME").map(PathBuf::from).or_else(|| Some(env::home_dir()?.join(".cargo")))
 }
@@ -157,7 +174,7 @@ fn c_compiler(folder: &Path) -> Result<Option<CCompiler>, Error> {
             return Ok(None);
         }
     }
-    Ok(CCompiler::set_up().inspect_err(|error| eprintln!("warning: {error}")).ok())
+    Ok(CCompiler::set_up().inspect_err(|error| note(&format!("warning: {error}\n"))).ok())
 }
 
 /// The core module, and the sources that Cargo lists beside it.

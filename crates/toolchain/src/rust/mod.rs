@@ -8,6 +8,7 @@ mod artifact;
 mod blame;
 mod cargo;
 mod debug_info;
+mod target_folder;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -25,8 +26,10 @@ use crate::{BuildOptions, BuiltModule, Error, adapter};
 /// Builds the library in `folder`, in its own workspace's `target`.
 pub(crate) fn build(folder: &Path, options: &BuildOptions) -> Result<BuiltModule, Error> {
     let project = Project::open(folder, options)?;
-    let (mut root, crates) = compile_module(&project, CargoTarget::Library)?;
-    let mut modules = CrateModules { project: &project, crates: &crates, built: BTreeMap::new() };
+    let (mut root, artifacts) = compile_module(&project, CargoTarget::Library)?;
+    let crates = task_crates(&artifacts)?;
+    let (project, built) = (&project, BTreeMap::new());
+    let mut modules = CrateModules { project, crates: &crates, artifacts: &artifacts, built };
     modules.embed(&mut root.wasm, &crates.keys().cloned().collect())?;
     Ok(root)
 }
@@ -43,24 +46,28 @@ pub(crate) fn build_program(
 /// The crates with tasks that a module depends on, directly or not, by name.
 type TaskCrates = BTreeMap<String, Artifact>;
 
-/// Builds `target` into a component with no embedded modules yet, and lists the crates to embed.
+/// Builds `target` into a component with no embedded modules yet, and lists all that Cargo made.
 fn compile_module(
     project: &Project,
     target: CargoTarget,
-) -> Result<(BuiltModule, TaskCrates), Error> {
+) -> Result<(BuiltModule, Vec<Artifact>), Error> {
     let (core, artifacts) = project.compile(target)?;
     if let Some((module, name)) = adapter::unknown_import(&core.wasm) {
         let krate = artifacts.iter().find(|it| it.mentions(&name)).map(|it| it.package.as_str());
         let culprit = krate.map_or("the project".into(), |it| blame::describe(project.folder, it));
         return Err(Error::UnknownImport { culprit, module, name });
     }
+    Ok((BuiltModule { wasm: adapter::component(&core.wasm)?, ..core }, artifacts))
+}
+
+fn task_crates(artifacts: &[Artifact]) -> Result<TaskCrates, Error> {
     let mut crates = TaskCrates::new();
-    for artifact in artifacts.into_iter().filter(Artifact::has_tasks) {
-        if let Some(other) = crates.insert(artifact.crate_name.clone(), artifact) {
+    for artifact in artifacts.iter().filter(|it| it.has_tasks()) {
+        if let Some(other) = crates.insert(artifact.crate_name.clone(), artifact.clone()) {
             return Err(Error::SameName { name: other.crate_name });
         }
     }
-    Ok((BuiltModule { wasm: adapter::component(&core.wasm)?, ..core }, crates))
+    Ok(crates)
 }
 
 /// Builds each of a project's modules once.
@@ -69,6 +76,7 @@ struct CrateModules<'a> {
     /// The crates with the features that the whole project enables, so that each has the same
     /// features wherever it is embedded.
     crates: &'a TaskCrates,
+    artifacts: &'a [Artifact],
     built: BTreeMap<String, CrateModule>,
 }
 
@@ -95,10 +103,10 @@ impl CrateModules<'_> {
 
     fn build(&mut self, name: &str) -> Result<(), Error> {
         let unbuilt = self.crates.get(name).filter(|_| !self.built.contains_key(name));
-        let Some(artifact) = unbuilt else { return Ok(()) };
-        let (BuiltModule { mut wasm, .. }, crates) =
-            compile_module(self.project, CargoTarget::Dependency(artifact))?;
-        let inner = crates.into_keys().collect();
+        let Some(wanted) = unbuilt else { return Ok(()) };
+        let target = CargoTarget::Dependency { wanted, in_project: self.artifacts };
+        let (BuiltModule { mut wasm, .. }, artifacts) = compile_module(self.project, target)?;
+        let inner = task_crates(&artifacts)?.into_keys().collect();
         self.embed(&mut wasm, &inner)?;
         self.built.insert(name.into(), CrateModule { wasm, inner });
         Ok(())

@@ -96,6 +96,9 @@ impl FileSystem {
     /// The node that a name leads to, and how much of it to store.
     fn wanted(&self, name: NameBinding, of_folder: Capture) -> Option<(FsNodeId, Capture)> {
         match name {
+            NameBinding::Scratch(id) if of_folder == Capture::Whole && !self.is_unused(id) => {
+                Some((id, Capture::Whole))
+            }
             NameBinding::Removed | NameBinding::Scratch(_) => None,
             NameBinding::Written(id) => Some((id, Capture::Whole)),
             NameBinding::Stored(id) | NameBinding::Mounted(id) if self[id].is_written => {

@@ -24,7 +24,7 @@ impl FileSystem {
         }
     }
 
-    fn folder_mut(&mut self, id: FsNodeId) -> Result<&mut FolderData, Errno> {
+    pub(super) fn folder_mut(&mut self, id: FsNodeId) -> Result<&mut FolderData, Errno> {
         match &mut self[id].body {
             NodeData::Folder(folder) => Ok(folder),
             _ => Err(Errno::Notdir),

@@ -6,7 +6,9 @@ use super::{
     node::NameBinding,
     paths::{FinalSymlink, MAX_NAME_BYTES, PathBase, check_path},
 };
-use crate::{Errno, HostItem, Result, WasiHost};
+use crate::{Errno, Error, HostItem, Result, WasiHost};
+
+const SCRATCH: &str = "tmp";
 
 impl FileSystem {
     /// Makes a file, a folder or a symlink where nothing is.
@@ -73,6 +75,7 @@ impl FileSystem {
     ) -> Result<()> {
         let id = self.existing(resolved)?;
         let name = resolved.name.as_ref().ok_or(Errno::Inval)?;
+        self.ensure_movable(id)?;
         if self.is_empty(host, id).await? {
             self.set_name(host, resolved.folder, name, NameBinding::Removed)
         } else {
@@ -111,13 +114,56 @@ impl FileSystem {
             }
             Some(_) => {}
         }
+        [id].into_iter().chain(to.node).try_for_each(|id| self.ensure_movable(id))?;
         self.set_name(host, to.folder, new_name, NameBinding::Written(id))?;
         self.set_name(host, from.folder, old_name, NameBinding::Removed)
+    }
+
+    /// Keeps a preopened folder at its path.
+    pub(crate) fn fix_in_place(&mut self, preopened: FsNodeId) {
+        let mut next = Some(preopened);
+        while let Some(Ok(folder)) = next.map(|id| self.folder_mut(id)) {
+            folder.is_fixed = true;
+            next = folder.parent;
+        }
+    }
+
+    fn ensure_movable(&self, id: FsNodeId) -> Result<(), Errno> {
+        if self.folder(id).is_ok_and(|folder| folder.is_fixed) { Err(Errno::Busy) } else { Ok(()) }
     }
 
     fn is_within(&self, folder: FsNodeId, ancestor: FsNodeId) -> bool {
         std::iter::successors(Some(folder), |&id| self.folder(id).ok()?.parent)
             .any(|id| id == ancestor)
+    }
+
+    /// Like [`Self::mount`], but only where it hides nothing and nothing hides any of it.
+    pub(crate) async fn mount_where_unused(
+        &mut self,
+        host: &mut impl WasiHost,
+        path: &str,
+        item: HostItem,
+    ) -> Result<()> {
+        check_path(path)?;
+        let found = self.find(host, PathBase::ROOT, &format!("./{path}"), FinalSymlink::Keep).await;
+        match found {
+            Ok(id) if !self.is_unused(id) => return Err(Errno::Exist.into()),
+            Ok(_) | Err(Error::Errno(Errno::Noent)) => {}
+            Err(error) => return Err(error),
+        }
+        if self.mount(host, path, item.clone()).await? == ROOT
+            && let HostItem::Folder(tree) = item
+            && let Some(own) = host.lookup(tree, SCRATCH).await?
+        {
+            self.add(host, ROOT, SCRATCH, own.into(), NameBinding::Stored)?;
+        }
+        Ok(())
+    }
+
+    /// Whether this is a folder with nothing in it, or with only an empty scratch folder.
+    pub(super) fn is_unused(&self, id: FsNodeId) -> bool {
+        let is_spare = |name: &_| matches!(*name, NameBinding::Scratch(id) if self.is_unused(id));
+        self.folder(id).is_ok_and(|it| it.tree.is_none() && it.names.values().all(is_spare))
     }
 
     /// Puts a stored file or tree at a path from the root, and makes the folders that lead to it.
@@ -186,8 +232,8 @@ impl FileSystem {
 
     /// Makes `/tmp`, whose contents are never output, unless a mount has put something there.
     pub(crate) async fn make_scratch_folder(&mut self, host: &mut impl WasiHost) -> Result<()> {
-        if self.child(host, ROOT, "tmp").await?.is_none() {
-            self.add(host, ROOT, "tmp", FolderData::empty().into(), NameBinding::Scratch)?;
+        if self.child(host, ROOT, SCRATCH).await?.is_none() {
+            self.add(host, ROOT, SCRATCH, FolderData::empty().into(), NameBinding::Scratch)?;
         }
         Ok(())
     }

@@ -51,6 +51,9 @@ pub(crate) struct FolderData {
     pub(super) names: BTreeMap<Arc<str>, NameBinding>,
     /// None for the root, and once the folder has been removed.
     pub(super) parent: Option<FsNodeId>,
+    /// Whether it is a preopened folder, or above one. The C library sends every path that begins
+    /// with a preopened folder's to that node, so it must stay where it is.
+    pub(super) is_fixed: bool,
 }
 
 /// What a folder knows about one name.
@@ -150,7 +153,7 @@ impl From<FolderData> for NodeData {
 
 impl FolderData {
     pub(crate) fn empty() -> Self {
-        Self { tree: None, is_listed: true, names: BTreeMap::new(), parent: None }
+        Self { tree: None, is_listed: true, names: BTreeMap::new(), parent: None, is_fixed: false }
     }
 }
 

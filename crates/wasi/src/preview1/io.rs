@@ -126,7 +126,7 @@ impl<H: WasiHost> WasiCall<'_, H> {
                 let end = self.process.fs.size(self.host, stream)?;
                 self.process.fs.write(self.host, stream, end, piece).await?;
                 if piece.ends_with(b"\n") || end as usize + piece.len() >= MAX_LINE_BYTES {
-                    self.process.log_line(self.host, stream).await?;
+                    self.process.log_line(self.host, stream, Cut::BetweenCharacters).await?;
                     self.host.checkpoint().await?;
                 }
             }
@@ -209,21 +209,48 @@ impl<H: WasiHost> WasiCall<'_, H> {
     }
 }
 
+/// How much of a stream's file to log.
+#[derive(PartialEq)]
+enum Cut {
+    /// More may follow, so a character that has only begun stays in the file.
+    BetweenCharacters,
+    AtTheEnd,
+}
+
+/// How many bytes at the end of `text` are the start of a character.
+fn unfinished_bytes(text: &[u8]) -> usize {
+    let tail = text.utf8_chunks().last().map_or(&[][..], |chunk| chunk.invalid());
+    if str::from_utf8(tail).is_err_and(|error| error.error_len().is_none()) {
+        tail.len()
+    } else {
+        0
+    }
+}
+
 impl Process {
     /// Logs whatever has been printed without a newline after it.
     pub async fn flush(&mut self, host: &mut impl WasiHost) -> Result<()> {
         for stream in self.streams {
             if self.fs.size(host, stream)? > 0 {
-                self.log_line(host, stream).await?;
+                self.log_line(host, stream, Cut::AtTheEnd).await?;
             }
         }
         Ok(())
     }
 
-    async fn log_line(&mut self, host: &mut impl WasiHost, stream: FsNodeId) -> Result<()> {
+    async fn log_line(
+        &mut self,
+        host: &mut impl WasiHost,
+        stream: FsNodeId,
+        cut: Cut,
+    ) -> Result<()> {
         let mut line = vec![0; self.fs.size(host, stream)? as usize];
         self.fs.read(host, stream, 0, &mut line).await?;
         self.fs.resize(host, stream, 0).await?;
+        if cut == Cut::BetweenCharacters {
+            let unfinished = line.split_off(line.len() - unfinished_bytes(&line));
+            self.fs.write(host, stream, 0, &unfinished).await?;
+        }
         let line = line.strip_suffix(b"\n").unwrap_or(&line);
         Ok(host.log(String::from_utf8_lossy(line).into()).await?)
     }

@@ -147,6 +147,7 @@ impl Process {
             folders.push((0, "/".into(), ROOT));
         }
         for (_, path, node) in folders {
+            self.fs.fix_in_place(node);
             let target =
                 DescriptorKind::Folder { preopened_as: Some(path.clone()), listing: Vec::new() };
             self.open(host, Descriptor::new(node, target)).map_err(halt("open", &path))?;
@@ -154,14 +155,14 @@ impl Process {
         self.fs.make_scratch_folder(host).await.map_err(halt("make", "/tmp"))
     }
 
-    /// Puts a stored file or tree at `path`, for a guest that is already running.
+    /// Puts a stored file or tree at an unused `path`, for a guest that is already running.
     pub async fn mount(
         &mut self,
         host: &mut impl WasiHost,
         path: &str,
         item: HostItem,
     ) -> Result<()> {
-        self.fs.mount(host, path, item).await.map(drop)
+        self.fs.mount_where_unused(host, path, item).await
     }
 
     /// Stores the file at `path` as a blob.

@@ -104,6 +104,18 @@ fn what_is_printed_is_logged_by_the_line() {
     assert!(guest.host.charged_bytes < 100_000, "a long line must be logged in pieces");
 }
 
+#[test]
+fn a_long_line_is_cut_only_between_characters() {
+    let mut guest =
+        Guest::with(&[], ProcessSetup { prints_to_log: true, ..ProcessSetup::default() });
+    let line = "€".repeat(20_000);
+    for piece in format!("{line}\n").as_bytes().chunks(1_000) {
+        guest.write(1, piece).unwrap();
+    }
+    guest.write(1, format!("{line}\n").as_bytes()).unwrap();
+    assert!(guest.host.lines.concat() == line.repeat(2));
+}
+
 /// Storing a folder takes several copies of each entry, and a link is the cheapest entry to make.
 #[test]
 fn a_link_is_charged_enough_to_cover_storing_it() {

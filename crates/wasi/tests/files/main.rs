@@ -5,5 +5,6 @@ mod against_linux;
 mod guest;
 mod host;
 mod limits;
+mod mounts;
 mod observations;
 mod wild_calls;

@@ -8,7 +8,7 @@ use std::{
     pin::Pin,
     sync::{
         Arc, Mutex, MutexGuard, OnceLock, PoisonError, Weak,
-        atomic::{AtomicBool, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU32, Ordering::Relaxed},
     },
     task::{Context, Poll, Wake, Waker},
 };
@@ -32,6 +32,10 @@ pub(crate) struct WaitState {
     given: BTreeMap<sys::TaskId, Arc<JoinState>>,
     timers: BTreeMap<TimerKey, Waker>,
     timer_count: u64,
+    /// Whether some future may be waiting for one of `pending`.
+    is_joining: bool,
+    /// Counts the polls of the task's own future, from 1.
+    turn: u32,
 }
 
 thread_local! {
@@ -44,6 +48,8 @@ pub(crate) struct JoinState {
     /// The task's entrypoint, which is known only if it is this task's child.
     entrypoint: Option<String>,
     watched: AtomicBool,
+    /// The turn in which it was last found pending.
+    polled_in: AtomicU32,
     outcome: OnceLock<Outcome>,
     wakers: Mutex<Vec<Waker>>,
 }
@@ -55,6 +61,7 @@ impl JoinState {
             id,
             entrypoint,
             watched,
+            polled_in: AtomicU32::new(0),
             outcome: OnceLock::new(),
             wakers: Mutex::default(),
         })
@@ -80,6 +87,17 @@ impl JoinState {
         if !self.watched.load(Relaxed) {
             sys::watch(self.id);
             self.expect_outcome();
+        }
+        let turn = WAITS.with_borrow_mut(|waits| {
+            waits.is_joining = true;
+            waits.turn
+        });
+        // A loop of `now_or_never` never returns to the executor, which would have asked the host.
+        if self.polled_in.swap(turn, Relaxed) == turn {
+            wait(Some(0));
+            if let Some(outcome) = self.outcome.get() {
+                return Poll::Ready(outcome);
+            }
         }
         let mut wakers = self.wakers();
         match *index {
@@ -143,19 +161,28 @@ pub(crate) fn block_on<T>(mut future: Pin<&mut dyn Future<Output = T>>) -> T {
     let waker = Waker::from(woken.clone());
     let mut poll_count = 0u32;
     loop {
+        WAITS.with_borrow_mut(|waits| waits.turn = waits.turn.checked_add(1).unwrap_or(1));
         if let Poll::Ready(value) = future.as_mut().poll(&mut Context::from_waker(&waker)) {
             return value;
         }
-        // A read that has yielded continues at the next poll, so it does not count as spinning.
-        let is_spinning = !overlap::take_has_yielded() && woken.0.load(Relaxed);
-        poll_count = poll_count.wrapping_add(is_spinning.into());
-        if is_spinning && poll_count.is_multiple_of(POLLS_BETWEEN_HOST_CALLS) {
-            wait(Some(0));
+        if overlap::take_has_yielded() {
+            catch_up();
+        } else if woken.0.load(Relaxed) {
+            poll_count = poll_count.wrapping_add(1);
+            if poll_count.is_multiple_of(POLLS_BETWEEN_HOST_CALLS) {
+                wait(Some(0));
+            }
         }
         while !woken.0.swap(false, Relaxed) {
             wait(next_deadline_ns().map(|at_ns| at_ns.saturating_sub(sys::monotonic_ns())));
         }
     }
+}
+
+/// Lets ends and timers through between reads, each of which may be long. Asking the host about ends
+/// can cost the slot, so a task that only reads and spawns does not.
+fn catch_up() {
+    if WAITS.with_borrow(|waits| waits.is_joining) { wait(Some(0)) } else { fire_timers() }
 }
 
 fn next_deadline_ns() -> Option<u64> {
@@ -172,6 +199,11 @@ fn wait(timeout_ns: Option<u64>) {
             wakers.into_iter().for_each(Waker::wake);
         }
     }
+    WAITS.with_borrow_mut(|waits| waits.is_joining &= !waits.pending.is_empty());
+    fire_timers();
+}
+
+fn fire_timers() {
     while next_deadline_ns().is_some_and(|at_ns| at_ns <= sys::monotonic_ns()) {
         if let Some((_, waker)) = WAITS.with_borrow_mut(|waits| waits.timers.pop_first()) {
             waker.wake();

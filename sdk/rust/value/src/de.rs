@@ -161,7 +161,10 @@ impl<'de> Decoder<'de, '_> {
             let value = visit(&mut items)?;
             match items.left {
                 0 => Ok(value),
-                left => Err(Error::new(format_args!("expected {} items, and got {count}", count - left))),
+                left => Err(Error::new(format_args!(
+                    "expected {} items, and got {count}",
+                    count - left
+                ))),
             }
         })
     }

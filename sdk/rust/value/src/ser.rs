@@ -45,7 +45,8 @@ impl<'a> Encoder<'a> {
 
     /// Makes all from `start` the value of a map whose only key is the reserved `key`.
     fn wrap(&mut self, start: usize, key: &str) {
-        self.out.splice(start..start, [0x81, 0xa0 | key.len() as u8].into_iter().chain(key.bytes()));
+        self.out
+            .splice(start..start, [0x81, 0xa0 | key.len() as u8].into_iter().chain(key.bytes()));
     }
 
     fn handle(&mut self, kind: Kind, index: u32, may_be_text: bool) -> Result<()> {

@@ -2,7 +2,11 @@
 
 use std::{io::Write, time::Duration};
 
-use futures::future::{Either, select, try_join_all};
+use futures::{
+    FutureExt, StreamExt,
+    future::{Either, select, try_join_all},
+    stream::FuturesUnordered,
+};
 use kiln::{Blob, BlobWriter, Call, Content, ErrorKind, Result, Task, Tree};
 
 use crate::{add, echo, fail};
@@ -14,7 +18,25 @@ async fn rules() -> Result<()> {
     failures().await;
     capabilities().await?;
     joins_and_cancels().await?;
+    reads_let_ends_and_timers_through().await?;
     objects().await
+}
+
+async fn reads_let_ends_and_timers_through() -> Result<()> {
+    let blob = Blob::from_bytes(b"read for ever")?;
+    let scan = || Box::pin(async move { while blob.read(0..1).await.is_ok() {} });
+    assert!(matches!(select(kiln::spawn(add(1, 2)), scan()).await, Either::Left((Ok(3), _))));
+    let timer = kiln::time::timer(Duration::from_millis(10));
+    let mut both = FuturesUnordered::from_iter([
+        timer.map(|()| true).left_future(),
+        scan().map(|()| false).right_future(),
+    ]);
+    assert_eq!(both.next().await, Some(true));
+    let mut child = kiln::spawn(add(3, 4));
+    while (&mut child).now_or_never().is_none() {
+        kiln::time::sleep(Duration::from_millis(1));
+    }
+    Ok(())
 }
 
 async fn kind_of<T>(task: impl IntoFuture<Output = Result<T>>) -> Option<ErrorKind> {

@@ -1,0 +1,115 @@
+//! A build has the code that the project has now, whatever was built before it or beside it.
+
+use std::{
+    fs::{self, File},
+    path::Path,
+    process::{Command, Stdio},
+    time::SystemTime,
+};
+
+use crate::{
+    harness::{Cluster, Running},
+    succeed,
+};
+
+const VERSION: &str = r#"
+#[kiln::task]
+async fn version() -> String { concat!("version ", env!("CARGO_PKG_VERSION")).into() }
+"#;
+
+fn build(place: &Cluster, project: &str, flags: &[&str]) -> Command {
+    let (folder, module) = (place.path(project), place.path("built.wasm"));
+    let mut command = place.command(&["build", &folder, "-o", &module]);
+    command.args(flags);
+    command
+}
+
+/// Builds the project, and says whether `text` is in what was built.
+fn is_built_with(place: &Cluster, project: &str, flags: &[&str], text: &str) -> bool {
+    succeed(&mut build(place, project, flags));
+    let wasm = fs::read(place.path("built.wasm")).unwrap();
+    wasm.windows(text.len()).any(|it| it == text.as_bytes())
+}
+
+/// Writes a program with no dependencies that prints `text`.
+fn write_program(place: &Cluster, name: &str, text: &str) -> String {
+    let manifest = "[package]\nname = 'tool'\nedition = '2024'\n[workspace]\n";
+    place.write(&format!("{name}/Cargo.toml"), manifest);
+    place.write(&format!("{name}/src/main.rs"), format!("fn main() {{ println!({text:?}) }}"))
+}
+
+const TOOL: &[&str] = &["--bin", "tool"];
+
+#[test]
+fn undoing_a_change_of_version_undoes_it_in_the_module() {
+    let place = Cluster::unmade();
+    place.kiln(&["new", &place.path("game")]).ok();
+    place.write("game/src/lib.rs", VERSION);
+    let manifest = place.path("game/Cargo.toml");
+    let first = fs::read_to_string(&manifest).unwrap();
+    let first =
+        first.lines().filter(|it| !it.starts_with("version")).collect::<Vec<_>>().join("\n");
+    for version in ["1.1.1", "2.2.2", "1.1.1"] {
+        let versioned = format!("[package]\nversion = '{version}'");
+        fs::write(&manifest, first.replacen("[package]", &versioned, 1)).unwrap();
+        assert!(is_built_with(&place, "game", &[], &format!("version {version}")));
+    }
+}
+
+#[test]
+fn a_source_that_an_older_file_replaces_is_built_again() {
+    let place = Cluster::unmade();
+    write_program(&place, "tool", "the edited text");
+    assert!(is_built_with(&place, "tool", TOOL, "the edited text"));
+    let source = write_program(&place, "tool", "the restored text");
+    File::open(source).unwrap().set_modified(SystemTime::UNIX_EPOCH).unwrap();
+    assert!(is_built_with(&place, "tool", TOOL, "the restored text"));
+}
+
+#[test]
+fn checkouts_that_share_a_target_folder_each_get_their_own_code() {
+    let place = Cluster::unmade();
+    place.write(".cargo/config.toml", "[build]\ntarget-dir = 'shared'\n");
+    let checkouts = ["stable", "nightly"].map(|name| (name, format!("this is {name}")));
+    checkouts.iter().for_each(|(name, text)| drop(write_program(&place, name, text)));
+    for (name, text) in &checkouts {
+        assert!(is_built_with(&place, name, TOOL, text), "{name}");
+    }
+    assert!(Path::new(&place.path("shared")).exists());
+}
+
+#[test]
+fn a_build_needs_neither_the_lock_on_its_folder_nor_an_open_standard_error() {
+    let place = Cluster::unmade();
+    write_program(&place, "tool", "text");
+    let (reader, writer) = std::io::pipe().unwrap();
+    drop(reader);
+    let unheard = build(&place, "tool", TOOL).stdout(Stdio::null()).stderr(writer).status();
+    assert!(unheard.unwrap().success());
+
+    let folder = File::open(place.path("tool")).unwrap();
+    folder.lock().unwrap();
+    assert!(Running::start(&mut build(&place, "tool", TOOL)).finish().0);
+}
+
+#[test]
+fn a_feature_that_cannot_reach_a_library_of_an_outside_module_is_refused() {
+    let place = Cluster::unmade();
+    place.kiln(&["new", &place.path("game")]).ok();
+    let package = |name| format!("[package]\nname = '{name}'\nedition = '2024'\n");
+    let codec = "[dependencies.codec]\npath = '../codec'\n";
+    let sdk = "[dependencies.kiln-sdk]\npath = '../game/vendor/kiln/crates/sdk'\n";
+    place.write("codec/Cargo.toml", package("codec") + "[features]\nlossless = []\n");
+    place.write("codec/src/lib.rs", "");
+    place.write("texture/Cargo.toml", package("texture") + codec + sdk);
+    place.write("texture/src/lib.rs", "#[kiln::task] pub async fn cook() {}");
+    let manifest = fs::read_to_string(place.path("game/Cargo.toml")).unwrap();
+    let more =
+        "[dependencies.texture]\npath = '../texture'\n[features]\nexact = ['codec/lossless']\n";
+    place.write("game/Cargo.toml", manifest + codec + more);
+
+    succeed(&mut build(&place, "game", &[]));
+    let refused = build(&place, "game", &["--features", "exact"]).output().unwrap();
+    let said = String::from_utf8_lossy(&refused.stderr);
+    assert!(!refused.status.success() && said.contains("codec/lossless"), "{said}");
+}
