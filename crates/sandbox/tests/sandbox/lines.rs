@@ -17,7 +17,8 @@ fn program(filler: &str) -> Vec<u8> {
             nop)
         (func $crash
             (i32.store (i32.const -16) (i32.const 0))
-            nop))"#
+            nop)
+        (global $overflowed_stack_pointer (mut i32) (i32.const -16)))"#
     );
     let mut parser = wat::Parser::new();
     parser.generate_dwarf(wat::GenerateDwarf::Lines);
