@@ -282,7 +282,7 @@ impl kiln_sandbox::Host for AttemptHost {
     /// A large tree takes seconds to write, so this passes checkpoints at which the guest can be
     /// stopped or preempted.
     async fn make_tree(&self, mut entries: Vec<TreeEntry>) -> Result<Object, HostError> {
-        entries.sort_by(|a, b| a.name.cmp(&b.name));
+        entries.sort_unstable_by(|a, b| a.name.cmp(&b.name));
         let (store, attempt) = (&self.node.store, &*self.attempt);
         let (mut tree, mut entries) = (self.scratch.tree_writer(), entries.into_iter());
         while entries.len() > 0 {

@@ -17,6 +17,10 @@ use wasmtime::{Result, UpdateDeadline};
 
 use crate::Host;
 
+/// No epoch ends inside a host call. So a guest that has had its thread for this long, which is two
+/// epochs, yields it at the checkpoint.
+const MAX_POLL: Duration = Duration::from_millis(8);
+
 /// One guest's checkpoint state. Only one thread uses it at a time, and the atomics are there only
 /// to make it `Sync`.
 pub(super) struct Checkpoint {
@@ -28,6 +32,9 @@ pub(super) struct Checkpoint {
     used_ns: AtomicU64,
     /// The thread's processor clock when the current poll began.
     poll_began_ns: AtomicU64,
+    created: Instant,
+    /// When the current poll should end, in nanoseconds since `created`.
+    poll_ends_ns: AtomicU64,
     /// Whether the guest has been suspended since it last passed the checkpoint.
     has_waited: AtomicBool,
 }
@@ -41,13 +48,20 @@ impl Checkpoint {
             stopped: AtomicBool::new(false),
             used_ns: AtomicU64::new(0),
             poll_began_ns: AtomicU64::new(0),
+            created: Instant::now(),
+            poll_ends_ns: AtomicU64::new(0),
             has_waited: AtomicBool::new(false),
         }
     }
 
-    /// Returns when the guest may continue. The time limit is checked here only after a wait. For a
-    /// guest that never waits, [`Self::on_epoch`] checks it.
+    /// Returns when the guest may continue. The time limit is checked here only after a wait or a
+    /// yield. In the guest's own code, [`Self::on_epoch`] checks it.
     pub(super) async fn pass(&self) -> Result<()> {
+        if self.has_started()
+            && self.created.elapsed().as_nanos() > self.poll_ends_ns.load(Relaxed).into()
+        {
+            yield_to_other_guests().await;
+        }
         self.ask_host().await?;
         if self.has_waited.load(Relaxed) {
             self.has_waited.store(false, Relaxed);
@@ -117,6 +131,7 @@ impl Checkpoint {
     /// Counts the processor time of one poll as the guest's.
     pub(super) fn metered<T>(&self, poll: impl FnOnce() -> T) -> T {
         self.poll_began_ns.store(thread_time_ns(), Relaxed);
+        self.poll_ends_ns.store((self.created.elapsed() + MAX_POLL).as_nanos() as u64, Relaxed);
         let result = poll();
         self.has_waited.store(true, Relaxed);
         self.used_ns.store(self.processor_ns(), Relaxed);

@@ -21,7 +21,7 @@ use parking_lot::Mutex;
 use super::{GuestRun, LinkedModule};
 use crate::{BlobSink, Host, HostError, Module};
 
-/// A guest yields at each epoch. The first epoch may end at once, so it is polled twice, which
+/// A guest yields at each epoch, and as often inside a host call. The first epoch may end at once, so it is polled twice, which
 /// guarantees it one whole epoch.
 const MAX_POLLS: usize = 2;
 /// A dry run's memory limit. It is small because no user is charged for it. Each thread does one

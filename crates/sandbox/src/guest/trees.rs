@@ -2,16 +2,20 @@
 
 use kiln_types::{Failure, Item, ObjectKind, TreeEntry};
 
-use super::{CallResult, Guest, wit};
+use super::{CallResult, Guest, arguments::HeapSize, wit};
 use crate::text::shorten;
 
 const ENTRIES_BETWEEN_CHECKPOINTS: usize = 1 << 16;
+/// What the node keeps for each entry besides its text: the guest's copy, its own, and the holders.
+const ENTRY_BYTES: usize = 384;
 const MAX_NAME_BYTES: usize = 255;
 const MAX_PATH_BYTES: usize = 4095;
 
 impl Guest {
     pub(super) async fn make_tree(&mut self, offered: Vec<wit::Entry>) -> CallResult<u32> {
-        let mut entries = Vec::new();
+        let size_bytes = offered.heap_bytes() + offered.len() * ENTRY_BYTES;
+        self.handles.memory.charge_arguments(size_bytes)?;
+        let mut entries = Vec::with_capacity(offered.len());
         for entry in offered {
             entries.push(self.resolve_entry(entry)?);
             // A folder of a guest's file system can have millions of entries, so let a cancel

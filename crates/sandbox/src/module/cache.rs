@@ -8,13 +8,14 @@
 use std::{
     fs::{self, File},
     hash::{DefaultHasher, Hash, Hasher},
-    io::{self, Read, Write},
+    io::{self, Read, Seek, Write},
     os::{fd::AsRawFd, unix::fs::FileExt},
     path::{Path, PathBuf},
     time::SystemTime,
 };
 
 use kiln_types::{Handle, Manifest};
+use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, memfd_create};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tempfile::NamedTempFile;
 use wasmtime::Engine;
@@ -81,7 +82,8 @@ impl CachedModule {
 
     /// Opens the compiled module, if its file exists and passes its checksum.
     pub(super) fn open(&self, engine: &Engine) -> Option<OpenedModule> {
-        let file = File::open(self.path()).ok()?;
+        let stored = File::open(self.path()).ok()?;
+        let file = sealed_copy(&stored).ok()?;
         let size_bytes = file.metadata().ok()?.len();
         let checked = (&file).take(size_bytes.checked_sub(CHECKSUM_OFFSET)?);
         let checksum = blake3::Hasher::new().update_reader(checked).ok()?.finalize();
@@ -93,11 +95,11 @@ impl CachedModule {
             read_field::<FileLabel>(&file, &mut end).filter(|label| label.key == self.key)?;
         let lines: LineTable = read_field(&file, &mut end)?;
         let size_bytes = size_bytes + lines.size_bytes() as u64;
-        // SAFETY: the file has the checksum of what a node's compiler wrote for this module, and
-        // never changes. This path names the very file that was checked, even after a rename.
+        // SAFETY: the copy has the checksum of what a node's compiler wrote for this module, and
+        // is sealed against any change.
         #[allow(unsafe_code)]
         let code = unsafe { Code::map(engine, &format!("/proc/self/fd/{}", file.as_raw_fd())) };
-        _ = file.set_modified(SystemTime::now());
+        _ = stored.set_modified(SystemTime::now());
         Some(OpenedModule { code: code.ok()?, lines, manifest: label.manifest, size_bytes })
     }
 
@@ -127,8 +129,8 @@ impl CachedModule {
         self.evict()
     }
 
-    /// Evicts files until the folder is within its limits. A node that has an evicted file mapped
-    /// can keep using it.
+    /// Evicts files until the folder is within its limits. A node that has loaded an evicted file
+    /// can keep using its copy.
     fn evict(&self) -> io::Result<()> {
         let describe = |entry: io::Result<fs::DirEntry>| {
             let path = entry.ok()?.path();
@@ -151,6 +153,19 @@ impl CachedModule {
         }
         Ok(())
     }
+}
+
+/// Copies a file to memory, where nothing can change it. Pages that were mapped from the disk would
+/// be read again long after they had been checked, and run as they then were.
+fn sealed_copy(stored: &File) -> io::Result<File> {
+    let flags = MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING;
+    let mut copy = File::from(memfd_create("kiln-module", flags)?);
+    io::copy(&mut stored.take(MAX_CACHE_BYTES), &mut copy)?;
+    fcntl_add_seals(
+        &copy,
+        SealFlags::WRITE | SealFlags::SHRINK | SealFlags::GROW | SealFlags::SEAL,
+    )?;
+    copy.rewind().map(|()| copy)
 }
 
 /// Writes the compiler's part of a file.

@@ -36,9 +36,9 @@ use super::{
 };
 use crate::{SandboxConfig, engine, guest::LinkedModule, ticker::Ticker};
 
-/// The size of the in-memory module cache. Most of it is mapped from files, so the kernel can
-/// reclaim it.
-const MAX_MODULES_BYTES: u64 = 2 << 30;
+/// The size of the in-memory module cache. The kernel cannot reclaim it, so it must fit in the
+/// gigabyte that a node has for itself.
+const MAX_MODULES_BYTES: u64 = 640 << 20;
 /// What the cache and a user's guests together may keep mapped for that user.
 const MAX_MAPPED_BYTES: u64 = MAX_MODULES_BYTES + (256 << 20);
 const MAX_MODULES: u64 = 128;

@@ -1,5 +1,5 @@
 //! Counts the modules that are mapped for each user. A running guest keeps its module mapped, and
-//! therefore on the disk, even after every cache has evicted it.
+//! therefore in memory, even after every cache has evicted it.
 
 use std::sync::{Arc, Weak};
 

@@ -22,3 +22,13 @@ async fn a_dry_run_tells_a_task_s_first_read_or_spawn_and_gives_up_on_anything_e
     let endless = farm.spec("spin", NONE, &[]).await;
     assert_eq!(dry_run(&endless), None);
 }
+
+#[tokio::test]
+async fn a_dry_run_gives_up_inside_a_long_call() {
+    let farm = Farm::new();
+    let endless = farm.spec("endless_print", NONE, &[]).await;
+    // Any one run may be out of time before it gets to that call.
+    for _ in 0..20 {
+        assert_eq!(farm.sandbox.dry_run(JobId([0; 16]).root(), &endless), None);
+    }
+}

@@ -29,6 +29,16 @@ async fn a_guest_that_spins_or_sleeps_past_its_time_fails() {
 }
 
 #[tokio::test]
+async fn time_runs_out_inside_a_long_call() {
+    check("endless_print", NONE, TimeLimit, "200ms", "").await;
+}
+
+#[tokio::test]
+async fn a_new_folders_entries_are_charged_what_they_take_the_node() {
+    check("heavy_folder", NONE, MemoryLimit, "to one call", "").await;
+}
+
+#[tokio::test]
 async fn overflowing_either_stack_fails() {
     check("stack_overflow", NONE, StackOverflow, "out of stack", "hostile::recurse").await;
     check("large_frames", NONE, StackOverflow, "out of stack", "hostile::recurse_widely").await;

@@ -166,6 +166,25 @@ async fn a_flipped_bit_in_the_cache_is_never_run() {
 }
 
 #[tokio::test]
+async fn damage_to_the_file_of_a_module_that_is_loaded_changes_no_result() {
+    const TEXT: &[u8] = b"the price is 60";
+    let program = r#"(module
+        (import "wasi_snapshot_preview1" "proc_exit" (func $exit (param i32)))
+        (memory (export "memory") 1) (data (i32.const 0) "the price is 60")
+        (func (export "_start") (call $exit (i32.load8_u (i32.const 13)))))"#;
+    let cache = TempDir::new().unwrap();
+    let farm = Farm::on(Sandbox::new(SandboxConfig { cache_dir: cache.path().into(), ..config() }));
+    let (wasm, none) = (wat::parse_str(program).unwrap().into(), [(); 0]);
+    let spec = crate::wasi::spec(&farm, &wasm, "tool", (none, none, (), none), "").await;
+
+    let path = fs::read_dir(&cache).unwrap().next().unwrap().unwrap().path();
+    let at = fs::read(&path).unwrap().windows(TEXT.len()).position(|it| it == TEXT).unwrap();
+    let file = fs::File::options().write(true).open(path).unwrap();
+    std::os::unix::fs::FileExt::write_all_at(&file, b"2", at as u64 + 13).unwrap();
+    assert_eq!(crate::wasi::output(&farm, spec).await.0, b'6'.into());
+}
+
+#[tokio::test]
 async fn a_node_that_stalls_while_it_compiles_costs_others_only_time() {
     let machine = Machine::new();
     let (stalled, has_claimed) = (machine.node(), AtomicU32::new(0));

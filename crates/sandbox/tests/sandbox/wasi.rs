@@ -44,7 +44,7 @@ fn text(farm: &Farm, blob: &Object) -> String {
 }
 
 /// A command's exit code, standard output and standard error.
-async fn output(farm: &Farm, spec: Spec) -> (u32, String, String) {
+pub async fn output(farm: &Farm, spec: Spec) -> (u32, String, String) {
     #[derive(Deserialize)]
     struct Output {
         code: u32,

@@ -102,3 +102,20 @@ fn child(step: &Step, module: Option<u32>, objects: Vec<u32>, tasks: Vec<u32>) -
         reads: vec![raw::ReadHint { index: step.id, start: step.a, end: step.b }],
     }
 }
+
+/// `memory_limit`: offers a folder whose entries take the node far more than they take this guest.
+#[kiln::task(caps(write), memory = "32 MiB")]
+async fn heavy_folder() -> kiln::Result<()> {
+    let blob = kiln::Object::id(&Blob::from_bytes(b"")?);
+    let entry = raw::Entry { name: String::new(), content: raw::Content::File(blob) };
+    _ = raw::make_tree(&vec![entry; 200_000]);
+    Ok(())
+}
+
+/// `time_limit`: prints a thousand million empty lines in one call.
+#[kiln::task(time = "200ms")]
+async fn endless_print() {
+    let lines = vec![b'\n'; 1 << 20];
+    let vectors = [std::io::IoSlice::new(&lines); 1_000];
+    _ = std::io::Write::write_vectored(&mut std::io::stderr(), &vectors);
+}
