@@ -3,9 +3,18 @@
 //! In the whole suite, what has no deadline runs side by side, and then the rest, a step at a time.
 //! nextest runs the tests, and `.config/nextest.toml` says which are in each step.
 
-use std::{path::Path, process::Command, thread};
+use std::{
+    env,
+    path::{Path, PathBuf},
+    process::Command,
+    thread,
+};
 
-use crate::{Result, cargo, harness, nextest, root, step::run_aside, tools};
+use crate::{
+    Result, cargo, harness, nextest, python, root,
+    step::{run, run_aside},
+    tools,
+};
 
 const FORMAT: &str = "fmt --all --check";
 const CLIPPY: &str = "--workspace --all-targets -- -D warnings";
@@ -35,6 +44,7 @@ pub fn test() -> Result {
     let mut failures = side_by_side(lanes);
     failures.extend(["parts", "cluster"].into_iter().filter_map(|it| nextest::test(it, &[]).err()));
     failures.extend(fault_tests(&apart));
+    failures.extend(known_bugs().err());
     report(failures)
 }
 
@@ -84,6 +94,12 @@ fn fault_tests(target: &Path) -> Failures {
         &["run", "--seed=1", "--duration=45s", "--edits"],
     ];
     in_turn(steps.map(|args| harness::command(target, args)))
+}
+
+/// Shows each bug that is still open. These are expected to fail.
+fn known_bugs() -> Result {
+    let target = env::var_os("CARGO_TARGET_DIR").map_or(root().join("target"), PathBuf::from);
+    run(python().arg("testing/known-bugs/run.py").arg(target.join("debug/kiln")))
 }
 
 fn lint_lanes<'a>() -> Vec<Lane<'a>> {
