@@ -18,7 +18,7 @@ async fn version() -> String { concat!("version ", env!("CARGO_PKG_VERSION")).in
 "#;
 
 fn build(place: &Cluster, project: &str, flags: &[&str]) -> Command {
-    let (folder, module) = (place.path(project), place.path("built.wasm"));
+    let (folder, module) = (place.path(project), place.path(&format!("{project}.wasm")));
     let mut command = place.command(&["build", &folder, "-o", &module]);
     command.args(flags);
     command
@@ -27,17 +27,18 @@ fn build(place: &Cluster, project: &str, flags: &[&str]) -> Command {
 /// Builds the project, and says whether `text` is in what was built.
 fn is_built_with(place: &Cluster, project: &str, flags: &[&str], text: &str) -> bool {
     succeed(&mut build(place, project, flags));
-    let wasm = fs::read(place.path("built.wasm")).unwrap();
+    let wasm = fs::read(place.path(&format!("{project}.wasm"))).unwrap();
     wasm.windows(text.len()).any(|it| it == text.as_bytes())
 }
 
 /// Writes a program with no dependencies that prints `text`.
 fn write_program(place: &Cluster, name: &str, text: &str) -> String {
-    let manifest = "[package]\nname = 'tool'\nedition = '2024'\n[workspace]\n";
-    place.write(&format!("{name}/Cargo.toml"), manifest);
+    place.write(&format!("{name}/Cargo.toml"), MANIFEST);
     place.write(&format!("{name}/src/main.rs"), format!("fn main() {{ println!({text:?}) }}"))
 }
 
+const MANIFEST: &str =
+    "[package]\nname = 'tool'\nversion = '0.0.0'\nedition = '2024'\n[workspace]\n";
 const TOOL: &[&str] = &["--bin", "tool"];
 
 #[test]
@@ -71,10 +72,18 @@ fn checkouts_that_share_a_target_folder_each_get_their_own_code() {
     let place = Cluster::unmade();
     place.write(".cargo/config.toml", "[build]\ntarget-dir = 'shared'\n");
     let checkouts = ["stable", "nightly"].map(|name| (name, format!("this is {name}")));
-    checkouts.iter().for_each(|(name, text)| drop(write_program(&place, name, text)));
-    for (name, text) in &checkouts {
-        assert!(is_built_with(&place, name, TOOL, text), "{name}");
+    for (minor, (name, text)) in checkouts.iter().enumerate() {
+        write_program(&place, name, text);
+        let manifest = MANIFEST.replace("0.0.0", &format!("0.{minor}.0"));
+        place.write(&format!("{name}/Cargo.toml"), manifest);
     }
+    // One build could take the other's file only in the moment after its own Cargo had ended.
+    std::thread::scope(|scope| {
+        for (name, text) in &checkouts {
+            let is_own = || is_built_with(&place, name, TOOL, text);
+            scope.spawn(move || assert!((0..60).all(|_| is_own()), "{name}"));
+        }
+    });
     assert!(Path::new(&place.path("shared")).exists());
 }
 
