@@ -44,7 +44,7 @@ pub struct Connected {
 
 /// The folder in which Kiln keeps this user's local cluster and web servers.
 pub fn state_dir() -> Option<PathBuf> {
-    let state = std::env::var_os("XDG_STATE_HOME").map(PathBuf::from);
+    let state = std::env::var_os("XDG_STATE_HOME").map(PathBuf::from).filter(|it| it.is_absolute());
     Some(state.or_else(|| Some(std::env::home_dir()?.join(".local/state")))?.join("kiln"))
 }
 

@@ -16,7 +16,7 @@ use crate::Error;
 
 /// The deepest nesting that is decoded. A guest chooses how deep its result is, and decoding and
 /// printing it recurse.
-const MAX_DEPTH: u32 = 256;
+const MAX_DEPTH: u32 = 1024;
 
 thread_local! {
     static TABLE: RefCell<Option<Vec<Object>>> = const { RefCell::new(None) };

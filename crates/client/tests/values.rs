@@ -205,6 +205,15 @@ fn results_are_printed_as_what_they_are() {
 }
 
 #[test]
+fn a_deep_result_is_printed_and_so_is_a_handle_that_is_a_key() {
+    let deep = (0..1_000).fold(json!(0), |inner, _| Value::Array(vec![inner]));
+    assert!(printed(&deep) == deep);
+    let value = b"\x81\x81\xa5$blob\x00\x07".to_vec().into();
+    let keyed = kiln_types::Payload { value, objects: vec![handle(1).into()], tasks: Vec::new() };
+    assert_eq!(json::decode(&keyed).unwrap(), json!({ handle(1).to_string(): 7 }));
+}
+
+#[test]
 fn arguments_keep_their_order_and_are_not_rounded_twice_or_to_infinity() {
     let json = r#"{"b":1,"a":2}"#;
     assert_eq!(json::decode(&given("Value", json).unwrap()).unwrap()[0].to_string(), json);

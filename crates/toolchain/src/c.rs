@@ -11,7 +11,7 @@ use wasm_encoder::{ComponentSection, CustomSection};
 use wit_bindgen_core::{Files, wit_parser::Resolve};
 
 use crate::{
-    BuiltModule, CompilerMessages, Error, WIT, adapter::component, command, io_error, setup,
+    BuiltModule, CompilerMessages, Error, WIT, adapter::component, io_error, setup::CCompiler,
 };
 
 /// Lists a C project's entrypoints, as the SDK's macro does a crate's.
@@ -22,18 +22,22 @@ pub(crate) fn build(folder: &Path, messages: CompilerMessages) -> Result<BuiltMo
     let (work, core) = (work.path(), work.path().join("core.wasm"));
     write_bindings(work)?;
     let mut sources = files_in(folder, &["c"])?;
-    messages.compile(
-        command(setup::zig()?)
-            .args(["cc", "--target=wasm32-wasi", "-mexec-model=reactor", "-msimd128", "-O2", "-g0"])
-            .args(sources.iter().chain(&files_in(work, &["c", "o"])?))
-            .args(["-I".as_ref(), work, "-o".as_ref(), &core]),
-        |_| None,
-    )?;
+    let (compiler, mut objects) = (CCompiler::set_up()?, files_in(work, &["o"])?);
+    // Assertions name their files, so these folders' names would otherwise be in the module.
+    let hidden = [folder, work].map(|it| format!("-ffile-prefix-map={}=.", it.display()));
+    for (number, source) in sources.iter().chain(&files_in(work, &["c"])?).enumerate() {
+        let object = work.join(format!("{number}.o"));
+        let mut clang = compiler.clang();
+        clang.args(["-c", "-O2"]).args(&hidden).arg("-I").arg(work).arg(source);
+        messages.compile(clang.arg("-o").arg(&object), |_| None)?;
+        objects.push(object);
+    }
+    messages.compile(compiler.linker(&objects).arg("-o").arg(&core), |_| None)?;
     let mut wasm = component(&fs::read(&core).map_err(io_error(&core))?)?;
     let entrypoints = folder.join(ENTRYPOINTS_FILE);
     let data = fs::read(&entrypoints).map_err(io_error(&entrypoints))?.into();
     CustomSection { name: "kiln.entrypoints".into(), data }.append_to_component(&mut wasm);
-    sources.push(entrypoints);
+    sources.extend(files_in(folder, &["h"])?.into_iter().chain([entrypoints]));
     Ok(BuiltModule { wasm, sources })
 }
 
@@ -55,8 +59,10 @@ fn write_bindings(folder: &Path) -> Result<(), Error> {
 /// The files with these extensions, sorted by name so that equal sources give an equal module.
 fn files_in(folder: &Path, extensions: &[&str]) -> Result<Vec<PathBuf>, Error> {
     let paths = fs::read_dir(folder).map_err(io_error(folder))?.flatten().map(|entry| entry.path());
-    let is_wanted =
-        |path: &PathBuf| extensions.iter().any(|it| path.extension() == Some(it.as_ref()));
+    // An editor's lock file is a symlink that leads nowhere.
+    let is_wanted = |path: &PathBuf| {
+        extensions.iter().any(|it| path.extension() == Some(it.as_ref())) && path.exists()
+    };
     let mut paths: Vec<_> = paths.filter(is_wanted).collect();
     paths.sort();
     Ok(paths)

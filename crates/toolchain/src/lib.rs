@@ -157,6 +157,8 @@ pub enum Error {
     Failed { command: String, output: String },
     #[error("no C compiler for WebAssembly could be set up. {output}")]
     NoCCompiler { output: String },
+    #[error("cannot read the `rustflags` of Cargo's configuration: {reason}")]
+    CargoConfig { reason: String },
     #[error("the project did not compile")]
     NotCompiled,
     #[error(
@@ -201,19 +203,21 @@ fn io_error(path: impl AsRef<Path>) -> impl FnOnce(io::Error) -> Error {
     move |error| Error::Io { path: path.as_ref().into(), error }
 }
 
-/// Makes a command without the variables that Cargo and Clippy set for a build script or a test.
-/// Those are meant for the host, and would break a build for WebAssembly.
+/// The variables that Cargo and Clippy set for a build script or a test. They are meant for the host,
+/// and would break a build for WebAssembly.
+const HOST_SETTINGS: [&str; 8] = [
+    "CARGO_BUILD_TARGET",
+    "CARGO_ENCODED_RUSTFLAGS",
+    "CARGO_TARGET_DIR",
+    "CLIPPY_ARGS",
+    "RUSTC",
+    "RUSTC_WORKSPACE_WRAPPER",
+    "RUSTC_WRAPPER",
+    "RUSTFLAGS",
+];
+
+/// Makes a command without [`HOST_SETTINGS`].
 fn command(program: impl AsRef<OsStr>) -> Command {
-    const HOST_SETTINGS: [&str; 8] = [
-        "CARGO_BUILD_TARGET",
-        "CARGO_ENCODED_RUSTFLAGS",
-        "CARGO_TARGET_DIR",
-        "CLIPPY_ARGS",
-        "RUSTC",
-        "RUSTC_WORKSPACE_WRAPPER",
-        "RUSTC_WRAPPER",
-        "RUSTFLAGS",
-    ];
     let mut command = Command::new(program);
     for name in HOST_SETTINGS {
         command.env_remove(name);

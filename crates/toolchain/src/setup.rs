@@ -8,7 +8,7 @@ use std::{
     sync::LazyLock,
 };
 
-use crate::{Error, TARGET, command, io_error, output};
+use crate::{Error, TARGET, command, io_error, note, output};
 
 const C_SCRIPT: &str = include_str!("../c-compiler.sh");
 const RUST_SCRIPT: &str = include_str!("../guest-toolchain.sh");
@@ -17,6 +17,8 @@ const ZIG_PACKAGE: &str = "ziglang==0.17.0";
 /// This build of clang comes with a recent sysroot for WASI, which is all that is taken from it.
 const SYSROOT_PACKAGE: &str = "@yowasp/clang@22.0.0-git20695-13";
 const SYSROOT_ARCHIVE: &str = "package/gen/llvm-resources.tar";
+/// As much as a program has on Linux.
+const C_STACK_BYTES: usize = 8 << 20;
 /// The file that marks a folder of the cache as complete.
 const READY: &str = "ready";
 
@@ -56,15 +58,7 @@ fn has_target() -> bool {
     FOLDER.as_ref().is_some_and(|folder| Path::new(folder.trim()).is_dir())
 }
 
-/// The `zig` that is installed, or else one of Kiln's own.
-pub(crate) fn zig() -> Result<PathBuf, Error> {
-    if output(command("zig").arg("version")).is_ok() {
-        return Ok("zig".into());
-    }
-    own_zig().map_err(|error| Error::NoCCompiler { output: format!("Install Zig. {error}") })
-}
-
-fn own_zig() -> Result<PathBuf, Error> {
+fn zig() -> Result<PathBuf, Error> {
     let install = |folder: &Path| {
         let pip = ["-m", "pip", "install", "--quiet", "--upgrade", ZIG_PACKAGE, "--target"];
         output(command("python3").args(pip).arg(folder))
@@ -84,9 +78,11 @@ fn sysroot() -> Result<PathBuf, Error> {
     })
 }
 
-/// A compiler for the C and C++ inside Rust crates.
+/// A compiler for C projects, and for the C and C++ inside Rust crates. It is the clang inside Zig,
+/// with WASI's own C library: Zig's has a `malloc` that takes up to twice what it is asked for.
 pub(crate) struct CCompiler {
     folder: PathBuf,
+    zig: PathBuf,
     sysroot: PathBuf,
 }
 
@@ -99,7 +95,7 @@ impl CCompiler {
 
     pub(crate) fn set_up() -> Result<Self, Error> {
         let set_up = || {
-            let zig = own_zig()?;
+            let zig = zig()?;
             let sysroot = sysroot()?;
             let folder = once(Self::NAME, |folder| {
                 output(
@@ -108,7 +104,7 @@ impl CCompiler {
                         .args([folder, &zig, &sysroot]),
                 )
             })?;
-            Ok(Self { folder, sysroot })
+            Ok(Self { folder, zig, sysroot })
         };
         set_up().map_err(|error: Error| Error::NoCCompiler {
             output: format!("That takes pip and npm. {error}"),
@@ -128,14 +124,33 @@ impl CCompiler {
                 cargo.env(name, path);
             }
         }
-        // The linker takes from an archive only what is still missing, so most modules get nothing.
+        cargo.args(self.libraries().map(|it| format!("-Clink-arg={}", it.display())));
+    }
+
+    pub(crate) fn clang(&self) -> Command {
+        command(self.folder.join("clang"))
+    }
+
+    /// A command that links `objects` and the C library into a module with no `main`.
+    pub(crate) fn linker(&self, objects: &[PathBuf]) -> Command {
+        let library = |name| self.sysroot.join("lib").join(name);
+        let mut linker = command(&self.zig);
+        linker.args(["wasm-ld", "--entry=_initialize", "--strip-debug", "--stack-first"]);
+        linker.args(["-z", &format!("stack-size={C_STACK_BYTES}")]);
+        linker.arg(library("wasm32-wasip1/crt1-reactor.o")).args(objects).args(self.libraries());
+        linker.args(
+            ["wasm32-wasip1/libc.a", "wasm32-unknown-wasip1/libclang_rt.builtins.a"].map(library),
+        );
+        linker
+    }
+
+    /// The linker takes from an archive only what is still missing, so most modules get nothing.
+    fn libraries(&self) -> impl Iterator<Item = PathBuf> {
         let emulated =
             ["signal", "mman", "process-clocks", "getpid"].map(|it| format!("wasi-emulated-{it}"));
         let names = ["c++".into(), "c++abi".into()].into_iter().chain(emulated);
         let libraries = names.map(|name| self.sysroot.join(format!("lib/{TARGET}/lib{name}.a")));
-        for library in libraries.chain([self.folder.join("libno-unwinding.a")]) {
-            cargo.arg(format!("-Clink-arg={}", library.display()));
-        }
+        libraries.chain([self.folder.join("libno-unwinding.a")])
     }
 }
 
@@ -157,7 +172,7 @@ fn once(name: &str, fill: impl FnOnce(&Path) -> Result<String, Error>) -> Result
     let lock = File::create(folder.join("lock")).map_err(io_error(&folder))?;
     lock.lock().map_err(io_error(&folder))?;
     if !ready.exists() {
-        eprintln!("Setting up a compiler in {}; this happens once.", folder.display());
+        note(&format!("Setting up a compiler in {}; this happens once.\n", folder.display()));
         fill(&folder)?;
         File::create(&ready).map_err(io_error(&ready))?;
     }

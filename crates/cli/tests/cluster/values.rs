@@ -22,3 +22,22 @@ fn logs_that_cannot_be_written_fail_the_command() {
     let full = File::options().write(true).open("/dev/full").unwrap();
     assert!(!logs.stdout(full).status().unwrap().success());
 }
+
+#[test]
+fn an_argument_is_read_by_its_type_and_not_by_how_that_is_spelt() {
+    let cluster = Cluster::start();
+    let images = format!("[{:?}]", cluster.write("image", "four"));
+    let run = cluster.kiln(&["run", &PROBES, "misspelt", r#"{"height": 3}"#, &images, "12"]);
+    assert_eq!(run.ok()["result"], "3 4 12");
+}
+
+#[test]
+fn an_empty_state_home_is_not_the_working_folder() {
+    let place = Cluster::unmade();
+    place.write("work/kiln/local/cluster.json", "not this one");
+    let mut status = place.command(&["status"]);
+    status.env_remove("KILN_CLUSTER").env("XDG_STATE_HOME", "").env("HOME", place.path("home"));
+    let said = status.current_dir(place.path("work")).output().unwrap().stderr;
+    let said = String::from_utf8_lossy(&said);
+    assert!(!said.contains(" kiln/local"), "{said}");
+}

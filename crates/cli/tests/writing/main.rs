@@ -3,6 +3,7 @@
 //! These are apart from the tests in `cluster`, whose timing their compilers would disturb.
 #![allow(clippy::unwrap_used)]
 
+mod c_projects;
 mod examples;
 mod game;
 #[allow(dead_code, reason = "the tests in `cluster` use the rest")]

@@ -122,3 +122,31 @@ fn a_feature_that_cannot_reach_a_library_of_an_outside_module_is_refused() {
     let said = String::from_utf8_lossy(&refused.stderr);
     assert!(!refused.status.success() && said.contains("codec/lossless"), "{said}");
 }
+
+#[test]
+fn the_rustflags_of_cargos_configuration_apply() {
+    let place = Cluster::unmade();
+    write_program(&place, "tool", "");
+    let text = r#"if cfg!(studio) { "the studio's text" } else { "" }"#;
+    place.write("tool/src/main.rs", format!("fn main() {{ println!(\"{{}}\", {text}) }}"));
+    place.write("tool/.cargo/config.toml", "[build]\nrustflags = ['--cfg', 'studio']\n");
+    assert!(is_built_with(&place, "tool", TOOL, "the studio's text"));
+}
+
+#[test]
+fn a_module_has_only_the_features_that_were_asked_of_it_under_the_first_resolver() {
+    let place = Cluster::unmade();
+    place.write("all/Cargo.toml", "[workspace]\nresolver = '1'\nmembers = ['game', 'texture']\n");
+    place.kiln(&["new", "--sdk-only", &place.path("all")]).ok();
+    let sdk = "[dependencies]\nkiln-sdk = { path = '../vendor/kiln/crates/sdk' }\n";
+    let package = |name| format!("[package]\nname = '{name}'\nedition = '2024'\n{sdk}");
+    let texture = "texture = { path = '../texture', default-features = false }\n";
+    place.write("all/game/Cargo.toml", package("game") + texture);
+    place.write("all/game/src/lib.rs", "#[kiln::task] async fn run() { _ = texture::cook() }");
+    let features = "[features]\ndefault = ['marked']\nmarked = []\n";
+    place.write("all/texture/Cargo.toml", package("texture") + features);
+    let body = r#"if cfg!(feature = "marked") { "with a watermark" } else { "" }.into()"#;
+    let task = format!("#[kiln::task] pub async fn cook() -> String {{ {body} }}");
+    place.write("all/texture/src/lib.rs", task);
+    assert!(!is_built_with(&place, "all/game", &[], "with a watermark"));
+}

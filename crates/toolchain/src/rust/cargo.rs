@@ -1,16 +1,21 @@
 //! Runs Cargo on one crate of a project, in a way that gives the same bytes in any folder.
 
 use std::{
-    env, fs,
+    collections::BTreeMap,
+    env,
+    ffi::OsString,
+    fs,
     path::{Path, PathBuf},
     process::Command,
 };
 
+use cargo_config2::{Config, ResolveOptions};
 use serde_json::Value;
 
 use super::{artifact::Artifact, blame::blame, debug_info, target_folder::TargetFolder};
 use crate::{
-    BuildOptions, BuildProfile, BuiltModule, Error, command, io_error, note, output,
+    BuildOptions, BuildProfile, BuiltModule, Error, HOST_SETTINGS, TARGET, command, io_error, note,
+    output,
     setup::{CCompiler, cargo},
 };
 
@@ -19,8 +24,10 @@ pub(super) struct Project<'a> {
     pub folder: &'a Path,
     options: &'a BuildOptions,
     workspace_root: PathBuf,
-    /// The package id of each member of the workspace.
-    members: Vec<String>,
+    /// The manifest of each member of the workspace, by its package id.
+    members: BTreeMap<String, String>,
+    /// The `rustflags` of Cargo's configuration, which Kiln's own would otherwise hide.
+    rustflags: Vec<String>,
     c_compiler: Option<CCompiler>,
     target_folder: TargetFolder,
 }
@@ -45,7 +52,9 @@ impl<'a> Project<'a> {
         let ask = ["metadata", "--no-deps", "--format-version=1"];
         let metadata = output(command("cargo").current_dir(folder).args(ask))?;
         let metadata: Value = serde_json::from_str(&metadata).unwrap_or_default();
-        let members = serde_json::from_value(metadata["workspace_members"].clone());
+        let member =
+            |it: &Value| Some((it["id"].as_str()?.into(), it["manifest_path"].as_str()?.into()));
+        let members = metadata["packages"].as_array().into_iter().flatten().filter_map(member);
         let workspace_root = metadata["workspace_root"].as_str().map_or(folder, Path::new);
         let configured = metadata["target_directory"].as_str().map(PathBuf::from);
         let configured = configured.unwrap_or_else(|| workspace_root.join("target"));
@@ -53,7 +62,8 @@ impl<'a> Project<'a> {
             folder,
             options,
             workspace_root: workspace_root.into(),
-            members: members.unwrap_or_default(),
+            members: members.collect(),
+            rustflags: configured_rustflags(folder)?,
             c_compiler: c_compiler(folder)?,
             target_folder: TargetFolder::open(&configured, workspace_root, options.messages)?,
         })
@@ -96,7 +106,7 @@ impl<'a> Project<'a> {
         in_project: &[Artifact],
         built: &[Artifact],
     ) -> Result<(), Error> {
-        if self.members.contains(&wanted.package_id) {
+        if self.members.contains_key(&wanted.package_id) {
             return Ok(());
         }
         let missing = built.iter().filter(|it| it.is_for_guest()).find_map(|built| {
@@ -120,6 +130,7 @@ impl<'a> Project<'a> {
         flags.extend(folders.into_iter().filter_map(|(folder, shown_as)| {
             Some(format!("--remap-path-prefix={}={shown_as}", folder?.display()))
         }));
+        flags.extend(self.rustflags.iter().cloned());
         cargo.arg("--release").env("CARGO_ENCODED_RUSTFLAGS", flags.join("\x1f"));
         // Stripping would take the names and the lines out of backtraces.
         cargo.env("CARGO_PROFILE_RELEASE_STRIP", "none");
@@ -146,7 +157,9 @@ impl<'a> Project<'a> {
             // the workspace enables by default.
             CargoTarget::Dependency { wanted: Artifact { package_id, features, .. }, .. } => {
                 cargo.args(["--package", package_id]);
-                if self.members.contains(package_id) {
+                if let Some(manifest) = self.members.get(package_id) {
+                    // Cargo's first resolver gives features only to the package of this manifest.
+                    cargo.args(["--manifest-path", manifest]);
                     cargo.args(["--no-default-features", "--features", &features.join(",")]);
                 }
             }
@@ -159,6 +172,15 @@ impl<'a> Project<'a> {
             _ => cargo.args(["--lib", "--crate-type=cdylib", "--", "--cfg=kiln_module"]),
         };
     }
+}
+
+/// Those of the environment are left out, since they are meant for the host.
+fn configured_rustflags(folder: &Path) -> Result<Vec<String>, Error> {
+    let is_for_guests = |(name, _): &(OsString, _)| !HOST_SETTINGS.iter().any(|it| name == it);
+    let options = ResolveOptions::default().env(env::vars_os().filter(is_for_guests));
+    let flags = Config::load_with_options(folder, options).and_then(|it| it.rustflags(TARGET));
+    let flags = flags.map_err(|error| Error::CargoConfig { reason: error.to_string() })?;
+    Ok(flags.map(|it| it.flags).unwrap_or_default())
 }
 
 fn cargo_home() -> Option<PathBuf> {

@@ -27,6 +27,7 @@ pub mod fs;
 mod overlap;
 mod payload;
 pub mod process;
+mod shape;
 mod sys;
 mod task;
 #[cfg(not(target_family = "wasm"))]
@@ -84,6 +85,7 @@ pub mod __private {
 
     pub use crate::{
         entrypoint::{Entrypoint, Fallible, Received, TaskFuture, enter, travels},
+        shape::{Shape, ShapeOf, Unknown},
         sys::log,
     };
 

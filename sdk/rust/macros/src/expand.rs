@@ -4,6 +4,8 @@
 //! `kiln build` sets `cfg(kiln_module)` for the one crate that it is making a module of. In that
 //! crate's dependencies, a task gets only the first of the three, and its calls name its own module.
 
+use std::ops::Range;
+
 use proc_macro2::{Literal, Span, TokenStream};
 use quote::{ToTokens, format_ident, quote, quote_spanned};
 use serde_json::{Map, Value, json};
@@ -16,6 +18,8 @@ use crate::settings;
 
 /// Serde implements its traits for tuples up to this length.
 const MAX_PARAMS: usize = 16;
+/// `ROOM_BYTES` in `sdk/shape.rs`.
+const SHAPE_ROOM_BYTES: usize = 64;
 
 struct Param<'a> {
     name: Ident,
@@ -35,8 +39,9 @@ pub(crate) fn task(settings: TokenStream, function: TokenStream) -> Result<Token
     let name = name.as_str().unwrap_or_default().to_owned();
     let crate_name = std::env::var("CARGO_CRATE_NAME").unwrap_or_default();
     let natively = settings_for_tests(&crate_name, &declared);
-    declared.insert("params".into(), params.iter().map(describe).collect());
-    let line = format!("{}\n", Value::Object(declared));
+    let (line, rooms) = manifest_line(declared, &params);
+    let (room_starts, room_ends): (Vec<_>, Vec<_>) =
+        rooms.iter().map(|it| (it.start, it.end)).unzip();
     let line_len = line.len();
     let line = Literal::byte_string(line.as_bytes());
 
@@ -70,7 +75,16 @@ pub(crate) fn task(settings: TokenStream, function: TokenStream) -> Result<Token
             #[cfg(kiln_module)]
             #[unsafe(link_section = "kiln.entrypoints")]
             #[allow(dead_code)]
-            static MANIFEST: [u8; #line_len] = *#line;
+            static MANIFEST: [u8; #line_len] = {
+                #[allow(unused_imports)]
+                use ::kiln::__private::Unknown as _;
+                #[allow(unused_mut)]
+                let mut line = *#line;
+                #(::kiln::__private::Shape::fill(
+                    ::kiln::__private::ShapeOf::<#shapes>::SHAPE, &mut line, #room_starts..#room_ends
+                );)*
+                line
+            };
 
             #(::kiln::__private::travels::<#shapes>();)*
             ::kiln::__private::travels::<#value>();
@@ -196,10 +210,29 @@ fn param((index, input): (usize, &FnArg)) -> Result<Param<'_>> {
     Ok(Param { name, shape: &typed.ty })
 }
 
-fn describe(param: &Param) -> Value {
-    let shape = param.shape.to_token_stream().to_string().replace(' ', "");
-    let shape = shape.replace(',', ", ").replace(';', "; ");
-    json!({ "name": param.name.unraw().to_string(), "shape": shape })
+/// A task's line of the manifest, and the room in it for each parameter's shape. See `sdk/shape.rs`.
+fn manifest_line(declared: Map<String, Value>, params: &[Param]) -> (String, Vec<Range<usize>>) {
+    let (mut line, mut rooms) = (Value::Object(declared).to_string(), Vec::new());
+    line.pop();
+    line += r#","params":["#;
+    for (index, param) in params.iter().enumerate() {
+        let (comma, name) =
+            (if index > 0 { "," } else { "" }, json!(param.name.unraw().to_string()));
+        line += &format!(r#"{comma}{{"name":{name},"shape":"#);
+        let shape = format!("{:SHAPE_ROOM_BYTES$}", json!(spelling(param.shape)).to_string());
+        rooms.push(line.len()..line.len() + shape.len());
+        line += &(shape + "}");
+    }
+    (line + "]}\n", rooms)
+}
+
+/// What to call a type that the SDK does not know. It must not be taken for one that it does.
+fn spelling(shape: &Type) -> String {
+    let text = shape.to_token_stream().to_string().replace(' ', "");
+    let text = text.replace(',', ", ").replace(';', "; ");
+    let innermost = text.trim_end_matches('>').rsplit([':', '<']).next().unwrap_or_default();
+    let is_namesake = ["Blob", "Tree", "String", "PathBuf"].contains(&innermost);
+    if is_namesake && !text.contains(',') { text + " as JSON" } else { text }
 }
 
 /// The type that a join gives, and the function that makes a `kiln::Result` of the body's value.

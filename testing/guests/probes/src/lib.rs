@@ -34,6 +34,22 @@ async fn echo(text: String) -> String {
     text
 }
 
+mod scene {
+    /// This has nothing to do with the SDK's.
+    #[derive(serde::Serialize, serde::Deserialize)]
+    pub struct Tree {
+        pub height: u64,
+    }
+
+    pub type Image = kiln::Blob;
+    pub type Title = String;
+}
+
+#[kiln::task]
+async fn misspelt(tree: scene::Tree, images: Vec<scene::Image>, title: scene::Title) -> String {
+    format!("{} {} {title}", tree.height, images[0].len())
+}
+
 #[derive(Serialize, Deserialize)]
 struct Point {
     x: i32,

@@ -185,6 +185,18 @@ mod tests {
         Ok(())
     }
 
+    #[kiln::task(name = "namesake")]
+    async fn first_namesake() {}
+
+    #[kiln::task(name = "namesake")]
+    async fn second_namesake() {}
+
+    #[kiln::test]
+    async fn a_name_that_two_tasks_have_runs_neither() -> Result<()> {
+        assert!(first_namesake().await.is_err() && second_namesake().await.is_err());
+        Ok(())
+    }
+
     #[kiln::test]
     async fn twenty_thousand_equal_cached_tasks_run_once() -> Result<()> {
         try_join_all((0..20_000).map(|_| kiln::spawn(add(1, 2).cache(true)))).await?;

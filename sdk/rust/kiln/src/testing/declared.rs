@@ -87,7 +87,15 @@ impl TaskSettings {
         let found: Vec<_> = all.filter(|declared| declared.has_name(name)).collect();
         let own = found.iter().find(|declared| declared.crate_name == self.crate_name);
         let is_only = |first: &&Self| found.iter().all(|it| it.crate_name == first.crate_name);
-        own.or(found.first().filter(is_only)).copied().ok_or_else(|| {
+        let chosen = own.or(found.first().filter(is_only)).copied();
+        let is_beside =
+            |it: &&Self| chosen.is_some_and(|chosen| chosen.crate_name == it.crate_name);
+        if found.iter().filter(is_beside).count() > 1 {
+            let message =
+                format!("the crate has two entrypoints called `{name}`; give one a `name`");
+            return Err(failure(ErrorKind::UnknownEntrypoint, message));
+        }
+        chosen.ok_or_else(|| {
             let message = format!(
                 "the module has no entrypoint `{name}`; if it is in another module, give the test \
                  a task of that name to stand in for it"
