@@ -181,7 +181,7 @@ async fn damage_to_the_file_of_a_module_that_is_loaded_changes_no_result() {
     let at = fs::read(&path).unwrap().windows(TEXT.len()).position(|it| it == TEXT).unwrap();
     let file = fs::File::options().write(true).open(path).unwrap();
     std::os::unix::fs::FileExt::write_all_at(&file, b"2", at as u64 + 13).unwrap();
-    assert_eq!(crate::wasi::output(&farm, spec).await.0, b'6'.into());
+    assert_eq!(crate::wasi::output(&farm, spec).await.0, u32::from(b'6'));
 }
 
 #[tokio::test]
