@@ -113,9 +113,15 @@ async fn heavy_folder() -> kiln::Result<()> {
 }
 
 /// `time_limit`: prints a thousand million empty lines in one call.
+#[cfg(target_family = "wasm")]
 #[kiln::task(time = "200ms")]
 async fn endless_print() {
+    #[link(wasm_import_module = "wasi_snapshot_preview1")]
+    unsafe extern "C" {
+        fn fd_write(fd: u32, vectors: *const [usize; 2], count: usize, done: *mut usize) -> u32;
+    }
     let lines = vec![b'\n'; 1 << 20];
-    let vectors = [std::io::IoSlice::new(&lines); 1_000];
-    _ = std::io::Write::write_vectored(&mut std::io::stderr(), &vectors);
+    let vectors = vec![[lines.as_ptr() as usize, lines.len()]; 1_000];
+    // SAFETY: each vector is all of `lines`. The standard library would pass only a few of them.
+    unsafe { fd_write(1, vectors.as_ptr(), vectors.len(), &mut 0) };
 }
