@@ -139,7 +139,12 @@ impl CCompiler {
         linker.args(["-z", &format!("stack-size={C_STACK_BYTES}")]);
         linker.arg(library("wasm32-wasip1/crt1-reactor.o")).args(objects).args(self.libraries());
         linker.args(
-            ["wasm32-wasip1/libc.a", "wasm32-unknown-wasip1/libclang_rt.builtins.a"].map(library),
+            [
+                "wasm32-wasip1/libc-printscan-long-double.a",
+                "wasm32-wasip1/libc.a",
+                "wasm32-unknown-wasip1/libclang_rt.builtins.a",
+            ]
+            .map(library),
         );
         linker
     }

@@ -41,3 +41,22 @@ fn an_empty_state_home_is_not_the_working_folder() {
     let said = String::from_utf8_lossy(&said);
     assert!(!said.contains(" kiln/local"), "{said}");
 }
+
+#[test]
+fn a_handle_in_a_tagged_enum_is_read_only_if_it_is_wanted_as_text() {
+    let cluster = Cluster::start();
+    let mut edit_count = 0;
+    let mut edited = || {
+        edit_count += 1;
+        cluster.write("sources/unread", edit_count.to_string());
+        cluster.put(&cluster.path("sources"))
+    };
+    let tree = edited();
+    assert_eq!(cluster.result(&format!(r#"buffered {{"kind":"Note","text":"{tree}"}}"#)), *tree);
+    // A record is stored a moment after its job has ended.
+    let is_reused = |_| {
+        let call = format!(r#"buffered {{"kind":"Sources","tree":"{}"}}"#, edited());
+        cluster.run(&call).ok()["tasks_reused"] == 1
+    };
+    assert!((0..50).any(is_reused));
+}

@@ -11,6 +11,7 @@ bool exports_module_run(module_string_t *name, module_received_t *args, module_s
                         module_error_t *error) {
   int step = args->value.ptr[1];
   assert(step > 0);
+  assert(strtold("2.5", NULL) == 2.5);
   for (int size = step; size <= 400; size += step) {
     char *volatile block = malloc(size << 20);
     block[0] = 1;

@@ -62,8 +62,7 @@ fn a_source_that_an_older_file_replaces_is_built_again() {
     let place = Cluster::unmade();
     write_program(&place, "tool", "the edited text");
     assert!(is_built_with(&place, "tool", TOOL, "the edited text"));
-    let source = write_program(&place, "tool", "the restored text");
-    File::open(source).unwrap().set_modified(SystemTime::UNIX_EPOCH).unwrap();
+    backdate(write_program(&place, "tool", "the restored text"));
     assert!(is_built_with(&place, "tool", TOOL, "the restored text"));
 }
 
@@ -149,4 +148,61 @@ fn a_module_has_only_the_features_that_were_asked_of_it_under_the_first_resolver
     let task = format!("#[kiln::task] pub async fn cook() -> String {{ {body} }}");
     place.write("all/texture/src/lib.rs", task);
     assert!(!is_built_with(&place, "all/game", &[], "with a watermark"));
+}
+
+fn backdate(path: String) {
+    File::open(path).unwrap().set_modified(SystemTime::UNIX_EPOCH).unwrap();
+}
+
+#[test]
+fn an_older_file_is_noticed_in_a_crate_that_only_a_failed_build_compiled() {
+    let place = Cluster::unmade();
+    place.write("tool/Cargo.toml", format!("{MANIFEST}[dependencies.words]\npath = 'words'\n"));
+    place.write("tool/words/Cargo.toml", "[package]\nname = 'words'\nedition = '2024'\n");
+    let say =
+        |text| place.write("tool/words/src/lib.rs", format!("pub static TEXT: &str = {text:?};"));
+    say("the edited text");
+    place.write("tool/src/main.rs", "not Rust");
+    assert!(!build(&place, "tool", TOOL).output().unwrap().status.success());
+    backdate(say("the restored text"));
+    place.write("tool/src/main.rs", r#"fn main() { println!("{}", words::TEXT) }"#);
+    assert!(is_built_with(&place, "tool", TOOL, "the restored text"));
+}
+
+/// Writes a program whose code its build script copies from the folder `data`.
+fn write_generated(place: &Cluster, name: &str, code: &str) -> String {
+    let script = r#"fn main() {
+        println!("cargo::rerun-if-changed=data");
+        std::fs::copy("data/main.rs", std::env::var("OUT_DIR").unwrap() + "/main.rs").unwrap();
+    }"#;
+    if !Path::new(&place.path(name)).exists() {
+        write_program(place, name, "");
+        place.write(&format!("{name}/build.rs"), script);
+        place.write(
+            &format!("{name}/src/main.rs"),
+            r#"include!(concat!(env!("OUT_DIR"), "/main.rs"));"#,
+        );
+    }
+    place.write(&format!("{name}/data/main.rs"), code)
+}
+
+#[test]
+fn an_older_file_is_noticed_in_a_folder_that_a_build_script_watches() {
+    let place = Cluster::unmade();
+    write_generated(&place, "tool", r#"fn main() { panic!("the edited text") }"#);
+    assert!(is_built_with(&place, "tool", TOOL, "the edited text"));
+    backdate(write_generated(&place, "tool", r#"fn main() { panic!("the restored text") }"#));
+    assert!(is_built_with(&place, "tool", TOOL, "the restored text"));
+}
+
+#[test]
+fn generated_code_gives_the_same_bytes_in_each_checkout_that_shares_a_target_folder() {
+    let place = Cluster::unmade();
+    place.write(".cargo/config.toml", "[build]\ntarget-dir = 'shared'\n");
+    let [here, there] = ["here", "there"].map(|name| {
+        write_generated(&place, name, "fn main() { panic!() }");
+        succeed(&mut build(&place, name, TOOL));
+        fs::read(place.path(&format!("{name}.wasm"))).unwrap()
+    });
+    assert!(here == there);
 }

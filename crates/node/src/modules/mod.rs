@@ -60,7 +60,6 @@ impl From<ModuleLoadError<StoreError>> for ModuleError {
         match error {
             ModuleLoadError::Refused(refusal) => Self::Refused(refusal),
             ModuleLoadError::Fetch(error) => error.into(),
-            ModuleLoadError::TooManyMapped => Self::unavailable(error),
             ModuleLoadError::Io(error) => Self::unavailable(error),
         }
     }

@@ -54,6 +54,11 @@ impl<K: Hash + Eq, V: Clone> FairCache<K, V> {
         std::iter::from_fn(evict).collect()
     }
 
+    /// Removes the values that `is_idle`, and returns them.
+    pub(super) fn remove_all(&mut self, is_idle: impl Fn(&V) -> bool) -> Vec<V> {
+        self.entries.extract_if(.., |_, it| is_idle(&it.value)).map(|(_, it)| it.value).collect()
+    }
+
     /// If the cache is too full, the index of the heaviest user's least recently used entry.
     fn victim(&self) -> Option<usize> {
         if self.entries.values().map(|entry| entry.size_bytes).sum::<u64>() <= self.max_bytes {

@@ -39,8 +39,6 @@ use crate::{SandboxConfig, engine, guest::LinkedModule, ticker::Ticker};
 /// The size of the in-memory module cache. The kernel cannot reclaim it, so it must fit in the
 /// gigabyte that a node has for itself.
 const MAX_MODULES_BYTES: u64 = 640 << 20;
-/// What the cache and a user's guests together may keep mapped for that user.
-const MAX_MAPPED_BYTES: u64 = MAX_MODULES_BYTES + (256 << 20);
 const MAX_MODULES: u64 = 128;
 const MAX_MANIFESTS_BYTES: u64 = 32 << 20;
 const MAX_MANIFESTS: u64 = 1024;
@@ -58,6 +56,8 @@ pub(crate) struct Loader {
     manifests: Mutex<FairCache<Handle, Inspected>>,
     modules: Mutex<FairCache<Handle, Loaded>>,
     mapped: Mutex<MappedModules<LinkedModule>>,
+    /// Held while a large module is copied into memory.
+    opening: Mutex<()>,
     /// When one user makes several calls for one module, the first does the work and the rest wait
     /// on these.
     inspecting: Semaphores<(UserKey, Handle)>,
@@ -82,6 +82,7 @@ impl Loader {
             manifests: Mutex::new(FairCache::new(MAX_MANIFESTS_BYTES, MAX_MANIFESTS)),
             modules: Mutex::new(FairCache::new(MAX_MODULES_BYTES, MAX_MODULES)),
             mapped: Mutex::new(MappedModules::new()),
+            opening: Mutex::new(()),
             inspecting: Semaphores::new(1),
             loading: Semaphores::new(1),
             inspectors: FairQueue::new(2, 6),
@@ -134,9 +135,6 @@ impl Loader {
             return Ok(loaded?);
         }
         let _first = self.loading.acquire((user, handle)).await;
-        if self.mapped.lock().size_bytes(user) > MAX_MAPPED_BYTES {
-            return Err(ModuleLoadError::TooManyMapped);
-        }
         let running_engine = self.running_engine().await?.clone();
         let cached = CachedModule::new(&self.config.cache_dir, &running_engine.engine, handle);
         let load = ModuleLoad { loader: self.clone(), running_engine, cached, user, handle };

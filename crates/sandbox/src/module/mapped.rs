@@ -5,6 +5,11 @@ use std::sync::{Arc, Weak};
 
 use super::UserKey;
 
+/// What the cache and all guests together may keep mapped. The kernel cannot reclaim it.
+const MAX_BYTES: u64 = 896 << 20;
+/// What each user may have mapped even beyond that, so that nobody can keep small modules out.
+const RESERVED_BYTES: u64 = 32 << 20;
+
 pub(super) struct MappedModules<T> {
     /// Each module, with the user that it was loaded for and its size.
     modules: Vec<(Weak<T>, UserKey, u64)>,
@@ -19,21 +24,24 @@ impl<T> MappedModules<T> {
         self.modules.push((Arc::downgrade(module), user, size_bytes));
     }
 
-    pub(super) fn size_bytes(&mut self, user: UserKey) -> u64 {
+    pub(super) fn has_room(&mut self, user: UserKey, size_bytes: u64) -> bool {
         self.modules.retain(|(module, ..)| module.strong_count() > 0);
-        let theirs = self.modules.iter().filter(|&&(_, holder, _)| holder == user);
-        theirs.map(|&(.., size_bytes)| size_bytes).sum()
+        let (mut all_bytes, mut own_bytes) = (size_bytes, size_bytes);
+        for &(_, holder, size_bytes) in &self.modules {
+            all_bytes += size_bytes;
+            own_bytes += if holder == user { size_bytes } else { 0 };
+        }
+        all_bytes <= MAX_BYTES || own_bytes <= RESERVED_BYTES
     }
 }
 
 #[test]
-fn a_module_counts_against_its_user_for_as_long_as_anything_holds_it() {
-    let mut mapped = MappedModules::new();
-    let kept = Arc::new(());
-    let dropped = Arc::new(());
-    mapped.insert(&kept, UserKey(1), 10);
-    mapped.insert(&dropped, UserKey(1), 5);
-    assert_eq!((mapped.size_bytes(UserKey(1)), mapped.size_bytes(UserKey(2))), (15, 0));
-    drop(dropped);
-    assert_eq!(mapped.size_bytes(UserKey(1)), 10);
+fn a_module_counts_against_the_node_for_as_long_as_anything_holds_it() {
+    let (mut mapped, [first, second]) = (MappedModules::new(), [(), ()].map(Arc::new));
+    mapped.insert(&first, UserKey(1), 400 << 20);
+    mapped.insert(&second, UserKey(2), 490 << 20);
+    assert!(!mapped.has_room(UserKey(1), 10 << 20) && !mapped.has_room(UserKey(3), 100 << 20));
+    assert!(mapped.has_room(UserKey(3), 10 << 20));
+    drop(second);
+    assert!(mapped.has_room(UserKey(1), 100 << 20));
 }

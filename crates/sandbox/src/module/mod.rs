@@ -53,10 +53,6 @@ pub enum ModuleLoadError<E> {
     /// The module's bytes could not be fetched.
     #[error("the module could not be fetched: {0}")]
     Fetch(E),
-    /// The user has too many modules mapped on this node. Another node may succeed, and so may this
-    /// one once some of the user's guests have ended.
-    #[error("its user's guests here already hold too many large modules")]
-    TooManyMapped,
     /// This node is at fault.
     #[error("the module could not be compiled here: {0}")]
     Io(#[from] io::Error),

@@ -82,7 +82,10 @@ impl<'a> Project<'a> {
         if let Some(compiler) = &self.c_compiler {
             compiler.offer_to(&mut cargo);
         }
-        let built = self.options.messages.compile(&mut cargo, |it| blame(self.folder, it))?;
+        let built = self.options.messages.compile(&mut cargo, |it| blame(self.folder, it));
+        // Even a build that fails leaves crates that it has compiled.
+        self.target_folder.note_sources(&[])?;
+        let built = built?;
         let artifacts: Vec<_> = built.lines().filter_map(Artifact::parse).flatten().collect();
         let module = artifacts.iter().rfind(|it| it.path.extension() == Some("wasm".as_ref()));
         let module = module.ok_or_else(|| Error::NotAProject { folder: self.folder.into() })?;
@@ -126,7 +129,11 @@ impl<'a> Project<'a> {
             "-Clink-arg=--initial-heap=131072".into(),
         ];
         // Panics name their files, so these folders' names would otherwise be in the module.
-        let folders = [(Some(self.workspace_root.clone()), ""), (cargo_home(), "/cargo")];
+        let folders = [
+            (Some(self.workspace_root.clone()), ""),
+            (cargo_home(), "/cargo"),
+            (Some(self.target_folder.path().into()), "target"),
+        ];
         flags.extend(folders.into_iter().filter_map(|(folder, shown_as)| {
             Some(format!("--remap-path-prefix={}={shown_as}", folder?.display()))
         }));
@@ -183,7 +190,7 @@ fn configured_rustflags(folder: &Path) -> Result<Vec<String>, Error> {
     Ok(flags.map(|it| it.flags).unwrap_or_default())
 }
 
-fn cargo_home() -> Option<PathBuf> {
+pub(super) fn cargo_home() -> Option<PathBuf> {
     env::var_os("CARGO_HOME").map(PathBuf::from).or_else(|| Some(env::home_dir()?.join(".cargo")))
 }
 

@@ -21,7 +21,11 @@ impl<T> Call<T> {
     /// Calls an entrypoint by name. `args` is a tuple, such as `(source,)`, or `[(); 0]` for none.
     /// A task of another crate is named like `textures::cook`.
     pub fn named<A: Serialize>(entrypoint: &str, args: &A) -> Self {
-        let child = match payload::encode(args) {
+        Self::with_args(entrypoint, payload::encode(args))
+    }
+
+    pub(crate) fn with_args(entrypoint: &str, args: Result<sys::Sent>) -> Self {
+        let child = match args {
             Err(error) => Err(error.context(format_args!("the arguments of `{entrypoint}`"))),
             Ok(args) => Ok(sys::Child {
                 module: None,

@@ -71,9 +71,16 @@ thread_local! {
 const OUTSIDE: &str =
     "a handle can travel only in a task's arguments or result; to store blobs, make a `Tree`";
 
-struct Attempt;
+/// Who is to decode a value.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Reader {
+    /// A task, which can take a handle for its text.
+    Task,
+    /// The host, as a command's arguments. For that, text must stay text.
+    Host,
+}
 
-impl Sender for Attempt {
+impl Sender for Reader {
     fn index(&self, handle: Handle) -> Option<u32> {
         OUTGOING.with_borrow_mut(|outgoing| {
             let Outgoing { objects, tasks, typed } = outgoing.as_mut()?;
@@ -85,7 +92,7 @@ impl Sender for Attempt {
     }
 
     fn index_of_text(&self, text: &str) -> Option<(Kind, u32)> {
-        let handle = lent_as(text)?;
+        let handle = lent_as(text).filter(|_| *self == Self::Task)?;
         Some((handle.kind, self.index(handle)?))
     }
 }
@@ -124,8 +131,12 @@ fn object_handle(kind: sys::Kind, id: sys::ObjectId) -> Handle {
 }
 
 pub(crate) fn encode(value: &impl Serialize) -> Result<sys::Sent> {
+    encode_for(Reader::Task, value)
+}
+
+pub(crate) fn encode_for(reader: Reader, value: &impl Serialize) -> Result<sys::Sent> {
     let outer = OUTGOING.replace(Some(Outgoing::default()));
-    let value = kiln_sdk_value::encode(value, &Attempt);
+    let value = kiln_sdk_value::encode(value, &reader);
     let Outgoing { objects, tasks, .. } = OUTGOING.replace(outer).unwrap_or_default();
     Ok(sys::Sent { value: value?, objects: objects.ids, tasks: tasks.ids })
 }
@@ -286,6 +297,14 @@ mod tests {
             let sent = encode(&(Blob::from_raw(5), &map)).unwrap();
             assert_eq!(arrived::<(Blob, serde_json::Value)>(sent).1, map);
         }
+    }
+
+    #[test]
+    fn a_commands_arguments_stay_text_even_if_they_came_as_a_handle() {
+        let handle = Handle { kind: Kind::Blob, id: 7 };
+        LENT.set(Lent { handles: [handle].into(), texts: [("blob-7".into(), handle)].into() });
+        let call = crate::process::Command::new(Blob::from_raw(0)).arg("blob-7").call();
+        assert_eq!(call.child.unwrap().args.objects, [0; 0]);
     }
 
     #[test]

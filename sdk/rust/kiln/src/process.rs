@@ -134,7 +134,11 @@ impl Command {
     /// [`Call::cache`] forbids that.
     pub fn call(&self) -> Call<Output> {
         let env: Vec<_> = self.env.iter().map(|(name, value)| format!("{name}={value}")).collect();
-        Call::named(&self.name, &(&self.args, env, self.stdin, &self.mounts)).module(&self.program)
+        let args = crate::payload::encode_for(
+            crate::payload::Reader::Host,
+            &(&self.args, env, self.stdin, &self.mounts),
+        );
+        Call::with_args(&self.name, args).module(&self.program)
     }
 
     /// Starts it at once, as a child task.

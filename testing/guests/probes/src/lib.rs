@@ -45,6 +45,19 @@ mod scene {
     pub type Title = String;
 }
 
+#[derive(Serialize, Deserialize)]
+#[serde(tag = "kind")]
+enum Buffered {
+    Sources { tree: kiln::Tree },
+    Note { text: String },
+}
+
+/// Looks at nothing in a tree.
+#[kiln::task(cache)]
+async fn buffered(value: Buffered) -> Option<String> {
+    if let Buffered::Note { text } = value { Some(text) } else { None }
+}
+
 #[kiln::task]
 async fn misspelt(tree: scene::Tree, images: Vec<scene::Image>, title: scene::Title) -> String {
     format!("{} {} {title}", tree.height, images[0].len())

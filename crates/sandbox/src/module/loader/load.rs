@@ -24,6 +24,7 @@ use crate::module::{
 };
 
 const POLL_INTERVAL: Duration = Duration::from_millis(25);
+const LARGE_BYTES: u64 = 8 << 20;
 
 /// One user's request to load one module.
 #[derive(Clone)]
@@ -97,7 +98,7 @@ impl ModuleLoad {
                 Err(_) => lock.heartbeat(),
             }
         }
-        self.blocking(|this| this.cached.install_complete(draft).map(|()| this.open())).await
+        self.blocking(|this| this.cached.install_complete(draft).and_then(|()| this.open())).await
     }
 
     async fn blocking<T: Send + 'static>(
@@ -113,10 +114,30 @@ impl ModuleLoad {
         if let Some(loaded) = self.loader.loaded(self.handle) {
             return Ok(Some(loaded));
         }
-        self.blocking(|this| Ok(this.open())).await
+        self.blocking(|this| this.open()).await
     }
 
-    fn open(&self) -> Option<Loaded> {
+    /// Fails if the node has no room for the module. It may have once some guests have ended.
+    fn open(&self) -> io::Result<Option<Loaded>> {
+        let Ok(size_bytes) = self.cached.path().metadata().map(|it| it.len()) else {
+            return Ok(None);
+        };
+        // Large modules take turns, or many could pass the check before any of them counted.
+        let _turn = (size_bytes > LARGE_BYTES).then(|| self.loader.opening.lock());
+        let has_room = || self.loader.mapped.lock().has_room(self.user, size_bytes);
+        if !has_room() {
+            let is_idle =
+                |it: &Loaded| it.as_ref().is_ok_and(|it| Arc::strong_count(&it.linked) == 1);
+            let idle = self.loader.modules.lock().remove_all(is_idle);
+            drop(idle);
+        }
+        if !has_room() {
+            return Err(io::Error::other("its guests already hold too many large modules"));
+        }
+        Ok(self.map())
+    }
+
+    fn map(&self) -> Option<Loaded> {
         let OpenedModule { code, lines, manifest, size_bytes } =
             self.cached.open(&self.running_engine.engine)?;
         let linked = Arc::new(code.link().ok()?);
@@ -139,7 +160,8 @@ impl ModuleLoad {
             Err(refusal) => return Ok(self.keep(Err(refusal), 0)),
         }
         tracing::info!(module = %self.handle, took = ?began.elapsed(), "compiled a module");
-        self.open().ok_or_else(|| io::Error::other("the compiler left nothing usable in the cache"))
+        self.open()?
+            .ok_or_else(|| io::Error::other("the compiler left nothing usable in the cache"))
     }
 
     fn keep(&self, loaded: Loaded, size_bytes: u64) -> Loaded {
