@@ -39,11 +39,7 @@ pub(crate) fn task(settings: TokenStream, function: TokenStream) -> Result<Token
     let name = name.as_str().unwrap_or_default().to_owned();
     let crate_name = std::env::var("CARGO_CRATE_NAME").unwrap_or_default();
     let natively = settings_for_tests(&crate_name, &declared);
-    let (line, rooms) = manifest_line(declared, &params);
-    let (room_starts, room_ends): (Vec<_>, Vec<_>) =
-        rooms.iter().map(|it| (it.start, it.end)).unzip();
-    let line_len = line.len();
-    let line = Literal::byte_string(line.as_bytes());
+    let manifest = manifest_section(declared, &params);
 
     let names: Vec<_> = params.iter().map(|param| &param.name).collect();
     let shapes: Vec<_> = params.iter().map(|param| param.shape).collect();
@@ -72,19 +68,7 @@ pub(crate) fn task(settings: TokenStream, function: TokenStream) -> Result<Token
             // `kiln build` finds the crates that have tasks by their use of this variable.
             _ = ::std::option_env!("KILN_CRATE_HAS_TASKS");
 
-            #[cfg(kiln_module)]
-            #[unsafe(link_section = "kiln.entrypoints")]
-            #[allow(dead_code)]
-            static MANIFEST: [u8; #line_len] = {
-                #[allow(unused_imports)]
-                use ::kiln::__private::Unknown as _;
-                #[allow(unused_mut)]
-                let mut line = *#line;
-                #(::kiln::__private::Shape::fill(
-                    ::kiln::__private::ShapeOf::<#shapes>::SHAPE, &mut line, #room_starts..#room_ends
-                );)*
-                line
-            };
+            #manifest
 
             #(::kiln::__private::travels::<#shapes>();)*
             ::kiln::__private::travels::<#value>();
@@ -208,6 +192,31 @@ fn param((index, input): (usize, &FnArg)) -> Result<Param<'_>> {
         _ => format_ident!("argument_{index}", span = Span::call_site()),
     };
     Ok(Param { name, shape: &typed.ty })
+}
+
+/// Puts a task's line of the manifest in the module's custom section.
+fn manifest_section(declared: Map<String, Value>, params: &[Param]) -> TokenStream {
+    let (line, rooms) = manifest_line(declared, params);
+    let (room_starts, room_ends): (Vec<_>, Vec<_>) =
+        rooms.iter().map(|it| (it.start, it.end)).unzip();
+    let line_len = line.len();
+    let line = Literal::byte_string(line.as_bytes());
+    let shapes = params.iter().map(|param| param.shape);
+    quote! {
+        #[cfg(kiln_module)]
+        #[unsafe(link_section = "kiln.entrypoints")]
+        #[allow(dead_code)]
+        static MANIFEST: [u8; #line_len] = {
+            #[allow(unused_imports)]
+            use ::kiln::__private::Unknown as _;
+            #[allow(unused_mut)]
+            let mut line = *#line;
+            #(::kiln::__private::Shape::fill(
+                ::kiln::__private::ShapeOf::<#shapes>::SHAPE, &mut line, #room_starts..#room_ends
+            );)*
+            line
+        };
+    }
 }
 
 /// A task's line of the manifest, and the room in it for each parameter's shape. See `sdk/shape.rs`.
