@@ -76,7 +76,7 @@ impl<T: Known> Known for Option<T> {
     const SHAPE: Option<Shape> = Shape::between(b"Option<", T::SHAPE, b">");
 }
 
-/// `ShapeOf::<T>::SHAPE` is this type's own constant if `T` is [`Known`], and otherwise [`Unknown`]'s.
+/// `ShapeOf::<T>::SHAPE` is this type's own constant if `T` is `Known`, and otherwise [`Unknown`]'s.
 pub struct ShapeOf<T>(PhantomData<T>);
 
 impl<T: Known> ShapeOf<T> {
