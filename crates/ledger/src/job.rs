@@ -98,7 +98,7 @@ pub struct Task {
     pub(crate) accepted: Option<u32>,
     /// The children that the attempts before its latest have cancelled.
     pub(crate) disowned: Disowned,
-    /// The children that its latest attempt has cancelled.
+    /// The children that its latest attempt has cancelled, or left for its end to cancel.
     pub(crate) cancelled: Vec<TaskId>,
     pub(crate) restarts: TaskRestarts,
     /// Attempts that failed and were retried.

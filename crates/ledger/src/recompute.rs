@@ -1,15 +1,16 @@
 //! Runs a task again because its result has been lost.
 //!
 //! A task that has ended never changes, so the second run is a task of its own: a *recomputation*.
-//! It has the same spec, and finds the same children as they ended. No attempt spawned it and nothing
-//! joins it. All that it leaves behind is the lost packs, which its node puts back.
+//! It has the same spec, and finds the same children as they ended, but for those that the task itself
+//! cancelled or left unfinished. No attempt spawned it and nothing joins it. All that it leaves behind
+//! is the lost packs, which its node puts back.
 
 use std::sync::Arc;
 
 use kiln_protocol::{events::Spawn, session::RecomputeTarget};
-use kiln_types::{AttemptId, JobId, Outcome, Spec, SpecHash, TaskId, WriterId};
+use kiln_types::{AttemptId, Disowned, JobId, Outcome, Spec, SpecHash, TaskId, WriterId};
 
-use crate::{Job, Ledger, Task};
+use crate::{Job, Ledger, Task, tree::MAX_CANCELLED_CHILDREN};
 
 /// How often a task may be run again, whether because its result is lost once more or because the
 /// last recomputation was cancelled.
@@ -41,6 +42,16 @@ impl Job {
         Some(Recomputations { spec: &self.tasks.get(&original)?.spec, last, next })
     }
 
+    /// The children that a run which follows `ended` must start afresh. `ended` saw each of them
+    /// under way, so a run that found it cancelled could take another path.
+    fn disowned_after(&self, ended: &Task) -> Disowned {
+        let unswept = ended.children.iter().filter(|&id| self.tasks[id].outcome().is_none());
+        let cancelled = Vec::from_iter(ended.cancelled.iter().chain(unswept).copied());
+        let mut disowned = ended.disowned.clone();
+        disowned.extend(&cancelled, MAX_CANCELLED_CHILDREN);
+        disowned
+    }
+
     /// Notes that running `task` again would write `writer`'s packs again.
     pub(crate) fn note_writer(&mut self, writer: WriterId, task: TaskId) {
         self.writers.entry(writer).or_insert(task);
@@ -54,15 +65,13 @@ impl Ledger {
     /// one can hold the result, so a cancel stops the recomputation just when it stops them.
     pub(crate) fn recompute(&mut self, id: TaskId, writer: WriterId) -> Option<()> {
         let job = self.job(id.job).filter(|_| !self.is_ending(id.job))?;
-        if job.recomputations(writer)?.next != Some(id) {
-            return None;
-        }
+        let last = job.recomputations(writer).filter(|it| it.next == Some(id))?.last;
         let original = *job.writers.get(&writer)?;
         let task = job.tasks.get(&original)?;
         let mut ancestors = std::iter::successors(task.parent, |it| job.tasks.get(it)?.parent);
         let parent = ancestors.find(|&it| self.outcome(it).is_none())?;
-        // The accepted attempt's own cancels are not among these, so the same children are found.
-        let (spec, disowned) = (task.spec.clone(), task.disowned.clone());
+        let (spec, disowned) =
+            (task.spec.clone(), job.disowned_after(last.map_or(task, |it| it.1)));
         let objects = task.outcome()?.objects().to_vec();
         // No attempt has the number 0, so nothing that is published below here is ever revealed.
         self.add_child(AttemptId { task: parent, number: 0 }, Spawn::of(id, spec));

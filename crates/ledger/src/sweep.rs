@@ -68,7 +68,10 @@ impl Ledger {
         {
             budget_tasks -= 1;
             match self.next_child(cursor) {
-                Some(child) => stack.extend(self.end_one_task(child, Outcome::Cancelled)),
+                Some(child) => {
+                    self.note_dropped(cursor.parent, child);
+                    stack.extend(self.end_one_task(child, Outcome::Cancelled));
+                }
                 None => _ = stack.pop(),
             }
         }
@@ -83,6 +86,17 @@ impl Ledger {
         let parent = self.task(cursor.parent).filter(|parent| parent.has_open_children())?;
         cursor.unvisited = cursor.unvisited.checked_sub(1)?;
         parent.children.get(cursor.unvisited).copied()
+    }
+
+    /// Counts an unfinished child among its parent's cancels, if a recomputation may follow that parent.
+    fn note_dropped(&mut self, parent: TaskId, child: TaskId) {
+        if self.outcome(child).is_none()
+            && let Some(parent) = self.task_mut(parent)
+            && (matches!(parent.outcome(), Some(Outcome::Succeeded(_)))
+                || parent.recomputes.is_some())
+        {
+            parent.cancelled.push(child);
+        }
     }
 
     /// Fences a task and decides its outcome. Returns a cursor if it has children to cancel.

@@ -3,6 +3,8 @@
 use super::*;
 use crate::tree::{MAX_CANCELLED_CHILDREN, MAX_JOB_TASKS};
 
+const WRITER: WriterId = WriterId([7; 12]);
+
 /// An attempt that names its children as a node does.
 struct Parent {
     attempt: AttemptId,
@@ -15,6 +17,18 @@ impl Parent {
         let number = rig.ledger.task(task).unwrap().attempts;
         rig.send_event(AttemptId { task, number }, Action::Release);
         Self { attempt: rig.assign(task, 0), ids: rig.child_ids(task) }
+    }
+
+    /// Starts the next recomputation of the task that wrote [`WRITER`]'s packs.
+    fn recompute(rig: &mut Rig) -> Self {
+        let task = rig.ledger.recomputations(JOB, WRITER).unwrap().next.unwrap();
+        rig.apply(LedgerCommand::Recompute { task, writer: WRITER });
+        Self::start(rig, task)
+    }
+
+    fn write_result(self, rig: &mut Rig) {
+        let report = AttemptReport { writer: Some(WRITER), ..value(0).into() };
+        rig.send_event(self.attempt, Action::Finish(report));
     }
 
     fn spawn(&mut self, rig: &mut Rig, entrypoint: impl ToString) -> TaskId {
@@ -69,19 +83,52 @@ fn a_child_that_was_cancelled_gets_a_new_id_and_its_equal_siblings_keep_theirs()
 
 #[test]
 fn a_recomputation_finds_the_children_of_the_accepted_attempt() {
-    let (mut rig, writer) = (Rig::new(), WriterId([7; 12]));
+    let mut rig = Rig::new();
     let maker = Parent::start(&mut rig, JOB.root()).spawn(&mut rig, "maker");
     Parent::start(&mut rig, maker).spawn_and_cancel(&mut rig, "sample");
     let mut accepted = Parent::start(&mut rig, maker);
-    let children =
-        [accepted.spawn_and_cancel(&mut rig, "sample"), accepted.spawn(&mut rig, "sample")];
-    let report = AttemptReport { writer: Some(writer), ..value(0).into() };
-    rig.send_event(accepted.attempt, Action::Finish(report));
+    accepted.spawn_and_cancel(&mut rig, "sample");
+    let [finished, by_client] = [(); 2].map(|()| accepted.spawn(&mut rig, "sample"));
+    let attempt = rig.assign(finished, 1);
+    rig.finish(attempt, value(1));
+    rig.apply(LedgerCommand::Cancel { task: by_client });
+    accepted.write_result(&mut rig);
 
-    let task = rig.ledger.recomputations(JOB, writer).unwrap().next.unwrap();
-    rig.apply(LedgerCommand::Recompute { task, writer });
-    let mut again = Parent::start(&mut rig, task);
-    assert_eq!([(); 2].map(|()| again.spawn(&mut rig, "sample")), children);
+    let mut again = Parent::recompute(&mut rig);
+    again.spawn_and_cancel(&mut rig, "sample");
+    assert_eq!([(); 2].map(|()| again.spawn(&mut rig, "sample")), [finished, by_client]);
+}
+
+#[test]
+fn a_recomputation_starts_afresh_the_children_that_earlier_runs_cancelled_or_dropped() {
+    for cancels in [true, false] {
+        let mut rig = Rig::new();
+        let maker = Parent::start(&mut rig, JOB.root()).spawn(&mut rig, "maker");
+        let mut run = Parent::start(&mut rig, maker);
+        for _ in 0..4 {
+            let child = run.spawn(&mut rig, "optional");
+            assert_eq!(rig.state(child), &TaskState::Waiting, "an earlier run's cancel shows");
+            if cancels {
+                rig.send_event(run.attempt, Action::Cancel(child));
+            }
+            run.write_result(&mut rig);
+            run = Parent::recompute(&mut rig);
+        }
+    }
+}
+
+#[test]
+fn a_recomputation_starts_afresh_a_dropped_child_that_a_sweep_has_yet_to_cancel() {
+    let mut rig = Rig::new();
+    let maker = Parent::start(&mut rig, JOB.root()).spawn(&mut rig, "maker");
+    let mut accepted = Parent::start(&mut rig, maker);
+    let dropped = Vec::from_iter((0..20).map(|number| accepted.spawn(&mut rig, number)));
+    let report = AttemptReport { writer: Some(WRITER), ..value(0).into() };
+    let event = AttemptEvent { attempt: accepted.attempt, action: Action::Finish(report) };
+    rig.ledger.apply(LedgerCommand::Attempt(event), &mut Vec::new());
+    assert_eq!(rig.state(dropped[0]), &TaskState::Waiting);
+    let child = Parent::recompute(&mut rig).spawn(&mut rig, 0);
+    assert_eq!(rig.state(child), &TaskState::Waiting);
 }
 
 #[test]
