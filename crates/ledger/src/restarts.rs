@@ -26,7 +26,8 @@ pub(crate) struct TaskRestarts {
     memory_bytes: u64,
     /// How many of its children are orphans.
     orphans: u32,
-    /// How many evictions it has had with doubtful children, since one last proved to be wanted.
+    /// How many evictions it has had with doubtful children, since one last proved to be wanted or
+    /// a wanted child ended.
     wasted: u8,
     /// The number of its latest attempt that has departed from what the one before it spawned.
     diverged_in: u32,
@@ -44,6 +45,13 @@ impl TaskRestarts {
     /// Whether this task's spawn and end count as its parent's progress.
     pub(crate) fn is_progress(&self) -> bool {
         !self.is_doubtful
+    }
+
+    /// A later attempt will find this child's outcome, so the evictions so far have not undone everything.
+    pub(crate) fn note_end_of(&mut self, child: Self) {
+        if child.is_progress() && !child.is_orphan {
+            self.wasted = 0;
+        }
     }
 }
 

@@ -226,10 +226,11 @@ impl Ledger {
 
         let mut to_wake = Vec::from_iter(job.parked_on.remove(&id).unwrap_or_default());
         if let (Some(parent_id), spawned_by) = (task.parent, task.spawned_by) {
-            let is_progress = task.restarts.is_progress();
+            let restarts = task.restarts;
             let parent = &mut job.tasks[&parent_id];
             parent.open_children -= 1;
-            if is_progress {
+            parent.restarts.note_end_of(restarts);
+            if restarts.is_progress() {
                 parent.note_progress();
             }
             let spawner = parent.live().iter().find(|live| live.number == spawned_by);

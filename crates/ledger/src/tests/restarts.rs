@@ -227,6 +227,21 @@ fn a_parent_that_gets_further_each_time_is_not_failed_for_its_evictions() {
 }
 
 #[test]
+fn a_parent_that_cancels_a_child_each_time_is_not_failed_while_its_other_children_end() {
+    let mut rig = Rig::new();
+    for ended in 0..30 {
+        let mut root = Parent::start(&mut rig, JOB.root());
+        root.spawn_and_cancel(&mut rig, "optional");
+        let steps = Vec::from_iter((0..30).map(|step| root.spawn(&mut rig, step)));
+        let (open_children, others) = (30 - ended, Vec::new());
+        rig.send_event(root.attempt, Action::Park { open_children, others, is_crowded_out: false });
+        assert_eq!(rig.state(JOB.root()), &TaskState::Parked);
+        let step = rig.assign(steps[ended as usize], 1);
+        rig.finish(step, value(1));
+    }
+}
+
+#[test]
 fn children_that_no_later_attempt_wants_are_no_progress() {
     let mut rig = Rig::new();
     let mut miss_after = |children: &[u32]| {
