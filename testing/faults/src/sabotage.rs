@@ -33,7 +33,13 @@ const NO_QUARANTINE: (&str, &str, &str) = (
 const RESTART: &str = "commands_quotas_and_archived_jobs_outlive_a_restart";
 const WARM_RESTART: &str = "caches_and_records_outlive_a_restart_or_are_missed";
 
-static ALL: [Sabotage; 15] = [
+static ALL: [Sabotage; 16] = [
+    Sabotage {
+        name: "the quarantine alone, in a crash loop",
+        edits: &[NO_QUARANTINE],
+        scenario: "a_crash_looping_node_fails_no_task",
+        breaks: Promise::Quarantine,
+    },
     Sabotage {
         name: "the quarantine of crash loops",
         // Trying suspects one at a time also spares most of the tasks of a node that keeps crashing.

@@ -40,6 +40,7 @@ fn exec_has_the_programs_streams_and_code_and_adds_its_files_to_a_folder() {
     // The symlink is the user's, so it is neither followed nor replaced.
     assert_eq!(exec.stdin(Stdio::null()).output().unwrap().status.code(), Some(1));
     assert_eq!(fs::read_to_string(&outside).unwrap(), "old");
+    assert!(!fs::exists(cluster.path("out/src/a")).unwrap(), "a refused run has written a file");
     fs::remove_file(cluster.path("out/linked")).unwrap();
     let ran = exec.output().unwrap();
     assert_eq!(String::from_utf8_lossy(&ran.stderr), "--json\n");
