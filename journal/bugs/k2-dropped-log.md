@@ -8,3 +8,5 @@
 **Fix.** A log waits for room as any write does, and after a passing fault the task runs again. If the disks stay full for `store.full_wait_ms`, or the user is over their quota, the outcome stands, and the last 4 KiB of the log go in the ledger under a line that says why. So on full disks a task with a long log now ends up to ten minutes later.
 
 **Test.** `a_log_waits_for_room_and_is_kept_whole` in `crates/cli/tests/cluster/holds.rs`, which fails with the fix switched off. `a_log_that_cannot_be_stored_does_not_fail_its_task` now shortens that wait, and also checks what is kept.
+
+**Still open.** Over quota, or once that wait is over, all but the last 4 KiB of the log is still dropped.

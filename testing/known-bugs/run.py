@@ -21,6 +21,7 @@ from pathlib import Path
 
 HERE = Path(__file__).resolve().parent
 HELD, SHOWN, UNCLEAR = "did not show", "failed, as expected", "proved nothing"
+KINDS = ["data", "answers", "security", "progress", "other"]
 LIMIT_S = 420
 STOP_S = 60
 
@@ -47,7 +48,7 @@ def show(script, kiln, flags):
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("kiln", type=os.path.abspath)
-    parser.add_argument("names", nargs="*", default=["*"], help="folders, or patterns for them")
+    parser.add_argument("names", nargs="*", default=KINDS, help="folders, or patterns for them")
     parser.add_argument("--fixed", action="store_true")
     parser.add_argument("--control", action="store_true")
     parser.add_argument("--jobs", type=int, default=max(1, os.cpu_count() // 3))
