@@ -17,7 +17,6 @@ fn durable_bytes(cluster: &Cluster) -> u64 {
 #[tokio::test]
 async fn a_parent_is_not_reused_on_the_record_of_another_run_of_its_child() {
     let cluster = Cluster::start_with("--nodes 3 --slots 2 --set store.hold_ms=4000");
-    let client = cluster.client().await;
     let put = |name: &str, files: [&str; 2]| {
         std::fs::create_dir(cluster.path(name)).unwrap();
         cluster.write(&format!("{name}/a"), files[0]);
@@ -39,10 +38,11 @@ async fn a_parent_is_not_reused_on_the_record_of_another_run_of_its_child() {
     for asset in 0..12 {
         cluster.kiln(&["delete", &build(asset, &old).0]).ok();
     }
-    await_records(&client).await;
+    // A client that was made earlier could not finish its handshakes while commands block this thread.
+    await_records(&cluster.client().await).await;
     wait_until("the results are collected", || durable_bytes(&cluster) < idle_bytes + 300_000);
     let seconds = Vec::from_iter((0..12).map(|asset| build(asset, &old).1));
-    await_records(&client).await;
+    await_records(&cluster.client().await).await;
     for (asset, second) in (0..).zip(seconds) {
         let sources = &edited[usize::from(second.starts_with('b'))];
         assert_ne!(build(asset, sources).1, second, "that file has been edited");

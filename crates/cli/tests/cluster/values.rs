@@ -43,20 +43,19 @@ fn an_empty_state_home_is_not_the_working_folder() {
 }
 
 #[test]
-fn a_handle_in_a_tagged_enum_is_read_only_if_it_is_wanted_as_text() {
+fn a_handle_in_a_tagged_enum_is_its_text_to_an_untyped_value() {
     let cluster = Cluster::start();
-    let mut edit_count = 0;
-    let mut edited = || {
-        edit_count += 1;
-        cluster.write("sources/unread", edit_count.to_string());
-        cluster.put(&cluster.path("sources"))
-    };
-    let tree = edited();
-    assert_eq!(cluster.result(&format!(r#"buffered {{"kind":"Note","text":"{tree}"}}"#)), *tree);
-    // A record is stored a moment after its job has ended.
-    let is_reused = |_| {
-        let call = format!(r#"buffered {{"kind":"Sources","tree":"{}"}}"#, edited());
-        cluster.run(&call).ok()["tasks_reused"] == 1
-    };
-    assert!((0..50).any(is_reused));
+    let blob = cluster.put(&cluster.write("file", "text"));
+    assert_eq!(cluster.result(&format!(r#"buffered {{"kind":"Note","text":"{blob}"}}"#)), *blob);
+}
+
+#[test]
+fn equal_outputs_are_stored_as_equal_trees_wherever_they_were_written() {
+    let cluster = Cluster::start();
+    let [here, there] = ["here", "there"].map(|name| {
+        let out = cluster.path(name);
+        cluster.kiln(&["run", "-o", &out, &PROBES, "make_tree", r#"[["a", "text"]]"#]).ok();
+        cluster.put(&out)
+    });
+    assert_eq!(here, there);
 }

@@ -4,13 +4,13 @@
 //! use kiln::{Blob, Result, Tree};
 //!
 //! #[kiln::task(caps(read, write), cache)]
-//! async fn shout(source: Blob) -> Result<Blob> {
+//! async fn louder(source: Blob) -> Result<Blob> {
 //!     Blob::from_bytes(&source.bytes().await?.to_ascii_uppercase())
 //! }
 //!
 //! #[kiln::task(caps(spawn, read, write))]
-//! async fn shout_all(snapshot: Tree) -> Result<Vec<Blob>> {
-//!     let jobs = snapshot.files().await?.map(|source| kiln::spawn(shout(source)));
+//! async fn all_louder(snapshot: Tree) -> Result<Vec<Blob>> {
+//!     let jobs = snapshot.files().await?.map(|source| kiln::spawn(louder(source)));
 //!     futures::future::try_join_all(jobs).await
 //! }
 //! ```

@@ -25,20 +25,9 @@ pub trait Receiver {
 }
 
 /// Decodes the value that `bytes` begin with.
-///
-/// Serde buffers a flattened struct or a tagged enum before it knows its fields' types, so a handle
-/// that may be text must go in as one or the other. As text it would make a cached task depend on
-/// all of the object. So it goes in as a handle, and as text only if the value then does not fit.
 pub fn decode<'de, T: Deserialize<'de>>(bytes: &'de [u8], receiver: &dyn Receiver) -> Result<T> {
-    let decoder = |buffering| {
-        let depth_left = receiver.max_depth();
-        Decoder { rest: bytes, receiver, depth_left, is_key: false, buffering }
-    };
-    let mut first = decoder(Buffering::Handles { has_met_text: false });
-    T::deserialize(&mut first).or_else(|error| match first.buffering {
-        Buffering::Handles { has_met_text: true } => T::deserialize(&mut decoder(Buffering::Text)),
-        _ => Err(error),
-    })
+    let depth_left = receiver.max_depth();
+    T::deserialize(&mut Decoder { rest: bytes, receiver, depth_left, is_key: false })
 }
 
 struct Decoder<'de, 'a> {
@@ -47,19 +36,6 @@ struct Decoder<'de, 'a> {
     depth_left: u32,
     /// Whether the next value is a map's key.
     is_key: bool,
-    buffering: Buffering,
-}
-
-/// What Serde's buffers are given for a handle that may be text.
-enum Buffering {
-    Handles { has_met_text: bool },
-    Text,
-}
-
-/// Whether `T` is Serde's private buffer. Should its name change, tasks would only be reused less.
-fn is_buffer<T>() -> bool {
-    let name = std::any::type_name::<T>();
-    name.starts_with("serde") && name.split('<').next().is_some_and(|it| it.ends_with("Content"))
 }
 
 /// The next value, or its start if it has parts.
@@ -124,7 +100,7 @@ impl<'de> Decoder<'de, '_> {
         })
     }
 
-    fn token(&mut self, is_buffer: fn() -> bool) -> Result<Token<'de>> {
+    fn token(&mut self) -> Result<Token<'de>> {
         let (marker, rest) = (self.marker()?, &mut self.rest);
         match marker {
             Marker::Null => decode::read_nil(rest).map(|()| Token::Nil).map_err(malformed),
@@ -143,7 +119,7 @@ impl<'de> Decoder<'de, '_> {
             Marker::FixArray(_) | Marker::Array16 | Marker::Array32 => {
                 decode::read_array_len(rest).map(Token::Array).map_err(malformed)
             }
-            Marker::FixMap(_) | Marker::Map16 | Marker::Map32 => self.map_token(is_buffer),
+            Marker::FixMap(_) | Marker::Map16 | Marker::Map32 => self.map_token(),
             _ => {
                 let number: i128 = decode::read_int(rest).map_err(malformed)?;
                 Ok(number.try_into().map_or(Token::Signed(number as i64), Token::Unsigned))
@@ -151,14 +127,8 @@ impl<'de> Decoder<'de, '_> {
         }
     }
 
-    fn map_token(&mut self, is_buffer: fn() -> bool) -> Result<Token<'de>> {
-        if let Some((handle, mut may_be_text)) = self.handle() {
-            if let Buffering::Handles { has_met_text } = &mut self.buffering
-                && may_be_text
-                && is_buffer()
-            {
-                (*has_met_text, may_be_text) = (true, false);
-            }
+    fn map_token(&mut self) -> Result<Token<'de>> {
+        if let Some((handle, may_be_text)) = self.handle() {
             let text = self.receiver.lend(handle, may_be_text);
             Ok(text.map_or(Token::Handle(handle), Token::Lent))
         } else if self.enter(SOME) {
@@ -229,7 +199,7 @@ impl<'de> Deserializer<'de> for &mut Decoder<'de, '_> {
     type Error = Error;
 
     fn deserialize_any<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value> {
-        match self.token(is_buffer::<V::Value>)? {
+        match self.token()? {
             Token::Nil => visitor.visit_unit(),
             Token::Bool(truth) => visitor.visit_bool(truth),
             Token::Unsigned(number) => visitor.visit_u64(number),

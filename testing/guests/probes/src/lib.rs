@@ -48,14 +48,19 @@ mod scene {
 #[derive(Serialize, Deserialize)]
 #[serde(tag = "kind")]
 enum Buffered {
-    Sources { tree: kiln::Tree },
-    Note { text: String },
+    Note { text: Untyped },
 }
 
-/// Looks at nothing in a tree.
-#[kiln::task(cache)]
+#[derive(Serialize, Deserialize)]
+#[serde(untagged)]
+enum Untyped {
+    Text(String),
+    Other(std::collections::BTreeMap<String, u32>),
+}
+
+#[kiln::task]
 async fn buffered(value: Buffered) -> Option<String> {
-    if let Buffered::Note { text } = value { Some(text) } else { None }
+    if let Buffered::Note { text: Untyped::Text(text) } = value { Some(text) } else { None }
 }
 
 #[kiln::task]

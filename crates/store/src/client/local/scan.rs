@@ -22,7 +22,7 @@ use super::{
 };
 use crate::client::{
     folder::{Folder, MAX_PATH_BYTES, file_type, in_path, is_on_known_disk},
-    write::is_temporary,
+    write::{is_temporary, mark::MARK},
 };
 
 const MAX_THREADS: usize = 16;
@@ -103,7 +103,9 @@ impl Scan<'_> {
 
         let parent = Parent { folder, mount: self.local.mount_of(folder), rules: &rules };
         let earlier = previous.map_or(&[][..], ScannedEntry::children);
-        let children = names.into_par_iter().filter(|name| !is_temporary(name)).map(|name| {
+        // A mark differs for each output folder, so equal outputs would not give equal trees.
+        let names = names.into_par_iter().filter(|name| !is_temporary(name) && name != MARK);
+        let children = names.map(|name| {
             let previous = earlier.binary_search_by(|it| it.name.cmp(&name)).ok();
             let path = path.join(&name);
             self.entry(&parent, name, &path, previous.map(|index| &earlier[index]))

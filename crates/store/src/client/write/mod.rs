@@ -10,7 +10,7 @@
 mod download;
 mod get;
 mod lock;
-mod mark;
+pub(super) mod mark;
 mod merge;
 mod moves;
 mod staging;
