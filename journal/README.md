@@ -206,10 +206,11 @@ The bugs that have no fix yet are in [testing/known-bugs](../testing/known-bugs)
 | [record-unpinned-pin-returns](bugs/record-unpinned-pin-returns.md) | A pin that had been removed came back when a cut healed |
 | [repeated-spend-charged-twice](bugs/repeated-spend-charged-twice.md) | A task's write was charged twice, and could fail with `over_quota` (*partly*) |
 | [reuse-record-of-another-run](bugs/reuse-record-of-another-run.md) | A parent was reused on the record of another run of its child |
+| [rev2client-buffered-handle-text-becomes-id](bugs/rev2client-buffered-handle-text-becomes-id.md) | A handle's text reached a task as an id, or as another variant, if Serde buffered it |
+| [rev2client-output-mark-defeats-reuse](bugs/rev2client-output-mark-defeats-reuse.md) | An output folder was stored as another tree each time that it was made |
 | [revclient-c-long-double-aborts](bugs/revclient-c-long-double-aborts.md) | A C task that printed or parsed a `long double` aborted |
-| [revclient-flattened-tree-defeats-reuse](bugs/revclient-flattened-tree-defeats-reuse.md) | A cached root with a tree in a flattened struct or a tagged enum ran again after any edit |
 | [revclient-handle-text-breaks-command](bugs/revclient-handle-text-breaks-command.md) | Once a handle had been given to a task as text, that text could not be a command's argument |
-| [revclient-loaded-modules-pass-node-memory](bugs/revclient-loaded-modules-pass-node-memory.md) | Loaded modules took a node past its memory |
+| [revclient-loaded-modules-pass-node-memory](bugs/revclient-loaded-modules-pass-node-memory.md) | Loaded modules took a node past its memory (*partly*) |
 | [revclient-older-file-still-runs-stale-code](bugs/revclient-older-file-still-runs-stale-code.md) | After an older file replaced a source, the old code could still run (*partly*) |
 | [revclient-target-dir-ties-module-to-folder](bugs/revclient-target-dir-ties-module-to-folder.md) | With `target-dir` set, generated code built to other bytes in each checkout |
 | [revops-leader-cannot-dial-puts-on-one-machine](bugs/revops-leader-cannot-dial-puts-on-one-machine.md) | A leader that could make no new connections wrote off every other machine, and uploads got all their copies on its own |

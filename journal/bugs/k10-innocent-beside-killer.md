@@ -17,3 +17,4 @@ switched off. It was not tried on real processes.
 
 **Still open.** A suspect on trial still runs beside tasks that are not yet suspects, so a stream of new killers can fail it. A task whose
 only node keeps crashing by itself, after it has stayed up for a while, cannot be told from a killer.
+This fix also caused [a bug of its own](../../testing/known-bugs/progress/rev2core-suspects-run-one-at-a-time). It is kept because that only delays tasks, where the old one failed them.

@@ -1,0 +1,33 @@
+(component
+  (import "kiln:task/host@0.2.0" (instance $host (export "sleep" (func (param "duration-ns" u64)))))
+  (type $kind' (enum "blob" "tree"))
+  (export $kind "kind" (type $kind'))
+  (type $object' (record (field "id" u32) (field "kind" $kind)))
+  (export $object "object" (type $object'))
+  (type $received' (record
+    (field "value" (list u8)) (field "objects" (list $object)) (field "tasks" (list u32))))
+  (export $received "received" (type $received'))
+  (type $sent' (record
+    (field "value" (list u8)) (field "objects" (list u32)) (field "tasks" (list u32))))
+  (export $sent "sent" (type $sent'))
+  (type $error' (record (field "message" string) (field "backtrace" (list string))))
+  (export $error "error" (type $error'))
+  (core module $storage (memory (export "memory") 1))
+  (core instance $storage (instantiate $storage))
+  (alias core export $storage "memory" (core memory $memory))
+  (core func $sleep (canon lower (func $host "sleep")))
+  (core module $code
+    (@custom "kiln.entrypoints" "{\"name\": \"deep\", \"caps\": [\"clock\"]} {\"name\": \"shallow\", \"caps\": [\"clock\"]}")
+    (import "host" "sleep" (func $sleep (param i64)))
+    (func $dive (param $depth i32) (result i32)
+      (if (i32.eqz (local.get $depth)) (then (call $sleep (i64.const 100000000000)) (return (i32.const 0))))
+      (i32.add (call $dive (i32.sub (local.get $depth) (i32.const 1))) (local.get $depth)))
+    (func (export "realloc") (param i32 i32 i32 i32) (result i32) (i32.const 1024))
+    (func (export "run") (param i32 i32 i32 i32 i32 i32 i32 i32) (result i32)
+      ;; The entrypoints are told apart by the lengths of their names.
+      (drop (call $dive (select (i32.const 15000) (i32.const 1) (i32.eq (local.get 1) (i32.const 4)))))
+      (i32.const 64)))
+  (core instance $code (instantiate $code (with "host" (instance (export "sleep" (func $sleep))))))
+  (func (export "run")
+    (param "entrypoint" string) (param "args" $received) (result (result $sent (error $error)))
+    (canon lift (core func $code "run") (memory $memory) (realloc (core func $code "realloc")))))
