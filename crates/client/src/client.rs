@@ -8,7 +8,7 @@ use std::{
 };
 
 use futures::{StreamExt, stream::FuturesUnordered};
-use kiln_net::{Credential, NetError, Network, Runtimes, Tls};
+use kiln_net::{Credential, NetError, Network, Patience, Runtimes, Tls};
 use kiln_protocol::{
     Cancel, CancelReply, Delete, DeleteReply, GetNodeStats, Join, JoinReply, Leaders, NodeStats,
     SubmitError,
@@ -16,7 +16,10 @@ use kiln_protocol::{
 use kiln_store::StoreClient;
 use kiln_types::{JobId, JobKey, MAX_PAYLOAD_BYTES, Refusal, ShardId, TaskId};
 use serde::de::DeserializeOwned;
-use tokio::time::{Instant, timeout};
+use tokio::{
+    sync::Semaphore,
+    time::{Instant, timeout},
+};
 
 use crate::{
     CLUSTER_VARIABLE, CREDENTIAL_VARIABLE, ClusterFile, ClusterStatus, Error, JobRequest, Joined,
@@ -25,6 +28,9 @@ use crate::{
 
 const PROBED_CONTACTS: usize = 3;
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+/// A node reads 16,384 of a user's calls at once, and holds a join for seconds. Further joins take
+/// turns here, so that there is room for submits and cancels.
+const JOINS_AT_ONCE: usize = 12_288;
 
 /// All that a client needs to reach a cluster.
 #[derive(Clone)]
@@ -36,7 +42,7 @@ pub struct Settings {
     /// The credential that identifies the client.
     pub credential: Credential,
     /// How long a call keeps retrying while its shard is unreachable or overloaded. It also bounds
-    /// how long a transfer waits, which is never more than 45 s.
+    /// how long a transfer waits while nothing moves.
     pub max_wait: Duration,
 }
 
@@ -66,6 +72,7 @@ pub struct Client {
     leaders: Leaders,
     /// A submit window for each shard.
     windows: Arc<[SubmitWindow]>,
+    join_turns: Arc<Semaphore>,
     pub(crate) store: Arc<StoreClient>,
 }
 
@@ -85,11 +92,12 @@ impl Client {
         timeout(PROBE_TIMEOUT, probe(&network, &contacts)).await.unwrap_or(Ok(()))?;
         let leaders =
             Leaders::new(network.clone(), contacts.clone(), shards).with_patience(max_wait);
-        let patience_ms = max_wait.as_millis().min(StoreClient::PATIENCE_MS.into()) as u64;
+        let patience_ms = max_wait.as_millis().min(u32::MAX.into()) as u64;
         let store =
             StoreClient::with_patience_ms(network, Arc::new(leaders.clone()), patience_ms).into();
         let windows = (0..leaders.shard_count()).map(|_| SubmitWindow::default()).collect();
-        Ok(Self { credential, contacts: contacts.into(), leaders, windows, store })
+        let join_turns = Arc::new(Semaphore::new(JOINS_AT_ONCE));
+        Ok(Self { credential, contacts: contacts.into(), leaders, windows, join_turns, store })
     }
 
     /// The user's name, from the credential.
@@ -139,8 +147,8 @@ impl Client {
         let window = &self.windows[usize::from(shard.0)];
         let began = Instant::now();
         let max_wait = self.leaders.patience();
-        let permit = timeout(max_wait, window.acquire()).await;
-        let _permit = permit.map_err(|_| window.timeout_error(shard, max_wait))?;
+        let permit = Patience::within(max_wait, || false, window.acquire()).await;
+        let _permit = permit.ok_or_else(|| window.timeout_error(shard, max_wait))?;
         let mut named = Vec::new();
         loop {
             // The call is boxed to keep this future small, since many may be waiting for a permit.
@@ -163,7 +171,10 @@ impl Client {
     /// Waits for a task to end. A job's own task is [`JobId::root`].
     pub async fn join(&self, task: TaskId) -> Result<Joined, Error> {
         loop {
-            match self.leaders.call(&Join { task }).await? {
+            let turn = self.join_turns.acquire().await;
+            let reply = self.leaders.call(&Join { task }).await?;
+            drop(turn);
+            match reply {
                 JoinReply::Ended(ended) => return Ok(ended.into()),
                 JoinReply::Pending(_) => {}
                 JoinReply::Forbidden => return Err(Error::NotOwner),

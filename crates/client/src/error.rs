@@ -37,7 +37,7 @@ pub enum Error {
     #[error(transparent)]
     Submit(#[from] SubmitError),
     #[error(transparent)]
-    Store(#[from] StoreError),
+    Store(StoreError),
     #[error("the arguments do not fit the entrypoint: {0}")]
     BadArguments(String),
     #[error("the result is not of the type that was asked for: {0}")]
@@ -68,6 +68,15 @@ impl From<NoLeader> for Error {
     }
 }
 
+impl From<StoreError> for Error {
+    fn from(error: StoreError) -> Self {
+        match error {
+            StoreError::Refused(refusal) => Self::Net(refusal),
+            error => Self::Store(error),
+        }
+    }
+}
+
 impl From<Refusal> for Error {
     fn from(refusal: Refusal) -> Self {
         Self::Submit(refusal.into())
@@ -91,6 +100,10 @@ impl Error {
             | Self::Submit(SubmitError::Forbidden)
             | Self::NotOperator
             | Self::NotOwner => "forbidden",
+            Self::Net(NetError::TooManyConnections) => "too_many_connections",
+            Self::Net(NetError::Excessive { .. } | NetError::Oversized { .. }) => {
+                Refusal::OversizedArguments { size_bytes: 0 }.code()
+            }
             Self::Net(_) => "unreachable",
             Self::NoQuorum(_) => "no_quorum",
             Self::Submit(SubmitError::Refused(refusal)) => refusal.code(),

@@ -44,6 +44,14 @@ pub enum OperatorError {
     /// A node has restarted, and admits no user until it has heard from shard 0.
     #[error("{0} has restarted, and answers only operators until shard 0 has a leader")]
     Starting(SocketAddr),
+    /// A node did not let this side in, which says nothing of its replicas.
+    #[error("{address}: {reason}")]
+    TurnedAway {
+        /// Which node.
+        address: SocketAddr,
+        /// What it said.
+        reason: NetError,
+    },
     /// A node said no.
     #[error("{address} refused: {reason}")]
     Refused {
@@ -62,6 +70,12 @@ async fn ask<C: Call>(
     let reply = peers::call(network, address, &request, CALL_TIMEOUT).await;
     reply.map_err(|error| match error {
         CallError::Net(NetError::Starting) => OperatorError::Starting(address),
+        CallError::Net(
+            reason @ (NetError::Revoked(_)
+            | NetError::Expired(_)
+            | NetError::Version { .. }
+            | NetError::TooManyConnections),
+        ) => OperatorError::TurnedAway { address, reason },
         error => OperatorError::Unreachable { address, reason: error.to_string() },
     })
 }

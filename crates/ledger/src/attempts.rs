@@ -7,7 +7,8 @@ use kiln_protocol::{
     events::{Action, AttemptEvent, AttemptReport},
 };
 use kiln_types::{
-    AttemptId, Failure, FailureKind, NamesDigest, NodeInfo, NodeRef, Object, Outcome, TaskId,
+    AttemptId, Failure, FailureKind, Incarnation, NamesDigest, NodeInfo, NodeRef, Object, Outcome,
+    TaskId,
 };
 
 use crate::{Effect, Ledger, LiveAttempt, RosterMember, Task, TaskState, history::MAX_RECORDS};
@@ -51,6 +52,15 @@ impl Ledger {
         self.roster.admit(info);
         if offers_less {
             self.refuse_unplaceable();
+        }
+    }
+
+    pub(crate) fn introduce(&mut self, info: NodeInfo, outlived: Option<Incarnation>) {
+        let node = info.node;
+        let latest = self.roster.member(node.id).map(|it| it.info.node.incarnation);
+        if latest == outlived && self.roster.awaits_introduction(node) {
+            self.join(info);
+            self.lose(node, Liveness::Silent);
         }
     }
 
@@ -124,14 +134,10 @@ impl Ledger {
         if !self.is_live(attempt) || self.is_ending(attempt.task.job) {
             return;
         }
-        let receipts = match &action {
-            Action::Spawn(spawn) => &spawn.receipts[..],
-            Action::Finish(report) => &report.receipts[..],
-            _ => &[],
-        };
+        let receipts = action.receipts();
         if !self.roster.accepts_receipts(receipts) {
             // A node that stored the attempt's objects has gone down since. That is rare, so the
-            // task simply runs again.
+            // task simply runs again. If the node is alive, the leader is having it introduced.
             return self.requeue(attempt, AttemptExit::Fenced);
         }
         if self.would_show_unconfirmed_names(attempt, &action) {

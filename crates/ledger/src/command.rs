@@ -4,7 +4,8 @@ use std::{sync::Arc, time::Duration};
 
 use kiln_protocol::{Liveness, events::AttemptEvent};
 use kiln_types::{
-    AttemptId, JobId, JobKey, NodeId, NodeInfo, NodeRef, Payload, Spec, TaskId, WriterId,
+    AttemptId, Incarnation, JobId, JobKey, NodeId, NodeInfo, NodeRef, Payload, Spec, TaskId,
+    WriterId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -48,6 +49,9 @@ pub enum LedgerCommand {
     ForgetRestarts(NodeRef),
     /// Takes a node that is down off the roster.
     Forget(NodeId),
+    /// A node that has no session has been found alive, since `outlived` was its latest incarnation.
+    /// It is entered as silent, so that its copies count.
+    Introduce { info: NodeInfo, outlived: Option<Incarnation> },
 }
 
 /// A new job.

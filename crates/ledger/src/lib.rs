@@ -68,6 +68,7 @@ impl Ledger {
         let details = history::CommandDetails::of(&command);
         match command {
             LedgerCommand::Join(info) => self.join(info),
+            LedgerCommand::Introduce { info, outlived } => self.introduce(info, outlived),
             LedgerCommand::Lose { node, liveness } => self.lose(node, liveness),
             LedgerCommand::Submit(submission) => self.submit(submission),
             LedgerCommand::Assign { task, node } => self.assign(task, node),

@@ -113,6 +113,17 @@ impl Roster {
         })
     }
 
+    /// Whether `node`'s receipts do not count, although it may be alive. An incarnation that is up
+    /// must be lost first.
+    pub fn awaits_introduction(&self, node: NodeRef) -> bool {
+        self.member(node.id).is_none_or(|member| match member.liveness {
+            _ if member.past.contains(&node.incarnation) => false,
+            Liveness::Up => false,
+            Liveness::Silent => member.info.node.incarnation != node.incarnation,
+            Liveness::Crashed => true,
+        })
+    }
+
     fn has_machine_besides(&self, machine: &str) -> bool {
         self.members().any(|member| member.is_in_service() && member.info.machine != machine)
     }

@@ -26,6 +26,8 @@ const BULK_BYTES: usize = 128 << 20;
 const REPLY_BYTES: usize = 128 << 20;
 /// The rate limit for all users together is this many times the limit for one.
 const USERS_AT_FULL_RATE: u32 = 4;
+/// Decoding one user's requests takes at most one part in this many of the control thread's time.
+const DECODING_SHARE_DIVISOR: u32 = 16;
 /// A user may send this much time's worth of calls in a burst.
 const BURST: Duration = Duration::from_millis(250);
 
@@ -78,8 +80,11 @@ impl RateLimiter {
 
     /// Charges for `size_bytes`, and returns how long the sender must now wait.
     fn charge(&self, size_bytes: usize, now: Instant) -> Duration {
+        self.charge_time(self.per_call.mul_f64(size_bytes as f64 / CALL_BYTES as f64), now)
+    }
+
+    fn charge_time(&self, cost: Duration, now: Instant) -> Duration {
         let mut paid_until = self.paid_until.lock();
-        let cost = self.per_call.mul_f64(size_bytes as f64 / CALL_BYTES as f64);
         *paid_until = now.max(*paid_until) + cost;
         (*paid_until - now).saturating_sub(BURST)
     }
@@ -168,6 +173,16 @@ impl Allowance {
                 }
                 FrameAdmission::Admitted(_) => return Ok(()),
             };
+        }
+    }
+
+    /// Charges for the time that a large control request `took` to decode. Two of one size can
+    /// differ a thousandfold in that.
+    pub fn charge_decoding(&self, lane: Lane, body_bytes: usize, took: Duration) {
+        if lane == Lane::Control && body_bytes > CALL_BYTES {
+            let (cost, now) = (took * DECODING_SHARE_DIVISOR, Instant::now());
+            self.user_limiter.rate_limiter.charge_time(cost, now);
+            self.all_users.charge_time(cost / USERS_AT_FULL_RATE, now);
         }
     }
 

@@ -5,7 +5,7 @@
 //! closed. Silence is counted in ticks, not read from a clock, so that a stall of this process is
 //! not blamed on the peer.
 
-use std::{collections::BTreeMap, future::pending, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, future::pending, net::SocketAddr, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -20,6 +20,7 @@ use crate::{
     Lane, NetError, Pipe,
     frame::{EncodedFrame, FrameKind, FrameReader, IN_FLIGHT_BYTES, call_cost_bytes},
     hello,
+    links::Links,
     outbox::Outbox,
     self_wakes::absorb_self_wakes,
 };
@@ -36,6 +37,8 @@ const DEAD_BULK_TICKS: u32 = 40;
 pub(crate) struct Caller(Arc<Connection>);
 
 struct Connection {
+    peer: SocketAddr,
+    links: Arc<Links>,
     lane: Lane,
     epoch: Instant,
     outbox: Outbox,
@@ -53,6 +56,8 @@ struct CallerState {
     waiting: BTreeMap<u64, oneshot::Sender<Result<Bytes, NetError>>>,
     /// A request has gone out since anything last came in, though its caller may have hung up.
     has_unanswered_request: bool,
+    /// Part of a reply has come in.
+    is_mid_frame: bool,
     silent_ticks: u32,
     close_reason: Option<NetError>,
 }
@@ -62,10 +67,13 @@ impl Caller {
     /// with the same `epoch` tick together, so that their process wakes once for all of them.
     pub fn new(
         pipe: Box<dyn Pipe>,
-        lane: Lane,
+        (peer, lane): (SocketAddr, Lane),
         epoch: Instant,
+        links: Arc<Links>,
     ) -> (Self, impl Future<Output = ()>) {
         let connection = Arc::new(Connection {
+            peer,
+            links,
             lane,
             epoch,
             outbox: Outbox::default(),
@@ -183,6 +191,7 @@ impl Connection {
             let frame = reader.advance().await?;
             let mut state = self.state.lock();
             (state.has_unanswered_request, state.silent_ticks) = (false, 0);
+            state.is_mid_frame = frame.is_none();
             let Some(frame) = frame else { continue };
             let reply = match frame.kind {
                 FrameKind::Pong => continue,
@@ -224,6 +233,11 @@ impl Connection {
 
     fn tick(&self) -> Result<(), NetError> {
         let mut state = self.state.lock();
+        // A peer that is reading a long request sends keepalives, so it is not silent.
+        let has_backlog = state.is_mid_frame || self.outbox.backlog_bytes() > 0;
+        if self.lane == Lane::Bulk && has_backlog && state.silent_ticks < SUSPECT_TICKS {
+            self.links.note_backlog(self.peer);
+        }
         state.silent_ticks += 1;
         if state.silent_ticks == PING_TICKS {
             state.has_unanswered_request = true;

@@ -38,8 +38,13 @@ pub enum NetError {
     Expired(String),
     #[error("the node has not yet heard from shard 0 which credentials are revoked")]
     Starting,
-    #[error("the node has too many connections, from this user or from all")]
+    #[error(
+        "the node has too many connections, from this user or from all; run fewer commands at \
+         once, or have an operator raise `limits.user_connections`"
+    )]
     TooManyConnections,
+    #[error("a request of {size_bytes} bytes is larger, or has more strings, than a user's may")]
+    Excessive { size_bytes: u64 },
 }
 
 impl NetError {
@@ -49,6 +54,11 @@ impl NetError {
         // A node that is starting may not serve every method yet.
         matches!(self, Refused | Unreachable(_) | Closed | Silent | Overloaded | UnknownMethod(_))
             || matches!(self, Starting | TooManyConnections)
+    }
+
+    /// Whether the fault may lie with the link to the peer. A firewall may refuse a connection, too.
+    pub fn is_link_failure(&self) -> bool {
+        matches!(self, Self::Refused | Self::Unreachable(_) | Self::Closed | Self::Silent)
     }
 
     /// Whether this side's credential has been revoked or has expired, so that no node will accept

@@ -71,6 +71,12 @@ impl EncodedFrame {
         Ok(Self { kind, id: 0, body })
     }
 
+    /// A frame whose body is encoded already, and came in another.
+    pub fn of_body(kind: FrameKind, body: Bytes) -> Self {
+        let body = FrameBody { earlier_bytes: body.len(), earlier: vec![body], last: Vec::new() };
+        Self { kind, id: 0, body }
+    }
+
     pub fn empty(kind: FrameKind) -> Self {
         Self { kind, id: 0, body: FrameBody::default() }
     }

@@ -6,12 +6,16 @@
 
 mod allowance;
 mod batcher;
+mod bounded;
 mod caller;
 mod error;
+mod forward;
 mod frame;
 mod hello;
+mod links;
 mod network;
 mod outbox;
+mod patience;
 mod problems;
 mod responder;
 mod router;
@@ -25,11 +29,14 @@ use std::net::SocketAddr;
 
 pub use allowance::UserLimitsConfig;
 pub use batcher::Batcher;
+pub use bounded::MAX_USER_REQUEST_BYTES;
 pub use error::NetError;
+pub use forward::Forward;
 pub use frame::MAX_FRAME_BYTES;
 use futures::future::BoxFuture;
 pub use hello::WIRE_VERSION;
 pub use network::Network;
+pub use patience::Patience;
 pub use problems::{MAX_PROBLEM_BYTES, MAX_PROBLEMS, Problem, Problems};
 pub use router::Router;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};

@@ -7,6 +7,7 @@ use std::{
     time::Duration,
 };
 
+use bytes::Bytes;
 use futures::{FutureExt, StreamExt, future::Shared, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use tokio::{
@@ -19,6 +20,7 @@ use crate::{
     caller::Caller,
     frame::{EncodedFrame, FrameKind},
     hello::{self, Purpose},
+    links::Links,
     shared_bytes, stream,
 };
 
@@ -37,6 +39,12 @@ enum Pooled {
     Open(Arc<Caller>),
 }
 
+impl Pooled {
+    fn is_idle(&self) -> bool {
+        matches!(self, Self::Open(caller) if caller.is_idle())
+    }
+}
+
 /// Makes calls and opens streams to other nodes. Clones share their connections.
 #[derive(Clone)]
 pub struct Network {
@@ -44,6 +52,7 @@ pub struct Network {
     pool: Arc<Pool>,
     epoch: Instant,
     problems: Problems,
+    links: Arc<Links>,
 }
 
 impl Network {
@@ -54,6 +63,7 @@ impl Network {
             pool: Arc::default(),
             epoch: Instant::now(),
             problems: Problems::default(),
+            links: Arc::default(),
         }
     }
 
@@ -72,13 +82,45 @@ impl Network {
     /// future drops the peer's handler.
     pub async fn call<C: Call>(&self, to: SocketAddr, request: &C) -> Result<C::Reply, NetError> {
         tracing::trace!(method = C::METHOD, %to, "calling");
-        let caller = match self.pooled(to, C::LANE) {
+        let encode = || EncodedFrame::new(FrameKind::Request, &(C::METHOD, request));
+        let reply = self.send(to, C::LANE, encode).await?;
+        Ok(shared_bytes::decode(&reply, &reply)?)
+    }
+
+    /// Sends the request that `encode` gives, once there is a connection for it.
+    pub(crate) async fn send(
+        &self,
+        to: SocketAddr,
+        lane: Lane,
+        encode: impl FnOnce() -> Result<EncodedFrame, NetError>,
+    ) -> Result<Bytes, NetError> {
+        let caller = match self.pooled(to, lane) {
             Pooled::Open(caller) => caller,
             Pooled::Dialling(dial) => dial.await.map_err(|_| NetError::Closed)??,
         };
-        let reply =
-            caller.call(EncodedFrame::new(FrameKind::Request, &(C::METHOD, request))?).await?;
-        Ok(shared_bytes::decode(&reply, &reply)?)
+        let reply = caller.call(encode()?).await;
+        if matches!(reply, Err(NetError::TooManyConnections)) {
+            // The user's other processes may be waiting for these, and holding what this one needs.
+            self.pool.lock().retain(|_, pooled| !pooled.is_idle());
+            self.links.note_crowded_out();
+        }
+        reply
+    }
+
+    /// Whether a node has just refused a connection, because it has too many.
+    pub fn is_crowded_out(&self) -> bool {
+        self.links.is_crowded_out()
+    }
+
+    /// Whether bulk data is moving to or from `peer`, and more is waiting. A call to it may then be
+    /// slow only because it queues behind that.
+    pub fn is_backlogged(&self, peer: SocketAddr) -> bool {
+        self.links.is_backlogged(peer)
+    }
+
+    /// Whether that is so of another peer too, which points to this side's link as the bottleneck.
+    pub fn is_congested(&self, peer: SocketAddr) -> bool {
+        self.is_backlogged(peer) && self.links.backlog_count() > 1
     }
 
     /// Whether a call to `to` would find a connection open, or being opened.
@@ -142,8 +184,7 @@ impl Network {
             _ => {}
         }
         if pool.len() >= POOLED_CONNECTIONS {
-            let is_idle = |pooled: &Pooled| matches!(pooled, Pooled::Open(open) if open.is_idle());
-            pool.extract_if(.., |_, pooled| is_idle(pooled)).next();
+            pool.extract_if(.., |_, pooled| pooled.is_idle()).next();
         }
         let (answer, dial) = oneshot::channel();
         let dial = dial.shared();
@@ -153,6 +194,7 @@ impl Network {
             self.transport.clone(),
             Arc::downgrade(&self.pool),
             self.epoch,
+            self.links.clone(),
             to,
             lane,
             answer,
@@ -168,6 +210,7 @@ async fn connect(
     transport: Arc<dyn Transport>,
     pool: Weak<Pool>,
     epoch: Instant,
+    links: Arc<Links>,
     to: SocketAddr,
     lane: Lane,
     answer: oneshot::Sender<Result<Arc<Caller>, NetError>>,
@@ -186,7 +229,7 @@ async fn connect(
             return;
         }
     };
-    let (caller, drive) = Caller::new(pipe, lane, epoch);
+    let (caller, drive) = Caller::new(pipe, (to, lane), epoch, links);
     let caller = Arc::new(caller);
     if let Some(pool) = pool.upgrade() {
         pool.lock().insert((to, lane), Pooled::Open(caller.clone()));

@@ -111,7 +111,12 @@ impl Responder<'_> {
         let permit = self.allowance.as_mut().and_then(Allowance::take_permit);
         match frame.kind {
             FrameKind::Request if !self.calls.contains_key(&frame.id) => {
-                if let Err(error) = self.start(&frame, permit) {
+                let began = Instant::now();
+                let started = self.start(&frame, permit);
+                if let Some(allowance) = &self.allowance {
+                    allowance.charge_decoding(self.lane, frame.body.len(), began.elapsed());
+                }
+                if let Err(error) = started {
                     self.reply(frame.id, Err(error))?;
                 }
             }

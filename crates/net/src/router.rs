@@ -6,8 +6,9 @@ use bytes::Bytes;
 use futures::{FutureExt, future::BoxFuture};
 
 use crate::{
-    Access, Call, Lane, NetError, Peer, Pipe, Receiver, Sender, Stream,
+    Access, Call, Lane, NetError, Peer, Pipe, Receiver, Role, Sender, Stream,
     allowance::Allowance,
+    bounded,
     frame::{EncodedFrame, FrameKind},
     hello::{self, Purpose, Verdict},
     responder, shared_bytes, stream,
@@ -37,8 +38,12 @@ impl Router {
     ) where
         F: Future<Output = C::Reply> + Send + 'static,
     {
-        let handler = move |peer, body: &Bytes, request: &[u8]| {
-            let reply = handler(peer, shared_bytes::decode(body, request)?);
+        let handler = move |peer: Arc<Peer>, body: &Bytes, request: &[u8]| {
+            let request = match (C::LANE, peer.role) {
+                (Lane::Control, Role::User | Role::Invitee) => bounded::decode(body, request)?,
+                _ => shared_bytes::decode(body, request)?,
+            };
+            let reply = handler(peer, request);
             Ok(reply.map(|reply| EncodedFrame::new(FrameKind::Reply, &reply)).boxed())
         };
         let earlier = self.calls.insert(C::METHOD, (C::LANE, C::ACCESS, Box::new(handler)));

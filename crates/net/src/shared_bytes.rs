@@ -43,7 +43,7 @@ pub(crate) fn share_or_copy(slice: &[u8]) -> Bytes {
     })
 }
 
-fn with_owner<T>(owner: &Bytes, work: impl FnOnce() -> T) -> T {
+pub(crate) fn with_owner<T>(owner: &Bytes, work: impl FnOnce() -> T) -> T {
     let outer = OWNER.replace(owner.clone());
     let result = work();
     OWNER.set(outer);

@@ -247,3 +247,42 @@ async fn many_streams_are_served_by_more_than_the_control_thread_and_a_few_by_th
     }
     assert_eq!((moved[0], moved[200], moved[299]), (0, 0, 1));
 }
+
+call!(Count(Vec<String>) -> usize, Control, Anyone);
+
+#[tokio::test]
+async fn a_users_control_request_is_bounded_before_it_is_decoded() {
+    let (authority, mut router) = (Authority::generate().unwrap(), Router::new());
+    router.on_call(|_, Count(strings)| async move { strings.len() });
+    let (_server, to) =
+        listen(&authority.issue("n0", Role::Node).unwrap(), router, Runtimes::current());
+    let [user, node] = [Role::User, Role::Node].map(|role| network(&authority, "eve", role));
+    assert_eq!(user.call(to, &Count(vec!["a".repeat(100); 10_000])).await, Ok(10_000));
+    for strings in [vec![String::new(); 100_000], vec!["a".repeat(MAX_USER_REQUEST_BYTES)]] {
+        let request = Count(strings);
+        assert!(matches!(user.call(to, &request).await, Err(NetError::Excessive { .. })));
+        assert_eq!(node.call(to, &request).await, Ok(request.0.len()));
+    }
+}
+
+#[tokio::test]
+async fn processes_that_each_hold_the_connection_that_the_other_needs_both_go_on() {
+    let authority = Authority::generate().unwrap();
+    let nodes = ["n0", "n1"].map(|name| {
+        let limits = UserLimitsConfig { user_connections: 1, ..Default::default() };
+        let listener = Listener::bind(([127, 0, 0, 1], 0).into()).unwrap().with_limits(limits);
+        let (to, credential) = (listener.address(), authority.issue(name, Role::Node).unwrap());
+        (listener.serve(&credential, router(), Runtimes::current()).unwrap(), to)
+    });
+    let [one, other] = [(); 2].map(|()| network(&authority, "ada", Role::User));
+    one.call(nodes[0].1, &NOW).await.unwrap();
+    other.call(nodes[1].1, &NOW).await.unwrap();
+    assert_eq!(one.call(nodes[1].1, &NOW).await, Err(NetError::TooManyConnections));
+    assert!(one.is_crowded_out());
+    let retries = async {
+        while other.call(nodes[0].1, &NOW).await.is_err() {
+            sleep(Duration::from_millis(20)).await;
+        }
+    };
+    timeout(Duration::from_secs(30), retries).await.unwrap();
+}

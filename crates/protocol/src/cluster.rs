@@ -137,6 +137,17 @@ impl Call for Identify {
     type Reply = NodeProcess;
 }
 
+/// Asks a node for what it says of itself when it opens a session.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetNodeInfo;
+
+impl Call for GetNodeInfo {
+    const METHOD: &'static str = "node.info";
+    const LANE: Lane = Lane::Control;
+    const ACCESS: Access = Access::Node;
+    type Reply = NodeInfo;
+}
+
 /// The process that runs a node.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct NodeProcess {

@@ -63,6 +63,16 @@ pub enum Action {
 }
 
 impl Action {
+    /// The proof that its objects are durable.
+    pub fn receipts(&self) -> &[Receipt] {
+        match self {
+            Self::Spawn(Spawn { receipts, .. }) | Self::Finish(AttemptReport { receipts, .. }) => {
+                receipts
+            }
+            _ => &[],
+        }
+    }
+
     /// The epoch of the holds that keep its objects until it commits.
     pub fn held(&self) -> Option<HoldEpoch> {
         match self {

@@ -11,7 +11,7 @@ use std::{
 };
 
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
-use kiln_net::{Access, Call, Lane, NetError, Network, Router};
+use kiln_net::{Access, Call, Lane, NetError, Network, Patience, Router};
 use kiln_types::{NodeRef, ShardId, ShardIdentity};
 use serde::{Deserialize, Serialize};
 use tokio::{
@@ -19,7 +19,9 @@ use tokio::{
     time::{Instant, sleep, sleep_until, timeout, timeout_at},
 };
 
-use crate::{CatalogRead, CatalogWrite, JOIN_POLL, ShardCall, session::PROBE_TIMEOUT};
+use crate::{
+    CatalogRead, CatalogWrite, JOIN_POLL, Join, ShardCall, detour::Detour, session::PROBE_TIMEOUT,
+};
 
 /// The time between two searches for a leader that is known to be gone. It is longer in a large
 /// cluster.
@@ -91,7 +93,7 @@ pub struct NoLeader {
     pub waited: Duration,
     /// What went wrong last.
     pub last_error: String,
-    /// Set if there is a leader, and it turned the caller away for good.
+    /// Set if the cluster turned the caller away, so that its quorum is not in question.
     pub refusal: Option<NetError>,
 }
 
@@ -110,6 +112,9 @@ pub struct Leaders {
     patience: Duration,
     /// Set in a node. A client always searches at the full rate, since nobody announces to it.
     backoff: Option<Arc<Backoff>>,
+    detours: Arc<[Detour]>,
+    /// Why a client's latest search was turned away for good, if no node let it in.
+    rejection: watch::Sender<Option<NetError>>,
 }
 
 /// Slows a node's searches in proportion to the cluster's size. All nodes lose a leader at the same
@@ -166,6 +171,8 @@ impl Leaders {
             announced: Arc::default(),
             patience: Duration::from_secs(60),
             backoff: None,
+            detours: ShardId::all(shard_count.max(1)).map(|_| Detour::default()).collect(),
+            rejection: watch::Sender::default(),
         }
     }
 
@@ -209,7 +216,35 @@ impl Leaders {
         }
     }
 
-    fn search_gap(&self) -> Duration {
+    /// Whether this is not a node. A node outlasts any refusal, and a client reports it.
+    pub fn is_client(&self) -> bool {
+        self.backoff.is_none()
+    }
+
+    pub(crate) fn detour(&self, shard: ShardId) -> &Detour {
+        &self.detours[usize::from(shard.0) % self.detours.len()]
+    }
+
+    /// A number that differs between nodes, so that they do not all ask the same contact.
+    pub(crate) fn relay_turn(&self) -> usize {
+        self.backoff.as_ref().map_or(0, |it| it.relay_turn.load(Relaxed) as usize)
+    }
+
+    /// The contacts, and the known leaders, which may outlive every contact that was configured.
+    pub(crate) fn nodes_to_ask(&self) -> Vec<SocketAddr> {
+        let leaders = self.known.iter().filter_map(|known| Some(known.borrow().as_ref()?.address));
+        let mut nodes: Vec<_> = self.contacts.iter().copied().chain(leaders).collect();
+        // A dead leader of several shards must not take several turns in a row.
+        let mut seen = BTreeSet::new();
+        nodes.retain(|&node| seen.insert(node));
+        nodes
+    }
+
+    pub(crate) fn contacts_per_search(&self) -> usize {
+        if self.search_gap() > SEARCH_EVERY { 1 } else { CONTACTS_PER_SEARCH }
+    }
+
+    pub(crate) fn search_gap(&self) -> Duration {
         self.backoff.as_ref().map_or(SEARCH_EVERY, |backoff| backoff.gap())
     }
 
@@ -248,6 +283,7 @@ impl Leaders {
 
     /// Lets a node hear from new leaders, pass on what it knows, and be a relay.
     pub fn serve(&self, router: &mut Router) {
+        self.network.serve_forwarding(router);
         self.serve_relay::<CatalogWrite>(router);
         self.serve_relay::<CatalogRead>(router);
         let this = self.clone();
@@ -303,37 +339,66 @@ impl Leaders {
 
     /// Makes the call until a leader answers it.
     pub async fn call<C: ShardCall>(&self, request: &C) -> Result<C::Answer, NoLeader> {
+        let patience = Patience::new(self.patience);
+        patience.during(|| false, self.call_with(request, &patience)).await
+    }
+
+    async fn call_with<C: ShardCall>(
+        &self,
+        request: &C,
+        patience: &Patience,
+    ) -> Result<C::Answer, NoLeader> {
         let shard = request.shard(self.shard_count());
-        let (mut known, began) = (self.watch(shard), Instant::now());
+        let mut known = self.watch(shard);
         let (mut last_error, mut refusal) = (None, None);
-        while refusal.is_none() && began.elapsed() < self.patience {
+        // A leader holds a join for a while, and that is no outage.
+        let mut may_be_polling = C::METHOD == Join::METHOD;
+        while refusal.is_none() && !patience.is_spent() {
             let leader = *known.borrow_and_update();
             if let Some(leader) = leader {
-                let limit =
-                    CALL_TIMEOUT.min(self.patience.max(JOIN_POLL + SEARCH_WHILE_SLOW_EVERY));
                 let reply = tokio::select! {
                     biased;
-                    reply = timeout(limit, self.network.call(leader.address, request)) => reply,
-                    _ = known.changed() => continue,
+                    reply = self.try_once(shard, leader.address, request) => Some(reply),
+                    _ = known.changed() => None,
                     never = self.search_while_waiting(leader.address) => never,
                 };
+                if std::mem::take(&mut may_be_polling) {
+                    patience.refund(JOIN_POLL);
+                }
+                let Some(reply) = reply else { continue };
                 last_error = Some(match reply {
-                    Ok(Ok(Ok(answer))) => return Ok(answer),
-                    Ok(Ok(Err(_))) => format!("{} no longer leads", leader.address),
-                    Ok(Err(error)) => {
-                        let is_final =
-                            error.is_revoked_or_expired() || matches!(error, NetError::Denied(_));
-                        refusal = is_final.then(|| error.clone());
+                    Some(Ok(Ok(answer))) => return Ok(answer),
+                    Some(Ok(Err(_))) => format!("{} no longer leads", leader.address),
+                    Some(Err(error)) => {
+                        refusal = is_final(&error).then(|| error.clone());
                         format!("{}: {error}", leader.address)
                     }
-                    Err(_) => format!("{} did not answer", leader.address),
+                    None => format!("{} did not answer", leader.address),
                 });
             }
             self.wait_before_retry(&mut known).await;
+            refusal = refusal.or_else(|| self.rejection.borrow().clone());
         }
         let search_error = self.search.lock().await.last_error.clone();
         let last_error = last_error.or(search_error).unwrap_or("none was elected".into());
-        Err(NoLeader { shard, waited: began.elapsed(), last_error, refusal })
+        let refusal = refusal.or(self.is_crowded_out().then_some(NetError::TooManyConnections));
+        Err(NoLeader { shard, waited: patience.spent(), last_error, refusal })
+    }
+
+    /// Returns `None` if the leader does not answer in time.
+    async fn try_once<C: ShardCall>(
+        &self,
+        shard: ShardId,
+        leader: SocketAddr,
+        request: &C,
+    ) -> Option<Result<C::Reply, NetError>> {
+        let limit = CALL_TIMEOUT.min(self.patience.max(JOIN_POLL + SEARCH_WHILE_SLOW_EVERY));
+        Patience::within(limit, || false, self.send(shard, leader, request)).await
+    }
+
+    /// Whether this is a client that a node has just turned away, for its number of connections.
+    pub fn is_crowded_out(&self) -> bool {
+        self.is_client() && self.network.is_crowded_out()
     }
 
     /// Call this after a failed call. It returns when another leader is known, or when it is time
@@ -376,14 +441,8 @@ impl Leaders {
             return;
         }
         search.last = Some(Instant::now());
-        // Past leaders may outlive every contact that was configured.
-        let leaders = self.known.iter().filter_map(|known| Some(known.borrow().as_ref()?.address));
-        let mut contacts: Vec<_> = self.contacts.iter().copied().chain(leaders).collect();
-        // A dead leader of several shards must not take several turns in a row.
-        let mut seen = BTreeSet::new();
-        contacts.retain(|&contact| seen.insert(contact));
-        let count = if self.search_gap() > SEARCH_EVERY { 1 } else { CONTACTS_PER_SEARCH };
-        let count = count.min(contacts.len());
+        let contacts = self.nodes_to_ask();
+        let count = self.contacts_per_search().min(contacts.len());
         let first = search.next_contact % contacts.len().max(1);
         search.next_contact = first + 1;
         // Nodes of one machine go silent together, so each machine's first goes before any second.
@@ -398,9 +457,19 @@ impl Leaders {
         let mut unasked = firsts.into_iter().chain(rest);
         let mut answers: FuturesUnordered<_> = unasked.by_ref().take(count).map(ask).collect();
         let mut deadline = Instant::now() + 2 * SEARCH_TIMEOUT;
+        let (mut rejection, mut is_let_in) = (None, false);
         while let Ok(Some((contact, answer))) = timeout_at(deadline, answers.next()).await {
-            match answer {
-                Ok(Ok(_)) => deadline = deadline.min(Instant::now() + LATER_ANSWERS_WITHIN),
+            match &answer {
+                Ok(Ok(_)) => {
+                    deadline = deadline.min(Instant::now() + LATER_ANSWERS_WITHIN);
+                    is_let_in = true;
+                }
+                Ok(Err(NetError::Starting | NetError::TooManyConnections)) => is_let_in = true,
+                // One node of another version is no verdict on the cluster, so the rest are asked.
+                Ok(Err(error)) if self.is_client() && is_rejection(error) => {
+                    answers.extend(unasked.by_ref().map(ask));
+                    rejection = Some(error.clone());
+                }
                 // The next search may be seconds away. A refusal has cost no node anything, whereas
                 // silence may mean overload. So only after a refusal is another contact asked at once.
                 Ok(Err(NetError::Refused)) => answers.extend(unasked.next().map(ask)),
@@ -431,7 +500,20 @@ impl Leaders {
                 Err(_) => search.last_error = Some(format!("{contact} did not answer")),
             }
         }
+        self.rejection.send_replace(rejection.filter(|_| !is_let_in));
     }
+}
+
+/// Whether a leader's `error` would be any leader's.
+fn is_final(error: &NetError) -> bool {
+    use NetError::{Denied, Excessive, Oversized};
+    error.is_revoked_or_expired()
+        || matches!(error, Denied(_) | Excessive { .. } | Oversized { .. })
+}
+
+/// Whether a node of this cluster has said that it will never let this side in.
+fn is_rejection(error: &NetError) -> bool {
+    error.is_revoked_or_expired() || matches!(error, NetError::Version { .. })
 }
 
 #[tokio::test]

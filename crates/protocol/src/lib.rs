@@ -31,6 +31,7 @@ macro_rules! shard_call {
 pub mod audit;
 mod cluster;
 pub mod control;
+mod detour;
 pub mod events;
 mod history;
 mod jobs;
@@ -46,9 +47,9 @@ pub mod trust;
 pub mod watch;
 
 pub use cluster::{
-    DrainNode, DrainStep, GetConfig, GetNodeStats, GetRoster, Gossip, Identify, Liveness,
-    MeasureWakeDelay, NodeProcess, NodeStats, PingPeers, RosterEntry, RosterView, ShardCounters,
-    UserDemand,
+    DrainNode, DrainStep, GetConfig, GetNodeInfo, GetNodeStats, GetRoster, Gossip, Identify,
+    Liveness, MeasureWakeDelay, NodeProcess, NodeStats, PingPeers, RosterEntry, RosterView,
+    ShardCounters, UserDemand,
 };
 pub use jobs::{
     Cancel, CancelReply, Counts, Delete, DeleteReply, Ended, JOIN_POLL, JobGone, Join, JoinReply,
@@ -122,6 +123,8 @@ fn fuzz_protocol_wire() {
         call::<outcomes::IsLive>(),
         call::<watch::NameInJob>(),
         call::<Identify>(),
+        call::<GetNodeInfo>(),
+        call::<kiln_net::Forward>(),
         call::<GetConfig>(),
         call::<PingPeers>(),
     ];

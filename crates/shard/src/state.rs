@@ -75,9 +75,14 @@ impl ShardState {
                 if let [LedgerCommand::Join(node), ..] = &commands[..] {
                     self.registry.on_join(&node.name);
                 }
-                let changes_roster = commands
-                    .iter()
-                    .any(|it| matches!(it, LedgerCommand::Join(_) | LedgerCommand::Forget(_)));
+                let changes_roster = commands.iter().any(|it| {
+                    matches!(
+                        it,
+                        LedgerCommand::Join(_)
+                            | LedgerCommand::Introduce { .. }
+                            | LedgerCommand::Forget(_)
+                    )
+                });
                 let forgets = commands.iter().any(|it| matches!(it, LedgerCommand::Forget(_)));
                 commands.into_iter().for_each(|command| self.ledger.apply(command, effects));
                 if forgets {

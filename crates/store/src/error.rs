@@ -2,6 +2,7 @@
 
 use kiln_catalog::OverQuota;
 use kiln_format::FormatError;
+use kiln_net::NetError;
 use kiln_types::Handle;
 
 pub(crate) type Result<T, E = StoreError> = std::result::Result<T, E>;
@@ -29,6 +30,9 @@ pub enum StoreError {
     Invalid(String),
     #[error("the store is unavailable: {0}; check `kiln status`, and try again")]
     Unavailable(String),
+    /// The cluster has turned this client away. A node never gets this error.
+    #[error(transparent)]
+    Refused(NetError),
     /// The uploader stopped renewing its holds, so the cluster treated the upload as abandoned.
     #[error(
         "the upload stalled for longer than the cluster keeps an unfinished one, as happens when \

@@ -19,12 +19,12 @@ pub struct Outage {
 
 impl Outage {
     /// Asks the replicas directly, so it needs no leader. Returns `None` if every shard has a
-    /// quorum.
+    /// quorum, or if this client is not let in to find out.
     pub async fn find(context: &Context) -> Option<Self> {
         let cluster = context.connected()?;
         let survey = ReplicaSurvey::take(&cluster.client).await.with_names(&cluster.node_names);
         let advice = lost_quorums(&survey);
-        (!advice.is_empty()).then_some(Self { advice, survey })
+        (!advice.is_empty() && !survey.was_turned_away()).then_some(Self { advice, survey })
     }
 
     /// The advice, and then what is wrong with each replica.

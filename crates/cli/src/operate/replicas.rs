@@ -10,6 +10,7 @@ use std::{
 use futures::future::join_all;
 use kiln_client::Client;
 use kiln_consensus::{MemberStatus, OperatorError, ReplicaRole, ReplicaStatus};
+use kiln_net::NetError;
 use kiln_types::{NodeId, ShardId};
 use serde_json::{Value, json};
 use tokio::time::timeout;
@@ -25,6 +26,8 @@ pub struct ReplicaSurvey {
     answered: BTreeMap<SocketAddr, Option<NodeId>>,
     /// The addresses of nodes that have restarted, and do not admit this user yet.
     starting: BTreeSet<SocketAddr>,
+    /// Why nodes did not let this client in.
+    refusals: Vec<NetError>,
     names: BTreeMap<NodeId, String>,
 }
 
@@ -135,9 +138,18 @@ impl ReplicaSurvey {
                     self.replicas.extend(replicas.into_iter().map(|it| ((it.shard, it.node), it)));
                 }
                 Err(OperatorError::Starting(_)) => _ = self.starting.insert(address),
+                Err(OperatorError::TurnedAway { reason, .. }) => self.refusals.push(reason),
                 Err(_) => {}
             }
         }
+    }
+
+    /// Whether replicas may seem to be away only because this client was not let in. A node of
+    /// another version than those that answered really is of no use to them.
+    pub fn was_turned_away(&self) -> bool {
+        let is_this_sides =
+            |it| !matches!(it, &NetError::Version { .. }) || self.answered.is_empty();
+        self.refusals.iter().any(is_this_sides)
     }
 
     /// Whether some node is running, but would not tell this user about its replicas.

@@ -17,6 +17,7 @@ mod history;
 mod holds;
 mod hostile;
 mod jobs;
+mod links;
 mod load;
 mod local_disk;
 mod log_weight;

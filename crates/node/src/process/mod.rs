@@ -15,7 +15,7 @@ use kiln_consensus::{FolderDisk, Replicas};
 use kiln_kv::{Kv, KvHost};
 use kiln_net::{Listener, Network, Router, Runtimes, Tls};
 use kiln_protocol::{
-    GetConfig, GetNodeStats, Identify, Leaders, NodeProcess, NodeStats, PingPeers,
+    GetConfig, GetNodeInfo, GetNodeStats, Identify, Leaders, NodeProcess, NodeStats, PingPeers,
 };
 use kiln_sandbox::{Compiler, Sandbox};
 use kiln_shard::LocalShards;
@@ -127,7 +127,7 @@ async fn serve(config: NodeConfig, compiler: Compiler, runtimes: Runtimes) -> Re
     wake_delay::serve(&mut router);
     logs.serve(&mut router, worker.clone(), store.clone());
     serve_stats(&mut router, worker.clone(), store.clone(), observations.clone());
-    serve_self(&mut router, &config, info.node, leaders.clone());
+    serve_self(&mut router, &config, info.clone(), leaders.clone());
     credentials::follow_revocations(
         credential.revocations().clone(),
         &config.dir,
@@ -241,10 +241,11 @@ fn sandbox(config: &NodeConfig, compiler: Compiler) -> Sandbox {
 }
 
 /// Answers who this node is, how it is configured, and whom it can reach.
-fn serve_self(router: &mut Router, config: &NodeConfig, node: NodeRef, leaders: Leaders) {
+fn serve_self(router: &mut Router, config: &NodeConfig, info: NodeInfo, leaders: Leaders) {
     let dir = config.dir.canonicalize().unwrap_or_default().to_string_lossy().into_owned().into();
-    let process = NodeProcess { node, pid: std::process::id(), dir };
+    let process = NodeProcess { node: info.node, pid: std::process::id(), dir };
     router.on_call(move |_, Identify| std::future::ready(process.clone()));
+    router.on_call(move |_, GetNodeInfo| std::future::ready(info.clone()));
     let text = toml::to_string(config).unwrap_or_default();
     router.on_call(move |_, GetConfig| std::future::ready(text.clone()));
     router.on_call(move |_, PingPeers(nodes)| {

@@ -6,7 +6,10 @@ use bytes::Bytes;
 use kiln_shard::{BlobError, BlobStore, StoredBlob};
 use kiln_store::{Durability, Store, StoreError};
 use kiln_types::Object;
-use tokio::runtime;
+use tokio::{
+    runtime,
+    task::{JoinError, JoinSet},
+};
 
 /// Runs its work on the bulk runtime, because its callers run on the control thread, which must not
 /// be held up.
@@ -36,7 +39,14 @@ impl BlobStore for SegmentStore {
 
     async fn read(&self, blob: &Object, range: Range<u64>) -> Result<Bytes, BlobError> {
         let (store, blob) = (self.store.clone(), blob.clone());
-        self.on_bulk(async move { store.read(&blob, range).await }).await
+        // The set ends the read if the user who asked hangs up.
+        let mut task = JoinSet::new();
+        task.spawn_on(async move { store.read(&blob, range).await }, &self.bulk);
+        explain(task.join_next().await.expect("it has a task"))
+    }
+
+    async fn is_stranded(&self, blob: &Object) -> bool {
+        self.store.is_stranded(blob).await.unwrap_or(false)
     }
 }
 
@@ -45,11 +55,14 @@ impl SegmentStore {
         &self,
         work: impl Future<Output = Result<T, StoreError>> + Send + 'static,
     ) -> Result<T, BlobError> {
-        let outcome = self.bulk.spawn(work).await.map_err(StoreError::from).flatten();
-        outcome.map_err(|error| match error {
-            StoreError::Lost { .. } => BlobError::Lost,
-            StoreError::OverQuota(_) => BlobError::OverQuota,
-            other => BlobError::Unavailable(other.to_string()),
-        })
+        explain(self.bulk.spawn(work).await)
     }
+}
+
+fn explain<T>(outcome: Result<Result<T, StoreError>, JoinError>) -> Result<T, BlobError> {
+    outcome.map_err(StoreError::from).flatten().map_err(|error| match error {
+        StoreError::Lost { .. } => BlobError::Lost,
+        StoreError::OverQuota(_) => BlobError::OverQuota,
+        other => BlobError::Unavailable(other.to_string()),
+    })
 }

@@ -8,6 +8,7 @@ use std::{
     time::{Duration, UNIX_EPOCH},
 };
 
+use futures::{StreamExt, TryStreamExt, stream};
 use kiln_ledger::Job;
 use kiln_protocol::{Misses, NotLeader, Submit};
 use kiln_sandbox::UserKey;
@@ -28,6 +29,8 @@ use crate::{
 /// The most that a submitted spec may weigh with its inline blobs, hints and labels, all of which
 /// go through the log. Arguments that are within their limit and have been stored weigh less.
 const MAX_SPEC_BYTES: u64 = 1 << 20;
+/// A submit's lookups are made as the node, so no user's limit counts them.
+const LOOKUPS_AT_ONCE: usize = 32;
 
 pub(crate) struct ShardBackend {
     modules: ModuleLoader,
@@ -157,7 +160,8 @@ impl ShardBackend {
             return Err(ModuleError::Refused(Refusal::ForeignTask));
         }
         let module = submit.module.into();
-        let objects = futures::future::try_join_all(objects.iter().map(|it| self.locate(user, it)));
+        let lookups = Vec::from_iter(objects.iter().map(|it| self.locate(user, it)));
+        let objects = stream::iter(lookups).buffered(LOOKUPS_AT_ONCE).try_collect();
         let (module, objects) = tokio::try_join!(self.locate(user, &module), objects)?;
         let manifest = self.modules.manifest(UserKey(user_id(user)), &module).await?;
         let args = Payload { value: value.clone(), objects, tasks: Vec::new() };

@@ -1,6 +1,13 @@
 //! What the archive needs from the store.
 
-use std::{any::Any, ops::Range, sync::Arc};
+use std::{
+    any::Any,
+    ops::Range,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+};
 
 use bytes::Bytes;
 use kiln_types::{Handle, Object, ObjectKind, Receipt};
@@ -14,6 +21,9 @@ pub trait BlobStore: Send + Sync + 'static {
 
     /// Part of a blob that was written here or on another node.
     async fn read(&self, blob: &Object, range: Range<u64>) -> Result<Bytes, BlobError>;
+
+    /// Whether the blob's holders are all down. A read waits a good while for them to come back.
+    async fn is_stranded(&self, blob: &Object) -> bool;
 }
 
 /// A blob that has just been written.
@@ -42,9 +52,14 @@ pub enum BlobError {
 
 /// A store for tests and the simulation. Its clones share their blobs.
 #[derive(Clone, Debug, Default)]
-pub struct MemoryBlobs(Arc<Mutex<Vec<Bytes>>>);
+pub struct MemoryBlobs(Arc<Mutex<Vec<Bytes>>>, Arc<AtomicBool>);
 
 impl MemoryBlobs {
+    /// Takes every holder down for good, so that reads never end.
+    pub fn strand(&self) {
+        self.1.store(true, Relaxed);
+    }
+
     /// Loses every copy of the latest `count` blobs. No more may be written afterwards.
     pub fn lose_latest(&self, count: usize) {
         let mut blobs = self.0.lock();
@@ -66,8 +81,15 @@ impl BlobStore for MemoryBlobs {
     }
 
     async fn read(&self, blob: &Object, range: Range<u64>) -> Result<Bytes, BlobError> {
+        if self.is_stranded(blob).await {
+            std::future::pending::<()>().await;
+        }
         let place = blob.handle.hash.first_chunk().map_or(u64::MAX, |it| u64::from_le_bytes(*it));
         let bytes = self.0.lock().get(place as usize).cloned().ok_or(BlobError::Lost)?;
         Ok(bytes.slice(range.start as usize..range.end as usize))
+    }
+
+    async fn is_stranded(&self, _blob: &Object) -> bool {
+        self.1.load(Relaxed)
     }
 }

@@ -11,7 +11,7 @@ use kiln_protocol::{
     session::{Hello, NodeRequest, SessionId},
 };
 use kiln_scheduler::SearchResult;
-use kiln_types::{HoldEpoch, Incarnation, JobId, JobKey, NodeId, NodeRef, TaskId};
+use kiln_types::{HoldEpoch, Incarnation, JobId, JobKey, NodeId, NodeInfo, NodeRef, TaskId};
 use tokio::{sync::oneshot, time::Instant};
 
 use super::{
@@ -139,6 +139,9 @@ pub(crate) enum Finished {
     NodeProbe { node: NodeRef, began: Instant, result: ProbeResult },
     /// The leader has tried to connect to each of these machines, and says whether it was out of reach.
     MachineProbes(Vec<(Arc<str>, bool)>),
+    /// A holder that the ledger does not count has been asked who it is, while `outlived` was its
+    /// latest incarnation there.
+    Introduction { node: NodeRef, info: Option<Box<NodeInfo>>, outlived: Option<Incarnation> },
     /// A quorum has been asked to confirm this leader, for a round of lease renewals.
     LeaseRound { is_confirmed: bool },
     /// A search for reusable results has ended. `room` is reserved in the log for those that it found.

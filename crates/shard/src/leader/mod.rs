@@ -14,6 +14,7 @@ mod cancels;
 mod claims;
 mod detector;
 mod inbox;
+mod introductions;
 mod io;
 mod leases;
 mod message;
@@ -72,6 +73,8 @@ pub(crate) struct Leader {
     sessions: Sessions,
     /// Finds the nodes that have died or been cut off.
     detector: FailureDetector,
+    /// The holders that the ledger does not count, and that are being asked who they are.
+    asked_after: BTreeSet<NodeRef>,
     /// Renews nodes' permits and leases.
     leases: Leases,
     /// Whether the roster has changed since consensus and the nodes were last told of it.
@@ -119,6 +122,7 @@ impl Leader {
             scheduler: Scheduler::new(shard, shard_count, policy, ledger, now.into_std()),
             decisions: Vec::new(),
             detector: FailureDetector::start(&io, &mut sessions, ledger.roster(), predecessor, now),
+            asked_after: BTreeSet::new(),
             leases: Leases::default(),
             has_roster_changed: true,
             undialable: context.undialable.subscribe(),
@@ -173,6 +177,7 @@ impl Leader {
                     self.suspect(state, node, Liveness::Silent);
                 }
             }
+            Finished::Introduction { node, info, outlived } => self.introduce(node, info, outlived),
             Finished::LeaseRound { is_confirmed } => {
                 let (sessions, ledger) = (&mut self.sessions, &state.ledger);
                 self.leases.finish_round(is_confirmed, sessions, ledger, &self.scheduler);

@@ -38,6 +38,7 @@ impl Leader {
                 self.proposals.propose(vec![*command], AfterCommit::Reply(reply))
             }
             LeaderCall::Archive { archival, held, reply } => {
+                self.ask_after_holders(state, &archival.receipts, None);
                 let is_in_time = self.proposals.is_in_time(&state.catalog, held);
                 let commands =
                     Vec::from_iter(is_in_time.then_some(LedgerCommand::Archive(archival)));

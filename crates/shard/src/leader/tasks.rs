@@ -33,6 +33,7 @@ impl Leader {
     ) {
         let (mut children, mut cancels, mut offers) = (Vec::new(), Vec::new(), Vec::new());
         for event in &events {
+            self.ask_after_holders(state, event.action.receipts(), Some(node));
             match &event.action {
                 Action::Spawn(spawn) => children.push(spawn.child),
                 Action::Cancel(child) => cancels.push((event.attempt, *child)),

@@ -1,6 +1,6 @@
 //! Finds a job for a caller who may see it, whether it is in the ledger or in the archive.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use kiln_ledger::{ArchiveSegment, Job};
 use kiln_net::Peer;
@@ -10,6 +10,7 @@ use kiln_protocol::{
     watch::JobLookupError,
 };
 use kiln_types::{JobId, TaskId};
+use tokio::time::sleep;
 
 use crate::{
     access::may_act_for,
@@ -18,6 +19,10 @@ use crate::{
     leader::{Inbox, Leader},
     state::ShardState,
 };
+
+/// Even the least patient caller waits longer than this for an answer.
+const HOLDERS_BACK_WITHIN: Duration = Duration::from_secs(4);
+const CHECK_HOLDERS_EVERY: Duration = Duration::from_secs(1);
 
 pub(crate) type LookupReply<T> = Result<Result<T, JobLookupError>, NotLeader>;
 
@@ -114,7 +119,19 @@ pub(crate) async fn find_archived<T: Send + 'static>(
         let job = reader.job(segment, entry, detail).await?;
         off_thread(reader.services(), move || view(&job, 0).ok_or(JobLookupError::Unknown)).await
     };
-    seen.await.or_else(|error| {
+    // The store would wait for the holders for longer than the caller waits for an answer.
+    let stranded = async {
+        sleep(HOLDERS_BACK_WITHIN).await;
+        while !reader.services().blobs().is_stranded(&segment.file.object).await {
+            sleep(CHECK_HOLDERS_EVERY).await;
+        }
+    };
+    let seen = tokio::select! {
+        biased;
+        seen = seen => seen,
+        () = stranded => Err(BlobError::Lost),
+    };
+    seen.or_else(|error| {
         tracing::warn!(job = %id, %error, "cannot read an archived job");
         match error {
             BlobError::Lost => Ok(Err(JobLookupError::Gone(JobGone::Unreadable))),

@@ -7,6 +7,7 @@ mod clients;
 mod congestion;
 mod holds;
 mod leadership;
+mod links;
 mod memory;
 mod node;
 mod order;

@@ -2,9 +2,9 @@
 
 use std::{net::SocketAddr, time::Duration};
 
-use kiln_net::{Call, Network};
+use kiln_net::{Call, Patience};
 use kiln_types::Handle;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
 use crate::{StoreError, cluster::Cluster, wire::VerifyError};
 
@@ -28,7 +28,7 @@ pub(super) async fn call_to_pin<C: Call<Reply = Result<(), VerifyError>>>(
     loop {
         tries += 1;
         let request = request(cluster.catalog.version(shard).await?);
-        match call(&cluster.network, &node_for, &request, pack_count, deadline).await {
+        match call(cluster, &node_for, &request, pack_count, deadline).await {
             // The pause is random, so that pins which compete for a quota take turns.
             Err(VerifyError::Outdated) if Instant::now() < deadline || tries < MIN_TRIES => {
                 sleep(backoff.mul_f64(rand::random())).await;
@@ -43,7 +43,7 @@ pub(super) async fn call_to_pin<C: Call<Reply = Result<(), VerifyError>>>(
 /// it for good, or the `deadline` passes. Any node can answer, and a slow one may be cut off from
 /// the catalog, so each try goes to another.
 async fn call(
-    network: &Network,
+    cluster: &Cluster,
     node_for: impl Fn(usize) -> Option<SocketAddr>,
     request: &impl Call<Reply = Result<(), VerifyError>>,
     pack_count: usize,
@@ -52,11 +52,12 @@ async fn call(
     let (mut limit, mut tries) = (TIMEOUT + TIMEOUT_PER_PACK * pack_count as u32, 0);
     loop {
         let node = node_for(tries).ok_or_else(|| StoreError::unavailable("no node is up"))?;
-        let error = match timeout(limit, network.call(node, request)).await {
-            Ok(Ok(Err(error @ (VerifyError::Missing(_) | VerifyError::Unavailable(_))))) => error,
-            Ok(Ok(verdict)) => return verdict,
-            Ok(Err(error)) => VerifyError::Unavailable(error.to_string()),
-            Err(_) => {
+        let call = cluster.network.call(node, request);
+        let error = match Patience::within(limit, || cluster.is_queueing(node), call).await {
+            Some(Ok(Err(error @ (VerifyError::Missing(_) | VerifyError::Unavailable(_))))) => error,
+            Some(Ok(verdict)) => return verdict,
+            Some(Err(error)) => VerifyError::Unavailable(error.to_string()),
+            None => {
                 limit *= 2;
                 VerifyError::Unavailable("no node could check the object in time".into())
             }

@@ -14,10 +14,11 @@ use kiln_catalog::{
     Query, Reply, ShortCounts, Statement, UnusedParts, UserPin,
 };
 use kiln_format::PackManifest;
+use kiln_net::{NetError, Patience};
 use kiln_protocol::{LiveObjects, LiveObjectsPage, RosterEntry};
 use kiln_types::{Handle, HoldEpoch, NodeInfo, NodeRef, PackId, ShardId};
 use serde::Serialize;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::sleep;
 
 use crate::{Shards, StoreError, error::Result};
 
@@ -75,19 +76,29 @@ impl CatalogClient {
     }
 
     async fn retry<T, F: Future<Output = Result<T>>>(&self, call: impl Fn() -> F) -> Result<T> {
-        let deadline = Instant::now() + self.patience;
-        loop {
-            match timeout_at(deadline, call()).await {
-                Err(_) => {
-                    return Err(StoreError::unavailable("a shard has no leader that answers"));
+        let patience = Patience::new(self.patience);
+        let tries = async {
+            loop {
+                match call().await {
+                    Err(error)
+                        if error.is_transient()
+                            && patience.spent() + RETRY_PAUSE < self.patience =>
+                    {
+                        sleep(RETRY_PAUSE).await;
+                    }
+                    outcome => return outcome,
                 }
-                Ok(Err(error))
-                    if error.is_transient() && Instant::now() + RETRY_PAUSE < deadline =>
-                {
-                    sleep(RETRY_PAUSE).await;
-                }
-                Ok(outcome) => return outcome,
             }
+        };
+        let outcome = Patience::within(self.patience, || false, patience.during(|| false, tries));
+        outcome.await.unwrap_or_else(|| Err(self.blame("a shard has no leader that answers")))
+    }
+
+    /// The error for a wait that was in vain. It is `otherwise`, unless this process was not let in.
+    pub fn blame(&self, otherwise: impl ToString) -> StoreError {
+        match self.shards.is_crowded_out() {
+            true => StoreError::Refused(NetError::TooManyConnections),
+            false => StoreError::unavailable(otherwise),
         }
     }
 

@@ -11,7 +11,7 @@ use std::{
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use kiln_format::{Hash, RecordKind};
-use kiln_net::NetError;
+use kiln_net::{NetError, Patience};
 use kiln_types::{NodeId, NodeRef, PackId};
 use tokio::time::{Instant, timeout, timeout_at};
 
@@ -71,8 +71,18 @@ impl Cluster {
         wanted: WantedRecords,
         deliver: impl FnMut(Hash, Bytes) + Send,
     ) -> Result<(), FetchFailure> {
-        let (pack, deadline) = (wanted.pack, Instant::now() + self.tuning.patience());
+        let (pack, patience) = (wanted.pack, Patience::new(self.tuning.patience()));
+        let is_moving = || self.holders(pack).iter().any(|it| self.is_queueing(it.address));
+        patience.during(is_moving, self.fetch_with(wanted, deliver, &patience)).await
+    }
 
+    async fn fetch_with(
+        self: &Arc<Self>,
+        wanted: WantedRecords,
+        deliver: impl FnMut(Hash, Bytes) + Send,
+        patience: &Patience,
+    ) -> Result<(), FetchFailure> {
+        let pack = wanted.pack;
         let mut search = RecordFetch {
             cluster: self,
             wanted,
@@ -103,7 +113,7 @@ impl Cluster {
             if empty_rounds == 2 {
                 return Err(FetchFailure::Lost(pack));
             }
-            if Instant::now() >= deadline {
+            if patience.is_spent() {
                 return Err(search.give_up(has_catalog_answered).await);
             }
             // The known holders may come back while the catalog is still away.
@@ -182,6 +192,7 @@ impl<F: FnMut(Hash, Bytes) + Send> RecordFetch<'_, F> {
             match timeout(delay, self.calls.next()).await {
                 Ok(Some(reply)) => self.accept(reply),
                 Ok(None) => return,
+                Err(_) if self.awaited.iter().any(|it| self.cluster.is_congested(it.peer)) => {}
                 // Only holders become suspects, since a referred peer may merely be waiting for
                 // another.
                 Err(_) => {
@@ -264,7 +275,7 @@ impl<F: FnMut(Hash, Bytes) + Send> RecordFetch<'_, F> {
             }
             _ => {
                 let reason = format!("no holder of pack {} answers", self.wanted.pack);
-                FetchFailure::Failed(StoreError::Unavailable(reason))
+                FetchFailure::Failed(self.cluster.catalog.blame(reason))
             }
         }
     }

@@ -23,7 +23,7 @@ pub(crate) use catalog::{CatalogClient, HoldOutcome, facts};
 pub(crate) use choose::Preference;
 pub(crate) use count_copies::ReportedCopies;
 pub(crate) use fetch::{FetchFailure, WantedRecords};
-use kiln_net::{Call, NetError, Network};
+use kiln_net::{Call, NetError, Network, Patience};
 use kiln_protocol::RosterEntry;
 use kiln_types::{HoldEpoch, NodeId, NodeInfo, NodeRef, PackId};
 pub use shards::Shards;
@@ -85,8 +85,20 @@ impl Cluster {
     }
 
     pub async fn call<C: Call>(&self, to: SocketAddr, request: &C) -> Result<C::Reply, NetError> {
-        let reply = tokio::time::timeout(CALL_TIMEOUT, self.network.call(to, request)).await;
+        let is_moving = || self.is_queueing(to);
+        let reply = Patience::within(CALL_TIMEOUT, is_moving, self.network.call(to, request)).await;
         reply.unwrap_or(Err(NetError::Silent)).inspect_err(|_| self.health.suspect(to))
+    }
+
+    /// Whether this is a client whose calls to `peer` wait behind its own bytes, which are moving.
+    /// Its link may be of any speed. A node's traffic never ends, so it would excuse any peer.
+    pub fn is_queueing(&self, peer: SocketAddr) -> bool {
+        self.address.is_none() && self.network.is_backlogged(peer)
+    }
+
+    /// Whether that is so of another peer too. To ask a further one would then only add to the queue.
+    fn is_congested(&self, peer: SocketAddr) -> bool {
+        self.address.is_none() && self.network.is_congested(peer)
     }
 
     /// An epoch that has been opened, and so dates any hold that is made after this call.

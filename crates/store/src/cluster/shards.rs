@@ -3,7 +3,8 @@
 
 use kiln_catalog::{Answer, Command, Query, Reply};
 use kiln_protocol::{
-    CatalogRead, CatalogWrite, GetRoster, Leaders, LiveObjects, LiveObjectsPage, RosterEntry,
+    CatalogRead, CatalogWrite, GetRoster, Leaders, LiveObjects, LiveObjectsPage, NoLeader,
+    RosterEntry,
 };
 use kiln_types::ShardId;
 
@@ -26,6 +27,11 @@ pub trait Shards: Send + Sync + 'static {
 
     /// One page of the objects that a shard's jobs refer to.
     async fn live_objects(&self, call: LiveObjects) -> Result<LiveObjectsPage>;
+
+    /// Whether this is a client that a node has just turned away, for its number of connections.
+    fn is_crowded_out(&self) -> bool {
+        false
+    }
 }
 
 #[async_trait::async_trait]
@@ -38,7 +44,7 @@ impl Shards for Leaders {
         match self
             .call_or_relay(&CatalogWrite { shard, command })
             .await
-            .map_err(StoreError::unavailable)?
+            .map_err(|it| explain(self, it))?
         {
             Reply::OverQuota(over) => Err(StoreError::OverQuota(over)),
             reply => Ok(reply),
@@ -46,16 +52,27 @@ impl Shards for Leaders {
     }
 
     async fn read(&self, shard: ShardId, query: Query) -> Result<Answer> {
-        self.call_or_relay(&CatalogRead { shard, query }).await.map_err(StoreError::unavailable)
+        self.call_or_relay(&CatalogRead { shard, query }).await.map_err(|it| explain(self, it))
     }
 
     async fn roster(&self) -> Result<Vec<RosterEntry>> {
         let view = self.call(&GetRoster { shard: ShardId(0) }).await;
-        Ok(view.map_err(StoreError::unavailable)?.nodes)
+        Ok(view.map_err(|it| explain(self, it))?.nodes)
     }
 
     async fn live_objects(&self, call: LiveObjects) -> Result<LiveObjectsPage> {
         let page = self.call(&call).await.map_err(StoreError::unavailable)?;
         page.map_err(|lost| StoreError::Invalid(lost.to_string()))
+    }
+
+    fn is_crowded_out(&self) -> bool {
+        Leaders::is_crowded_out(self)
+    }
+}
+
+fn explain(leaders: &Leaders, error: NoLeader) -> StoreError {
+    match error.refusal {
+        Some(refusal) if leaders.is_client() => StoreError::Refused(refusal),
+        _ => StoreError::unavailable(error),
     }
 }

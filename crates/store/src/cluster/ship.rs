@@ -7,6 +7,7 @@ use std::{
 };
 
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
+use kiln_net::Patience;
 use kiln_types::{NodeInfo, NodeRef};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -63,9 +64,19 @@ impl<'a> Shipment<'a> {
     ///
     /// Promise 1, durable join, rests on this: it succeeds only with enough fsynced copies, on
     /// different machines where there are any.
-    pub async fn run(mut self, preferred: Vec<&NodeInfo>) -> Result<Vec<NodeRef>> {
-        let (pack, deadline) =
-            (self.request.pack.manifest.id, Instant::now() + self.cluster.tuning.patience());
+    pub async fn run(self, preferred: Vec<&NodeInfo>) -> Result<Vec<NodeRef>> {
+        let (cluster, patience) = (self.cluster, Patience::new(self.cluster.tuning.patience()));
+        let first = Vec::from_iter(preferred.iter().take(3).map(|it| it.node.address));
+        let is_moving = || first.iter().any(|&node| cluster.is_congested(node));
+        patience.during(is_moving, self.run_with(preferred, &patience)).await
+    }
+
+    async fn run_with(
+        mut self,
+        preferred: Vec<&NodeInfo>,
+        patience: &Patience,
+    ) -> Result<Vec<NodeRef>> {
+        let pack = self.request.pack.manifest.id;
         let mut is_durable = self.pass(preferred).await;
         while !is_durable {
             self.check_quota()?;
@@ -73,7 +84,7 @@ impl<'a> Shipment<'a> {
             let is_any_down = roster.iter().any(|it| !it.is_up());
             is_durable = self.pass(candidates(pack, &roster)).await;
             if !is_durable {
-                self.check_worth_retrying(deadline, is_any_down)?;
+                self.check_worth_retrying(patience.is_spent(), is_any_down)?;
                 sleep(RETRY_PAUSE).await;
             }
         }
@@ -84,19 +95,18 @@ impl<'a> Shipment<'a> {
 
     /// Returns an error if the shipment should give up. [`StoreError::Full`] fails a put, and
     /// eventually a task. So it is never returned while a live node may have room, and nodes that
-    /// are down or failing are waited for until the deadline.
-    fn check_worth_retrying(&self, deadline: Instant, is_any_down: bool) -> Result<()> {
+    /// are down or failing are waited for until it `is_late`.
+    fn check_worth_retrying(&self, is_late: bool, is_any_down: bool) -> Result<()> {
         let full_count = self.refusals.iter().filter(|&it| *it == WritePackError::Full).count();
         let may_have_room =
             |it: &_| matches!(it, WritePackError::Busy | WritePackError::Unreachable(_));
-        let is_late = Instant::now() >= deadline;
         let are_all_full = full_count == self.refusals.len() && !is_any_down;
         if full_count > 0 && (are_all_full || is_late && !self.refusals.iter().any(may_have_room)) {
             return Err(StoreError::Full);
         }
         let reason = self.refusals.last().map_or("too few are up".into(), ToString::to_string);
         let reason = || format!("{} nodes must keep a pack, but {reason}", self.goal.least);
-        if is_late { Err(StoreError::Unavailable(reason())) } else { Ok(()) }
+        if is_late { Err(self.cluster.catalog.blame(reason())) } else { Ok(()) }
     }
 
     /// A user who is over their quota is refused at once, since no other node would answer otherwise.
@@ -157,6 +167,7 @@ impl<'a> Shipment<'a> {
                         Err(refusal) => refusals.push(refusal),
                     }
                 }
+                None if in_flight.iter().any(|it| cluster.is_congested(it.node.address)) => {}
                 None => {
                     in_flight.drain(..).for_each(|slow| health.suspect(slow.node.address));
                     if !waits_for_slow_nodes && is_durable(receipts) {

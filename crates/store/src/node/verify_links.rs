@@ -129,7 +129,7 @@ impl Store {
         let (node, Object { handle, home }) = (self.node.clone(), object.clone());
         let Home::Pack { pack, holders } = home else { return Ok(None) };
         let user = user.to_owned();
-        self.on_runtime(|cluster| async move {
+        self.while_awaited(|cluster| async move {
             if cluster.catalog.inspect(&[pack]).await?.is_empty() {
                 cluster.learn(pack, holders);
                 node.ask_to_vouch(&[(pack, cluster.holders(pack))]).await;

@@ -21,6 +21,7 @@ use kiln_format::{FormatError, Hash, Link, LinkedNode, RecentMap, chunk_hash};
 use kiln_types::{Handle, Home, Object, ObjectKind, PackId};
 use parking_lot::Mutex;
 pub(crate) use records::{Records, UnsavedRecords};
+use tokio::task::JoinSet;
 
 use crate::{
     StoreError,
@@ -87,6 +88,32 @@ impl Reader {
         self.cluster().runtime.spawn(work(self.cluster().clone())).await?
     }
 
+    /// Like [`Self::on_runtime`], but `work` ends with its caller. That is a must for whatever a
+    /// user can ask for and then hang up on.
+    pub(crate) async fn while_awaited<T, F>(
+        &self,
+        work: impl FnOnce(Arc<Cluster>) -> F,
+    ) -> Result<T>
+    where
+        T: Send + 'static,
+        F: Future<Output = Result<T>> + Send + 'static,
+    {
+        let mut task = JoinSet::new();
+        task.spawn_on(work(self.cluster().clone()), &self.cluster().runtime);
+        task.join_next().await.expect("it has a task")?
+    }
+
+    /// Whether the cluster agrees that every holder of the object's root is down.
+    pub async fn is_stranded(&self, object: &Object) -> Result<bool> {
+        let pack = self.root(object).await?.pack;
+        self.while_awaited(|cluster| async move {
+            cluster.look_up(pack).await?;
+            let (up, holders) = (cluster.catalog.sources().await?, cluster.holders(pack));
+            Ok(!up.iter().any(|info| holders.iter().any(|it| it.id == info.node.id)))
+        })
+        .await
+    }
+
     /// Finds an object by its handle alone, and holds it, so that it is not collected before the
     /// caller has made use of it.
     pub async fn resolve(&self, handle: Handle) -> Result<Option<Object>> {
@@ -107,7 +134,7 @@ impl Reader {
             Some(pack) => Some(pack),
             None => {
                 let user = user.map(str::to_owned);
-                self.on_runtime(|it| async move {
+                self.while_awaited(|it| async move {
                     it.hold_root(user.as_deref(), handle, |node| it.is_up(node)).await
                 })
                 .await?
@@ -152,7 +179,7 @@ impl Reader {
         let first = self.root(object).await?;
         let outcome = walk(first).await;
         if matches!(outcome, Err(FetchFailure::Lost(_))) {
-            let mut packs = self.on_runtime(|it| async move { it.named(handle).await }).await?;
+            let mut packs = self.while_awaited(|it| async move { it.named(handle).await }).await?;
             packs.retain(|&pack| pack != first.pack);
             // Any one copy would do, so each that is lost is a cause. The hinted one is the likeliest
             // to be the reader's own job's, which can be computed again, so it is blamed last.

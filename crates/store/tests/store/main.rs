@@ -9,6 +9,7 @@ mod holds;
 mod hostile;
 mod late_copies;
 mod late_pins;
+mod links;
 mod local_disk;
 mod objects;
 mod pruning;

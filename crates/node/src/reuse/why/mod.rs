@@ -99,7 +99,10 @@ impl Explainer {
     }
 
     pub(crate) async fn explain(self: &Arc<Self>, job: CachedCalls) -> Misses {
-        self.bulk.spawn(self.clone().explain_all(job)).await.unwrap_or_default()
+        // The set ends the work if the user hangs up.
+        let mut task = tokio::task::JoinSet::new();
+        task.spawn_on(self.clone().explain_all(job), &self.bulk);
+        task.join_next().await.and_then(Result::ok).unwrap_or_default()
     }
 
     async fn explain_all(self: Arc<Self>, mut job: CachedCalls) -> Misses {

@@ -1,0 +1,51 @@
+//! One node makes a call for another, whose own link to the callee is down.
+
+use std::net::SocketAddr;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Access, Call, Lane, NetError, Network, Router,
+    frame::{EncodedFrame, FrameKind},
+    shared_bytes,
+};
+
+/// Asks a node to make a control call, once. The callee takes that node for the caller.
+#[derive(Serialize, Deserialize)]
+pub struct Forward {
+    to: SocketAddr,
+    /// The body of the request's frame.
+    request: Bytes,
+}
+
+impl Call for Forward {
+    const METHOD: &'static str = "net.forward";
+    const LANE: Lane = Lane::Control;
+    const ACCESS: Access = Access::Node;
+    type Reply = Result<Bytes, NetError>;
+}
+
+impl Network {
+    /// Like [`Self::call`], but by way of the node at `via`. It is for control calls whose answer
+    /// does not depend on which node asks. An error may be that of either link.
+    pub async fn call_via<C: Call>(
+        &self,
+        via: SocketAddr,
+        to: SocketAddr,
+        request: &C,
+    ) -> Result<C::Reply, NetError> {
+        let request = postcard::to_stdvec(&(C::METHOD, request))?.into();
+        let reply = self.call(via, &Forward { to, request }).await??;
+        Ok(shared_bytes::decode(&reply, &reply)?)
+    }
+
+    /// Lets other nodes call by way of this one.
+    pub fn serve_forwarding(&self, router: &mut Router) {
+        let this = self.clone();
+        router.on_call(move |_, Forward { to, request }| {
+            let (this, frame) = (this.clone(), EncodedFrame::of_body(FrameKind::Request, request));
+            async move { this.send(to, Lane::Control, || Ok(frame)).await }
+        });
+    }
+}

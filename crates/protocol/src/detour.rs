@@ -1,0 +1,136 @@
+//! A node whose link to a shard's leader is down calls it by way of another node.
+//!
+//! Neither Raft nor the shard's other nodes notice such a link, so no election ends it. And a node
+//! needs every shard's catalog, whichever shard its work comes from.
+
+use std::{
+    net::SocketAddr,
+    pin::pin,
+    sync::atomic::{AtomicUsize, Ordering::Relaxed},
+    time::Duration,
+};
+
+use futures::future::select_ok;
+use kiln_net::{Call, Lane, NetError};
+use kiln_types::ShardId;
+use tokio::{
+    sync::{Mutex, watch},
+    time::{sleep, timeout},
+};
+
+use crate::{Leaders, leaders::WhoLeads};
+
+const CHECK_EVERY: Duration = Duration::from_millis(100);
+/// A way round is looked for once the direct link has been unresponsive at this many checks in a row.
+const CHECKS_TO_SEEK: u32 = 5;
+/// A search for a way round has this long, and the next begins no sooner.
+const SEEK_EVERY: Duration = Duration::from_secs(1);
+const NODES_PER_SEEK: usize = 3;
+
+/// The way round to one shard's leader.
+#[derive(Default)]
+pub(crate) struct Detour {
+    /// The leader, and the node that last reached it for this one.
+    route: watch::Sender<Option<(SocketAddr, SocketAddr)>>,
+    seeking: Mutex<()>,
+    next_contact: AtomicUsize,
+}
+
+impl Detour {
+    fn via(&self, leader: SocketAddr) -> Option<SocketAddr> {
+        self.route.borrow().filter(|&(to, _)| to == leader).map(|(_, via)| via)
+    }
+}
+
+impl Leaders {
+    /// Sends `request` to `leader`. If this is a node and its link fails or stalls, it sends it
+    /// by a detour too. The direct call goes on meanwhile, since the leader may only be slow.
+    pub(crate) async fn send<C: Call>(
+        &self,
+        shard: ShardId,
+        leader: SocketAddr,
+        request: &C,
+    ) -> Result<C::Reply, NetError> {
+        let mut direct = pin!(self.network().call(leader, request));
+        if self.is_client() || C::LANE != Lane::Control {
+            return direct.await;
+        }
+        let (via, early) = tokio::select! {
+            biased;
+            reply = &mut direct => match reply {
+                Err(error) if error.is_link_failure() => match self.way_round(shard, leader) {
+                    Some(via) => (via, Some(error)),
+                    None => return Err(error),
+                },
+                reply => return reply,
+            },
+            via = self.until_stalled(shard, leader) => (via, None),
+        };
+        let mut round = pin!(async {
+            // It is boxed, to keep every call's future small.
+            let reply = Box::pin(self.network().call_via(via, leader, request)).await;
+            reply.inspect_err(|_| _ = self.detour(shard).route.send_replace(None))
+        });
+        if let Some(error) = early {
+            return round.await.or(Err(error));
+        }
+        tokio::select! {
+            biased;
+            reply = &mut direct => match reply {
+                Err(error) if error.is_link_failure() => round.await.or(Err(error)),
+                reply => reply,
+            },
+            Ok(reply) = &mut round => Ok(reply),
+        }
+    }
+
+    /// Returns a way round, once the link to `leader` has stalled and one is known.
+    async fn until_stalled(&self, shard: ShardId, leader: SocketAddr) -> SocketAddr {
+        let mut checks = 0;
+        loop {
+            let is_stalled = self.network().is_unresponsive(leader, Lane::Control);
+            checks = if is_stalled { checks + 1 } else { 0 };
+            let via = match checks {
+                0 => None,
+                CHECKS_TO_SEEK.. => self.way_round(shard, leader),
+                _ => self.detour(shard).via(leader),
+            };
+            match via {
+                Some(via) => return via,
+                None => sleep(CHECK_EVERY).await,
+            }
+        }
+    }
+
+    /// The known way round. If there is none, one is looked for in the background.
+    fn way_round(&self, shard: ShardId, leader: SocketAddr) -> Option<SocketAddr> {
+        let detour = self.detour(shard);
+        let via = detour.via(leader);
+        if via.is_none() && detour.seeking.try_lock().is_ok() {
+            tokio::spawn(self.clone().seek(shard, leader));
+        }
+        via
+    }
+
+    async fn seek(self, shard: ShardId, leader: SocketAddr) {
+        let detour = self.detour(shard);
+        let Ok(_turn) = detour.seeking.try_lock() else { return };
+        // When a leader dies, all of a large cluster's nodes come here.
+        let pause = sleep(SEEK_EVERY.max(self.search_gap()));
+        let mut nodes = self.nodes_to_ask();
+        nodes.retain(|&node| node != leader);
+        let count = self.contacts_per_search().min(NODES_PER_SEEK).min(nodes.len());
+        let first = detour.next_contact.fetch_add(count, Relaxed) + self.relay_turn();
+        let asked = nodes.iter().cycle().skip(first % nodes.len().max(1)).take(count);
+        let network = self.network();
+        let ask = async |via| network.call_via(via, leader, &WhoLeads).await.map(|_| via);
+        let asks = Vec::from_iter(asked.map(|&via| Box::pin(ask(via))));
+        if count > 0
+            && let Ok(Ok((via, _))) = timeout(SEEK_EVERY, select_ok(asks)).await
+        {
+            tracing::warn!(%shard, %leader, %via, "calling a leader by way of another node");
+            detour.route.send_replace(Some((leader, via)));
+        }
+        pause.await;
+    }
+}

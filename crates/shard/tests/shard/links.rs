@@ -1,0 +1,133 @@
+//! One link that is down, or a client that is stopped or turned away, is no lost quorum.
+
+use std::{
+    future::{pending, ready},
+    net::SocketAddr,
+    sync::Arc,
+    time::Duration,
+};
+
+use kiln_net::{NetError, Network, Pipe, Role, Router, Transport, testing::Endpoint};
+use kiln_protocol::{
+    GetNodeInfo, GetRoster, JobGone, Join, JoinReply, Leaders, Liveness,
+    events::{Action, AttemptReport},
+};
+use kiln_types::{Incarnation, NodeInfo, Receipt};
+use tokio::time::{Instant, advance, sleep};
+
+use crate::rig::{Rig, SHARD, Worker, info, value};
+
+/// An endpoint whose dials to some addresses fail with `error`, or hang if there is none.
+struct Cut {
+    endpoint: Endpoint,
+    from: Vec<SocketAddr>,
+    error: Option<NetError>,
+}
+
+#[async_trait::async_trait]
+impl Transport for Cut {
+    async fn connect(&self, to: SocketAddr) -> Result<Box<dyn Pipe>, NetError> {
+        match &self.error {
+            _ if !self.from.contains(&to) => self.endpoint.connect(to).await,
+            Some(error) => Err(error.clone()),
+            None => pending().await,
+        }
+    }
+}
+
+fn cut(endpoint: &Endpoint, from: &[SocketAddr], error: Option<NetError>) -> Network {
+    Network::new(Arc::new(Cut { endpoint: endpoint.clone(), from: from.into(), error }))
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_is_cut_from_a_leader_calls_it_by_way_of_another() {
+    let rig = Rig::with_followers(&["a", "b"]).await;
+    let (leader, other) = (rig.host.address(), rig.followers[0].address());
+    for error in [None, Some(NetError::Refused)] {
+        let network = cut(&rig.worker, &[leader], error);
+        let node = Leaders::new(network, vec![leader, other], 1).with_backoff(0);
+        node.learn(SHARD, rig.peer.watch(SHARD).borrow().unwrap());
+        let began = Instant::now();
+        for _ in 0..5 {
+            node.call(&GetRoster { shard: SHARD }).await.unwrap();
+        }
+        assert!(began.elapsed() < Duration::from_secs(2), "{:?}", began.elapsed());
+    }
+}
+
+/// Finishes each attempt with a receipt from `holder` and the worker. Returns whether one is accepted.
+async fn is_accepted_with(rig: &Rig, worker: &mut Worker, job: u8, holder: &NodeInfo) -> bool {
+    let task = rig.submit(job, "root").await;
+    let holders = vec![info("worker", &rig.worker).node, holder.node];
+    let receipts = vec![Receipt { holders }];
+    let mut given = worker.stay_up(Duration::from_secs(1)).await;
+    for _ in 0..3 {
+        for attempt in given {
+            let report = AttemptReport { receipts: receipts.clone(), ..value("done").into() };
+            worker.send_event(attempt, Action::Finish(report));
+        }
+        given = worker.stay_up(Duration::from_secs(1)).await;
+    }
+    given.is_empty() && matches!(rig.call(&Join { task }).await, JoinReply::Ended(_))
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_live_holder_that_has_no_session_with_the_leader_counts_and_a_dead_one_does_not() {
+    let rig = Rig::start().await;
+    let (mut worker, endpoint) = (rig.worker().await, rig.new_node("holder"));
+    let run = |incarnation| {
+        let mut info = info("holder", &endpoint);
+        info.node.incarnation = Incarnation(incarnation);
+        info
+    };
+    for (job, holder) in [(1, run(1)), (2, run(2))] {
+        let (mut router, answer) = (Router::new(), holder.clone());
+        router.on_call(move |_, GetNodeInfo| ready(answer.clone()));
+        endpoint.stop();
+        endpoint.serve(router);
+        assert!(is_accepted_with(&rig, &mut worker, job, &holder).await);
+        let nodes = rig.call(&GetRoster { shard: SHARD }).await.nodes;
+        assert!(nodes.iter().any(|it| it.info == holder && it.liveness == Liveness::Silent));
+    }
+    assert!(!is_accepted_with(&rig, &mut worker, 3, &run(3)).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_client_that_was_stopped_for_longer_than_its_patience_goes_on() {
+    let rig = Rig::start().await;
+    let _worker = rig.worker().await;
+    let task = rig.submit(1, "root").await;
+    let user = rig.user.clone().with_patience(Duration::from_secs(8));
+    let join = tokio::spawn(async move { user.call(&Join { task }).await });
+    sleep(Duration::from_secs(1)).await;
+    advance(Duration::from_secs(11)).await;
+    join.await.unwrap().unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_client_that_every_node_turns_away_says_why_without_waiting() {
+    let rig = Rig::start().await;
+    let (contacts, version) = ([rig.host.address()], NetError::Version { ours: 1, theirs: 2 });
+    for error in [version, NetError::Revoked("ada".into())] {
+        let network = cut(
+            &kiln_net::testing::Hub::new().endpoint("ada", Role::User),
+            &contacts,
+            Some(error.clone()),
+        );
+        let client = Leaders::new(network, contacts.into(), 1);
+        let failure = client.call(&GetRoster { shard: SHARD }).await.unwrap_err();
+        assert_eq!(failure.refusal, Some(error));
+        assert!(failure.waited < Duration::from_secs(1));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_job_whose_records_holders_are_down_is_unreadable() {
+    let rig = Rig::start().await;
+    let mut worker = rig.worker().await;
+    let task = rig.submit(1, "root").await;
+    worker.run_next(value("done")).await;
+    worker.stay_up(Duration::from_secs(150)).await;
+    rig.blobs.strand();
+    assert!(matches!(rig.call(&Join { task }).await, JoinReply::Gone(JobGone::Unreadable)));
+}

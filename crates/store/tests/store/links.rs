@@ -1,0 +1,97 @@
+//! A client's link may be slow, and a caller may hang up.
+
+use std::{
+    net::SocketAddr,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use kiln_net::{NetError, Network, Pipe, Transport, testing::Endpoint};
+use kiln_store::StoreClient;
+use kiln_types::{Handle, ObjectKind};
+use tokio::{
+    io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, duplex, split},
+    sync::Mutex,
+    time::sleep,
+};
+
+use crate::rig::{MIB, QUICK, Rig, data, eventually};
+
+const PACKET_BYTES: usize = 16 << 10;
+
+/// All of a client's connections take turns on one link.
+#[derive(Clone)]
+struct SlowLink {
+    endpoint: Endpoint,
+    bytes_per_s: f64,
+    turn: Arc<Mutex<()>>,
+    moved_bytes: Arc<AtomicUsize>,
+}
+
+impl SlowLink {
+    fn new(rig: &Rig, bytes_per_s: f64) -> Self {
+        let (turn, moved_bytes) = Default::default();
+        Self { endpoint: rig.endpoints[0].clone(), bytes_per_s, turn, moved_bytes }
+    }
+
+    fn client(&self, rig: &Rig, patience_ms: u64) -> StoreClient {
+        let network = Network::new(Arc::new(self.clone()));
+        StoreClient::with_patience_ms(network, rig.ledger.clone(), patience_ms)
+    }
+
+    async fn carry(self, mut from: impl AsyncRead + Unpin, mut to: impl AsyncWrite + Unpin) {
+        let mut packet = vec![0; PACKET_BYTES];
+        while let Ok(len_bytes @ 1..) = from.read(&mut packet).await {
+            let turn = self.turn.lock().await;
+            sleep(Duration::from_secs_f64(len_bytes as f64 / self.bytes_per_s)).await;
+            drop(turn);
+            self.moved_bytes.fetch_add(len_bytes, Relaxed);
+            if to.write_all(&packet[..len_bytes]).await.is_err() {
+                return;
+            }
+        }
+    }
+}
+
+#[async_trait::async_trait]
+impl Transport for SlowLink {
+    async fn connect(&self, to: SocketAddr) -> Result<Box<dyn Pipe>, NetError> {
+        let (near, relay) = duplex(PACKET_BYTES);
+        let (relay, far) = (split(relay), split(self.endpoint.connect(to).await?));
+        tokio::spawn(self.clone().carry(relay.0, far.1));
+        tokio::spawn(self.clone().carry(far.0, relay.1));
+        Ok(Box::new(near))
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_put_over_a_slow_link_outlasts_every_timeout_and_sends_only_its_copies() {
+    let rig = Rig::new(8, QUICK);
+    let link = SlowLink::new(&rig, 180e3);
+    link.client(&rig, 20_000).put_bytes(data(1, 2 * MIB)).await.unwrap();
+    let moved_bytes = link.moved_bytes.load(Relaxed);
+    assert!(moved_bytes < 5 * 2 * MIB, "{moved_bytes}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_read_over_a_slow_link_outlasts_its_patience() {
+    let rig = Rig::new(3, QUICK);
+    let object = rig.client().put_bytes(data(1, 4 * MIB)).await.unwrap().object;
+    let client = SlowLink::new(&rig, 500e3).client(&rig, 4_000);
+    assert!(client.read(&object, 0..u64::MAX).await.unwrap() == data(1, 4 * MIB));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_submits_lookups_end_with_it() {
+    let rig = Rig::new(1, kiln_store::Tuning { patience_ms: 3_600_000, ..QUICK });
+    let delay = rig.ledger.delay(&["Named"]);
+    let object = Handle { kind: ObjectKind::Blob, len_bytes: 1 << 20, hash: [7; 32] }.into();
+    tokio::select! {
+        admitted = rig.store(0).admit("eve", &object) => panic!("{admitted:?}"),
+        () = eventually("it is looked up", async || delay.outcome.receiver_count() > 0) => {}
+    }
+    eventually("the lookups end", async || delay.outcome.receiver_count() == 0).await;
+}
