@@ -212,7 +212,7 @@ impl fmt::Display for QuarantineReason {
                  up for {backoff:?}"
             ),
             Self::Failed(HealthCheck::Peers) => {
-                f.write_str("most other nodes do not answer it; check its network and firewall")
+                f.write_str("many other nodes do not answer it; check its network and firewall")
             }
             Self::Failed(HealthCheck::Disk) => f.write_str("its disk fails or hangs on writes"),
             Self::Failed(HealthCheck::Descriptors) => {

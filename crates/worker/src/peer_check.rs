@@ -4,7 +4,6 @@
 //! ping never queues behind data, so a node that is merely busy passes the check.
 
 use std::{
-    net::SocketAddr,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -12,9 +11,10 @@ use std::{
     time::Duration,
 };
 
-use futures::future::join_all;
-use kiln_types::{Phase, ShardId};
-use tokio::time::{Instant, sleep_until, timeout};
+use futures::{FutureExt, future::{join_all, try_join}};
+use kiln_protocol::{PingPeers, session::PROBE_TIMEOUT};
+use kiln_types::{NodeId, NodeRef, Phase, ShardId};
+use tokio::time::{Interval, MissedTickBehavior, interval, sleep_until, timeout};
 
 use crate::{Runner, WorkerShared};
 
@@ -35,44 +35,95 @@ impl PeerCheck {
     }
 }
 
-/// While all is well, this costs one ping in each period, on one connection.
+/// While all is well, this pings just enough partners that one is silent if half of all are.
 pub(crate) async fn run(shared: Arc<WorkerShared>, runner: Arc<dyn Runner>) {
     loop {
         sleep_until(shared.next_tick(CHECK_EVERY)).await;
-        let Some(&first) = peers(&shared).first() else { continue };
+        let mut some = peers(&shared);
+        some.truncate(some.len() / 2 + 1);
         let is_stalled = !runner.is_throttling() && has_stalled_attempt(&shared);
-        if is_stalled || !ping(&shared, first).await {
+        if is_stalled || !ping_all(&shared, some).await.silent.is_empty() {
             ping_until_reachable(&shared).await;
         }
     }
 }
 
 async fn ping_until_reachable(shared: &WorkerShared) {
-    for round in 1_u64.. {
-        let round_ends = Instant::now() + PING_TIMEOUT;
-        let answers = join_all(peers(shared).into_iter().map(|peer| ping(shared, peer))).await;
-        // Half is enough: of a healthy node's two peers, one may be the node that is cut off.
-        if answers.iter().filter(|&&answered| answered).count() * 2 >= answers.len() {
-            break;
-        }
-        shared.peer_check.0.store(round >= ROUNDS_TO_FAIL.into(), Relaxed);
-        sleep_until(round_ends).await;
+    let mut rounds = interval(PING_TIMEOUT);
+    rounds.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    while let Some(round) = failed_round(shared, &mut rounds).await {
+        let goes_on = async {
+            for _ in 1..ROUNDS_TO_FAIL {
+                failed_round(shared, &mut rounds).await.ok_or(())?;
+            }
+            Ok::<_, ()>(())
+        };
+        let reaches = join_all(round.silent.iter().map(|&peer| reach_of(shared, peer)));
+        let Ok(((), reaches)) = try_join(goes_on, reaches.map(Ok)).await else { break };
+        shared.peer_check.0.store(round.is_at_fault(shared.config.info.node.id, &reaches), Relaxed);
     }
     shared.peer_check.0.store(false, Relaxed);
 }
 
+/// The next round of pings, if so many went unanswered that this node may be at fault.
+async fn failed_round(shared: &WorkerShared, rounds: &mut Interval) -> Option<Round> {
+    rounds.tick().await;
+    Some(ping_all(shared, peers(shared)).await).filter(Round::has_failed)
+}
+
+struct Round {
+    answered_count: usize,
+    silent: Vec<NodeRef>,
+}
+
+impl Round {
+    /// One silent peer of two shows nothing, since it may be the node that is cut off.
+    fn has_failed(&self) -> bool {
+        self.silent.len() > self.answered_count || self.silent.len() >= self.answered_count.max(2)
+    }
+
+    /// A link that is down has two ends, and the one that reaches fewer others is to blame. `reaches`
+    /// says how many each silent peer does, if it could be asked.
+    fn is_at_fault(&self, me: NodeId, reaches: &[Option<usize>]) -> bool {
+        let mut peers = self.silent.iter().zip(reaches);
+        match self.silent.len() > self.answered_count {
+            // A tie goes by id, so that one of the two stays in use.
+            true => !peers.all(|(peer, reach)| {
+                reach.is_some_and(|reach| (reach, peer.id) < (self.answered_count, me))
+            }),
+            false => peers.all(|(_, reach)| reach.is_some_and(|it| it > self.answered_count)),
+        }
+    }
+}
+
+/// How many `peer` reaches, of this node and its other peers. It is asked by way of a leader.
+async fn reach_of(shared: &WorkerShared, peer: NodeRef) -> Option<usize> {
+    let via = shared.leaders.watch(ShardId(0)).borrow().as_ref()?.address;
+    let mut nodes = peers(shared);
+    nodes.retain(|&node| node != peer);
+    nodes.push(shared.config.info.node);
+    let call = PingPeers(nodes);
+    let asked = shared.leaders.network().call_via(via, peer.address, &call);
+    let silent = timeout(PROBE_TIMEOUT + PING_TIMEOUT, asked).await.ok()?.ok()?;
+    Some(call.0.len().saturating_sub(silent.len()))
+}
+
 /// The partners that lead no shard. A leader's answer would prove nothing, since sessions already
 /// reach it.
-fn peers(shared: &WorkerShared) -> Vec<SocketAddr> {
+fn peers(shared: &WorkerShared) -> Vec<NodeRef> {
     let shards = ShardId::all(shared.leaders.shard_count());
     let leaders = Vec::from_iter(shards.filter_map(|shard| *shared.leaders.watch(shard).borrow()));
-    let mut peers = Vec::from_iter(shared.partners.borrow().iter().map(|it| it.node.address));
-    peers.retain(|&peer| leaders.iter().all(|leader| leader.address != peer));
+    let mut peers = Vec::from_iter(shared.partners.borrow().iter().map(|it| it.node));
+    peers.retain(|peer| leaders.iter().all(|leader| leader.address != peer.address));
     peers
 }
 
-async fn ping(shared: &WorkerShared, peer: SocketAddr) -> bool {
-    timeout(PING_TIMEOUT, shared.leaders.ping(peer)).await.unwrap_or(false)
+async fn ping_all(shared: &WorkerShared, mut peers: Vec<NodeRef>) -> Round {
+    let ping = |peer: &NodeRef| timeout(PING_TIMEOUT, shared.leaders.ping(peer.address));
+    let answers = join_all(Vec::from_iter(peers.iter().map(ping))).await;
+    let (count, mut answers) = (peers.len(), answers.into_iter());
+    peers.retain(|_| answers.next() != Some(Ok(true)));
+    Round { answered_count: count - peers.len(), silent: peers }
 }
 
 fn has_stalled_attempt(shared: &WorkerShared) -> bool {
@@ -81,4 +132,34 @@ fn has_stalled_attempt(shared: &WorkerShared) -> bool {
     phases.any(|(phase, lasted)| {
         matches!(phase, Phase::Fetching | Phase::Storing) && lasted > STALLED_AFTER
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use kiln_types::Incarnation;
+
+    use super::*;
+
+    /// Whether the node `me` fails its check. Each silent peer is given with how many it reaches.
+    fn fails(me: &str, answered_count: usize, silent: &[(&str, Option<usize>)]) -> bool {
+        let address = ([10, 0, 0, 1], 1).into();
+        let node = |name| NodeRef { id: NodeId::from_name(name), incarnation: Incarnation(0), address };
+        let round = Round { answered_count, silent: silent.iter().map(|it| node(it.0)).collect() };
+        let reaches = Vec::from_iter(silent.iter().map(|it| it.1));
+        round.has_failed() && round.is_at_fault(NodeId::from_name(me), &reaches)
+    }
+
+    #[test]
+    fn only_one_end_of_a_cut_link_is_blamed() {
+        assert_ne!(fails("d", 0, &[("e", Some(0))]), fails("e", 0, &[("d", Some(0))]));
+        assert!(fails("d", 0, &[("e", None)]));
+        assert!(!fails("d", 1, &[("e", Some(2))]));
+    }
+
+    #[test]
+    fn a_node_that_reaches_half_is_blamed_only_if_the_other_half_does_better() {
+        assert!(fails("d", 2, &[("a", Some(3)), ("b", Some(3))]));
+        assert!(!fails("d", 2, &[("a", Some(1)), ("b", Some(1))]));
+        assert!(!fails("d", 2, &[("a", None), ("b", None)]));
+    }
 }
