@@ -1,4 +1,7 @@
 //! Decodes a user's control request, which takes the control thread's time, within bounds.
+//!
+//! A request's size does not bound its cost. A long string is one copy, but a few bytes can also be
+//! an allocation and an insertion into a map. So the parts are counted, as they are read.
 
 use std::cell::Cell;
 
@@ -8,25 +11,33 @@ use serde::de::DeserializeOwned;
 
 use crate::{NetError, shared_bytes::with_owner};
 
-/// The largest control request that a user may send. A submit that is accepted has under half of it.
-pub const MAX_USER_REQUEST_BYTES: usize = 2 << 20;
-/// Bytes alone do not bound the cost: a string can take one byte here, and an allocation once decoded.
-const MAX_STRINGS: usize = 32_768;
+/// The most bytes outside its strings that a request may have. No client's has half as many.
+const MAX_STRUCTURE_BYTES: usize = 2 << 20;
+/// What a string counts for, however long it is.
+const STRING_BYTES: usize = 32;
 
 /// Decodes `message`, which is a part of `frame`.
 pub(crate) fn decode<T: DeserializeOwned>(frame: &Bytes, message: &[u8]) -> Result<T, NetError> {
-    let string_count = Cell::new(0);
-    let decoded = (message.len() <= MAX_USER_REQUEST_BYTES).then(|| {
-        let counting = Counting { slice: Slice::new(message), string_count: &string_count };
-        with_owner(frame, || T::deserialize(&mut postcard::Deserializer::from_flavor(counting)))
-    });
-    let excessive = NetError::Excessive { size_bytes: message.len() as u64 };
-    Ok(decoded.filter(|_| string_count.get() <= MAX_STRINGS).ok_or(excessive)??)
+    let counted_bytes = Cell::new(0);
+    let counting = Counting { slice: Slice::new(message), counted_bytes: &counted_bytes };
+    let decode = || T::deserialize(&mut postcard::Deserializer::from_flavor(counting));
+    with_owner(frame, decode).map_err(|error| match counted_bytes.get() {
+        ..=MAX_STRUCTURE_BYTES => error.into(),
+        _ => NetError::Excessive { size_bytes: message.len() as u64 },
+    })
 }
 
 struct Counting<'de> {
     slice: Slice<'de>,
-    string_count: &'de Cell<usize>,
+    counted_bytes: &'de Cell<usize>,
+}
+
+impl Counting<'_> {
+    fn count(&self, size_bytes: usize) -> postcard::Result<()> {
+        self.counted_bytes.update(|counted| counted + size_bytes);
+        let is_within = self.counted_bytes.get() <= MAX_STRUCTURE_BYTES;
+        is_within.then_some(()).ok_or(postcard::Error::DeserializeUnexpectedEnd)
+    }
 }
 
 impl<'de> Flavor<'de> for Counting<'de> {
@@ -34,6 +45,7 @@ impl<'de> Flavor<'de> for Counting<'de> {
     type Source = &'de [u8];
 
     fn pop(&mut self) -> postcard::Result<u8> {
+        self.count(1)?;
         self.slice.pop()
     }
 
@@ -42,11 +54,8 @@ impl<'de> Flavor<'de> for Counting<'de> {
     }
 
     fn try_take_n(&mut self, len_bytes: usize) -> postcard::Result<&'de [u8]> {
-        self.string_count.update(|count| count + 1);
-        match self.string_count.get() {
-            ..=MAX_STRINGS => self.slice.try_take_n(len_bytes),
-            _ => Err(postcard::Error::DeserializeUnexpectedEnd),
-        }
+        self.count(STRING_BYTES)?;
+        self.slice.try_take_n(len_bytes)
     }
 
     fn finalize(self) -> postcard::Result<Self::Remainder> {

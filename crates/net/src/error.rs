@@ -43,7 +43,7 @@ pub enum NetError {
          once, or have an operator raise `limits.user_connections`"
     )]
     TooManyConnections,
-    #[error("a request of {size_bytes} bytes is larger, or has more strings, than a user's may")]
+    #[error("a request of {size_bytes} bytes has more parts than a user's may; send fewer at once")]
     Excessive { size_bytes: u64 },
 }
 

@@ -29,7 +29,6 @@ use std::net::SocketAddr;
 
 pub use allowance::UserLimitsConfig;
 pub use batcher::Batcher;
-pub use bounded::MAX_USER_REQUEST_BYTES;
 pub use error::NetError;
 pub use forward::Forward;
 pub use frame::MAX_FRAME_BYTES;

@@ -248,20 +248,24 @@ async fn many_streams_are_served_by_more_than_the_control_thread_and_a_few_by_th
     assert_eq!((moved[0], moved[200], moved[299]), (0, 0, 1));
 }
 
-call!(Count(Vec<String>) -> usize, Control, Anyone);
+call!(Count((Vec<String>, Vec<u64>)) -> usize, Control, Anyone);
 
 #[tokio::test]
 async fn a_users_control_request_is_bounded_before_it_is_decoded() {
     let (authority, mut router) = (Authority::generate().unwrap(), Router::new());
-    router.on_call(|_, Count(strings)| async move { strings.len() });
+    router.on_call(|_, Count((strings, _))| async move { strings.len() });
     let (_server, to) =
         listen(&authority.issue("n0", Role::Node).unwrap(), router, Runtimes::current());
     let [user, node] = [Role::User, Role::Node].map(|role| network(&authority, "eve", role));
-    assert_eq!(user.call(to, &Count(vec!["a".repeat(100); 10_000])).await, Ok(10_000));
-    for strings in [vec![String::new(); 100_000], vec!["a".repeat(MAX_USER_REQUEST_BYTES)]] {
-        let request = Count(strings);
-        assert!(matches!(user.call(to, &request).await, Err(NetError::Excessive { .. })));
-        assert_eq!(node.call(to, &request).await, Ok(request.0.len()));
+    assert_eq!(
+        user.call(to, &Count((vec!["a".repeat(500); 10_000], Vec::new()))).await,
+        Ok(10_000)
+    );
+    for excessive in
+        [Count((vec![String::new(); 100_000], Vec::new())), Count((Vec::new(), vec![0; 3 << 20]))]
+    {
+        assert!(matches!(user.call(to, &excessive).await, Err(NetError::Excessive { .. })));
+        assert_eq!(node.call(to, &excessive).await, Ok(excessive.0.0.len()));
     }
 }
 

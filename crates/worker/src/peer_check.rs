@@ -11,7 +11,10 @@ use std::{
     time::Duration,
 };
 
-use futures::{FutureExt, future::{join_all, try_join}};
+use futures::{
+    FutureExt,
+    future::{join_all, try_join},
+};
 use kiln_protocol::{PingPeers, session::PROBE_TIMEOUT};
 use kiln_types::{NodeId, NodeRef, Phase, ShardId};
 use tokio::time::{Interval, MissedTickBehavior, interval, sleep_until, timeout};
@@ -143,7 +146,8 @@ mod tests {
     /// Whether the node `me` fails its check. Each silent peer is given with how many it reaches.
     fn fails(me: &str, answered_count: usize, silent: &[(&str, Option<usize>)]) -> bool {
         let address = ([10, 0, 0, 1], 1).into();
-        let node = |name| NodeRef { id: NodeId::from_name(name), incarnation: Incarnation(0), address };
+        let node =
+            |name| NodeRef { id: NodeId::from_name(name), incarnation: Incarnation(0), address };
         let round = Round { answered_count, silent: silent.iter().map(|it| node(it.0)).collect() };
         let reaches = Vec::from_iter(silent.iter().map(|it| it.1));
         round.has_failed() && round.is_at_fault(NodeId::from_name(me), &reaches)

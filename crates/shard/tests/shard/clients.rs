@@ -25,7 +25,10 @@ async fn a_submit_too_large_for_the_log_is_refused_and_the_leader_stays() {
 async fn a_catalog_write_too_large_for_the_log_does_not_end_the_leadership() {
     let rig = Rig::start().await;
     let (term, command) = (rig.term(), Command::Hold(vec![PackId([0; 16]); 600_000]));
-    rig.call(&CatalogWrite { shard: SHARD, command }).await;
+    let write = CatalogWrite { shard: SHARD, command };
+    // A user's is refused sooner, as it is decoded.
+    assert!(rig.user.call(&write).await.unwrap_err().refusal.is_some());
+    rig.peer.call(&write).await.unwrap();
     assert_eq!(rig.term(), term);
 }
 
