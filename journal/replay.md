@@ -60,7 +60,7 @@ All through `bench/run.py`, with a release build, and all passed `check.py`.
 ## Known limits
 
 - A connection carries 16,384 calls, and each live job has a join waiting. With more live jobs than that
-  on one leader, submits wait for joins' polls to end. The wait counts in `latency_ms`.
+  on one leader, submits waited for joins' polls to end. [Joins now take turns](bugs/k21-submits-wait-behind-joins.md), which counts in `latency_ms`.
 - The first job on a fresh cluster pays for compiling the module, since nothing may run before the clock.
   Ray's workers are started before its clock, which favours Ray on a cold `tiny` or `chain`.
 - Ray's processor time is left out. Summing over its processes gave 0 s for a `chain` of 4.6 s, probably

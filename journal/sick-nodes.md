@@ -67,8 +67,7 @@ and admits the sender only if no other has joined since it asked. That costs one
 
 ## What is left
 
-- A node that reaches half of its partners passes. A task there whose holders are all out of reach still waits a minute.
-- Where only two nodes lead no shard and they are cut from each other, both are named.
+- A node that reaches [more than half](bugs/k35-half-connected-node-not-named.md) of its partners passes. A task there whose holders are all out of reach still waits a minute.
 - A task whose only eligible node is killed by one new task after another [can be failed with them](bugs/k10-innocent-beside-killer.md).
 - Large results were not paced, and two attacks harmed other users through the log. [fair-shares](fair-shares.md) has the fix.
 
