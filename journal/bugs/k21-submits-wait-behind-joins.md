@@ -6,9 +6,7 @@
 
 **Cause.** A connection carries 16,384 calls, and a leader holds each join for 5 s.
 
-**Fix.** A client has 12,288 joins under way at most, and the rest take turns. Past that many, a result can be noticed a poll or two late.
+**Fix.** A client has 12,288 joins under way at most, and the rest take turns. A node now has room for 21,845 of a user's calls, over all their processes, up from 16,384.
+Past 12,288, a result can be noticed a poll or two late.
 
 **Test.** `joins_of_all_a_users_jobs_leave_room_for_a_cancel` in `crates/client/tests/waiting.rs`, which fails without the fix.
-
-**Still open.** A node's 16,384 calls are for all of a user's processes together. Several that each join thousands of jobs can still fill
-them, and delay that user's own calls by a poll.

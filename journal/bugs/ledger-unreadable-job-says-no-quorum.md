@@ -6,12 +6,13 @@
 
 **Cause.** The leader's read waited for the holders for as long as the client waited for the leader.
 
-**Fix.** If such a read has taken 4 s and the cluster agrees that all holders of the record's root are down, the answer is `job_unreadable`.
+**Fix.** If such a read has taken 4 s and the cluster agrees that all holders of one of the record's packs are down, the answer is `job_unreadable`.
 That is in `find_archived`, so it covers every question about one job. A join therefore no longer outwaits a restart of all three holders.
 The collector's reads wait as before.
 
 **Test.** `a_job_whose_records_holders_are_down_is_unreadable` in `crates/shard/tests/shard/links.rs`, which fails without the fix. The
 script holds, after 4 s.
 
-**Still open.** Only the holders of the root's pack are looked at, and only for a question about one job. If just another pack of a large
-record is out of reach, or the question is a list of jobs, the answer still takes the store's whole patience. That was read, and not run.
+**Still open.** A list of jobs still waits the store's whole patience for such a record, and so fails with `no_quorum`. To pass over the record
+after 4 s would leave jobs out of the list without a word, and its reply has no way to say so yet.
+`a_list_of_jobs_whose_records_holders_are_down_is_answered` shows it, and is expected to fail.

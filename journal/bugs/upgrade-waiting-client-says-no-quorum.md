@@ -11,6 +11,3 @@ is the call's error, for the store's calls too.
 
 **Test.** `a_client_that_every_node_turns_away_says_why_without_waiting` in `crates/shard/tests/shard/links.rs`, which fails without the
 fix. The script holds.
-
-**Still open.** Against another version, `cluster force-recover` was seen to give the code `other`, and `cluster renew` to rewrite
-`operator.pem` before it is refused. Neither was looked into.

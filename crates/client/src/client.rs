@@ -28,7 +28,7 @@ use crate::{
 
 const PROBED_CONTACTS: usize = 3;
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
-/// A node reads 16,384 of a user's calls at once, and holds a join for seconds. Further joins take
+/// A connection carries 16,384 calls at once, and a leader holds a join for seconds. Further joins take
 /// turns here, so that there is room for submits and cancels.
 const JOINS_AT_ONCE: usize = 12_288;
 

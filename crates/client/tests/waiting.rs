@@ -3,6 +3,7 @@
 
 use std::{
     future::{pending, ready},
+    iter::repeat_n,
     sync::Arc,
     time::Duration,
 };
@@ -49,11 +50,13 @@ async fn joins_of_all_a_users_jobs_leave_room_for_a_cancel() {
 
     let credential = authority.issue("ada", Role::User).unwrap();
     let settings = Settings { contacts: vec![address], shards: 1, credential, max_wait: MAX_WAIT };
-    let (client, task) = (Client::connect(settings).await.unwrap(), JobId([0; 16]).root());
-    for client in std::iter::repeat_n(client.clone(), 20_000) {
+    let connect = async || Client::connect(settings.clone()).await.unwrap();
+    let (client, other, task) = (connect().await, connect().await, JobId([0; 16]).root());
+    // Each of the user's processes has its own limit, and they share the node's.
+    for client in repeat_n(client.clone(), 17_000).chain(repeat_n(other, 5_000)) {
         tokio::spawn(async move { client.join(task).await });
     }
-    joins.subscribe().wait_for(|&count| count >= 12_000).await.unwrap();
+    joins.subscribe().wait_for(|&count| count >= 16_384).await.unwrap();
     // No join is answered, and none is given up for 20 s.
     timeout(Duration::from_secs(15), client.cancel(task)).await.unwrap().unwrap();
 }

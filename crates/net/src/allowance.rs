@@ -17,6 +17,9 @@ use crate::{Lane, NetError, caller::IDLE_TIMEOUT};
 
 /// A control message of up to this size counts as one call, and a larger one as several.
 const CALL_BYTES: usize = 4 << 10;
+/// An unanswered control call counts for at least this much. That leaves room beside a join for
+/// each of the 20,000 jobs that a user may have.
+const CONTROL_CALL_BYTES: usize = 3 << 10;
 /// A bulk call counts for at least this much, since its reply may be far larger than it is.
 const BULK_CALL_BYTES: usize = 4 << 20;
 /// What a user's unanswered calls may count for together.
@@ -147,11 +150,12 @@ impl Allowance {
     /// one user could use up both.
     pub async fn admit(&mut self, lane: Lane, body_bytes: usize) -> Result<(), NetError> {
         let (room, least_bytes) = match lane {
-            Lane::Control => (&self.user_limiter.control_bytes, CALL_BYTES),
+            Lane::Control => (&self.user_limiter.control_bytes, CONTROL_CALL_BYTES),
             Lane::Bulk => (&self.user_limiter.bulk_bytes, BULK_CALL_BYTES),
         };
         let cost_bytes = body_bytes.max(least_bytes);
-        let metered_bytes = if lane == Lane::Control { cost_bytes } else { CALL_BYTES / 4 };
+        let metered_bytes =
+            if lane == Lane::Control { body_bytes.max(CALL_BYTES) } else { CALL_BYTES / 4 };
         loop {
             if self.paused_until > Instant::now() {
                 sleep_until(self.paused_until).await;

@@ -11,6 +11,7 @@ use kiln_net::{NetError, Network, Pipe, Role, Router, Transport, testing::Endpoi
 use kiln_protocol::{
     GetNodeInfo, GetRoster, JobGone, Join, JoinReply, Leaders, Liveness,
     events::{Action, AttemptReport},
+    watch::ListJobs,
 };
 use kiln_types::{Incarnation, NodeInfo, Receipt};
 use tokio::time::{Instant, advance, sleep};
@@ -130,4 +131,17 @@ async fn a_job_whose_records_holders_are_down_is_unreadable() {
     worker.stay_up(Duration::from_secs(150)).await;
     rig.blobs.strand();
     assert!(matches!(rig.call(&Join { task }).await, JoinReply::Gone(JobGone::Unreadable)));
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic = "a known issue"]
+async fn a_list_of_jobs_whose_records_holders_are_down_is_answered() {
+    let rig = Rig::start().await;
+    let mut worker = rig.worker().await;
+    rig.submit(1, "root").await;
+    worker.run_next(value("done")).await;
+    worker.stay_up(Duration::from_secs(150)).await;
+    rig.blobs.strand();
+    let listed = rig.user.call(&ListJobs { shard: SHARD, user: None, from: None }).await;
+    assert!(listed.is_ok(), "a known issue");
 }

@@ -13,7 +13,10 @@ mod range_proofs;
 mod records;
 mod tree;
 
-use std::sync::{Arc, atomic::Ordering::Relaxed};
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, atomic::Ordering::Relaxed},
+};
 
 pub use ahead::{MAX_WAITING_HINTS, ReadAhead};
 use bytes::Bytes;
@@ -103,13 +106,27 @@ impl Reader {
         task.join_next().await.expect("it has a task")?
     }
 
-    /// Whether the cluster agrees that every holder of the object's root is down.
+    /// Whether the cluster agrees that every holder is down of some pack that the object leads to.
     pub async fn is_stranded(&self, object: &Object) -> Result<bool> {
         let pack = self.root(object).await?.pack;
         self.while_awaited(|cluster| async move {
-            cluster.look_up(pack).await?;
-            let (up, holders) = (cluster.catalog.sources().await?, cluster.holders(pack));
-            Ok(!up.iter().any(|info| holders.iter().any(|it| it.id == info.node.id)))
+            let up =
+                BTreeSet::from_iter(cluster.catalog.sources().await?.iter().map(|it| it.node.id));
+            let (mut layer, mut seen) = (vec![pack], BTreeSet::from([pack]));
+            while !layer.is_empty() {
+                let found = cluster.catalog.inspect(&layer).await?;
+                found.iter().for_each(|it| _ = cluster.learn_location(&it.location));
+                if layer.iter().any(|&it| !cluster.holders(it).iter().any(|it| up.contains(&it.id)))
+                {
+                    return Ok(true);
+                }
+                layer = found
+                    .into_iter()
+                    .flat_map(|it| it.refs)
+                    .filter(|&it| seen.insert(it))
+                    .collect();
+            }
+            Ok(false)
         })
         .await
     }

@@ -95,3 +95,14 @@ async fn a_submits_lookups_end_with_it() {
     }
     eventually("the lookups end", async || delay.outcome.receiver_count() == 0).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_object_is_stranded_only_while_all_its_holders_are_down() {
+    let mut rig = Rig::new(4, QUICK);
+    let object = rig.client().put_bytes(data(1, 100_000)).await.unwrap().object;
+    let (holders, client) = (rig.holders(), rig.client());
+    rig.stop(holders[0]);
+    assert_eq!(client.is_stranded(&object).await, Ok(false));
+    rig.holders().into_iter().for_each(|index| rig.stop(index));
+    assert_eq!(client.is_stranded(&object).await, Ok(true));
+}
