@@ -80,7 +80,7 @@ The first idea was five. Working through the late acknowledgement showed it to b
   leave no majority, as with three.
 - **With three, a replica that restarts while another is away waits for that one.** The shard is then down, though
   two are up; plain Raft would carry on. So after power loss **all** must come back, though one may be empty. A shard
-  keeps its number of replicas for life, even if the cluster grows.
+  [gets a fourth](bugs/k16-three-replicas-for-life.md) once the cluster has a fourth machine.
 - If the absent one never returns, an operator must `vouch` for the waiting disks. That is the only guess, and a
   person makes it. The window for this is the 45 s before a dead replica is replaced, or for ever on a cluster
   with no spare node.
@@ -90,7 +90,7 @@ The first idea was five. Working through the late acknowledgement showed it to b
   of one has nobody to ask.
 - A node may change its address, since it calls its peers when it starts. If several move at once, they
   find each other only through the `contacts` in their configuration. A node that moves *and* loses its replica
-  calls nobody, so to a shard with no leader it is absent.
+  [is found there too](bugs/k15-moved-and-wiped-node-stops-shard.md).
 
 ## The model
 

@@ -37,7 +37,7 @@ that was descheduled between the two moved them. It is now made inside.
 |---|---|---|---|
 | 5, 6, 9 | A node spun for ever. Two jobs of one user had standings of different ages, so the preempted guest outranked its preemptor and got the slot straight back. | A user's jobs share the latest figures. | 18 of the first 60 seeds |
 | 46 | A damaged replica that had been replaced elsewhere stayed on its disk. | It asks, and erases itself. | a directed test |
-| 2 | A node moved and lost its disk, and then the others restarted and waited for it. | **Not fixed.** It is a [stated limit](recovery.md), so in that case alone the simulation has an operator vouch. Replicas do now also ask their configured contacts. | |
+| 2 | A node moved and lost its disk, and then the others restarted and waited for it. | At first the simulation had an operator vouch in that case. [It has since been fixed](bugs/k15-moved-and-wiped-node-stops-shard.md), and that is gone. | |
 | 1 | Replay was not exact: a deposed leader answered its waiting clients in a hash map's order. | An ordered map. | the replay test |
 | 4708 | After power loss, an old disk that named two replaced peers made the sound replicas think that most disks were lost. | Only the newest membership is counted. | a directed test |
 | 6314 | After power loss a learner had the longest log. It became everyone's floor, so nobody could campaign. | Learners' logs are left out of the floor. | a unit test |

@@ -36,6 +36,8 @@ The list rides on the session that every node has with shard 0, so an idle node 
 that has not heard it yet turns users away. It cannot turn away operators or nodes: they found shard 0,
 and elect its leader.
 
+That left a shard that was away serving the revoked, so [every shard now has a copy](bugs/k24-revoked-credentials-served.md).
+
 ## Whose job
 
 Jobs are private to their owner, since a result's handle is the right to read it. To stop a user from

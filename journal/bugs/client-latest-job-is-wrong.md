@@ -12,5 +12,4 @@ far was submitted.
 **Test.** `the_latest_job_is_found_behind_many_that_ended_after_it` in `crates/cli/tests/cluster/earlier_runs.rs`. It was seen to fail with
 the fix switched off. The script now holds, and so does its control.
 
-**Still open.** A busy user's jobs are archived sooner than others'. So for up to a minute, an operator's list of *all* users' jobs can have
-other users' older jobs in place of theirs.
+What was left of it [has been fixed since](rest-operators-list-misses-latest-jobs.md).

@@ -15,4 +15,4 @@ and the snapshot.
 **Test.** `a_leader_expires_no_job_that_another_node_would_keep` and `a_new_node_keeps_jobs_for_as_long_as_the_running_ones_do` in
 `crates/cli/tests/cluster/belonging.rs`. They failed without the fix. The script and its control now hold.
 
-**Still open.** `users`, `store` and `canonical_nans` are inherited, but the cluster does not store or compare them.
+What was left of it [has been fixed since](rest-differing-settings-not-noticed.md).

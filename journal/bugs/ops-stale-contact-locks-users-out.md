@@ -11,4 +11,4 @@
 **Test.** `a_contact_that_is_now_another_clusters_locks_nobody_out` in `crates/cli/tests/cluster/addresses.rs`. It failed without the fix.
 The script and its control now hold.
 
-**Still open.** One contact that calls a credential expired, as one with a fast clock may, still decides.
+What was left of it [has been fixed since](rest-fast-clock-contact-locks-users-out.md).

@@ -90,7 +90,11 @@ impl Context {
 
     /// Connects to the cluster in `dir`, which a command's own `--dir` may have named.
     pub async fn connect_to(&self, dir: &Path) -> Result<Client, Error> {
-        let settings = Settings::read(dir, self.credential.as_deref())?;
+        self.connect_with(dir, Settings::read(dir, self.credential.as_deref())?).await
+    }
+
+    /// Like [`Self::connect_to`], with other settings than the folder's.
+    pub async fn connect_with(&self, dir: &Path, settings: Settings) -> Result<Client, Error> {
         let client = Client::connect(Settings { max_wait: self.timeout, ..settings }).await?;
         let ClusterFile { shards, nodes, .. } = ClusterFile::read(dir)?;
         let node_names = nodes.into_iter().map(|node| node.name).chain(shards.concat()).collect();

@@ -63,7 +63,8 @@ impl Client {
         target: &str,
         detail: &str,
     ) -> Result<(), Error> {
-        let report = ReportAction { shard, action, target: target.into(), detail: detail.into() };
+        let (target, detail) = (target.into(), detail.into());
+        let report = ReportAction { shard, action, target, detail, request: rand::random() };
         Ok(self.leaders().call(&report).await?)
     }
 }

@@ -89,7 +89,7 @@ impl Client {
     pub async fn connect(settings: Settings) -> Result<Self, Error> {
         let Settings { contacts, shards, credential, max_wait } = settings;
         let network = Tls::network(&credential, Runtimes::current());
-        timeout(PROBE_TIMEOUT, probe(&network, &contacts)).await.unwrap_or(Ok(()))?;
+        timeout(PROBE_TIMEOUT, probe(&network, &contacts, &credential)).await.unwrap_or(Ok(()))?;
         let leaders =
             Leaders::new(network.clone(), contacts.clone(), shards).with_patience(max_wait);
         let patience_ms = max_wait.as_millis().min(u32::MAX.into()) as u64;
@@ -231,7 +231,11 @@ impl Client {
 }
 
 /// Fails if a contact permanently rejects this client, and none accepts it.
-async fn probe(network: &Network, contacts: &[SocketAddr]) -> Result<(), NetError> {
+async fn probe(
+    network: &Network,
+    contacts: &[SocketAddr],
+    credential: &Credential,
+) -> Result<(), NetError> {
     let ask = |&to| network.call(to, &GetNodeStats { reset_peak: false });
     let mut replies: FuturesUnordered<_> = contacts.iter().take(PROBED_CONTACTS).map(ask).collect();
     let (mut result, mut rest) = (Ok(()), contacts.iter().skip(PROBED_CONTACTS));
@@ -240,6 +244,11 @@ async fn probe(network: &Network, contacts: &[SocketAddr]) -> Result<(), NetErro
             Ok(_) | Err(NetError::Denied(_)) => return Ok(()),
             Err(error @ (NetError::Untrusted(_) | NetError::Version { .. })) => {
                 // A retired contact's address may now be another cluster's.
+                replies.extend(rest.by_ref().map(ask));
+                result = Err(error);
+            }
+            // That contact's clock may be fast.
+            Err(error @ NetError::Expired(_)) if !credential.identity().time_left().is_zero() => {
                 replies.extend(rest.by_ref().map(ask));
                 result = Err(error);
             }
@@ -265,4 +274,29 @@ async fn a_shard_that_is_out_of_reach_is_not_said_to_be_overloaded_however_many_
     for result in futures::future::join_all(jobs.iter().map(|job| client.submit(job))).await {
         assert_eq!(result.unwrap_err().code(), "no_quorum");
     }
+}
+
+#[tokio::test]
+async fn one_contact_that_calls_a_valid_credential_expired_does_not_decide() {
+    use kiln_net::{Authority, Pipe, Role, Transport};
+
+    /// The contact on port 1 has a fast clock. The others accept the credential, but later.
+    struct Contacts;
+
+    #[async_trait::async_trait]
+    impl Transport for Contacts {
+        async fn connect(&self, to: SocketAddr) -> Result<Box<dyn Pipe>, NetError> {
+            if to.port() == 1 {
+                return Err(NetError::Expired("ada".into()));
+            }
+            tokio::time::sleep(Duration::from_millis(10)).await;
+            Err(NetError::Denied(String::new()))
+        }
+    }
+
+    let credential = Authority::generate().unwrap().issue("ada", Role::User).unwrap();
+    let network = Network::new(Arc::new(Contacts));
+    let contacts = [1, 2].map(|port| SocketAddr::from(([127, 0, 0, 1], port)));
+    assert_eq!(probe(&network, &contacts, &credential).await, Ok(()));
+    assert!(probe(&network, &contacts[..1], &credential).await.is_err());
 }

@@ -17,7 +17,13 @@ impl Client {
         }
         let leaders = self.leaders();
         let node = NodeId::from_name(node);
-        let tell = async |shard| leaders.call(&DrainNode { shard, node, step }).await;
+        let tell = async |shard| {
+            let mut call = DrainNode { shard, node, step, version: 0 };
+            while let Err(version) = leaders.call(&call).await? {
+                call.version = version;
+            }
+            Ok::<_, Error>(())
+        };
         try_join_all(ShardId::all(leaders.shard_count()).map(tell)).await?;
         Ok(())
     }

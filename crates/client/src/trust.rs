@@ -4,10 +4,14 @@
 use std::{fmt, net::SocketAddr, str::FromStr, time::Duration};
 
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
+use futures::future::join_all;
 use kiln_net::{
     Authority, Credential, Identity, Invitation, NetError, Principal, Role, Runtimes, Tls,
 };
-use kiln_protocol::trust::{Enrol, Invite, ListPeople, Redeem, Renew, Revoke, TrustError};
+use kiln_protocol::trust::{
+    CopyRevocation, Enrol, Invite, ListPeople, REGISTRY_SHARD, Redeem, Renew, Revoke, TrustError,
+};
+use kiln_types::ShardId;
 use serde::{Deserialize, Serialize};
 
 use crate::{Client, Error, Settings, resolve};
@@ -69,7 +73,8 @@ impl Client {
     /// Registers `name` with the cluster, and returns the identity to issue its credential for.
     pub async fn enrol(&self, name: &str, role: Role) -> Result<Identity, Error> {
         let first = Identity::new(name, role)?;
-        let generation = self.leaders().call(&Enrol { name: name.into(), role }).await??;
+        let enrol = Enrol { name: name.into(), role, request: rand::random() };
+        let generation = self.leaders().call(&enrol).await??;
         Ok(Identity { generation, ..first })
     }
 
@@ -86,14 +91,29 @@ impl Client {
     }
 
     /// Revokes all the credentials of a user or node, whether or not the cluster knows of any.
-    /// Nodes that can reach shard 0 learn of it at once, and the others when they next reach it.
+    /// It succeeds once every shard has recorded that. If it fails, some may have, and it is safe to
+    /// repeat.
     pub async fn revoke(&self, subject: Principal) -> Result<(), Error> {
-        Ok(self.leaders().call(&Revoke { subject, only_if_known: false }).await?.map(drop)?)
+        self.revoke_in_every_shard(Revoke { subject, only_if_known: false }).await.map(drop)
     }
 
     /// The same, but it changes nothing and returns false if the cluster has never heard of them.
     pub async fn revoke_if_known(&self, subject: Principal) -> Result<bool, Error> {
-        Ok(self.leaders().call(&Revoke { subject, only_if_known: true }).await??)
+        self.revoke_in_every_shard(Revoke { subject, only_if_known: true }).await
+    }
+
+    /// A shard goes on serving while shard 0 is away, so it must know by itself whom not to serve.
+    async fn revoke_in_every_shard(&self, revoke: Revoke) -> Result<bool, Error> {
+        let leaders = self.leaders();
+        let Some(generation) = leaders.call(&revoke).await?? else { return Ok(false) };
+        let copy = async |shard| {
+            leaders
+                .call(&CopyRevocation { shard, subject: revoke.subject.clone(), generation })
+                .await
+        };
+        let others = ShardId::all(leaders.shard_count()).filter(|&it| it != REGISTRY_SHARD);
+        join_all(Vec::from_iter(others.map(copy))).await.into_iter().collect::<Result<(), _>>()?;
+        Ok(true)
     }
 
     /// The enrolled users and their roles. A revoked user has no role.
@@ -101,8 +121,15 @@ impl Client {
         Ok(self.leaders().call(&ListPeople).await?)
     }
 
+    /// Whether a node runs at `address`, with a credential that has expired.
+    pub async fn has_expired_node(&self, address: SocketAddr) -> bool {
+        let node = Tls::new(&self.credential, Runtimes::current()).certified_at(address).await;
+        node.is_ok_and(|node| node.identity.time_left().is_zero())
+    }
+
     /// Renews the certificate of the running node at `address`, so that it is valid for `time` from
-    /// now. The node keeps its key.
+    /// now. The node keeps its key. For one that has expired, the client must have been connected with
+    /// [`Credential::trusting_expired_nodes`].
     pub async fn renew_node(
         &self,
         authority: &Authority,

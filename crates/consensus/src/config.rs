@@ -13,6 +13,9 @@ pub struct ConsensusConfig {
     /// Whether each write to a log takes a second fsync, so that damage to it after a power loss is
     /// noticed. Only a replica that has no other to catch up from needs that.
     pub syncs_seals: bool,
+    /// Whether a shard of three replicas takes a fourth while a fourth machine is in service, and
+    /// gives that up when none is. A shard of four can restart without one, and one of three cannot.
+    pub adds_fourth_replica: bool,
     /// How long a replica may be silent before its leader replaces it. One whose node says that it
     /// is gone is replaced at once.
     pub replace_after: Duration,
@@ -27,6 +30,7 @@ impl Default for ConsensusConfig {
             contacts: Vec::new(),
             shard_count: 1,
             syncs_seals: false,
+            adds_fourth_replica: false,
             replace_after: Duration::from_secs(45),
             snapshot_after_bytes: 8 << 20,
         }

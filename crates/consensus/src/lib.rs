@@ -22,7 +22,9 @@ mod status;
 mod storage;
 
 pub use config::ConsensusConfig;
-pub use disk::{DiskFile, FolderDisk, LazyBytes, MemoryDisk, MemoryImage, NewFile, ReplicaDisk};
+pub use disk::{
+    DiskFile, DiskSpace, FolderDisk, LazyBytes, MemoryDisk, MemoryImage, NewFile, ReplicaDisk,
+};
 pub use event::{LogCommand, Replica, ReplicaEvent};
 pub use operator::{OperatorError, bootstrap, force_recover, is_bootstrapped, status_at};
 pub use replica::leadership::{Leadership, LeadershipLost, MAX_COMMAND_BYTES};

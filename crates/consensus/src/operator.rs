@@ -122,7 +122,8 @@ pub async fn is_bootstrapped(
 }
 
 /// Makes `shard`, which is one of `shard_count`, with a replica on each of `members`. The first is
-/// asked to lead. The shard keeps this number of replicas for life.
+/// asked to lead. The shard keeps this number of replicas, but see
+/// [`ConsensusConfig::adds_fourth_replica`](crate::ConsensusConfig::adds_fourth_replica).
 ///
 /// If any of them holds the shard or knows of it, this does nothing, so it may be retried or
 /// repeated.

@@ -1,9 +1,9 @@
 //! All the replicas on one node.
 
-use std::{collections::BTreeMap, io, sync::Arc};
+use std::{collections::BTreeMap, io, net::SocketAddr, sync::Arc};
 
 use kiln_net::Network;
-use kiln_types::{Incarnation, NodeInfo, ShardId, ShardIdentity};
+use kiln_types::{Incarnation, NodeId, NodeInfo, ShardId, ShardIdentity};
 use parking_lot::Mutex;
 use tokio::{runtime, sync::mpsc};
 
@@ -70,6 +70,13 @@ impl<C: LogCommand> Replicas<C> {
         self.0.origins.lock().insert(shard, identity.origin);
     }
 
+    /// A function to tell where a node has said that it listens. Replicas that cannot find a peer ask
+    /// their contacts for that.
+    pub fn address_noter(&self) -> impl Fn(NodeId, SocketAddr) + Send + Sync + use<C> {
+        let peers = self.0.peers.clone();
+        move |node, address| peers.note(node, address)
+    }
+
     /// Each replica here, by shard.
     pub fn status(&self) -> Vec<ReplicaStatus> {
         self.0.handles.lock().values().filter_map(|handle| handle.status()).collect()
@@ -98,6 +105,10 @@ impl<C: LogCommand> Replicas<C> {
 
     pub(crate) fn config(&self) -> &ConsensusConfig {
         &self.0.config
+    }
+
+    pub(crate) fn peers(&self) -> &Peers {
+        &self.0.peers
     }
 
     pub(crate) fn me(&self) -> &RaftMember {

@@ -25,6 +25,8 @@ pub struct ReplicaStatus {
     /// Whether it leads a change of members that has not committed. Until it has, an election may
     /// need a majority of the old members too, of whom one is already gone.
     pub is_changing_members: bool,
+    /// Whether the shard has a fourth replica that it would give up, for want of a machine.
+    pub has_spare_replica: bool,
     /// Whether it has lost touch with its shard, and no other replica answered its last probes.
     pub is_alone: bool,
     /// Why it is recovering, has failed or is out of touch, as a sentence.

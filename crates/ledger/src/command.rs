@@ -41,8 +41,8 @@ pub enum LedgerCommand {
     Delete { job: JobId, user: Arc<str> },
     /// Moves the retention clock on to `now`, and expires the jobs that have been archived for `keep`.
     Expire { now: Duration, keep: Duration },
-    /// Starts or stops draining a node.
-    Drain { node: NodeId, draining: bool },
+    /// Starts or stops draining a node, unless its `drain_version` is no longer `version`.
+    Drain { node: NodeId, draining: bool, version: u64 },
     /// Counts the restart that began this incarnation towards the node's crash loop.
     CountRestart(NodeRef),
     /// This incarnation has stayed up for long, so the node's restarts no longer count against it.
@@ -52,6 +52,8 @@ pub enum LedgerCommand {
     /// A node that has no session has been found alive, since `outlived` was its latest incarnation.
     /// It is entered as silent, so that its copies count.
     Introduce { info: NodeInfo, outlived: Option<Incarnation> },
+    /// Says how large the ledger may grow before the replicas' disks are too small.
+    SetRoom { size_bytes: u64 },
 }
 
 /// A new job.

@@ -15,6 +15,7 @@ mod recompute;
 mod rerun;
 mod restarts;
 mod retention;
+mod room;
 mod roster;
 mod sweep;
 mod tree;
@@ -50,6 +51,7 @@ pub struct Ledger {
     /// finds nothing.
     keys: imbl::OrdMap<JobKey, JobId>,
     quotas: quota::Quotas,
+    room: room::Room,
     retention: retention::FinishedJobs,
     sweeps: sweep::Sweeps,
     /// The jobs that have not ended, in order of submit time. The order is used only for listings.
@@ -81,7 +83,10 @@ impl Ledger {
             LedgerCommand::Archive(archival) => self.archive_jobs(*archival),
             LedgerCommand::Delete { job, user } => self.delete(job, user),
             LedgerCommand::Expire { now, keep } => self.expire(now, keep),
-            LedgerCommand::Drain { node, draining } => self.roster.set_draining(node, draining),
+            LedgerCommand::Drain { node, draining, version } => {
+                self.roster.set_draining(node, draining, version)
+            }
+            LedgerCommand::SetRoom { size_bytes } => self.room.size_bytes = Some(size_bytes),
             LedgerCommand::CountRestart(node) => self.roster.count_restart(node),
             LedgerCommand::ForgetRestarts(node) => self.roster.forget_restarts(node),
             LedgerCommand::Forget(node) => {
@@ -96,6 +101,11 @@ impl Ledger {
     /// The cluster's nodes.
     pub fn roster(&self) -> &Roster {
         &self.roster
+    }
+
+    /// What the replicas' disks have room for, as a leader last said.
+    pub fn room_bytes(&self) -> Option<u64> {
+        self.room.size_bytes
     }
 
     /// Every job that has not ended, in order of id.

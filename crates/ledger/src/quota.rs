@@ -77,6 +77,11 @@ impl Ledger {
             self.end(id.job.root(), Failure::from(Refusal::TooMuchLiveWork { limit }).into());
             return false;
         }
+        if let Err(refusal) = self.room.check_result(&job.user, size_bytes) {
+            self.end(id.job.root(), Failure::from(refusal).into());
+            return false;
+        }
+        self.room.take(&job.user, 0, size_bytes);
         job.add_weight(id, Weight { tasks: 0, size_bytes, staged_bytes });
         self.quotas.add(&job.user, 0, size_bytes);
         true
@@ -101,6 +106,7 @@ impl Ledger {
     pub fn check_submission(&self, job: &Submission) -> Result<(), Refusal> {
         self.roster.check_eligible(&job.spec.options)?;
         self.retention.check(&job.user)?;
+        self.room.check_task(&job.user)?;
         self.quotas.check(&job.user, 1)
     }
 

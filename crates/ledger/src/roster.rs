@@ -26,6 +26,8 @@ pub struct RosterMember {
     /// Whether an operator is emptying it. It then gets no attempts, copies or replicas, even if it
     /// restarts.
     pub draining: bool,
+    /// How many times `draining` has been set.
+    pub drain_version: u64,
     /// Its live attempts.
     pub attempts: BTreeSet<AttemptId>,
     /// Its recent restarts.
@@ -138,6 +140,7 @@ impl Roster {
             info: info.clone(),
             liveness: Liveness::Up,
             draining: false,
+            drain_version: 0,
             attempts: BTreeSet::new(),
             restarts: Restarts::default(),
             past: VecDeque::new(),
@@ -176,9 +179,9 @@ impl Roster {
         }
     }
 
-    pub(crate) fn set_draining(&mut self, id: NodeId, draining: bool) {
-        if let Some(member) = self.member_mut(id) {
-            member.draining = draining;
+    pub(crate) fn set_draining(&mut self, id: NodeId, draining: bool, version: u64) {
+        if let Some(member) = self.member_mut(id).filter(|it| it.drain_version == version) {
+            (member.draining, member.drain_version) = (draining, version + 1);
         }
     }
 

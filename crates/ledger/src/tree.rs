@@ -44,6 +44,7 @@ impl Ledger {
         self.effects.extend(stand_ins.into_iter().map(|stand_in| job.add_stand_in(stand_in)));
         self.keys.extend(key.map(|key| (key, id)));
         self.quotas.open(&job);
+        self.room.take(&job.user, job.counts.tasks, job.size_bytes);
         self.jobs.insert(id, Arc::new(job));
         self.effects.push(Effect::Ready(id.root()));
     }
@@ -95,10 +96,11 @@ impl Ledger {
             let limit = format!("{MAX_JOB_TASKS} tasks or {MAX_JOB_BYTES} bytes of arguments");
             return self.end(attempt.task, Failure::from(Refusal::JobTooLarge { limit }).into());
         }
-        if let Err(refusal) = self.quotas.check(&job.user, 0) {
+        if let Err(refusal) = self.quotas.check(&job.user, 0).and(self.room.check_task(&job.user)) {
             return self.end(attempt.task, Failure::from(refusal).into());
         }
         self.quotas.add(&job.user, 1, spec.size_bytes() as u64);
+        self.room.take(&job.user, 1, spec.size_bytes() as u64);
 
         let parent = &mut job.tasks[&attempt.task];
         job.counts.parents += u64::from(!parent.has_children());

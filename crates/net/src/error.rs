@@ -36,7 +36,7 @@ pub enum NetError {
     Revoked(String),
     #[error("the credential of `{0}` has expired; ask an operator to renew it")]
     Expired(String),
-    #[error("the node has not yet heard from shard 0 which credentials are revoked")]
+    #[error("the node has yet to hear from shard 0 which credentials are revoked now")]
     Starting,
     #[error(
         "the node has too many connections, from this user or from all; run fewer commands at \

@@ -66,6 +66,22 @@ impl Router {
         assert!(earlier.is_none(), "`{}` has two handlers", S::METHOD);
     }
 
+    /// Makes the call `method`, which is served already, fail for all but nodes unless `is_open`.
+    pub fn gate(
+        &mut self,
+        method: &'static str,
+        is_open: impl Fn() -> bool + Send + Sync + 'static,
+    ) {
+        let (lane, access, handler) = self.calls.remove(method).expect("the method is served");
+        let gated = move |peer: Arc<Peer>, body: &Bytes, request: &[u8]| {
+            if peer.role != crate::Role::Node && !is_open() {
+                return Err(NetError::Starting);
+            }
+            handler(peer, body, request)
+        };
+        self.calls.insert(method, (lane, access, Box::new(gated)));
+    }
+
     /// Every method so far, with its lane. A stream has none.
     pub fn methods(&self) -> Vec<(String, Option<Lane>)> {
         let calls = self.calls.iter().map(|(&method, route)| (method.into(), Some(route.0)));

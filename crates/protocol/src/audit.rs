@@ -106,13 +106,21 @@ pub struct AuditEvent {
     pub target: String,
     /// Each action says what this is. It may be empty.
     pub detail: String,
+    /// Tells requests apart that are otherwise equal, where a second one does more than a retry would.
+    pub request: u64,
 }
 
 impl AuditEvent {
     /// An event of bounded size.
     pub fn new(actor: &str, action: AuditAction, target: &str, detail: impl ToString) -> Self {
         let cut = |text: &str| text[..text.floor_char_boundary(MAX_TEXT_BYTES)].to_owned();
-        Self { actor: actor.into(), action, target: cut(target), detail: cut(&detail.to_string()) }
+        let (target, detail) = (cut(target), cut(&detail.to_string()));
+        Self { actor: actor.into(), action, target, detail, request: 0 }
+    }
+
+    /// The same, for one particular request.
+    pub fn in_request(self, request: u64) -> Self {
+        Self { request, ..self }
     }
 }
 
@@ -157,5 +165,7 @@ pub struct ReportAction {
     pub target: String,
     /// Each action says what this is. It may be empty.
     pub detail: String,
+    /// A random value, which tells a retry of this call from a further action.
+    pub request: u64,
 }
 shard_call!(ReportAction, "audit.report", OperatorOnly, (), |this, _| this.shard);

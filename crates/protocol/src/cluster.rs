@@ -110,8 +110,11 @@ pub struct DrainNode {
     pub node: NodeId,
     /// What to do.
     pub step: DrainStep,
+    /// How many times the node has been drained or undrained, as far as the caller knows. If that has
+    /// changed, neither is done, and the answer has the new count. So a late copy undoes nothing.
+    pub version: u64,
 }
-shard_call!(DrainNode, "shard.drain", Operator, (), |this, _| this.shard);
+shard_call!(DrainNode, "shard.drain", Operator, Result<(), u64>, |this, _| this.shard);
 
 /// What a [`DrainNode`] does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

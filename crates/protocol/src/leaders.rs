@@ -12,7 +12,7 @@ use std::{
 
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use kiln_net::{Access, Call, Lane, NetError, Network, Patience, Router};
-use kiln_types::{NodeRef, ShardId, ShardIdentity};
+use kiln_types::{NodeId, NodeRef, ShardId, ShardIdentity};
 use serde::{Deserialize, Serialize};
 use tokio::{
     sync::{Mutex, Notify, watch},
@@ -80,6 +80,17 @@ impl Call for WhoLeads {
     type Reply = Vec<Option<LeaderRef>>;
 }
 
+/// A node's [`WhoLeads`], which also says where the caller listens.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct WhoLeadsFor(SocketAddr);
+
+impl Call for WhoLeadsFor {
+    const METHOD: &'static str = "leaders.who_for";
+    const LANE: Lane = Lane::Control;
+    const ACCESS: Access = Access::Node;
+    type Reply = Vec<Option<LeaderRef>>;
+}
+
 /// No leader of the shard answered in time. The call may or may not have taken effect.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error(
@@ -115,6 +126,8 @@ pub struct Leaders {
     detours: Arc<[Detour]>,
     /// Why a client's latest search was turned away for good, if no node let it in.
     rejection: watch::Sender<Option<NetError>>,
+    /// Where this node listens, if its searches are to say so.
+    address: Option<SocketAddr>,
 }
 
 /// Slows a node's searches in proportion to the cluster's size. All nodes lose a leader at the same
@@ -173,6 +186,7 @@ impl Leaders {
             backoff: None,
             detours: ShardId::all(shard_count.max(1)).map(|_| Detour::default()).collect(),
             rejection: watch::Sender::default(),
+            address: None,
         }
     }
 
@@ -188,6 +202,32 @@ impl Leaders {
         };
         let search = Search { next_contact: usize::from(seed as u16), ..Search::default() };
         Self { backoff: Some(backoff.into()), search: Arc::new(search.into()), ..self }
+    }
+
+    /// Makes each search tell the contact that this node is at `address`. A node that has moved and
+    /// lost its disk calls nobody else, and a shard with no leader may be waiting to hear from it.
+    pub fn with_address(self, address: SocketAddr) -> Self {
+        Self { address: Some(address), ..self }
+    }
+
+    /// Answers the searches of nodes that are [`Self::with_address`], and tells `note` where each is.
+    pub fn serve_searches(
+        &self,
+        router: &mut Router,
+        note: impl Fn(NodeId, SocketAddr) + Send + Sync + 'static,
+    ) {
+        let known = self.known.clone();
+        router.on_call(move |peer, WhoLeadsFor(address)| {
+            note(NodeId::from_name(&peer.name), address);
+            std::future::ready(known.iter().map(|leader| *leader.borrow()).collect::<Vec<_>>())
+        });
+    }
+
+    async fn ask_who_leads(&self, to: SocketAddr) -> Result<Vec<Option<LeaderRef>>, NetError> {
+        match self.address {
+            Some(address) => self.network.call(to, &WhoLeadsFor(address)).await,
+            None => self.network.call(to, &WhoLeads).await,
+        }
     }
 
     /// Notes how many nodes the cluster has.
@@ -451,9 +491,7 @@ impl Leaders {
         let (firsts, rest): (Vec<&SocketAddr>, Vec<_>) =
             in_turn.partition(|it| machines.insert(it.ip()));
 
-        let ask = |&to| async move {
-            (to, timeout(SEARCH_TIMEOUT, self.network.call(to, &WhoLeads)).await)
-        };
+        let ask = |&to| async move { (to, timeout(SEARCH_TIMEOUT, self.ask_who_leads(to)).await) };
         let mut unasked = firsts.into_iter().chain(rest);
         let mut answers: FuturesUnordered<_> = unasked.by_ref().take(count).map(ask).collect();
         let mut deadline = Instant::now() + 2 * SEARCH_TIMEOUT;

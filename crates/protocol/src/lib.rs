@@ -127,6 +127,8 @@ fn fuzz_protocol_wire() {
         call::<kiln_net::Forward>(),
         call::<GetConfig>(),
         call::<PingPeers>(),
+        call::<trust::CopyRevocation>(),
+        call::<leaders::WhoLeadsFor>(),
     ];
     kiln_fuzz::wire("protocol_wire", &methods);
 }

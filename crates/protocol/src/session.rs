@@ -4,7 +4,7 @@
 //! on the session's [`control`](crate::control) connection.
 
 use std::{
-    collections::{BTreeSet, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     net::SocketAddr,
     sync::Arc,
     time::Duration,
@@ -127,7 +127,12 @@ pub struct Hello {
     pub attempts: Vec<AttemptId>,
     /// How long its configuration says to keep finished jobs.
     pub retention: Retention,
+    /// The rest of what its configuration must have in common with every other node's.
+    pub settings: SharedSettings,
 }
+
+/// A digest of each setting that must be the same on every node, by its name.
+pub type SharedSettings = BTreeMap<String, u64>;
 
 /// How long finished jobs are kept. A shard goes by the longest that any of its nodes asks for, so
 /// that one node's file cannot make them expire early.
@@ -194,7 +199,7 @@ pub enum Order {
     Down(Arc<BTreeSet<SocketAddr>>),
     /// Whether the node is draining, and so must take no more copies. Only shard 0 sends these.
     Draining(bool),
-    /// More credentials to turn away. Only shard 0 sends these, and its first has all that there are.
+    /// More credentials to turn away. A shard's first has all that it knows of, and shard 0 knows all.
     Revoked(Revoked),
 }
 

@@ -1,4 +1,4 @@
-//! Who may be in the cluster. Shard 0 keeps the record.
+//! Who may be in the cluster. Shard 0 keeps the record, and every shard has a copy of who is revoked.
 
 use kiln_net::{Access, Call, InvitationShare, Lane, Principal, Role};
 use kiln_types::ShardId;
@@ -14,11 +14,13 @@ pub struct Enrol {
     pub name: String,
     /// Its holder's role.
     pub role: Role,
+    /// A random value, which tells a retry of this call from a further credential.
+    pub request: u64,
 }
 shard_call!(Enrol, "trust.enrol", OperatorOnly, Result<u32, TrustError>, |_, _| REGISTRY_SHARD);
 
-/// Makes every credential that has been issued to a subject worthless. The answer says whether it
-/// did so.
+/// Makes every credential that has been issued to a subject worthless. If it did so, the answer is
+/// the first generation that is still valid.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Revoke {
     /// Whose credentials end.
@@ -26,7 +28,21 @@ pub struct Revoke {
     /// Whether to change nothing if the cluster has never heard of the subject.
     pub only_if_known: bool,
 }
-shard_call!(Revoke, "trust.revoke", OperatorOnly, Result<bool, TrustError>, |_, _| REGISTRY_SHARD);
+shard_call!(Revoke, "trust.revoke", OperatorOnly, Result<Option<u32>, TrustError>, |_, _| {
+    REGISTRY_SHARD
+});
+
+/// Copies a revocation from shard 0 to another shard, which then enforces it without shard 0.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CopyRevocation {
+    /// The shard.
+    pub shard: ShardId,
+    /// Whose credentials have ended.
+    pub subject: Principal,
+    /// The answer to [`Revoke`].
+    pub generation: u32,
+}
+shard_call!(CopyRevocation, "trust.copy_revocation", OperatorOnly, (), |this, _| this.shard);
 
 /// Lists the people who have been enrolled, with their roles. One who is revoked has none.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -57,6 +57,12 @@ pub struct JobView {
 }
 
 impl JobView {
+    /// When it ended, if it has.
+    pub fn ended_unix_us(&self) -> Option<u64> {
+        let elapsed_us = std::time::Duration::from(self.elapsed).as_micros() as u64;
+        self.status.has_ended().then(|| self.submitted_unix_us.saturating_add(elapsed_us))
+    }
+
     /// How many tasks are [`TaskStatus::Queued`].
     pub fn queued(&self) -> u64 {
         self.counts.tasks.saturating_sub(self.counts.ended + self.running + self.waiting)
@@ -184,12 +190,15 @@ pub enum JobsCursor {
 }
 
 /// The answer to [`ListJobs`].
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct JobsPage {
     /// It may be empty, and still not be the last.
     pub jobs: Vec<JobView>,
     /// Where to go on from, unless this is the last page.
     pub next: Option<JobsCursor>,
+    /// Set in a list of all users' jobs, which are not archived in the order in which they ended. No
+    /// job on a later page ended after this.
+    pub rest_ended_by_unix_us: Option<u64>,
 }
 
 /// Lists a few of the caller's jobs whose ids are from `first` to `last`, expired ones included. An operator

@@ -13,7 +13,7 @@ use tokio::{
 use crate::{
     LocalShards, ShardEntry, ShardServices, archive,
     leader::{Envelope, Inbox, Leader},
-    state::ShardState,
+    state::{ShardState, StateChange},
 };
 
 const TICK: Duration = Duration::from_millis(50);
@@ -147,6 +147,7 @@ impl Actor {
                     _ = reply.send(ShardState::restore(&snapshot));
                 }));
                 self.state = restored.await.or(Err(postcard::Error::SerdeDeCustom))??;
+                self.services.revoke(self.state.registry.revoked());
             }
             ReplicaEvent::Lead(leadership) => {
                 let (context, inbox) = (self.shards.context(), self.inbox.clone());
@@ -169,7 +170,14 @@ impl Actor {
             self.set_leader(None);
         }
         self.state.ledger.stamp(stamp_unix_us);
+        let revoked = match &change {
+            StateChange::Registry(command) => command.revokes(),
+            _ => None,
+        };
         let reply = self.state.apply(change, &mut self.effects);
+        if let Some(subject) = revoked {
+            self.services.revoke(&self.state.registry.revocation_of(subject));
+        }
         let released = self.state.ledger.take_released_jobs();
         if !released.is_empty() {
             self.services.run_in_background(Box::new(move || drop(released)));

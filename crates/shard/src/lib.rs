@@ -27,7 +27,7 @@ use std::{
 
 use kiln_consensus::Replica;
 use kiln_ledger::Job;
-use kiln_net::Peer;
+use kiln_net::{Peer, Revoked};
 use kiln_protocol::{Leaders, Misses, NotLeader, Submit};
 use kiln_scheduler::Policy;
 pub use kiln_scheduler::ReuseRequest;
@@ -97,6 +97,10 @@ pub trait ShardServices: Send + Sync + 'static {
     async fn explain_misses(&self, _calls: CachedCalls) -> Misses {
         Misses::default()
     }
+
+    /// Makes this node turn these credentials away, before its replica goes on. So a replica that
+    /// comes to lead never answers anyone whom its shard knows to be revoked.
+    fn revoke(&self, _revoked: &Revoked) {}
 
     /// Does long work on some other thread than the one that keeps leases.
     fn run_in_background(&self, work: Box<dyn FnOnce() + Send>);

@@ -1,4 +1,5 @@
-//! Who is enrolled, invited and revoked. It is replicated, and only shard 0's is ever changed.
+//! Who is enrolled, invited and revoked. It is replicated. Shards other than shard 0 have only the
+//! revocations, which are copied to them.
 
 use std::collections::BTreeMap;
 
@@ -32,8 +33,19 @@ struct InvitationRecord {
 pub(crate) enum RegistryCommand {
     Enrol(Principal, Role),
     Revoke(Principal),
+    CopyRevocation(Principal, u32),
     Invite(Invite),
     Redeem(String, Redeem),
+}
+
+impl RegistryCommand {
+    /// Whose credentials it ends.
+    pub(crate) fn revokes(&self) -> Option<Principal> {
+        match self {
+            Self::Revoke(subject) | Self::CopyRevocation(subject, _) => Some(subject.clone()),
+            _ => None,
+        }
+    }
 }
 
 impl Default for Registry {
@@ -61,6 +73,10 @@ impl Registry {
                 }
                 *self.revoked.entry(subject).or_default() += 1;
             }
+            RegistryCommand::CopyRevocation(subject, generation) => {
+                let known = self.revoked.entry(subject).or_default();
+                *known = generation.max(*known);
+            }
             RegistryCommand::Invite(Invite { name, id, share }) => {
                 if self.invitations.get(&name).is_none_or(|known| known.id != id) {
                     self.invitations
@@ -75,9 +91,10 @@ impl Registry {
         }
     }
 
-    /// The node has joined, so whoever claimed its invitation will not ask again.
+    /// The node has joined, so it has a credential. That spends its invitation, even if the record of
+    /// the claim was lost with this shard's disks.
     pub(crate) fn on_join(&mut self, node: &str) {
-        if let Some(invitation) = self.invitations.get_mut(node).filter(|it| it.claim.is_some()) {
+        if let Some(invitation) = self.invitations.get_mut(node) {
             invitation.share = None;
         }
     }
@@ -105,7 +122,8 @@ impl Registry {
     }
 
     pub(crate) fn is_unclaimed(&self, node: &str, id: [u8; 16]) -> bool {
-        self.invitations.get(node).is_some_and(|it| it.id == id && it.claim.is_none())
+        let invitation = self.invitations.get(node).filter(|it| it.share.is_some());
+        invitation.is_some_and(|it| it.id == id && it.claim.is_none())
     }
 
     /// Returns the cluster's share of an invitation, unless another caller has claimed it.
@@ -138,6 +156,12 @@ impl Registry {
         &self.revoked
     }
 
+    /// The part of [`Self::revoked`] that is about `subject`.
+    pub(crate) fn revocation_of(&self, subject: Principal) -> Revoked {
+        let generation = self.generation(&subject);
+        Revoked::from([(subject, generation)])
+    }
+
     pub(crate) fn people(&self) -> Vec<(String, Option<Role>)> {
         let revoked = self.revoked.keys().map(|subject| (subject, None));
         let enrolled = self.enrolled.iter().map(|(subject, &role)| (subject, Some(role)));
@@ -153,4 +177,15 @@ impl Registry {
     fn is_revoked(&self, subject: &Principal) -> bool {
         self.revoked.contains_key(subject) && !self.enrolled.contains_key(subject)
     }
+}
+
+#[test]
+fn a_token_is_spent_once_its_node_joins_though_its_claim_was_lost() {
+    let node = kiln_net::Identity::new("d", Role::Node).unwrap();
+    let invited = kiln_net::Authority::generate().unwrap().invite(&node, Default::default());
+    let (id, share) = invited.map(|(invitation, share)| (invitation.id, share)).unwrap();
+    let mut registry = Registry::default();
+    registry.apply(RegistryCommand::Invite(Invite { name: "d".into(), id, share }));
+    registry.on_join("d");
+    assert_eq!(registry.share_for("d", &Redeem { id, claim: [1; 16] }), Err(TrustError::TokenUsed));
 }

@@ -1,6 +1,6 @@
 //! Queries the shards' leaders about jobs and tasks.
 
-use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
+use std::{cmp::Reverse, collections::BTreeMap};
 
 use futures::future::try_join_all;
 use kiln_client::{Client, Error};
@@ -22,7 +22,7 @@ pub(crate) fn or_client_error<T>(
 }
 
 /// The jobs that the client may see: the live ones, newest first, and then the finished, the last
-/// to end first. That is also the order in which each shard lists them.
+/// to end first. That is also the order in which each shard lists any one user's.
 ///
 /// One user's few jobs may be spread over a hundred pages of other users' jobs. So each shard is
 /// read only until `is_enough` returns true, given the jobs found and the number of pages read so
@@ -41,7 +41,12 @@ pub async fn jobs(
             let page = client.leaders().call(&call).await?;
             jobs.extend(page.jobs);
             (call.from, pages) = (page.next, pages + 1);
-            if call.from.is_none() || is_enough(&jobs, pages) {
+            // Only those count that no job on a later page can come before.
+            let settled_count = page.rest_ended_by_unix_us.map_or(jobs.len(), |bound| {
+                jobs.sort_by_key(|job| Reverse(end_of(job)));
+                jobs.partition_point(|job| end_of(job) >= bound)
+            });
+            if call.from.is_none() || is_enough(&jobs[..settled_count], pages) {
                 return Ok::<_, Error>(jobs);
             }
         }
@@ -51,9 +56,7 @@ pub async fn jobs(
     // A job that ended between two pages may appear on both.
     jobs.sort_by_key(|job| (job.id, u32::MAX - job.version));
     jobs.dedup_by_key(|job| job.id);
-    jobs.sort_by_key(|job| {
-        Reverse((ended_unix_us(job).unwrap_or(u64::MAX), job.submitted_unix_us))
-    });
+    jobs.sort_by_key(|job| Reverse((end_of(job), job.submitted_unix_us)));
     Ok(jobs)
 }
 
@@ -62,16 +65,16 @@ pub async fn latest_job(client: &Client) -> Result<Option<JobId>, Error> {
     // Jobs further down a shard's list ended earlier still, and so were submitted before then.
     let is_enough = |jobs: &[JobView], _| {
         let last = jobs.last().filter(|last| last.elapsed < Span::MAX);
-        let ended = last.and_then(ended_unix_us);
+        let ended = last.and_then(JobView::ended_unix_us);
         ended.is_some_and(|ended| jobs.iter().any(|job| job.submitted_unix_us > ended))
     };
     let jobs = jobs(client, Some(client.user()), is_enough).await?;
     Ok(jobs.iter().max_by_key(|job| job.submitted_unix_us).map(|job| job.id))
 }
 
-fn ended_unix_us(job: &JobView) -> Option<u64> {
-    let elapsed_us = Duration::from(job.elapsed).as_micros() as u64;
-    job.status.has_ended().then(|| job.submitted_unix_us.saturating_add(elapsed_us))
+/// A live job ends after all that have ended.
+fn end_of(job: &JobView) -> u64 {
+    job.ended_unix_us().unwrap_or(u64::MAX)
 }
 
 /// A few of the jobs that the client may see whose ids are from `first` to `last`, expired ones included.

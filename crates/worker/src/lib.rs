@@ -71,6 +71,27 @@ pub struct WorkerConfig {
     pub clock: Box<dyn LeaseClock>,
     /// How long the node asks each shard to keep finished jobs.
     pub retention: kiln_protocol::session::Retention,
+    /// What each shard compares with the other nodes' settings.
+    pub settings: kiln_protocol::session::SharedSettings,
+}
+
+/// The revocations that the shards have sent to a node.
+#[derive(Default)]
+pub struct HeardRevocations {
+    /// All of them, merged.
+    pub revoked: Revoked,
+    /// Whether shard 0 has sent its list. The others' may lack a revocation that is still under way.
+    pub is_complete: bool,
+}
+
+impl HeardRevocations {
+    fn add(&mut self, shard: ShardId, revoked: Revoked) {
+        self.is_complete |= shard == kiln_protocol::trust::REGISTRY_SHARD;
+        for (subject, generation) in revoked {
+            let known = self.revoked.entry(subject).or_default();
+            *known = generation.max(*known);
+        }
+    }
 }
 
 /// One node's part in running tasks.
@@ -95,7 +116,7 @@ struct WorkerShared {
     down: watch::Sender<Arc<BTreeSet<SocketAddr>>>,
     peer_check: PeerCheck,
     draining: watch::Sender<bool>,
-    revoked: watch::Sender<Revoked>,
+    revoked: watch::Sender<HeardRevocations>,
 }
 
 impl Worker {
@@ -165,9 +186,16 @@ impl Worker {
         }
     }
 
-    /// Subscribes to the list of revoked credentials. It first changes when shard 0 first sends it.
-    pub fn revoked(&self) -> watch::Receiver<Revoked> {
+    /// Subscribes to the revocations that the shards have sent.
+    pub fn revoked(&self) -> watch::Receiver<HeardRevocations> {
         self.0.revoked.subscribe()
+    }
+
+    /// Whether it has a lease from any shard, and so has heard of any revocation that is older than
+    /// a lease.
+    pub fn is_in_touch(&self) -> bool {
+        let now = self.0.config.clock.now();
+        self.0.leases.iter().any(|lease| lease.lets_run(now))
     }
 
     /// The most slots ever held at once. With `reset`, counting starts again from the present.

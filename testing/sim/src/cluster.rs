@@ -52,6 +52,7 @@ fn random_shape(rng: &mut Rng) -> SimConfig {
         slots: rng.random_range(1..=4),
         max_waiting_guests: pick(rng, &[1, 4, 1000, 1000]),
         consensus: kiln_consensus::ConsensusConfig {
+            adds_fourth_replica: false,
             shard_count: 1,
             syncs_seals: false,
             contacts: Vec::new(),

@@ -82,8 +82,6 @@ pub(crate) struct Faults {
     backups: Vec<Vec<MemoryImage>>,
     /// The machine whose disk is bad, until every shard is healthy again.
     corrupted: Option<Machine>,
-    /// A machine that has changed its address, until every shard is healthy again.
-    moving: Option<Machine>,
     has_moved: bool,
     blackout: Option<Duration>,
     /// A pending rollback: when it happens, to which machine, and the old disk image to restore.
@@ -106,7 +104,6 @@ impl Faults {
             repairs: Vec::new(),
             backups: Vec::new(),
             corrupted: None,
-            moving: None,
             has_moved: false,
             blackout: None,
             rollback: None,
@@ -137,9 +134,7 @@ impl Faults {
         self.next = now() + gap.mul_f64(2.0 * self.rng.random::<f64>());
         self.backups.resize(cluster.nodes.len(), Vec::new());
         cluster.nodes.iter().for_each(|node| self.backups[node.machine].push(node.disk.image()));
-        for unsettled in [&mut self.corrupted, &mut self.moving] {
-            unsettled.take_if(|it| cluster.nodes[*it].process.is_some() && cluster.is_healthy());
-        }
+        self.corrupted.take_if(|it| cluster.nodes[*it].process.is_some() && cluster.is_healthy());
 
         let index = self.allowed[self.rng.random_range(0..self.allowed.len())];
         let leader = cluster.leaders().choose(&mut self.rng).copied().filter(|_| self.rng.random());
@@ -157,12 +152,6 @@ impl Faults {
 
     fn may_corrupt_disk(&self, victim: Machine) -> bool {
         self.corrupted.is_none_or(|it| it == victim)
-    }
-
-    /// A node that both moves and loses its replica cannot be found by a shard with no leader. It
-    /// is as good as gone for ever, and an operator has to force the recovery of the rest.
-    pub fn vanished(&self) -> Option<Machine> {
-        self.moving.filter(|_| self.moving == self.corrupted)
     }
 
     fn pause(&mut self, cluster: &mut SimCluster, victim: Machine, length: Duration) {
@@ -237,7 +226,7 @@ impl Faults {
     fn move_node(&mut self, cluster: &mut SimCluster, victim: Machine, length: Duration) {
         cluster.kill(victim, length);
         if !self.has_moved {
-            (self.has_moved, self.moving) = (true, Some(victim));
+            self.has_moved = true;
             cluster.nodes[victim].port += 1;
         }
     }

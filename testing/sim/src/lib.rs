@@ -63,13 +63,6 @@ pub fn run(seed: u64) -> Result<Passed, String> {
         cluster.step();
     }
     cluster.heal();
-    if let Some(vanished) = faults.vanished() {
-        let rest = cluster.nodes.iter().filter(|node| node.machine != vanished);
-        let rest = rest.map(node::SimNode::address).collect();
-        cluster.run_client("an operator forces recovery", move |client| {
-            client.force_recover_all(rest)
-        })?;
-    }
     let (mut backlog, counting) = (Backlog::default(), cluster.start_client(client::count_waiting));
     cluster.run_within(BACKLOG_WAIT_LIMIT, "promise 5: every job finishes", |cluster| {
         backlog.sample(cluster);

@@ -106,7 +106,8 @@ impl Boot {
         let node = info.node;
         let calls = dialer(&network, machine, Peer { name: info.name.clone(), role: Role::Node });
         let leaders = Leaders::new(calls.clone(), shape.contacts.clone(), shape.shard_count)
-            .with_backoff(node.incarnation.0);
+            .with_backoff(node.incarnation.0)
+            .with_address(node.address);
         let consensus = kiln_consensus::ConsensusConfig {
             contacts: shape.contacts,
             shard_count: shape.shard_count,
@@ -120,12 +121,14 @@ impl Boot {
             max_waiting_guests,
             clock,
             retention: Default::default(),
+            settings: Default::default(),
         };
         let worker = Worker::new(worker, leaders.clone());
         let shards = LocalShards::new(node.address, leaders.clone(), Default::default());
 
         let mut router = Router::new();
         leaders.serve(&mut router);
+        leaders.serve_searches(&mut router, replicas.address_noter());
         replicas.serve(&mut router);
         shards.serve(&mut router);
         shards.start(tap(started, history.clone()), Arc::new(AdmitAll(shape.results, shape.blobs)));

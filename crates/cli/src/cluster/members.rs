@@ -68,6 +68,7 @@ pub async fn new_config(
         store: shared.store,
         history: shared.history,
         canonical_nans: shared.canonical_nans,
+        adds_fourth_replica: shared.adds_fourth_replica,
         limits: first.limits,
         log: first.log,
         reuse_bytes: first.reuse_bytes,

@@ -1,14 +1,15 @@
 //! `kiln cluster invite`, `join`, `users`, `revoke` and `renew`.
 
 use std::{
+    collections::BTreeSet,
     fs,
     path::{Path, PathBuf},
     time::Duration,
 };
 
 use anyhow::{Context as _, Result, ensure};
-use futures::{StreamExt, stream};
-use kiln_client::{AuditAction, Client, ClusterFile, JoinToken};
+use futures::{StreamExt, future::join_all, stream};
+use kiln_client::{AuditAction, Client, ClusterFile, JoinToken, Settings};
 use kiln_net::{Authority, Credential, Principal};
 use kiln_node::{NodeConfig, write_private};
 use kiln_types::{FIRST_OPERATOR, ShardId};
@@ -19,9 +20,10 @@ use super::{
     folder::{CREDENTIAL_FILE, ClusterFolder},
     members::{self, NewNodeArgs},
 };
-use crate::{Context, units};
+use crate::{Context, operate::replicas::ReplicaSurvey, output::note, units};
 
 const RENEWED_AT_ONCE: usize = 32;
+const EXPIRED_NODE_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 pub struct InviteArgs {
@@ -108,18 +110,21 @@ pub async fn revoke(context: &Context, dir: &Path, args: RevokeArgs) -> Result<(
     let subject = if node { Principal::Node } else { Principal::Person }(name.clone());
     let client = context.connect_to(dir).await?;
     // Shard 0 does not know of a planned node until it joins.
-    if node && ClusterFile::read(dir)?.nodes.iter().any(|it| it.name == name) {
-        client.revoke(subject).await?;
-    } else {
-        ensure!(
-            client.revoke_if_known(subject).await?,
-            "the cluster knows no `{name}`, so nothing was revoked; check the name, add --node if it \
-             is a node's, and revoke a node that has never joined from the folder where it was planned"
-        );
+    let was_known = match node && ClusterFile::read(dir)?.nodes.iter().any(|it| it.name == name) {
+        true => client.revoke(subject).await.map(|()| true),
+        false => client.revoke_if_known(subject).await,
+    };
+    if was_known.as_ref().is_err_and(|error| error.code() == "no_quorum") {
+        note(format!(
+            "{name} may be revoked in some shards, but is not in all; run this again until it succeeds"
+        ));
     }
-    let note =
-        format!("{name} is revoked; a node that is out of reach hears of it when it returns");
-    context.print(json!({ "revoked": name }), note)
+    ensure!(
+        was_known?,
+        "the cluster knows no `{name}`, so nothing was revoked; check the name, add --node if it \
+         is a node's, and revoke a node that has never joined from the folder where it was planned"
+    );
+    context.print(json!({ "revoked": name }), format!("{name} is revoked"))
 }
 
 pub async fn renew(context: &Context, folder: &ClusterFolder, args: RenewArgs) -> Result<()> {
@@ -135,11 +140,29 @@ pub async fn renew(context: &Context, folder: &ClusterFolder, args: RenewArgs) -
         renewed.push(new.holder().name.clone());
     }
     if files.is_empty() {
-        let client = context.connect_to(folder.path()).await?;
+        let settings = Settings::read(folder.path(), context.credential.as_deref())?;
+        let credential = settings.credential.trusting_expired_nodes();
+        let client =
+            context.connect_with(folder.path(), Settings { credential, ..settings }).await?;
+        renew_expired_replicas(&client, &authority, valid_for).await;
         client.report(ShardId(0), AuditAction::Renew, client.user(), "and every node").await?;
         renewed.extend(renew_nodes(context, &client, &authority, valid_for).await?);
     }
     context.print(json!({ "renewed": renewed }), format!("renewed {} credentials", renewed.len()))
+}
+
+/// Expired nodes cannot connect to each other, so the shards may have no leader to list the rest
+/// until these are renewed. Any that fails here is tried again with the rest.
+async fn renew_expired_replicas(client: &Client, authority: &Authority, time: Option<Duration>) {
+    let survey = ReplicaSurvey::take(client).await;
+    let members = survey.shards().flat_map(|shard| survey.members(shard)).map(|it| it.address);
+    let addresses = BTreeSet::from_iter(members.chain(client.contacts().iter().copied()));
+    let renew = async |address| {
+        if client.has_expired_node(address).await {
+            _ = client.renew_node(authority, address, time).await;
+        }
+    };
+    join_all(addresses.into_iter().map(|it| timeout(EXPIRED_NODE_TIMEOUT, renew(it)))).await;
 }
 
 async fn renew_nodes(

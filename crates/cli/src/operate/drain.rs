@@ -184,7 +184,7 @@ impl<'a> DrainOperation<'a> {
         let stays = |node: &&NodeStatus| serves(node) && !self.names.contains(&node.name);
         let left = status.nodes.iter().filter(stays).count();
         let needed =
-            status.shards.iter().map(|it| survey.voter_count(it.shard)).fold(1, usize::max);
+            status.shards.iter().map(|it| survey.least_voter_count(it.shard)).fold(1, usize::max);
         ensure!(
             left >= needed,
             "that would leave {left} nodes in service, and a shard's replicas need {needed}; \

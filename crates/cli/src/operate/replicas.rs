@@ -207,6 +207,14 @@ impl ReplicaSurvey {
         })
     }
 
+    /// The same, less a replica that the shard would give up for want of a machine.
+    pub fn least_voter_count(&self, shard: ShardId) -> usize {
+        match self.leader(shard).is_some_and(|leader| leader.has_spare_replica) {
+            true => 3,
+            false => self.voter_count(shard),
+        }
+    }
+
     pub fn able_to_vote(&self, shard: ShardId) -> usize {
         self.members(shard).iter().filter(|member| member.can_vote()).count()
     }

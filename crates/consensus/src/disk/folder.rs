@@ -11,7 +11,9 @@ use std::{
 use async_trait::async_trait;
 use bytes::Bytes;
 
-use super::{DiskFile, LazyBytes, NewFile, ReplicaDisk};
+use super::{DiskFile, DiskSpace, LazyBytes, NewFile, ReplicaDisk};
+
+const DRAFT_EXTENSION: &str = "draft";
 
 /// A folder that holds nothing but a node's replicas.
 pub struct FolderDisk(PathBuf);
@@ -95,7 +97,7 @@ impl ReplicaDisk for FolderDisk {
 
     async fn replace(&self, name: &str, source: LazyBytes) -> io::Result<NewFile> {
         let (folder, path) = (self.0.clone(), self.0.join(name));
-        let draft = self.0.join(format!("{name}.draft"));
+        let draft = self.0.join(format!("{name}.{DRAFT_EXTENSION}"));
         blocking(move || {
             make_durably(&folder)?;
             let new = write_new(&draft, source).inspect_err(|_| _ = fs::remove_file(&draft))?;
@@ -126,6 +128,25 @@ impl ReplicaDisk for FolderDisk {
         })
         .await
     }
+
+    async fn space(&self) -> Option<DiskSpace> {
+        let folder = self.0.clone();
+        blocking(move || space_in(&folder)).await.ok()
+    }
+}
+
+fn space_in(folder: &Path) -> io::Result<DiskSpace> {
+    let mut space = DiskSpace::default();
+    for entry in fs::read_dir(folder)? {
+        let path = entry?.path();
+        let length_bytes = if_present(path.metadata())?.map_or(0, |it| it.len());
+        match path.extension().is_some_and(|it| it == DRAFT_EXTENSION) {
+            true => space.draft_bytes += length_bytes,
+            false => space.used_bytes += length_bytes,
+        }
+    }
+    let stats = rustix::fs::statvfs(folder)?;
+    Ok(DiskSpace { free_bytes: stats.f_bavail.saturating_mul(stats.f_frsize), ..space })
 }
 
 /// Small writes land on zeros that were written ahead of them. An fsync that need not record a new

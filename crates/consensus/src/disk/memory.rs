@@ -6,7 +6,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
 
-use super::{DiskFile, LazyBytes, NewFile, ReplicaDisk};
+use super::{DiskFile, DiskSpace, LazyBytes, NewFile, ReplicaDisk};
 
 /// A disk that takes time to fsync, and forgets what was not fsynced when it loses power.
 #[derive(Clone, Default)]
@@ -21,6 +21,7 @@ struct MemoryDiskState {
     files: BTreeMap<String, StoredFile>,
     sync_time: Duration,
     failing: bool,
+    size_bytes: Option<u64>,
 }
 
 struct StoredFile {
@@ -55,6 +56,11 @@ impl MemoryDisk {
     /// Makes every fsync fail, as on a full or dying disk, or makes them work again.
     pub fn set_failing(&self, failing: bool) {
         self.0.lock().failing = failing;
+    }
+
+    /// Makes it a disk of this size, on which a new file must fit beside the one that it replaces.
+    pub fn set_size(&self, size_bytes: u64) {
+        self.0.lock().size_bytes = Some(size_bytes);
     }
 
     /// Tears the writes that were not fsynced: each small piece of them stays only if `survives`.
@@ -118,6 +124,9 @@ impl ReplicaDisk for MemoryDisk {
         self.sync().await?;
         let durable = source.to_vec()?;
         let length_bytes = durable.len() as u64;
+        if self.space().await.is_some_and(|space| length_bytes > space.free_bytes) {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
         self.0.lock().files.insert(name.into(), StoredFile::new(durable));
         let file = Box::new(MemoryFile { disk: self.clone(), name: name.into() });
         Ok(NewFile { file, length_bytes })
@@ -133,6 +142,13 @@ impl ReplicaDisk for MemoryDisk {
     async fn remove(&self, name: &str) -> io::Result<()> {
         self.0.lock().files.remove(name);
         Ok(())
+    }
+
+    async fn space(&self) -> Option<DiskSpace> {
+        let state = self.0.lock();
+        let used_bytes = state.files.values().map(|file| file.cached.len() as u64).sum();
+        let free_bytes = state.size_bytes?.saturating_sub(used_bytes);
+        Some(DiskSpace { free_bytes, used_bytes, draft_bytes: 0 })
     }
 }
 

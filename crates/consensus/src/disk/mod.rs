@@ -31,6 +31,20 @@ pub trait ReplicaDisk: Send + Sync + 'static {
 
     /// Removes a file durably, if there is one.
     async fn remove(&self, name: &str) -> io::Result<()>;
+
+    /// How full the disk is, if that can be told.
+    async fn space(&self) -> Option<DiskSpace>;
+}
+
+/// The answer of [`ReplicaDisk::space`].
+#[derive(Clone, Copy, Debug, Default)]
+pub struct DiskSpace {
+    /// What can still be written.
+    pub free_bytes: u64,
+    /// What the files take.
+    pub used_bytes: u64,
+    /// What their replacements take, while those are being written.
+    pub draft_bytes: u64,
 }
 
 /// What [`ReplicaDisk::replace`] has made, or [`ReplicaDisk::reopen`] has opened.

@@ -56,6 +56,12 @@ impl Peers {
         self.addresses.lock().get(&member.node).copied().unwrap_or(member.address)
     }
 
+    /// `member` with its latest address, if that is another.
+    pub fn moved(&self, member: &RaftMember) -> Option<RaftMember> {
+        let address = self.address(member);
+        (address != member.address).then(|| RaftMember { address, ..member.clone() })
+    }
+
     pub async fn call<C: Call>(
         &self,
         to: &RaftMember,

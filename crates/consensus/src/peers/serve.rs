@@ -8,8 +8,9 @@ use kiln_types::NodeId;
 use openraft::raft::{SnapshotResponse, TransferLeaderResponse, VoteResponse};
 
 use super::wire::{
-    Append, Appended, Appends, CreateReplica, DiskState, ForceRecover, GetStatus, Initialize,
-    InstallSnapshot, Probe, ProbeReply, RaftEnvelope, RequestVote, SnapshotChunk, TransferLeader,
+    Append, Appended, Appends, CreateReplica, DiskState, ForceRecover, GetRoom, GetStatus,
+    Initialize, InstallSnapshot, Locate, Probe, ProbeReply, RaftEnvelope, RequestVote,
+    SnapshotChunk, TransferLeader,
 };
 use crate::{
     LogCommand, ReplicaStatus, Replicas,
@@ -35,6 +36,8 @@ impl<C: LogCommand> Replicas<C> {
         self.route(router, Self::on_create_replica);
         self.route(router, Self::on_force_recover);
         self.route(router, Self::on_status);
+        self.route(router, Self::on_locate);
+        self.route(router, Self::on_get_room);
         let this = self.clone();
         router.on_stream::<Appends, _>(move |peer, answers, appends| {
             let this = this.clone();
@@ -179,6 +182,14 @@ impl<C: LogCommand> Replicas<C> {
             }
             _ => Ok(()),
         }
+    }
+
+    async fn on_locate(self, Locate(members): Locate) -> Vec<RaftMember> {
+        members.iter().filter_map(|member| self.peers().moved(member)).collect()
+    }
+
+    async fn on_get_room(self, GetRoom(shard): GetRoom) -> Option<u64> {
+        self.handle(shard)?.files.room_bytes().await
     }
 
     async fn on_status(self, _: GetStatus) -> Vec<ReplicaStatus> {

@@ -40,6 +40,8 @@ calls! {
     Initialize => Result<(), String>, "initialize", Control, Operator;
     ForceRecover => bool, "force_recover", Control, Operator;
     GetStatus => Vec<crate::ReplicaStatus>, "status", Control, Anyone;
+    Locate => Vec<RaftMember>, "locate", Control, Node;
+    GetRoom => Option<u64>, "room", Control, Node;
 }
 
 /// A leader's appends to one replica, in order.
@@ -228,6 +230,14 @@ pub(crate) struct Initialize {
     pub envelope: RaftEnvelope,
     pub members: Membership,
 }
+
+/// Asks a node which of these members have called it from other addresses, and for those.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Locate(pub Vec<RaftMember>);
+
+/// Asks a node how large a state its replica of a shard has room for.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct GetRoom(pub ShardId);
 
 /// Asks a node about each of its replicas.
 #[derive(Serialize, Deserialize)]

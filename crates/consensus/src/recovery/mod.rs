@@ -25,7 +25,7 @@ use self::rule::{ROUNDS, may_be_silent};
 use crate::{
     peers::{
         self, CallError,
-        wire::{DiskState, Probe, ReplicaProgress},
+        wire::{DiskState, Locate, Probe, ReplicaProgress},
     },
     raft::{LogId, Membership, RaftMember, ReplicaId, Vote, is_voter},
     replica::ReplicaHandle,
@@ -210,13 +210,26 @@ impl ProbeRound {
 }
 
 /// Finds out which nodes are at the configured contacts' addresses now.
-pub(crate) async fn probe_contacts(handle: &ReplicaHandle) -> Vec<RaftMember> {
+async fn probe_contacts(handle: &ReplicaHandle) -> Vec<RaftMember> {
     let (peers, probe) = (&handle.peers, &Probe { shard: handle.shard(), from: None });
     let ask = |&address| peers::call(&peers.network, address, probe, PROBE_TIMEOUT);
     let reports = join_all(handle.config.contacts.iter().map(ask)).await.into_iter().flatten();
     let found: Vec<_> = reports.map(|report| report.from).collect();
     found.iter().for_each(|member| peers.note(member.node, member.address));
     found
+}
+
+/// More nodes to probe, for a replica whose peers do not answer: the configured contacts, and the
+/// members of `own` at any other addresses that those have been called from.
+pub(crate) async fn search_for_peers(
+    handle: &ReplicaHandle,
+    own: &ReplicaProgress,
+) -> Vec<RaftMember> {
+    let locate = &Locate(own.members.nodes().map(|(_, member)| member.clone()).collect());
+    let ask = |&address| peers::call(&handle.peers.network, address, locate, PROBE_TIMEOUT);
+    let (contacts, moved) =
+        futures::join!(probe_contacts(handle), join_all(handle.config.contacts.iter().map(ask)));
+    contacts.into_iter().chain(moved.into_iter().flatten().flatten()).collect()
 }
 
 /// Whether the shard has a leader, and no longer any use for a replica on this node.

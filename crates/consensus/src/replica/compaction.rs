@@ -1,18 +1,36 @@
 //! Takes snapshots, and drops the log that they cover.
 
-use std::convert::Infallible;
+use std::{convert::Infallible, time::Duration};
 
 use futures::FutureExt;
+use tokio::time::sleep;
 
 use super::{ReplicaHandle, RunningReplica};
+use crate::storage::Snapshots;
 
-pub(super) async fn run(handle: &ReplicaHandle, running: &RunningReplica) -> Infallible {
-    let (trigger, mut snapshots) = (running.raft.trigger(), running.raft.watch_snapshot_progress());
+/// For a snapshot that did not fit. The state shrinks as jobs end.
+const RETRY_AFTER: Duration = Duration::from_secs(5);
+
+pub(super) async fn run(
+    handle: &ReplicaHandle,
+    running: &RunningReplica,
+    snapshots: &Snapshots,
+) -> Infallible {
+    let (trigger, mut progress) = (running.raft.trigger(), running.raft.watch_snapshot_progress());
     loop {
         running.growth.notified().await;
         let applied = running.metric(|it| it.last_applied);
         _ = trigger.snapshot().await;
-        if let Ok(Some(covered)) = snapshots.wait_until_ge(&applied).await {
+        let covered = tokio::select! {
+            biased;
+            covered = progress.wait_until_ge(&applied) => covered,
+            () = snapshots.put_off.notified() => {
+                sleep(RETRY_AFTER).await;
+                running.growth.notify_one();
+                continue;
+            }
+        };
+        if let Ok(Some(covered)) = covered {
             // Some of the log is kept, so that a follower that is slightly behind does not need a
             // whole snapshot.
             let kept_bytes = handle.config.snapshot_after_bytes / 4;

@@ -144,6 +144,11 @@ impl ReplicaHandle {
         *self.muted_until.lock() = Some(deadline);
     }
 
+    /// See [`ReplicaStatus::has_spare_replica`].
+    pub(super) fn has_spare_replica(&self, members: &Membership) -> bool {
+        self.config.adds_fourth_replica && members.voter_ids().count() > 3
+    }
+
     pub fn is_muted(&self) -> bool {
         self.muted_until.lock().is_some_and(|deadline| Instant::now() < deadline)
     }
@@ -172,6 +177,7 @@ impl ReplicaHandle {
             leader: None,
             members: describe(&self.peers, members, |_| None),
             is_changing_members: false,
+            has_spare_replica: false,
             is_alone: false,
             trouble,
         };
@@ -211,6 +217,7 @@ impl ReplicaHandle {
                     leader,
                     members: describe(&self.peers, members.membership(), silence),
                     is_changing_members,
+                    has_spare_replica: self.has_spare_replica(members.membership()),
                     is_alone: is_out_of_touch && running.is_alone.load(Relaxed),
                     ..status(role, &Membership::default(), trouble)
                 }

@@ -80,6 +80,11 @@ impl<C> Leadership<C> {
         }
     }
 
+    /// How large a snapshot may grow before the replicas' disks are too small, once that is known.
+    pub fn room_bytes(&self) -> Option<u64> {
+        *self.leader.room_bytes.lock()
+    }
+
     /// The nodes that could take the shard over at once.
     pub fn transfer_targets(&self) -> Vec<NodeId> {
         self.leader.running.transfer_targets().into_iter().map(|(_, node)| node).collect()
@@ -135,6 +140,7 @@ pub(super) struct LeaderState {
     pub running: Arc<RunningReplica>,
     pub hosts: Mutex<Vec<RaftMember>>,
     pub leaving: Mutex<BTreeSet<NodeId>>,
+    pub room_bytes: Mutex<Option<u64>>,
     backlog: Mutex<ProposalBacklog>,
     proposed: Notify,
     over: watch::Sender<bool>,
@@ -148,6 +154,7 @@ impl LeaderState {
             running,
             hosts: Mutex::default(),
             leaving: Mutex::default(),
+            room_bytes: Mutex::default(),
             backlog: Mutex::default(),
             proposed: Notify::new(),
             over: watch::Sender::new(false),

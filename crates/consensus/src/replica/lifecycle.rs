@@ -24,7 +24,7 @@ use crate::{
         wire::{DiskState, ReplicaProgress},
     },
     raft::{LogId, RaftMember, ReplicaId},
-    recovery::{Floor, FloorSearch, is_unwanted, probe_contacts, search_for_floor},
+    recovery::{Floor, FloorSearch, is_unwanted, search_for_floor, search_for_peers},
     storage::{LogContents, RaftLog, ReplicaIdentity, ReplicaLoadError, SavedReplica, Snapshots},
 };
 
@@ -212,7 +212,7 @@ impl<C: LogCommand> Lifecycle<C> {
             () = watchdog::until_removed(handle, &running) => LifecycleStep::Erase,
             never = running.enable_elections_at_floor() => match never {},
             never = proposer::run(handle, &running, &event_sender) => match never {},
-            never = compaction::run(handle, &running) => match never {},
+            never = compaction::run(handle, &running, &snapshots) => match never {},
         };
         // Set the phase first, because the shutdown below waits for the disk, which may hang for
         // ever.
@@ -281,7 +281,7 @@ async fn find_floor(
                 return Some(best);
             }
             FloorSearch::Incomplete(..) if Instant::now() >= next_probe => {
-                contacts.splice(known_count.., probe_contacts(handle).await);
+                contacts.splice(known_count.., search_for_peers(handle, own).await);
                 next_probe = Instant::now() + FAILURE_PAUSE;
             }
             FloorSearch::Incomplete(..) => sleep(pause).await,

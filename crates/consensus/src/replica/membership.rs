@@ -1,7 +1,8 @@
-//! Keeps a shard's number of replicas constant: its leader replaces lost replicas, one at a time.
+//! Keeps up a shard's number of replicas: its leader replaces lost replicas, one at a time.
 //!
 //! A new replica catches up as a learner, and is then swapped for the lost voter by joint
-//! consensus, so a majority is never smaller than it was.
+//! consensus, so a majority is never smaller than it was. A shard that was made with three replicas
+//! for want of machines has a fourth for as long as that can have a machine of its own.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -65,25 +66,60 @@ impl MembershipRepair<'_> {
             }
             let emptied = self.probe(member).await.is_ok_and(|disk_state| disk_state.lacks(id));
             let overdue = self.silence(id, self.began) > self.handle.config.replace_after;
+            if overdue && !emptied && self.is_surplus(&members, member) {
+                return self.remove(&members, id).await;
+            }
             if (emptied || overdue)
                 && let Some(host) = self.next_host(&members, member, emptied)
             {
-                return self.replace(&members, id, host).await;
+                return self.add(&members, Some(id), host).await;
             }
         }
         if members.nodes().any(|(_, it)| self.leader.leaving.lock().contains(&it.node)) {
             return self.evacuate(&members).await;
         }
-        self.spread(&members).await
+        // A replica that is away may be replaced soon, and that must not wait for the rest.
+        if members.nodes().any(|(&id, _)| self.silence(id, self.began) > QUORUM_TIMEOUT) {
+            return Ok(());
+        }
+        match self.host_of_fourth(&members) {
+            Some(host) => self.add(&members, None, host).await,
+            None => self.spread(&members).await,
+        }
+    }
+
+    /// Where to add a fourth replica, if the shard should have one and all four would be apart.
+    fn host_of_fourth(&self, members: &Membership) -> Option<RaftMember> {
+        if !self.handle.config.adds_fourth_replica || members.nodes().count() != 3 {
+            return None;
+        }
+        let machines = BTreeSet::from_iter(members.nodes().map(|(_, it)| self.machine_of(it)));
+        let mut hosts = self.leader.hosts.lock().clone();
+        hosts.retain(|host| machines.len() == 3 && !machines.contains(&host.machine));
+        let turn = usize::from(self.handle.shard().0) + self.failures;
+        hosts.get(turn % hosts.len().max(1)).cloned()
+    }
+
+    /// Whether the shard does better to give `lost` up than to replace it. Two of four replicas on one
+    /// machine would stop the shard with that machine.
+    fn is_surplus(&self, members: &Membership, lost: &RaftMember) -> bool {
+        let machines = self.machines_besides(members, lost);
+        self.handle.has_spare_replica(members)
+            && self
+                .next_host(members, lost, false)
+                .is_none_or(|it| machines.contains_key(&it.machine))
+    }
+
+    async fn remove(&self, members: &Membership, id: ReplicaId) -> Result<(), String> {
+        let _changing = self.leader.running.changing.lock().await;
+        tracing::info!(shard = %self.handle.shard(), id, "giving up a fourth replica");
+        let voters = members.voter_ids().filter(|&voter| voter != id);
+        self.change(ChangeMembers::ReplaceAllVoters(voters.collect())).await
     }
 
     /// Moves one replica off a machine that has several, if a machine that has fewer is in service.
     /// Replicas double up while too few machines are, and would otherwise stay so.
     async fn spread(&mut self, members: &Membership) -> Result<(), String> {
-        // A replica that is away may be replaced soon, and that must not wait for this.
-        if members.nodes().any(|(&id, _)| self.silence(id, self.began) > QUORUM_TIMEOUT) {
-            return Ok(());
-        }
         let others = members.nodes().filter(|(id, _)| **id != self.leader.running.id());
         let neighbours = |(&id, it): (_, &RaftMember)| {
             (self.machines_besides(members, it).get(&self.machine_of(it)).copied(), id, it.clone())
@@ -98,7 +134,7 @@ impl MembershipRepair<'_> {
         // A move must lead towards a shard that outlives any machine, and make no other one vital.
         let helps = !is_vital(count, total) || !is_vital(total.div_ceil(machine_count), total);
         if beside < count && helps && !is_vital(beside + 1, total) {
-            self.replace(members, id, host).await?;
+            self.add(members, Some(id), host).await?;
         }
         Ok(())
     }
@@ -124,8 +160,14 @@ impl MembershipRepair<'_> {
         let is_leaving = |it: &RaftMember| self.leader.leaving.lock().contains(&it.node);
         let mut others = members.nodes().filter(|(id, _)| **id != self.leader.running.id());
         if let Some((&id, member)) = others.find(|(_, member)| is_leaving(member)) {
-            if let Some(host) = self.next_host(members, member, false) {
-                self.replace(members, id, host).await?;
+            if self.is_surplus(members, member) {
+                // Otherwise a sound replica could go, and leave a bare majority of three.
+                let mut staying = members.voter_ids().filter(|&voter| voter != id);
+                if staying.all(|voter| self.silence(voter, self.began) <= QUORUM_TIMEOUT) {
+                    self.remove(members, id).await?;
+                }
+            } else if let Some(host) = self.next_host(members, member, false) {
+                self.add(members, Some(id), host).await?;
             }
         } else if is_leaving(&self.handle.peers.me)
             && let Some(&(target, _)) = self.leader.running.transfer_targets().first()
@@ -188,10 +230,11 @@ impl MembershipRepair<'_> {
         hosts.get(self.failures % hosts.len().max(1)).cloned()
     }
 
-    async fn replace(
+    /// Makes a voter on `host`, in place of `lost` if there is one.
+    async fn add(
         &mut self,
         members: &Membership,
-        lost: ReplicaId,
+        lost: Option<ReplicaId>,
         host: RaftMember,
     ) -> Result<(), String> {
         let (shard, running) = (self.handle.shard(), &self.leader.running);
@@ -210,10 +253,15 @@ impl MembershipRepair<'_> {
         let id = hosted.map_err(|error| error.to_string())??;
 
         let host = RaftMember { address: self.locate(&host), ..host };
-        tracing::info!(%shard, lost, id, host = %host.address, "replacing a replica");
+        match lost {
+            Some(lost) => {
+                tracing::info!(%shard, lost, id, host = %host.address, "replacing a replica")
+            }
+            None => tracing::info!(%shard, id, host = %host.address, "adding a fourth replica"),
+        }
         self.change(ChangeMembers::AddNodes([(id, host.clone())].into())).await?;
         self.wait_until_caught_up(id, &host).await?;
-        let voters = members.voter_ids().filter(|&voter| voter != lost).chain([id]);
+        let voters = members.voter_ids().filter(|&voter| Some(voter) != lost).chain([id]);
         self.change(ChangeMembers::ReplaceAllVoters(voters.collect())).await?;
         self.failures = 0;
         Ok(())

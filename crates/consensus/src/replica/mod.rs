@@ -4,7 +4,7 @@
 //! - While it is `running`, `state_machine` delivers committed commands through `event_sender`,
 //!   `watchdog` notices a dead leader, and `compaction` keeps the log short.
 //! - While it leads, `proposer` passes the commands of its `leadership` to Raft, `membership`
-//!   replaces lost replicas, and `transfer` can hand the shard to another voter.
+//!   replaces lost replicas, `room` watches the disks, and `transfer` can hand the shard to another voter.
 
 mod compaction;
 mod event_sender;
@@ -13,6 +13,7 @@ pub(crate) mod leadership;
 mod lifecycle;
 mod membership;
 mod proposer;
+mod room;
 mod running;
 pub(crate) mod state_machine;
 mod transfer;

@@ -14,6 +14,7 @@ use tokio::time::sleep;
 
 use super::{
     ReplicaHandle, RunningReplica, event_sender::EventSender, leadership::LeaderState, membership,
+    room,
 };
 use crate::{
     LogCommand,
@@ -52,6 +53,7 @@ pub(super) async fn run<C: LogCommand>(
             never = forward_proposals(&leader) => match never {},
             () = until_quorum_lost(running) => {}
             never = membership::run(handle, &leader) => match never {},
+            never = room::run(handle, &leader) => match never {},
         }
         tracing::info!(shard = %handle.shard(), term, leadership_id = leader.leadership_id, "no longer leading");
         leader.end();

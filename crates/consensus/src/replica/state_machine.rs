@@ -153,10 +153,12 @@ impl RaftSnapshotBuilder<Types> for SnapshotBuilder {
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
         let unanswered = || io::Error::other("the state machine gave no snapshot");
         let state = self.state.take().ok_or_else(unanswered)?.await.map_err(|_| unanswered())?;
-        self.snapshots.save_from(self.meta.clone(), self.next_batch_id, state).await?;
-        // Raft takes only `meta` from this. To send a snapshot, it asks for the current one.
+        let is_saved =
+            self.snapshots.save_if_room(self.meta.clone(), self.next_batch_id, state).await?;
+        // Raft takes only `meta` from this, and ignores one that covers nothing. To send a snapshot,
+        // it asks for the current one.
         Ok(SnapshotImage {
-            meta: self.meta.clone(),
+            meta: if is_saved { self.meta.clone() } else { SnapshotMeta::default() },
             next_batch_id: self.next_batch_id,
             state: Bytes::new(),
         }

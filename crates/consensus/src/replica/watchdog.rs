@@ -15,7 +15,7 @@ use crate::{
     config::{ELECTION_MAX, HEARTBEAT, QUORUM_TIMEOUT},
     peers::wire::ReplicaProgress,
     raft::{Vote, is_voter},
-    recovery::{FloorSearch, ProbeRound, probe_contacts, search_for_floor},
+    recovery::{FloorSearch, ProbeRound, search_for_floor, search_for_peers},
 };
 
 const SUSPECT_AFTER: Duration = Duration::from_millis(200);
@@ -62,7 +62,7 @@ pub(super) async fn until_removed(handle: &ReplicaHandle, running: &RunningRepli
         if let Some(own) = running.progress().await {
             let mut contacts = running.contacts.clone();
             if last_contact.elapsed() > PROBE_CONTACTS_AFTER {
-                contacts.extend(probe_contacts(handle).await);
+                contacts.extend(search_for_peers(handle, &own).await);
             }
             let enough = |round: &ProbeRound| cut_off.is_some_and(|it| round.lacks_only(&own, it));
             let round = ProbeRound::ask(handle, &own, &contacts, PROBE_TIMEOUT, enough).await;

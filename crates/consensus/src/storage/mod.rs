@@ -21,7 +21,7 @@ pub(crate) use log_file::{LogContents, ReplicaIdentity};
 pub(crate) use snapshot::{Snapshot, SnapshotImage, Snapshots};
 
 use crate::{
-    ReplicaDisk,
+    DiskSpace, ReplicaDisk,
     raft::{LogId, Membership, RaftMember},
 };
 
@@ -111,6 +111,19 @@ impl ReplicaFiles {
             log.purged = replaced;
         }
         Ok(Some(SavedReplica { log, tail: replaced.is_none().then_some(tail), snapshot }))
+    }
+
+    /// How large a state each of the node's replicas has room for, if that can be told.
+    ///
+    /// At its fullest a replica has a snapshot, a log that is as long, the draft of the next snapshot,
+    /// and what is logged while that is written. And however long the log is, that draft must fit.
+    pub async fn room_bytes(&self) -> Option<u64> {
+        let DiskSpace { free_bytes, used_bytes, draft_bytes } = self.disk.space().await?;
+        let names = self.disk.list().await.ok()?;
+        let replica_count = names.iter().filter_map(|name| Self::shard_of(name)).count().max(1);
+        let free_bytes = free_bytes.saturating_add(draft_bytes);
+        let room_bytes = free_bytes.saturating_add(used_bytes) / 7 * 2;
+        Some(room_bytes.min(snapshot::largest_in(free_bytes)) / replica_count as u64)
     }
 
     /// The contacts in a damaged log's header, if the header is intact.

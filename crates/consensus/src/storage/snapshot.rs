@@ -7,7 +7,7 @@ use std::{
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, Notify};
 
 use super::{ReplicaFiles, ReplicaLoadError, damaged, decode_header, encode_header};
 use crate::{
@@ -99,6 +99,13 @@ pub(crate) struct Snapshots {
     size_bytes: AtomicU64,
     /// Raft asks for the snapshot twice as it starts, and is given the one that was just loaded.
     loaded: parking_lot::Mutex<Option<SnapshotImage>>,
+    /// Signalled when a snapshot has been left out for want of room.
+    pub put_off: Notify,
+}
+
+/// The largest snapshot to write in `free_bytes`. The rest is for the log, which cannot wait.
+pub(super) fn largest_in(free_bytes: u64) -> u64 {
+    free_bytes / 8 * 7
 }
 
 enum Newest {
@@ -114,6 +121,7 @@ impl Snapshots {
             newest: Mutex::new(Newest::Covers(None)),
             size_bytes: AtomicU64::new(0),
             loaded: parking_lot::Mutex::default(),
+            put_off: Notify::new(),
         }
     }
 
@@ -148,15 +156,42 @@ impl Snapshots {
     }
 
     pub async fn save(&self, image: &SnapshotImage) -> io::Result<()> {
-        self.save_from(image.meta.clone(), image.next_batch_id, image.state.clone().into()).await
+        self.save_from(
+            image.meta.clone(),
+            image.next_batch_id,
+            image.state.clone().into(),
+            u64::MAX,
+        )
+        .await
     }
 
-    /// Makes a snapshot durable, unless a later one has overtaken it.
-    pub async fn save_from(
+    /// Saves a snapshot of this replica's own state, if there is room, and returns whether there was.
+    /// The log has all that the snapshot would, so the replica can go on without it.
+    pub async fn save_if_room(
         &self,
         meta: SnapshotMeta,
         next_batch_id: BatchId,
         state: LazyBytes,
+    ) -> io::Result<bool> {
+        let max_bytes =
+            self.files.disk.space().await.map_or(u64::MAX, |it| largest_in(it.free_bytes));
+        match self.save_from(meta, next_batch_id, state, max_bytes).await {
+            Err(error) if error.kind() == io::ErrorKind::StorageFull => {
+                tracing::warn!(shard = %self.files.shard, "the disk has no room for a snapshot yet");
+                self.put_off.notify_one();
+                Ok(false)
+            }
+            saved => saved.map(|()| true),
+        }
+    }
+
+    /// Makes a snapshot durable, unless a later one has overtaken it.
+    async fn save_from(
+        &self,
+        meta: SnapshotMeta,
+        next_batch_id: BatchId,
+        state: LazyBytes,
+        max_bytes: u64,
     ) -> io::Result<()> {
         let Newest::Covers(covered) = &mut *self.newest.lock().await else {
             return Err(io::Error::other("the replica has stopped"));
@@ -167,6 +202,9 @@ impl Snapshots {
                 let mut measured = ChecksumWriter::default();
                 state.write_to(&mut measured)?;
                 let (state_bytes, checksum) = (measured.size_bytes, measured.hasher.finalize());
+                if state_bytes > max_bytes {
+                    return Err(io::ErrorKind::StorageFull.into());
+                }
                 let header =
                     Header { owner, meta: meta.clone(), next_batch_id, state_bytes, checksum };
                 out.write_all(&encode_header(&header)?)?;

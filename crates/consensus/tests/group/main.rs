@@ -4,6 +4,7 @@
 mod bad_disks;
 mod cluster;
 mod four;
+mod growing;
 mod identity;
 mod leading;
 mod replacing;

@@ -52,6 +52,8 @@ pub struct ArchiveSegment {
     user_tags: Box<[u16]>,
     /// Its owner's [`UserArchiveUsage::task_total`] once it had been added.
     task_total: u64,
+    /// No job of this segment or of an earlier one ended after this. It is used only for listings.
+    latest_end_unix_us: u64,
 }
 
 /// A blob in the store, and where its parts begin. Only `shard/archive/format.rs` knows what is in them.
@@ -108,6 +110,11 @@ impl JobArchive {
         numbers: Range<u32>,
     ) -> impl DoubleEndedIterator<Item = (u32, &Arc<ArchiveSegment>)> {
         self.segments.range(numbers).map(|(&number, segment)| (number, segment))
+    }
+
+    /// A time by which all jobs had ended that are in segments with numbers below `before`.
+    pub fn latest_end_unix_us(&self, before: u32) -> u64 {
+        self.segments(0..before).next_back().map_or(0, |(_, segment)| segment.latest_end_unix_us)
     }
 
     /// Returns a test of whether a segment may contain a job of `user`'s. Like a Bloom filter, it
@@ -178,7 +185,20 @@ impl JobArchive {
         let mut user_tags = Box::from_iter(users.into_iter().map(user_tag));
         user_tags.sort_unstable();
         let row_count = jobs.len() as u32;
-        let segment = ArchiveSegment { owner, written_at, file, row_count, user_tags, task_total };
+        let ends = jobs.iter().map(|(_, job)| {
+            let elapsed = Duration::from(job.tasks[0].history.ended);
+            job.activity.submitted_unix_us.saturating_add(elapsed.as_micros() as u64)
+        });
+        let latest_end_unix_us = ends.fold(self.latest_end_unix_us(self.next_number), u64::max);
+        let segment = ArchiveSegment {
+            owner,
+            written_at,
+            file,
+            row_count,
+            user_tags,
+            task_total,
+            latest_end_unix_us,
+        };
         self.segments.insert(self.next_number, Arc::new(segment));
         self.next_number += 1;
     }

@@ -118,3 +118,23 @@ fn a_task_that_parks_again_and_again_is_listed_once() {
     }
     assert_eq!(rig.ledger.job(JOB).unwrap().parked_on[&slow].len(), 1);
 }
+
+#[test]
+fn work_that_the_disks_have_no_room_for_is_refused_and_leaves_room_for_others() {
+    let mut rig = Rig::new();
+    rig.apply(LedgerCommand::SetRoom { size_bytes: 100 << 20 });
+    let (root, result) = (rig.assign(JOB.root(), 0), Outcome::Succeeded(Arc::new(heavy())));
+    let children = Vec::from_iter((0..30).map(|number| rig.spawn(root, &number.to_string())));
+    let attempts = Vec::from_iter(children.into_iter().map(|child| rig.assign(child, 1)));
+    attempts.into_iter().for_each(|attempt| _ = rig.finish(attempt, result.clone()));
+    let Some(Outcome::Failed(failure)) = rig.ledger.outcome(JOB.root()) else {
+        panic!("the ledger holds 150 MB");
+    };
+    assert_eq!(failure.kind.code(), "too_much_live_work");
+
+    let next = submission(JobId([2; 16]), spec("root"));
+    assert!(rig.ledger.room.check_task("ada").is_err());
+    assert!(rig.ledger.would_accept(&Submission { user: "bob".into(), ..next }));
+    rig.apply(LedgerCommand::Delete { job: JOB, user: "ada".into() });
+    assert!(rig.ledger.room.check_task("ada").is_ok());
+}

@@ -141,6 +141,7 @@ impl Rig {
     }
 
     fn check_invariants(&self) {
+        assert!(self.ledger.room.counts(self.ledger.jobs.values()));
         let mut live = BTreeSet::new();
         for job in self.ledger.jobs.values() {
             history::check_totals(job);

@@ -50,6 +50,7 @@ pub struct Credential {
     cluster_id: u64,
     configs: Arc<RwLock<(Arc<ClientConfig>, Arc<ServerConfig>)>>,
     revocations: Revocations,
+    pub(super) trusts_expired_nodes: bool,
 }
 
 impl Credential {
@@ -71,7 +72,15 @@ impl Credential {
         let client = client_config(roots.clone(), chain.clone(), key.clone_key());
         let configs = (client.map_err(damaged)?.into(), server_config(roots, chain, key)?.into());
         let (configs, revocations) = (Arc::new(configs.into()), Revocations::default());
-        Ok(Self { pem: pem.into(), own, authority, cluster_id, configs, revocations })
+        Ok(Self {
+            pem: pem.into(),
+            own,
+            authority,
+            cluster_id,
+            configs,
+            revocations,
+            trusts_expired_nodes: false,
+        })
     }
 
     /// The file's text, which is a secret.
@@ -111,6 +120,11 @@ impl Credential {
     /// The revocation list that is applied to connections made or accepted with this credential.
     pub fn revocations(&self) -> &Revocations {
         &self.revocations
+    }
+
+    /// The same, but it dials even a node whose credential has expired. That is for renewing it.
+    pub fn trusting_expired_nodes(&self) -> Self {
+        Self { trusts_expired_nodes: true, ..self.clone() }
     }
 
     /// A credential with the same key, and the certificates from

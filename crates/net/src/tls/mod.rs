@@ -85,7 +85,11 @@ impl Transport for Tls {
         let node = self.credential.peer_certificate(pipe.get_ref().1)?.identity;
         // Passed on as it is, the error would seem to be about this side's credential.
         let distrust = |error: NetError| NetError::Untrusted(error.to_string());
-        Ok(self.credential.revocations().admit(&node).map_err(distrust)?.guard(pipe))
+        let admitted = match self.credential.trusts_expired_nodes {
+            true => self.credential.revocations().admit_even_if_expired(&node),
+            false => self.credential.revocations().admit(&node),
+        };
+        Ok(admitted.map_err(distrust)?.guard(pipe))
     }
 
     async fn probe_machine(&self, to: SocketAddr) {

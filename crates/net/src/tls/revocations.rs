@@ -60,17 +60,21 @@ struct CloseSignal {
 }
 
 impl Revocations {
-    /// Turns users away until the next [`Self::merge`]. Operators and nodes are still let in, since
+    /// Turns users away until [`Self::mark_complete`]. Operators and nodes are still let in, since
     /// they may be needed to bring back the shard that has the list.
     pub fn mark_stale(&self) {
         self.0.lock().may_be_stale = true;
+    }
+
+    /// Lets users in, now that shard 0's whole list has been merged.
+    pub fn mark_complete(&self) {
+        self.0.lock().may_be_stale = false;
     }
 
     /// Merges `update` into the list, and closes the connections that it revokes. Returns the whole
     /// list if anything was new.
     pub fn merge(&self, update: &Revoked) -> Option<Revoked> {
         let state = &mut *self.0.lock();
-        state.may_be_stale = false;
         let known = |subject| state.revoked.get(subject);
         let update = Vec::from_iter(update.iter().filter(|it| known(it.0) < Some(it.1)));
         if update.is_empty() {
@@ -91,6 +95,13 @@ impl Revocations {
         if who.time_left().is_zero() {
             return Err(NetError::Expired(who.holder.name.clone()));
         }
+        self.admit_even_if_expired(who)
+    }
+
+    pub(super) fn admit_even_if_expired(
+        &self,
+        who: &Identity,
+    ) -> Result<RevocationGuard, NetError> {
         let (subject, mut state) = (Principal::from(&who.holder), self.0.lock());
         if state.revoked.get(&subject) > Some(&who.generation) {
             return Err(NetError::Revoked(who.holder.name.clone()));

@@ -9,6 +9,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use kiln_protocol::session::SharedSettings;
 use kiln_scheduler::Policy;
 use serde::{Deserialize, Serialize};
 pub use size::parse_size;
@@ -51,6 +52,10 @@ pub struct NodeConfig {
     /// Set only in a cluster of one node, which can keep only one copy of anything.
     #[serde(default)]
     pub alone: bool,
+    /// Set on every node of a cluster that was planned on too few machines for four replicas, unless
+    /// `--replicas` was given. Each shard then has a fourth while four machines are in service.
+    #[serde(default)]
+    pub adds_fourth_replica: bool,
     /// Set if its machine has other nodes too. They then hold large jobs back while it is short of
     /// processors, so that small jobs can pass: with 1,000 nodes on one machine, their p99 is 10.8 s
     /// without it. It is off by default because it can delay a build by 10 s, and a machine with
@@ -134,6 +139,20 @@ impl NodeConfig {
     pub fn reuse_bytes(&self) -> u64 {
         let least_bytes = (self.disk_bytes / 2).clamp(64 << 20, 2 << 30);
         self.reuse_bytes.unwrap_or((self.disk_bytes / 10).max(least_bytes))
+    }
+
+    /// What the shards compare between nodes, besides `shards` and `history`.
+    pub(crate) fn shared_settings(&self) -> SharedSettings {
+        fn digest(setting: &impl Serialize) -> u64 {
+            let hash = blake3::hash(&postcard::to_stdvec(setting).unwrap_or_default());
+            hash.as_bytes().first_chunk().map_or(0, |&bytes| u64::from_le_bytes(bytes))
+        }
+        SharedSettings::from([
+            ("adds_fourth_replica".into(), digest(&self.adds_fourth_replica)),
+            ("canonical_nans".into(), digest(&self.canonical_nans)),
+            ("store".into(), digest(&self.store)),
+            ("users".into(), digest(&self.users)),
+        ])
     }
 
     /// Reads a TOML file. Relative paths in it count from the folder that it is in.

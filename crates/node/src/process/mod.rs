@@ -11,7 +11,7 @@ mod shutdown;
 use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 use anyhow::{Context as _, Result};
-use kiln_consensus::{FolderDisk, Replicas};
+use kiln_consensus::{ConsensusConfig, FolderDisk, Replicas};
 use kiln_kv::{Kv, KvHost};
 use kiln_net::{Listener, Network, Router, Runtimes, Tls};
 use kiln_protocol::{
@@ -32,6 +32,7 @@ use tokio::{
     signal::unix::{SignalKind, signal},
 };
 
+pub(crate) use self::credentials::RevocationList;
 use self::preflight::ResolvedConfig;
 pub use self::{credentials::write_private, preflight::check};
 use crate::{
@@ -83,14 +84,10 @@ async fn serve(config: NodeConfig, compiler: Compiler, runtimes: Runtimes) -> Re
 
     let network = Tls::network(&credential, runtimes.clone());
     let contacts = [configured.clone(), contacts::load(&config.dir)].concat();
-    let consensus = kiln_consensus::ConsensusConfig {
-        contacts,
-        shard_count: config.shards,
-        syncs_seals: config.alone,
-        ..Default::default()
-    };
+    let consensus = consensus_config(&config, contacts);
     let leaders = Leaders::new(network.clone(), consensus.contacts.clone(), config.shards)
-        .with_backoff(info.node.incarnation.0);
+        .with_backoff(info.node.incarnation.0)
+        .with_address(address);
     let worker = Worker::new(worker_config(&config, &info), leaders.clone());
     let dir = config.dir.clone();
     runtimes.bulk.spawn(contacts::keep_saved(dir, configured, leaders.clone(), worker.partners()));
@@ -120,6 +117,7 @@ async fn serve(config: NodeConfig, compiler: Compiler, runtimes: Runtimes) -> Re
 
     let mut router = Router::default();
     leaders.serve(&mut router);
+    leaders.serve_searches(&mut router, replicas.address_noter());
     replicas.serve(&mut router);
     shards.serve(&mut router);
     store.serve(&mut router);
@@ -128,16 +126,18 @@ async fn serve(config: NodeConfig, compiler: Compiler, runtimes: Runtimes) -> Re
     logs.serve(&mut router, worker.clone(), store.clone());
     serve_stats(&mut router, worker.clone(), store.clone(), observations.clone());
     serve_self(&mut router, &config, info.clone(), leaders.clone());
-    credentials::follow_revocations(
-        credential.revocations().clone(),
-        &config.dir,
-        worker.revoked(),
-    );
-    credentials::serve(&mut router, credential.clone(), config.credential.clone());
+    let revocations =
+        RevocationList::follow(credential.revocations().clone(), &config.dir, worker.revoked());
+    // All else that a person could read here needs a shard's leader, which knows who is revoked.
+    let in_touch = worker.clone();
+    router.gate(Store::FETCH_METHOD, move || in_touch.is_in_touch());
+    let problems = network.problems().clone();
+    credentials::serve(&mut router, credential.clone(), config.credential.clone(), problems);
     let _server =
         listener.with_limits(config.limits).serve(&credential, router, runtimes.clone())?;
 
-    shards.start(opened, Arc::new(ShardBackend::new(&context, config.history, results_kept_since)));
+    let backend = ShardBackend::new(&context, config.history, results_kept_since, revocations);
+    shards.start(opened, Arc::new(backend));
     runtimes.bulk.spawn(callbacks::run_while_leading(info.node, shards.clone(), leaders.clone()));
     start_sessions(worker.clone(), NodeRunner(context.clone()))?;
     let terminate = signal(SignalKind::terminate())?;
@@ -200,10 +200,20 @@ fn describe(config: &NodeConfig, address: SocketAddr) -> NodeInfo {
     }
 }
 
+fn consensus_config(config: &NodeConfig, contacts: Vec<SocketAddr>) -> ConsensusConfig {
+    ConsensusConfig {
+        contacts,
+        shard_count: config.shards,
+        syncs_seals: config.alone,
+        adds_fourth_replica: config.adds_fourth_replica,
+        ..Default::default()
+    }
+}
+
 fn worker_config(config: &NodeConfig, info: &NodeInfo) -> kiln_worker::WorkerConfig {
     let (max_waiting_guests, clock) = (config.max_waiting_guests, Box::new(BootClock));
-    let retention = config.history.retention();
-    kiln_worker::WorkerConfig { info: info.clone(), max_waiting_guests, clock, retention }
+    let (retention, settings) = (config.history.retention(), config.shared_settings());
+    kiln_worker::WorkerConfig { info: info.clone(), max_waiting_guests, clock, retention, settings }
 }
 
 fn store_config(config: &NodeConfig, info: &NodeInfo) -> kiln_store::StoreConfig {

@@ -23,6 +23,7 @@ use crate::{
     attempt::NodeContext,
     hints::Profiles,
     modules::{ModuleError, ModuleLoader},
+    process::RevocationList,
     reuse::{Explainer, ReusableResults},
 };
 
@@ -41,6 +42,7 @@ pub(crate) struct ShardBackend {
     segments: SegmentStore,
     history: HistorySettings,
     results_kept_since: Duration,
+    revocations: RevocationList,
 }
 
 #[async_trait::async_trait]
@@ -118,6 +120,10 @@ impl kiln_shard::ShardServices for ShardBackend {
         self.explainer.explain(calls).await
     }
 
+    fn revoke(&self, revoked: &kiln_net::Revoked) {
+        self.revocations.merge(revoked);
+    }
+
     fn run_in_background(&self, work: Box<dyn FnOnce() + Send>) {
         tokio::task::spawn_blocking(work);
     }
@@ -132,6 +138,7 @@ impl ShardBackend {
         context: &NodeContext,
         history: HistorySettings,
         results_kept_since: Duration,
+        revocations: RevocationList,
     ) -> Self {
         let NodeContext { modules, store, kv, observations, profiles, bulk, .. } = context;
         let explainer =
@@ -140,7 +147,17 @@ impl ShardBackend {
             ReusableResults::new(kv.clone(), store.clone(), observations.clone(), bulk.clone());
         let (modules, store, profiles) = (modules.clone(), store.clone(), profiles.clone());
         let segments = SegmentStore { store: store.clone(), bulk: bulk.clone() };
-        Self { modules, store, results, explainer, profiles, segments, history, results_kept_since }
+        Self {
+            modules,
+            store,
+            results,
+            explainer,
+            profiles,
+            segments,
+            history,
+            results_kept_since,
+            revocations,
+        }
     }
 
     /// Keeps `work` off the control thread, and ends it with its caller.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use kiln_ledger::{Archival, ArchiveSegment, Job, LedgerCommand, Submission};
 use kiln_net::Peer;
 use kiln_protocol::{
-    DrainStep, Gossip, KeyClaim, Recompute, Recovery, SubmitError,
+    DrainNode, Gossip, KeyClaim, Recompute, Recovery, SubmitError,
     audit::AuditEvent,
     control::ControlRequest,
     session::{Hello, NodeRequest, SessionId},
@@ -90,7 +90,7 @@ pub(crate) enum LeaderCall {
     /// Replies once the archival has committed, or has been dropped because its hold has lapsed.
     Archive { archival: Box<Archival>, held: HoldEpoch, reply: ReplySender<()> },
     /// Replies once the step has committed.
-    Drain { node: NodeId, step: DrainStep, asker: Arc<Peer>, reply: ReplySender<()> },
+    Drain { call: DrainNode, asker: Arc<Peer>, reply: ReplySender<()> },
     /// Replies with the catalog's answer, once the command has committed.
     WriteCatalog {
         command: kiln_catalog::Command,

@@ -31,12 +31,20 @@ mod tasks;
 mod transfer;
 mod waiters;
 
-use std::{collections::BTreeSet, mem, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem,
+    sync::Arc,
+};
 
 use kiln_consensus::Leadership;
-use kiln_protocol::{Liveness, ShardCounters, session::Order};
+use kiln_ledger::LedgerCommand;
+use kiln_protocol::{
+    Liveness, ShardCounters,
+    session::{Order, SharedSettings},
+};
 use kiln_scheduler::{Decision, Scheduler, SchedulerEvent};
-use kiln_types::{NodeRef, ShardId};
+use kiln_types::{NodeId, NodeRef, ShardId};
 use tokio::{sync::watch, time::Instant};
 
 use self::{
@@ -79,6 +87,8 @@ pub(crate) struct Leader {
     leases: Leases,
     /// Whether the roster has changed since consensus and the nodes were last told of it.
     has_roster_changed: bool,
+    /// What each node's last hello said of its configuration.
+    settings: BTreeMap<NodeId, SharedSettings>,
     /// See [`LocalShards::set_undialable`](crate::LocalShards::set_undialable).
     undialable: watch::Receiver<BTreeSet<NodeRef>>,
 
@@ -94,6 +104,8 @@ pub(crate) struct Leader {
     claims: Claims,
     /// Passes the leadership on when another replica would do better.
     transfer: Transfer,
+    /// What the ledger will take the disks to have room for, once all proposals have committed.
+    room_bytes: Option<u64>,
     /// Counts for metrics.
     counters: ShardCounters,
 }
@@ -125,6 +137,7 @@ impl Leader {
             asked_after: BTreeSet::new(),
             leases: Leases::default(),
             has_roster_changed: true,
+            settings: BTreeMap::new(),
             undialable: context.undialable.subscribe(),
             admission: Admission::new(shard_count),
             cancels: Cancels::new(sessions.contacts().map(|it| (it.node, it.last_grant)), now),
@@ -132,6 +145,7 @@ impl Leader {
             results: ResultWriter::default(),
             claims: Claims::default(),
             transfer: Transfer::new(predecessor.is_some_and(|it| it != me.address), now),
+            room_bytes: ledger.room_bytes(),
             counters: ShardCounters::default(),
             sessions,
             io,
@@ -217,6 +231,7 @@ impl Leader {
         if self.io.shard == ShardId(0) {
             self.sessions.broadcast_down_list(now);
         }
+        self.report_room();
         self.admission.tick(ledger, &self.scheduler, now);
         self.results.tick(&self.io, now);
         self.tell_scheduler(state, SchedulerEvent::Tick { node_count: self.sessions.node_count() });
@@ -240,6 +255,16 @@ impl Leader {
             }
         }
         self.sessions.flush(self.cancels.latest_fence());
+    }
+
+    /// Tells the ledger what the disks have room for, if that has changed by much.
+    fn report_room(&mut self) {
+        let Some(size_bytes) = self.io.leadership.room_bytes() else { return };
+        if self.room_bytes.is_none_or(|known| known.abs_diff(size_bytes) > known / 16 + (1 << 20)) {
+            self.room_bytes = Some(size_bytes);
+            self.proposals
+                .propose(vec![LedgerCommand::SetRoom { size_bytes }], AfterCommit::Nothing);
+        }
     }
 
     fn is_undialable(&self, node: NodeRef) -> bool {

@@ -2,14 +2,14 @@
 
 use kiln_ledger::{LedgerCommand, RosterMember, Submission};
 use kiln_net::Peer;
-use kiln_protocol::{DrainStep, Liveness};
+use kiln_protocol::{DrainNode, DrainStep, Liveness};
 use kiln_scheduler::SchedulerEvent;
-use kiln_types::{NodeId, TaskId};
+use kiln_types::TaskId;
 
 use super::{AfterCommit, Leader, LeaderCall, SubmitReply, message::ReplySender, recompute};
 use crate::{
     access::is_hidden,
-    audit, registry,
+    audit,
     state::{ShardState, StateChange},
 };
 
@@ -44,10 +44,11 @@ impl Leader {
                     Vec::from_iter(is_in_time.then_some(LedgerCommand::Archive(archival)));
                 self.proposals.propose(commands, AfterCommit::Reply(reply))
             }
-            LeaderCall::Drain { node, step, asker, reply } => {
-                let event = audit::on_node(ledger.roster(), &asker, self.io.shard, node, step);
+            LeaderCall::Drain { call, asker, reply } => {
+                let event =
+                    audit::on_node(ledger.roster(), &asker, self.io.shard, call.node, call.step);
                 self.proposals.audit(&state.audit, event);
-                self.drain(state, node, step, reply);
+                self.drain(state, call, reply);
             }
             LeaderCall::WriteCatalog { command, asker, room, reply } => {
                 for event in audit::on_catalog(&state.catalog, &asker, &command) {
@@ -61,11 +62,7 @@ impl Leader {
             }
             LeaderCall::WriteRegistry { command, event, reply } => {
                 self.proposals.audit(&state.audit, event);
-                let revoked = match &*command {
-                    registry::RegistryCommand::Revoke(subject) => Some(subject.clone()),
-                    _ => None,
-                };
-                let then = AfterCommit::Registered { revoked, reply };
+                let then = AfterCommit::Registered { revoked: command.revokes(), reply };
                 self.proposals.propose_change(StateChange::Registry(*command), then);
             }
             LeaderCall::Audit { event, reply } => {
@@ -113,11 +110,12 @@ impl Leader {
         }
     }
 
-    fn drain(&mut self, state: &ShardState, node: NodeId, step: DrainStep, reply: ReplySender<()>) {
+    fn drain(&mut self, state: &ShardState, call: DrainNode, reply: ReplySender<()>) {
+        let DrainNode { node, step, version, .. } = call;
         let member = state.ledger.roster().member(node);
         let commands = match step {
-            DrainStep::Begin => vec![LedgerCommand::Drain { node, draining: true }],
-            DrainStep::Undo => vec![LedgerCommand::Drain { node, draining: false }],
+            DrainStep::Begin => vec![LedgerCommand::Drain { node, draining: true, version }],
+            DrainStep::Undo => vec![LedgerCommand::Drain { node, draining: false, version }],
             DrainStep::Evict => {
                 if let Some(RosterMember { info, attempts, .. }) = member {
                     self.proposals.propose_release(info.node, attempts.iter().copied().collect());

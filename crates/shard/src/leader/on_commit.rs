@@ -1,7 +1,6 @@
 //! Routes what follows from an entry of the log once it has committed.
 
 use kiln_ledger::{Effect, Submission};
-use kiln_net::Revoked;
 use kiln_protocol::{SubmitError, session::Order};
 use kiln_scheduler::SchedulerEvent;
 
@@ -72,9 +71,7 @@ impl Leader {
             }
             AfterCommit::Registered { revoked, reply } => {
                 if let Some(subject) = revoked {
-                    let generation = state.registry.generation(&subject);
-                    self.sessions
-                        .order_all(&Order::Revoked(Revoked::from([(subject, generation)])));
+                    self.sessions.order_all(&Order::Revoked(state.registry.revocation_of(subject)));
                 }
                 _ = reply.send(());
             }

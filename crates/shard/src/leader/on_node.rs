@@ -84,7 +84,7 @@ impl Leader {
     pub(super) fn welcome(
         &mut self,
         state: &ShardState,
-        Hello { info, uptime, attempts, .. }: Hello,
+        Hello { info, uptime, attempts, settings, .. }: Hello,
         orders: Orders,
         reply: ReplySender<SessionId>,
     ) {
@@ -92,9 +92,11 @@ impl Leader {
         let Some(member) = state.ledger.roster().current(node) else { return };
         let session = self.sessions.open(&info, orders);
         self.detector.on_connected(&mut self.sessions, node.id);
+        self.settings.insert(node.id, settings);
         // A node that was down or cut off learns of all revocations as soon as it is back.
-        if self.io.shard == REGISTRY_SHARD {
-            self.sessions.order(node.id, Order::Revoked(state.registry.revoked().clone()));
+        let revoked = state.registry.revoked();
+        if self.io.shard == REGISTRY_SHARD || !revoked.is_empty() {
+            self.sessions.order(node.id, Order::Revoked(revoked.clone()));
         }
         self.sessions.order(node.id, Order::Backlog(self.scheduler.has_backlog()));
         if self.io.shard == ShardId(0) {

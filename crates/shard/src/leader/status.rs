@@ -1,6 +1,10 @@
 //! Answers questions about the leader. Nothing here changes it.
 
-use std::{cmp::Reverse, collections::BTreeSet, sync::Arc};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use kiln_consensus::Leadership;
 use kiln_ledger::RosterMember;
@@ -62,7 +66,8 @@ impl Leader {
         let members = state.ledger.roster().members();
         let longest = state.retention(Retention::default());
         let asks_less = |it: &RosterMember| state.retention_of(it.info.node.id) != longest;
-        let nodes = Vec::from_iter(members.map(|it| self.node_status(it, asks_less(it))));
+        let mut nodes = Vec::from_iter(members.map(|it| self.node_status(it, asks_less(it))));
+        self.name_odd_settings(&mut nodes);
         RosterView {
             leader: self.io.leadership.node(),
             nodes,
@@ -88,6 +93,24 @@ impl Leader {
             connected: member.liveness == Liveness::Up && self.sessions.is_connected(node),
             running: member.attempts.len() as u32,
             problems,
+        }
+    }
+
+    /// Gives a problem to each node that is up with a setting other than the most common.
+    fn name_odd_settings(&self, nodes: &mut [RosterEntry]) {
+        let settings_of = |node: &RosterEntry| {
+            self.settings.get(&node.info.node.id).filter(|_| node.is_up()).into_iter().flatten()
+        };
+        let mut counts = BTreeMap::<_, BTreeMap<_, usize>>::new();
+        for (name, digest) in nodes.iter().flat_map(settings_of) {
+            *counts.entry(name).or_default().entry(digest).or_default() += 1;
+        }
+        let most_common = |name| Some(*counts.get(name)?.iter().max_by_key(|it| it.1)?.0);
+        for node in nodes {
+            let odd = settings_of(node).filter(|&(name, digest)| most_common(name) != Some(digest));
+            node.problems.extend(odd.map(|(name, _)| {
+                format!("its `{name}` differs from other nodes'; give every node the same")
+            }));
         }
     }
 

@@ -15,8 +15,9 @@ pub(crate) fn add_routes(shards: &LocalShards, router: &mut Router) {
     shards.route(router, |inbox, _, ReadAudit { before, .. }| async move {
         inbox.ask_confirmed(move |_, state| state.audit.page(before)).await
     });
-    shards.route(router, |inbox, peer, ReportAction { action, target, detail, .. }| async move {
-        let event = AuditEvent::new(&peer.name, action, &target, detail);
+    shards.route(router, |inbox, peer, report: ReportAction| async move {
+        let ReportAction { action, target, detail, request, .. } = report;
+        let event = AuditEvent::new(&peer.name, action, &target, detail).in_request(request);
         inbox.call(|reply| LeaderCall::Audit { event, reply }).await
     });
 }

@@ -26,6 +26,9 @@ use crate::{
     leader::{Inbox, LeaderCall, SubmitReply},
 };
 
+/// Stands for a job's owner in the audit log. Nobody can have this name.
+const UNKNOWN_OWNER: &str = "(unknown)";
+
 /// Promise 5: a job is either refused here with a reason, or is in the ledger before the client is answered.
 ///
 /// It waits for admission before it takes one of the user's call permits. Otherwise a user's queued
@@ -179,20 +182,20 @@ pub(super) async fn delete(
     // A leader that has been replaced might wrongly report that the job is still live.
     inbox.confirm().await?;
     let owner_if_ended = |job: &Job, _| Some(job.outcome().map(|_| job.user.clone()));
-    let user = match find(&inbox, peer.clone(), id, JobDetail::Root, owner_if_ended).await? {
-        Ok(Some(owner)) => owner,
+    let owner = match find(&inbox, peer.clone(), id, JobDetail::Root, owner_if_ended).await? {
+        Ok(Some(owner)) => Some(owner),
         Ok(None) => return Ok(DeleteReply::Live),
         // The owner of an unreadable job is unknown, so only an operator may delete it.
-        Err(JobLookupError::Gone(JobGone::Unreadable)) if peer.role != Role::User => {
-            peer.name.as_str().into()
-        }
+        Err(JobLookupError::Gone(JobGone::Unreadable)) if peer.role != Role::User => None,
         Err(JobLookupError::Forbidden | JobLookupError::Gone(JobGone::Unreadable)) => {
             return Ok(DeleteReply::Forbidden);
         }
         Err(JobLookupError::Gone(_)) => return Ok(DeleteReply::Deleted),
         Err(JobLookupError::Unknown) => return Ok(DeleteReply::Unknown),
     };
-    audit_log::record(&inbox, audit::on_others(&peer, AuditAction::DeleteJob, &user, id)).await?;
+    let target = owner.as_deref().unwrap_or(UNKNOWN_OWNER);
+    audit_log::record(&inbox, audit::on_others(&peer, AuditAction::DeleteJob, target, id)).await?;
+    let user = owner.unwrap_or_else(|| peer.name.as_str().into());
     let command = Box::new(LedgerCommand::Delete { job: id, user });
     inbox.call(|reply| LeaderCall::Commit { command, reply }).await?;
     Ok(DeleteReply::Deleted)

@@ -5,6 +5,7 @@
 
 mod audit_log;
 mod catalog;
+mod drain;
 mod jobs;
 mod live_objects;
 mod lookup;
@@ -16,8 +17,8 @@ use std::sync::Arc;
 
 use kiln_net::{Peer, Role, Router};
 use kiln_protocol::{
-    Cancel, CatalogRead, CatalogWrite, ClaimKeys, Delete, DrainNode, GetProgress, GetRoster,
-    Gossip, Recompute, ShardCall,
+    Cancel, CatalogRead, CatalogWrite, ClaimKeys, Delete, GetProgress, GetRoster, Gossip,
+    Recompute, ShardCall,
     control::ControlStream,
     outcomes::{GetOutcomes, GetStagedNames, IsLive, OUTCOMES_BYTES},
     session::SessionStream,
@@ -54,9 +55,7 @@ impl LocalShards {
             let roster = inbox.ask_confirmed(|leader, state| leader.roster_view(state)).await?;
             Ok(if peer.role == Role::User { roster.redacted() } else { roster })
         });
-        self.route(router, |inbox, asker, DrainNode { node, step, .. }| async move {
-            inbox.call(|reply| LeaderCall::Drain { node, step, asker, reply }).await
-        });
+        self.route(router, drain::take_step);
         self.route(router, |inbox, _, call: GetOutcomes| async move {
             inbox.ask(move |_, state| first_outcomes(state, &call.tasks)).await
         });

@@ -6,7 +6,9 @@ use kiln_net::{InvitationShare, Peer, Principal, Role, Router};
 use kiln_protocol::{
     NotLeader,
     audit::{AuditAction, AuditEvent},
-    trust::{Enrol, Invite, ListPeople, Redeem, Revoke, TrustError},
+    trust::{
+        CopyRevocation, Enrol, Invite, ListPeople, REGISTRY_SHARD, Redeem, Revoke, TrustError,
+    },
 };
 use kiln_types::NodeId;
 
@@ -22,9 +24,11 @@ type TrustReply<T> = Result<Result<T, TrustError>, NotLeader>;
 pub(crate) fn add_routes(shards: &LocalShards, router: &mut Router) {
     shards.route(router, enrol);
     shards.route(router, revoke);
+    shards.route(router, copy_revocation);
     shards.route(router, redeem);
     shards.route(router, |inbox, peer, invite: Invite| async move {
         let event = AuditEvent::new(&peer.name, AuditAction::InviteNode, &invite.name, "");
+        let event = event.in_request(u128::from_le_bytes(invite.id) as u64);
         commit(&inbox, RegistryCommand::Invite(invite), event).await
     });
     shards.route(router, |inbox, _, ListPeople| async move {
@@ -41,8 +45,10 @@ async fn commit(
     inbox.call(|reply| LeaderCall::WriteRegistry { command, event, reply }).await
 }
 
-async fn enrol(inbox: Inbox, peer: Arc<Peer>, Enrol { name, role }: Enrol) -> TrustReply<u32> {
-    let event = AuditEvent::new(&peer.name, AuditAction::AddCredential, &name, role);
+async fn enrol(inbox: Inbox, peer: Arc<Peer>, call: Enrol) -> TrustReply<u32> {
+    let Enrol { name, role, request } = call;
+    let event =
+        AuditEvent::new(&peer.name, AuditAction::AddCredential, &name, role).in_request(request);
     let subject = Principal::from(&Peer { name, role });
     // A revocation, or an enrolment in another role, may commit beside this one. A generation is
     // given out only while the name is enrolled in it, since only then can it be revoked.
@@ -63,7 +69,7 @@ async fn enrol(inbox: Inbox, peer: Arc<Peer>, Enrol { name, role }: Enrol) -> Tr
     }
 }
 
-async fn revoke(inbox: Inbox, peer: Arc<Peer>, call: Revoke) -> TrustReply<bool> {
+async fn revoke(inbox: Inbox, peer: Arc<Peer>, call: Revoke) -> TrustReply<Option<u32>> {
     let Revoke { subject, only_if_known } = call;
     if subject == Principal::from(&*peer) {
         return Ok(Err(TrustError::OwnCredential));
@@ -71,14 +77,28 @@ async fn revoke(inbox: Inbox, peer: Arc<Peer>, call: Revoke) -> TrustReply<bool>
     let asked = subject.clone();
     let knows = move |state: &ShardState| state.registry.knows(&asked) || has_joined(state, &asked);
     if only_if_known && !inbox.ask_confirmed(move |_, state| knows(state)).await? {
-        return Ok(Ok(false));
+        return Ok(Ok(None));
     }
     let event = match &subject {
         Principal::Person(name) => AuditEvent::new(&peer.name, AuditAction::Revoke, name, "person"),
         Principal::Node(name) => AuditEvent::new(&peer.name, AuditAction::Revoke, name, "node"),
     };
-    commit(&inbox, RegistryCommand::Revoke(subject), event).await?;
-    Ok(Ok(true))
+    commit(&inbox, RegistryCommand::Revoke(subject.clone()), event).await?;
+    inbox.ask(move |_, state| Ok(Some(state.registry.generation(&subject)))).await
+}
+
+/// Shard 0 has the audit record already.
+async fn copy_revocation(
+    inbox: Inbox,
+    _: Arc<Peer>,
+    call: CopyRevocation,
+) -> Result<(), NotLeader> {
+    let CopyRevocation { shard, subject, generation } = call;
+    if shard == REGISTRY_SHARD {
+        return Ok(());
+    }
+    let command = Box::new(RegistryCommand::CopyRevocation(subject, generation));
+    inbox.call(|reply| LeaderCall::WriteRegistry { command, event: None, reply }).await
 }
 
 /// The token's expiry is not checked here: its pass stops opening connections then.

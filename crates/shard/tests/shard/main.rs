@@ -10,6 +10,7 @@ mod leadership;
 mod links;
 mod memory;
 mod node;
+mod operating;
 mod order;
 mod overload;
 mod quarantine;

@@ -78,6 +78,7 @@ impl Node {
         let network = node.network.get_or_init(|| Network::new(Arc::new(node.clone()))).clone();
         let config = WorkerConfig {
             retention: Default::default(),
+            settings: Default::default(),
             info,
             max_waiting_guests: 1_000,
             clock: Box::new(PausedClock(Instant::now())),

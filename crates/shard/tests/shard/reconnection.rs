@@ -111,6 +111,7 @@ impl Congested {
             max_waiting_guests: 1,
             clock,
             retention: Default::default(),
+            settings: Default::default(),
         };
         kiln_worker::Worker::new(config, leaders).start(Arc::new(NoGuests));
     }

@@ -333,6 +333,7 @@ impl Worker {
             uptime,
             attempts,
             retention: Default::default(),
+            settings: Default::default(),
         };
         let control = from.network().open::<ControlStream>(leader).await.unwrap();
         let worker = Self { hello, requests, orders, control, unread: VecDeque::new(), events: 0 };

@@ -137,6 +137,9 @@ impl Store {
         Ok(Self { node, _upkeep: Arc::new(upkeep) })
     }
 
+    /// The call by which a client reads objects' bytes.
+    pub const FETCH_METHOD: &str = <crate::wire::FetchRecords as kiln_net::Call>::METHOD;
+
     /// Adds the store's calls to `router`.
     pub fn serve(&self, router: &mut Router) {
         serve::add_routes(&self.node, router);

@@ -140,8 +140,8 @@ impl<'a> OpenSession<'a> {
         let attempts = shared.state.lock().attempts_in(shard);
         let shard_count = shared.leaders.shard_count();
         let (info, uptime) = (shared.config.info.clone(), shared.began.elapsed());
-        let retention = shared.config.retention;
-        let hello = Hello { shard, shard_count, info, uptime, attempts, retention };
+        let (retention, settings) = (shared.config.retention, shared.config.settings.clone());
+        let hello = Hello { shard, shard_count, info, uptime, attempts, retention, settings };
         self.requests.send(&vec![NodeRequest::Hello(Box::new(hello))])?;
         let answer = timeout(SUSPECT_AFTER, self.orders.recv()).await.or(Err(NetError::Silent))?;
         Ok(answer.unwrap_or_default())
@@ -309,7 +309,9 @@ impl<'a> OpenSession<'a> {
                     state.outbox(shard).has_backlog = has_backlog;
                     state.outbox(shard).reports_every_change |= has_backlog;
                 }
-                Order::Revoked(revoked) => shared.revoked.send_modify(|all| all.extend(revoked)),
+                Order::Revoked(revoked) => {
+                    shared.revoked.send_modify(|all| all.add(shard, revoked))
+                }
                 Order::Partners(partners) => drop(shared.partners.send_replace(partners)),
                 Order::Proxy(proxy) => _ = shared.proxy.send_replace(proxy),
                 Order::Down(addresses) => drop(shared.down.send_replace(addresses)),

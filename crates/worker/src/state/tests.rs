@@ -26,7 +26,13 @@ fn state() -> WorkerState {
     };
     let clock = Box::new(StoppedClock);
     WorkerState::new(
-        &WorkerConfig { info, max_waiting_guests: 10, clock, retention: Default::default() },
+        &WorkerConfig {
+            info,
+            max_waiting_guests: 10,
+            clock,
+            retention: Default::default(),
+            settings: Default::default(),
+        },
         1,
     )
 }

@@ -58,17 +58,6 @@ impl SimClient {
         }
     }
 
-    /// What an operator does when replicas wait for one that will never answer.
-    pub async fn force_recover_all(self, nodes: Vec<SocketAddr>) {
-        sleep(Duration::from_secs(3)).await;
-        self.history.count("forced recoveries");
-        for shard in ShardId::all(self.leaders.shard_count()) {
-            let force_recover =
-                |&node| kiln_consensus::force_recover(self.leaders.network(), shard, node);
-            join_all(nodes.iter().map(force_recover)).await;
-        }
-    }
-
     /// Submits jobs until `end`, and returns when all have been joined.
     pub async fn run_jobs(self, seed: u64, end: Duration) {
         let (mut rng, mut jobs) = (Rng::seed_from_u64(seed), JoinSet::new());

@@ -82,6 +82,7 @@ async fn a_user_can_neither_read_the_audit_log_nor_add_to_it() {
     }
     let read = ReadAudit { shard: ShardId(0), before: u64::MAX };
     let forged = ReportAction {
+        request: 0,
         shard: ShardId(0),
         action: AuditAction::Revoke,
         target: "ada".into(),

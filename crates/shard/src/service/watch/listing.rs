@@ -8,7 +8,7 @@ use kiln_ledger::{ArchiveSegment, JobArchive, Ledger};
 use kiln_net::{Peer, Role};
 use kiln_protocol::{
     NotLeader,
-    watch::{JobsCursor, JobsPage, ListJobs},
+    watch::{JobView, JobsCursor, JobsPage, ListJobs},
 };
 use kiln_types::JobId;
 
@@ -35,7 +35,7 @@ pub(super) async fn page(
 ) -> Result<JobsPage, NotLeader> {
     let only = call.user.or_else(|| (peer.role == Role::User).then(|| peer.name.clone()));
     if only.as_ref().is_some_and(|user| !may_act_for(&peer, user)) {
-        return Ok(JobsPage { jobs: Vec::new(), next: None });
+        return Ok(JobsPage::default());
     }
     let user = only.clone();
     let begun = inbox.ask(move |leader, state| {
@@ -53,7 +53,23 @@ pub(super) async fn page(
             Err(_) => return Err(NotLeader),
         }
     }
+    page.rest_ended_by_unix_us = only.is_none().then(|| rest_ended_by(&page, &archive));
     Ok(page)
+}
+
+/// The latest end of the jobs after `page`, which leaves out no user's. The recent jobs are in
+/// order, and so are each segment's.
+fn rest_ended_by(page: &JobsPage, archive: &JobArchive) -> u64 {
+    let last = page.jobs.last().and_then(JobView::ended_unix_us).unwrap_or(u64::MAX);
+    match page.next {
+        None => 0,
+        Some(JobsCursor::Live(_)) => u64::MAX,
+        Some(JobsCursor::Finished(_)) => last.max(archive.latest_end_unix_us(u32::MAX)),
+        Some(JobsCursor::Archived(number, 0)) => {
+            archive.latest_end_unix_us(number.saturating_add(1))
+        }
+        Some(JobsCursor::Archived(number, _)) => last.max(archive.latest_end_unix_us(number)),
+    }
 }
 
 /// Lists live and recent jobs. If it reaches the last of them, the page's cursor points to the
@@ -68,7 +84,7 @@ fn jobs_in_ledger(
         None => ((u64::MAX, JobId([0; 16])), u64::MAX),
         Some(JobsCursor::Live(unix_us)) => ((unix_us, JobId([0; 16])), u64::MAX),
         Some(JobsCursor::Finished(sequence)) => ((0, JobId([0; 16])), sequence),
-        Some(JobsCursor::Archived(..)) => return JobsPage { jobs: Vec::new(), next: from },
+        Some(JobsCursor::Archived(..)) => return JobsPage { next: from, ..JobsPage::default() },
     };
     let live = ledger.live_jobs(live_before).map(|(at, id)| (id, JobsCursor::Live(at)));
     let recent = ledger.recent_jobs(finished_before).map(|(at, id)| (id, JobsCursor::Finished(at)));
@@ -76,13 +92,13 @@ fn jobs_in_ledger(
     for (step, (id, cursor)) in live.chain(recent).enumerate() {
         // A page never ends between two jobs that have the same cursor.
         if (jobs.len() >= PAGE_JOBS || step > JOB_STEPS) && next != Some(cursor) {
-            return JobsPage { jobs, next };
+            return JobsPage { jobs, next, ..JobsPage::default() };
         }
         let job = ledger.job(id).filter(|job| only.is_none_or(|only| only == &*job.user));
         jobs.extend(job.map(|job| job_view(id, job, unix_us)));
         next = Some(cursor);
     }
-    JobsPage { jobs, next: Some(JobsCursor::Archived(u32::MAX, 0)) }
+    JobsPage { jobs, next: Some(JobsCursor::Archived(u32::MAX, 0)), ..JobsPage::default() }
 }
 
 /// A segment, less its newest jobs that earlier pages covered.

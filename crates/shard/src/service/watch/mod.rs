@@ -123,6 +123,7 @@ async fn rerun(
     let submission =
         find_audited(&inbox, peer.clone(), call.task.job, JobDetail::AllTasks, move |job, _| {
             let event = audit::on_others(&asker, AuditAction::RerunTask, &job.user, call.task);
+            let event = event.map(|it| it.in_request(u128::from_le_bytes(call.job.0) as u64));
             Some((
                 Submission::rerun(job, call.task, call.job, user)?,
                 job.trees_above(call.task),

@@ -1,9 +1,10 @@
 #!/usr/bin/env python3
-"""A farm that grew from three machines to five still stops if one node restarts while another is away.
+"""Nodes that are cut off from shard 0 go on serving a revoked user.
 
     show.py KILN [--control]
 
-In the control, the five machines are planned together, so the shard has four replicas.
+In the control, shard 0 stays up.
+Ported: `revoke` now fails while a shard is away. It is then run again with a bare majority of that shard, and the attack goes on.
 Exits 1 if the bug shows, 0 if the promise held, and 2 if nothing was proved.
 """
 import json, os, random, re, shutil, signal, subprocess, sys, tempfile, time
@@ -57,14 +58,6 @@ class Farm:
         self.start(*machines)
         self.must("cluster", "bootstrap")
 
-    def add(self, name, machine, *flags, env={}):
-        node = self.place(name, machine)
-        token = self.must("cluster", "invite", node, f'--set=listen="{self.address[name]}"', *flags)["token"]
-        self.must("cluster", "join", token, "-o", f"{self.tmp}/{name}")
-        self.configs[name] = f"{self.tmp}/{name}/node.toml"
-        self.start(name, env=env)
-        if not env: self.must("cluster", "wait", name)
-
     def start(self, *names, env={}):
         for name in names:
             with open(f"{self.tmp}/{name}.log", "a") as log:
@@ -77,6 +70,29 @@ class Farm:
 
     def status(self, timeout=20): return self.kiln("status", timeout=timeout)[1]
     def replicas(self): return [sorted(str(it["node"]) for it in shard["replicas"]) for shard in self.status().get("shards", [])]
+
+    def build(self, body, *entrypoints):
+        """Builds a guest in C, of which `body` is the entry function's body."""
+        os.mkdir(f"{self.tmp}/guest")
+        with open(f"{self.tmp}/guest/guest.c", "w") as file: file.write(PRELUDE + body + "\nreturn true;\n}\n")
+        with open(f"{self.tmp}/guest/entrypoints.json", "w") as file: file.write("\n".join(map(json.dumps, entrypoints)))
+        own, self.env = self.env, {**self.env, "XDG_CACHE_HOME": os.environ.get("XDG_CACHE_HOME") or os.path.expanduser("~/.cache")}
+        self.must("build", f"{self.tmp}/guest", "-o", f"{self.tmp}/guest.wasm", limit=600)   # with the usual toolchain
+        self.env = own
+        return f"{self.tmp}/guest.wasm"
+
+    def user(self, name, *flags):
+        self.must("cluster", "add-user", name, "-o", f"{self.tmp}/{name}", *flags)
+        return f"{self.tmp}/{name}"
+
+    def job(self, *args, dir=None):
+        """Runs a job that must succeed, and returns its id."""
+        job = self.must("submit", *args, dir=dir)["job"]
+        self.must("join", job, dir=dir)
+        return job
+
+    def signal(self, how, *names):
+        for name in names: self.procs[name].send_signal(how)
 
     def close(self):
         self.stop(*list(self.procs), how=signal.SIGKILL)
@@ -101,18 +117,49 @@ def main(run):
     print(verdict)
     sys.exit(code)
 
+PRELUDE = r"""
+#include <stdlib.h>
+#include <string.h>
+#include "module.h"
+#define IS(name) (entrypoint->len == strlen(name) && !memcmp(entrypoint->ptr, name, entrypoint->len))
+#define HOST(call, ...) if (!kiln_task_host_##call(__VA_ARGS__, &error->message)) return false
+static module_string_t text(const char *it) { module_string_t out; module_string_set(&out, it); return out; }
+static void *copy(const void *it, size_t len) { return memcpy(malloc(len), it, len); }
+static uint8_t *noise(size_t len, uint64_t x) {
+  uint8_t *out = malloc(len);
+  for (size_t i = 0; i < len; i++) out[i] = (x = x * 6364136223846793005u + 1442695040888963407u) >> 56;
+  return out;
+}
+bool exports_module_run(module_string_t *entrypoint, module_received_t *args, module_sent_t *result, module_error_t *error) {
+*error = (module_error_t){0};
+*result = (module_sent_t){.value = {copy("\x07", 1), 1}};
+"""
+
 def run(farm, control):
-    farm.up(machines("abcde" if control else "abc"), "--shards", 1)
-    if not control: farm.add("d", 4); farm.add("e", 5)
+    module = farm.build("", {"name": "seven"})
+    farm.up(machines("abcdef"), "--shards", 2, "--replicas", 3)
     farm.must("cluster", "wait")
-    time.sleep(5)
-    replicas = farm.replicas()[0]
-    say("replicas:", replicas)
-    farm.stop(*replicas[:2], how=signal.SIGKILL)
-    farm.start(replicas[1])
-    code, out, _ = farm.kiln("jobs", timeout=50)    # longer than the 45 s after which a replica is replaced
-    if code == 0: return 0, "HELD: the shard has a leader again"
-    if code_of(out) != "no_quorum": raise Inconclusive(out)
-    return 1, f"BUG: four of five machines are up, but the shard has {len(replicas)} replicas, and has had no leader for 50 s"
+    zero, one = farm.replicas()
+    if set(zero) & set(one): raise Inconclusive("the shards share nodes")
+    ada = farm.user("ada")
+    module = farm.must("put", module)["handle"]
+    jobs = [farm.job(module, "seven", dir=ada) for _ in range(12)]
+    farm.signal(signal.SIGSTOP, *one)
+    time.sleep(15)    # until their sessions have ended
+    code, out, _ = farm.kiln("cluster", "revoke", "ada", timeout=15)
+    if code != 0:
+        if code_of(out) != "no_quorum": raise Inconclusive(out)
+        farm.signal(signal.SIGCONT, *one[1:])
+        farm.must("cluster", "revoke", "ada")
+        farm.signal(signal.SIGSTOP, *one[1:])
+    if not control: farm.stop(*zero, how=signal.SIGKILL)
+    farm.signal(signal.SIGCONT, *one)
+    time.sleep(12)
+    with ThreadPoolExecutor(12) as pool: answers = list(pool.map(lambda job: farm.kiln("join", job, dir=ada, timeout=15), jobs))
+    codes = [code_of(out) or out.get("result") for _, out, _ in answers]
+    say("the joins gave", codes)
+    if 7 in codes: return 1, f"BUG: after the revocation was confirmed, the revoked user read the results of {codes.count(7)} jobs"
+    if "revoked" not in codes and control: raise Inconclusive("nothing was refused as revoked")
+    return 0, "HELD: the revoked credential got no answer"
 
 main(run)

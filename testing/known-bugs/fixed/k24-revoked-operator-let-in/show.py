@@ -1,9 +1,10 @@
 #!/usr/bin/env python3
-"""A node whose `store`, `users` and `canonical_nans` differ from the others' is in service, and nothing says so.
+"""Nodes that were down during a revocation serve the revoked operator while shard 0 is away.
 
     show.py KILN [--control]
 
-In the control, it is `history.keep_ms` that differs, which `status` reports.
+In the control, shard 0 stays up.
+Ported: `revoke` now fails while a shard is away. It is then run again with a bare majority of that shard, and the attack goes on.
 Exits 1 if the bug shows, 0 if the promise held, and 2 if nothing was proved.
 """
 import json, os, random, re, shutil, signal, subprocess, sys, tempfile, time
@@ -68,6 +69,28 @@ class Farm:
         for name in names: self.procs.pop(name).wait()
 
     def status(self, timeout=20): return self.kiln("status", timeout=timeout)[1]
+    def replicas(self): return [sorted(str(it["node"]) for it in shard["replicas"]) for shard in self.status().get("shards", [])]
+
+    def build(self, body, *entrypoints):
+        """Builds a guest in C, of which `body` is the entry function's body."""
+        os.mkdir(f"{self.tmp}/guest")
+        with open(f"{self.tmp}/guest/guest.c", "w") as file: file.write(PRELUDE + body + "\nreturn true;\n}\n")
+        with open(f"{self.tmp}/guest/entrypoints.json", "w") as file: file.write("\n".join(map(json.dumps, entrypoints)))
+        own, self.env = self.env, {**self.env, "XDG_CACHE_HOME": os.environ.get("XDG_CACHE_HOME") or os.path.expanduser("~/.cache")}
+        self.must("build", f"{self.tmp}/guest", "-o", f"{self.tmp}/guest.wasm", limit=600)   # with the usual toolchain
+        self.env = own
+        return f"{self.tmp}/guest.wasm"
+
+    def user(self, name, *flags):
+        self.must("cluster", "add-user", name, "-o", f"{self.tmp}/{name}", *flags)
+        return f"{self.tmp}/{name}"
+
+    def job(self, *args, dir=None):
+        """Runs a job that must succeed, and returns its id."""
+        job = self.must("submit", *args, dir=dir)["job"]
+        self.must("join", job, dir=dir)
+        return job
+
     def close(self):
         self.stop(*list(self.procs), how=signal.SIGKILL)
         shutil.rmtree(self.tmp, ignore_errors=True)
@@ -91,16 +114,52 @@ def main(run):
     print(verdict)
     sys.exit(code)
 
+PRELUDE = r"""
+#include <stdlib.h>
+#include <string.h>
+#include "module.h"
+#define IS(name) (entrypoint->len == strlen(name) && !memcmp(entrypoint->ptr, name, entrypoint->len))
+#define HOST(call, ...) if (!kiln_task_host_##call(__VA_ARGS__, &error->message)) return false
+static module_string_t text(const char *it) { module_string_t out; module_string_set(&out, it); return out; }
+static void *copy(const void *it, size_t len) { return memcpy(malloc(len), it, len); }
+static uint8_t *noise(size_t len, uint64_t x) {
+  uint8_t *out = malloc(len);
+  for (size_t i = 0; i < len; i++) out[i] = (x = x * 6364136223846793005u + 1442695040888963407u) >> 56;
+  return out;
+}
+bool exports_module_run(module_string_t *entrypoint, module_received_t *args, module_sent_t *result, module_error_t *error) {
+*error = (module_error_t){0};
+*result = (module_sent_t){.value = {copy("\x07", 1), 1}};
+"""
+
 def run(farm, control):
-    settings = ["history.keep_ms=60000"] if control else ["store.hold_ms=2000", "users.ada.weight=50", "canonical_nans=true"]
-    farm.up(machines("abc"), *[f"--set=c:{it}" for it in settings])
-    farm.kiln("cluster", "wait", timeout=20)
-    for _ in range(10):
-        status = farm.status()
-        if re.search(r"history|hold_ms|weight|nans|differ", str(status.get("problems")), re.I): return 0, f"HELD: status says {status['problems']}"
-        time.sleep(1)
-    if farm.procs["c"].poll() is not None: return 0, "HELD: the node was refused"
-    if status.get("health") != "healthy": raise Inconclusive(status.get("problems"))
-    return 1, f"BUG: only c has {', '.join(settings)}, and the farm is called healthy"
+    module = farm.build("", {"name": "seven"})
+    farm.up(machines("abcdef"), "--shards", 2, "--replicas", 3)
+    farm.must("cluster", "wait")
+    zero, one = farm.replicas()
+    if set(zero) & set(one): raise Inconclusive("the shards share nodes")
+    ada, eve = farm.user("ada"), farm.user("eve", "--operator")
+    module = farm.must("put", module)["handle"]
+    jobs = [farm.job(module, "seven", dir=ada) for _ in range(12)]
+    farm.stop(*one, how=signal.SIGKILL)
+    code, out, _ = farm.kiln("cluster", "revoke", "eve", timeout=15)
+    if code != 0:
+        if code_of(out) != "no_quorum": raise Inconclusive(out)
+        farm.start(*one)
+        farm.must("cluster", "wait")
+        farm.stop(one[0], how=signal.SIGKILL)
+        farm.must("cluster", "revoke", "eve")
+        farm.stop(*one[1:], how=signal.SIGKILL)
+        for name in one:    # as if none had got round to saving its own list
+            if os.path.exists(path := f"{farm.tmp}/{name}/data/revocations.json"): os.remove(path)
+    if not control: farm.stop(*zero, how=signal.SIGKILL)
+    farm.start(*one)
+    time.sleep(8)
+    with ThreadPoolExecutor(12) as pool: answers = list(pool.map(lambda job: farm.kiln("join", job, dir=eve, timeout=15), jobs))
+    codes = [code_of(out) or out.get("result") for _, out, _ in answers]
+    say("the joins gave", codes)
+    if 7 in codes: return 1, f"BUG: after the revocation was confirmed, the revoked operator read the results of another user's {codes.count(7)} jobs"
+    if "revoked" not in codes and control: raise Inconclusive("nothing was refused as revoked")
+    return 0, "HELD: the revoked credential got no answer"
 
 main(run)

@@ -1,0 +1,108 @@
+//! Shards whose farm or whose state outgrows what they began with.
+
+use kiln_net::Role;
+use tokio::time::sleep;
+
+use crate::cluster::{A_WHILE, Cluster};
+
+async fn offer(cluster: &Cluster, nodes: &[usize]) {
+    let hosts = nodes.iter().map(|&node| cluster.nodes[node].info.clone()).collect();
+    cluster.leader().await.1.offer_hosts(hosts);
+}
+
+async fn restart_all(cluster: &mut Cluster) {
+    for node in 0..cluster.nodes.len() {
+        cluster.kill(node).await;
+        cluster.start(node).await;
+    }
+}
+
+/// Three replicas, and then a fourth on `n3`. `n4` shares `n0`'s machine.
+async fn grown() -> Cluster {
+    let mut cluster = Cluster::new(5, 3).await;
+    cluster.commit("a").await;
+    cluster.config.adds_fourth_replica = true;
+    cluster.nodes[4].info.machine = cluster.nodes[0].info.machine.clone();
+    restart_all(&mut cluster).await;
+    offer(&cluster, &[0, 1, 2, 4]).await;
+    sleep(A_WHILE).await;
+    cluster.settle(&[0, 1, 2], &["a"]).await;
+    offer(&cluster, &[0, 1, 2, 3, 4]).await;
+    cluster.settle(&[0, 1, 2, 3], &["a"]).await;
+    cluster
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_shard_that_is_given_a_fourth_machine_can_restart_one_while_another_is_away() {
+    let mut cluster = grown().await;
+    cluster.kill(0).await;
+    cluster.kill(1).await;
+    cluster.start(1).await;
+    cluster.commit("b").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_fourth_replica_is_given_up_when_a_machine_is_drained_or_dies() {
+    for dies in [false, true] {
+        let mut cluster = grown().await;
+        let (leader, leadership) = cluster.leader().await;
+        let gone = if leader == 1 { 2 } else { 1 };
+        let staying = Vec::from_iter((0..5).filter(|&node| node != gone));
+        offer(&cluster, &staying).await;
+        match dies {
+            true => cluster.kill(gone).await,
+            false => leadership.evacuate([cluster.nodes[gone].info.node.id].into()),
+        }
+        cluster.settle(&staying[..3], &["a"]).await;
+        cluster.commit("b").await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_has_moved_and_lost_its_disk_is_found_through_a_contact() {
+    let mut cluster = Cluster::new(4, 3).await;
+    cluster.commit("a").await;
+    cluster.settle(&[0, 1, 2], &["a"]).await;
+    cluster.config.contacts = vec![cluster.nodes[3].endpoint.address()];
+    for node in 0..3 {
+        cluster.kill(node).await;
+    }
+    cluster.nodes[2].disk.restore(&Default::default());
+    cluster.nodes[2].endpoint = cluster.hub.endpoint("n2", Role::Node);
+    for node in 0..3 {
+        cluster.start(node).await;
+    }
+    cluster.stays_leaderless().await;
+    let moved = cluster.nodes[2].info.node;
+    cluster.nodes[3].replicas.as_ref().unwrap().address_noter()(moved.id, moved.address);
+    cluster.settle(&[0, 1, 2], &["a"]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_snapshot_that_does_not_fit_stops_no_replica_and_is_taken_once_it_does() {
+    use kiln_consensus::ReplicaDisk;
+
+    let cluster = Cluster::new(3, 3).await;
+    let term = cluster.leader().await.1.term();
+    cluster.nodes.iter().for_each(|node| node.disk.set_size(150_000));
+    cluster.commit(&"a".repeat(100_000)).await;
+    sleep(A_WHILE).await;
+    cluster.commit("b").await;
+    assert_eq!(cluster.leader().await.1.term(), term);
+
+    let disk = &cluster.nodes[0].disk;
+    assert!(disk.read("shard-0.snapshot").await.unwrap().is_none());
+    disk.set_size(1_000_000);
+    sleep(A_WHILE).await;
+    assert!(disk.read("shard-0.snapshot").await.unwrap().is_some());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_goes_by_the_room_that_a_majority_have() {
+    let cluster = Cluster::new(3, 3).await;
+    for (node, size_bytes) in cluster.nodes.iter().zip([70 << 20, 7 << 20, 35 << 20]) {
+        node.disk.set_size(size_bytes);
+    }
+    sleep(A_WHILE).await;
+    assert_eq!(cluster.leader().await.1.room_bytes(), Some(10 << 20));
+}

@@ -1,0 +1,13 @@
+# A farm that grew from three machines kept three replicas, and stopped if one restarted while another was away
+
+**Found** independently, at bdb6977.
+
+**How it showed.** Four of five machines were up, and the shard had no leader.
+
+**Cause.** Nothing raised a shard's number of replicas.
+
+**Fix.** If `plan` chose three for want of machines, it sets `adds_fourth_replica`. A leader then adds a fourth once that can have a machine of its own. It gives the fourth up when a
+replica is drained or dies and no spare machine is left, or such a farm could never replace a machine or shrink again. Four replicas cost [what they always did](../recovery.md#doing-without-one).
+
+**Test.** `a_shard_that_is_given_a_fourth_machine_can_restart_one_while_another_is_away` and `a_fourth_replica_is_given_up_when_a_machine_is_drained_or_dies` in
+`crates/consensus/tests/group/growing.rs`. Seen to fail with the fix switched off. The script and its control hold.
