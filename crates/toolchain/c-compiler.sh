@@ -19,6 +19,12 @@ wrap() {
 emulated=$(printf -- '-D_WASI_EMULATED_%s ' SIGNAL MMAN PROCESS_CLOCKS GETPID)
 common="--target=wasm32-wasip1 --sysroot=\"$sysroot\" -resource-dir \"$sysroot\""
 common+=" -isystem \"$PWD/include\" -msimd128 $emulated"
+# Debug information and `__FILE__` name files, so these folders' names would otherwise be in the
+# module. Kiln sets the three variables. Where two folders match, the later one counts.
+for folder in KILN_WORKSPACE=. KILN_CARGO_HOME=/cargo KILN_TARGET_FOLDER=target; do
+  common+=" \${${folder%=*}:+\"-ffile-prefix-map=\$$folder\"}"
+done
+common+=" \"-ffile-prefix-map=$sysroot=/sysroot\" \"-ffile-prefix-map=$PWD=/compiler\""
 wrap clang "clang $common \"\$@\""
 wrap clang++ "clang --driver-mode=g++ $common \"\$@\" -fexceptions -fignore-exceptions"
 wrap ar 'ar "$@"'

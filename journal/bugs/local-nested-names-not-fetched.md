@@ -12,5 +12,4 @@
 **Test.** `an_output_may_be_inside_a_tree_that_is_an_output_too` in `crates/cli/tests/cluster/local_disk.rs`. It was seen to fail without
 the fix. The script and its control now hold.
 
-**Still open.** If the outer output has a file or a symlink on the way, or something else at that name, no folder can hold both. The job
-still succeeds, and the run fails with that reason and writes nothing.
+Names that no folder can hold together [were dealt with later](rest-nested-names-clash.md).

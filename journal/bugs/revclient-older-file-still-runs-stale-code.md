@@ -13,5 +13,4 @@ change. A watched folder is recorded by its files' stamps.
 `an_older_file_is_noticed_in_a_folder_that_a_build_script_watches` in `crates/cli/tests/writing/rebuilding.rs`. They failed without the fix, and the
 script holds.
 
-**Still open.** By reading: what a build script watches is recorded only once some build has succeeded. Until then, an older file there is missed, as
-it is by Cargo alone.
+Files that build scripts watch [were fixed later](rest-build-script-misses-older-file.md).

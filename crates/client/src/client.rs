@@ -100,6 +100,11 @@ impl Client {
         Ok(Self { credential, contacts: contacts.into(), leaders, windows, join_turns, store })
     }
 
+    /// The credential that identifies this client.
+    pub fn credential(&self) -> &Credential {
+        &self.credential
+    }
+
     /// The user's name, from the credential.
     pub fn user(&self) -> &str {
         &self.credential.holder().name

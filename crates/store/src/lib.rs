@@ -26,8 +26,8 @@ mod tuning;
 mod wire;
 
 pub use client::{
-    IGNORE_FILE, LocalPath, Original, Piece, Progress, ShortPack, Staged, StoreClient, Stored,
-    Wanted, check_output_folder,
+    IGNORE_FILE, LocalPath, Original, Originals, Piece, Progress, ShortPack, Staged, StoreClient,
+    Stored, Wanted, check_output_folder,
 };
 pub use cluster::Shards;
 pub use config::{StoreConfig, Wiring};

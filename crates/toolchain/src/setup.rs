@@ -87,7 +87,8 @@ pub(crate) struct CCompiler {
 }
 
 impl CCompiler {
-    const NAME: &str = "c-wasip1";
+    /// It must change with the script, since the folder is filled only once.
+    const NAME: &str = "c-wasip1-2";
 
     pub(crate) fn is_ready() -> bool {
         cache_folder(Self::NAME).is_ok_and(|folder| folder.join(READY).exists())

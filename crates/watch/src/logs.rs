@@ -41,6 +41,9 @@ struct LogCursor {
     is_done: bool,
     /// Whether the log is stored, and could not be read.
     is_unreadable: bool,
+    /// Whether the attempt had left its node with a part of its log unread, although it was listed as
+    /// live. A later listing will say where that part is.
+    is_behind: bool,
 }
 
 type LogSource<'a> = (&'a TaskView, &'a AttemptRecord);
@@ -60,6 +63,11 @@ impl LogFollower {
         !self.cursors.values().any(|cursor| cursor.is_unreadable)
     }
 
+    /// Whether a log could not be read on, because the listing of tasks was out of date.
+    pub fn is_behind(&self) -> bool {
+        self.cursors.values().any(|cursor| cursor.is_behind)
+    }
+
     /// Shows the new lines of `top` and its descendants. `tasks` must have been fetched with their
     /// logs.
     pub async fn show_new_lines(
@@ -75,6 +83,7 @@ impl LogFollower {
             loggers.flat_map(|task| task.history.attempts.iter().map(move |it| (task, it)))
         {
             let cursor = self.cursors.entry(id(source)).or_default();
+            cursor.is_behind = false;
             let attempt = source.1;
             let is_superseded = source.1.fate.is_superseded();
             match &attempt.log {
@@ -90,7 +99,7 @@ impl LogFollower {
             cursor.close(source, &mut show);
         }
         let batches = on_nodes.values().flat_map(|all| all.chunks(PEEK_ATTEMPTS));
-        let mut batches: Vec<_> = batches.collect();
+        let mut batches: Vec<_> = batches.map(<[_]>::to_vec).collect();
         while !batches.is_empty() {
             batches = self.peek_once(client, batches, &mut show).await?;
         }
@@ -99,26 +108,30 @@ impl LogFollower {
 
     /// Asks each batch's node once for more of its logs. Returns the batches that have more to
     /// read.
-    async fn peek_once<'a, 'b>(
+    async fn peek_once<'a>(
         &mut self,
         client: &Client,
-        batches: Vec<&'b [LogSource<'a>]>,
+        batches: Vec<Vec<LogSource<'a>>>,
         show: &mut impl FnMut(LogLine),
-    ) -> Result<Vec<&'b [LogSource<'a>]>, Error> {
-        let ask = |batch: &'b [LogSource<'a>]| {
+    ) -> Result<Vec<Vec<LogSource<'a>>>, Error> {
+        let ask = |batch: Vec<LogSource<'a>>| {
             let from = batch.iter().map(|&it| (id(it), self.cursors[&id(it)].seen_bytes)).collect();
-            async move { (batch, peek(client, batch[0].0.id.job, batch[0].1.node, from).await) }
+            let (job, node) = (batch[0].0.id.job, batch[0].1.node);
+            async move { (batch, peek(client, job, node, from).await) }
         };
         let asks: Vec<_> = batches.into_iter().map(ask).collect();
         let mut answers = stream::iter(asks).buffered(NODES_AT_ONCE);
         let mut unfinished = Vec::new();
-        while let Some((batch, glimpses)) = answers.next().await {
+        while let Some((mut batch, glimpses)) = answers.next().await {
             let glimpses = glimpses?;
             let is_full =
                 glimpses.iter().flatten().map(|it| it.log.len()).sum::<usize>() >= PEEK_BYTES;
             for (index, &source) in batch.iter().enumerate() {
                 let cursor = self.cursors.entry(id(source)).or_default();
                 match glimpses.as_ref().and_then(|all| all.get(index)) {
+                    Some(it) if it.log_from > cursor.seen_bytes && source.1.fate == Fate::Live => {
+                        cursor.is_behind = true;
+                    }
                     Some(glimpse) => cursor.take(source, glimpse.log_from, &glimpse.log, show),
                     None if source.1.fate == Fate::Live => {}
                     None => remark(source, "its node has its log, and does not answer", show),
@@ -127,7 +140,8 @@ impl LogFollower {
                     cursor.close(source, show);
                 }
             }
-            if is_full {
+            batch.retain(|&it| !self.cursors[&id(it)].is_behind);
+            if is_full && !batch.is_empty() {
                 unfinished.push(batch);
             }
         }

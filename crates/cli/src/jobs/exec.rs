@@ -4,7 +4,9 @@
 //! unless it fails, or standard error is a terminal.
 
 use std::{
+    ffi::OsStr,
     io::{self, IsTerminal, Write},
+    os::unix::ffi::OsStrExt,
     path::{Component, Path, PathBuf},
     process::ExitCode,
 };
@@ -12,7 +14,7 @@ use std::{
 use anyhow::{Context as _, Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use kiln_client::{Blob, Client, JobRequest, Joined, Tree};
-use kiln_store::Original;
+use kiln_store::{Original, Originals};
 use kiln_types::{Handle, MAX_ENTRYPOINT_BYTES, Object, ObjectKind, TaskId};
 use rustix::{
     event::{PollFd, PollFlags, Timespec, poll},
@@ -71,6 +73,7 @@ struct CommandResult {
     stdout: Blob,
     stderr: Blob,
     files: Tree,
+    moves: Option<Blob>,
 }
 
 pub async fn exec(context: &Context, args: ExecArgs) -> Result<ExitCode> {
@@ -235,7 +238,13 @@ async fn deliver(
         return Ok(());
     };
     let unwritable = || format!("cannot write the program's files in {}", folder.display());
-    let (files, originals) = (output.files.object(), args.originals());
+    let mut moves = Vec::new();
+    if let Some(blob) = &output.moves {
+        copy(client, blob, &mut moves).await?;
+    }
+    let mut paths = moves.split(|&byte| byte == 0).map(|it| OsStr::from_bytes(it).into());
+    let moves = std::iter::from_fn(|| paths.next().zip(paths.next())).collect();
+    let (files, originals) = (output.files.object(), Originals { mounts: args.originals(), moves });
     let stage = client.store().stage_merge(files, folder, originals, fetch_progress());
     fetch(stage).await.map(drop).with_context(unwritable)
 }

@@ -5,17 +5,19 @@
 //! another output's symlink.
 
 use std::{
-    collections::{BTreeMap, btree_map::Entry},
+    collections::BTreeMap,
     ffi::OsString,
     path::{Component, Path, PathBuf},
 };
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, ensure};
 use kiln_client::{Client, Error, Joined, json};
 use kiln_store::{LocalPath, Wanted, check_output_folder};
 use kiln_types::{Item, Object};
 
 use crate::objects::{fetch, fetch_progress};
+
+const SHOWN_CLASHES: usize = 10;
 
 #[derive(clap::Args)]
 pub struct OutputArgs {
@@ -42,13 +44,21 @@ impl OutputArgs {
             return Ok(Vec::new());
         }
         check_names(&outputs)?;
-        let mut entries = BTreeMap::new();
+        let (mut entries, mut left_out) = (BTreeMap::new(), Vec::new());
         for (name, object) in &outputs {
-            insert(client, &mut entries, name, object).await?;
+            if !insert(client, &mut entries, name, object).await? {
+                left_out.push(format!("{name:?} ({})", object.handle));
+            }
         }
         self.check()?;
         let local = LocalPath { honours_ignore_files: false, ..client.local_path(&self.output) };
         fetch(client.store().stage_sync(local, entries, fetch_progress())).await?;
+        ensure!(
+            left_out.is_empty(),
+            "other outputs, which have been written, are in the way of {}; `kiln get` can fetch {}",
+            left_out.len(),
+            left_out[..left_out.len().min(SHOWN_CLASHES)].join(", "),
+        );
         Ok(outputs.keys().map(|name| self.output.join(name)).collect())
     }
 }
@@ -70,31 +80,25 @@ fn check_names<T>(outputs: &BTreeMap<&Path, T>) -> Result<()> {
 
 /// Puts an output in the folders that its name implies, which may be those of a tree that is an
 /// output too. The name must have passed [`check_names`], and come after those above it.
+/// Returns false if another output has something else on the way, or at that name.
 async fn insert(
     client: &Client,
     mut entries: &mut BTreeMap<OsString, Wanted>,
     name: &Path,
     object: &Object,
-) -> Result<()> {
+) -> Result<bool> {
     for part in name.parent().into_iter().flatten() {
         let outer = entries.entry(part.into()).or_insert(Wanted::Folder(BTreeMap::new()));
         if let Wanted::Item(Item::Folder(tree)) = outer {
             *outer = Wanted::Folder(client.store().entries(tree).await.map_err(Error::from)?);
         }
-        let Wanted::Folder(inner) = outer else {
-            bail!("{name:?} is inside a file or a symlink of another output")
-        };
+        let Wanted::Folder(inner) = outer else { return Ok(false) };
         entries = inner;
     }
-    match entries.entry(name.file_name().unwrap_or_default().into()) {
-        Entry::Vacant(free) => _ = free.insert(Wanted::Item(object.clone().into())),
-        Entry::Occupied(taken) => ensure!(
-            matches!(taken.get(), Wanted::Item(Item::File { object: it, .. } | Item::Folder(it))
-                if it.handle == object.handle),
-            "{name:?} is inside another output, which has something else of that name"
-        ),
-    }
-    Ok(())
+    let name = name.file_name().unwrap_or_default().into();
+    let there = entries.entry(name).or_insert_with(|| Wanted::Item(object.clone().into()));
+    Ok(matches!(there, Wanted::Item(Item::File { object: it, .. } | Item::Folder(it))
+        if it.handle == object.handle))
 }
 
 #[cfg(test)]

@@ -17,6 +17,8 @@ use crate::{
 };
 
 const FOLLOW_EVERY: Duration = Duration::from_millis(400);
+/// How many more passes wait for the logs of attempts that ended during the last one.
+const MAX_CATCH_UPS: u32 = 50;
 
 #[derive(clap::Args)]
 pub struct LogsArgs {
@@ -38,7 +40,7 @@ pub async fn show(
     let id = target.resolve(&client).await?;
     let mut tasks = Tasks::fetch(&client, id.job, Select::WithLogs).await?;
     let mut logs = LogFollower::new(superseded);
-    let mut is_last = tasks.is_final();
+    let (mut is_last, mut catch_ups) = (tasks.is_final(), 0);
     loop {
         let top = tasks.find(id)?;
         let mut printed = Ok(());
@@ -53,13 +55,16 @@ pub async fn show(
             Err(error) if error.kind() == io::ErrorKind::BrokenPipe => return Ok(()),
             printed => printed.context("cannot write the log")?,
         }
-        if is_last || !follow {
+        let may_catch_up = logs.is_behind() && catch_ups < MAX_CATCH_UPS;
+        catch_ups += u32::from(may_catch_up && (is_last || !follow));
+        if (is_last || !follow) && !may_catch_up {
+            ensure!(!logs.is_behind(), "some logs are still being stored; ask again");
             ensure!(logs.is_whole(), "some logs could not be read, as is noted above");
             return Ok(());
         }
         // The task may have ended during the last pass over its job, so make one more pass.
         is_last = top.history.status.has_ended();
-        if !is_last {
+        if !is_last || may_catch_up {
             sleep(FOLLOW_EVERY).await;
         }
         tasks.refresh(&client).await?;

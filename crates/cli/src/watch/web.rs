@@ -172,8 +172,7 @@ fn find_or_start(context: &Context, client: &Client) -> Result<String> {
     DirBuilder::new().recursive(true).mode(0o700).create(&dir)?;
     let dir_lock = File::open(&dir)?;
     dir_lock.lock()?;
-    let flags = context.flags()?;
-    let identity = format!("{flags:?} {} {:?}", client.user(), client.contacts());
+    let identity = format!("{} {:?}", client.credential().pem(), client.contacts());
     let path = dir.join(&blake3::hash(identity.as_bytes()).to_hex()[..16]);
     let mut file = File::options().create(true).append(true).open(&path)?;
     match file.try_lock() {
@@ -191,7 +190,7 @@ fn find_or_start(context: &Context, client: &Client) -> Result<String> {
     let mut command = Command::new(std::env::current_exe()?);
     command.args(["web", "--background", "--token-file"]).arg(path.with_extension("token"));
     command
-        .args(flags.into_iter().flat_map(|(flag, _, path)| [flag.into(), path]))
+        .args(context.flags()?.into_iter().flat_map(|(flag, _, path)| [flag.into(), path]))
         .current_dir("/")
         .process_group(0);
     command.stdin(OwnedFd::from(listener)).stdout(file).stderr(Stdio::null()).spawn()?;

@@ -114,6 +114,46 @@ fn an_output_may_be_inside_a_tree_that_is_an_output_too() {
 }
 
 #[test]
+fn an_output_that_clashes_with_another_keeps_no_third_from_being_written() {
+    let cluster = one_node();
+    cluster.write("in/file", "text");
+    let names = r#"["game", "game/file/more", "report"]"#;
+    let ran =
+        here(&cluster, &["run", &PROBES, "publish_under_each", names, "in"]).output().unwrap();
+    assert!(!ran.status.success());
+    assert!(String::from_utf8_lossy(&ran.stderr).contains("game/file/more"));
+    let written = ["kiln-out/game/file", "kiln-out/report/file"].map(|it| read(&cluster, it));
+    assert_eq!(written, ["text"; 2]);
+}
+
+#[test]
+fn what_a_program_renames_stays_as_private_as_it_was() {
+    let cluster = one_node();
+    let names = ["key", "other", "public", "vault/note", "plain"];
+    names.into_iter().for_each(|name| _ = cluster.write(&format!("src/{name}"), "old"));
+    let modes = [("key", 0o600), ("other", 0o600), ("vault", 0o700), ("vault/note", 0o640)];
+    for (name, mode) in modes.into_iter().chain([("public", 0o644), ("plain", 0o644)]) {
+        let path = cluster.path(&format!("src/{name}"));
+        fs::set_permissions(path, Permissions::from_mode(mode)).unwrap();
+    }
+    let steps = [
+        "mv src/key src/between",
+        "append src/between +",
+        "mv src/between src/key.bak",
+        "mv src/other src/public",
+        "mv src/vault src/safe",
+    ];
+    for out in ["out", "."] {
+        let exec = ["exec", "--dir", "src", "-o", out, FILES_TOOL];
+        assert!(succeeds(&cluster, &[&exec[..], &steps].concat()));
+        let mode_of =
+            |name| fs::metadata(cluster.path(&format!("{out}/src/{name}"))).unwrap().mode();
+        let modes = ["key.bak", "public", "safe", "safe/note"].map(|it| mode_of(it) & 0o777);
+        assert_eq!(modes, [0o600, 0o600, 0o700, 0o640], "in {out}");
+    }
+}
+
+#[test]
 fn exec_and_get_keep_the_modes_of_files() {
     let cluster = one_node();
     let modes = [("src/secret", 0o600), ("script", 0o700)];

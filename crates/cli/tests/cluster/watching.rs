@@ -2,8 +2,11 @@
 
 use std::process::Command;
 
+use kiln_client::{Client, Settings};
+use kiln_watch::{LogFollower, LogLine, Select, Tasks};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
+use tokio::runtime::Runtime;
 
 use crate::harness::{Cluster, PROBES, Running, noise, text, wait_until, words};
 
@@ -88,6 +91,27 @@ fn logs_are_followed_while_their_attempt_runs() {
     let both = "[say_around_gate 1#1] first\n[say_around_gate 1#1] last\n";
     assert_eq!(follow.finish(), (true, both.into()));
     assert_eq!(say(&cluster, "logs"), both);
+}
+
+#[test]
+fn no_line_is_lost_if_an_attempt_ends_between_its_listing_and_the_reading_of_its_log() {
+    let cluster = Cluster::start();
+    let job = cluster.submit("count_after_gate 20000");
+    wait_for_chain(&cluster, &job, &["child", "timer"]);
+    let (id, runtime) = (job.parse::<kiln_types::JobId>().unwrap(), Runtime::new().unwrap());
+    let settings = Settings::read(cluster.dir.as_ref(), None).unwrap();
+    let client = runtime.block_on(Client::connect(settings)).unwrap();
+    let list = || runtime.block_on(Tasks::fetch(&client, id, Select::WithLogs)).unwrap();
+    let while_it_ran = list();
+    ask(&cluster, &format!("cancel {job}/1"));
+    runtime.block_on(client.join(id.root())).unwrap();
+
+    let (mut logs, mut lines) = (LogFollower::new(false), Vec::new());
+    for tasks in [while_it_ran, list()] {
+        let (top, show) = (tasks.find(id.root()), |it: LogLine| lines.push(it.text.to_owned()));
+        runtime.block_on(logs.show_new_lines(&client, &tasks, top.unwrap(), show)).unwrap();
+    }
+    assert!(lines == Vec::from_iter((0..20000).map(|it| it.to_string())), "{:?}", lines.first());
 }
 
 #[test]

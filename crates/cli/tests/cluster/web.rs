@@ -54,6 +54,20 @@ fn the_link_shows_a_job_as_it_runs_and_the_cluster_to_nobody_else() {
 }
 
 #[test]
+fn one_process_serves_a_credential_wherever_its_folder_is() {
+    let cluster = Cluster::start();
+    let [eve, copy] = ["eve", "copy"].map(|name| cluster.path(name));
+    cluster.kiln(&["cluster", "add-user", "eve", "-o", &eve]).ok();
+    assert!(std::process::Command::new("cp").args(["-r", &eve, &copy]).status().unwrap().success());
+    let link = |folder: &str| submit_for_link(&cluster, &["nothing", "--cluster", folder]);
+    let first = link(&eve);
+    for folder in [format!("{copy}/../eve"), copy] {
+        assert_eq!(address(&link(&folder)), address(&first), "{folder}");
+    }
+    assert_ne!(address(&submit_for_link(&cluster, &["nothing"])), address(&first));
+}
+
+#[test]
 fn pins_and_the_audit_log_show_a_user_only_what_is_theirs() {
     let (cluster, mut browser) = (Cluster::start(), Browser::start());
     let eve = cluster.path("eve");

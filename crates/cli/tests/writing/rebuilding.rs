@@ -196,6 +196,72 @@ fn an_older_file_is_noticed_in_a_folder_that_a_build_script_watches() {
 }
 
 #[test]
+fn an_older_file_is_noticed_by_a_build_script_that_only_a_failed_build_ran() {
+    let place = Cluster::unmade();
+    write_generated(&place, "tool", "not Rust");
+    assert!(!build(&place, "tool", TOOL).output().unwrap().status.success());
+    backdate(write_generated(&place, "tool", r#"fn main() { panic!("the restored text") }"#));
+    assert!(is_built_with(&place, "tool", TOOL, "the restored text"));
+}
+
+#[test]
+fn a_build_script_that_names_no_files_runs_again_only_if_one_is_older_or_gone() {
+    let script = r#"fn main() {
+        let text = std::fs::read_to_string("data/text").unwrap_or("the missing text".into());
+        println!("cargo::rustc-env=TEXT={text} {}", std::process::id());
+    }"#;
+    for is_in_git in [false, true] {
+        let place = Cluster::unmade();
+        write_program(&place, "tool", "");
+        place.write("tool/src/main.rs", r#"fn main() { println!(env!("TEXT")) }"#);
+        place.write("tool/build.rs", script);
+        place.write("tool/data/other", "");
+        place.write("tool/.gitignore", "/target\n/notes\n");
+        place.write("tool/notes/first", "");
+        if is_in_git {
+            for args in [["init", "-q"], ["add", "."]] {
+                succeed(Command::new("git").current_dir(place.path("tool")).args(args));
+            }
+        }
+        place.write("tool/data/text", "the edited text");
+        // Cargo by itself would notice if the newest file were another.
+        place.write("tool/newest", "");
+        assert!(is_built_with(&place, "tool", TOOL, "the edited text"));
+        backdate(place.write("tool/data/text", "the restored text"));
+        assert!(is_built_with(&place, "tool", TOOL, "the restored text"));
+        fs::remove_file(place.path("tool/data/text")).unwrap();
+        assert!(is_built_with(&place, "tool", TOOL, "the missing text"));
+
+        let built = fs::read(place.path("tool.wasm")).unwrap();
+        if is_in_git {
+            place.write("tool/notes/second", "");
+        }
+        succeed(&mut build(&place, "tool", TOOL));
+        assert!(fs::read(place.path("tool.wasm")).unwrap() == built, "it ran for no reason");
+    }
+}
+
+#[test]
+fn a_crate_with_c_inside_gives_the_same_bytes_in_any_folder() {
+    let place = Cluster::unmade();
+    let [here, there] = ["here", "over there"].map(|name| {
+        let more = "[build-dependencies]\ncc = '1'\n[profile.release]\ndebug = 'limited'\n";
+        place.write(&format!("{name}/Cargo.toml"), format!("{MANIFEST}{more}"));
+        let script = r#"fn main() {
+            cc::Build::new().file(concat!(env!("CARGO_MANIFEST_DIR"), "/it.c")).compile("it")
+        }"#;
+        place.write(&format!("{name}/build.rs"), script);
+        let c = "#include <stdio.h>\nvoid it(void) { fputs(__FILE__, stdout); }\n";
+        place.write(&format!("{name}/it.c"), c);
+        let main = r#"unsafe extern "C" { safe fn it(); } fn main() { it() }"#;
+        place.write(&format!("{name}/src/main.rs"), main);
+        assert!(!is_built_with(&place, name, TOOL, "kiln/wasi-sysroot"));
+        fs::read(place.path(&format!("{name}.wasm"))).unwrap()
+    });
+    assert!(here == there);
+}
+
+#[test]
 fn generated_code_gives_the_same_bytes_in_each_checkout_that_shares_a_target_folder() {
     let place = Cluster::unmade();
     place.write(".cargo/config.toml", "[build]\ntarget-dir = 'shared'\n");

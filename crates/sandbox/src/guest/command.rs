@@ -37,6 +37,8 @@ struct CommandResult {
     stdout: HandleIndex,
     stderr: HandleIndex,
     files: HandleIndex,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    moves: Option<HandleIndex>,
 }
 
 /// An index into a payload's objects.
@@ -166,11 +168,13 @@ impl Guest {
             process.print_error(self, &report).await.map_err(unexpected)?;
         }
         let made = process.finish(self).await.map_err(halt_to_error)?;
-        let objects = [made.stdout, made.stderr, made.files].map(|ObjectId(id)| id).into();
+        let objects = [made.stdout, made.stderr, made.files].into_iter().chain(made.moves);
+        let objects = objects.map(|ObjectId(id)| id).collect();
         let stdout = HandleIndex::Blob(0);
         let stderr = HandleIndex::Blob(1);
         let files = HandleIndex::Tree(2);
-        let value = rmp_serde::to_vec_named(&CommandResult { code, stdout, stderr, files })?;
+        let moves = made.moves.map(|_| HandleIndex::Blob(3));
+        let value = rmp_serde::to_vec_named(&CommandResult { code, stdout, stderr, files, moves })?;
         Ok(wit::Sent { value, objects, tasks: Vec::new() })
     }
 

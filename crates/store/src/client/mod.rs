@@ -24,7 +24,7 @@ pub use put::{Progress, Stored};
 pub use source::Piece;
 use tokio::{sync::Semaphore, time::Instant};
 pub use under_replicated::ShortPack;
-pub use write::{Original, Staged, Wanted, check_output_folder};
+pub use write::{Original, Originals, Staged, Wanted, check_output_folder};
 
 use crate::{
     Reader, Shards, Tuning,

@@ -218,7 +218,7 @@ impl Reading {
                 Ok(Piece::File {
                     name,
                     executable,
-                    bytes: Box::new(Watched { file, stamp, reading }),
+                    bytes: Box::new(Watched { file, stamp, reading, has_ended: false }),
                 })
             }
             EntryKind::Symlink(to) => Ok(Piece::Symlink { name, to: text(to)? }),
@@ -283,10 +283,14 @@ struct Watched {
     file: CheckedFile,
     stamp: Option<Stamp>,
     reading: Arc<Reading>,
+    has_ended: bool,
 }
 
 impl Read for Watched {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        if self.has_ended || buffer.is_empty() {
+            return Ok(0);
+        }
         let len_bytes = self.file.read(buffer)?;
         if len_bytes == 0 {
             match self.file.verdict()? {
@@ -294,6 +298,7 @@ impl Read for Watched {
                 Verdict::Unstamped => self.reading.unproved.lock().extend(self.stamp),
                 Verdict::Torn => return Err(self.reading.changed()),
             }
+            self.has_ended = true;
         }
         Ok(len_bytes)
     }

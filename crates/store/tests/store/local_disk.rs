@@ -4,9 +4,11 @@
 use std::{
     collections::BTreeMap,
     fs::{self, File},
+    io::{Read, Write},
     os::unix::fs::{FileExt, symlink},
     path::{Path, PathBuf},
-    sync::{Arc, Once, mpsc},
+    process::{Command, Stdio},
+    sync::{Arc, Mutex, Once, mpsc},
     time::Duration,
 };
 
@@ -259,6 +261,36 @@ async fn a_put_starts_again_if_a_file_goes_or_is_overwritten_as_it_is_read() {
     fs::remove_dir_all(disk.path("indexes")).unwrap();
     let rename = || fs::rename(disk.path("in/z.tmp"), disk.path("in/z")).unwrap();
     disk.assert_is_as_on_disk(disk.put(rename).await).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_put_starts_again_if_a_file_is_overwritten_through_a_mapping_as_it_is_read() {
+    // Writing to a page that is dirty already moves none of the file's times.
+    const WRITER: &str = "import mmap, sys
+file = open(sys.argv[1], 'r+b')
+mapping = mmap.mmap(file.fileno(), 0)
+for byte in iter(lambda: sys.stdin.buffer.read(1), b''):
+    mapping[0] = mapping[-1] = byte[0]
+    print(end='.', flush=True)";
+    let disk = Disk::new();
+    disk.write_ballast().await;
+    let mut python = Command::new("python3");
+    python.args(["-c", WRITER]).arg(disk.path("in/large"));
+    let mut writer = python.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    let pipes = Mutex::new((writer.stdin.take().unwrap(), writer.stdout.take().unwrap()));
+    let write = |byte| {
+        let (input, output) = &mut *pipes.lock().unwrap();
+        input.write_all(&[byte]).and_then(|()| output.read_exact(&mut [0])).unwrap();
+    };
+    write(1);
+    disk.assert_is_as_on_disk(disk.put(|| write(2)).await).await;
+    drop(pipes);
+    writer.wait().unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_file_that_the_kernel_makes_up_at_each_read_can_be_put() {
+    Disk::new().client.put_path(Path::new("/proc/sys/kernel/random/uuid"), |_| {}).await.unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread")]

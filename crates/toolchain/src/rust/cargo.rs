@@ -129,14 +129,17 @@ impl<'a> Project<'a> {
             "-Clink-arg=--initial-heap=131072".into(),
         ];
         // Panics name their files, so these folders' names would otherwise be in the module.
+        // The variables are for `c-compiler.sh`.
         let folders = [
-            (Some(self.workspace_root.clone()), ""),
-            (cargo_home(), "/cargo"),
-            (Some(self.target_folder.path().into()), "target"),
+            (Some(self.workspace_root.clone()), "", "KILN_WORKSPACE"),
+            (cargo_home(), "/cargo", "KILN_CARGO_HOME"),
+            (Some(self.target_folder.path().into()), "target", "KILN_TARGET_FOLDER"),
         ];
-        flags.extend(folders.into_iter().filter_map(|(folder, shown_as)| {
-            Some(format!("--remap-path-prefix={}={shown_as}", folder?.display()))
-        }));
+        for (folder, shown_as, variable) in folders {
+            let Some(folder) = folder else { continue };
+            flags.push(format!("--remap-path-prefix={}={shown_as}", folder.display()));
+            cargo.env(variable, folder);
+        }
         flags.extend(self.rustflags.iter().cloned());
         cargo.arg("--release").env("CARGO_ENCODED_RUSTFLAGS", flags.join("\x1f"));
         // Stripping would take the names and the lines out of backtraces.

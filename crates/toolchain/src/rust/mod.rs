@@ -6,6 +6,7 @@
 
 mod artifact;
 mod blame;
+mod build_script;
 mod cargo;
 mod debug_info;
 mod target_folder;

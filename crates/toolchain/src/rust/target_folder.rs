@@ -10,7 +10,7 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use super::cargo::cargo_home;
+use super::{build_script::is_stale, cargo::cargo_home};
 use crate::{CompilerMessages, Error, TARGET, io_error, note};
 
 const LOCK_FILE: &str = "kiln.lock";
@@ -39,6 +39,7 @@ impl TargetFolder {
         let _lock = locked(&lock, messages).map_err(io_error(&lock))?;
         let folder = Self { path, workspace: workspace.into(), _lock };
         folder.forget_if_backdated().map_err(io_error(&folder.path))?;
+        folder.forget_stale_script_runs().map_err(io_error(&folder.path))?;
         folder.note_sources(&Vec::from_iter(folder.sources().into_keys()))?;
         Ok(folder)
     }
@@ -60,7 +61,7 @@ impl TargetFolder {
         let compiled = self.compiled_sources().into_keys();
         let new = Vec::from_iter(compiled.filter(|it| !sources.contains_key(it)));
         for path in paths.iter().chain(&new).filter(|it| self.is_source(it)) {
-            sources.extend(self.examine(path).map(|(hash, _)| (path.clone(), hash)));
+            sources.extend(hash_of(path).map(|hash| (path.clone(), hash)));
         }
         let write = || {
             let mut file = tempfile::NamedTempFile::new_in(&self.path)?;
@@ -84,45 +85,55 @@ impl TargetFolder {
 
     /// Each file that the compiler says it has read, and when it last did.
     fn compiled_sources(&self) -> BTreeMap<PathBuf, Option<SystemTime>> {
-        let folders = [self.path.join(TARGET).join("release/deps"), self.path.join("release/deps")];
-        let files = folders.iter().flat_map(fs::read_dir).flatten().flatten().map(|it| it.path());
+        let folders = self
+            .profiles()
+            .into_iter()
+            .flat_map(|profile| children(&profile.join("build")).chain([profile.join("deps")]));
         let mut sources = BTreeMap::new();
-        for rules in files.filter(|it| it.extension() == Some("d".as_ref())) {
-            let (text, compiled) =
-                (fs::read_to_string(&rules).unwrap_or_default(), modified(&rules));
-            for name in text.lines().filter_map(|line| line.strip_suffix(':')) {
-                let path = self.workspace.join(name.replace("\\ ", " "));
-                if self.is_source(&path) {
-                    let latest = sources.entry(path).or_default();
-                    *latest = compiled.max(*latest);
-                }
-            }
+        for (path, compiled) in folders.flat_map(|it| self.sources_listed_in(&it)) {
+            let latest = sources.entry(path).or_default();
+            *latest = compiled.max(*latest);
         }
         sources
     }
 
-    /// A hash of a file's bytes, or of the stamps in a folder that a build script watches, and the
-    /// latest time that Cargo will find there.
-    fn examine(&self, path: &Path) -> Option<(String, Option<SystemTime>)> {
-        let (mut hasher, mut latest) = (blake3::Hasher::new(), modified(path));
-        let mut folders = Vec::from_iter(path.is_dir().then(|| path.to_owned()));
-        if folders.is_empty() {
-            hasher.update_reader(File::open(path).ok()?).ok()?;
+    /// The sources that the compiler's rules in `folder` name, and when it wrote each rule.
+    fn sources_listed_in(&self, folder: &Path) -> Vec<(PathBuf, Option<SystemTime>)> {
+        let mut sources = Vec::new();
+        for rules in children(folder).filter(|it| it.extension() == Some("d".as_ref())) {
+            let (text, compiled) =
+                (fs::read_to_string(&rules).unwrap_or_default(), modified(&rules));
+            let names = text.lines().filter_map(|line| line.strip_suffix(':'));
+            let paths = names.map(|name| self.workspace.join(name.replace("\\ ", " ")));
+            sources.extend(paths.filter(|it| self.is_source(it)).map(|path| (path, compiled)));
         }
-        while let Some(folder) = folders.pop() {
-            let entries = fs::read_dir(folder).into_iter().flatten().flatten();
-            for path in BTreeSet::from_iter(entries.map(|it| it.path())) {
-                let Ok(found) = path.metadata() else { continue };
-                latest = latest.max(found.modified().ok());
-                if !found.is_dir() {
-                    hasher
-                        .update(format!("{path:?} {:?}", (found.ino(), changed(&path))).as_bytes());
-                } else if !self.path.starts_with(&path) && !path.is_symlink() {
-                    folders.push(path);
+        sources
+    }
+
+    /// Where Cargo puts what it builds for the guest, and for the host.
+    fn profiles(&self) -> [PathBuf; 2] {
+        [self.path.join(TARGET).join("release"), self.path.join("release")]
+    }
+
+    /// Makes Cargo run a local build script again if anything that it watches has changed since it
+    /// ran. Cargo by itself looks only for a newer file.
+    fn forget_stale_script_runs(&self) -> io::Result<()> {
+        let mut roots = BTreeMap::<String, BTreeSet<PathBuf>>::new();
+        for compiled in children(&self.path.join("release/build")) {
+            let sources = self.sources_listed_in(&compiled);
+            let folders = sources.iter().filter_map(|(source, _)| package_folder(source));
+            roots.entry(package_name(&compiled)).or_default().extend(folders);
+        }
+        for profile in self.profiles() {
+            for run in children(&profile.join("build")) {
+                let mut roots = roots.get(&package_name(&run)).into_iter().flatten();
+                if roots.any(|root| is_stale(&run, root, &self.path)) {
+                    // Without its fingerprint it would run again, but its crate would not be compiled.
+                    fs::remove_file(run.join("output"))?;
                 }
             }
         }
-        Some((hasher.finalize().to_hex()[..32].into(), latest))
+        Ok(())
     }
 
     /// Cargo notices only a file that is newer than its last build. So it must build everything
@@ -130,7 +141,7 @@ impl TargetFolder {
     fn forget_if_backdated(&self) -> io::Result<()> {
         let (known, built) = (self.sources(), modified(&self.path.join(SOURCES_FILE)));
         let is_backdated = |(path, known): (&PathBuf, &String)| {
-            self.examine(path).is_some_and(|(hash, latest)| hash != *known && latest <= built)
+            modified(path) <= built && hash_of(path).is_some_and(|hash| hash != *known)
         };
         // A build that was interrupted has recorded nothing.
         let may_be_backdated = |(path, compiled): (PathBuf, _)| {
@@ -139,12 +150,7 @@ impl TargetFolder {
         if known.iter().any(is_backdated)
             || self.compiled_sources().into_iter().any(may_be_backdated)
         {
-            for profile in [self.path.join(TARGET).join("release"), self.path.join("release")] {
-                match fs::remove_dir_all(profile.join(".fingerprint")) {
-                    Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
-                    _ => {}
-                }
-            }
+            self.profiles().iter().try_for_each(|it| remove(&it.join(".fingerprint")))?;
         }
         Ok(())
     }
@@ -174,12 +180,39 @@ fn locked(path: &Path, messages: CompilerMessages) -> io::Result<File> {
     Ok(file)
 }
 
-fn modified(path: &Path) -> Option<SystemTime> {
+fn hash_of(path: &Path) -> Option<String> {
+    let mut hasher = blake3::Hasher::new();
+    hasher.update_reader(File::open(path).ok()?).ok()?;
+    Some(hasher.finalize().to_hex()[..32].into())
+}
+
+/// Cargo names each folder under `build` for its package and a hash.
+fn package_name(folder: &Path) -> String {
+    let name = folder.file_name().unwrap_or_default().to_string_lossy();
+    name.rsplit_once('-').map_or("", |(package, _)| package).into()
+}
+
+fn package_folder(source: &Path) -> Option<PathBuf> {
+    source.ancestors().find(|it| it.join("Cargo.toml").is_file()).map(Path::to_owned)
+}
+
+fn remove(folder: &Path) -> io::Result<()> {
+    match fs::remove_dir_all(folder) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        removed => removed,
+    }
+}
+
+pub(super) fn children(folder: &Path) -> impl Iterator<Item = PathBuf> + use<> {
+    fs::read_dir(folder).into_iter().flatten().flatten().map(|it| it.path())
+}
+
+pub(super) fn modified(path: &Path) -> Option<SystemTime> {
     path.metadata().and_then(|it| it.modified()).ok()
 }
 
 /// The time of the last change of any kind, which no program can set back.
-fn changed(path: &Path) -> Option<SystemTime> {
+pub(super) fn changed(path: &Path) -> Option<SystemTime> {
     let found = path.metadata().ok()?;
     let since_1970 = Duration::new(found.ctime().try_into().ok()?, found.ctime_nsec() as u32);
     SystemTime::UNIX_EPOCH.checked_add(since_1970)

@@ -5,7 +5,9 @@ use std::{collections::HashMap, sync::Arc};
 
 use kiln_types::{Failure, FailureKind};
 
-use super::{FileData, FileSystem, FsNodeId, NodeData, node::NameBinding, paths::MAX_PATH_BYTES};
+use super::{
+    FileData, FileSystem, FsNodeId, NodeData, Pages, node::NameBinding, paths::MAX_PATH_BYTES,
+};
 use crate::{Errno, Halt, HostEntry, HostItem, ObjectId, Result, WasiHost};
 
 /// Which of a folder's contents to store.
@@ -43,11 +45,13 @@ impl FileSystem {
         }
     }
 
+    /// Also lists in `moves`, if that is given, the stored entries that have another name by now.
     pub(crate) async fn capture_folder(
         &mut self,
         host: &mut impl WasiHost,
         id: FsNodeId,
         capture: Capture,
+        mut moves: Option<&mut Pages>,
     ) -> Result<ObjectId> {
         if let Some(tree) = self.untouched_tree(id).filter(|_| capture == Capture::Whole) {
             return Ok(tree);
@@ -70,6 +74,10 @@ impl FileSystem {
                 continue;
             };
             let Some((id, capture)) = self.wanted(known, visit.capture) else { continue };
+            if let (NameBinding::Written(_), Some(moves)) = (known, &mut moves) {
+                let folders = ancestors.iter().chain([&visit]).skip(1).map(|it| &*it.name);
+                self.note_move(host, id, folders.chain([&*name]), moves)?;
+            }
             let item = match (&self[id].body, self.untouched_tree(id)) {
                 (NodeData::Folder(_), None) => {
                     let path_bytes = visit.path_bytes + name.len() + 1;

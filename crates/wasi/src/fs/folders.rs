@@ -98,7 +98,9 @@ impl FileSystem {
         body: NodeData,
         how: fn(FsNodeId) -> NameBinding,
     ) -> Result<FsNodeId> {
-        let id = self.insert(host, FsNode::new(inode(self[folder].inode, name), body))?;
+        let origin = Some(self.add_origin(host, folder, name)?);
+        let node = FsNode { origin, ..FsNode::new(inode(self[folder].inode, name), body) };
+        let id = self.insert(host, node)?;
         self.set_name(host, folder, name, how(id))?;
         Ok(id)
     }

@@ -10,6 +10,7 @@ mod files;
 mod folders;
 mod names;
 mod node;
+mod origins;
 mod pages;
 mod paths;
 
@@ -34,6 +35,7 @@ pub(crate) struct FileSystem {
     free: Vec<FsNodeId>,
     /// How many files, folders and symlinks have been made. Each takes its inode from this.
     made_count: u64,
+    origins: Vec<origins::Origin>,
     pub(crate) account: MemoryAccount,
 }
 
@@ -45,6 +47,7 @@ impl FileSystem {
             nodes: vec![root],
             free: Vec::new(),
             made_count: 0,
+            origins: Vec::new(),
             account: MemoryAccount::default(),
         }
     }

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use super::Pages;
+use super::{Pages, origins::OriginId};
 use crate::{HostItem, ObjectId};
 
 /// The time of every file until the guest sets another: the start of 2000. Zero would be simpler,
@@ -20,6 +20,8 @@ pub(crate) struct FsNode {
     pub(super) opens: u32,
     /// Whether the guest made it, or changed its bytes.
     pub(super) is_written: bool,
+    /// Where it first was, unless the guest made it.
+    pub(super) origin: Option<OriginId>,
     pub(crate) accessed_ns: u64,
     pub(crate) modified_ns: u64,
     pub(crate) body: NodeData,
@@ -96,6 +98,7 @@ impl FsNode {
             links: 0,
             opens: 0,
             is_written: false,
+            origin: None,
             accessed_ns: FILE_TIME_NS,
             modified_ns: FILE_TIME_NS,
             body,

@@ -11,7 +11,7 @@ impl Pages {
         self.0.last().map_or(0, |last| ((self.0.len() - 1) * PAGE_BYTES + last.len()) as u64)
     }
 
-    pub(super) fn pieces(&self) -> &[Vec<u8>] {
+    pub(crate) fn pieces(&self) -> &[Vec<u8>] {
         &self.0
     }
 
@@ -41,6 +41,12 @@ impl Pages {
             buffer[range.clone()].copy_from_slice(&self.0[page][at..][..range.len()]);
         }
         len
+    }
+
+    pub(super) fn append(&mut self, bytes: &[u8]) {
+        let end = self.len();
+        self.resize(end + bytes.len() as u64);
+        self.overwrite(end, bytes);
     }
 
     /// Overwrites bytes that the file has already.

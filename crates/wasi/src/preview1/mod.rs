@@ -23,7 +23,7 @@ use kiln_types::{Failure, FailureKind};
 
 use crate::{
     Error, Halt, HostItem, ObjectId, Result, WasiHost,
-    fs::{Capture, FileSystem, FinalSymlink, FsNodeId, NodeData, PathBase, ROOT},
+    fs::{Capture, FileSystem, FinalSymlink, FsNodeId, NodeData, Pages, PathBase, ROOT},
 };
 
 /// What a process starts with.
@@ -67,6 +67,9 @@ pub struct ProcessOutput {
     pub stderr: ObjectId,
     /// A tree of the files that it made or changed, at their paths from the root.
     pub files: ObjectId,
+    /// A blob that lists what it moved or linked there from its mounts, if anything: each new path
+    /// and then the old one, each followed by a NUL.
+    pub moves: Option<ObjectId>,
 }
 
 /// All the WASI state of one guest.
@@ -174,7 +177,7 @@ impl Process {
     /// Stores the folder at `path` as a tree, with all that is in it.
     pub async fn store_folder(&mut self, host: &mut impl WasiHost, path: &str) -> Result<ObjectId> {
         let folder = self.find(host, path).await?;
-        self.fs.capture_folder(host, folder, Capture::Whole).await
+        self.fs.capture_folder(host, folder, Capture::Whole, None).await
     }
 
     async fn find(&mut self, host: &mut impl WasiHost, path: &str) -> Result<FsNodeId> {
@@ -184,10 +187,18 @@ impl Process {
     /// Stores what the process has printed and written. Nothing under the scratch `/tmp` is stored.
     pub async fn finish(mut self, host: &mut impl WasiHost) -> Result<ProcessOutput, Halt> {
         let stored = async {
+            let mut moves = Pages::default();
             Ok(ProcessOutput {
                 stdout: self.fs.capture_file(host, self.streams[0]).await?,
                 stderr: self.fs.capture_file(host, self.streams[1]).await?,
-                files: self.fs.capture_folder(host, ROOT, Capture::Changes).await?,
+                files: self
+                    .fs
+                    .capture_folder(host, ROOT, Capture::Changes, Some(&mut moves))
+                    .await?,
+                moves: match moves.len() {
+                    0 => None,
+                    _ => Some(host.make_blob(moves.pieces()).await?),
+                },
             })
         };
         stored.await.map_err(halt("store", "/"))

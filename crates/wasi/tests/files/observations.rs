@@ -71,7 +71,7 @@ fn the_result_has_what_was_made_changed_or_moved_and_no_scratch_file_is_stored()
     guest.open("a.h", 0, WRITE).and_then(|fd| guest.write_at(fd, 0, b"g")).unwrap();
     let (files, host) = guest.finish();
     assert_eq!(files, folder("b.h=same src/a.h=game src/empty/ src/lib/c.o=code"));
-    assert_eq!(host.stored_bytes, "game".len() + "code".len());
+    assert_eq!(host.stored_bytes, "game".len() + "code".len() + "b.h\0src/b.h\0".len());
 }
 
 #[test]

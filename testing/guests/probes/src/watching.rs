@@ -23,6 +23,13 @@ async fn say_around_gate(before: String, after: String) {
     kiln::log!("{after}");
 }
 
+/// Logs the numbers below `count` once it is through a gate.
+#[kiln::task(caps(spawn, clock, log))]
+async fn count_after_gate(count: u32) {
+    gate().await;
+    (0..count).for_each(|number| kiln::log!("{number}"));
+}
+
 #[kiln::task(caps(spawn), grants(clock, log))]
 async fn child_says(before: String, after: String) -> Result<()> {
     say_around_gate(before, after).await

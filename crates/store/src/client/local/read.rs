@@ -51,11 +51,24 @@ impl CheckedFile {
             return Ok(Verdict::Unstamped);
         }
         if self.before.as_ref().map(state) == Some(state(&after)) {
-            return Ok(if self.stamp.is_some() { Verdict::Stamped } else { Verdict::Unstamped });
+            if self.stamp.is_some() {
+                return Ok(Verdict::Stamped);
+            }
+            // The kernel makes up such a file at each read, as it does those in `/proc`.
+            if after.st_size as u64 != self.read_bytes {
+                return Ok(Verdict::Unstamped);
+            }
         }
-        // If it still begins with those bytes, it was only renamed, say, or grew as a log does.
+        // Without a stamp, equal times prove nothing: a write through a mapping need not move them.
+        // If it still begins with those bytes, it is at rest, or was renamed, or grew as a log does.
         let mut again = crc32fast::Hasher::new();
-        self.file.rewind()?;
+        match self.file.rewind() {
+            // What cannot be read twice cannot be mapped either.
+            Err(error) if error.kind() == io::ErrorKind::NotSeekable => {
+                return Ok(Verdict::Unstamped);
+            }
+            rewound => rewound?,
+        }
         for_each_piece((&self.file).take(self.read_bytes), |piece| {
             again.update(piece);
             Ok(())

@@ -20,8 +20,7 @@ use rustix::{
 };
 
 use super::{
-    Original, Wanted, check_not_temporary,
-    merge::mode_for_copy,
+    Originals, Wanted, check_not_temporary,
     staging::{NEW, Site, Staging},
 };
 use crate::{
@@ -63,7 +62,7 @@ type Unlisted = (Place, Object, Option<String>);
 pub struct Download<'a> {
     client: &'a StoreClient,
     staging: &'a Staging,
-    originals: Arc<[Original]>,
+    originals: Arc<Originals>,
     /// How many files and folders have been made.
     made_count: AtomicUsize,
     /// The folders among them, which are synced once they are full.
@@ -71,7 +70,7 @@ pub struct Download<'a> {
 }
 
 impl<'a> Download<'a> {
-    pub fn new(client: &'a StoreClient, staging: &'a Staging, originals: Vec<Original>) -> Self {
+    pub fn new(client: &'a StoreClient, staging: &'a Staging, originals: Originals) -> Self {
         let (made_count, folders) = Default::default();
         Self { client, staging, originals: originals.into(), made_count, folders }
     }
@@ -195,7 +194,7 @@ impl<'a> Download<'a> {
             }
             path.file_name().map_or(Ok(()), check_not_temporary)?;
             let (parent, name) = site.staging.locate(staged)?;
-            let mode = Mode::from_raw_mode(mode_for_copy(&originals, path, mode));
+            let mode = Mode::from_raw_mode(originals.mode_for_copy(path, mode));
             create(parent, name.as_ref(), mode).map_err(super::moves::explain_clash)
         };
         self.at(place, make).await

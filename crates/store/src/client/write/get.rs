@@ -46,7 +46,7 @@ impl StoreClient {
         check_replaceable(&target, name, kind).map_err(failed)?;
         let (staging, place) = (Staging::new(target, parent).await?, Place::new(0, name));
         let items = vec![(place.clone(), Wanted::Item(object.clone().into()))];
-        Download::new(self, &staging, Vec::new()).run(items, progress).await?;
+        Download::new(self, &staging, Default::default()).run(items, progress).await?;
         let plan = move |moves: &mut Moves| {
             check_replaceable(&moves.site.target, place.path.as_os_str(), kind)
                 .map_err(|error| moves.site.error_at(&place.path, error))?;

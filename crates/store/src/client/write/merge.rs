@@ -1,8 +1,10 @@
 //! Adds the files that a program wrote to a folder of the user's, and leaves its others alone.
 
 use std::{
+    collections::HashMap,
     ffi::OsStr,
-    fs, io,
+    fs::{self, Metadata},
+    io,
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
 };
@@ -38,6 +40,45 @@ pub struct Original {
     pub path: PathBuf,
 }
 
+/// Where on this machine the parts of a tree came from.
+#[derive(Clone, Debug, Default)]
+pub struct Originals {
+    /// What the program was given.
+    pub mounts: Vec<Original>,
+    /// The path that each thing first had, if the program moved it, by its path in the tree.
+    pub moves: HashMap<PathBuf, PathBuf>,
+}
+
+impl Originals {
+    /// The mode for a new file or folder at `path`: that of its original if it has one, as with `cp`.
+    pub(super) fn mode_for_copy(&self, path: &Path, default: u32) -> u32 {
+        let original = self.moved_to(path).or_else(|| self.first_at(path));
+        let Some(original) = original else { return default };
+        let mode = original.mode() & if original.is_file() { 0o777 } else { default };
+        mode | default & 0o700 | default & (mode & 0o044) >> 2
+    }
+
+    /// The most access that the file at `path` may take over from one that it replaces.
+    fn mode_limit(&self, path: &Path) -> u32 {
+        let limit = |it: Metadata| it.mode() | 0o7700 | (it.mode() & 0o044) >> 2;
+        self.moved_to(path).map_or(u32::MAX, limit)
+    }
+
+    /// The original of what was moved to `path`, by itself or in a folder.
+    fn moved_to(&self, path: &Path) -> Option<Metadata> {
+        let (to, from) = path.ancestors().find_map(|it| self.moves.get_key_value(it))?;
+        self.first_at(&PathBuf::from_iter(from.iter().chain(path.strip_prefix(to).ok()?)))
+    }
+
+    /// The original of what was at `path` when the program began.
+    fn first_at(&self, path: &Path) -> Option<Metadata> {
+        let around =
+            self.mounts.iter().filter_map(|it| Some((it, path.strip_prefix(&it.inside).ok()?)));
+        let (innermost, rest) = around.max_by_key(|(it, _)| it.inside.iter().count())?;
+        fs::metadata(PathBuf::from_iter(innermost.path.iter().chain(rest))).ok()
+    }
+}
+
 /// What to do with one entry of a staged folder.
 enum MergeStep {
     Add,
@@ -53,7 +94,7 @@ impl StoreClient {
         &self,
         tree: &Object,
         path: &Path,
-        originals: Vec<Original>,
+        originals: Originals,
         progress: impl Fn(u64),
     ) -> Result<Staged> {
         let target = create_folder(path).await?;
@@ -64,10 +105,19 @@ impl StoreClient {
         staging.target_lock = Some(Lock::take(&to_lock, path).await?);
         let plan = move |moves: &mut Moves| {
             // The first pass moves nothing, and finds what is in the way.
-            merge(moves, &root, &originals, |_, _, _| Ok(()))?;
-            merge(moves, &root, &originals, |moves, step, place| match step {
+            // It notes the limits, since an original may be among the files that are replaced.
+            let mut limits = HashMap::new();
+            merge(moves, &root, &originals.mounts, |_, _, Place { path, .. }| {
+                limits.insert(path.clone(), originals.mode_limit(path));
+                Ok(())
+            })?;
+            merge(moves, &root, &originals.mounts, |moves, step, place| match step {
                 MergeStep::Add => moves.add(place),
-                MergeStep::Replace => moves.replace(place, Executable::AlsoIfOldWas),
+                MergeStep::Replace => {
+                    let limit = limits.get(&place.path).copied();
+                    let limit = limit.unwrap_or_else(|| originals.mode_limit(&place.path));
+                    moves.replace_within(place, Executable::AlsoIfOldWas, limit)
+                }
                 MergeStep::Enter => Ok(()),
             })
         };
@@ -79,7 +129,7 @@ fn merge(
     moves: &mut Moves,
     root: &Place,
     originals: &[Original],
-    take: impl Fn(&mut Moves, &MergeStep, &Place) -> io::Result<()>,
+    mut take: impl FnMut(&mut Moves, &MergeStep, &Place) -> io::Result<()>,
 ) -> io::Result<()> {
     let (site, mut unmerged) = (moves.site, vec![root.clone()]);
     while let Some(parent) = unmerged.pop() {
@@ -156,14 +206,4 @@ fn choose(
     Err(io::Error::other(format!(
         "{in_the_way} is in the way; remove it, or choose another folder"
     )))
-}
-
-/// The mode for a new file or folder at `path`: that of its original if it has one, as with `cp`.
-pub fn mode_for_copy(originals: &[Original], path: &Path, default: u32) -> u32 {
-    let around = originals.iter().filter_map(|it| Some((it, path.strip_prefix(&it.inside).ok()?)));
-    let innermost = around.max_by_key(|(it, _)| it.inside.iter().count());
-    let original = innermost.map(|(it, rest)| PathBuf::from_iter(it.path.iter().chain(rest)));
-    let Some(original) = original.and_then(|it| fs::metadata(it).ok()) else { return default };
-    let mode = original.mode() & if original.is_file() { 0o777 } else { default };
-    mode | default & 0o700 | default & (mode & 0o044) >> 2
 }

@@ -23,7 +23,7 @@ use std::{
 };
 
 use kiln_types::Item;
-pub use merge::Original;
+pub use merge::{Original, Originals};
 use moves::Moves;
 use staging::Staging;
 pub use sync::check_output_folder;

@@ -83,6 +83,16 @@ impl<'a> Moves<'a> {
     /// Puts a file or a symlink in place of either, or a folder in place of an empty one. That is
     /// one step, so the path is never missing.
     pub fn replace(&mut self, place: &Place, executable: Executable) -> io::Result<()> {
+        self.replace_within(place, executable, u32::MAX)
+    }
+
+    /// Like [`Self::replace`], but it keeps only those of the old permissions that are in `limit`.
+    pub fn replace_within(
+        &mut self,
+        place: &Place,
+        executable: Executable,
+        limit: u32,
+    ) -> io::Result<()> {
         self.at(&place.path, |this, folder, name| {
             let (from, staged) = this.site.staging.locate(&place.staged)?;
             let old = folder.stat(name)?;
@@ -91,7 +101,7 @@ impl<'a> Moves<'a> {
                 && from.type_of(staged)? == Some(file_type(old))
             {
                 let old_file = folder.open_file(name).ok();
-                keep_access(&from.open_file(staged)?, old, old_file, executable)?;
+                keep_access(&from.open_file(staged)?, old, old_file, executable, limit)?;
             }
             let kept = this.place_for_old(&place.path);
             let link = || linkat(folder, name, &this.site.staging, &kept.staged, AtFlags::empty());
@@ -181,6 +191,7 @@ fn keep_access(
     old: &Stat,
     old_file: Option<File>,
     executable: Executable,
+    limit: u32,
 ) -> io::Result<()> {
     let staged = fstat(new)?;
     let mut mode = old.st_mode & if file_type(old) == FileType::Directory { 0o7777 } else { 0o777 };
@@ -189,6 +200,7 @@ fn keep_access(
         (false, true) if executable == Executable::AsStaged => mode &= !0o111,
         _ => {}
     }
+    mode &= limit;
     let (acl, staged_acl) = (old_file.as_ref().and_then(acl_of), acl_of(new));
     let is_same_owner = (staged.st_uid, staged.st_gid) == (old.st_uid, old.st_gid);
     if is_same_owner && acl == staged_acl && mode == staged.st_mode & 0o7777 {

@@ -110,7 +110,7 @@ impl StoreClient {
             items.extend(wanted.map(|wanted| (place.clone(), wanted)));
             steps.push((place, step));
         }
-        Download::new(self, &staging, Vec::new()).run(items, progress).await?;
+        Download::new(self, &staging, Default::default()).run(items, progress).await?;
         let plan = move |moves: &mut Moves| {
             aliases.iter().try_for_each(|alias| remove_alias(moves, alias.as_ref(), &kept))?;
             steps.iter().try_for_each(|(place, step)| step(moves, place))

@@ -1,0 +1,57 @@
+//! Remembers where each stored or mounted entry first was, so that what a command has moved can keep
+//! its permissions on the user's disk. Trees have none.
+
+use super::{FileSystem, FsNodeId, Pages, paths::MAX_PATH_BYTES};
+use crate::{Halt, WasiHost};
+
+/// An index into [`FileSystem::origins`].
+#[derive(Clone, Copy)]
+pub(super) struct OriginId(u32);
+
+pub(super) struct Origin {
+    /// None for an entry of the root.
+    folder: Option<OriginId>,
+    name: Box<str>,
+}
+
+impl FileSystem {
+    /// An origin outlives its node, since what has been moved out of a folder outlives the folder.
+    pub(super) fn add_origin(
+        &mut self,
+        host: &mut impl WasiHost,
+        folder: FsNodeId,
+        name: &str,
+    ) -> Result<OriginId, Halt> {
+        self.account.charge(host, (2 * size_of::<Origin>() + name.len()) as u64)?;
+        self.origins.push(Origin { folder: self[folder].origin, name: name.into() });
+        Ok(OriginId(self.origins.len() as u32 - 1))
+    }
+
+    /// Adds the path that `id` has now and its first one to `moves`, each ending with a NUL. It adds
+    /// nothing if the guest made it, or if it came from deeper than a user's disk could hold.
+    pub(super) fn note_move<'a>(
+        &mut self,
+        host: &mut impl WasiHost,
+        id: FsNodeId,
+        path: impl Iterator<Item = &'a str>,
+        moves: &mut Pages,
+    ) -> Result<(), Halt> {
+        let origin = |id: Option<OriginId>| Some(&self.origins[id?.0 as usize]);
+        let upwards = std::iter::successors(origin(self[id].origin), |it| origin(it.folder));
+        let (mut names, mut path_bytes) = (Vec::new(), 0);
+        for origin in upwards {
+            path_bytes += origin.name.len() + 1;
+            if path_bytes > 2 * MAX_PATH_BYTES {
+                return Ok(());
+            }
+            names.push(&*origin.name);
+        }
+        if !names.is_empty() {
+            names.reverse();
+            let pair = format!("{}\0{}\0", Vec::from_iter(path).join("/"), names.join("/"));
+            self.account.charge(host, pair.len() as u64)?;
+            moves.append(pair.as_bytes());
+        }
+        Ok(())
+    }
+}
