@@ -59,7 +59,8 @@ is putting it into one. It rests on the collector's rule: a hold becomes a commi
    and any can repair another. A holder that missed the news learns it at its next scrub.
 
 A copy that lacks *more* than the catalog says is never deleted for that. It may come from before a pack was collected and brought back from an archive, and then it does
-not count. Or the catalog may have been force-recovered from an old disk, and then it may be all that there is.
+not count. Or the catalog may have been force-recovered from an old disk, and then it may be all that there is. The catalog cannot tell which, so it
+[takes records as pruned only if every holder lacks them](bugs/old-disk-prunes-a-pinned-upload.md).
 
 ## Who pays
 

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use kiln_types::{Handle, NodeRef, PackId, RecordSet};
 
 use crate::{
-    AccountCommand, Catalog, Command, PackPart, PackReport, Pruning, Reply, UnusedParts,
+    AccountCommand, Catalog, Command, PackPart, PackReport, Pruning, Reply, Standing, UnusedParts,
     state::PackEntry,
 };
 
@@ -146,8 +146,9 @@ impl Catalog {
                 ..PackEntry::default()
             }
         });
-        let had_vouched = own.is_some_and(|(node, _)| entry.withdraw(node));
-        if !entry.reconcile(&facts.dropped, had_vouched) {
+        own.into_iter().for_each(|(node, _)| entry.withdraw(node));
+        let holder = own.map(|(node, _)| node).filter(|node| holders.contains(node));
+        if !entry.reconcile(&facts.dropped, holder) {
             return None;
         }
         // A copy that has yet to be pruned would bring back references that nothing needs.
@@ -272,18 +273,24 @@ impl PackEntry {
     /// missing than the catalog expects is never deleted for that, since it may be the only one
     /// left.
     ///
-    /// If its holder `had_vouched` for a fuller copy, this catalog was recovered from a state before
-    /// the pruning, and records the pruning now. Otherwise the copy was pruned before the pack was
-    /// last collected, and does not count.
-    fn reconcile(&mut self, dropped: &RecordSet, had_vouched: bool) -> bool {
+    /// Such a copy was pruned before the pack was last collected, and may be on an old disk. Or this
+    /// catalog was recovered from a state before the pruning. A record is taken as pruned only if
+    /// every `holder` has said that it lacks it, since any that has it would be told to drop it.
+    fn reconcile(&mut self, dropped: &RecordSet, holder: Option<NodeRef>) -> bool {
         if self.pruning.as_ref().map_or(dropped.is_empty(), |it| dropped.is_subset(&it.dropped)) {
+            holder.into_iter().for_each(|node| self.clear_overpruned(node.id));
             return true;
         }
-        if had_vouched {
-            let pruning = self.pruning.get_or_insert_default();
-            pruning.dropped = pruning.dropped.union(dropped);
+        let Some(holder) = holder else { return false };
+        let is_first = self.holders.iter().all(|it| it.standing != Standing::Overpruned);
+        self.add_overpruned(holder);
+        let are_all = self.are_all_overpruned();
+        let pruning = self.pruning.get_or_insert_default();
+        pruning.lacked = if is_first { dropped.clone() } else { pruning.lacked.intersection(dropped) };
+        if are_all {
+            pruning.dropped = pruning.dropped.union(&pruning.lacked);
         }
-        had_vouched
+        dropped.is_subset(&pruning.dropped)
     }
 }
 

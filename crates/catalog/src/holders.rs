@@ -86,13 +86,30 @@ impl Catalog {
 }
 
 impl PackEntry {
-    /// Makes the node's copy no longer count. Returns whether it, or an earlier incarnation, had
-    /// vouched for one.
-    pub fn withdraw(&mut self, node: NodeRef) -> bool {
-        let had_vouched = self.holders.iter().any(|it| it.node.id == node.id && it.is_sound());
+    /// Makes the node's copy no longer count.
+    pub fn withdraw(&mut self, node: NodeRef) {
         let counted = self.holders.iter_mut().filter(|it| it.node == node && it.is_sound());
         counted.for_each(|holder| holder.standing = Standing::Withdrawn);
-        had_vouched
+    }
+
+    /// Lists a node whose copy does not count, so that a drain knows that nothing depends on it.
+    pub fn add_overpruned(&mut self, node: NodeRef) {
+        self.add_hearsay(node);
+        let listed = self.holders.iter_mut().filter(|it| it.node == node);
+        listed.for_each(|holder| holder.standing = Standing::Overpruned);
+    }
+
+    /// Forgets that any incarnation of `node` lacked too much.
+    pub fn clear_overpruned(&mut self, node: NodeId) {
+        let is_its = |it: &&mut Holder| it.node.id == node && it.standing == Standing::Overpruned;
+        self.holders.iter_mut().filter(is_its).for_each(|it| it.standing = Standing::Withdrawn);
+    }
+
+    pub fn are_all_overpruned(&self) -> bool {
+        let lacks = |node| {
+            self.holders.iter().any(|it| it.node.id == node && it.standing == Standing::Overpruned)
+        };
+        self.holders.iter().all(|it| lacks(it.node.id))
     }
 
     /// Lists a node on another's word, which takes nothing from a copy that counts.

@@ -91,6 +91,8 @@ pub enum Standing {
     Sound,
     /// Its holder has not vouched for it, or not yet. Usually the pack's writer named it.
     Hearsay,
+    /// Its holder says that it lacks records which the catalog has not had pruned.
+    Overpruned,
 }
 
 impl Holder {

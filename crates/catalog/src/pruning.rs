@@ -42,6 +42,8 @@ pub struct Pruning {
     /// The records that have been pruned. The set only grows. Holders may still have these records
     /// for a while, but nobody may rely on them.
     pub dropped: RecordSet,
+    /// What all the overpruned copies lack, while there are any.
+    pub(crate) lacked: RecordSet,
     /// The id of the compactor's round that last condemned any of the pack.
     pub round: u64,
     /// What that round condemned, less what has been rescued.

@@ -327,7 +327,8 @@ fn a_copy_that_lacks_more_than_it_should_is_kept_and_counts_only_if_it_was_liste
         let reply = catalog.apply(vouch_for(holder, Command::Add(added), true));
         assert_eq!(reply, Reply::Orders(CopyOrders::default()));
         let summary = summary(&catalog);
-        assert_eq!((summary.dropped(), summary.location.holders.len()), (dropped, 1));
+        let counted = summary.location.holders.iter().filter(|it| it.is_sound()).map(|it| it.node);
+        assert_eq!((summary.dropped(), Vec::from_iter(counted)), (dropped, vec![listed.node]));
     }
 }
 
@@ -356,6 +357,53 @@ fn another_s_word_lists_a_copy_but_neither_makes_it_count_nor_prunes_the_pack() 
     pruned[0].facts.dropped = records(&[3]);
     catalog.apply(vouch_for(&b, Command::Add(pruned), true));
     assert!(summary(&catalog).dropped().is_empty() && is_short(&catalog, &[&a, &b]));
+}
+
+fn vouch_for_pruned(catalog: &mut Catalog, holder: &NodeInfo) {
+    let Command::Add(mut pruned) = add(&[holder]) else { panic!() };
+    pruned[0].facts.dropped = records(&[3]);
+    catalog.apply(vouch_for(holder, Command::Add(pruned), true));
+}
+
+#[test]
+fn a_pruned_copy_on_an_old_disk_has_no_other_holder_prune_its_own() {
+    let (mut catalog, a, b) = (Catalog::default(), node("a", "x", 1), node("b", "y", 1));
+    let a_on_old_disk = node("a", "x", 2);
+    vouch(&mut catalog, &[&a, &b]);
+    // A copy that is unreadable for now may be the one that has those records.
+    for is_sound in [true, false, true] {
+        vouch_for_pruned(&mut catalog, &a_on_old_disk);
+        let reply = catalog.apply(vouch_for(&b, add(&[&b]), is_sound));
+        assert_eq!(reply, Reply::Orders(CopyOrders::default()));
+    }
+    assert!(is_short(&catalog, &[&a_on_old_disk, &b]));
+    // Once it has been repaired, what it lacked no longer counts against the pack.
+    vouch(&mut catalog, &[&node("a", "x", 3)]);
+    vouch_for_pruned(&mut catalog, &node("b", "y", 2));
+    assert!(summary(&catalog).dropped().is_empty());
+}
+
+#[test]
+fn a_pruning_that_the_catalog_forgot_is_recorded_once_no_holder_has_more() {
+    let (mut catalog, a, b) = (Catalog::default(), node("a", "x", 1), node("b", "y", 1));
+    vouch(&mut catalog, &[&a, &b]);
+    vouch_for_pruned(&mut catalog, &a);
+    let Command::Add(mut more_pruned) = add(&[&b]) else { panic!() };
+    more_pruned[0].facts.dropped = records(&[3, 4]);
+    catalog.apply(vouch_for(&b, Command::Add(more_pruned), true));
+    assert!(summary(&catalog).dropped() == records(&[3]), "a still has the other");
+    [&b, &a].into_iter().for_each(|it| vouch_for_pruned(&mut catalog, it));
+    assert!(summary(&catalog).dropped() == records(&[3]) && !is_short(&catalog, &[&a, &b]));
+}
+
+#[test]
+fn a_copy_that_lacks_too_much_is_listed_so_that_its_node_can_be_drained() {
+    let (mut catalog, a, b) = (Catalog::default(), node("a", "x", 1), node("b", "y", 1));
+    vouch(&mut catalog, &[&a]);
+    vouch_for_pruned(&mut catalog, &b);
+    assert!(
+        summary(&catalog).location.holders.iter().any(|it| it.node == b.node && !it.is_sound())
+    );
 }
 
 #[test]

@@ -223,7 +223,7 @@ impl Ledger {
         task.is_tainted = report.is_tainted;
         task.log = report.log.map(Box::new);
         if let Some(writer) = report.writer.filter(|_| succeeded) {
-            job.note_writer(writer, attempt.task);
+            job.note_writer(writer, attempt.task, report.cuts);
         }
         self.drop_attempt(attempt, AttemptExit::Retired);
         let published = if succeeded { report.published } else { Vec::new() };

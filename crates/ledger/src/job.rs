@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Activity,
     compiler_deaths::CompilerDeaths,
+    recompute::Writer,
     restarts::{TaskRestarts, Weight},
 };
 
@@ -44,7 +45,7 @@ pub struct Job {
     pub(crate) parked_on: BTreeMap<TaskId, BTreeSet<TaskId>>,
     /// Maps each writer of packs to the task that would have to run again if those packs were lost.
     /// It is emptied when the job ends.
-    pub(crate) writers: BTreeMap<WriterId, TaskId>,
+    pub(crate) writers: BTreeMap<WriterId, Writer>,
     /// The total size of the job's specs, results, logs and staged names.
     pub(crate) size_bytes: u64,
     /// What counts against the job's limits: all its tasks but orphans and their descendants.

@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use kiln_protocol::{events::Spawn, session::RecomputeTarget};
 use kiln_types::{AttemptId, Disowned, JobId, Outcome, Spec, SpecHash, TaskId, WriterId};
+use serde::{Deserialize, Serialize};
 
 use crate::{Job, Ledger, Task, tree::MAX_CANCELLED_CHILDREN};
 
@@ -16,9 +17,18 @@ use crate::{Job, Ledger, Task, tree::MAX_CANCELLED_CHILDREN};
 /// last recomputation was cancelled.
 const MAX_RECOMPUTATIONS: u32 = 8;
 
+/// The task that would write some packs again.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Writer {
+    task: TaskId,
+    cuts: Arc<[u64]>,
+}
+
 /// The recomputations so far of the task that wrote some packs.
 pub struct Recomputations<'a> {
-    /// That task's spec.
+    /// That task.
+    pub original: TaskId,
+    /// Its spec.
     pub spec: &'a Spec,
     /// The latest, if there has been one.
     pub last: Option<(TaskId, &'a Task)>,
@@ -30,7 +40,7 @@ impl Job {
     /// Finds the task whose result is in `writer`'s packs, and lists its recomputations. Returns
     /// `None` if no task of this job has such a result.
     pub fn recomputations(&self, writer: WriterId) -> Option<Recomputations<'_>> {
-        let original = *self.writers.get(&writer)?;
+        let original = self.writers.get(&writer)?.task;
         let mut tag = SpecHash([0; 32]);
         tag.0[..writer.0.len()].copy_from_slice(&writer.0);
         let ids = (0..MAX_RECOMPUTATIONS).map(|number| original.child(tag, number));
@@ -39,7 +49,7 @@ impl Job {
             matches!(task.outcome(), Some(Outcome::Succeeded(_) | Outcome::Cancelled))
         });
         let next = ids.clone().find(|id| may_follow && !self.tasks.contains_key(id));
-        Some(Recomputations { spec: &self.tasks.get(&original)?.spec, last, next })
+        Some(Recomputations { original, spec: &self.tasks.get(&original)?.spec, last, next })
     }
 
     /// The children that a run which follows `ended` must start afresh. `ended` saw each of them
@@ -52,9 +62,15 @@ impl Job {
         disowned
     }
 
-    /// Notes that running `task` again would write `writer`'s packs again.
-    pub(crate) fn note_writer(&mut self, writer: WriterId, task: TaskId) {
-        self.writers.entry(writer).or_insert(task);
+    /// Notes that `task` wrote `writer`'s packs.
+    pub(crate) fn note_writer(&mut self, writer: WriterId, task: TaskId, cuts: Vec<u64>) {
+        self.writers.insert(writer, Writer { task, cuts: cuts.into() });
+    }
+
+    /// Notes that the reused `task` has its result in `writer`'s packs. It may only have passed on what
+    /// it was given, so this does not outweigh a task's own word.
+    pub(crate) fn note_likely_writer(&mut self, writer: WriterId, task: TaskId) {
+        self.writers.entry(writer).or_insert(Writer { task, cuts: Arc::default() });
     }
 }
 
@@ -66,18 +82,25 @@ impl Ledger {
     pub(crate) fn recompute(&mut self, id: TaskId, writer: WriterId) -> Option<()> {
         let job = self.job(id.job).filter(|_| !self.is_ending(id.job))?;
         let last = job.recomputations(writer).filter(|it| it.next == Some(id))?.last;
-        let original = *job.writers.get(&writer)?;
+        let Writer { task: original, cuts } = job.writers.get(&writer)?.clone();
         let task = job.tasks.get(&original)?;
         let mut ancestors = std::iter::successors(task.parent, |it| job.tasks.get(it)?.parent);
         let parent = ancestors.find(|&it| self.outcome(it).is_none())?;
         let (spec, disowned) =
             (task.spec.clone(), job.disowned_after(last.map_or(task, |it| it.1)));
         let objects = task.outcome()?.objects().to_vec();
+        let target = RecomputeTarget {
+            task: original,
+            writer,
+            objects,
+            cuts,
+            disowned: task.disowned.clone(),
+        };
         // No attempt has the number 0, so nothing that is published below here is ever revealed.
         self.add_child(AttemptId { task: parent, number: 0 }, Spawn::of(id, spec));
         let added = self.task_mut(id)?;
         added.disowned = disowned;
-        added.recomputes = Some(Arc::new(RecomputeTarget { task: original, writer, objects }));
+        added.recomputes = Some(Arc::new(target));
         Some(())
     }
 

@@ -163,7 +163,7 @@ impl Ledger {
             job.counts.reused += 1;
             for object in &result.objects {
                 if let Home::Pack { pack, .. } = object.home {
-                    job.note_writer(pack.writer(), id);
+                    job.note_likely_writer(pack.writer(), id);
                 }
             }
             self.accept(id, Outcome::Succeeded(result), Vec::new());

@@ -144,6 +144,9 @@ pub struct AttemptReport {
     /// The common prefix of the ids of the packs that it wrote, if its result may be in any of
     /// them.
     pub writer: Option<WriterId>,
+    /// Where it sealed those packs early, which a recomputation must do too. There is at most one
+    /// for each child.
+    pub cuts: Vec<u64>,
     /// Where its time went.
     pub phases: Phases,
     /// How long before this report the attempt was last woken by the end of another task. The
@@ -155,6 +158,7 @@ impl AttemptReport {
     /// Roughly what it takes up in memory.
     pub fn size_bytes(&self) -> usize {
         self.outcome.size_bytes()
+            + size_of_val(&self.cuts[..])
             + self.published.iter().map(Publication::size_bytes).sum::<usize>()
     }
 }
@@ -166,6 +170,7 @@ impl From<Outcome> for AttemptReport {
             is_tainted: false,
             awaits_acceptance: false,
             writer: None,
+            cuts: Vec::new(),
             published: Vec::new(),
             log: None,
             receipts: Vec::new(),

@@ -244,6 +244,10 @@ pub struct RecomputeTarget {
     pub writer: WriterId,
     /// The objects in its result.
     pub objects: Vec<Object>,
+    /// Where it sealed its packs early.
+    pub cuts: Arc<[u64]>,
+    /// The children that had been given new ids by the time of its accepted attempt.
+    pub disowned: Disowned,
 }
 
 /// Returns the encoded size of `message`, if that is over [`MAX_LOGGED_BYTES`].

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashMap};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{SpecHash, TaskId};
+use crate::{Spec, SpecHash, TaskId};
 
 /// The children that a task's earlier attempts cancelled. A later attempt gives each a new id, and
 /// so starts it afresh. Otherwise a superseded attempt's cancel would show. Its siblings keep theirs.
@@ -56,12 +56,33 @@ pub struct ChildIds {
     disowned: Disowned,
     /// How many ids have been used for each spec.
     occurrences: HashMap<SpecHash, u32>,
+    /// In a recomputation, what the original had disowned.
+    original: Option<Disowned>,
+    /// The id that the original gave each child that a recomputation starts afresh.
+    renewed: HashMap<TaskId, TaskId>,
 }
 
 impl ChildIds {
     /// For an attempt that has not spawned yet.
     pub fn new(parent: TaskId, disowned: &Disowned) -> Self {
-        Self { parent, disowned: disowned.clone(), occurrences: HashMap::new() }
+        let (occurrences, renewed) = Default::default();
+        Self { parent, disowned: disowned.clone(), occurrences, original: None, renewed }
+    }
+
+    /// For a recomputation of a task that had disowned the `original` children.
+    pub fn repeating(self, original: &Disowned) -> Self {
+        Self { original: Some(original.clone()), ..self }
+    }
+
+    /// The id of the next child. In a recomputation, one that is given the handle of a sibling that
+    /// starts afresh keeps its own id, since the lost packs may link to its result.
+    pub fn next_for(&mut self, spec: &Spec) -> TaskId {
+        if !spec.args.tasks.iter().any(|it| self.renewed.contains_key(it)) {
+            return self.next(spec.hash());
+        }
+        let mut spec = spec.clone();
+        spec.args.tasks.iter_mut().for_each(|it| *it = *self.renewed.get(it).unwrap_or(it));
+        self.next(spec.hash())
     }
 
     /// The id of the next child with this spec.
@@ -69,6 +90,9 @@ impl ChildIds {
         let occurrence = self.occurrences.entry(spec).or_default();
         let child = self.parent.child(spec, *occurrence);
         *occurrence += 1;
-        self.disowned.present_id(child)
+        let id = self.disowned.present_id(child);
+        let original = self.original.as_ref().map(|it| it.present_id(child));
+        self.renewed.extend(original.filter(|&it| it != id).map(|it| (id, it)));
+        id
     }
 }

@@ -152,6 +152,34 @@ fn a_reader_goes_on_once_a_lost_tree_and_the_blob_in_it_have_been_computed_again
     assert_eq!(runs, [2, 2], "the tree's task finds its child as it ended");
 }
 
+fn assert_is_computed_again(maker: &str) {
+    let gated = Gated::start(|_| format!("relay_made {maker}"));
+    gated.wipe_stores_and_open_gate();
+    let out = gated.cluster.path("out");
+    gated.cluster.kiln(&["get", &text(&gated.join()["result"]), "-o", &out]).ok();
+    assert!(starts(&gated.cluster, maker) > 1);
+}
+
+#[test]
+fn a_parent_that_writes_as_it_spawns_is_computed_again() {
+    assert_is_computed_again("scatter");
+}
+
+#[test]
+fn a_parent_and_a_child_whose_results_link_to_each_others_packs_are_computed_again() {
+    assert_is_computed_again("wrap_twice");
+}
+
+#[test]
+fn a_parent_and_a_child_that_read_each_others_packs_are_computed_again() {
+    assert_is_computed_again("have_tree_copied");
+}
+
+#[test]
+fn a_parent_that_gave_a_child_the_handle_of_one_that_it_dropped_is_computed_again() {
+    assert_is_computed_again("wrap_in_time");
+}
+
 #[test]
 fn a_lost_result_that_comes_out_differently_fails_whoever_needs_it_and_says_so() {
     let gated = Gated::start(|_| "relay_part false".into());

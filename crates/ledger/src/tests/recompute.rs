@@ -81,3 +81,17 @@ fn time_passes_after_a_recomputation_however_old_its_job_is() {
     let job = rig.ledger.job(JOB).unwrap();
     assert_eq!(job.activity.since_end_of(&job.tasks[&again], WEEK_US + 60_000_000).as_secs(), 60);
 }
+
+#[test]
+fn a_writers_own_report_outweighs_a_reused_result_in_its_packs() {
+    let mut rig = Rig::new();
+    let root = rig.assign(JOB.root(), 0);
+    let parent = rig.spawn(root, "parent");
+    let attempt = rig.assign(parent, 1);
+    let child = rig.spawn(attempt, "child");
+    let home = Home::Pack { pack: PackId([0; 16]).with_writer(WRITER), holders: Vec::new() };
+    let result = Payload { objects: vec![Object { home, ..object(1) }], ..Payload::default() };
+    rig.apply(LedgerCommand::Reuse { task: child, result: result.into() });
+    finish_publishing(&mut rig, attempt, "name");
+    assert_eq!(rig.ledger.recomputations(JOB, WRITER).unwrap().spec.entrypoint, "parent");
+}

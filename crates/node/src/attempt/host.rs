@@ -64,6 +64,7 @@ impl AttemptHost {
         let scratch = node.store.scratch_for(attempt.owner().clone());
         let attempt = Arc::new(attempt);
         scratch.set_attempt(attempt.id());
+        attempt.recomputes().into_iter().for_each(|it| scratch.repeat(&it.cuts));
         scratch.set_lender(Lender::Job(Arc::new(attempt.liveness_check())));
         let ahead = Arc::new(node.store.read_ahead());
         Self {

@@ -225,6 +225,7 @@ async fn store_results(
         report.published = [publications(names, outputs), staged.moved].concat();
         report.receipts = [receipts, output_receipts, staged.receipts].concat();
         report.writer = host.scratch.writer_id();
+        report.cuts = host.scratch.cuts();
     }
     if let Some(original) = host.attempt.recomputes() {
         // Its names and its log are left out, since the original's have been accepted.

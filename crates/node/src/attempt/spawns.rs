@@ -72,11 +72,15 @@ struct SpawnQueue {
     is_sending: bool,
     /// Set while the parent waits for all its children to be sent, so the next batch cannot grow.
     is_awaited: bool,
+    /// A recomputation's children wait until it has written as much as the original had when it sent
+    /// them. That was at most two queues later.
+    is_recomputation: bool,
 }
 
 impl SpawnQueue {
     fn has_room(&self) -> bool {
-        self.waiting.len() < MAX_WAITING && self.waiting_bytes < MAX_WAITING_BYTES
+        let times = if self.is_recomputation { 3 } else { 1 };
+        self.waiting.len() < times * MAX_WAITING && self.waiting_bytes < times * MAX_WAITING_BYTES
     }
 
     /// Queues a child. Returns true if no task is sending yet, so the caller must start one.
@@ -113,6 +117,7 @@ impl Spawns {
         scratch: Scratch,
     ) -> Arc<Self> {
         let observer = Observer::new(node.observations.clone(), attempt.clone());
+        let is_recomputation = attempt.recomputes().is_some();
         Arc::new(Self {
             node,
             child_ids: Mutex::new(attempt.child_ids()),
@@ -122,7 +127,7 @@ impl Spawns {
             observer,
             forecaster: Forecaster::default(),
             sent_count: AtomicU64::new(0),
-            queue: Mutex::default(),
+            queue: Mutex::new(SpawnQueue { is_recomputation, ..SpawnQueue::default() }),
             changed: Notify::new(),
         })
     }
@@ -137,7 +142,7 @@ impl Spawns {
         };
         self.without_slot(room).await?;
         self.attempt.await_room_to_spawn().await?;
-        let child = self.child_ids.lock().next(spec.hash());
+        let child = self.child_ids.lock().next_for(&spec);
         self.forecaster.preview(&self.node.modules.sandbox, child, &spec);
         let is_first = self.queue.lock().push(child, spec);
         if is_first {
@@ -191,8 +196,20 @@ impl Spawns {
         let date = self.node.store.date_holds().await;
         let mut receipts = self.spill(&mut batch).await?;
         let objects: Vec<_> = batch.iter().flat_map(|(_, spec)| spec.objects()).cloned().collect();
+        let original = self.attempt.recomputes();
+        if original.is_some() {
+            // If the guest must wait first, it has not done as the original did.
+            tokio::select! {
+                () = self.scratch.await_cut(&objects) => {}
+                () = self.until(|queue| queue.is_awaited || !queue.has_room()) => {}
+            }
+        }
         let persist = self.scratch.persist(&objects, Durability::Arguments);
         let (stored, more) = with_recovery(&self.node.store, &self.attempt, persist).await?;
+        if let Some(original) = original {
+            // Whatever fails here is tried again with the result.
+            _ = Box::pin(self.scratch.restore_so_far(original.writer)).await;
+        }
         receipts.extend(more);
         let targets = batch.iter_mut().flat_map(|(_, spec)| spec.objects_mut());
         targets.zip(stored).for_each(|(target, object)| *target = object);

@@ -44,7 +44,10 @@ impl StoreNode {
         if self.check_open().is_ok() {
             return false;
         }
+        // Nothing depends on a copy that is only waiting to be erased, which a hung disk never does.
+        let is_kept = |copy: Arc<PackCopy>| copy.condition() != Condition::Retired;
         let mut packs = BTreeSet::from_iter(self.disk.pack_ids());
+        packs.retain(|&pack| self.disk.copy(pack).is_some_and(is_kept));
         let Ok(known) = self.cluster.catalog.inspect(&Vec::from_iter(packs.clone())).await else {
             return false;
         };

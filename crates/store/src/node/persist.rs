@@ -14,7 +14,7 @@ use tokio::time::Instant;
 
 use super::{
     Scratch, StoreNode,
-    scratch::{Sealed, unsaved_object},
+    scratch::{ScratchState, Sealed, unsaved_object},
     ship::Shipped,
     waiting::WriteOwner,
 };
@@ -159,7 +159,8 @@ impl Scratch {
         }
         let mut pending =
             self.await_packs(roots.iter().map(|it| it.1).collect(), durability).await?;
-        if durability == Durability::Arguments {
+        // Nothing reads a recomputation's result, and what it borrows may be lost until it has ended.
+        if durability == Durability::Arguments || self.is_recomputation() {
             let old = Vec::from_iter(pending.unconfirmed.extract_if(.., |&it| self.owns(it)));
             if !old.is_empty() {
                 let confirm = node.clone().confirm_own_copies(old, self.owner());
@@ -199,7 +200,7 @@ impl Scratch {
     /// reachable from `roots` is stored.
     async fn await_packs(&self, roots: Vec<Link>, durability: Durability) -> Result<PendingReport> {
         let copies = if durability == Durability::Output { OUTPUT_COPIES } else { 2 };
-        let (needed, borrowed) = self.seal(&roots, copies);
+        let (needed, borrowed) = self.seal(&roots, copies, durability);
         let (mut names_by_pack, mut names) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
         let mut unconfirmed = borrowed.clone();
         for root in &roots {
@@ -244,10 +245,25 @@ impl Scratch {
 
     /// Seals and ships the open packs. Returns this attempt's packs that are reachable from
     /// `roots`, and the other writers' packs that those refer to.
-    fn seal(&self, roots: &[Link], copies: u8) -> (BTreeMap<PackId, Sealed>, BTreeSet<PackId>) {
+    fn seal(&self, roots: &[Link], copies: u8, durability: Durability) -> Reachable {
         let mut state = self.0.state.lock();
+        if durability == Durability::Arguments {
+            if !self.has_open_packs(&state, roots) {
+                return self.reachable(&state, roots);
+            }
+            state.cuts.note();
+        }
         state.packer.flush();
         self.ship_sealed(&mut state, copies);
+        self.reachable(&state, roots)
+    }
+
+    /// Whether any of this attempt's packs that are reachable from `roots` is not sealed yet.
+    pub(super) fn has_open_packs(&self, state: &ScratchState, roots: &[Link]) -> bool {
+        self.reachable(state, roots).1.into_iter().any(|pack| self.owns(pack))
+    }
+
+    fn reachable(&self, state: &ScratchState, roots: &[Link]) -> Reachable {
         let (mut needed, mut borrowed) = (BTreeMap::new(), BTreeSet::new());
         let mut stack: Vec<_> =
             roots.iter().map(|root| root.pack).filter(|&pack| self.owns(pack)).collect();
@@ -263,6 +279,9 @@ impl Scratch {
         (needed, borrowed)
     }
 }
+
+/// An attempt's sealed packs, and the other packs that they refer to.
+type Reachable = (BTreeMap<PackId, Sealed>, BTreeSet<PackId>);
 
 impl PendingReport {
     /// Waits until the unconfirmed packs, and all that they lead to, have enough live holders.

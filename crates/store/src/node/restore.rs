@@ -4,16 +4,93 @@
 //! writer's part of their ids. Once the packs are back, every link and hint that leads to them is
 //! valid again, so no reader, tree or finished task has to change.
 
-use std::sync::{Arc, Weak};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    sync::{Arc, Weak},
+};
 
 use kiln_catalog::{PackReport, PackSummary};
 use kiln_format::Pack;
 use kiln_types::{Home, Object, PackId, WriterId};
 
-use super::{Scratch, StoreNode, persist::OUTPUT_COPIES, waiting::WriteOwner};
+use super::{
+    Scratch, StoreNode, persist::OUTPUT_COPIES, scratch::ScratchState, waiting::WriteOwner,
+};
 use crate::{cluster::facts, error::Result};
 
+/// A task that has cut its packs more often than this may not be able to restore its last ones.
+const MAX_CUTS: usize = 16_384;
+
+/// Where an attempt's packs were sealed early, because a child needed what was in them. That depends
+/// on timing, so a recomputation must be told. A cut is the number of writing steps before it.
+#[derive(Default)]
+pub(super) struct Cuts {
+    steps: u64,
+    made: Vec<u64>,
+    /// Those that a recomputation has yet to make. It is `None` in any other attempt.
+    due: Option<VecDeque<u64>>,
+    /// The packs that a recomputation has offered in place of lost ones before its end.
+    offered: BTreeSet<PackId>,
+}
+
+impl Cuts {
+    /// Counts a step, and returns whether a cut is due after it.
+    pub fn step(&mut self) -> bool {
+        self.steps += 1;
+        self.due.as_mut().and_then(|due| due.pop_front_if(|it| *it <= self.steps)).is_some()
+    }
+
+    pub fn note(&mut self) {
+        if self.made.len() < MAX_CUTS {
+            self.made.push(self.steps);
+        }
+    }
+}
+
 impl Scratch {
+    /// Where it has sealed packs early, for [`Self::repeat`].
+    pub fn cuts(&self) -> Vec<u64> {
+        self.0.state.lock().cuts.made.clone()
+    }
+
+    /// Makes this a recomputation's scratch, which seals its packs where the original did.
+    pub fn repeat(&self, cuts: &[u64]) {
+        self.0.state.lock().cuts.due = Some(cuts.iter().copied().collect());
+    }
+
+    pub(super) fn is_recomputation(&self) -> bool {
+        self.0.state.lock().cuts.due.is_some()
+    }
+
+    /// Waits until `objects` can be persisted as arguments with no cut that the original did not make,
+    /// or until it has made all of those.
+    pub async fn await_cut(&self, objects: &[Object]) {
+        let roots =
+            Vec::from_iter(objects.iter().filter_map(|it| self.0.node.reader.hinted_root(it)));
+        let is_early = || {
+            let state = self.0.state.lock();
+            state.cuts.due.as_ref().is_some_and(|due| !due.is_empty())
+                && self.has_open_packs(&state, &roots)
+        };
+        loop {
+            let cut = self.0.cut.notified();
+            if !is_early() {
+                return;
+            }
+            cut.await;
+        }
+    }
+
+    /// Restores those of `writer`'s lost packs that it has written again since the last call. Another
+    /// recomputation may need them before this one can go on.
+    pub async fn restore_so_far(&self, writer: WriterId) -> Result<()> {
+        let own = {
+            let ScratchState { sealed, cuts, .. } = &mut *self.0.state.lock();
+            Vec::from_iter(sealed.keys().copied().filter(|&it| cuts.offered.insert(it)))
+        };
+        self.restore_packs(writer, own, Vec::new()).await.map(drop)
+    }
+
     /// Restores what `writer` wrote and has been lost. `old` is its result, and `new` is the same
     /// objects as this scratch has persisted them. Returns whether nothing is left to restore.
     pub async fn restore(&self, writer: WriterId, old: &[Object], new: &[Object]) -> Result<bool> {
@@ -24,7 +101,22 @@ impl Scratch {
                 if pack == old || self.owns(pack) && pack.with_writer(writer) == old);
             (old.writer() == writer).then_some((old, is_same))
         });
-        let (node, roots) = (self.0.node.clone(), roots.collect());
+        self.restore_packs(writer, own, roots.collect()).await
+    }
+
+    async fn restore_packs(
+        &self,
+        writer: WriterId,
+        own: Vec<PackId>,
+        roots: Vec<(PackId, bool)>,
+    ) -> Result<bool> {
+        let shipping = {
+            let sealed = &self.0.state.lock().sealed;
+            Vec::from_iter(own.iter().map(|pack| sealed[pack].receipts.clone()))
+        };
+        // One that could not be stored matters only if it is needed, and that is found out below.
+        futures::future::join_all(shipping).await;
+        let node = self.0.node.clone();
         self.0.node.reader.on_runtime(|_| node.restore(writer, own, roots, self.owner())).await
     }
 }

@@ -23,7 +23,7 @@ use kiln_types::{
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use super::{Lender, StoreNode, found::Found, ship::Shipped, waiting::WriteOwner};
+use super::{Lender, StoreNode, found::Found, restore::Cuts, ship::Shipped, waiting::WriteOwner};
 use crate::{
     StoreError,
     cluster::facts,
@@ -51,6 +51,8 @@ pub(super) struct ScratchInner {
     pub user: Option<Arc<str>>,
     pub lender: OnceLock<Lender>,
     pub state: Mutex<ScratchState>,
+    /// Notified when a recomputation has cut its packs where the original did.
+    pub cut: Notify,
 }
 
 pub(super) struct ScratchState {
@@ -60,6 +62,7 @@ pub(super) struct ScratchState {
     /// Sealed packs that may be on no disk yet, oldest first.
     shipping: VecDeque<(Pack, Receipts)>,
     is_listed: bool,
+    pub cuts: Cuts,
 }
 
 #[derive(Clone)]
@@ -89,6 +92,7 @@ impl Scratch {
             found: Found::default(),
             shipping: VecDeque::new(),
             is_listed: false,
+            cuts: Cuts::default(),
         };
         Self(Arc::new(ScratchInner {
             node,
@@ -97,6 +101,7 @@ impl Scratch {
             lender: OnceLock::new(),
             writer: PackId(seed).writer(),
             state: Mutex::new(state),
+            cut: Notify::new(),
         }))
     }
 
@@ -209,6 +214,10 @@ impl Scratch {
         let mut state = self.0.state.lock();
         self.list(&mut state);
         let added = add(&mut state.packer);
+        if state.cuts.step() {
+            state.packer.flush();
+            self.0.cut.notify_waiters();
+        }
         self.ship_sealed(&mut state, 2);
         Ok(added?)
     }

@@ -55,7 +55,7 @@ pub struct Reader {
 struct ReaderMemory {
     nodes: Nodes,
     large_nodes: Nodes,
-    /// For each tree whose hinted copy was lost, the pack of the copy that was last read instead.
+    /// For each object whose hinted copy was lost, the pack of the copy that was last read instead.
     stand_ins: Mutex<RecentMap<Link, PackId>>,
     ahead: ahead::Totals,
     range_proofs: Arc<range_proofs::RangeProofs>,
@@ -194,6 +194,14 @@ impl Reader {
             return Err(StoreError::Invalid(format!("{handle} is not a {kind:?}").to_lowercase()));
         }
         let first = self.root(object).await?;
+        // Each search for a lost copy takes as long as the store's patience.
+        let stand_in = self.memory.stand_ins.lock().get(&first).copied();
+        if let Some(pack) = stand_in {
+            match walk(Link::root(handle, pack)).await {
+                Err(FetchFailure::Lost(_)) => _ = self.memory.stand_ins.lock().remove(&first),
+                other => return other.map_err(|failure| self.explain(handle, failure)),
+            }
+        }
         let outcome = walk(first).await;
         if matches!(outcome, Err(FetchFailure::Lost(_))) {
             let mut packs = self.while_awaited(|it| async move { it.named(handle).await }).await?;
@@ -204,7 +212,7 @@ impl Reader {
                 match walk(Link::root(handle, pack)).await {
                     Err(FetchFailure::Lost(lost)) => self.cluster().missing.blame(handle, lost),
                     other => {
-                        if other.is_ok() && kind == ObjectKind::Tree {
+                        if other.is_ok() {
                             self.memory.stand_ins.lock().insert(first, pack);
                         }
                         return other.map_err(|failure| self.explain(handle, failure));

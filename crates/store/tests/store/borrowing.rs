@@ -125,3 +125,21 @@ async fn the_writer_of_every_lost_copy_of_an_object_is_named() {
     let writers = [&own, &earlier].map(|object| pack_of(object).writer());
     assert_eq!(rig.store(2).writers_of_lost(own.handle), writers);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn only_the_first_read_waits_for_the_holders_of_a_copy_that_another_stands_in_for() {
+    let patience_ms = 1500;
+    let mut rig = rig_of_two(Tuning { patience_ms, hold_ms: 600_000, ..UNREPAIRED });
+    let (bytes, read_count) = (data(1, 40 * MIB), 10);
+    let lost = rig.result(0, &bytes).await;
+    swap_nodes(&mut rig);
+    rig.result(3, &bytes).await;
+    rig.store(3).flush_reports().await;
+    let mut slow_reads = 0;
+    for at in (0..read_count).map(|number| number * bytes.len() / read_count) {
+        let (began, range) = (std::time::Instant::now(), at as u64..(at + MIB) as u64);
+        assert!(rig.store(2).read(&lost, range).await.unwrap() == bytes[at..at + MIB]);
+        slow_reads += usize::from(began.elapsed().as_millis() >= patience_ms.into());
+    }
+    assert!(slow_reads < read_count / 2, "{slow_reads} reads waited");
+}

@@ -134,3 +134,27 @@ async fn a_node_whose_reports_keep_failing_says_so_until_they_get_through() {
     rig.ledger.denies_all.store(false, Relaxed);
     eventually("the problem clears", async || !is_said().await).await;
 }
+
+#[test]
+fn a_drain_does_not_wait_for_a_collected_copy_that_a_hung_disk_cannot_erase() {
+    const BLOCKING_THREADS: usize = 8;
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    builder.enable_all().max_blocking_threads(BLOCKING_THREADS).build().unwrap().block_on(async {
+        let rig = Rig::new(1, Tuning { hold_ms: 600_000, ..QUICK });
+        let pack = pack_of(&rig.result(0, &data(1, 9000)).await);
+        rig.await_report(0, pack).await;
+        // With every thread for the disk taken, nothing is erased until the senders are dropped.
+        let hang = |_| {
+            let (sender, receiver) = std::sync::mpsc::channel::<()>();
+            tokio::task::spawn_blocking(move || receiver.recv());
+            sender
+        };
+        let _hung = Vec::from_iter((0..BLOCKING_THREADS).map(hang));
+        let collect = Command::Collect { packs: vec![pack], since_ms: u64::MAX };
+        rig.ledger.catalogs[usize::from(pack.shard(3).0)].lock().apply(collect);
+        rig.store(0).set_closed(true);
+        let (network, address) = (rig.endpoints[0].network(), rig.info(0).node.address);
+        eventually("it settles", async || network.call(address, &IsSettled).await.unwrap()).await;
+        assert_eq!(rig.store(0).stats().packs, 1, "the disk did not hang");
+    });
+}

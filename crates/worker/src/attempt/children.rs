@@ -23,7 +23,11 @@ const SPAWN_HOLDS_SLOT_FOR: Duration = Duration::from_millis(250);
 impl Attempt {
     /// Creates the generator of its children's ids. Call this only once.
     pub fn child_ids(&self) -> ChildIds {
-        ChildIds::new(self.original_task(), &self.disowned)
+        let ids = ChildIds::new(self.original_task(), &self.disowned);
+        match self.recomputes() {
+            Some(original) => ids.repeating(&original.disowned),
+            None => ids,
+        }
     }
 
     /// Applies backpressure: waits while the job has too many events in the outbox. Call this

@@ -135,3 +135,67 @@ async fn wrap_argument(part: Blob) -> Result<Tree> {
 async fn have_file_wrapped(tree: Tree) -> Result<()> {
     kiln::spawn(wrap_argument(tree.file("part").await?)).await.map(drop)
 }
+
+/// Writes a blob for each child as it spawns them, and gives a tree with a blob of its own at `part`.
+#[kiln::task(caps(spawn, write))]
+async fn scatter(count: u64) -> Result<Tree> {
+    let spawn = |at| {
+        // This is about as slow as a disk, so no two runs send their children in the same batches.
+        (0..1_000_000).for_each(|turn| _ = std::hint::black_box(turn));
+        Ok(kiln::spawn(ignore_argument(noise(at, 8_000)?)))
+    };
+    try_join_all((0..count).map(spawn).collect::<Result<Vec<_>>>()?).await?;
+    Tree::from_paths([("part", noise(count, 80_000)?)])
+}
+
+#[kiln::task]
+async fn ignore_argument(_part: Blob) {}
+
+/// Has a child wrap a blob of its own, and gives that tree in another, at `inner`.
+#[kiln::task(caps(spawn, write))]
+async fn wrap_twice() -> Result<Tree> {
+    Tree::from_paths([("inner", wrap_argument(noise(1, 80_000)?).await?)])
+}
+
+/// Gives a tree of its own to a child, and gives what that has read from it at `part`.
+#[kiln::task(caps(spawn, write, read))]
+async fn have_tree_copied() -> Result<Tree> {
+    let copy = copy_part(Tree::from_paths([("deep/part", noise(1, 80_000)?)])?).await?;
+    Tree::from_paths([("part", Blob::from_bytes(&copy.bytes().await?)?)])
+}
+
+#[kiln::task(caps(write, read))]
+async fn copy_part(tree: Tree) -> Result<Blob> {
+    let bytes = tree.file("deep/part").await?.bytes().await?;
+    Blob::from_bytes(&Vec::from_iter(bytes.iter().rev().copied()))
+}
+
+/// Gives a child the handle of another, which it leaves unfinished, and wraps the first one's blob.
+#[kiln::task(caps(spawn, write), grants(clock, join))]
+async fn wrap_in_time() -> Result<Tree> {
+    let part = write_before(kiln::spawn(deadline())).await?;
+    Tree::from_paths([("part", part)])
+}
+
+#[kiln::task(caps(clock))]
+async fn deadline() {
+    time::timer(std::time::Duration::from_secs(3600)).await
+}
+
+#[kiln::task(caps(join, write))]
+async fn write_before(_deadline: kiln::Task<()>) -> Result<Blob> {
+    noise(1, 80_000)
+}
+
+/// Has one of those four make a tree, passes the gate, and gives it in another, at `made`.
+#[kiln::task(caps(spawn, write), grants(read, clock, join))]
+async fn relay_made(maker: String) -> Result<Tree> {
+    let made = match maker.as_str() {
+        "scatter" => scatter(300).await?,
+        "wrap_twice" => wrap_twice().await?,
+        "wrap_in_time" => wrap_in_time().await?,
+        _ => have_tree_copied().await?,
+    };
+    pass_gate().await?;
+    Tree::from_paths([("made", made)])
+}
