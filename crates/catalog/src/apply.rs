@@ -286,7 +286,8 @@ impl PackEntry {
         self.add_overpruned(holder);
         let are_all = self.are_all_overpruned();
         let pruning = self.pruning.get_or_insert_default();
-        pruning.lacked = if is_first { dropped.clone() } else { pruning.lacked.intersection(dropped) };
+        pruning.lacked =
+            if is_first { dropped.clone() } else { pruning.lacked.intersection(dropped) };
         if are_all {
             pruning.dropped = pruning.dropped.union(&pruning.lacked);
         }
