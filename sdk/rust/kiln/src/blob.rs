@@ -69,7 +69,12 @@ impl Blob {
     /// an end is expected to be read to that end, unless the reader seeks. Needs `read`.
     pub fn range_reader(&self, range: impl RangeBounds<u64>) -> BlobReader {
         let will_read_all = range.end_bound() != Bound::Unbounded;
-        let range = self.clamp(range);
+        // To ask where the blob ends would make the task depend on that, wherever it stops reading.
+        let range = if will_read_all { self.clamp(range) } else { bounds(range) };
+        self.reader_of(range, will_read_all)
+    }
+
+    fn reader_of(&self, range: Range<u64>, will_read_all: bool) -> BlobReader {
         BlobReader {
             blob: *self,
             position: range.start,
@@ -126,6 +131,7 @@ pub(crate) fn bounds(range: impl RangeBounds<u64>) -> Range<u64> {
 /// Reads a blob like a file. [`BufRead::fill_buf`] lends its bytes without copying them again.
 pub struct BlobReader {
     blob: Blob,
+    /// It may run past the blob's end, until a read has met that.
     range: Range<u64>,
     /// Where in the blob the next byte comes from.
     position: u64,
@@ -173,8 +179,13 @@ impl BlobReader {
             // Freed first, so that the new pieces reuse its memory.
             self.piece = io::Cursor::default();
             self.hint_ahead();
-            let end = self.range.end.min(self.position + self.window_bytes);
-            self.pieces = self.blob.pieces(self.position..end)?.into_iter();
+            let end = self.range.end.min(self.position.saturating_add(self.window_bytes));
+            let pieces = self.blob.pieces(self.position..end)?;
+            let reached = self.position + pieces.iter().map(|it| it.len() as u64).sum::<u64>();
+            if reached < end {
+                self.range.end = reached;
+            }
+            self.pieces = pieces.into_iter();
             self.window_bytes = (self.window_bytes * 4).min(TRANSFER_BYTES as u64);
         }
         self.piece = io::Cursor::new(self.pieces.next().unwrap_or_default());
@@ -208,7 +219,10 @@ impl Seek for BlobReader {
     fn seek(&mut self, to: SeekFrom) -> io::Result<u64> {
         let position = match to {
             SeekFrom::Start(offset) => self.range.start.checked_add(offset),
-            SeekFrom::End(offset) => self.range.end.checked_add_signed(offset),
+            SeekFrom::End(offset) => {
+                let end = self.blob.clamp(self.range.clone()).end;
+                end.max(self.range.start).checked_add_signed(offset)
+            }
             SeekFrom::Current(offset) => self.position.checked_add_signed(offset),
         };
         let position = position.filter(|&position| position >= self.range.start);
@@ -218,9 +232,7 @@ impl Seek for BlobReader {
             Some(offset) if offset <= self.piece.get_ref().len() as u64 => {
                 self.piece.set_position(offset);
             }
-            _ => {
-                *self = Self { will_read_all: false, ..self.blob.range_reader(self.range.clone()) }
-            }
+            _ => *self = self.blob.reader_of(self.range.clone(), false),
         }
         self.position = position;
         Ok(position - self.range.start)

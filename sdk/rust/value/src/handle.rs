@@ -58,8 +58,17 @@ impl Serialize for Handle {
 pub enum Mention {
     /// A handle.
     Handle(Handle),
-    /// Text, which [`Receiver::lend`](crate::Receiver::lend) may have given in place of one.
+    /// Something that may have been given in place of one.
+    Lent(Loan),
+}
+
+/// What [`Receiver::lend`](crate::Receiver::lend) gives in place of a handle.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Loan {
+    /// Text.
     Text(String),
+    /// Bytes that are not UTF-8. Serde's buffers carry them, but no string or JSON value takes them.
+    Sealed(Vec<u8>),
 }
 
 impl<'de> Deserialize<'de> for Mention {
@@ -82,7 +91,11 @@ impl<'de> Visitor<'de> for MentionVisitor {
     }
 
     fn visit_str<E>(self, text: &str) -> Result<Mention, E> {
-        Ok(Mention::Text(text.into()))
+        Ok(Mention::Lent(Loan::Text(text.into())))
+    }
+
+    fn visit_bytes<E>(self, bytes: &[u8]) -> Result<Mention, E> {
+        Ok(Mention::Lent(Loan::Sealed(bytes.into())))
     }
 
     fn visit_map<A: MapAccess<'de>>(self, mut map: A) -> Result<Mention, A::Error> {

@@ -19,6 +19,7 @@ async fn rules() -> Result<()> {
     capabilities().await?;
     joins_and_cancels().await?;
     reads_let_ends_and_timers_through().await?;
+    writes().await?;
     objects().await
 }
 
@@ -142,6 +143,30 @@ async fn joins_and_cancels() -> Result<()> {
     assert_eq!(kind_of(successor(slow.clone(), true)).await, Some(ErrorKind::Misuse));
     slow.cancel();
     assert_eq!(kind_of(slow).await, Some(ErrorKind::Cancelled));
+    Ok(())
+}
+
+#[kiln::task(caps(read, write), writes = "1 KiB")]
+async fn store_with(tree: Tree, len_bytes: usize) -> Result<()> {
+    let _open = (0..16).map(|_| BlobWriter::new()).collect::<Result<Vec<_>>>()?;
+    let folder = kiln::fs::mount(&tree)?;
+    std::fs::write(folder.join("new"), vec![1; len_bytes])?;
+    kiln::fs::store_file(folder.join("new"))?;
+    kiln::fs::store_folder(folder).map(drop)
+}
+
+#[kiln::task(caps(write), writes = "1 KiB")]
+async fn name_often(blob: Blob, count: u32) -> Result<()> {
+    Tree::from_paths((0..count).map(|number| (number.to_string(), blob))).map(drop)
+}
+
+async fn writes() -> Result<()> {
+    let blob = Blob::from_bytes(&[7; 100_000])?;
+    let tree = Tree::from_paths([("large", blob)])?;
+    assert_eq!(kind_of(store_with(tree, 1)).await, None);
+    assert_eq!(kind_of(store_with(tree, 2000)).await, Some(ErrorKind::WriteLimit));
+    assert_eq!(kind_of(name_often(blob, 2)).await, None);
+    assert_eq!(kind_of(name_often(blob, 1000)).await, Some(ErrorKind::WriteLimit));
     Ok(())
 }
 

@@ -4,6 +4,7 @@
 //! file was, and that still holds for every file whose [`Stamp`] is unchanged. Git's index works the
 //! same way. A stamp goes into the index only if it was proved as the file was [`read`].
 
+#[path = "../../../../../sdk/rust/kiln/src/testing/ignore.rs"]
 mod ignore;
 mod index;
 mod read;

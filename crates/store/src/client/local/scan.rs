@@ -17,7 +17,7 @@ use rustix::{
 
 use super::{
     EntryKind, LocalPath, Scanned, ScannedEntry,
-    ignore::{IGNORE_FILE, IgnoreFile},
+    ignore::{IGNORE_FILE, IgnoreFile, ignored_by},
     stamp::{Mount, Stamp},
 };
 use crate::client::{
@@ -212,13 +212,6 @@ fn read_rules(folder: &Folder, path: &Path) -> io::Result<IgnoreFile> {
         IgnoreFile::parse(path, &text)
     };
     read().map_err(|error| in_path(&path.join(IGNORE_FILE), error))
-}
-
-/// The nearest ignore file that mentions the path decides.
-fn ignored_by<'a>(rules: &Rules<'a>, path: &Path, is_folder: bool) -> Option<&'a IgnoreFile> {
-    let mut verdicts =
-        rules.iter().rev().filter_map(|it| Some((*it, it.ignores(path, is_folder)?)));
-    verdicts.next().and_then(|(file, ignores)| ignores.then_some(file))
 }
 
 /// Gives `kind` the content that `previous` had, if nothing has changed.

@@ -4,7 +4,7 @@
 use std::{
     any::Any,
     cell::{Cell, OnceCell, RefCell},
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     fmt::Display,
     io,
     panic::{AssertUnwindSafe, catch_unwind, resume_unwind},
@@ -18,10 +18,10 @@ use super::{
     cluster::TestCluster,
     declared::{TaskSettings, excess},
     failures::{cancelled, failure},
-    objects,
+    objects::{self, Stored},
 };
 use crate::{
-    ErrorKind, entrypoint,
+    Content, ErrorKind, Object, entrypoint,
     executor::Outcome,
     sys::{self, TaskId},
 };
@@ -29,6 +29,9 @@ use crate::{
 /// Unoptimised code needs much more stack than a guest does.
 const STACK_BYTES: usize = 16 << 20;
 pub(super) const MAX_WRITERS: usize = 16;
+const MAX_INLINE_BYTES: usize = 4096;
+const HANDLE_BYTES: usize = 48;
+const PACK_ID_BYTES: usize = 16;
 
 pub(super) struct TestAttempt {
     pub cluster: Arc<TestCluster>,
@@ -38,8 +41,10 @@ pub(super) struct TestAttempt {
     pub logged_bytes: Cell<u64>,
     pub written_bytes: Cell<u64>,
     pub writers: RefCell<[Option<Vec<u8>>; MAX_WRITERS]>,
-    pub published: RefCell<BTreeMap<String, crate::Content>>,
+    pub published: RefCell<BTreeMap<String, Content>>,
     pub mounts: OnceCell<tempfile::TempDir>,
+    /// The objects that it has mounted, with all that is in them.
+    pub mounted: RefCell<BTreeSet<sys::ObjectId>>,
 }
 
 thread_local! {
@@ -109,7 +114,37 @@ impl TestAttempt {
             writers: RefCell::default(),
             published: RefCell::default(),
             mounts: OnceCell::new(),
+            mounted: RefCell::default(),
         })
+    }
+
+    pub fn charge_write(&self, len_bytes: u64) {
+        self.written_bytes.set(self.written_bytes.get() + len_bytes);
+        let limit = self.declared.write_bytes;
+        if self.written_bytes.get() > limit {
+            let message =
+                format!("the task wrote over {limit} bytes; write less, or raise `writes`");
+            fail(ErrorKind::WriteLimit, message);
+        }
+    }
+
+    /// Charges for a new folder roughly as a cluster does, where a small blob that is not in a stored
+    /// tree yet is written with the folder.
+    pub fn charge_entries(&self, entries: &BTreeMap<String, Content>) {
+        let object_bytes = |id| match &objects::get(id).stored {
+            Stored::Blob(bytes)
+                if bytes.len() <= MAX_INLINE_BYTES && !self.mounted.borrow().contains(&id) =>
+            {
+                HANDLE_BYTES + bytes.len()
+            }
+            _ => HANDLE_BYTES + PACK_ID_BYTES,
+        };
+        let entry_bytes = |(name, content): (&String, &Content)| match content {
+            Content::File { blob, .. } => name.len() + object_bytes(blob.id()),
+            Content::Folder(tree) => name.len() + object_bytes(tree.id()),
+            Content::Symlink(target) => name.len() + target.len(),
+        };
+        self.charge_write(entries.iter().map(entry_bytes).sum::<usize>() as u64);
     }
 
     pub fn stop_if_cancelled(&self) {

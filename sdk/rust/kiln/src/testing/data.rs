@@ -4,11 +4,11 @@
 use std::{collections::BTreeMap, ops::Bound};
 
 use super::{
-    attempt::{MAX_WRITERS, allowed, current, fail},
+    attempt::{MAX_WRITERS, allowed, current},
     objects::{self, Stored},
 };
 use crate::{
-    Content, ErrorKind,
+    Content,
     sys::{self, Entry, ObjectId, WriterId},
 };
 
@@ -73,12 +73,7 @@ pub fn create() -> Result<WriterId, String> {
 
 pub fn write(writer: WriterId, bytes: &[u8]) -> Result<(), String> {
     let attempt = allowed("write", "write");
-    attempt.written_bytes.set(attempt.written_bytes.get() + bytes.len() as u64);
-    let limit = attempt.declared.write_bytes;
-    if attempt.written_bytes.get() > limit {
-        let message = format!("the task wrote over {limit} bytes; write less, or raise `writes`");
-        fail(ErrorKind::WriteLimit, message);
-    }
+    attempt.charge_write(bytes.len() as u64);
     attempt.writers.borrow_mut()[writer as usize].as_mut().ok_or(CLOSED)?.extend(bytes);
     Ok(())
 }
@@ -93,7 +88,7 @@ pub fn discard(writer: WriterId) {
 }
 
 pub fn make_tree(entries: &[Entry]) -> Result<ObjectId, String> {
-    allowed("write", "make_tree");
+    let attempt = allowed("write", "make_tree");
     let mut tree = BTreeMap::new();
     for Entry { name, content } in entries {
         let content = Content::from_raw(content.clone());
@@ -107,6 +102,7 @@ pub fn make_tree(entries: &[Entry]) -> Result<ObjectId, String> {
             return Err(format!("the tree has two entries called `{name}`"));
         }
     }
+    attempt.charge_entries(&tree);
     Ok(objects::put(Stored::Tree(tree)))
 }
 

@@ -10,7 +10,7 @@ use super::{
     attempt::{allowed, current},
     objects::{self, Stored},
 };
-use crate::{Blob, Content, Object, sys::ObjectId};
+use crate::{Content, Object, sys::ObjectId};
 
 /// A folder that is deleted when the attempt ends.
 pub(crate) fn mount_folder() -> PathBuf {
@@ -33,6 +33,7 @@ pub fn mount(path: &str, object: ObjectId) -> Result<(), String> {
 }
 
 fn copy_out(path: &Path, object: ObjectId) -> io::Result<()> {
+    current().mounted.borrow_mut().insert(object);
     let object = objects::get(object);
     let entries = match &object.stored {
         Stored::Blob(bytes) => return fs::write(path, bytes),
@@ -60,10 +61,32 @@ fn copy_out(path: &Path, object: ObjectId) -> io::Result<()> {
 pub fn store_file(path: &str) -> Result<ObjectId, String> {
     allowed("write", "store_file");
     let bytes = fs::read(path).map_err(|error| error.to_string())?;
-    Blob::from_bytes(&bytes).map(|blob| blob.id()).map_err(|error| error.to_string())
+    Ok(charged(objects::put(Stored::Blob(bytes))))
 }
 
 pub fn store_folder(path: &str) -> Result<ObjectId, String> {
     allowed("write", "store_folder");
-    super::tree_from(path).map(|tree| tree.id()).map_err(|error| error.to_string())
+    let tree = super::local::store_whole(path.as_ref()).map_err(|error| error.to_string())?;
+    Ok(charged(tree.id()))
+}
+
+/// Charges for storing an object. As on a cluster, what is still as it was mounted is free.
+fn charged(id: ObjectId) -> ObjectId {
+    let attempt = current();
+    let is_mounted = attempt.mounted.borrow().contains(&id);
+    match &objects::get(id).stored {
+        _ if is_mounted => {}
+        Stored::Blob(bytes) => attempt.charge_write(bytes.len() as u64),
+        Stored::Tree(entries) => {
+            for content in entries.values() {
+                match content {
+                    Content::File { blob, .. } => _ = charged(blob.id()),
+                    Content::Folder(tree) => _ = charged(tree.id()),
+                    Content::Symlink(_) => {}
+                }
+            }
+            attempt.charge_entries(entries);
+        }
+    }
+    id
 }

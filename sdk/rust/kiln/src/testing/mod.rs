@@ -28,15 +28,17 @@ mod data;
 mod declared;
 mod failures;
 mod files;
+mod ignore;
+mod local;
 mod objects;
 mod tasks;
 
-use std::{collections::BTreeMap, fs, path::Path, pin::pin};
+use std::{collections::BTreeMap, path::Path, pin::pin};
 
 #[doc(hidden)]
 pub use declared::TaskSettings;
 
-use crate::{Blob, Content, Context, Result, Tree, executor};
+use crate::{Content, Context, Result, Tree, executor};
 
 /// The test host's implementations of the host calls.
 pub(crate) mod calls {
@@ -51,29 +53,7 @@ pub fn run<T>(test: impl Future<Output = T>) -> T {
 
 /// Stores a folder of this machine, as `kiln run` does with one that is named as an argument.
 pub fn tree_from(folder: impl AsRef<Path>) -> Result<Tree> {
-    let folder = folder.as_ref();
-    let mut entries = Vec::new();
-    for entry in fs::read_dir(folder).context(folder.display())? {
-        let entry = entry?;
-        let content = content_of(&entry.path()).context(entry.path().display())?;
-        entries.push((entry.file_name().to_string_lossy().into_owned(), content));
-    }
-    Tree::from_paths(entries)
-}
-
-fn content_of(path: &Path) -> Result<Content> {
-    let metadata = fs::symlink_metadata(path)?;
-    if metadata.is_dir() {
-        return Ok(tree_from(path)?.into());
-    }
-    if metadata.is_symlink() {
-        return Ok(Content::Symlink(fs::read_link(path)?.to_string_lossy().into()));
-    }
-    #[cfg(unix)]
-    let executable = std::os::unix::fs::MetadataExt::mode(&metadata) & 0o100 != 0;
-    #[cfg(not(unix))]
-    let executable = false;
-    Ok(Content::File { blob: Blob::from_bytes(&fs::read(path)?)?, executable })
+    local::store(folder.as_ref()).context(folder.as_ref().display())
 }
 
 /// How often tasks of this entrypoint have started so far. A reused result does not count.

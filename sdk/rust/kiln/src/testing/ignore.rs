@@ -1,10 +1,12 @@
 //! Ignore files, with exactly the patterns of `.gitignore`.
 //!
 //! The `ignore` crate's differ: braces mean alternatives there, and brackets have other rules.
+//!
+//! The store's client compiles this file too, so that a test leaves out just what `kiln run` does.
 
 use std::{
+    ffi::OsStr,
     io,
-    os::unix::ffi::OsStrExt,
     path::{Path, PathBuf},
 };
 
@@ -51,11 +53,23 @@ impl IgnoreFile {
 
     /// Whether it leaves out `path`, if it mentions it. The last line that matches decides.
     pub fn ignores(&self, path: &Path, is_folder: bool) -> Option<bool> {
-        let names =
-            Vec::from_iter(path.strip_prefix(&self.folder).ok()?.iter().map(OsStrExt::as_bytes));
+        let names = Vec::from_iter(
+            path.strip_prefix(&self.folder).ok()?.iter().map(OsStr::as_encoded_bytes),
+        );
         let found = self.patterns.iter().rev().find(|it| it.matches(&names, is_folder))?;
         Some(!found.is_negated)
     }
+}
+
+/// The nearest of `rules` that mentions the path decides. They come outermost first.
+pub fn ignored_by<'a>(
+    rules: &[&'a IgnoreFile],
+    path: &Path,
+    is_folder: bool,
+) -> Option<&'a IgnoreFile> {
+    let mut verdicts =
+        rules.iter().rev().filter_map(|it| Some((*it, it.ignores(path, is_folder)?)));
+    verdicts.next().and_then(|(file, ignores)| ignores.then_some(file))
 }
 
 impl Pattern {
