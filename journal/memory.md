@@ -66,7 +66,7 @@ All were on a node with 512 MiB for guests, except the last.
 | Rows of the table of objects, on a node of 4 GiB | 8.2 GB | A row is smaller | 3.5 GB |
 
 A guest's native stack is still not counted. Its depth can be seen at a host call, but not how deep it has been, and to charge each
-waiting parent the whole megabyte would evict honest ones.
+waiting parent the whole megabyte would evict honest ones. ([It is counted now](bugs/k22-native-stacks-pass-node-memory.md).)
 
 Cancelling 1,800 tasks that each awaited the same 1,000 took 4.3 s of the worker's control thread, since each was searched for in a list.
 With sets it takes 1.0 s, and a bystander's guest stopped 0.09 s after her cancel instead of 3.6 s. No test times that.

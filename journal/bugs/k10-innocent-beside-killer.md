@@ -15,6 +15,4 @@ switches this off too, since it would spare that scenario's tasks.
 `tasks_under_which_nodes_keep_dying_run_one_at_a_time` in `crates/shard/tests/shard/restarts.rs`. Both were seen to fail with the fix
 switched off. It was not tried on real processes.
 
-**Still open.** A suspect on trial still runs beside tasks that are not yet suspects, so a stream of new killers can fail it. A task whose
-only node keeps crashing by itself, after it has stayed up for a while, cannot be told from a killer.
-This fix also caused [a bug of its own](../../testing/known-bugs/progress/rev2core-suspects-run-one-at-a-time). It is kept because that only delays tasks, where the old one failed them.
+This fix caused [a bug of its own](rev2core-suspects-run-one-at-a-time.md), and [left two cases](k10-only-node-crashes-task-blamed.md). Those files describe the trials as they are now.

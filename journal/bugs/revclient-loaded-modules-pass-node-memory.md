@@ -13,4 +13,4 @@ keep each other off a node.
 **Test.** `a_module_counts_against_the_node_for_as_long_as_anything_holds_it` in `crates/sandbox/src/module/mapped.rs` replaces the test of the bound
 for each user, and cannot be run without the fix. The script failed without it, and holds.
 
-**Still open.** That trade is [a bug of its own](../../testing/known-bugs/progress/rev2client-sleepers-keep-others-modules-out). It is kept because the old one could get a node killed.
+That trade was [a bug of its own](rev2client-sleepers-keep-others-modules-out.md), since fixed.

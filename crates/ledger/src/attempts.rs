@@ -14,15 +14,26 @@ use kiln_types::{
 use crate::{Effect, Ledger, LiveAttempt, RosterMember, Task, TaskState, history::MAX_RECORDS};
 
 /// A task fails once this many nodes in a row have died under it, with no progress in between.
-/// A node that dies by itself does not get that far with any task, because leaders quarantine it.
+/// A node that dies by itself does not get that far with any task, because leaders quarantine it,
+/// and it tries no suspect until it has stayed up.
 const MAX_CRASHES: u32 = 10;
-/// After this many, it runs beside no other such task, so that they do not share the blame.
+/// After this many, a crash counts only while it is on trial, as `worker/attempt/trial.rs` explains.
 const SUSPECT_CRASHES: u32 = 5;
 
 impl Task {
     /// Whether it may be what has been killing its nodes.
     pub fn is_suspect(&self) -> bool {
         self.crashes >= SUSPECT_CRASHES
+    }
+
+    /// If it is a suspect, how many more crashes would fail it.
+    pub fn chances_left(&self) -> Option<u32> {
+        self.is_suspect().then(|| MAX_CRASHES.saturating_sub(self.crashes))
+    }
+
+    /// Whether it is a suspect, and a crash would not count against its attempt `number`.
+    pub fn is_standing_by(&self, number: u32) -> bool {
+        self.is_suspect() && self.on_trial != Some(number)
     }
 }
 
@@ -75,7 +86,7 @@ impl Ledger {
         for attempt in member.attempts.clone() {
             let Some(task) = self.task_mut(attempt.task) else { continue };
             // A parent that waits for its children is unlikely to be what killed the node.
-            let was_running = task.open_children == 0 && task.standing_by != Some(attempt.number);
+            let was_running = task.open_children == 0 && !task.is_standing_by(attempt.number);
             task.crashes += u32::from(liveness == Liveness::Crashed && was_running);
             let crashes = task.crashes;
             most_crashes = most_crashes.max(Some(crashes));
@@ -170,7 +181,7 @@ impl Ledger {
             Action::Release => self.requeue(attempt, AttemptExit::Retired),
             Action::StandBy(is_standing_by) => {
                 if let Some(task) = self.task_mut(attempt.task) {
-                    task.standing_by = is_standing_by.then_some(attempt.number);
+                    task.on_trial = (!is_standing_by).then_some(attempt.number);
                 }
             }
             Action::CompilerDied { spent } => self.note_compiler_death(attempt, spent),

@@ -106,8 +106,8 @@ pub struct Task {
     pub(crate) failures: u32,
     /// Nodes that died under it since it last made progress.
     pub(crate) crashes: u32,
-    /// The attempt that its node is holding back, if any.
-    pub(crate) standing_by: Option<u32>,
+    /// If it is a suspect, the attempt against which a crash would count.
+    pub(crate) on_trial: Option<u32>,
     /// Set if the compiler has died of its module since it last made progress.
     pub(crate) compiler_deaths: Option<Box<CompilerDeaths>>,
     /// Attempts that could not find some data, since it last made progress.
@@ -167,7 +167,7 @@ impl Task {
             restarts: TaskRestarts::default(),
             failures: 0,
             crashes: 0,
-            standing_by: None,
+            on_trial: None,
             compiler_deaths: None,
             misses: 0,
         }

@@ -55,7 +55,7 @@ pub enum Action {
         /// How long the attempt has taken.
         spent: Duration,
     },
-    /// Says whether the attempt is being held back. While it is, its node's crash is not its fault.
+    /// Says whether a suspect stands by, as it does at first. Meanwhile a crash is not its fault.
     StandBy(bool),
     /// A root's guest has returned, and its node is about to confirm the copies of the job's names.
     /// From now on, a child that would add to those is cancelled instead, as the root's end would do.

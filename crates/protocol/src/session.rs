@@ -225,8 +225,9 @@ pub struct Start {
     pub reserved_memory_bytes: u64,
     /// Whether evicting it would make its children's work be done again.
     pub is_costly_to_restart: bool,
-    /// Whether so many nodes have died under its task that it must not run beside another such.
-    pub is_suspect: bool,
+    /// If its task is suspected of killing nodes, how many more crashes would fail it. The attempt
+    /// then stands by until its node says otherwise.
+    pub chances_left: Option<u32>,
     /// Whether earlier attempts left children that have not ended.
     pub has_open_children: bool,
     /// Its job's fair-share rank, which decides who gets a slot first on the node.

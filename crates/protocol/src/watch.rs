@@ -95,6 +95,8 @@ pub struct TaskView {
     pub call: CallView,
     /// Whether it has the capability to log.
     pub may_log: bool,
+    /// Whether it is suspected of killing nodes, and its node has yet to try it.
+    pub is_standing_by: bool,
     /// The start of its failure's message, if it has failed.
     pub error: Option<String>,
     /// What tells that message from others that start alike, if it is longer.

@@ -25,6 +25,9 @@ const CAPTURED_FRAMES: usize = 48;
 const STACK_BYTES: usize = 1 << 20;
 /// Host calls run on the guest's stack, and have this much more.
 const HOST_STACK_BYTES: usize = 3 << 19;
+pub(crate) const NATIVE_STACK_BYTES: usize = STACK_BYTES + HOST_STACK_BYTES;
+/// How much of a finished guest's stack is kept in memory for the next.
+const KEPT_STACK_BYTES: usize = 32 << 10;
 
 /// How much of a finished guest's memory is reset in place, rather than given back to the kernel.
 const KEPT_MEMORY_BYTES: usize = 256 << 10;
@@ -49,7 +52,9 @@ fn config(max_guests: u32, canonical_nans: bool) -> Config {
         // This copies no memory. It is the only way to read the stack pointer of a guest that has trapped.
         .coredump_on_trap(true)
         .max_wasm_stack(STACK_BYTES)
-        .async_stack_size(STACK_BYTES + HOST_STACK_BYTES)
+        .async_stack_size(NATIVE_STACK_BYTES)
+        // Otherwise each stack in the pool would stay as large as any guest had ever made it.
+        .async_stack_zeroing(true)
         .cranelift_nan_canonicalization(canonical_nans)
         .wasm_backtrace_max_frames(NonZeroUsize::new(CAPTURED_FRAMES))
         .generate_address_map(false)
@@ -61,6 +66,7 @@ fn pool(max_guests: u32) -> PoolingAllocationConfig {
     let mut pool = PoolingAllocationConfig::new();
     pool.total_component_instances(max_guests)
         .total_stacks(max_guests)
+        .async_stack_keep_resident(KEPT_STACK_BYTES)
         .total_memories(max_guests)
         .max_memories_per_component(1)
         .max_memory_size(MAX_MEMORY_BYTES as usize)

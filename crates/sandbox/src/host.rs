@@ -44,8 +44,8 @@ pub trait Host: Send + Sync + 'static {
     /// How long the attempt has held a slot. Read at every checkpoint, for the limit on time.
     fn slot_time(&self) -> Duration;
 
-    /// Reports that the guest's memory and handle tables have grown to this size.
-    fn memory_grew(&self, size_bytes: u64);
+    /// Reports what the guest's memory, files, native stack and handle tables now take.
+    fn set_memory(&self, size_bytes: u64);
 
     /// Reports that the machine refused memory that the guest's limit allows. The run ends as
     /// [`Stopped`], since another node may have enough.
@@ -62,7 +62,7 @@ pub trait Host: Send + Sync + 'static {
     /// Receives what the guest observed. It is called only when recording, as the attempt succeeds.
     fn observed(&self, recorder: Recorder);
 
-    /// Reports that the guest will never run again, and that its memory is free. It is called once
+    /// Reports that the guest will never run again, and that its memory is free or being freed. It is called once
     /// for each run that was polled, however it ended, and before `run` returns.
     fn freed(&self) {}
 
@@ -122,6 +122,11 @@ pub trait Host: Send + Sync + 'static {
 
     /// Begins a blob. At most [`MAX_WRITERS`](crate::MAX_WRITERS) are open at once.
     async fn create(&self) -> Result<Box<dyn BlobSink>, HostError>;
+
+    /// Moves a small blob's bytes out of its handle, and into the store.
+    async fn spill(&self, blob: Object) -> Result<Object, HostError> {
+        Ok(blob)
+    }
 
     /// Makes one folder. The names are valid, distinct and in order.
     async fn make_tree(&self, entries: Vec<TreeEntry>) -> Result<Object, HostError>;

@@ -58,6 +58,12 @@ static STARTER: LazyLock<mpsc::Sender<Work>> = LazyLock::new(|| {
     sender
 });
 
+/// Has `work` done at the node's own priority, and does not wait. If no thread can be started, it is
+/// only dropped.
+pub(crate) fn in_background(work: impl FnOnce() + Send + 'static) {
+    _ = STARTER.send(Box::new(work));
+}
+
 /// Blocks while `work` is done at the node's own priority. If no thread can be started, this one does it.
 pub(crate) fn at_normal_priority<T: Send + 'static>(
     work: impl FnOnce() -> T + Send + 'static,

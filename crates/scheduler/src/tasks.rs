@@ -139,7 +139,7 @@ impl Scheduler {
             misses: task.misses,
             reserved_memory_bytes: task.reserved_memory_bytes(),
             is_costly_to_restart: task.is_costly_to_restart(),
-            is_suspect: task.is_suspect(),
+            chances_left: task.chances_left(),
             has_open_children: task.has_open_children(),
             share_rank: self.share_rank(&job.user, attempt.task.job),
         };

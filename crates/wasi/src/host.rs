@@ -89,6 +89,9 @@ pub trait WasiHost: Send {
     /// Counts this much more against the task's limit on memory, before it is allocated.
     fn charge(&mut self, size_bytes: u64) -> Result<(), Halt>;
 
+    /// Gives back some of what has been charged, once it has been freed.
+    fn release(&mut self, size_bytes: u64);
+
     /// Returns when the guest may continue. Any work whose size the guest chooses must call this
     /// often, so that a cancel can interrupt it.
     fn checkpoint(&mut self) -> impl Future<Output = Result<(), Halt>> + Send;

@@ -48,6 +48,12 @@ struct LogCursor {
 
 type LogSource<'a> = (&'a TaskView, &'a AttemptRecord);
 
+/// A task that may not log still gets Kiln's own notes, such as that its printing was dropped. Those
+/// are read once they are stored, since asking every such task's node would cost too much.
+fn may_have_log((task, attempt): LogSource) -> bool {
+    task.may_log || attempt.log.is_some()
+}
+
 fn id((task, attempt): LogSource) -> AttemptId {
     AttemptId { task: task.id, number: attempt.number }
 }
@@ -78,10 +84,9 @@ impl LogFollower {
         mut show: impl FnMut(LogLine),
     ) -> Result<(), Error> {
         let mut on_nodes = BTreeMap::<NodeId, Vec<LogSource>>::new();
-        let loggers = tasks.subtree(top).into_iter().filter(|task| task.may_log);
-        for source in
-            loggers.flat_map(|task| task.history.attempts.iter().map(move |it| (task, it)))
-        {
+        let tasks = tasks.subtree(top).into_iter();
+        let sources = tasks.flat_map(|task| task.history.attempts.iter().map(move |it| (task, it)));
+        for source in sources.filter(|&source| may_have_log(source)) {
             let cursor = self.cursors.entry(id(source)).or_default();
             cursor.is_behind = false;
             let attempt = source.1;
@@ -216,7 +221,9 @@ pub async fn log_tail(
 ) -> Result<Vec<String>, Error> {
     const TAIL_BYTES: u64 = 16 << 10;
     let mut attempts = task.history.attempts.iter().rev().filter(|it| !it.fate.is_superseded());
-    let Some(attempt) = attempts.next().filter(|_| task.may_log) else { return Ok(Vec::new()) };
+    let Some(attempt) = attempts.next().filter(|it| may_have_log((task, it))) else {
+        return Ok(Vec::new());
+    };
     let mut bytes = Vec::new();
     if let Some(log) = &attempt.log {
         let len_bytes = log.handle.len_bytes;

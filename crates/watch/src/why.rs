@@ -94,9 +94,19 @@ fn on_node(task: &TaskView, phase: Phase, lasted: Span, node: &str) -> WaitReaso
         Phase::Queueing => ("slot", "waits for a slot"),
         Phase::Fetching => ("data", "waits for data"),
         Phase::Computing => ("nothing", "is computing"),
+        Phase::Waiting if task.is_standing_by => (
+            "stable_node",
+            "waits for its node to stay up for a while, since nodes keep dying under it",
+        ),
         Phase::Waiting if may_join => ("child", "waits for other tasks"),
         Phase::Waiting => ("timer", "waits for a timer"),
         Phase::Storing => ("second_copy", "waits for a second copy of its result"),
     };
     because(waits_for, format!("{doing} (on {node}, for {})", time(lasted)))
+}
+
+#[test]
+fn a_suspect_that_stands_by_is_not_said_to_wait_for_a_timer() {
+    let task = TaskView { is_standing_by: true, ..crate::testing::task(0, None, [0; 3]) };
+    assert_eq!(on_node(&task, Phase::Waiting, Span::default(), "a").waits_for, "stable_node");
 }

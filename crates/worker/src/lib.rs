@@ -25,7 +25,7 @@ use kiln_protocol::{Leaders, session::HealthCheck};
 pub use kiln_types::Stopped;
 use kiln_types::{AttemptId, NodeInfo, Phase, ShardId};
 use tokio::{
-    sync::{Mutex, Notify, watch},
+    sync::{Notify, watch},
     time::{Instant, sleep, sleep_until},
 };
 
@@ -109,8 +109,6 @@ struct WorkerShared {
     /// Notified when new attempts arrive, to wake the housekeeping task.
     busy: Notify,
     idle_limiter: IdleLimiter,
-    /// Held for the one attempt that may run although it is suspected of killing nodes.
-    trial: Arc<Mutex<()>>,
     partners: watch::Sender<Vec<NodeInfo>>,
     proxy: watch::Sender<Option<SocketAddr>>,
     down: watch::Sender<Arc<BTreeSet<SocketAddr>>>,
@@ -128,7 +126,6 @@ impl Worker {
             leases: ShardId::all(shard_count).map(|_| Lease::default()).collect(),
             busy: Notify::new(),
             idle_limiter: IdleLimiter::default(),
-            trial: Arc::default(),
             partners: watch::Sender::default(),
             proxy: watch::Sender::default(),
             down: watch::Sender::default(),

@@ -42,7 +42,7 @@ static ALL: [Sabotage; 16] = [
     },
     Sabotage {
         name: "the quarantine of crash loops",
-        // Trying suspects one at a time also spares most of the tasks of a node that keeps crashing.
+        // Trying suspects only on a node that has stayed up also spares the tasks of a node that keeps crashing.
         edits: &[
             NO_QUARANTINE,
             ("crates/ledger/src/attempts.rs", "pub fn is_suspect(&self) -> bool {", "return false"),

@@ -11,6 +11,7 @@ mod earlier_runs;
 mod embedded;
 mod folders;
 mod full_disks;
+mod guests;
 mod handles;
 mod harness;
 mod history;

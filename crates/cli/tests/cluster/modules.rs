@@ -101,6 +101,12 @@ fn check_stops_within_two_seconds(functions: &str) {
     println!("it stopped after {:?}", acknowledged.elapsed());
     assert!(acknowledged.elapsed() < Duration::from_secs(2), "{:?}", acknowledged.elapsed());
     assert_eq!(cluster.kiln(&["join", &job]).fails("cancelled")["attempts"], 1);
+    let statm = format!("/proc/{}/statm", cluster.node("n0").pid.unwrap());
+    wait_until("its memory is free", || {
+        let pages = std::fs::read_to_string(&statm).unwrap();
+        let resident: usize = pages.split(' ').nth(1).unwrap().parse().unwrap();
+        resident * rustix::param::page_size() < 1 << 30
+    });
 }
 
 #[test]

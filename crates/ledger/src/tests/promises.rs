@@ -193,7 +193,8 @@ fn a_failure_is_retried_only_as_often_as_the_task_asks() {
 fn a_task_that_keeps_killing_nodes_fails_and_says_so() {
     let mut rig = Rig::new();
     for times in 1..=10 {
-        rig.assign(JOB.root(), 0);
+        let attempt = rig.assign(JOB.root(), 0);
+        rig.send_event(attempt, Action::StandBy(false));
         rig.apply(LedgerCommand::Join(restarted(node(0), times)));
     }
     assert_eq!(failure_code(&rig, JOB.root()), "kills_nodes");

@@ -341,9 +341,7 @@ fn orphans_do_not_count_against_a_users_limit_on_tasks() {
     assert_eq!(rig.ledger.outcome(JOB.root()), None);
 }
 
-/// Expected to fail: see `journal/bugs/k10-innocent-beside-killer.md`.
 #[test]
-#[should_panic = "KillsNodes"]
 fn a_task_does_not_fail_because_one_new_task_after_another_kills_its_node() {
     let mut rig = Rig::new();
     for times in 1..=10 {

@@ -162,7 +162,7 @@ impl kiln_sandbox::Host for AttemptHost {
         self.attempt.slot_time()
     }
 
-    fn memory_grew(&self, size_bytes: u64) {
+    fn set_memory(&self, size_bytes: u64) {
         self.attempt.set_memory(size_bytes);
     }
 
@@ -278,6 +278,12 @@ impl kiln_sandbox::Host for AttemptHost {
             blob: self.scratch.writer(),
             open: self.buffers.open_writer(),
         }))
+    }
+
+    async fn spill(&self, blob: Object) -> Result<Object, HostError> {
+        let spilled = in_store(&self.node.store, &self.attempt, self.scratch.packed(&blob)).await;
+        self.buffers.charge();
+        spilled
     }
 
     /// A large tree takes seconds to write, so this passes checkpoints at which the guest can be

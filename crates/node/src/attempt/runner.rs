@@ -1,6 +1,6 @@
 //! Runs one attempt from start to finish, in three steps:
 //!
-//! 1. `prepare` fetches the module and the start of the inputs, on the bulk runtime.
+//! 1. `prepare` fetches the module and the start of the inputs, and reserves memory, on the bulk runtime.
 //! 2. `compute` takes a slot and runs the guest, on a guest thread.
 //! 3. `report` makes the result durable, and gives it to the worker for the ledger.
 
@@ -42,10 +42,9 @@ impl kiln_worker::Runner for NodeRunner {
         let host = Arc::new(AttemptHost::new(self.0.clone(), attempt));
         let inputs = inputs_to_prefetch(host.attempt.spec());
         let spec = host.attempt.spec().clone();
+        let may_wait = host.attempt.follows_a_miss() || host.attempt.must_reserve_memory();
         match self.0.modules.sandbox.loaded(spec.module.handle) {
-            Some(module) if inputs.is_empty() && !host.attempt.follows_a_miss() => {
-                compute(host, module, spec)
-            }
+            Some(module) if inputs.is_empty() && !may_wait => compute(host, module, spec),
             _ => drop(self.0.bulk.spawn(until_stopped(host, move |host| prepare(host, inputs)))),
         }
     }
@@ -89,7 +88,13 @@ async fn prepare(host: Arc<AttemptHost>, inputs: Vec<(Object, Range<u64>)>) {
     let (module, spec, _) =
         tokio::join!(node.modules.load(&host.attempt), with_readable_arguments(&host), prefetch);
     match module {
-        Ok(module) => compute(host, module, spec),
+        Ok(module) => {
+            // Attempts that waited on the guests' threads would start as many of those, and each
+            // takes memory of its own.
+            if unless_evicted(&module, &host.attempt, host.attempt.reserve_memory()).await.is_ok() {
+                compute(host, module, spec);
+            }
+        }
         Err(error) => {
             let refusal = classify_module_error(&host.attempt, error);
             fail_or_give_up(&host.attempt, refusal.map(|it| Failure::from(it).into())).await
@@ -112,11 +117,13 @@ async fn with_readable_arguments(host: &AttemptHost) -> Arc<Spec> {
 fn compute(host: Arc<AttemptHost>, module: Module, spec: Arc<Spec>) {
     let node = host.node.clone();
     let run = until_stopped(host, async move |host| {
-        host.attempt.reserve_memory().await.ok()?;
-        host.attempt.take_slot().await.ok()?;
         let node = &host.node;
-        host.ahead.note_arguments(&spec.args.objects);
-        let Ok(outcome) = node.modules.sandbox.run(&module, spec, host.clone()).await else {
+        let guest = async {
+            host.attempt.take_slot().await?;
+            host.ahead.note_arguments(&spec.args.objects);
+            node.modules.sandbox.run(&module, spec, host.clone()).await
+        };
+        let Ok(outcome) = unless_evicted(&module, &host.attempt, guest).await else {
             if host.was_refused_memory.get().is_some() {
                 sleep(GIVE_UP_PAUSE).await;
             }
@@ -129,6 +136,23 @@ fn compute(host: Arc<AttemptHost>, module: Module, spec: Arc<Spec>) {
         Some(())
     });
     node.modules.sandbox.spawn(node.bulk.clone(), run).detach();
+}
+
+/// Hands the attempt back if another user needs the memory that its module takes.
+async fn unless_evicted<T>(
+    module: &Module,
+    attempt: &Attempt,
+    work: impl Future<Output = Result<T, Stopped>>,
+) -> Result<T, Stopped> {
+    tokio::select! {
+        biased;
+        ended = work => ended,
+        () = module.evicted() => {
+            tracing::info!(attempt = %attempt.id(), "evicting an attempt to free its module");
+            attempt.give_up();
+            Err(Stopped)
+        }
+    }
 }
 
 async fn report(host: Arc<AttemptHost>, outcome: Outcome) {

@@ -131,6 +131,11 @@ impl Recorder {
         })
     }
 
+    /// Whether [`Self::hold`] has been given an equal object.
+    pub fn holds(&self, handle: Handle) -> bool {
+        self.others.contains_key(&handle)
+    }
+
     /// Returns the object, if the guest has been granted `id`. This records nothing, so the caller
     /// must record whatever it reveals to the guest. Other methods take only ids that have passed
     /// this check.

@@ -35,7 +35,7 @@ impl Guest {
 
     pub(super) async fn finish(&mut self, writer: u32) -> CallResult<u32> {
         let blob = self.take_writer(writer)?.finish().await;
-        self.made(blob)
+        self.made(blob).await
     }
 
     pub(super) async fn discard(&mut self, writer: u32) -> Result<()> {
@@ -47,11 +47,21 @@ impl Guest {
         self.writers.get_mut(id as usize).and_then(Option::take).ok_or_else(|| forged("writer", id))
     }
 
-    pub(super) fn made(&mut self, object: Result<Object, HostError>) -> CallResult<u32> {
+    pub(super) async fn made(&mut self, object: Result<Object, HostError>) -> CallResult<u32> {
         Ok(match reply(object)? {
-            Ok(object) => Ok(self.handles.hold(object)?),
+            Ok(object) => Ok(self.hold(object).await?),
             Err(message) => Err(message),
         })
+    }
+
+    /// Grants an object. A guest can never give up a handle, so only so many small blobs are kept
+    /// in theirs, and the rest go to the store.
+    pub(super) async fn hold(&mut self, mut object: Object) -> Result<u32> {
+        if self.handles.should_spill(&object) {
+            // If the store has no room for it, it takes the guest's memory instead.
+            object = reply(self.host.spill(object.clone()).await)?.unwrap_or(object);
+        }
+        Ok(self.handles.hold(object)?)
     }
 
     pub(super) async fn publish(&mut self, name: String, object: u32) -> CallResult<()> {

@@ -120,7 +120,7 @@ impl Host for DryHost {
         false
     }
 
-    fn memory_grew(&self, _: u64) {}
+    fn set_memory(&self, _: u64) {}
     fn taint(&self) {}
     fn observed(&self, _: Recorder) {}
     fn watch(&self, _: TaskId) {}

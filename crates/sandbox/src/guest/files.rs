@@ -4,7 +4,7 @@
 use kiln_types::ObjectKind;
 use kiln_wasi::{HostItem, MAX_PARAMS, ObjectId, Process};
 use wasmtime::{
-    Result, StoreContextMut,
+    Result, Store, StoreContextMut,
     component::{LinkerInstance, WasmList},
 };
 
@@ -16,6 +16,12 @@ use super::{
 
 type WasiArgs = (u64, u64, u64, u64, u64, u64, u64, u64, u64);
 type WasiParams = (u32, WasiArgs, WasmList<u8>, WasmList<u8>);
+
+// `call` relies on a list being a view of the guest's memory, and not a copy. These fail to compile
+// if a list ever owns an allocation, or if its bytes are borrowed from it instead of from the store.
+const _: () = assert!(!std::mem::needs_drop::<WasmList<u8>>());
+const _: for<'a> fn(WasmList<u8>, &'a Store<()>) -> &'a [u8] =
+    |list, store| list.as_le_slice(store);
 
 pub(super) fn link(linker: &mut LinkerInstance<Guest>) -> Result<()> {
     linker.func_wrap_async("wasi", |store, params| Box::new(call(store, params)))
@@ -29,7 +35,7 @@ async fn call(mut store: StoreContextMut<'_, Guest>, params: WasiParams) -> Resu
     let (function, args, first, last) = params;
     let (start, end) = match (first.as_le_slice(&store), last.as_le_slice(&store)) {
         ([first], [last]) if std::ptr::from_ref(first) <= last => {
-            (std::ptr::from_ref(first).addr(), std::ptr::from_ref(last).addr() + 1)
+            (std::ptr::from_ref(first).expose_provenance(), std::ptr::from_ref(last).addr() + 1)
         }
         _ => return Err(misuse("the task called `wasi` without the bounds of its memory").into()),
     };

@@ -7,12 +7,14 @@
 use std::collections::HashMap;
 
 use kiln_observation::{ObjectId, Recorder};
-use kiln_types::{Failure, Object, ObjectKind, Payload, TaskId};
+use kiln_types::{Failure, Home, Object, ObjectKind, Payload, TaskId};
 
 use super::{failure::misuse, memory::MemoryLimiter, wit};
 
 /// Roughly what an entry costs the node, its share of the index included.
 const TASK_BYTES: usize = 64;
+/// A blob of this size takes no more in its handle than saying where it is stored would.
+const TINY_BYTES: usize = 128;
 
 pub(super) struct Handles {
     pub(super) objects: Recorder,
@@ -51,9 +53,21 @@ impl Handles {
 
     /// Grants an object that the attempt has made, or found in a result.
     pub(super) fn hold(&mut self, object: Object) -> Result<ObjectId, Failure> {
+        let is_new = !self.objects.holds(object.handle);
+        if let Some(len_bytes) = spillable_bytes(&object).filter(|_| is_new)
+            && self.memory.add_inline(len_bytes)
+        {
+            self.charged_bytes += len_bytes;
+        }
         let id = self.objects.hold(object);
         self.charge()?;
         Ok(id)
+    }
+
+    /// Whether this is a small blob that should not be held with its bytes in its handle.
+    pub(super) fn should_spill(&self, object: &Object) -> bool {
+        spillable_bytes(object).is_some_and(|len_bytes| !self.memory.may_inline(len_bytes))
+            && !self.objects.holds(object.handle)
     }
 
     /// Looks an object up without recording an observation. The caller must record whatever it
@@ -119,13 +133,6 @@ impl Handles {
         Ok(wit::Received { value: args.value.to_vec(), objects, tasks })
     }
 
-    /// Grants the objects that a joined result mentions.
-    pub(super) fn receive_result(&mut self, result: &Payload) -> Result<wit::Received, Failure> {
-        let objects = result.objects.iter().map(|it| Ok(to_wit_object(it, self.hold(it.clone())?)));
-        let objects = objects.collect::<Result<_, Failure>>()?;
-        Ok(wit::Received { value: result.value.to_vec(), objects, tasks: Vec::new() })
-    }
-
     /// Turns the guest's ids back into a payload. The caller has checked the payload's size, and
     /// records how its objects are used.
     pub(super) fn send(&self, sent: wit::Sent) -> Result<Payload, Failure> {
@@ -188,7 +195,15 @@ impl Handles {
     }
 }
 
-fn to_wit_object(object: &Object, id: ObjectId) -> wit::Object {
+/// The length of a blob that is kept in its handle, if it would take less memory elsewhere.
+fn spillable_bytes(object: &Object) -> Option<usize> {
+    match &object.home {
+        Home::Inline(bytes) if bytes.len() > TINY_BYTES => Some(bytes.len()),
+        _ => None,
+    }
+}
+
+pub(super) fn to_wit_object(object: &Object, id: ObjectId) -> wit::Object {
     let kind =
         if object.handle.kind == ObjectKind::Blob { wit::Kind::Blob } else { wit::Kind::Tree };
     wit::Object { id, kind }

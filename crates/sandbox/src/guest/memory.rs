@@ -1,17 +1,47 @@
 //! The limit on memory, which covers linear memory and what the node keeps on the guest's behalf.
 
-use std::sync::Arc;
+use std::sync::{
+    Arc,
+    atomic::{AtomicU64, Ordering::Relaxed},
+};
 
 use kiln_types::{Failure, FailureKind, Stopped};
 use wasmtime::{ResourceLimiter, Result};
 
 use crate::{Host, MAX_MEMORY_BYTES, engine::MAX_TABLE_ELEMENTS};
 
-/// The host is told of growth in steps of one WebAssembly page.
+/// The host is told of changes in steps of one WebAssembly page.
 const STEP_BYTES: u64 = 64 << 10;
+/// The blobs that are kept in their handles may take one part in this many of a guest's limit.
+const INLINE_SHARE: u64 = 8;
+
+/// All that the node holds for a guest. Only one thread uses it at a time.
+pub(super) struct Footprint {
+    host: Arc<dyn Host>,
+    /// What the [`MemoryLimiter`] knows of.
+    heap_bytes: AtomicU64,
+    /// Its native stack, which differs from node to node and so cannot count against its limit.
+    stack_bytes: AtomicU64,
+}
+
+impl Footprint {
+    pub(super) fn new(host: Arc<dyn Host>) -> Self {
+        Self { host, heap_bytes: 0.into(), stack_bytes: 0.into() }
+    }
+
+    pub(super) fn set_stack(&self, size_bytes: u64) {
+        self.set(&self.stack_bytes, size_bytes / STEP_BYTES * STEP_BYTES);
+    }
+
+    fn set(&self, part: &AtomicU64, size_bytes: u64) {
+        if part.swap(size_bytes, Relaxed) / STEP_BYTES != size_bytes / STEP_BYTES {
+            self.host.set_memory(self.heap_bytes.load(Relaxed) + self.stack_bytes.load(Relaxed));
+        }
+    }
+}
 
 pub(super) struct MemoryLimiter {
-    host: Arc<dyn Host>,
+    footprint: Arc<Footprint>,
     limit_bytes: u64,
     size_bytes: u64,
     /// The part of `size_bytes` that is outcomes which the guest has yet to take.
@@ -19,16 +49,20 @@ pub(super) struct MemoryLimiter {
     /// The most that one host call has copied out of the guest. The node reserves that much in
     /// addition.
     arguments_bytes: u64,
+    /// The bytes of the small blobs that are kept in their handles. That is the node's choice, so
+    /// they do not count against the limit either.
+    inline_bytes: u64,
 }
 
 impl MemoryLimiter {
-    pub(super) fn new(host: Arc<dyn Host>, limit_bytes: u64) -> Self {
+    pub(super) fn new(footprint: Arc<Footprint>, limit_bytes: u64) -> Self {
         Self {
-            host,
+            footprint,
             limit_bytes: limit_bytes.min(MAX_MEMORY_BYTES),
             size_bytes: 0,
             outcomes_bytes: 0,
             arguments_bytes: 0,
+            inline_bytes: 0,
         }
     }
 
@@ -65,7 +99,7 @@ impl MemoryLimiter {
         }
         if size_bytes / STEP_BYTES > self.arguments_bytes / STEP_BYTES {
             self.arguments_bytes = size_bytes;
-            self.host.memory_grew(self.size_bytes + size_bytes);
+            self.report();
         }
         Ok(())
     }
@@ -86,12 +120,31 @@ impl MemoryLimiter {
     }
 
     pub(super) fn grow(&mut self, by_bytes: usize) -> Result<(), Failure> {
-        let size_bytes = self.size_with(by_bytes)?;
-        if size_bytes / STEP_BYTES > self.size_bytes / STEP_BYTES {
-            self.host.memory_grew(size_bytes + self.arguments_bytes);
-        }
-        self.size_bytes = size_bytes;
+        self.size_bytes = self.size_with(by_bytes)?;
+        self.report();
         Ok(())
+    }
+
+    pub(super) fn shrink(&mut self, by_bytes: u64) {
+        self.size_bytes -= by_bytes;
+        self.report();
+    }
+
+    /// Whether another small blob may be kept in its handle.
+    pub(super) fn may_inline(&self, len_bytes: usize) -> bool {
+        self.inline_bytes + len_bytes as u64 <= self.limit_bytes / INLINE_SHARE
+    }
+
+    /// Counts a small blob for the node only, if it [`Self::may_inline`]. Returns whether it did.
+    pub(super) fn add_inline(&mut self, len_bytes: usize) -> bool {
+        let may_inline = self.may_inline(len_bytes);
+        self.inline_bytes += if may_inline { len_bytes as u64 } else { 0 };
+        may_inline
+    }
+
+    fn report(&self) {
+        let size_bytes = self.size_bytes + self.arguments_bytes + self.inline_bytes;
+        self.footprint.set(&self.footprint.heap_bytes, size_bytes);
     }
 }
 
@@ -110,7 +163,7 @@ impl ResourceLimiter for MemoryLimiter {
     /// itself is out of memory. The attempt is stopped, because the task would otherwise fail
     /// through no fault of its own.
     fn memory_grow_failed(&mut self, _cause: wasmtime::Error) -> Result<()> {
-        self.host.memory_refused(self.size_bytes);
+        self.footprint.host.memory_refused(self.size_bytes);
         Err(Stopped.into())
     }
 

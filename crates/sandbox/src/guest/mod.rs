@@ -21,6 +21,7 @@ mod memory;
 mod module;
 mod objects;
 mod run;
+mod stack;
 mod store;
 mod tasks;
 mod trees;
@@ -76,6 +77,8 @@ struct Guest {
     ended_bytes: usize,
     writers: [Option<Box<dyn BlobSink>>; MAX_WRITERS],
     published: HashSet<String>,
+    /// How many of the names that it has looked up did not exist.
+    missed_count: u32,
     logged_bytes: u64,
     wasi: wasi::Wasi,
     written_bytes: u64,

@@ -20,6 +20,10 @@ use super::{
 };
 use crate::MAX_TRANSFER_BYTES;
 
+/// Only this many names that turned out not to exist are remembered. A task that makes and deletes
+/// scratch files in a mount looks for a new one each time. Past this, it depends on the whole tree.
+const MAX_MISSES: u32 = 32_768;
+
 impl Guest {
     /// Looks up `path` in a tree. Repeating a lookup needs no call to the host, and gives the same
     /// id.
@@ -37,7 +41,14 @@ impl Guest {
             id = match self.handles.objects.child(id, name) {
                 Some(known) => known,
                 None => match self.fetch_item(id, name).await? {
-                    Ok(item) => self.handles.objects.add_child(id, name, item),
+                    Ok(None) if self.missed_count == MAX_MISSES => {
+                        self.handles.objects.observe_whole(tree);
+                        return Ok(Ok(None));
+                    }
+                    Ok(item) => {
+                        self.missed_count += u32::from(item.is_none());
+                        self.handles.objects.add_child(id, name, item)
+                    }
                     Err(message) => return self.handles.charged(Err(message)),
                 },
             };

@@ -16,7 +16,8 @@ use super::{
     command,
     failure::{self, misuse},
     handles::Handles,
-    memory::MemoryLimiter,
+    memory::{Footprint, MemoryLimiter},
+    stack::NativeStack,
     store::GuestStore,
     tasks::size_bytes,
     wit,
@@ -32,11 +33,14 @@ pub(crate) struct GuestRun {
     module: Module,
     spec: Arc<Spec>,
     host: Arc<dyn Host>,
+    footprint: Arc<Footprint>,
+    stack: NativeStack,
 }
 
 impl GuestRun {
     pub(crate) fn new(module: Module, spec: Arc<Spec>, host: Arc<dyn Host>) -> Self {
-        Self { module, spec, host }
+        let footprint = Arc::new(Footprint::new(host.clone()));
+        Self { module, spec, host, footprint, stack: NativeStack::default() }
     }
 
     pub(crate) async fn run(&self) -> Result<Outcome, Stopped> {
@@ -50,7 +54,11 @@ impl GuestRun {
             let _executing = self.module.ticker.executing();
             match checkpoint.metered(|| call.as_mut().poll(context)) {
                 Poll::Pending if checkpoint.is_stopped() => Poll::Ready(Err(Stopped.into())),
-                poll => poll,
+                Poll::Pending => {
+                    self.stack.resident_bytes().inspect(|&it| self.footprint.set_stack(it));
+                    Poll::Pending
+                }
+                ready => ready,
             }
         });
         match ended.await {
@@ -73,16 +81,17 @@ impl GuestRun {
     async fn call(&self, checkpoint: Arc<Checkpoint>) -> Result<Outcome> {
         match &*self.module.linked {
             LinkedModule::Tasks { instance, run } => {
-                self.call_task(self.store(instance.engine(), checkpoint)?, instance, run).await
+                self.call_task(self.store(instance.engine(), checkpoint).await?, instance, run)
+                    .await
             }
             LinkedModule::Command(instance) => {
-                let store = self.store(instance.module().engine(), checkpoint)?;
+                let store = self.store(instance.module().engine(), checkpoint).await?;
                 Box::pin(command::run(store, instance, &self.module.lines)).await
             }
         }
     }
 
-    fn store(&self, engine: &Engine, checkpoint: Arc<Checkpoint>) -> Result<GuestStore> {
+    async fn store(&self, engine: &Engine, checkpoint: Arc<Checkpoint>) -> Result<GuestStore> {
         let mut guest = self.guest(checkpoint);
         guest.handles.memory.grow(self.module.manifest().instance_bytes as usize)?;
         let mut store = Store::new(engine, guest);
@@ -90,6 +99,7 @@ impl GuestRun {
         store.set_hostcall_fuel(MAX_CALL_BYTES);
         store.set_epoch_deadline(0);
         store.epoch_deadline_callback(|store| store.data().checkpoint.clone().on_epoch());
+        self.stack.locate(&mut store).await?;
         Ok(GuestStore::new(store))
     }
 
@@ -116,7 +126,8 @@ impl GuestRun {
     }
 
     fn guest(&self, checkpoint: Arc<Checkpoint>) -> Guest {
-        let memory = MemoryLimiter::new(self.host.clone(), self.spec.options.limits.memory_bytes);
+        let memory =
+            MemoryLimiter::new(self.footprint.clone(), self.spec.options.limits.memory_bytes);
         let objects = Recorder::new(&self.spec.args.objects, self.host.is_recording());
         Guest {
             spec: self.spec.clone(),
@@ -128,6 +139,7 @@ impl GuestRun {
             ended_bytes: 0,
             writers: Default::default(),
             published: Default::default(),
+            missed_count: 0,
             logged_bytes: 0,
             wasi: Default::default(),
             written_bytes: 0,

@@ -1,17 +1,20 @@
 //! Frees a large guest's memory at the node's own priority.
 //!
-//! A cancelled guest keeps its slot until its memory is free, and the kernel takes a second of processor
-//! time to free 4 GiB. On a busy machine, a guest's thread would not get that within promise 4's deadline.
+//! The kernel takes a second of processor time to free 4 GiB, which a busy machine may not give within
+//! promise 4's deadline. So a guest that is stopped, or crashes, gives up its slot without waiting for
+//! that. The next guest cannot overtake it, since memory is slower to touch than to free, and guests
+//! have the lower priority.
 
+use tokio::runtime;
 use wasmtime::Store;
 
 use super::Guest;
-use crate::threads::at_normal_priority;
+use crate::threads::{at_normal_priority, in_background};
 
 /// Less than this is freed in some tens of milliseconds.
 const LARGE_BYTES: u64 = 128 << 20;
 
-/// Owns a guest's Wasmtime store, and so its linear memory. That is free once this has been dropped.
+/// Owns a guest's Wasmtime store, and so its linear memory.
 pub(super) struct GuestStore(Option<Store<Guest>>);
 
 impl GuestStore {
@@ -31,12 +34,23 @@ impl GuestStore {
 
 impl Drop for GuestStore {
     fn drop(&mut self) {
-        self.0.take().map(free);
+        if let Some(store) = self.0.take().filter(is_large) {
+            // What the guest holds of its node may need the runtime as it is dropped.
+            let runtime = runtime::Handle::try_current().ok();
+            in_background(move || {
+                let _entered = runtime.as_ref().map(runtime::Handle::enter);
+                drop(store);
+            });
+        }
     }
 }
 
+fn is_large(store: &Store<Guest>) -> bool {
+    store.data().handles.memory.size_bytes() >= LARGE_BYTES
+}
+
 fn free(store: Store<Guest>) -> Guest {
-    match store.data().handles.memory.size_bytes() >= LARGE_BYTES {
+    match is_large(&store) {
         true => at_normal_priority(move || store.into_data()),
         false => store.into_data(),
     }

@@ -4,11 +4,11 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use kiln_types::{
     Cap, Failure, HANDLE_BYTES, MAX_PAYLOAD_BYTES, MAX_SHOWN_PATH_BYTES, Manifest, NAMED_OBJECTS,
-    Object, ObjectKind, Options, Outcome, Read, Refusal, Spec,
+    Object, ObjectKind, Options, Outcome, Payload, Read, Refusal, Spec,
 };
 use wasmtime::Result;
 
-use super::{Guest, failure::misuse, wit};
+use super::{Guest, failure::misuse, handles::to_wit_object, wit};
 use crate::{
     HostError,
     text::{shorten, truncate_middle},
@@ -195,7 +195,7 @@ impl Guest {
             batch_bytes += weight_bytes(&outcome);
             self.handles.memory.release_outcomes(self.ended_bytes - batch_bytes);
             let outcome = match outcome {
-                Outcome::Succeeded(result) => Ok(self.handles.receive_result(&result)?),
+                Outcome::Succeeded(result) => Ok(self.receive_result(&result).await?),
                 Outcome::Failed(failure) => Err(to_wit_failure(&failure)),
                 Outcome::Cancelled => Err(cancelled()),
             };
@@ -203,6 +203,15 @@ impl Guest {
         }
         self.ended_bytes -= batch_bytes;
         Ok(batch)
+    }
+
+    /// Grants the objects that a joined result mentions.
+    async fn receive_result(&mut self, result: &Payload) -> Result<wit::Received> {
+        let mut objects = Vec::with_capacity(result.objects.len());
+        for object in &result.objects {
+            objects.push(to_wit_object(object, self.hold(object.clone()).await?));
+        }
+        Ok(wit::Received { value: result.value.to_vec(), objects, tasks: Vec::new() })
     }
 
     async fn collect(&mut self, timeout: Option<Duration>) -> Result<()> {

@@ -30,7 +30,7 @@ impl Guest {
         }
         self.charge_write(entries.iter().map(stored_bytes).sum())?;
         let tree = self.host.make_tree(entries).await;
-        self.made(tree)
+        self.made(tree).await
     }
 
     fn resolve_entry(&mut self, entry: wit::Entry) -> Result<TreeEntry, Failure> {

@@ -108,7 +108,7 @@ impl kiln_wasi::WasiHost for Guest {
             writer.write(Bytes::copy_from_slice(piece)).await?;
         }
         let blob = writer.finish().await;
-        Ok(ObjectId(reply_to_halt(self.made(blob))?))
+        Ok(ObjectId(reply_to_halt(self.made(blob).await)?))
     }
 
     async fn make_tree(&mut self, entries: Vec<HostEntry>) -> Result<ObjectId, Halt> {
@@ -122,6 +122,10 @@ impl kiln_wasi::WasiHost for Guest {
             failure.message += ". The files and output that it writes are kept in its memory";
             failure.into()
         })
+    }
+
+    fn release(&mut self, size_bytes: u64) {
+        self.handles.memory.shrink(size_bytes);
     }
 
     async fn checkpoint(&mut self) -> Result<(), Halt> {

@@ -34,7 +34,7 @@ use super::{
     mapped::MappedModules,
     queue::{FairQueue, Semaphores},
 };
-use crate::{SandboxConfig, engine, guest::LinkedModule, ticker::Ticker};
+use crate::{SandboxConfig, engine, ticker::Ticker};
 
 /// The size of the in-memory module cache. The kernel cannot reclaim it, so it must fit in the
 /// gigabyte that a node has for itself.
@@ -55,9 +55,7 @@ pub(crate) struct Loader {
     running_engine: OnceCell<RunningEngine>,
     manifests: Mutex<FairCache<Handle, Inspected>>,
     modules: Mutex<FairCache<Handle, Loaded>>,
-    mapped: Mutex<MappedModules<LinkedModule>>,
-    /// Held while a large module is copied into memory.
-    opening: Mutex<()>,
+    mapped: Mutex<MappedModules>,
     /// When one user makes several calls for one module, the first does the work and the rest wait
     /// on these.
     inspecting: Semaphores<(UserKey, Handle)>,
@@ -81,8 +79,7 @@ impl Loader {
             running_engine: OnceCell::new(),
             manifests: Mutex::new(FairCache::new(MAX_MANIFESTS_BYTES, MAX_MANIFESTS)),
             modules: Mutex::new(FairCache::new(MAX_MODULES_BYTES, MAX_MODULES)),
-            mapped: Mutex::new(MappedModules::new()),
-            opening: Mutex::new(()),
+            mapped: Mutex::default(),
             inspecting: Semaphores::new(1),
             loading: Semaphores::new(1),
             inspectors: FairQueue::new(2, 6),
@@ -95,7 +92,7 @@ impl Loader {
     }
 
     pub(crate) fn loaded(&self, handle: Handle) -> Option<Loaded> {
-        self.modules.lock().get(&handle)
+        self.modules.lock().get(&handle).filter(|it| !is_evicted(it))
     }
 
     pub(crate) async fn inspect<E>(
@@ -179,6 +176,10 @@ impl RunningEngine {
         let engine = engine::new(max_guests, canonical_nans).map_err(io::Error::other)?;
         Ok(Self { ticker: Arc::new(Ticker::start(engine.clone())?), engine })
     }
+}
+
+fn is_evicted(loaded: &Loaded) -> bool {
+    loaded.as_ref().is_ok_and(|module| module.room.is_evicted())
 }
 
 fn expiry<T>(verdict: &Result<T, Refusal>) -> Option<Instant> {

@@ -1,7 +1,13 @@
-//! Counts the modules that are mapped for each user. A running guest keeps its module mapped, and
-//! therefore in memory, even after every cache has evicted it.
+//! Shares out the memory that mapped modules take. A running guest keeps its module mapped even
+//! after every cache has dropped it. So when there is no room, the user who has most loses modules,
+//! and with them the guests that run them.
 
-use std::sync::{Arc, Weak};
+use std::{
+    collections::HashMap,
+    sync::{Arc, Weak},
+};
+
+use tokio::sync::watch;
 
 use super::UserKey;
 
@@ -10,38 +16,105 @@ const MAX_BYTES: u64 = 896 << 20;
 /// What each user may have mapped even beyond that, so that nobody can keep small modules out.
 const RESERVED_BYTES: u64 = 32 << 20;
 
-pub(super) struct MappedModules<T> {
-    /// Each module, with the user that it was loaded for and its size.
-    modules: Vec<(Weak<T>, UserKey, u64)>,
+/// One module's place in memory, which is taken for as long as anything holds this.
+pub(crate) struct Room {
+    user: UserKey,
+    size_bytes: u64,
+    is_evicted: watch::Sender<bool>,
 }
 
-impl<T> MappedModules<T> {
-    pub(super) fn new() -> Self {
-        Self { modules: Vec::new() }
+impl Room {
+    fn new(user: UserKey, size_bytes: u64) -> Self {
+        Self { user, size_bytes, is_evicted: watch::Sender::default() }
     }
 
-    pub(super) fn insert(&mut self, module: &Arc<T>, user: UserKey, size_bytes: u64) {
-        self.modules.push((Arc::downgrade(module), user, size_bytes));
+    fn fits_beside(&self, others: &[Arc<Self>]) -> bool {
+        let all_bytes: u64 = others.iter().map(|it| it.size_bytes).sum();
+        let own = others.iter().filter(|it| it.user == self.user);
+        let own_bytes: u64 = own.map(|it| it.size_bytes).sum();
+        all_bytes + self.size_bytes <= MAX_BYTES || own_bytes + self.size_bytes <= RESERVED_BYTES
     }
 
-    pub(super) fn has_room(&mut self, user: UserKey, size_bytes: u64) -> bool {
-        self.modules.retain(|(module, ..)| module.strong_count() > 0);
-        let (mut all_bytes, mut own_bytes) = (size_bytes, size_bytes);
-        for &(_, holder, size_bytes) in &self.modules {
-            all_bytes += size_bytes;
-            own_bytes += if holder == user { size_bytes } else { 0 };
+    pub(crate) fn is_evicted(&self) -> bool {
+        *self.is_evicted.borrow()
+    }
+
+    pub(crate) async fn evicted(&self) {
+        _ = self.is_evicted.subscribe().wait_for(|&it| it).await;
+    }
+}
+
+#[derive(Default)]
+pub(super) struct MappedModules {
+    /// Oldest first.
+    rooms: Vec<Weak<Room>>,
+}
+
+impl MappedModules {
+    /// Takes room that is free now.
+    pub(super) fn take_free(&mut self, user: UserKey, size_bytes: u64) -> Option<Arc<Room>> {
+        let room = Room::new(user, size_bytes);
+        self.has_room_for(&room).then(|| self.insert(room))
+    }
+
+    /// Takes room from users who have more than this one then would, latest module first. Each such
+    /// step evens the shares, so two users never evict each other in turn. The room must not be used
+    /// until [`Self::has_room_for`] it.
+    pub(super) fn take_by_evicting(&mut self, user: UserKey, size_bytes: u64) -> Option<Arc<Room>> {
+        let (room, mut staying, mut victims) = (Room::new(user, size_bytes), self.held(), vec![]);
+        staying.retain(|it| !it.is_evicted());
+        while !room.fits_beside(&staying) {
+            let mut used_bytes = HashMap::from([(user, size_bytes)]);
+            staying.iter().for_each(|it| *used_bytes.entry(it.user).or_default() += it.size_bytes);
+            let heaviest = (0..staying.len()).max_by_key(|&it| used_bytes[&staying[it].user]);
+            let victim =
+                heaviest.filter(|&it| used_bytes[&staying[it].user] > used_bytes[&user])?;
+            victims.push(staying.remove(victim));
         }
-        all_bytes <= MAX_BYTES || own_bytes <= RESERVED_BYTES
+        victims.iter().for_each(|it| _ = it.is_evicted.send_replace(true));
+        Some(self.insert(room))
+    }
+
+    /// Whether `room` fits beside all others, including those whose guests have yet to stop.
+    pub(super) fn has_room_for(&mut self, room: &Room) -> bool {
+        let mut others = self.held();
+        others.retain(|it| !std::ptr::eq(&**it, room));
+        room.fits_beside(&others)
+    }
+
+    fn insert(&mut self, room: Room) -> Arc<Room> {
+        let room = Arc::new(room);
+        self.rooms.push(Arc::downgrade(&room));
+        room
+    }
+
+    fn held(&mut self) -> Vec<Arc<Room>> {
+        self.rooms.retain(|room| room.strong_count() > 0);
+        self.rooms.iter().filter_map(Weak::upgrade).collect()
     }
 }
 
 #[test]
 fn a_module_counts_against_the_node_for_as_long_as_anything_holds_it() {
-    let (mut mapped, [first, second]) = (MappedModules::new(), [(), ()].map(Arc::new));
-    mapped.insert(&first, UserKey(1), 400 << 20);
-    mapped.insert(&second, UserKey(2), 490 << 20);
-    assert!(!mapped.has_room(UserKey(1), 10 << 20) && !mapped.has_room(UserKey(3), 100 << 20));
-    assert!(mapped.has_room(UserKey(3), 10 << 20));
+    let mut mapped = MappedModules::default();
+    let mut take = |user, size_mib: u64| mapped.take_free(UserKey(user), size_mib << 20);
+    let (_first, second) = (take(1, 400).unwrap(), take(2, 490).unwrap());
+    assert!(take(1, 10).is_none() && take(3, 100).is_none());
+    assert!(take(3, 10).is_some());
     drop(second);
-    assert!(mapped.has_room(UserKey(1), 100 << 20));
+    assert!(take(1, 100).is_some());
+}
+
+#[test]
+fn a_user_who_has_less_takes_room_from_the_one_who_has_most_and_keeps_it() {
+    let (mut mapped, [alice, bob]) = (MappedModules::default(), [1, 2].map(UserKey));
+    let mut hers = Vec::from_iter(std::iter::from_fn(|| mapped.take_free(alice, 98 << 20)));
+    assert!(mapped.take_by_evicting(bob, 890 << 20).is_none());
+    let his = mapped.take_by_evicting(bob, 40 << 20).unwrap();
+    assert!(hers.iter().map(|it| it.is_evicted()).eq((0..9).map(|it| it == 8)));
+    assert!(!mapped.has_room_for(&his));
+    hers.pop();
+    assert!(mapped.has_room_for(&his));
+    assert!(mapped.take_free(alice, 98 << 20).is_none());
+    assert!(mapped.take_by_evicting(alice, 98 << 20).is_none() && !his.is_evicted());
 }

@@ -6,7 +6,7 @@
 //!   information in `dwarf`. `compiler` starts and bounds it.
 //! - `loader` decides who compiles and when, with the per-user limits of `queue`. It shares the
 //!   work with the machine's other nodes through `compile_lock`, and with other machines through `exchange`.
-//! - `cache` keeps compiled modules on disk, and `fair_cache` in memory. `held` bounds those that
+//! - `cache` keeps compiled modules on disk, and `fair_cache` in memory. `mapped` bounds those that
 //!   only guests still keep.
 
 mod cache;
@@ -36,6 +36,7 @@ pub use exchange::CodeExchange;
 pub(crate) use inspect::inspect;
 use kiln_types::Refusal;
 pub(crate) use loader::Loader;
+pub(crate) use mapped::Room;
 use serde::{Deserialize, Serialize};
 
 use crate::{guest::Module, line_table::LineTable, text::shorten};

@@ -283,3 +283,46 @@ async fn a_backtrace_uses_a_modules_names_unless_one_is_so_long_that_copying_it_
         assert_eq!(shown.contains("function 0"), !is_named, "{shown}");
     }
 }
+
+#[tokio::test]
+async fn deleted_files_count_for_neither_the_task_nor_its_node() {
+    let farm = Farm::new();
+    for steps in [&["fill /tmp/a 20", "rm /tmp/a", "allocate 20"][..], &["churn /src 150000"]] {
+        let mut spec = command(&farm, steps, "").await;
+        spec.options.limits.memory_bytes = 32 << 20;
+        assert_eq!(output(&farm, spec).await, (0, String::new(), String::new()));
+    }
+    let host = farm.host();
+    host.run(command(&farm, &["fill /tmp/a 100", "rm /tmp/a"], "").await).await.unwrap();
+    assert!(host.record.lock().memory_bytes < 20 << 20);
+}
+
+#[tokio::test]
+async fn the_node_counts_a_native_stack_at_its_deepest_and_only_for_the_guest_that_grew_it() {
+    let farm = Farm::on(Sandbox::new(crate::fake::config()));
+    let memory_after = async |depth: u32| {
+        let program = format!(
+            r#"(module
+                (import "wasi_snapshot_preview1" "poll_oneoff"
+                    (func $poll (param i32 i32 i32 i32) (result i32)))
+                (memory (export "memory") 1)
+                (func $dive (param $left i32) (result i32)
+                    (if (i32.eqz (local.get $left)) (then (return (i32.const 0))))
+                    (i32.add (call $dive (i32.sub (local.get $left) (i32.const 1))) (local.get $left)))
+                (func (export "_start")
+                    (drop (call $dive (i32.const {depth})))
+                    ;; Sleeps for 20 ms.
+                    (i32.store (i32.const 16) (i32.const 1))
+                    (i64.store (i32.const 24) (i64.const 20000000))
+                    (drop (call $poll (i32.const 0) (i32.const 48) (i32.const 1) (i32.const 96)))))"#
+        );
+        let (wasm, none, host) = (wat::parse_str(program).unwrap().into(), [(); 0], farm.host());
+        let outcome = host.run(spec(&farm, &wasm, "tool", (none, none, (), none), "").await).await;
+        assert!(matches!(outcome, Ok(Outcome::Succeeded(_))), "{outcome:?}");
+        host.record.lock().memory_bytes
+    };
+    // Where the kernel gives stacks huge pages, they take as much at any depth.
+    rustix::thread::disable_transparent_huge_pages(true).unwrap();
+    let (deep, shallow) = (memory_after(20_000).await, memory_after(1).await);
+    assert!(deep > shallow + (192 << 10), "{deep} {shallow}");
+}

@@ -20,3 +20,4 @@ mod reuse;
 mod rig;
 mod sessions;
 mod sharing;
+mod suspects;

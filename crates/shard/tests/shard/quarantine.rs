@@ -66,10 +66,15 @@ async fn a_task_that_keeps_killing_the_only_node_still_fails_and_says_so() {
     let task = rig.submit(1, "killer").await;
     for incarnation in 2..12 {
         let mut waited_s = 0;
-        while worker.stay_up(SECOND).await.is_empty() {
+        let attempt = loop {
+            if let Some(attempt) = worker.stay_up(SECOND).await.pop() {
+                break attempt;
+            }
             waited_s += 1;
             assert!(waited_s < 12, "the only node was kept idle");
-        }
+        };
+        worker.send_event(attempt, Action::StandBy(false));
+        worker.stay_up(SECOND).await;
         worker = rig.restart_worker(incarnation).await;
         worker.offer_slots(1);
     }

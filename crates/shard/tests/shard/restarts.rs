@@ -133,25 +133,3 @@ async fn a_recomputation_hears_of_the_end_of_a_child_that_another_task_has_under
     worker.send_event(shared, Action::Finish(value("shared").into()));
     assert_eq!(worker.next_outcome(&rig, asker.job).await, value("shared"));
 }
-
-#[tokio::test(start_paused = true)]
-async fn tasks_under_which_nodes_keep_dying_run_one_at_a_time() {
-    let rig = Rig::start().await;
-    let mut worker = rig.worker().await;
-    let tasks = [rig.submit(1, "suspect").await, rig.submit(2, "suspect").await];
-    for incarnation in 2..7 {
-        let mut started = 0;
-        while started < tasks.len() {
-            started += worker.stay_up(SECOND).await.len();
-        }
-        worker = rig.restart_worker(incarnation).await;
-        worker.offer_slots(if incarnation < 6 { 100 } else { 0 });
-    }
-    drop(worker);
-    let node = Node::named("sound", &rig, guest, 4).await;
-    for task in tasks {
-        assert_eq!(rig.finish(task).await.outcome, success(0));
-    }
-    let [first, second] = &node.runs("suspect")[..] else { panic!() };
-    assert!(first.ended.unwrap() <= second.started);
-}

@@ -186,6 +186,11 @@ impl Scratch {
         tree.finish().await
     }
 
+    /// The same blob as an inline one, but with its bytes in a pack, as if it were large.
+    pub async fn packed(&self, blob: &Object) -> Result<Object> {
+        self.root(blob).await.map(unsaved_object)
+    }
+
     /// Returns a link to the object's root. An inline blob has none, so it is first written to a
     /// pack.
     pub(super) async fn root(&self, object: &Object) -> Result<Link> {

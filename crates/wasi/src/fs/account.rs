@@ -8,7 +8,7 @@ use crate::{Halt, WasiHost};
 /// freeing five million took 1.8 s of the 2 s that a cancel is allowed.
 const MAX_NAMES: usize = 1_500_000;
 
-/// The file system's memory use. The task is charged for the peak, as it is for its linear memory,
+/// The file system's memory use. What a call frees is given back to the task as that call ends,
 /// so a tool may write and delete any amount of scratch files.
 #[derive(Default)]
 pub(crate) struct MemoryAccount {
@@ -26,6 +26,14 @@ impl MemoryAccount {
         }
         self.used_bytes = used_bytes;
         Ok(())
+    }
+
+    /// Tells the host of what has been released.
+    pub(crate) fn settle(&mut self, host: &mut impl WasiHost) {
+        if self.charged_bytes > self.used_bytes {
+            host.release(self.charged_bytes - self.used_bytes);
+            self.charged_bytes = self.used_bytes;
+        }
     }
 
     pub(super) fn add_name(&mut self) -> Result<(), Halt> {

@@ -108,7 +108,7 @@ impl FileSystem {
                 Some((id, Capture::Whole))
             }
             NameBinding::Removed | NameBinding::Scratch(_) => None,
-            NameBinding::Written(id) => Some((id, Capture::Whole)),
+            NameBinding::Written(id) | NameBinding::Added(id) => Some((id, Capture::Whole)),
             NameBinding::Stored(id) | NameBinding::Mounted(id) if self[id].is_written => {
                 Some((id, Capture::Whole))
             }

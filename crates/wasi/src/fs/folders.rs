@@ -115,13 +115,19 @@ impl FileSystem {
         new: NameBinding,
     ) -> Result<()> {
         let folder = self.folder_mut(id)?;
+        // A name is looked up before it is written, so one that is not known then is not stored.
+        let is_added = matches!(folder.names.get(name), None | Some(NameBinding::Added(_)));
+        let new = match new {
+            NameBinding::Written(node) if is_added => NameBinding::Added(node),
+            other => other,
+        };
         let old = match folder.names.get_mut(name) {
             Some(known) => Some(std::mem::replace(known, new)),
             None => folder.names.insert(name.into(), new),
         };
         // A `Removed` marker is needed only to hide a name in the stored tree, which is not
         // consulted again once the folder has been listed.
-        if new == NameBinding::Removed && folder.is_listed {
+        if new == NameBinding::Removed && (is_added || folder.is_listed) {
             folder.names.remove(name);
             self.account.release(old.map_or(0, |_| name_bytes(name)));
             self.account.remove_names(old.iter().len());

@@ -70,6 +70,8 @@ impl FileSystem {
             self[id] = node;
             return Ok(id);
         }
+        // The table never shrinks, and may be half empty.
+        self.account.charge(host, 2 * size_of::<FsNode>() as u64)?;
         self.nodes.push(node);
         Ok(FsNodeId(self.nodes.len() - 1))
     }

@@ -69,6 +69,8 @@ pub(super) enum NameBinding {
     Scratch(FsNodeId),
     /// The guest created this name, or moved or linked something to it.
     Written(FsNodeId),
+    /// Like `Written`, but the stored tree is known to lack the name, so removing it leaves nothing.
+    Added(FsNodeId),
     /// The guest removed this name. The marker hides the name in the stored tree, like an overlay
     /// whiteout.
     Removed,
@@ -113,16 +115,14 @@ impl FsNode {
         }
     }
 
-    /// The memory that is charged for this node. Its own size counts twice, since the table of
-    /// nodes may be half empty.
+    /// The memory that is charged for this node, besides its place in the table of nodes.
     pub(super) fn size_bytes(&self) -> u64 {
-        2 * size_of::<Self>() as u64
-            + match &self.body {
-                NodeData::File { content: FileData::Written(pages), .. } => pages.len(),
-                NodeData::File { content: FileData::Stored(_), .. } => 0,
-                NodeData::Folder(folder) => folder.names.keys().map(|name| name_bytes(name)).sum(),
-                NodeData::Symlink(target) => target.len() as u64,
-            }
+        match &self.body {
+            NodeData::File { content: FileData::Written(pages), .. } => pages.len(),
+            NodeData::File { content: FileData::Stored(_), .. } => 0,
+            NodeData::Folder(folder) => folder.names.keys().map(|name| name_bytes(name)).sum(),
+            NodeData::Symlink(target) => target.len() as u64,
+        }
     }
 }
 
@@ -163,9 +163,11 @@ impl FolderData {
 impl NameBinding {
     pub(super) fn node(self) -> Option<FsNodeId> {
         match self {
-            Self::Stored(id) | Self::Mounted(id) | Self::Scratch(id) | Self::Written(id) => {
-                Some(id)
-            }
+            Self::Stored(id)
+            | Self::Mounted(id)
+            | Self::Scratch(id)
+            | Self::Written(id)
+            | Self::Added(id) => Some(id),
             Self::Removed => None,
         }
     }

@@ -132,10 +132,10 @@ impl Process {
         function: u32,
         args: [u64; MAX_PARAMS],
     ) -> Result<u32, Halt> {
-        match (WasiCall { process: self, host, memory: LinearMemory(memory) })
-            .dispatch(function, args)
-            .await
-        {
+        let mut call = WasiCall { process: self, host, memory: LinearMemory(memory) };
+        let answer = call.dispatch(function, args).await;
+        self.fs.account.settle(host);
+        match answer {
             Ok(()) => Ok(0),
             Err(Error::Errno(errno)) => Ok(errno as u32),
             Err(Error::Halt(halt)) => Err(halt),

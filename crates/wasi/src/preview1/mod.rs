@@ -143,12 +143,12 @@ impl Process {
                 folders.push((index, path, node));
             }
         }
-        // Number the descriptors in the order in which the mounts were given, since Go takes the
-        // first for its working folder.
-        folders.sort_by_key(|(index, ..)| *index);
         if folders.iter().all(|&(.., node)| node != ROOT) {
             folders.push((0, "/".into(), ROOT));
         }
+        // The root gets the first descriptor, which Go and Zig take for their working folder. The
+        // rest are numbered in the order in which they were given.
+        folders.sort_by_key(|&(index, _, node)| (node != ROOT, index));
         for (_, path, node) in folders {
             self.fs.fix_in_place(node);
             let target =

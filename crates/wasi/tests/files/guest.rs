@@ -5,8 +5,9 @@ use kiln_wasi::{FUNCTIONS, Halt, Process, ProcessSetup};
 
 use crate::host::{Content, TestHost};
 
-/// The descriptor of the first mount.
-pub const MOUNT: u64 = 3;
+const ROOT: u64 = 3;
+/// The descriptor of the first mount that is not the root.
+pub const MOUNT: u64 = 4;
 pub const CREATE: u64 = 1;
 pub const EXCLUSIVE: u64 = 4;
 pub const TRUNCATE: u64 = 8;
@@ -26,6 +27,8 @@ pub struct Guest {
     pub host: TestHost,
     pub process: Process,
     pub memory: Vec<u8>,
+    /// Paths start at the first mount, or at the root if there is none.
+    base: u64,
 }
 
 /// The host never waits.
@@ -40,11 +43,12 @@ impl Guest {
     }
 
     pub fn with(mounts: &[(&str, &Content)], setup: ProcessSetup) -> Self {
+        let base = if mounts.first().is_some_and(|it| it.0 != "/") { MOUNT } else { ROOT };
         let mut host = TestHost::default();
         host.limit_bytes = 32 << 20;
         let mounts = mounts.iter().map(|&(path, it)| (path.into(), host.put(path, it))).collect();
         let process = now(Process::new(&mut host, ProcessSetup { mounts, ..setup })).unwrap();
-        Self { host, process, memory: vec![0; 1 << 16] }
+        Self { host, process, memory: vec![0; 1 << 16], base }
     }
 
     pub fn try_call(&mut self, name: &str, args: &[u64]) -> Result<u32, Halt> {
@@ -88,40 +92,40 @@ impl Guest {
     /// Calls a function that takes nothing but a path.
     pub fn on_path(&mut self, name: &str, path: &str) -> Answer<()> {
         let [path, len] = self.path(0, path);
-        self.call(name, &[MOUNT, path, len])
+        self.call(name, &[self.base, path, len])
     }
 
     pub fn rename(&mut self, from: &str, to: &str) -> Answer<()> {
         let ([from, from_len], [to, to_len]) = (self.path(0, from), self.path(1, to));
-        self.call("path_rename", &[MOUNT, from, from_len, MOUNT, to, to_len])
+        self.call("path_rename", &[self.base, from, from_len, self.base, to, to_len])
     }
 
     pub fn link(&mut self, from: &str, to: &str) -> Answer<()> {
         let ([from, from_len], [to, to_len]) = (self.path(0, from), self.path(1, to));
-        self.call("path_link", &[MOUNT, 0, from, from_len, MOUNT, to, to_len])
+        self.call("path_link", &[self.base, 0, from, from_len, self.base, to, to_len])
     }
 
     pub fn symlink(&mut self, target: &str, path: &str) -> Answer<()> {
         let ([target, target_len], [path, len]) = (self.path(0, target), self.path(1, path));
-        self.call("path_symlink", &[target, target_len, MOUNT, path, len])
+        self.call("path_symlink", &[target, target_len, self.base, path, len])
     }
 
     pub fn read_link(&mut self, path: &str) -> Answer<Vec<u8>> {
         let [path, len] = self.path(0, path);
-        self.call("path_readlink", &[MOUNT, path, len, BUFFER, 4096, RESULT])?;
+        self.call("path_readlink", &[self.base, path, len, BUFFER, 4096, RESULT])?;
         Ok(self.returned_bytes())
     }
 
     pub fn open(&mut self, path: &str, how: u64, rights: u64) -> Answer<u64> {
         let [path, len] = self.path(0, path);
-        self.call("path_open", &[MOUNT, 1, path, len, how, rights, 0, 0, RESULT])?;
+        self.call("path_open", &[self.base, 1, path, len, how, rights, 0, 0, RESULT])?;
         Ok(self.result())
     }
 
     /// The device, inode, type, links, size and times.
     pub fn stat(&mut self, path: &str, follows: bool) -> Answer<[u64; 8]> {
         let [path, len] = self.path(0, path);
-        self.call("path_filestat_get", &[MOUNT, follows.into(), path, len, RESULT])?;
+        self.call("path_filestat_get", &[self.base, follows.into(), path, len, RESULT])?;
         Ok(std::array::from_fn(|index| self.word(RESULT + 8 * index as u64)))
     }
 

@@ -50,7 +50,9 @@ pub struct TestHost {
     objects: Vec<(String, Object)>,
     pub asked: Vec<String>,
     pub limit_bytes: u64,
+    /// The most that has been charged at once.
     pub charged_bytes: u64,
+    pub held_bytes: u64,
     pub stored_bytes: usize,
     pub checkpoint_count: usize,
     pub lines: Vec<String>,
@@ -154,11 +156,16 @@ impl WasiHost for TestHost {
     }
 
     fn charge(&mut self, size_bytes: u64) -> Result<(), Halt> {
-        self.charged_bytes = self.charged_bytes.saturating_add(size_bytes);
+        self.held_bytes = self.held_bytes.saturating_add(size_bytes);
+        self.charged_bytes = self.charged_bytes.max(self.held_bytes);
         match self.charged_bytes > self.limit_bytes {
             true => Err(Failure::new(FailureKind::MemoryLimit, "").into()),
             false => Ok(()),
         }
+    }
+
+    fn release(&mut self, size_bytes: u64) {
+        self.held_bytes -= size_bytes;
     }
 
     async fn checkpoint(&mut self) -> Result<(), Halt> {

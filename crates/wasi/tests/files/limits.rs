@@ -135,3 +135,21 @@ fn names_are_limited_whatever_the_limit_on_memory() {
     });
     assert!(ended.is_some_and(|count| count > 1_400_000), "{ended:?}");
 }
+
+#[test]
+fn a_deleted_file_is_given_back_at_once_even_in_a_mount() {
+    let mut guest = Guest::new(&folder("a=1"));
+    for round in 0..1000 {
+        guest.write_file(&round.to_string(), &[1; 100_000]);
+        guest.rename(&round.to_string(), &format!("moved{round}")).unwrap();
+        guest.on_path("path_unlink_file", &format!("moved{round}")).unwrap();
+    }
+    assert!(guest.host.held_bytes < 10_000, "{}", guest.host.held_bytes);
+
+    // A stored name stays hidden, however often it is made again.
+    for _ in 0..2 {
+        guest.on_path("path_unlink_file", "a").unwrap();
+        assert!(guest.open("a", 0, READ).is_err());
+        guest.write_file("a", b"2");
+    }
+}

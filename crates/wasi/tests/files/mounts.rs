@@ -3,7 +3,7 @@
 use kiln_wasi::ProcessSetup;
 
 use crate::{
-    guest::{Guest, now},
+    guest::{BUFFER, Guest, now},
     host::{Content, folder},
 };
 
@@ -54,4 +54,15 @@ fn no_folder_above_a_mount_can_be_moved_or_replaced() {
     assert_eq!(guest.rename("other", "build/gen"), Err(BUSY));
     assert_eq!(guest.on_path("path_remove_directory", "build/gen"), Err(BUSY));
     assert_eq!(guest.rename("other", "build/other"), Ok(()));
+}
+
+/// Go and Zig take it for their working folder.
+#[test]
+fn the_first_preopened_folder_is_the_root() {
+    let tree = folder("a=1");
+    for last in ["/src", "/"] {
+        let mut guest = Guest::with(&[("/lib", &tree), (last, &tree)], ProcessSetup::default());
+        guest.call("fd_prestat_dir_name", &[3, BUFFER, 8]).unwrap();
+        assert_eq!(guest.memory[BUFFER as usize..][..2], *b"/\0");
+    }
 }

@@ -19,6 +19,11 @@ const STARVED_RESERVE_WITHIN: Duration = Duration::from_secs(10);
 const RESERVE_EVERY: Duration = Duration::from_millis(100);
 
 impl Attempt {
+    /// Whether [`Self::reserve_memory`] may have to wait.
+    pub fn must_reserve_memory(&self) -> bool {
+        self.unreserved_bytes.load(Relaxed) > 0
+    }
+
     /// If an earlier attempt was evicted, waits until this one can be sure of as much memory.
     pub async fn reserve_memory(&self) -> Result<(), Stopped> {
         let size_bytes = self.unreserved_bytes.swap(0, Relaxed);

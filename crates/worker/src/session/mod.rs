@@ -282,7 +282,7 @@ impl<'a> OpenSession<'a> {
                     }
                     let signal = state.admit(&start);
                     admitted.push((
-                        start.is_suspect,
+                        start.chances_left,
                         Attempt::new(shared.clone(), shard, start, signal),
                     ));
                 }
@@ -318,15 +318,17 @@ impl<'a> OpenSession<'a> {
                 Order::Draining(draining) => _ = shared.draining.send_replace(draining),
             }
         }
+        let is_isolating = state.slots.is_isolating;
         drop(state);
         self.control.forget_early_stops(self.starts_seen);
         if !admitted.is_empty() {
             shared.busy.notify_one();
         }
-        for (is_suspect, attempt) in admitted {
-            match is_suspect {
-                false => runner.run(attempt),
-                true => drop(tokio::spawn(run_on_trial(runner.clone(), attempt))),
+        for (chances_left, attempt) in admitted {
+            match chances_left {
+                _ if is_isolating => drop(tokio::spawn(attempt.turn_away())),
+                None => runner.run(attempt),
+                Some(chances) => drop(tokio::spawn(attempt.run_on_trial(runner.clone(), chances))),
             }
         }
     }
@@ -357,12 +359,5 @@ impl<'a> OpenSession<'a> {
             self.frames.sent += 1;
             self.frames_end = self.frames_end.max(Instant::now()) + FRAME_GAP;
         }
-    }
-}
-
-async fn run_on_trial(runner: Arc<dyn Runner>, attempt: Attempt) {
-    if let Ok(trial) = attempt.await_trial().await {
-        runner.run(attempt);
-        trial.await;
     }
 }

@@ -40,6 +40,8 @@ pub(crate) struct Slots {
     pub(crate) queue_depth: QueueDepth,
     /// Set once the node is shutting down. It then reports no free slots.
     pub(crate) is_closed: bool,
+    /// Set while a suspect has the node to itself. It then reports none either.
+    pub(crate) is_isolating: bool,
 }
 
 /// One job's attempts that are queued for a slot.
@@ -64,6 +66,7 @@ impl Slots {
             peak: 0,
             queue_depth: QueueDepth::new(),
             is_closed: false,
+            is_isolating: false,
         }
     }
 
@@ -198,7 +201,7 @@ impl Slots {
 
     /// The number of slots minus the demand for them, which is negative when attempts are queued.
     pub(crate) fn free(&self) -> i32 {
-        if self.is_closed { 0 } else { self.count as i32 - self.demand }
+        if self.is_closed || self.is_isolating { 0 } else { self.count as i32 - self.demand }
     }
 
     /// Whether `count` is more than half of the slots.
@@ -207,7 +210,7 @@ impl Slots {
     }
 
     pub(crate) fn load(&self, starts_seen: u64) -> NodeLoad {
-        if self.is_closed {
+        if self.is_closed || self.is_isolating {
             return NodeLoad { starts_seen, ..NodeLoad::default() };
         }
         let (free, heaviest) = (self.free(), self.heaviest());

@@ -33,6 +33,10 @@ impl AttemptState {
         let Footprint { guest_bytes, reserved_bytes, buffered_bytes, spec_bytes } = self.footprint;
         guest_bytes.max(reserved_bytes) + buffered_bytes + spec_bytes + self.ended.size_bytes()
     }
+
+    fn has_only_spec(&self) -> bool {
+        !self.started && self.memory_bytes() == self.footprint.spec_bytes
+    }
 }
 
 pub(crate) struct MemoryUsage {
@@ -112,8 +116,18 @@ impl WorkerState {
         if self.memory.excess_bytes() == 0 {
             return None;
         }
+        // To evict an attempt that has only its spec frees next to nothing, and it comes straight
+        // back. So those are left out, while they fit in what the node may go over by.
+        let bare = self.attempts.values().filter(|it| it.has_only_spec());
+        let bare_bytes: u64 = bare.map(AttemptState::memory_bytes).sum();
+        let spares_bare = bare_bytes <= self.memory.capacity_bytes / 8;
+        if spares_bare && self.memory.excess_bytes() <= bare_bytes {
+            return None;
+        }
         let mut by_user = BTreeMap::<u64, Attempts>::new();
-        for (&id, record) in &self.attempts {
+        for (&id, record) in
+            self.attempts.iter().filter(|it| !(spares_bare && it.1.has_only_spec()))
+        {
             by_user.entry(record.user).or_default().push((id, record));
         }
         let share_bytes = self.memory.capacity_bytes / by_user.len().max(1) as u64;

@@ -58,6 +58,8 @@ pub(crate) struct AttemptState {
     pub(crate) started: bool,
     pub(crate) has_guest: bool,
     is_parent: bool,
+    /// Whether it is a suspect that has been given the node to itself.
+    pub(crate) was_isolated: bool,
     /// Whether its outcome may depend on circumstances, and so must not be reused.
     pub(crate) is_tainted: bool,
     /// Whom to tell if its outcome is accepted.
@@ -137,6 +139,7 @@ impl WorkerState {
             started: false,
             has_guest: false,
             is_parent: false,
+            was_isolated: false,
             is_tainted: false,
             on_accepted: None,
             open: BTreeMap::new(),

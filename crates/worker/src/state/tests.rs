@@ -37,8 +37,8 @@ fn state() -> WorkerState {
     )
 }
 
-/// Admits the root of a user's job, which is costly to restart.
-fn admit(state: &mut WorkerState, user: u8, size_mib: u64) -> AttemptId {
+/// The root of a user's job, which is costly to restart.
+fn start_of(user: u8) -> Start {
     let attempt = AttemptId { task: JobId([user; 16]).root(), number: 2 };
     let (name, params, caps, grants, options) = Default::default();
     let module = Handle { kind: ObjectKind::Blob, len_bytes: 1, hash: [0; 32] };
@@ -54,12 +54,17 @@ fn admit(state: &mut WorkerState, user: u8, size_mib: u64) -> AttemptId {
         misses: 0,
         reserved_memory_bytes: 0,
         is_costly_to_restart: true,
-        is_suspect: false,
+        chances_left: None,
         has_open_children: false,
         share_rank: Default::default(),
         hint: Hint::default(),
     };
     start.share_rank.user = user.into();
+    start
+}
+
+fn admit(state: &mut WorkerState, user: u8, size_mib: u64) -> AttemptId {
+    let start @ Start { attempt, .. } = start_of(user);
     state.admit(&start);
     state.resize(attempt, |record| record.footprint.guest_bytes = size_mib << 20);
     attempt
@@ -86,4 +91,14 @@ fn an_attempt_does_not_take_the_acknowledgement_of_its_predecessors_cancel() {
         state.on_cancelled(AttemptId { number, ..parent }, child);
         assert_eq!(state.outbox_of(parent).cancelling.contains_key(&child), is_pending);
     }
+}
+
+#[test]
+fn attempts_that_wait_for_memory_do_not_evict_each_other() {
+    let mut state = state();
+    let first = admit(&mut state, 1, 999);
+    let start = |number| Start { attempt: AttemptId { number, ..first }, ..start_of(1) };
+    (3..6).for_each(|number| _ = state.admit(&start(number)));
+    assert!(!state.reserve_memory(start(3).attempt, 100 << 20));
+    assert_eq!(state.attempts.len(), 4);
 }

@@ -39,6 +39,14 @@ fn try_run(words: &[&str]) -> io::Result<()> {
             (0..number(mebibytes)).try_for_each(|_| file.write_all(&bytes))?;
         }
         ["grow", path, mebibytes] => fs::File::create(path)?.set_len(number(mebibytes) << 20)?,
+        ["allocate", mebibytes] => {
+            drop(std::hint::black_box(vec![1_u8; (number(mebibytes) as usize) << 20]));
+        }
+        ["churn", folder, count] => {
+            for path in (0..number(count)).map(|name| format!("{folder}/{name}")) {
+                fs::write(&path, "x").and_then(|()| fs::remove_file(&path))?;
+            }
+        }
         ["mkdir", path] => fs::create_dir_all(path)?,
         ["rm", path] => fs::remove_file(path)?,
         ["mv", from, to] => fs::rename(from, to)?,

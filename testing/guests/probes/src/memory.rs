@@ -90,3 +90,32 @@ async fn hoard_texts(result_count: u32, hoarder_count: u32) -> Result<usize> {
     let hoarders = (0..hoarder_count).map(|index| kiln::spawn(ignore_texts(index, inputs.clone())));
     Ok(try_join_all(hoarders).await?.len())
 }
+
+#[kiln::task(caps(write))]
+async fn small_files(first: u32, count: u32) -> Result<Vec<Blob>> {
+    (first..first + count).map(|it| Blob::from_bytes(&it.to_le_bytes().repeat(1000))).collect()
+}
+
+/// Holds 16 MB of blobs that it has made and as much that it has joined, each small enough to travel
+/// in its handle. Then it reads them all, and passes on the last.
+#[kiln::task(caps(spawn, read, write), memory = "16 MiB")]
+async fn hold_small_files() -> Result<(kiln::Tree, Blob)> {
+    let made = (0..4000u32).map(|it| Blob::from_bytes(&it.to_le_bytes().repeat(1000)));
+    let mut blobs = made.collect::<Result<Vec<_>>>()?;
+    let children = (400..800).map(|child| kiln::spawn(small_files(10 * child, 10)));
+    blobs.extend(try_join_all(children).await?.concat());
+    for (blob, number) in blobs.iter().zip(0u32..) {
+        assert_eq!(blob.bytes().await?, number.to_le_bytes().repeat(1000));
+    }
+    let last = blobs[blobs.len() - 1];
+    assert_eq!(header(last).await?, 7999);
+    let named = blobs.into_iter().enumerate().map(|(number, blob)| (number.to_string(), blob));
+    Ok((kiln::Tree::from_paths(named)?, last))
+}
+
+#[kiln::task(caps(read), cache)]
+async fn header(blob: Blob) -> Result<u32> {
+    let mut bytes = [0; 4];
+    std::io::Read::read_exact(&mut blob.reader(), &mut bytes)?;
+    Ok(u32::from_le_bytes(bytes))
+}

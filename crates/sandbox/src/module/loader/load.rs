@@ -5,6 +5,7 @@ use std::{
     fs::File,
     io,
     sync::Arc,
+    thread,
     time::{Duration, Instant},
 };
 
@@ -15,16 +16,18 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use super::{Loaded, Loader, RunningEngine, expiry, on_own_thread};
+use super::{Loaded, Loader, RunningEngine, expiry, is_evicted, on_own_thread};
 use crate::module::{
     CodeExchange, Module, ModuleLoadError, UserKey,
     cache::{CachedModule, OpenedModule},
     child::CompilerRequest,
     compile_lock::CompileLock,
+    mapped::Room,
 };
 
 const POLL_INTERVAL: Duration = Duration::from_millis(25);
-const LARGE_BYTES: u64 = 8 << 20;
+/// The guests of an evicted module stop within this time, as cancelled ones do.
+const EVICT_WITHIN: Duration = Duration::from_secs(2);
 
 /// One user's request to load one module.
 #[derive(Clone)]
@@ -122,29 +125,42 @@ impl ModuleLoad {
         let Ok(size_bytes) = self.cached.path().metadata().map(|it| it.len()) else {
             return Ok(None);
         };
-        // Large modules take turns, or many could pass the check before any of them counted.
-        let _turn = (size_bytes > LARGE_BYTES).then(|| self.loader.opening.lock());
-        let has_room = || self.loader.mapped.lock().has_room(self.user, size_bytes);
-        if !has_room() {
-            let is_idle =
-                |it: &Loaded| it.as_ref().is_ok_and(|it| Arc::strong_count(&it.linked) == 1);
-            let idle = self.loader.modules.lock().remove_all(is_idle);
-            drop(idle);
-        }
-        if !has_room() {
-            return Err(io::Error::other("its guests already hold too many large modules"));
-        }
-        Ok(self.map())
+        let no_room = || io::Error::other("its guests already hold too many large modules");
+        Ok(self.map(self.make_room(size_bytes).ok_or_else(no_room)?))
     }
 
-    fn map(&self) -> Option<Loaded> {
+    /// Drops idle modules if it must, and then those of users who have more.
+    fn make_room(&self, size_bytes: u64) -> Option<Arc<Room>> {
+        let mapped = || self.loader.mapped.lock();
+        if let Some(room) = mapped().take_free(self.user, size_bytes) {
+            return Some(room);
+        }
+        self.uncache(|it| it.as_ref().is_ok_and(|it| Arc::strong_count(&it.linked) == 1));
+        let room = mapped().take_by_evicting(self.user, size_bytes)?;
+        let began = Instant::now();
+        while began.elapsed() < EVICT_WITHIN {
+            self.uncache(is_evicted);
+            if mapped().has_room_for(&room) {
+                return Some(room);
+            }
+            thread::sleep(POLL_INTERVAL);
+        }
+        None
+    }
+
+    fn uncache(&self, is_unwanted: impl Fn(&Loaded) -> bool) {
+        let unwanted = self.loader.modules.lock().remove_all(is_unwanted);
+        // Unmapping them takes a while, so it is done without the lock.
+        drop(unwanted);
+    }
+
+    fn map(&self, room: Arc<Room>) -> Option<Loaded> {
         let OpenedModule { code, lines, manifest, size_bytes } =
             self.cached.open(&self.running_engine.engine)?;
         let linked = Arc::new(code.link().ok()?);
         let ticker = self.running_engine.ticker.clone();
-        self.loader.mapped.lock().insert(&linked, self.user, size_bytes);
         let module =
-            Module { manifest: Arc::new(manifest), linked, lines: Arc::new(lines), ticker };
+            Module { manifest: Arc::new(manifest), linked, lines: Arc::new(lines), ticker, room };
         Some(self.keep(Ok(module), size_bytes))
     }
 

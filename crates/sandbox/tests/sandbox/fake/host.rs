@@ -139,7 +139,7 @@ impl Host for FakeHost {
         self.started.get().unwrap().elapsed()
     }
 
-    fn memory_grew(&self, size_bytes: u64) {
+    fn set_memory(&self, size_bytes: u64) {
         self.record.lock().memory_bytes = size_bytes;
     }
 

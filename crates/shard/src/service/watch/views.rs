@@ -105,6 +105,7 @@ fn task_view(job: &Job, index: usize, with_logs: bool) -> Option<TaskView> {
         given: task.spec.args.tasks.iter().filter_map(place).collect(),
         call: call_view(&task.spec),
         may_log: task.spec.caps.allows(Cap::Log),
+        is_standing_by: task.live().iter().any(|it| task.is_standing_by(it.number)),
         error: message.map(start_of),
         long_error: message.and_then(long_error),
         history,

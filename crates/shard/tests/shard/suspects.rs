@@ -1,0 +1,92 @@
+//! Tasks under which nodes keep dying, on a real worker.
+
+use std::time::Duration;
+
+use futures::{FutureExt, future::BoxFuture};
+use kiln_protocol::events::Action;
+use kiln_types::{Outcome, Stopped, TaskId};
+use kiln_worker::Attempt;
+use tokio::time::{Instant, sleep};
+
+use crate::{
+    node::{Node, success},
+    rig::Rig,
+};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+/// Computes for as many seconds as its name says.
+fn guest(attempt: &Attempt) -> BoxFuture<'_, Result<Outcome, Stopped>> {
+    let seconds: u32 = attempt.spec().entrypoint.parse().unwrap();
+    attempt.sleep(seconds * SECOND).map(|slept| slept.map(|()| success(0))).boxed()
+}
+
+/// Two tasks, each of which has been on trial in `crashes` crashes of a node that is now gone.
+async fn suspects(rig: &Rig, name: &str, crashes: u64) -> [TaskId; 2] {
+    let mut worker = rig.worker().await;
+    let tasks = [rig.submit(1, name).await, rig.submit(2, name).await];
+    for crash in 1..=crashes {
+        let mut started = Vec::new();
+        while started.len() < tasks.len() {
+            started.extend(worker.stay_up(SECOND).await);
+        }
+        started.into_iter().for_each(|it| worker.send_event(it, Action::StandBy(false)));
+        worker.stay_up(SECOND).await;
+        worker = rig.restart_worker(crash + 1).await;
+        worker.offer_slots(if crash < crashes { 100 } else { 0 });
+    }
+    tasks
+}
+
+async fn succeed(rig: &Rig, tasks: impl IntoIterator<Item = TaskId>) {
+    for task in tasks {
+        assert_eq!(rig.finish(task).await.outcome, success(0));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn suspects_run_side_by_side_once_their_node_has_stayed_up() {
+    for (crashes, uptimes_s) in [(5, 2..10), (6, 9..15), (8, 149..160)] {
+        let rig = Rig::start().await;
+        let tasks = suspects(&rig, "60", crashes).await;
+        let (began, node) = (Instant::now(), Node::named("sound", &rig, guest, 4).await);
+        sleep(200 * SECOND).await;
+        succeed(&rig, tasks).await;
+        let waits_s =
+            Vec::from_iter(node.runs("60").iter().map(|it| (it.started - began).as_secs()));
+        assert!(waits_s.iter().all(|it| uptimes_s.contains(it)), "{crashes}: {waits_s:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_suspect_that_one_more_crash_would_fail_runs_beside_nothing() {
+    let rig = Rig::start().await;
+    let tasks = suspects(&rig, "20", 9).await;
+    let node = Node::named("sound", &rig, guest, 4).await;
+    sleep(590 * SECOND).await;
+    let earlier = rig.submit(3, "30").await;
+    sleep(15 * SECOND).await;
+    let later = rig.submit(4, "5").await;
+    sleep(100 * SECOND).await;
+    succeed(&rig, tasks.into_iter().chain([earlier, later])).await;
+
+    let runs = ["20", "30", "5"].map(|name| node.runs(name));
+    assert_eq!(runs[0].len(), 2);
+    for (index, suspect) in runs[0].iter().enumerate() {
+        for (_, other) in runs.concat().iter().enumerate().filter(|it| it.0 != index) {
+            let is_apart =
+                other.ended.unwrap() <= suspect.started || suspect.ended.unwrap() <= other.started;
+            assert!(is_apart, "{suspect:?} ran beside {other:?}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_long_suspects_do_not_displace_each_other() {
+    let rig = Rig::start().await;
+    let tasks = suspects(&rig, "700", 9).await;
+    let node = Node::named("sound", &rig, guest, 4).await;
+    sleep(2000 * SECOND).await;
+    succeed(&rig, tasks).await;
+    assert_eq!(node.runs("700").len(), 2);
+}
