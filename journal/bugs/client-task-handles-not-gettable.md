@@ -9,4 +9,4 @@
 
 **Test.** `every_handle_that_a_job_shows_can_be_fetched_pinned_and_given_to_another_job` in `crates/cli/tests/cluster/holds.rs`. It fails with the search switched off. The script that showed it now holds, and so does its control.
 
-**Still open.** Only the latest 200 jobs of each shard that the user may see are searched, for at most 15 s. A handle from an older job is still refused.
+At first only the latest 200 jobs were searched. [Now all are](rest-old-jobs-handles-not-gettable.md).

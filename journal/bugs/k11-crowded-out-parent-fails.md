@@ -13,5 +13,4 @@ eviction. The parent goes on starting again until the others leave room.
 switched off, and `an_attempt_is_crowded_out_only_if_its_user_alone_would_fit` in `crates/worker/src/state/tests.rs`. It was not tried on
 real processes.
 
-**Still open.** The rest of that known issue is in the catalog: other users' data can shrink a default quota, and a write during a recount
-is charged twice.
+The rest of that known issue was [in the catalog](k11-others-data-fails-a-job.md).

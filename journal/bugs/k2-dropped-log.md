@@ -9,4 +9,8 @@
 
 **Test.** `a_log_waits_for_room_and_is_kept_whole` in `crates/cli/tests/cluster/holds.rs`, which fails with the fix switched off. `a_log_that_cannot_be_stored_does_not_fail_its_task` now shortens that wait, and also checks what is kept.
 
-**Still open.** Over quota, or once that wait is over, all but the last 4 KiB of the log is still dropped.
+**Later.** A task that succeeds over quota was still kept with a cut log. It now fails with `over_quota`, as it would for its result, and keeps the log's end.
+Storing the log regardless would have let any user store a megabyte a task for a week. The test is `a_task_whose_log_does_not_fit_in_the_quota_fails_and_says_so` in `crates/cli/tests/cluster/quota_faults.rs`. It was seen to fail with the fix switched off. The script now holds, and so does its control.
+
+**Still open.** A task that fails over quota, and any task once the wait for disk space is over, keeps only the last 4 KiB. There is nowhere to put the rest: in the
+first case it would pass the quota, and in the second the only other choice is to fail the task, which `a_log_that_cannot_be_stored_does_not_fail_its_task` forbids. The script now shows the first.

@@ -9,4 +9,8 @@
 
 **Test.** `a_writer_can_wait_for_the_third_copy_that_repair_would_make_later` in `crates/store/tests/store/holds.rs`. It fails with the wait switched off. It tests the store's part, and not that the archive calls it.
 
-**Still open.** A job still leaves the ledger with two copies while no third node can take one.
+**Later.** Making do with two copies was the same bug. A segment now needs three, unless fewer than three nodes store or are up, in which case the ledger has no more live copies
+either. Its jobs otherwise stay in the ledger, which can now expire them itself, so that [the reason for making do](one-full-disk-stops-expiry.md) is gone. It costs the leader's memory
+while only two nodes have room: at 2 GiB of a user's waiting jobs, their submits are refused. Each try, once a period, also leaves two copies of one segment to be collected.
+The tests are `a_writer_that_needs_three_copies_is_told_if_no_node_has_room_for_the_third` in `crates/store/tests/store/holds.rs`, which replaces one that asked for the opposite, and
+`a_job_that_cannot_be_archived_is_kept_for_its_time_and_then_expires` in `crates/ledger/src/tests/retention.rs`. They were seen to fail with the fix switched off. The script now holds, and so does its control.

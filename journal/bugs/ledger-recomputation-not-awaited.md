@@ -13,5 +13,4 @@ again.
 **Test.** `the_writer_of_every_lost_copy_of_an_object_is_named` in `crates/store/tests/store/borrowing.rs`. It was seen to fail with the fix
 switched off. The script now holds, and so does its control.
 
-**Still open.** When every holder answers that it lacks the data, and nothing can compute it again, a task's six attempts still pass in
-seconds and not in six minutes.
+When every holder answers that it lacks the data, a task's six attempts [now take their six minutes too](rest-lost-verdict-comes-in-seconds.md).

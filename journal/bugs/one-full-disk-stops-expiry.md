@@ -8,3 +8,5 @@
 **Fix.** A node that is full, has failed or does not answer counts as one that is down. The segment then has two copies until repair can make a third.
 
 **Test.** `a_writer_makes_do_with_two_copies_if_no_node_has_room_for_a_third` in `crates/store/tests/store/holds.rs`. It fails without the fix. The script that showed it now holds, and so does its control.
+
+**Later.** That fix and its test have been replaced: [the jobs now stay in the ledger, and expire there](k3-archive-has-two-copies.md).

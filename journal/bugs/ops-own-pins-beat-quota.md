@@ -13,5 +13,4 @@ read of each shard, and the walk when it is near the quota or follows many large
 **Test.** `a_user_cannot_pin_past_their_quota_what_they_wrote_and_no_longer_pay_for` in `crates/store/tests/store/quotas.rs`, which failed without the fix.
 The script now holds.
 
-**Still open.** While one of the user's other pins cannot be walked, a pin of their own data is let through, so that a lost object does not stop their puts.
-A job that returns such data keeps it without a check.
+Two ways round this were closed later: [a pin that cannot be walked](rev2core-tiny-trees-switch-pin-quota-off.md), and [a job that returns such data](rest-returned-data-beats-quota.md).

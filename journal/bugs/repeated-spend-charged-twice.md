@@ -10,4 +10,5 @@
 
 **Test.** `a_task_s_write_is_charged_once_though_its_report_is_repeated` in `crates/store/tests/store/late_pins.rs`, which failed without the fix.
 
-**Still open.** A repeated `Upload` is taken for a further copy, and a late `BeginRecount` or `EndRecount` can put back older figures. The next recount corrects each.
+**Later.** A repeated `Upload` was taken for a further copy, and a late `BeginRecount` or `EndRecount` could put back older figures. Each `Upload` now has an id, and each recount
+the number of its round. The tests are `a_repeated_upload_is_not_a_further_copy` and `a_late_recount_puts_back_no_older_figures` in `crates/catalog/src/accounts.rs`. They were seen to fail with the fix switched off.

@@ -11,5 +11,4 @@
 **Test.** `a_task_does_not_fail_for_what_its_speculative_twin_has_written` in `crates/ledger/src/tests/restarts.rs`. It was seen to fail
 with the fix switched off.
 
-**Still open.** What any superseded attempt wrote is charged to its user until it is collected, so the attempt that is left may be refused
-too.
+What the superseded attempt wrote [no longer counts against the one that is left](rest-dead-attempts-writes-fail-retry.md).

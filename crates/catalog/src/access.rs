@@ -5,7 +5,7 @@
 //! matches here have no catch-all arms, so a new query or answer does not compile until it has been
 //! reviewed.
 
-use crate::{AccountCommand, Answer, Command, PackParts, PackSummary, Pruning, Query};
+use crate::{AccountCommand, Answer, Command, Exemption, PackParts, PackSummary, Pruning, Query};
 
 impl Command {
     /// Whether only nodes may send it. A client may ask for data to be kept, but is not trusted to
@@ -99,6 +99,8 @@ impl PackSummary {
             digest: [0; 16],
             size_bytes: 0,
             writer: None,
+            run: None,
+            exemption: Exemption::None,
             is_upload: false,
             reused_by: None,
             refs: Vec::new(),

@@ -9,7 +9,7 @@ use imbl::OrdMap;
 use kiln_types::{FIRST_OPERATOR, PackId};
 use serde::{Deserialize, Serialize};
 
-use crate::Reply;
+use crate::{AttemptWrites, Reply, attempts::TrackedAttempts};
 
 /// The quota value that means no limit.
 pub const UNLIMITED_BYTES: u64 = u64::MAX;
@@ -18,8 +18,14 @@ pub const UNLIMITED_BYTES: u64 = u64::MAX;
 pub(crate) const COPIES: u64 = 3;
 /// All nodes together may write this fraction of a user's remaining room before they report it.
 const UNREPORTED_DIVISOR: u64 = 4;
+/// A job keeps the default quota that it was accepted under until only this fraction of the disks is left.
+const RESERVE_DIVISOR: u64 = 8;
+/// What faults have had written again is left out of a user's usage, up to this fraction of their quota.
+const REPEATS_DIVISOR: u64 = 2;
 /// The copies of an uploaded pack arrive within a few packs of each other.
 const REMEMBERED_UPLOADS: usize = 64;
+/// Once an uploaded pack has this many copies, further ones are charged and not remembered.
+const REMEMBERED_COPIES: usize = 16;
 /// A user has one `Spend` in flight on each node, and few are committed without an answer.
 const REMEMBERED_SPENDS: usize = 256;
 /// The most users in [`Allowances`], so that it is no larger than the catalog's other answers.
@@ -29,21 +35,57 @@ const MAX_ALLOWANCES: usize = 4096;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "each variant's comment covers its fields")]
 pub enum AccountCommand {
-    /// Reports what a node's tasks have written for `user`, and asks to write more. Replies with
-    /// [`Reply::Allowance`] or [`Reply::OverQuota`]. A repeat, which has the same random `id`, is
-    /// not charged again.
-    Spend { user: Arc<str>, id: u64, written_bytes: u64, wanted_bytes: u64 },
+    /// Replies with [`Reply::Allowance`], [`Reply::OverQuota`] or [`Reply::OverQuotaForNow`].
+    Spend(Spend),
     /// Asks to keep a pack that `user` is uploading. Each holder asks. The first three copies are
-    /// charged once, and each further one a third as much. Replies likewise.
-    Upload { user: Arc<str>, pack: PackId, size_bytes: u64 },
-    /// Starts a recount, which will include everything that has been reported so far.
-    BeginRecount,
+    /// charged once, and each further one a third as much. Replies likewise. A repeat, which has
+    /// the same random `id`, is not a further copy.
+    Upload { user: Arc<str>, pack: PackId, id: u64, size_bytes: u64 },
+    /// Takes back an `Upload` whose holder could not store its copy.
+    Refund { user: Arc<str>, pack: PackId, id: u64, size_bytes: u64 },
+    /// Says how much of other users' data all of `user`'s pins need.
+    Borrow { user: Arc<str>, size_bytes: u64 },
+    /// Starts a recount, which will include everything that has been reported so far. It is ignored
+    /// unless its `round` is the highest yet.
+    BeginRecount { round: u64 },
     /// Replaces the previous recount, and all that was reported before this one began, with these
-    /// figures.
-    EndRecount(Vec<(Arc<str>, StorageUsage)>),
+    /// figures. It is ignored unless `round` is the one that is under way.
+    EndRecount { round: u64, figures: Vec<(Arc<str>, Recounted)> },
     /// Sets a user's quota or, with `None`, goes back to the default. It is outdated if any quota
     /// has been set since `seen_version`.
     SetQuota { user: Arc<str>, quota_bytes: Option<u64>, seen_version: u64 },
+}
+
+/// Reports what a node's tasks have written for a user, and asks to write more.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Spend {
+    /// Whose tasks they are.
+    pub user: Arc<str>,
+    /// It is random. A repeat, which has the same, is not charged again.
+    pub id: u64,
+    /// What has not been reported yet.
+    pub written_bytes: u64,
+    /// The attempts that wrote most of that, each with its part.
+    pub written_by: Vec<(AttemptWrites, u64)>,
+    /// The size of the next write.
+    pub wanted_bytes: u64,
+    /// Its attempt, as it will be after that write.
+    pub wanted_by: Option<AttemptWrites>,
+    /// The user's default quota when that attempt's job was accepted.
+    pub accepted_quota_bytes: u64,
+}
+
+/// What a recount has found of one user.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Recounted {
+    /// What they are charged for.
+    pub usage: StorageUsage,
+    /// Their largest attempts that may still be writing, or whose garbage is still charged.
+    pub attempts: Vec<AttemptWrites>,
+    /// Their pins need no more than this of other users' data.
+    pub most_borrowed_bytes: u64,
+    /// The part of that which is in `usage`, since its writers have let it go.
+    pub taken_over_bytes: u64,
 }
 
 /// What one user is charged for.
@@ -74,6 +116,8 @@ pub struct Statement {
     pub user: Arc<str>,
     /// What they store.
     pub usage: StorageUsage,
+    /// The room that is set aside for what they have pinned and others still pay for.
+    pub reserved_bytes: u64,
     /// What they may store now.
     pub quota_bytes: u64,
     /// Whether the quota is the default, and not one that an operator has set.
@@ -105,9 +149,17 @@ pub struct OverQuota {
 impl Statement {
     /// How much room would be left after storing `more_bytes`.
     pub fn room_after(&self, more_bytes: u64) -> Result<u64, OverQuota> {
-        let (used_bytes, quota_bytes) = (self.usage.total_bytes(), self.quota_bytes);
-        let room_bytes = quota_bytes.checked_sub(used_bytes.saturating_add(more_bytes));
-        room_bytes.ok_or_else(|| OverQuota { user: self.user.clone(), used_bytes, quota_bytes })
+        let room_bytes = self.quota_bytes.checked_sub(self.used_bytes().saturating_add(more_bytes));
+        room_bytes.ok_or_else(|| self.refusal())
+    }
+
+    fn used_bytes(&self) -> u64 {
+        self.usage.total_bytes().saturating_add(self.reserved_bytes)
+    }
+
+    fn refusal(&self) -> OverQuota {
+        let (used_bytes, quota_bytes) = (self.used_bytes(), self.quota_bytes);
+        OverQuota { user: self.user.clone(), used_bytes, quota_bytes }
     }
 }
 
@@ -121,6 +173,8 @@ pub(crate) struct StorageAccounts {
     node_count: u64,
     /// How many recounts have ended.
     recounts: u64,
+    /// The latest recount to have begun, and whether it is still under way.
+    round: Option<(u64, bool)>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -131,39 +185,94 @@ struct StorageAccount {
     /// The part of `usage` that was reported after the current recount began, and that it may
     /// therefore miss.
     uncounted_bytes: u64,
-    /// The latest packs that they have uploaded, each with how many copies.
-    uploads: VecDeque<(PackId, u64)>,
+    attempts: TrackedAttempts,
+    borrowed: Borrowed,
+    /// The latest packs that they have uploaded, each with the ids of its copies.
+    uploads: VecDeque<(PackId, Vec<u64>)>,
     /// The ids of their latest spends, each with whether it was allowed.
     spends: VecDeque<(u64, bool)>,
     /// Their quota as it was when they were last allowed to write.
     last_quota_bytes: Option<u64>,
 }
 
+/// How much of other users' data one user's pins need.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct Borrowed {
+    /// It is exact when a pin is checked. As pins end, recounts bring it down.
+    size_bytes: u64,
+    taken_over_bytes: u64,
+    /// The next recount may begin before that pin is made, so this many must begin before one lowers it.
+    recounts_to_wait: u8,
+}
+
 impl StorageAccount {
+    fn charge(&mut self, size_bytes: u64, by: &[(AttemptWrites, u64)]) {
+        let size_bytes = size_bytes.saturating_sub(self.attempts.report(by));
+        self.usage.recent_bytes = self.usage.recent_bytes.saturating_add(size_bytes);
+        self.uncounted_bytes = self.uncounted_bytes.saturating_add(size_bytes);
+    }
+
+    fn end_recount(&mut self, found: &Recounted) {
+        let missed_bytes =
+            self.uncounted_bytes.saturating_sub(self.attempts.end_recount(&found.attempts));
+        let recent_bytes = found.usage.recent_bytes.saturating_add(missed_bytes);
+        self.usage = StorageUsage { recent_bytes, ..found.usage };
+        self.borrowed.taken_over_bytes = found.taken_over_bytes;
+        if self.borrowed.recounts_to_wait == 0 {
+            self.borrowed.size_bytes = self.borrowed.size_bytes.min(found.most_borrowed_bytes);
+        }
+    }
+
+    /// A recount that has begun since has forgotten the upload, and will drop its charge.
+    fn refund(&mut self, pack: PackId, id: u64, size_bytes: u64) {
+        let upload = self.uploads.iter_mut().find(|it| it.0 == pack && it.1.contains(&id));
+        let Some((_, ids)) = upload else { return };
+        ids.retain(|&it| it != id);
+        let size_bytes = cost_of_copy(ids.len(), size_bytes);
+        self.usage.recent_bytes = self.usage.recent_bytes.saturating_sub(size_bytes);
+        self.uncounted_bytes = self.uncounted_bytes.saturating_sub(size_bytes);
+    }
+
+    fn repeated_bytes(&self) -> u64 {
+        self.attempts.repeated_bytes().min(self.usage.recent_bytes)
+    }
+
     /// How much this account reduces other users' default quotas. A user can be charged past their
-    /// quota, because for one period what they wrote during a recount may count twice. That excess
+    /// quota, because for one period what they uploaded during a recount may count twice. That excess
     /// must not affect other users.
     fn counted_bytes(&self) -> u64 {
         self.usage.total_bytes().min(self.last_quota_bytes.unwrap_or(u64::MAX))
     }
 }
 
+/// What one more copy of an uploaded pack is charged.
+fn cost_of_copy(earlier_count: usize, size_bytes: u64) -> u64 {
+    match earlier_count as u64 {
+        0 => size_bytes,
+        1..COPIES => 0,
+        _ => size_bytes.div_ceil(COPIES),
+    }
+}
+
 impl StorageAccounts {
     pub(crate) fn apply(&mut self, command: AccountCommand) -> Reply {
         match command {
-            AccountCommand::Spend { user, id, written_bytes, wanted_bytes } => {
-                return self.spend_once(user, id, written_bytes, wanted_bytes);
+            AccountCommand::Spend(spend) => return self.spend_once(&spend),
+            AccountCommand::Upload { user, pack, id, size_bytes } => {
+                return self.upload(user, pack, id, size_bytes);
             }
-            AccountCommand::Upload { user, pack, size_bytes } => {
-                return self.upload(user, pack, size_bytes);
+            AccountCommand::Refund { user, pack, id, size_bytes } => {
+                self.update(&user, |account| account.refund(pack, id, size_bytes));
             }
-            AccountCommand::BeginRecount => self.update_all(|_, account| {
-                account.uncounted_bytes = 0;
-                // The recount drops the charge for a pack that was never stored, so that charge
-                // cannot cover further copies.
-                account.uploads.clear();
+            AccountCommand::Borrow { user, size_bytes } => self.update(&user, |account| {
+                // Of two that are close together, either may be the later.
+                let borrowed = &mut account.borrowed;
+                let least_bytes =
+                    if borrowed.recounts_to_wait > 0 { borrowed.size_bytes } else { 0 };
+                (borrowed.size_bytes, borrowed.recounts_to_wait) = (size_bytes.max(least_bytes), 2);
             }),
-            AccountCommand::EndRecount(figures) => self.end_recount(figures),
+            AccountCommand::BeginRecount { round } => self.begin_recount(round),
+            AccountCommand::EndRecount { round, figures } => self.end_recount(round, figures),
             AccountCommand::SetQuota { user, quota_bytes, .. } => {
                 self.by_user.entry(user).or_default().quota_bytes = quota_bytes;
             }
@@ -198,81 +307,101 @@ impl StorageAccounts {
     }
 
     fn statement(&self, user: &Arc<str>) -> Statement {
-        let account = self.by_user.get(user);
-        let usage = account.map_or_else(StorageUsage::default, |account| account.usage);
-        let chosen = account.and_then(|account| account.quota_bytes);
-        let quota_bytes = chosen.unwrap_or_else(|| self.default_quota_bytes(user));
-        Statement { user: user.clone(), usage, quota_bytes, is_default: chosen.is_none() }
+        self.statement_of(user, self.by_user.get(user).unwrap_or(&StorageAccount::default()), 0)
+    }
+
+    /// As it would be if the user's account were `account`, for a job that was accepted under this
+    /// default quota.
+    fn statement_of(
+        &self,
+        user: &Arc<str>,
+        account: &StorageAccount,
+        accepted_quota_bytes: u64,
+    ) -> Statement {
+        let default_bytes = || self.default_quota_bytes(user, accepted_quota_bytes);
+        let quota_bytes = account.quota_bytes.unwrap_or_else(default_bytes);
+        let (mut usage, is_default) = (account.usage, account.quota_bytes.is_none());
+        usage.recent_bytes -= account.repeated_bytes().min(quota_bytes / REPEATS_DIVISOR);
+        let Borrowed { size_bytes, taken_over_bytes, .. } = account.borrowed;
+        // A default quota grows by half of whatever others release.
+        let reserved_bytes = size_bytes.saturating_sub(taken_over_bytes) >> u8::from(is_default);
+        Statement { user: user.clone(), usage, reserved_bytes, quota_bytes, is_default }
     }
 
     /// Half of the space that the other users leave. So however many users fill their quotas, the
-    /// free space is at least what any one of them stores.
-    fn default_quota_bytes(&self, user: &str) -> u64 {
+    /// free space is at least what any one of them stores. But a job that has been accepted must
+    /// not fail for what others store afterwards, as long as the disks can take both.
+    fn default_quota_bytes(&self, user: &str, accepted_quota_bytes: u64) -> u64 {
         if user == FIRST_OPERATOR || self.disk_bytes == 0 {
             return UNLIMITED_BYTES;
         }
         let capacity_bytes = self.disk_bytes / self.node_count.clamp(1, COPIES);
         let own_bytes = self.by_user.get(user).map_or(0, StorageAccount::counted_bytes);
-        capacity_bytes.saturating_sub(self.total_bytes.saturating_sub(own_bytes)) / 2
+        let left_bytes = capacity_bytes.saturating_sub(self.total_bytes.saturating_sub(own_bytes));
+        let most_bytes = left_bytes.saturating_sub(capacity_bytes / RESERVE_DIVISOR);
+        (left_bytes / 2).max(accepted_quota_bytes.min(most_bytes))
     }
 
-    fn spend_once(
-        &mut self,
-        user: Arc<str>,
-        id: u64,
-        written_bytes: u64,
-        wanted_bytes: u64,
-    ) -> Reply {
-        let mut spends = self.by_user.get(&user).into_iter().flat_map(|account| &account.spends);
-        match spends.find(|it| it.0 == id) {
+    fn spend_once(&mut self, spend: &Spend) -> Reply {
+        let Spend { user, id, written_bytes, written_by, .. } = spend;
+        let mut spends = self.by_user.get(user).into_iter().flat_map(|account| &account.spends);
+        match spends.find(|it| it.0 == *id) {
             Some((_, true)) => {
-                let room_bytes = self.statement(&user).room_after(0).unwrap_or(0);
+                let room_bytes = self.statement(user).room_after(0).unwrap_or(0);
                 return Reply::Allowance(self.allowance_bytes(room_bytes));
             }
             Some((_, false)) => {}
-            None => self.charge(&user, written_bytes),
+            None => self.update(user, |account| account.charge(*written_bytes, written_by)),
         }
-        let reply = self.spend(&user, wanted_bytes);
-        let spends = &mut self.by_user.entry(user).or_default().spends;
-        spends.push_front((id, matches!(reply, Reply::Allowance(_))));
+        let reply = self.spend(spend);
+        let spends = &mut self.by_user.entry(user.clone()).or_default().spends;
+        spends.push_front((*id, matches!(reply, Reply::Allowance(_))));
         spends.truncate(REMEMBERED_SPENDS);
         reply
     }
 
-    fn spend(&mut self, user: &Arc<str>, wanted_bytes: u64) -> Reply {
-        let statement = self.statement(user);
-        match statement.room_after(wanted_bytes) {
+    /// Charges for the wanted write, if it fits.
+    fn spend(&mut self, spend: &Spend) -> Reply {
+        let &Spend { ref user, wanted_bytes, wanted_by, accepted_quota_bytes, .. } = spend;
+        let mut account = self.by_user.get(user).cloned().unwrap_or_default();
+        let refusal = self.statement_of(user, &account, accepted_quota_bytes).refusal();
+        account.charge(wanted_bytes, wanted_by.map(|it| (it, wanted_bytes)).as_slice());
+        let after = self.statement_of(user, &account, accepted_quota_bytes);
+        let lasting_bytes = account.usage.total_bytes() - account.repeated_bytes();
+        match after.room_after(0) {
             Ok(room_bytes) => {
-                self.update(user, |account| account.last_quota_bytes = Some(statement.quota_bytes));
-                self.charge(user, wanted_bytes);
+                account.last_quota_bytes = Some(after.quota_bytes);
+                self.update(user, |it| *it = account);
                 Reply::Allowance(self.allowance_bytes(room_bytes))
             }
-            Err(refusal) => Reply::OverQuota(refusal),
+            Err(_) if lasting_bytes.saturating_add(after.reserved_bytes) <= after.quota_bytes => {
+                Reply::OverQuotaForNow(refusal)
+            }
+            Err(_) => Reply::OverQuota(refusal),
         }
     }
 
-    fn upload(&mut self, user: Arc<str>, pack: PackId, size_bytes: u64) -> Reply {
+    fn upload(&mut self, user: Arc<str>, pack: PackId, id: u64, size_bytes: u64) -> Reply {
         let mut uploads = self.by_user.get(&user).into_iter().flat_map(|account| &account.uploads);
-        let copies = uploads.find(|it| it.0 == pack).map_or(0, |it| it.1);
-        let reply = match copies {
-            0 => self.spend(&user, size_bytes),
-            1..COPIES => Reply::Allowance(0),
-            _ => self.spend(&user, size_bytes.div_ceil(COPIES)),
+        let mut ids = uploads.find(|it| it.0 == pack).map_or(Vec::new(), |it| it.1.clone());
+        if ids.contains(&id) {
+            return Reply::Allowance(0);
+        }
+        let reply = match cost_of_copy(ids.len(), size_bytes) {
+            0 => Reply::Allowance(0),
+            wanted_bytes => {
+                self.spend(&Spend { user: user.clone(), wanted_bytes, ..Spend::default() })
+            }
         };
         if let Reply::Allowance(_) = reply {
+            ids.push(id);
+            ids.truncate(REMEMBERED_COPIES);
             let uploads = &mut self.by_user.entry(user).or_default().uploads;
             uploads.retain(|it| it.0 != pack);
-            uploads.push_front((pack, copies + 1));
+            uploads.push_front((pack, ids));
             uploads.truncate(REMEMBERED_UPLOADS);
         }
         reply
-    }
-
-    fn charge(&mut self, user: &Arc<str>, size_bytes: u64) {
-        self.update(user, |StorageAccount { usage, uncounted_bytes, .. }| {
-            usage.recent_bytes = usage.recent_bytes.saturating_add(size_bytes);
-            *uncounted_bytes = uncounted_bytes.saturating_add(size_bytes);
-        });
     }
 
     /// Changes one account, and the total with it.
@@ -283,14 +412,30 @@ impl StorageAccounts {
         self.total_bytes = others_bytes.saturating_add(account.counted_bytes());
     }
 
-    fn end_recount(&mut self, figures: Vec<(Arc<str>, StorageUsage)>) {
-        let figures = std::collections::BTreeMap::from_iter(figures);
-        figures.keys().for_each(|user| self.charge(user, 0));
-        self.update_all(|user, account| {
-            account.usage = figures.get(user).copied().unwrap_or_default();
-            let recent_bytes = &mut account.usage.recent_bytes;
-            *recent_bytes = recent_bytes.saturating_add(account.uncounted_bytes);
+    fn begin_recount(&mut self, round: u64) {
+        if self.round.is_some_and(|(latest, _)| latest >= round) {
+            return;
+        }
+        self.round = Some((round, true));
+        self.update_all(|_, account| {
+            account.uncounted_bytes = 0;
+            account.attempts.begin_recount();
+            account.borrowed.recounts_to_wait = account.borrowed.recounts_to_wait.saturating_sub(1);
+            // The recount drops the charge for a pack that was never stored, so that charge
+            // cannot cover further copies.
+            account.uploads.clear();
         });
+    }
+
+    fn end_recount(&mut self, round: u64, figures: Vec<(Arc<str>, Recounted)>) {
+        if self.round != Some((round, true)) {
+            return;
+        }
+        self.round = Some((round, false));
+        let (figures, none) =
+            (std::collections::BTreeMap::from_iter(figures), Recounted::default());
+        figures.keys().for_each(|user| self.update(user, |_| {}));
+        self.update_all(|user, account| account.end_recount(figures.get(user).unwrap_or(&none)));
         let totals = self.by_user.values().map(StorageAccount::counted_bytes);
         self.total_bytes = totals.fold(0, u64::saturating_add);
         self.recounts += 1;
@@ -301,7 +446,9 @@ impl StorageAccounts {
     fn update_all(&mut self, change: impl Fn(&str, &mut StorageAccount)) {
         let update = |(user, mut account): (Arc<str>, StorageAccount)| {
             change(&user, &mut account);
-            let is_needed = account.usage.total_bytes() > 0 || account.quota_bytes.is_some();
+            let is_needed = account.usage.total_bytes() > 0
+                || account.borrowed.size_bytes > 0
+                || account.quota_bytes.is_some();
             is_needed.then_some((user, account))
         };
         self.by_user = std::mem::take(&mut self.by_user).into_iter().filter_map(update).collect();
@@ -322,10 +469,119 @@ mod tests {
     }
 
     fn may_write(accounts: &mut StorageAccounts, user: &str, wanted_bytes: u64) -> bool {
+        is_allowed(accounts, Spend { user: user.into(), wanted_bytes, ..Spend::default() })
+    }
+
+    fn send(accounts: &mut StorageAccounts, spend: Spend) -> Reply {
         static ID: AtomicU64 = AtomicU64::new(0);
-        let id = ID.fetch_add(1, Relaxed);
-        let spend = AccountCommand::Spend { user: user.into(), id, written_bytes: 0, wanted_bytes };
-        matches!(accounts.apply(spend), Reply::Allowance(_))
+        accounts.apply(AccountCommand::Spend(Spend { id: ID.fetch_add(1, Relaxed), ..spend }))
+    }
+
+    fn is_allowed(accounts: &mut StorageAccounts, spend: Spend) -> bool {
+        matches!(send(accounts, spend), Reply::Allowance(_))
+    }
+
+    const BEGIN: AccountCommand = AccountCommand::BeginRecount { round: 1 };
+
+    fn end(user: &str, usage: StorageUsage) -> AccountCommand {
+        end_with(user, Recounted { usage, ..Recounted::default() })
+    }
+
+    fn end_with(user: &str, found: Recounted) -> AccountCommand {
+        AccountCommand::EndRecount { round: 1, figures: vec![(user.into(), found)] }
+    }
+
+    fn upload(id: u64, size_bytes: u64) -> AccountCommand {
+        AccountCommand::Upload { user: "ada".into(), pack: PackId([1; 16]), id, size_bytes }
+    }
+
+    fn attempt(run: u64, number: u8, size_bytes: u64) -> AttemptWrites {
+        let writer = kiln_types::WriterId([number; 12]);
+        AttemptWrites { run: crate::RunId(run.try_into().unwrap()), writer, size_bytes }
+    }
+
+    /// Asks for all of an attempt's writes at once.
+    fn write_of(writes: AttemptWrites) -> Spend {
+        let (wanted_bytes, wanted_by) = (writes.size_bytes, Some(writes));
+        Spend { user: "ada".into(), wanted_bytes, wanted_by, ..Spend::default() }
+    }
+
+    fn total_bytes(accounts: &StorageAccounts) -> u64 {
+        accounts.statement(&"ada".into()).usage.total_bytes()
+    }
+
+    #[test]
+    fn a_job_keeps_the_default_quota_that_it_was_accepted_under_while_the_disks_have_room() {
+        let mut accounts = accounts();
+        assert!(may_write(&mut accounts, "bob", 450));
+        assert!(!may_write(&mut accounts, "ada", 400));
+        let of_job = |wanted_bytes| Spend {
+            user: "ada".into(),
+            wanted_bytes,
+            accepted_quota_bytes: 500,
+            ..Spend::default()
+        };
+        assert!(is_allowed(&mut accounts, of_job(400)));
+        assert!(!is_allowed(&mut accounts, of_job(50)), "an eighth must be left");
+        assert!(may_write(&mut accounts, "alice", 60));
+    }
+
+    #[test]
+    fn what_a_lost_attempt_wrote_does_not_count_against_the_next() {
+        let mut accounts = accounts();
+        assert!(is_allowed(&mut accounts, write_of(attempt(1, 1, 350))));
+        assert!(!is_allowed(&mut accounts, write_of(attempt(2, 9, 350))), "that is another task");
+        assert!(is_allowed(&mut accounts, write_of(attempt(1, 2, 350))));
+        // The disks can take only so much garbage, so a third must wait for some to be collected.
+        let third = send(&mut accounts, write_of(attempt(1, 3, 350)));
+        assert!(matches!(third, Reply::OverQuotaForNow(_)), "{third:?}");
+        let larger = send(&mut accounts, write_of(attempt(1, 3, 501)));
+        assert!(matches!(larger, Reply::OverQuota(_)), "{larger:?}");
+
+        accounts.apply(BEGIN);
+        let usage = StorageUsage { recent_bytes: 350, ..StorageUsage::default() };
+        let attempts = vec![attempt(1, 2, 350)];
+        accounts.apply(end_with("ada", Recounted { usage, attempts, ..Recounted::default() }));
+        assert!(is_allowed(&mut accounts, write_of(attempt(1, 3, 350))));
+    }
+
+    #[test]
+    fn a_write_that_a_recount_has_seen_is_charged_once() {
+        let mut accounts = accounts();
+        accounts.apply(BEGIN);
+        assert!(is_allowed(&mut accounts, write_of(attempt(1, 1, 300))));
+        // It misses the end of that write, and sees another that has not been reported.
+        let usage = StorageUsage { recent_bytes: 350, ..StorageUsage::default() };
+        let attempts = vec![attempt(1, 1, 250), attempt(2, 2, 100)];
+        accounts.apply(end_with("ada", Recounted { usage, attempts, ..Recounted::default() }));
+        assert_eq!(total_bytes(&accounts), 400);
+        let written_by = vec![(attempt(2, 2, 120), 120)];
+        send(
+            &mut accounts,
+            Spend { user: "ada".into(), written_bytes: 120, written_by, ..Spend::default() },
+        );
+        assert_eq!(total_bytes(&accounts), 420);
+    }
+
+    #[test]
+    fn a_late_recount_puts_back_no_older_figures() {
+        let mut accounts = accounts();
+        let old =
+            [BEGIN, end("ada", StorageUsage { pinned_bytes: 500, ..StorageUsage::default() })];
+        old.iter().for_each(|it| _ = accounts.apply(it.clone()));
+        accounts.apply(AccountCommand::BeginRecount { round: 2 });
+        assert!(may_write(&mut accounts, "bob", 100));
+        old.iter().for_each(|it| _ = accounts.apply(it.clone()));
+        accounts.apply(AccountCommand::EndRecount { round: 2, figures: Vec::new() });
+        old.iter().for_each(|it| _ = accounts.apply(it.clone()));
+        assert_eq!((total_bytes(&accounts), accounts.total_bytes), (0, 100));
+    }
+
+    #[test]
+    fn a_repeated_upload_is_not_a_further_copy() {
+        let mut accounts = accounts();
+        [0, 1, 2, 2, 0].into_iter().for_each(|id| _ = accounts.apply(upload(id, 300)));
+        assert_eq!(accounts.total_bytes, 300);
     }
 
     #[test]
@@ -342,10 +598,10 @@ mod tests {
     fn a_recount_replaces_only_what_was_reported_before_it_began() {
         let mut accounts = accounts();
         assert!(may_write(&mut accounts, "ada", 300));
-        accounts.apply(AccountCommand::BeginRecount);
+        accounts.apply(BEGIN);
         assert!(may_write(&mut accounts, "ada", 20));
         let counted = StorageUsage { pinned_bytes: 100, ..StorageUsage::default() };
-        accounts.apply(AccountCommand::EndRecount(vec![("ada".into(), counted)]));
+        accounts.apply(end("ada", counted));
         assert_eq!(
             accounts.statement(&"ada".into()).usage,
             StorageUsage { recent_bytes: 20, ..counted }
@@ -356,10 +612,10 @@ mod tests {
     fn a_user_who_is_charged_past_their_quota_takes_no_more_of_the_others_room() {
         let mut accounts = accounts();
         // The recount sees what they wrote after it began, which is therefore charged twice.
-        accounts.apply(AccountCommand::BeginRecount);
+        accounts.apply(BEGIN);
         assert!(may_write(&mut accounts, "mallory", 500));
         let counted = StorageUsage { running_bytes: 500, ..StorageUsage::default() };
-        accounts.apply(AccountCommand::EndRecount(vec![("mallory".into(), counted)]));
+        accounts.apply(end("mallory", counted));
         assert!(!may_write(&mut accounts, "mallory", 1));
         assert!(may_write(&mut accounts, "alice", 250));
     }
@@ -367,31 +623,26 @@ mod tests {
     #[test]
     fn the_copies_of_an_upload_are_charged_once() {
         let mut accounts = accounts();
-        let upload =
-            AccountCommand::Upload { user: "ada".into(), pack: PackId([1; 16]), size_bytes: 400 };
-        (0..3).for_each(|_| assert!(matches!(accounts.apply(upload.clone()), Reply::Allowance(_))));
+        (0..3)
+            .for_each(|it| assert!(matches!(accounts.apply(upload(it, 400)), Reply::Allowance(_))));
         assert_eq!(accounts.total_bytes, 400);
     }
 
     #[test]
     fn a_charge_that_a_recount_has_dropped_pays_for_no_later_copy() {
         let mut accounts = accounts();
-        let upload =
-            AccountCommand::Upload { user: "ada".into(), pack: PackId([1; 16]), size_bytes: 400 };
-        accounts.apply(upload.clone());
-        accounts.apply(AccountCommand::BeginRecount);
+        accounts.apply(upload(0, 400));
+        accounts.apply(BEGIN);
         let counted = StorageUsage { pinned_bytes: 1, ..StorageUsage::default() };
-        accounts.apply(AccountCommand::EndRecount(vec![("ada".into(), counted)]));
-        accounts.apply(upload);
+        accounts.apply(end("ada", counted));
+        accounts.apply(upload(1, 400));
         assert_eq!(accounts.total_bytes, 401);
     }
 
     #[test]
     fn an_upload_to_every_node_meets_the_quota() {
         let mut accounts = accounts();
-        let upload =
-            AccountCommand::Upload { user: "ada".into(), pack: PackId([1; 16]), size_bytes: 300 };
-        let replies = (0..100).map(|_| accounts.apply(upload.clone()));
+        let replies = (0..100).map(|id| accounts.apply(upload(id, 300)));
         assert_eq!(replies.filter(|it| matches!(it, Reply::Allowance(_))).count(), 5);
     }
 }

@@ -38,12 +38,10 @@ impl Catalog {
             }
             Command::Prune(unused) => return refused(unused, |unused| self.prune(unused)),
             Command::MarkReusable { packs, user } => {
-                for pack in &packs {
-                    if let Some(entry) = self.packs.get_mut(pack) {
-                        entry.reused_by = Some(user.clone());
-                    }
-                }
-                return Reply::Packs(Vec::new());
+                return self.mark(&packs, |entry| entry.reused_by = Some(user.clone()));
+            }
+            Command::Exempt { packs, exemption } => {
+                return self.mark(&packs, |entry| entry.exemption = exemption);
             }
             Command::Account(command) => return self.account(command),
             Command::OpenEpoch(epoch) => self.latest_epoch = self.latest_epoch.max(epoch),
@@ -108,6 +106,11 @@ impl Catalog {
         }
     }
 
+    fn mark(&mut self, packs: &[PackId], change: impl Fn(&mut PackEntry)) -> Reply {
+        packs.iter().for_each(|pack| self.packs.get_mut(pack).into_iter().for_each(&change));
+        Reply::Packs(Vec::new())
+    }
+
     fn account(&mut self, command: AccountCommand) -> Reply {
         if let AccountCommand::SetQuota { seen_version, .. } = command {
             if self.quotas_version > seen_version {
@@ -163,6 +166,7 @@ impl Catalog {
                 entry.refs = facts.refs;
             }
         }
+        entry.run = entry.run.or(facts.run);
         entry.is_upload |= facts.is_upload;
         if facts.writer.is_some() {
             let is_new = |node: &&NodeRef| entry.holders.iter().all(|it| it.node.id != node.id);

@@ -34,8 +34,11 @@ impl Catalog {
             return Reply::Outdated;
         }
         let mut orders = CopyOrders::default();
-        for CopyReport { report, is_sound } in copies {
+        for CopyReport { report, is_sound, is_restored } in copies {
             let (pack, lacked) = (report.facts.id, report.facts.dropped.clone());
+            if is_restored && is_sound {
+                self.collected.remove(&pack);
+            }
             if let Some(refused) = self.add(report, Some((node, is_sound))) {
                 orders.delete.push(refused);
             } else if let Some(pruning) = self.packs.get(&pack).and_then(|it| it.pruning.as_ref())

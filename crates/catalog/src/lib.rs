@@ -12,6 +12,7 @@
 mod access;
 mod accounts;
 mod apply;
+mod attempts;
 mod holders;
 mod messages;
 mod pins;
@@ -22,11 +23,13 @@ mod state;
 mod tests;
 
 pub use accounts::{
-    AccountCommand, Allowances, OverQuota, Statement, StorageUsage, UNLIMITED_BYTES,
+    AccountCommand, Allowances, OverQuota, Recounted, Spend, Statement, StorageUsage,
+    UNLIMITED_BYTES,
 };
 pub use apply::COLLECTED_PERIODS;
+pub use attempts::{AttemptWrites, MAX_TRACKED_ATTEMPTS, RunId};
 pub use messages::{
-    Answer, Command, CopyOrders, CopyReport, Holder, LiveNodes, Location, MAX_BATCH_LEN,
+    Answer, Command, CopyOrders, CopyReport, Exemption, Holder, LiveNodes, Location, MAX_BATCH_LEN,
     MisreplicatedPack, PackFacts, PackReport, PackSummary, Pin, PinNote, Query, Reply, ShortCounts,
     Standing, UserPin,
 };

@@ -10,7 +10,7 @@ use kiln_types::{Handle, HoldEpoch, Incarnation, NodeId, NodeInfo, NodeRef, Pack
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccountCommand, Allowances, Claim, OverQuota, PackPart, Pruning, Statement, UnusedParts,
+    AccountCommand, Allowances, Claim, OverQuota, PackPart, Pruning, RunId, Statement, UnusedParts,
 };
 
 /// The most items in one command. Commands are applied on the thread that also renews leases, so
@@ -32,6 +32,8 @@ pub struct PackFacts {
     pub size_bytes: u32,
     /// The user who wrote it, if the reporter knows.
     pub writer: Option<Arc<str>>,
+    /// The run of the attempt that wrote it, if the reporter knows.
+    pub run: Option<RunId>,
     /// Whether the reporter knows that a client wrote it, and not a task.
     pub is_upload: bool,
     /// The other packs that its nodes link to.
@@ -61,6 +63,9 @@ pub struct CopyReport {
     pub report: PackReport,
     /// Whether the node vouches for its copy. If not, the copy no longer counts.
     pub is_sound: bool,
+    /// Whether it has just taken the copy out of its archive. The pack is then listed again, even if
+    /// it has only just been collected.
+    pub is_restored: bool,
 }
 
 /// What a node is to do with the very copies that it has reported.
@@ -163,6 +168,21 @@ pub struct UserPin {
     pub user: Option<String>,
     /// A copy of its root that is kept even once it is superseded.
     pub pack: Option<PackId>,
+    /// As in [`Pin`].
+    pub shared_bytes: u64,
+}
+
+/// Whether a pack has been let off its writer's quota. Such a pack must fit in that quota again
+/// before a job of theirs may give it as an output.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Exemption {
+    /// It never was, or a pin or a finished job has come to pay for it.
+    #[default]
+    None,
+    /// It is only a cache, for which nobody pays.
+    Exempt,
+    /// It is charged again because it is in use, perhaps beyond the quota.
+    Ended,
 }
 
 /// A change to the catalog.
@@ -221,6 +241,8 @@ pub enum Command {
     /// Says that a reusable result of `user`'s leads to these packs, so that they are archived when
     /// they are collected.
     MarkReusable { packs: Vec<PackId>, user: Arc<str> },
+    /// Sets these packs' exemption. Each recount corrects it. Replies with [`Reply::Packs`], empty.
+    Exempt { packs: Vec<PackId>, exemption: Exemption },
     /// Changes users' accounts, on shard 0.
     Account(AccountCommand),
     /// Drops the names of those of `packs` that nobody has held since the clock read `since_ms`.
@@ -256,6 +278,7 @@ impl Command {
             Self::Condemn { unused, .. } | Self::Prune(unused) => unused.len(),
             Self::Hold(packs)
             | Self::MarkReusable { packs, .. }
+            | Self::Exempt { packs, .. }
             | Self::Raise { packs, .. }
             | Self::Collect { packs, .. }
             | Self::Unname { packs, .. }
@@ -289,6 +312,8 @@ pub enum Reply {
     Allowance(u64),
     /// The user may store no more.
     OverQuota(OverQuota),
+    /// The write will fit once what the user's superseded attempts wrote has been collected.
+    OverQuotaForNow(OverQuota),
     /// The shard would not log it, because it is too large or only nodes may send it. Or it is a pin,
     /// and its user has too many.
     Denied,
@@ -384,6 +409,10 @@ pub struct PackSummary {
     pub size_bytes: u32,
     /// The user who wrote it.
     pub writer: Option<Arc<str>>,
+    /// The run of the attempt that wrote it.
+    pub run: Option<RunId>,
+    /// Whether it has been let off its writer's quota.
+    pub exemption: Exemption,
     /// Whether a client wrote it, and not a task.
     pub is_upload: bool,
     /// A user whose reusable result leads to it.

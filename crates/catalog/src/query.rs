@@ -149,6 +149,7 @@ impl Catalog {
                 handle,
                 user: user.clone(),
                 pack: it.pack,
+                shared_bytes: it.shared_bytes,
             }));
             if page.len() >= PAGE_LEN {
                 break;
@@ -205,6 +206,8 @@ impl PackEntry {
             digest: self.digest,
             size_bytes: self.cost_bytes(),
             writer: self.writer.clone(),
+            run: self.run,
+            exemption: self.exemption,
             reused_by: self.reused_by.clone(),
             refs: self.refs.clone(),
             names: Vec::new(),

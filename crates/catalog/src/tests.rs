@@ -29,6 +29,7 @@ fn add(holders: &[&NodeInfo]) -> Command {
         copies: 2,
         size_bytes: 1,
         writer: None,
+        run: None,
         refs: vec![],
         hooks: vec![7],
         dropped: Default::default(),
@@ -42,7 +43,10 @@ fn add(holders: &[&NodeInfo]) -> Command {
 fn vouch_for(holder: &NodeInfo, added: Command, is_sound: bool) -> Command {
     static NUMBER: AtomicU64 = AtomicU64::new(1);
     let Command::Add(reports) = added else { panic!() };
-    let copies = reports.into_iter().map(|report| CopyReport { report, is_sound }).collect();
+    let copies = reports
+        .into_iter()
+        .map(|report| CopyReport { report, is_sound, is_restored: false })
+        .collect();
     Command::Report { holder: holder.node, number: NUMBER.fetch_add(1, Relaxed), copies }
 }
 
@@ -202,6 +206,7 @@ fn no_question_about_heavy_packs_gets_a_heavy_answer() {
             copies: 2,
             size_bytes: 1,
             writer: None,
+            run: None,
             refs,
             hooks: vec![],
             dropped: Default::default(),
@@ -329,6 +334,20 @@ fn a_copy_that_lacks_more_than_it_should_is_kept_and_counts_only_if_it_was_liste
         let summary = summary(&catalog);
         let counted = summary.location.holders.iter().filter(|it| it.is_sound()).map(|it| it.node);
         assert_eq!((summary.dropped(), Vec::from_iter(counted)), (dropped, vec![listed.node]));
+    }
+}
+
+#[test]
+fn a_pack_that_is_restored_from_an_archive_is_listed_although_it_has_just_been_collected() {
+    let (mut catalog, a) = (Catalog::default(), node("a", "x", 1));
+    vouch(&mut catalog, &[&a]);
+    catalog.apply(Command::Collect { packs: vec![PACK], since_ms: u64::MAX });
+    for is_restored in [false, true] {
+        let mut report = vouch_for(&a, add(&[&a]), true);
+        let Command::Report { copies, .. } = &mut report else { panic!() };
+        copies[0].is_restored = is_restored;
+        catalog.apply(report);
+        assert_eq!(catalog.pack_count(), usize::from(is_restored));
     }
 }
 

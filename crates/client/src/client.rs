@@ -154,19 +154,28 @@ impl Client {
         let max_wait = self.leaders.patience();
         let permit = Patience::within(max_wait, || false, window.acquire()).await;
         let _permit = permit.ok_or_else(|| window.timeout_error(shard, max_wait))?;
-        let mut named = Vec::new();
+        let mut named = Vec::<kiln_types::Object>::new();
         loop {
             // The call is boxed to keep this future small, since many may be waiting for a permit.
-            let result = Box::pin(self.leaders.call(&job.request(id))).await?;
+            let result = Box::pin(async {
+                let mut request = job.request(id);
+                for object in &named {
+                    let same =
+                        request.args.objects.iter_mut().filter(|it| it.handle == object.handle);
+                    same.for_each(|it| *it = object.clone());
+                }
+                self.leaders.call(&request).await
+            })
+            .await?;
             window.note_answer();
             match result {
                 Err(SubmitError::Overloaded) if began.elapsed() < max_wait => {}
                 Err(SubmitError::Refused(Refusal::UnknownObject { handle }))
                     if job.args.objects.contains(&handle.into())
-                        && !named.contains(&handle)
-                        && Box::pin(self.name_from_jobs(handle)).await =>
+                        && named.iter().all(|it| it.handle != handle) =>
                 {
-                    named.push(handle);
+                    let found = Box::pin(self.name_from_jobs(handle)).await?;
+                    named.push(found.ok_or(Refusal::UnknownObject { handle })?);
                 }
                 result => return Ok(result?),
             }

@@ -2,51 +2,73 @@
 
 use std::time::Duration;
 
-use futures::{StreamExt, future::join_all, stream};
+use futures::{StreamExt, stream};
 use kiln_protocol::watch::{ListJobs, NameInJob, Naming};
-use kiln_types::{Handle, JobId, ShardId};
-use tokio::time::timeout;
+use kiln_store::StoreError;
+use kiln_types::{Handle, JobId, Object, ShardId};
+use tokio::time::{Instant, timeout};
 
 use crate::{Client, Error};
 
-/// How many of each shard's latest jobs are searched. A mistyped handle costs a call for each.
-const LATEST_JOBS: usize = 200;
 const JOBS_AT_ONCE: usize = 4;
 /// A job whose record cannot be read must not keep an unknown handle from being refused.
-const SEARCH_WITHIN: Duration = Duration::from_secs(15);
+const PAGE_WITHIN: Duration = Duration::from_secs(15);
 
 impl Client {
     /// Makes an object findable by its handle, if it is an argument, a result or a log of any task
-    /// in the latest jobs that this user may see. Returns whether it was.
-    pub async fn name_from_jobs(&self, handle: Handle) -> bool {
-        let search = |shard| timeout(SEARCH_WITHIN, self.name_from_shard(shard, handle));
-        let outcomes = join_all(ShardId::all(self.leaders().shard_count()).map(search)).await;
-        outcomes.iter().any(|outcome| matches!(outcome, Ok(Ok(true))))
-    }
-
-    async fn name_from_shard(&self, shard: ShardId, handle: Handle) -> Result<bool, Error> {
-        let (mut call, mut job_count) = (ListJobs { shard, user: None, from: None }, 0);
-        loop {
-            let page = self.leaders().call(&call).await?;
-            let jobs = Vec::from_iter(page.jobs.iter().map(|job| job.id));
-            job_count += jobs.len();
-            let searches = stream::iter(jobs).map(|job| self.name_from_job(job, handle));
-            if searches.buffer_unordered(JOBS_AT_ONCE).any(std::future::ready).await {
-                return Ok(true);
-            }
-            call.from = page.next;
-            if call.from.is_none() || job_count >= LATEST_JOBS {
-                return Ok(false);
+    /// in a job that this user may see. Returns it, with its bytes if it could not be named. The
+    /// latest jobs are searched first, for as long as the client's patience lasts.
+    pub async fn name_from_jobs(&self, handle: Handle) -> Result<Option<Object>, Error> {
+        let deadline = Instant::now() + self.leaders().patience().max(PAGE_WITHIN);
+        let shards = ShardId::all(self.leaders().shard_count());
+        let searches = shards.map(|shard| self.name_from_shard(shard, handle, deadline));
+        let (mut searches, mut outcome) = (stream::FuturesUnordered::from_iter(searches), Ok(None));
+        while let Some(found) = searches.next().await {
+            match found {
+                Ok(None) => {}
+                Ok(Some(_)) => return found,
+                Err(_) => outcome = found,
             }
         }
+        outcome
     }
 
-    async fn name_from_job(&self, job: JobId, handle: Handle) -> bool {
+    async fn name_from_shard(
+        &self,
+        shard: ShardId,
+        handle: Handle,
+        deadline: Instant,
+    ) -> Result<Option<Object>, Error> {
+        let mut call = ListJobs { shard, user: None, from: None };
+        while Instant::now() < deadline {
+            let search = async {
+                let page = self.leaders().call(&call).await.ok()?;
+                let jobs = Vec::from_iter(page.jobs.iter().map(|job| job.id));
+                let searches = stream::iter(jobs).map(|job| self.name_from_job(job, handle));
+                let mut found =
+                    searches.buffer_unordered(JOBS_AT_ONCE).filter_map(std::future::ready);
+                Some((found.next().await, page.next))
+            };
+            match timeout(PAGE_WITHIN, search).await.ok().flatten() {
+                Some((None, next @ Some(_))) => call.from = next,
+                outcome => return Ok(outcome.and_then(|(found, _)| found)),
+            }
+        }
+        let reason = format!(
+            "{handle} is not stored by itself, and is in none of the jobs that there was time to \
+             search; if it is in an older one, raise `--timeout`"
+        );
+        Err(StoreError::Unavailable(reason).into())
+    }
+
+    async fn name_from_job(&self, job: JobId, handle: Handle) -> Option<Object> {
         let mut call = NameInJob { job, handle, from: 0 };
         loop {
-            match self.leaders().call(&call).await {
-                Ok(Ok(Naming::Next(from))) => call.from = from,
-                outcome => return matches!(outcome, Ok(Ok(Naming::Named))),
+            match self.leaders().call(&call).await.ok()?.ok()? {
+                Naming::Next(from) => call.from = from,
+                Naming::Named => return Some(handle.into()),
+                Naming::Inline(object) => return Some(object).filter(|it| it.handle == handle),
+                Naming::Absent => return None,
             }
         }
     }

@@ -56,8 +56,11 @@ impl Client {
     /// Finds out where `handle` is stored.
     pub async fn resolve(&self, handle: Handle) -> Result<Object, Error> {
         let mut found = self.store.resolve(handle).await?;
-        if found.is_none() && Box::pin(self.name_from_jobs(handle)).await {
-            found = self.store.resolve(handle).await?;
+        if found.is_none() {
+            found = match Box::pin(self.name_from_jobs(handle)).await? {
+                Some(named) if named == handle.into() => self.store.resolve(handle).await?,
+                inline => inline,
+            };
         }
         Ok(found.ok_or(Refusal::UnknownObject { handle })?)
     }

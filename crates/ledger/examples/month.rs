@@ -57,6 +57,7 @@ fn result_pack(is_named: bool) -> PackReport {
         copies: 3,
         size_bytes: 20_000,
         writer: Some("user-1000".into()),
+        run: None,
         is_upload: false,
         refs: Vec::new(),
         hooks: vec![rand::random()],
@@ -106,6 +107,7 @@ impl Shard {
             user,
             spec,
             reuse: true,
+            default_quota_bytes: 0,
             stand_ins,
         }));
         self.apply(LedgerCommand::Cancel { task: job.root() });

@@ -70,6 +70,8 @@ pub struct Submission {
     pub spec: Arc<Spec>,
     /// Whether its tasks may reuse earlier results.
     pub reuse: bool,
+    /// Its user's default storage quota at this moment, or zero if they have another.
+    pub default_quota_bytes: u64,
     /// If the job reruns one task of another job, these replace the tasks whose handles that task
     /// was given.
     pub stand_ins: Vec<StandIn>,

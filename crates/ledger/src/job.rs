@@ -27,6 +27,8 @@ pub struct Job {
     pub user: Arc<str>,
     /// Whether its tasks may reuse earlier results.
     pub reuse: bool,
+    /// Its user's default storage quota when it was accepted. Its writes are held to no less.
+    pub default_quota_bytes: u64,
     /// In the order that they were spawned, so the root is first.
     pub tasks: IndexMap<TaskId, Task>,
     /// Its totals.

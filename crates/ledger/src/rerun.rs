@@ -46,7 +46,15 @@ impl Submission {
             }
             stand_ins.push(StandIn { id: *handle, spec: given.spec.clone(), outcome });
         }
-        Some(Ok(Self { job: new, key: None, user, spec: Arc::new(spec), reuse: false, stand_ins }))
+        Some(Ok(Self {
+            job: new,
+            key: None,
+            user,
+            spec: Arc::new(spec),
+            reuse: false,
+            default_quota_bytes: 0,
+            stand_ins,
+        }))
     }
 
     /// The objects that the job's root is given, in its spec or as the results of stand-ins.

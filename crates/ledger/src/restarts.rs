@@ -24,6 +24,8 @@ const MAX_WASTED_RESTARTS: u8 = 10;
 pub(crate) struct TaskRestarts {
     /// The most memory that an attempt had when it was evicted.
     memory_bytes: u64,
+    /// How many of its evictions were not caused by other users.
+    own_evictions: u32,
     /// How many of its children are orphans.
     orphans: u32,
     /// How many evictions it has had with doubtful children, since one last proved to be wanted or
@@ -109,6 +111,12 @@ impl Task {
         known_bytes.saturating_add(known_bytes / 4).min(self.spec.options.limits.memory_bytes)
     }
 
+    /// How often it has started again for a reason that its user can bring about. What its earlier
+    /// attempts wrote then counts against the quota, as it does not after a fault.
+    pub fn own_restarts(&self) -> u32 {
+        self.failures.wrapping_add(self.restarts.own_evictions)
+    }
+
     /// Whether starting it again is known to repeat its children's work.
     pub fn is_costly_to_restart(&self) -> bool {
         self.restarts.wasted > 0 || !self.disowned.is_empty()
@@ -153,6 +161,7 @@ impl Ledger {
             .any(|child| child.restarts.is_doubtful && child.spawned_by == attempt.number);
         let Some(Task { restarts, .. }) = self.task_mut(attempt.task) else { return false };
         restarts.memory_bytes = restarts.memory_bytes.max(memory_bytes);
+        restarts.own_evictions = restarts.own_evictions.wrapping_add((!is_crowded_out).into());
         restarts.wasted += u8::from(has_doubtful && restarts.orphans > 0 && !is_crowded_out);
         if restarts.wasted < MAX_WASTED_RESTARTS {
             return true;

@@ -24,10 +24,12 @@ impl Ledger {
         if !self.would_accept(&submission) {
             return;
         }
-        let Submission { job: id, key, user, spec, reuse, stand_ins } = submission;
+        let Submission { job: id, key, user, spec, reuse, default_quota_bytes, stand_ins } =
+            submission;
         let mut job = Job {
             user,
             reuse,
+            default_quota_bytes,
             size_bytes: 0,
             tasks: IndexMap::with_capacity(1),
             counts: Counts::default(),

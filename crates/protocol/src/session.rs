@@ -203,6 +203,15 @@ pub enum Order {
     Revoked(Revoked),
 }
 
+/// What decides how an attempt's writes count against its user's storage quota.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct QuotaTerms {
+    /// The user's default quota when the job was accepted.
+    pub default_bytes: u64,
+    /// The attempts of a task that have the same count here only repeat each other's writes.
+    pub own_restarts: u32,
+}
+
 /// An attempt for a node to run.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Start {
@@ -216,6 +225,8 @@ pub struct Start {
     pub recomputes: Option<Arc<RecomputeTarget>>,
     /// Whether its job's tasks may reuse earlier results, and leave theirs for later ones.
     pub job_reuses: bool,
+    /// How its writes count against its owner's quota.
+    pub quota: QuotaTerms,
     /// Children that earlier attempts cancelled, which this one must start afresh.
     pub disowned: Disowned,
     /// How many earlier attempts could not find some data, since the task last made progress.

@@ -315,10 +315,12 @@ pub struct NameInJob {
 shard_call!(NameInJob, "job.name", Anyone, Result<Naming, JobLookupError>, |this, n| this.job.shard(n));
 
 /// What came of a [`NameInJob`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Naming {
     /// The object can now be found by its handle.
     Named,
+    /// It is small, and there is no room to store it under its handle. So here it is.
+    Inline(kiln_types::Object),
     /// The job does not have it, or no longer has all of it.
     Absent,
     /// The tasks before this index do not have it.

@@ -135,6 +135,10 @@ impl Scheduler {
             spec: task.spec.clone(),
             recomputes: task.recomputes.clone(),
             job_reuses: job.reuse,
+            quota: kiln_protocol::session::QuotaTerms {
+                default_bytes: job.default_quota_bytes,
+                own_restarts: task.own_restarts(),
+            },
             disowned: task.disowned().clone(),
             misses: task.misses,
             reserved_memory_bytes: task.reserved_memory_bytes(),

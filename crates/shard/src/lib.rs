@@ -65,6 +65,11 @@ pub trait ShardServices: Send + Sync + 'static {
         Ok(false)
     }
 
+    /// The user's storage quota if it is the default, and otherwise zero.
+    async fn default_quota_bytes(&self, _user: &Arc<str>) -> u64 {
+        0
+    }
+
     /// The epoch that dates whatever these services hold from now on.
     async fn hold_epoch(&self) -> HoldEpoch {
         HoldEpoch::default()

@@ -65,6 +65,8 @@ fn summary(shard: ShardId, index: u32) -> PackSummary {
         digest: pack.0,
         size_bytes: SIZE_BYTES,
         writer: Some(USER.into()),
+        run: None,
+        exemption: kiln_catalog::Exemption::None,
         is_upload: false,
         reused_by: None,
         refs: Vec::new(),
@@ -88,7 +90,7 @@ impl Shards for MadeUpShards {
     }
 
     async fn write(&self, _: ShardId, command: Command) -> Result<Reply, StoreError> {
-        let ends_recount = matches!(command, Command::Account(AccountCommand::EndRecount(_)));
+        let ends_recount = matches!(command, Command::Account(AccountCommand::EndRecount { .. }));
         self.recounts.fetch_add(ends_recount.into(), Relaxed);
         Ok(if matches!(command, Command::Announce { .. } | Command::Advance { .. }) {
             Reply::Clock(1)

@@ -11,7 +11,7 @@ use kiln_net::{Access, Call, Lane};
 use kiln_types::{Handle, NodeId, NodeRef, Object, PackId, RecordSet};
 use serde::{Deserialize, Serialize};
 
-use crate::StoreError;
+use crate::{StoreError, disk::ArchiveUser};
 
 /// The most records in one [`FetchRecords`]. That many of the largest still fit in a frame.
 pub(crate) const MAX_FETCH_RECORDS: usize = 48;
@@ -349,6 +349,14 @@ pub(crate) struct Prune(pub Vec<PackId>);
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Unarchive(pub Vec<PackId>);
 
+/// Gives a node a pack from the archive of one that is draining. It replies whether it had room.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Archive(pub Pack, pub ArchiveUser);
+
+/// Asks a node which others have the most room, on behalf of a writer that meets only full ones.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct FindRoom;
+
 /// Has a node read all of a blob in order, as a task that named it would. It warms the cache.
 #[derive(Serialize, Deserialize)]
 pub struct ReadThrough(pub Object);
@@ -427,6 +435,8 @@ calls! {
     Retire => (), "store.retire", Node;
     Prune => (), "store.prune", Node;
     Unarchive => (), "store.unarchive", Node;
+    Archive => bool, "store.archive", Node;
+    FindRoom => Option<Vec<NodeId>>, "store.find_room", Anyone;
     ReadThrough => Result<(), String>, "store.read_through", Operator;
     IsSettled => bool, "store.is_settled", Operator;
     FlushReports => Option<NodeRef>, "store.flush_reports", Operator;

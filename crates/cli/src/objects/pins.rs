@@ -30,9 +30,15 @@ pub struct PinArgs {
 pub async fn pin(context: &Context, PinArgs { handle, duration, label }: PinArgs) -> Result<()> {
     let client = context.connect().await?;
     let store = client.store().labelled(&label.unwrap_or_default());
-    client.resolve(handle).await?;
+    let object = client.resolve(handle).await?;
     if !store.pin(handle, duration).await.map_err(Error::from)? {
-        return Err(Error::from(Refusal::UnknownObject { handle }).into());
+        // Its job has it, but there was no room to store it by itself. A put says why not.
+        if let kiln_types::Home::Inline(bytes) = object.home {
+            store.put_bytes(bytes).await.map_err(Error::from)?;
+        }
+        if !store.pin(handle, duration).await.map_err(Error::from)? {
+            return Err(Error::from(Refusal::UnknownObject { handle }).into());
+        }
     }
     context.print(json!({ "handle": handle.to_string(), "pinned": true }), "pinned")
 }

@@ -34,6 +34,7 @@ mod observation;
 mod operating;
 mod order;
 mod quorum;
+mod quota_faults;
 mod quotas;
 mod read_ahead;
 mod refusals;

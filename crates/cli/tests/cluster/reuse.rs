@@ -178,7 +178,7 @@ fn a_results_objects_outlive_its_job_the_catalog_a_restart_and_one_of_their_hold
     jobs.iter().for_each(|job| _ = cluster.kiln(&["delete", job]).ok());
     wait_until("the jobs' packs are collected", || total("durable_bytes") <= idle_bytes);
 
-    // The catalog refuses a pack for five periods after collecting it. A miss uses up one small part.
+    // A pack may still be on its way to the archive. A miss uses up one small part.
     let mut parts = 0..200;
     wait_until("a small part is found", || {
         let report = cluster.run(&format!("part {} 5000", parts.next().unwrap())).ok();

@@ -100,7 +100,8 @@ fn a_full_cluster_says_so_and_recovers_when_space_is_freed() {
 
 #[test]
 fn an_upload_outlives_the_loss_of_every_disk_one_at_a_time_but_not_all_at_once() {
-    let cluster = busy_cluster("--nodes 4");
+    // A task waits for six times the patience before it is told of a loss.
+    let cluster = busy_cluster("--nodes 4 --set store.patience_ms=5000");
     let (names, bytes) = (["n0", "n1", "n2", "n3"], noise(12 * MIB));
     let blob = cluster.put(&cluster.write("file", &bytes));
     for name in names {

@@ -44,6 +44,7 @@ impl Rig {
             user,
             spec,
             reuse: true,
+            default_quota_bytes: 0,
             stand_ins,
         }));
         rig.apply(LedgerCommand::Assign { task: JOB.root(), node });

@@ -169,12 +169,7 @@ impl JobArchive {
         if jobs.is_empty() {
             return;
         }
-        for &(id, _) in jobs {
-            // Only a stale row can be in the way, since any other would have stopped the submit.
-            if self.rows.insert(id, self.next_number).is_some() {
-                self.stale_rows -= 1;
-            }
-        }
+        jobs.iter().for_each(|&(id, _)| self.add_row(id));
         let task_total = owner.clone().map_or(0, |owner| {
             let account = self.accounts.entry(owner).or_default();
             account.job_count += jobs.len() as u64;
@@ -201,6 +196,21 @@ impl JobArchive {
         };
         self.segments.insert(self.next_number, Arc::new(segment));
         self.next_number += 1;
+    }
+
+    /// Records jobs that have expired without ever being in a segment.
+    pub(super) fn add_expired(&mut self, jobs: &[JobId], now: Duration) {
+        jobs.iter().for_each(|&id| self.add_row(id));
+        let expired = Expired { expired_at: now, row_count: jobs.len() as u32 };
+        self.expired.insert(self.next_number, expired);
+        self.next_number += 1;
+    }
+
+    fn add_row(&mut self, id: JobId) {
+        // Only a stale row can be in the way, since any other would have stopped the submit.
+        if self.rows.insert(id, self.next_number).is_some() {
+            self.stale_rows -= 1;
+        }
     }
 
     /// Removes a job that has not expired, and its segment with its last job. Returns whether there was one.

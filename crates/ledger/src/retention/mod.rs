@@ -118,14 +118,25 @@ impl Ledger {
     }
 
     pub(crate) fn expire(&mut self, now: Duration, keep: Duration) {
-        let FinishedJobs { clock, archive, tombstones, .. } = &mut self.retention;
+        let FinishedJobs { clock, recent, archive, tombstones, .. } = &mut self.retention;
         *clock = now.max(*clock);
+        recent.note_time(*clock);
         if let Some(through) = clock.checked_sub(keep) {
             archive.forget_through(through);
             archive.expire_through(through, *clock);
             tombstones.remove_through(through);
+            self.expire_recent(through);
         }
         self.remove_stale_entries(SWEEP_STEP);
+    }
+
+    /// Expires the jobs that the store has had no room for in all their time.
+    fn expire_recent(&mut self, through: Duration) {
+        let jobs = self.retention.recent.finished_through(through);
+        if !jobs.is_empty() && !self.archive().is_out_of_numbers() {
+            jobs.iter().for_each(|&id| drop(self.release(id)));
+            self.retention.archive.add_expired(&jobs, self.retention.clock);
+        }
     }
 
     /// Removes a finished job and leaves a tombstone. It does nothing to a job that is live.

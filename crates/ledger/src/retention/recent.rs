@@ -3,7 +3,7 @@
 //! A busy user's jobs get segments of their own, which count against that user's limits. The others share
 //! one, since a segment for each of thousands of users would cost nearly as much as one for each job.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use imbl::OrdMap;
 use kiln_types::JobId;
@@ -31,6 +31,10 @@ pub(crate) struct RecentJobs {
     by_sequence: OrdMap<u64, JobId>,
     accounts: OrdMap<Arc<str>, UserRecentJobs>,
     total_bytes: u64,
+    /// The jobs below each of these numbers had finished by that time on the retention clock.
+    finished_by: OrdMap<u64, Duration>,
+    /// The next number when the clock was last read.
+    undated_from: u64,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -72,6 +76,24 @@ impl RecentJobs {
             self.accounts.remove(&job.user);
         }
         Some(())
+    }
+
+    /// Dates the jobs that had finished at the last call. Later ones may have finished after `now`,
+    /// while its command was on its way.
+    pub(super) fn note_time(&mut self, now: Duration) {
+        let below = std::mem::replace(&mut self.undated_from, self.next_sequence);
+        self.finished_by.entry(below).or_insert(now);
+        let oldest = self.by_sequence.get_min().map_or(self.next_sequence, |it| it.0);
+        while let Some(&(below, _)) = self.finished_by.get_min().filter(|it| it.0 <= oldest) {
+            self.finished_by.remove(&below);
+        }
+    }
+
+    /// The oldest of the jobs that had finished by `time`.
+    pub(super) fn finished_through(&self, time: Duration) -> Vec<JobId> {
+        let dates = self.finished_by.iter().take_while(|(_, at)| **at <= time);
+        let below = dates.last().map_or(0, |(&below, _)| below);
+        self.by_sequence.range(..below).take(BATCH_JOBS).map(|(_, &id)| id).collect()
     }
 
     pub(crate) fn weight_bytes(&self, user: &str) -> u64 {

@@ -68,6 +68,7 @@ fn submission(job: JobId, spec: Spec) -> Submission {
         user: "ada".into(),
         spec: Arc::new(spec),
         reuse: true,
+        default_quota_bytes: 0,
         stand_ins: Vec::new(),
     }
 }

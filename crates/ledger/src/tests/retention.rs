@@ -65,6 +65,23 @@ fn a_job_is_kept_for_its_time_and_then_says_for_as_long_again_that_it_expired() 
 }
 
 #[test]
+fn a_job_that_cannot_be_archived_is_kept_for_its_time_and_then_expires() {
+    let mut rig = Rig::new();
+    let first = run(&mut rig, "ada", 0, value(7)).unwrap();
+    (0..2).for_each(|_| expire(&mut rig, DAY));
+    let second = run(&mut rig, "ada", 1, value(7)).unwrap();
+    (0..2).for_each(|_| expire(&mut rig, DAY * 2));
+    let fates = [7, 8, 9, 15].map(|days| {
+        expire(&mut rig, DAY * days);
+        (rig.ledger.has_job(first), rig.ledger.gone(first), rig.ledger.has_job(second))
+    });
+    let expired = Some(JobGone::Expired);
+    assert_eq!(fates[..3], [(true, None, true), (false, expired, true), (false, expired, false)]);
+    assert_eq!(fates[3], (false, None, false));
+    assert!(rig.ledger.has_job(JOB), "a live job expired");
+}
+
+#[test]
 fn a_flood_of_jobs_is_refused_and_shortens_nobodys_time() {
     let mut rig = Rig::new();
     let mut jobs = vec![run(&mut rig, "alice", 0, value(7)).unwrap()];

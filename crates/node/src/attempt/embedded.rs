@@ -3,7 +3,7 @@
 //! `kiln run` stores each embedded module beside the outer one, so the cluster usually has it. If not,
 //! the parent's node copies it out and stores it under its handle, where later parents find it.
 
-use kiln_store::{Durability, Scratch, Store, StoreError};
+use kiln_store::{Durability, Scratch, Store, StoreError, WriteTerms};
 use kiln_types::{EmbeddedModule, Object};
 use kiln_worker::Attempt;
 use tokio::task::JoinSet;
@@ -30,6 +30,8 @@ pub(crate) async fn extract(
     // as the original did, and whether a module has to be copied differs from run to run.
     let scratch = node.store.scratch_for(attempt.owner().clone());
     scratch.set_attempt(attempt.id());
+    let accepted_quota_bytes = attempt.quota_terms().default_bytes;
+    scratch.set_terms(WriteTerms { run: None, accepted_quota_bytes });
     let copy = copy_out(node.store.clone(), scratch.clone(), outer.clone(), inner.clone());
     // Hashing would hold up a guest's thread. The set aborts the copy if the attempt is stopped.
     let mut copying = JoinSet::new();

@@ -10,7 +10,9 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use kiln_observation::{PAGE_LEN, Recorder};
 use kiln_sandbox::HostError;
-use kiln_store::{BlobWriter, Lender, MAX_WAITING_HINTS, ReadAhead, Scratch, Store, StoreError};
+use kiln_store::{
+    BlobWriter, Lender, MAX_WAITING_HINTS, ReadAhead, RunId, Scratch, Store, StoreError, WriteTerms,
+};
 use kiln_types::{
     Ancestors, Cap, EmbeddedModule, Manifest, Object, Outcome, Publication, Refusal, Spec, Stopped,
     TaskId, TreeEntry,
@@ -23,12 +25,13 @@ use super::{
     context::NodeContext,
     embedded::extract,
     logs::AttemptLog,
-    recovery::with_recovery,
+    recovery::{outwait_loss, with_recovery},
     result_prefetch::ResultPrefetch,
     spawns::Spawns,
     store_errors::{classify, classify_module_error},
     waiting_writes::yield_while_writes_wait,
 };
+use crate::modules::ModuleError;
 
 /// A tree is written this many entries at a time, which takes a few milliseconds at most.
 const ENTRIES_PER_STEP: usize = 256;
@@ -65,6 +68,7 @@ impl AttemptHost {
         let attempt = Arc::new(attempt);
         scratch.set_attempt(attempt.id());
         attempt.recomputes().into_iter().for_each(|it| scratch.repeat(&it.cuts));
+        scratch.set_terms(write_terms(&attempt));
         scratch.set_lender(Lender::Job(Arc::new(attempt.liveness_check())));
         let ahead = Arc::new(node.store.read_ahead());
         Self {
@@ -89,9 +93,9 @@ impl AttemptHost {
     }
 
     /// Awaits a read from the store, without a slot. If the data is lost, this asks for it to be recomputed.
-    async fn fetch<T>(
+    async fn fetch<T, F: Future<Output = Result<T, StoreError>>>(
         &self,
-        work: impl Future<Output = Result<T, StoreError>>,
+        work: impl Fn() -> F,
     ) -> Result<T, HostError> {
         in_store(
             &self.node.store,
@@ -102,13 +106,13 @@ impl AttemptHost {
     }
 
     /// Like [`Self::fetch`], for entries of a tree, which the guest may go on to link to.
-    async fn fetch_from<T>(
+    async fn fetch_from<T, F: Future<Output = Result<T, StoreError>>>(
         &self,
         tree: &Object,
-        work: impl Future<Output = Result<T, StoreError>>,
+        work: impl Fn() -> F,
     ) -> Result<T, HostError> {
-        let read = async {
-            let entries = work.await?;
+        let read = || async {
+            let entries = work().await?;
             Box::pin(self.scratch.hold_stand_in(tree)).await.map(|()| entries)
         };
         self.fetch(read).await
@@ -127,6 +131,14 @@ impl AttemptHost {
     pub(crate) fn take_effects(&self) -> (Vec<Publication>, Vec<u8>) {
         (std::mem::take(&mut self.published.lock()), self.log.report())
     }
+}
+
+fn write_terms(attempt: &Attempt) -> WriteTerms {
+    let terms = attempt.quota_terms();
+    let run = postcard::to_stdvec(&(attempt.id().task, terms.own_restarts));
+    let hash = blake3::hash(&run.expect("plain data always encodes"));
+    let run = u64::from_le_bytes(std::array::from_fn(|at| hash.as_bytes()[at]));
+    WriteTerms { run: run.try_into().ok().map(RunId), accepted_quota_bytes: terms.default_bytes }
 }
 
 /// Awaits the store without holding a slot. A transient error ends the attempt, and never becomes
@@ -212,19 +224,21 @@ impl kiln_sandbox::Host for AttemptHost {
     }
 
     async fn manifest(&self, module: &Object) -> Result<Result<Arc<Manifest>, Refusal>, Stopped> {
-        match self.attempt.without_slot(self.node.modules.manifest(self.user(), module)).await? {
+        let load = || self.node.modules.manifest(self.user(), module);
+        let load = outwait_loss(&self.node.store, &self.attempt, load, ModuleError::is_loss);
+        match self.attempt.without_slot(load).await? {
             Ok(manifest) => Ok(Ok(manifest)),
             Err(error) => classify_module_error(&self.attempt, error).map(Err),
         }
     }
 
     async fn extract(&self, outer: &Object, inner: &EmbeddedModule) -> Result<Object, HostError> {
-        self.fetch(extract(&self.node, &self.attempt, &self.scratch, outer, inner)).await
+        self.fetch(|| extract(&self.node, &self.attempt, &self.scratch, outer, inner)).await
     }
 
     async fn read(&self, blob: &Object, range: Range<u64>) -> Result<Vec<Bytes>, HostError> {
         self.ahead.note_read(blob, &range);
-        Ok(vec![self.fetch(self.node.store.read(blob, range)).await?])
+        Ok(vec![self.fetch(|| self.node.store.read(blob, range.clone())).await?])
     }
 
     fn prefetch(&self, blob: &Object, range: Range<u64>) {
@@ -258,7 +272,7 @@ impl kiln_sandbox::Host for AttemptHost {
         }
         self.ahead.note_lookup_miss(tree);
         // Boxed, so that the usual lookup is a small future.
-        Box::pin(self.fetch_from(tree, self.node.store.lookup(tree, name))).await
+        Box::pin(self.fetch_from(tree, || self.node.store.lookup(tree, name))).await
     }
 
     async fn list(
@@ -268,7 +282,7 @@ impl kiln_sandbox::Host for AttemptHost {
         limit: usize,
     ) -> Result<Vec<TreeEntry>, HostError> {
         self.ahead.note_lookup(tree);
-        self.fetch_from(tree, self.node.store.list(tree, after, limit)).await
+        self.fetch_from(tree, || self.node.store.list(tree, after, limit)).await
     }
 
     async fn create(&self) -> Result<Box<dyn kiln_sandbox::BlobSink>, HostError> {

@@ -8,7 +8,7 @@ use kiln_protocol::{MAX_MISSING, MissingPacks, Recovery, session::RecomputeTarge
 use kiln_store::{Scratch, Store, StoreError};
 use kiln_types::{Failure, FailureKind, Handle, Object, Outcome};
 use kiln_worker::Attempt;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 const FIRST_PAUSE: Duration = Duration::from_millis(250);
 const LONGEST_PAUSE: Duration = Duration::from_secs(2);
@@ -18,18 +18,12 @@ const LONGEST_WAIT: Duration = Duration::from_secs(60);
 
 /// Awaits `work`. While it is stalled on packs that a task of the same job wrote, this asks the
 /// leader to run that task again.
-pub(crate) async fn with_recovery<T>(
+pub(crate) async fn with_recovery<T, F: Future<Output = Result<T, StoreError>>>(
     store: &Store,
     attempt: &Attempt,
-    work: impl Future<Output = Result<T, StoreError>>,
+    work: impl Fn() -> F,
 ) -> Result<T, StoreError> {
-    match reporting_missing(store, attempt, work).await {
-        Err(StoreError::Lost { handle }) => {
-            Box::pin(await_restored(store, attempt, handle)).await?;
-            Err(StoreError::Unavailable(format!("{handle} has just been computed again")))
-        }
-        outcome => outcome,
-    }
+    outwait_loss(store, attempt, || recover(store, attempt, work()), is_loss).await
 }
 
 /// Like [`with_recovery`], but repeats `work` once the lost data is restored, so that the attempt
@@ -39,10 +33,57 @@ pub(crate) async fn with_recovery_and_retry<T, F: Future<Output = Result<T, Stor
     attempt: &Attempt,
     work: impl Fn() -> F,
 ) -> Result<T, StoreError> {
-    match reporting_missing(store, attempt, work()).await {
+    let work = || async {
+        match reporting_missing(store, attempt, work()).await {
+            Err(StoreError::Lost { handle }) => {
+                Box::pin(await_restored(store, attempt, handle)).await?;
+                Box::pin(recover(store, attempt, work())).await
+            }
+            outcome => outcome,
+        }
+    };
+    outwait_loss(store, attempt, work, is_loss).await
+}
+
+/// Repeats `work` for a while if it finds data lost sooner than the store would give up on a holder
+/// that is down. One that says that it lacks the data may only have started without its disk.
+///
+/// The first attempt to miss data does not wait, since the next looks for other copies of its
+/// arguments. The other five make up its time.
+pub(crate) async fn outwait_loss<T, E, F: Future<Output = Result<T, E>>>(
+    store: &Store,
+    attempt: &Attempt,
+    work: impl Fn() -> F,
+    is_loss: fn(&E) -> bool,
+) -> Result<T, E> {
+    let (patience, mut pause) = (store.patience(), FIRST_PAUSE);
+    loop {
+        let began = attempt.follows_a_miss().then(Instant::now);
+        let is_early = |began: Instant| {
+            attempt.note_miss(began).elapsed() < patience * 6 / 5 && began.elapsed() < patience
+        };
+        match work().await {
+            Err(error) if is_loss(&error) && began.is_some_and(is_early) => {}
+            outcome => return outcome,
+        }
+        sleep(pause).await;
+        pause = (pause * 2).min(LONGEST_PAUSE);
+    }
+}
+
+fn is_loss(error: &StoreError) -> bool {
+    matches!(error, StoreError::Lost { .. })
+}
+
+async fn recover<T>(
+    store: &Store,
+    attempt: &Attempt,
+    work: impl Future<Output = Result<T, StoreError>>,
+) -> Result<T, StoreError> {
+    match reporting_missing(store, attempt, work).await {
         Err(StoreError::Lost { handle }) => {
             Box::pin(await_restored(store, attempt, handle)).await?;
-            Box::pin(with_recovery(store, attempt, work())).await
+            Err(StoreError::Unavailable(format!("{handle} has just been computed again")))
         }
         outcome => outcome,
     }

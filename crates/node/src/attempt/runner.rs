@@ -21,12 +21,12 @@ use super::{
     MAX_RENEWALS,
     context::NodeContext,
     host::AttemptHost,
-    recovery::{restore, with_recovery_and_retry},
+    recovery::{outwait_loss, restore, with_recovery_and_retry},
     store_errors::{classify, classify_module_error, unstorable},
     throttle::LoadThrottle,
     waiting_writes::yield_while_writes_wait,
 };
-use crate::inputs::inputs_to_prefetch;
+use crate::{inputs::inputs_to_prefetch, modules::ModuleError};
 
 /// A task starts after this long even if its inputs are still on their way.
 const PREFETCH_WAIT: Duration = Duration::from_secs(2);
@@ -85,8 +85,9 @@ async fn prepare(host: Arc<AttemptHost>, inputs: Vec<(Object, Range<u64>)>) {
         throttle.await_room(host.attempt.job_attempts()).await;
     }
     let prefetch = timeout(PREFETCH_WAIT, host.ahead.start(&inputs));
-    let (module, spec, _) =
-        tokio::join!(node.modules.load(&host.attempt), with_readable_arguments(&host), prefetch);
+    let load = || node.modules.load(&host.attempt);
+    let load = outwait_loss(&node.store, &host.attempt, load, ModuleError::is_loss);
+    let (module, spec, _) = tokio::join!(load, with_readable_arguments(&host), prefetch);
     match module {
         Ok(module) => {
             // Attempts that waited on the guests' threads would start as many of those, and each
@@ -244,6 +245,8 @@ async fn store_results(
             host.scratch.persist(&outputs, Durability::Output),
             confirm_staged_names(host, &names, held_bytes),
         )?;
+        let given = if is_root { &objects[..] } else { &[] };
+        host.scratch.charge_outputs(&[given, &outputs].concat()).await?;
         *payload = Arc::new(Payload { value: result.value, objects, tasks: Vec::new() });
         report.confirmed_names = staged.digest;
         report.published = [publications(names, outputs), staged.moved].concat();
@@ -263,8 +266,15 @@ async fn store_results(
     }
     if !log.is_empty() {
         let (mut log, receipts) = match store_log(host, log).await {
-            // A log is a diagnostic, and must not change the outcome that it explains.
-            Err(error) if !error.is_transient() => store_log(host, &abridged(log, &error)).await?,
+            Err(error) if !error.is_transient() => {
+                let end = abridged(log, &error);
+                // A task that succeeds is kept with its log, so a quota refuses both or neither.
+                if let (Outcome::Succeeded(_), StoreError::OverQuota(_)) = (&report.outcome, &error)
+                {
+                    report = unstorable("its log", error).into();
+                }
+                store_log(host, &end).await?
+            }
             outcome => outcome?,
         };
         report.log = log.pop();

@@ -204,7 +204,7 @@ impl Spawns {
                 () = self.until(|queue| queue.is_awaited || !queue.has_room()) => {}
             }
         }
-        let persist = self.scratch.persist(&objects, Durability::Arguments);
+        let persist = || self.scratch.persist(&objects, Durability::Arguments);
         let (stored, more) = with_recovery(&self.node.store, &self.attempt, persist).await?;
         if let Some(original) = original {
             // Whatever fails here is tried again with the result.

@@ -32,6 +32,10 @@ pub(crate) enum ModuleError {
 }
 
 impl ModuleError {
+    pub(crate) fn is_loss(&self) -> bool {
+        matches!(self, Self::Store(StoreError::Lost { .. }))
+    }
+
     /// Converts a permanent failure into a refusal. A transient one is returned as an error.
     pub(crate) fn into_refusal(self) -> Result<Refusal, StoreError> {
         match self {

@@ -3,19 +3,23 @@
 mod directory;
 mod why;
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use futures::future::join_all;
+use futures::{StreamExt, future::join_all, stream};
 use kiln_kv::{Key, Kv, KvEntry, Lookup};
 use kiln_shard::{AcceptedResult, LOOKUP_BYTES, ResultStore, ReuseRequest, StoredResult};
 use kiln_store::{Durability, Lender, Store};
-use kiln_types::{Equivalent, HoldEpoch, Payload, ResultDigest, SpecHash};
+use kiln_types::{
+    Equivalent, HoldEpoch, Object, ObjectKind, Payload, ResultDigest, Spec, SpecHash,
+};
 use tokio::{runtime, time::timeout};
 
 pub(crate) use self::{directory::ReplicaDirectory, why::Explainer};
 use crate::{kv_values::encode, observation::Observations};
 
 const MAKE_OUTPUTS_WITHIN: Duration = Duration::from_secs(2);
+const SEARCHES_AT_ONCE: usize = 16;
+const SEARCH_ARGUMENTS_WITHIN: Duration = Duration::from_secs(1);
 
 #[derive(Clone)]
 pub(crate) struct ReusableResults {
@@ -87,22 +91,31 @@ impl ReusableResults {
     async fn find_usable(&self, user: &str, wanted: &[ReuseRequest]) -> Vec<StoredResult> {
         let held = self.store.date_holds().await.epoch;
         let first = |it| Candidate::other(it, it.equivalent).unwrap_or(Candidate::own(it));
-        let mut stored = self.look_up(user, &Vec::from_iter(wanted.iter().map(first))).await;
+        let specs = Vec::from_iter(wanted.iter().map(|it| &*it.spec));
+        let mut stored =
+            self.look_up(user, &Vec::from_iter(wanted.iter().map(first)), &specs).await;
         let (indices, seconds) = self.second_choices(user, wanted, &stored).await;
-        for (index, found) in indices.into_iter().zip(self.look_up(user, &seconds).await) {
+        let specs = Vec::from_iter(indices.iter().map(|&index| specs[index]));
+        for (index, found) in indices.into_iter().zip(self.look_up(user, &seconds, &specs).await) {
             stored[index] = found;
         }
         let roots = wanted.iter().zip(&mut stored).filter(|(wanted, _)| wanted.task.is_root());
-        join_all(Vec::from_iter(roots.map(|(_, stored)| self.make_outputs(stored, held)))).await;
+        join_all(Vec::from_iter(roots.map(|(_, stored)| self.make_outputs(user, stored, held))))
+            .await;
         stored
     }
 
-    async fn look_up(&self, user: &str, candidates: &[Candidate]) -> Vec<StoredResult> {
+    async fn look_up(
+        &self,
+        user: &str,
+        candidates: &[Candidate],
+        specs: &[&Spec],
+    ) -> Vec<StoredResult> {
         let keys = Vec::from_iter(candidates.iter().map(|it| result_key(it.key)));
         let lookups = self.kv.get(user, &keys, LOOKUP_BYTES).await;
         let found = candidates.iter().zip(lookups).map(|(it, lookup)| it.accept(decode(lookup)));
         let mut stored = Vec::from_iter(found);
-        self.adopt(user, &mut stored).await;
+        self.adopt(user, &mut stored, specs).await;
         stored
     }
 
@@ -129,29 +142,62 @@ impl ReusableResults {
     }
 
     /// Promise 1 holds for a hit too: a result whose bytes are not on two nodes now is a miss.
-    async fn adopt(&self, user: &str, stored: &mut [StoredResult]) {
+    async fn adopt(&self, user: &str, stored: &mut [StoredResult], specs: &[&Spec]) {
         let results = stored.iter().filter_map(|stored| match stored {
             StoredResult::Hit(result) => Some(&result.objects),
             StoredResult::Miss | StoredResult::Deferred => None,
         });
         let objects = Vec::from_iter(results.flatten().cloned());
         let mut taken = self.store.adopt(user, &objects).await.into_iter();
-        for stored in stored {
-            let StoredResult::Hit(result) = stored else { continue };
+        let mut incomplete = Vec::new();
+        for (stored, &spec) in stored.iter_mut().zip(specs) {
+            let StoredResult::Hit(result) = stored.clone() else { continue };
             let own = Vec::from_iter(result.objects.iter().map(|_| taken.next().flatten()));
-            *stored = with_objects(result, own.into_iter().collect());
+            *stored = with_objects(&result, own.iter().cloned().collect());
+            if matches!(stored, StoredResult::Miss) {
+                incomplete.push(async move {
+                    *stored = with_objects(&result, self.complete(user, &result, own, spec).await);
+                });
+            }
         }
+        let searches = stream::iter(incomplete).buffer_unordered(SEARCHES_AT_ONCE).count();
+        _ = timeout(SEARCH_ARGUMENTS_WITHIN, searches).await;
+    }
+
+    /// A result may be a part of its task's arguments. If that copy has gone with its upload, the
+    /// new task's arguments have another.
+    async fn complete(
+        &self,
+        user: &str,
+        result: &Payload,
+        taken: Vec<Option<Object>>,
+        spec: &Spec,
+    ) -> Option<Vec<Object>> {
+        let gone = result.objects.iter().zip(&taken).filter(|it| it.1.is_none());
+        let (mut wanted, mut found) = (BTreeSet::from_iter(gone.map(|it| it.0.handle)), Vec::new());
+        found.extend(spec.args.objects.iter().filter(|it| wanted.remove(&it.handle)).cloned());
+        for tree in spec.args.objects.iter().filter(|it| it.handle.kind == ObjectKind::Tree) {
+            let inside = self.store.find_within(tree, &wanted).await.ok()?;
+            found.extend(inside.into_iter().filter(|it| wanted.remove(&it.handle)));
+        }
+        let adopted = self.store.adopt(user, &found).await;
+        let other =
+            |old: &Object| adopted.iter().flatten().find(|it| it.handle == old.handle).cloned();
+        result.objects.iter().zip(taken).map(|(old, taken)| taken.or_else(|| other(old))).collect()
     }
 
     /// Makes a reused root's objects into outputs. Users fetch a job's result by handle alone,
     /// which need not be possible for an inner task's result.
-    async fn make_outputs(&self, stored: &mut StoredResult, held: HoldEpoch) {
+    async fn make_outputs(&self, user: &str, stored: &mut StoredResult, held: HoldEpoch) {
         let StoredResult::Hit(result) = stored else { return };
         let scratch = self.store.scratch();
         scratch.set_lender(Lender::Holds(held));
-        let made =
-            timeout(MAKE_OUTPUTS_WITHIN, scratch.persist(&result.objects, Durability::Output));
-        let objects = made.await.ok().and_then(Result::ok).map(|(objects, _)| objects);
+        let make = async {
+            let (objects, _) = scratch.persist(&result.objects, Durability::Output).await?;
+            let payer = self.store.scratch_for(user.into());
+            payer.charge_outputs(&objects).await.map(|()| objects)
+        };
+        let objects = timeout(MAKE_OUTPUTS_WITHIN, make).await.ok().and_then(Result::ok);
         *stored = with_objects(result, objects);
     }
 }

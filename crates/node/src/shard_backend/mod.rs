@@ -88,6 +88,10 @@ impl kiln_shard::ShardServices for ShardBackend {
         }
     }
 
+    async fn default_quota_bytes(&self, user: &Arc<str>) -> u64 {
+        self.store.default_quota_bytes(user).await
+    }
+
     async fn hold_epoch(&self) -> HoldEpoch {
         self.store.date_holds().await.epoch
     }

@@ -287,7 +287,15 @@ impl Shard {
         let new = JobId([self.tasks.len() as u8; 16]).root();
         let job = self.tasks.entry(name).or_insert(new).job;
         let (user, spec) = (USER.into(), spec(entrypoint));
-        Submission { job, key: None, user, spec, reuse: true, stand_ins: Vec::new() }
+        Submission {
+            job,
+            key: None,
+            user,
+            spec,
+            reuse: true,
+            default_quota_bytes: 0,
+            stand_ins: Vec::new(),
+        }
     }
 
     fn spawn(&mut self, parent: &str, child: &'static str) -> (AttemptId, Spawn) {

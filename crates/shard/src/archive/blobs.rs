@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 /// Stores blobs as durably as jobs' outputs.
 #[async_trait::async_trait]
 pub trait BlobStore: Send + Sync + 'static {
-    /// Returns once the blob is on three nodes, or on all that can take it. If it has an `owner`, it must fit in that user's quota.
+    /// Returns once the blob is on three nodes, or on all if there are fewer. If it has an `owner`, it must fit in that user's quota.
     async fn write(&self, owner: Option<Arc<str>>, bytes: Bytes) -> Result<StoredBlob, BlobError>;
 
     /// Part of a blob that was written here or on another node.

@@ -61,7 +61,15 @@ pub(super) async fn submit(
         Err(NotAdmitted::Unavailable) => return Err(NotLeader),
     };
     let event = audit::on_others(&peer, AuditAction::SubmitAs, &user, id);
-    let job = Submission { job: id, key, user, spec, reuse: submit.reuse, stand_ins: Vec::new() };
+    let job = Submission {
+        job: id,
+        key,
+        user,
+        spec,
+        reuse: submit.reuse,
+        default_quota_bytes: 0,
+        stand_ins: Vec::new(),
+    };
     if let Some(size_bytes) = too_large_to_log(&job) {
         return Ok(Err(Refusal::OversizedArguments { size_bytes: size_bytes as u64 }.into()));
     }
@@ -97,10 +105,11 @@ async fn find_repeated(
 pub(crate) async fn commit_submission(
     inbox: &Inbox,
     peer: &Peer,
-    job: Submission,
+    mut job: Submission,
     held: HoldEpoch,
     event: Option<AuditEvent>,
 ) -> Result<Result<JobId, SubmitError>, NotLeader> {
+    job.default_quota_bytes = inbox.archive.services().default_quota_bytes(&job.user).await;
     let room = inbox.log_budget.reserve(&job).await;
     let job = Box::new(job);
     let reply = inbox.call(|reply| LeaderCall::Submit { job, held, event, room, reply });

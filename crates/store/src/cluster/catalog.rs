@@ -9,9 +9,9 @@ use std::{
 
 use futures::{Stream, future::try_join_all, stream::FuturesUnordered};
 use kiln_catalog::{
-    AccountCommand, Allowances, Answer, Claim, Command, CopyOrders, CopyReport, LiveNodes,
-    Location, MAX_BATCH_LEN, MisreplicatedPack, PackFacts, PackPart, PackReport, PackSummary, Pin,
-    Query, Reply, ShortCounts, Statement, UnusedParts, UserPin,
+    AccountCommand, Allowances, Answer, Claim, Command, CopyOrders, CopyReport, Exemption,
+    LiveNodes, Location, MAX_BATCH_LEN, MisreplicatedPack, PackFacts, PackPart, PackReport,
+    PackSummary, Pin, Query, Reply, ShortCounts, Statement, UnusedParts, UserPin,
 };
 use kiln_format::PackManifest;
 use kiln_net::{NetError, Patience};
@@ -41,6 +41,7 @@ pub(crate) fn facts(manifest: &PackManifest) -> PackFacts {
         copies: *copies,
         size_bytes,
         writer: None,
+        run: None,
         is_upload: false,
         refs: refs.clone(),
         hooks,
@@ -161,7 +162,9 @@ impl CatalogClient {
     pub async fn charge(&self, command: AccountCommand) -> Result<u64> {
         match self.account(command).await? {
             Reply::Allowance(allowance_bytes) => Ok(allowance_bytes),
-            Reply::OverQuota(over) => Err(StoreError::OverQuota(over)),
+            Reply::OverQuota(over) | Reply::OverQuotaForNow(over) => {
+                Err(StoreError::OverQuota(over))
+            }
             _ => Err(mismatch()),
         }
     }
@@ -372,6 +375,11 @@ impl CatalogClient {
     pub async fn mark_reusable(&self, packs: Vec<PackId>, user: Arc<str>) -> Result<()> {
         let mark = |_, packs| Command::MarkReusable { packs, user: user.clone() };
         self.scatter(packs, |&pack| pack, mark).await.map(drop)
+    }
+
+    pub async fn exempt(&self, packs: Vec<PackId>, exemption: Exemption) -> Result<()> {
+        let exempt = |_, packs| Command::Exempt { packs, exemption };
+        self.scatter(packs, |&pack| pack, exempt).await.map(drop)
     }
 
     /// Collects the packs that nobody has held since their shard's clock reading in `since_ms`.

@@ -8,7 +8,8 @@ use std::{
 
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use kiln_net::Patience;
-use kiln_types::{NodeInfo, NodeRef};
+use kiln_protocol::RosterEntry;
+use kiln_types::{NodeId, NodeInfo, NodeRef, PackId};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{Cluster, candidates};
@@ -16,10 +17,10 @@ use crate::{
     StoreError,
     disk::Disk,
     error::Result,
-    wire::{WritePack, WritePackError},
+    wire::{FindRoom, WritePack, WritePackError},
 };
 
-/// If this many nodes in a row are full, the whole cluster is assumed to be full.
+/// A pass ends once this many nodes have refused. Any next one starts with those that have most room.
 const MAX_TRIES: usize = 48;
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
 
@@ -82,7 +83,24 @@ impl<'a> Shipment<'a> {
             self.check_quota()?;
             let roster = self.cluster.catalog.roster().await?;
             let is_any_down = roster.iter().any(|it| !it.is_up());
-            is_durable = self.pass(candidates(pack, &roster)).await;
+            let mut nodes = candidates(pack, &roster);
+            let mut is_room_unknown = nodes.len() > MAX_TRIES;
+            if is_room_unknown && self.refusals.contains(&WritePackError::Full) {
+                let roomiest = self.find_room(&roster).await;
+                is_room_unknown = roomiest.is_none();
+                let roomiest = roomiest.unwrap_or_default();
+                nodes.sort_by_key(|info| !roomiest.contains(&info.node.id));
+                // One that was full a moment ago would otherwise be tried last.
+                nodes
+                    .iter()
+                    .take(roomiest.len())
+                    .for_each(|it| self.cluster.health.clear(it.node.address));
+            }
+            is_durable = self.pass(nodes).await;
+            if is_room_unknown && self.refusals.len() >= MAX_TRIES {
+                self.refusals
+                    .push(WritePackError::Unreachable("no node says which have room".into()));
+            }
             if !is_durable {
                 self.check_worth_retrying(patience.is_spent(), is_any_down)?;
                 sleep(RETRY_PAUSE).await;
@@ -91,6 +109,16 @@ impl<'a> Shipment<'a> {
         let holders: Vec<_> = self.receipts.into_iter().map(|(holder, _)| holder).collect();
         self.cluster.learn(pack, holders.iter().copied());
         Ok(holders)
+    }
+
+    /// The nodes that have most room. Every process asks the same node first.
+    async fn find_room(&self, roster: &[RosterEntry]) -> Option<Vec<NodeId>> {
+        for surveyor in candidates(PackId([0; 16]), roster).into_iter().take(3) {
+            if let Ok(Some(nodes)) = self.cluster.call(surveyor.node.address, &FindRoom).await {
+                return Some(nodes);
+            }
+        }
+        None
     }
 
     /// Returns an error if the shipment should give up. [`StoreError::Full`] fails a put, and

@@ -15,6 +15,7 @@ use std::{
 use kiln_format::Pack;
 use kiln_types::PackId;
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 
 /// Bounds the index to about 130 MB, and the files to a number that any file system has room for.
 const MAX_PACKS: u64 = 1_000_000;
@@ -30,7 +31,7 @@ pub(super) struct PackArchive {
 }
 
 /// A hash of a user's name, which also names their folder.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct ArchiveUser(u64);
 
 impl ArchiveUser {
@@ -80,6 +81,10 @@ impl PackArchive {
 
     pub fn size_bytes(&self) -> u64 {
         self.size_bytes.load(Relaxed)
+    }
+
+    pub fn ids(&self) -> Vec<PackId> {
+        self.index.lock().packs.keys().copied().collect()
     }
 
     /// Writes `pack`, and then evicts down to `limit_bytes`. It blocks.

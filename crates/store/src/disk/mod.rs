@@ -277,6 +277,21 @@ impl Disk {
         self.archive.read(pack)
     }
 
+    /// The packs in the archive.
+    pub fn archived_ids(&self) -> Vec<PackId> {
+        self.archive.ids()
+    }
+
+    /// Puts another node's pack in the archive, and returns whether there was room. It blocks.
+    pub fn add_archived(&self, pack: &Pack, user: ArchiveUser) -> bool {
+        let room_bytes = self.room_bytes();
+        let limit_bytes = archive_share(room_bytes);
+        let is_added = (pack.data.len() as u64) < limit_bytes
+            && self.archive.insert(pack, user, limit_bytes).is_ok();
+        self.cache.shrink_to(room_bytes.saturating_sub(self.archive.size_bytes()));
+        is_added
+    }
+
     /// Deletes a pack from the archive. It blocks.
     pub fn remove_archived(&self, pack: PackId) {
         self.archive.remove(pack);

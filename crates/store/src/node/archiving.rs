@@ -8,22 +8,26 @@
 //! again like any newly reported pack.
 
 use std::{
-    collections::{BTreeMap, HashMap},
+    collections::{BTreeMap, HashMap, HashSet},
     sync::Arc,
     time::Duration,
 };
 
-use futures::{StreamExt, future::join_all, stream};
+use futures::{StreamExt, TryStreamExt, future::join_all, stream};
 use kiln_catalog::{Location, PackSummary};
 use kiln_kv::{Key, KvEntry, Lookup};
 use kiln_types::{FIRST_OPERATOR, NodeId, NodeInfo, PackId};
 use parking_lot::Mutex;
-use tokio::{task::spawn_blocking, time::timeout};
+use tokio::{
+    task::{JoinSet, spawn_blocking},
+    time::{error::Elapsed, timeout},
+};
 
 use super::StoreNode;
 use crate::{
+    cluster::ranked,
     disk::{ArchiveUser, PackCopy},
-    wire::{Retire, Unarchive},
+    wire::{Archive, Retire, Unarchive},
 };
 
 pub(super) const UNARCHIVES_AT_ONCE: usize = 8;
@@ -34,6 +38,25 @@ const LOCATIONS_BYTES: usize = 1 << 20;
 /// At this size the table is cleared. Its packs are then deleted and not archived, which only
 /// causes reuse misses.
 const MAX_CANDIDATES: usize = 200_000;
+
+/// A draining node hands over this many archived packs, and then records where they are.
+const HAND_OVER_STEP: usize = 256;
+/// It gives up on the rest if its disk takes longer than this to give one.
+const READ_WITHIN: Duration = Duration::from_secs(15);
+
+/// The packs that have been taken out of the archive, and not reported since.
+#[derive(Default)]
+pub(super) struct RestoredPacks(pub Mutex<HashSet<PackId>>);
+
+/// The copying of this node's archive to others, once a drain has asked for it.
+#[derive(Default)]
+pub(super) struct HandOver(Mutex<Option<JoinSet<Option<()>>>>);
+
+impl HandOver {
+    pub(super) fn reset(&self) {
+        *self.0.lock() = None;
+    }
+}
 
 /// The packs here that go to the archive if the catalog says that they have been collected.
 #[derive(Default)]
@@ -109,12 +132,77 @@ impl StoreNode {
         }
         self.check_open().ok()?;
         let (whole, user) = spawn_blocking(move || disk.read_archived(pack)).await.ok()??;
-        // The catalog refuses a pack for a few periods after collecting it. If it does, the pack
-        // must return to the archive.
+        // If the catalog refuses the pack all the same, it must return to the archive.
         self.archive_candidates.add(pack, user);
-        self.disk.write_pack(whole).await.ok()?;
+        self.restored.0.lock().insert(pack);
+        let written = self.disk.write_pack(whole).await;
+        written.inspect_err(|_| _ = self.restored.0.lock().remove(&pack)).ok()?;
         let disk = self.disk.clone();
         spawn_blocking(move || disk.remove_archived(pack)).await.ok()
+    }
+
+    /// Starts to copy this node's archive to others, and returns whether that has ended.
+    pub(super) fn has_handed_over_archive(self: &Arc<Self>) -> bool {
+        let mut hand_over = self.hand_over.0.lock();
+        let task = hand_over.get_or_insert_with(|| {
+            let (mut task, packs) = (JoinSet::new(), self.disk.archived_ids());
+            if !packs.is_empty() {
+                task.spawn_on(self.clone().hand_over_archive(packs), &self.cluster.runtime);
+            }
+            task
+        });
+        task.try_join_next();
+        task.is_empty()
+    }
+
+    /// An archive is a cache, so this ends at a step that moves nothing, and holds no drain up.
+    async fn hand_over_archive(self: Arc<Self>, packs: Vec<PackId>) -> Option<()> {
+        let kv = self.kv.as_ref()?;
+        for step in packs.chunks(HAND_OVER_STEP) {
+            let mut up = self.cluster.catalog.nodes_up().await.ok()?;
+            up.retain(|it| it.disk_bytes > 0 && it.node.id != self.me.node.id);
+            let sends = Vec::from_iter(step.iter().map(|&pack| self.hand_over_pack(pack, &up)));
+            let sent = stream::iter(sends).buffer_unordered(UNARCHIVES_AT_ONCE);
+            let entries =
+                Vec::from_iter(sent.try_collect::<Vec<_>>().await.ok()?.into_iter().flatten());
+            entries.first()?;
+            kv.put_with_retries(FIRST_OPERATOR, entries).await;
+        }
+        Some(())
+    }
+
+    /// Returns the entry that says where the pack now is, if some node has taken it.
+    async fn hand_over_pack(
+        &self,
+        pack: PackId,
+        up: &[NodeInfo],
+    ) -> Result<Option<KvEntry>, Elapsed> {
+        let disk = self.disk.clone();
+        let read = timeout(READ_WITHIN, spawn_blocking(move || disk.read_archived(pack))).await?;
+        let Ok(Some((whole, user))) = read else { return Ok(None) };
+        // The pack's other holder may be draining too, and should choose another node.
+        let mut seed = pack;
+        seed.0.iter_mut().zip(self.id_start).for_each(|(byte, own)| *byte ^= own);
+        let targets =
+            ranked(seed, up).into_iter().filter(|it| !self.cluster.is_suspect(it.node.address));
+        let request = Archive(whole, user);
+        for target in Vec::from_iter(targets.take(3)) {
+            if self.cluster.call(target.node.address, &request).await.unwrap_or(false) {
+                let value = postcard::to_stdvec(&vec![target.node.id]);
+                let (key, value) =
+                    (location_key(pack), value.expect("plain data always encodes").into());
+                let id = u64::from(u32::from_le_bytes(self.id_start)) + 1;
+                return Ok(Some(KvEntry { key, id, value }));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Takes a pack of a draining node's archive. Returns whether there was room.
+    pub(super) async fn on_archive(self: Arc<Self>, Archive(pack, user): Archive) -> bool {
+        let disk = self.disk.clone();
+        self.check_open().is_ok()
+            && spawn_blocking(move || disk.add_archived(&pack, user)).await.unwrap_or(false)
     }
 
     /// Asks every node in `up` that may have one of `packs` to make its copy sound.
@@ -139,14 +227,17 @@ impl StoreNode {
     async fn archive_holders(&self, packs: &[PackId]) -> Vec<Vec<NodeId>> {
         let Some(kv) = &self.kv else { return vec![Vec::new(); packs.len()] };
         let decode = |lookup| match lookup {
-            Lookup::Found(values) => values.first().and_then(|it| postcard::from_bytes(it).ok()),
-            Lookup::Missing | Lookup::Deferred => None,
+            Lookup::Found(values) => {
+                let lists = values.iter().filter_map(|it| postcard::from_bytes::<Vec<_>>(it).ok());
+                lists.flatten().collect()
+            }
+            Lookup::Missing | Lookup::Deferred => Vec::new(),
         };
         let mut holders = Vec::new();
         for batch in packs.chunks(1_000) {
             let keys = Vec::from_iter(batch.iter().copied().map(location_key));
             let lookups = kv.get(FIRST_OPERATOR, &keys, LOCATIONS_BYTES).await;
-            holders.extend(lookups.into_iter().map(|it| decode(it).unwrap_or_default()));
+            holders.extend(lookups.into_iter().map(decode));
         }
         holders
     }

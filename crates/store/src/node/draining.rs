@@ -1,6 +1,6 @@
 //! The store's part in draining a node: it accepts no more packs, and reports when the catalog
 //! knows of every pack that it has. Ordinary repair then moves the data, since a draining node's
-//! copies do not count.
+//! copies do not count. Its archive it hands over itself.
 
 use std::{
     collections::BTreeSet,
@@ -17,6 +17,9 @@ impl Store {
     /// Makes the store refuse new packs, or accept them again. It still serves those that it has.
     pub fn set_closed(&self, is_closed: bool) {
         self.node.is_closed.store(is_closed, SeqCst);
+        if !is_closed {
+            self.node.hand_over.reset();
+        }
     }
 
     /// Tells the catalog at once of every pack that has been stored here so far.
@@ -40,7 +43,7 @@ impl StoreNode {
     ///
     /// Copies that the catalog does not list are reported again, so that they are listed or deleted
     /// by the time of a later call. Otherwise they would wait for the next scrub.
-    pub(super) async fn is_settled(&self) -> bool {
+    pub(super) async fn is_settled(self: &Arc<Self>) -> bool {
         if self.check_open().is_ok() {
             return false;
         }
@@ -63,6 +66,6 @@ impl StoreNode {
             self.report_copy(pack);
         }
         self.inventory.report_now();
-        packs.is_empty()
+        self.has_handed_over_archive() && packs.is_empty()
     }
 }

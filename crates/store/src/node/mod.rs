@@ -17,6 +17,7 @@ mod found;
 mod inventory;
 mod leading;
 mod location_hints;
+mod outputs;
 mod persist;
 mod pin;
 mod proxy;
@@ -25,6 +26,7 @@ mod quota;
 mod receive;
 mod reports;
 mod restore;
+mod room;
 mod scratch;
 mod serve;
 mod ship;
@@ -46,6 +48,7 @@ use kiln_net::Router;
 use kiln_protocol::MissingPacks;
 use kiln_types::{Handle, NodeInfo, WriterId};
 pub use persist::{Durability, Lender};
+pub use quota::WriteTerms;
 pub use scratch::{BlobWriter, Scratch, TreeWriter};
 use tokio::{
     sync::{Semaphore, mpsc, watch},
@@ -77,9 +80,13 @@ struct StoreNode {
     inventory: inventory::Inventory,
     kv: Option<kiln_kv::Kv>,
     archive_candidates: archiving::ArchiveCandidates,
+    restored: archiving::RestoredPacks,
+    hand_over: archiving::HandOver,
+    room_survey: room::RoomSurvey,
     /// Limits how many packs are restored from the archive at once, since each is whole in memory.
     unarchiving: Semaphore,
     quota_meters: quota::QuotaMeters,
+    default_quotas: quota::DefaultQuotas,
     /// Who pays for shared packs, as the compactor last found. It is set only while this node leads
     /// shard 0.
     shares: parking_lot::Mutex<Option<Arc<leading::Shares>>>,
@@ -116,8 +123,12 @@ impl Store {
             scratches,
             kv,
             archive_candidates: archiving::ArchiveCandidates::default(),
+            restored: archiving::RestoredPacks::default(),
+            hand_over: archiving::HandOver::default(),
+            room_survey: room::RoomSurvey::default(),
             unarchiving: Semaphore::new(archiving::UNARCHIVES_AT_ONCE),
             quota_meters: quota::QuotaMeters::default(),
+            default_quotas: quota::DefaultQuotas::default(),
             shares: parking_lot::Mutex::default(),
             location_hints: location_hints::LocationHints::default(),
             waiting_writes: waiting::WaitingWrites::default(),
@@ -153,6 +164,11 @@ impl Store {
     /// Like [`Self::scratch_for`], for writes that no quota limits.
     pub fn scratch(&self) -> Scratch {
         Scratch::new(self.node.clone(), None)
+    }
+
+    /// How long a read or a write waits for holders.
+    pub fn patience(&self) -> std::time::Duration {
+        self.node.cluster.tuning.patience()
     }
 
     /// Whether the disk has failed or hangs, and has not yet been seen to work again.

@@ -95,8 +95,8 @@ impl Scratch {
         Err(StoreError::unavailable("the catalog takes longer to answer than a hold lasts"))
     }
 
-    /// Waits until each pack that it has persisted has three copies, or one on every node that can
-    /// take one. Otherwise repair makes an output's third copy some time later.
+    /// Waits until each pack that it has persisted has three copies, and fails if one cannot. Fewer
+    /// will do only if the cluster has no three nodes that store, or no three that are up.
     pub async fn await_third_copies(&self) -> Result<()> {
         let (node, sealed) = (self.0.node.clone(), self.0.state.lock().sealed.clone());
         let copy = async move {
@@ -263,7 +263,7 @@ impl Scratch {
         self.reachable(state, roots).1.into_iter().any(|pack| self.owns(pack))
     }
 
-    fn reachable(&self, state: &ScratchState, roots: &[Link]) -> Reachable {
+    pub(super) fn reachable(&self, state: &ScratchState, roots: &[Link]) -> Reachable {
         let (mut needed, mut borrowed) = (BTreeMap::new(), BTreeSet::new());
         let mut stack: Vec<_> =
             roots.iter().map(|root| root.pack).filter(|&pack| self.owns(pack)).collect();

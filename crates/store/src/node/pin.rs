@@ -2,14 +2,16 @@
 //!
 //! Data that another user wrote costs a pin nothing while that user needs it too. But they may
 //! release it at any time, and pinned data is never taken away. So the quota must have room for it
-//! from the start. A user's own data may be unpaid for too, as a finished job's arguments are.
+//! from the start, and that room is then set aside. A user's own data may be unpaid for too, as a finished job's arguments are.
 //!
 //! The check comes first, and the pin is then committed once. Nothing here ever removes a pin.
 
 use std::{sync::Arc, time::UNIX_EPOCH};
 
 use futures::future::try_join_all;
-use kiln_catalog::{Claim, Command, OverQuota, Pin, PinNote, Reply, Statement, UNLIMITED_BYTES};
+use kiln_catalog::{
+    AccountCommand, Claim, Command, OverQuota, Pin, PinNote, Reply, Statement, UNLIMITED_BYTES,
+};
 use kiln_format::Link;
 use kiln_net::{Peer, Role};
 use kiln_types::{PackId, ShardId};
@@ -20,6 +22,9 @@ use crate::{
     error::Result,
     wire::{PinObject, VerifyError},
 };
+
+/// While a user's unpaid pins come to less than this fraction of their room, none is set aside for them.
+const UNRESERVED_DIVISOR: u64 = 8;
 
 type ClaimIds = Vec<(ShardId, Vec<u64>)>;
 
@@ -68,7 +73,8 @@ impl StoreNode {
     /// That is made before the check, so that concurrent pins see each other.
     async fn claim_room(&self, user: &str, claim: Claim) -> Result<Option<u64>, VerifyError> {
         let catalog = &self.cluster.catalog;
-        let statement = catalog.statement(user).await?;
+        // The room that is set aside for pins is counted afresh below.
+        let statement = Statement { reserved_bytes: 0, ..catalog.statement(user).await? };
         if statement.quota_bytes == UNLIMITED_BYTES {
             return Ok(None);
         }
@@ -84,11 +90,14 @@ impl StoreNode {
 
     /// Checks that all of a user's pins and claims fit in their quota. The cheap sum counts data
     /// twice if two share it, so if that sum is too large, the objects are walked for the exact size.
+    /// They are also walked to set room aside for what others wrote, unless that is little.
     async fn check_pins(&self, statement: &Statement, claim: Claim) -> Result<(), VerifyError> {
         let (newest, is_shared) = (Link::root(claim.handle, claim.pack), claim.shared_bytes > 0);
         let (catalog, user) = (&self.cluster.catalog, &*statement.user);
         let sums = try_join_all(catalog.shards().map(|it| catalog.shared_bytes(it, user))).await?;
-        if statement.room_after(sums.into_iter().fold(0, u64::saturating_add)).is_ok() {
+        let unpaid_bytes = sums.into_iter().fold(0, u64::saturating_add);
+        let fits = |times| statement.room_after(unpaid_bytes.saturating_mul(times)).is_ok();
+        if fits(if is_shared { UNRESERVED_DIVISOR } else { 1 }) {
             return Ok(());
         }
         for _ in 0..2 {
@@ -101,17 +110,24 @@ impl StoreNode {
             let others = pins.into_iter().flatten().filter(|pin| pin.handle != claim.handle);
             let pinned = Vec::from_iter(others.flat_map(roots).chain([newest]));
             let all = [&pinned[..], &claimed].concat();
-            let mut verdict = self.check_size(statement, all, is_shared).await;
-            if verdict.is_ok() {
-                return Ok(());
-            } else if !rivals.is_empty() {
-                verdict = self.check_size(statement, pinned, is_shared).await;
-            }
-            match verdict {
-                // A pin that is lost or out of reach must not stop its user from storing new data.
-                Err(StoreError::Unavailable(_)) if !is_shared => return Ok(()),
-                verdict => verdict?,
-            }
+            let check = async |roots| {
+                let reached = self.measure(user, roots).await.map_err(|it| unmeasured(&it))?;
+                if !fits(1) {
+                    check_size(statement, &reached, is_shared)?;
+                }
+                // Claims that came after the sum may not fit, and then need no room.
+                let most_bytes = if fits(1) { unpaid_bytes } else { u64::MAX };
+                Ok::<_, StoreError>(reached.bytes_of_others(user).min(most_bytes))
+            };
+            match check(all).await {
+                Ok(_) if !is_shared => return Ok(()),
+                Ok(size_bytes) => {
+                    let borrow = AccountCommand::Borrow { user: user.into(), size_bytes };
+                    return Ok(catalog.account(borrow).await.map(drop)?);
+                }
+                Err(error) if rivals.is_empty() => return Err(error.into()),
+                Err(_) => check(pinned).await?,
+            };
             // Only pins are a reason to refuse. A claim may be that of a try which has died, so the
             // others are ended, and any that is alive tries again.
             let end = |(shard, ids)| catalog.end_claims(shard, user, ids);
@@ -132,36 +148,27 @@ impl StoreNode {
         }
         Ok((ids, roots))
     }
+}
 
-    /// Checks that all that `roots` lead to fits in a user's quota, beside their jobs' data. If the
-    /// new object has only their own data, which may be those jobs', only their own in pins counts.
-    async fn check_size(
-        &self,
-        statement: &Statement,
-        roots: Vec<Link>,
-        is_shared: bool,
-    ) -> Result<()> {
-        let Statement { user, usage, .. } = statement;
-        let reached = self.walk(user, roots, None).await.map_err(|error| {
-            StoreError::Unavailable(format!(
-                "cannot tell whether the object fits beside your other pins: {error}"
-            ))
-        })?;
-        let used_bytes = match is_shared {
-            true => reached.size_bytes() + usage.finished_bytes + usage.running_bytes,
-            false => reached.size_bytes() - reached.bytes_of_others(user),
-        };
-        // A default quota is half of the space that other users leave. So it grows by half of the
-        // shared bytes if they release those.
-        let growth_bytes = if statement.is_default { reached.bytes_of_others(user) / 2 } else { 0 };
-        let quota_bytes = statement.quota_bytes;
-        match used_bytes <= quota_bytes.saturating_add(growth_bytes) {
-            true => Ok(()),
-            false => Err(StoreError::OverQuota(OverQuota {
-                user: user.clone(),
-                used_bytes,
-                quota_bytes,
-            })),
-        }
+/// Checks that all that a user's pins have `reached` fits in their quota, beside their jobs' data.
+/// If the new object has only their own data, which may be those jobs', only the pins count.
+fn check_size(statement: &Statement, reached: &Reached, is_shared: bool) -> Result<()> {
+    let &Statement { ref user, usage, quota_bytes, .. } = statement;
+    let jobs_bytes = if is_shared { usage.finished_bytes + usage.running_bytes } else { 0 };
+    let used_bytes = reached.size_bytes() + jobs_bytes;
+    // A default quota is half of the space that other users leave. So it grows by half of the
+    // shared bytes if they release those.
+    let growth_bytes = if statement.is_default { reached.bytes_of_others(user) / 2 } else { 0 };
+    if used_bytes > quota_bytes.saturating_add(growth_bytes) {
+        let user = user.clone();
+        return Err(StoreError::OverQuota(OverQuota { user, used_bytes, quota_bytes }));
     }
+    // A pin that is lost or out of reach must not stop its user from storing new data.
+    reached.gap.as_ref().filter(|_| is_shared).map_or(Ok(()), |gap| Err(unmeasured(gap)))
+}
+
+fn unmeasured(error: &VerifyError) -> StoreError {
+    StoreError::Unavailable(format!(
+        "cannot tell whether the object fits beside your other pins: {error}"
+    ))
 }

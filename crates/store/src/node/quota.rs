@@ -11,7 +11,10 @@
 
 use std::{
     collections::HashMap,
-    sync::{Arc, Weak},
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -19,12 +22,15 @@ use futures::{
     FutureExt,
     future::{BoxFuture, Shared},
 };
-use kiln_catalog::{AccountCommand, Allowances, OverQuota, PackFacts};
+use kiln_catalog::{
+    AccountCommand, Allowances, AttemptWrites, OverQuota, PackFacts, Reply, RunId, Spend,
+};
+use kiln_types::WriterId;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use super::{
-    StoreNode,
+    Store, StoreNode,
     waiting::{Awaited, WriteOwner},
 };
 use crate::{StoreError, error::Result, wire::WritePackError};
@@ -37,6 +43,80 @@ const REFUSAL_LASTS: Duration = Duration::from_secs(1);
 const POLL_OWNER_EVERY: Duration = Duration::from_millis(250);
 /// The next recount to end may have begun before a write, but the one after it includes the write.
 const RECOUNTS_TO_INCLUDE: u64 = 2;
+/// A write waits this many periods for superseded attempts' garbage to go, which takes up to four.
+const PERIODS_TO_COLLECT: u32 = 6;
+/// A report names the writers of at most this many attempts' bytes.
+const MAX_REPORTED_ATTEMPTS: usize = 64;
+/// A user's jobs are accepted under a default quota that was read at most this long ago.
+const DEFAULT_QUOTA_LASTS: Duration = Duration::from_secs(1);
+/// If shard 0 takes longer to answer, they are accepted under the last that was read.
+const DEFAULT_QUOTA_WAIT: Duration = Duration::from_millis(250);
+
+/// How an attempt's writes count against its user's quota.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct WriteTerms {
+    /// What other attempts of this run have written does not count against it.
+    pub run: Option<RunId>,
+    /// The user's default quota when the job was accepted, from [`Store::default_quota_bytes`].
+    pub accepted_quota_bytes: u64,
+}
+
+impl WriteTerms {
+    /// A sibling's writes come on top of its attempt's own, so they are a run of their own.
+    pub(super) fn of_sibling(self) -> Self {
+        Self { run: self.run.and_then(|run| run.0.checked_add(1)).map(RunId), ..self }
+    }
+}
+
+/// Counts what one attempt has been allowed to write.
+pub(super) struct AttemptMeter {
+    pub terms: WriteTerms,
+    writer: WriterId,
+    size_bytes: AtomicU64,
+}
+
+impl AttemptMeter {
+    pub(super) fn new(terms: WriteTerms, writer: WriterId) -> Arc<Self> {
+        Arc::new(Self { terms, writer, size_bytes: AtomicU64::new(0) })
+    }
+
+    fn after(&self, more_bytes: u64) -> Option<AttemptWrites> {
+        let size_bytes = self.size_bytes.load(Relaxed) + more_bytes;
+        Some(AttemptWrites { run: self.terms.run?, writer: self.writer, size_bytes })
+    }
+}
+
+/// One write that is to be charged.
+#[derive(Clone)]
+struct Write {
+    size_bytes: u64,
+    by: Option<Arc<AttemptMeter>>,
+}
+
+impl Write {
+    fn writer(&self) -> Option<WriterId> {
+        self.by.as_ref().map(|it| it.writer)
+    }
+
+    fn count(&self) {
+        self.by.iter().for_each(|it| _ = it.size_bytes.fetch_add(self.size_bytes, Relaxed));
+    }
+}
+
+/// Shard 0's refusal of one attempt's write. Another attempt may have other terms, and must ask.
+#[derive(Clone)]
+struct Refusal {
+    over: OverQuota,
+    writer: Option<WriterId>,
+    is_for_now: bool,
+}
+
+/// The latest read of each user's default quota, and when it began. Only the certificate authority
+/// and operators can create users.
+#[derive(Default)]
+pub(super) struct DefaultQuotas(Mutex<HashMap<Arc<str>, (Instant, QuotaRead)>>);
+
+type QuotaRead = Shared<BoxFuture<'static, u64>>;
 
 /// One for each user who has an account, or whose tasks have recently written here.
 #[derive(Default)]
@@ -47,10 +127,12 @@ struct QuotaMeter {
     /// The most that `unreported_bytes` may grow to.
     allowance_bytes: u64,
     unreported_bytes: u64,
+    /// The attempts that wrote those, each with its part.
+    unreported_by: HashMap<WriterId, (AttemptWrites, u64)>,
     /// Until then, writes rely on shard 0's last answer. Afterwards they first try to renew it.
     fresh_until: Option<Instant>,
     /// Set if that answer was a refusal.
-    refusal: Option<OverQuota>,
+    refusal: Option<Refusal>,
     /// How many recounts had ended at the first refresh after the last write.
     idle_since_recount: Option<u64>,
     /// At most one is in flight, so that the same bytes are not reported by several.
@@ -61,7 +143,7 @@ struct QuotaMeter {
 #[derive(Clone)]
 struct Renewal {
     sent: Instant,
-    outcome: Shared<BoxFuture<'static, Result<()>>>,
+    outcome: Shared<BoxFuture<'static, Result<Option<Refusal>>>>,
 }
 
 impl QuotaMeter {
@@ -69,27 +151,62 @@ impl QuotaMeter {
         self.fresh_until.is_some_and(|until| time < until)
     }
 
-    /// Takes `size_bytes` from the allowance. Returns false if they do not fit.
-    fn spend(&mut self, size_bytes: u64) -> bool {
-        let fits = self.unreported_bytes + size_bytes <= self.allowance_bytes;
+    /// Takes a write from the allowance. Returns false if it does not fit.
+    fn spend(&mut self, write: &Write) -> bool {
+        let fits = self.unreported_bytes + write.size_bytes <= self.allowance_bytes;
         if fits {
-            self.unreported_bytes += size_bytes;
+            self.unreported_bytes += write.size_bytes;
             self.idle_since_recount = None;
+            write.count();
+            if let Some(writes) = write.by.as_ref().and_then(|it| it.after(0)) {
+                let unreported = self.unreported_by.entry(writes.writer).or_insert((writes, 0));
+                *unreported = (writes, unreported.1 + write.size_bytes);
+            }
         }
         fits
     }
 
-    /// Takes in the outcome of a renewal that reported `written_bytes`.
-    fn end_renewal(&mut self, written_bytes: u64, outcome: &Result<u64>, period: Duration) {
+    /// A report of all that is unreported, which also asks for `write`.
+    fn report(&mut self, user: &Arc<str>, write: &Write) -> Spend {
+        let mut written_by = Vec::from_iter(self.unreported_by.drain().map(|(_, it)| it));
+        written_by.sort_unstable_by_key(|&(_, new_bytes)| std::cmp::Reverse(new_bytes));
+        written_by.truncate(MAX_REPORTED_ATTEMPTS);
+        Spend {
+            user: user.clone(),
+            id: rand::random(),
+            written_bytes: self.unreported_bytes,
+            written_by,
+            wanted_bytes: write.size_bytes,
+            wanted_by: write.by.as_ref().and_then(|it| it.after(write.size_bytes)),
+            accepted_quota_bytes: write.by.as_ref().map_or(0, |it| it.terms.accepted_quota_bytes),
+        }
+    }
+
+    /// Takes in the reply to a renewal that reported `written_bytes`, and asked for `write`.
+    fn end_renewal(
+        &mut self,
+        (written_bytes, write): (u64, &Write),
+        reply: Result<Reply>,
+        period: Duration,
+    ) -> Result<Option<Refusal>> {
         self.renewal = None;
-        let (allowance_bytes, refusal, lasts) = match outcome {
-            Ok(allowance_bytes) => (*allowance_bytes, None, period),
-            Err(StoreError::OverQuota(over)) => (0, Some(over.clone()), REFUSAL_LASTS),
-            Err(_) => return,
+        let refused = |over, is_for_now| {
+            (0, Some(Refusal { over, writer: write.writer(), is_for_now }), REFUSAL_LASTS)
         };
-        (self.allowance_bytes, self.refusal) = (allowance_bytes, refusal);
+        let (allowance_bytes, refusal, lasts) = match reply {
+            Ok(Reply::Allowance(allowance_bytes)) => {
+                write.count();
+                (allowance_bytes, None, period)
+            }
+            Ok(Reply::OverQuota(over)) | Err(StoreError::OverQuota(over)) => refused(over, false),
+            Ok(Reply::OverQuotaForNow(over)) => refused(over, true),
+            Err(error) => return Err(error),
+            Ok(_) => return Err(StoreError::unavailable("shard 0 sent a reply of the wrong kind")),
+        };
+        (self.allowance_bytes, self.refusal) = (allowance_bytes, refusal.clone());
         self.unreported_bytes -= written_bytes;
         self.fresh_until = Some(Instant::now() + lasts);
+        Ok(refusal)
     }
 
     /// Takes in an allowance that was asked for at `asked`.
@@ -102,6 +219,7 @@ impl QuotaMeter {
         let idle_since = *self.idle_since_recount.get_or_insert(recounts);
         if recounts >= idle_since + RECOUNTS_TO_INCLUDE && self.renewal.is_none() {
             self.unreported_bytes = 0;
+            self.unreported_by.clear();
         }
     }
 }
@@ -123,52 +241,138 @@ impl QuotaMeters {
     }
 }
 
+impl Store {
+    /// The user's quota if it is the default, and otherwise zero. A job that is accepted now is held
+    /// to no less than that, whatever other users go on to store.
+    pub async fn default_quota_bytes(&self, user: &Arc<str>) -> u64 {
+        let read = {
+            let mut reads = self.node.default_quotas.0.lock();
+            match reads.get(user).cloned() {
+                Some((began, read)) if began.elapsed() < DEFAULT_QUOTA_LASTS => read,
+                last => {
+                    let last_bytes = last.and_then(|it| it.1.now_or_never()).unwrap_or(0);
+                    let read = self.node.read_default_quota(user.clone(), last_bytes);
+                    reads.insert(user.clone(), (Instant::now(), read.clone()));
+                    read
+                }
+            }
+        };
+        read.await
+    }
+}
+
 impl StoreNode {
-    /// Charges a task's pack to its writer, if it has one. Returns whether shard 0 was told.
+    fn read_default_quota(&self, user: Arc<str>, last_bytes: u64) -> QuotaRead {
+        let cluster = self.cluster.clone();
+        let read = self.cluster.runtime.spawn(async move {
+            let statement = timeout(DEFAULT_QUOTA_WAIT, cluster.catalog.statement(&user)).await;
+            statement.ok()?.ok().map(|it| if it.is_default { it.quota_bytes } else { 0 })
+        });
+        read.map(move |it| it.ok().flatten().unwrap_or(last_bytes)).boxed().shared()
+    }
+
+    /// Charges an attempt's write to its user. Returns whether shard 0 was told.
     pub(super) async fn charge_write(
         self: &Arc<Self>,
-        facts: &PackFacts,
+        user: &Arc<str>,
+        size_bytes: u64,
         owner: &Weak<WriteOwner>,
     ) -> Result<bool> {
-        let Some(user) = &facts.writer else { return Ok(false) };
-        let size_bytes = u64::from(facts.size_bytes);
+        let by = owner.upgrade().and_then(|owner| owner.meter.get().cloned());
+        self.charge(user, Write { size_bytes, by }, owner).await
+    }
+
+    /// Charges for older packs that an attempt takes up, which are no part of its own total.
+    pub(super) async fn charge_older(
+        self: &Arc<Self>,
+        user: &Arc<str>,
+        size_bytes: u64,
+        owner: &Weak<WriteOwner>,
+    ) -> Result<()> {
+        let own = owner.upgrade().and_then(|owner| owner.meter.get().cloned());
+        let by = own.map(|it| AttemptMeter::new(WriteTerms { run: None, ..it.terms }, it.writer));
+        self.charge(user, Write { size_bytes, by }, owner).await.map(drop)
+    }
+
+    async fn charge(
+        self: &Arc<Self>,
+        user: &Arc<str>,
+        write: Write,
+        owner: &Weak<WriteOwner>,
+    ) -> Result<bool> {
+        let deadline = Instant::now() + self.cluster.tuning.hold() * PERIODS_TO_COLLECT;
+        let mut waiting = None;
         loop {
-            let (renewal, is_for_this_pack) = {
+            let Refusal { over, is_for_now, .. } =
+                match self.try_charge(user, &write, owner).await? {
+                    Ok(was_reported) => return Ok(was_reported),
+                    Err(refusal) => refusal,
+                };
+            let attempt = owner.upgrade().and_then(|owner| owner.attempt.get().copied());
+            if !is_for_now || attempt.is_none() || Instant::now() > deadline {
+                return Err(StoreError::OverQuota(over));
+            }
+            waiting.get_or_insert_with(|| {
+                let problem = self.cluster.network.problems().raise(format_args!(
+                    "a task's write waits for what its lost attempts wrote to be collected, since \
+                     its user's storage quota has no room for both"
+                ));
+                (
+                    self.waiting_writes.enter(attempt, Awaited::Quota, write.size_bytes as usize),
+                    problem,
+                )
+            });
+            sleep(REFUSAL_LASTS).await;
+        }
+    }
+
+    async fn try_charge(
+        self: &Arc<Self>,
+        user: &Arc<str>,
+        write: &Write,
+        owner: &Weak<WriteOwner>,
+    ) -> Result<Result<bool, Refusal>> {
+        loop {
+            let (renewal, is_for_this_write) = {
                 let mut meters = self.quota_meters.0.lock();
                 let meter = meters.entry(user.clone()).or_default();
                 if meter.is_fresh_at(Instant::now()) {
-                    if let Some(over) = &meter.refusal {
-                        return Err(StoreError::OverQuota(over.clone()));
-                    } else if meter.spend(size_bytes) {
-                        return Ok(false);
+                    if let Some(own) =
+                        meter.refusal.clone().filter(|it| it.writer == write.writer())
+                    {
+                        return Ok(Err(own));
+                    } else if meter.spend(write) {
+                        return Ok(Ok(false));
                     }
                 }
-                let (is_first, written_bytes) = (meter.renewal.is_none(), meter.unreported_bytes);
-                let renew = || self.renew(user.clone(), written_bytes, size_bytes);
-                (meter.renewal.get_or_insert_with(renew).clone(), is_first)
+                match meter.renewal.clone() {
+                    Some(renewal) => (renewal, false),
+                    None => {
+                        let renewal = self.renew(meter.report(user, write), write.clone());
+                        (meter.renewal.insert(renewal).clone(), true)
+                    }
+                }
             };
-            match timeout_at(renewal.sent + RENEWAL_WAIT, renewal.outcome.clone()).await {
-                Ok(outcome @ (Ok(()) | Err(StoreError::OverQuota(_)))) => outcome?,
-                _ if self.quota_meters.with(user, |it| it.spend(size_bytes)) => return Ok(false),
-                _ => self.await_renewal(renewal, size_bytes, owner).await?,
-            }
-            if is_for_this_pack {
-                return Ok(true);
+            let answer = timeout_at(renewal.sent + RENEWAL_WAIT, renewal.outcome.clone()).await;
+            let refusal = match answer {
+                Ok(Ok(refusal)) => refusal,
+                _ if self.quota_meters.with(user, |it| it.spend(write)) => return Ok(Ok(false)),
+                _ => self.await_renewal(renewal, write.size_bytes, owner).await?,
+            };
+            if is_for_this_write {
+                return Ok(refusal.map_or(Ok(true), Err));
             }
         }
     }
 
     /// The request runs on by itself, since it may be committed even if nobody waits for it.
-    fn renew(self: &Arc<Self>, user: Arc<str>, written_bytes: u64, wanted_bytes: u64) -> Renewal {
+    fn renew(self: &Arc<Self>, spend: Spend, write: Write) -> Renewal {
         let this = self.clone();
         let task = self.cluster.runtime.spawn(async move {
-            let id = rand::random();
-            let spend =
-                AccountCommand::Spend { user: user.clone(), id, written_bytes, wanted_bytes };
-            let (outcome, period) =
-                (this.cluster.catalog.charge(spend).await, this.cluster.tuning.hold());
-            this.quota_meters.with(&user, |it| it.end_renewal(written_bytes, &outcome, period));
-            outcome.map(drop)
+            let (user, sent) = (spend.user.clone(), (spend.written_bytes, &write));
+            let reply = this.cluster.catalog.account(AccountCommand::Spend(spend)).await;
+            let period = this.cluster.tuning.hold();
+            this.quota_meters.with(&user, |it| it.end_renewal(sent, reply, period))
         });
         Renewal { sent: Instant::now(), outcome: task.map(|outcome| outcome?).boxed().shared() }
     }
@@ -179,7 +383,7 @@ impl StoreNode {
         mut renewal: Renewal,
         size_bytes: u64,
         owner: &Weak<WriteOwner>,
-    ) -> Result<()> {
+    ) -> Result<Option<Refusal>> {
         let attempt = owner.upgrade().and_then(|owner| owner.attempt.get().copied());
         let _waiting = self.waiting_writes.enter(attempt, Awaited::Quota, size_bytes as usize);
         let mut problem = self.cluster.network.problems().after(RENEWAL_WAIT);
@@ -209,14 +413,17 @@ impl StoreNode {
 
     /// Charges a pack that `user` is uploading. No allowance is used, since an upload needs shard
     /// 0's roster anyway. Each holder asks shard 0, which matches up the copies of one pack.
+    /// Returns the command that undoes the charge.
     pub(super) async fn charge_upload(
         &self,
         user: &str,
         facts: &PackFacts,
-    ) -> Result<(), WritePackError> {
-        let (user, pack, size_bytes) = (user.into(), facts.id, facts.size_bytes.into());
-        match self.cluster.catalog.charge(AccountCommand::Upload { user, pack, size_bytes }).await {
-            Ok(_) => Ok(()),
+    ) -> Result<AccountCommand, WritePackError> {
+        let (user, pack, size_bytes) = (Arc::<str>::from(user), facts.id, facts.size_bytes.into());
+        let id = rand::random();
+        let upload = AccountCommand::Upload { user: user.clone(), pack, id, size_bytes };
+        match self.cluster.catalog.charge(upload).await {
+            Ok(_) => Ok(AccountCommand::Refund { user, pack, id, size_bytes }),
             Err(StoreError::OverQuota(over)) => Err(WritePackError::OverQuota(over)),
             Err(error) => Err(WritePackError::Unreachable(error.to_string())),
         }

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use futures::future::{OptionFuture, join};
-use kiln_catalog::{Command, LiveNodes, PackFacts, PackReport, Query};
+use kiln_catalog::{AccountCommand, Command, LiveNodes, PackFacts, PackReport, Query};
 use kiln_format::{Link, Pack, UploadKey};
 use kiln_net::{Peer, Role};
 use kiln_types::{FIRST_OPERATOR, NodeRef};
@@ -36,11 +36,12 @@ impl StoreNode {
             is_upload: true,
             ..facts(&pack.manifest)
         });
-        if let Some(facts) = upload.as_ref().filter(|_| peer.role == Role::User) {
-            self.charge_upload(writer, facts).await?;
-        }
+        let refund = match upload.as_ref().filter(|_| peer.role == Role::User) {
+            Some(facts) => Some(self.charge_upload(writer, facts).await?),
+            None => None,
+        };
         // This is spawned, so that the catalog learns who wrote the pack even if they hang up.
-        let kept = tokio::spawn(self.keep(pack, upload)).await;
+        let kept = tokio::spawn(self.keep(pack, upload, refund)).await;
         kept.map_err(|error| WritePackError::Failed(error.to_string()))?
     }
 
@@ -48,8 +49,16 @@ impl StoreNode {
         self: Arc<Self>,
         pack: Pack,
         upload: Option<PackFacts>,
+        refund: Option<AccountCommand>,
     ) -> Result<NodeRef, WritePackError> {
-        self.disk.write_pack(pack).await?;
+        if let Err(refusal) = self.disk.write_pack(pack).await {
+            // The client waits for this, or its next offer would count as a further copy. If it
+            // fails, the next recount drops the charge.
+            if let Some(refund) = refund {
+                _ = self.cluster.catalog.account(refund).await;
+            }
+            return Err(refusal);
+        }
         if let Some(facts) = upload {
             self.inventory.report_soon(PackReport {
                 facts,

@@ -40,6 +40,7 @@ impl ShardReports {
         self.unsent.merge(report.facts.id, |earlier| {
             if let Some(PackReport { facts, holders, names }) = earlier {
                 report.facts.writer = report.facts.writer.or(facts.writer);
+                report.facts.run = report.facts.run.or(facts.run);
                 report.facts.is_upload |= facts.is_upload;
                 report.holders.retain(|holder| !holders.contains(holder));
                 report.holders.extend(holders);
@@ -146,14 +147,19 @@ impl StoreNode {
             copy.condition() != Condition::Retired && copy.manifest.digest() == report.facts.digest
         };
         let Some(copy) = self.disk.copy(report.facts.id).filter(is_reported) else {
-            return (!report.holders.is_empty()).then_some(CopyReport { report, is_sound: false });
+            return (!report.holders.is_empty()).then_some(CopyReport {
+                report,
+                is_sound: false,
+                is_restored: false,
+            });
         };
-        let PackFacts { copies: wanted, writer, is_upload, .. } = report.facts;
-        report.facts = PackFacts { copies: wanted, writer, is_upload, ..facts_of_copy(&copy) };
+        let PackFacts { copies: wanted, writer, run, is_upload, .. } = report.facts;
+        report.facts = PackFacts { copies: wanted, writer, run, is_upload, ..facts_of_copy(&copy) };
         report.holders.push(self.me.node);
         let is_sound = self.disk.is_sound(&copy);
+        let is_restored = self.restored.0.lock().remove(&report.facts.id);
         copies.insert(report.facts.id, copy);
-        Some(CopyReport { report, is_sound })
+        Some(CopyReport { report, is_sound, is_restored })
     }
 
     pub(super) async fn on_release(self: Arc<Self>, Release { pack, remaining }: Release) {

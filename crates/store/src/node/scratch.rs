@@ -23,7 +23,10 @@ use kiln_types::{
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use super::{Lender, StoreNode, found::Found, restore::Cuts, ship::Shipped, waiting::WriteOwner};
+use super::{
+    Lender, StoreNode, WriteTerms, found::Found, quota::AttemptMeter, restore::Cuts, ship::Shipped,
+    waiting::WriteOwner,
+};
 use crate::{
     StoreError,
     cluster::facts,
@@ -111,6 +114,9 @@ impl Scratch {
         if let Some(&attempt) = self.0.owner.attempt.get() {
             sibling.set_attempt(attempt);
         }
+        if let Some(meter) = self.0.owner.meter.get() {
+            sibling.set_terms(meter.terms.of_sibling());
+        }
         sibling
     }
 
@@ -123,6 +129,11 @@ impl Scratch {
     /// for.
     pub fn set_attempt(&self, attempt: AttemptId) {
         self.0.owner.attempt.get_or_init(|| attempt);
+    }
+
+    /// Says how its writes count against its user's quota. Call this before the first.
+    pub fn set_terms(&self, terms: WriteTerms) {
+        self.0.owner.meter.get_or_init(|| AttemptMeter::new(terms, self.0.writer));
     }
 
     /// Says what keeps the other writers' objects that it is given. Unless this is called, the caller
@@ -242,7 +253,8 @@ impl Scratch {
             .retain(|(_, receipts)| !matches!(receipts.clone().now_or_never(), Some(Ok(_))));
         for mut pack in state.packer.take_sealed() {
             pack.manifest.copies = copies;
-            let facts = PackFacts { writer: self.0.user.clone(), ..facts(&pack.manifest) };
+            let run = self.0.owner.meter.get().and_then(|meter| meter.terms.run);
+            let facts = PackFacts { writer: self.0.user.clone(), run, ..facts(&pack.manifest) };
             let epoch = self.0.node.cluster.epoch();
             let receipts = self.0.node.ship_written(pack.clone(), facts.clone(), self.owner());
             let sealed = Sealed { facts, receipts: receipts.clone(), epoch };
@@ -353,7 +365,10 @@ impl StoreNode {
     ) -> Receipts {
         let this = self.clone();
         let task = self.cluster.runtime.spawn(async move {
-            let was_reported = this.charge_write(&facts, &owner).await?;
+            let was_reported = match &facts.writer {
+                Some(user) => this.charge_write(user, facts.size_bytes.into(), &owner).await?,
+                None => false,
+            };
             let shipped = this.ship_when_there_is_room(pack, owner).await?;
             if facts.writer.is_some() {
                 this.inventory.report_soon(PackReport {

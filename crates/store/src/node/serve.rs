@@ -15,10 +15,10 @@ use super::{StoreNode, reports::facts_of_copy};
 use crate::{
     FlushReports, GetStats, IsSettled, ReadThrough,
     wire::{
-        CopyList, Describe, Description, FetchByProxy, FetchMode, FetchRangeProofs, FetchRecords,
-        FetchReply, Fetched, GetFingerprints, ListCopies, MAX_DIRECTIONS, MAX_FETCH_RECORDS,
-        MAX_LISTED_COPIES, MAX_PROVED_RANGE_BYTES, MAX_RANGE_PROOFS, Prune, RangeRequest,
-        Replicate, Retire, Unarchive, Vouch,
+        Archive, CopyList, Describe, Description, FetchByProxy, FetchMode, FetchRangeProofs,
+        FetchRecords, FetchReply, Fetched, FindRoom, GetFingerprints, ListCopies, MAX_DIRECTIONS,
+        MAX_FETCH_RECORDS, MAX_LISTED_COPIES, MAX_PROVED_RANGE_BYTES, MAX_RANGE_PROOFS, Prune,
+        RangeRequest, Replicate, Retire, Unarchive, Vouch,
     },
 };
 
@@ -53,6 +53,8 @@ pub(super) fn add_routes(node: &Arc<StoreNode>, router: &mut Router) {
     route(node, router, |node, _, IsSettled| async move { node.is_settled().await });
     route(node, router, |node, _, retire: Retire| async move { node.on_retire(retire) });
     route(node, router, |node, _, unarchive: Unarchive| node.on_unarchive(unarchive));
+    route(node, router, |node, _, archive: Archive| node.on_archive(archive));
+    route(node, router, |node, _, FindRoom| node.on_find_room());
 }
 
 fn route<C: Call, F: Future<Output = C::Reply> + Send + 'static>(

@@ -6,6 +6,7 @@ use tokio::time::Instant;
 
 use super::StoreNode;
 use crate::{
+    StoreError,
     cluster::{CopyGoal, Shipment, candidates, ranked},
     error::Result,
     wire::WritePack,
@@ -46,7 +47,7 @@ impl StoreNode {
     }
 
     /// Offers a pack to every node that is up, its `holders` first, until `wanted` of them have it.
-    /// It makes do with fewer only if the rest are full, have failed or do not answer.
+    /// It fails with fewer, unless the cluster has fewer nodes that store, or fewer that are up.
     pub(super) async fn ship_widely(
         &self,
         pack: Pack,
@@ -58,6 +59,11 @@ impl StoreNode {
         nodes.sort_by_key(|info| !holders.contains(&info.node));
         let goal = CopyGoal { least: self.copies.into(), wanted, waits_for_slow_nodes: true };
         let (own, request) = (Some((self.me.node, &self.disk)), WritePack { pack, key: None });
-        Shipment::new(&self.cluster, own, request, goal).run(nodes).await.map(drop)
+        let storing_count = roster.iter().filter(|it| it.info.disk_bytes > 0).count();
+        let least = usize::from(wanted).min(storing_count).min(nodes.len());
+        match Shipment::new(&self.cluster, own, request, goal).run(nodes).await?.len() {
+            count if count >= least => Ok(()),
+            count => Err(StoreError::Unavailable(format!("only {count} nodes can take a copy"))),
+        }
     }
 }

@@ -77,7 +77,19 @@ impl VerifyLimits {
 
 /// What a walk has reached of each pack.
 #[derive(Default)]
-pub(super) struct Reached(BTreeMap<PackId, ReachedPack>);
+pub(super) struct Reached {
+    packs: BTreeMap<PackId, ReachedPack>,
+    /// Why some part could not be reached, if the walk went on without it.
+    pub gap: Option<VerifyError>,
+}
+
+/// What a walk must find.
+#[derive(Clone, Copy)]
+enum Walk<'a> {
+    Whole(RequiredCopies<'a>),
+    /// Whatever is not lost, or on holders that do not answer.
+    Reachable,
+}
 
 #[derive(Default)]
 struct ReachedPack {
@@ -87,13 +99,23 @@ struct ReachedPack {
 }
 
 impl Reached {
+    fn pass_over(&mut self, error: VerifyError, walk: Walk<'_>) -> Result<(), VerifyError> {
+        match (walk, &error) {
+            (Walk::Reachable, VerifyError::Missing(_) | VerifyError::Unavailable(_)) => {
+                self.gap = Some(error);
+                Ok(())
+            }
+            _ => Err(error),
+        }
+    }
+
     /// A reply may have both new records and some that were reached before, which then count twice.
     fn add(
         &mut self,
         pack: &PackSummary,
         VerifiedLinks { records, size_bytes, .. }: &VerifiedLinks,
     ) {
-        let known = self.0.entry(pack.location.pack).or_default();
+        let known = self.packs.entry(pack.location.pack).or_default();
         if !records.is_subset(&known.records) {
             known.records = known.records.union(records);
             known.size_bytes = known.size_bytes.saturating_add(*size_bytes).min(pack.size_bytes);
@@ -102,12 +124,12 @@ impl Reached {
     }
 
     pub fn size_bytes(&self) -> u64 {
-        self.0.values().map(|it| u64::from(it.size_bytes)).sum()
+        self.packs.values().map(|it| u64::from(it.size_bytes)).sum()
     }
 
     /// How much of it `user` did not write.
     pub fn bytes_of_others(&self, user: &str) -> u64 {
-        let others = self.0.values().filter(|it| it.writer.as_deref() != Some(user));
+        let others = self.packs.values().filter(|it| it.writer.as_deref() != Some(user));
         others.map(|it| u64::from(it.size_bytes)).sum()
     }
 }
@@ -193,9 +215,39 @@ impl StoreNode {
         roots: Vec<Link>,
         copies: RequiredCopies<'_>,
     ) -> Result<Reached, VerifyError> {
+        let mut reached = Reached::default();
+        self.walk_into(&mut reached, user, roots, Walk::Whole(copies)).await.map(|()| reached)
+    }
+
+    /// Finds all that can be reached of objects that were each verified once. Together they may be
+    /// too large for one walk, and some may have been lost since.
+    pub(super) async fn measure(
+        &self,
+        user: &str,
+        roots: Vec<Link>,
+    ) -> Result<Reached, VerifyError> {
+        let (mut groups, mut reached) = (vec![roots], Reached::default());
+        while let Some(mut group) = groups.pop() {
+            match self.walk_into(&mut reached, user, group.clone(), Walk::Reachable).await {
+                Err(VerifyError::TooLarge) if group.len() > 1 => {
+                    groups.extend([group.split_off(group.len() / 2), group]);
+                }
+                outcome => outcome?,
+            }
+        }
+        Ok(reached)
+    }
+
+    async fn walk_into(
+        &self,
+        reached: &mut Reached,
+        user: &str,
+        mut waiting: Vec<Link>,
+        walk: Walk<'_>,
+    ) -> Result<(), VerifyError> {
+        let copies = if let Walk::Whole(copies) = walk { copies } else { None };
         let limits = self.verify_limits.of(user);
         let (_permit, mut large_permits) = (limits.any.acquire().await, None);
-        let (mut waiting, mut reached) = (roots, Reached::default());
         // Shared subtrees are visited once. The hasher is keyed at random, so an attacker cannot
         // plan a collision.
         let (mut seen, hasher) = (HashSet::new(), RandomState::new());
@@ -208,10 +260,20 @@ impl StoreNode {
             let step_len =
                 if large_permits.is_some() { LINKS_PER_STEP } else { 2 * LINKS_PER_CALL };
             let step = waiting.split_off(waiting.len().saturating_sub(step_len));
-            let calls = self.plan(step, copies).await?;
+            let (calls, unlisted) = self.plan(step, copies).await?;
+            if let Some(pack) = unlisted {
+                reached.pass_over(VerifyError::Missing(pack), walk)?;
+            }
             let verify_on_holder = |(summary, links)| self.verify_on_holder(summary, links, copies);
             let mut replies = stream::iter(calls).map(verify_on_holder).buffered(CALLS_AT_ONCE);
-            while let Some((summary, verified)) = replies.try_next().await? {
+            while let Some(reply) = replies.next().await {
+                let (summary, verified) = match reply {
+                    Ok(reply) => reply,
+                    Err(error) => {
+                        reached.pass_over(error, walk)?;
+                        continue;
+                    }
+                };
                 reached.add(&summary, &verified);
                 waiting.extend(verified.links.into_iter().filter(|link| {
                     link.record_kind() == RecordKind::Chunk || seen.insert(hasher.hash_one(link))
@@ -221,7 +283,7 @@ impl StoreNode {
                 }
             }
         }
-        Ok(reached)
+        Ok(())
     }
 
     /// Holds each reached record, and returns their packs. A hold on the root alone would not keep
@@ -232,21 +294,25 @@ impl StoreNode {
         user: &str,
         reached: Reached,
     ) -> Result<Vec<PackId>, VerifyError> {
-        let packs = Vec::from_iter(reached.0.keys().copied());
-        let parts =
-            reached.0.into_iter().map(|(pack, it)| (pack, PackPart::Records(it.records))).collect();
+        let packs = Vec::from_iter(reached.packs.keys().copied());
+        let parts = reached
+            .packs
+            .into_iter()
+            .map(|(pack, it)| (pack, PackPart::Records(it.records)))
+            .collect();
         match self.cluster.catalog.hold_parts(Some(user), parts).await?.missing.first() {
             Some(&pack) => Err(VerifyError::Missing(pack)),
             None => Ok(packs),
         }
     }
 
-    /// Sorts links into calls, each with what the catalog says of its pack.
+    /// Sorts links into calls, each with what the catalog says of its pack. Also returns a pack
+    /// that the catalog does not list, if there is one.
     async fn plan(
         &self,
         links: Vec<Link>,
         copies: RequiredCopies<'_>,
-    ) -> Result<Vec<(Arc<PackSummary>, Vec<Link>)>, VerifyError> {
+    ) -> Result<(Vec<(Arc<PackSummary>, Vec<Link>)>, Option<PackId>), VerifyError> {
         let mut by_pack = BTreeMap::<_, Vec<_>>::new();
         links.into_iter().for_each(|link| by_pack.entry(link.pack).or_default().push(link));
         let (packs, mut calls) = (Vec::from_iter(by_pack.keys().copied()), Vec::new());
@@ -258,10 +324,7 @@ impl StoreNode {
             let links = by_pack.remove(&pack).unwrap_or_default();
             calls.extend(links.chunks(LINKS_PER_CALL).map(|it| (summary.clone(), it.to_vec())));
         }
-        match by_pack.into_keys().next() {
-            Some(unlisted) => Err(VerifyError::Missing(unlisted)),
-            None => Ok(calls),
-        }
+        Ok((calls, by_pack.into_keys().next()))
     }
 
     async fn verify_on_holder(
@@ -337,6 +400,9 @@ impl StoreNode {
                 waiting.extend(self.read_node(&link).await?.children());
             }
         }
+        // A tree may list one file thousands of times.
+        let mut distinct = HashSet::new();
+        unchecked.retain(|&link| distinct.insert(link));
         Ok(VerifiedLinks { records, size_bytes, links: unchecked })
     }
 

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::atomic::AtomicBool};
 use kiln_types::AttemptId;
 use parking_lot::Mutex;
 
-use super::Store;
+use super::{Store, quota::AttemptMeter};
 
 /// A node should take no more work while this much waits in its memory.
 const MAX_WAITING_BYTES: usize = 256 << 20;
@@ -18,6 +18,7 @@ pub(super) struct WriteOwner {
     pub attempt: std::sync::OnceLock<AttemptId>,
     /// Once this is set, its packs fail at once if there is no space for them.
     pub fails_when_full: AtomicBool,
+    pub meter: std::sync::OnceLock<std::sync::Arc<AttemptMeter>>,
 }
 
 /// What a pack waits for.

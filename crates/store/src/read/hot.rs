@@ -46,6 +46,10 @@ impl HotChunks {
         self.0.lock().chunks.get(hash).cloned()
     }
 
+    pub(super) fn has(&self, hash: &Hash) -> bool {
+        self.0.lock().chunks.contains_key(hash)
+    }
+
     /// Notes that a chunk has been read from the disk, and verified.
     pub(super) fn note_read(&self, hash: &Hash, chunk: &Bytes) {
         let (mut state, key) = (self.0.lock(), std::array::from_fn(|index| hash[index]));

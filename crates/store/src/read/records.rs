@@ -174,6 +174,7 @@ impl Records {
             // A fetch may have ended since the caller looked. It caches its chunks before it leaves `under_way`.
             let is_here_or_coming = || {
                 under_way.contains_key(&key(link))
+                    || self.hot.has(&link.part.hash)
                     || self.disk().is_some_and(|disk| disk.has(link.pack, &link.part.hash))
             };
             match purpose {
@@ -296,7 +297,9 @@ impl Records {
     /// Whether a record seems to be on this node.
     pub fn has(&self, Link { pack, part, .. }: &Link) -> bool {
         self.local.as_ref().is_some_and(|(disk, unsaved)| {
-            disk.has(*pack, &part.hash) || unsaved.record(*pack, &part.hash).is_some()
+            disk.has(*pack, &part.hash)
+                || self.hot.has(&part.hash)
+                || unsaved.record(*pack, &part.hash).is_some()
         })
     }
 

@@ -265,3 +265,29 @@ async fn a_hint_that_is_dropped_is_counted_and_its_caller_told() {
     assert!(!ahead.hint_path(&tree, "a".into()));
     assert_eq!(store.stats().dropped_hints, 1);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_chunk_that_is_kept_in_memory_is_not_prefetched_again() {
+    let mut rig = Rig::new(FIRST_READER + 1, QUICK);
+    rig.stop(FIRST_READER);
+    let blob = rig.result(0, &data(0, 10_000)).await;
+    let mut others = Vec::new();
+    for seed in 1..40 {
+        others.push(rig.result(0, &data(seed, 300_000)).await);
+    }
+    rig.budget_bytes = 2 << 20;
+    rig.start(FIRST_READER);
+    let store = rig.store(FIRST_READER);
+    for _ in 0..20 {
+        store.read(&blob, 0..10_000).await.unwrap();
+        tokio::time::sleep(Duration::from_millis(5)).await;
+    }
+    // These push it out of the disk's cache.
+    for other in &others {
+        store.read(other, 0..300_000).await.unwrap();
+    }
+    let fetched_bytes = store.stats().fetched_bytes;
+    Arc::new(store.read_ahead()).start(&[(blob, 0..10_000)]).await;
+    let stats = store.stats();
+    assert!(stats.prefetched_bytes <= stats.fetched_bytes - fetched_bytes, "{stats:?}");
+}

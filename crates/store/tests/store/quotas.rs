@@ -1,10 +1,10 @@
-//! Storage quotas while shard 0, which keeps the accounts, is out of reach.
+//! Storage quotas: what counts against them, also while shard 0, which keeps the accounts, is out of reach.
 
 use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
 use kiln_catalog::{AccountCommand, Command};
-use kiln_store::{Durability, Scratch, StoreError};
-use kiln_types::{AttemptId, JobId};
+use kiln_store::{Durability, RunId, Scratch, StoreError, Tuning, WriteTerms};
+use kiln_types::{AttemptId, Item, JobId, TreeEntry};
 use tokio::time::timeout;
 
 use crate::rig::*;
@@ -100,6 +100,13 @@ async fn a_put_or_a_pin_past_the_quota_waits_out_a_cut_and_is_then_refused() {
     assert!(matches!(pin, Err(StoreError::OverQuota(_))), "{pin:?}");
 }
 
+fn forget_usage(rig: &Rig) {
+    let end = AccountCommand::EndRecount { round: 1, figures: Vec::new() };
+    for command in [AccountCommand::BeginRecount { round: 1 }, end] {
+        rig.ledger.catalogs[0].lock().apply(Command::Account(command));
+    }
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_user_cannot_pin_past_their_quota_what_they_wrote_and_no_longer_pay_for() {
     let rig = Rig::new(3, QUICK);
@@ -109,12 +116,140 @@ async fn a_user_cannot_pin_past_their_quota_what_they_wrote_and_no_longer_pay_fo
         eve.unpin(handles[seed as usize]).await.unwrap();
     }
     // A recount charges nobody for a finished job's arguments.
-    for command in [AccountCommand::BeginRecount, AccountCommand::EndRecount(Vec::new())] {
-        rig.ledger.catalogs[0].lock().apply(Command::Account(command));
-    }
+    forget_usage(&rig);
     rig.client().set_quota("eve", Some(MIB as u64)).await.unwrap();
     assert_eq!(eve.pin(handles[0], None).await, Ok(true));
     assert!(matches!(eve.pin(handles[1], None).await, Err(StoreError::OverQuota(_))));
     assert!(matches!(eve.put_bytes(data(2, 600_000)).await, Err(StoreError::OverQuota(_))));
     assert_eq!(eve.pin(handles[0], None).await, Ok(true));
+}
+
+fn is_refused<T>(outcome: &Result<T, StoreError>) -> bool {
+    matches!(outcome, Err(StoreError::OverQuota(_)))
+}
+
+/// Has eve write two files of 6 MB for which she does not pay, and then pin what `pin_first`
+/// does. Her quota has room for one file.
+async fn assert_pins_are_checked_after(pin_first: impl AsyncFnOnce(&Rig)) {
+    let rig = Rig::new(3, QUICK);
+    let (eve, mut handles) = (rig.client_of("eve"), Vec::new());
+    for seed in 0..2 {
+        handles.push(eve.put_bytes(data(seed, 6_000_000)).await.unwrap().object.handle);
+        eve.unpin(handles[seed as usize]).await.unwrap();
+    }
+    pin_first(&rig).await;
+    forget_usage(&rig);
+    rig.client().set_quota("eve", Some(10 * MIB as u64)).await.unwrap();
+    assert_eq!(eve.pin(handles[0], None).await, Ok(true));
+    assert!(is_refused(&eve.pin(handles[1], None).await));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_lost_pin_does_not_switch_off_the_check_of_the_others() {
+    assert_pins_are_checked_after(async |rig| {
+        let lost = rig.client_of("eve").put_bytes(data(9, 10_000)).await.unwrap().object;
+        let collect = Command::Collect { packs: vec![pack_of(&lost)], since_ms: u64::MAX };
+        rig.ledger.catalogs.iter().for_each(|it| _ = it.lock().apply(collect.clone()));
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn tiny_trees_with_a_million_links_do_not_switch_off_the_check_of_pins() {
+    assert_pins_are_checked_after(async |rig| {
+        let eve = rig.client_of("eve");
+        let object = eve.put_bytes(data(9, 5000)).await.unwrap().object;
+        for tree in 0..180 {
+            let item = Item::File { object: object.clone(), executable: false };
+            let name = |number| format!("{number:05}");
+            let files = (0..112).map(|it| TreeEntry { name: name(it), item: item.clone() });
+            let (scratch, mut folders) = (rig.store(0).scratch_for("eve".into()), Vec::new());
+            let item = Item::Folder(scratch.make_tree(files.collect()).await.unwrap());
+            folders
+                .extend((0..64).map(|it| TreeEntry { name: name(tree + it), item: item.clone() }));
+            let tree = [scratch.make_tree(folders).await.unwrap()];
+            scratch.persist(&tree, Durability::Output).await.unwrap();
+            assert_eq!(eve.pin(tree[0].handle, None).await, Ok(true));
+        }
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn room_is_set_aside_for_a_pin_of_anothers_data_until_it_ends() {
+    let rig = Rig::new(3, COLLECTING);
+    let (ada, eve) = (rig.client(), rig.client_of("eve"));
+    ada.set_quota("eve", Some(4_000_000)).await.unwrap();
+    let theirs = ada.put_bytes(data(1, 3_500_000)).await.unwrap().object.handle;
+    assert_eq!(eve.pin(theirs, None).await, Ok(true));
+    await_collections(&rig).await;
+    assert!(is_refused(&store(attempt_of(&rig, "eve").1, 3_500_000).await));
+    assert!(is_refused(&eve.put_bytes(data(2, 3_500_000)).await));
+    eve.unpin(theirs).await.unwrap();
+    let fits = async || store(attempt_of(&rig, "eve").1, 3_500_000).await.is_ok();
+    await_collections(&rig).await;
+    eventually("the room is free again", fits).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_output_must_fit_in_the_quota_even_if_its_data_had_become_free() {
+    let rig = Rig::new(3, COLLECTING);
+    let mut results = Vec::new();
+    for seed in 0..2 {
+        let scratch = attempt_of(&rig, "eve").1;
+        let blob = [write(&scratch, &data(seed, 3_000_000)).await];
+        results.push(scratch.persist(&blob, Durability::Result).await.unwrap().0);
+        rig.ledger.spare.lock().extend(results[seed as usize].clone());
+    }
+    rig.client().set_quota("eve", Some(4_000_000)).await.unwrap();
+    await_collections(&rig).await;
+    await_collections(&rig).await;
+    let held_up = rig.ledger.delay(&["Advance"]);
+    eventually("the collector is between recounts", async || held_up.caught.load(Relaxed) > 0)
+        .await;
+    let give = async |objects| {
+        let scratch = attempt_of(&rig, "eve").1;
+        scratch.set_terms(WriteTerms::default());
+        scratch.charge_outputs(objects).await
+    };
+    assert_eq!(give(&results[0]).await, Ok(()));
+    assert!(is_refused(&give(&results[1]).await));
+    assert_eq!(give(&results[0]).await, Ok(()), "it is charged once");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_write_that_fits_in_the_quota_outlasts_any_number_of_lost_attempts() {
+    let rig = Rig::new(3, Tuning { hold_ms: 2000, ..QUICK });
+    rig.client().set_quota("eve", Some(5_600_000)).await.unwrap();
+    let terms = WriteTerms { run: Some(RunId(1.try_into().unwrap())), ..WriteTerms::default() };
+    for _ in 0..3 {
+        let scratch = attempt_of(&rig, "eve").1;
+        scratch.set_terms(terms);
+        assert_eq!(store(scratch, 4_000_000).await, Ok(()));
+    }
+}
+
+/// A cluster in which only the last three nodes have room.
+fn mostly_full(full_count: usize) -> Rig {
+    let mut rig = Rig::with((0..full_count + 3).collect(), QUICK, 1000);
+    rig.budget_bytes = 1 << 30;
+    (full_count..full_count + 3).for_each(|index| rig.wipe(index));
+    rig
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_that_is_full_charges_for_no_copy() {
+    let rig = mostly_full(20);
+    rig.client().set_quota("eve", Some(1_000_000)).await.unwrap();
+    for seed in 0..4 {
+        rig.client_of("eve").put_bytes(data(seed, 200_000)).await.unwrap();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_put_finds_the_few_nodes_that_have_room_in_a_large_cluster() {
+    let rig = mostly_full(200);
+    for seed in 0..8 {
+        rig.client().put_bytes(data(seed, 20_000)).await.unwrap();
+    }
 }

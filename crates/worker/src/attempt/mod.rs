@@ -15,7 +15,9 @@ use std::{
 use kiln_protocol::{
     MissingPacks, Recompute, Recovery,
     events::{Action, AttemptReport},
-    session::{MAX_LOGGED_BYTES, RecomputeTarget, SMALL_REPORT_BYTES, Start, too_large_to_log},
+    session::{
+        MAX_LOGGED_BYTES, QuotaTerms, RecomputeTarget, SMALL_REPORT_BYTES, Start, too_large_to_log,
+    },
 };
 use kiln_types::{
     AttemptId, Disowned, Failure, FailureKind, Hint, Outcome, Phases, ShardId, Span, Spec, Stopped,
@@ -52,6 +54,8 @@ pub struct Attempt {
     signal: Arc<AttemptSignal>,
     disowned: Disowned,
     earlier_misses: u32,
+    first_miss: std::sync::OnceLock<Instant>,
+    quota: QuotaTerms,
     /// The memory that it must still reserve before it starts.
     unreserved_bytes: AtomicU64,
     job_attempts: u32,
@@ -91,6 +95,8 @@ impl Attempt {
             user: start.share_rank.user,
             job_reuses: start.job_reuses,
             earlier_misses: start.misses,
+            first_miss: std::sync::OnceLock::new(),
+            quota: start.quota,
             unreserved_bytes: start.reserved_memory_bytes.into(),
             child_count: AtomicUsize::new(0),
             held_time: Mutex::default(),
@@ -127,6 +133,17 @@ impl Attempt {
     /// Whether earlier attempts have ended because they could not find some data.
     pub fn follows_a_miss(&self) -> bool {
         self.earlier_misses > 0
+    }
+
+    /// Notes that a search for data, which `began` then, has found none. Returns when the first such
+    /// search of this attempt's began.
+    pub fn note_miss(&self, began: Instant) -> Instant {
+        *self.first_miss.get_or_init(|| began)
+    }
+
+    /// How its writes count against its user's storage quota.
+    pub fn quota_terms(&self) -> QuotaTerms {
+        self.quota
     }
 
     /// What it runs.

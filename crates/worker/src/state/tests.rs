@@ -50,6 +50,7 @@ fn start_of(user: u8) -> Start {
         spec: spec.into(),
         recomputes: None,
         job_reuses: false,
+        quota: Default::default(),
         disowned: Disowned::default(),
         misses: 0,
         reserved_memory_bytes: 0,

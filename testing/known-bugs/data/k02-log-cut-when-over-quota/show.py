@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""An accepted attempt loses all but the last 4 KiB of its log if its user is over their quota.
+"""A task that fails loses all but the last 4 KiB of its log if its user is over their quota.
 
     show.py KILN [--control]
 
@@ -133,7 +133,9 @@ def run(farm, control):
           char line[100] = "line ";
           for (int j = 5; j < 99; j++) line[j] = 'a' + rand() % 26;
           module_string_t it = text(line); kiln_task_host_log(&it);
-        }""", {"name": "talk", "caps": ["log"]})
+        }
+        error->message = text("it failed");
+        return false;""", {"name": "talk", "caps": ["log"]})
     farm.up(machines("abc"), "--set=store.hold_ms=2000")
     ada = farm.user("ada")
     module = farm.must("put", module)["handle"]
@@ -142,10 +144,9 @@ def run(farm, control):
     time.sleep(6)
     job = farm.must("submit", module, "talk", dir=ada)["job"]
     code, out, _ = farm.kiln("join", job, dir=ada)
-    if code_of(out) == "over_quota" and not control: return 0, "HELD: the task was refused"
-    if code != 0: raise Inconclusive(out)
+    if out.get("state") != "failed": raise Inconclusive(out)
     lines = len(re.findall(r"line [a-z]{94}", json.dumps(farm.must("logs", job, dir=ada))))
     if lines == 1000: return 0, "HELD: the whole log was kept"
-    return 1, f"BUG: the job succeeded, and {lines} of its 1000 lines of log were kept"
+    return 1, f"BUG: the job failed, and {lines} of its 1000 lines of log were kept"
 
 main(run)

@@ -38,6 +38,7 @@ const FOR_USERS: &[&str] = &[
     "shard.roster",
     "store.commit",
     "store.fetch",
+    "store.find_room",
     "store.fingerprints",
     "store.keep",
     "store.pin",

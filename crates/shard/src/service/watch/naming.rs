@@ -8,7 +8,7 @@ use kiln_protocol::{
     audit::AuditAction,
     watch::{NameInJob, Naming},
 };
-use kiln_types::{Handle, Object};
+use kiln_types::{Handle, Home, Object};
 
 use crate::{
     archive::JobDetail,
@@ -34,7 +34,11 @@ pub(super) async fn name(inbox: Inbox, peer: Arc<Peer>, call: NameInJob) -> Look
         Err(error) => return Ok(Err(error)),
     };
     let services = inbox.ask(|leader, _| leader.services()).await?;
-    Ok(Ok(if services.name(&peer.name, object).await? { Naming::Named } else { Naming::Absent }))
+    Ok(Ok(match services.name(&peer.name, object.clone()).await? {
+        true => Naming::Named,
+        false if matches!(object.home, Home::Inline(_)) => Naming::Inline(object),
+        false => Naming::Absent,
+    }))
 }
 
 fn search(job: &Job, handle: Handle, from: usize) -> Result<Object, Naming> {

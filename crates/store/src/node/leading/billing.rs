@@ -7,11 +7,12 @@
 //! reuse.
 
 use std::{
-    collections::{BTreeMap, HashMap},
+    cmp::Reverse,
+    collections::{BTreeMap, HashMap, HashSet},
     sync::Arc,
 };
 
-use kiln_catalog::{PackSummary, StorageUsage};
+use kiln_catalog::{AttemptWrites, Exemption, MAX_TRACKED_ATTEMPTS, PackSummary, Recounted};
 use kiln_types::PackId;
 
 use super::{
@@ -19,20 +20,43 @@ use super::{
     roots::{Packs, Roots},
 };
 
+/// A recount lists at most this many attempts of all users together, which take about 1 MB.
+const MAX_LISTED_ATTEMPTS: usize = 32_768;
+
 /// Who pays how many bytes of each pack that is in use, if its writer does not need it. The compactor
 /// finds this, so it is up to a round older than the collector's scan.
 pub(in crate::node) struct Shares(pub(super) HashMap<PackId, Vec<(Payer, u32)>>);
 
 #[derive(Default)]
 pub(super) struct Billing {
-    usage: BTreeMap<Arc<str>, StorageUsage>,
-    /// The packs that nobody needs, each with its writer and its size.
-    unclaimed: Vec<(PackId, Arc<str>, u32)>,
+    users: BTreeMap<Arc<str>, Recounted>,
+    /// The packs that nobody needs.
+    unclaimed: Vec<Unclaimed>,
+    /// The packs whose exemption is out of date, under the one that they should have.
+    exemptions: BTreeMap<Exemption, Vec<PackId>>,
+}
+
+struct Unclaimed {
+    pack: PackId,
+    writer: Arc<str>,
+    size_bytes: u32,
+    exemption: Exemption,
+}
+
+/// What a recount tells the catalog.
+pub(super) struct Recount {
+    pub figures: Vec<(Arc<str>, Recounted)>,
+    pub exemptions: BTreeMap<Exemption, Vec<PackId>>,
 }
 
 impl Billing {
-    /// Charges every pack that somebody needs.
-    pub(super) fn take(roots: &Roots, packs: &Packs, shares: Option<&Shares>) -> Self {
+    /// Charges every pack that somebody needs. The `held` ones may still be being added to.
+    pub(super) fn take(
+        roots: &Roots,
+        packs: &Packs,
+        held: &[PackId],
+        shares: Option<&Shares>,
+    ) -> Self {
         let mut unpaid: HashMap<_, _> = packs.iter().map(|(&pack, it)| (pack, &**it)).collect();
         let mut billing = Self::default();
         for (user, &size_bytes) in &roots.shares_bytes {
@@ -41,32 +65,140 @@ impl Billing {
         }
         for (payer, links) in &roots.needed {
             let start = links.iter().map(|link| link.pack).collect();
-            billing.charge(payer, claim_own_packs(&mut unpaid, start, &payer.user));
+            billing.claim_own_packs(&mut unpaid, start, payer);
         }
+        billing.list_attempts(packs, held, &unpaid);
+        billing.bound_borrowing(roots, packs);
         for (pack, summary) in unpaid {
+            let PackSummary { size_bytes, exemption, .. } = *summary;
             if let Some(shares) = shares.and_then(|shares| shares.0.get(&pack)) {
-                shares.iter().for_each(|(payer, bytes)| billing.charge(payer, (*bytes).into()));
-            } else if let Some(writer) = &summary.writer {
-                billing.unclaimed.push((pack, writer.clone(), summary.size_bytes));
+                billing.charge_shares(summary, shares);
+            } else if let Some(writer) = summary.writer.clone() {
+                billing.unclaimed.push(Unclaimed { pack, writer, size_bytes, exemption });
             }
         }
         billing
     }
 
-    /// Returns each user's usage. Unclaimed packs are charged to their writers, unless they are
-    /// `expendable`.
-    pub(super) fn finish(mut self, expendable: &Packs) -> Vec<(Arc<str>, StorageUsage)> {
-        for (pack, user, size_bytes) in std::mem::take(&mut self.unclaimed) {
-            if !expendable.contains_key(&pack) {
-                self.charge(&Payer { reason: ChargeReason::Recent, user }, size_bytes.into());
+    /// Unclaimed packs are charged to their writers, unless they are `expendable`.
+    pub(super) fn finish(mut self, expendable: &Packs) -> Recount {
+        for Unclaimed { pack, writer, size_bytes, exemption } in std::mem::take(&mut self.unclaimed)
+        {
+            let reason = (!expendable.contains_key(&pack)).then_some(ChargeReason::Recent);
+            self.update_exemption(pack, exemption, reason);
+            if let Some(reason) = reason {
+                self.charge(&Payer { reason, user: writer }, size_bytes.into());
             }
         }
-        self.usage.remove(NOBODY);
-        Vec::from_iter(self.usage)
+        self.users.remove(NOBODY);
+        Recount { figures: Vec::from_iter(self.users), exemptions: self.exemptions }
+    }
+
+    /// Charges for, and removes from `unpaid`, the packs that the payer wrote and that are reachable
+    /// from `roots`. It does not follow references in other users' packs, since their writers
+    /// control those.
+    fn claim_own_packs(
+        &mut self,
+        unpaid: &mut HashMap<PackId, &PackSummary>,
+        mut roots: Vec<PackId>,
+        payer: &Payer,
+    ) {
+        let mut size_bytes = 0;
+        while let Some(pack) = roots.pop() {
+            let is_own = |summary: &&&PackSummary| summary.writer.as_ref() == Some(&payer.user);
+            if let Some(&summary) = unpaid.get(&pack).filter(is_own) {
+                unpaid.remove(&pack);
+                size_bytes += u64::from(summary.size_bytes);
+                roots.extend(&summary.refs);
+                self.update_exemption(pack, summary.exemption, Some(payer.reason));
+            }
+        }
+        self.charge(payer, size_bytes);
+    }
+
+    fn charge_shares(&mut self, summary: &PackSummary, shares: &[(Payer, u32)]) {
+        let mut writers_bytes = 0;
+        for (payer, size_bytes) in shares {
+            let size_bytes = u64::from(*size_bytes);
+            self.charge(payer, size_bytes);
+            if summary.writer.as_ref() == Some(&payer.user) {
+                writers_bytes += size_bytes;
+            } else if payer.reason == ChargeReason::Pinned {
+                self.users.entry(payer.user.clone()).or_default().taken_over_bytes += size_bytes;
+            }
+        }
+        let is_writers = 2 * writers_bytes > summary.size_bytes.into();
+        let reason = is_writers.then_some(ChargeReason::Recent);
+        self.update_exemption(summary.location.pack, summary.exemption, reason);
+    }
+
+    /// `reason` is why the pack's writer pays for it, if they do.
+    fn update_exemption(&mut self, pack: PackId, old: Exemption, reason: Option<ChargeReason>) {
+        let new = match reason {
+            None => Exemption::Exempt,
+            Some(ChargeReason::Running | ChargeReason::Recent) if old != Exemption::None => {
+                Exemption::Ended
+            }
+            Some(_) => Exemption::None,
+        };
+        if new != old {
+            self.exemptions.entry(new).or_default().push(pack);
+        }
+    }
+
+    /// Lists the largest attempts of the runs that have a pack which is held, or is newly unneeded.
+    fn list_attempts(
+        &mut self,
+        packs: &Packs,
+        held: &[PackId],
+        unpaid: &HashMap<PackId, &PackSummary>,
+    ) {
+        let garbage = unpaid.values().filter(|it| it.exemption == Exemption::None).map(|it| it.run);
+        let runs = held.iter().map(|pack| packs.get(pack)?.run).chain(garbage);
+        let (runs, mut by_user) = (HashSet::<_>::from_iter(runs.flatten()), HashMap::new());
+        for (pack, summary) in packs.iter().filter(|it| it.1.exemption != Exemption::Exempt) {
+            let run = summary.run.filter(|run| runs.contains(run));
+            let (Some(user), Some(run)) = (&summary.writer, run) else { continue };
+            let none = AttemptWrites { run, writer: pack.writer(), size_bytes: 0 };
+            let attempts: &mut HashMap<_, _> = by_user.entry(user).or_default();
+            attempts.entry(none.writer).or_insert(none).size_bytes += u64::from(summary.size_bytes);
+        }
+        let most = MAX_TRACKED_ATTEMPTS.min(MAX_LISTED_ATTEMPTS / by_user.len().max(1));
+        for (user, attempts) in by_user {
+            let mut attempts = Vec::from_iter(attempts.into_values());
+            attempts.sort_unstable_by_key(|it| Reverse(it.size_bytes));
+            attempts.truncate(most);
+            self.users.entry(user.clone()).or_default().attempts = attempts;
+        }
+    }
+
+    /// Bounds what each user's pins need of others' data. The sum over the pins is too high if they
+    /// overlap, and the packs that they lead to are if little of each is needed.
+    fn bound_borrowing(&mut self, roots: &Roots, packs: &Packs) {
+        let pinned = roots.needed.iter().filter(|(payer, _)| payer.reason == ChargeReason::Pinned);
+        let mut starts = HashMap::<_, Vec<_>>::new();
+        for (Payer { user, .. }, links) in pinned {
+            starts.entry(user).or_default().extend(links.iter().map(|link| link.pack));
+        }
+        for (user, &sum_bytes) in &roots.borrowed_bytes {
+            let mut unvisited = starts.remove(user).unwrap_or_default();
+            let (mut seen, mut size_bytes) = (HashSet::new(), 0);
+            while let Some(pack) = unvisited.pop().filter(|_| size_bytes < sum_bytes) {
+                let Some(summary) = packs.get(&pack).filter(|_| seen.insert(pack)) else {
+                    continue;
+                };
+                unvisited.extend(&summary.refs);
+                if summary.writer.as_ref() != Some(user) {
+                    size_bytes += u64::from(summary.size_bytes);
+                }
+            }
+            let found = self.users.entry(user.clone()).or_default();
+            found.most_borrowed_bytes = size_bytes.min(sum_bytes);
+        }
     }
 
     fn charge(&mut self, Payer { reason, user }: &Payer, size_bytes: u64) {
-        let usage = self.usage.entry(user.clone()).or_default();
+        let usage = &mut self.users.entry(user.clone()).or_default().usage;
         let charged_bytes = match reason {
             ChargeReason::Pinned => &mut usage.pinned_bytes,
             ChargeReason::Finished => &mut usage.finished_bytes,
@@ -75,24 +207,4 @@ impl Billing {
         };
         *charged_bytes += size_bytes;
     }
-}
-
-/// Removes from `unpaid` the packs that `user` wrote and that are reachable from `roots`, and
-/// returns their size. It does not follow references in other users' packs, since their writers
-/// control those.
-fn claim_own_packs(
-    unpaid: &mut HashMap<PackId, &PackSummary>,
-    mut roots: Vec<PackId>,
-    user: &str,
-) -> u64 {
-    let mut size_bytes = 0;
-    while let Some(pack) = roots.pop() {
-        let is_own = |summary: &&&PackSummary| summary.writer.as_deref() == Some(user);
-        if let Some(&summary) = unpaid.get(&pack).filter(is_own) {
-            unpaid.remove(&pack);
-            size_bytes += u64::from(summary.size_bytes);
-            roots.extend(&summary.refs);
-        }
-    }
-    size_bytes
 }

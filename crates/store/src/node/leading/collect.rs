@@ -30,7 +30,7 @@ use tokio::{
 };
 
 use super::{
-    billing::Billing,
+    billing::{Billing, Recount},
     roots::{Packs, Referrers, Roots, scan_packs},
 };
 use crate::{error::Result, node::StoreNode, wire::Retire};
@@ -86,23 +86,27 @@ impl StoreNode {
             let advance = |(shard, from_ms)| catalog.tick(shard, period, Some(from_ms));
             since_ms = try_join_all(catalog.shards().zip(since_ms).map(advance)).await?;
             self.outwait_holds(period).await?;
-            catalog.account(AccountCommand::BeginRecount).await?;
+            let round = since_ms[0];
+            catalog.account(AccountCommand::BeginRecount { round }).await?;
             let (mut packs, live, roots) = self.scan().await?;
             let before = std::mem::replace(&mut last_live, live.clone());
             let since = |pack: &PackId| since_ms.get(usize::from(catalog.shard_of(&pack.0).0));
             let held = packs.iter().filter(|(pack, it)| Some(&it.held_ms) >= since(pack));
             let held = Vec::from_iter(held.map(|(&pack, _)| pack));
             let shares = self.shares.lock().clone();
-            let billing = Billing::take(&roots, &packs, shares.as_deref());
+            let billing = Billing::take(&roots, &packs, &held, shares.as_deref());
             let roots = held.into_iter().chain(live.needed).chain(before.needed).collect();
             remove_reachable(&mut packs, roots);
-            let usage = billing.finish(&packs);
+            let Recount { figures, exemptions } = billing.finish(&packs);
             let mut spare = &live.spare | &before.spare;
             self.evict(&mut spare, &packs).await?;
             remove_reachable(&mut packs, Vec::from_iter(spare));
             self.break_cycles(&mut packs, &since_ms).await?;
             self.sweep(packs, &since_ms).await?;
-            catalog.account(AccountCommand::EndRecount(usage)).await?;
+            for (exemption, packs) in exemptions {
+                catalog.exempt(packs, exemption).await?;
+            }
+            catalog.account(AccountCommand::EndRecount { round, figures }).await?;
             problem.clear();
         }
     }

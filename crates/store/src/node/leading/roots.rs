@@ -35,6 +35,8 @@ pub(super) struct Roots {
     pub spare: Vec<Link>,
     /// What each user pays for the segments of finished jobs that they share with others.
     pub shares_bytes: HashMap<Arc<str>, u64>,
+    /// The sum of the shared bytes of each user's pins, if that is not zero.
+    pub borrowed_bytes: HashMap<Arc<str>, u64>,
 }
 
 /// Reads every pack from the catalog. Call this after reading the referrers, so that every pack
@@ -87,8 +89,12 @@ impl Referrers {
     /// Only one named copy of each object is needed and paid for, since anyone can store further
     /// copies.
     pub fn resolve(mut self, packs: &Packs) -> Roots {
+        let mut borrowed_bytes = HashMap::<_, u64>::new();
         for pin in self.pins {
-            let user = pin.user.as_deref().unwrap_or(FIRST_OPERATOR).into();
+            let user: Arc<str> = pin.user.as_deref().unwrap_or(FIRST_OPERATOR).into();
+            if pin.shared_bytes > 0 {
+                *borrowed_bytes.entry(user.clone()).or_default() += pin.shared_bytes;
+            }
             self.needed
                 .push((Payer { reason: ChargeReason::Pinned, user }, pinned_copies(&pin, packs)));
             self.spare.push(pin.handle.into());
@@ -100,7 +106,8 @@ impl Referrers {
             Home::Unknown => named[handle].iter().map(|&pack| Link::root(*handle, pack)).collect(),
             Home::Inline(_) => Vec::new(),
         };
-        let mut roots = Roots { shares_bytes: self.shares_bytes, ..Roots::default() };
+        let mut roots =
+            Roots { shares_bytes: self.shares_bytes, borrowed_bytes, ..Roots::default() };
         roots.spare.extend(self.spare.iter().flat_map(copies));
         self.needed.sort_by(|a, b| a.0.cmp(&b.0));
         for (payer, objects) in self.needed {

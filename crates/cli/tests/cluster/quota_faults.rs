@@ -1,0 +1,125 @@
+//! What is stored, or fits in its quota, is not refused or forgotten for a fault or for another user.
+
+use std::{fs, time::Instant};
+
+use rustix::process::{Pid, Signal, kill_process};
+
+use crate::{
+    harness::{Cluster, PROBES, noise, text, wait_until, words},
+    quotas::{add_user, usage},
+};
+
+fn signal(cluster: &Cluster, name: &str, signal: Signal) {
+    kill_process(Pid::from_raw(cluster.node(name).pid.unwrap() as i32).unwrap(), signal).unwrap();
+}
+
+#[test]
+fn a_task_whose_log_does_not_fit_in_the_quota_fails_and_says_so() {
+    let cluster = Cluster::start();
+    cluster.kiln(&["quota", "ada", "1kB"]).ok();
+    let lines = serde_json::json!(vec!["x".repeat(1000); 50]);
+    let failed = cluster.run(&format!("say {lines} --user ada")).fails("over_quota");
+    assert!(text(&failed["error"]["message"]).contains("its log"), "{failed}");
+}
+
+#[test]
+fn a_job_does_not_fail_for_what_another_user_stores_after_it_was_accepted() {
+    // There is room for 120 MB, so a user's default quota is at first 60.
+    let cluster = Cluster::start_with(
+        r#"--nodes 5 --set disk_bytes=90000000 --set n4:disk_bytes=0 --set n4:labels=["late"]"#,
+    );
+    cluster.result("add 1 2");
+    signal(&cluster, "n4", Signal::STOP);
+    wait_until("the node is down", || !cluster.status().nodes[4].up);
+    let job = cluster.submit("write_noise 1 45000000 --user ada --label late");
+    cluster.result("write_noise 2 45000000 --user bob");
+    assert!(usage(&cluster, "bob", "total_bytes") > 40_000_000);
+    signal(&cluster, "n4", Signal::CONT);
+    cluster.kiln(&["join", &job]).ok();
+}
+
+#[test]
+fn a_task_waits_six_times_the_stores_patience_for_data_that_its_holders_say_they_lack() {
+    let holders = ["n6", "n7"];
+    let flags = holders.map(|it| format!("--set {it}:slots=0 --set {it}:disk_bytes=99000000"));
+    let cluster = Cluster::start_with(&format!(
+        r#"--nodes 9 --slots 1 --set store.patience_ms=5000 --set disk_bytes=0 --set n8:labels=["x"] {}"#,
+        flags.join(" ")
+    ));
+    cluster.result("add 1 2 --label x");
+    let blob = cluster.put(&cluster.write("part", noise(100_000)));
+    signal(&cluster, "n8", Signal::STOP);
+    wait_until("the node is down", || !cluster.status().nodes[8].up);
+    let job = cluster.submit(&format!("sum_range {blob} 0 100000 --label x"));
+    for name in holders {
+        cluster.kill(name);
+        fs::remove_dir_all(cluster.node(name).dir.unwrap().join("store")).unwrap();
+    }
+    let mut up = cluster.kiln(&["cluster", "up"]);
+    wait_until("the holders are back", || cluster.status().nodes[6..8].iter().all(|it| it.up));
+    let began = Instant::now();
+    signal(&cluster, "n8", Signal::CONT);
+    let (succeeded, stdout) = cluster.kiln(&["join", &job]).finish();
+    assert!(!succeeded && stdout.contains("is lost"), "{stdout}");
+    assert!(began.elapsed().as_secs() >= 30, "it failed after {:?}", began.elapsed());
+    up.finish();
+}
+
+#[test]
+fn a_small_inner_result_of_an_old_job_can_be_fetched_even_over_quota() {
+    let cluster = Cluster::start();
+    let ada = add_user(&cluster, "ada");
+    let job = text(&cluster.run("pass_handle hello --user ada").ok()["job"]);
+    let handle = text(&cluster.kiln(&["join", &format!("{job}/1")]).ok()["result"]);
+    cluster.kiln(&["quota", "ada", "1"]).ok();
+    let module = cluster.put(&PROBES);
+    // Over 200 jobs go to each of the two shards.
+    for _ in 0..50 {
+        let run = |_| cluster.kiln(&["run", &module, "add", "1", "2", "--cluster", &ada]);
+        Vec::from_iter((0..10).map(run)).into_iter().for_each(|it| _ = it.ok());
+    }
+    cluster.kiln(&["get", &handle, "-o", &cluster.path("out"), "--cluster", &ada]).ok();
+    cluster.kiln(&["pin", &handle, "--cluster", &ada]).fails("over_quota");
+}
+
+const SHORT_LIVED: &str = "--set store.hold_ms=1500 --set history.archive_every_ms=1000 \
+     --set history.keep_ms=6000 --set history.inner_objects_ms=6000";
+
+#[test]
+fn a_drain_hands_over_the_results_that_its_nodes_have_archived() {
+    let cluster = Cluster::start_with(&format!("--nodes 8 --slots 1 {SHORT_LIVED}"));
+    cluster.result("part 1 200000");
+    let has_archived = |name: &String| {
+        let users = fs::read_dir(cluster.node(name).dir.unwrap().join("store/archive"));
+        let files = users.into_iter().flatten().flatten().flat_map(|it| fs::read_dir(it.path()));
+        let mut sizes = files.flatten().flatten().flat_map(|it| it.metadata());
+        sizes.any(|it| (200_000..250_000).contains(&it.len()))
+    };
+    let holders = || Vec::from_iter((0..8).map(|it| format!("n{it}")).filter(has_archived));
+    wait_until("its copies are archived", || holders().len() >= 2);
+    let holders = holders();
+    cluster.kiln(&words(&format!("cluster drain {}", holders.join(" ")))).ok();
+    holders.iter().for_each(|name| cluster.kill(name));
+    assert_eq!(cluster.run("part 1 200000").ok()["tasks_reused"], 1);
+}
+
+#[test]
+fn a_result_that_is_a_file_of_its_argument_is_reused_from_a_later_upload() {
+    let cluster = Cluster::start();
+    let bytes = noise(100_000);
+    cluster.write("in/a", &bytes);
+    let pick = |other: &str| {
+        cluster.write("in/b", other);
+        cluster.run(&format!("pick_file {} a", cluster.put(&cluster.path("in")))).ok()
+    };
+    pick("one");
+    cluster.kiln(&["cluster", "down"]).ok();
+    for name in ["n0", "n1", "n2"] {
+        fs::remove_dir_all(cluster.node(name).dir.unwrap().join("store")).unwrap();
+    }
+    cluster.up();
+    wait_until("every node has rejoined", || cluster.status().nodes.iter().all(|it| it.up));
+    let report = pick("two");
+    assert_eq!(report["tasks_reused"], 1);
+    assert!(cluster.get(&report["result"]) == bytes);
+}

@@ -1,0 +1,64 @@
+//! Checks a job's outputs against its user's quota, where they need data that had become free.
+//!
+//! Nobody pays for a finished job's arguments and inner results. But an output that refers to them
+//! keeps them for as long as its job, so they must fit in the quota as if they were written again.
+
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, Weak},
+};
+
+use kiln_catalog::Exemption;
+use kiln_types::{Object, PackId};
+
+use super::{Scratch, StoreNode, waiting::WriteOwner};
+use crate::error::Result;
+
+impl Scratch {
+    /// Call this with outputs that [`Self::persist`] has returned.
+    pub async fn charge_outputs(&self, outputs: &[Object]) -> Result<()> {
+        let node = self.0.node.clone();
+        let roots = Vec::from_iter(outputs.iter().filter_map(|it| node.reader.hinted_root(it)));
+        let Some(user) = self.0.user.clone().filter(|_| !roots.is_empty()) else { return Ok(()) };
+        let (_, mut borrowed) = self.reachable(&self.0.state.lock(), &roots);
+        borrowed.extend(roots.iter().map(|root| root.pack).filter(|&pack| !self.owns(pack)));
+        if borrowed.is_empty() {
+            return Ok(());
+        }
+        let charge = node.end_exemptions(user, borrowed, self.owner());
+        self.0.node.reader.on_runtime(|_| charge).await
+    }
+}
+
+impl StoreNode {
+    /// Charges `user` for the exempt packs of theirs that `seen` leads to. It follows the
+    /// references that a recount would.
+    async fn end_exemptions(
+        self: Arc<Self>,
+        user: Arc<str>,
+        mut seen: BTreeSet<PackId>,
+        owner: Weak<WriteOwner>,
+    ) -> Result<()> {
+        let (catalog, mut layer) = (&self.cluster.catalog, Vec::from_iter(seen.iter().copied()));
+        let (mut exempt, mut size_bytes) = (Vec::new(), 0);
+        while !layer.is_empty() {
+            let found = catalog.inspect(&std::mem::take(&mut layer)).await?;
+            for summary in found.into_iter().filter(|it| it.writer.as_ref() == Some(&user)) {
+                layer.extend(summary.refs.iter().filter(|&&pack| seen.insert(pack)));
+                match summary.exemption {
+                    Exemption::None => {}
+                    Exemption::Exempt => {
+                        exempt.push(summary.location.pack);
+                        size_bytes += u64::from(summary.size_bytes);
+                    }
+                    // It is in the account already, so all that matters is whether that has any room.
+                    Exemption::Ended => size_bytes = size_bytes.max(1),
+                }
+            }
+        }
+        if size_bytes > 0 {
+            self.charge_older(&user, size_bytes, &owner).await?;
+        }
+        catalog.exempt(exempt, Exemption::Ended).await
+    }
+}
