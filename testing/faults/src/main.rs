@@ -155,7 +155,7 @@ struct CheckArgs {
     /// For faults from outside: a file of `KIND FROM UNTIL NODE...` lines, in Unix seconds. Each span
     /// must cover its fault. Kinds: kill, kill-all, pause, isolate, isolate-leader, mute, deafen,
     /// cut-from-ledger, split, wipe, roll-back, corrupt-store, corrupt-ledger, fill, stop,
-    /// slow-disk, slow-link.
+    /// slow-disk, slow-link, cut-link.
     #[arg(long)]
     timeline: Option<PathBuf>,
     /// With a timeline: how far two machines' clocks may disagree.

@@ -59,6 +59,17 @@ pub enum Event {
     Put {
         answer: Answer<String>,
     },
+    /// A put or a pin or, unless it `keeps`, an unpin. One user makes all of an object's, one at a time.
+    /// One that failed or was abandoned may take effect, but only until the next is confirmed.
+    Pin {
+        handle: String,
+        keeps: bool,
+        answer: Answer<()>,
+    },
+    /// The handles in a list of everyone's pins.
+    Pins {
+        answer: Answer<BTreeSet<String>>,
+    },
     /// A read of an object that a join or a put had confirmed. The answer is the bytes' digest.
     Read {
         what: String,
@@ -327,6 +338,10 @@ pub enum Kind {
     SlowDisk,
     /// Each of its connections to other nodes carries 64 KiB in 50 ms, and that is also their delay.
     SlowLink,
+    /// Two nodes reach all others, and not each other.
+    CutLink,
+    /// The clients' open connections stall at some request, which arrives when this ends. New ones work.
+    LateRequests,
 }
 
 impl Kind {
@@ -352,6 +367,16 @@ impl Kind {
     /// Whether the node still does all that it should, only late. That excuses no failed read or late stop.
     pub fn slows(self) -> bool {
         matches!(self, Self::SlowDisk | Self::SlowLink)
+    }
+
+    /// Whether clients can still reach every node, and each node does all that it is asked.
+    pub fn spares_reads(self) -> bool {
+        self.slows() || matches!(self, Self::Retire | Self::CutLink | Self::LateRequests)
+    }
+
+    /// Whether a shard may write a node off for it, and with it the copies of a result that is on its way.
+    pub fn may_lose_a_node(self) -> bool {
+        !self.slows() && !matches!(self, Self::CorruptStore | Self::LateRequests)
     }
 
     /// Whether the node may have lost what it had confirmed.

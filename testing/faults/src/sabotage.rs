@@ -33,7 +33,7 @@ const NO_QUARANTINE: (&str, &str, &str) = (
 const RESTART: &str = "commands_quotas_and_archived_jobs_outlive_a_restart";
 const WARM_RESTART: &str = "caches_and_records_outlive_a_restart_or_are_missed";
 
-static ALL: [Sabotage; 16] = [
+static ALL: [Sabotage; 17] = [
     Sabotage {
         name: "the quarantine alone, in a crash loop",
         edits: &[NO_QUARANTINE],
@@ -151,6 +151,19 @@ static ALL: [Sabotage; 16] = [
         )],
         scenario: RESTART,
         breaks: Promise::Quotas,
+    },
+    Sabotage {
+        name: "the order of pins and unpins",
+        edits: &[
+            (
+                "crates/catalog/src/pins.rs",
+                "fn was_unpinned(&self, handle: Handle, user: &Option<String>, since: u64) -> bool {",
+                "return false",
+            ),
+            ("crates/catalog/src/pins.rs", "since: u64,\n    ) -> bool {", "return false"),
+        ],
+        scenario: "a_late_request_undoes_no_later_pin_or_unpin",
+        breaks: Promise::Pins,
     },
     Sabotage {
         name: "the index of archived jobs",

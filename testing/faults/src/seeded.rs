@@ -11,7 +11,7 @@ use rand::{Rng, SeedableRng, rngs::StdRng, seq::SliceRandom};
 use crate::{
     Mix,
     check::{self, Least, Verdict},
-    cluster::{Cluster, Disposable, Kiln, Shape, name, preload::FAILING_DISK},
+    cluster::{Cluster, Disposable, Kiln, LONG_PAUSE_S, Shape, name, preload::FAILING_DISK},
     load::Users,
     record::{Kind, ShortPack, now_s},
     trial::{Trial, cores, sleep_until, until, within_patience},
@@ -42,6 +42,8 @@ const SICK_KINDS: [Kind; 2] = [Kind::CutFromPeers, Kind::CrashLoop];
 /// Added by `--slow`.
 const SLOW_KINDS: [Kind; 2] = [Kind::SlowDisk, Kind::SlowLink];
 const SLOWNESS_S: f64 = 8.0;
+/// Added by `--late`.
+const LATE_KINDS: [Kind; 2] = [Kind::CutLink, Kind::LateRequests];
 /// All that `--restarts` has: the kinds after which a restart has a deadline.
 const LONE_KINDS: [Kind; 9] = [
     Kind::Kill,
@@ -84,12 +86,15 @@ pub struct Extras {
     /// Also slows nodes' disks and links.
     #[arg(long)]
     slow: bool,
+    /// Also cuts single links, makes clients' requests arrive late, and pauses nodes for several holds.
+    #[arg(long)]
+    late: bool,
     /// Also corrupts or rolls back the cache of every second node that is killed.
     #[arg(long)]
     caches: bool,
     /// Has only kills, stops and silences, one at a time and well apart, so that nearly every restart's
     /// deadline is judged.
-    #[arg(long, conflicts_with_all = ["every_kind", "slow", "hostile"])]
+    #[arg(long, conflicts_with_all = ["every_kind", "slow", "late", "hostile"])]
     restarts: bool,
     #[command(flatten)]
     users: Users,
@@ -109,6 +114,7 @@ impl Extras {
         kinds.extend(MORE_KINDS.iter().filter(|_| self.every_kind));
         kinds.extend(SICK_KINDS.iter().filter(|_| self.users.hostile));
         kinds.extend(SLOW_KINDS.iter().filter(|_| self.slow));
+        kinds.extend(LATE_KINDS.iter().filter(|_| self.late));
         kinds
     }
 
@@ -134,6 +140,8 @@ impl Extras {
             (users.large_guests, "guests near 4 GiB that finished", 1),
             (users.quotas, "writes held to a quota", 1),
             (users.quotas, "writes refused by a quota", 1),
+            (users.pins, "pins compared", 20),
+            (users.pins && self.late, "pins compared after an unanswered request", 1),
             (users.archives, "joins of archived jobs during a fault", 10),
         ];
         for (_, what, least) in evidence.into_iter().filter(|&(is_on, ..)| is_on) {
@@ -167,6 +175,9 @@ pub async fn run(
     let (victim, mut steps) = schedule(seed, shape.nodes, duration_s, &kinds);
     if extras.restarts {
         steps = set_apart(steps, duration_s);
+    }
+    for step in steps.iter_mut().filter(|step| extras.late && step.kind == Kind::Pause) {
+        step.hold_s = LONG_PAUSE_S;
     }
     let planned = steps.len();
     let kiln = &kiln.with_library(dir, FAILING_DISK)?;
@@ -257,7 +268,7 @@ fn schedule(seed: u64, node_count: usize, duration_s: f64, kinds: &[Kind]) -> (u
             true => SILENCES_S[rng.random_range(0..SILENCES_S.len())],
             false if kind == Kind::HangDisk => HANGS_S[rng.random_range(0..HANGS_S.len())],
             false if kind.sickens() => SICKNESS_S,
-            false if kind.slows() => SLOWNESS_S,
+            false if kind.slows() || LATE_KINDS.contains(&kind) => SLOWNESS_S,
             false => rng.random_range(0.1..3.0),
         };
         let other = (node + rng.random_range(1..node_count)) % node_count;

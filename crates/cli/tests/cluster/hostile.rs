@@ -52,11 +52,15 @@ fn no_host_call_works_unless_it_is_declared() {
 
 #[test]
 fn spinning_on_every_slot_never_costs_a_lease() {
-    let cluster = traced("--nodes 3 --slots 1");
+    // Each job has a node of its own, or two shards could give away the same slot.
+    let nodes = ["n0", "n1", "n2"];
+    let labels = nodes.map(|name| format!(r#"--set {name}:labels=["{name}"]"#)).join(" ");
+    let cluster = traced(&format!("--nodes 3 --slots 1 {labels}"));
     // Each spins for longer than a run lease, so a lease that lapsed would show as another attempt.
     // They are submitted together, or on a busy machine the first could end before the last began.
-    let submit = || cluster.kiln(&["submit", &PROBES, "spin", "--time-limit", "10s"]);
-    let spinners = [submit(), submit(), submit()].map(|it| text(&it.ok()["job"]));
+    let submit =
+        |node| cluster.kiln(&["submit", &PROBES, "spin", "--time-limit", "10s", "--label", node]);
+    let spinners = nodes.map(submit).map(|it| text(&it.ok()["job"]));
     wait_until("every slot is taken", || cluster.status().nodes.iter().all(|it| it.running == 1));
     wait_until("they have ended", || {
         let nodes = cluster.status().nodes;
@@ -65,11 +69,10 @@ fn spinning_on_every_slot_never_costs_a_lease() {
     });
     for job in spinners {
         cluster.kiln(&["join", &job]).fails("time_limit");
-        // Two shards may give away the same slot. The node then releases the attempt that it has not started.
         let tasks = cluster.kiln(&["tasks", &job]).ok();
         let attempts = tasks["tasks"][0]["attempts"].as_array().unwrap();
         let fates = attempts.iter().map(|it| text(&it["fate"]));
-        assert!(fates.skip_while(|fate| fate == "released").eq(["accepted"]), "{tasks}");
+        assert!(fates.eq(["accepted"]), "{tasks}");
     }
     assert_eq!(starts(&cluster, "spin"), 3, "a guest was started again");
 }

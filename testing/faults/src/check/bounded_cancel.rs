@@ -11,8 +11,6 @@ use crate::{
 
 const REACHABLE_S: f64 = 2.0;
 pub const UNREACHABLE_S: f64 = 10.0;
-/// A node whose fault has just ended may not have found its leaders again.
-const RECONNECT_S: f64 = 2.0;
 
 pub fn check(history: &History, verdict: &mut Verdict) {
     for line in &history.lines {
@@ -76,7 +74,7 @@ fn stops_after(history: &History, attempt: &Attempt, cancel: Range<f64>, verdict
     if end_s < cancel.start {
         return;
     }
-    let mut faults = history.faults_on(&attempt.node, at_s - RECONNECT_S..at_s + REACHABLE_S);
+    let mut faults = history.faults_on(&attempt.node, at_s..at_s + REACHABLE_S);
     let (what, limit_s) = match faults.any(|(_, it)| {
         !matches!(it.kind, Kind::Fill | Kind::FailDisk | Kind::HangDisk | Kind::CorruptStore)
             && !it.kind.slows()

@@ -7,7 +7,7 @@ use kiln_audit_plan::Complaint;
 use super::{Promise::DurableJoin, Verdict};
 use crate::{
     history::History,
-    record::{Event, Kind, Line, Problem},
+    record::{Event, Line, Problem},
 };
 
 /// A node's copies count again only once it has checked them.
@@ -105,7 +105,7 @@ fn results_are_readable(history: &History, line: &Line, verdict: &mut Verdict) {
     // Nothing says when repair has made up for a damaged disk, so that node stays suspect.
     let damaged = history.faults_during(0.0..line.until_s).filter(|it| it.1.kind.destroys());
     let impaired = history.faults_during(line.from_s - RECOVERY_S..line.until_s).chain(damaged);
-    let impaired = impaired.filter(|(_, fault)| fault.kind != Kind::Retire && !fault.kind.slows());
+    let impaired = impaired.filter(|(_, fault)| !fault.kind.spares_reads());
     let nodes: BTreeSet<_> = impaired.flat_map(|(_, fault)| &fault.nodes).collect();
     if nodes.len() >= 2 && history.settled_s.is_none_or(|settled_s| line.from_s < settled_s) {
         verdict.saw("reads that failed with two nodes impaired");

@@ -7,6 +7,7 @@ mod isolation;
 mod known_answers;
 mod nothing_lost;
 mod one_attempt;
+mod pins;
 mod quarantine;
 mod quotas;
 #[cfg(test)]
@@ -36,6 +37,8 @@ pub enum Promise {
     TrueReuse,
     /// A WASI command prints and writes what it would on any machine.
     TrueCommands,
+    /// An object is pinned just if its user last asked for that.
+    Pins,
     /// A user keeps no more than their quota allows, and is refused only for that reason.
     Quotas,
     /// A node's cache and its records of observations outlive a restart on a good disk.
@@ -65,6 +68,7 @@ pub fn all(history: &History) -> Verdict {
     nothing_lost::check(history, &mut verdict);
     true_reuse::check(history, &mut verdict);
     known_answers::check(history, &mut verdict);
+    pins::check(history, &mut verdict);
     quotas::check(history, &mut verdict);
     isolation::check(history, &mut verdict);
     quarantine::check(history, &mut verdict);

@@ -147,7 +147,7 @@ fn drained_nodes_start_nothing(history: &History, verdict: &mut Verdict) {
     }
 }
 
-fn is_flooded(history: &History, from_s: f64, until_s: f64) -> bool {
+pub fn is_flooded(history: &History, from_s: f64, until_s: f64) -> bool {
     history.lines.iter().any(|line| match &line.event {
         Event::Submit { job, floods: true, .. } if line.from_s < until_s => {
             history.attempts_in(job).any(|attempt| history.end_s(attempt) > from_s)
@@ -160,7 +160,10 @@ fn is_flooded(history: &History, from_s: f64, until_s: f64) -> bool {
 fn finished_tasks_are_not_repeated(history: &History, attempt: &Attempt, verdict: &mut Verdict) {
     let Some(stop_s) = attempt.stop_s else { return };
     let committed_s = stop_s + COMMIT_S;
-    if history.faults_during(attempt.start_s - AFTERMATH_S..committed_s).next().is_some() {
+    // A fault elsewhere can cost a result only as it is stored and committed.
+    let mut own = history.faults_on(&attempt.node, attempt.start_s - AFTERMATH_S..committed_s);
+    let mut others = history.faults_during(stop_s - AFTERMATH_S..committed_s);
+    if own.next().is_some() || others.any(|(_, fault)| fault.kind.may_lose_a_node()) {
         return;
     }
     let again = history.attempts_of(&attempt.task).find(|other| other.start_s > committed_s);

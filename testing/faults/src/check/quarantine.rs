@@ -4,7 +4,9 @@
 
 use std::ops::Range;
 
-use super::{Promise::Quarantine, Verdict, bounded_cancel::UNREACHABLE_S};
+use super::{
+    Promise::Quarantine, Verdict, bounded_cancel::UNREACHABLE_S, nothing_lost::is_flooded,
+};
 use crate::{
     history::History,
     record::{Event, Kind, Line},
@@ -64,13 +66,17 @@ fn runs_nothing(history: &History, node: &str, span: Range<f64>, verdict: &mut V
 }
 
 /// A shard may pass to a node that the sick one cannot reach. The new leader then moves its tasks, and
-/// their old attempts go on until their lease ends, as promise 4 allows.
+/// their old attempts go on until their lease ends, as promise 4 allows. Those tasks must still be
+/// elsewhere in time, if there is a slot for them.
 fn was_fenced_out_of_reach(history: &History, attempt: &Attempt, by_s: f64) -> bool {
+    let next = history.attempts_of(&attempt.task).find(|it| it.number > attempt.number);
+    let is_late = next.is_some_and(|next| next.start_s > by_s + history.skew_s);
     history.lines.iter().any(|line| {
         let Event::Suspected { shard, node } = &line.event else { return false };
         (node, Some(*shard)) == (&attempt.node, history.shard_of(attempt))
             && (attempt.start_s..by_s).contains(&line.until_s)
             && history.end_s(attempt) < line.until_s + UNREACHABLE_S
+            && (!is_late || is_flooded(history, line.from_s, by_s))
     })
 }
 

@@ -40,9 +40,8 @@ pub fn check(history: &History, verdict: &mut Verdict) {
                     verdict.broken(Quotas, how);
                 }
             }
-            // What is written during a census may count twice for a while.
             Err(problem)
-                if problem.code == "over_quota" && 2 * account.attempted_bytes > *quota_bytes =>
+                if problem.code == "over_quota" && account.attempted_bytes > *quota_bytes =>
             {
                 verdict.saw("writes refused by a quota")
             }

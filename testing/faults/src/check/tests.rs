@@ -83,7 +83,13 @@ fn a_quota_that_is_passed_or_refuses_too_soon_is_caught() {
         (json!({"Ok": null}), json!({"Err": {"code": "over_quota", "message": ""}}));
     check(&[], |lines, _| lines.extend(vec![write(kept.clone()); 5]));
     check(&[Quotas], |lines, _| lines.extend(vec![write(kept.clone()); 6]));
-    check(&[Quotas], |lines, _| lines.push(write(refused)));
+    // The job has two attempts, so each write tries 200 bytes.
+    for (kept_count, broken) in [(0, &[Quotas][..]), (1, &[Quotas]), (2, &[])] {
+        check(broken, |lines, _| {
+            lines.extend(vec![write(kept.clone()); kept_count]);
+            lines.push(write(refused.clone()));
+        });
+    }
 }
 
 #[test]
@@ -318,5 +324,68 @@ fn a_rebuild_must_give_what_it_gives_without_reuse() {
     {
         let rebuild = json!({"event": "rebuild", "jobs": ["x", "y"], "with_reuse": with_reuse, "without": built("a")});
         check(broken, |lines, _| lines.push(at(4.0, rebuild)));
+    }
+}
+
+#[test]
+fn a_node_that_is_back_when_a_cancel_is_acknowledged_has_no_longer_than_any_other() {
+    check(&[BoundedCancel], |lines, attempts| {
+        attempts.push(attempt("/child", 1, 1.5, 4.6));
+        lines.extend([fault("isolate", 2.2, 2.4), cancel(2.5)]);
+    });
+}
+
+#[test]
+fn only_a_fault_that_could_have_cost_its_result_excuses_a_repeated_task() {
+    for (kind, node, from_s, broken) in [
+        ("isolate", "n0", 11.0, &[][..]),
+        ("isolate", "n1", 11.0, &[NothingLost]),
+        ("isolate", "n1", 19.5, &[]),
+        ("slow-link", "n1", 19.5, &[NothingLost]),
+    ] {
+        check(broken, |lines, attempts| {
+            let mut fault = fault(kind, from_s, from_s + 1.0);
+            fault["nodes"] = json!([node]);
+            lines.push(fault);
+            for (number, start_s, stop_s) in [(1, 10.0, 20.0), (2, 23.0, 24.0)] {
+                let task = "1".repeat(JOB.len());
+                attempts.push(Attempt { task, ..attempt("", number, start_s, stop_s) });
+            }
+        });
+    }
+}
+
+#[test]
+fn a_task_that_is_fenced_on_a_sick_node_must_still_be_elsewhere_in_time() {
+    for (start_s, broken) in [(24.0, &[][..]), (25.5, &[Quarantine])] {
+        check(broken, |lines, attempts| {
+            lines.push(fault("cut-from-peers", 10.0, 30.0));
+            lines.extend([event(20.0, "suspected"), event(21.0, "quarantined")]);
+            let (task, node) = ("1".repeat(JOB.len()), "n1".into());
+            attempts.push(Attempt { task: task.clone(), ..attempt("", 1, 11.0, 26.0) });
+            attempts.push(Attempt { task, node, ..attempt("", 2, start_s, 27.0) });
+        });
+    }
+}
+
+#[test]
+fn a_pin_that_vanishes_or_returns_is_caught_unless_its_last_request_got_no_answer() {
+    let abandoned = json!({"Err": {"code": "abandoned", "message": ""}});
+    let confirmed = json!({"Ok": null});
+    for (keeps, last, is_listed, broken) in [
+        (true, &confirmed, true, &[][..]),
+        (true, &confirmed, false, &[Pins]),
+        (false, &confirmed, false, &[]),
+        (false, &confirmed, true, &[Pins]),
+        (false, &abandoned, true, &[]),
+    ] {
+        let pin = |at_s, keeps: bool, answer| {
+            at(at_s, json!({"event": "pin", "handle": "h", "keeps": keeps, "answer": answer}))
+        };
+        let listed = Vec::from_iter(is_listed.then_some("h"));
+        let list = at(6.0, json!({"event": "pins", "answer": {"Ok": listed}}));
+        check(broken, |lines, _| {
+            lines.extend([pin(4.0, !keeps, &abandoned), pin(5.0, keeps, last), list]);
+        });
     }
 }

@@ -11,7 +11,11 @@ use rand::{Rng, rngs::StdRng};
 use rustix::process::Signal;
 use tokio::task::block_in_place;
 
-use super::{Cluster, disk, name, relay::Link, wires::Cut};
+use super::{
+    Cluster, disk, name,
+    relay::{Effect, Link},
+    wires::Cut,
+};
 use crate::{
     record::{Event, Fault, Kind, now_s},
     trial::sleep_until,
@@ -65,6 +69,11 @@ impl Cluster {
                 let (near, far): (Vec<_>, Vec<_>) = everyone.iter().copied().partition(is_near);
                 Active { nodes: everyone, ..self.sever(kind, &near, &far) }
             }
+            Kind::CutLink => {
+                let leader = self.leaders().await?.into_iter().find(|&leader| leader != node);
+                self.cut_link(node, leader.unwrap_or(others[0]))
+            }
+            Kind::LateRequests => self.cut(kind, Vec::new(), BTreeSet::new()),
             Kind::KillAll => self.harm(kind, everyone).await?,
             _ => self.harm(kind, vec![node]).await?,
         })
@@ -94,13 +103,23 @@ impl Cluster {
         Ok(Active { cut_from: replicas, ..cut })
     }
 
+    /// Cuts the one link between two nodes. Either may be kept from a leader by that.
+    pub fn cut_link(&self, node: usize, other: usize) -> Active {
+        Active { nodes: vec![node, other], ..self.sever(Kind::CutLink, &[node], &[other]) }
+    }
+
     /// Cuts `nodes` off from `others`, both ways.
     pub fn sever(&self, kind: Kind, nodes: &[usize], others: &[usize]) -> Active {
         self.cut(kind, nodes.into(), &links(nodes, others) | &links(others, nodes))
     }
 
     fn cut(&self, kind: Kind, nodes: Vec<usize>, links: BTreeSet<Link>) -> Active {
-        let (from_s, cut) = (now_s(), Some(self.wires.cut(&links, kind == Kind::SlowLink)));
+        let effect = match kind {
+            Kind::SlowLink => Effect::Slows,
+            Kind::LateRequests => Effect::StallsClients,
+            _ => Effect::Holds,
+        };
+        let (from_s, cut) = (now_s(), Some(self.wires.cut(&links, effect)));
         Active { kind, nodes, cut_from: Vec::new(), from_s, cut, bit: false }
     }
 

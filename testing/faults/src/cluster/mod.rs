@@ -63,6 +63,9 @@ const BUSY_STORE: [&str; 4] = [
     "history.archive_every_ms=6000",
 ];
 
+/// Longer than three of those holds.
+pub const LONG_PAUSE_S: f64 = 17.0;
+
 struct Node {
     name: String,
     /// What it advertises.

@@ -1,7 +1,7 @@
 //! The process that passes on all connections to one node, and obeys orders on its standard input.
 //!
 //! Held bytes arrive when the cut heals, as TCP's would. Clients are never cut off, so they still
-//! reach a leader that has been replaced.
+//! reach a leader that has been replaced. But their requests can be made late.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -11,7 +11,7 @@ use std::{
         Arc,
         atomic::{AtomicBool, Ordering},
     },
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use anyhow::Result;
@@ -32,6 +32,10 @@ pub const COMMAND: &str = "relay";
 const BUFFER_BYTES: usize = 64 * 1024;
 /// For each buffer.
 const SLOW_LINK_DELAY: Duration = Duration::from_millis(50);
+/// Each connection stalls after a random number of writes below this, so any step of a call may be late.
+const WRITES_BEFORE_STALL: usize = 3;
+/// What follows a late request is later still, so the node has time to act before it sees its caller go.
+const AFTER_LATE_REQUEST: Duration = Duration::from_millis(500);
 const RETRY_PAUSE: Duration = Duration::from_millis(5);
 const RETRIES: usize = 1_000;
 
@@ -47,14 +51,24 @@ pub enum Order {
     Cut {
         id: u64,
         links: BTreeSet<Link>,
-        only_slows: bool,
+        effect: Effect,
     },
     Heal(u64),
 }
 
+/// What a cut does.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub enum Effect {
+    Holds,
+    Slows,
+    /// It has no links, and holds back requests on the connections that clients have open.
+    StallsClients,
+}
+
 struct Cut {
     links: BTreeSet<Link>,
-    only_slows: bool,
+    effect: Effect,
+    began: Instant,
     held_bytes: AtomicBool,
 }
 
@@ -76,8 +90,8 @@ pub fn run(front: SocketAddrV4, back: SocketAddrV4) -> Result<()> {
             }
             Order::Open(false) => runtime.block_on(listening.shutdown()),
             Order::HangUp => hang_up.notify_waiters(),
-            Order::Cut { id, links, only_slows } => {
-                let cut = Cut { links, only_slows, held_bytes: false.into() };
+            Order::Cut { id, links, effect } => {
+                let cut = Cut { links, effect, began: Instant::now(), held_bytes: false.into() };
                 cuts.send_modify(|it| _ = it.insert(id, cut));
             }
             Order::Heal(id) => cuts.send_modify(|it| healed = it.remove(&id)),
@@ -123,8 +137,8 @@ async fn connect(
     caller.set_nodelay(true).and(callee.set_nodelay(true))?;
     let (caller, callee) = (caller.into_split(), callee.into_split());
     tokio::join!(
-        pump(caller.0, callee.1, link, cuts.clone()),
-        pump(callee.0, caller.1, link.map(|(from, to)| (to, from)), cuts),
+        pump(caller.0, callee.1, link, link.is_none(), cuts.clone()),
+        pump(callee.0, caller.1, link.map(|(from, to)| (to, from)), false, cuts),
     );
     Ok(())
 }
@@ -133,26 +147,39 @@ async fn pump(
     mut from: OwnedReadHalf,
     mut to: OwnedWriteHalf,
     link: Option<Link>,
+    is_from_client: bool,
     mut cuts: watch::Receiver<Cuts>,
 ) {
     let mut buffer = Vec::with_capacity(BUFFER_BYTES);
-    let crosses = |cuts: &Cuts, only_slows: bool| {
-        let across = cuts.values().filter(|cut| link.is_some_and(|it| cut.links.contains(&it)));
-        let across = across.filter(|cut| cut.only_slows == only_slows);
+    let (opened, mut writes_left) = (Instant::now(), rand::random_range(0..WRITES_BEFORE_STALL));
+    let crosses = |cuts: &Cuts, effect: Effect| {
+        let across = cuts.values().filter(|cut| cut.effect == effect).filter(|cut| match effect {
+            Effect::StallsClients => is_from_client && opened < cut.began,
+            _ => link.is_some_and(|it| cut.links.contains(&it)),
+        });
         across.inspect(|cut| cut.held_bytes.store(true, Ordering::Relaxed)).count() > 0
     };
     loop {
         buffer.clear();
         let ended = !matches!(from.read_buf(&mut buffer).await, Ok(1..));
-        if crosses(&cuts.borrow(), true) {
+        let stalls = crosses(&cuts.borrow(), Effect::StallsClients);
+        let is_late = stalls && writes_left == 0;
+        writes_left -= usize::from(stalls && !is_late);
+        if is_late {
+            _ = cuts.wait_for(|cuts| !crosses(cuts, Effect::StallsClients)).await;
+        }
+        if crosses(&cuts.borrow(), Effect::Slows) {
             sleep(SLOW_LINK_DELAY).await;
         }
         // The end of a connection crosses a cut no better than its bytes do.
-        if cuts.wait_for(|cuts| !crosses(cuts, false)).await.is_err() || ended {
+        if cuts.wait_for(|cuts| !crosses(cuts, Effect::Holds)).await.is_err() || ended {
             return;
         }
         if to.write_all(&buffer).await.is_err() {
             return;
+        }
+        if is_late {
+            sleep(AFTER_LATE_REQUEST).await;
         }
     }
 }

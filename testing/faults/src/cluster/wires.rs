@@ -13,7 +13,7 @@ use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use tokio::task::block_in_place;
 
-use super::relay::{self, Link, Order};
+use super::relay::{self, Effect, Link, Order};
 
 #[derive(Clone, Copy)]
 pub struct Cut(u64);
@@ -42,12 +42,11 @@ impl Wires {
         self.tell(|index| (index == node).then_some(Order::HangUp));
     }
 
-    /// Holds back all that `links` carry or, if it `only_slows`, delays it.
-    pub fn cut(&self, links: &BTreeSet<Link>, only_slows: bool) -> Cut {
+    pub fn cut(&self, links: &BTreeSet<Link>, effect: Effect) -> Cut {
         let id = rand::random();
         self.tell(|node| {
             let own = links.iter().filter(|(from, to)| *from == node || *to == node);
-            Some(Order::Cut { id, links: own.copied().collect(), only_slows })
+            Some(Order::Cut { id, links: own.copied().collect(), effect })
         });
         Cut(id)
     }

@@ -8,6 +8,7 @@ mod editor;
 mod historian;
 mod large_guests;
 mod mixed;
+pub mod pinner;
 pub mod quota;
 mod rebuilder;
 
@@ -51,6 +52,7 @@ const SWEEP_JOBS: usize = 2_000;
 const SWEEP_WIDTH: usize = 16;
 const WATCH_INTERVAL: Duration = Duration::from_millis(100);
 const EDITORS: u64 = 3;
+const PINNERS: u64 = 12;
 const USER_NAMES: [&str; 4] = ["ada", "grace", "linus", "margaret"];
 
 /// The users that a load may have besides the usual ones.
@@ -79,6 +81,9 @@ pub struct Users {
     /// Also has a user who joins, resubmits and deletes jobs that have been archived.
     #[arg(long)]
     pub archives: bool,
+    /// Also has users who pin and unpin uploads, and give up on requests that are slow.
+    #[arg(long)]
+    pub pins: bool,
 }
 
 pub struct Load {
@@ -180,6 +185,10 @@ impl Load {
         for _ in (0..2).filter(|_| users.quotas) {
             self.add(quota::run).await?;
         }
+        for index in (0..PINNERS).filter(|_| users.pins) {
+            self.add(|caller, stopping| pinner::run(caller, rng(mix(seed, index)), stopping))
+                .await?;
+        }
         if users.archives {
             self.add(|caller, stopping| historian::run(caller, rng(seed), stopping)).await?;
         }
@@ -245,6 +254,7 @@ impl Load {
         let reads =
             stream::iter(files).for_each_concurrent(SWEEP_WIDTH, |it| it.0.read(caller, it.1));
         timeout(SWEEP_TIMEOUT, reads).await.context("the trees could not all be read in time")?;
+        pinner::list(caller).await;
         let kept = caller.kept.lock().clone();
         let reads =
             stream::iter(&kept).for_each_concurrent(SWEEP_WIDTH, |it| caller.read_by_handle(it));

@@ -6,6 +6,7 @@ mod disks;
 mod fence;
 mod isolation;
 mod lasting;
+mod lateness;
 mod ledger;
 mod quotas;
 mod zombies;
@@ -85,6 +86,7 @@ impl Scenario {
 pub fn all() -> Vec<Scenario> {
     [
         ledger::all,
+        lateness::all,
         isolation::all,
         zombies::all,
         fence::all,
