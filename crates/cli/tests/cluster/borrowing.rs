@@ -48,6 +48,12 @@ impl Gated {
         Self { holders: holders.map(|((name, _), _)| name.into()).collect(), cluster, job }
     }
 
+    /// For a job that makes one pack. A slow write is hedged, and a third copy would spoil the test.
+    fn with_two_holders(call: &str) -> Self {
+        let mut clusters = (0..5).map(|_| Self::start(|_| call.into()));
+        clusters.find(|gated| gated.holders.len() <= 2).expect("every write was hedged")
+    }
+
     fn lose_a_pack(&self) {
         assert_eq!(self.holders.len(), 2);
         self.holders.iter().for_each(|name| self.cluster.kill(name));
@@ -132,7 +138,7 @@ fn a_result_that_borrows_a_blob_with_one_copy_left_is_accepted_only_once_it_has_
 
 #[test]
 fn a_lost_blob_in_a_returned_tree_is_computed_again_and_its_effects_are_not_repeated() {
-    let gated = Gated::start(|_| "relay_part true".into());
+    let gated = Gated::with_two_holders("relay_part true");
     gated.lose_a_pack();
     gated.open_gate();
     let joined = gated.join();
@@ -238,7 +244,7 @@ fn a_job_keeps_the_copy_that_stands_in_for_what_a_child_published() {
 
 #[test]
 fn holders_that_come_back_are_used_even_after_the_result_came_out_differently() {
-    let gated = Gated::start(|_| "relay_part false".into());
+    let gated = Gated::with_two_holders("relay_part false");
     gated.lose_a_pack();
     gated.open_gate();
     wait_until("it has been computed again", || {

@@ -212,9 +212,17 @@ fn a_node_that_is_told_to_stop_hands_over_its_shard_and_its_attempts_before_it_g
     wait_until("the task still runs", || cluster.running() == 1);
     cluster.kiln(&["cancel", &job]).ok();
 
-    let leader = cluster.status().shards.remove(0).leader.unwrap();
-    terminate(&cluster, &leader);
-    let log = fs::read_to_string(cluster.dir.join(format!("logs/{leader}.log"))).unwrap();
-    let last_words = log.rsplit_once("stopping").unwrap().1;
-    assert!(last_words.contains("no longer leading shard=0"), "{last_words}");
+    wait_until("a node is stopped while it leads", || {
+        let Some(leader) = cluster.status().shards.remove(0).leader else { return false };
+        terminate(&cluster, &leader);
+        let log = fs::read_to_string(cluster.dir.join(format!("logs/{leader}.log"))).unwrap();
+        let (before, last_words) = log.rsplit_once("stopping").unwrap();
+        // Leaders may have been rebalanced just before the signal.
+        if before.rsplit_once("leading shard=0").unwrap().0.ends_with("no longer ") {
+            cluster.up();
+            return false;
+        }
+        assert!(last_words.contains("no longer leading shard=0"), "{last_words}");
+        true
+    });
 }

@@ -16,7 +16,7 @@ use kiln_types::{Handle, Outcome};
 use serde::Serialize;
 
 use self::random::{Folder, Node, Snapshot, Step};
-use crate::harness::{Cluster, PROBES, noise};
+use crate::harness::{Cluster, PROBES, noise, wait_until};
 
 /// How `interpret` takes an object.
 #[derive(Serialize)]
@@ -184,7 +184,7 @@ async fn random_programs_give_the_same_results_with_reuse_as_without() {
     let rig = Rig::start().await;
     let trial = async |seed| {
         let (steps, snapshots) = random::trial(seed, 6);
-        let compare = async |snapshot| rig.compare(rig.job(&steps, snapshot).await).await[1];
+        let compare = async |snapshot| rig.build(&steps, snapshot).await[1];
         stream::iter(&snapshots).then(compare).fold(0, async |sum, reused| sum + reused).await
     };
     let count = std::env::var("KILN_TRIALS").map_or(60, |count| count.parse().unwrap());
@@ -208,54 +208,53 @@ async fn a_tainted_attempt_leaves_no_record() {
     }
 }
 
-/// Runs `job`, and gives what `kiln why` says caused work in it: each cause and its number of tasks.
-async fn causes(rig: &Rig, job: JobRequest) -> Vec<String> {
+/// Runs `job`, and waits until `kiln why` gives `expected`: each cause of work and its number of tasks.
+async fn check_causes(rig: &Rig, job: JobRequest, expected: &[&str]) {
     let id = rig.client.submit(&job).await.unwrap();
     rig.client.join(id.root()).await.unwrap();
     rig.await_records().await;
-    // Nothing waits for a job's calls to be noted, which its leader does at its next tick.
-    tokio::time::sleep(Duration::from_millis(500)).await;
-    let misses = rig.cluster.kiln(&["why", &id.to_string()]).ok()["misses"].take();
-    assert_eq!(misses["unexplained"], 0);
     let line =
         |it: &serde_json::Value| format!("{}: {}", it["tasks"], it["detail"].as_str().unwrap());
-    let mut lines = Vec::from_iter(misses["costliest"].as_array().unwrap().iter().map(line));
-    lines.sort();
-    lines
+    // Nothing waits for the calls of the jobs before it to be noted.
+    wait_until(&format!("the causes are {expected:?}"), || {
+        std::thread::sleep(Duration::from_millis(500));
+        let misses = rig.cluster.kiln(&["why", &id.to_string()]).ok()["misses"].take();
+        let mut lines = Vec::from_iter(misses["costliest"].as_array().unwrap().iter().map(line));
+        lines.sort();
+        eprintln!("{lines:?}");
+        misses["unexplained"] == 0 && lines == expected
+    });
 }
 
-#[tokio::test]
+#[tokio::test(flavor = "multi_thread")]
 async fn why_names_the_path_or_argument_that_made_tasks_run_and_nothing_of_another_users() {
     const FIRST: &str = "none of its owner's latest jobs made a similar call";
     let (rig, (steps, first)) = (Rig::start().await, project());
-    let why = async |snapshot: &Snapshot| causes(&rig, rig.job(&steps, snapshot).await).await;
-    assert_eq!(why(&first).await, [format!("9: {FIRST}")]);
+    let why = async |snapshot: &Snapshot, expected: &[&str]| {
+        check_causes(&rig, rig.job(&steps, snapshot).await, expected).await
+    };
+    why(&first, &[&format!("9: {FIRST}")]).await;
     let second = first.with("README", "1");
-    assert!(why(&second).await.is_empty());
+    why(&second, &[]).await;
     let third = second.with("src/4", "longer");
-    assert_eq!(why(&third).await, ["3: src/4 changed"]);
+    why(&third, &["3: src/4 changed"]).await;
     // The first group's units were last seen in the first job, since later ones reused their parents.
     let fourth = third.with("sdk/common.h", "1").with("local/2.h", "");
     let expected = ["1: local/2.h was added", "3: local was added", "9: sdk/common.h changed"];
-    assert_eq!(why(&fourth).await, expected);
+    why(&fourth, &expected).await;
 
     let listing = [child(vec![Step::List(0)])];
     let job = async |snapshot| rig.job(&listing, snapshot).await;
-    assert_eq!(
-        causes(&rig, job(&fourth).await).await,
-        ["2: argument `steps` of interpret changed"]
-    );
+    check_causes(&rig, job(&fourth).await, &["2: argument `steps` of interpret changed"]).await;
     let fifth = fourth.clone().with("secret", "");
-    assert_eq!(causes(&rig, job(&fifth).await).await, ["2: the listing of the top folder changed"]);
+    check_causes(&rig, job(&fifth).await, &["2: the listing of the top folder changed"]).await;
     let sixth = fourth.clone().with("other", "");
     let bobs = JobRequest { user: Some("bob".into()), ..job(&sixth).await };
-    assert_eq!(causes(&rig, bobs).await, [format!("2: {FIRST}")]);
+    check_causes(&rig, bobs, &[&format!("2: {FIRST}")]).await;
 
     // A custom section named "x" makes another module of the same code.
     let changed = [fs::read(&*PROBES).unwrap(), vec![0, 2, 1, b'x']].concat();
     let module = rig.client.put_bytes(changed).await.unwrap().handle();
-    assert_eq!(
-        causes(&rig, JobRequest { module, ..job(&fifth).await }).await,
-        ["2: its module changed"]
-    );
+    let changed = JobRequest { module, ..job(&fifth).await };
+    check_causes(&rig, changed, &["2: its module changed"]).await;
 }

@@ -1,5 +1,7 @@
 //! No user can take all of the cluster's storage, and what they take can be seen and freed.
 
+use std::time::Instant;
+
 use serde_json::Value;
 
 use crate::harness::{Cluster, PROBES, noise, text, wait_until};
@@ -112,11 +114,21 @@ fn whoever_keeps_anothers_released_data_alive_pays_for_it() {
     let run_as = |dir: &str, args: &[&str]| cluster.kiln(&[args, &["--cluster", dir]].concat());
     let module = cluster.put(&PROBES);
     let file = cluster.write("large", noise(20_000_000));
-    let handle = text(&run_as(&ada, &["put", &file]).ok()["handle"]);
-    run_as(&ada, &["unpin", &handle]).ok();
+    let release = || {
+        let handle = text(&run_as(&ada, &["put", &file]).ok()["handle"]);
+        run_as(&ada, &["unpin", &handle]).ok();
+        handle
+    };
+    let (mut held_at, handle) = (Instant::now(), release());
     wait_until("only eve pays", || {
-        run_as(&eve, &["submit", &module, "copy", &handle, "--allow", "none"])
-            .fails("missing_capability");
+        let before = std::mem::replace(&mut held_at, Instant::now());
+        let mut submit = run_as(&eve, &["submit", &module, "copy", &handle, "--allow", "none"]);
+        // On a busy machine eve's last hold may have lapsed, and the data is then rightly gone.
+        if submit.finish().1.contains("unknown_object") && before.elapsed().as_millis() > 1_500 {
+            release();
+            return false;
+        }
+        submit.fails("missing_capability");
         usage(&cluster, "ada", "total_bytes") == 0
             && usage(&cluster, "eve", "recent_bytes") >= 20 * MB
     });

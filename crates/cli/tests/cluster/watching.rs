@@ -8,7 +8,10 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 use tokio::runtime::Runtime;
 
-use crate::harness::{Cluster, PROBES, Running, noise, text, wait_until, words};
+use crate::{
+    harness::{Cluster, PROBES, Running, noise, text, wait_until, words},
+    trace::{starts, traced},
+};
 
 fn ask(cluster: &Cluster, line: &str) -> Value {
     cluster.kiln(&words(line)).ok()
@@ -205,12 +208,13 @@ fn why_says_when_a_job_filled_the_cluster_and_with_what() {
 
 #[test]
 fn why_counts_the_slots_that_a_cancelled_job_held() {
-    let cluster = Cluster::start_with("--nodes 1 --slots 3");
+    let cluster = traced("--nodes 1 --slots 3");
     cluster.result("add 1 2");
     let job = cluster.submit("spinners 3");
-    wait_until("it has run for a while", || {
-        ask(&cluster, "tasks")["job"]["elapsed_ms"].as_f64() > Some(3_000.0)
-    });
+    let elapsed_ms = || ask(&cluster, "tasks")["job"]["elapsed_ms"].as_f64().unwrap();
+    wait_until("every spinner has started", || starts(&cluster, "spin") == 3);
+    let enough_ms = (8.0 * elapsed_ms()).max(3_000.0);
+    wait_until("its start is a small part of its time", || elapsed_ms() > enough_ms);
     ask(&cluster, &format!("cancel {job}"));
     wait_until("every spinner is counted", || {
         ask(&cluster, "why")["slot_use"]["entrypoints"][0]["tasks"] == 3

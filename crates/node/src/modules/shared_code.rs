@@ -113,13 +113,16 @@ impl CodeExchange for KvCodeExchange {
                 }
                 continue;
             }
-            // Of the nodes that claim at once, the one with the lowest id carries on.
             let me = self.node.me;
-            let outranks = |other: &NodeId| self.claim.is_none() || *other < me;
-            match other_claims.first_alive(&found, me).filter(outranks) {
+            match other_claims.first_alive(&found, me) {
                 Some(other) if awaited.contains(&other) || awaited.len() < MAX_NODES_AWAITED => {
                     awaited.insert(other);
-                    (self.claim, has_paused) = (None, false);
+                    // Of the nodes that claim at once, the one with the lowest id keeps its claim. It
+                    // too waits, since the other may have seen no claim and begun to compile.
+                    if other < me {
+                        self.claim = None;
+                    }
+                    has_paused = false;
                     sleep(POLL_EVERY).await;
                 }
                 _ if self.claim.is_some() => return false,
