@@ -136,8 +136,7 @@ impl Job {
             }
             Effect::Retired { attempt, .. } => retire(task, attempt, details, now),
             Effect::Fenced { attempt, .. } => {
-                let is_over = matches!(task.state, TaskState::Ending(_) | TaskState::Ended(_));
-                let is_cancelled = is_over && task.accepted.is_none();
+                let is_cancelled = task.decided().is_some() && task.accepted.is_none();
                 let fate = if is_cancelled { Fate::Cancelled } else { Fate::Fenced };
                 end_record(&mut task.history, attempt, fate, now);
             }

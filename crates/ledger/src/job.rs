@@ -125,7 +125,7 @@ pub enum TaskState {
     Running(Vec<LiveAttempt>),
     /// It needs no node until something that it waits for ends.
     Parked,
-    /// It is a root that will have this outcome once the rest of its job has been cancelled.
+    /// It will have this outcome once its unfinished descendants have been cancelled.
     Ending(Outcome),
     /// It has its outcome, for good.
     Ended(Outcome),
@@ -190,6 +190,19 @@ impl Task {
         }
     }
 
+    /// Whether its outcome is from an attempt of its own, and was neither reused nor imposed.
+    pub fn has_accepted_attempt(&self) -> bool {
+        self.accepted.is_some()
+    }
+
+    /// The outcome that it has, or will have once a sweep has finished.
+    pub(crate) fn decided(&self) -> Option<&Outcome> {
+        match &self.state {
+            TaskState::Ending(outcome) | TaskState::Ended(outcome) => Some(outcome),
+            _ => None,
+        }
+    }
+
     /// Its result, if tasks with an equal spec may take it.
     pub fn reusable_result(&self) -> Option<&Arc<Payload>> {
         let Some(Outcome::Succeeded(result)) = self.outcome() else { return None };
@@ -221,10 +234,7 @@ impl Task {
 
     /// The objects that its spec, result and logs refer to.
     pub fn objects(&self) -> impl Iterator<Item = &Object> {
-        let result = match &self.state {
-            TaskState::Ending(outcome) | TaskState::Ended(outcome) => outcome.objects(),
-            _ => &[],
-        };
+        let result = self.decided().map_or(&[][..], Outcome::objects);
         self.spec.objects().chain(result).chain(self.logs())
     }
 

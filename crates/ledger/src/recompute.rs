@@ -85,10 +85,10 @@ impl Ledger {
         let Writer { task: original, cuts } = job.writers.get(&writer)?.clone();
         let task = job.tasks.get(&original)?;
         let mut ancestors = std::iter::successors(task.parent, |it| job.tasks.get(it)?.parent);
-        let parent = ancestors.find(|&it| self.outcome(it).is_none())?;
+        let parent = ancestors.find(|it| job.tasks[it].decided().is_none())?;
         let (spec, disowned) =
             (task.spec.clone(), job.disowned_after(last.map_or(task, |it| it.1)));
-        let objects = task.outcome()?.objects().to_vec();
+        let objects = task.decided()?.objects().to_vec();
         let target = RecomputeTarget {
             task: original,
             writer,

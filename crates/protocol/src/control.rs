@@ -10,11 +10,14 @@
 
 use std::time::Duration;
 
-use kiln_net::{Access, Stream};
+use kiln_net::{Access, Call, Lane, Stream};
 use kiln_types::{AttemptId, JobId, ShardId};
 use serde::{Deserialize, Serialize};
 
-use crate::session::{FairShareRank, LoadReport, SessionId};
+use crate::{
+    LeaderRef,
+    session::{FairShareRank, LoadReport, SessionId},
+};
 
 /// The stream. Each frame carries a batch.
 pub struct ControlStream;
@@ -66,4 +69,23 @@ pub enum ControlOrder {
     Confirm(u64),
     /// Updates a job's fair-share rank.
     ShareRank(JobId, FairShareRank),
+}
+
+/// Repeats the stops that a node is late to confirm, outside any session. Its answer confirms nothing,
+/// since a start may still be on its way.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StopFenced {
+    /// The shard.
+    pub shard: ShardId,
+    /// The caller.
+    pub leader: LeaderRef,
+    /// The ledger has fenced these for good.
+    pub attempts: Vec<AttemptId>,
+}
+
+impl Call for StopFenced {
+    const METHOD: &'static str = "worker.stop";
+    const LANE: Lane = Lane::Control;
+    const ACCESS: Access = Access::Node;
+    type Reply = ();
 }

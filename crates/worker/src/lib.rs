@@ -20,12 +20,12 @@ mod state;
 
 use std::{collections::BTreeSet, net::SocketAddr, sync::Arc, time::Duration};
 
-use kiln_net::Revoked;
-use kiln_protocol::{Leaders, session::HealthCheck};
+use kiln_net::{Revoked, Router};
+use kiln_protocol::{Leaders, control::StopFenced, session::HealthCheck};
 pub use kiln_types::Stopped;
 use kiln_types::{AttemptId, NodeInfo, Phase, ShardId};
 use tokio::{
-    sync::{Notify, watch},
+    sync::{Notify, broadcast, watch},
     time::{Instant, sleep, sleep_until},
 };
 
@@ -43,6 +43,7 @@ use crate::{
 
 /// While the node shuts down, attempts that are still arriving are released this often.
 const RELEASE_EVERY: Duration = Duration::from_millis(10);
+const MAX_QUEUED_STOPS: usize = 32;
 
 /// Runs attempts.
 pub trait Runner: Send + Sync + 'static {
@@ -115,6 +116,7 @@ struct WorkerShared {
     peer_check: PeerCheck,
     draining: watch::Sender<bool>,
     revoked: watch::Sender<HeardRevocations>,
+    stops: broadcast::Sender<StopFenced>,
 }
 
 impl Worker {
@@ -132,6 +134,7 @@ impl Worker {
             peer_check: PeerCheck::default(),
             draining: watch::Sender::default(),
             revoked: watch::Sender::default(),
+            stops: broadcast::Sender::new(MAX_QUEUED_STOPS),
             began: Instant::now(),
             config,
             leaders,
@@ -144,7 +147,18 @@ impl Worker {
             tokio::spawn(session::maintain(self.0.clone(), shard, runner.clone()));
         }
         tokio::spawn(self.0.clone().housekeep());
+        tokio::spawn(self.0.clone().obey_stops());
         tokio::spawn(peer_check::run(self.0.clone(), runner));
+    }
+
+    /// Lets leaders stop attempts while the node has no session. The stops are only passed on here,
+    /// since the router's thread must never wait for the worker's lock.
+    pub fn serve(&self, router: &mut Router) {
+        let stops = self.0.stops.clone();
+        router.on_call(move |_, call: StopFenced| {
+            _ = stops.send(call);
+            std::future::ready(())
+        });
     }
 
     /// Subscribes to this node's partners: the nodes on which it keeps second copies of its packs.
@@ -214,6 +228,20 @@ impl WorkerShared {
             }
             let now = self.config.clock.now();
             self.state.lock().housekeep(|shard| !self.lease(shard).lets_run(now));
+        }
+    }
+
+    async fn obey_stops(self: Arc<Self>) {
+        let mut stops = self.stops.subscribe();
+        loop {
+            // The leader repeats any that were dropped.
+            let Ok(StopFenced { shard, leader, attempts }) = stops.recv().await else { continue };
+            self.leaders.learn(shard, leader);
+            // A forced recovery may have undone an earlier leader's fences.
+            if *self.leaders.watch(shard).borrow() == Some(leader) {
+                let mut state = self.state.lock();
+                attempts.into_iter().for_each(|attempt| state.stop(attempt));
+            }
         }
     }
 

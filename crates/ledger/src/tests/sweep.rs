@@ -54,6 +54,9 @@ fn whatever_happens_between_its_steps_a_sweep_leaves_nothing_open_below_an_ended
                 _ => random_command(&mut rng, &rig.ledger, &[]),
             };
             apply_alone(&mut rig, command);
+            let tasks = &rig.ledger.job(JOB).unwrap().tasks;
+            let has_orphans = |task: &Task| task.outcome().is_some() && task.has_open_children();
+            assert!(!tasks.values().any(has_orphans), "seed {seed}");
             if rig.ledger.is_being_swept(JOB) {
                 commands_in_sweeps += 1;
                 assert_eq!(rig.ledger.outcome(JOB.root()), None, "seed {seed}");
@@ -66,4 +69,52 @@ fn whatever_happens_between_its_steps_a_sweep_leaves_nothing_open_below_an_ended
         assert_eq!(rig.ledger.outcome(JOB.root()), Some(&Outcome::Cancelled), "seed {seed}");
     }
     assert!(commands_in_sweeps > 10_000, "only {commands_in_sweeps} commands met a sweep");
+}
+
+/// A running child of `parent`, which has `width` waiting children.
+fn subtree(rig: &mut Rig, parent: AttemptId, name: &str, width: usize) -> AttemptId {
+    let top = rig.spawn(parent, name);
+    let top = rig.assign(top, 1);
+    (0..width).for_each(|number| _ = rig.spawn(top, &number.to_string()));
+    top
+}
+
+fn has_ended_below(rig: &Rig, top: TaskId) -> bool {
+    rig.ledger.task(top).unwrap().children.iter().all(|&it| rig.ledger.outcome(it).is_some())
+}
+
+#[test]
+fn in_a_large_job_a_cancelled_task_ends_after_its_descendants_and_waits_for_no_other_sweep() {
+    let mut rig = Rig::new();
+    let root = rig.assign(JOB.root(), 0);
+    let [large, small, later] = [("large", 100), ("small", 6), ("later", 100)]
+        .map(|(name, width)| subtree(&mut rig, root, name, width).task);
+    for task in [large, small, later] {
+        apply_alone(&mut rig, LedgerCommand::Cancel { task });
+    }
+    while rig.ledger.outcome(small).is_none() {
+        apply_alone(&mut rig, LedgerCommand::Sweep(JOB));
+    }
+    assert!(has_ended_below(&rig, small));
+    assert_eq!([large, later].map(|it| rig.ledger.outcome(it)), [None, None]);
+    rig.apply(LedgerCommand::Sweep(JOB));
+    rig.check_invariants();
+    assert!([large, later].iter().all(|&it| rig.ledger.outcome(it) == Some(&Outcome::Cancelled)));
+}
+
+#[test]
+fn a_cancelled_task_waits_for_the_sweep_of_a_child_that_had_just_succeeded() {
+    let mut rig = Rig::new();
+    let root = rig.assign(JOB.root(), 0);
+    let upper = subtree(&mut rig, root, "upper", 1);
+    let lower = subtree(&mut rig, upper, "lower", 100);
+    let action = Action::Finish(value(1).into());
+    apply_alone(&mut rig, LedgerCommand::Attempt(AttemptEvent { attempt: lower, action }));
+    apply_alone(&mut rig, LedgerCommand::Cancel { task: upper.task });
+    while rig.ledger.outcome(upper.task).is_none() {
+        assert!(rig.ledger.is_being_swept(JOB));
+        apply_alone(&mut rig, LedgerCommand::Sweep(JOB));
+    }
+    assert!(has_ended_below(&rig, lower.task));
+    assert_eq!(rig.ledger.outcome(lower.task), Some(&value(1)));
 }

@@ -118,6 +118,7 @@ async fn serve(config: NodeConfig, compiler: Compiler, runtimes: Runtimes) -> Re
     let mut router = Router::default();
     leaders.serve(&mut router);
     leaders.serve_searches(&mut router, replicas.address_noter());
+    worker.serve(&mut router);
     replicas.serve(&mut router);
     shards.serve(&mut router);
     store.serve(&mut router);

@@ -222,7 +222,8 @@ impl Leader {
         }
         self.detector.probe_silent_machines(&self.io, now);
         self.leases.start_round(&self.io);
-        self.detector.watch(&self.io, &self.cancels.overdue_nodes(now), now);
+        let stops = |node| self.cancels.unconfirmed_stops(node);
+        self.detector.watch(&self.io, &self.cancels.overdue_nodes(now), stops, now);
         self.cancels.review_fences(now, |node| self.detector.is_out_of_reach(&self.sessions, node));
         self.has_roster_changed |= self.undialable.borrow_and_update().has_changed();
         if mem::take(&mut self.has_roster_changed) {
@@ -246,7 +247,7 @@ impl Leader {
         if self.proposals.held_for().is_some_and(|task| !self.scheduler.is_awaiting_reuse(task)) {
             self.proposals.release_held();
         }
-        while let Some(requester) = self.cancels.next_to_acknowledge() {
+        for requester in self.cancels.take_due() {
             match requester {
                 Requester::Client(reply) => _ = reply.send(()),
                 Requester::Node { node, session, parent, child } => {

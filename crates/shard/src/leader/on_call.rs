@@ -31,7 +31,7 @@ impl Leader {
                 self.await_end(state, task, &asker, reply)
             }
             LeaderCall::Cancel { task, reply } => {
-                let then = AfterCommit::Cancelled(task.job, reply);
+                let then = AfterCommit::Cancelled(task, reply);
                 self.proposals.propose(vec![LedgerCommand::Cancel { task }], then);
             }
             LeaderCall::Commit { command, reply } => {

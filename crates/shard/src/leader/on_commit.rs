@@ -59,8 +59,8 @@ impl Leader {
                 self.tell_scheduler(state, SchedulerEvent::CreationCommitted(job.job.root()));
                 _ = reply.send(submit_reply(state, job));
             }
-            AfterCommit::Cancelled(job, reply) => {
-                self.cancels.on_committed(&state.ledger, job, Requester::Client(reply));
+            AfterCommit::Cancelled(task, reply) => {
+                self.cancels.on_committed(&state.ledger, task, Requester::Client(reply));
             }
             AfterCommit::Swept(job) => self.cancels.on_swept(&state.ledger, job),
             AfterCommit::Drained(node, reply) => {

@@ -11,7 +11,6 @@ use kiln_protocol::{
 };
 use kiln_scheduler::SchedulerEvent;
 use kiln_types::{AttemptId, Incarnation, NodeId, NodeRef, ShardId, TaskId};
-use tokio::time::Instant;
 
 use super::{AfterCommit, FromNode, Leader, message::ReplySender, sessions::Orders};
 use crate::state::{ShardState, StateChange};
@@ -205,7 +204,7 @@ impl Leader {
     /// Tells a node to stop an attempt that the ledger has fenced. Cancels wait until it confirms.
     pub(super) fn stop(&mut self, attempt: AttemptId, node: NodeRef) {
         if let Some(contact) = self.sessions.contact(node.id) {
-            self.cancels.add_fence(node, contact.last_grant, Instant::now());
+            self.cancels.add_fence(node, attempt, contact.last_grant);
             self.sessions.order_stop(node.id, attempt);
         }
     }

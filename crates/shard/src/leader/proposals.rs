@@ -45,7 +45,7 @@ pub(super) enum AfterCommit {
     /// Tell the client whether the ledger accepted the job.
     Submitted(Box<Submission>, ReplySender<SubmitReply>),
     /// Start to wait until the client's cancel can be acknowledged.
-    Cancelled(JobId, ReplySender<()>),
+    Cancelled(TaskId, ReplySender<()>),
     /// One step in cancelling a large job is done.
     Swept(JobId),
     /// A step in draining the node is done.

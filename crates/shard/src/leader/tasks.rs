@@ -82,9 +82,9 @@ impl Leader {
         self.tell_scheduler(state, SchedulerEvent::Effect(&effect));
         match effect {
             // These concern only the scheduler.
-            Effect::Ready(_) | Effect::Reranked(_) | Effect::BecameParent { .. } => {}
+            Effect::Ready(_) | Effect::Reranked(_) => {}
+            Effect::BecameParent { .. } | Effect::Retired { .. } => {}
             Effect::Assigned { .. } => self.counters.attempts_started += 1,
-            Effect::Retired { attempt, .. } => self.results.record_result(ledger, attempt.task),
             Effect::Fenced { attempt, node } => {
                 self.counters.attempts_fenced += 1;
                 self.stop(attempt, node);
@@ -98,6 +98,10 @@ impl Leader {
             }
             Effect::Ended(task) => {
                 self.counters.tasks_ended += 1;
+                self.cancels.on_ended(task);
+                if ledger.task(task).is_some_and(|task| task.has_accepted_attempt()) {
+                    self.results.record_result(ledger, task);
+                }
                 if task.is_root() {
                     self.counters.jobs_ended += 1;
                     self.admission.on_job_ended();
@@ -169,7 +173,7 @@ impl Leader {
         for (parent, child) in cancels {
             self.cancels.on_committed(
                 &state.ledger,
-                child.job,
+                child,
                 Requester::Node { node, session, parent, child },
             );
         }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures::FutureExt;
 use kiln_net::Router;
 use kiln_protocol::{
     Cancel, CancelReply, Leaders,
@@ -10,7 +11,10 @@ use kiln_protocol::{
 use kiln_types::AttemptId;
 use tokio::time::{Instant, sleep};
 
-use crate::rig::{Rig, SHARD, Worker};
+use crate::{
+    node::{Node, success},
+    rig::{Rig, SHARD, Worker},
+};
 
 const SECOND: Duration = Duration::from_secs(1);
 /// Promise 4 gives a guest in reach this long to stop.
@@ -112,4 +116,39 @@ async fn a_restarted_node_is_not_taken_for_its_dead_process() {
     let mut successor = rig.restart_worker(2).await;
     successor.confirm().await;
     assert!(cancel(&rig, attempt).await < START_PERMIT + SECOND / 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_comes_back_just_after_the_acknowledgement_stops_without_a_session() {
+    let rig = Rig::start().await;
+    let endless: crate::node::Guest =
+        |attempt| async { attempt.sleep(Duration::MAX).await.map(|()| success(0)) }.boxed();
+    let node = Node::start(&rig, endless).await;
+    let task = rig.submit(1, "victim").await;
+    node.until_started("victim").await;
+    rig.worker.cut();
+    rig.call(&Cancel { task }).await;
+    let acknowledged = Instant::now();
+    // No join commits in time.
+    rig.disk.set_sync_time(3 * SECOND);
+    rig.worker.heal();
+    sleep(RUN_LEASE).await;
+    let late = node.runs("victim")[0].ended.unwrap() - acknowledged;
+    assert!(late < STOP_WITHIN, "it stopped {late:?} after the acknowledgement");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_silent_node_holds_up_no_cancel_of_a_job_that_it_has_no_part_in() {
+    let rig = Rig::start().await;
+    let BusyNode { session, attempt, .. } = BusyNode::start(&rig).await;
+    drop(session);
+    sleep(SECOND / 10).await;
+    rig.worker.cut();
+    let task = rig.submit(2, "root").await;
+    let other = async {
+        sleep(SECOND / 10).await;
+        cancel(&rig, AttemptId { task, number: 1 }).await
+    };
+    let (own, other) = tokio::join!(cancel(&rig, attempt), other);
+    assert!(own > START_PERMIT && other < SECOND / 2, "{own:?}, {other:?}");
 }

@@ -60,9 +60,7 @@ impl Node {
 
     /// One of several nodes.
     pub async fn named(name: &str, rig: &Rig, guest: Guest, slots: u32) -> Self {
-        let endpoint = rig.new_node(name);
-        endpoint.serve(Router::new());
-        Self::on(name, endpoint, rig, guest, slots).await
+        Self::on(name, rig.new_node(name), rig, guest, slots).await
     }
 
     async fn on(name: &str, endpoint: Endpoint, rig: &Rig, guest: Guest, slots: u32) -> Self {
@@ -84,7 +82,10 @@ impl Node {
             clock: Box::new(PausedClock(Instant::now())),
         };
         let leaders = Leaders::new(network, vec![rig.host.address()], rig.peer.shard_count());
-        Worker::new(config, leaders).start(Arc::new(node.clone()));
+        let (worker, mut router) = (Worker::new(config, leaders), Router::new());
+        worker.serve(&mut router);
+        node.endpoint.serve(router);
+        worker.start(Arc::new(node.clone()));
         while rig
             .call(&GetRoster { shard: SHARD })
             .await

@@ -8,15 +8,17 @@
 //! at that moment. Only such a node's guests may outlast an acknowledgement. It is not enough that the
 //! node has no session: it may be looking for the leader, or waiting for its join to commit.
 //!
-//! A cancel waits for every fence that is older than itself, and not only for its own. That covers
-//! attempts that were superseded earlier, and may still be on nodes that were wrongly suspected.
+//! A cancel waits for every older fence in its job, and not only for its own. That covers attempts that
+//! were superseded earlier, and may still be on nodes that were wrongly suspected. A new leader does not
+//! know which attempts its predecessor fenced, so every cancel waits for the fences that it begins with.
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
+    mem,
     time::Duration,
 };
 
-use kiln_types::NodeRef;
+use kiln_types::{AttemptId, JobId, NodeRef};
 use tokio::time::Instant;
 
 use super::{Grant, Requester};
@@ -28,24 +30,41 @@ const OVERDUE_AFTER: Duration = Duration::from_millis(250);
 pub(super) struct Fences {
     /// Each by its node and its number.
     unconfirmed: BTreeMap<(NodeRef, u64), Fence>,
-    /// The numbers of those that hold cancels up.
-    blocking: BTreeSet<u64>,
+    /// The jobs and numbers of those that hold cancels up.
+    blocking: BTreeSet<(Option<JobId>, u64)>,
     latest: u64,
     /// Who waits for an acknowledgement, each with the number of the latest fence when their cancel committed.
-    waiting: VecDeque<(u64, Requester)>,
+    waiting: BTreeMap<JobId, VecDeque<(u64, Requester)>>,
+    /// Whether some cancel may have become due since they were last looked at.
+    has_changed: bool,
 }
 
 struct Fence {
     added: Instant,
     /// The latest grant that the node may have had by then.
     grant: Grant,
+    /// `None` if it could be any.
+    attempt: Option<AttemptId>,
+}
+
+impl Fence {
+    fn job(&self) -> Option<JobId> {
+        self.attempt.map(|attempt| attempt.task.job)
+    }
 }
 
 impl Fences {
-    pub(super) fn add(&mut self, node: NodeRef, grant: Grant, now: Instant) {
+    pub(super) fn add(
+        &mut self,
+        node: NodeRef,
+        attempt: Option<AttemptId>,
+        grant: Grant,
+        now: Instant,
+    ) {
         self.latest += 1;
-        self.unconfirmed.insert((node, self.latest), Fence { added: now, grant });
-        self.blocking.insert(self.latest);
+        let fence = Fence { added: now, grant, attempt };
+        self.blocking.insert((fence.job(), self.latest));
+        self.unconfirmed.insert((node, self.latest), fence);
     }
 
     pub(super) fn latest(&self) -> u64 {
@@ -54,9 +73,15 @@ impl Fences {
 
     pub(super) fn confirm(&mut self, node: NodeRef, through: u64) {
         let confirmed = self.unconfirmed.extract_if((node, 0)..=(node, through), |_, _| true);
-        for ((_, number), _) in confirmed {
-            self.blocking.remove(&number);
+        for ((_, number), fence) in confirmed {
+            self.has_changed |= self.blocking.remove(&(fence.job(), number));
         }
+    }
+
+    /// The fenced attempts that `node` is known not to have confirmed.
+    pub(super) fn attempts_on(&self, node: NodeRef) -> Vec<AttemptId> {
+        let fences = self.unconfirmed.range((node, 0)..=(node, u64::MAX));
+        fences.filter_map(|(_, fence)| fence.attempt).collect()
     }
 
     pub(super) fn overdue_nodes(&self, now: Instant) -> BTreeSet<NodeRef> {
@@ -69,18 +94,32 @@ impl Fences {
         self.unconfirmed.retain(|_, fence| now < fence.grant.lease_until());
         let blocking = (self.unconfirmed.iter())
             .filter(|&(&(node, _), it)| now < it.grant.permit_until() || !is_out_of_reach(node));
-        self.blocking = blocking.map(|(&(_, number), _)| number).collect();
+        self.blocking = blocking.map(|(&(_, number), fence)| (fence.job(), number)).collect();
+        self.has_changed = true;
     }
 
     /// Call this once the cancel has committed, and the fences of all its attempts have been added.
-    pub(super) fn wait_for_all(&mut self, requester: Requester) {
-        self.waiting.push_back((self.latest, requester));
+    pub(super) fn wait(&mut self, job: JobId, requester: Requester) {
+        self.waiting.entry(job).or_default().push_back((self.latest, requester));
+        self.has_changed = true;
     }
 
-    pub(super) fn next_due(&mut self) -> Option<Requester> {
-        let oldest = self.blocking.first().copied().unwrap_or(u64::MAX);
-        let (_, due) = self.waiting.pop_front_if(|(latest, _)| *latest < oldest)?;
-        Some(due)
+    pub(super) fn take_due(&mut self) -> Vec<Requester> {
+        let mut due = Vec::new();
+        if !mem::take(&mut self.has_changed) {
+            return due;
+        }
+        let oldest_in = |job| {
+            self.blocking.range((job, 0)..=(job, u64::MAX)).next().map_or(u64::MAX, |it| it.1)
+        };
+        self.waiting.retain(|&job, waiting| {
+            let oldest = oldest_in(None).min(oldest_in(Some(job)));
+            while let Some((_, requester)) = waiting.pop_front_if(|(latest, _)| *latest < oldest) {
+                due.push(requester);
+            }
+            !waiting.is_empty()
+        });
+        due
     }
 }
 
@@ -98,17 +137,17 @@ mod tests {
     }
 
     fn cancel(fences: &mut Fences) {
-        fences.wait_for_all(Requester::Client(tokio::sync::oneshot::channel().0));
+        fences.wait(JobId([1; 16]), Requester::Client(tokio::sync::oneshot::channel().0));
     }
 
     fn count_due(fences: &mut Fences) -> usize {
-        std::iter::from_fn(|| fences.next_due()).count()
+        fences.take_due().len()
     }
 
     /// A cancel that waits for node 1, and that node's grant.
     fn waiting_cancel() -> (Fences, Grant) {
         let (mut fences, grant) = (Fences::default(), Grant { asked_by: Instant::now() });
-        fences.add(node(1), grant, grant.asked_by);
+        fences.add(node(1), None, grant, grant.asked_by);
         cancel(&mut fences);
         (fences, grant)
     }
@@ -148,9 +187,9 @@ mod tests {
     fn neither_an_earlier_confirmation_nor_another_incarnations_confirms_a_fence() {
         let (mut fences, now) = (Fences::default(), Instant::now());
         let grant = Grant { asked_by: now };
-        fences.add(node(1), grant, now);
+        fences.add(node(1), None, grant, now);
         let earlier = fences.latest();
-        fences.add(node(1), grant, now);
+        fences.add(node(1), None, grant, now);
         cancel(&mut fences);
         fences.confirm(node(1), earlier);
         fences.confirm(NodeRef { incarnation: Incarnation(1), ..node(1) }, u64::MAX);
@@ -164,10 +203,10 @@ mod tests {
         let (mut fences, now) = (Fences::default(), Instant::now());
         let grant = Grant { asked_by: now };
         for number in [1, 2] {
-            fences.add(node(number), grant, now);
+            fences.add(node(number), None, grant, now);
             cancel(&mut fences);
         }
-        fences.add(node(3), grant, now);
+        fences.add(node(3), None, grant, now);
         fences.confirm(node(2), fences.latest());
         assert_eq!(count_due(&mut fences), 0);
         fences.confirm(node(1), fences.latest());

@@ -35,7 +35,8 @@ pub(super) struct Cancels {
     is_sweep_step_pending: bool,
     /// The job of the latest step. Jobs take turns.
     last_swept: Option<JobId>,
-    waiting_for_sweep: BTreeMap<JobId, Vec<Requester>>,
+    /// The cancels whose tasks have yet to end.
+    waiting_for_sweep: BTreeMap<JobId, BTreeMap<TaskId, Vec<Requester>>>,
 }
 
 impl Cancels {
@@ -43,13 +44,18 @@ impl Cancels {
     /// each node may have been given by the previous leader.
     pub(super) fn new(grants: impl Iterator<Item = (NodeRef, Grant)>, now: Instant) -> Self {
         let mut cancels = Self::default();
-        grants.for_each(|(node, grant)| cancels.add_fence(node, grant, now));
+        grants.for_each(|(node, grant)| cancels.fences.add(node, None, grant, now));
         cancels
     }
 
-    /// `node` may start or run a fenced attempt under `grant`, until it confirms.
-    pub(super) fn add_fence(&mut self, node: NodeRef, grant: Grant, now: Instant) {
-        self.fences.add(node, grant, now);
+    /// `node` may start or run the fenced `attempt` under `grant`, until it confirms.
+    pub(super) fn add_fence(&mut self, node: NodeRef, attempt: AttemptId, grant: Grant) {
+        self.fences.add(node, Some(attempt), grant, Instant::now());
+    }
+
+    /// The attempts that `node` has yet to confirm that it has stopped.
+    pub(super) fn unconfirmed_stops(&self, node: NodeRef) -> Vec<AttemptId> {
+        self.fences.attempts_on(node)
     }
 
     /// The number that a node must echo to confirm all its fences so far.
@@ -75,12 +81,20 @@ impl Cancels {
         self.fences.review(now, is_out_of_reach);
     }
 
-    /// A cancel of some task in `job` has committed.
-    pub(super) fn on_committed(&mut self, ledger: &Ledger, job: JobId, requester: Requester) {
-        match ledger.is_being_swept(job) {
-            true => self.waiting_for_sweep.entry(job).or_default().push(requester),
-            false => self.fences.wait_for_all(requester),
+    /// A cancel of `task` has committed.
+    pub(super) fn on_committed(&mut self, ledger: &Ledger, task: TaskId, requester: Requester) {
+        if ledger.is_being_swept(task.job) && ledger.outcome(task).is_none() {
+            let waiting = self.waiting_for_sweep.entry(task.job).or_default();
+            waiting.entry(task).or_default().push(requester);
+        } else {
+            self.fences.wait(task.job, requester);
         }
+    }
+
+    /// A task ends after its descendants, so the fences of all their attempts have been added.
+    pub(super) fn on_ended(&mut self, task: TaskId) {
+        let waiting = self.waiting_for_sweep.get_mut(&task.job).and_then(|it| it.remove(&task));
+        waiting.into_iter().flatten().for_each(|it| self.fences.wait(task.job, it));
     }
 
     /// Proposes the next step of a sweep, if one is due.
@@ -99,14 +113,13 @@ impl Cancels {
     pub(super) fn on_swept(&mut self, ledger: &Ledger, job: JobId) {
         self.is_sweep_step_pending = false;
         if !ledger.is_being_swept(job) {
-            for requester in self.waiting_for_sweep.remove(&job).unwrap_or_default() {
-                self.fences.wait_for_all(requester);
-            }
+            let waiting = self.waiting_for_sweep.remove(&job).unwrap_or_default();
+            waiting.into_values().flatten().for_each(|it| self.fences.wait(job, it));
         }
     }
 
-    /// Takes a cancel that may now be acknowledged.
-    pub(super) fn next_to_acknowledge(&mut self) -> Option<Requester> {
-        self.fences.next_due()
+    /// Takes the cancels that may now be acknowledged.
+    pub(super) fn take_due(&mut self) -> Vec<Requester> {
+        self.fences.take_due()
     }
 }

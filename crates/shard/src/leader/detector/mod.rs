@@ -17,7 +17,7 @@ use std::{collections::BTreeSet, mem, net::SocketAddr, sync::Arc, time::Duration
 use kiln_ledger::Roster;
 use kiln_protocol::session::SUSPECT_AFTER;
 use kiln_scheduler::Scheduler;
-use kiln_types::{NodeId, NodeRef};
+use kiln_types::{AttemptId, NodeId, NodeRef};
 use tokio::time::Instant;
 
 pub(super) use self::probes::ProbeResult;
@@ -90,8 +90,15 @@ impl FailureDetector {
     }
 
     /// Keeps probing `nodes` and no others, for [`Self::is_out_of_reach`]. Call this on each tick.
-    pub(super) fn watch(&mut self, io: &LeaderIo, nodes: &BTreeSet<NodeRef>, now: Instant) {
-        self.watchlist.watch(io, nodes, now);
+    /// Each probe goes with the node's `stops`.
+    pub(super) fn watch(
+        &mut self,
+        io: &LeaderIo,
+        nodes: &BTreeSet<NodeRef>,
+        stops: impl Fn(NodeRef) -> Vec<AttemptId>,
+        now: Instant,
+    ) {
+        self.watchlist.watch(io, nodes, stops, now);
     }
 
     pub(super) fn on_node_probed(&mut self, node: NodeRef, began: Instant, result: ProbeResult) {

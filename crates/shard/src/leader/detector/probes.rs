@@ -6,8 +6,8 @@ use std::{
 };
 
 use kiln_net::NetError;
-use kiln_protocol::{Announce, session::PROBE_TIMEOUT};
-use kiln_types::NodeRef;
+use kiln_protocol::{Announce, control::StopFenced, session::PROBE_TIMEOUT};
+use kiln_types::{AttemptId, NodeRef};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::leader::{Finished, LeaderIo};
@@ -50,6 +50,18 @@ pub(super) fn probe(io: &LeaderIo, node: NodeRef, began: Instant) {
     });
 }
 
+/// A cancel may be acknowledged just before its node comes back into reach. That node must not have to
+/// open a session, which takes a commit, before it stops its guests.
+fn send_stops(io: &LeaderIo, node: NodeRef, attempts: Vec<AttemptId>) {
+    if !attempts.is_empty() {
+        let network = io.leaders.network().clone();
+        let stops = StopFenced { shard: io.shard, leader: io.me, attempts };
+        tokio::spawn(
+            async move { timeout(PROBE_TIMEOUT, network.call(node.address, &stops)).await },
+        );
+    }
+}
+
 /// The nodes that are probed again and again, so that the leader knows whether each is in reach *now*.
 #[derive(Default)]
 pub(super) struct Watchlist {
@@ -64,7 +76,13 @@ struct WatchedNode {
 
 impl Watchlist {
     /// Probes each of `nodes` that is due, and forgets all others.
-    pub(super) fn watch(&mut self, io: &LeaderIo, nodes: &BTreeSet<NodeRef>, now: Instant) {
+    pub(super) fn watch(
+        &mut self,
+        io: &LeaderIo,
+        nodes: &BTreeSet<NodeRef>,
+        stops: impl Fn(NodeRef) -> Vec<AttemptId>,
+        now: Instant,
+    ) {
         if nodes.len() > MAX_WATCHED_NODES {
             return self.nodes.clear();
         }
@@ -77,6 +95,7 @@ impl Watchlist {
                     WatchedNode { probed_at: now, is_probe_under_way: true, has_failed_probe };
                 self.nodes.insert(node, next);
                 probe(io, node, now);
+                send_stops(io, node, stops(node));
             }
         }
     }
