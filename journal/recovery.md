@@ -29,7 +29,7 @@ what makes that safe.
 | old | The rule. |
 | empty | The node says that it has no such replica. That counts as its answer. The leader makes a new replica there under a new id, fills it as a learner, and swaps it in through a joint membership. Messages name the replica that they are for, so the new one never speaks for the old. |
 | damaged | As for empty. The files are kept until a leader asks for their place, or has replaced the replica elsewhere. |
-| full, or failing fsync | The replica stops without acknowledging, and tries again every 2 s as a restart. Meanwhile it still answers its restarting peers. |
+| full, or failing fsync | The replica stops without acknowledging, and tries again every 2 s as a restart. Meanwhile it still answers its restarting peers. After 45 s of that the leader replaces it. |
 | hung | The same, once a write has taken 10 s, and 1 s more for each 10 MiB. Seconds are counted one by one, so a pause of the process is not taken for a hang. The write may yet land, so the replica starts again only after it has returned. |
 | on a node that stays silent | After 45 s the leader replaces it, on a machine with no replica if there is one, and spreads the replicas again once there is. If it returns, it erases itself once a leader that a quorum has just confirmed says that it is no member. |
 
@@ -89,7 +89,7 @@ The first idea was five. Working through the late acknowledgement showed it to b
 - A shard of two survives an old disk but not an empty one, since replacing needs a majority of the two. A shard
   of one has nobody to ask.
 - A node may change its address, since it calls its peers when it starts. If several move at once, they
-  find each other only through the `contacts` in their configuration. A node that moves *and* loses its replica
+  find each other through any member or contact that has not. A node that moves *and* loses its replica
   [is found there too](bugs/k15-moved-and-wiped-node-stops-shard.md).
 
 ## The model

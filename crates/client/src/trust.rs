@@ -128,16 +128,19 @@ impl Client {
     }
 
     /// Renews the certificate of the running node at `address`, so that it is valid for `time` from
-    /// now. The node keeps its key. For one that has expired, the client must have been connected with
+    /// now, and returns that node's name. The node keeps its key.
+    ///
+    /// For one that has expired, the client must have been connected with
     /// [`Credential::trusting_expired_nodes`].
     pub async fn renew_node(
         &self,
         authority: &Authority,
         address: SocketAddr,
         time: Option<Duration>,
-    ) -> Result<(), Error> {
+    ) -> Result<String, Error> {
         let node = Tls::new(&self.credential, Runtimes::current()).certified_at(address).await?;
         let renew = Renew { certificates_pem: authority.renew(&node, time)? };
-        self.leaders().network().call(address, &renew).await?.map_err(Error::NotRenewed)
+        self.leaders().network().call(address, &renew).await?.map_err(Error::NotRenewed)?;
+        Ok(node.identity.holder.name)
     }
 }

@@ -15,7 +15,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use kiln_client::ClusterFile;
 use kiln_net::{Authority, Identity, Role};
 use kiln_node::{NodeConfig, write_private};
@@ -92,13 +92,24 @@ impl ClusterFolder {
         write_private(&ClusterFile::path(&self.path), &serde_json::to_string_pretty(file)?)
     }
 
+    /// The authority for a new cluster. It refuses a folder that has one, which nothing could replace.
     pub fn new_authority(&self) -> Result<Authority> {
-        let authority = Authority::generate()?;
-        write_private(&self.path.join(AUTHORITY_FILE), &authority.to_pem())?;
+        let path = self.path.join(AUTHORITY_FILE);
+        ensure!(
+            !path.exists(),
+            "{} is a cluster's key, though its cluster.json is missing; restore that, or use \
+             another folder, or delete the key if no node was ever started with it",
+            path.display()
+        );
+        Ok(Authority::generate()?)
+    }
+
+    /// Saves a new cluster's authority, and its first operator's credential.
+    pub fn write_keys(&self, authority: &Authority) -> Result<()> {
         let operator = Identity::new(FIRST_OPERATOR, Role::Operator)?;
         let operator = authority.issue_for(&operator.lasting(Some(Identity::NODE_LASTS)))?;
         write_private(&self.path.join(OPERATOR_FILE), operator.pem())?;
-        Ok(authority)
+        write_private(&self.path.join(AUTHORITY_FILE), &authority.to_pem())
     }
 
     pub fn authority(&self) -> Result<Authority> {

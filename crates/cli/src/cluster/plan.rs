@@ -127,6 +127,8 @@ pub fn write(
             .map(|node| NodeEntry { dir: local_dir(&node.name), ..entry(folder, node) })
             .collect(),
     };
+    // Until now, a plan that has failed or was interrupted can simply be made again.
+    folder.write_keys(&authority)?;
     folder.write(&file)?;
     Ok(file)
 }

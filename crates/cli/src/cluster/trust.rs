@@ -80,13 +80,24 @@ pub async fn invite(context: &Context, folder: &ClusterFolder, args: InviteArgs)
 pub async fn join(context: &Context, JoinArgs { token, output }: JoinArgs) -> Result<()> {
     let token = token.parse::<JoinToken>()?;
     let config_path = output.join("node.toml");
-    let credential_path = output.join(CREDENTIAL_FILE);
-    ensure!(!credential_path.exists(), "{} is in use; choose another folder", output.display());
+    let config: NodeConfig = toml::from_str(&token.config).context("the token is damaged")?;
+    let credential_path = output.join(config.credential);
+    // An interrupted join leaves this very configuration, and no credential.
+    let old_config = config_path.exists().then(|| fs::read_to_string(&config_path).ok());
+    let is_free = old_config.as_ref().is_none_or(|old| old.as_ref() == Some(&token.config));
+    ensure!(
+        is_free && !credential_path.exists() && !output.join(CREDENTIAL_FILE).exists(),
+        "{} is in use; choose another folder",
+        output.display()
+    );
     // Write the configuration first, so that an unwritable folder does not use up the token.
     write_private(&config_path, &token.config)?;
     let redeemed = token.redeem(context.timeout).await;
-    let credential = redeemed.inspect_err(|_| drop(fs::remove_file(&config_path)))?;
-    write_private(&NodeConfig::read(&config_path)?.credential, credential.pem())?;
+    if redeemed.is_err() && old_config.is_none() {
+        _ = fs::remove_file(&config_path);
+    }
+    let credential = redeemed?;
+    write_private(&credential_path, credential.pem())?;
     let name = &credential.holder().name;
     let path = config_path.to_string_lossy();
     let next = format!("{name} is admitted. Start it with `kiln node --config {path}`.");
@@ -174,7 +185,11 @@ async fn renew_nodes(
     let renew = async |node: kiln_client::NodeStatus| {
         let done = timeout(context.timeout, client.renew_node(authority, node.address, time)).await;
         let done = done.context("it did not answer").and_then(|done| Ok(done?));
-        done.map_err(|error| format!("{}: {error}", node.name)).map(|()| node.name)
+        match done {
+            Ok(name) if name == node.name => Ok(name),
+            Ok(other) => Err(format!("{}: {other} is at its address now", node.name)),
+            Err(error) => Err(format!("{}: {error}", node.name)),
+        }
     };
     let nodes = stream::iter(client.status().await?.nodes);
     let results: Vec<_> = nodes.map(renew).buffered(RENEWED_AT_ONCE).collect().await;

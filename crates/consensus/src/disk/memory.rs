@@ -146,8 +146,9 @@ impl ReplicaDisk for MemoryDisk {
 
     async fn space(&self) -> Option<DiskSpace> {
         let state = self.0.lock();
+        let size_bytes = state.size_bytes?;
         let used_bytes = state.files.values().map(|file| file.cached.len() as u64).sum();
-        let free_bytes = state.size_bytes?.saturating_sub(used_bytes);
+        let free_bytes = size_bytes.saturating_sub(used_bytes);
         Some(DiskSpace { free_bytes, used_bytes, draft_bytes: 0 })
     }
 }
@@ -178,6 +179,11 @@ impl MemoryFile {
 impl DiskFile for MemoryFile {
     async fn write(&mut self, offset: u64, data: Bytes, seal: Bytes) -> io::Result<()> {
         let end = offset as usize + data.len();
+        let length = self.change(|file| file.cached.len())?;
+        let growth_bytes = (end + seal.len()).saturating_sub(length) as u64;
+        if self.disk.space().await.is_some_and(|space| growth_bytes > space.free_bytes) {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
         self.change(|file| file.write(offset as usize, data))?;
         self.sync().await?;
         self.change(|file| file.write(end, seal))

@@ -152,6 +152,7 @@ impl<C: LogCommand> Replicas<C> {
                 disk_state: DiskState::Nothing,
                 is_removed: false,
                 knows_shard,
+                has_failed: false,
             };
         };
         let mut is_removed = false;
@@ -161,7 +162,8 @@ impl<C: LogCommand> Replicas<C> {
                 is_removed = running.is_removed_for_good(*id).await;
             }
         }
-        ProbeReply { from, disk_state: handle.disk_state().await, is_removed, knows_shard }
+        let (disk_state, has_failed) = (handle.disk_state().await, handle.has_failed());
+        ProbeReply { from, disk_state, is_removed, knows_shard, has_failed }
     }
 
     async fn on_create_replica(self, request: CreateReplica) -> Result<ReplicaId, String> {

@@ -153,6 +153,8 @@ pub(crate) struct ProbeReply {
     pub is_removed: bool,
     /// Whether the node has ever known a leader of the shard, even if it holds no replica.
     pub knows_shard: bool,
+    /// Whether its replica has stopped, as on a full disk, and is waiting to try again.
+    pub has_failed: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

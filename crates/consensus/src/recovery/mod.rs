@@ -220,15 +220,16 @@ async fn probe_contacts(handle: &ReplicaHandle) -> Vec<RaftMember> {
 }
 
 /// More nodes to probe, for a replica whose peers do not answer: the configured contacts, and the
-/// members of `own` at any other addresses that those have been called from.
+/// members of `own` at any other addresses that those, or the other members, have been called from.
 pub(crate) async fn search_for_peers(
     handle: &ReplicaHandle,
     own: &ReplicaProgress,
 ) -> Vec<RaftMember> {
     let locate = &Locate(own.members.nodes().map(|(_, member)| member.clone()).collect());
+    let members = locate.0.iter().map(|member| handle.peers.address(member));
+    let nodes = BTreeSet::from_iter(handle.config.contacts.iter().copied().chain(members));
     let ask = |&address| peers::call(&handle.peers.network, address, locate, PROBE_TIMEOUT);
-    let (contacts, moved) =
-        futures::join!(probe_contacts(handle), join_all(handle.config.contacts.iter().map(ask)));
+    let (contacts, moved) = futures::join!(probe_contacts(handle), join_all(nodes.iter().map(ask)));
     contacts.into_iter().chain(moved.into_iter().flatten().flatten()).collect()
 }
 

@@ -96,6 +96,10 @@ impl ReplicaHandle {
         }
     }
 
+    pub fn has_failed(&self) -> bool {
+        matches!(*self.phase.lock(), ReplicaPhase::Failed(..))
+    }
+
     pub async fn create(&self, create: CreateReplica) -> Result<ReplicaId, String> {
         let (reply, answer) = oneshot::channel();
         _ = self.requests.try_send(LifecycleRequest::Create(CreateRequest { create, reply }));

@@ -16,17 +16,21 @@ use tokio::time::{Instant, sleep};
 use super::{ReplicaHandle, leadership::LeaderState};
 use crate::{
     config::{HEARTBEAT, QUORUM_TIMEOUT},
-    peers::wire::{CreateReplica, DiskState, Probe},
-    raft::{Membership, RaftMember, ReplicaId, Types},
+    peers::wire::{CreateReplica, Probe, ProbeReply},
+    raft::{LogId, Membership, RaftMember, ReplicaId, Types},
 };
 
 const INTERVAL: Duration = Duration::from_millis(250);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long a new replica may be silent before another host is tried.
 const LEARNER_TIMEOUT: Duration = Duration::from_secs(5);
+/// A fourth replica can wait, so a host that cannot take one does not keep the members changing.
+const RETRY_FOURTH_AFTER: Duration = Duration::from_secs(30);
 
 pub(super) async fn run(handle: &ReplicaHandle, leader: &LeaderState) -> Infallible {
-    let mut repair = MembershipRepair { handle, leader, began: Instant::now(), failures: 0 };
+    let (began, failing) = (Instant::now(), BTreeMap::new());
+    let mut repair =
+        MembershipRepair { handle, leader, began, failures: 0, failing, next_fourth: began };
     loop {
         sleep(INTERVAL).await;
         if let Err(reason) = repair.repair_once().await {
@@ -49,6 +53,17 @@ struct MembershipRepair<'a> {
     /// Counts failed replacements. It rotates the choice of host, so that one bad host is not
     /// chosen for ever.
     failures: usize,
+    failing: BTreeMap<ReplicaId, Failing>,
+    /// When a fourth replica may be tried again.
+    next_fourth: Instant,
+}
+
+/// A replica that has stopped. It answers a heartbeat each time that it tries again, so it is never
+/// silent for long.
+struct Failing {
+    since: Instant,
+    /// It has recovered once it holds this.
+    goal: Option<LogId>,
 }
 
 impl MembershipRepair<'_> {
@@ -59,13 +74,20 @@ impl MembershipRepair<'_> {
             let _changing = running.changing.lock().await;
             return self.change(change).await;
         }
+        self.failing.retain(|id, Failing { goal, .. }| {
+            let matched = running.metric(|it| *it.replication.as_ref()?.get(id)?);
+            members.get_node(id).is_some() && matched < *goal
+        });
         for (&id, member) in members.nodes().filter(|(id, _)| **id != running.id()) {
             let silence = self.silence(id, self.began);
             if silence < INTERVAL {
                 continue;
             }
-            let emptied = self.probe(member).await.is_ok_and(|disk_state| disk_state.lacks(id));
-            let overdue = self.silence(id, self.began) > self.handle.config.replace_after;
+            let reply = self.probe(member).await.ok();
+            let emptied = reply.as_ref().is_some_and(|it| it.disk_state.lacks(id));
+            let failed_for = reply.filter(|it| it.has_failed).map(|_| self.note_failure(id));
+            let absence = self.silence(id, self.began).max(failed_for.unwrap_or_default());
+            let overdue = absence > self.handle.config.replace_after;
             if overdue && !emptied && self.is_surplus(&members, member) {
                 return self.remove(&members, id).await;
             }
@@ -79,13 +101,26 @@ impl MembershipRepair<'_> {
             return self.evacuate(&members).await;
         }
         // A replica that is away may be replaced soon, and that must not wait for the rest.
-        if members.nodes().any(|(&id, _)| self.silence(id, self.began) > QUORUM_TIMEOUT) {
+        if !members.nodes().all(|(&id, _)| self.is_sound(id)) {
             return Ok(());
         }
-        match self.host_of_fourth(&members) {
-            Some(host) => self.add(&members, None, host).await,
+        match self.host_of_fourth(&members).filter(|_| Instant::now() >= self.next_fourth) {
+            Some(host) => {
+                let added = self.add(&members, None, host).await;
+                added.inspect_err(|_| self.next_fourth = Instant::now() + RETRY_FOURTH_AFTER)
+            }
             None => self.spread(&members).await,
         }
+    }
+
+    /// Notes that the replica `id` is stopped now, and returns for how long it has been failing.
+    fn note_failure(&mut self, id: ReplicaId) -> Duration {
+        let goal = self.leader.running.metric(|it| it.last_applied);
+        self.failing.entry(id).or_insert(Failing { since: Instant::now(), goal }).since.elapsed()
+    }
+
+    fn is_sound(&self, id: ReplicaId) -> bool {
+        self.silence(id, self.began) <= QUORUM_TIMEOUT && !self.failing.contains_key(&id)
     }
 
     /// Where to add a fourth replica, if the shard should have one and all four would be apart.
@@ -163,7 +198,7 @@ impl MembershipRepair<'_> {
             if self.is_surplus(members, member) {
                 // Otherwise a sound replica could go, and leave a bare majority of three.
                 let mut staying = members.voter_ids().filter(|&voter| voter != id);
-                if staying.all(|voter| self.silence(voter, self.began) <= QUORUM_TIMEOUT) {
+                if staying.all(|voter| self.is_sound(voter)) {
                     self.remove(members, id).await?;
                 }
             } else if let Some(host) = self.next_host(members, member, false) {
@@ -239,7 +274,7 @@ impl MembershipRepair<'_> {
     ) -> Result<(), String> {
         let (shard, running) = (self.handle.shard(), &self.leader.running);
         let _changing = running.changing.lock().await;
-        let replaces = self.probe(&host).await?.progress().map(|progress| progress.id);
+        let replaces = self.probe(&host).await?.disk_state.progress().map(|progress| progress.id);
         if let Some(current_id) = replaces
             && !running.is_removed_for_good_locked(current_id).await
         {
@@ -277,9 +312,9 @@ impl MembershipRepair<'_> {
             }
             // Until this ends, the shard cannot afford to lose another replica.
             if self.silence(id, began) > INTERVAL
-                && self.probe(host).await.is_ok_and(|it| it.lacks(id))
+                && self.probe(host).await.is_ok_and(|it| it.has_failed || it.disk_state.lacks(id))
             {
-                return Err("its replacement was lost too".into());
+                return Err("its replacement has failed too".into());
             }
             sleep(HEARTBEAT / 5).await;
         }
@@ -293,7 +328,7 @@ impl MembershipRepair<'_> {
         changed.await.map(drop).map_err(|error| error.to_string())
     }
 
-    async fn probe(&self, member: &RaftMember) -> Result<DiskState, String> {
+    async fn probe(&self, member: &RaftMember) -> Result<ProbeReply, String> {
         let probe = Probe { shard: self.handle.shard(), from: None };
         // A node that moved and lost its disk has no replica to announce its new address.
         let offered = self.leader.hosts.lock().iter().find(|it| it.node == member.node).cloned();
@@ -305,7 +340,7 @@ impl MembershipRepair<'_> {
                 && report.from.node == member.node
             {
                 self.handle.peers.note(member.node, report.from.address);
-                return Ok(report.disk_state);
+                return Ok(report);
             }
         }
         Err(format!("{known} does not answer"))

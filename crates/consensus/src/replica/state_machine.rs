@@ -135,7 +135,17 @@ impl RaftStateMachine<Types> for StateMachine {
     }
 
     async fn get_current_snapshot(&mut self) -> io::Result<Option<Snapshot>> {
-        Ok(self.snapshots.read().await?.map(Snapshot::from))
+        let image = match self.snapshots.read().await {
+            Ok(image) => image,
+            // The state is whole in memory, and a leader that stopped now might cost its shard a quorum.
+            Err(error) => {
+                tracing::warn!(%error, "writing a snapshot again, since its file cannot be read");
+                self.snapshots.discard().await;
+                self.get_snapshot_builder().await.build_snapshot().await?;
+                self.snapshots.read().await?
+            }
+        };
+        Ok(image.map(Snapshot::from))
     }
 }
 

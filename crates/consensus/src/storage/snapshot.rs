@@ -147,12 +147,25 @@ impl Snapshots {
         self.size_bytes.load(Relaxed) / 64 * (64 - self.owner % 17)
     }
 
+    /// The newest snapshot, if there has been one. It fails if that is missing or damaged.
     pub async fn read(&self) -> io::Result<Option<SnapshotImage>> {
         if let Some(image) = self.loaded.lock().clone() {
             return Ok(Some(image));
         }
+        let had_one = self.size_bytes.load(Relaxed) > 0;
         let file = self.files.disk.read(&self.files.snapshot_name()).await?;
-        SnapshotImage::decode(file, self.owner).await.map_err(io::Error::other)
+        let image = SnapshotImage::decode(file, self.owner).await.map_err(io::Error::other)?;
+        match image.is_none() && had_one {
+            true => Err(io::ErrorKind::NotFound.into()),
+            false => Ok(image),
+        }
+    }
+
+    /// Gives up on the file, so that the next snapshot replaces it however little that covers.
+    pub async fn discard(&self) {
+        if let Newest::Covers(covered) = &mut *self.newest.lock().await {
+            *covered = None;
+        }
     }
 
     pub async fn save(&self, image: &SnapshotImage) -> io::Result<()> {

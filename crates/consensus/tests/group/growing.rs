@@ -1,4 +1,4 @@
-//! Shards whose farm or whose state outgrows what they began with.
+//! Shards that outgrow their machines, their addresses or their disks.
 
 use kiln_net::Role;
 use tokio::time::sleep;
@@ -105,4 +105,48 @@ async fn a_leader_goes_by_the_room_that_a_majority_have() {
     }
     sleep(A_WHILE).await;
     assert_eq!(cluster.leader().await.1.room_bytes(), Some(10 << 20));
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_nodes_that_move_at_once_find_each_other_through_the_third() {
+    let mut cluster = Cluster::new(3, 3).await;
+    cluster.commit("a").await;
+    for node in 0..2 {
+        cluster.kill(node).await;
+        cluster.nodes[node].endpoint = cluster.hub.endpoint(&format!("n{node}"), Role::Node);
+    }
+    cluster.start(0).await;
+    cluster.start(1).await;
+    cluster.settle(&[0, 1, 2], &["a"]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replica_whose_disk_stays_full_is_replaced_on_a_spare_that_has_room() {
+    let cluster = Cluster::new(5, 3).await;
+    cluster.commit("a").await;
+    offer(&cluster, &[0, 1, 2, 3, 4]).await;
+    // Votes still fit, so these replicas start again each time, and answer.
+    cluster.nodes[2..4].iter().for_each(|node| node.disk.set_size(20_000));
+    let expected = ["a".into(), "b".repeat(30_000)];
+    cluster.commit(&expected[1]).await;
+    cluster.settle(&[0, 1, 4], &expected).await;
+    cluster.until("it is erased", |it| it.role(2).is_none()).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_whose_snapshot_has_rotted_writes_it_again_for_a_new_replica() {
+    use kiln_consensus::ReplicaDisk;
+
+    let mut cluster = Cluster::new(4, 3).await;
+    let expected = ["a", "b", "c"].map(|it| it.repeat(100_000));
+    for command in &expected {
+        cluster.commit(command).await;
+    }
+    sleep(A_WHILE).await;
+    let (leader, leadership) = cluster.leader().await;
+    cluster.nodes[leader].disk.replace("shard-0.snapshot", "rot".into()).await.unwrap();
+    offer(&cluster, &[3]).await;
+    cluster.kill((leader + 1) % 3).await;
+    cluster.settle(&[leader, (leader + 2) % 3, 3], &expected).await;
+    assert_eq!(cluster.leader().await.1.term(), leadership.term());
 }

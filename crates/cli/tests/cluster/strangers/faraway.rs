@@ -130,3 +130,50 @@ fn an_operators_list_has_the_latest_jobs_though_a_busy_users_were_archived_first
         assert!(listed["jobs"].as_array().unwrap().iter().all(|job| job["user"] == "ada"));
     }
 }
+
+#[test]
+fn a_plan_never_replaces_the_key_of_a_cluster() {
+    let cluster = Cluster::unmade();
+    let dir = cluster.path("farm");
+    let plan = |flags| {
+        let nodes = "a=127.0.0.1:1 b=127.0.0.1:2 c=127.0.0.1:3";
+        cluster.kiln(&words(&format!("cluster plan {nodes} --cluster {dir} {flags}")))
+    };
+    plan("--slots 1 --set b:memory_bytes=0").fails("other");
+    plan("--slots 1").ok();
+    let key = || fs::read(format!("{dir}/authority.pem")).unwrap();
+    let before = key();
+    fs::remove_file(format!("{dir}/cluster.json")).unwrap();
+    plan("--slots 1").fails("other");
+    assert_eq!(key(), before);
+}
+
+#[test]
+fn a_join_that_is_repeated_leaves_the_nodes_configuration_alone() {
+    let cluster = Cluster::start();
+    let invite = r#"cluster invite n3=localhost:1 --set credential="keys/n3.pem""#;
+    let (token, dir) = (text(&cluster.kiln(&words(invite)).ok()["token"]), cluster.path("n3"));
+    let join = || cluster.kiln(&["cluster", "join", &token, "-o", &dir]);
+    let config = text(&join().ok()["config"]);
+    assert!(Path::new(&dir).join("keys/n3.pem").exists());
+    assert!(!join().finish().0);
+    assert!(Path::new(&config).exists());
+}
+
+#[test]
+fn a_node_is_not_said_to_be_renewed_because_another_has_its_address() {
+    let cluster = Cluster::start_with("--nodes 4 --slots 1");
+    let at = cluster.node("n3").address;
+    let invite = format!("cluster invite heir={at} --set listen={at}");
+    let token = text(&cluster.kiln(&words(&invite)).ok()["token"]);
+    let joined = cluster.kiln(&["cluster", "join", &token, "-o", &cluster.path("heir")]).ok();
+    cluster.kill("n3");
+    wait_until("its port is free", || std::net::TcpListener::bind(&at).is_ok());
+    let mut heir = cluster.kiln(&["node", "--config", &text(&joined["config"])]);
+    wait_until("it has joined", || {
+        assert!(!heir.has_ended(), "{}", heir.stderr());
+        cluster.status().nodes.iter().any(|node| node.name == "heir" && node.ready)
+    });
+    let report = cluster.kiln(&["cluster", "renew"]).fails("other");
+    assert!(text(&report["error"]["message"]).contains("n3: heir"), "{report}");
+}
