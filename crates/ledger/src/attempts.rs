@@ -11,7 +11,10 @@ use kiln_types::{
     TaskId,
 };
 
-use crate::{Effect, Ledger, LiveAttempt, RosterMember, Task, TaskState, history::MAX_RECORDS};
+use crate::{
+    Effect, Ledger, LiveAttempt, RosterMember, Task, TaskState, history::MAX_RECORDS,
+    restarts::TaskRestarts,
+};
 
 /// A task fails once this many nodes in a row have died under it, with no progress in between.
 /// A node that dies by itself does not get that far with any task, because leaders quarantine it,
@@ -170,15 +173,17 @@ impl Ledger {
             }
             Action::Park { open_children, others, is_crowded_out } => {
                 if self.survives_eviction(attempt, 0, is_crowded_out) {
+                    self.note_restart(attempt, TaskRestarts::note_parked);
                     self.park(attempt, open_children, others);
                 }
             }
             Action::Evict { memory_bytes, is_crowded_out } => {
                 if self.survives_eviction(attempt, memory_bytes, is_crowded_out) {
-                    self.requeue(attempt, AttemptExit::Retired);
+                    self.put_out(attempt);
                 }
             }
-            Action::Release => self.requeue(attempt, AttemptExit::Retired),
+            Action::OutlastedTurn => self.note_restart(attempt, TaskRestarts::note_outlasted_turn),
+            Action::Release => self.put_out(attempt),
             Action::StandBy(is_standing_by) => {
                 if let Some(task) = self.task_mut(attempt.task) {
                     task.on_trial = (!is_standing_by).then_some(attempt.number);
@@ -258,6 +263,18 @@ impl Ledger {
         job.tasks[&attempt.task].state = TaskState::Parked;
         for other in others {
             job.parked_on.entry(other).or_default().insert(attempt.task);
+        }
+    }
+
+    /// Ends an attempt that its node has evicted or handed back.
+    fn put_out(&mut self, attempt: AttemptId) {
+        self.note_restart(attempt, TaskRestarts::note_put_out);
+        self.requeue(attempt, AttemptExit::Retired);
+    }
+
+    fn note_restart(&mut self, attempt: AttemptId, note: fn(&mut TaskRestarts)) {
+        if let Some(task) = self.task_mut(attempt.task) {
+            note(&mut task.restarts);
         }
     }
 

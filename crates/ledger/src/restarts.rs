@@ -31,6 +31,8 @@ pub(crate) struct TaskRestarts {
     /// How many evictions it has had with doubtful children, since one last proved to be wanted or
     /// a wanted child ended.
     wasted: u8,
+    times_put_out: u8,
+    turns_outlasted: u8,
     /// The number of its latest attempt that has departed from what the one before it spawned.
     diverged_in: u32,
     is_doubtful: bool,
@@ -53,7 +55,21 @@ impl TaskRestarts {
     pub(crate) fn note_end_of(&mut self, child: Self) {
         if child.is_progress() && !child.is_orphan {
             self.wasted = 0;
+            self.times_put_out = 0;
         }
+    }
+
+    pub(crate) fn note_put_out(&mut self) {
+        self.times_put_out = self.times_put_out.saturating_add(1);
+    }
+
+    /// A parked task starts again only when it has something to do.
+    pub(crate) fn note_parked(&mut self) {
+        self.times_put_out = 0;
+    }
+
+    pub(crate) fn note_outlasted_turn(&mut self) {
+        self.turns_outlasted = self.turns_outlasted.saturating_add(1);
     }
 }
 
@@ -115,6 +131,16 @@ impl Task {
     /// attempts wrote then counts against the quota, as it does not after a fault.
     pub fn own_restarts(&self) -> u32 {
         self.failures.wrapping_add(self.restarts.own_evictions)
+    }
+
+    /// How many of its attempts have been evicted or handed back, since it was parked or a child ended.
+    pub fn times_put_out(&self) -> u8 {
+        self.restarts.times_put_out
+    }
+
+    /// How many turns at a node's memory have been too short for it.
+    pub fn turns_outlasted(&self) -> u8 {
+        self.restarts.turns_outlasted
     }
 
     /// Whether starting it again is known to repeat its children's work.

@@ -45,6 +45,8 @@ pub enum Action {
         /// Whether it could have stayed, but for other users' attempts.
         is_crowded_out: bool,
     },
+    /// Says that the attempt's turn at its node's memory was too short, so the task's next must be longer.
+    OutlastedTurn,
     /// Gives up the attempt. The task waits for another.
     Release,
     /// Gives up the attempt because it could not find some data. The ledger counts these, so that

@@ -157,6 +157,7 @@ impl Retention {
 /// From a leader to a node. `OpenSession::handle_orders` in `worker/session/mod.rs` carries each one out.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "each variant's comment covers its fields")]
+#[allow(clippy::large_enum_variant, reason = "a box would cost an allocation for every attempt")]
 pub enum Order {
     /// Asks for the hello again, before a welcome. The leader knows another incarnation of the node,
     /// and an answer shows that this one has outlived it, rather than being a dead one's late message.
@@ -241,6 +242,17 @@ pub struct Start {
     pub chances_left: Option<u32>,
     /// Whether earlier attempts left children that have not ended.
     pub has_open_children: bool,
+    /// Whether it has waited so long that it was sent whether or not the node has room. The node must
+    /// not hand it back for want of a slot.
+    pub is_overdue: bool,
+    /// How many attempts in a row have been evicted or handed back, since a child last ended.
+    pub times_put_out: u8,
+    /// How many turns at a node's memory have been too short for it.
+    pub turns_outlasted: u8,
+    /// The task that spawned it.
+    pub parent: Option<TaskId>,
+    /// How many ancestors it has.
+    pub depth: u32,
     /// Its job's fair-share rank, which decides who gets a slot first on the node.
     pub share_rank: FairShareRank,
     /// Predictions about it from an earlier job.

@@ -295,6 +295,8 @@ pub struct AttemptSnapshot {
     pub phases: Option<Phases>,
     /// Whether something that it wrote waits because the cluster's disks are full.
     pub awaits_disk_space: bool,
+    /// Whether it waits for other attempts to leave as much memory as an earlier one needed.
+    pub awaits_memory: bool,
     /// Where in the log `log` begins. Later than was asked for, if the node has dropped the start.
     pub log_from: u64,
     /// More of its log.

@@ -44,6 +44,8 @@ pub enum SchedulerEvent<'a> {
     ReuseCommitted(Vec<TaskId>),
     /// A [`Decision::Search`] has finished. `ReuseLookups::on_found` in `scheduler/reuse.rs` goes on.
     SearchFinished { user: Arc<str>, found: Vec<(KeyClaim, SearchResult)> },
+    /// Equal tasks of this user's could run sooner than these, and ask to take their place.
+    Recall { user: &'a str, tasks: &'a [TaskId] },
 
     /// A node has opened a session. `uptime` is how long its process has run. This event and the next
     /// four come from `shard/leader/on_node.rs`.
@@ -82,6 +84,8 @@ pub enum Decision {
     /// Look for earlier results and equal tasks, then send [`SchedulerEvent::SearchFinished`].
     /// That is `search` in `shard/leader/search.rs`.
     Search { user: Arc<str>, queries: Vec<SearchQuery> },
+    /// Record this claim to one of the shard's own reuse keys.
+    Claim(KeyClaim),
     /// Send this to another shard's leader. It does not matter if it is lost.
     Gossip(Gossip),
     /// Send [`SchedulerEvent::Adopt`] again, once other work has had a turn.

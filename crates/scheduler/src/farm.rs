@@ -199,12 +199,26 @@ impl Farm {
         self.hold(id)
     }
 
-    /// Reserves a place on this node even if it is full, until [`Self::release_reservation`]. It fails if the
-    /// node already has as many attempts queued as it has slots.
-    pub(crate) fn reserve_busy(&mut self, id: NodeId, needs: &Needs) -> Option<NodeRef> {
-        let node = self.nodes.get(&id)?;
-        let takes_it = node.suits(needs) && node.free() + i64::from(node.info.slots) > 0;
-        (takes_it && self.allows(id, needs)).then(|| self.hold(id))?
+    /// Reserves a place even if every node is full, until [`Self::release_reservation`]. Among those that
+    /// are preferred, it takes the one with the shortest queue.
+    pub(crate) fn reserve_busy(
+        &mut self,
+        waiting: &WaitingTask,
+        is_preferred: impl Fn(NodeId) -> bool,
+    ) -> Option<NodeRef> {
+        let needs_last_resort = self.needs_last_resort(&waiting.needs);
+        let usable = self.nodes.iter().filter(|&(&id, node)| {
+            node.suits(&waiting.needs) && self.allows_if(id, || needs_last_resort)
+        });
+        let (&id, _) = usable.max_by_key(|&(&id, node)| {
+            (is_preferred(id), !waiting.avoided.contains(&id), !self.is_slow(id), node.free())
+        })?;
+        self.hold(id)
+    }
+
+    /// Whether a task of this rank could preempt on some node, if it suited the task.
+    pub(crate) fn has_victim_for(&self, share_rank: &FairShareRank) -> bool {
+        self.preemptible(share_rank, |_| true).is_some()
     }
 
     /// Whether some usable node holds the task's inputs, and every such node is full.

@@ -7,7 +7,7 @@
 //! A waiting task is in exactly one of three stages:
 //!
 //! 1. `reuse` holds a cached task until it is known that no earlier result will do.
-//! 2. `placement` holds it until it is the task's turn and some node has room.
+//! 2. `placement` holds it until it is the task's turn and some node has room, or until it is `overdue`.
 //! 3. It is being assigned, until the leader reports that the assignment has committed.
 //!
 //! Start with `tasks`, which moves tasks through those stages. The one exception is in `early_assignment`,
@@ -23,6 +23,7 @@ mod fairness;
 mod farm;
 mod gossip;
 mod length;
+mod overdue;
 mod parents;
 mod pending_reason;
 mod placement;
@@ -54,6 +55,7 @@ use crate::{
     farm::{Farm, Restriction},
     gossip::GossipExchange,
     length::PathEstimate,
+    overdue::Overdue,
     parents::Parents,
     placement::Placement,
     quarantine::Quarantine,
@@ -82,6 +84,7 @@ pub struct Scheduler {
     assigning: HashSet<TaskId>,
     /// When tasks were last left waiting for room, as long as nodes believe that there is a backlog.
     backlog_seen: Option<Instant>,
+    overdue: Overdue,
     parents: Parents,
     stragglers: Stragglers,
     quarantine: Quarantine,
@@ -99,7 +102,7 @@ impl Scheduler {
     ) -> Self {
         let salt = u64::from(shard.0).wrapping_mul(0x9e37_79b9_7f4a_7c15);
         let mut placement = Placement::new(policy, salt);
-        let adoption = Adoption::new(ledger);
+        let adoption = Adoption::new(ledger, shard, shard_count);
         placement.shares.reserve(adoption.tasks_left());
         Self {
             adoption,
@@ -109,6 +112,7 @@ impl Scheduler {
             placement,
             assigning: HashSet::new(),
             backlog_seen: None,
+            overdue: Overdue::default(),
             parents: Parents::default(),
             stragglers: Stragglers::default(),
             quarantine: Quarantine::new(shard),
@@ -136,7 +140,7 @@ impl Scheduler {
             SchedulerEvent::Tick { node_count } => {
                 self.quarantine.review_all(ledger, farm, now, out);
                 self.reuse.tick(now);
-                self.place_stuck_parents(ledger, now, out);
+                self.place_overdue(ledger, now, out);
                 self.speculate(ledger, now, out);
                 self.gossip.tick(&mut self.placement, &mut self.stragglers, node_count, now, out);
             }
@@ -163,6 +167,9 @@ impl Scheduler {
                 self.reuse.end_search(&user);
                 self.reuse.on_found(ledger, shares, found, now, out);
                 self.settle_early_assignment(ledger, now, out);
+            }
+            SchedulerEvent::Recall { user, tasks } => {
+                tasks.iter().for_each(|&task| self.reuse.recall(ledger, shares, user, task, now))
             }
 
             SchedulerEvent::NodeConnected { member, uptime } => {

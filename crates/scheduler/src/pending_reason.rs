@@ -4,7 +4,7 @@ use kiln_ledger::{Ledger, Task, TaskState};
 use kiln_protocol::{TaskProgress, watch::PendingReason};
 use kiln_types::TaskId;
 
-use crate::{Needs, Scheduler, reuse::open_tasks};
+use crate::{Needs, Scheduler, reuse::open_tasks, waiting::may_wait_for_others};
 
 /// At most this many absent nodes are named in an explanation.
 const NAMED_NODES: usize = 5;
@@ -41,14 +41,30 @@ impl Scheduler {
     /// How far a task has got, for an equal task of `user`'s that may wait for its result.
     pub fn progress(&self, ledger: &Ledger, user: &str, id: TaskId) -> TaskProgress {
         let is_foreign = ledger.job(id.job).is_some_and(|job| *job.user != *user);
-        let queued = TaskProgress::Queued { job_tasks: open_tasks(ledger, id), is_foreign };
-        match ledger.task(id).map(|task| &task.state) {
-            Some(TaskState::Running(_) | TaskState::Parked | TaskState::Ending(_)) => {
-                TaskProgress::Running { is_foreign }
+        let queued = |job_tasks, Needs { labels, memory_bytes }| TaskProgress::Queued {
+            job_tasks,
+            labels,
+            memory_bytes,
+            is_foreign,
+        };
+        let Some(task) = ledger.task(id) else {
+            return if self.is_pending(id) {
+                queued(0, Needs::default())
+            } else {
+                TaskProgress::Gone
+            };
+        };
+        match task.state {
+            TaskState::Ended(_) => TaskProgress::Gone,
+            TaskState::Waiting if self.reuse.is_making_way(id) && !is_foreign => TaskProgress::Gone,
+            // It is behind nothing yet, and cannot be recalled until it is.
+            TaskState::Waiting if self.reuse.is_pending(id) => queued(0, Needs::default()),
+            TaskState::Waiting if !self.assigning.contains(&id) => {
+                // An orphan is behind all that its job will ever spawn.
+                let job_tasks = if task.is_wanted() { open_tasks(ledger, id) } else { u64::MAX };
+                queued(job_tasks, Needs::of(&task.spec))
             }
-            Some(TaskState::Waiting) => queued,
-            None if self.is_pending(id) => queued,
-            Some(TaskState::Ended(_)) | None => TaskProgress::Gone,
+            _ => TaskProgress::Running { may_wait: may_wait_for_others(task), is_foreign },
         }
     }
 }

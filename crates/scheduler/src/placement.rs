@@ -14,6 +14,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use kiln_protocol::session::FairShareRank;
 use kiln_types::{NodeRef, TaskId};
 
 use crate::{Farm, Needs, Policy, Shares};
@@ -58,18 +59,17 @@ impl Placement {
             && let Some(Reverse(turn)) = turns.pop()
         {
             match self.choose(&turn.user, &mut round, now) {
-                Some(Choice::Start(task, node)) => {
+                Choice::Start(task, node) => {
                     self.shares.claim_siblings(task, node.id, &self.farm);
                     self.shares.start(task, node.id, now);
                     placed.push((task, node));
                 }
-                Some(Choice::Delay(task)) => self.shares.delay(task),
-                None => {
-                    if self.farm.has_room() {
-                        self.shares.move_window(&turn.user);
-                    }
+                Choice::Delay(task) => self.shares.delay(task),
+                Choice::LookFurther => {
+                    self.shares.move_window(&turn.user);
                     continue;
                 }
+                Choice::Wait => continue,
             }
             turns.extend(self.shares.turn(&turn.user).map(Reverse));
         }
@@ -80,16 +80,14 @@ impl Placement {
     }
 
     /// Finds the first of a user's tasks that can be started or should be delayed.
-    fn choose(&mut self, user: &str, round: &mut PlacementRound, now: Instant) -> Option<Choice> {
+    fn choose(&mut self, user: &str, round: &mut PlacementRound, now: Instant) -> Choice {
         let Self { farm, shares, slow_node_wait } = self;
         let has_waited_enough = slow_node_wait.total >= MAX_WAIT_BESIDE_SLOW_NODE;
-        // If no node has room, only preemption can help. If the user's first task may not preempt,
-        // no later one may.
-        let count = if farm.has_room() { usize::MAX } else { 1 };
+        let mut may_find_node = farm.has_room();
         let (mut backlog, mut last_job) = (round.passed_over, None);
-        let choice = shares.candidates(user, now).take(count).find_map(|(waiting, share_rank)| {
+        for (waiting, share_rank) in shares.candidates(user, now) {
             if farm.has_room() && farm.is_full_near(waiting) && shares.can_delay(waiting, now) {
-                return Some(Choice::Delay(waiting.task));
+                return Choice::Delay(waiting.task);
             }
             if last_job.replace(waiting.task.job) != Some(waiting.task.job) {
                 backlog += shares.waiting_in(waiting) as u64;
@@ -98,23 +96,27 @@ impl Placement {
             // take several rounds anyway, and one task on a slow node will not delay it.
             let tolerates_slow_node = backlog > farm.slots();
             let key = (waiting.needs.clone(), share_rank.entitled, tolerates_slow_node);
-            if round.unmet.contains(&key) {
-                return None;
-            }
-            let mut node = farm.reserve(waiting, &share_rank, tolerates_slow_node);
-            if node.is_none() && has_waited_enough && !tolerates_slow_node {
-                node = farm.reserve(waiting, &share_rank, true);
-            }
-            let Some(node) = node else {
+            if !round.unmet.contains(&key) {
+                let mut node = farm.reserve(waiting, &share_rank, tolerates_slow_node);
+                if node.is_none() && has_waited_enough && !tolerates_slow_node {
+                    node = farm.reserve(waiting, &share_rank, true);
+                }
+                if let Some(node) = node {
+                    return Choice::Start(shares.task_for(waiting, node.id), node);
+                }
                 round.unmet.insert(key);
-                return None;
-            };
-            Some(Choice::Start(shares.task_for(waiting, node.id), node))
-        });
-        if choice.is_none() {
-            round.passed_over = backlog;
+            }
+            // If no node has room, only preemption can help, and later tasks rank no better than the
+            // first. But that one may also have failed only because no node suits it.
+            if !may_find_node {
+                may_find_node = round.has_victim_for(farm, &share_rank);
+                if !may_find_node {
+                    break;
+                }
+            }
         }
-        choice
+        round.passed_over = backlog;
+        if may_find_node { Choice::LookFurther } else { Choice::Wait }
     }
 }
 
@@ -146,6 +148,10 @@ enum Choice {
     Start(TaskId, NodeRef),
     /// The task is to wait for a node that it is near.
     Delay(TaskId),
+    /// None of the user's candidates can be placed, but another of their tasks might be.
+    LookFurther,
+    /// No node has room, and the user may not preempt.
+    Wait,
 }
 
 /// What one call to [`Placement::place`] has found so far.
@@ -156,4 +162,16 @@ struct PlacementRound {
     unmet: BTreeSet<(Needs, bool, bool)>,
     /// How many tasks are still waiting among the users who have been passed over.
     passed_over: u64,
+    has_run_out_of_victims: bool,
+}
+
+impl PlacementRound {
+    /// Users come in order of rank, so once one finds no victim, the nodes need not be searched again.
+    fn has_victim_for(&mut self, farm: &Farm, share_rank: &FairShareRank) -> bool {
+        if !share_rank.entitled || self.has_run_out_of_victims {
+            return false;
+        }
+        self.has_run_out_of_victims = !farm.has_victim_for(share_rank);
+        !self.has_run_out_of_victims
+    }
 }

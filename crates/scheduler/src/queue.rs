@@ -40,6 +40,7 @@ impl QueuePosition {
 pub(crate) struct TaskQueue {
     tasks: BTreeMap<QueuePosition, WaitingTask>,
     by_node: BTreeMap<(NodeId, QueuePosition), QueuePosition>,
+    by_memory: BTreeSet<(u64, QueuePosition)>,
     /// The tasks that could be claimed, and have not been.
     unclaimed: BTreeSet<QueuePosition>,
 }
@@ -54,6 +55,7 @@ impl TaskQueue {
         if waiting.tree.is_some() && waiting.near.is_empty() {
             self.unclaimed.insert(place);
         }
+        self.by_memory.insert((waiting.needs.memory_bytes, place));
         self.tasks.insert(place, waiting);
     }
 
@@ -61,6 +63,7 @@ impl TaskQueue {
         let waiting = self.tasks.remove(&place)?;
         waiting.near.iter().for_each(|near| _ = self.by_node.remove(&place.near(near)));
         self.unclaimed.remove(&place);
+        self.by_memory.remove(&(waiting.needs.memory_bytes, place));
         Some(waiting)
     }
 
@@ -97,6 +100,15 @@ impl TaskQueue {
 
     pub(crate) fn first(&self) -> Option<(&QueuePosition, &WaitingTask)> {
         self.tasks.first_key_value()
+    }
+
+    /// The first task and, if that needs more memory than some other, the one that needs least. If
+    /// neither fits on a node, no task here does.
+    pub(crate) fn heads(&self) -> impl Iterator<Item = (&QueuePosition, &WaitingTask)> {
+        let first = self.first();
+        let least = self.by_memory.first().map(|(_, place)| place);
+        let least = least.filter(|&place| Some(place) != first.map(|(place, _)| place));
+        first.into_iter().chain(least.and_then(|place| self.tasks.get_key_value(place)))
     }
 
     /// Returns the task that `node` should run instead of the first, if any. A first task that is

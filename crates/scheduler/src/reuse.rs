@@ -4,6 +4,9 @@
 //! equal task has claimed that key first, it is the key's *owner*. The later task then waits for the
 //! owner's result, and checks on it from time to time. It never joins the owner's job, so cancelling
 //! that job does it no harm: it just takes the key over, and runs.
+//!
+//! It also takes the key from an owner that is queued, and would start much later than it could. First
+//! it *recalls* the owner from the queue, to wait for its result instead, so that they still run only once.
 
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap, VecDeque},
@@ -11,11 +14,11 @@ use std::{
     time::{Duration, Instant},
 };
 
-use kiln_ledger::Ledger;
+use kiln_ledger::{Ledger, Task};
 use kiln_protocol::{KeyClaim, TaskProgress, session::next_frame};
-use kiln_types::{Equivalent, Payload, Spec, SpecHash, TaskId};
+use kiln_types::{Equivalent, JobId, Payload, Spec, SpecHash, TaskId};
 
-use crate::{Decision, Shares, WaitingTask};
+use crate::{Decision, Shares, WaitingTask, tasks::find};
 
 /// The most tasks in one search.
 const SEARCH_BATCH: usize = 1_000;
@@ -23,11 +26,14 @@ const SEARCH_BATCH: usize = 1_000;
 const SEARCHES_PER_USER: usize = 4;
 /// A task checks on its key's owner after an eighth of its wait so far, and at least this often.
 const CHECK_AGAIN_WITHIN: Duration = Duration::from_millis(250);
-/// No task waits for an owner for longer than this. Two tasks could each be waiting for an ancestor
-/// of the other, and this limit breaks that deadlock.
+/// No task waits for longer than this, unless its owner only computes. Two tasks could each be waiting
+/// for an ancestor of the other, and this limit breaks that deadlock.
 const MAX_WAIT: Duration = Duration::from_secs(600);
-/// Another user can hold their task up on purpose, so it is waited for only briefly: for the first of
-/// these times while it is queued, and for the second while it is running.
+/// A recalled task leaves this long for the other to claim its key.
+const MAKES_WAY_FOR: Duration = Duration::from_millis(500);
+/// Another user can hold their tasks up on purpose, so they are waited for only briefly. A whole job waits
+/// for the first of these times while they are queued. A task waits for the second while one is running, and
+/// once one has done so in vain, the rest of its job does not.
 const WAIT_FOR_FOREIGN_QUEUED: Duration = Duration::from_secs(2);
 const WAIT_FOR_FOREIGN_RUNNING: Duration = Duration::from_secs(20);
 /// Those times grow by this much for each unfinished task in the waiter's job. A large job would take
@@ -61,6 +67,8 @@ pub struct SearchQuery {
     pub claim: KeyClaim,
     /// The result to look for, or `None` if the task is only checking on its key's owner.
     pub wanted: Option<ReuseRequest>,
+    /// The task to recall, if that still owns the key.
+    pub recalls: Option<TaskId>,
 }
 
 /// What a search found for one task.
@@ -82,6 +90,25 @@ pub(crate) struct ReuseLookups {
     queues: BTreeMap<Arc<str>, SearchQueue>,
     /// When each task that waits for an owner checks on it next.
     next_checks: BTreeSet<(Instant, TaskId)>,
+    foreign_waits: HashMap<JobId, ForeignWaits>,
+}
+
+/// What one job's waits for other users' tasks have cost it.
+#[derive(Default)]
+struct ForeignWaits {
+    /// For how long any of its tasks has waited for one that was queued.
+    for_queued: Duration,
+    counted_until: Option<Instant>,
+    has_waited_in_vain: bool,
+}
+
+impl ForeignWaits {
+    /// A task that has been waiting `since` then finds its owner queued.
+    fn count_queued(&mut self, since: Instant, now: Instant) -> Duration {
+        let from = self.counted_until.replace(now).map_or(since, |until| until.max(since));
+        self.for_queued += (now - from).min(2 * CHECK_AGAIN_WITHIN);
+        self.for_queued
+    }
 }
 
 /// One user's searches.
@@ -92,7 +119,7 @@ struct SearchQueue {
 }
 
 /// A task that is looking for a result to reuse.
-struct PendingLookup {
+pub(crate) struct PendingLookup {
     wanted: ReuseRequest,
     /// What goes to placement if none is found.
     waiting: WaitingTask,
@@ -101,6 +128,10 @@ struct PendingLookup {
     awaited: Vec<TaskId>,
     /// Whether any search for it has finished.
     has_answer: bool,
+    /// A task recalls at most one other, and none if it has been recalled. So the key cannot go back and forth.
+    may_recall: bool,
+    /// Whether it has been recalled, and has yet to check who has its key.
+    is_making_way: bool,
 }
 
 /// What a lookup does next.
@@ -108,16 +139,78 @@ enum LookupStep {
     /// It looks for a result and claims the key, which it may take from the given owner.
     LookUp { displaces: Option<TaskId> },
     /// It only asks how far the key's owner has got.
-    CheckOnOwner,
+    CheckOnOwner { recalls: Option<TaskId> },
+}
+
+/// What a task does about the owner of its key.
+enum Verdict {
+    Wait,
+    /// It tries to take the key, so that equal tasks wait for it instead.
+    TakeOver,
+    Run,
 }
 
 impl PendingLookup {
-    /// Notes that `owner` has the key, and says whether to go on waiting for it.
-    fn keeps_waiting_for(&mut self, owner: TaskId, max_wait: Duration, now: Instant) -> bool {
+    fn new(
+        spec: &Arc<Spec>,
+        equivalent: Option<Equivalent>,
+        waiting: WaitingTask,
+        now: Instant,
+    ) -> Self {
+        let task = waiting.task;
+        Self {
+            wanted: ReuseRequest { task, key: spec.reuse_key(), equivalent, spec: spec.clone() },
+            waiting,
+            since: now,
+            awaited: Vec::new(),
+            has_answer: false,
+            may_recall: true,
+            is_making_way: false,
+        }
+    }
+
+    /// Notes that `owner` has the key and has got as far as `progress`, and decides what to do.
+    fn judge(
+        &mut self,
+        ledger: &Ledger,
+        foreign_waits: &mut HashMap<JobId, ForeignWaits>,
+        (owner, progress): (TaskId, TaskProgress),
+        now: Instant,
+    ) -> Verdict {
+        let (task, waited) = (self.wanted.task, now - self.since);
+        let own_tasks = open_tasks(ledger, task);
+        let foreign = |least| MAX_WAIT.min(least + WAIT_FOR_FOREIGN_PER_TASK * own_tasks as u32);
+        let has_waited_enough = match progress {
+            TaskProgress::Gone => true,
+            TaskProgress::Queued { job_tasks, labels, memory_bytes, is_foreign } => {
+                let needs = &self.waiting.needs;
+                let is_harder =
+                    memory_bytes > needs.memory_bytes || !labels.is_subset(&needs.labels);
+                let mut in_all =
+                    || foreign_waits.entry(task.job).or_default().count_queued(self.since, now);
+                if is_harder
+                    || job_tasks > MUCH_LARGER * own_tasks
+                    || is_foreign && in_all() >= foreign(WAIT_FOR_FOREIGN_QUEUED)
+                {
+                    return Verdict::TakeOver;
+                }
+                waited >= MAX_WAIT
+            }
+            TaskProgress::Running { .. } if is_near_ancestor(ledger, owner, task) => true,
+            TaskProgress::Running { is_foreign: true, .. } => {
+                let waits = foreign_waits.entry(task.job).or_default();
+                waits.has_waited_in_vain |= waited >= foreign(WAIT_FOR_FOREIGN_RUNNING);
+                waits.has_waited_in_vain
+            }
+            TaskProgress::Running { may_wait, .. } => may_wait && waited >= MAX_WAIT,
+        };
         if self.awaited.last() != Some(&owner) {
             self.awaited.push(owner);
         }
-        self.awaited.len() <= MAX_OWNERS_AWAITED && now - self.since < max_wait
+        match has_waited_enough || self.awaited.len() > MAX_OWNERS_AWAITED {
+            true => Verdict::Run,
+            false => Verdict::Wait,
+        }
     }
 }
 
@@ -131,11 +224,44 @@ impl ReuseLookups {
         now: Instant,
     ) {
         let task = waiting.task;
-        let wanted = ReuseRequest { task, key: spec.reuse_key(), equivalent, spec: spec.clone() };
-        let lookup =
-            PendingLookup { wanted, waiting, since: now, awaited: Vec::new(), has_answer: false };
-        self.lookups.insert(task, lookup);
+        self.lookups.insert(task, PendingLookup::new(spec, equivalent, waiting, now));
         self.queue(task, LookupStep::LookUp { displaces: None });
+    }
+
+    /// Takes one of `user`'s tasks out of the queue to wait for an equal one, unless it has had an attempt.
+    pub(crate) fn recall(
+        &mut self,
+        ledger: &Ledger,
+        shares: &mut Shares,
+        user: &str,
+        id: TaskId,
+        now: Instant,
+    ) {
+        let Some((job, task)) = find(ledger, id) else { return };
+        let may_reuse = job.reuse && task.spec.options.cache && task.recomputes.is_none();
+        if *job.user == *user && may_reuse && task.attempts == 0 && shares.withdraw(id) {
+            let waiting = WaitingTask::from_ledger(id, job, task);
+            let lookup = self.start_lookup_later(task, waiting, MAKES_WAY_FOR, now);
+            (lookup.may_recall, lookup.is_making_way) = (false, true);
+        }
+    }
+
+    /// Holds a task back, and after `pause` checks who has its key.
+    pub(crate) fn start_lookup_later(
+        &mut self,
+        task: &Task,
+        waiting: WaitingTask,
+        pause: Duration,
+        now: Instant,
+    ) -> &mut PendingLookup {
+        let (id, equivalent) = (waiting.task, task.equivalent.as_deref().copied());
+        let lookup = PendingLookup::new(&task.spec, equivalent, waiting, now);
+        self.next_checks.insert((now + pause, id));
+        self.lookups.entry(id).or_insert(PendingLookup { has_answer: true, ..lookup })
+    }
+
+    pub(crate) fn is_making_way(&self, task: TaskId) -> bool {
+        self.lookups.get(&task).is_some_and(|lookup| lookup.is_making_way)
     }
 
     pub(crate) fn is_pending(&self, task: TaskId) -> bool {
@@ -154,23 +280,29 @@ impl ReuseLookups {
         self.lookups.remove(&task);
     }
 
+    pub(crate) fn forget_job(&mut self, job: JobId) {
+        self.foreign_waits.remove(&job);
+    }
+
     /// Queues the checks on owners that are due.
     pub(crate) fn tick(&mut self, now: Instant) {
         while let Some(&(_, task)) = self.next_checks.first().filter(|(at, _)| *at <= now) {
             self.next_checks.pop_first();
-            self.queue(task, LookupStep::CheckOnOwner);
+            self.queue(task, LookupStep::CheckOnOwner { recalls: None });
         }
     }
 
     fn queue(&mut self, task: TaskId, step: LookupStep) {
-        let Some(lookup) = self.lookups.get(&task) else { return };
-        let (wanted, displaces) = match step {
-            LookupStep::LookUp { displaces } => (Some(lookup.wanted.clone()), displaces),
-            LookupStep::CheckOnOwner => (None, None),
+        let Some(lookup) = self.lookups.get_mut(&task) else { return };
+        lookup.is_making_way = false;
+        let (wanted, displaces, recalls) = match step {
+            LookupStep::LookUp { displaces } => (Some(lookup.wanted.clone()), displaces, None),
+            LookupStep::CheckOnOwner { recalls } => (None, None, recalls),
         };
-        let claim = KeyClaim { key: lookup.wanted.key, task, displaces };
+        let awaited = lookup.awaited.last().copied();
+        let claim = KeyClaim { key: lookup.wanted.key, task, displaces, awaited };
         let queue = self.queues.entry(lookup.waiting.user.clone()).or_default();
-        queue.unsent.push_back(SearchQuery { claim, wanted });
+        queue.unsent.push_back(SearchQuery { claim, wanted, recalls });
     }
 
     /// Starts as many searches as each user may have under way. This is done for each
@@ -204,7 +336,7 @@ impl ReuseLookups {
         out: &mut Vec<Decision>,
     ) {
         let mut hits = VecDeque::new();
-        for (KeyClaim { task, key, displaces }, found) in found {
+        for (KeyClaim { task, key, displaces, .. }, found) in found {
             // The search may have been for a submit that was refused, whose id another has taken.
             let lookup = self.lookups.get_mut(&task).filter(|lookup| lookup.wanted.key == key);
             let Some(lookup) = lookup else { continue };
@@ -216,24 +348,31 @@ impl ReuseLookups {
                 SearchResult::Owner(owner, TaskProgress::Gone) if displaces.is_none() => {
                     self.queue(task, LookupStep::LookUp { displaces: Some(owner) });
                 }
-                SearchResult::Owner(owner, progress)
-                    if lookup.keeps_waiting_for(
-                        owner,
-                        max_wait(ledger, task, owner, progress),
-                        now,
-                    ) =>
-                {
-                    let pause = ((now - lookup.since) / 8).min(CHECK_AGAIN_WITHIN);
-                    self.next_checks.insert((now + pause, task));
-                }
-                SearchResult::Owner(..) | SearchResult::Nothing => {
-                    if let Some(lookup) = self.lookups.remove(&task) {
-                        shares.enqueue(lookup.waiting);
+                SearchResult::Owner(owner, progress) => {
+                    match lookup.judge(ledger, &mut self.foreign_waits, (owner, progress), now) {
+                        Verdict::Wait => {
+                            let pause = ((now - lookup.since) / 8).min(CHECK_AGAIN_WITHIN);
+                            self.next_checks.insert((now + pause, task));
+                        }
+                        Verdict::TakeOver if std::mem::take(&mut lookup.may_recall) => {
+                            self.queue(task, LookupStep::CheckOnOwner { recalls: Some(owner) });
+                        }
+                        Verdict::TakeOver if displaces.is_none() => {
+                            self.queue(task, LookupStep::LookUp { displaces: Some(owner) });
+                        }
+                        Verdict::TakeOver | Verdict::Run => self.run(shares, task),
                     }
                 }
+                SearchResult::Nothing => self.run(shares, task),
             }
         }
         out.extend(std::iter::from_fn(|| next_frame(&mut hits)).map(Decision::Reuse));
+    }
+
+    fn run(&mut self, shares: &mut Shares, task: TaskId) {
+        if let Some(lookup) = self.lookups.remove(&task) {
+            shares.enqueue(lookup.waiting);
+        }
     }
 }
 
@@ -249,20 +388,4 @@ fn is_near_ancestor(ledger: &Ledger, owner: TaskId, task: TaskId) -> bool {
     let steps = depth(task).and_then(|below| below.checked_sub(depth(owner)?));
     let mut ancestors = std::iter::successors(Some(task), |&id| ledger.task(id)?.parent);
     steps.is_some_and(|it| it < NEAREST_ANCESTORS && ancestors.nth(it as usize) == Some(owner))
-}
-
-/// How long `task` may wait in all for `owner`, which has got as far as `progress`.
-fn max_wait(ledger: &Ledger, task: TaskId, owner: TaskId, progress: TaskProgress) -> Duration {
-    let own_tasks = open_tasks(ledger, task);
-    let foreign = |least| MAX_WAIT.min(least + WAIT_FOR_FOREIGN_PER_TASK * own_tasks as u32);
-    match progress {
-        TaskProgress::Gone => Duration::ZERO,
-        TaskProgress::Queued { job_tasks, .. } if job_tasks > MUCH_LARGER * own_tasks => {
-            Duration::ZERO
-        }
-        TaskProgress::Running { .. } if is_near_ancestor(ledger, owner, task) => Duration::ZERO,
-        TaskProgress::Queued { is_foreign: true, .. } => foreign(WAIT_FOR_FOREIGN_QUEUED),
-        TaskProgress::Running { is_foreign: true } => foreign(WAIT_FOR_FOREIGN_RUNNING),
-        TaskProgress::Queued { .. } | TaskProgress::Running { .. } => MAX_WAIT,
-    }
 }

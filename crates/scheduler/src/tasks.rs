@@ -35,11 +35,7 @@ impl Scheduler {
     ) {
         match *effect {
             Effect::Ready(task) => self.enqueue_if_waiting(ledger, task, now),
-            Effect::Reranked(id) => {
-                if let Some((job, task)) = find(ledger, id) {
-                    self.placement.shares.set_tier(id, tier(job, task));
-                }
-            }
+            Effect::Reranked(id) => self.rerank(ledger, id),
             // It was assigned early, and starts only once its lookup has missed.
             Effect::Assigned { attempt, .. } if self.reuse.is_pending(attempt.task) => {}
             Effect::Assigned { attempt, node } => self.start(ledger, attempt, node, now, out),
@@ -50,8 +46,23 @@ impl Scheduler {
             Effect::BecameParent { attempt, node } | Effect::Fenced { attempt, node } => {
                 self.stop_counting(attempt, node);
             }
-            Effect::Ended(task) => self.forget(task),
+            Effect::Ended(task) => {
+                self.forget(task);
+                // A parent that was put behind its children goes ahead once the last has ended.
+                if let Some(parent) = ledger.task(task).and_then(|task| task.parent)
+                    && self.placement.shares.is_waiting(parent)
+                    && ledger.task(parent).is_some_and(|parent| !parent.has_open_children())
+                {
+                    self.rerank(ledger, parent);
+                }
+            }
             Effect::NotifyParent { .. } => {}
+        }
+    }
+
+    fn rerank(&mut self, ledger: &Ledger, id: TaskId) {
+        if let Some((job, task)) = find(ledger, id) {
+            self.placement.shares.set_tier(id, tier(job, task));
         }
     }
 
@@ -61,9 +72,7 @@ impl Scheduler {
         if task.state != TaskState::Waiting || ledger.is_ending(id.job) {
             return;
         }
-        if task.has_open_children() {
-            self.parents.note_waiting(id, now);
-        }
+        self.overdue.note_waiting(id, task, now);
         let may_reuse = job.reuse && task.attempts == 0 && task.recomputes.is_none();
         let equivalent = task.equivalent.as_deref().copied();
         self.enqueue(
@@ -145,6 +154,11 @@ impl Scheduler {
             is_costly_to_restart: task.is_costly_to_restart(),
             chances_left: task.chances_left(),
             has_open_children: task.has_open_children(),
+            is_overdue: self.overdue.placed.contains(&attempt.task),
+            times_put_out: task.times_put_out(),
+            turns_outlasted: task.turns_outlasted(),
+            parent: task.parent,
+            depth: task.depth,
             share_rank: self.share_rank(&job.user, attempt.task.job),
         };
         out.push(Decision::Start { node: node.id, start });
@@ -166,6 +180,7 @@ impl Scheduler {
         for (id, node) in placed {
             let was_assigning = self.assigning.remove(&id);
             debug_assert!(was_assigning, "the scheduler did not decide to assign {id}");
+            self.overdue.placed.remove(&id);
             self.placement.farm.release_reservation(node.id);
             let live = ledger.task(id).map_or(&[][..], |task| task.live());
             if !live.iter().any(|live| live.node == node) {
@@ -182,6 +197,7 @@ impl Scheduler {
         self.placement.shares.withdraw(task);
         if task.is_root() {
             self.stragglers.forget_job(task.job);
+            self.reuse.forget_job(task.job);
         }
     }
 
@@ -208,13 +224,8 @@ impl Scheduler {
         self.stragglers.forget(attempt);
     }
 
-    pub(crate) fn place_stuck_parents(
-        &mut self,
-        ledger: &Ledger,
-        now: Instant,
-        out: &mut Vec<Decision>,
-    ) {
-        for placed in self.parents.place_stuck(ledger, &mut self.placement, now) {
+    pub(crate) fn place_overdue(&mut self, ledger: &Ledger, now: Instant, out: &mut Vec<Decision>) {
+        for placed in self.overdue.place(ledger, &mut self.placement, now) {
             self.begin_assigning(vec![placed], out);
         }
     }

@@ -13,6 +13,9 @@ use crate::PathEstimate;
 pub(crate) const MANY_PARENTS: u64 = 2_000;
 /// A task that has lost an attempt goes first, because it has already waited for its turn once.
 const RESTART_TIER: i64 = i64::MIN;
+/// A task that keeps being put out while it waits for others goes behind them. Otherwise such tasks could
+/// take every slot only to put each other out again. It still becomes overdue, in case it has a timer to act on.
+const PUT_OUT_TIER: i64 = ORPHAN_TIER - 1;
 /// A task that its restarted parent has not spawned again goes last, because nothing may need it.
 const ORPHAN_TIER: i64 = i64::MAX;
 
@@ -87,7 +90,7 @@ impl WaitingTask {
             ..Self::new(id, &job.user, &task.spec, near, &task.hint)
         };
         // If the task is restarting, the node that it was expected to run on may have lost it.
-        let is_restart = waiting.tier == RESTART_TIER;
+        let is_restart = matches!(waiting.tier, RESTART_TIER | PUT_OUT_TIER);
         let last_node = waiting.last_run.take_if(|_| is_restart).map(|run| run.node);
         waiting
             .near
@@ -110,8 +113,14 @@ pub(crate) fn tier(job: &Job, task: &Task) -> i64 {
         _ if !task.is_wanted() => ORPHAN_TIER,
         0 if job.counts.parents <= MANY_PARENTS => 0,
         0 => -i64::from(task.depth),
+        _ if task.times_put_out() > 1 && may_wait_for_others(task) => PUT_OUT_TIER,
         _ => RESTART_TIER,
     }
+}
+
+/// Whether the task has an unfinished child, or was given a task to join.
+pub(crate) fn may_wait_for_others(task: &Task) -> bool {
+    task.has_open_children() || !task.spec.args.tasks.is_empty()
 }
 
 /// The node that handed back both of the task's last two attempts. It may have a fault that none of

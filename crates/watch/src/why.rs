@@ -46,12 +46,16 @@ pub async fn reason(
             let attempt = AttemptId { task: task.id, number: live.number };
             let glimpses = peek(client, task.id.job, live.node, vec![(attempt, u64::MAX)]).await?;
             let node = nodes.get(&live.node).map_or("a node", String::as_str);
-            match glimpses
-                .map(|mut all| all.pop().and_then(|it| Some((it.phase?, it.awaits_disk_space))))
-            {
-                Some(Some(((phase, _), true))) if phase != Phase::Computing => {
+            match glimpses.map(|mut all| all.pop().and_then(|it| Some((it.phase?, it)))) {
+                Some(Some(((phase, _), it)))
+                    if it.awaits_disk_space && phase != Phase::Computing =>
+                {
                     let advice = "the cluster's disks are full; see `kiln storage`";
                     because("disk_space", format!("waits for disk space (on {node}): {advice}"))
+                }
+                Some(Some((_, it))) if it.awaits_memory => {
+                    let why = "it was evicted, and other tasks have not left as much as it needs";
+                    because("memory", format!("waits for memory (on {node}): {why}"))
                 }
                 Some(Some(((phase, lasted), _))) => on_node(task, phase, lasted, node),
                 Some(None) => because("ledger", format!("is on its way to or from {node}")),

@@ -181,6 +181,11 @@ impl Worker {
         self.0.state.lock().slots.phase(attempt)
     }
 
+    /// Whether an attempt waits to reserve as much memory as an earlier one had.
+    pub fn awaits_memory(&self, attempt: AttemptId) -> bool {
+        self.0.state.lock().attempts.get(&attempt).is_some_and(|record| record.awaits_memory)
+    }
+
     /// Subscribes to whether an operator is draining this node.
     pub fn draining(&self) -> watch::Receiver<bool> {
         self.0.draining.subscribe()

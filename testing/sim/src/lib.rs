@@ -19,6 +19,7 @@ mod workload;
 
 use std::time::Duration;
 
+use kiln_types::Outcome;
 use rand::{Rng as _, SeedableRng};
 
 use crate::{backlog::Backlog, cluster::SimCluster, faults::Faults, workload::client};
@@ -38,6 +39,9 @@ const WAIT_LIMIT: Duration = Duration::from_secs(15);
 const TOTAL_WAIT_LIMIT: Duration = Duration::from_secs(90);
 /// Replaces [`TOTAL_WAIT_LIMIT`] while the cluster works off its backlog.
 const BACKLOG_WAIT_LIMIT: Duration = Duration::from_secs(400);
+
+/// How long the jobs of [`run_starving`] have. They take seconds if nothing is in their way.
+const STARVING_LIMIT: Duration = Duration::from_secs(400);
 
 /// A run in which every promise held.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -84,4 +88,30 @@ pub fn run(seed: u64) -> Result<Passed, String> {
     let mut totals = check::all(&record)?;
     totals.merge(record.take_totals());
     Ok(Passed { digest: cluster.network.digest(), totals })
+}
+
+/// Runs one seed of jobs whose tasks can starve each other of slots and memory, while a node dies for good.
+/// Every job must succeed.
+pub fn run_starving(seed: u64) -> Result<(), String> {
+    let mut rng = Rng::seed_from_u64(seed);
+    let mut cluster = SimCluster::new(rng.random());
+    cluster.run_client("the cluster is bootstrapped", client::bootstrap)?;
+    cluster.run_until("every shard is at full strength", SimCluster::is_healthy)?;
+    let (seed, began) = (rng.random(), cluster.now());
+    let jobs = cluster.start_client(move |client| client.run_starving_jobs(seed));
+    let mut dies_at = Some(began + Duration::from_millis(rng.random_range(1_000..5_000)));
+    while !jobs.is_finished() {
+        if dies_at.take_if(|at| *at <= cluster.now()).is_some() {
+            cluster.kill(rng.random_range(0..cluster.nodes.len()), 2 * STARVING_LIMIT);
+        }
+        if cluster.now() > began + STARVING_LIMIT {
+            return Err(format!("promise 5: a job has not ended after {STARVING_LIMIT:?}"));
+        }
+        cluster.step();
+    }
+    tracing::info!("the jobs took {:?}", cluster.now() - began);
+    let record = cluster.history.lock();
+    let failed = record.joins.iter().find(|it| !matches!(it.outcome, Outcome::Succeeded(_)));
+    let failed = failed.map(|join| format!("{} gave {:?}", join.task, join.outcome));
+    record.violations.first().cloned().or(failed).map_or(Ok(()), Err)
 }

@@ -1,6 +1,6 @@
 //! A bounded run of the simulation. For more: `cargo run -p kiln-sim -- --count 10000`.
 
-use kiln_sim::{EventCounts, run, run_seeds};
+use kiln_sim::{EventCounts, run, run_seeds, run_starving};
 
 fn check(seeds: &[u64]) -> EventCounts {
     let (totals, failures) = run_seeds(seeds, None);
@@ -34,6 +34,16 @@ fn the_promises_hold_under_faults() {
 #[test]
 fn the_promises_hold_on_a_few_more_seeds() {
     check(&[1, 2, 5, 6, 9, 46, 4708, 6314, 10873, 11024, 20152]);
+}
+
+#[test]
+fn jobs_end_with_endless_children_timers_and_scarce_memory() {
+    let failures = (0..10).flat_map(|batch| {
+        let start = |seed| (seed, std::thread::spawn(move || run_starving(seed)));
+        let runs = Vec::from_iter((4 * batch..4 * batch + 4).map(start));
+        runs.into_iter().filter_map(|(seed, run)| Some((seed, run.join().unwrap().err()?)))
+    });
+    assert_eq!(Vec::from_iter(failures), []);
 }
 
 #[test]

@@ -124,11 +124,11 @@ impl JobQueues {
         Some(waiting)
     }
 
-    /// The first task of each class, in priority order. Delayed tasks that can afford to keep
+    /// The heads of each class's queue, in priority order. Delayed tasks that can afford to keep
     /// waiting are left out.
     fn heads(&self, now: Instant) -> impl Iterator<Item = &WaitingTask> {
-        let heads = self.queues.iter().filter_map(|(class, queue)| {
-            queue.first().filter(|(_, task)| !class.is_delayed || !self.can_delay(task, now))
+        let heads = self.queues.iter().flat_map(|(class, queue)| {
+            queue.heads().filter(|(_, task)| !class.is_delayed || !self.can_delay(task, now))
         });
         let mut heads = Vec::from_iter(heads);
         heads.sort_by_key(|&(place, _)| place);
@@ -211,6 +211,11 @@ impl Shares {
     /// Whether this task waits.
     pub(crate) fn is_waiting(&self, task: TaskId) -> bool {
         self.places.contains_key(&task)
+    }
+
+    /// Whether this task counts towards a share for a slot on this node.
+    pub(crate) fn is_charged(&self, task: TaskId, node: NodeId) -> bool {
+        self.charged.contains_key(&(task, node))
     }
 
     /// Adds a task, unless it waits already.
@@ -421,7 +426,7 @@ impl Shares {
             let queue = self.job_of(first)?.queues.get(class)?;
             queue.nearer_task(node, MAX_LEAD_PER_SLOT * self.slots)
         };
-        nearer().unwrap_or(first).task
+        nearer().filter(|it| it.needs == first.needs).unwrap_or(first).task
     }
 
     /// Lets `node` claim the siblings that follow `task`, up to its proportional share of the job's

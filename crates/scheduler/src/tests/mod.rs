@@ -342,3 +342,34 @@ fn thousands_of_jobs_that_fit_no_node_cost_a_round_little_and_hide_no_other() {
     assert_eq!(Vec::from_iter((0..10).flat_map(|_| placed(&mut rig))), [2]);
     assert_eq!(Vec::from_iter(rig.placement.shares.waiting_by_labels().into_values()), [5_000]);
 }
+
+#[test]
+fn a_task_that_fits_no_node_hides_none_that_needs_a_little_less_memory() {
+    let mut rig = Rig::new(&[], Policy::new());
+    let (id, address) = (id(0), ([127, 0, 0, 1], 1).into());
+    rig.placement.farm.add(NodeInfo {
+        node: NodeRef { id, incarnation: Incarnation(0), address },
+        name: String::new(),
+        machine: String::new(),
+        slots: 9,
+        memory_bytes: 1000 << 20,
+        disk_bytes: 0,
+        labels: Default::default(),
+    });
+    rig.placement.farm.report(id, NodeLoad { free: 9, ..NodeLoad::default() });
+    for size_mib in [1020, 1010, 990, 970, 1000] {
+        rig.enqueue("ada", 1, 1, |task| task.needs.memory_bytes = size_mib << 20);
+    }
+    assert_eq!(rig.place(), [(1, 3)].into());
+}
+
+#[test]
+fn a_task_that_no_node_suits_does_not_keep_its_users_others_from_preempting() {
+    for unplaceable_job in [2, 3] {
+        let mut rig = Rig::new(&[8], Policy::new());
+        rig.fill_with("bob", 1, 8);
+        rig.enqueue("ada", unplaceable_job, 1, |task| task.needs.labels = ["down".into()].into());
+        rig.enqueue("ada", 3, 1, |_| ());
+        assert_eq!(rig.place(), [(3, 1)].into());
+    }
+}

@@ -136,6 +136,19 @@ fn a_new_leader_places_the_waiting_tasks_and_leaves_the_running_ones() {
 }
 
 #[test]
+fn a_new_leader_claims_the_keys_of_the_cached_tasks_that_have_begun() {
+    check(&[
+        (Connect("a", 1), &[]),
+        (Submit("cached"), &[]),
+        (Schedule, &["search for cached"]),
+        (Miss, &[]),
+        (Schedule, &["assign cached to a"]),
+        (Commit, &["start cached#1 on a"]),
+        (NewLeader, &["claim for cached"]),
+    ]);
+}
+
+#[test]
 fn a_job_takes_nothing_from_a_refused_submit_that_had_its_id() {
     check(&[
         (Connect("a", 1), &[]),
@@ -364,6 +377,7 @@ impl Shard {
             Decision::Reuse(hits) => {
                 hits.iter().map(|(id, _)| format!("reuse for {}", task(*id))).collect()
             }
+            Decision::Claim(claim) => vec![format!("claim for {}", task(claim.task))],
             Decision::Backlog(has_backlog) => vec![format!("backlog {has_backlog}")],
             _ => vec!["something else".into()],
         }

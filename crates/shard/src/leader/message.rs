@@ -5,7 +5,7 @@ use std::sync::Arc;
 use kiln_ledger::{Archival, ArchiveSegment, Job, LedgerCommand, Submission};
 use kiln_net::Peer;
 use kiln_protocol::{
-    DrainNode, Gossip, KeyClaim, Recompute, Recovery, SubmitError,
+    DrainNode, GetProgress, Gossip, KeyClaim, Recompute, Recovery, SubmitError, TaskProgress,
     audit::AuditEvent,
     control::ControlRequest,
     session::{Hello, NodeRequest, SessionId},
@@ -108,6 +108,8 @@ pub(crate) enum LeaderCall {
     Audit { event: AuditEvent, reply: ReplySender<()> },
     /// Replies at once with the owner of each reuse key.
     ClaimKeys { claims: Vec<KeyClaim>, reply: ReplySender<Vec<TaskId>> },
+    /// Recalls the tasks that it is asked to, and replies at once with how far each task has got.
+    GetProgress { call: GetProgress, reply: ReplySender<Vec<TaskProgress>> },
     /// Replies at once with what is being done about each lost result.
     Recompute { call: Recompute, reply: ReplySender<Vec<Recovery>> },
     /// Replies at once.

@@ -71,6 +71,7 @@ impl Leader {
             LeaderCall::ClaimKeys { claims, reply } => {
                 _ = reply.send(claims.into_iter().map(|claim| self.claims.claim(claim)).collect());
             }
+            LeaderCall::GetProgress { call, reply } => _ = reply.send(self.follow(state, &call)),
             LeaderCall::Recompute { call, reply } => {
                 _ = reply.send(recompute::recover_all(ledger, &mut self.proposals, &call));
             }

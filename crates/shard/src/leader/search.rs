@@ -1,5 +1,5 @@
 //! Looks for a batch of tasks' stored results, and for equal tasks that are under way on any shard.
-//! Whatever goes wrong here is a miss.
+//! A shard that stalls is asked again. Whatever else goes wrong here is a miss.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -8,40 +8,82 @@ use kiln_net::Batcher;
 use kiln_protocol::{ClaimKeys, GetProgress, KeyClaim, Leaders, ShardCall, TaskProgress};
 use kiln_scheduler::{SearchQuery, SearchResult};
 use kiln_types::{ShardId, TaskId};
-use tokio::time::timeout;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep_until, timeout_at};
 
 use crate::{ResultStore, StoredResult};
 
-/// At worst a task runs twice, so a shard that is slow to answer is not waited for.
+/// A search is not held up for longer than this by one shard. That shard's tasks are searched for again.
 const ASK_WITHIN: Duration = Duration::from_millis(300);
+/// At worst a task runs twice, so a shard that has been silent for this long is not waited for until it
+/// has answered again.
+const LONGEST_STALL: Duration = Duration::from_secs(3);
 /// The longest that claims wait for those of other searches, to share a call with them.
 const BATCH_CLAIMS_FOR: Duration = Duration::from_millis(4);
 /// More claims than this are worth a call of their own.
 const FEW_CLAIMS: usize = 16;
 
-/// For each shard, gathers the claims that are to be made there. Each is answered with its key's owner.
+/// What a leader's searches share.
 #[derive(Clone)]
-pub(super) struct ClaimBatchers(Arc<[Arc<ClaimBatcher>]>);
+pub(super) struct ClaimBatchers {
+    /// For each shard, gathers the claims that are to be made there.
+    batchers: Arc<[Arc<ClaimBatcher>]>,
+    /// When each shard that did not answer its last call first failed to.
+    silent_since: Arc<Mutex<BTreeMap<ShardId, Instant>>>,
+}
 
-type ClaimBatcher = Batcher<Vec<KeyClaim>, Vec<TaskId>>;
+/// Each claim is answered with its key's owner.
+type ClaimBatcher = Batcher<Vec<KeyClaim>, Result<Vec<TaskId>, Stalled>>;
+
+/// A shard has not answered, and is worth asking again.
+#[derive(Clone, Copy)]
+struct Stalled;
 
 impl ClaimBatchers {
     pub(super) fn new(shard_count: u16) -> Self {
-        Self(ShardId::all(shard_count).map(|_| Batcher::new(BATCH_CLAIMS_FOR)).collect())
+        let batchers = ShardId::all(shard_count).map(|_| Batcher::new(BATCH_CLAIMS_FOR)).collect();
+        Self { batchers, silent_since: Arc::default() }
     }
 
-    async fn claim(&self, leaders: &Leaders, shard: ShardId, claims: Vec<KeyClaim>) -> Vec<TaskId> {
-        let leaders = leaders.clone();
+    async fn claim(
+        &self,
+        leaders: &Leaders,
+        shard: ShardId,
+        claims: Vec<KeyClaim>,
+    ) -> Result<Vec<TaskId>, Stalled> {
+        let (this, leaders) = (self.clone(), leaders.clone());
         let claim_all = move |batch: Vec<Vec<KeyClaim>>| async move {
             let call = ClaimKeys { shard, claims: batch.concat() };
-            let mut owners = ask(&leaders, &call).await.into_iter().flatten();
-            batch.iter().map(|claims| owners.by_ref().take(claims.len()).collect()).collect()
+            let mut owners = this.ask(&leaders, &call).await.map(|it| it.into_iter().flatten());
+            let mut next = |count| Ok(owners.as_mut().map_err(|it| *it)?.take(count).collect());
+            batch.iter().map(|claims| next(claims.len())).collect()
         };
         match claims.len() <= FEW_CLAIMS {
-            true => self.0[usize::from(shard.0)].call(claims, claim_all).await,
+            true => self.batchers[usize::from(shard.0)].call(claims, claim_all).await,
             false => claim_all(vec![claims]).await.pop(),
         }
-        .unwrap_or_default()
+        .unwrap_or(Ok(Vec::new()))
+    }
+
+    /// Gives the shard's answer, or `None` if it has been silent for too long to wait for.
+    async fn ask<C: ShardCall>(
+        &self,
+        leaders: &Leaders,
+        call: &C,
+    ) -> Result<Option<C::Answer>, Stalled> {
+        let (shard, deadline) = (call.shard(leaders.shard_count()), Instant::now() + ASK_WITHIN);
+        if let Ok(Ok(answer)) = timeout_at(deadline, leaders.call(call)).await {
+            self.silent_since.lock().remove(&shard);
+            return Ok(Some(answer));
+        }
+        let since = *self.silent_since.lock().entry(shard).or_insert_with(Instant::now);
+        if since.elapsed() < LONGEST_STALL {
+            // A call that fails at once must not be repeated at once.
+            sleep_until(deadline).await;
+            return Err(Stalled);
+        }
+        tracing::info!(%shard, "no answer about equal tasks, so some may run twice");
+        Ok(None)
     }
 }
 
@@ -58,20 +100,22 @@ pub(super) async fn search(
     let (stored, mut owners) =
         tokio::join!(results.find(user, wanted), claim(leaders, batchers, claims));
     let (mut stored, mut found, mut owned) = (stored.into_iter(), Vec::new(), Vec::new());
-    for SearchQuery { claim, wanted } in queries {
+    for SearchQuery { claim, wanted, recalls } in queries {
         let stored = wanted.map(|_| stored.next().unwrap_or(StoredResult::Miss));
         match (stored, owners.remove(&claim.task)) {
             (Some(StoredResult::Hit(result)), _) => {
                 found.push((claim, SearchResult::Result(result)))
             }
-            (Some(StoredResult::Deferred), _) | (None, None) => {
+            (Some(StoredResult::Deferred), _) | (None, None) | (_, Some(Err(Stalled))) => {
                 found.push((claim, SearchResult::Unknown))
             }
             (Some(StoredResult::Miss), None) => found.push((claim, SearchResult::Nothing)),
-            (Some(StoredResult::Miss) | None, Some(owner)) => owned.push((claim, owner)),
+            (Some(StoredResult::Miss) | None, Some(Ok(owner))) => {
+                owned.push((claim, owner, recalls == Some(owner)))
+            }
         }
     }
-    found.extend(follow(leaders, user, owned).await);
+    found.extend(follow(leaders, batchers, user, owned).await);
     found
 }
 
@@ -86,46 +130,80 @@ async fn claim(
     leaders: &Leaders,
     batchers: &ClaimBatchers,
     claims: Vec<KeyClaim>,
-) -> BTreeMap<TaskId, TaskId> {
+) -> BTreeMap<TaskId, Result<TaskId, Stalled>> {
     let by_shard = group(claims, |claim| ShardId::of(&claim.key.0, leaders.shard_count()));
     let calls = by_shard.into_iter().map(async |(shard, claims)| {
         let tasks = Vec::from_iter(claims.iter().map(|claim| claim.task));
-        tasks.into_iter().zip(batchers.claim(leaders, shard, claims).await)
+        let owners = match batchers.claim(leaders, shard, claims).await {
+            Ok(owners) => owners.into_iter().map(Ok).collect(),
+            Err(stalled) => vec![Err(stalled); tasks.len()],
+        };
+        tasks.into_iter().zip(owners)
     });
     let answers = join_all(Vec::from_iter(calls)).await;
-    answers.into_iter().flatten().filter(|(task, owner)| task != owner).collect()
+    answers.into_iter().flatten().filter(|(task, owner)| owner.ok() != Some(*task)).collect()
 }
 
-/// Asks how far each claim's owner has got.
+/// Asks how far each claim's owner has got, and recalls those that are marked.
 async fn follow(
     leaders: &Leaders,
+    batchers: &ClaimBatchers,
     user: &str,
-    owned: Vec<(KeyClaim, TaskId)>,
+    owned: Vec<(KeyClaim, TaskId, bool)>,
 ) -> Vec<(KeyClaim, SearchResult)> {
-    let by_shard = group(owned, |(_, owner)| owner.job.shard(leaders.shard_count()));
+    let by_shard = group(owned, |(_, owner, _)| owner.job.shard(leaders.shard_count()));
     let calls = by_shard.into_iter().map(async |(shard, owned)| {
-        let tasks = owned.iter().map(|&(_, owner)| owner).collect();
-        let call = GetProgress { shard, user: user.into(), tasks };
-        let mut progress = ask(leaders, &call).await.unwrap_or_default();
+        let tasks = owned.iter().map(|&(_, owner, _)| owner).collect();
+        let recalled = owned.iter().filter_map(|&(_, owner, it)| it.then_some(owner)).collect();
+        let call = GetProgress { shard, user: user.into(), tasks, recalled };
+        let Ok(progress) = batchers.ask(leaders, &call).await else {
+            return Vec::from_iter(owned.iter().map(|&(claim, ..)| (claim, SearchResult::Unknown)));
+        };
+        let mut progress = progress.unwrap_or_default();
         progress.resize(owned.len(), TaskProgress::Gone);
         let pairs = owned.into_iter().zip(progress);
-        Vec::from_iter(pairs.map(|((claim, owner), it)| (claim, SearchResult::Owner(owner, it))))
+        Vec::from_iter(pairs.map(|((claim, owner, _), it)| (claim, SearchResult::Owner(owner, it))))
     });
     join_all(Vec::from_iter(calls)).await.into_iter().flatten().collect()
-}
-
-/// Gives the shard's answer, if that comes within [`ASK_WITHIN`].
-async fn ask<C: ShardCall>(leaders: &Leaders, call: &C) -> Option<C::Answer> {
-    let answer = timeout(ASK_WITHIN, leaders.call(call)).await.ok().and_then(Result::ok);
-    if answer.is_none() {
-        let shard = call.shard(leaders.shard_count());
-        tracing::info!(%shard, "no answer about equal tasks, so some may run twice");
-    }
-    answer
 }
 
 fn group<T>(items: Vec<T>, shard_of: impl Fn(&T) -> ShardId) -> BTreeMap<ShardId, Vec<T>> {
     let mut groups = BTreeMap::<_, Vec<_>>::new();
     items.into_iter().for_each(|item| groups.entry(shard_of(&item)).or_default().push(item));
     groups
+}
+
+#[cfg(test)]
+mod tests {
+    use kiln_net::{Role, testing::Hub};
+    use kiln_types::{Entrypoint, Handle, JobId, ObjectKind, Payload};
+
+    use super::*;
+    use crate::{MemoryResults, ReuseRequest};
+
+    #[tokio::test(start_paused = true)]
+    async fn a_shard_that_stalls_is_asked_again_and_one_that_stays_silent_is_not() {
+        let hub = Hub::new();
+        let [asker, silent] = ["asker", "silent"].map(|name| hub.endpoint(name, Role::Node));
+        let leaders = Leaders::new(asker.network(), vec![silent.address()], 1);
+        let (batchers, results) = (ClaimBatchers::new(1), MemoryResults::default());
+        let (name, params, caps, grants, options) = Default::default();
+        let module = Handle { kind: ObjectKind::Blob, len_bytes: 1, hash: [0; 32] };
+        let entrypoint = Entrypoint { name, params, caps, grants, options };
+        let spec = Arc::new(entrypoint.spec(module.into(), Payload::default()));
+        let (task, key) = (JobId([1; 16]).root(), spec.reuse_key());
+        let runs = async || {
+            let wanted = Some(ReuseRequest { task, key, equivalent: None, spec: spec.clone() });
+            let claim = KeyClaim { key, task, displaces: None, awaited: None };
+            let queries = vec![SearchQuery { claim, wanted, recalls: None }];
+            let found = search(&leaders, &batchers, &results, "ada", queries).await;
+            matches!(found[0].1, SearchResult::Nothing)
+        };
+        let began = Instant::now();
+        while !runs().await {
+            assert!(began.elapsed() < Duration::from_secs(5));
+        }
+        assert!(began.elapsed() > Duration::from_secs(2));
+        assert!(runs().await, "each task waits for a shard that is down");
+    }
 }

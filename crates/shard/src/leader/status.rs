@@ -8,8 +8,11 @@ use std::{
 
 use kiln_consensus::Leadership;
 use kiln_ledger::RosterMember;
-use kiln_protocol::{Liveness, RosterEntry, RosterView, TaskProgress, session::Retention};
+use kiln_protocol::{
+    GetProgress, Liveness, RosterEntry, RosterView, TaskProgress, session::Retention,
+};
 use kiln_scheduler::Scheduler;
+use kiln_scheduler::SchedulerEvent;
 use kiln_types::{Incarnation, NodeId, TaskId};
 
 use super::Leader;
@@ -53,11 +56,18 @@ impl Leader {
         self.proposals.joining(node).or_else(in_roster)
     }
 
+    /// Recalls the tasks that it is asked to, and then says how far each task has got.
+    pub(super) fn follow(&mut self, state: &ShardState, call: &GetProgress) -> Vec<TaskProgress> {
+        let (user, tasks) = (&call.user[..], &call.recalled[..]);
+        self.tell_scheduler(state, SchedulerEvent::Recall { user, tasks });
+        call.tasks.iter().map(|&task| self.progress(state, user, task)).collect()
+    }
+
     /// How far a task has got, for an equal task of `user`'s that may wait for its result.
-    pub(crate) fn progress(&self, state: &ShardState, user: &str, task: TaskId) -> TaskProgress {
+    fn progress(&self, state: &ShardState, user: &str, task: TaskId) -> TaskProgress {
         // Its owner can no longer hold such a task up, so it does not matter whose it is.
         if self.results.is_pending(task) {
-            return TaskProgress::Running { is_foreign: false };
+            return TaskProgress::Running { may_wait: true, is_foreign: false };
         }
         self.scheduler.progress(&state.ledger, user, task)
     }

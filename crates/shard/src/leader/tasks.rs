@@ -152,6 +152,7 @@ impl Leader {
             Decision::Start { node, start } => self.sessions.order(node, Order::Start(start)),
             Decision::Backlog(has_backlog) => self.sessions.order_all(&Order::Backlog(has_backlog)),
             Decision::Search { user, queries } => self.io.search(user, queries),
+            Decision::Claim(claim) => _ = self.claims.claim(claim),
             Decision::Gossip(gossip) => self.io.notify(gossip),
             Decision::QueueMoreTasks => self.io.spawn(async { Finished::AdoptionPause }),
         }

@@ -74,11 +74,8 @@ impl LocalShards {
         self.route(router, |inbox, _, ClaimKeys { claims, .. }| async move {
             inbox.call(|reply| LeaderCall::ClaimKeys { claims, reply }).await
         });
-        self.route(router, |inbox, _, GetProgress { user, tasks, .. }| async move {
-            let progress = move |leader: &Leader, state: &ShardState| {
-                tasks.into_iter().map(|task| leader.progress(state, &user, task)).collect()
-            };
-            inbox.ask(progress).await
+        self.route(router, |inbox, _, call: GetProgress| async move {
+            inbox.call(|reply| LeaderCall::GetProgress { call, reply }).await
         });
         self.route(router, |inbox, peer, CatalogWrite { command, .. }| {
             catalog::write(inbox, peer, command)

@@ -363,6 +363,12 @@ impl Worker {
         }));
     }
 
+    /// Follows [`Self::offer_slots`], and counts the slots that have been taken since.
+    pub fn offer_more_slots(&self, free: i32) {
+        let load = NodeLoad { free, ..NodeLoad::default() };
+        self.send(NodeRequest::Load(LoadReport { number: 1, load }));
+    }
+
     /// Keeps the session alive for `duration`, and returns the attempts that it was given meanwhile.
     pub async fn stay_up(&mut self, duration: Duration) -> Vec<AttemptId> {
         let (end, mut given) = (Instant::now() + duration, Vec::new());

@@ -12,9 +12,9 @@ use crate::{slots::AwayReason, state::Footprint};
 /// An attempt that cannot reserve its memory in this time is released, since another node may have
 /// room.
 const RESERVE_WITHIN: Duration = Duration::from_secs(1);
-/// A task that has had this many attempts may fit on no node. It waits longer, and the node reports
-/// a problem.
-const STARVED_AFTER_ATTEMPTS: u32 = 15;
+/// A task that has been put out this many times may fit on no node. It asks for a turn and waits longer,
+/// and the node reports a problem.
+const STARVED_AFTER: u8 = 15;
 const STARVED_RESERVE_WITHIN: Duration = Duration::from_secs(10);
 const RESERVE_EVERY: Duration = Duration::from_millis(100);
 
@@ -27,11 +27,26 @@ impl Attempt {
     /// If an earlier attempt was evicted, waits until this one can be sure of as much memory.
     pub async fn reserve_memory(&self) -> Result<(), Stopped> {
         let size_bytes = self.unreserved_bytes.swap(0, Relaxed);
-        let (began, is_starved) = (Instant::now(), self.id.number > STARVED_AFTER_ATTEMPTS);
+        if size_bytes == 0 {
+            return self.check_live();
+        }
+        let (began, is_starved) = (Instant::now(), self.times_put_out >= STARVED_AFTER);
         let time_limit = if is_starved { STARVED_RESERVE_WITHIN } else { RESERVE_WITHIN };
-        let mut problem = None;
-        while size_bytes > 0 && !self.with_state(|state| state.reserve_memory(self.id, size_bytes))
-        {
+        let (mut problem, mut has_turn) = (None, false);
+        loop {
+            let is_reserved = self.with_state(|state| {
+                has_turn =
+                    is_starved && state.take_memory_turn(self.id, size_bytes, self.turns_outlasted);
+                let is_reserved = match has_turn {
+                    true => state.reserve_for_turn(),
+                    false => state.reserve_memory(self.id, size_bytes),
+                };
+                state.attempts.entry(self.id).and_modify(|it| it.awaits_memory = !is_reserved);
+                is_reserved
+            });
+            if is_reserved {
+                return self.check_live();
+            }
             if is_starved && problem.is_none() {
                 problem = Some(self.shared.leaders.network().problems().raise(format_args!(
                     "a task waits for {} MiB of memory, and other tasks never leave that much; \
@@ -39,13 +54,13 @@ impl Attempt {
                     size_bytes >> 20
                 )));
             }
-            if began.elapsed() >= time_limit {
+            if !has_turn && began.elapsed() >= time_limit {
                 self.give_up();
             }
-            self.release_slot(AwayReason::Fetching);
+            // A turn can be long, and must not keep small tasks from the node's slots.
+            self.release_slot(if has_turn { AwayReason::Waiting } else { AwayReason::Fetching });
             self.unless_stopped(sleep(RESERVE_EVERY)).await?;
         }
-        self.check_live()
     }
 
     /// Sets the size of the guest's memory or, once the guest has ended, of its report.

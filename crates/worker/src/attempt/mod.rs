@@ -58,6 +58,8 @@ pub struct Attempt {
     quota: QuotaTerms,
     /// The memory that it must still reserve before it starts.
     unreserved_bytes: AtomicU64,
+    times_put_out: u8,
+    turns_outlasted: u8,
     job_attempts: u32,
     user: u64,
     job_reuses: bool,
@@ -98,6 +100,8 @@ impl Attempt {
             first_miss: std::sync::OnceLock::new(),
             quota: start.quota,
             unreserved_bytes: start.reserved_memory_bytes.into(),
+            times_put_out: start.times_put_out,
+            turns_outlasted: start.turns_outlasted,
             child_count: AtomicUsize::new(0),
             held_time: Mutex::default(),
             last_polling_pause: Mutex::default(),

@@ -7,6 +7,9 @@ use tokio::time::Instant;
 
 use crate::signal::AttemptSignal;
 
+/// The level of an attempt that is not a parent.
+pub(super) const LEAF: u32 = u32::MAX;
+
 /// Why an attempt neither holds a slot nor is queued for one.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum AwayReason {
@@ -29,8 +32,10 @@ pub(super) struct SlotEntry {
     pub(super) expected: Duration,
     /// Whether it has ever held a slot and given it up.
     pub(super) has_held: bool,
-    /// It carries on from an earlier attempt, whose children have not all ended.
+    /// It carries on from an earlier attempt, and other tasks may be unable to end until it has run.
     pub(super) resumes: bool,
+    /// Its task's depth if it is a parent, and otherwise [`LEAF`].
+    pub(super) level: u32,
     /// When it arrived. This is cleared when it first requests a slot.
     pub(super) fetching_since: Option<Instant>,
 }
@@ -59,9 +64,11 @@ impl SlotStatus {
     }
 }
 
-/// Orders a job's queue: by reason, then longest path first, and then in the order of the requests.
+/// Orders a job's queue: parents first, from the root down, then by reason, then longest path first,
+/// and then in the order of the requests.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct QueueKey {
+    pub(super) level: u32,
     pub(super) reason: QueueReason,
     path_s: Reverse<u64>,
     pub(super) number: u64,
@@ -70,8 +77,8 @@ pub(super) struct QueueKey {
 impl QueueKey {
     /// Paths are compared in whole seconds. With a finer order, newcomers keep overtaking a slightly
     /// shorter attempt, until it is overdue and has to be handed back.
-    pub(super) fn new(reason: QueueReason, path: Duration, number: u64) -> Self {
-        Self { reason, path_s: Reverse(path.as_secs()), number }
+    pub(super) fn new(level: u32, reason: QueueReason, path: Duration, number: u64) -> Self {
+        Self { level, reason, path_s: Reverse(path.as_secs()), number }
     }
 }
 

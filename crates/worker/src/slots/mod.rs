@@ -5,6 +5,7 @@ mod entry;
 mod preemption;
 mod queue_depth;
 mod time_slicing;
+mod turns;
 
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap},
@@ -18,8 +19,9 @@ use tokio::time::Instant;
 
 pub(crate) use self::entry::AwayReason;
 use self::{
-    entry::{QueueKey, QueueReason, SlotEntry, SlotStatus},
+    entry::{LEAF, QueueKey, QueueReason, SlotEntry, SlotStatus},
     queue_depth::QueueDepth,
+    turns::{JobTurns, Turns},
 };
 use crate::signal::{AttemptSignal, SlotHold};
 
@@ -37,6 +39,7 @@ pub(crate) struct Slots {
     demand: i32,
     request_count: u64,
     peak: u32,
+    turns: Turns,
     pub(crate) queue_depth: QueueDepth,
     /// Set once the node is shutting down. It then reports no free slots.
     pub(crate) is_closed: bool,
@@ -49,6 +52,7 @@ pub(crate) struct Slots {
 struct JobQueue {
     share_rank: FairShareRank,
     entry_count: usize,
+    turns: JobTurns,
     queue: BTreeMap<QueueKey, (AttemptId, Instant)>,
 }
 
@@ -64,6 +68,7 @@ impl Slots {
             demand: 0,
             request_count: 0,
             peak: 0,
+            turns: Turns::default(),
             queue_depth: QueueDepth::new(),
             is_closed: false,
             is_isolating: false,
@@ -86,6 +91,7 @@ impl Slots {
             expected: Duration::ZERO,
             has_held: false,
             resumes: false,
+            level: LEAF,
             fetching_since: Some(now),
         };
         self.entries.insert(id, entry);
@@ -101,9 +107,14 @@ impl Slots {
         self.entries.entry(id).and_modify(|entry| entry.expected = expected);
     }
 
-    /// Marks the attempt as a restarted parent, which queues with the priority of a woken one.
+    /// Marks the attempt as a restarted parent or an overdue task, which queues as a woken one does.
     pub(crate) fn mark_resuming(&mut self, id: AttemptId) {
         self.entries.entry(id).and_modify(|entry| entry.resumes = true);
+    }
+
+    /// Marks the attempt as a parent, which goes ahead of its job's deeper tasks.
+    pub(crate) fn mark_parent(&mut self, id: AttemptId, depth: u32) {
+        self.entries.entry(id).and_modify(|entry| entry.level = depth);
     }
 
     pub(crate) fn set_share_rank(&mut self, job: JobId, share_rank: FairShareRank) {
@@ -138,7 +149,7 @@ impl Slots {
                 _ if entry.has_held || entry.resumes => QueueReason::Woken,
                 _ => QueueReason::Fresh,
             };
-            let key = QueueKey::new(reason, entry.expected, self.request_count);
+            let key = QueueKey::new(entry.level, reason, entry.expected, self.request_count);
             self.set_status(id, SlotStatus::Queued(key));
             self.assign_slots();
         }
@@ -224,16 +235,12 @@ impl Slots {
     }
 
     /// The attempts that have never run and have queued for too long, which should go to another
-    /// node. A restarted parent stays if it can take a slot from its own job.
+    /// node. One that resumes stays, and gets turns.
     pub(crate) fn overdue(&self) -> Vec<AttemptId> {
         let queues = self.queued_jobs.iter().flat_map(|job| &self.jobs[job].queue);
         let is_overdue = |since: Instant| since.elapsed() > self.queue_depth.window();
-        let may_leave = |key: &QueueKey, id: AttemptId| {
-            key.reason == QueueReason::Fresh
-                || !self.entries[&id].has_held
-                    && self.holders.keys().all(|holder| holder.task.job != id.task.job)
-        };
-        let overdue = queues.filter(|(key, (id, since))| is_overdue(*since) && may_leave(key, *id));
+        let fresh = queues.filter(|(key, _)| key.reason == QueueReason::Fresh);
+        let overdue = fresh.filter(|(_, (_, since))| is_overdue(*since));
         overdue.map(|(_, &(id, _))| id).collect()
     }
 
@@ -249,6 +256,9 @@ impl Slots {
     }
 
     fn next_to_run(&self) -> Option<AttemptId> {
+        if let Some(id) = self.turns.current.filter(|id| !self.holders.contains_key(id)) {
+            return Some(id);
+        }
         let heads =
             self.queued_jobs.iter().filter_map(|job| self.jobs[job].queue.first_key_value());
         let first = heads.min_by_key(|&(key, &(id, _))| (self.share_rank(id).sort_key(), key));
@@ -268,7 +278,12 @@ impl Slots {
         };
         let now = Instant::now();
         self.demand += i32::from(to.is_demand()) - i32::from(entry.status.is_demand());
-        entry.spent[entry.status.phase()] += now - std::mem::replace(&mut entry.since, now);
+        let lasted = now - std::mem::replace(&mut entry.since, now);
+        entry.spent[entry.status.phase()] += lasted;
+        if to != SlotStatus::Holding {
+            let has_held = entry.status == SlotStatus::Holding;
+            self.turns.end(id, if has_held { lasted } else { Duration::ZERO });
+        }
         match std::mem::replace(&mut entry.status, to) {
             SlotStatus::Away(_) => drop(self.fetching.remove(&id)),
             SlotStatus::Queued(key) => drop(job.queue.remove(&key)),

@@ -8,22 +8,23 @@ use tokio::time::Instant;
 use super::{FairShareRank, Slots, entry::QueueReason, time_slicing::are_peers};
 use crate::signal::SlotHold;
 
-/// How long a woken attempt waits for a slot before it takes one from its own job.
+/// How long an attempt waits for a slot before it takes one from its own job.
 const WOKEN_WAITS: Duration = Duration::from_millis(250);
 
 impl Slots {
-    /// Preempts an attempt of the same job for each woken parent that has queued for too long. A
-    /// parent must not wait behind its own children for ever: it may be about to cancel them, or to
-    /// spawn work for idle nodes.
+    /// Preempts an attempt of the same job for each woken attempt or parent that has queued for too long.
+    /// It may be about to cancel the holders, or to spawn work for idle nodes. A slot goes only up the
+    /// tree, or sideways to one that has woken, so it is never taken back.
     pub(crate) fn preempt_for_woken(&self) {
         for job in &self.queued_jobs {
             let Some((key, (_, since))) = self.jobs[job].queue.first_key_value() else {
                 continue;
             };
             let of_job = self.preemptible().filter(|(id, _)| id.task.job == *job);
-            if key.reason == QueueReason::Woken
-                && since.elapsed() > WOKEN_WAITS
-                && let Some((victim, _)) = of_job.max_by_key(|&(_, since)| since)
+            let deepest = of_job.map(|(id, since)| (self.entries[&id].level, since, id)).max();
+            if since.elapsed() > WOKEN_WAITS
+                && let Some((level, _, victim)) = deepest
+                && (level > key.level || level == key.level && key.reason == QueueReason::Woken)
             {
                 self.entries[&victim].signal.set_hold(SlotHold::YieldRequested);
             }
@@ -82,7 +83,7 @@ impl Slots {
     ///
     /// No job is immune. Preemption cannot pile up a job's guests, since those that are suspended
     /// resume before any more of them start.
-    fn victim(&self) -> Option<AttemptId> {
+    pub(super) fn victim(&self) -> Option<AttemptId> {
         let holders = self.preemptible();
         let least_urgent = |&(id, since): &(AttemptId, Instant)| {
             let held = self.entries[&id].spent[Phase::Computing] + since.elapsed();
@@ -92,9 +93,11 @@ impl Slots {
         holders.max_by_key(least_urgent).map(|(victim, _)| victim)
     }
 
-    /// The holders that have not been asked to yield yet, each with when it got its slot.
+    /// The holders that have not been asked to yield yet, each with when it got its slot. One that
+    /// has its turn is left out, since it will soon yield anyway.
     pub(super) fn preemptible(&self) -> impl Iterator<Item = (AttemptId, Instant)> {
         let holders = self.holders.iter().map(|(&id, &since)| (id, since));
+        let holders = holders.filter(|&(id, _)| self.turns.current != Some(id));
         holders.filter(|(id, _)| self.entries[id].signal.is(SlotHold::Held))
     }
 }

@@ -203,3 +203,24 @@ async fn a_queued_attempt_is_overtaken_only_by_one_whose_path_is_much_longer() {
         assert!(is(slots, pair[1], SlotHold::Held));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn turns_reach_every_attempt_that_has_begun_and_take_a_tenth_of_a_slot() {
+    let slots = &mut Slots::new(1);
+    let woken = [1, 1, 1, 1, 3].map(|job| {
+        let id = arrive(slots, job, 1_000);
+        slots.release_slot(id, AwayReason::Waiting);
+        id
+    });
+    let (holder, fresh) = (small(slots), large(slots));
+    woken.into_iter().for_each(|id| slots.request(id));
+    for _ in 0..2_000 {
+        advance(SECOND / 20).await;
+        slots.give_turns();
+        yield_all(slots);
+    }
+    let computed = |id| Duration::from(slots.phases(id).unwrap()[Phase::Computing]);
+    assert!(computed(holder) >= 89 * SECOND && computed(fresh).is_zero());
+    assert!(woken.into_iter().all(|id| computed(id) > SECOND / 2));
+    assert!(computed(woken[4]) > 3 * SECOND, "a user gains nothing by having more attempts");
+}

@@ -39,9 +39,9 @@ pub fn max_guests(max_waiting_guests: usize) -> usize {
 pub(crate) struct WaitingParents {
     /// Parents that lose nothing by restarting, in the order in which they began to wait.
     cheap: ParentQueues,
-    /// Parents that wait with a timeout, in the order in which they arrived on the node.
+    /// Parents that wait with a timeout, in order of [`AttemptState::seniority`].
     timed: ParentQueues,
-    /// Parents whose children's work a restart would repeat, in the same order.
+    /// Parents whose children's work a restart would repeat, in the order in which they arrived.
     costly: ParentQueues,
     arrivals: u64,
     max_count: usize,
@@ -67,6 +67,12 @@ impl WaitingParents {
 }
 
 impl AttemptState {
+    /// The least is evicted last: the one nearest its job's root, and then the oldest. So a parent that
+    /// has restarted is not put out for its own descendants.
+    pub(super) fn seniority(&self) -> u64 {
+        u64::from(self.depth.min(u16::MAX.into())) << 48 | self.arrival
+    }
+
     pub(crate) fn waits_without_timer(&self) -> bool {
         self.waiting.is_some_and(|wait| !wait.has_timer)
     }
@@ -79,7 +85,7 @@ impl WorkerState {
             self.waiting_parents.arrivals += 1;
             record.waiting = Some(WaitState { position: self.waiting_parents.arrivals, has_timer });
             match (has_timer, record.is_costly_to_restart) {
-                (true, _) => self.waiting_parents.timed.insert(record.user, record.arrival, id),
+                (true, _) => self.waiting_parents.timed.insert(record.user, record.seniority(), id),
                 (false, true) => {
                     self.waiting_parents.costly.insert(record.user, record.arrival, id)
                 }
@@ -97,7 +103,7 @@ impl WorkerState {
         let Some(record) = self.attempts.get_mut(&id) else { return };
         if let Some(WaitState { position, .. }) = record.waiting.take() {
             self.waiting_parents.cheap.remove(record.user, position);
-            self.waiting_parents.timed.remove(record.user, record.arrival);
+            self.waiting_parents.timed.remove(record.user, record.seniority());
             self.waiting_parents.costly.remove(record.user, record.arrival);
         }
     }
@@ -159,8 +165,8 @@ impl WorkerState {
     }
 
     /// The guests to evict when the sandbox is nearly full. Parents are chosen before the guests
-    /// that they may be waiting for, and the cheapest to restart first. Among equals the youngest
-    /// is chosen, so that the oldest can finish.
+    /// that they may be waiting for, and the cheapest to restart first. Among equals the most junior
+    /// is chosen, so that the rest can finish.
     fn surplus_guests(&self) -> Vec<AttemptId> {
         let mut by_user = BTreeMap::<u64, Vec<_>>::new();
         for (&id, record) in self.attempts.iter().filter(|(_, record)| record.has_guest) {
@@ -171,7 +177,7 @@ impl WorkerState {
         guests.sort_by_cached_key(|&(id, record)| {
             let is_parent = record.waiting.is_some() && self.is_caught_up(id);
             let is_cheap = record.waits_without_timer() && !record.is_costly_to_restart;
-            Reverse((is_parent, is_cheap, record.arrival))
+            Reverse((is_parent, is_cheap, record.seniority()))
         });
         guests.into_iter().take(EVICTION_BATCH).map(|(id, _)| id).collect()
     }

@@ -5,9 +5,10 @@
 //! An attempt that has started never waits for memory, so memory cannot cause a deadlock.
 //!
 //! Only users who have more than an equal share lose attempts. Some attempts would never finish if
-//! they could always be evicted: a user's last one that does not wait for others, the oldest of the
-//! parents that cannot be parked, and parents that are costly to restart. For their sake the node goes
+//! they could always be evicted: a user's last one that does not wait for others, the oldest at each
+//! depth of the parents that cannot be parked, and parents that are costly to restart. For their sake the node goes
 //! over its memory by up to a quarter. Beyond that, the user who has most loses even those.
+//! A task that keeps losing gets a turn (`memory_turn.rs`).
 
 use std::{cmp::Reverse, collections::BTreeMap};
 
@@ -36,6 +37,11 @@ impl AttemptState {
 
     fn has_only_spec(&self) -> bool {
         !self.started && self.memory_bytes() == self.footprint.spec_bytes
+    }
+
+    /// Whether it waits for other tasks, or will once it has caught up with an earlier attempt.
+    pub(super) fn has_open_tasks(&self) -> bool {
+        self.is_catching_up || !self.open.is_empty()
     }
 }
 
@@ -104,7 +110,7 @@ impl WorkerState {
         true
     }
 
-    fn evict_for_memory(&mut self, id: AttemptId) {
+    pub(super) fn evict_for_memory(&mut self, id: AttemptId) {
         let memory_bytes = self.attempts[&id].footprint.guest_bytes.max(1);
         tracing::info!(attempt = %id, memory_bytes, "evicting an attempt to free memory");
         let evict = || Action::Evict { memory_bytes, is_crowded_out: self.is_crowded_out(id) };
@@ -113,7 +119,12 @@ impl WorkerState {
     }
 
     fn memory_victim(&self) -> Option<AttemptId> {
-        if self.memory.excess_bytes() == 0 {
+        if let Some(newcomer) = self.newcomer_in_the_way() {
+            return Some(newcomer);
+        }
+        let (spared, is_over_hard_limit) =
+            (self.spared_for_turn(), self.memory.is_over_hard_limit());
+        if self.memory.excess_bytes() == 0 || spared.is_some() && !is_over_hard_limit {
             return None;
         }
         // To evict an attempt that has only its spec frees next to nothing, and it comes straight
@@ -125,38 +136,48 @@ impl WorkerState {
             return None;
         }
         let mut by_user = BTreeMap::<u64, Attempts>::new();
-        for (&id, record) in
-            self.attempts.iter().filter(|it| !(spares_bare && it.1.has_only_spec()))
-        {
+        let candidates = self.attempts.iter().filter(|&(&id, _)| Some(id) != spared);
+        for (&id, record) in candidates.filter(|it| !(spares_bare && it.1.has_only_spec())) {
             by_user.entry(record.user).or_default().push((id, record));
         }
         let share_bytes = self.memory.capacity_bytes / by_user.len().max(1) as u64;
         let mut users: Vec<_> = by_user.into_values().collect();
-        users.retain(|attempts| total_bytes(attempts) > share_bytes);
+        users.retain(|attempts| spared.is_some() || total_bytes(attempts) > share_bytes);
         users.iter_mut().for_each(|it| it.sort_by_key(|(_, record)| Reverse(record.arrival)));
         users.sort_by_cached_key(|it| Reverse((total_bytes(it), it[0].1.arrival)));
         let expendable = users.iter().find_map(|attempts| self.expendable(attempts));
-        expendable.or_else(|| {
-            let heaviest = users.first().filter(|_| self.memory.is_over_hard_limit())?;
-            let parent = heaviest.iter().find(|(_, record)| !record.open.is_empty());
-            parent.or(heaviest.first()).map(|&(id, _)| id)
-        })
+        expendable.or_else(|| last_resort(users.first().filter(|_| is_over_hard_limit)?))
     }
 
     /// Which of one user's attempts to evict, if any can be without endangering progress. Parents
     /// are preferred if evicting them frees enough, since they may hold memory that their own
     /// children need.
     fn expendable(&self, attempts: &Attempts) -> Option<AttemptId> {
-        let (parents, leaves): (Attempts, Attempts) =
-            attempts.iter().partition(|(_, record)| !record.open.is_empty());
+        let (parents, leaves) = parents_and_leaves(attempts);
         if leaves.len() > 1 && total_bytes(&parents) < self.memory.excess_bytes() {
             return Some(leaves[0].0);
         }
         let cheap = parents.into_iter().filter(|(_, record)| !record.is_costly_to_restart);
-        let (waiting, active): (Attempts, Attempts) =
+        let (waiting, mut active): (Attempts, Attempts) =
             cheap.partition(|(_, record)| record.waits_without_timer());
         let parkable = waiting.iter().filter(|&&(id, _)| self.is_caught_up(id));
         let largest = parkable.max_by_key(|(_, record)| record.memory_bytes());
-        largest.or(active.first().filter(|_| active.len() > 1)).map(|&(id, _)| id)
+        // A parent at any depth may be the one whose timer must fire before the rest can end.
+        active.sort_by_key(|(_, record)| Reverse(record.seniority()));
+        let junior = active.windows(2).find(|pair| pair[0].1.depth == pair[1].1.depth);
+        largest.or(junior.map(|pair| &pair[0])).map(|&(id, _)| id)
     }
+}
+
+fn parents_and_leaves<'a>(attempts: &Attempts<'a>) -> (Attempts<'a>, Attempts<'a>) {
+    attempts.iter().partition(|(_, record)| record.has_open_tasks())
+}
+
+/// Which attempt goes when none is expendable. All leaves but one go before any parent, which they may
+/// be waiting for.
+fn last_resort(attempts: &Attempts) -> Option<AttemptId> {
+    let (parents, leaves) = parents_and_leaves(attempts);
+    let junior = parents.iter().max_by_key(|(_, record)| record.seniority());
+    let spare_leaf = leaves.first().filter(|_| leaves.len() > 1);
+    spare_leaf.or(junior).or(attempts.first()).map(|&(id, _)| id)
 }

@@ -5,6 +5,7 @@ mod eviction;
 mod lock;
 mod mailbox;
 mod memory;
+mod memory_turn;
 mod outbox;
 #[cfg(test)]
 mod tests;
@@ -27,6 +28,7 @@ use self::{
     eviction::{WaitState, WaitingParents},
     mailbox::Mailbox,
     memory::MemoryUsage,
+    memory_turn::MemoryTurns,
 };
 pub(crate) use self::{lock::StateLock, memory::Footprint, outbox::ShardOutbox};
 use crate::{WorkerConfig, signal::AttemptSignal, slots::Slots};
@@ -42,6 +44,7 @@ pub(crate) struct WorkerState {
     pub(crate) slots: Slots,
     pub(crate) waiting_parents: WaitingParents,
     pub(crate) memory: MemoryUsage,
+    memory_turns: MemoryTurns,
     /// How many of the attempts have a guest instance in the sandbox.
     pub(crate) guest_count: usize,
     outboxes: Vec<ShardOutbox>,
@@ -60,6 +63,12 @@ pub(crate) struct AttemptState {
     is_parent: bool,
     /// Whether it is a suspect that has been given the node to itself.
     pub(crate) was_isolated: bool,
+    parent: Option<TaskId>,
+    depth: u32,
+    /// Whether earlier attempts left children that have not ended, and it has yet to spawn.
+    is_catching_up: bool,
+    /// Whether it has tried to reserve memory, and has yet to get it.
+    pub(crate) awaits_memory: bool,
     /// Whether its outcome may depend on circumstances, and so must not be reused.
     pub(crate) is_tainted: bool,
     /// Whom to tell if its outcome is accepted.
@@ -84,6 +93,7 @@ impl WorkerState {
             slots: Slots::new(config.info.slots),
             waiting_parents: WaitingParents::new(config.max_waiting_guests),
             memory: MemoryUsage::new(config.info.memory_bytes),
+            memory_turns: MemoryTurns::default(),
             guest_count: 0,
             arrivals: 0,
             outboxes: ShardId::all(shard_count).map(|_| ShardOutbox::default()).collect(),
@@ -128,6 +138,9 @@ impl WorkerState {
         self.slots.admit(id, signal.clone(), start.share_rank);
         self.slots.set_expected_path(id, start.hint.path.into());
         if start.has_open_children {
+            self.slots.mark_parent(id, start.depth);
+        }
+        if start.has_open_children || start.is_overdue {
             self.slots.mark_resuming(id);
         }
         self.arrivals += 1;
@@ -140,6 +153,10 @@ impl WorkerState {
             has_guest: false,
             is_parent: false,
             was_isolated: false,
+            parent: start.parent,
+            depth: start.depth,
+            is_catching_up: start.has_open_children,
+            awaits_memory: false,
             is_tainted: false,
             on_accepted: None,
             open: BTreeMap::new(),
@@ -191,6 +208,7 @@ impl WorkerState {
     /// checkpoint.
     pub(crate) fn stop(&mut self, id: AttemptId) {
         self.stop_waiting(id);
+        self.end_memory_turn(id);
         let Some(record) = self.attempts.remove(&id) else { return };
         self.memory.used_bytes -= record.memory_bytes();
         self.guest_count -= usize::from(record.has_guest);
@@ -211,7 +229,10 @@ impl WorkerState {
     /// Arranges for the outcome of `task` to be delivered to the attempt's mailbox.
     pub(crate) fn await_task(&mut self, id: AttemptId, task: TaskId, is_child: bool) {
         let Some(record) = self.attempts.get_mut(&id) else { return };
-        record.is_parent |= is_child;
+        if is_child && !std::mem::replace(&mut record.is_parent, true) {
+            record.is_catching_up = false;
+            self.slots.mark_parent(id, record.depth);
+        }
         if record.open.insert(task, is_child).is_none() {
             self.outbox_of(id).awaited.entry(task).or_default().insert(id);
         }
@@ -275,12 +296,14 @@ impl WorkerState {
         was_closed && self.outboxes.iter().all(|outbox| outbox.pending_attempts().next().is_none())
     }
 
-    /// Runs the time-based checks. It preempts for woken parents, ends time slices and reclaims
-    /// memory. Then it releases attempts whose lease has expired, or that have queued for so long
+    /// Runs the time-based checks. It preempts for woken parents, gives turns, ends time slices and
+    /// reclaims memory. Then it releases attempts whose lease has expired, or that have queued for so long
     /// that another node could start them sooner.
     pub(crate) fn housekeep(&mut self, lapsed: impl Fn(ShardId) -> bool) {
         self.slots.preempt_for_woken();
+        self.slots.give_turns();
         self.slots.end_time_slices();
+        self.expire_memory_turn();
         self.reclaim_memory();
         let mut to_release = self.slots.overdue();
         if ShardId::all(self.outboxes.len() as u16).any(&lapsed) {

@@ -57,6 +57,11 @@ fn start_of(user: u8) -> Start {
         is_costly_to_restart: true,
         chances_left: None,
         has_open_children: false,
+        is_overdue: false,
+        times_put_out: 0,
+        turns_outlasted: 0,
+        parent: None,
+        depth: 0,
         share_rank: Default::default(),
         hint: Hint::default(),
     };

@@ -8,7 +8,7 @@ use kiln_types::{Caps, JobId, ShardId, TaskId};
 use rand::{Rng as _, SeedableRng, seq::IteratorRandom};
 use tokio::{task::JoinSet, time::sleep};
 
-use super::{ANY_HANDLE, Plan, text_in};
+use super::{ANY_HANDLE, Plan, starving, text_in};
 use crate::{
     Rng,
     history::{History, JoinRecord},
@@ -49,6 +49,21 @@ pub(crate) async fn count_waiting(client: SimClient) {
     }
 }
 
+fn random_submit(rng: &mut Rng) -> Submit {
+    Submit {
+        job: JobId(rng.random()),
+        key: None,
+        user: Some(format!("user{}", rng.random_range(0..2))),
+        module: ANY_HANDLE,
+        entrypoint: String::new(),
+        args: Plan { seed: rng.random(), height: rng.random_range(0..=2) }.args(None),
+        paths: Vec::new(),
+        allow: Caps::all(),
+        overrides: Default::default(),
+        reuse: rng.random_bool(0.8),
+    }
+}
+
 impl SimClient {
     async fn call<C: ShardCall>(&self, request: C) -> C::Answer {
         loop {
@@ -67,6 +82,20 @@ impl SimClient {
             sleep(Duration::from_millis(rng.random_range(0..2500))).await;
         }
         jobs.join_all().await;
+    }
+
+    /// Submits a few jobs whose tasks can starve each other, and returns when all have been joined.
+    pub async fn run_starving_jobs(self, seed: u64) {
+        let (mut rng, mut roots) = (Rng::seed_from_u64(seed), Vec::new());
+        for _ in 0..rng.random_range(1..=4) {
+            let entrypoint = starving::ROOTS[rng.random_range(0..starving::ROOTS.len())].into();
+            let submit = Submit { entrypoint, ..random_submit(&mut rng) };
+            roots.push(submit.job.root());
+            if let Err(error) = self.call(submit).await {
+                return self.history.report_violation(format!("a job was refused: {error}"));
+            }
+        }
+        join_all(roots.into_iter().map(|root| self.join(root))).await;
     }
 
     /// Cancels tasks whose node may not hear of it.
@@ -94,19 +123,8 @@ impl SimClient {
     }
 
     async fn run_job(self, mut rng: Rng) {
-        let job = JobId(rng.random());
-        let submit = Submit {
-            job,
-            key: None,
-            user: Some(format!("user{}", rng.random_range(0..2))),
-            module: ANY_HANDLE,
-            entrypoint: String::new(),
-            args: Plan { seed: rng.random(), height: rng.random_range(0..=2) }.args(None),
-            paths: Vec::new(),
-            allow: Caps::all(),
-            overrides: Default::default(),
-            reuse: rng.random_bool(0.8),
-        };
+        let submit = random_submit(&mut rng);
+        let job = submit.job;
         if let Err(error) = self.call(submit).await {
             return self.history.report_violation(format!("promise 5: {job} was refused: {error}"));
         }

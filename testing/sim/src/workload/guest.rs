@@ -12,7 +12,7 @@ use kiln_worker::{Attempt, Runner, Stopped};
 use rand::{Rng as _, SeedableRng, seq::IndexedRandom};
 use tokio::sync::watch;
 
-use super::{Plan, object_holding, spec};
+use super::{Plan, object_holding, spec, starving};
 use crate::{
     Rng,
     history::{AttemptRun, History, JoinRecord},
@@ -30,6 +30,9 @@ pub(crate) struct SimRunner {
 
 impl Runner for SimRunner {
     fn run(&self, attempt: Attempt) {
+        if !attempt.spec().entrypoint.is_empty() {
+            return drop(tokio::spawn(starving::run(attempt)));
+        }
         let plan = Plan::of(&attempt.spec().args);
         let per_attempt_rng = Rng::seed_from_u64(plan.seed ^ u64::from(attempt.id().number) << 32);
         let (host, attempt) = (self.clone(), Arc::new(attempt));

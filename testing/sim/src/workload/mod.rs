@@ -2,6 +2,7 @@
 
 pub(crate) mod client;
 pub(crate) mod guest;
+mod starving;
 
 use kiln_protocol::Submit;
 use kiln_shard::{
@@ -76,7 +77,7 @@ pub(crate) struct AdmitAll(pub MemoryResults, pub MemoryBlobs);
 #[async_trait::async_trait]
 impl ShardServices for AdmitAll {
     async fn admit(&self, _user: &str, submit: &Submit) -> Result<Spec, NotAdmitted> {
-        Ok(spec(submit.args.clone()))
+        Ok(Spec { entrypoint: submit.entrypoint.clone(), ..spec(submit.args.clone()) })
     }
 
     fn results(&self) -> &dyn ResultStore {

@@ -1,0 +1,126 @@
+//! The rule for progress, for memory: a task that is put out again and again gets a *turn*.
+//!
+//! First the node makes room. Attempts that it already had are left to end, and newer ones may use only what
+//! the task will leave, which is at least a quarter of the node's memory. Then the task runs, and is not evicted.
+//! If either part outlasts the turn, the task's next turn is twice as long. A node gives one turn at a time, and
+//! rests for as long as that took, so that at least half of the time goes by users' shares.
+
+use std::time::Duration;
+
+use kiln_protocol::events::Action;
+use kiln_types::AttemptId;
+use tokio::time::Instant;
+
+use super::{AttemptState, WorkerState};
+
+const FIRST_TURN: Duration = Duration::from_secs(5);
+/// This makes a turn of several days.
+const MAX_DOUBLINGS: u8 = 16;
+
+#[derive(Default)]
+pub(crate) struct MemoryTurns {
+    current: Option<Turn>,
+    rests_until: Option<Instant>,
+}
+
+#[derive(Clone, Copy)]
+struct Turn {
+    id: AttemptId,
+    size_bytes: u64,
+    /// The last attempt that arrived before it began.
+    last_arrival: u64,
+    began: Instant,
+    length: Duration,
+    has_room_since: Option<Instant>,
+}
+
+impl WorkerState {
+    /// Begins the attempt's turn if it can have one now, and says whether it has one. A task that
+    /// only its user's other tasks are in the way of needs none, since it becomes their oldest. But those
+    /// may be waiting for a parent.
+    pub(crate) fn take_memory_turn(&mut self, id: AttemptId, size_bytes: u64, lost: u8) -> bool {
+        let (now, turns) = (Instant::now(), &mut self.memory_turns);
+        if turns.current.is_none()
+            && turns.rests_until.is_none_or(|end| end <= now)
+            && let Some(record) = self.attempts.get(&id)
+            && (record.has_open_tasks() || self.attempts.values().any(|it| it.user != record.user))
+        {
+            turns.current = Some(Turn {
+                id,
+                size_bytes,
+                last_arrival: self.arrivals,
+                began: now,
+                length: FIRST_TURN * (1 << lost.min(MAX_DOUBLINGS)),
+                has_room_since: None,
+            });
+        }
+        turns.current.is_some_and(|turn| turn.id == id)
+    }
+
+    /// Reserves the memory for the current turn, and returns whether it could. The task's own children
+    /// are evicted if that is enough, since they may never end otherwise.
+    pub(crate) fn reserve_for_turn(&mut self) -> bool {
+        let Some(turn @ Turn { id, size_bytes, .. }) = self.memory_turns.current else {
+            return false;
+        };
+        let is_below = |child: &AttemptId, record: &AttemptState| {
+            record.parent == Some(id.task)
+                || id.task.is_root() && child.task.job == id.task.job && *child != id
+        };
+        let below = self.attempts.iter().filter(|(child, record)| is_below(child, record));
+        let mut below = Vec::from_iter(below.map(|(&id, it)| (it.arrival, it.memory_bytes(), id)));
+        if self.lacking_bytes(size_bytes) > below.iter().map(|&(_, bytes, _)| bytes).sum() {
+            return false;
+        }
+        below.sort();
+        while self.lacking_bytes(size_bytes) > 0
+            && let Some((.., youngest)) = below.pop()
+        {
+            self.evict_for_memory(youngest);
+        }
+        self.resize(id, |record| record.footprint.reserved_bytes = size_bytes);
+        self.memory_turns.current = Some(Turn { has_room_since: Some(Instant::now()), ..turn });
+        true
+    }
+
+    fn lacking_bytes(&self, size_bytes: u64) -> u64 {
+        (self.memory.used_bytes + size_bytes).saturating_sub(self.memory.hard_limit_bytes())
+    }
+
+    /// While room is being made, the attempt to evict if those that have come since take too much.
+    pub(super) fn newcomer_in_the_way(&self) -> Option<AttemptId> {
+        let turn = self.memory_turns.current.filter(|turn| turn.has_room_since.is_none())?;
+        let newcomers = || self.attempts.iter().filter(|(_, it)| it.arrival > turn.last_arrival);
+        let taken_bytes: u64 = newcomers().map(|(_, record)| record.memory_bytes()).sum();
+        let is_too_much = taken_bytes + turn.size_bytes > self.memory.hard_limit_bytes();
+        let largest = newcomers().max_by_key(|(_, it)| (it.memory_bytes(), it.arrival));
+        largest.filter(|_| is_too_much).map(|(&id, _)| id)
+    }
+
+    /// The attempt that runs in its turn, unless it has outgrown what it reserved or could be parked.
+    pub(super) fn spared_for_turn(&self) -> Option<AttemptId> {
+        let turn = self.memory_turns.current.filter(|turn| turn.has_room_since.is_some())?;
+        let record = self.attempts.get(&turn.id)?;
+        let is_within = record.footprint.guest_bytes <= turn.size_bytes
+            && record.memory_bytes() <= self.memory.hard_limit_bytes();
+        (is_within && !record.waits_without_timer()).then_some(turn.id)
+    }
+
+    /// Ends the current turn if its time is up. An attempt that has no room yet tries another node.
+    pub(super) fn expire_memory_turn(&mut self) {
+        let is_over =
+            |turn: &Turn| turn.has_room_since.unwrap_or(turn.began).elapsed() > turn.length;
+        let Some(turn) = self.memory_turns.current.filter(is_over) else { return };
+        self.end_memory_turn(turn.id);
+        self.send_event(turn.id, Action::OutlastedTurn);
+        if turn.has_room_since.is_none() {
+            self.end_attempt(turn.id, Action::Release);
+        }
+    }
+
+    pub(super) fn end_memory_turn(&mut self, id: AttemptId) {
+        if let Some(turn) = self.memory_turns.current.take_if(|turn| turn.id == id) {
+            self.memory_turns.rests_until = Some(Instant::now() + turn.began.elapsed());
+        }
+    }
+}
