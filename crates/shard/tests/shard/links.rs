@@ -75,6 +75,8 @@ async fn is_accepted_with(rig: &Rig, worker: &mut Worker, job: u8, holder: &Node
 #[tokio::test(start_paused = true)]
 async fn a_live_holder_that_has_no_session_with_the_leader_counts_and_a_dead_one_does_not() {
     let rig = Rig::start().await;
+    // In a cluster of one node, one copy would do.
+    let _bystander = rig.bystander().await;
     let (mut worker, endpoint) = (rig.worker().await, rig.new_node("holder"));
     let run = |incarnation| {
         let mut info = info("holder", &endpoint);
