@@ -137,7 +137,9 @@ fn main() {
 }
 
 fn run_command() -> ExitCode {
-    let Cli { command, context } = Cli::parse();
+    let Cli { command, context } = Cli::try_parse().unwrap_or_else(|error| {
+        jobs::parse_with_numbers(std::env::args_os()).unwrap_or_else(|| error.exit())
+    });
     raise_open_file_limit();
     let succeeded = |()| ExitCode::SUCCESS;
     let result = match command {

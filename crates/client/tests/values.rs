@@ -238,3 +238,20 @@ fn no_bytes_upset_the_decoder() {
     let value = [vec![0x81; 200], vec![0xa0; 201]].concat().into();
     assert!(json::decode(&kiln_types::Payload { value, ..Default::default() }).is_err());
 }
+
+#[test]
+fn a_number_that_is_not_finite_is_read_inside_a_tagged_enum() {
+    #[derive(Debug, PartialEq, Deserialize)]
+    #[serde(tag = "kind")]
+    enum Plane {
+        Far { limit: f64 },
+        Named { name: String },
+    }
+    let read = |json| decode::<((String, Plane),)>(&given("Pair", json).unwrap()).unwrap().0;
+    let far = Plane::Far { limit: f64::INFINITY };
+    assert_eq!(read(r#"["inf", {"kind": "Far", "limit": "inf"}]"#), ("inf".into(), far));
+    assert_eq!(
+        read(r#"["", {"kind": "Named", "name": "inf"}]"#).1,
+        Plane::Named { name: "inf".into() }
+    );
+}

@@ -1,17 +1,27 @@
 //! Turns a module and the command-line arguments after it into a job. Nothing is uploaded until
 //! every argument has been checked.
 
-use std::{collections::BTreeMap, path::Path};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    convert::Infallible,
+    ffi::{OsStr, OsString},
+    path::Path,
+};
 
 use anyhow::Result;
+use futures::{StreamExt, stream};
 use kiln_client::{Client, Error, JobRequest, json};
-use kiln_types::{Handle, Manifest, ObjectKind, Param};
+use kiln_types::{Handle, Manifest, Object, ObjectKind, Param, TaskId};
 use serde_json::Value;
 
+use super::submit::{JobArgs, submit_job};
 use crate::{
     module::{CargoArgs, ModuleFile},
     objects::upload,
+    output::note,
 };
+
+const LOOKUPS_AT_ONCE: usize = 8;
 
 #[derive(clap::Args)]
 pub struct CallArgs {
@@ -21,10 +31,34 @@ pub struct CallArgs {
     entrypoint: String,
     /// One value for each of the function's parameters: JSON, plain text, a handle, or a path to
     /// upload as a Blob or a Tree.
-    #[arg(allow_negative_numbers = true)]
+    #[arg(allow_negative_numbers = true, value_parser = unmark)]
     args: Vec<String>,
     #[command(flatten)]
     cargo: CargoArgs,
+}
+
+/// Put before a number that clap would take for an option. No real argument can have it.
+const MARK: char = '\0';
+
+fn unmark(word: &str) -> Result<String, Infallible> {
+    Ok(word.trim_start_matches(MARK).into())
+}
+
+/// Parses a command line that clap has refused, if that was only for numbers like `-1e-5` and
+/// `-inf` among a call's arguments. Clap knows only some ways to write a negative number.
+pub fn parse_with_numbers<T: clap::Parser>(words: impl Iterator<Item = OsString>) -> Option<T> {
+    let is_number = |word: &str| word.starts_with('-') && word.parse::<f64>().is_ok();
+    let mark = |word: OsString| match word.to_str().filter(|it| is_number(it)) {
+        Some(number) => format!("{MARK}{number}").into(),
+        None => word,
+    };
+    let is_marked = |word: &&OsStr| word.to_str().is_some_and(|it| it.starts_with(MARK));
+    let words = Vec::from_iter(words.map(mark));
+    let matches = T::command().try_get_matches_from(&words).ok()?;
+    let (_, call) = matches.subcommand().filter(|(name, _)| ["run", "submit"].contains(name))?;
+    let marked_count = call.get_raw("args")?.filter(is_marked).count();
+    let are_all_arguments = marked_count == words.iter().map(|it| &**it).filter(is_marked).count();
+    T::from_arg_matches(&matches).ok().filter(|_| are_all_arguments)
 }
 
 /// A call that has been checked as far as it can be without a cluster.
@@ -61,7 +95,7 @@ impl CallArgs {
     /// Checks the arguments by encoding them, with a placeholder handle for each path.
     fn check(&self, manifest: &Manifest) -> Result<(), Error> {
         let params = &manifest.entrypoint(&self.entrypoint)?.params;
-        let mut values = self.values(params);
+        let mut values = self.values(params)?;
         // If the number of arguments is wrong, they may not line up with the parameters. Skip the
         // path checks then, so that the count is what gets reported.
         let checked = if values.len() == params.len() { &params[..] } else { &[] };
@@ -74,7 +108,7 @@ impl CallArgs {
         json::encode_args(params, &values).map(drop)
     }
 
-    fn values(&self, params: &[Param]) -> Vec<Value> {
+    fn values(&self, params: &[Param]) -> Result<Vec<Value>, Error> {
         let shape = |index| params.get(index).map_or("", |param: &Param| &param.shape);
         self.args.iter().enumerate().map(|(index, word)| value(shape(index), word)).collect()
     }
@@ -82,7 +116,7 @@ impl CallArgs {
 
 impl PreparedCall {
     /// Stores the module, and each file or folder that is named as an argument.
-    pub async fn store(self, client: &Client) -> Result<JobRequest> {
+    pub async fn store(self, client: &Client, options: JobArgs) -> Result<StoredCall> {
         let Self { mut words, source } = self;
         let (module, manifest) = match source {
             ModuleSource::Here(module) => (module.store(client).await?, module.manifest),
@@ -95,7 +129,7 @@ impl PreparedCall {
             }
         };
         let params = &manifest.entrypoint(&words.entrypoint).map_err(Error::from)?.params;
-        let (mut values, mut names) = (words.values(params), BTreeMap::new());
+        let (mut values, mut names) = (words.values(params)?, BTreeMap::new());
         for (param, value) in params.iter().zip(&mut values) {
             for (_, path) in paths_in(&param.shape, value) {
                 let handle = upload(client, path.as_ref()).await?.object.handle;
@@ -104,7 +138,44 @@ impl PreparedCall {
             }
         }
         let args = json::encode_args(params, &values)?;
-        Ok(JobRequest { names, ..JobRequest::with_payload(module, &words.entrypoint, args) })
+        let job = JobRequest { names, ..JobRequest::with_payload(module, &words.entrypoint, args) };
+        Ok(StoredCall { job: options.apply(job), params: params.clone(), values })
+    }
+}
+
+/// A call whose module and paths are in the cluster.
+pub struct StoredCall {
+    job: JobRequest,
+    params: Vec<Param>,
+    values: Vec<Value>,
+}
+
+impl StoredCall {
+    /// Submits it. A string that looks like a handle, where only the task knows the type, is
+    /// submitted as one first. If nothing has that handle, it can only be meant as text.
+    pub async fn submit(self, client: &Client) -> Result<TaskId> {
+        let refused = match submit_job(client, &self.job).await {
+            Err(error) if error.downcast_ref().map(Error::code) == Some("unknown_object") => error,
+            outcome => return outcome,
+        };
+        let mut texts = BTreeSet::new();
+        let sure = json::encode_args_with_texts(&self.params, &self.values, &|_| true)?.objects;
+        let unsure = self.job.args.objects.iter().filter(|it| !sure.contains(it));
+        let look_up = async |it: &Object| (it.handle, client.resolve(it.handle).await);
+        let mut lookups = stream::iter(unsure).map(look_up).buffered(LOOKUPS_AT_ONCE);
+        while let Some((handle, found)) = lookups.next().await {
+            match found {
+                Err(error) if error.code() == "unknown_object" => _ = texts.insert(handle),
+                found => _ = found?,
+            }
+        }
+        let Some(first) = texts.first() else { return Err(refused) };
+        note(format!(
+            "the cluster does not hold {first}, so it and any like it are passed as text"
+        ));
+        let is_text = |handle| texts.contains(&handle);
+        let args = json::encode_args_with_texts(&self.params, &self.values, &is_text)?;
+        submit_job(client, &JobRequest { args, ..self.job.clone() }).await
     }
 }
 
@@ -115,17 +186,20 @@ fn shown_name(path: &Path) -> String {
 }
 
 /// Takes text and paths as they are. Parses the rest as JSON, or failing that takes it as a string, so
-/// that handles and names need no quotes.
-fn value(shape: &str, word: &str) -> Value {
-    let parsed = serde_json::from_str::<Value>(word).ok();
-    match json::split_shape(shape) {
-        ("Option", inner) if word != "null" => value(inner, word),
+/// that handles and names need no quotes. What begins as JSON must be JSON.
+fn value(shape: &str, word: &str) -> Result<Value, Error> {
+    Ok(match (json::split_shape(shape), serde_json::from_str::<Value>(word)) {
+        (("Option", inner), _) if word != "null" => value(inner, word)?,
         _ if json::is_text(shape) => word.into(),
-        ("Blob" | "Tree", _) => word.into(),
+        (("Blob" | "Tree", ""), _) => word.into(),
         // JSON would round an integer of over 64 bits.
-        ("u128" | "i128", _) => parsed.filter(|it| !it.is_f64()).unwrap_or(word.into()),
-        _ => parsed.unwrap_or(word.into()),
-    }
+        (("u128" | "i128", _), Ok(parsed)) if parsed.is_f64() => word.into(),
+        (_, Ok(parsed)) => parsed,
+        (_, Err(error)) if word.trim_start().starts_with(['{', '[', '"']) => {
+            return Err(Error::BadArguments(format!("`{word}` is not valid JSON: {error}")));
+        }
+        (_, Err(_)) => word.into(),
+    })
 }
 
 /// Finds the strings in `value` that are paths: those where `shape` expects a handle, and that do
@@ -136,9 +210,9 @@ fn paths_in<'a>(shape: &str, value: &'a mut Value) -> Vec<(ObjectKind, &'a mut S
         return paths_in(inner, value);
     }
     match value {
-        Value::String(path) if path.parse::<Handle>().is_err() => match outer {
-            "Blob" => vec![(ObjectKind::Blob, path)],
-            "Tree" => vec![(ObjectKind::Tree, path)],
+        Value::String(path) if path.parse::<Handle>().is_err() => match (outer, inner) {
+            ("Blob", "") => vec![(ObjectKind::Blob, path)],
+            ("Tree", "") => vec![(ObjectKind::Tree, path)],
             _ => Vec::new(),
         },
         Value::Array(all) if outer == "Vec" => {
@@ -168,7 +242,7 @@ mod tests {
     fn text_reaches_a_task_as_it_was_given() {
         for shape in ["String", "Option<String>", "PathBuf", "Blob"] {
             for word in [r#""Hello""#, r#""C:\temp\new""#, "12", "[1]"] {
-                assert_eq!(value(shape, word), word);
+                assert_eq!(value(shape, word).unwrap(), word);
             }
         }
     }
@@ -176,8 +250,22 @@ mod tests {
     #[test]
     fn numbers_reach_a_task_as_they_were_given() {
         for number in (0..10_000).map(|_| rand::random::<f64>() * 1000.0) {
-            assert_eq!(value("f64", &number.to_string()), number);
+            assert_eq!(value("f64", &number.to_string()).unwrap(), number);
         }
-        assert_eq!(value("u128", &u128::MAX.to_string()), u128::MAX.to_string());
+        assert_eq!(value("u128", &u128::MAX.to_string()).unwrap(), u128::MAX.to_string());
+    }
+
+    #[test]
+    fn json_with_a_typing_error_is_not_taken_for_a_string() {
+        for word in [r#"{"level": 9,}"#, " [1, 2", r#""open"#] {
+            assert!(value("Option<Value>", word).is_err(), "{word}");
+        }
+        assert_eq!(value("Profile", "Release").unwrap(), "Release");
+    }
+
+    #[test]
+    fn a_generic_type_called_tree_is_not_a_folder() {
+        assert!(value("Tree<u32>", r#"{"value": 1}"#).unwrap().is_object());
+        assert!(paths_in("Tree<u32>", &mut "Leaf".into()).is_empty());
     }
 }

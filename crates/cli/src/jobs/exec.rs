@@ -29,7 +29,7 @@ use super::{
 };
 use crate::{
     Context, cluster,
-    objects::{fetch, fetch_progress, upload},
+    objects::{fetch, fetch_progress, upload, upload_stdin},
     output::{self, note},
     watch::live,
 };
@@ -101,7 +101,7 @@ async fn run_and_deliver(context: &Context, args: ExecArgs) -> Result<ExitCode> 
     let mut is_wanted = was_ready;
     let (task, joined, code, output) = loop {
         if is_wanted {
-            stdin = Some(Blob::try_from(upload(&client, "-".as_ref()).await?.object)?);
+            stdin = Some(Blob::try_from(upload_stdin(&client).await?.object)?);
         }
         let job = JobRequest::new(tool.handle, &name, &(words, &env, &stdin, &mounts, !is_wanted))?;
         let mut job = args.options.clone().apply(job);

@@ -8,3 +8,5 @@ mod outputs;
 pub mod rerun;
 pub mod run;
 pub mod submit;
+
+pub use arguments::parse_with_numbers;

@@ -45,6 +45,7 @@ pub async fn put(context: &Context, args: PutArgs) -> Result<()> {
     let mut local = client.local_path(&args.path);
     local.honours_ignore_files = !args.no_ignore;
     local.trusts_index = !args.reread;
+    let local = (args.path != Path::new("-")).then_some(local);
     let Stored { object, sent_bytes, read_bytes } =
         upload_local(&client, local, args.label).await?;
     let handle = object.handle;
@@ -53,21 +54,29 @@ pub async fn put(context: &Context, args: PutArgs) -> Result<()> {
 }
 
 pub async fn upload(client: &Client, path: &Path) -> Result<Stored> {
-    upload_local(client, client.local_path(path), None).await
+    upload_local(client, Some(client.local_path(path)), None).await
 }
 
-async fn upload_local(client: &Client, local: LocalPath, label: Option<String>) -> Result<Stored> {
-    let path = local.path.clone();
-    let is_stdin = local.path == Path::new("-");
-    let default_label = || if is_stdin { "standard input".into() } else { path_label(&path) };
+pub async fn upload_stdin(client: &Client) -> Result<Stored> {
+    upload_local(client, None, None).await
+}
+
+/// With no path, it stores standard input.
+async fn upload_local(
+    client: &Client,
+    local: Option<LocalPath>,
+    label: Option<String>,
+) -> Result<Stored> {
+    let path = local.as_ref().map(|it| it.path.clone());
+    let default_label = || path.as_deref().map_or("standard input".into(), path_label);
     let store = client.store().labelled(&label.unwrap_or_else(default_label));
     let counter = output::byte_counter("storing");
     let progress = move |progress: Progress| counter.set_position(progress.read_bytes);
-    let stored = if is_stdin {
-        store.put_stream(std::io::stdin(), progress).await
-    } else {
-        store.put_path(local, progress).await
+    let stored = match local {
+        Some(local) => store.put_path(local, progress).await,
+        None => store.put_stream(std::io::stdin(), progress).await,
     };
+    let path = path.unwrap_or("standard input".into());
     stored.map_err(Error::from).with_context(|| format!("cannot store {}", path.display()))
 }
 

@@ -59,3 +59,36 @@ fn equal_outputs_are_stored_as_equal_trees_wherever_they_were_written() {
     });
     assert_eq!(here, there);
 }
+
+#[test]
+fn a_file_called_dash_is_a_file() {
+    let cluster = Cluster::start();
+    cluster.write("work/-", "text");
+    let mut run = cluster.command(&["run", &PROBES, "read_text", "-"]);
+    let mut run =
+        Running::start(run.current_dir(cluster.path("work")).stdin(std::process::Stdio::null()));
+    assert_eq!(run.finish(), (true, "text\n".into()));
+}
+
+#[test]
+fn any_negative_number_is_an_argument_and_options_may_follow_it() {
+    let cluster = Cluster::start();
+    for number in ["-1e-5", "-inf"] {
+        assert_eq!(
+            cluster.kiln(&["run", &PROBES, "echo", number, "--no-cache"]).ok()["result"],
+            number
+        );
+    }
+    let as_label = cluster.command(&["run", &PROBES, "echo", "-inf", "--label", "-inf"]).output();
+    assert_eq!(as_label.unwrap().status.code(), Some(2));
+}
+
+#[test]
+fn the_handle_of_nothing_is_text_where_text_may_be_meant() {
+    let cluster = Cluster::start();
+    let absent = format!("blob-{}-3", "ab".repeat(32));
+    assert_eq!(
+        cluster.result(&format!(r#"buffered {{"kind":"Note","text":"{absent}"}}"#)),
+        *absent
+    );
+}
