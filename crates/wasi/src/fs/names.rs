@@ -146,6 +146,9 @@ impl FileSystem {
     ) -> Result<()> {
         check_path(path)?;
         let found = self.find(host, PathBase::ROOT, &format!("./{path}"), FinalSymlink::Keep).await;
+        if let Ok(id) = found {
+            self.drop_tree_if_empty(host, id).await?;
+        }
         match found {
             Ok(id) if !self.is_unused(id) => return Err(Errno::Exist.into()),
             Ok(_) | Err(Error::Errno(Errno::Noent)) => {}
@@ -156,6 +159,19 @@ impl FileSystem {
             && let Some(own) = host.lookup(tree, SCRATCH).await?
         {
             self.add(host, ROOT, SCRATCH, own.into(), NameBinding::Stored)?;
+        }
+        Ok(())
+    }
+
+    /// Makes a stored folder with nothing left in it like one that the guest has made.
+    async fn drop_tree_if_empty(&mut self, host: &mut impl WasiHost, id: FsNodeId) -> Result<()> {
+        if self.folder(id).is_ok_and(|it| it.tree.is_some()) && self.is_empty(host, id).await? {
+            let folder = self.folder_mut(id)?;
+            folder.tree = None;
+            // These would hide the names of the next tree.
+            for removed in Vec::from_iter(folder.names.keys().cloned()) {
+                self.set_name(host, id, &removed, NameBinding::Removed)?;
+            }
         }
         Ok(())
     }

@@ -66,3 +66,11 @@ fn the_first_preopened_folder_is_the_root() {
         assert_eq!(guest.memory[BUFFER as usize..][..2], *b"/\0");
     }
 }
+
+#[test]
+fn a_running_task_can_mount_on_a_stored_folder_that_is_empty_or_has_been_emptied() {
+    let mut guest = Guest::new(&folder("empty/ emptied/a=1"));
+    guest.on_path("path_unlink_file", "emptied/a").unwrap();
+    assert!(["/src/empty", "/src/emptied"].iter().all(|it| mounts(&mut guest, it, &folder("a=2"))));
+    assert_eq!(guest.whole("/src"), folder("empty/a=2 emptied/a=2"));
+}

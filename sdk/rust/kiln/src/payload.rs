@@ -433,6 +433,20 @@ mod tests {
     }
 
     #[test]
+    fn equal_hash_maps_and_sets_encode_equally_and_other_orders_are_kept() {
+        use std::collections::{HashMap, HashSet};
+        let sent = || {
+            let map: HashMap<_, _> =
+                (0..50).map(|it| (it.to_string(), Blob::from_raw(it))).collect();
+            let sent = encode(&(map, HashSet::<u32>::from_iter(0..50))).unwrap();
+            (sent.value, sent.objects)
+        };
+        assert_eq!(sent(), sent());
+        let list = vec![HashSet::from([2]), HashSet::from([1])];
+        assert_eq!(arrived::<Vec<HashSet<u32>>>(encode(&list).unwrap()), list);
+    }
+
+    #[test]
     fn something_that_holds_nothing_is_not_nothing() {
         let values = (Some(None::<u32>), Some(()), Some(Some(None::<()>)), None::<Option<u8>>);
         assert_eq!(values, arrived(encode(&values).unwrap()));

@@ -33,6 +33,35 @@ struct Encoder<'a> {
     sender: &'a dyn Sender,
 }
 
+/// Encodes only for the sake of sorting, and so must not enter a handle in any table.
+struct Unsent;
+
+impl Sender for Unsent {
+    fn index(&self, _: Handle) -> Option<u32> {
+        None
+    }
+
+    fn index_of_text(&self, _: &str) -> Option<(Kind, u32)> {
+        None
+    }
+}
+
+/// Whether `I` is a hash map or a hash set. Their order differs from task to task, so equal ones
+/// would not encode equally, nor be reused. Any other order may mean something, as an `IndexMap`'s
+/// does, and Serde tells them apart by nothing but the type.
+fn is_unordered<I>() -> bool {
+    let path = std::any::type_name::<I>().split('<').next().unwrap_or_default();
+    let is_known = ["&std::collections::", "&hashbrown::"].iter().any(|it| path.starts_with(it));
+    is_known && (path.ends_with("::HashMap") || path.ends_with("::HashSet"))
+}
+
+fn sorted<T, K: Serialize>(items: impl IntoIterator<Item = T>, key: fn(&T) -> &K) -> Vec<T> {
+    let mut items = Vec::from_iter(items);
+    // A key that cannot be encoded fails again, when it is encoded in earnest.
+    items.sort_by_cached_key(|item| encode(key(item), &Unsent).ok());
+    items
+}
+
 /// Writing to memory cannot fail, so its errors need no detail.
 fn written<T, E>(result: std::result::Result<T, E>) -> Result<()> {
     result.map(drop).map_err(|_| Error::new("cannot write the value"))
@@ -233,6 +262,16 @@ impl<'e, 'a> ser::Serializer for &'e mut Encoder<'a> {
         self.begin(None)
     }
 
+    fn collect_seq<I: IntoIterator<Item: Serialize>>(self, items: I) -> Result<()> {
+        let mut array = self.begin(None)?;
+        let push = |item| array.push(&item);
+        match is_unordered::<I>() {
+            true => sorted(items, |item| item).into_iter().try_for_each(push)?,
+            false => items.into_iter().try_for_each(push)?,
+        }
+        array.end_array()
+    }
+
     fn serialize_tuple(self, _: usize) -> Result<Compound<'e, 'a>> {
         self.begin(None)
     }
@@ -253,6 +292,19 @@ impl<'e, 'a> ser::Serializer for &'e mut Encoder<'a> {
 
     fn serialize_map(self, _: Option<usize>) -> Result<Compound<'e, 'a>> {
         self.begin(None)
+    }
+
+    fn collect_map<K: Serialize, V: Serialize, I: IntoIterator<Item = (K, V)>>(
+        self,
+        entries: I,
+    ) -> Result<()> {
+        let mut map = self.begin(None)?;
+        let push = |(key, value)| ser::SerializeMap::serialize_entry(&mut map, &key, &value);
+        match is_unordered::<I>() {
+            true => sorted(entries, |entry| &entry.0).into_iter().try_for_each(push)?,
+            false => entries.into_iter().try_for_each(push)?,
+        }
+        map.end_map()
     }
 
     fn serialize_struct(self, _: &str, _: usize) -> Result<Compound<'e, 'a>> {

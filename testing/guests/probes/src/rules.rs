@@ -210,6 +210,36 @@ mod tests {
         Ok(())
     }
 
+    /// Publishes once `after` has ended.
+    #[kiln::task(caps(join, write, publish))]
+    async fn name(name: String, text: String, after: Option<Task<u64>>) -> Result<()> {
+        if let Some(task) = after {
+            _ = task.await;
+        }
+        kiln::publish(&name, &Blob::from_bytes(text.as_bytes())?)
+    }
+
+    #[kiln::task(caps(spawn, clock), grants(write, publish))]
+    async fn linger() -> Result<u64> {
+        name("below".into(), String::new(), None).await?;
+        dawdle().await
+    }
+
+    #[kiln::test]
+    async fn names_are_those_that_a_cluster_would_give() -> Result<()> {
+        let lingering = kiln::spawn(linger());
+        let first = kiln::spawn(name("twice".into(), "first".into(), Some(lingering.clone())));
+        name("twice".into(), "second".into(), None).await?;
+        while !published().contains_key("below") {
+            kiln::time::timer(Duration::from_millis(1)).await;
+        }
+        lingering.cancel();
+        first.await?;
+        let expected = ("twice".to_owned(), Blob::from_bytes(b"second")?.into());
+        assert_eq!(published(), [expected].into());
+        Ok(())
+    }
+
     #[kiln::task(name = "namesake")]
     async fn first_namesake() {}
 

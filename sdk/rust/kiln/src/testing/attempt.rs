@@ -189,7 +189,7 @@ impl TestAttempt {
                 return;
             }
             if outcome.is_ok() {
-                state.published.append(&mut self.published.take());
+                state.task(self.id).published = self.published.take();
             }
             state.end(self.id, outcome);
         });

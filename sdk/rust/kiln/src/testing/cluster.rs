@@ -12,7 +12,7 @@ use super::{
     failures::{cancelled, failure, is_circumstantial},
 };
 use crate::{
-    ErrorKind,
+    Content, ErrorKind,
     executor::Outcome,
     sys::{self, TaskId},
 };
@@ -47,13 +47,14 @@ pub(super) struct JobState {
     reusable: BTreeMap<ReuseKey, ReuseState>,
     /// What each attempt so far has run.
     pub attempts: Vec<TaskSettings>,
-    pub published: BTreeMap<String, crate::Content>,
 }
 
 pub(super) struct TaskState {
     pub declared: TaskSettings,
     pub args: sys::Sent,
     pub outcome: Option<Outcome>,
+    /// What it has published, once it has succeeded.
+    pub published: BTreeMap<String, Content>,
     watchers: Vec<TaskId>,
     /// This field and the following ones describe the task's latest attempt.
     pub is_tainted: bool,
@@ -138,6 +139,7 @@ impl JobState {
             declared,
             args,
             outcome: None,
+            published: BTreeMap::new(),
             watchers: Vec::new(),
             is_tainted: false,
             children: BTreeSet::new(),
@@ -146,6 +148,22 @@ impl JobState {
             ended: Vec::new(),
         });
         self.tasks.len() as TaskId - 1
+    }
+
+    /// The job's outputs so far. A task's names win over its descendants', and a later child's over an
+    /// earlier one's. Nothing counts below a cancelled task, or an attempt that was retried.
+    pub fn published(&self) -> BTreeMap<String, Content> {
+        let (mut names, mut unvisited) = (BTreeMap::new(), vec![0]);
+        while let Some(id) = unvisited.pop() {
+            let task = &self.tasks[id as usize];
+            for (name, content) in &task.published {
+                names.entry(name.clone()).or_insert_with(|| content.clone());
+            }
+            if !matches!(&task.outcome, Some(Err(failure)) if failure.code == cancelled().code) {
+                unvisited.extend(&task.children);
+            }
+        }
+        names
     }
 
     pub fn free_slot(&mut self) {

@@ -62,7 +62,7 @@ pub fn attempts(entrypoint: &str) -> usize {
     attempt::current().cluster.lock().attempts.iter().filter(|it| it.has_name(entrypoint)).count()
 }
 
-/// All that has been published so far by tasks that succeeded.
+/// All that has been published so far by tasks that succeeded, as a cluster would give it.
 pub fn published() -> BTreeMap<String, Content> {
-    attempt::current().cluster.lock().published.clone()
+    attempt::current().cluster.lock().published()
 }
