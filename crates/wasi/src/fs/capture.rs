@@ -74,7 +74,9 @@ impl FileSystem {
                 continue;
             };
             let Some((id, capture)) = self.wanted(known, visit.capture) else { continue };
-            if let (NameBinding::Written(_) | NameBinding::Added(_), Some(moves)) = (known, &mut moves) {
+            if let (NameBinding::Written(_) | NameBinding::Added(_), Some(moves)) =
+                (known, &mut moves)
+            {
                 let folders = ancestors.iter().chain([&visit]).skip(1).map(|it| &*it.name);
                 self.note_move(host, id, folders.chain([&*name]), moves)?;
             }
