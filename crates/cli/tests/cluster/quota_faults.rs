@@ -97,6 +97,8 @@ fn a_drain_hands_over_the_results_that_its_nodes_have_archived() {
     };
     let holders = || Vec::from_iter((0..8).map(|it| format!("n{it}")).filter(has_archived));
     wait_until("its copies are archived", || holders().len() >= 2);
+    // A third may be just behind, and would hide the loss of those two.
+    std::thread::sleep(std::time::Duration::from_secs(1));
     let holders = holders();
     cluster.kiln(&words(&format!("cluster drain {}", holders.join(" ")))).ok();
     holders.iter().for_each(|name| cluster.kill(name));
