@@ -9,4 +9,4 @@
 
 **Test.** `a_job_does_not_fail_for_what_another_user_stores_after_it_was_accepted` in `crates/cli/tests/cluster/quota_faults.rs`, and `a_job_keeps_the_default_quota_that_it_was_accepted_under_while_the_disks_have_room` and `a_write_that_a_recount_has_seen_is_charged_once` in `crates/catalog/src/accounts.rs`. They were seen to fail with the fix switched off. The script now holds, and so does its control.
 
-**Still open.** By reading: an upload that is made during a recount can still count twice, until the next.
+**Still open.** An upload that is made during a recount can still count twice, until the next. `an_upload_that_a_recount_has_seen_is_charged_once` shows it, and is expected to fail.

@@ -563,6 +563,17 @@ mod tests {
         assert_eq!(total_bytes(&accounts), 420);
     }
 
+    /// This is an open bug: see journal/bugs/k11-others-data-fails-a-job.md.
+    #[test]
+    #[should_panic(expected = "it counts twice")]
+    fn an_upload_that_a_recount_has_seen_is_charged_once() {
+        let mut accounts = accounts();
+        accounts.apply(BEGIN);
+        accounts.apply(upload(0, 300));
+        accounts.apply(end("ada", StorageUsage { pinned_bytes: 300, ..StorageUsage::default() }));
+        assert_eq!(total_bytes(&accounts), 300, "it counts twice");
+    }
+
     #[test]
     fn a_late_recount_puts_back_no_older_figures() {
         let mut accounts = accounts();
