@@ -80,7 +80,10 @@ impl Leaders {
                 Err(error) if error.is_link_failure() => round.await.or(Err(error)),
                 reply => reply,
             },
-            Ok(reply) = &mut round => Ok(reply),
+            reply = &mut round => match reply {
+                Ok(reply) => Ok(reply),
+                Err(_) => direct.await,
+            },
         }
     }
 
@@ -133,4 +136,20 @@ impl Leaders {
         }
         pause.await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_call_whose_detour_fails_before_its_stalled_link_does_returns_an_error() {
+    let hub = kiln_net::testing::Hub::new();
+    let [node, leader, via] =
+        ["node", "leader", "via"].map(|name| hub.endpoint(name, kiln_net::Role::Node));
+    let (leaders, shard) =
+        (Leaders::new(node.network(), Vec::new(), 1).with_backoff(0), ShardId(0));
+    let mut router = kiln_net::Router::new();
+    leaders.serve(&mut router);
+    leader.serve(router);
+    assert!(leaders.ping(leader.address()).await);
+    leader.cut();
+    leaders.detour(shard).route.send_replace(Some((leader.address(), via.address())));
+    assert!(leaders.send(shard, leader.address(), &crate::leaders::WhoLeads).await.is_err());
 }
