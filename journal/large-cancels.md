@@ -25,6 +25,8 @@ acknowledged after 5.2 s, and not 3.2 s. Also, a cached root that succeeds and l
 
 With the leader killed in the middle of a sweep, its successor finished it. The cancel was acknowledged after 6.2 s, and no guest started or ran after that.
 
+Since then [every task gets its outcome after its descendants](bugs/k32-task-ends-before-its-descendants.md), and such a root is stored.
+
 ## A new leader and a million tasks
 
 Setting that test up showed something worse. The machine was overloaded, and an election came while the job was still spawning. The new leader

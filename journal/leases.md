@@ -32,6 +32,8 @@ eight-core virtual machines.
 A refused connection ends no doubt, although it does restart the node's tasks at once. A firewall can
 refuse on behalf of a process that is alive.
 
+Since then a cancel waits only for [doubts in its own job](bugs/k33-slow-acknowledgements.md), and [stops need no session](bugs/k31-node-that-comes-back-stops-late.md).
+
 ## Timings
 
 | | | Why |

@@ -11,4 +11,4 @@ Results are recorded for reuse when their task ends, so a cached root that leave
 leaves children open is joined at least one commit later, which was not measured.
 
 **Test.** `in_a_large_job_a_cancelled_task_ends_after_its_descendants_and_waits_for_no_other_sweep` and `a_cancelled_task_waits_for_the_sweep_of_a_child_that_had_just_succeeded`
-in `crates/ledger/src/tests/sweep.rs`. The random test there now checks, after every command, that no ended task has an open child.
+in `crates/ledger/src/tests/sweep.rs`. The random test there now checks, after every command, that no ended task has an open child. All three failed without the fix.

@@ -8,7 +8,7 @@
 
 **Fix.** A fence names its attempt. A cancel waits for the older fences in its own job, which include those of superseded attempts, and for the ones that a new leader begins with.
 
-**Test.** `a_silent_node_holds_up_no_cancel_of_a_job_that_it_has_no_part_in` in `crates/shard/tests/shard/cancels.rs`.
+**Test.** `a_silent_node_holds_up_no_cancel_of_a_job_that_it_has_no_part_in` in `crates/shard/tests/shard/cancels.rs`. Without the fix it failed, with 2.2 s.
 
 **Still open.** A job that had an attempt on the silent machine still waits 2.3 s, and any cancel waits for an election: the acknowledgement must know that nothing more can start.
 The 1.07 s on 6,000 nodes was not looked into, since one machine cannot show it.

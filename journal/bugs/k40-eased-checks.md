@@ -16,6 +16,7 @@
 | `quotas` | A refusal at half of the quota | Only past the quota |
 | `spinning_on_every_slot…` | Released attempts before the accepted one | One attempt. Each job has its own node, so no slot is given away twice. |
 
-**Test.** Histories made by hand in `testing/faults/src/check/tests.rs`, for each of the four rules and for `pins`.
+**Test.** Histories made by hand in `testing/faults/src/check/tests.rs`, for each of the four rules and for `pins`. The four failed with the old rules.
+With the order of pins switched off, the scenario lost or revived 8 to 13 pins in each of four runs. The stricter rules have found nothing yet.
 
 **Still open.** `bench/month.py` still lets memory grow by 10% a week. A replica's grew by 7% in [the last run](../retention.md#a-compressed-month), and nobody has traced that.

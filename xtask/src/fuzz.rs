@@ -24,6 +24,7 @@ const TARGETS: &[(&str, &str)] = &[
     ("packs", "--package kiln-format --lib"),
     ("segments", "--package kiln-store --lib"),
     ("replica_files", "--package kiln-consensus --lib"),
+    ("snapshots", "--package kiln-shard --lib"),
     ("wasi_calls", "--package kiln-wasi --test files"),
     ("wasi_files", "--package kiln-wasi --test files"),
 ];

@@ -165,6 +165,7 @@ impl Statement {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct StorageAccounts {
+    #[serde(deserialize_with = "kiln_types::decode_map")]
     by_user: OrdMap<Arc<str>, StorageAccount>,
     /// The sum of every account's [`StorageAccount::counted_bytes`].
     total_bytes: u64,

@@ -16,6 +16,7 @@ use crate::{
 /// takes no time.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Catalog {
+    #[serde(deserialize_with = "kiln_types::decode_map")]
     pub(crate) packs: OrdMap<PackId, PackEntry>,
     pub(crate) names: OrdSet<(Handle, PackId)>,
     pub(crate) superseded: OrdSet<(Handle, PackId)>,
@@ -23,12 +24,14 @@ pub struct Catalog {
     /// Each user's pin on each object, since two may store the same bytes without knowing it.
     pub(crate) pins: BTreeMap<Handle, BTreeMap<Option<String>, Pinned>>,
     pub(crate) pins_by_user: BTreeMap<String, OwnPins>,
+    #[serde(deserialize_with = "kiln_types::decode_map")]
     pub(crate) unpins: OrdMap<Option<String>, Unpins>,
     /// Goes up with each change to a pin, a claim or a quota.
     pub(crate) version: u64,
     /// The version that the last change to a quota made.
     pub(crate) quotas_version: u64,
     /// The number of each node's last report or release, for its latest few incarnations.
+    #[serde(deserialize_with = "kiln_types::decode_map")]
     pub(crate) report_numbers: OrdMap<NodeId, Vec<(Incarnation, u64)>>,
     /// When each recently collected pack was collected. A holder that reports one of these is told
     /// to delete it, so a pack cannot reappear while its copies are being deleted.

@@ -46,9 +46,11 @@ type Jobs = imbl::OrdMap<JobId, Arc<Job>>;
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Ledger {
     roster: Roster,
+    #[serde(deserialize_with = "kiln_types::decode_map")]
     jobs: Jobs,
     /// The job that each user-chosen key names. A key may outlive its job for a while, and then
     /// finds nothing.
+    #[serde(deserialize_with = "kiln_types::decode_map")]
     keys: imbl::OrdMap<JobKey, JobId>,
     quotas: quota::Quotas,
     room: room::Room,

@@ -129,6 +129,7 @@ fn fuzz_protocol_wire() {
         call::<PingPeers>(),
         call::<trust::CopyRevocation>(),
         call::<leaders::WhoLeadsFor>(),
+        call::<control::StopFenced>(),
     ];
     kiln_fuzz::wire("protocol_wire", &methods);
 }

@@ -134,3 +134,19 @@ impl ShardState {
         postcard::from_bytes(snapshot)
     }
 }
+
+#[test]
+fn fuzz_snapshots() {
+    use rand::{SeedableRng, rngs::StdRng};
+
+    let bytes_of = |state: &ShardState| state.snapshot().to_vec().unwrap();
+    let wild = (0..100).map(|seed| bytes_of(&kiln_fuzz::wild(&mut StdRng::seed_from_u64(seed))));
+    let sound = Vec::from_iter(wild.chain([bytes_of(&ShardState::default())]));
+    let damaged = (0..2_000).zip(sound.iter().cycle()).map(|(at, it)| kiln_fuzz::damaged(it, at));
+    let seeds = sound.iter().cloned().chain(damaged);
+    kiln_fuzz::fuzz("snapshots", seeds, &["restored", "refused"], |input| {
+        let Ok(state) = ShardState::restore(input) else { return "refused" };
+        assert!(ShardState::restore(&bytes_of(&state)).is_ok(), "its next snapshot is unreadable");
+        "restored"
+    });
+}

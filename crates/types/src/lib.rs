@@ -5,6 +5,7 @@ mod child_ids;
 mod hint;
 mod ids;
 mod manifest;
+mod maps;
 mod nans;
 mod node;
 mod object;
@@ -22,6 +23,7 @@ pub use ids::{
     ShardIdentity, SpecHash, TaskId,
 };
 pub use manifest::{EmbeddedModule, Entrypoint, MAX_ENTRYPOINT_BYTES, Manifest, Param};
+pub use maps::decode_map;
 pub use nans::Nans;
 pub use node::{NodeInfo, NodeRef};
 pub use object::{

@@ -24,12 +24,16 @@ const EXPIRE_STEP_SEGMENTS: usize = 4_096;
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct JobArchive {
     /// The number of each job's segment.
+    #[serde(deserialize_with = "kiln_types::decode_map")]
     rows: OrdMap<JobId, u32>,
     /// Numbered in the order in which they were written, which is the order in which they expire.
+    #[serde(deserialize_with = "kiln_types::decode_map")]
     segments: OrdMap<u32, Arc<ArchiveSegment>>,
+    #[serde(deserialize_with = "kiln_types::decode_map")]
     expired: OrdMap<u32, Expired>,
     next_number: u32,
     /// The users who have segments of their own.
+    #[serde(deserialize_with = "kiln_types::decode_map")]
     accounts: OrdMap<Arc<str>, UserArchiveUsage>,
     /// How many rows belong to forgotten segments, and the row at which the search for them
     /// continues.

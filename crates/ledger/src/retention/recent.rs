@@ -27,11 +27,15 @@ const BATCH_BYTES: u64 = 32 << 20;
 pub(crate) struct RecentJobs {
     /// Each job that finishes takes the next number.
     next_sequence: u64,
+    #[serde(deserialize_with = "kiln_types::decode_map")]
     sequences: OrdMap<JobId, u64>,
+    #[serde(deserialize_with = "kiln_types::decode_map")]
     by_sequence: OrdMap<u64, JobId>,
+    #[serde(deserialize_with = "kiln_types::decode_map")]
     accounts: OrdMap<Arc<str>, UserRecentJobs>,
     total_bytes: u64,
     /// The jobs below each of these numbers had finished by that time on the retention clock.
+    #[serde(deserialize_with = "kiln_types::decode_map")]
     finished_by: OrdMap<u64, Duration>,
     /// The next number when the clock was last read.
     undated_from: u64,
@@ -40,6 +44,7 @@ pub(crate) struct RecentJobs {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 struct UserRecentJobs {
     weight_bytes: u64,
+    #[serde(deserialize_with = "kiln_types::decode_map")]
     by_sequence: OrdMap<u64, JobId>,
 }
 

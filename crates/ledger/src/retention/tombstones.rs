@@ -15,7 +15,9 @@ const REMOVE_STEP: usize = 4_096;
 pub(super) struct Tombstones {
     next_sequence: u64,
     jobs: OrdSet<JobId>,
+    #[serde(deserialize_with = "kiln_types::decode_map")]
     by_sequence: OrdMap<u64, Tombstone>,
+    #[serde(deserialize_with = "kiln_types::decode_map")]
     by_user: OrdMap<Arc<str>, OrdSet<u64>>,
 }
 

@@ -13,7 +13,7 @@ impl LeaseClock for StoppedClock {
     }
 }
 
-fn state() -> WorkerState {
+fn config() -> WorkerConfig {
     let (id, address) = (NodeId([0; 8]), ([127, 0, 0, 1], 1).into());
     let info = NodeInfo {
         node: NodeRef { id, incarnation: Incarnation(0), address },
@@ -25,16 +25,12 @@ fn state() -> WorkerState {
         labels: BTreeSet::new(),
     };
     let clock = Box::new(StoppedClock);
-    WorkerState::new(
-        &WorkerConfig {
-            info,
-            max_waiting_guests: 10,
-            clock,
-            retention: Default::default(),
-            settings: Default::default(),
-        },
-        1,
-    )
+    let (retention, settings) = Default::default();
+    WorkerConfig { info, max_waiting_guests: 10, clock, retention, settings }
+}
+
+fn state() -> WorkerState {
+    WorkerState::new(&config(), 1)
 }
 
 /// The root of a user's job, which is costly to restart.
@@ -107,4 +103,31 @@ fn attempts_that_wait_for_memory_do_not_evict_each_other() {
     (3..6).for_each(|number| _ = state.admit(&start(number)));
     assert!(!state.reserve_memory(start(3).attempt, 100 << 20));
     assert_eq!(state.attempts.len(), 4);
+}
+
+struct NoGuests;
+
+impl crate::Runner for NoGuests {
+    fn run(&self, _: crate::Attempt) {}
+}
+
+/// An open bug: a node renews no lease while a guest's thread is preempted with the lock.
+#[tokio::test]
+#[should_panic = "waited for the guest"]
+async fn the_thread_of_a_nodes_sessions_never_waits_for_a_guest_that_has_the_lock() {
+    let node = kiln_net::testing::Hub::new().endpoint("node", kiln_net::Role::Node);
+    let leaders = kiln_protocol::Leaders::new(node.network(), Vec::new(), 1);
+    let worker = crate::Worker::new(config(), leaders);
+    let [(locked, is_locked), (resume, is_resumed)] = [(); 2].map(|()| std::sync::mpsc::channel());
+    let shared = worker.0.clone();
+    let guest = std::thread::spawn(move || {
+        let _state = shared.state.lock();
+        locked.send(()).unwrap();
+        is_resumed.recv_timeout(Duration::from_secs(2))
+    });
+    is_locked.recv().unwrap();
+    worker.start(std::sync::Arc::new(NoGuests));
+    tokio::time::sleep(Duration::from_millis(10)).await;
+    _ = resume.send(());
+    assert!(guest.join().unwrap().is_ok(), "the sessions' thread waited for the guest");
 }
