@@ -211,7 +211,7 @@ impl Farm {
             node.suits(&waiting.needs) && self.allows_if(id, || needs_last_resort)
         });
         let (&id, _) = usable.max_by_key(|&(&id, node)| {
-            (is_preferred(id), !waiting.avoided.contains(&id), !self.is_slow(id), node.free())
+            (!waiting.avoided.contains(&id), is_preferred(id), !self.is_slow(id), node.free())
         })?;
         self.hold(id)
     }

@@ -373,3 +373,12 @@ fn a_task_that_no_node_suits_does_not_keep_its_users_others_from_preempting() {
         assert_eq!(rig.place(), [(3, 1)].into());
     }
 }
+
+#[test]
+fn an_overdue_task_is_not_sent_back_to_a_node_that_keeps_releasing_it() {
+    let mut rig = Rig::new(&[1, 1], Policy::new());
+    rig.enqueue("ada", 1, 1, |task| task.avoided = vec![id(0)]);
+    let Placement { farm, shares, .. } = &mut rig.placement;
+    let (waiting, _) = shares.candidates("ada", Instant::now()).next().unwrap();
+    assert_eq!(farm.reserve_busy(waiting, |node| node == id(0)).unwrap().id, id(1));
+}
