@@ -13,7 +13,7 @@ use std::{
 
 use futures::{
     FutureExt,
-    future::{join_all, try_join},
+    future::{join, join_all, try_join},
 };
 use kiln_protocol::{PingPeers, session::PROBE_TIMEOUT};
 use kiln_types::{NodeId, NodeRef, Phase, ShardId};
@@ -62,8 +62,10 @@ async fn ping_until_reachable(shared: &WorkerShared) {
             Ok::<_, ()>(())
         };
         let reaches = join_all(round.silent.iter().map(|&peer| reach_of(shared, peer)));
-        let Ok(((), reaches)) = try_join(goes_on, reaches.map(Ok)).await else { break };
-        shared.peer_check.0.store(round.is_at_fault(shared.config.info.node.id, &reaches), Relaxed);
+        let asked = join(reaches, do_others_reach(shared, &round.silent)).map(Ok);
+        let Ok(((), (reaches, are_dialable))) = try_join(goes_on, asked).await else { break };
+        let is_at_fault = round.is_at_fault(shared.config.info.node.id, &reaches, are_dialable);
+        shared.peer_check.0.store(is_at_fault, Relaxed);
     }
     shared.peer_check.0.store(false, Relaxed);
 }
@@ -86,17 +88,31 @@ impl Round {
     }
 
     /// A link that is down has two ends, and the one that reaches fewer others is to blame. `reaches`
-    /// says how many each silent peer does, if it could be asked.
-    fn is_at_fault(&self, me: NodeId, reaches: &[Option<usize>]) -> bool {
+    /// says how many each silent peer does, if it could be asked. Nodes behind a firewall reach
+    /// everyone, so it also matters whether they `are_dialable` for this node's other peers.
+    fn is_at_fault(&self, me: NodeId, reaches: &[Option<usize>], are_dialable: bool) -> bool {
         let mut peers = self.silent.iter().zip(reaches);
         match self.silent.len() > self.answered_count {
             // A tie goes by id, so that one of the two stays in use.
             true => !peers.all(|(peer, reach)| {
                 reach.is_some_and(|reach| (reach, peer.id) < (self.answered_count, me))
             }),
-            false => peers.all(|(_, reach)| reach.is_some_and(|it| it > self.answered_count)),
+            false => {
+                are_dialable
+                    && peers.all(|(_, reach)| reach.is_some_and(|it| it > self.answered_count))
+            }
         }
     }
+}
+
+/// Whether each of this node's other peers reaches all of `silent`.
+async fn do_others_reach(shared: &WorkerShared, silent: &[NodeRef]) -> bool {
+    let (call, network) = (PingPeers(silent.into()), shared.leaders.network());
+    let others = peers(shared).into_iter().filter(|peer| !silent.contains(peer));
+    let ask =
+        |peer: NodeRef| timeout(PROBE_TIMEOUT + PING_TIMEOUT, network.call(peer.address, &call));
+    let answers = join_all(Vec::from_iter(others.map(ask))).await;
+    answers.iter().all(|answer| matches!(answer, Ok(Ok(unreached)) if unreached.is_empty()))
 }
 
 /// How many `peer` reaches, of this node and its other peers. It is asked by way of a leader.
@@ -145,12 +161,26 @@ mod tests {
 
     /// Whether the node `me` fails its check. Each silent peer is given with how many it reaches.
     fn fails(me: &str, answered_count: usize, silent: &[(&str, Option<usize>)]) -> bool {
+        fails_if(true, me, answered_count, silent)
+    }
+
+    fn fails_if(
+        are_dialable: bool,
+        me: &str,
+        answered_count: usize,
+        silent: &[(&str, Option<usize>)],
+    ) -> bool {
         let address = ([10, 0, 0, 1], 1).into();
         let node =
             |name| NodeRef { id: NodeId::from_name(name), incarnation: Incarnation(0), address };
         let round = Round { answered_count, silent: silent.iter().map(|it| node(it.0)).collect() };
         let reaches = Vec::from_iter(silent.iter().map(|it| it.1));
-        round.has_failed() && round.is_at_fault(NodeId::from_name(me), &reaches)
+        round.has_failed() && round.is_at_fault(NodeId::from_name(me), &reaches, are_dialable)
+    }
+
+    #[test]
+    fn a_node_is_not_blamed_for_peers_that_nobody_else_can_dial() {
+        assert!(!fails_if(false, "b", 2, &[("x", Some(4)), ("y", Some(4))]));
     }
 
     #[test]

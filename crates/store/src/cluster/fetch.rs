@@ -192,7 +192,7 @@ impl<F: FnMut(Hash, Bytes) + Send> RecordFetch<'_, F> {
             match timeout(delay, self.calls.next()).await {
                 Ok(Some(reply)) => self.accept(reply),
                 Ok(None) => return,
-                Err(_) if self.awaited.iter().any(|it| self.cluster.is_congested(it.peer)) => {}
+                Err(_) if self.is_every_link_full() => {}
                 // Only holders become suspects, since a referred peer may merely be waiting for
                 // another.
                 Err(_) => {
@@ -201,6 +201,12 @@ impl<F: FnMut(Hash, Bytes) + Send> RecordFetch<'_, F> {
                 }
             }
         }
+    }
+
+    /// Whether another holder would be no faster, because this client has a backlog with each.
+    fn is_every_link_full(&self) -> bool {
+        self.awaited.iter().any(|it| self.cluster.is_congested(it.peer))
+            && self.sources().into_iter().all(|holder| self.cluster.is_queueing(holder))
     }
 
     async fn pause(&mut self, pause: Duration) {

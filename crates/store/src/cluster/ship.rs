@@ -26,6 +26,8 @@ const RETRY_PAUSE: Duration = Duration::from_millis(250);
 
 /// A node counts as slow only after it has had the time to write the pack at this rate.
 const SLOW_BYTES_PER_S: f64 = 10e6;
+/// On a full link, it counts as slow once it has had this many times as long as the fastest.
+const LAGS_AT_TIMES: u32 = 3;
 
 /// When a shipment may stop. It aims for the number of copies in the pack's manifest.
 #[derive(Clone, Copy)]
@@ -167,6 +169,8 @@ impl<'a> Shipment<'a> {
         let mut calls = FuturesUnordered::new();
         // The nodes that have been asked, and have neither answered nor been slow yet.
         let mut in_flight = Vec::<&NodeInfo>::new();
+        // A backlog excuses a node only while no other has taken this pack much faster.
+        let (mut asked_at, mut fastest) = (Instant::now(), None::<Duration>);
         while !(receipts.len() >= copies && is_durable(receipts)) {
             while refusals.len() < MAX_TRIES
                 && !matches!(refusals.last(), Some(WritePackError::OverQuota(_)))
@@ -190,13 +194,16 @@ impl<'a> Shipment<'a> {
                     if waits_for_slow_nodes && outcome.is_ok() {
                         health.clear(info.node.address);
                     }
+                    fastest = fastest.or(outcome.is_ok().then(|| asked_at.elapsed()));
                     match outcome {
                         Ok(holder) => receipts.push((holder, info.machine.clone())),
                         Err(refusal) => refusals.push(refusal),
                     }
                 }
-                None if in_flight.iter().any(|it| cluster.is_congested(it.node.address)) => {}
+                None if fastest.is_none_or(|took| asked_at.elapsed() < took * LAGS_AT_TIMES)
+                    && in_flight.iter().any(|it| cluster.is_congested(it.node.address)) => {}
                 None => {
+                    asked_at = Instant::now();
                     in_flight.drain(..).for_each(|slow| health.suspect(slow.node.address));
                     if !waits_for_slow_nodes && is_durable(receipts) {
                         break;

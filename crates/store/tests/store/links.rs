@@ -15,7 +15,7 @@ use kiln_types::{Handle, ObjectKind};
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, duplex, split},
     sync::Mutex,
-    time::sleep,
+    time::{sleep, timeout},
 };
 
 use crate::rig::{MIB, QUICK, Rig, data, eventually};
@@ -27,6 +27,8 @@ const PACKET_BYTES: usize = 16 << 10;
 struct SlowLink {
     endpoint: Endpoint,
     bytes_per_s: f64,
+    /// The nodes that are not behind it.
+    near: Vec<SocketAddr>,
     turn: Arc<Mutex<()>>,
     moved_bytes: Arc<AtomicUsize>,
 }
@@ -34,7 +36,13 @@ struct SlowLink {
 impl SlowLink {
     fn new(rig: &Rig, bytes_per_s: f64) -> Self {
         let (turn, moved_bytes) = Default::default();
-        Self { endpoint: rig.endpoints[0].clone(), bytes_per_s, turn, moved_bytes }
+        Self {
+            endpoint: rig.endpoints[0].clone(),
+            bytes_per_s,
+            near: Vec::new(),
+            turn,
+            moved_bytes,
+        }
     }
 
     fn client(&self, rig: &Rig, patience_ms: u64) -> StoreClient {
@@ -59,6 +67,9 @@ impl SlowLink {
 #[async_trait::async_trait]
 impl Transport for SlowLink {
     async fn connect(&self, to: SocketAddr) -> Result<Box<dyn Pipe>, NetError> {
+        if self.near.contains(&to) {
+            return self.endpoint.connect(to).await;
+        }
         let (near, relay) = duplex(PACKET_BYTES);
         let (relay, far) = (split(relay), split(self.endpoint.connect(to).await?));
         tokio::spawn(self.clone().carry(relay.0, far.1));
@@ -105,4 +116,14 @@ async fn an_object_is_stranded_only_while_all_its_holders_are_down() {
     assert_eq!(client.is_stranded(&object).await, Ok(false));
     rig.holders().into_iter().for_each(|index| rig.stop(index));
     assert_eq!(client.is_stranded(&object).await, Ok(true));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_put_goes_round_two_nodes_that_are_behind_a_slow_link() {
+    let rig = Rig::new(5, QUICK);
+    let near = rig.endpoints[2..].iter().map(Endpoint::address).collect();
+    let client = SlowLink { near, ..SlowLink::new(&rig, 50e3) }.client(&rig, 60_000);
+    // One pack over that link would take longer.
+    let put = timeout(Duration::from_secs(75), client.put_bytes(data(1, 48 * MIB)));
+    put.await.unwrap().unwrap();
 }
