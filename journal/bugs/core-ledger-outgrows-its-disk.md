@@ -7,7 +7,7 @@
 **Cause.** Admission knew nothing of the disk, and a failed snapshot was fatal.
 
 **Fix.** A leader asks its replicas every 2 s what they have room for, and logs the majority's figure when it changes. The ledger counts each user's live and recent jobs against that,
-and refuses submits, spawns and large results with `too_much_live_work`. A user gets only part of what the others leave. A snapshot that would not fit is not begun, and is tried
+and refuses submits, spawns and large results with `too_much_live_work`. [The largest users give way first](others-jobs-fail-a-small-build.md). A snapshot that would not fit is not begun, and is tried
 again every 5 s while the replica carries on.
 
 The 2 GiB that a user may have never fitted in the 2 GiB of disk that the documents ask for. Now such jobs are refused on such disks, and docs/operating.md says how much disk the

@@ -18,4 +18,4 @@ under way stalls on a node that has had no lease from any shard for 8 s. Submits
 The ports show the bug on the old build, and hold with their controls on the new.
 
 **Still open.** A node that has reached no shard since the revocation serves objects for the rest of its lease, and takes a revoked operator's or node's other calls, such as
-`force-recover`. Refusing all operators there would leave nobody to bring the shards back.
+`force-recover`. Refusing all operators there would leave nobody to bring the shards back. `a_node_that_has_reached_no_shard_keeps_a_revoked_operator_out` shows that, and is expected to fail.

@@ -13,7 +13,7 @@ use kiln_types::{
 
 use crate::{
     Effect, Ledger, LiveAttempt, RosterMember, Task, TaskState, history::MAX_RECORDS,
-    restarts::TaskRestarts,
+    restarts::TaskRestarts, room::ATTEMPT_BYTES,
 };
 
 /// A task fails once this many nodes in a row have died under it, with no progress in between.
@@ -130,6 +130,9 @@ impl Ledger {
         debug_assert!(task.outcome().is_none(), "{id} has ended, and cannot have another attempt");
         debug_assert!(task.live().len() < 2, "{id} already has a speculative attempt");
         job.counts.attempts += 1;
+        if (1..MAX_RECORDS).contains(&(task.attempts as usize)) {
+            self.room.take(&job.user, id.job, ATTEMPT_BYTES);
+        }
         task.supersede_attempts();
         task.attempts += 1;
         let attempt = AttemptId { task: id, number: task.attempts };

@@ -88,7 +88,7 @@ impl Ledger {
             LedgerCommand::Drain { node, draining, version } => {
                 self.roster.set_draining(node, draining, version)
             }
-            LedgerCommand::SetRoom { size_bytes } => self.room.size_bytes = Some(size_bytes),
+            LedgerCommand::SetRoom { size_bytes } => self.room.resize(size_bytes),
             LedgerCommand::CountRestart(node) => self.roster.count_restart(node),
             LedgerCommand::ForgetRestarts(node) => self.roster.forget_restarts(node),
             LedgerCommand::Forget(node) => {
@@ -96,6 +96,7 @@ impl Ledger {
                 self.refuse_unplaceable();
             }
         }
+        self.make_room();
         self.update_history(details);
         effects.append(&mut self.effects);
     }
@@ -107,7 +108,7 @@ impl Ledger {
 
     /// What the replicas' disks have room for, as a leader last said.
     pub fn room_bytes(&self) -> Option<u64> {
-        self.room.size_bytes
+        self.room.measured_bytes()
     }
 
     /// Every job that has not ended, in order of id.

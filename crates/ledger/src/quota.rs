@@ -77,11 +77,11 @@ impl Ledger {
             self.end(id.job.root(), Failure::from(Refusal::TooMuchLiveWork { limit }).into());
             return false;
         }
-        if let Err(refusal) = self.room.check_result(&job.user, size_bytes) {
+        if let Err(refusal) = self.room.check_result(&job.user) {
             self.end(id.job.root(), Failure::from(refusal).into());
             return false;
         }
-        self.room.take(&job.user, 0, size_bytes);
+        self.room.take(&job.user, id.job, size_bytes);
         job.add_weight(id, Weight { tasks: 0, size_bytes, staged_bytes });
         self.quotas.add(&job.user, 0, size_bytes);
         true

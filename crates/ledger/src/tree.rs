@@ -8,7 +8,9 @@ use kiln_types::{
     AttemptId, Cap, Failure, Home, JobId, Outcome, Payload, Publication, Refusal, TaskId,
 };
 
-use crate::{Effect, Job, Ledger, Submission, Task, TaskState, attempts::AttemptExit};
+use crate::{
+    Effect, Job, Ledger, Submission, Task, TaskState, attempts::AttemptExit, room::TASK_BYTES,
+};
 
 /// With [`MAX_JOB_BYTES`], keeps a job that spawns without end from filling its shard.
 pub(crate) const MAX_JOB_TASKS: u64 = if cfg!(test) { 1_000 } else { 1_000_000 };
@@ -46,7 +48,7 @@ impl Ledger {
         self.effects.extend(stand_ins.into_iter().map(|stand_in| job.add_stand_in(stand_in)));
         self.keys.extend(key.map(|key| (key, id)));
         self.quotas.open(&job);
-        self.room.take(&job.user, job.counts.tasks, job.size_bytes);
+        self.room.take(&job.user, id, job.counts.tasks * TASK_BYTES + job.size_bytes);
         self.jobs.insert(id, Arc::new(job));
         self.effects.push(Effect::Ready(id.root()));
     }
@@ -102,7 +104,7 @@ impl Ledger {
             return self.end(attempt.task, Failure::from(refusal).into());
         }
         self.quotas.add(&job.user, 1, spec.size_bytes() as u64);
-        self.room.take(&job.user, 1, spec.size_bytes() as u64);
+        self.room.take(&job.user, id.job, TASK_BYTES + spec.size_bytes() as u64);
 
         let parent = &mut job.tasks[&attempt.task];
         job.counts.parents += u64::from(!parent.has_children());

@@ -157,7 +157,7 @@ impl Ledger {
     fn release(&mut self, id: JobId) -> Option<Arc<Job>> {
         self.retention.recent.remove(id, self.jobs.get(&id)?)?;
         let job = self.jobs.remove(&id)?;
-        self.room.give_back(&job.user, job.counts.tasks, job.size_bytes);
+        self.room.give_back(&job.user, id);
         self.retention.released.push(job.clone());
         Some(job)
     }

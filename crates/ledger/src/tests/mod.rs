@@ -142,7 +142,7 @@ impl Rig {
     }
 
     fn check_invariants(&self) {
-        assert!(self.ledger.room.counts(self.ledger.jobs.values()));
+        assert!(self.ledger.room.counts(self.ledger.jobs.keys()));
         let mut live = BTreeSet::new();
         for job in self.ledger.jobs.values() {
             history::check_totals(job);

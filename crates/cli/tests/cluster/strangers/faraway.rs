@@ -177,3 +177,24 @@ fn a_node_is_not_said_to_be_renewed_because_another_has_its_address() {
     let report = cluster.kiln(&["cluster", "renew"]).fails("other");
     assert!(text(&report["error"]["message"]).contains("n3: heir"), "{report}");
 }
+
+#[test]
+fn a_plan_leaves_a_shard_of_three_replicas_as_it_is() {
+    let cluster = Cluster::start();
+    assert!(!kiln_node::NodeConfig::read(&cluster.node("n0").config).unwrap().adds_fourth_replica);
+}
+
+/// An open bug: see `journal/bugs/k24-revoked-credentials-served.md`.
+#[tokio::test]
+#[should_panic = "a revoked operator is let in"]
+async fn a_node_that_has_reached_no_shard_keeps_a_revoked_operator_out() {
+    let cluster = Cluster::start();
+    let [eve, ada] = ["eve --operator", "ada"].map(|it| add_user(&cluster, it).credential);
+    cluster.kiln(&words("cluster revoke eve")).ok();
+    cluster.kiln(&["cluster", "down"]).ok();
+    let (node, to) = (cluster.node("n1"), address(&cluster, "n1"));
+    fs::remove_file(node.dir.unwrap().join("revocations.json")).ok();
+    let _alone = cluster.kiln(&["node", "--config", node.config.to_str().unwrap()]);
+    raw::until_verdict(&ada, to, Err(NetError::Starting)).await;
+    assert!(raw::connect(&eve, to, Lane::Control).await.is_err(), "a revoked operator is let in");
+}
