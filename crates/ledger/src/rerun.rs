@@ -25,8 +25,8 @@ pub struct StandIn {
 }
 
 impl Submission {
-    /// The job `new`, whose root is the task `id` of `old`. A task that it was given, and that has
-    /// not ended, counts as cancelled.
+    /// The job `new`, whose root is the task `id` of `old`. It is refused while a task that it was
+    /// given has not ended.
     pub fn rerun(
         old: &Job,
         id: TaskId,
@@ -39,7 +39,13 @@ impl Submission {
         for (handle, occurrence) in spec.args.tasks.iter_mut().zip((0..=u32::MAX).rev()) {
             let given = old.tasks.get(handle)?;
             *handle = new.root().child(SpecHash([0; 32]), occurrence);
-            let outcome = given.outcome().cloned().unwrap_or(Outcome::Cancelled);
+            // What is left of a job that has ended is about to be cancelled.
+            let has_ended = old.tasks.get(&id.job.root()).is_none_or(|it| it.outcome().is_some());
+            let Some(outcome) = given.outcome().cloned().or(has_ended.then_some(Outcome::Cancelled))
+            else {
+                let entrypoint = given.spec.entrypoint.clone();
+                return Some(Err(Refusal::GivenTaskIsLive { entrypoint }));
+            };
             size_bytes += given.spec.size_bytes() + outcome.size_bytes();
             if size_bytes > MAX_STAND_IN_BYTES {
                 return Some(Err(Refusal::OversizedArguments { size_bytes: size_bytes as u64 }));

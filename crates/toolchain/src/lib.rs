@@ -222,7 +222,7 @@ fn command(program: impl AsRef<OsStr>) -> Command {
     for name in HOST_SETTINGS {
         command.env_remove(name);
     }
-    command.stdin(Stdio::null());
+    command.envs(rust::cargo_home().map(|home| ("CARGO_HOME", home))).stdin(Stdio::null());
     command
 }
 

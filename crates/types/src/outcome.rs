@@ -233,6 +233,8 @@ pub enum Refusal {
     TooMuchLiveWork { limit: String },
     #[error("a shard has reached its limit of {limit}; check `kiln usage`, or `kiln delete` some")]
     TooManyFinishedJobs { limit: String },
+    #[error("the task was given `{entrypoint}`, which has not ended; wait for that, or cancel it")]
+    GivenTaskIsLive { entrypoint: String },
 }
 
 impl Refusal {
@@ -251,6 +253,7 @@ impl Refusal {
             Self::JobTooLarge { .. } => "job_too_large",
             Self::TooMuchLiveWork { .. } => "too_much_live_work",
             Self::TooManyFinishedJobs { .. } => "too_many_finished_jobs",
+            Self::GivenTaskIsLive { .. } => "given_task_is_live",
         }
     }
 }

@@ -127,6 +127,30 @@ fn an_output_that_clashes_with_another_keeps_no_third_from_being_written() {
 }
 
 #[test]
+fn an_output_that_holds_a_file_named_like_the_mark_can_be_written_again() {
+    let cluster = one_node();
+    let write_mark = ["exec", "--json", FILES_TOOL, "mkdir old", "write old/.kiln-outputs text"];
+    let files = text(&Running::start(&mut here(&cluster, &write_mark)).ok()["files"]);
+    for _ in 0..2 {
+        assert!(succeeds(&cluster, &["run", &PROBES, "publish_under_each", r#"["game"]"#, &files]));
+        assert_eq!(read(&cluster, "kiln-out/game/old/.kiln-outputs"), "text");
+    }
+}
+
+#[test]
+fn exec_writes_into_a_subfolder_that_is_a_mount() {
+    let cluster = one_node();
+    cluster.write("volume/old", "old");
+    let steps = ["append at/old +", "mkdir at/new", "write at/new/file text", "write beside text"];
+    let exec = [&["exec", "--json", "--dir", "at", "-o", ".", FILES_TOOL][..], &steps].concat();
+    if with_mounts(&cluster, r#"mount --bind volume at; "$@""#, &exec).is_some() {
+        let written = ["volume/old", "volume/new/file", "beside"].map(|it| read(&cluster, it));
+        assert_eq!(written, ["old+", "text", "text"]);
+        assert_eq!(names(&cluster.path("volume")), ["new", "old"]);
+    }
+}
+
+#[test]
 fn what_a_program_renames_stays_as_private_as_it_was() {
     let cluster = one_node();
     let names = ["key", "other", "public", "vault/note", "plain"];
@@ -334,9 +358,13 @@ fn write_settled(cluster: &Cluster) {
 /// Runs `script`, in which `"$@"` is a put of `at`, with mounts of its own. Returns each put's
 /// report, or `None` if this machine does not allow such mounts.
 fn puts_with_mounts(cluster: &Cluster, script: &str) -> Option<Vec<Value>> {
+    with_mounts(cluster, script, &["put", "at", "--json"])
+}
+
+fn with_mounts(cluster: &Cluster, script: &str, args: &[&str]) -> Option<Vec<Value>> {
     let script = format!("mkdir -p at layers; {script}");
-    let put = here(cluster, &["put", "at", "--json"]);
-    let ran = wrapped(&["unshare", "-Urm", "sh", "-ec", &script, "sh"], &put).output().ok()?;
+    let command = here(cluster, args);
+    let ran = wrapped(&["unshare", "-Urm", "sh", "-ec", &script, "sh"], &command).output().ok()?;
     let errors = String::from_utf8_lossy(&ran.stderr);
     if errors.starts_with("unshare:") || errors.starts_with("mount:") {
         eprintln!("nothing was tested: {errors}");

@@ -67,6 +67,60 @@ fn a_source_that_an_older_file_replaces_is_built_again() {
 }
 
 #[test]
+fn an_older_file_that_replaces_a_source_during_a_build_is_noticed_by_the_next() {
+    let place = Cluster::unmade();
+    let words = "words = { path = 'words' }\n";
+    let manifest = format!("{MANIFEST}[dependencies]\n{words}[build-dependencies]\n{words}");
+    place.write("tool/Cargo.toml", manifest);
+    place.write("tool/words/Cargo.toml", "[package]\nname = 'words'\nedition = '2024'\n");
+    place.write("tool/words/src/lib.rs", r#"pub static TEXT: &str = "the edited text";"#);
+    backdate(place.write("older.rs", r#"pub static TEXT: &str = "the restored text";"#));
+    // The script runs once its own copy of `words` has been compiled.
+    let script = r#"fn main() {
+        _ = std::fs::rename("../older.rs", "words/src/lib.rs");
+        println!("cargo::rustc-env=TEXT={}", words::TEXT);
+    }"#;
+    place.write("tool/build.rs", script);
+    place.write("tool/src/main.rs", r#"fn main() { println!(env!("TEXT")) }"#);
+    assert!(is_built_with(&place, "tool", TOOL, "the edited text"));
+    assert!(is_built_with(&place, "tool", TOOL, "the restored text"));
+}
+
+#[test]
+fn an_edit_that_a_build_with_other_flags_has_seen_is_noticed_once_it_is_made_older() {
+    let (place, release) = (Cluster::unmade(), [TOOL, &["--features", "other"]].concat());
+    write_program(&place, "tool", "the first text");
+    place.write("tool/Cargo.toml", format!("{MANIFEST}[features]\nother = []\n"));
+    assert!(is_built_with(&place, "tool", &release, "the first text"));
+    let edited = place.write("tool/src/main.rs", r#"fn main() { println!("the edited text") }"#);
+    assert!(is_built_with(&place, "tool", TOOL, "the edited text"));
+    backdate(edited);
+    assert!(is_built_with(&place, "tool", &release, "the edited text"));
+}
+
+#[test]
+fn a_source_that_is_restored_with_the_same_bytes_and_time_is_not_built_again() {
+    let place = Cluster::unmade();
+    backdate(write_program(&place, "tool", "text"));
+    succeed(&mut build(&place, "tool", TOOL));
+    backdate(place.write("tool/src/main.rs", r#"fn main() { println!("text") }"#));
+    let again = build(&place, "tool", TOOL).output().unwrap();
+    assert!(!String::from_utf8_lossy(&again.stderr).contains("Compiling"), "{again:?}");
+}
+
+#[test]
+fn cargo_is_given_its_home_without_symlinks() {
+    let place = Cluster::unmade();
+    place.write("home/config.toml", "");
+    std::os::unix::fs::symlink(place.path("home"), place.path("link")).unwrap();
+    write_program(&place, "tool", "");
+    place.write("tool/src/main.rs", r#"fn main() { println!(env!("CARGO_HOME")) }"#);
+    succeed(build(&place, "tool", TOOL).env("CARGO_HOME", place.path("link")));
+    let (wasm, link) = (fs::read(place.path("tool.wasm")).unwrap(), place.path("link"));
+    assert!(!wasm.windows(link.len()).any(|it| it == link.as_bytes()));
+}
+
+#[test]
 fn checkouts_that_share_a_target_folder_each_get_their_own_code() {
     let place = Cluster::unmade();
     place.write(".cargo/config.toml", "[build]\ntarget-dir = 'shared'\n");

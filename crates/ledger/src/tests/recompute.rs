@@ -95,3 +95,20 @@ fn a_writers_own_report_outweighs_a_reused_result_in_its_packs() {
     finish_publishing(&mut rig, attempt, "name");
     assert_eq!(rig.ledger.recomputations(JOB, WRITER).unwrap().spec.entrypoint, "parent");
 }
+
+#[test]
+fn a_task_is_not_rerun_while_one_that_it_was_given_has_not_ended() {
+    let mut rig = Rig::new();
+    let root = rig.assign(JOB.root(), 0);
+    let (given, waiter) = (rig.spawn(root, "given"), JOB.root().child(SpecHash([9; 32]), 0));
+    let args = Payload { tasks: vec![given], ..Payload::default() };
+    rig.send_event(root, Action::Spawn(Spawn::of(waiter, Spec { args, ..spec("waiter") }.into())));
+    let can_rerun = |rig: &Rig| {
+        let job = rig.ledger.job(JOB).unwrap();
+        Submission::rerun(job, waiter, JobId([2; 16]), "ada".into()).unwrap().is_ok()
+    };
+    assert!(!can_rerun(&rig));
+    let attempt = rig.assign(given, 1);
+    rig.finish(attempt, value(7));
+    assert!(can_rerun(&rig));
+}

@@ -7,6 +7,7 @@ use std::{
     fs,
     path::{Path, PathBuf},
     process::Command,
+    sync::LazyLock,
 };
 
 use cargo_config2::{Config, ResolveOptions};
@@ -82,10 +83,8 @@ impl<'a> Project<'a> {
         if let Some(compiler) = &self.c_compiler {
             compiler.offer_to(&mut cargo);
         }
-        let built = self.options.messages.compile(&mut cargo, |it| blame(self.folder, it));
-        // Even a build that fails leaves crates that it has compiled.
-        self.target_folder.note_sources(&[])?;
-        let built = built?;
+        let build = || self.options.messages.compile(&mut cargo, |it| blame(self.folder, it));
+        let built = self.target_folder.during(build)?;
         let artifacts: Vec<_> = built.lines().filter_map(Artifact::parse).flatten().collect();
         let module = artifacts.iter().rfind(|it| it.path.extension() == Some("wasm".as_ref()));
         let module = module.ok_or_else(|| Error::NotAProject { folder: self.folder.into() })?;
@@ -93,7 +92,6 @@ impl<'a> Project<'a> {
             self.check_features(wanted, in_project, &artifacts)?;
         }
         let (linked, mut sources) = read_module(&module.path)?;
-        self.target_folder.note_sources(&sources)?;
         let wants_debug_info = artifacts.iter().any(Artifact::has_guest_debug_information);
         // A later step reports a module that is malformed.
         let wasm = debug_info::normalise(&linked, wants_debug_info).unwrap_or(linked);
@@ -132,7 +130,7 @@ impl<'a> Project<'a> {
         // The variables are for `c-compiler.sh`.
         let folders = [
             (Some(self.workspace_root.clone()), "", "KILN_WORKSPACE"),
-            (cargo_home(), "/cargo", "KILN_CARGO_HOME"),
+            (cargo_home().map(Into::into), "/cargo", "KILN_CARGO_HOME"),
             (Some(self.target_folder.path().into()), "target", "KILN_TARGET_FOLDER"),
         ];
         for (folder, shown_as, variable) in folders {
@@ -193,8 +191,14 @@ fn configured_rustflags(folder: &Path) -> Result<Vec<String>, Error> {
     Ok(flags.map(|it| it.flags).unwrap_or_default())
 }
 
-pub(super) fn cargo_home() -> Option<PathBuf> {
-    env::var_os("CARGO_HOME").map(PathBuf::from).or_else(|| Some(env::home_dir()?.join(".cargo")))
+/// It has no symlinks, since the compiler would otherwise know its files by two paths.
+pub(crate) fn cargo_home() -> Option<&'static Path> {
+    static HOME: LazyLock<Option<PathBuf>> = LazyLock::new(|| {
+        let named = env::var_os("CARGO_HOME").filter(|it| !it.is_empty()).map(PathBuf::from);
+        let home = named.or_else(|| Some(env::home_dir()?.join(".cargo")))?;
+        home.canonicalize().or_else(|_| std::path::absolute(home)).ok()
+    });
+    HOME.as_deref()
 }
 
 /// Sets a C compiler up only for a project that may need one. Some that use the `cc` crate compile

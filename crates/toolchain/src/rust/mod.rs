@@ -11,6 +11,8 @@ mod cargo;
 mod debug_info;
 mod target_folder;
 
+pub(crate) use cargo::cargo_home;
+
 use std::{
     collections::{BTreeMap, BTreeSet},
     path::Path,

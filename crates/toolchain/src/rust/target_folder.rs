@@ -13,11 +13,18 @@ use std::{
 use super::{build_script::is_stale, cargo::cargo_home};
 use crate::{CompilerMessages, Error, TARGET, io_error, note};
 
+/// It is there from the start of a build until its sources have been examined again.
+const BUILDING_FILE: &str = "kiln-building";
 const LOCK_FILE: &str = "kiln.lock";
-const SOURCES_FILE: &str = "kiln-sources.json";
+const SOURCES_FILE: &str = "kiln-sources-2.json";
 
-/// The hash of each file that Cargo has read, as it was then.
-type Sources = BTreeMap<PathBuf, String>;
+/// What is known of each file that Cargo has read.
+type Sources = BTreeMap<PathBuf, Source>;
+/// Its hash, its status change time, and since when it has had those bytes.
+type Source = (String, Option<SystemTime>, Option<SystemTime>);
+
+/// Each file that the compiler says it has read, and when each compilation that read it began.
+type Compiled = BTreeMap<PathBuf, Vec<SystemTime>>;
 
 /// A target folder that only one workspace uses, and only one build at a time.
 pub(super) struct TargetFolder {
@@ -40,7 +47,6 @@ impl TargetFolder {
         let folder = Self { path, workspace: workspace.into(), _lock };
         folder.forget_if_backdated().map_err(io_error(&folder.path))?;
         folder.forget_stale_script_runs().map_err(io_error(&folder.path))?;
-        folder.note_sources(&Vec::from_iter(folder.sources().into_keys()))?;
         Ok(folder)
     }
 
@@ -55,20 +61,39 @@ impl TargetFolder {
         cargo.env("__CARGO_DEFAULT_LIB_METADATA", "kiln");
     }
 
-    /// Records what is now in `paths`, and in any source of a compiled crate that is new to it.
-    pub(super) fn note_sources(&self, paths: &[PathBuf]) -> Result<(), Error> {
-        let mut sources = self.sources();
-        let compiled = self.compiled_sources().into_keys();
-        let new = Vec::from_iter(compiled.filter(|it| !sources.contains_key(it)));
-        for path in paths.iter().chain(&new).filter(|it| self.is_source(it)) {
-            sources.extend(hash_of(path).map(|hash| (path.clone(), hash)));
+    /// Runs a `build`, and notes which sources changed meanwhile. Even one that fails leaves crates
+    /// that it has compiled.
+    pub(super) fn during<T>(&self, build: impl FnOnce() -> Result<T, Error>) -> Result<T, Error> {
+        File::create(self.path.join(BUILDING_FILE)).map_err(io_error(&self.path))?;
+        let built = build();
+        self.note_sources(&self.compiled_sources()).map_err(io_error(&self.path))?;
+        built
+    }
+
+    /// Examines each compiled source, and records since when it has been as it is.
+    fn note_sources(&self, compiled: &Compiled) -> io::Result<Sources> {
+        let (mut known, building) = (self.sources(), self.path.join(BUILDING_FILE));
+        let mut file = tempfile::NamedTempFile::new_in(&self.path)?;
+        let (now, was_building) = (modified(file.path()), building.exists());
+        let examined = modified(&self.path.join(SOURCES_FILE));
+        let sources = Sources::from_iter(compiled.keys().filter_map(|path| {
+            let (hash, changed) = (hash_of(path)?, changed(path));
+            let since = match known.remove(path) {
+                None => changed,
+                // Its own times may be old, if its folder has been swapped for another.
+                Some((old, ..)) if old != hash && changed <= examined => now,
+                // The compiler may have read other bytes between two changes.
+                Some((old, at, _)) if old != hash || at != changed && was_building => changed,
+                Some((.., since)) => since,
+            };
+            Some((path.clone(), (hash, changed, since)))
+        }));
+        io::Write::write_all(&mut file, &serde_json::to_vec(&sources)?)?;
+        file.persist(self.path.join(SOURCES_FILE))?;
+        if was_building {
+            fs::remove_file(building)?;
         }
-        let write = || {
-            let mut file = tempfile::NamedTempFile::new_in(&self.path)?;
-            io::Write::write_all(&mut file, &serde_json::to_vec(&sources)?)?;
-            file.persist(self.path.join(SOURCES_FILE)).map(drop).map_err(io::Error::from)
-        };
-        write().map_err(io_error(&self.path))
+        Ok(sources)
     }
 
     fn sources(&self) -> Sources {
@@ -83,29 +108,28 @@ impl TargetFolder {
         !path.starts_with(&self.path) && !is_cargos && path.to_str().is_some()
     }
 
-    /// Each file that the compiler says it has read, and when it last did.
-    fn compiled_sources(&self) -> BTreeMap<PathBuf, Option<SystemTime>> {
-        let folders = self
-            .profiles()
-            .into_iter()
-            .flat_map(|profile| children(&profile.join("build")).chain([profile.join("deps")]));
-        let mut sources = BTreeMap::new();
-        for (path, compiled) in folders.flat_map(|it| self.sources_listed_in(&it)) {
-            let latest = sources.entry(path).or_default();
-            *latest = compiled.max(*latest);
+    fn compiled_sources(&self) -> Compiled {
+        let mut sources = Compiled::new();
+        for profile in self.profiles() {
+            let begun = |it: PathBuf| (name_and_hash(&it).1, modified(&it.join("invoked.timestamp")));
+            let begun = BTreeMap::from_iter(children(&profile.join(".fingerprint")).map(begun));
+            let folders = children(&profile.join("build")).chain([profile.join("deps")]);
+            for (path, hash) in folders.flat_map(|it| self.sources_listed_in(&it)) {
+                sources.entry(path).or_default().extend(begun.get(&hash).copied().flatten());
+            }
         }
         sources
     }
 
-    /// The sources that the compiler's rules in `folder` name, and when it wrote each rule.
-    fn sources_listed_in(&self, folder: &Path) -> Vec<(PathBuf, Option<SystemTime>)> {
+    /// The sources that the compiler's rules in `folder` name, each with the hash of its crate.
+    fn sources_listed_in(&self, folder: &Path) -> Vec<(PathBuf, String)> {
         let mut sources = Vec::new();
         for rules in children(folder).filter(|it| it.extension() == Some("d".as_ref())) {
-            let (text, compiled) =
-                (fs::read_to_string(&rules).unwrap_or_default(), modified(&rules));
+            let text = fs::read_to_string(&rules).unwrap_or_default();
+            let hash = name_and_hash(&rules.with_extension("")).1;
             let names = text.lines().filter_map(|line| line.strip_suffix(':'));
             let paths = names.map(|name| self.workspace.join(name.replace("\\ ", " ")));
-            sources.extend(paths.filter(|it| self.is_source(it)).map(|path| (path, compiled)));
+            sources.extend(paths.filter(|it| self.is_source(it)).map(|it| (it, hash.clone())));
         }
         sources
     }
@@ -122,11 +146,11 @@ impl TargetFolder {
         for compiled in children(&self.path.join("release/build")) {
             let sources = self.sources_listed_in(&compiled);
             let folders = sources.iter().filter_map(|(source, _)| package_folder(source));
-            roots.entry(package_name(&compiled)).or_default().extend(folders);
+            roots.entry(name_and_hash(&compiled).0).or_default().extend(folders);
         }
         for profile in self.profiles() {
             for run in children(&profile.join("build")) {
-                let mut roots = roots.get(&package_name(&run)).into_iter().flatten();
+                let mut roots = roots.get(&name_and_hash(&run).0).into_iter().flatten();
                 if roots.any(|root| is_stale(&run, root, &self.path)) {
                     // Without its fingerprint it would run again, but its crate would not be compiled.
                     fs::remove_file(run.join("output"))?;
@@ -139,17 +163,11 @@ impl TargetFolder {
     /// Cargo notices only a file that is newer than its last build. So it must build everything
     /// again if an older one has taken a source's place, as after `mv lib.rs.bak lib.rs`.
     fn forget_if_backdated(&self) -> io::Result<()> {
-        let (known, built) = (self.sources(), modified(&self.path.join(SOURCES_FILE)));
-        let is_backdated = |(path, known): (&PathBuf, &String)| {
-            modified(path) <= built && hash_of(path).is_some_and(|hash| hash != *known)
+        let compiled = self.compiled_sources();
+        let is_backdated = |(path, (.., since)): (PathBuf, Source)| {
+            compiled[&path].iter().any(|&begun| modified(&path) <= Some(begun) && Some(begun) < since)
         };
-        // A build that was interrupted has recorded nothing.
-        let may_be_backdated = |(path, compiled): (PathBuf, _)| {
-            !known.contains_key(&path) && modified(&path) <= compiled && compiled < changed(&path)
-        };
-        if known.iter().any(is_backdated)
-            || self.compiled_sources().into_iter().any(may_be_backdated)
-        {
+        if self.note_sources(&compiled)?.into_iter().any(is_backdated) {
             self.profiles().iter().try_for_each(|it| remove(&it.join(".fingerprint")))?;
         }
         Ok(())
@@ -186,10 +204,11 @@ fn hash_of(path: &Path) -> Option<String> {
     Some(hasher.finalize().to_hex()[..32].into())
 }
 
-/// Cargo names each folder under `build` for its package and a hash.
-fn package_name(folder: &Path) -> String {
-    let name = folder.file_name().unwrap_or_default().to_string_lossy();
-    name.rsplit_once('-').map_or("", |(package, _)| package).into()
+/// Cargo names what it makes for a package or a crate, and for a hash of how it is built.
+fn name_and_hash(path: &Path) -> (String, String) {
+    let whole = path.file_name().unwrap_or_default().to_string_lossy();
+    let (name, hash) = whole.rsplit_once('-').unwrap_or_default();
+    (name.into(), hash.into())
 }
 
 fn package_folder(source: &Path) -> Option<PathBuf> {

@@ -36,6 +36,9 @@ struct Scan<'a> {
     local: &'a LocalPath,
     /// The path of the root, without symlinks if ignore files need that.
     root: &'a Path,
+    /// Whether it is for a put. A mark differs for each output folder, so equal outputs would
+    /// otherwise not give equal trees.
+    hides_marks: bool,
     /// Whether something went, or became something else, after it was listed.
     has_missed: AtomicBool,
 }
@@ -60,7 +63,7 @@ pub fn scan(local: &LocalPath) -> io::Result<Scanned> {
     }
     let root = local.path.canonicalize().map_err(failed)?;
     let (folder, previous) = (Folder::open(&local.path).map_err(failed)?, local.previous());
-    let scan = Scan { local, root: &root, has_missed: false.into() };
+    let scan = Scan { local, root: &root, hides_marks: true, has_missed: false.into() };
     let above = scan.rules_above()?;
     let walk = || scan.folder(&folder, &root, &Vec::from_iter(&above), previous.as_ref());
     let root = carry_over(OsString::new(), on_threads(walk)?, previous.as_ref());
@@ -76,7 +79,7 @@ pub fn scan_entries(
     let parent = Parent { folder, mount: local.mount_of(folder), rules: &[] };
     let entries = names.into_par_iter().map(|name| {
         let local = local.join(&name);
-        let scan = Scan { local: &local, root: &local.path, has_missed: false.into() };
+        let scan = Scan { local: &local, root: &local.path, hides_marks: false, has_missed: false.into() };
         scan.entry(&parent, name, &local.path, local.previous().as_ref())
     });
     on_threads(|| entries.filter_map(Result::transpose).collect())
@@ -103,8 +106,8 @@ impl Scan<'_> {
 
         let parent = Parent { folder, mount: self.local.mount_of(folder), rules: &rules };
         let earlier = previous.map_or(&[][..], ScannedEntry::children);
-        // A mark differs for each output folder, so equal outputs would not give equal trees.
-        let names = names.into_par_iter().filter(|name| !is_temporary(name) && name != MARK);
+        let is_hidden = |name: &OsStr| is_temporary(name) || self.hides_marks && name == MARK;
+        let names = names.into_par_iter().filter(|name| !is_hidden(name));
         let children = names.map(|name| {
             let previous = earlier.binary_search_by(|it| it.name.cmp(&name)).ok();
             let path = path.join(&name);
