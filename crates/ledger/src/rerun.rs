@@ -41,7 +41,8 @@ impl Submission {
             *handle = new.root().child(SpecHash([0; 32]), occurrence);
             // What is left of a job that has ended is about to be cancelled.
             let has_ended = old.tasks.get(&id.job.root()).is_none_or(|it| it.outcome().is_some());
-            let Some(outcome) = given.outcome().cloned().or(has_ended.then_some(Outcome::Cancelled))
+            let Some(outcome) =
+                given.outcome().cloned().or(has_ended.then_some(Outcome::Cancelled))
             else {
                 let entrypoint = given.spec.entrypoint.clone();
                 return Some(Err(Refusal::GivenTaskIsLive { entrypoint }));

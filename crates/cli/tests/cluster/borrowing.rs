@@ -187,6 +187,17 @@ fn a_parent_that_gave_a_child_the_handle_of_one_that_it_dropped_is_computed_agai
 }
 
 #[test]
+fn a_recomputation_does_not_wait_for_silent_holders_at_each_spawn() {
+    let gated = Gated::start(|_| "relay_made take_turns".into());
+    gated.holders.iter().for_each(|name| signal(&gated.cluster, name, Signal::STOP));
+    gated.open_gate();
+    // Waiting at each of its hundred spawns would take longer than a test may.
+    gated.join();
+    gated.holders.iter().for_each(|name| signal(&gated.cluster, name, Signal::CONT));
+    assert!(starts(&gated.cluster, "take_turns") > 1);
+}
+
+#[test]
 fn a_lost_result_that_comes_out_differently_fails_whoever_needs_it_and_says_so() {
     let gated = Gated::start(|_| "relay_part false".into());
     gated.wipe_stores_and_open_gate();

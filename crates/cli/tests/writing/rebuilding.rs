@@ -316,6 +316,21 @@ fn a_crate_with_c_inside_gives_the_same_bytes_in_any_folder() {
 }
 
 #[test]
+fn an_older_folder_is_noticed_above_one_that_a_build_script_watches() {
+    let place = Cluster::unmade();
+    write_generated(&place, "tool", "");
+    let script = fs::read_to_string(place.path("tool/build.rs")).unwrap();
+    place.write("tool/build.rs", script.replace("data", "assets/data"));
+    place.write("older/data/main.rs", r#"fn main() { panic!("the restored text") }"#);
+    place.write("tool/assets/data/main.rs", r#"fn main() { panic!("the edited text") }"#);
+    assert!(is_built_with(&place, "tool", TOOL, "the edited text"));
+    for (from, to) in [("tool/assets", "aside"), ("older", "tool/assets")] {
+        fs::rename(place.path(from), place.path(to)).unwrap();
+    }
+    assert!(is_built_with(&place, "tool", TOOL, "the restored text"));
+}
+
+#[test]
 fn generated_code_gives_the_same_bytes_in_each_checkout_that_shares_a_target_folder() {
     let place = Cluster::unmade();
     place.write(".cargo/config.toml", "[build]\ntarget-dir = 'shared'\n");

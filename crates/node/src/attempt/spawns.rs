@@ -207,8 +207,9 @@ impl Spawns {
         let persist = || self.scratch.persist(&objects, Durability::Arguments);
         let (stored, more) = with_recovery(&self.node.store, &self.attempt, persist).await?;
         if let Some(original) = original {
-            // Whatever fails here is tried again with the result.
-            _ = Box::pin(self.scratch.restore_so_far(original.writer)).await;
+            // This may wait for silent holders. Whatever fails is tried again with the result.
+            let (scratch, writer) = (self.scratch.clone(), original.writer);
+            self.node.bulk.spawn(async move { scratch.restore_so_far(writer).await });
         }
         receipts.extend(more);
         let targets = batch.iter_mut().flat_map(|(_, spec)| spec.objects_mut());

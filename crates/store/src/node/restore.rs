@@ -62,16 +62,11 @@ impl Scratch {
         self.0.state.lock().cuts.due.is_some()
     }
 
-    /// Waits until `objects` can be persisted as arguments with no cut that the original did not make,
-    /// or until it has made all of those.
+    /// Waits until `objects` can be persisted as arguments with no further cut.
     pub async fn await_cut(&self, objects: &[Object]) {
         let roots =
             Vec::from_iter(objects.iter().filter_map(|it| self.0.node.reader.hinted_root(it)));
-        let is_early = || {
-            let state = self.0.state.lock();
-            state.cuts.due.as_ref().is_some_and(|due| !due.is_empty())
-                && self.has_open_packs(&state, &roots)
-        };
+        let is_early = || self.has_open_packs(&self.0.state.lock(), &roots);
         loop {
             let cut = self.0.cut.notified();
             if !is_early() {

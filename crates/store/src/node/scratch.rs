@@ -54,7 +54,7 @@ pub(super) struct ScratchInner {
     pub user: Option<Arc<str>>,
     pub lender: OnceLock<Lender>,
     pub state: Mutex<ScratchState>,
-    /// Notified when a recomputation has cut its packs where the original did.
+    /// Notified when a pack has been sealed.
     pub cut: Notify,
 }
 
@@ -232,7 +232,6 @@ impl Scratch {
         let added = add(&mut state.packer);
         if state.cuts.step() {
             state.packer.flush();
-            self.0.cut.notify_waiters();
         }
         self.ship_sealed(&mut state, 2);
         Ok(added?)
@@ -260,6 +259,7 @@ impl Scratch {
             let sealed = Sealed { facts, receipts: receipts.clone(), epoch };
             state.sealed.insert(pack.manifest.id, sealed);
             state.shipping.push_back((pack, receipts));
+            self.0.cut.notify_waiters();
         }
     }
 }

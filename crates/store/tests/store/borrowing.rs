@@ -143,3 +143,15 @@ async fn only_the_first_read_waits_for_the_holders_of_a_copy_that_another_stands
     }
     assert!(slow_reads < read_count / 2, "{slow_reads} reads waited");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_recomputation_makes_no_cut_of_its_own_after_the_originals_last() {
+    let rig = Rig::new(2, QUICK);
+    let scratch = rig.store(0).scratch();
+    scratch.repeat(&[]);
+    let argument = [write(&scratch, &data(1, 9000)).await];
+    let mut cut = std::pin::pin!(scratch.await_cut(&argument));
+    assert!(futures::poll!(&mut cut).is_pending());
+    write(&scratch, &data(2, 5 * MIB)).await;
+    assert!(futures::poll!(cut).is_ready(), "its pack has filled");
+}

@@ -6,13 +6,18 @@ use std::{
     fs,
     os::unix::{ffi::OsStrExt, fs::MetadataExt},
     path::{Path, PathBuf},
+    time::SystemTime,
 };
 
 use super::target_folder::{changed, children, modified};
 use crate::command;
 
+/// Has a hash of which files a script watched when it ran. Their times do not show that a folder above
+/// them has been swapped for another.
+const WATCHED_FILE: &str = "kiln-watched";
+
 /// `run` is where Cargo keeps what the script printed, `root` is its package's folder, and `target`
-/// is the target folder.
+/// is the target folder. Call this just after each build too, so that it sees what a new run watched.
 pub(super) fn is_stale(run: &Path, root: &Path, target: &Path) -> bool {
     // Cargo writes this once the script has ended, so the script's own writes do not count.
     let (Some(ran), Ok(printed)) = (modified(&run.join("stderr")), fs::read(run.join("output")))
@@ -31,7 +36,24 @@ pub(super) fn is_stale(run: &Path, root: &Path, target: &Path) -> bool {
     // A folder's time shows that something has gone from it.
     let is_swapped =
         |it: &Path| it.symlink_metadata().and_then(|it| it.modified()).ok() > Some(ran);
-    watched.iter().any(|it| !it.starts_with(target) && (changed(it) > Some(ran) || is_swapped(it)))
+    let watched = BTreeSet::from_iter(watched.into_iter().filter(|it| !it.starts_with(target)));
+    watched.iter().any(|it| changed(it) > Some(ran) || is_swapped(it))
+        || !are_as_noted(&watched, run, root, ran)
+}
+
+/// Whether the same files are at these paths as when they were first seen after the run.
+fn are_as_noted(watched: &BTreeSet<PathBuf>, run: &Path, root: &Path, ran: SystemTime) -> bool {
+    let mut hasher = blake3::Hasher::new();
+    for path in watched {
+        hasher.update(format!("{path:?} {:?}", path.metadata().ok().map(|it| it.ino())).as_bytes());
+    }
+    // Two packages may have one name, and then each is tried as the root.
+    let name = blake3::hash(root.as_os_str().as_bytes()).to_hex();
+    let (hash, noted) = (hasher.finalize(), run.join(format!("{WATCHED_FILE}-{}", &name[..16])));
+    if modified(&noted) < Some(ran) {
+        _ = fs::write(&noted, hash.as_bytes());
+    }
+    fs::read(noted).is_ok_and(|it| it == hash.as_bytes())
 }
 
 /// The package's files that Git does not ignore, and their folders, if it is in a repository.

@@ -66,6 +66,8 @@ impl TargetFolder {
     pub(super) fn during<T>(&self, build: impl FnOnce() -> Result<T, Error>) -> Result<T, Error> {
         File::create(self.path.join(BUILDING_FILE)).map_err(io_error(&self.path))?;
         let built = build();
+        // This notes what each script that has just run watches.
+        self.stale_script_runs();
         self.note_sources(&self.compiled_sources()).map_err(io_error(&self.path))?;
         built
     }
@@ -111,7 +113,8 @@ impl TargetFolder {
     fn compiled_sources(&self) -> Compiled {
         let mut sources = Compiled::new();
         for profile in self.profiles() {
-            let begun = |it: PathBuf| (name_and_hash(&it).1, modified(&it.join("invoked.timestamp")));
+            let begun =
+                |it: PathBuf| (name_and_hash(&it).1, modified(&it.join("invoked.timestamp")));
             let begun = BTreeMap::from_iter(children(&profile.join(".fingerprint")).map(begun));
             let folders = children(&profile.join("build")).chain([profile.join("deps")]);
             for (path, hash) in folders.flat_map(|it| self.sources_listed_in(&it)) {
@@ -142,22 +145,23 @@ impl TargetFolder {
     /// Makes Cargo run a local build script again if anything that it watches has changed since it
     /// ran. Cargo by itself looks only for a newer file.
     fn forget_stale_script_runs(&self) -> io::Result<()> {
+        // Without its fingerprint it would run again too, but its crate would not be compiled.
+        self.stale_script_runs().iter().try_for_each(|run| fs::remove_file(run.join("output")))
+    }
+
+    fn stale_script_runs(&self) -> Vec<PathBuf> {
         let mut roots = BTreeMap::<String, BTreeSet<PathBuf>>::new();
         for compiled in children(&self.path.join("release/build")) {
             let sources = self.sources_listed_in(&compiled);
             let folders = sources.iter().filter_map(|(source, _)| package_folder(source));
             roots.entry(name_and_hash(&compiled).0).or_default().extend(folders);
         }
-        for profile in self.profiles() {
-            for run in children(&profile.join("build")) {
-                let mut roots = roots.get(&name_and_hash(&run).0).into_iter().flatten();
-                if roots.any(|root| is_stale(&run, root, &self.path)) {
-                    // Without its fingerprint it would run again, but its crate would not be compiled.
-                    fs::remove_file(run.join("output"))?;
-                }
-            }
-        }
-        Ok(())
+        let runs = self.profiles().into_iter().flat_map(|it| children(&it.join("build")));
+        let has_changed = |run: &PathBuf| {
+            let mut roots = roots.get(&name_and_hash(run).0).into_iter().flatten();
+            roots.any(|root| is_stale(run, root, &self.path))
+        };
+        runs.filter(has_changed).collect()
     }
 
     /// Cargo notices only a file that is newer than its last build. So it must build everything
@@ -165,7 +169,9 @@ impl TargetFolder {
     fn forget_if_backdated(&self) -> io::Result<()> {
         let compiled = self.compiled_sources();
         let is_backdated = |(path, (.., since)): (PathBuf, Source)| {
-            compiled[&path].iter().any(|&begun| modified(&path) <= Some(begun) && Some(begun) < since)
+            compiled[&path]
+                .iter()
+                .any(|&begun| modified(&path) <= Some(begun) && Some(begun) < since)
         };
         if self.note_sources(&compiled)?.into_iter().any(is_backdated) {
             self.profiles().iter().try_for_each(|it| remove(&it.join(".fingerprint")))?;

@@ -187,15 +187,25 @@ async fn write_before(_deadline: kiln::Task<()>) -> Result<Blob> {
     noise(1, 80_000)
 }
 
-/// Has one of those four make a tree, passes the gate, and gives it in another, at `made`.
+/// Has the task called `maker` make a tree, passes the gate, and gives it in another, at `made`.
 #[kiln::task(caps(spawn, write), grants(read, clock, join))]
 async fn relay_made(maker: String) -> Result<Tree> {
     let made = match maker.as_str() {
         "scatter" => scatter(300).await?,
+        "take_turns" => take_turns(100).await?,
         "wrap_twice" => wrap_twice().await?,
         "wrap_in_time" => wrap_in_time().await?,
         _ => have_tree_copied().await?,
     };
     pass_gate().await?;
     Tree::from_paths([("made", made)])
+}
+
+/// Gives a blob to one child after another, and then gives the part in a tree.
+#[kiln::task(caps(spawn, write))]
+async fn take_turns(count: u64) -> Result<Tree> {
+    for turn in 0..count {
+        ignore_argument(noise(turn, 8_000)?).await?;
+    }
+    Tree::from_paths([("part", noise(count, 1_600_000)?)])
 }

@@ -79,7 +79,8 @@ pub fn scan_entries(
     let parent = Parent { folder, mount: local.mount_of(folder), rules: &[] };
     let entries = names.into_par_iter().map(|name| {
         let local = local.join(&name);
-        let scan = Scan { local: &local, root: &local.path, hides_marks: false, has_missed: false.into() };
+        let scan =
+            Scan { local: &local, root: &local.path, hides_marks: false, has_missed: false.into() };
         scan.entry(&parent, name, &local.path, local.previous().as_ref())
     });
     on_threads(|| entries.filter_map(Result::transpose).collect())

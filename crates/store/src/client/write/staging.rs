@@ -11,7 +11,10 @@ use std::{
 };
 
 use parking_lot::RwLock;
-use rustix::fs::{AtFlags, FileType, Mode, OFlags, StatxFlags, fstat, mkdirat, openat, readlinkat, renameat, statx, symlinkat, unlinkat};
+use rustix::fs::{
+    AtFlags, FileType, Mode, OFlags, StatxFlags, fstat, mkdirat, openat, readlinkat, renameat,
+    statx, symlinkat, unlinkat,
+};
 
 use super::lock::{self, Lock};
 use crate::{
