@@ -198,6 +198,11 @@ fn a_recomputation_does_not_wait_for_silent_holders_at_each_spawn() {
 }
 
 #[test]
+fn many_levels_that_read_each_others_packs_are_computed_again() {
+    assert_is_computed_again("nest");
+}
+
+#[test]
 fn a_lost_result_that_comes_out_differently_fails_whoever_needs_it_and_says_so() {
     let gated = Gated::start(|_| "relay_part false".into());
     gated.wipe_stores_and_open_gate();

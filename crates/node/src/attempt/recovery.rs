@@ -23,7 +23,7 @@ pub(crate) async fn with_recovery<T, F: Future<Output = Result<T, StoreError>>>(
     attempt: &Attempt,
     work: impl Fn() -> F,
 ) -> Result<T, StoreError> {
-    outwait_loss(store, attempt, || recover(store, attempt, work()), is_loss).await
+    outwait_loss(store, attempt, || recover(store, attempt, &work), is_loss).await
 }
 
 /// Like [`with_recovery`], but repeats `work` once the lost data is restored, so that the attempt
@@ -36,8 +36,10 @@ pub(crate) async fn with_recovery_and_retry<T, F: Future<Output = Result<T, Stor
     let work = || async {
         match reporting_missing(store, attempt, work()).await {
             Err(StoreError::Lost { handle }) => {
-                Box::pin(await_restored(store, attempt, handle)).await?;
-                Box::pin(recover(store, attempt, work())).await
+                match Box::pin(retry_until_restored(store, attempt, handle, &work)).await? {
+                    Some(done) => Ok(done),
+                    None => Box::pin(recover(store, attempt, &work)).await,
+                }
             }
             outcome => outcome,
         }
@@ -75,17 +77,44 @@ fn is_loss(error: &StoreError) -> bool {
     matches!(error, StoreError::Lost { .. })
 }
 
-async fn recover<T>(
+async fn recover<T, F: Future<Output = Result<T, StoreError>>>(
     store: &Store,
     attempt: &Attempt,
-    work: impl Future<Output = Result<T, StoreError>>,
+    work: &impl Fn() -> F,
 ) -> Result<T, StoreError> {
-    match reporting_missing(store, attempt, work).await {
+    match reporting_missing(store, attempt, work()).await {
         Err(StoreError::Lost { handle }) => {
-            Box::pin(await_restored(store, attempt, handle)).await?;
-            Err(StoreError::Unavailable(format!("{handle} has just been computed again")))
+            let done = Box::pin(retry_until_restored(store, attempt, handle, work)).await?;
+            done.ok_or_else(|| {
+                StoreError::Unavailable(format!("{handle} has just been computed again"))
+            })
         }
         outcome => outcome,
+    }
+}
+
+/// Waits for `handle` to be recomputed. A recomputation keeps trying its `work` meanwhile, since its
+/// parent's puts packs back as it goes, and may wait for this one before it ends.
+async fn retry_until_restored<T, F: Future<Output = Result<T, StoreError>>>(
+    store: &Store,
+    attempt: &Attempt,
+    handle: Handle,
+    work: &impl Fn() -> F,
+) -> Result<Option<T>, StoreError> {
+    let retry = async {
+        let mut pause = FIRST_PAUSE;
+        loop {
+            sleep(pause).await;
+            pause = (pause * 2).min(LONGEST_PAUSE);
+            match work().await {
+                Err(StoreError::Lost { .. }) => {}
+                outcome => return outcome.map(Some),
+            }
+        }
+    };
+    tokio::select! {
+        restored = await_restored(store, attempt, handle) => restored.map(|()| None),
+        done = retry, if attempt.recomputes().is_some() => done,
     }
 }
 

@@ -193,6 +193,7 @@ async fn relay_made(maker: String) -> Result<Tree> {
     let made = match maker.as_str() {
         "scatter" => scatter(300).await?,
         "take_turns" => take_turns(100).await?,
+        "nest" => nest().await?,
         "wrap_twice" => wrap_twice().await?,
         "wrap_in_time" => wrap_in_time().await?,
         _ => have_tree_copied().await?,
@@ -208,4 +209,19 @@ async fn take_turns(count: u64) -> Result<Tree> {
         ignore_argument(noise(turn, 8_000)?).await?;
     }
     Tree::from_paths([("part", noise(count, 1_600_000)?)])
+}
+
+/// Reads what its parent wrote, writes for its child, and reads what that gives.
+#[kiln::task(caps(spawn, write, read))]
+async fn pass_down(given: Blob, depth: u32) -> Result<Blob> {
+    let changed = async |blob: Blob| {
+        Blob::from_bytes(&Vec::from_iter(blob.bytes().await?.iter().map(|it| it.wrapping_add(3))))
+    };
+    let own = changed(given).await?;
+    changed(if depth == 0 { own } else { kiln::spawn(pass_down(own, depth - 1)).await? }).await
+}
+
+#[kiln::task(caps(spawn, write, read))]
+async fn nest() -> Result<Tree> {
+    Tree::from_paths([("part", pass_down(noise(1, 8_000)?, 10).await?)])
 }
