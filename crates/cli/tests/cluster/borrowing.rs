@@ -188,12 +188,24 @@ fn a_parent_that_gave_a_child_the_handle_of_one_that_it_dropped_is_computed_agai
 
 #[test]
 fn a_recomputation_does_not_wait_for_silent_holders_at_each_spawn() {
-    let gated = Gated::start(|_| "relay_made take_turns".into());
-    gated.holders.iter().for_each(|name| signal(&gated.cluster, name, Signal::STOP));
+    let (holders, spares) = STORES.split_at(2);
+    let set_up = |cluster: &Cluster, names: &[&str], is_up: bool| {
+        let how = if is_up { Signal::CONT } else { Signal::STOP };
+        names.iter().for_each(|name| signal(cluster, name, how));
+        wait_until("the leaders have noticed", || {
+            cluster.status().nodes.iter().all(|it| !names.contains(&&*it.name) || it.up == is_up)
+        });
+    };
+    let gated = Gated::start(|cluster| {
+        set_up(cluster, spares, false);
+        "relay_made take_turns".into()
+    });
+    set_up(&gated.cluster, holders, false);
+    set_up(&gated.cluster, spares, true);
     gated.open_gate();
     // Waiting at each of its hundred spawns would take longer than a test may.
     gated.join();
-    gated.holders.iter().for_each(|name| signal(&gated.cluster, name, Signal::CONT));
+    set_up(&gated.cluster, holders, true);
     assert!(starts(&gated.cluster, "take_turns") > 1);
 }
 
