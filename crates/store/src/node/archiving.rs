@@ -116,8 +116,14 @@ impl StoreNode {
     /// Runs on a holder. Makes its copies of `packs` sound, by restoring them from the archive or
     /// by checking those from before a restart. The work continues if the caller hangs up.
     pub(super) async fn on_unarchive(self: Arc<Self>, Unarchive(packs): Unarchive) {
-        let all = stream::iter(packs).map(move |pack| self.clone().unarchive(pack));
-        _ = tokio::spawn(all.buffer_unordered(UNARCHIVES_AT_ONCE).count()).await;
+        let restore = async move {
+            let all = stream::iter(packs.clone()).map(|pack| self.clone().unarchive(pack));
+            all.buffer_unordered(UNARCHIVES_AT_ONCE).count().await;
+            // The caller may copy these packs at once. Until the catalog has heard that they are
+            // restored, it would have such copies deleted.
+            self.on_vouch(packs).await;
+        };
+        _ = tokio::spawn(restore).await;
     }
 
     async fn unarchive(self: Arc<Self>, pack: PackId) -> Option<()> {
