@@ -8,3 +8,6 @@
 **Fix.** A holder says when it has just restored its copy, and the catalog then lists the pack again.
 
 **Test.** `a_pack_that_is_restored_from_an_archive_is_listed_although_it_has_just_been_collected` in `crates/catalog/src/tests.rs`. It was seen to fail with the fix switched off. The script now holds, and so does its control.
+
+That first fix still missed if only one holder had the pack: its second copy was made at once, and deleted if the catalog heard of it before the restored one. A holder now
+reports what it has restored before it answers. `a_results_objects_outlive_its_job_the_catalog_a_restart_and_one_of_their_holders` in `crates/cli/tests/cluster/reuse.rs` failed without that.

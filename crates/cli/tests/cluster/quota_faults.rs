@@ -2,6 +2,7 @@
 
 use std::{fs, time::Instant};
 
+use kiln_test_modules::FILES_TASKS;
 use rustix::process::{Pid, Signal, kill_process};
 
 use crate::{
@@ -112,7 +113,8 @@ fn a_result_that_is_a_file_of_its_argument_is_reused_from_a_later_upload() {
     cluster.write("in/a", &bytes);
     let pick = |other: &str| {
         cluster.write("in/b", other);
-        cluster.run(&format!("pick_file {} a", cluster.put(&cluster.path("in")))).ok()
+        let tree = cluster.put(&cluster.path("in"));
+        cluster.kiln(&["run", "--no-fetch", FILES_TASKS, "pick_file", &tree, "a"]).ok()
     };
     pick("one");
     cluster.kiln(&["cluster", "down"]).ok();

@@ -114,3 +114,9 @@ async fn mounting_and_storing_work_natively_too() -> Result<()> {
     assert!(kiln::fs::mount_at("/src", &sources).is_err());
     Ok(())
 }
+
+/// One file of `tree`, which it neither reads nor copies.
+#[kiln::task(caps(read), cache)]
+async fn pick_file(tree: Tree, path: String) -> Result<Blob> {
+    tree.file(&path).await
+}

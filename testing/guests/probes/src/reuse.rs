@@ -82,9 +82,3 @@ async fn cook_either(asset: u32, sources: kiln::Tree) -> Result<Blob> {
 async fn build_either(asset: u32, sources: kiln::Tree) -> Result<Blob> {
     cook_either(asset, sources).await
 }
-
-/// One file of `tree`, which it neither reads nor copies.
-#[kiln::task(caps(read), cache)]
-async fn pick_file(tree: kiln::Tree, path: String) -> Result<Blob> {
-    tree.file(&path).await
-}
