@@ -44,6 +44,31 @@ async fn fan(attempt: &Attempt, child: &str, count: usize) -> Result<(), Stopped
     join(attempt, count).await.map(drop)
 }
 
+/// Tasks that wait once and then compute, beside endless ones that have had a child.
+async fn race(attempt: &Attempt, name: &str) -> Result<(), Stopped> {
+    match name {
+        "race a sibling" | "race an uncle" => {
+            let (quick, slow) = match name {
+                "race a sibling" => ("race quickly", "has a helper"),
+                _ => ("race by a child", "race slowly"),
+            };
+            spawn(attempt, quick, payload(0), 1).await?;
+            spawn(attempt, slow, payload(0), 1).await?;
+            join(attempt, 1).await.map(drop)
+        }
+        "race by a child" => fan(attempt, "race quickly", 1).await,
+        "race quickly" => {
+            attempt.wait(Some(2 * SECOND)).await?;
+            attempt.sleep(4 * SECOND).await
+        }
+        "race slowly" => {
+            fan(attempt, "brief", 1).await?;
+            attempt.sleep(Duration::MAX).await
+        }
+        other => unreachable!("{other}"),
+    }
+}
+
 fn guest(attempt: &Attempt) -> BoxFuture<'_, Result<Outcome, Stopped>> {
     let hold = async |size_mib, duration| {
         allocate(attempt, size_mib).await?;
@@ -108,7 +133,7 @@ fn guest(attempt: &Attempt) -> BoxFuture<'_, Result<Outcome, Stopped>> {
             },
             "small" => hold(160, 2 * SECOND).await?,
             "large" => hold(900, 12 * SECOND).await?,
-            other => unreachable!("{other}"),
+            other => race(attempt, other).await?,
         }
         Ok(success(0))
     }
@@ -176,6 +201,15 @@ async fn a_task_that_wakes_behind_a_job_of_equal_rank_gets_turns() {
     sleep(SECOND).await;
     rig.submit(2, "endless").await;
     assert_eq!(rig.finish(wakes).await.outcome, success(0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_woken_task_takes_a_slot_from_a_parent_that_is_not_above_it() {
+    for root in ["race a sibling", "race an uncle"] {
+        let began = Instant::now();
+        ends_on(1, root).await;
+        assert!(began.elapsed() < 15 * SECOND, "{root} took {:?}", began.elapsed());
+    }
 }
 
 #[tokio::test(start_paused = true)]

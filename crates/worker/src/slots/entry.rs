@@ -7,7 +7,7 @@ use tokio::time::Instant;
 
 use crate::signal::AttemptSignal;
 
-/// The level of an attempt that is not a parent.
+/// The level in its queue of an attempt that is not a parent, and has not just woken.
 pub(super) const LEAF: u32 = u32::MAX;
 
 /// Why an attempt neither holds a slot nor is queued for one.
@@ -34,8 +34,10 @@ pub(super) struct SlotEntry {
     pub(super) has_held: bool,
     /// It carries on from an earlier attempt, and other tasks may be unable to end until it has run.
     pub(super) resumes: bool,
-    /// Its task's depth if it is a parent, and otherwise [`LEAF`].
-    pub(super) level: u32,
+    /// How many ancestors its task has.
+    pub(super) depth: u32,
+    /// Whether it has a child that it has not seen end.
+    pub(super) is_parent: bool,
     /// When it arrived. This is cleared when it first requests a slot.
     pub(super) fetching_since: Option<Instant>,
 }
@@ -64,8 +66,8 @@ impl SlotStatus {
     }
 }
 
-/// Orders a job's queue: parents first, from the root down, then by reason, then longest path first,
-/// and then in the order of the requests.
+/// Orders a job's queue: parents and woken attempts first, from the root down, then by reason, then
+/// longest path first, and then in the order of the requests.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct QueueKey {
     pub(super) level: u32,

@@ -91,7 +91,8 @@ impl Slots {
             expected: Duration::ZERO,
             has_held: false,
             resumes: false,
-            level: LEAF,
+            depth: 0,
+            is_parent: false,
             fetching_since: Some(now),
         };
         self.entries.insert(id, entry);
@@ -112,9 +113,16 @@ impl Slots {
         self.entries.entry(id).and_modify(|entry| entry.resumes = true);
     }
 
-    /// Marks the attempt as a parent, which goes ahead of its job's deeper tasks.
-    pub(crate) fn mark_parent(&mut self, id: AttemptId, depth: u32) {
-        self.entries.entry(id).and_modify(|entry| entry.level = depth);
+    pub(crate) fn set_depth(&mut self, id: AttemptId, depth: u32) {
+        self.entries.entry(id).and_modify(|entry| entry.depth = depth);
+    }
+
+    /// A parent goes ahead of its job's deeper tasks. One that resumes stays a parent, since it may
+    /// have children that it has yet to spawn again.
+    pub(crate) fn set_is_parent(&mut self, id: AttemptId, is_parent: bool) {
+        if let Some(entry) = self.entries.get_mut(&id) {
+            entry.is_parent = is_parent || entry.is_parent && entry.resumes;
+        }
     }
 
     pub(crate) fn set_share_rank(&mut self, job: JobId, share_rank: FairShareRank) {
@@ -149,7 +157,9 @@ impl Slots {
                 _ if entry.has_held || entry.resumes => QueueReason::Woken,
                 _ => QueueReason::Fresh,
             };
-            let key = QueueKey::new(entry.level, reason, entry.expected, self.request_count);
+            let is_ahead = entry.is_parent || reason == QueueReason::Woken;
+            let level = if is_ahead { entry.depth } else { LEAF };
+            let key = QueueKey::new(level, reason, entry.expected, self.request_count);
             self.set_status(id, SlotStatus::Queued(key));
             self.assign_slots();
         }
@@ -256,7 +266,9 @@ impl Slots {
     }
 
     fn next_to_run(&self) -> Option<AttemptId> {
-        if let Some(id) = self.turns.current.filter(|id| !self.holders.contains_key(id)) {
+        if let Some(id) = self.turns.current.or(self.turns.lender)
+            && !self.holders.contains_key(&id)
+        {
             return Some(id);
         }
         let heads =
@@ -280,6 +292,9 @@ impl Slots {
         self.demand += i32::from(to.is_demand()) - i32::from(entry.status.is_demand());
         let lasted = now - std::mem::replace(&mut entry.since, now);
         entry.spent[entry.status.phase()] += lasted;
+        if !matches!(to, SlotStatus::Queued(_)) {
+            self.turns.lender.take_if(|lender| *lender == id);
+        }
         if to != SlotStatus::Holding {
             let has_held = entry.status == SlotStatus::Holding;
             self.turns.end(id, if has_held { lasted } else { Duration::ZERO });

@@ -13,18 +13,23 @@ const WOKEN_WAITS: Duration = Duration::from_millis(250);
 
 impl Slots {
     /// Preempts an attempt of the same job for each woken attempt or parent that has queued for too long.
-    /// It may be about to cancel the holders, or to spawn work for idle nodes. A slot goes only up the
-    /// tree, or sideways to one that has woken, so it is never taken back.
+    /// It may be about to cancel the holders, or to spawn work for idle nodes. A woken attempt leaves
+    /// alone the parents that may be its ancestors, and a preempted parent takes only from deeper tasks.
     pub(crate) fn preempt_for_woken(&self) {
         for job in &self.queued_jobs {
             let Some((key, (_, since))) = self.jobs[job].queue.first_key_value() else {
                 continue;
             };
             let of_job = self.preemptible().filter(|(id, _)| id.task.job == *job);
-            let deepest = of_job.map(|(id, since)| (self.entries[&id].level, since, id)).max();
+            let holders = of_job.map(|(id, since)| (&self.entries[&id], since, id));
+            let takeable = holders.filter(|(holder, ..)| match key.reason {
+                QueueReason::Woken => !holder.is_parent || holder.depth >= key.level,
+                QueueReason::Preempted => holder.depth > key.level,
+                QueueReason::Fresh => false,
+            });
             if since.elapsed() > WOKEN_WAITS
-                && let Some((level, _, victim)) = deepest
-                && (level > key.level || level == key.level && key.reason == QueueReason::Woken)
+                && let Some((.., victim)) =
+                    takeable.map(|(it, since, id)| (!it.is_parent, it.depth, since, id)).max()
             {
                 self.entries[&victim].signal.set_hold(SlotHold::YieldRequested);
             }

@@ -26,6 +26,8 @@ const PREEMPTED_WAITS: Duration = Duration::from_secs(2);
 pub(super) struct Turns {
     /// The attempt that has its turn, or gets the next slot for it.
     pub(super) current: Option<AttemptId>,
+    /// The attempt that has given up its slot for the turn, and gets it back afterwards.
+    pub(super) lender: Option<AttemptId>,
     rests_until: Option<Instant>,
     count: u64,
 }
@@ -63,7 +65,8 @@ impl Slots {
             self.turns.current = Some(id);
             job.turns =
                 JobTurns { latest: self.turns.count, goes_to_oldest: !job.turns.goes_to_oldest };
-            if let Some(victim) = self.victim() {
+            self.turns.lender = self.victim();
+            if let Some(victim) = self.turns.lender {
                 self.entries[&victim].signal.set_hold(SlotHold::YieldRequested);
             }
         }

@@ -137,9 +137,8 @@ impl WorkerState {
         let (id, signal) = (start.attempt, Arc::<AttemptSignal>::default());
         self.slots.admit(id, signal.clone(), start.share_rank);
         self.slots.set_expected_path(id, start.hint.path.into());
-        if start.has_open_children {
-            self.slots.mark_parent(id, start.depth);
-        }
+        self.slots.set_depth(id, start.depth);
+        self.slots.set_is_parent(id, start.has_open_children);
         if start.has_open_children || start.is_overdue {
             self.slots.mark_resuming(id);
         }
@@ -229,9 +228,9 @@ impl WorkerState {
     /// Arranges for the outcome of `task` to be delivered to the attempt's mailbox.
     pub(crate) fn await_task(&mut self, id: AttemptId, task: TaskId, is_child: bool) {
         let Some(record) = self.attempts.get_mut(&id) else { return };
-        if is_child && !std::mem::replace(&mut record.is_parent, true) {
-            record.is_catching_up = false;
-            self.slots.mark_parent(id, record.depth);
+        if is_child {
+            (record.is_parent, record.is_catching_up) = (true, false);
+            self.slots.set_is_parent(id, true);
         }
         if record.open.insert(task, is_child).is_none() {
             self.outbox_of(id).awaited.entry(task).or_default().insert(id);
@@ -251,6 +250,9 @@ impl WorkerState {
             self.stop_waiting(id);
             let Some(record) = self.attempts.get_mut(&id) else { continue };
             record.open.remove(&task);
+            if record.open.is_empty() {
+                self.slots.set_is_parent(id, false);
+            }
             record.is_tainted |= is_tainted;
             record.signal.wake();
             self.resize(id, |record| record.ended.push(task, outcome));
