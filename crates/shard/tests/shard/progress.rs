@@ -56,6 +56,21 @@ async fn race(attempt: &Attempt, name: &str) -> Result<(), Stopped> {
             spawn(attempt, slow, payload(0), 1).await?;
             join(attempt, 1).await.map(drop)
         }
+        "race a giant" => {
+            allocate(attempt, 800).await?;
+            let giant = spawn(attempt, "race for 150 s", payload(0), 1).await?[0];
+            loop {
+                spawn(attempt, "race for 2 s", payload(0), 1).await?;
+                if attempt.wait(None).await?.iter().any(|&(task, _)| task == giant) {
+                    return Ok(());
+                }
+            }
+        }
+        "race for 150 s" => {
+            allocate(attempt, 500).await?;
+            attempt.sleep(150 * SECOND).await
+        }
+        "race for 2 s" => attempt.sleep(2 * SECOND).await,
         "race by a child" => fan(attempt, "race quickly", 1).await,
         "race quickly" => {
             attempt.wait(Some(2 * SECOND)).await?;
@@ -210,6 +225,18 @@ async fn a_woken_task_takes_a_slot_from_a_parent_that_is_not_above_it() {
         ends_on(1, root).await;
         assert!(began.elapsed() < 15 * SECOND, "{root} took {:?}", began.elapsed());
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_parents_turns_at_memory_leave_its_child_ever_longer_to_end() {
+    let rig = Rig::start().await;
+    let node = Node::with_slots(&rig, guest, 4).await;
+    let mut submit = submit(1, "race a giant");
+    submit.overrides.memory_bytes = Some(1 << 30);
+    rig.call(&submit).await.unwrap();
+    sleep(400 * SECOND).await;
+    assert_eq!(rig.finish(submit.job.root()).await.outcome, success(0));
+    assert!(node.runs("race for 150 s").len() <= 4);
 }
 
 #[tokio::test(start_paused = true)]

@@ -14,6 +14,9 @@ use tokio::time::Instant;
 use super::{AttemptState, WorkerState};
 
 const FIRST_TURN: Duration = Duration::from_secs(5);
+/// A parent's children are evicted for it only in the last moment of a turn that is at least this long.
+const SHORTEST_EVICTING_TURN: Duration = Duration::from_secs(40);
+const LAST_MOMENT: Duration = Duration::from_secs(1);
 /// This makes a turn of several days.
 const MAX_DOUBLINGS: u8 = 16;
 
@@ -58,7 +61,8 @@ impl WorkerState {
     }
 
     /// Reserves the memory for the current turn, and returns whether it could. The task's own children
-    /// are evicted if that is enough, since they may never end otherwise.
+    /// may never end otherwise, so they are evicted if they outlast a long turn and that is enough. The
+    /// next turn is then twice as long, so a child that does end is left long enough in the end.
     pub(crate) fn reserve_for_turn(&mut self) -> bool {
         let Some(turn @ Turn { id, size_bytes, .. }) = self.memory_turns.current else {
             return false;
@@ -67,10 +71,15 @@ impl WorkerState {
             record.parent == Some(id.task)
                 || id.task.is_root() && child.task.job == id.task.job && *child != id
         };
-        let below = self.attempts.iter().filter(|(child, record)| is_below(child, record));
+        let may_evict = turn.length >= SHORTEST_EVICTING_TURN
+            && turn.began.elapsed() + LAST_MOMENT >= turn.length;
+        let below = self.attempts.iter().filter(|(id, record)| may_evict && is_below(id, record));
         let mut below = Vec::from_iter(below.map(|(&id, it)| (it.arrival, it.memory_bytes(), id)));
         if self.lacking_bytes(size_bytes) > below.iter().map(|&(_, bytes, _)| bytes).sum() {
             return false;
+        }
+        if self.lacking_bytes(size_bytes) > 0 {
+            self.send_event(id, Action::OutlastedTurn);
         }
         below.sort();
         while self.lacking_bytes(size_bytes) > 0
