@@ -5,7 +5,7 @@
 
 use std::{collections::VecDeque, sync::Arc};
 
-use imbl::OrdMap;
+use imbl::{OrdMap, OrdSet};
 use kiln_types::{FIRST_OPERATOR, PackId};
 use serde::{Deserialize, Serialize};
 
@@ -26,6 +26,8 @@ const REPEATS_DIVISOR: u64 = 2;
 const REMEMBERED_UPLOADS: usize = 64;
 /// Once an uploaded pack has this many copies, further ones are charged and not remembered.
 const REMEMBERED_COPIES: usize = 16;
+/// Further packs that a user takes up in one period are charged to each task that needs them.
+const REMEMBERED_TAKEN_UP: usize = 32_768;
 /// A user has one `Spend` in flight on each node, and few are committed without an answer.
 const REMEMBERED_SPENDS: usize = 256;
 /// The most users in [`Allowances`], so that it is no larger than the catalog's other answers.
@@ -43,6 +45,9 @@ pub enum AccountCommand {
     Upload { user: Arc<str>, pack: PackId, id: u64, size_bytes: u64 },
     /// Takes back an `Upload` whose holder could not store its copy.
     Refund { user: Arc<str>, pack: PackId, id: u64, size_bytes: u64 },
+    /// Asks to charge for exempt packs of `user`'s, each with its size, that an output needs. Those
+    /// that another task has just taken up are not charged again. Replies as `Spend` does.
+    TakeUp { user: Arc<str>, packs: Vec<(PackId, u32)>, accepted_quota_bytes: u64 },
     /// Says how much of other users' data all of `user`'s pins need.
     Borrow { user: Arc<str>, size_bytes: u64 },
     /// Starts a recount, which will include everything that has been reported so far. It is ignored
@@ -188,6 +193,8 @@ struct StorageAccount {
     uncounted_bytes: u64,
     attempts: TrackedAttempts,
     borrowed: Borrowed,
+    /// The exempt packs that have been charged since the latest recount began.
+    taken_up: OrdSet<PackId>,
     /// The latest packs that they have uploaded, each with the ids of its copies.
     uploads: VecDeque<(PackId, Vec<u64>)>,
     /// The ids of their latest spends, each with whether it was allowed.
@@ -199,11 +206,29 @@ struct StorageAccount {
 /// How much of other users' data one user's pins need.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct Borrowed {
-    /// It is exact when a pin is checked. As pins end, recounts bring it down.
-    size_bytes: u64,
+    /// The most that a pin's check has found since the latest recount began, and in the period
+    /// before. No recount lowers these, since it may have begun before the pin was made.
+    recent_bytes: [u64; 2],
+    /// What earlier checks found. As pins end, recounts bring it down.
+    older_bytes: u64,
     taken_over_bytes: u64,
-    /// The next recount may begin before that pin is made, so this many must begin before one lowers it.
-    recounts_to_wait: u8,
+}
+
+impl Borrowed {
+    fn size_bytes(&self) -> u64 {
+        self.recent_bytes.into_iter().fold(self.older_bytes, u64::max)
+    }
+
+    /// Of two figures that are close together, either may be the later.
+    fn note(&mut self, size_bytes: u64) {
+        (self.older_bytes, self.recent_bytes[0]) = (0, self.recent_bytes[0].max(size_bytes));
+    }
+
+    fn begin_recount(&mut self) {
+        let [latest_bytes, earlier_bytes] = self.recent_bytes;
+        self.older_bytes = self.older_bytes.max(earlier_bytes);
+        self.recent_bytes = [0, latest_bytes];
+    }
 }
 
 impl StorageAccount {
@@ -219,9 +244,7 @@ impl StorageAccount {
         let recent_bytes = found.usage.recent_bytes.saturating_add(missed_bytes);
         self.usage = StorageUsage { recent_bytes, ..found.usage };
         self.borrowed.taken_over_bytes = found.taken_over_bytes;
-        if self.borrowed.recounts_to_wait == 0 {
-            self.borrowed.size_bytes = self.borrowed.size_bytes.min(found.most_borrowed_bytes);
-        }
+        self.borrowed.older_bytes = self.borrowed.older_bytes.min(found.most_borrowed_bytes);
     }
 
     /// A recount that has begun since has forgotten the upload, and will drop its charge.
@@ -265,13 +288,12 @@ impl StorageAccounts {
             AccountCommand::Refund { user, pack, id, size_bytes } => {
                 self.update(&user, |account| account.refund(pack, id, size_bytes));
             }
-            AccountCommand::Borrow { user, size_bytes } => self.update(&user, |account| {
-                // Of two that are close together, either may be the later.
-                let borrowed = &mut account.borrowed;
-                let least_bytes =
-                    if borrowed.recounts_to_wait > 0 { borrowed.size_bytes } else { 0 };
-                (borrowed.size_bytes, borrowed.recounts_to_wait) = (size_bytes.max(least_bytes), 2);
-            }),
+            AccountCommand::Borrow { user, size_bytes } => {
+                self.update(&user, |account| account.borrowed.note(size_bytes));
+            }
+            AccountCommand::TakeUp { user, packs, accepted_quota_bytes } => {
+                return self.take_up(user, packs, accepted_quota_bytes);
+            }
             AccountCommand::BeginRecount { round } => self.begin_recount(round),
             AccountCommand::EndRecount { round, figures } => self.end_recount(round, figures),
             AccountCommand::SetQuota { user, quota_bytes, .. } => {
@@ -323,7 +345,8 @@ impl StorageAccounts {
         let quota_bytes = account.quota_bytes.unwrap_or_else(default_bytes);
         let (mut usage, is_default) = (account.usage, account.quota_bytes.is_none());
         usage.recent_bytes -= account.repeated_bytes().min(quota_bytes / REPEATS_DIVISOR);
-        let Borrowed { size_bytes, taken_over_bytes, .. } = account.borrowed;
+        let (size_bytes, taken_over_bytes) =
+            (account.borrowed.size_bytes(), account.borrowed.taken_over_bytes);
         // A default quota grows by half of whatever others release.
         let reserved_bytes = size_bytes.saturating_sub(taken_over_bytes) >> u8::from(is_default);
         Statement { user: user.clone(), usage, reserved_bytes, quota_bytes, is_default }
@@ -382,6 +405,26 @@ impl StorageAccounts {
         }
     }
 
+    fn take_up(
+        &mut self,
+        user: Arc<str>,
+        mut packs: Vec<(PackId, u32)>,
+        accepted_quota_bytes: u64,
+    ) -> Reply {
+        if let Some(account) = self.by_user.get(&user) {
+            packs.retain(|(pack, _)| !account.taken_up.contains(pack));
+        }
+        let wanted_bytes = packs.iter().map(|it| u64::from(it.1)).sum();
+        let spend = Spend { user, wanted_bytes, accepted_quota_bytes, ..Spend::default() };
+        let reply = self.spend(&spend);
+        if let Reply::Allowance(_) = reply {
+            let taken_up = &mut self.by_user.entry(spend.user).or_default().taken_up;
+            let room = REMEMBERED_TAKEN_UP.saturating_sub(taken_up.len());
+            taken_up.extend(packs.into_iter().take(room).map(|(pack, _)| pack));
+        }
+        reply
+    }
+
     fn upload(&mut self, user: Arc<str>, pack: PackId, id: u64, size_bytes: u64) -> Reply {
         let mut uploads = self.by_user.get(&user).into_iter().flat_map(|account| &account.uploads);
         let mut ids = uploads.find(|it| it.0 == pack).map_or(Vec::new(), |it| it.1.clone());
@@ -421,7 +464,8 @@ impl StorageAccounts {
         self.update_all(|_, account| {
             account.uncounted_bytes = 0;
             account.attempts.begin_recount();
-            account.borrowed.recounts_to_wait = account.borrowed.recounts_to_wait.saturating_sub(1);
+            account.borrowed.begin_recount();
+            account.taken_up.clear();
             // The recount drops the charge for a pack that was never stored, so that charge
             // cannot cover further copies.
             account.uploads.clear();
@@ -448,7 +492,7 @@ impl StorageAccounts {
         let update = |(user, mut account): (Arc<str>, StorageAccount)| {
             change(&user, &mut account);
             let is_needed = account.usage.total_bytes() > 0
-                || account.borrowed.size_bytes > 0
+                || account.borrowed.size_bytes() > 0
                 || account.quota_bytes.is_some();
             is_needed.then_some((user, account))
         };
@@ -573,6 +617,22 @@ mod tests {
         accounts.apply(upload(0, 300));
         accounts.apply(end("ada", StorageUsage { pinned_bytes: 300, ..StorageUsage::default() }));
         assert_eq!(total_bytes(&accounts), 300, "it counts twice");
+    }
+
+    #[test]
+    fn the_room_of_an_ended_pin_comes_back_while_smaller_ones_are_renewed() {
+        let mut accounts = accounts();
+        let borrow = |size_bytes| AccountCommand::Borrow { user: "ada".into(), size_bytes };
+        accounts.apply(borrow(800));
+        for round in 1..=2 {
+            accounts.apply(borrow(100));
+            assert_eq!(accounts.statement(&"ada".into()).reserved_bytes, 400);
+            accounts.apply(AccountCommand::BeginRecount { round });
+            let found = Recounted { most_borrowed_bytes: 100, ..Recounted::default() };
+            accounts
+                .apply(AccountCommand::EndRecount { round, figures: vec![("ada".into(), found)] });
+        }
+        assert_eq!(accounts.statement(&"ada".into()).reserved_bytes, 50);
     }
 
     #[test]

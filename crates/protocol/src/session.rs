@@ -211,6 +211,8 @@ pub struct QuotaTerms {
     pub default_bytes: u64,
     /// The attempts of a task that have the same count here only repeat each other's writes.
     pub own_restarts: u32,
+    /// Whether it starts beside another live attempt.
+    pub is_speculative: bool,
 }
 
 /// An attempt for a node to run.

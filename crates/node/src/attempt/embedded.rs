@@ -31,7 +31,7 @@ pub(crate) async fn extract(
     let scratch = node.store.scratch_for(attempt.owner().clone());
     scratch.set_attempt(attempt.id());
     let accepted_quota_bytes = attempt.quota_terms().default_bytes;
-    scratch.set_terms(WriteTerms { run: None, accepted_quota_bytes });
+    scratch.set_terms(WriteTerms { accepted_quota_bytes, ..WriteTerms::default() });
     let copy = copy_out(node.store.clone(), scratch.clone(), outer.clone(), inner.clone());
     // Hashing would hold up a guest's thread. The set aborts the copy if the attempt is stopped.
     let mut copying = JoinSet::new();

@@ -138,7 +138,11 @@ fn write_terms(attempt: &Attempt) -> WriteTerms {
     let run = postcard::to_stdvec(&(attempt.id().task, terms.own_restarts));
     let hash = blake3::hash(&run.expect("plain data always encodes"));
     let run = u64::from_le_bytes(std::array::from_fn(|at| hash.as_bytes()[at]));
-    WriteTerms { run: run.try_into().ok().map(RunId), accepted_quota_bytes: terms.default_bytes }
+    WriteTerms {
+        run: run.try_into().ok().map(RunId),
+        accepted_quota_bytes: terms.default_bytes,
+        is_speculative: terms.is_speculative,
+    }
 }
 
 /// Awaits the store without holding a slot. A transient error ends the attempt, and never becomes

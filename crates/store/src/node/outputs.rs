@@ -8,7 +8,7 @@ use std::{
     sync::{Arc, Weak},
 };
 
-use kiln_catalog::Exemption;
+use kiln_catalog::{Exemption, MAX_BATCH_LEN};
 use kiln_types::{Object, PackId};
 
 use super::{Scratch, StoreNode, waiting::WriteOwner};
@@ -40,25 +40,25 @@ impl StoreNode {
         owner: Weak<WriteOwner>,
     ) -> Result<()> {
         let (catalog, mut layer) = (&self.cluster.catalog, Vec::from_iter(seen.iter().copied()));
-        let (mut exempt, mut size_bytes) = (Vec::new(), 0);
+        let (mut exempt, mut has_ended) = (Vec::new(), false);
         while !layer.is_empty() {
             let found = catalog.inspect(&std::mem::take(&mut layer)).await?;
             for summary in found.into_iter().filter(|it| it.writer.as_ref() == Some(&user)) {
                 layer.extend(summary.refs.iter().filter(|&&pack| seen.insert(pack)));
                 match summary.exemption {
                     Exemption::None => {}
-                    Exemption::Exempt => {
-                        exempt.push(summary.location.pack);
-                        size_bytes += u64::from(summary.size_bytes);
-                    }
-                    // It is in the account already, so all that matters is whether that has any room.
-                    Exemption::Ended => size_bytes = size_bytes.max(1),
+                    Exemption::Exempt => exempt.push((summary.location.pack, summary.size_bytes)),
+                    Exemption::Ended => has_ended = true,
                 }
             }
         }
-        if size_bytes > 0 {
-            self.charge_older(&user, size_bytes, &owner).await?;
+        // Those are in the account already, so all that matters is whether it has any room.
+        if has_ended {
+            self.charge_older(&user, 1, &owner).await?;
         }
-        catalog.exempt(exempt, Exemption::Ended).await
+        for packs in exempt.chunks(MAX_BATCH_LEN) {
+            self.take_up(&user, packs.to_vec(), &owner).await?;
+        }
+        catalog.exempt(exempt.into_iter().map(|(pack, _)| pack).collect(), Exemption::Ended).await
     }
 }

@@ -25,7 +25,7 @@ use futures::{
 use kiln_catalog::{
     AccountCommand, Allowances, AttemptWrites, OverQuota, PackFacts, Reply, RunId, Spend,
 };
-use kiln_types::WriterId;
+use kiln_types::{PackId, WriterId};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
@@ -37,6 +37,8 @@ use crate::{StoreError, error::Result, wire::WritePackError};
 
 /// A write that fits in an old allowance waits this long for a new one.
 const RENEWAL_WAIT: Duration = Duration::from_secs(1);
+/// If shard 0 takes longer than this, exempt packs are charged to the allowance like any write.
+const TAKE_UP_WAIT: Duration = Duration::from_secs(5);
 /// How long a refusal is cached.
 const REFUSAL_LASTS: Duration = Duration::from_secs(1);
 /// How often a waiting write checks that its attempt is still alive.
@@ -59,6 +61,8 @@ pub struct WriteTerms {
     pub run: Option<RunId>,
     /// The user's default quota when the job was accepted, from [`Store::default_quota_bytes`].
     pub accepted_quota_bytes: u64,
+    /// Whether it began beside another live attempt. It then gives way if both do not fit.
+    pub is_speculative: bool,
 }
 
 impl WriteTerms {
@@ -282,6 +286,27 @@ impl StoreNode {
         self.charge(user, Write { size_bytes, by }, owner).await
     }
 
+    /// Charges for exempt packs. Shard 0 is asked first, since only it can tell that another task
+    /// has just been charged for them.
+    pub(super) async fn take_up(
+        self: &Arc<Self>,
+        user: &Arc<str>,
+        packs: Vec<(PackId, u32)>,
+        owner: &Weak<WriteOwner>,
+    ) -> Result<()> {
+        let terms = owner.upgrade().and_then(|it| Some(it.meter.get()?.terms)).unwrap_or_default();
+        let size_bytes = packs.iter().map(|it| u64::from(it.1)).sum();
+        let accepted_quota_bytes = terms.accepted_quota_bytes;
+        let command = AccountCommand::TakeUp { user: user.clone(), packs, accepted_quota_bytes };
+        match timeout(TAKE_UP_WAIT, self.cluster.catalog.account(command)).await {
+            Ok(Ok(Reply::Allowance(_))) => Ok(()),
+            Ok(Ok(Reply::OverQuota(over)) | Err(StoreError::OverQuota(over))) => {
+                Err(StoreError::OverQuota(over))
+            }
+            _ => self.charge_older(user, size_bytes, owner).await,
+        }
+    }
+
     /// Charges for older packs that an attempt takes up, which are no part of its own total.
     pub(super) async fn charge_older(
         self: &Arc<Self>,
@@ -311,6 +336,10 @@ impl StoreNode {
             let attempt = owner.upgrade().and_then(|owner| owner.attempt.get().copied());
             if !is_for_now || attempt.is_none() || Instant::now() > deadline {
                 return Err(StoreError::OverQuota(over));
+            }
+            // What it would wait for may be the live original's, which waits for it in turn.
+            if write.by.as_ref().is_some_and(|it| it.terms.is_speculative) {
+                return Err(StoreError::unavailable("the quota has no room for a second attempt"));
             }
             waiting.get_or_insert_with(|| {
                 let problem = self.cluster.network.problems().raise(format_args!(

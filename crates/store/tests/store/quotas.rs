@@ -212,7 +212,8 @@ async fn an_output_must_fit_in_the_quota_even_if_its_data_had_become_free() {
         scratch.set_terms(WriteTerms::default());
         scratch.charge_outputs(objects).await
     };
-    assert_eq!(give(&results[0]).await, Ok(()));
+    let at_once = futures::future::join_all((0..8).map(|_| give(&results[0]))).await;
+    assert_eq!(at_once, vec![Ok(()); 8]);
     assert!(is_refused(&give(&results[1]).await));
     assert_eq!(give(&results[0]).await, Ok(()), "it is charged once");
 }
@@ -252,4 +253,17 @@ async fn a_put_finds_the_few_nodes_that_have_room_in_a_large_cluster() {
     for seed in 0..8 {
         rig.client().put_bytes(data(seed, 20_000)).await.unwrap();
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_speculative_attempt_gives_way_if_the_quota_has_no_room_for_both() {
+    let rig = Rig::new(3, QUICK);
+    rig.client().set_quota("eve", Some(5_000_000)).await.unwrap();
+    let write = async |is_speculative| {
+        let (scratch, run) = (attempt_of(&rig, "eve").1, Some(RunId(1.try_into().unwrap())));
+        scratch.set_terms(WriteTerms { run, is_speculative, ..WriteTerms::default() });
+        timeout(Duration::from_secs(30), store(scratch, 4_500_000)).await.expect("it waits")
+    };
+    assert_eq!(write(false).await, Ok(()));
+    assert!(write(true).await.is_err_and(|error| error.is_transient()));
 }
