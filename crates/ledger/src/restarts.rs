@@ -185,10 +185,13 @@ impl Ledger {
         let children = self.task(attempt.task).map_or(&[][..], |task| &task.children);
         let has_doubtful = (children.iter().filter_map(|&child| self.task(child)))
             .any(|child| child.restarts.is_doubtful && child.spawned_by == attempt.number);
+        // The first wasted restart always counts, since that is what makes nodes spare the task.
+        let is_excused =
+            is_crowded_out && self.task(attempt.task).is_some_and(Task::is_costly_to_restart);
         let Some(Task { restarts, .. }) = self.task_mut(attempt.task) else { return false };
         restarts.memory_bytes = restarts.memory_bytes.max(memory_bytes);
         restarts.own_evictions = restarts.own_evictions.wrapping_add((!is_crowded_out).into());
-        restarts.wasted += u8::from(has_doubtful && restarts.orphans > 0 && !is_crowded_out);
+        restarts.wasted += u8::from(has_doubtful && restarts.orphans > 0 && !is_excused);
         if restarts.wasted < MAX_WASTED_RESTARTS {
             return true;
         }

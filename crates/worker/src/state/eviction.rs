@@ -145,10 +145,12 @@ impl WorkerState {
         self.attempts.get(&id).is_some_and(|evicted| {
             let own = || self.attempts.values().filter(|it| it.user == evicted.user);
             let own_waiting = || own().filter(|it| it.waiting.is_some()).count();
-            evicted.is_costly_to_restart
-                && own().count() < self.attempts.len()
-                && own().map(AttemptState::memory_bytes).sum::<u64>()
-                    <= self.memory.hard_limit_bytes()
+            let limit_bytes = match evicted.is_costly_to_restart {
+                true => self.memory.hard_limit_bytes(),
+                false => self.memory.capacity_bytes,
+            };
+            own().count() < self.attempts.len()
+                && own().map(AttemptState::memory_bytes).sum::<u64>() <= limit_bytes
                 && own_waiting() <= self.waiting_parents.max_count.max(1)
         })
     }

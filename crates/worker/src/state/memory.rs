@@ -47,7 +47,7 @@ impl AttemptState {
 
 pub(crate) struct MemoryUsage {
     pub(crate) used_bytes: u64,
-    capacity_bytes: u64,
+    pub(super) capacity_bytes: u64,
 }
 
 impl MemoryUsage {

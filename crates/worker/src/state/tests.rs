@@ -131,3 +131,14 @@ async fn the_thread_of_a_nodes_sessions_never_waits_for_a_guest_that_has_the_loc
     _ = resume.send(());
     assert!(guest.join().unwrap().is_ok(), "the sessions' thread waited for the guest");
 }
+
+#[test]
+fn a_leaf_is_crowded_out_only_if_its_user_is_within_the_nodes_memory() {
+    for (size_mib, is_crowded_out) in [(900, true), (1100, false)] {
+        let mut state = state();
+        let leaf = admit(&mut state, 1, size_mib);
+        state.resize(leaf, |record| record.is_costly_to_restart = false);
+        admit(&mut state, 2, 400);
+        assert_eq!(state.is_crowded_out(leaf), is_crowded_out);
+    }
+}

@@ -1,0 +1,12 @@
+# Another user's use of memory made a task that fitted its quota fail with over_quota
+
+**Found** independently, at 9d1264d. It is older than that.
+
+**How it showed.** A task wrote 40 MiB of its user's 64, and was evicted twice for another user's tasks. It wrote the same bytes again, and failed.
+
+**Cause.** What an evicted attempt wrote is forgiven only if it was crowded out by other users, and a node said so only of parents that are costly to restart.
+
+**Fix.** A node says so of any attempt whose user alone is within the node's memory. A parent's first wasted restart still counts either way, since that is what makes
+nodes spare it. Each eviction now costs a pass over the node's attempts, which was not measured.
+
+**Test.** `a_leaf_is_crowded_out_only_if_its_user_is_within_the_nodes_memory` in `crates/worker/src/state/tests.rs`. Seen to fail without the fix.
