@@ -215,6 +215,11 @@ fn many_levels_that_read_each_others_packs_are_computed_again() {
 }
 
 #[test]
+fn a_task_that_gathers_many_small_blobs_is_computed_again() {
+    assert_is_computed_again("gather_small");
+}
+
+#[test]
 fn a_lost_result_that_comes_out_differently_fails_whoever_needs_it_and_says_so() {
     let gated = Gated::start(|_| "relay_part false".into());
     gated.wipe_stores_and_open_gate();

@@ -9,6 +9,18 @@ fn small_blobs_count_only_as_their_handles_and_can_still_be_read_and_returned() 
     assert_eq!(cluster.get(&result[1]), 7999_u32.to_le_bytes().repeat(1000));
 }
 
+#[test]
+fn small_blobs_that_nothing_needs_do_not_keep_a_log_from_being_stored() {
+    let cluster = Cluster::start();
+    let ada = cluster.path("ada");
+    cluster.kiln(&["cluster", "add-user", "ada", "-o", &ada]).ok();
+    cluster.put(&crate::harness::PROBES);
+    cluster.run(&format!("nothing --cluster {ada}")).ok();
+    let used_bytes = std::fs::metadata(&*crate::harness::PROBES).unwrap().len();
+    cluster.kiln(&["quota", "ada", &(used_bytes + 1_000_000).to_string()]).ok();
+    cluster.run(&format!("make_small_and_log --cluster {ada}")).ok();
+}
+
 /// A record is stored a moment after its job has ended, so this edits until one is found.
 fn wait_for_reuse(cluster: &Cluster, call_after_edit: impl Fn(usize) -> String) {
     let mut edits = 0..;

@@ -2,7 +2,7 @@
 //! the lists of what it may read next.
 
 use std::sync::{
-    Arc,
+    Arc, OnceLock,
     atomic::{AtomicU64, Ordering::Relaxed},
 };
 
@@ -19,6 +19,9 @@ const STEP_BYTES: u64 = 1 << 20;
 pub(crate) struct Buffers {
     attempt: Arc<Attempt>,
     scratch: Scratch,
+    /// Holds the small blobs that do not fit in the guest's handles. Which those are depends on timing,
+    /// and most are never needed again, so they must not share the attempt's own packs.
+    pub(crate) spilled: OnceLock<Scratch>,
     ahead: Arc<ReadAhead>,
     open_writers: AtomicU64,
     charged_bytes: AtomicU64,
@@ -29,7 +32,8 @@ pub(crate) struct OpenWriter(pub(crate) Arc<Buffers>);
 
 impl Buffers {
     pub(crate) fn new(attempt: Arc<Attempt>, scratch: Scratch, ahead: Arc<ReadAhead>) -> Arc<Self> {
-        Arc::new(Self { attempt, scratch, ahead, open_writers: 0.into(), charged_bytes: 0.into() })
+        let (spilled, open_writers, charged_bytes) = Default::default();
+        Arc::new(Self { attempt, scratch, spilled, ahead, open_writers, charged_bytes })
     }
 
     pub(crate) fn open_writer(self: &Arc<Self>) -> OpenWriter {
@@ -41,7 +45,9 @@ impl Buffers {
     /// result.
     pub(crate) fn charge(&self) {
         let writers_bytes = WRITER_BYTES * self.open_writers.load(Relaxed);
-        let exact_bytes = self.scratch.memory_bytes() + writers_bytes + self.ahead.memory_bytes();
+        let written_bytes =
+            self.scratch.memory_bytes() + self.spilled.get().map_or(0, Scratch::memory_bytes);
+        let exact_bytes = written_bytes + writers_bytes + self.ahead.memory_bytes();
         let size_bytes = exact_bytes / STEP_BYTES * STEP_BYTES;
         if self.charged_bytes.swap(size_bytes, Relaxed) != size_bytes {
             self.attempt.set_buffered(size_bytes);

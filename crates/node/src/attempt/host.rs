@@ -14,8 +14,8 @@ use kiln_store::{
     BlobWriter, Lender, MAX_WAITING_HINTS, ReadAhead, RunId, Scratch, Store, StoreError, WriteTerms,
 };
 use kiln_types::{
-    Ancestors, Cap, EmbeddedModule, Manifest, Object, Outcome, Publication, Refusal, Spec, Stopped,
-    TaskId, TreeEntry,
+    Ancestors, Cap, EmbeddedModule, Item, Manifest, Object, Outcome, Publication, Refusal, Spec,
+    Stopped, TaskId, TreeEntry,
 };
 use kiln_worker::Attempt;
 use parking_lot::Mutex;
@@ -90,6 +90,26 @@ impl AttemptHost {
 
     pub(crate) fn user(&self) -> kiln_sandbox::UserKey {
         kiln_sandbox::UserKey(self.attempt.user())
+    }
+
+    /// Puts spilled blobs back in their handles. Nothing that leaves the attempt may lead to their packs.
+    pub(crate) async fn unspill(&self, objects: Vec<&mut Object>) -> Result<(), StoreError> {
+        let Some(spilled) = self.buffers.spilled.get() else { return Ok(()) };
+        for object in objects {
+            spilled.unpack(object).await?;
+        }
+        Ok(())
+    }
+
+    /// Like [`Self::unspill`], but moves them to the attempt's own packs, since there may be many.
+    pub(crate) async fn unspill_outputs(&self, outputs: &mut [Object]) -> Result<(), StoreError> {
+        let Some(spilled) = self.buffers.spilled.get() else { return Ok(()) };
+        for output in outputs {
+            if spilled.unpack(output).await? {
+                *output = self.scratch.packed(output).await?;
+            }
+        }
+        Ok(())
     }
 
     /// Awaits a read from the store, without a slot. If the data is lost, this asks for it to be recomputed.
@@ -207,7 +227,14 @@ impl kiln_sandbox::Host for AttemptHost {
         self.attempt.done_computing();
     }
 
-    async fn spawn(&self, spec: Spec) -> Result<TaskId, Stopped> {
+    async fn spawn(&self, mut spec: Spec) -> Result<TaskId, Stopped> {
+        if self.buffers.spilled.get().is_some() {
+            let unspill = Box::pin(self.unspill(spec.objects_mut().collect()));
+            if self.attempt.without_slot(unspill).await?.is_err() {
+                self.attempt.give_up();
+                return Err(Stopped);
+            }
+        }
         self.spawns.spawn(spec).await
     }
 
@@ -299,7 +326,12 @@ impl kiln_sandbox::Host for AttemptHost {
     }
 
     async fn spill(&self, blob: Object) -> Result<Object, HostError> {
-        let spilled = in_store(&self.node.store, &self.attempt, self.scratch.packed(&blob)).await;
+        let scratch = self.buffers.spilled.get_or_init(|| {
+            let scratch = self.scratch.sibling();
+            scratch.stop_waiting_for_room();
+            scratch
+        });
+        let spilled = in_store(&self.node.store, &self.attempt, scratch.packed(&blob)).await;
         self.buffers.charge();
         spilled
     }
@@ -311,7 +343,13 @@ impl kiln_sandbox::Host for AttemptHost {
         let (store, attempt) = (&self.node.store, &*self.attempt);
         let (mut tree, mut entries) = (self.scratch.tree_writer(), entries.into_iter());
         while entries.len() > 0 {
-            in_store(store, attempt, tree.write(entries.by_ref().take(ENTRIES_PER_STEP))).await?;
+            let mut step = Vec::from_iter(entries.by_ref().take(ENTRIES_PER_STEP));
+            let files = step.iter_mut().filter_map(|it| match &mut it.item {
+                Item::File { object, .. } => Some(object),
+                _ => None,
+            });
+            in_store(store, attempt, self.unspill(files.collect())).await?;
+            in_store(store, attempt, tree.write(step)).await?;
             self.buffers.charge();
             attempt.checkpoint().await?;
         }

@@ -236,9 +236,11 @@ async fn store_results(
         // A job's result is an output, like the names that it publishes.
         let is_root = host.attempt.id().task.is_root();
         let durability = if is_root { Durability::Output } else { Durability::Result };
-        let (names, outputs): (Vec<_>, Vec<_>) =
+        let (names, mut outputs): (Vec<_>, Vec<_>) =
             published.into_iter().map(|it| (it.name, it.object)).unzip();
         let mut result = Payload::clone(payload);
+        host.unspill(result.objects.iter_mut().collect()).await?;
+        host.unspill_outputs(&mut outputs).await?;
         host.scratch.spill(result.excess_inline_blobs(), durability).await?;
         let ((objects, receipts), (outputs, output_receipts), staged) = tokio::try_join!(
             host.scratch.persist(&result.objects, durability),

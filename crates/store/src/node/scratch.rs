@@ -202,6 +202,15 @@ impl Scratch {
         self.root(blob).await.map(unsaved_object)
     }
 
+    /// Undoes [`Self::packed`], and leaves any other object alone. Returns whether it was one of those.
+    pub async fn unpack(&self, blob: &mut Object) -> Result<bool> {
+        let is_packed = matches!(blob.home, Home::Pack { pack, .. } if self.owns(pack));
+        if is_packed {
+            blob.home = Home::Inline(self.0.node.reader.read(blob, 0..u64::MAX).await?);
+        }
+        Ok(is_packed)
+    }
+
     /// Returns a link to the object's root. An inline blob has none, so it is first written to a
     /// pack.
     pub(super) async fn root(&self, object: &Object) -> Result<Link> {

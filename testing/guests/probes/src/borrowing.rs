@@ -194,6 +194,7 @@ async fn relay_made(maker: String) -> Result<Tree> {
         "scatter" => scatter(300).await?,
         "take_turns" => take_turns(100).await?,
         "nest" => nest().await?,
+        "gather_small" => gather_small().await?,
         "wrap_twice" => wrap_twice().await?,
         "wrap_in_time" => wrap_in_time().await?,
         _ => have_tree_copied().await?,
@@ -224,4 +225,24 @@ async fn pass_down(given: Blob, depth: u32) -> Result<Blob> {
 #[kiln::task(caps(spawn, write, read))]
 async fn nest() -> Result<Tree> {
     Tree::from_paths([("part", pass_down(noise(1, 8_000)?, 10).await?)])
+}
+
+/// Gathers more small blobs than its handles may hold. It joins them in another order on each run.
+#[kiln::task(caps(spawn, write, clock), memory = "16 MiB")]
+async fn gather_small() -> Result<Tree> {
+    let children = Vec::from_iter((0..1000).map(|at| kiln::spawn(write_noise(at, 4_000))));
+    let (first, mut blobs) = (time::monotonic().as_micros() as usize % 1000, Vec::new());
+    for at in (first..1000).chain(0..first) {
+        blobs.push((at.to_string(), children[at].clone().await?));
+    }
+    Tree::from_paths(blobs)
+}
+
+/// Makes 8 MB of small blobs, logs too much for the ledger, and gives nothing.
+#[kiln::task(caps(write, log), memory = "24 MiB")]
+async fn make_small_and_log() -> Result<()> {
+    (0..2000).try_for_each(|at| noise(at, 4_000).map(drop))?;
+    kiln::log!("{}", "x".repeat(3000));
+    kiln::log!("{}", "y".repeat(3000));
+    Ok(())
 }
