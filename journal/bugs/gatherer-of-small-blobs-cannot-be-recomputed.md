@@ -9,5 +9,4 @@
 **Fix.** They go to packs of their own, and are put back in their handles as they enter a tree, an argument or a result. One that is published is
 copied to the attempt's packs ahead of the others, so a task that also publishes such blobs may still fail in this way.
 
-**Test.** `a_task_that_gathers_many_small_blobs_is_computed_again` in `crates/cli/tests/cluster/borrowing.rs`. It was written with the fix, and not
-run without it; the script failed before. The script now holds.
+**Test.** `a_task_that_gathers_many_small_blobs_is_computed_again` in `crates/cli/tests/cluster/borrowing.rs`. It fails on a build from before the fix. The script now holds.

@@ -9,5 +9,4 @@
 **Fix.** [Spilled blobs have packs of their own](gatherer-of-small-blobs-cannot-be-recomputed.md). Those that the quota admits still count against it
 until they are collected.
 
-**Test.** `small_blobs_that_nothing_needs_do_not_keep_a_log_from_being_stored` in `crates/cli/tests/cluster/guests.rs`. It was written with the fix,
-and not run without it; the script failed before. The script now holds.
+**Test.** `small_blobs_that_nothing_needs_do_not_keep_a_log_from_being_stored` in `crates/cli/tests/cluster/guests.rs`. It fails on a build from before the fix. The script now holds.

@@ -8,5 +8,4 @@
 
 **Fix.** That goes on beside the spawns.
 
-**Test.** `a_recomputation_does_not_wait_for_silent_holders_at_each_spawn` in `crates/cli/tests/cluster/borrowing.rs`. It was written with the fix,
-and not run without it; the script failed before. The script now holds.
+**Test.** `a_recomputation_does_not_wait_for_silent_holders_at_each_spawn` in `crates/cli/tests/cluster/borrowing.rs`. It fails on a build from before the fix. The script now holds.

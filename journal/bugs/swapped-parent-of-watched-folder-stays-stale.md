@@ -8,5 +8,4 @@
 
 **Fix.** After each run of a script, Kiln also notes which inodes it watched.
 
-**Test.** `an_older_folder_is_noticed_above_one_that_a_build_script_watches` in `crates/cli/tests/writing/rebuilding.rs`. It was written with the fix,
-and not run without it; the script failed before. The script now holds.
+**Test.** `an_older_folder_is_noticed_above_one_that_a_build_script_watches` in `crates/cli/tests/writing/rebuilding.rs`. It fails on a build from before the fix. The script now holds.

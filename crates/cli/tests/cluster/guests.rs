@@ -30,16 +30,6 @@ fn wait_for_reuse(cluster: &Cluster, call_after_edit: impl Fn(usize) -> String) 
 }
 
 #[test]
-fn a_tree_in_a_tagged_enum_counts_only_for_what_is_read_of_it() {
-    let cluster = Cluster::start();
-    wait_for_reuse(&cluster, |edit| {
-        cluster.write("sources/unread", edit.to_string());
-        let tree = cluster.put(&cluster.path("sources"));
-        format!(r#"buffered_tree {{"kind":"Sources","tree":"{tree}"}}"#)
-    });
-}
-
-#[test]
 fn a_reader_that_stops_early_does_not_depend_on_the_blobs_length() {
     let (cluster, start) = (Cluster::start(), noise(200_000));
     wait_for_reuse(&cluster, |edit| {

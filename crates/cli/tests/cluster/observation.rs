@@ -208,7 +208,7 @@ async fn a_tainted_attempt_leaves_no_record() {
     }
 }
 
-/// Runs `job`, and waits until `kiln why` gives `expected`: each cause of work and its number of tasks.
+/// Runs `job`, and checks that `kiln why` gives `expected`: each cause of work and its number of tasks.
 async fn check_causes(rig: &Rig, job: JobRequest, expected: &[&str]) {
     let id = rig.client.submit(&job).await.unwrap();
     rig.client.join(id.root()).await.unwrap();
@@ -216,14 +216,15 @@ async fn check_causes(rig: &Rig, job: JobRequest, expected: &[&str]) {
     let line =
         |it: &serde_json::Value| format!("{}: {}", it["tasks"], it["detail"].as_str().unwrap());
     // Nothing waits for the calls of the jobs before it to be noted.
-    wait_until(&format!("the causes are {expected:?}"), || {
+    let mut misses = serde_json::Value::Null;
+    wait_until("every miss is explained", || {
         std::thread::sleep(Duration::from_millis(500));
-        let misses = rig.cluster.kiln(&["why", &id.to_string()]).ok()["misses"].take();
-        let mut lines = Vec::from_iter(misses["costliest"].as_array().unwrap().iter().map(line));
-        lines.sort();
-        eprintln!("{lines:?}");
-        misses["unexplained"] == 0 && lines == expected
+        misses = rig.cluster.kiln(&["why", &id.to_string()]).ok()["misses"].take();
+        misses["unexplained"] == 0
     });
+    let mut lines = Vec::from_iter(misses["costliest"].as_array().unwrap().iter().map(line));
+    lines.sort();
+    assert_eq!(lines, expected);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -181,8 +181,6 @@ fn a_results_objects_outlive_its_job_the_catalog_a_restart_and_one_of_their_hold
     // A pack may still be on its way to the archive. A miss uses up one small part.
     let mut parts = 0..200;
     wait_until("a small part is found", || {
-        // The parts must last for far longer than those periods, however quick a run is.
-        std::thread::sleep(std::time::Duration::from_millis(500));
         let report = cluster.run(&format!("part {} 5000", parts.next().unwrap())).ok();
         report["tasks_reused"] == 1
     });

@@ -95,7 +95,9 @@ fn a_recomputation_finds_the_children_of_the_accepted_attempt() {
     accepted.write_result(&mut rig);
 
     let mut again = Parent::recompute(&mut rig);
-    again.spawn_and_cancel(&mut rig, "sample");
+    let cancelled = again.spawn(&mut rig, "sample");
+    assert_eq!(rig.state(cancelled), &TaskState::Waiting);
+    rig.send_event(again.attempt, Action::Cancel(cancelled));
     assert_eq!([(); 2].map(|()| again.spawn(&mut rig, "sample")), [finished, by_client]);
 }
 
@@ -347,7 +349,11 @@ fn a_task_does_not_fail_because_one_new_task_after_another_kills_its_node() {
     for times in 1..=10 {
         let killer = JobId([1 + times; 16]);
         rig.submit(killer, spec("killer"));
-        _ = [JOB, killer].map(|job| rig.assign(job.root(), 0));
+        let [innocent, _] = [JOB, killer].map(|job| rig.assign(job.root(), 0));
+        // For its last chance a node waits ten minutes, and then runs it beside nothing.
+        if times < 10 {
+            rig.send_event(innocent, Action::StandBy(false));
+        }
         rig.apply(LedgerCommand::Join(restarted(node(0), times.into())));
     }
     assert_eq!(rig.ledger.outcome(JOB.root()), None);

@@ -98,6 +98,10 @@ impl Node {
         node
     }
 
+    pub fn cut(&self) {
+        self.endpoint.cut();
+    }
+
     pub fn problems(&self) -> Vec<String> {
         self.network.get().unwrap().problems().list()
     }

@@ -294,6 +294,18 @@ impl Rig {
         worker
     }
 
+    /// A session of a new run of the node `name`, whose last run is out of reach.
+    pub async fn restart_node(&self, name: &str) -> Worker {
+        let endpoint = self.new_node(name);
+        let mut info = info(name, &endpoint);
+        info.node.incarnation = Incarnation(2);
+        let mut worker = self.hello_as(info, &endpoint, &[]).await;
+        worker.next(|order| matches!(order, Order::Challenge).then_some(())).await;
+        worker.say_hello();
+        worker.attach().await;
+        worker
+    }
+
     async fn hello_as(&self, info: NodeInfo, from: &Endpoint, attempts: &[AttemptId]) -> Worker {
         Worker::connect(info, from, self.host.address(), attempts).await
     }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::{FutureExt, future::BoxFuture};
 use kiln_protocol::events::Action;
-use kiln_types::{Outcome, Stopped, TaskId};
+use kiln_types::{FailureKind, Outcome, Stopped, TaskId};
 use kiln_worker::Attempt;
 use tokio::time::{Instant, sleep};
 
@@ -89,4 +89,25 @@ async fn two_long_suspects_do_not_displace_each_other() {
     sleep(2000 * SECOND).await;
     succeed(&rig, tasks).await;
     assert_eq!(node.runs("700").len(), 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_suspect_fails_if_a_real_node_dies_as_soon_as_its_last_trial_has_begun() {
+    let rig = Rig::start().await;
+    let tasks = suspects(&rig, "20", 9).await;
+    let node = Node::named("victim", &rig, guest, 4).await;
+    sleep(590 * SECOND).await;
+    node.until_started("20").await;
+    node.cut();
+    rig.restart_node("victim").await.offer_slots(0);
+    let _other = Node::named("sound", &rig, guest, 4).await;
+    sleep(700 * SECOND).await;
+    let mut killer_count = 0;
+    for task in tasks {
+        let outcome = rig.finish(task).await.outcome;
+        killer_count += usize::from(
+            matches!(outcome, Outcome::Failed(it) if it.kind == FailureKind::KillsNodes),
+        );
+    }
+    assert_eq!(killer_count, 1);
 }

@@ -9,7 +9,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
 };
 
-use kiln_sdk_value::{Handle, Kind, Loan, Mention, Receiver, Sender};
+use kiln_sdk_value::{Handle, Kind, Mention, Receiver, Sender};
 use serde::{
     Deserialize, Deserializer, Serialize, Serializer,
     de::{DeserializeOwned, Error as _},
@@ -61,64 +61,10 @@ struct Lent {
     texts: BTreeMap<String, Handle>,
 }
 
-/// One try at decoding a value.
-///
-/// Serde buffers a flattened struct or a tagged enum before it knows their fields' types. So a handle
-/// that came as text must be lent to it, and its true text would make a cached task depend on the
-/// whole object. Stand-ins are tried first, in case a `Blob` or a `Tree` takes them back.
-#[derive(Default)]
-struct Decoding {
-    /// The handles that came with the value.
-    handles: BTreeSet<Handle>,
-    plan: Plan,
-    /// How many handles that may be text have been met.
-    text_count: usize,
-    /// Each stand-in, with its handle and its place among those.
-    stand_ins: BTreeMap<Loan, (Handle, usize)>,
-    /// The places of the stand-ins that have been taken back.
-    taken: BTreeSet<usize>,
-}
-
-/// What to lend for the handles that may be text.
-#[derive(Default)]
-enum Plan {
-    /// Text of the same form. The value then takes the shape that the true text would give it.
-    #[default]
-    Rehearse,
-    /// Sealed stand-ins at these places, which fail if anything else takes them too. True text elsewhere.
-    Seal(BTreeSet<usize>),
-}
-
-impl Decoding {
-    fn stand_in(&mut self, handle: Handle) -> Option<Loan> {
-        let place = self.text_count;
-        self.text_count += 1;
-        let kind = if handle.kind == Kind::Blob { "blob" } else { "tree" };
-        let loan = match &self.plan {
-            Plan::Rehearse => Loan::Text(format!("{kind}-{place:064x}-0")),
-            Plan::Seal(places) => {
-                Loan::Sealed([&[0xff][..], &places.get(&place)?.to_le_bytes()].concat())
-            }
-        };
-        self.stand_ins.insert(loan.clone(), (handle, place));
-        Some(loan)
-    }
-
-    fn take_back(&mut self, loan: &Loan) -> Option<Handle> {
-        match (self.stand_ins.get(loan), loan) {
-            (Some(&(handle, place)), _) => {
-                self.taken.insert(place);
-                Some(handle)
-            }
-            (None, Loan::Text(text)) => lent_as(text),
-            (None, Loan::Sealed(_)) => None,
-        }
-    }
-}
-
 thread_local! {
     static OUTGOING: RefCell<Option<Outgoing>> = const { RefCell::new(None) };
-    static INCOMING: RefCell<Option<Decoding>> = const { RefCell::new(None) };
+    /// The handles that came with the value that is being decoded.
+    static INCOMING: RefCell<Option<BTreeSet<Handle>>> = const { RefCell::new(None) };
     static LENT: RefCell<Lent> = RefCell::default();
 }
 
@@ -166,18 +112,13 @@ impl Receiver for Incoming<'_> {
         (handle.kind == kind).then_some(handle)
     }
 
-    fn lend(&self, handle: Handle, may_be_text: bool) -> Option<Loan> {
-        let is_text = may_be_text && handle.kind != Kind::Task;
-        if is_text && let Some(loan) = INCOMING.with_borrow_mut(|it| it.as_mut()?.stand_in(handle))
-        {
-            return Some(loan);
-        }
-        let text = is_text.then(|| sys::describe(handle.id));
+    fn lend(&self, handle: Handle, may_be_text: bool) -> Option<String> {
+        let text = (may_be_text && handle.kind != Kind::Task).then(|| sys::describe(handle.id));
         LENT.with_borrow_mut(|lent| {
             lent.handles.insert(handle);
             lent.texts.extend(text.clone().map(|text| (text, handle)));
         });
-        text.map(Loan::Text)
+        text
     }
 
     fn max_depth(&self) -> u32 {
@@ -201,27 +142,12 @@ pub(crate) fn encode_for(reader: Reader, value: &impl Serialize) -> Result<sys::
 }
 
 pub(crate) fn decode<T: DeserializeOwned>(payload: &sys::Received) -> Result<T> {
-    let (rehearsed, rehearsal) = try_decode(payload, Plan::Rehearse);
-    if rehearsal.stand_ins.is_empty() {
-        return rehearsed;
-    }
-    drop(rehearsed);
-    if !rehearsal.taken.is_empty()
-        && let (Ok(value), sealed) = try_decode(payload, Plan::Seal(rehearsal.taken.clone()))
-        && sealed.taken == rehearsal.taken
-    {
-        return Ok(value);
-    }
-    try_decode(payload, Plan::Seal(BTreeSet::new())).0
-}
-
-fn try_decode<T: DeserializeOwned>(payload: &sys::Received, plan: Plan) -> (Result<T>, Decoding) {
     let objects = payload.objects.iter().map(|it| object_handle(it.kind, it.id));
     let tasks = payload.tasks.iter().map(|&id| Handle { kind: Kind::Task, id });
-    let handles = objects.chain(tasks).collect();
-    let outer = INCOMING.replace(Some(Decoding { handles, plan, ..Decoding::default() }));
+    let outer = INCOMING.replace(Some(objects.chain(tasks).collect()));
     let value = kiln_sdk_value::decode(&payload.value, &Incoming(payload));
-    (value.map_err(Error::msg), INCOMING.replace(outer).unwrap_or_default())
+    INCOMING.set(outer);
+    value.map_err(Error::msg)
 }
 
 fn mention<S: Serializer>(handle: Handle, serializer: S) -> Result<S::Ok, S::Error> {
@@ -251,14 +177,13 @@ fn resolve<'de, D: Deserializer<'de>>(
     deserializer: D,
 ) -> Result<u32, D::Error> {
     let wrong = || D::Error::custom(format_args!("expected the handle of a {expected}"));
-    let mention = Mention::deserialize(deserializer).map_err(|_| wrong())?;
-    INCOMING.with_borrow_mut(|incoming| {
-        let incoming = incoming.as_mut().ok_or_else(|| D::Error::custom(OUTSIDE))?;
-        let handle = match mention {
-            Mention::Handle(handle) => Some(handle),
-            Mention::Lent(loan) => incoming.take_back(&loan),
-        };
-        let handle = handle.filter(|it| it.kind == kind && incoming.handles.contains(it));
+    let handle = match Mention::deserialize(deserializer).map_err(|_| wrong())? {
+        Mention::Handle(handle) => Some(handle),
+        Mention::Text(text) => lent_as(&text),
+    };
+    INCOMING.with_borrow(|incoming| {
+        let incoming = incoming.as_ref().ok_or_else(|| D::Error::custom(OUTSIDE))?;
+        let handle = handle.filter(|it| it.kind == kind && incoming.contains(it));
         handle.map(|it| it.id).ok_or_else(wrong)
     })
 }
@@ -382,53 +307,21 @@ mod tests {
         assert_eq!(call.child.unwrap().args.objects, [0; 0]);
     }
 
-    /// Decodes `{"kind": "K", "a": A, "b": B}` as a command line sends it, where both are blobs.
-    /// Also says whether the text of each was asked for.
-    fn from_command_line<T: DeserializeOwned>(blobs: [Blob; 2]) -> (T, [bool; 2]) {
-        let mention = |index: u64| [&b"\x81\xa5$blob\xcf"[..], &index.to_be_bytes()].concat();
-        let value = [&b"\x83\xa4kind\xa1K\xa1a"[..], &mention(0), b"\xa1b", &mention(1)].concat();
-        LENT.take();
-        let value =
-            arrived(sys::Sent { value, objects: blobs.map(|it| it.id()).into(), tasks: vec![] });
-        (value, blobs.map(|it| lent_as(&it.to_string()).is_some()))
-    }
-
     #[test]
-    fn a_handle_that_serde_buffers_is_described_only_if_it_is_wanted_as_text() {
-        use serde_json::Value;
-        #[derive(Deserialize)]
-        #[serde(tag = "kind")]
-        enum Tagged<A, B> {
-            K { a: A, b: B },
-        }
-        #[derive(Deserialize)]
+    fn a_handle_is_still_text_for_the_variant_after_one_that_took_it_as_a_blob() {
+        #[derive(Deserialize, Debug, PartialEq)]
         #[serde(untagged)]
-        enum Either {
-            Wrong { a: Blob, b: u32 },
-            Right { a: Value },
-        }
-        #[derive(Deserialize)]
-        struct Twice {
-            #[serde(flatten)]
-            untyped: Value,
-            #[serde(flatten)]
-            typed: Tagged<Blob, Blob>,
+        enum Step {
+            Compress { input: Blob, level: u32 },
+            Note { input: String },
+            Nothing {},
         }
         crate::testing::run(async {
-            let blobs = [b"a", b"b"].map(|bytes| Blob::from_bytes(bytes).unwrap());
-            let texts = blobs.map(|it| Value::from(it.to_string()));
-
-            let (Tagged::K { a, b }, described) = from_command_line::<Tagged<Blob, Blob>>(blobs);
-            assert_eq!(([a, b], described), (blobs, [false, false]));
-            let (Tagged::K { a, b }, described) = from_command_line::<Tagged<Blob, Value>>(blobs);
-            assert_eq!((a, &b, described), (blobs[0], &texts[1], [false, true]));
-
-            match from_command_line(blobs).0 {
-                Either::Right { a } => assert_eq!(a, texts[0]),
-                Either::Wrong { a, b } => panic!("{a} {b}"),
-            }
-            let Twice { untyped, typed: Tagged::K { a, b } } = from_command_line(blobs).0;
-            assert_eq!((&untyped["a"], [a, b]), (&texts[0], blobs));
+            let blob = Blob::from_bytes(b"a").unwrap();
+            // A command line sends an index in eight bytes to say that it had the handle as text.
+            let value = [&b"\x81\xa5input\x81\xa5$blob\xcf"[..], &[0; 8]].concat();
+            let step: Step = arrived(sys::Sent { value, objects: vec![blob.id()], tasks: vec![] });
+            assert_eq!(step, Step::Note { input: blob.to_string() });
         });
     }
 

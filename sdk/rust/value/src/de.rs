@@ -9,7 +9,7 @@ use serde::{
     de::{self, DeserializeSeed, Visitor, value::MapDeserializer},
 };
 
-use crate::{Error, Handle, INT, Kind, Loan, MAP, Result, SOME, handle::WANTS_HANDLE, inside};
+use crate::{Error, Handle, INT, Kind, MAP, Result, SOME, handle::WANTS_HANDLE, inside};
 
 /// Has the tables of handles that came beside an encoded value.
 pub trait Receiver {
@@ -17,8 +17,8 @@ pub trait Receiver {
     fn handle(&self, kind: Kind, index: u32) -> Option<Handle>;
 
     /// A value that is not known to be a handle is about to take `handle`, and may keep it. Returns
-    /// what to give it instead, if anything. `may_be_text` is whether the sender had it as text.
-    fn lend(&self, handle: Handle, may_be_text: bool) -> Option<Loan>;
+    /// the text to give it instead, if any. `may_be_text` is whether the sender had it as text.
+    fn lend(&self, handle: Handle, may_be_text: bool) -> Option<String>;
 
     /// How deeply a value may be nested. Decoding recurses, and the sender chooses the depth.
     fn max_depth(&self) -> u32;
@@ -64,8 +64,8 @@ enum Token<'de> {
     F32(f32),
     F64(f64),
     Text(&'de str),
-    /// What was lent in place of a handle.
-    Lent(Loan),
+    /// A handle that was lent as its text.
+    Lent(String),
     Bytes(&'de [u8]),
     Some,
     Array(u32),
@@ -145,8 +145,8 @@ impl<'de> Decoder<'de, '_> {
 
     fn map_token(&mut self) -> Result<Token<'de>> {
         if let Some((handle, may_be_text)) = self.handle() {
-            let loan = self.receiver.lend(handle, may_be_text);
-            Ok(loan.map_or(Token::Handle(handle), Token::Lent))
+            let text = self.receiver.lend(handle, may_be_text);
+            Ok(text.map_or(Token::Handle(handle), Token::Lent))
         } else if self.enter(SOME) {
             Ok(Token::Some)
         } else if self.enter(INT) {
@@ -234,8 +234,7 @@ impl<'de> Deserializer<'de> for &mut Decoder<'de, '_> {
                 visitor.visit_borrowed_str(text)
             }
             Token::Text(text) => visitor.visit_borrowed_str(text),
-            Token::Lent(Loan::Text(text)) => visitor.visit_string(text),
-            Token::Lent(Loan::Sealed(bytes)) => visitor.visit_byte_buf(bytes),
+            Token::Lent(text) => visitor.visit_string(text),
             Token::Bytes(bytes) => visitor.visit_borrowed_bytes(bytes),
             Token::Some => self.nested(|decoder| visitor.visit_some(decoder)),
             Token::Array(count) => self.items(count, |items| visitor.visit_seq(items)),

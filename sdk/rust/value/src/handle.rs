@@ -58,17 +58,8 @@ impl Serialize for Handle {
 pub enum Mention {
     /// A handle.
     Handle(Handle),
-    /// Something that may have been given in place of one.
-    Lent(Loan),
-}
-
-/// What [`Receiver::lend`](crate::Receiver::lend) gives in place of a handle.
-#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Loan {
-    /// Text.
+    /// Text, which [`Receiver::lend`](crate::Receiver::lend) may have given in place of one.
     Text(String),
-    /// Bytes that are not UTF-8. Serde's buffers carry them, but no string or JSON value takes them.
-    Sealed(Vec<u8>),
 }
 
 impl<'de> Deserialize<'de> for Mention {
@@ -91,11 +82,7 @@ impl<'de> Visitor<'de> for MentionVisitor {
     }
 
     fn visit_str<E>(self, text: &str) -> Result<Mention, E> {
-        Ok(Mention::Lent(Loan::Text(text.into())))
-    }
-
-    fn visit_bytes<E>(self, bytes: &[u8]) -> Result<Mention, E> {
-        Ok(Mention::Lent(Loan::Sealed(bytes.into())))
+        Ok(Mention::Text(text.into()))
     }
 
     fn visit_map<A: MapAccess<'de>>(self, mut map: A) -> Result<Mention, A::Error> {

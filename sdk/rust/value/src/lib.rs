@@ -20,7 +20,7 @@ mod ser;
 use std::fmt;
 
 pub use de::{Receiver, decode};
-pub use handle::{Handle, Kind, Loan, Mention};
+pub use handle::{Handle, Kind, Mention};
 pub use ser::{Sender, encode};
 
 const SOME: &str = "$some";

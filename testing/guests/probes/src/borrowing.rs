@@ -224,7 +224,7 @@ async fn pass_down(given: Blob, depth: u32) -> Result<Blob> {
 
 #[kiln::task(caps(spawn, write, read))]
 async fn nest() -> Result<Tree> {
-    Tree::from_paths([("part", pass_down(noise(1, 8_000)?, 10).await?)])
+    Tree::from_paths([("part", pass_down(noise(1, 8_000)?, 20).await?)])
 }
 
 /// Gathers more small blobs than its handles may hold. It joins them in another order on each run.

@@ -63,16 +63,6 @@ async fn buffered(value: Buffered) -> Option<String> {
     if let Buffered::Note { text: Untyped::Text(text) } = value { Some(text) } else { None }
 }
 
-#[derive(Serialize, Deserialize)]
-#[serde(tag = "kind")]
-enum Input {
-    Sources { tree: kiln::Tree },
-}
-
-/// Looks at nothing in its tree.
-#[kiln::task(cache)]
-async fn buffered_tree(_input: Input) {}
-
 /// Prints without the capability, and fails.
 #[kiln::task]
 async fn mutter() -> Result<()> {
