@@ -7,4 +7,4 @@
 
 **Fix.** Shard 0 charges by pack (`TakeUp`), and remembers those packs until the next recount. That is one commit for such an output. If shard 0 does not answer in 5 s, the allowance is charged as before.
 
-**Test.** `an_output_must_fit_in_the_quota_even_if_its_data_had_become_free` in `crates/store/tests/store/quotas.rs` now has eight at once. It was not run without the fix. The script showed the bug before it, and now holds.
+**Test.** `an_exempt_pack_that_several_tasks_take_up_is_charged_once` in `crates/catalog/src/accounts.rs`. It was seen to fail with the fix switched off. The script now holds, and so does its control.

@@ -7,4 +7,4 @@
 
 **Fix.** The largest figure is kept for each period, and ages out after two.
 
-**Test.** `the_room_of_an_ended_pin_comes_back_while_smaller_ones_are_renewed` in `crates/catalog/src/accounts.rs`. It was not run without the fix. The script showed the bug before it, and now holds.
+**Test.** `the_room_of_an_ended_pin_comes_back_while_smaller_ones_are_renewed` in `crates/catalog/src/accounts.rs`. It was seen to fail with the fix switched off. The script now holds, and so does its control.

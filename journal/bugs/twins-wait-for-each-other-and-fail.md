@@ -7,4 +7,4 @@
 
 **Fix.** A speculative attempt that would have to wait is released. The original still waits, for up to four periods, until what that wrote has been collected.
 
-**Test.** `a_speculative_attempt_gives_way_if_the_quota_has_no_room_for_both` in `crates/store/tests/store/quotas.rs`. It was not run without the fix. The script showed the bug before it, and now holds.
+**Test.** `a_speculative_attempt_gives_way_if_the_quota_has_no_room_for_both` in `crates/store/tests/store/quotas.rs`. It was seen to fail with the fix switched off. The script now holds, and so does its control.

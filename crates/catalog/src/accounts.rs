@@ -636,6 +636,17 @@ mod tests {
     }
 
     #[test]
+    fn an_exempt_pack_that_several_tasks_take_up_is_charged_once() {
+        let mut accounts = accounts();
+        for numbers in [[1, 2], [2, 1], [2, 3]] {
+            let packs = numbers.map(|it| (PackId([it; 16]), 100)).into();
+            let user = "ada".into();
+            accounts.apply(AccountCommand::TakeUp { user, packs, accepted_quota_bytes: 0 });
+        }
+        assert_eq!(total_bytes(&accounts), 300);
+    }
+
+    #[test]
     fn a_late_recount_puts_back_no_older_figures() {
         let mut accounts = accounts();
         let old =
