@@ -35,7 +35,7 @@ impl AttemptState {
         guest_bytes.max(reserved_bytes) + buffered_bytes + spec_bytes + self.ended.size_bytes()
     }
 
-    fn has_only_spec(&self) -> bool {
+    pub(super) fn has_only_spec(&self) -> bool {
         !self.started && self.memory_bytes() == self.footprint.spec_bytes
     }
 
@@ -139,6 +139,11 @@ impl WorkerState {
         let candidates = self.attempts.iter().filter(|&(&id, _)| Some(id) != spared);
         for (&id, record) in candidates.filter(|it| !(spares_bare && it.1.has_only_spec())) {
             by_user.entry(record.user).or_default().push((id, record));
+        }
+        // A user's turn costs their own other attempts before anyone else's.
+        if let Some(own) = spared.and_then(|id| by_user.get_mut(&self.attempts[&id].user)) {
+            own.sort_by_key(|(_, record)| Reverse(record.arrival));
+            return self.expendable(own).or_else(|| last_resort(own));
         }
         let share_bytes = self.memory.capacity_bytes / by_user.len().max(1) as u64;
         let mut users: Vec<_> = by_user.into_values().collect();

@@ -5,7 +5,7 @@
 //! If either part outlasts the turn, the task's next turn is twice as long. A node gives one turn at a time, and
 //! rests for as long as that took, so that at least half of the time goes by users' shares.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use kiln_protocol::events::Action;
 use kiln_types::AttemptId;
@@ -96,14 +96,23 @@ impl WorkerState {
         (self.memory.used_bytes + size_bytes).saturating_sub(self.memory.hard_limit_bytes())
     }
 
-    /// While room is being made, the attempt to evict if those that have come since take too much.
+    /// While room is being made, the attempt to evict if those that have come since take too much. What is
+    /// left is for other users, so the turn's own user loses first, and then the one who has most of it.
     pub(super) fn newcomer_in_the_way(&self) -> Option<AttemptId> {
         let turn = self.memory_turns.current.filter(|turn| turn.has_room_since.is_none())?;
         let newcomers = || self.attempts.iter().filter(|(_, it)| it.arrival > turn.last_arrival);
         let taken_bytes: u64 = newcomers().map(|(_, record)| record.memory_bytes()).sum();
-        let is_too_much = taken_bytes + turn.size_bytes > self.memory.hard_limit_bytes();
-        let largest = newcomers().max_by_key(|(_, it)| (it.memory_bytes(), it.arrival));
-        largest.filter(|_| is_too_much).map(|(&id, _)| id)
+        if taken_bytes + turn.size_bytes <= self.memory.hard_limit_bytes() {
+            return None;
+        }
+        let mut by_user = BTreeMap::<u64, u64>::new();
+        for (_, record) in newcomers().filter(|(_, record)| !record.has_only_spec()) {
+            *by_user.entry(record.user).or_default() += record.memory_bytes();
+        }
+        let own = self.attempts.get(&turn.id)?.user;
+        let user = by_user.into_iter().max_by_key(|&(user, bytes)| (user == own, bytes));
+        let of_user = newcomers().filter(|(_, it)| user.is_none_or(|(user, _)| it.user == user));
+        of_user.max_by_key(|(_, it)| (it.memory_bytes(), it.arrival)).map(|(&id, _)| id)
     }
 
     /// The attempt that runs in its turn, unless it has outgrown what it reserved or could be parked.

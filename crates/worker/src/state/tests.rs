@@ -142,3 +142,16 @@ fn a_leaf_is_crowded_out_only_if_its_user_is_within_the_nodes_memory() {
         assert_eq!(state.is_crowded_out(leaf), is_crowded_out);
     }
 }
+
+#[test]
+fn a_turn_at_memory_keeps_out_its_own_users_newcomers_before_anothers() {
+    let mut state = state();
+    let starved = admit(&mut state, 1, 0);
+    admit(&mut state, 2, 400);
+    assert!(state.take_memory_turn(starved, 950 << 20, 0) && !state.reserve_for_turn());
+    let own = AttemptId { number: 3, ..starved };
+    state.admit(&Start { attempt: own, ..start_of(1) });
+    state.resize(own, |record| record.footprint.guest_bytes = 120 << 20);
+    admit(&mut state, 3, 200);
+    assert_eq!(state.newcomer_in_the_way(), Some(own));
+}
