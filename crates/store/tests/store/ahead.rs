@@ -244,11 +244,16 @@ async fn files_that_are_read_just_as_they_are_prefetched_are_not_counted_as_unre
     let (rig, tree) = tree_of(1, FILE_COUNT, 1).await;
     let store = rig.store(FIRST_READER);
     let (folder, aheads) = (child(store, &tree, 0).await, [store.read_ahead(), store.read_ahead()]);
+    let mut step_us = 1;
     for file in 0..FILE_COUNT {
+        // On a busy machine the prefetches begin later than that.
+        if file % 100 == 99 && store.stats().prefetched_bytes == 0 {
+            step_us = (2 * step_us).min(256);
+        }
         let blob = child(store, &folder, file).await;
         assert!(aheads.iter().all(|ahead| ahead.hint(&blob, 0..FILE_BYTES)));
         // The read begins at every moment around that at which the prefetches do.
-        let read_at = Instant::now() + Duration::from_micros(file % 100);
+        let read_at = Instant::now() + Duration::from_micros(file % 100 * step_us);
         while Instant::now() < read_at {}
         store.read(&blob, 0..FILE_BYTES).await.unwrap();
     }
