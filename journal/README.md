@@ -89,16 +89,18 @@ which runs shared their code, but it cannot be checked out. Nor can the designs 
 
 ## Bugs
 
-Each file in `bugs/` is one bug: who found it, how it showed, its cause, its fix with what that cost, and its test. Those marked *partly* end with what is still open.
-The bugs that have no fix yet are in [testing/known-bugs](../testing/known-bugs).
+Each file in `bugs/` is one bug: who found it, how it showed, its cause, its fix with what that cost, and its test. Those marked *partly* or *open* end with what is still open.
+The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 
 | | |
 |---|---|
+| [broken-json-becomes-text](bugs/broken-json-becomes-text.md) | A JSON argument with a typing error reached the task as a string |
 | [build-leaves-cut-off-module](bugs/build-leaves-cut-off-module.md) | `kiln build -o` on a full disk left a cut-off module, which `make` would take for built |
 | [cancel-acknowledged-to-another-attempt](bugs/cancel-acknowledged-to-another-attempt.md) | An attempt could take the acknowledgement of its predecessor's cancel for its own |
 | [client-build-hangs-on-folder-lock](bugs/client-build-hangs-on-folder-lock.md) | `flock PROJECT kiln build PROJECT` waited for ever, and said nothing |
+| [client-connection-limit-deadlock](bugs/client-connection-limit-deadlock.md) | Past a user's limit on connections, commands blocked each other and reported no quorum |
 | [client-exec-ignores-signals](bugs/client-exec-ignores-signals.md) | `kiln exec` ignored Ctrl-C and SIGTERM while it waited for its input or wrote its output |
-| [client-exec-key-depends-on-timing](bugs/client-exec-key-depends-on-timing.md) | Repeating `producer &#124; kiln exec --key K` failed, depending on how fast the producer was |
+| [client-exec-key-depends-on-timing](bugs/client-exec-key-depends-on-timing.md) | Repeating `producer / kiln exec --key K` failed, depending on how fast the producer was |
 | [client-exec-output-loses-modes](bugs/client-exec-output-loses-modes.md) | `kiln exec -o` made a private file world-readable, and a script not executable |
 | [client-exec-output-replaces-symlink](bugs/client-exec-output-replaces-symlink.md) | `kiln exec --dir src -o .` replaced a symlinked `src` by a folder with only the new files |
 | [client-float-arguments](bugs/client-float-arguments.md) | One in nine full-precision `f64` arguments reached the task as another number |
@@ -107,36 +109,64 @@ The bugs that have no fix yet are in [testing/known-bugs](../testing/known-bugs)
 | [client-index-poisoned-by-rename](bugs/client-index-poisoned-by-rename.md) | A folder that was swapped during one put, and swapped back, made every later put store the wrong bytes |
 | [client-json-is-not-serde-json](bugs/client-json-is-not-serde-json.md) | Some results were printed as other values, and some valid JSON arguments failed the job |
 | [client-kilnignore-braces](bugs/client-kilnignore-braces.md) | A `.kilnignore` line with braces stored the file that it named, and left out another |
-| [client-latest-job-is-wrong](bugs/client-latest-job-is-wrong.md) | With no job named, `kiln tasks` showed an older job, and `kiln jobs` left out the one that ended last (*partly*) |
+| [client-latest-job-is-wrong](bugs/client-latest-job-is-wrong.md) | With no job named, `kiln tasks` showed an older job, and `kiln jobs` left out the one that ended last |
 | [client-logs-hide-write-errors](bugs/client-logs-hide-write-errors.md) | `kiln logs` exited 0 when it could not write the log, and `kiln run` aborted on a closed pipe |
 | [client-mark-written-through-symlink](bugs/client-mark-written-through-symlink.md) | A sandboxed program made a later `kiln run` overwrite a file outside the output folder |
 | [client-output-guard-bypassed](bugs/client-output-guard-bypassed.md) | `kiln run -o build/../game` deleted the user's files in `game` |
 | [client-overlay-open-file-trusted](bugs/client-overlay-open-file-trusted.md) | On an overlay, a put during one long `write` made later puts store half-written bytes |
 | [client-parallel-commands-fail](bugs/client-parallel-commands-fail.md) | Commands that shared an output folder failed on each other's staging folders |
 | [client-parallel-runs-delete-outputs](bugs/client-parallel-runs-delete-outputs.md) | Two `kiln run`s at once deleted each other's outputs, and one still exited 0 |
+| [client-paused-client-gives-up](bugs/client-paused-client-gives-up.md) | A client that had been suspended reported `no_quorum` |
+| [client-slow-link-fails](bugs/client-slow-link-fails.md) | A large put or get failed over a slow link |
 | [client-stale-module-after-undo](bugs/client-stale-module-after-undo.md) | After a change to Cargo.toml was undone, the changed code still ran |
+| [client-store-ignores-timeout](bugs/client-store-ignores-timeout.md) | `kiln put` and `kiln get` gave up after 45 s, whatever `--timeout` said |
 | [client-string-text-changed](bugs/client-string-text-changed.md) | A `String` argument lost its quotes, and a result its carriage returns |
-| [client-task-handles-not-gettable](bugs/client-task-handles-not-gettable.md) | `kiln get` refused the handles that `kiln tasks --handles` printed (*partly*) |
+| [client-task-handles-not-gettable](bugs/client-task-handles-not-gettable.md) | `kiln get` refused the handles that `kiln tasks --handles` printed |
 | [client-timeout-leaves-job-running](bugs/client-timeout-leaves-job-running.md) | `timeout 600 kiln run` sometimes exited without cancelling its job |
+| [client-web-servers-multiply](bugs/client-web-servers-multiply.md) | Each spelling of a cluster's path started another web server |
 | [clients-arguments-go-by-type-name](bugs/clients-arguments-go-by-type-name.md) | `kiln run` went by how a type was spelt |
 | [clients-c-assert-compiled-out](bugs/clients-c-assert-compiled-out.md) | A C task whose `assert` was false succeeded |
+| [clients-c-code-ties-module-to-folder](bugs/clients-c-code-ties-module-to-folder.md) | A crate with a C file built to other bytes in another folder |
 | [clients-c-malloc-doubles-memory](bugs/clients-c-malloc-doubles-memory.md) | A C task with 512 MiB could not `malloc` 260 MiB |
 | [clients-cargo-config-rustflags-dropped](bugs/clients-cargo-config-rustflags-dropped.md) | `rustflags` in a project's .cargo/config.toml were silently dropped |
 | [clients-cargo-test-runs-wrong-task](bugs/clients-cargo-test-runs-wrong-task.md) | Under `cargo test`, calling one task ran another of the same name |
 | [clients-copied-mark-disarms-output-guard](bugs/clients-copied-mark-disarms-output-guard.md) | After `cp -a kiln-out/. game/`, `kiln run -o game` deleted the user's own files |
+| [clients-dropped-output-note-hidden](bugs/clients-dropped-output-note-hidden.md) | The note that a task's printing was dropped was never shown |
 | [clients-empty-state-home-puts-keys-in-project](bugs/clients-empty-state-home-puts-keys-in-project.md) | An empty `XDG_STATE_HOME` put the local cluster and its private keys in the working folder |
 | [clients-exec-output-folder-becomes-file](bugs/clients-exec-output-folder-becomes-file.md) | If a program replaced a folder by a file, `kiln exec -o .` failed after writing some of its files |
 | [clients-exec-writes-to-pipe](bugs/clients-exec-writes-to-pipe.md) | `kiln exec` wrote a line of its own into the program's piped standard error |
 | [clients-failure-blames-wrong-task](bugs/clients-failure-blames-wrong-task.md) | A failure's report named the wrong task if two errors began alike |
 | [clients-json-order-keys-depth](bugs/clients-json-order-keys-depth.md) | JSON arguments were reordered, handles as keys were lost, and a deep result made the command fail |
+| [clients-logs-follow-loses-lines](bugs/clients-logs-follow-loses-lines.md) | `kiln logs -f` left out lines that were stored |
+| [clients-page-says-no-quorum-when-revoked](bugs/clients-page-says-no-quorum-when-revoked.md) | A revoked user's page said that a healthy cluster had no quorum |
 | [clients-polled-task-never-ends](bugs/clients-polled-task-never-ends.md) | A parent that polled a child with `now_or_never` never saw it end |
+| [clients-reader-depends-on-length](bugs/clients-reader-depends-on-length.md) | A cached task that read a header with `blob.reader()` ran again whenever the blob grew |
 | [clients-resolver-1-turns-features-on](bugs/clients-resolver-1-turns-features-on.md) | Under Cargo's first resolver, a task crate ran with default features that had been turned off |
+| [clients-test-host-limits-differ](bugs/clients-test-host-limits-differ.md) | `cargo test` failed tasks that a cluster runs, and passed tasks that a cluster fails |
 | [core-client-aborts-at-exit](bugs/core-client-aborts-at-exit.md) | A client that had done its work sometimes died of SIGABRT as it exited |
+| [core-large-farm-falsely-full](bugs/core-large-farm-falsely-full.md) | A put called a large farm full although its new nodes were empty |
+| [core-ledger-outgrows-its-disk](bugs/core-ledger-outgrows-its-disk.md) | Two builds within every limit filled the ledger's disk, and stopped their shard |
 | [core-moved-nodes-data-called-lost](bugs/core-moved-nodes-data-called-lost.md) | After nodes restarted at each other's addresses, jobs failed with "every copy is lost" (*partly*) |
 | [core-rotten-module-poisons-reuse](bugs/core-rotten-module-poisons-reuse.md) | One bit that rotted in a loaded module's file made tasks succeed with wrong results |
+| [drain-of-a-hung-disk-never-returns](bugs/drain-of-a-hung-disk-never-returns.md) | `cluster drain` never returned for a node whose disk hung, once one of its packs had been collected |
+| [drain-waits-for-an-overpruned-copy](bugs/drain-waits-for-an-overpruned-copy.md) | `cluster drain` never returned for a node whose copy of a pack had been pruned before the pack came back whole |
+| [each-publisher-pays-for-the-same-data](bugs/each-publisher-pays-for-the-same-data.md) | Each task that published a part of one free result was charged for all of it |
+| [each-read-waits-for-dead-holders](bugs/each-read-waits-for-dead-holders.md) | After a lost input had been stored again, each read of it still waited for its dead holders |
+| [eviction-for-another-user-fails-a-quota](bugs/eviction-for-another-user-fails-a-quota.md) | Another user's use of memory made a task that fitted its quota fail with over_quota |
+| [exec-output-fails-across-mounts](bugs/exec-output-fails-across-mounts.md) | `kiln exec -o` could not write into a subfolder that is a mount |
+| [failed-detour-panics](bugs/failed-detour-panics.md) | A node panicked if a call's detour failed, and then its stalled direct link did too |
+| [failed-join-deletes-a-nodes-config](bugs/failed-join-deletes-a-nodes-config.md) | A `cluster join` that was refused deleted a running node's `node.toml` |
+| [file-called-dash-is-standard-input](bugs/file-called-dash-is-standard-input.md) | A file called `-` was replaced by standard input |
+| [firewalled-nodes-quarantine-the-healthy](bugs/firewalled-nodes-quarantine-the-healthy.md) | Two nodes that only the leader could dial put every healthy node in quarantine |
+| [fourth-replica-makes-two-deaths-fatal](bugs/fourth-replica-makes-two-deaths-fatal.md) | A farm that had grown from three machines was lost if one of those and the newest died together |
+| [full-nodes-multiply-a-puts-charge](bugs/full-nodes-multiply-a-puts-charge.md) | A put was charged for a copy on each full node that refused it |
+| [gatherer-of-small-blobs-cannot-be-recomputed](bugs/gatherer-of-small-blobs-cannot-be-recomputed.md) | A task that gathered many small blobs into a tree could no longer be computed again (*partly*) |
+| [get-over-quota-says-unknown-object](bugs/get-over-quota-says-unknown-object.md) | `kiln get` called a small inner result unknown if its user was over quota |
 | [guest-crash-called-stack-overflow](bugs/guest-crash-called-stack-overflow.md) | A program's bad pointer was called a stack overflow |
+| [guest-deleted-files-still-count](bugs/guest-deleted-files-still-count.md) | Deleted files still counted against a program's memory |
 | [guest-dry-run-wedge](bugs/guest-dry-run-wedge.md) | A child's dry run could not be stopped inside a WASI call, and wedged a node's guest threads |
 | [guest-function-name-wedge](bugs/guest-function-name-wedge.md) | One crafted function name wedged a node's guest threads, past any cancel or limit |
+| [guest-go-working-folder](bugs/guest-go-working-folder.md) | A Go program's working folder was its first mount |
 | [guest-handle-in-untyped-value](bugs/guest-handle-in-untyped-value.md) | A handle inside a `serde_json::Value` became another handle when a task passed it on |
 | [guest-log-handle-not-yet-gettable](bugs/guest-log-handle-not-yet-gettable.md) | `kiln get` refused the handle of a log that `kiln run --json` had just printed |
 | [guest-long-line-loses-characters](bugs/guest-long-line-loses-characters.md) | A printed line of over 16 KiB reached the log with characters destroyed |
@@ -144,43 +174,89 @@ The bugs that have no fix yet are in [testing/known-bugs](../testing/known-bugs)
 | [guest-mount-at-hides-entries](bugs/guest-mount-at-hides-entries.md) | `mount_at` accepted a folder that was in use, and entries of the tree vanished |
 | [guest-moved-folder-captures-writes](bugs/guest-moved-folder-captures-writes.md) | After a folder above a mount was renamed, writes to the old path overwrote the renamed files |
 | [guest-reads-starve-joins](bugs/guest-reads-starve-joins.md) | While one future of a task awaited reads, no child's end and no timer reached the others |
+| [guest-small-blobs-count-in-full](bugs/guest-small-blobs-count-in-full.md) | A task that only held handles of small blobs was charged for all their bytes |
 | [guest-some-becomes-none](bugs/guest-some-becomes-none.md) | `Some(None)`, `Some(())` and the like arrived as `None` |
 | [guest-time-limit-in-host-call](bugs/guest-time-limit-in-host-call.md) | The time limit was not checked inside a long WASI call |
+| [hashmap-argument-defeats-reuse](bugs/hashmap-argument-defeats-reuse.md) | A cached task that was given a `HashMap` ran again in every job (*partly*) |
+| [joined-small-blobs-fail-a-parents-log](bugs/joined-small-blobs-fail-a-parents-log.md) | A task that held many small blobs failed with `over_quota` for a log of 6 KB |
 | [k1-stalled-commit](bugs/k1-stalled-commit.md) | A job was accepted after its argument had been collected |
-| [k10-innocent-beside-killer](bugs/k10-innocent-beside-killer.md) | An innocent task was failed with `kills_nodes` beside a killer on its only node (*partly*) |
-| [k11-crowded-out-parent-fails](bugs/k11-crowded-out-parent-fails.md) | Other users' need for memory could fail a parent (*partly*) |
+| [k10-innocent-beside-killer](bugs/k10-innocent-beside-killer.md) | An innocent task was failed with `kills_nodes` beside a killer on its only node |
+| [k10-only-node-crashes-task-blamed](bugs/k10-only-node-crashes-task-blamed.md) | A task that only slept failed with `kills_nodes` when the cluster's only node kept crashing (*partly*) |
+| [k11-crowded-out-parent-fails](bugs/k11-crowded-out-parent-fails.md) | Other users' need for memory could fail a parent |
+| [k11-others-data-fails-a-job](bugs/k11-others-data-fails-a-job.md) | A job failed with `over_quota` for what another user stored while it ran (*partly*) |
+| [k12-more-bytes-unread-than-moved](bugs/k12-more-bytes-unread-than-moved.md) | The count of prefetched bytes that were never read exceeded all that was fetched |
 | [k13-compiler-dies-everywhere](bugs/k13-compiler-dies-everywhere.md) | A task was handed back for ever if the compiler died of its module on every node |
 | [k14-lost-data-never-fails](bugs/k14-lost-data-never-fails.md) | A task whose data was lost for good never ended, if each attempt started a new child |
+| [k15-moved-and-wiped-node-stops-shard](bugs/k15-moved-and-wiped-node-stops-shard.md) | A shard had no leader after one node came back empty at a new address and the others restarted |
+| [k16-three-replicas-for-life](bugs/k16-three-replicas-for-life.md) | A farm that grew from three machines kept three replicas, and stopped if one restarted while another was away (*partly*) |
+| [k17-lost-archive-stops-collection](bugs/k17-lost-archive-stops-collection.md) | While one finished job's record is lost, no garbage is collected on any node (*open*) |
+| [k18-guest-preempted-with-the-lock](bugs/k18-guest-preempted-with-the-lock.md) | A guest's thread that is preempted with the worker's lock can cost its node a lease (*open*) |
 | [k2-dropped-log](bugs/k2-dropped-log.md) | An accepted attempt's log was dropped if it could not be stored at once (*partly*) |
+| [k20-large-task-starves](bugs/k20-large-task-starves.md) | A task that needed most of a node's memory never ran while another user kept submitting small ones |
+| [k21-submits-wait-behind-joins](bugs/k21-submits-wait-behind-joins.md) | Past 16,384 live jobs, a client's submits and cancels waited behind its joins |
+| [k22-native-stacks-pass-node-memory](bugs/k22-native-stacks-pass-node-memory.md) | Guests that recursed deeply and then waited took a node far past its memory |
+| [k24-revoked-credentials-served](bugs/k24-revoked-credentials-served.md) | A shard that was away during a revocation served the revoked user or operator while shard 0 was down (*partly*) |
+| [k24-used-token-works-again](bugs/k24-used-token-works-again.md) | A used token worked again after shard 0's disks were restored from a backup (*partly*) |
+| [k25-wasi-call-trusts-wasmtime](bugs/k25-wasi-call-trusts-wasmtime.md) | The `wasi` call was sound only while Wasmtime did not copy a list (*partly*) |
+| [k29-pin-others-first-beats-quota](bugs/k29-pin-others-first-beats-quota.md) | A user kept nearly twice their quota by pinning another's data first (*partly*) |
 | [k3-archive-has-two-copies](bugs/k3-archive-has-two-copies.md) | A job left the ledger when its archive had two copies, where three are promised (*partly*) |
+| [k30-large-guest-stops-late](bugs/k30-large-guest-stops-late.md) | A cancelled guest of 4 GiB missed its 2 s on a busy machine (*partly*) |
+| [k31-node-that-comes-back-stops-late](bugs/k31-node-that-comes-back-stops-late.md) | A node that missed a probe and came straight back had 10 s to stop, not 2 (*partly*) |
+| [k32-task-ends-before-its-descendants](bugs/k32-task-ends-before-its-descendants.md) | In a large job, a cancelled task ended before its descendants, and its cancel waited for other sweeps |
+| [k33-slow-acknowledgements](bugs/k33-slow-acknowledgements.md) | One silent machine held up every cancel in its shard (*partly*) |
+| [k35-half-connected-node-not-named](bugs/k35-half-connected-node-not-named.md) | A node that could not reach half of the others was not named |
+| [k35-one-cut-link-quarantines-both](bugs/k35-one-cut-link-quarantines-both.md) | One broken link put both of its ends in quarantine |
+| [k36-archived-result-misses](bugs/k36-archived-result-misses.md) | A cached result missed for five periods after it was archived |
+| [k36-drain-drops-archived-results](bugs/k36-drain-drops-archived-results.md) | A drain threw away the cached results that its nodes had archived |
+| [k36-equal-tasks-rerun-after-stall](bugs/k36-equal-tasks-rerun-after-stall.md) | Equal cached tasks ran twice if a leader stalled for under a second (*partly*) |
+| [k36-pruned-upload-misses](bugs/k36-pruned-upload-misses.md) | A cached result that was a file of its input missed once that upload had gone (*partly*) |
+| [k37-reuse-passes-its-budget](bugs/k37-reuse-passes-its-budget.md) | The folder of reusable results grows past `reuse_bytes` (*open*) |
 | [k4-outputs-not-fsynced](bugs/k4-outputs-not-fsynced.md) | `kiln run` fsynced no folder, so a power loss after it succeeded could leave old or mixed outputs |
+| [k40-eased-checks](bugs/k40-eased-checks.md) | Five checks were weaker than their promises, and the fault harness lacked the faults that lost data (*partly*) |
+| [k42-races-in-cluster-tests](bugs/k42-races-in-cluster-tests.md) | Cluster tests could fail by chance (*open*) |
+| [k43-snapshots-not-fuzzed](bugs/k43-snapshots-not-fuzzed.md) | No fuzzer decoded a snapshot, and a wrong length in one aborted the node (*partly*) |
 | [k5-lost-seal](bugs/k5-lost-seal.md) | Damage to a log's last frame was taken for a torn write, if a power loss had taken its seal (*partly*) |
 | [k6-index-trusted-without-proof](bugs/k6-index-trusted-without-proof.md) | The index of files gave old bytes on a slow network file system, and after a mapped write that was not written back |
 | [k7-superseded-attempts-record](bugs/k7-superseded-attempts-record.md) | A superseded attempt left a record of what it had read |
 | [k8-nans-after-upgrade](bugs/k8-nans-after-upgrade.md) | K8: after an upgrade of Wasmtime, a reused result's NaNs could differ from a new run's |
 | [k9-unversioned-frames](bugs/k9-unversioned-frames.md) | A change to openraft's types, or to a frame that is written by hand, needed no new version (*partly*) |
+| [late-drain-undoes-undrain](bugs/late-drain-undoes-undrain.md) | A late copy of a drain or an undrain could undo a later one |
 | [ledger-equal-siblings-shift](bugs/ledger-equal-siblings-shift.md) | A restarted parent was reattached to the wrong ones of several equal children |
 | [ledger-key-refused-after-a-day](bugs/ledger-key-refused-after-a-day.md) | After a day, repeating a submit with its key was refused, although the job was still kept |
-| [ledger-recomputation-not-awaited](bugs/ledger-recomputation-not-awaited.md) | A job failed with "every copy is lost" while its lost result was being computed again (*partly*) |
+| [ledger-recomputation-behind-readers](bugs/ledger-recomputation-behind-readers.md) | A lost result was not computed again while its readers filled the slots |
+| [ledger-recomputation-not-awaited](bugs/ledger-recomputation-not-awaited.md) | A job failed with "every copy is lost" while its lost result was being computed again |
 | [ledger-restart-reorders-names](bugs/ledger-restart-reorders-names.md) | Killing a parent's node changed the contents of a job's output |
+| [ledger-restarted-parent-crowded-out](bugs/ledger-restarted-parent-crowded-out.md) | A restarted parent never got a slot if its children had woken and queued on every node |
+| [ledger-restarted-parent-no-memory](bugs/ledger-restarted-parent-no-memory.md) | A restarted parent never ran again if its own children filled the nodes' memory (*partly*) |
+| [ledger-restarted-parent-no-slot](bugs/ledger-restarted-parent-no-slot.md) | A restarted parent never got a slot if the children that held them had children of their own |
+| [ledger-similar-memory-blocks](bugs/ledger-similar-memory-blocks.md) | A task that idle nodes could run waited behind a sibling whose only node was down |
 | [ledger-steady-parent-blamed](bugs/ledger-steady-parent-blamed.md) | A parent that always spawned the same children failed for spawning different ones |
+| [ledger-timer-parents-starve](bugs/ledger-timer-parents-starve.md) | Parents that waited with a timer restarted for ever, and their children never started |
 | [ledger-twin-recomputations-hang](bugs/ledger-twin-recomputations-hang.md) | Two recomputations of one reused task shared children, and one waited for ever |
+| [ledger-unplaceable-task-blocks-preemption](bugs/ledger-unplaceable-task-blocks-preemption.md) | One task that waited for a dead node stopped all of its user's jobs from preempting |
+| [ledger-unreadable-job-says-no-quorum](bugs/ledger-unreadable-job-says-no-quorum.md) | While an archived job's holders were down, a join said `no_quorum` (*partly*) |
+| [ledger-woken-parents-deadlock](bugs/ledger-woken-parents-deadlock.md) | Two jobs deadlocked when each one's parent woke behind the other's children |
 | [local-clock-ahead-defeats-index](bugs/local-clock-ahead-defeats-index.md) | One put while the client's clock was ahead made later puts use a file's old bytes |
 | [local-feature-dropped](bugs/local-feature-dropped.md) | `--features` was dropped from the dependencies of a task crate outside the workspace |
 | [local-get-ignores-close-error](bugs/local-get-ignores-close-error.md) | On a full network share, `kiln get` and `kiln run` exited 0 and left cut-off files |
 | [local-index-trusts-fixed-ctime](bugs/local-index-trusts-fixed-ctime.md) | After a reproducible image was swapped for its next version, puts used the old one's bytes |
 | [local-kilnignore-above-not-applied](bugs/local-kilnignore-above-not-applied.md) | A folder that a `.kilnignore` above excluded was stored whole, if it or a folder in it was named |
-| [local-nested-names-not-fetched](bugs/local-nested-names-not-fetched.md) | A job could publish both `game` and `game/more`, and `kiln run` then wrote none of its outputs (*partly*) |
+| [local-nested-names-not-fetched](bugs/local-nested-names-not-fetched.md) | A job could publish both `game` and `game/more`, and `kiln run` then wrote none of its outputs |
 | [local-outputs-escape-by-case](bugs/local-outputs-escape-by-case.md) | On a disk that ignores case, a job's outputs overwrote and deleted files outside their folder |
 | [local-put-follows-swapped-symlink](bugs/local-put-follows-swapped-symlink.md) | A file that became a symlink during a put was followed, so a file outside the folder was stored |
 | [local-run-trusts-mapped-files](bugs/local-run-trusts-mapped-files.md) | On an overlay over a tmpfs, `kiln run` sent a mapped file's old bytes, and left a changed output as it was |
 | [local-shared-target-dir](bugs/local-shared-target-dir.md) | Two checkouts that shared `build.target-dir` ran each other's code |
 | [local-signal-tears-outputs](bugs/local-signal-tears-outputs.md) | A signal while `kiln run` moved its outputs into place deleted the old ones and the new ones |
 | [machine-error-reused](bugs/machine-error-reused.md) | A machine's error could become part of a reused result |
+| [memory-turns-keep-out-small-jobs](bugs/memory-turns-keep-out-small-jobs.md) | A greedy user's turns at memory kept out another user's small jobs |
+| [mount-at-refuses-empty-folder](bugs/mount-at-refuses-empty-folder.md) | `mount_at` refused an empty folder of a mounted tree |
+| [nested-recomputations-stall-for-minutes](bugs/nested-recomputations-stall-for-minutes.md) | Nested recomputations that read each other's packs stood still for a minute at a time |
+| [old-disk-prunes-a-pinned-upload](bugs/old-disk-prunes-a-pinned-upload.md) | One node that came back on an old disk made every node delete most of a pinned upload |
 | [old-job-restored-for-ever](bugs/old-job-restored-for-ever.md) | In a job over five days old, a second loss of one result would restart its reader without end |
+| [older-file-during-build-stays-stale](bugs/older-file-during-build-stays-stale.md) | If an older file replaced a source during a build, every later build gave the code that was gone |
 | [one-full-disk-stops-expiry](bugs/one-full-disk-stops-expiry.md) | On three machines, one full disk kept every finished job in the ledger |
 | [operator-deleting-reuse-does-not-forget](bugs/operator-deleting-reuse-does-not-forget.md) | Deleting `reuse` on every stopped node did not forget the latest results |
-| [operator-invited-node-forgets-history](bugs/operator-invited-node-forgets-history.md) | An invited node did not inherit `history`, and expired jobs by its own when it led (*partly*) |
+| [operator-invited-node-forgets-history](bugs/operator-invited-node-forgets-history.md) | An invited node did not inherit `history`, and expired jobs by its own when it led |
 | [operator-no-invite-after-replacing-all](bugs/operator-no-invite-after-replacing-all.md) | Once the planned machines had all been replaced, no machine could be added |
 | [operator-replicas-share-a-machine](bugs/operator-replicas-share-a-machine.md) | After one slow reboot a shard kept two replicas on one machine, and `wait` said that it may go |
 | [operator-restored-folder-forks-shard](bugs/operator-restored-folder-forks-shard.md) | `bootstrap` from an old backup of the cluster's folder made a second shard 0 |
@@ -191,38 +267,79 @@ The bugs that have no fix yet are in [testing/known-bugs](../testing/known-bugs)
 | [operator-wait-ignores-newly-short-packs](bugs/operator-wait-ignores-newly-short-packs.md) | `wait` said that another machine may go while packs were short of copies that they had |
 | [operator-wait-never-returns-after-abandon](bugs/operator-wait-never-returns-after-abandon.md) | After `remove --abandon-data`, `wait` never returned, while `status` said healthy (*partly*) |
 | [operator-wrong-shards-deletes-pins](bugs/operator-wrong-shards-deletes-pins.md) | A node with the wrong `shards` led shard 0, and deleted pinned objects |
+| [ops-audit-merges-credentials](bugs/ops-audit-merges-credentials.md) | Credentials that were issued in one name within a minute shared one audit record |
 | [ops-force-recover-refuses-behind-replica](bugs/ops-force-recover-refuses-behind-replica.md) | `status` advised `force-recover`, which failed every time |
 | [ops-moved-replicas-called-missing](bugs/ops-moved-replicas-called-missing.md) | After nodes moved to other addresses, `status` called their running replicas missing |
-| [ops-own-pins-beat-quota](bugs/ops-own-pins-beat-quota.md) | A user could pin any multiple of their quota (*partly*) |
+| [ops-own-pins-beat-quota](bugs/ops-own-pins-beat-quota.md) | A user could pin any multiple of their quota |
 | [ops-refused-pin-extends-old-one](bugs/ops-refused-pin-extends-old-one.md) | A pin that failed with `over_quota` still made a timed pin permanent |
 | [ops-sick-replica-blocks-restart](bugs/ops-sick-replica-blocks-restart.md) | After a power loss, one replica with an unwritable disk kept three sound ones from electing a leader |
-| [ops-stale-contact-locks-users-out](bugs/ops-stale-contact-locks-users-out.md) | One stale contact made every command fail with `untrusted` (*partly*) |
+| [ops-stale-contact-locks-users-out](bugs/ops-stale-contact-locks-users-out.md) | One stale contact made every command fail with `untrusted` |
 | [ops-status-says-dead-node-leads](bugs/ops-status-says-dead-node-leads.md) | `status` said that a dead node led a shard, once its successor at that address did |
 | [ops-users-get-wrong-quorum-advice](bugs/ops-users-get-wrong-quorum-advice.md) | Without a quorum, users were told to start a node that was running |
+| [others-jobs-fail-a-small-build](bugs/others-jobs-fail-a-small-build.md) | Two users' sleeping jobs made a third's small build fail |
+| [output-with-mark-is-fetched-once](bugs/output-with-mark-is-fetched-once.md) | An output that held a file called `.kiln-outputs` could be written only once |
+| [overdue-task-returns-to-refusing-node](bugs/overdue-task-returns-to-refusing-node.md) | An overdue task could be sent again and again to a node that kept handing it back |
+| [parents-turns-evict-a-child-for-ever](bugs/parents-turns-evict-a-child-for-ever.md) | A parent's turns at memory evicted its child for ever (*partly*) |
 | [parked-parent-that-cancels-blamed](bugs/parked-parent-that-cancels-blamed.md) | A parent that cancelled one child in each attempt failed after ten parkings, although its other children were ending (*partly*) |
+| [plan-overwrites-the-authority](bugs/plan-overwrites-the-authority.md) | `cluster plan` replaced the authority's key in a folder that lacked only `cluster.json` |
 | [rebooting-machine-fails-task](bugs/rebooting-machine-fails-task.md) | A machine that kept rebooting could fail a task on each of its nodes in turn |
+| [recomputation-cuts-where-the-original-did-not](bugs/recomputation-cuts-where-the-original-did-not.md) | A parent still could not be computed again if its last spawns had been sent after their pack filled |
+| [recomputation-reruns-sibling-of-dropped-child](bugs/recomputation-reruns-sibling-of-dropped-child.md) | A task could not be computed again if it had given one child the handle of another, which it left unfinished |
 | [recomputation-sees-own-cancel](bugs/recomputation-sees-own-cancel.md) | A lost result could not be computed again if its task had cancelled or dropped a child (*partly*) |
+| [recomputation-waits-at-every-spawn](bugs/recomputation-waits-at-every-spawn.md) | A recomputation waited 2 s at every spawn while the lost result's holders were silent |
+| [recomputations-wait-for-each-other](bugs/recomputations-wait-for-each-other.md) | A job never ended if a lost result linked to a blob that its task's parent had written |
 | [record-late-unpin-removes-new-pin](bugs/record-late-unpin-removes-new-pin.md) | A finished `kiln unpin` struck again, and removed the pin of a later put |
+| [record-link-between-leaders](bugs/record-link-between-leaders.md) | One cut link between two leaders failed jobs with `no_quorum` |
 | [record-unpinned-pin-returns](bugs/record-unpinned-pin-returns.md) | A pin that had been removed came back when a cut healed |
-| [repeated-spend-charged-twice](bugs/repeated-spend-charged-twice.md) | A task's write was charged twice, and could fail with `over_quota` (*partly*) |
+| [renew-reports-a-node-it-never-reached](bugs/renew-reports-a-node-it-never-reached.md) | `cluster renew` listed a node that was down, if another had its address |
+| [repeated-spend-charged-twice](bugs/repeated-spend-charged-twice.md) | A task's write was charged twice, and could fail with `over_quota` |
+| [replica-on-full-disk-never-replaced](bugs/replica-on-full-disk-never-replaced.md) | A replica whose disk was full was never replaced |
+| [rerun-calls-running-task-cancelled](bugs/rerun-calls-running-task-cancelled.md) | `kiln rerun` told a task that one which it had been given was cancelled, although that was still running |
+| [rest-build-script-misses-older-file](bugs/rest-build-script-misses-older-file.md) | Stale code was built if an older file replaced a watched one before any build had succeeded |
+| [rest-dead-attempts-writes-fail-retry](bugs/rest-dead-attempts-writes-fail-retry.md) | A job that fitted in its quota failed with `over_quota` if its node died |
+| [rest-differing-settings-not-noticed](bugs/rest-differing-settings-not-noticed.md) | Nothing noticed a node whose `store`, `users` or `canonical_nans` differed from the others' |
+| [rest-fast-clock-contact-locks-users-out](bugs/rest-fast-clock-contact-locks-users-out.md) | One contact with a fast clock made a user's commands fail with `expired` |
+| [rest-lost-verdict-comes-in-seconds](bugs/rest-lost-verdict-comes-in-seconds.md) | A job failed for lost data in seconds if its holders came up without their disks for a moment (*partly*) |
+| [rest-nested-names-clash](bugs/rest-nested-names-clash.md) | Two published names that no folder can hold together kept every output from being written |
+| [rest-old-jobs-handles-not-gettable](bugs/rest-old-jobs-handles-not-gettable.md) | `kiln get` called a handle unknown if its job was not among the latest 200 (*partly*) |
+| [rest-operators-list-misses-latest-jobs](bugs/rest-operators-list-misses-latest-jobs.md) | An operator's `kiln jobs` showed older jobs in place of the latest |
+| [rest-returned-data-beats-quota](bugs/rest-returned-data-beats-quota.md) | A user kept any multiple of their quota by having jobs return what had become free |
+| [reuse-another-user-stalls-a-chain](bugs/reuse-another-user-stalls-a-chain.md) | One user's queued tasks held another's job up for 2 s a step |
+| [reuse-equal-tasks-run-many-times](bugs/reuse-equal-tasks-run-many-times.md) | Two equal builds that started together both ran nearly everything |
 | [reuse-record-of-another-run](bugs/reuse-record-of-another-run.md) | A parent was reused on the record of another run of its child |
+| [reuse-waits-for-unplaceable-equal-task](bugs/reuse-waits-for-unplaceable-equal-task.md) | A cached task waited ten minutes for an equal task that could not be placed |
 | [rev2client-buffered-handle-text-becomes-id](bugs/rev2client-buffered-handle-text-becomes-id.md) | A handle's text reached a task as an id, or as another variant, if Serde buffered it |
+| [rev2client-older-file-under-plain-build-script](bugs/rev2client-older-file-under-plain-build-script.md) | Stale code ran after an older file replaced one that a build script reads without naming it |
 | [rev2client-output-mark-defeats-reuse](bugs/rev2client-output-mark-defeats-reuse.md) | An output folder was stored as another tree each time that it was made |
+| [rev2client-put-tears-mapped-file](bugs/rev2client-put-tears-mapped-file.md) | A put stored a mix of two states of a file that was being written through a mapping |
+| [rev2client-sleepers-keep-others-modules-out](bugs/rev2client-sleepers-keep-others-modules-out.md) | One user's sleeping guests kept another's program off an idle node |
+| [rev2core-suspects-run-one-at-a-time](bugs/rev2core-suspects-run-one-at-a-time.md) | After five crashes, innocent tasks ran one at a time, and `kiln why` blamed a timer (*partly*) |
+| [rev2core-tiny-trees-switch-pin-quota-off](bugs/rev2core-tiny-trees-switch-pin-quota-off.md) | 180 tiny trees switched off the check of a user's pins |
 | [revclient-c-long-double-aborts](bugs/revclient-c-long-double-aborts.md) | A C task that printed or parsed a `long double` aborted |
+| [revclient-flattened-tree-defeats-reuse](bugs/revclient-flattened-tree-defeats-reuse.md) | A cached task with a tree in a flattened struct or tagged enum ran again after any edit (*open*) |
 | [revclient-handle-text-breaks-command](bugs/revclient-handle-text-breaks-command.md) | Once a handle had been given to a task as text, that text could not be a command's argument |
-| [revclient-loaded-modules-pass-node-memory](bugs/revclient-loaded-modules-pass-node-memory.md) | Loaded modules took a node past its memory (*partly*) |
-| [revclient-older-file-still-runs-stale-code](bugs/revclient-older-file-still-runs-stale-code.md) | After an older file replaced a source, the old code could still run (*partly*) |
+| [revclient-loaded-modules-pass-node-memory](bugs/revclient-loaded-modules-pass-node-memory.md) | Loaded modules took a node past its memory |
+| [revclient-older-file-still-runs-stale-code](bugs/revclient-older-file-still-runs-stale-code.md) | After an older file replaced a source, the old code could still run |
+| [revclient-renamed-private-file-becomes-public](bugs/revclient-renamed-private-file-becomes-public.md) | `kiln exec -o` made a private file readable by all if the program renamed it |
 | [revclient-target-dir-ties-module-to-folder](bugs/revclient-target-dir-ties-module-to-folder.md) | With `target-dir` set, generated code built to other bytes in each checkout |
 | [revops-leader-cannot-dial-puts-on-one-machine](bugs/revops-leader-cannot-dial-puts-on-one-machine.md) | A leader that could make no new connections wrote off every other machine, and uploads got all their copies on its own |
 | [revops-local-cluster-plus-node-never-ready](bugs/revops-local-cluster-plus-node-never-ready.md) | A local cluster that gained a node at 127.0.0.1 was degraded for good, and `wait` never returned |
 | [revops-spread-makes-new-machine-fatal](bugs/revops-spread-makes-new-machine-fatal.md) | Spreading replicas gave an added machine half of each shard, so that losing it stopped the farm |
+| [room-of-an-ended-pin-never-comes-back](bugs/room-of-an-ended-pin-never-comes-back.md) | The room of an ended pin never came back while its user went on putting shared data |
 | [root-cannot-end-while-children-publish](bugs/root-cannot-end-while-children-publish.md) | A root could not end while children that it had not waited for kept publishing |
+| [rotten-snapshot-stops-shard](bugs/rotten-snapshot-stops-shard.md) | Rot in a leader's snapshot stopped its shard when it began to replace a dead replica |
+| [same-bytes-made-older-stay-stale](bugs/same-bytes-made-older-stay-stale.md) | A build gave stale code if an edit got an older time after a build with other flags had seen it |
+| [scatter-parent-cannot-be-recomputed](bugs/scatter-parent-cannot-be-recomputed.md) | A parent that wrote its children's arguments as it spawned them could not be computed again (*partly*) |
+| [sealed-handle-picks-another-variant](bugs/sealed-handle-picks-another-variant.md) | A task was silently given the wrong variant of an untagged enum |
+| [second-put-writes-a-root-pack](bugs/second-put-writes-a-root-pack.md) | A put of a file of over 2 MiB that is stored already still writes a small pack (*open*) |
+| [small-results-fill-the-ledgers-disk](bugs/small-results-fill-the-ledgers-disk.md) | A job with many small results filled the replicas' disks, and stopped its shard |
 | [store-failed-disk-counts-again](bugs/store-failed-disk-counts-again.md) | A writer's report made a copy on a failed disk count again |
 | [store-full-file-system-cannot-prune](bugs/store-full-file-system-cannot-prune.md) | A full file system could never free what was unused in its packs |
-| [store-inner-result-unfetchable](bugs/store-inner-result-unfetchable.md) | A joined inner result could not be fetched (*partly*) |
+| [store-inner-result-unfetchable](bugs/store-inner-result-unfetchable.md) | A joined inner result could not be fetched |
 | [store-module-collected-while-waiting](bugs/store-module-collected-while-waiting.md) | A child that waited for disk space was recorded with a module that had been collected |
 | [store-name-pruned-while-waiting](bugs/store-name-pruned-while-waiting.md) | A job that waited for disk space published what could never be fetched |
 | [store-pin-undone](bugs/store-pin-undone.md) | An earlier try of a `kiln pin` removed the pin that a later try had confirmed |
+| [store-receipts-refused-for-ever](bugs/store-receipts-refused-for-ever.md) | While one link was down, a job ran its root 40 times a second and never ended |
 | [store-rerun-pruned](bugs/store-rerun-pruned.md) | `kiln rerun` succeeded with a result whose bytes were stored nowhere |
 | [store-stale-refusal-deletes-reused](bugs/store-stale-refusal-deletes-reused.md) | Holders deleted a reused result on an old answer from the catalog |
 | [store-torn-pack-stays-for-ever](bugs/store-torn-pack-stays-for-ever.md) | A torn pack that nothing needed kept the cluster degraded for good |
@@ -239,12 +356,22 @@ The bugs that have no fix yet are in [testing/known-bugs](../testing/known-bugs)
 | [suspect-timed-pin-ends-early](bugs/suspect-timed-pin-ends-early.md) | A leader's death could take a period off every timed pin |
 | [suspect-trim-deletes-readable-copy](bugs/suspect-trim-deletes-readable-copy.md) | Trimming deleted a good copy in favour of one that could not be read |
 | [suspect-unwaited-name-has-no-copy](bugs/suspect-unwaited-name-has-no-copy.md) | A job succeeded with a published name that had no live copy |
-| [twin-fails-task-for-quota](bugs/twin-fails-task-for-quota.md) | A speculative attempt could fail a task that would have fitted in its quota (*partly*) |
+| [swapped-parent-of-watched-folder-stays-stale](bugs/swapped-parent-of-watched-folder-stays-stale.md) | A build gave stale code if a folder above one that a build script watches was swapped for an older one |
+| [symlinked-cargo-home-changes-module](bugs/symlinked-cargo-home-changes-module.md) | A module had other bytes if `CARGO_HOME` was reached through a symlink |
+| [test-host-publishes-other-names](bugs/test-host-publishes-other-names.md) | `cargo test` gave a job other outputs than a cluster does |
+| [twin-fails-task-for-quota](bugs/twin-fails-task-for-quota.md) | A speculative attempt could fail a task that would have fitted in its quota |
+| [twins-wait-for-each-other-and-fail](bugs/twins-wait-for-each-other-and-fail.md) | A task and its speculative attempt waited for each other's room, and then failed |
+| [two-moved-nodes-stop-a-shard](bugs/two-moved-nodes-stop-a-shard.md) | A shard had no leader after two nodes restarted at new addresses |
+| [two-slow-nodes-hold-up-a-put](bugs/two-slow-nodes-hold-up-a-put.md) | Two nodes behind a slow link held up a put from a client whose own link was fast (*partly*) |
+| [upgrade-renew-fails-on-expired-node](bugs/upgrade-renew-fails-on-expired-node.md) | `kiln cluster renew` could not renew a running node that had expired, and nothing warned of it |
 | [upgrade-renew-signs-forgery](bugs/upgrade-renew-signs-forgery.md) | `kiln cluster renew FILE` signed a forged credential |
 | [upgrade-second-revoke-says-revoked](bugs/upgrade-second-revoke-says-revoked.md) | A mistaken `revoke` failed, was recorded, and succeeded when it was repeated |
 | [upgrade-unlisted-packs-never-found](bugs/upgrade-unlisted-packs-never-found.md) | A node that could not list its packs took its store for empty |
 | [upgrade-unrevocable-credential](bugs/upgrade-unrevocable-credential.md) | An `add-user` beside a `revoke` made a credential that could never be revoked |
 | [upgrade-user-named-operator](bugs/upgrade-user-named-operator.md) | `add-user operator` made an ordinary user who owned the first operator's jobs |
+| [upgrade-waiting-client-says-no-quorum](bugs/upgrade-waiting-client-says-no-quorum.md) | A command that waited through an upgrade failed with `no_quorum` |
+| [users-abandoned-submits-fill-leader](bugs/users-abandoned-submits-fill-leader.md) | Abandoned submits left lookups behind without bound |
+| [users-decode-stalls-control-thread](bugs/users-decode-stalls-control-thread.md) | Sixteen refused submits stalled every node for 30 s |
 | [users-later-copy-doubles-pin-cost](bugs/users-later-copy-doubles-pin-cost.md) | One user doubled what another's existing pin cost |
 | [users-pack-chain-stops-collection](bugs/users-pack-chain-stops-collection.md) | One user's chain of tiny packs stopped the collector for everyone |
 | [users-pack-id-poisons-reuse](bugs/users-pack-id-poisons-reuse.md) | A user poisoned a cached result for everyone, by storing other bytes under a collected pack's id |
@@ -254,3 +381,6 @@ The bugs that have no fix yet are in [testing/known-bugs](../testing/known-bugs)
 | [users-tiny-records-beat-quota](bugs/users-tiny-records-beat-quota.md) | A user filled every disk with a tenth of their quota |
 | [users-two-packs-one-id-hide-object](bugs/users-two-packs-one-id-hide-object.md) | A user hid another's pinned object, by storing two packs under one id |
 | [users-uploads-starve-repair](bugs/users-uploads-starve-repair.md) | One user's uploads kept another's object from being repaired |
+| [valid-arguments-refused](bugs/valid-arguments-refused.md) | `kiln run` refused four kinds of argument that the documents allow |
+| [woken-task-crawls-behind-a-parent](bugs/woken-task-crawls-behind-a-parent.md) | A task that woke behind a sibling that had once had a child ran at a twentieth of its speed |
+| [wrong-task-is-recomputed](bugs/wrong-task-is-recomputed.md) | The wrong task was run again for a lost result |

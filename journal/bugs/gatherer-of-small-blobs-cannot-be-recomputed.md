@@ -10,3 +10,5 @@
 copied to the attempt's packs ahead of the others, so a task that also publishes such blobs may still fail in this way.
 
 **Test.** `a_task_that_gathers_many_small_blobs_is_computed_again` in `crates/cli/tests/cluster/borrowing.rs`. It fails on a build from before the fix. The script now holds.
+
+**Still open.** A task that also publishes such blobs. No test shows it.

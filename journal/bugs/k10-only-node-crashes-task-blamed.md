@@ -17,3 +17,6 @@ that outlasts its ten minutes alone is blamed for whatever comes after, as the g
 passes. `suspects_run_side_by_side_once_their_node_has_stayed_up` and `a_suspect_that_one_more_crash_would_fail_runs_beside_nothing` in
 `crates/shard/tests/shard/suspects.rs` failed with the fix switched off. The two tests of a real killer now begin its trials, as a node does. The
 script holds, with its trigger and without.
+
+**Still open.** A suspect that outlasts its ten minutes alone, or whose only node crashes by itself less often than that, can still be blamed. No test
+shows it.

@@ -12,3 +12,5 @@ store. The `unsafe` block stays, since Wasmtime gives a host call no other way t
 pass both checks, and fail every test of a task's files.
 
 **Test.** The two constants in `crates/sandbox/src/guest/files.rs`. They cannot be made to fail without another Wasmtime.
+
+**Still open.** The call is still sound only for a Wasmtime that keeps no copies.

@@ -14,3 +14,5 @@ either. Its jobs otherwise stay in the ledger, which can now expire them itself,
 while only two nodes have room: at 2 GiB of a user's waiting jobs, their submits are refused. Each try, once a period, also leaves two copies of one segment to be collected.
 The tests are `a_writer_that_needs_three_copies_is_told_if_no_node_has_room_for_the_third` in `crates/store/tests/store/holds.rs`, which replaces one that asked for the opposite, and
 `a_job_that_cannot_be_archived_is_kept_for_its_time_and_then_expires` in `crates/ledger/src/tests/retention.rs`. They were seen to fail with the fix switched off. The script now holds, and so does its control.
+
+**Still open.** While only two nodes are up, a job's record is archived with two copies, and repair makes the third later.

@@ -13,3 +13,5 @@ notice the stop.
 **Test.** `a_task_that_fills_and_copies_four_gigabytes_at_a_time_stops_within_two_seconds` in `crates/cli/tests/cluster/modules.rs` failed as above
 without the fix, though only under load. With it, at a load of 120, the guest had stopped by the time that the cancel returned. The test's 2 s no
 longer cover the freeing, so it now also waits for the node's memory to fall. Several such guests at once were not measured.
+
+**Still open.** On a busy machine the guest's own thread may not get its turn within 2 s. No test shows it.

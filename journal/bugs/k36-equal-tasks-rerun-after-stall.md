@@ -17,3 +17,5 @@ a new leader adopts are looked up 750 ms later, if their keys are that shard's. 
 **Test.** `a_shard_that_stalls_is_asked_again_*` in `crates/shard/src/leader/search.rs`, `a_new_leader_learns_a_keys_owner_*` in `claims.rs` beside it, and
 `a_new_leader_claims_the_keys_*` in `crates/scheduler/src/tests/scenarios.rs`. Each was seen to fail with its fix switched off. The script now holds, and so
 does its control.
+
+**Still open.** Equal tasks can still run twice if a leader stalls for 3 s, or if a claim is lost in an election. No test shows it.

@@ -8,5 +8,4 @@
 
 **Fix.** A recomputation that waits for another keeps trying its read.
 
-**Test.** `many_levels_that_read_each_others_packs_are_computed_again` in `crates/cli/tests/cluster/borrowing.rs`. It was written with the fix, and
-not run without it; the script failed before. The script now holds.
+**Test.** `many_levels_that_read_each_others_packs_are_computed_again` in `crates/cli/tests/cluster/borrowing.rs`. It fails on a build from before the fix. The script now holds.

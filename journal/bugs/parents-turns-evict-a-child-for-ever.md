@@ -11,3 +11,5 @@ So a child loses nothing in about its first two minutes, and any child that ends
 its parent may still run several times, and a parent whose endless child is in its way acts two minutes late.
 
 **Test.** `a_parents_turns_at_memory_leave_its_child_ever_longer_to_end` in `crates/shard/tests/shard/progress.rs`. Seen to fail without the fix.
+
+**Still open.** A child that runs for over two minutes, and cannot share a node with its parent, may still be run several times.

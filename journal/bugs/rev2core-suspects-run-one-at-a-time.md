@@ -16,3 +16,5 @@ to ten minutes, and that node's other tasks restart. So that many crashes under 
 `a_suspect_that_stands_by_is_not_said_to_wait_for_a_timer` in `crates/watch/src/why.rs`. Both failed with the fix switched off.
 `tasks_under_which_nodes_keep_dying_run_one_at_a_time` required this bug, and is replaced by
 `a_suspect_that_one_more_crash_would_fail_runs_beside_nothing`. The script holds, with its trigger and without.
+
+**Still open.** After nine crashes a suspect still takes a whole node for up to ten minutes, and that node's other tasks restart.

@@ -12,3 +12,5 @@ a pack for each child. Only the first 16,384 cuts are kept, so a task with more 
 
 **Test.** `a_parent_that_writes_as_it_spawns_is_computed_again` in `crates/cli/tests/cluster/borrowing.rs`. It was seen to fail without the fix. The
 script and its control now hold.
+
+**Still open.** A task with over 16,384 cuts. No test shows it.

@@ -12,3 +12,5 @@ three nodes are all slow still waits for them.
 
 **Test.** `a_put_goes_round_two_nodes_that_are_behind_a_slow_link` in `crates/store/tests/store/links.rs`, which fails without the fix. The
 fetch's half has no test of its own. The script holds, with a put of 12 s and a get of 2, and so does the first bug's.
+
+**Still open.** A pack whose three nodes are all slow still waits for them. No test shows it.

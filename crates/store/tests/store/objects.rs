@@ -154,3 +154,15 @@ async fn a_put_cuts_as_a_task_does_however_its_bytes_arrive() {
         assert_eq!(rig.client().put_stream(source, |_| {}).await.unwrap().object.handle, expected);
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "it was stored again")]
+async fn a_second_put_of_a_large_file_stores_nothing_more() {
+    let rig = Rig::new(1, QUICK);
+    let put = async || {
+        rig.client().put_bytes(data(1, 3 * MIB)).await.unwrap();
+        rig.store(0).flush_reports().await;
+        rig.store(0).stats().packs
+    };
+    assert_eq!(put().await, put().await, "it was stored again");
+}
