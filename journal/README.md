@@ -152,7 +152,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [drain-waits-for-an-overpruned-copy](bugs/drain-waits-for-an-overpruned-copy.md) | `cluster drain` never returned for a node whose copy of a pack had been pruned before the pack came back whole |
 | [each-publisher-pays-for-the-same-data](bugs/each-publisher-pays-for-the-same-data.md) | Each task that published a part of one free result was charged for all of it |
 | [each-read-waits-for-dead-holders](bugs/each-read-waits-for-dead-holders.md) | After a lost input had been stored again, each read of it still waited for its dead holders |
-| [eviction-for-another-user-fails-a-quota](bugs/eviction-for-another-user-fails-a-quota.md) | Another user's use of memory made a task that fitted its quota fail with over_quota |
+| [eviction-for-another-user-fails-a-quota](bugs/eviction-for-another-user-fails-a-quota.md) | Another user's use of memory made a task that fitted its quota fail with over_quota (*partly*) |
 | [exec-output-fails-across-mounts](bugs/exec-output-fails-across-mounts.md) | `kiln exec -o` could not write into a subfolder that is a mount |
 | [failed-detour-panics](bugs/failed-detour-panics.md) | A node panicked if a call's detour failed, and then its stalled direct link did too |
 | [failed-join-deletes-a-nodes-config](bugs/failed-join-deletes-a-nodes-config.md) | A `cluster join` that was refused deleted a running node's `node.toml` |

@@ -12,3 +12,5 @@ nodes spare it. Each eviction now costs a pass over the node's attempts, which w
 **Test.** `a_leaf_is_crowded_out_only_if_its_user_is_within_the_nodes_memory` in `crates/worker/src/state/tests.rs`. Seen to fail without the fix.
 The script no longer shows the failure, but proves nothing: the task now waits for its lost attempts' writes to be collected, as after a fault, and had not ended
 within the script's 60 s. Meanwhile `kiln why` wrongly says that it waits for a timer.
+
+**Still open.** That wait, and what `kiln why` says of it. [The script](../../testing/known-bugs/answers/eviction-for-another-user-fails-a-quota) is kept.
