@@ -1,13 +1,12 @@
-# `kiln exec -o` could not write into a subfolder that is a mount
+# `kiln exec -o` cannot write into a subfolder that is a mount
 
 **Found** independently, at 17a8669.
 
-**How it showed.** It failed with "Invalid cross-device link", and wrote nothing.
+**How it showed.** It fails with "Invalid cross-device link", and writes nothing.
 
-**Cause.** Everything is staged at the top of the folder, and was only renamed.
+**Cause.** Everything is staged at the top of the folder, and is only renamed.
 
-**Fix.** What is bound for another mount is first copied to a staging folder there. Such a move cannot be undone if a later one fails, and the error
-then says so.
+**Fix.** None. Copying each entry to a staging folder on the other mount worked, but was undone: if that mount filled, a file that had been replaced
+there could not be put back. Those staging folders would have to last until every move is done.
 
-**Test.** `exec_writes_into_a_subfolder_that_is_a_mount` in `crates/cli/tests/cluster/local_disk.rs`, where the machine allows a mount namespace. It
-was seen to fail without the fix. The script and its control now hold.
+**Still open.** [Its script](../../testing/known-bugs/other/exec-output-fails-across-mounts) shows it.

@@ -20,15 +20,6 @@ const NOT_FINITE: [&str; 3] = ["inf", "-inf", "NaN"];
 
 /// Encodes one value for each of `params`, after checking those whose shapes are well known.
 pub fn encode_args(params: &[Param], args: &[Value]) -> Result<Payload, Error> {
-    encode_args_with_texts(params, args, &|_| false)
-}
-
-/// Like [`encode_args`], but a string that may or may not be a handle is only text if `is_text`.
-pub fn encode_args_with_texts(
-    params: &[Param],
-    args: &[Value],
-    is_text: &dyn Fn(Handle) -> bool,
-) -> Result<Payload, Error> {
     if params.len() != args.len() {
         let params: Vec<_> = params.iter().map(Param::to_string).collect();
         let params = params.join(", ");
@@ -44,7 +35,7 @@ pub fn encode_args_with_texts(
                 "`{name}` must be a {shape}, and {arg} is not"
             )));
         }
-        let sender = Argument { objects: &objects, shape: innermost(shape), is_text };
+        let sender = Argument { objects: &objects, shape: innermost(shape) };
         value.extend(kiln_sdk_value::encode(arg, &sender).map_err(|error| bad(&error))?);
     }
     Ok(Payload { value: value.into(), objects: objects.into_inner(), tasks: Vec::new() })
@@ -79,7 +70,6 @@ struct Argument<'a> {
     objects: &'a RefCell<Vec<Object>>,
     /// Its type, without any `Vec` or `Option` around it.
     shape: &'a str,
-    is_text: &'a dyn Fn(Handle) -> bool,
 }
 
 impl Sender for Argument<'_> {
@@ -88,9 +78,7 @@ impl Sender for Argument<'_> {
     }
 
     fn index_of_text(&self, text: &str) -> Option<(Kind, u32)> {
-        let is_exact = |handle: &Handle| {
-            self.is_text_a_handle() || handle.to_string() == text && !(self.is_text)(*handle)
-        };
+        let is_exact = |handle: &Handle| self.is_text_a_handle() || handle.to_string() == text;
         let handle = text.parse().ok().filter(|it| !is_text(self.shape) && is_exact(it))?;
         Some((kind_of(handle), intern(&mut self.objects.borrow_mut(), &handle.into()) as u32))
     }

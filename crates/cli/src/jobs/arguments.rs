@@ -2,26 +2,21 @@
 //! every argument has been checked.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeMap,
     convert::Infallible,
     ffi::{OsStr, OsString},
     path::Path,
 };
 
 use anyhow::Result;
-use futures::{StreamExt, stream};
 use kiln_client::{Client, Error, JobRequest, json};
-use kiln_types::{Handle, Manifest, Object, ObjectKind, Param, TaskId};
+use kiln_types::{Handle, Manifest, ObjectKind, Param};
 use serde_json::Value;
 
-use super::submit::{JobArgs, submit_job};
 use crate::{
     module::{CargoArgs, ModuleFile},
     objects::upload,
-    output::note,
 };
-
-const LOOKUPS_AT_ONCE: usize = 8;
 
 #[derive(clap::Args)]
 pub struct CallArgs {
@@ -116,7 +111,7 @@ impl CallArgs {
 
 impl PreparedCall {
     /// Stores the module, and each file or folder that is named as an argument.
-    pub async fn store(self, client: &Client, options: JobArgs) -> Result<StoredCall> {
+    pub async fn store(self, client: &Client) -> Result<JobRequest> {
         let Self { mut words, source } = self;
         let (module, manifest) = match source {
             ModuleSource::Here(module) => (module.store(client).await?, module.manifest),
@@ -138,44 +133,7 @@ impl PreparedCall {
             }
         }
         let args = json::encode_args(params, &values)?;
-        let job = JobRequest { names, ..JobRequest::with_payload(module, &words.entrypoint, args) };
-        Ok(StoredCall { job: options.apply(job), params: params.clone(), values })
-    }
-}
-
-/// A call whose module and paths are in the cluster.
-pub struct StoredCall {
-    job: JobRequest,
-    params: Vec<Param>,
-    values: Vec<Value>,
-}
-
-impl StoredCall {
-    /// Submits it. A string that looks like a handle, where only the task knows the type, is
-    /// submitted as one first. If nothing has that handle, it can only be meant as text.
-    pub async fn submit(self, client: &Client) -> Result<TaskId> {
-        let refused = match submit_job(client, &self.job).await {
-            Err(error) if error.downcast_ref().map(Error::code) == Some("unknown_object") => error,
-            outcome => return outcome,
-        };
-        let mut texts = BTreeSet::new();
-        let sure = json::encode_args_with_texts(&self.params, &self.values, &|_| true)?.objects;
-        let unsure = self.job.args.objects.iter().filter(|it| !sure.contains(it));
-        let look_up = async |it: &Object| (it.handle, client.resolve(it.handle).await);
-        let mut lookups = stream::iter(unsure).map(look_up).buffered(LOOKUPS_AT_ONCE);
-        while let Some((handle, found)) = lookups.next().await {
-            match found {
-                Err(error) if error.code() == "unknown_object" => _ = texts.insert(handle),
-                found => _ = found?,
-            }
-        }
-        let Some(first) = texts.first() else { return Err(refused) };
-        note(format!(
-            "the cluster does not hold {first}, so it and any like it are passed as text"
-        ));
-        let is_text = |handle| texts.contains(&handle);
-        let args = json::encode_args_with_texts(&self.params, &self.values, &is_text)?;
-        submit_job(client, &JobRequest { args, ..self.job.clone() }).await
+        Ok(JobRequest { names, ..JobRequest::with_payload(module, &words.entrypoint, args) })
     }
 }
 
@@ -196,7 +154,9 @@ fn value(shape: &str, word: &str) -> Result<Value, Error> {
         (("u128" | "i128", _), Ok(parsed)) if parsed.is_f64() => word.into(),
         (_, Ok(parsed)) => parsed,
         (_, Err(error)) if word.trim_start().starts_with(['{', '[', '"']) => {
-            return Err(Error::BadArguments(format!("`{word}` is not valid JSON: {error}")));
+            return Err(Error::BadArguments(format!(
+                "`{word}` is not valid JSON: {error}; for text, write it as a JSON string"
+            )));
         }
         (_, Err(_)) => word.into(),
     })

@@ -11,7 +11,7 @@ use tokio::{sync::OnceCell, time::sleep};
 use super::{
     join::{JoinReport, wait},
     outputs::OutputArgs,
-    submit::SubmitArgs,
+    submit::{SubmitArgs, submit_job},
 };
 use crate::{
     Context, cluster,
@@ -41,14 +41,14 @@ pub async fn run(context: &Context, RunArgs { submit, outputs, detach }: RunArgs
         cluster::start_local(context).await?;
     }
     let client = context.connect().await?;
-    let call = call.store(&client, submit.options).await?;
+    let job = submit.options.apply(call.store(&client).await?);
     let announce = |task: TaskId| {
         note(format!("job {task}"));
         web::print_link(context, &client, task.job);
     };
     let wait = async |task| wait(context, &client, task).await;
     let (task, (joined, JoinReport { mut json, text })) =
-        until_interrupted(&client, call.submit(&client), detach, announce, wait).await?;
+        until_interrupted(&client, submit_job(&client, &job), detach, announce, wait).await?;
     let paths = outputs.fetch(&client, &joined).await.with_context(|| {
         let advice = format!("`kiln join {task}` lists them for `kiln get`");
         format!("the job succeeded, but its outputs were not fetched ({advice})")

@@ -138,19 +138,6 @@ fn an_output_that_holds_a_file_named_like_the_mark_can_be_written_again() {
 }
 
 #[test]
-fn exec_writes_into_a_subfolder_that_is_a_mount() {
-    let cluster = one_node();
-    cluster.write("volume/old", "old");
-    let steps = ["append at/old +", "mkdir at/new", "write at/new/file text", "write beside text"];
-    let exec = [&["exec", "--json", "--dir", "at", "-o", ".", FILES_TOOL][..], &steps].concat();
-    if with_mounts(&cluster, r#"mount --bind volume at; "$@""#, &exec).is_some() {
-        let written = ["volume/old", "volume/new/file", "beside"].map(|it| read(&cluster, it));
-        assert_eq!(written, ["old+", "text", "text"]);
-        assert_eq!(names(&cluster.path("volume")), ["new", "old"]);
-    }
-}
-
-#[test]
 fn what_a_program_renames_stays_as_private_as_it_was() {
     let cluster = one_node();
     let names = ["key", "other", "public", "vault/note", "plain"];

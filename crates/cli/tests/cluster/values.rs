@@ -84,11 +84,10 @@ fn any_negative_number_is_an_argument_and_options_may_follow_it() {
 }
 
 #[test]
-fn the_handle_of_nothing_is_text_where_text_may_be_meant() {
+fn the_handle_of_nothing_is_refused_even_where_text_may_be_meant() {
     let cluster = Cluster::start();
     let absent = format!("blob-{}-3", "ab".repeat(32));
-    assert_eq!(
-        cluster.result(&format!(r#"buffered {{"kind":"Note","text":"{absent}"}}"#)),
-        *absent
-    );
+    cluster
+        .run(&format!(r#"buffered {{"kind":"Note","text":"{absent}"}}"#))
+        .fails("unknown_object");
 }

@@ -121,6 +121,21 @@ fn cargo_is_given_its_home_without_symlinks() {
 }
 
 #[test]
+fn an_older_folder_is_noticed_in_the_place_of_one_that_was_away_for_a_build() {
+    let place = Cluster::unmade();
+    place.write("older/text", "the restored text");
+    write_program(&place, "tool", "");
+    place.write("tool/src/main.rs", r#"fn main() { print!(include_str!("../data/text")) }"#);
+    place.write("tool/src/bin/other.rs", "fn main() {}");
+    place.write("tool/data/text", "the edited text");
+    assert!(is_built_with(&place, "tool", TOOL, "the edited text"));
+    fs::rename(place.path("tool/data"), place.path("aside")).unwrap();
+    succeed(&mut build(&place, "tool", &["--bin", "other"]));
+    fs::rename(place.path("older"), place.path("tool/data")).unwrap();
+    assert!(is_built_with(&place, "tool", TOOL, "the restored text"));
+}
+
+#[test]
 fn checkouts_that_share_a_target_folder_each_get_their_own_code() {
     let place = Cluster::unmade();
     place.write(".cargo/config.toml", "[build]\ntarget-dir = 'shared'\n");

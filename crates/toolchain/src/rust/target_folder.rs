@@ -79,7 +79,9 @@ impl TargetFolder {
         let (now, was_building) = (modified(file.path()), building.exists());
         let examined = modified(&self.path.join(SOURCES_FILE));
         let sources = Sources::from_iter(compiled.keys().filter_map(|path| {
-            let (hash, changed) = (hash_of(path)?, changed(path));
+            // What was compiled from a file that is away still counts when another takes its place.
+            let Some(hash) = hash_of(path) else { return known.remove_entry(path) };
+            let changed = changed(path);
             let since = match known.remove(path) {
                 None => changed,
                 // Its own times may be old, if its folder has been swapped for another.

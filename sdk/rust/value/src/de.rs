@@ -27,22 +27,7 @@ pub trait Receiver {
 /// Decodes the value that `bytes` begin with.
 pub fn decode<'de, T: Deserialize<'de>>(bytes: &'de [u8], receiver: &dyn Receiver) -> Result<T> {
     let depth_left = receiver.max_depth();
-    let start =
-        |not_finite| Decoder { rest: bytes, receiver, depth_left, is_key: false, not_finite };
-    let mut decoder = start(NotFinite::Unseen);
-    T::deserialize(&mut decoder).or_else(|error| match decoder.not_finite {
-        NotFinite::Seen => T::deserialize(&mut start(NotFinite::AreNumbers)).or(Err(error)),
-        _ => Err(error),
-    })
-}
-
-/// What to make of text such as `"inf"`. Serde buffers a tagged enum or a flattened struct without
-/// saying which of its fields are numbers. So it is text, unless the value cannot be read that way.
-#[derive(Clone, Copy, PartialEq)]
-enum NotFinite {
-    Unseen,
-    Seen,
-    AreNumbers,
+    T::deserialize(&mut Decoder { rest: bytes, receiver, depth_left, is_key: false })
 }
 
 struct Decoder<'de, 'a> {
@@ -51,7 +36,6 @@ struct Decoder<'de, 'a> {
     depth_left: u32,
     /// Whether the next value is a map's key.
     is_key: bool,
-    not_finite: NotFinite,
 }
 
 /// The next value, or its start if it has parts.
@@ -226,13 +210,6 @@ impl<'de> Deserializer<'de> for &mut Decoder<'de, '_> {
             Token::WideInteger(digits) => visitor.visit_u128(parse(digits)?),
             Token::F32(number) => visitor.visit_f32(number),
             Token::F64(number) => visitor.visit_f64(number),
-            Token::Text(text @ ("inf" | "-inf" | "NaN")) if !self.is_key => {
-                if self.not_finite == NotFinite::AreNumbers {
-                    return visitor.visit_f64(parse(text)?);
-                }
-                self.not_finite = NotFinite::Seen;
-                visitor.visit_borrowed_str(text)
-            }
             Token::Text(text) => visitor.visit_borrowed_str(text),
             Token::Lent(text) => visitor.visit_string(text),
             Token::Bytes(bytes) => visitor.visit_borrowed_bytes(bytes),
@@ -300,23 +277,8 @@ impl<'de> Deserializer<'de> for &mut Decoder<'de, '_> {
         self.nested(|decoder| visitor.visit_enum(Variant { decoder, has_content }))
     }
 
-    fn deserialize_str<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value> {
-        match self.is_at_text() {
-            true => visitor.visit_borrowed_str(self.text()?),
-            false => self.deserialize_any(visitor),
-        }
-    }
-
-    fn deserialize_string<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value> {
-        self.deserialize_str(visitor)
-    }
-
-    fn deserialize_identifier<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value> {
-        self.deserialize_str(visitor)
-    }
-
     serde::forward_to_deserialize_any! {
-        char bytes byte_buf unit unit_struct seq tuple tuple_struct map struct
+        char str string bytes byte_buf unit unit_struct seq tuple tuple_struct map struct identifier
         ignored_any
     }
 }

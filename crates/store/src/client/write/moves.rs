@@ -65,7 +65,7 @@ impl<'a> Moves<'a> {
     /// Puts what is staged where nothing is. It fails with `AlreadyExists` if something is.
     pub fn add(&mut self, place: &Place) -> io::Result<()> {
         self.at(&place.path, |this, folder, name| {
-            let (from, staged, _beside) = this.site.bring(&place.staged, folder)?;
+            let (from, staged) = this.site.staging.locate(&place.staged)?;
             let renamed = match renameat_with(&from, staged, folder, name, RenameFlags::NOREPLACE) {
                 // This file system has only the plain call.
                 Err(Errno::INVAL | Errno::NOSYS | Errno::OPNOTSUPP) => match folder.stat(name)? {
@@ -94,7 +94,7 @@ impl<'a> Moves<'a> {
         limit: u32,
     ) -> io::Result<()> {
         self.at(&place.path, |this, folder, name| {
-            let (from, staged, _beside) = this.site.bring(&place.staged, folder)?;
+            let (from, staged) = this.site.staging.locate(&place.staged)?;
             let old = folder.stat(name)?;
             if let Some(old) = &old
                 && file_type(old) != FileType::Symlink

@@ -11,16 +11,13 @@ use std::{
 };
 
 use parking_lot::RwLock;
-use rustix::fs::{
-    AtFlags, FileType, Mode, OFlags, StatxFlags, fstat, mkdirat, openat, readlinkat, renameat,
-    statx, symlinkat, unlinkat,
-};
+use rustix::fs::{AtFlags, Mode, mkdirat, renameat, unlinkat};
 
 use super::lock::{self, Lock};
 use crate::{
     StoreError,
     client::{
-        folder::{Folder, boot_id, file_type, in_path, is_on_known_disk},
+        folder::{Folder, boot_id, in_path, is_on_known_disk},
         local_error,
     },
     error::Result,
@@ -110,23 +107,6 @@ impl Site {
         Ok(site)
     }
 
-    /// Finds what is at `staged`, as a folder and a name that can be renamed into `folder`. If that is
-    /// on another mount, it is first copied to a staging folder there, which is returned too.
-    pub fn bring<'a>(
-        &self,
-        staged: &'a Path,
-        folder: &Folder,
-    ) -> io::Result<(Folder, &'a OsStr, Option<Self>)> {
-        let (from, name) = self.staging.locate(staged)?;
-        if mount_of(&from)? == mount_of(folder)? {
-            return Ok((from, name, None));
-        }
-        let beside = Self::new(folder.descend("".as_ref())?, &self.path)?;
-        let to = beside.staging.child(NEW)?;
-        copy(&from, &to, name)?;
-        Ok((to, name, Some(beside)))
-    }
-
     /// Names, in `error`, a path that is relative to the target.
     pub fn error_at(&self, path: &Path, error: impl Into<io::Error>) -> io::Error {
         in_path(&self.path.join(path), error.into())
@@ -176,37 +156,6 @@ impl Drop for Site {
             tracing::warn!(%error, "cannot remove {}", self.path.join(&self.name).display());
         }
     }
-}
-
-/// Nothing can be renamed from one of these to another. Each Btrfs subvolume is a device of its own.
-fn mount_of(folder: &Folder) -> io::Result<(u64, Option<u64>)> {
-    let id = statx(folder, "", AtFlags::EMPTY_PATH, StatxFlags::MNT_ID).map(|it| it.stx_mnt_id);
-    Ok((fstat(folder)?.st_dev, id.ok()))
-}
-
-/// Copies `name`, and all below it, durably.
-fn copy(from: &Folder, to: &Folder, name: &OsStr) -> io::Result<()> {
-    let (mut uncopied, mut folders) = (vec![PathBuf::from(name)], Vec::new());
-    while let Some(path) = uncopied.pop() {
-        let ((from, name), (to, _)) = (from.locate(&path)?, to.locate(&path)?);
-        let stat = from.stat(name)?.ok_or(io::ErrorKind::NotFound)?;
-        let mode = Mode::from_raw_mode(stat.st_mode);
-        match file_type(&stat) {
-            FileType::Directory => {
-                mkdirat(&to, name, mode)?;
-                uncopied.extend(from.child(name)?.names()?.iter().map(|it| path.join(it)));
-                folders.push(path);
-            }
-            FileType::Symlink => symlinkat(readlinkat(&from, name, Vec::new())?, &to, name)?,
-            _ => {
-                let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
-                let mut file = File::from(openat(&to, name, flags, mode)?);
-                io::copy(&mut from.open_file(name)?, &mut file)?;
-                file.sync_all()?;
-            }
-        }
-    }
-    folders.iter().try_for_each(|path| to.descend(path)?.sync())
 }
 
 /// Removes `staging`, which is `name` in `parent`.

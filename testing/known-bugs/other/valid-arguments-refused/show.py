@@ -1,0 +1,103 @@
+#!/usr/bin/env python3
+"""`kiln run` refuses four kinds of argument that the documents allow.
+
+Usage: show.py KILN [--control]. Exits 1 if the bug shows, 0 if the promise held, 2 if the run proved nothing.
+"""
+import json, os, shutil, signal, subprocess, sys, tempfile, time
+
+KILN = os.path.abspath(sys.argv[1])
+CONTROL = "--control" in sys.argv[2:]
+WORK = os.path.realpath(tempfile.mkdtemp(prefix="kiln-show-"))
+CLUSTER = os.path.join(WORK, "cluster")
+ENV = dict(os.environ, KILN_CLUSTER=CLUSTER, XDG_STATE_HOME=os.path.join(WORK, "state"), KILN_WEB="off")
+ENV.setdefault("CARGO_BUILD_JOBS", "4")
+for name in ("KILN_CREDENTIAL", "CARGO_TARGET_DIR", "RUSTFLAGS"):
+    ENV.pop(name, None)
+os.chdir(WORK)
+
+
+class Unproven(Exception):
+    pass
+
+
+def call(*args, timeout=600, check=True, cwd=None):
+    done = subprocess.run(list(map(str, args)), env=ENV, cwd=cwd, capture_output=True, text=True,
+                          errors="replace", timeout=timeout, stdin=subprocess.DEVNULL)
+    if check and done.returncode != 0:
+        raise Unproven(f"`{' '.join(map(str, args))[-200:]}` failed: {done.stderr[-600:]!r}")
+    return done
+
+
+def kiln(*args, **more):
+    return call(KILN, *args, **more)
+
+
+def write(path, text):
+    os.makedirs(os.path.dirname(path) or ".", exist_ok=True)
+    with open(path, "w") as file:
+        file.write(text)
+
+
+def project(source, more=""):
+    """Makes the project `guest`, with this as its only source file."""
+    kiln("new", "guest")
+    write("guest/Cargo.toml", '[package]\nname = "guest"\nversion = "0.1.0"\nedition = "2024"\n[dependencies]\n'
+          'kiln-sdk = { path = "vendor/kiln/crates/sdk" }\n' + more + '\n[workspace]\nexclude = ["vendor", "counting"]\n')
+    write("guest/src/lib.rs", source)
+
+
+def up():
+    kiln("cluster", "up", "--dir", CLUSTER, "--nodes", 3, "--slots", 2, "--memory", "1GiB", "--disk-budget", "1GiB")
+
+
+def run(*args):
+    """Runs a job, and gives what `--json` printed."""
+    return json.loads(kiln("--json", "run", "--no-fetch", *args, check=False).stdout)
+
+
+def result(*args):
+    job = run(*args)
+    if job.get("state") != "succeeded":
+        raise Unproven(job)
+    return job["result"]
+
+
+SOURCE = """
+use serde::{Deserialize, Serialize};
+#[derive(Serialize, Deserialize)] struct NAME<T> { value: T }
+#[derive(Serialize, Deserialize)] struct Note { text: String }
+#[derive(Serialize, Deserialize)] #[serde(tag = "kind")] enum Plane { Far { limit: f64 } }
+#[kiln::task] async fn own(it: NAME<u32>) -> u32 { it.value }
+#[kiln::task] async fn note(it: Note) -> usize { it.text.len() }
+#[kiln::task] async fn plane(it: Plane) -> Plane { it }
+#[kiln::task] async fn number(it: f64) -> f64 { it }
+"""
+
+
+def main():
+    project(SOURCE.replace("NAME", "Node" if CONTROL else "Tree"), 'serde = { version = "1", features = ["derive"] }')
+    kiln("build", "guest", "-o", "guest.wasm")
+    up()
+    result("guest.wasm", "number", "1")
+    cases = {
+        "own": '{"value": 1}',
+        "note": json.dumps({"text": ("blub-" if CONTROL else "blob-") + "ab" * 32 + "-3"}),
+        "plane": json.dumps({"kind": "Far", "limit": 1.5 if CONTROL else "inf"}),
+        "number": "-0.00001" if CONTROL else "-1e-5",
+    }
+    refused = [name for name, word in cases.items() if kiln("run", "--no-fetch", "guest.wasm", name, word, check=False).returncode]
+    return int(bool(refused)), f"{len(refused)} of 4 were refused: {refused}"
+
+
+try:
+    code, line = main()
+except Exception as error:
+    code, line = 2, f"proved nothing: {error!r}"
+finally:
+    for folder in (CLUSTER, os.path.join(WORK, "state", "kiln", "local")):
+        if os.path.isdir(folder):
+            kiln("cluster", "down", "--dir", folder, check=False)
+    os.chdir("/")
+    shutil.rmtree(WORK, ignore_errors=True)
+print(["held: ", "BUG: ", ""][code] + line)
+sys.exit(code)
