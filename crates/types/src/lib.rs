@@ -40,4 +40,4 @@ pub use tree::{Ancestors, Item, TreeEntry};
 
 /// The format of a node's folder, and of the ledger's logs and snapshots in it. Raise it whenever
 /// anything that is stored changes its encoding.
-pub const DISK_VERSION: u32 = 6;
+pub const DISK_VERSION: u32 = 7;
