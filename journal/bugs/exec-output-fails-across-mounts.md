@@ -6,7 +6,9 @@
 
 **Cause.** Everything is staged at the top of the folder, and is only renamed.
 
-**Fix.** None. Copying each entry to a staging folder on the other mount worked, but was undone: if that mount filled, a file that had been replaced
-there could not be put back. Those staging folders would have to last until every move is done.
+**Fix.** Each other mount that is written to gets a staging folder of its own, which lasts until every move is done. What is staged is copied there,
+and what it replaces is kept there. A first try removed that folder after each move, and so could not put a file back when the mount filled. Files for
+another mount are written twice.
 
-**Still open.** [Its script](../../testing/known-bugs/other/exec-output-fails-across-mounts) shows it.
+**Test.** `exec_writes_into_a_subfolder_that_is_a_mount` and `exec_puts_back_what_it_replaced_on_a_mount_that_fills` in
+`crates/cli/tests/cluster/local_disk.rs`. Both fail with the fix switched off. The script and its control now hold.

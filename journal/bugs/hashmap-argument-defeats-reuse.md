@@ -13,4 +13,5 @@ as a map, and is not sorted; the documents say so.
 **Test.** `equal_hash_maps_and_sets_encode_equally_and_other_orders_are_kept` in `sdk/rust/kiln/src/payload.rs` failed with the fix switched off. The
 script holds, with its trigger and without.
 
-**Still open.** A map under `#[serde(flatten)]` is still encoded in its own order. No test shows it.
+**Still open.** A map under `#[serde(flatten)]` is still encoded in its own order. That has the cause of [the same in a tagged enum](tagged-hashmap-defeats-reuse.md),
+which has a script.

@@ -4,6 +4,8 @@
 
 **How it showed.** Equal jobs reused nothing.
 
-**Cause.** Such a map is not sorted as it is encoded.
+**Cause.** Such a map is not sorted as it is encoded. Serde hands over its entries one by one, as it does those of an `IndexMap`, and never names its
+type. To sort them all would change a value whose order matters, so the encoder cannot fix this. A parent that is itself marked `cache` has the
+same seed in every job, and does not meet it.
 
 **Still open.** [Its script](../../testing/known-bugs/other/tagged-hashmap-defeats-reuse) shows it.

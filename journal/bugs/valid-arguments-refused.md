@@ -9,10 +9,12 @@
 saying which fields are numbers; and clap knows only some negative numbers.
 
 **Fix.** `Blob` and `Tree` are paths only if they have no parameters. A command line that clap refuses is tried again with its negative numbers marked
-as values.
+as values. When Serde refuses `"inf"` because it wanted a float, its error points at that very text, and the decoder tries again with that one as a
+number. [An earlier try](nan-text-becomes-null.md) took all such text for numbers.
 
 **Test.** `a_generic_type_called_tree_is_not_a_folder` in `crates/cli/src/jobs/arguments.rs`, and
-`any_negative_number_is_an_argument_and_options_may_follow_it` in `crates/cli/tests/cluster/values.rs`. Each fails without its fix.
+`any_negative_number_is_an_argument_and_options_may_follow_it` in `crates/cli/tests/cluster/values.rs`, and
+`a_number_that_is_not_finite_is_read_inside_a_tagged_enum` in `crates/client/tests/values.rs`. Each fails without its fix.
 
-**Still open.** The other two. Their fixes were undone, since [one](missing-blob-becomes-text.md) and [the other](nan-text-becomes-null.md) gave tasks
+**Still open.** Text that is the handle of nothing stored. The command line cannot tell it from a handle, and [a fix](missing-blob-becomes-text.md) gave tasks
 wrong values. [Its script](../../testing/known-bugs/other/valid-arguments-refused) shows it.

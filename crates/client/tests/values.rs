@@ -247,7 +247,19 @@ fn text_that_could_be_a_number_never_becomes_one_for_another_values_sake() {
         Far { limit: f64 },
     }
     let given = given("Pair", r#"[{"name": "NaN"}, {"kind": "Far", "limit": "inf"}]"#).unwrap();
-    if let Ok(((named, Plane::Far { limit }),)) = decode::<((serde_json::Value, Plane),)>(&given) {
-        assert_eq!((named["name"].as_str(), limit), (Some("NaN"), f64::INFINITY));
+    let ((named, Plane::Far { limit }),) = decode::<((serde_json::Value, Plane),)>(&given).unwrap();
+    assert_eq!((named["name"].as_str(), limit), (Some("NaN"), f64::INFINITY));
+}
+
+#[test]
+fn a_number_that_is_not_finite_is_read_inside_a_tagged_enum() {
+    #[derive(Debug, PartialEq, Deserialize)]
+    #[serde(tag = "kind")]
+    enum Plane {
+        Far { name: String, limits: Vec<f32>, limit: f64 },
     }
+    let json = r#"{"kind": "Far", "name": "inf", "limits": ["-inf", 1, "inf"], "limit": "inf"}"#;
+    let limits = vec![f32::NEG_INFINITY, 1.0, f32::INFINITY];
+    let far = Plane::Far { name: "inf".into(), limits, limit: f64::INFINITY };
+    assert_eq!(decode::<(Plane,)>(&given("Plane", json).unwrap()).unwrap().0, far);
 }

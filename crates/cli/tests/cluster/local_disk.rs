@@ -138,6 +138,35 @@ fn an_output_that_holds_a_file_named_like_the_mark_can_be_written_again() {
 }
 
 #[test]
+fn exec_writes_into_a_subfolder_that_is_a_mount() {
+    let cluster = one_node();
+    cluster.write("volume/old", "old");
+    let steps = ["append at/old +", "mkdir at/new", "write at/new/file text", "write beside text"];
+    let exec = [&["exec", "--json", "--dir", "at", "-o", ".", FILES_TOOL][..], &steps].concat();
+    if with_mounts(&cluster, r#"mount --bind volume at; "$@""#, &exec).is_some() {
+        let written = ["volume/old", "volume/new/file", "beside"].map(|it| read(&cluster, it));
+        assert_eq!(written, ["old+", "text", "text"]);
+        assert_eq!(names(&cluster.path("volume")), ["new", "old"]);
+    }
+}
+
+#[test]
+fn exec_puts_back_what_it_replaced_on_a_mount_that_fills() {
+    let cluster = one_node();
+    cluster.write("at/.keep", "");
+    let large = format!("write at/z {}", "x".repeat(50_000));
+    let steps = ["append at/a +", "write at/b text", &large];
+    let exec = [&["exec", "--json", "--dir", "at", "-o", ".", FILES_TOOL][..], &steps].concat();
+    let script = r#"mount -t tmpfs -o size=32k none at; printf old > at/a
+        if "$@" > said 2>&1; then exit 1; fi; cp -a at after"#;
+    if with_mounts(&cluster, script, &exec).is_some() {
+        assert!(read(&cluster, "said").contains("No space left"), "{}", read(&cluster, "said"));
+        assert_eq!(names(&cluster.path("after")), ["a"]);
+        assert_eq!(read(&cluster, "after/a"), "old");
+    }
+}
+
+#[test]
 fn what_a_program_renames_stays_as_private_as_it_was() {
     let cluster = one_node();
     let names = ["key", "other", "public", "vault/note", "plain"];

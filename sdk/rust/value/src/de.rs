@@ -1,7 +1,7 @@
 //! The decoder. It also reads what JSON can give only as text: a map's key that is a number or a
 //! `bool`, an integer of over 64 bits, and a number that is not finite.
 
-use std::{iter, str::FromStr};
+use std::{collections::BTreeSet, iter, str::FromStr};
 
 use rmp::{Marker, decode};
 use serde::{
@@ -9,7 +9,11 @@ use serde::{
     de::{self, DeserializeSeed, Visitor, value::MapDeserializer},
 };
 
-use crate::{Error, Handle, INT, Kind, MAP, Result, SOME, handle::WANTS_HANDLE, inside};
+use crate::{
+    Error, Handle, INT, Kind, MAP, Result, SOME,
+    handle::{SEAL, WANTS_HANDLE},
+    inside,
+};
 
 /// Has the tables of handles that came beside an encoded value.
 pub trait Receiver {
@@ -17,22 +21,47 @@ pub trait Receiver {
     fn handle(&self, kind: Kind, index: u32) -> Option<Handle>;
 
     /// A value that is not known to be a handle is about to take `handle`, and may keep it. Returns
-    /// the text to give it instead, if any. `may_be_text` is whether the sender had it as text.
-    fn lend(&self, handle: Handle, may_be_text: bool) -> Option<String>;
+    /// what to give it. `may_be_text` is whether the sender had it as text.
+    fn lend(&self, handle: Handle, may_be_text: bool) -> Loan;
 
     /// How deeply a value may be nested. Decoding recurses, and the sender chooses the depth.
     fn max_depth(&self) -> u32;
 }
 
+/// What a value of an unknown type is given for a handle.
+pub enum Loan {
+    /// The handle.
+    Handle(Handle),
+    /// Its text.
+    Text(String),
+    /// A number, in bytes that are not UTF-8. Only a [`Mention`](crate::Mention) can open it.
+    Seal(u32),
+}
+
 /// Decodes the value that `bytes` begin with.
+///
+/// Serde buffers a tagged enum or a flattened struct before it knows which fields are numbers, so
+/// `"inf"` there is first taken for text. The error says which one was wanted as a float, and that
+/// one alone is a number in the next try.
 pub fn decode<'de, T: Deserialize<'de>>(bytes: &'de [u8], receiver: &dyn Receiver) -> Result<T> {
-    let depth_left = receiver.max_depth();
-    T::deserialize(&mut Decoder { rest: bytes, receiver, depth_left, is_key: false })
+    let (depth_left, mut floats) = (receiver.max_depth(), BTreeSet::new());
+    let addresses = bytes.as_ptr().addr()..bytes.as_ptr().addr() + bytes.len();
+    loop {
+        let mut decoder =
+            Decoder { rest: bytes, receiver, floats: &floats, depth_left, is_key: false };
+        match T::deserialize(&mut decoder) {
+            Err(Error { float_as_text: Some(at), .. })
+                if addresses.contains(&at) && floats.insert(at) => {}
+            decoded => return decoded,
+        }
+    }
 }
 
 struct Decoder<'de, 'a> {
     rest: &'de [u8],
     receiver: &'a dyn Receiver,
+    /// The addresses of the texts that stand for floats.
+    floats: &'a BTreeSet<usize>,
     depth_left: u32,
     /// Whether the next value is a map's key.
     is_key: bool,
@@ -48,13 +77,11 @@ enum Token<'de> {
     F32(f32),
     F64(f64),
     Text(&'de str),
-    /// A handle that was lent as its text.
-    Lent(String),
     Bytes(&'de [u8]),
     Some,
     Array(u32),
     Map(u32),
-    Handle(Handle),
+    Handle(Loan),
 }
 
 fn malformed<E>(_: E) -> Error {
@@ -129,8 +156,7 @@ impl<'de> Decoder<'de, '_> {
 
     fn map_token(&mut self) -> Result<Token<'de>> {
         if let Some((handle, may_be_text)) = self.handle() {
-            let text = self.receiver.lend(handle, may_be_text);
-            Ok(text.map_or(Token::Handle(handle), Token::Lent))
+            Ok(Token::Handle(self.receiver.lend(handle, may_be_text)))
         } else if self.enter(SOME) {
             Ok(Token::Some)
         } else if self.enter(INT) {
@@ -210,13 +236,19 @@ impl<'de> Deserializer<'de> for &mut Decoder<'de, '_> {
             Token::WideInteger(digits) => visitor.visit_u128(parse(digits)?),
             Token::F32(number) => visitor.visit_f32(number),
             Token::F64(number) => visitor.visit_f64(number),
+            Token::Text(text) if self.floats.contains(&text.as_ptr().addr()) => {
+                visitor.visit_f64(parse(text)?)
+            }
             Token::Text(text) => visitor.visit_borrowed_str(text),
-            Token::Lent(text) => visitor.visit_string(text),
             Token::Bytes(bytes) => visitor.visit_borrowed_bytes(bytes),
             Token::Some => self.nested(|decoder| visitor.visit_some(decoder)),
             Token::Array(count) => self.items(count, |items| visitor.visit_seq(items)),
             Token::Map(count) => self.items(count, |items| visitor.visit_map(items)),
-            Token::Handle(handle) => visit_handle(handle, visitor),
+            Token::Handle(Loan::Handle(handle)) => visit_handle(handle, visitor),
+            Token::Handle(Loan::Text(text)) => visitor.visit_string(text),
+            Token::Handle(Loan::Seal(number)) => {
+                visitor.visit_bytes(&[SEAL, &number.to_le_bytes()].concat())
+            }
         }
     }
 

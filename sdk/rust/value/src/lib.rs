@@ -17,9 +17,11 @@ mod de;
 mod handle;
 mod ser;
 
-use std::fmt;
+use std::{cell::Cell, fmt};
 
-pub use de::{Receiver, decode};
+use serde::de::{Expected, Unexpected};
+
+pub use de::{Loan, Receiver, decode};
 pub use handle::{Handle, Kind, Mention};
 pub use ser::{Sender, encode};
 
@@ -29,19 +31,34 @@ const MAP: &str = "$map";
 
 /// Why a value could not be encoded or decoded.
 #[derive(Debug)]
-pub struct Error(Box<str>);
+pub struct Error {
+    message: Box<str>,
+    /// The address of text such as `"inf"`, if it was refused because a float was wanted.
+    float_as_text: Option<usize>,
+}
 
 type Result<T> = std::result::Result<T, Error>;
 
+thread_local! {
+    static ERRORS_MADE: Cell<u64> = const { Cell::new(0) };
+}
+
+/// How many errors this thread has made. That includes those which Serde swallows, as when it
+/// tries the variants of an untagged enum.
+pub fn errors_made() -> u64 {
+    ERRORS_MADE.get()
+}
+
 impl Error {
     fn new(message: impl fmt::Display) -> Self {
-        Self(message.to_string().into())
+        ERRORS_MADE.set(errors_made() + 1);
+        Self { message: message.to_string().into(), float_as_text: None }
     }
 }
 
 impl fmt::Display for Error {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        f.write_str(&self.0)
+        f.write_str(&self.message)
     }
 }
 
@@ -56,6 +73,20 @@ impl serde::ser::Error for Error {
 impl serde::de::Error for Error {
     fn custom<T: fmt::Display>(message: T) -> Self {
         Self::new(message)
+    }
+
+    fn invalid_type(found: Unexpected, wanted: &dyn Expected) -> Self {
+        let wanted = wanted.to_string();
+        let float_as_text = match (found, wanted.as_str()) {
+            (Unexpected::Str(text @ ("inf" | "-inf" | "NaN")), "f32" | "f64") => {
+                Some(text.as_ptr().addr())
+            }
+            _ => None,
+        };
+        Self {
+            float_as_text,
+            ..Self::new(format_args!("invalid type: {found}, expected {wanted}"))
+        }
     }
 }
 

@@ -1,9 +1,10 @@
 //! Renames what has been staged into place, and undoes that if any of it fails.
 //!
-//! What is replaced or removed is kept in the staging folder until the end.
+//! What is replaced or removed is kept in the staging folder until the end. Nothing can be renamed
+//! to another mount, so each one that is written to gets a staging folder of its own, and copies.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet, btree_map::Entry},
     ffi::OsStr,
     fs::File,
     io,
@@ -18,7 +19,11 @@ use rustix::{
     io::Errno,
 };
 
-use super::{Plan, download::Place, staging::Site};
+use super::{
+    Plan,
+    download::Place,
+    staging::{Mount, Site, copy, mount_of},
+};
 use crate::client::folder::{Folder, file_type};
 
 const ACL: &str = "system.posix_acl_access";
@@ -46,15 +51,22 @@ enum Undo {
 
 pub struct Moves<'a> {
     pub site: &'a Site,
+    /// The staging folders on other mounts.
+    annexes: BTreeMap<Mount, Site>,
     undo: Vec<Undo>,
     changed_folders: BTreeSet<PathBuf>,
 }
 
 impl<'a> Moves<'a> {
     pub fn carry_out(site: &'a Site, plan: Plan) -> io::Result<()> {
-        let mut moves = Self { site, undo: Vec::new(), changed_folders: BTreeSet::new() };
+        let mut moves = Self {
+            site,
+            annexes: BTreeMap::new(),
+            undo: Vec::new(),
+            changed_folders: BTreeSet::new(),
+        };
         let Err(error) = plan(&mut moves).and_then(|()| moves.sync()) else { return Ok(()) };
-        let not_undone = moves.undo.iter().rev().filter(|it| it.carry_out(site).is_err()).count();
+        let not_undone = moves.undo.iter().rev().filter(|it| it.carry_out(&moves).is_err()).count();
         _ = moves.sync();
         if not_undone == 0 {
             return Err(error);
@@ -65,7 +77,8 @@ impl<'a> Moves<'a> {
     /// Puts what is staged where nothing is. It fails with `AlreadyExists` if something is.
     pub fn add(&mut self, place: &Place) -> io::Result<()> {
         self.at(&place.path, |this, folder, name| {
-            let (from, staged) = this.site.staging.locate(&place.staged)?;
+            let place = this.bring(place, folder)?;
+            let (from, staged) = this.staging_for(folder)?.locate(&place.staged)?;
             let renamed = match renameat_with(&from, staged, folder, name, RenameFlags::NOREPLACE) {
                 // This file system has only the plain call.
                 Err(Errno::INVAL | Errno::NOSYS | Errno::OPNOTSUPP) => match folder.stat(name)? {
@@ -94,7 +107,8 @@ impl<'a> Moves<'a> {
         limit: u32,
     ) -> io::Result<()> {
         self.at(&place.path, |this, folder, name| {
-            let (from, staged) = this.site.staging.locate(&place.staged)?;
+            let place = this.bring(place, folder)?;
+            let (from, staged) = this.staging_for(folder)?.locate(&place.staged)?;
             let old = folder.stat(name)?;
             if let Some(old) = &old
                 && file_type(old) != FileType::Symlink
@@ -104,7 +118,8 @@ impl<'a> Moves<'a> {
                 keep_access(&from.open_file(staged)?, old, old_file, executable, limit)?;
             }
             let kept = this.place_for_old(&place.path);
-            let link = || linkat(folder, name, &this.site.staging, &kept.staged, AtFlags::empty());
+            let staging = this.staging_for(folder)?;
+            let link = || linkat(folder, name, staging, &kept.staged, AtFlags::empty());
             let undo = match old {
                 None => vec![Undo::TakeOut(place.clone())],
                 Some(old) if file_type(&old) == FileType::Directory => vec![
@@ -137,6 +152,26 @@ impl<'a> Moves<'a> {
         })
     }
 
+    /// Copies what is staged for `folder` to that folder's mount, unless it is there.
+    fn bring(&mut self, place: &Place, folder: &Folder) -> io::Result<Place> {
+        let mount = mount_of(folder)?;
+        if mount == mount_of(&self.site.staging)? {
+            return Ok(place.clone());
+        }
+        let annex = match self.annexes.entry(mount) {
+            Entry::Occupied(annex) => annex.into_mut(),
+            Entry::Vacant(vacant) => vacant.insert(self.site.annex(folder)?),
+        };
+        let staged = PathBuf::from(format!("copy-{:016x}", rand::random::<u64>()));
+        copy(&self.site.staging, &place.staged, &annex.staging, &staged)?;
+        Ok(Place { staged, path: place.path.clone() })
+    }
+
+    /// The staging folder that is on the mount of `folder`.
+    fn staging_for(&self, folder: &Folder) -> io::Result<&Folder> {
+        Ok(&self.annexes.get(&mount_of(folder)?).unwrap_or(self.site).staging)
+    }
+
     fn place_for_old(&self, path: &Path) -> Place {
         Place { staged: format!("old-{}", self.undo.len()).into(), path: path.into() }
     }
@@ -154,14 +189,14 @@ impl<'a> Moves<'a> {
     }
 
     fn sync(&self) -> io::Result<()> {
-        if self.site.is_synced_as_a_whole(self.changed_folders.len()) {
+        if self.site.is_synced_as_a_whole(self.changed_folders.len()) && self.annexes.is_empty() {
             return self.site.sync_all();
         }
         self.changed_folders.iter().try_for_each(|path| {
             match self.site.target.descend(path).and_then(|folder| folder.sync()) {
                 // A folder that may be written to but not read cannot be opened for this.
                 Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
-                    self.site.sync_all()
+                    self.annexes.values().chain([self.site]).try_for_each(Site::sync_all)
                 }
                 synced => synced.map_err(|error| self.site.error_at(path, error)),
             }
@@ -170,13 +205,18 @@ impl<'a> Moves<'a> {
 }
 
 impl Undo {
-    fn carry_out(&self, Site { target, staging, .. }: &Site) -> io::Result<()> {
-        let rename = |(from, old), (to, new)| {
-            Ok(renameat::<&OsStr, &OsStr, Folder, Folder>(from, old, to, new)?)
-        };
+    fn carry_out(&self, moves: &Moves) -> io::Result<()> {
+        let target = &moves.site.target;
         match self {
-            Self::TakeOut(it) => rename(target.locate(&it.path)?, staging.locate(&it.staged)?),
-            Self::PutBack(it) => rename(staging.locate(&it.staged)?, target.locate(&it.path)?),
+            Self::TakeOut(it) => {
+                let (folder, name) = target.locate(&it.path)?;
+                let (staging, staged) = moves.staging_for(&folder)?.locate(&it.staged)?;
+                Ok(renameat(folder, name, staging, staged)?)
+            }
+            Self::PutBack(it) => {
+                let (folder, name) = target.locate(&it.path)?;
+                Ok(renameat(moves.staging_for(&folder)?, &it.staged, &folder, name)?)
+            }
             Self::MakeFolder(path, mode) => {
                 target.locate(path).and_then(|(folder, name)| Ok(mkdirat(folder, name, *mode)?))
             }

@@ -11,13 +11,16 @@ use std::{
 };
 
 use parking_lot::RwLock;
-use rustix::fs::{AtFlags, Mode, mkdirat, renameat, unlinkat};
+use rustix::fs::{
+    AtFlags, FileType, Mode, OFlags, StatxFlags, fstat, mkdirat, openat, readlinkat, renameat,
+    statx, symlinkat, unlinkat,
+};
 
 use super::lock::{self, Lock};
 use crate::{
     StoreError,
     client::{
-        folder::{Folder, boot_id, in_path, is_on_known_disk},
+        folder::{Folder, boot_id, file_type, in_path, is_on_known_disk},
         local_error,
     },
     error::Result,
@@ -107,6 +110,12 @@ impl Site {
         Ok(site)
     }
 
+    /// Makes another staging folder in `folder`, which is on another mount.
+    pub fn annex(&self, folder: &Folder) -> io::Result<Self> {
+        let annex = Self::new(folder.descend("".as_ref())?, &self.path)?;
+        annex.remove_abandoned().map(|()| annex)
+    }
+
     /// Names, in `error`, a path that is relative to the target.
     pub fn error_at(&self, path: &Path, error: impl Into<io::Error>) -> io::Error {
         in_path(&self.path.join(path), error.into())
@@ -156,6 +165,42 @@ impl Drop for Site {
             tracing::warn!(%error, "cannot remove {}", self.path.join(&self.name).display());
         }
     }
+}
+
+/// Nothing can be renamed from one of these to another. Each Btrfs subvolume is a device of its own.
+pub type Mount = (u64, Option<u64>);
+
+pub fn mount_of(folder: &Folder) -> io::Result<Mount> {
+    let id = statx(folder, "", AtFlags::EMPTY_PATH, StatxFlags::MNT_ID).map(|it| it.stx_mnt_id);
+    Ok((fstat(folder)?.st_dev, id.ok()))
+}
+
+/// Copies what is at `old` in `from`, and all below it, to `new` in `to`, durably.
+pub fn copy(from: &Folder, old: &Path, to: &Folder, new: &Path) -> io::Result<()> {
+    let (mut uncopied, mut folders) = (vec![(old.to_owned(), new.to_owned())], Vec::new());
+    while let Some((old, new)) = uncopied.pop() {
+        let ((from, old_name), (to, new_name)) = (from.locate(&old)?, to.locate(&new)?);
+        let stat = from.stat(old_name)?.ok_or(io::ErrorKind::NotFound)?;
+        let mode = Mode::from_raw_mode(stat.st_mode);
+        match file_type(&stat) {
+            FileType::Directory => {
+                mkdirat(&to, new_name, mode)?;
+                let names = from.child(old_name)?.names()?;
+                uncopied.extend(names.iter().map(|it| (old.join(it), new.join(it))));
+                folders.push(new);
+            }
+            FileType::Symlink => {
+                symlinkat(readlinkat(&from, old_name, Vec::new())?, &to, new_name)?;
+            }
+            _ => {
+                let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
+                let mut file = File::from(openat(&to, new_name, flags, mode)?);
+                io::copy(&mut from.open_file(old_name)?, &mut file)?;
+                file.sync_all()?;
+            }
+        }
+    }
+    folders.iter().try_for_each(|path| to.descend(path)?.sync())
 }
 
 /// Removes `staging`, which is `name` in `parent`.
