@@ -36,7 +36,7 @@ The list rides on the session that every node has with shard 0, so an idle node 
 that has not heard it yet turns users away. It cannot turn away operators or nodes: they found shard 0,
 and elect its leader.
 
-That left a shard that was away serving the revoked, so [every shard now has a copy](bugs/k24-revoked-credentials-served.md).
+That left a shard that was away serving the revoked, so [every shard now has a copy, and a node that was away doubts its list](bugs/k24-revoked-credentials-served.md).
 
 ## Whose job
 

@@ -17,5 +17,27 @@ under way stalls on a node that has had no lease from any shard for 8 s. Submits
 `a_node_that_hears_from_no_shard_lets_nobody_read_its_objects` in `crates/cli/tests/cluster/strangers/faraway.rs`. Seen to fail with the fix switched off. Both scripts had to be ported, since their `revoke` now fails.
 The ports show the bug on the old build, and hold with their controls on the new.
 
-**Still open.** A node that has reached no shard since the revocation serves objects for the rest of its lease, and takes a revoked operator's or node's other calls, such as
-`force-recover`. Refusing all operators there would leave nobody to bring the shards back. `a_node_that_has_reached_no_shard_keeps_a_revoked_operator_out` shows that, and is expected to fail.
+## A node that had reached no shard took a revoked operator's calls, and `revoke` needed every shard
+
+**Cause.** A node let operators in because someone must be able to bring the shards back. And `revoke` could not tell a shard that was stopped from one that was serving.
+
+**Fix.** A node that has started, or has stood still for 8 s, *doubts* its list until it has had shard 0's, or that of a node with no doubt. Meanwhile it answers people only about its
+replicas' state, and it takes in the lists of its peers, which keeps out a revoked node too. `force-recover` also needs a lease. The way back in is proof of a key that no revocation
+can take away: a command in the folder that has `authority.pem` marks its own certificate with it, and a node accepts its own credential. An operator can no longer create a replica
+except to bootstrap, and a node checks the signature of its renewal.
+
+So `revoke` need not wait for a shard whose nodes will doubt. If a shard has not recorded it in 2 s, the command asks every node, and succeeds once each knows, refuses connections, or has
+accepted them in silence for 8 s. `remove` needs every shard as it always did, to drain the node. The first operator's credential is renewed for five years, as it was issued.
+
+The costs: with shard 0 away, an operator who lacks the authority's key is refused by nodes that have restarted and find no peer to vouch, and cannot `force-recover` with their own
+credential. A node that wakes refuses people for one round trip to a peer, or until shard 0 is back if all its peers stood still too. Each command beside `authority.pem` signs
+a certificate, and each node wakes once more a second. Neither was measured. There are three new methods.
+
+**Test.** `crates/cli/tests/cluster/strangers/doubts.rs`. `a_revocation_is_not_confirmed_while_a_shard_lacks_it…` used dead nodes, and now has one whose port drops what is sent.
+`a_node_that_has_reached_no_shard_keeps_a_revoked_operator_out` required the connection to be refused, which would hide an outage from operators. It now tries every method.
+Both scripts hold with a `revoke` that succeeds at once, and so do their controls.
+
+**Still open.** Three things remain, and no fix is possible for any, since in each a node sees the same as in a case where it must do the opposite.
+A node that has reached no informed peer takes a revoked node's calls, as it must those of any replica (`a_node_that_is_alone_on_an_old_disk_keeps_a_revoked_node_out`, expected to fail).
+`revoke` fails if a shard has no quorum while a machine is out of reach, which may be that shard, serving. And a user's `get` waits at a node with no lease, which cannot tell an outage
+from being cut off. `revoke` also now trusts a refusal or a silent port, so a firewall that rejects, or a proxy that swallows, can make it succeed while a cut-off shard serves.

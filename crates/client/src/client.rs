@@ -58,7 +58,7 @@ impl Settings {
         Ok(Self {
             contacts,
             shards: file.shards.len() as u16,
-            credential: Credential::load(credential.unwrap_or(&dir.join(file.credential)))?,
+            credential: file.credential(dir, credential)?,
             max_wait: Duration::from_secs(60),
         })
     }

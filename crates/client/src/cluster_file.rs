@@ -5,7 +5,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use kiln_net::NetError;
+use kiln_net::{Authority, Credential, NetError, Role};
 use serde::{Deserialize, Serialize};
 
 use crate::Error;
@@ -14,6 +14,8 @@ use crate::Error;
 pub const CLUSTER_VARIABLE: &str = "KILN_CLUSTER";
 /// The environment variable that names a credential to use in place of the cluster file's.
 pub const CREDENTIAL_VARIABLE: &str = "KILN_CREDENTIAL";
+/// The authority's key, which only the folder where the cluster was made has.
+pub const AUTHORITY_FILE: &str = "authority.pem";
 
 /// What `cluster.json` holds. It has no secrets.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -59,6 +61,21 @@ impl ClusterFile {
         let error = |reason: String| Error::BadClusterFile { path: path.clone(), reason };
         let text = std::fs::read(&path).map_err(|cause| error(cause.to_string()))?;
         serde_json::from_slice(&text).map_err(|cause| error(cause.to_string()))
+    }
+
+    /// The credential at `named`, or else that of the folder `dir`. The folder's own operator is
+    /// [endorsed](Authority::endorse) if the authority's key is there too.
+    pub(crate) fn credential(&self, dir: &Path, named: Option<&Path>) -> Result<Credential, Error> {
+        let own = dir.join(&self.credential);
+        let credential = Credential::load(named.unwrap_or(&own))?;
+        let endorse = || {
+            let authority = std::fs::read_to_string(dir.join(AUTHORITY_FILE)).ok()?;
+            let holder = credential.holder();
+            let is_own = named.is_none() || Credential::load(&own).ok()?.holder() == holder;
+            (is_own && holder.role == Role::Operator).then_some(())?;
+            Authority::from_pem(&authority).ok()?.endorse(&credential).ok()
+        };
+        Ok(endorse().unwrap_or(credential))
     }
 }
 

@@ -28,7 +28,9 @@ mod window;
 
 pub use audit::Audit;
 pub use client::{Client, Settings};
-pub use cluster_file::{CLUSTER_VARIABLE, CREDENTIAL_VARIABLE, ClusterFile, NodeEntry, resolve};
+pub use cluster_file::{
+    AUTHORITY_FILE, CLUSTER_VARIABLE, CREDENTIAL_VARIABLE, ClusterFile, NodeEntry, resolve,
+};
 pub use error::Error;
 pub use job::{JobRequest, Joined};
 pub use kiln_protocol::{

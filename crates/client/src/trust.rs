@@ -4,19 +4,31 @@
 use std::{fmt, net::SocketAddr, str::FromStr, time::Duration};
 
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
-use futures::future::join_all;
+use futures::{StreamExt, future::join_all, stream};
 use kiln_net::{
     Authority, Credential, Identity, Invitation, NetError, Principal, Role, Runtimes, Tls,
 };
-use kiln_protocol::trust::{
-    CopyRevocation, Enrol, Invite, ListPeople, REGISTRY_SHARD, Redeem, Renew, Revoke, TrustError,
+use kiln_protocol::{
+    GetRoster,
+    trust::{
+        CopyRevocation, DOUBT_AFTER_PAUSE, Enrol, Invite, KeepsRevocation, ListPeople,
+        REGISTRY_SHARD, Redeem, Renew, Revoke, TrustError,
+    },
 };
 use kiln_types::ShardId;
 use serde::{Deserialize, Serialize};
+use tokio::{
+    net::TcpStream,
+    time::{Instant, sleep, timeout},
+};
 
 use crate::{Client, Error, Settings, resolve};
 
 const TOKEN_PREFIX: &str = "kiln1-";
+/// How long a shard has to record a revocation before the nodes are asked, and how often they are.
+const ASK_NODES_EVERY: Duration = Duration::from_secs(2);
+const NODES_AT_ONCE: usize = 256;
+const ACCEPT_WITHIN: Duration = Duration::from_secs(1);
 
 /// Lets one new node join, once, until it expires.
 #[derive(Clone, Serialize, Deserialize)]
@@ -91,8 +103,8 @@ impl Client {
     }
 
     /// Revokes all the credentials of a user or node, whether or not the cluster knows of any.
-    /// It succeeds once every shard has recorded that. If it fails, some may have, and it is safe to
-    /// repeat.
+    /// It succeeds once no shard will serve them. If it fails, some may have recorded it, and it is
+    /// safe to repeat.
     pub async fn revoke(&self, subject: Principal) -> Result<(), Error> {
         self.revoke_in_every_shard(Revoke { subject, only_if_known: false }).await.map(drop)
     }
@@ -103,6 +115,7 @@ impl Client {
     }
 
     /// A shard goes on serving while shard 0 is away, so it must know by itself whom not to serve.
+    /// One that has no leader to record that is made up for by its nodes.
     async fn revoke_in_every_shard(&self, revoke: Revoke) -> Result<bool, Error> {
         let leaders = self.leaders();
         let Some(generation) = leaders.call(&revoke).await?? else { return Ok(false) };
@@ -112,8 +125,51 @@ impl Client {
                 .await
         };
         let others = ShardId::all(leaders.shard_count()).filter(|&it| it != REGISTRY_SHARD);
-        join_all(Vec::from_iter(others.map(copy))).await.into_iter().collect::<Result<(), _>>()?;
+        let keeps = KeepsRevocation { subject: revoke.subject.clone(), generation };
+        tokio::select! {
+            copied = join_all(Vec::from_iter(others.map(copy))) => {
+                copied.into_iter().collect::<Result<(), _>>()?;
+            }
+            () = self.until_every_node_keeps(&keeps) => {}
+        }
         Ok(true)
+    }
+
+    async fn until_every_node_keeps(&self, keeps: &KeepsRevocation) {
+        loop {
+            sleep(ASK_NODES_EVERY).await;
+            let roster = self.leaders().call(&GetRoster { shard: REGISTRY_SHARD }).await;
+            let nodes = roster.map(|it| it.nodes.into_iter().map(|node| node.info));
+            let Ok(nodes) = nodes else { continue };
+            // A revoked node can do nothing once the others keep it out.
+            let others = nodes.filter(|it| keeps.subject != Principal::Node(it.name.clone()));
+            let asks = Vec::from_iter(others.map(|it| self.node_keeps(it.node.address, keeps)));
+            if stream::iter(asks).buffer_unordered(NODES_AT_ONCE).all(std::future::ready).await {
+                return;
+            }
+        }
+    }
+
+    /// Whether the node at `address` knows of a revocation, or will ask before it serves anyone, as
+    /// one does that is dead or stands still. One whose machine is out of reach may be serving.
+    async fn node_keeps(&self, address: SocketAddr, keeps: &KeepsRevocation) -> bool {
+        // The connection closes with this, so that a large cluster does not use up descriptors.
+        let (network, began) = (self.leaders().network().with_own_connections(), Instant::now());
+        loop {
+            match network.call(address, keeps).await {
+                Ok(is_kept) => return is_kept,
+                Err(NetError::Refused) => return true,
+                Err(NetError::Silent | NetError::Unreachable(_)) => {}
+                Err(_) => return false,
+            }
+            let silent_for = began.elapsed();
+            if !matches!(timeout(ACCEPT_WITHIN, TcpStream::connect(address)).await, Ok(Ok(_))) {
+                return false;
+            }
+            if silent_for > DOUBT_AFTER_PAUSE {
+                return true;
+            }
+        }
     }
 
     /// The enrolled users and their roles. A revoked user has no role.

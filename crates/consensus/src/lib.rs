@@ -26,7 +26,10 @@ pub use disk::{
     DiskFile, DiskSpace, FolderDisk, LazyBytes, MemoryDisk, MemoryImage, NewFile, ReplicaDisk,
 };
 pub use event::{LogCommand, Replica, ReplicaEvent};
-pub use operator::{OperatorError, bootstrap, force_recover, is_bootstrapped, status_at};
+pub use operator::{
+    FORCE_RECOVER_METHOD, HARMLESS_METHODS, OperatorError, bootstrap, force_recover,
+    is_bootstrapped, status_at,
+};
 pub use replica::leadership::{Leadership, LeadershipLost, MAX_COMMAND_BYTES};
 pub use replicas::Replicas;
 pub use status::{MemberStatus, ReplicaRole, ReplicaStatus};

@@ -27,6 +27,12 @@ use crate::{
 const CALL_TIMEOUT: Duration = Duration::from_secs(30);
 const WITNESS_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// The calls of [`bootstrap`] and [`status_at`]. They change nothing on a node that knows the shard.
+pub const HARMLESS_METHODS: [&str; 4] =
+    [Probe::METHOD, CreateReplica::METHOD, Initialize::METHOD, GetStatus::METHOD];
+/// The call of [`force_recover`].
+pub const FORCE_RECOVER_METHOD: &str = ForceRecover::METHOD;
+
 /// Why an operator's request was not carried out. Each may be made again.
 #[derive(Debug, thiserror::Error)]
 pub enum OperatorError {

@@ -1,6 +1,6 @@
 //! The server end of a connection that carries calls.
 
-use std::{collections::BTreeMap, panic::AssertUnwindSafe, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, panic::AssertUnwindSafe, time::Duration};
 
 use futures::FutureExt;
 use tokio::{
@@ -11,18 +11,19 @@ use tokio::{
 };
 
 use crate::{
-    Lane, NetError, Peer, Pipe, Router,
+    Lane, NetError, Pipe, Router,
     allowance::Allowance,
     caller::{IDLE_TIMEOUT, TICK},
     frame::{EncodedFrame, Frame, FrameKind, FrameReader, IN_FLIGHT_BYTES, call_cost_bytes},
     outbox::Outbox,
+    router::Visitor,
     self_wakes::absorb_self_wakes,
 };
 
 pub(crate) async fn serve(
     router: &Router,
     pipe: Box<dyn Pipe>,
-    peer: Arc<Peer>,
+    visitor: Visitor,
     lane: Lane,
     allowance: Option<Allowance>,
 ) {
@@ -31,7 +32,7 @@ pub(crate) async fn serve(
     let responder = Responder {
         router,
         outbox: &outbox,
-        peer,
+        visitor,
         lane,
         tasks: JoinSet::new(),
         calls: BTreeMap::new(),
@@ -54,7 +55,7 @@ pub(crate) async fn serve(
 struct Responder<'a> {
     router: &'a Router,
     outbox: &'a Outbox,
-    peer: Arc<Peer>,
+    visitor: Visitor,
     lane: Lane,
     tasks: JoinSet<(u64, Result<EncodedFrame, NetError>)>,
     calls: BTreeMap<u64, RunningCall>,
@@ -140,7 +141,7 @@ impl Responder<'_> {
         if self.in_flight_bytes + cost_bytes > IN_FLIGHT_BYTES {
             return Err(NetError::Overloaded);
         }
-        let answer = AssertUnwindSafe(self.router.answer(&self.peer, self.lane, body)?);
+        let answer = AssertUnwindSafe(self.router.answer(&self.visitor, self.lane, body)?);
         let task =
             answer.catch_unwind().map(move |reply| (id, reply.unwrap_or(Err(NetError::Closed))));
         self.calls.insert(id, RunningCall { task: self.tasks.spawn(task), cost_bytes, permit });

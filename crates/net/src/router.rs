@@ -17,12 +17,21 @@ use crate::{
 pub(crate) type ReplyFuture = BoxFuture<'static, Result<EncodedFrame, NetError>>;
 type CallHandler = dyn Fn(Arc<Peer>, &Bytes, &[u8]) -> Result<ReplyFuture, NetError> + Send + Sync;
 type StreamHandler = dyn Fn(Arc<Peer>, Box<dyn Pipe>) -> BoxFuture<'static, ()> + Send + Sync;
+type Gate = dyn Fn(&Peer, &str) -> bool + Send + Sync;
+
+/// Whose connection is being served.
+pub(crate) struct Visitor {
+    pub peer: Arc<Peer>,
+    /// Whether they pass the gate unasked.
+    pub is_endorsed: bool,
+}
 
 /// The methods that a node serves.
 #[derive(Default)]
 pub struct Router {
     calls: BTreeMap<&'static str, (Lane, Access, Box<CallHandler>)>,
     streams: BTreeMap<&'static str, (Access, Box<StreamHandler>)>,
+    gate: Option<Box<Gate>>,
 }
 
 impl Router {
@@ -66,20 +75,10 @@ impl Router {
         assert!(earlier.is_none(), "`{}` has two handlers", S::METHOD);
     }
 
-    /// Makes the call `method`, which is served already, fail for all but nodes unless `is_open`.
-    pub fn gate(
-        &mut self,
-        method: &'static str,
-        is_open: impl Fn() -> bool + Send + Sync + 'static,
-    ) {
-        let (lane, access, handler) = self.calls.remove(method).expect("the method is served");
-        let gated = move |peer: Arc<Peer>, body: &Bytes, request: &[u8]| {
-            if peer.role != crate::Role::Node && !is_open() {
-                return Err(NetError::Starting);
-            }
-            handler(peer, body, request)
-        };
-        self.calls.insert(method, (lane, access, Box::new(gated)));
+    /// Makes each call fail with [`NetError::Starting`] unless `lets_in` its caller and its method,
+    /// or the caller is [endorsed](crate::Authority::endorse).
+    pub fn gate(&mut self, lets_in: impl Fn(&Peer, &str) -> bool + Send + Sync + 'static) {
+        self.gate = Some(Box::new(lets_in));
     }
 
     /// Every method so far, with its lane. A stream has none.
@@ -91,7 +90,8 @@ impl Router {
     /// Serves one connection from `peer` until it closes. For transports with a single runtime.
     pub async fn serve(self: Arc<Self>, mut pipe: impl Pipe, peer: Peer) {
         if let Ok(purpose) = self.exchange_hello(&mut pipe, &peer, Ok(())).await {
-            self.serve_after_hello(Box::new(pipe), peer, purpose, None).await;
+            let visitor = Visitor { peer: peer.into(), is_endorsed: false };
+            self.serve_after_hello(Box::new(pipe), visitor, purpose, None).await;
         }
     }
 
@@ -116,19 +116,20 @@ impl Router {
     pub(crate) async fn serve_after_hello(
         &self,
         pipe: Box<dyn Pipe>,
-        peer: Peer,
+        visitor: Visitor,
         purpose: Purpose,
         allowance: Option<Allowance>,
     ) {
-        let peer = Arc::new(peer);
         match purpose {
             Purpose::ControlCalls => {
-                responder::serve(self, pipe, peer, Lane::Control, allowance).await
+                responder::serve(self, pipe, visitor, Lane::Control, allowance).await
             }
-            Purpose::BulkCalls => responder::serve(self, pipe, peer, Lane::Bulk, allowance).await,
+            Purpose::BulkCalls => {
+                responder::serve(self, pipe, visitor, Lane::Bulk, allowance).await
+            }
             Purpose::Stream { method } => {
                 if let Some((_, handler)) = self.streams.get(&*method) {
-                    handler(peer, pipe).await;
+                    handler(visitor.peer, pipe).await;
                 }
             }
         }
@@ -137,7 +138,7 @@ impl Router {
     /// Decodes a request, checks the peer's access, and returns the future of its reply.
     pub(crate) fn answer(
         &self,
-        peer: &Arc<Peer>,
+        Visitor { peer, is_endorsed }: &Visitor,
         lane: Lane,
         body: &Bytes,
     ) -> Result<ReplyFuture, NetError> {
@@ -145,6 +146,9 @@ impl Router {
         let route = self.calls.get(method).filter(|route| route.0 == lane);
         let (_, access, handler) = route.ok_or_else(|| unknown(method))?;
         admit(Some(*access), method, peer)?;
+        if !is_endorsed && self.gate.as_ref().is_some_and(|lets_in| !lets_in(peer, method)) {
+            return Err(NetError::Starting);
+        }
         handler(peer.clone(), body, request)
     }
 }

@@ -71,7 +71,7 @@ impl Call for Announce {
 
 /// Asks any node for the latest leader that it knows of each shard.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct WhoLeads;
+pub struct WhoLeads;
 
 impl Call for WhoLeads {
     const METHOD: &'static str = "leaders.who";
@@ -284,7 +284,8 @@ impl Leaders {
         if self.search_gap() > SEARCH_EVERY { 1 } else { CONTACTS_PER_SEARCH }
     }
 
-    pub(crate) fn search_gap(&self) -> Duration {
+    /// How long to leave between two questions to the contacts. It grows with the cluster.
+    pub fn search_gap(&self) -> Duration {
         self.backoff.as_ref().map_or(SEARCH_EVERY, |backoff| backoff.gap())
     }
 
@@ -296,6 +297,11 @@ impl Leaders {
     /// How long a call goes on trying.
     pub fn patience(&self) -> Duration {
         self.patience
+    }
+
+    /// The nodes that it was told to ask first.
+    pub fn contacts(&self) -> &[SocketAddr] {
+        &self.contacts
     }
 
     /// How many shards the cluster has.

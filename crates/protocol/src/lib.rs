@@ -55,7 +55,7 @@ pub use jobs::{
     Cancel, CancelReply, Counts, Delete, DeleteReply, Ended, JOIN_POLL, JobGone, Join, JoinReply,
     Overrides, Submit, SubmitError,
 };
-pub use leaders::{Announce, LeaderRef, Leaders, NoLeader};
+pub use leaders::{Announce, LeaderRef, Leaders, NoLeader, WhoLeads};
 pub use misses::{CauseTotal, ExplainMisses, MissCause, Misses, PathChange};
 pub use objects::{
     CatalogRead, CatalogWrite, LiveObjects, LiveObjectsCursor, LiveObjectsPage, LostJobs,
@@ -130,6 +130,8 @@ fn fuzz_protocol_wire() {
         call::<trust::CopyRevocation>(),
         call::<leaders::WhoLeadsFor>(),
         call::<control::StopFenced>(),
+        call::<trust::KeepsRevocation>(),
+        call::<trust::CompareRevoked>(),
     ];
     kiln_fuzz::wire("protocol_wire", &methods);
 }

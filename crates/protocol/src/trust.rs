@@ -1,6 +1,8 @@
 //! Who may be in the cluster. Shard 0 keeps the record, and every shard has a copy of who is revoked.
 
-use kiln_net::{Access, Call, InvitationShare, Lane, Principal, Role};
+use std::time::Duration;
+
+use kiln_net::{Access, Call, InvitationShare, Lane, Principal, Revoked, Role};
 use kiln_types::ShardId;
 use serde::{Deserialize, Serialize};
 
@@ -43,6 +45,54 @@ pub struct CopyRevocation {
     pub generation: u32,
 }
 shard_call!(CopyRevocation, "trust.copy_revocation", OperatorOnly, (), |this, _| this.shard);
+
+/// How long a node's process may stand still before it doubts its list of the revoked.
+pub const DOUBT_AFTER_PAUSE: Duration = Duration::from_secs(8);
+
+/// Asks one node whether it keeps a revocation: it knows of it, or it doubts its list, and so answers
+/// nobody until it has a new one.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct KeepsRevocation {
+    /// Whose credentials have ended.
+    pub subject: Principal,
+    /// The answer to [`Revoke`].
+    pub generation: u32,
+}
+
+impl Call for KeepsRevocation {
+    const METHOD: &'static str = "trust.keeps_revocation";
+    const LANE: Lane = Lane::Control;
+    const ACCESS: Access = Access::OperatorOnly;
+    type Reply = bool;
+}
+
+/// A node that doubts its list of the revoked asks another for its own.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CompareRevoked {
+    /// A hash of the caller's list.
+    pub digest: u64,
+}
+
+/// The answer to [`CompareRevoked`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PeersRevoked {
+    /// The callee's list. It is left empty if it has the caller's digest.
+    pub revoked: Revoked,
+    /// Whether the callee has no doubt of it.
+    pub is_sure: bool,
+}
+
+impl Call for CompareRevoked {
+    const METHOD: &'static str = "node.compare_revoked";
+    const LANE: Lane = Lane::Control;
+    const ACCESS: Access = Access::Node;
+    type Reply = PeersRevoked;
+}
+
+/// Asks for every revocation so far.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListRevoked;
+shard_call!(ListRevoked, "shard.revoked", Node, Revoked, |_, _| REGISTRY_SHARD);
 
 /// Lists the people who have been enrolled, with their roles. One who is revoked has none.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -16,7 +16,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow, ensure};
-use kiln_client::ClusterFile;
+use kiln_client::{AUTHORITY_FILE, ClusterFile};
 use kiln_net::{Authority, Identity, Role};
 use kiln_node::{NodeConfig, write_private};
 use kiln_types::FIRST_OPERATOR;
@@ -24,7 +24,6 @@ use kiln_types::FIRST_OPERATOR;
 pub const OPERATOR_FILE: &str = "operator.pem";
 pub const CREDENTIAL_FILE: &str = "credential.pem";
 const FIRST_NODE_FILE: &str = "first-node.toml";
-const AUTHORITY_FILE: &str = "authority.pem";
 
 /// An open cluster folder. It holds a lock, so no other `kiln cluster` command can change the
 /// folder.

@@ -7,7 +7,7 @@ use std::{
 
 use anyhow::{Result, bail, ensure};
 use futures::future::join_all;
-use kiln_client::resolve;
+use kiln_client::{AUTHORITY_FILE, resolve};
 use kiln_consensus::{OperatorError, ReplicaRole};
 use kiln_net::Network;
 use kiln_protocol::{Identify, session::PROBE_TIMEOUT};
@@ -72,6 +72,10 @@ pub async fn run(
             Ok(()) => recovered.push((node, shard)),
             // The replica has recovered by itself in the meantime.
             Err(OperatorError::Refused { .. }) => {}
+            Err(OperatorError::Starting(_)) => bail!(
+                "{node} cannot tell whether you are revoked; run this in the folder that has \
+                 {AUTHORITY_FILE}, or give --credential that node's own"
+            ),
             Err(error) => {
                 note(format!("warning: {node} was not recovered in shard {shard}: {error}"))
             }

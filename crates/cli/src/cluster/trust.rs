@@ -10,7 +10,7 @@ use std::{
 use anyhow::{Context as _, Result, ensure};
 use futures::{StreamExt, future::join_all, stream};
 use kiln_client::{AuditAction, Client, ClusterFile, JoinToken, Settings};
-use kiln_net::{Authority, Credential, Principal};
+use kiln_net::{Authority, Credential, Identity, Principal};
 use kiln_node::{NodeConfig, write_private};
 use kiln_types::{FIRST_OPERATOR, ShardId};
 use serde_json::json;
@@ -59,7 +59,8 @@ pub struct RenewArgs {
     /// Credentials to renew in place, even expired ones; no node need be running. Default: the
     /// folder's own, and every node's.
     files: Vec<PathBuf>,
-    /// How long the renewed credentials are valid. Default: a year, or five years for a node.
+    /// How long the renewed credentials are valid. Default: a year, or five years for a node or the
+    /// first operator.
     #[arg(long, value_parser = units::duration, value_name = "TIME")]
     valid_for: Option<Duration>,
 }
@@ -127,7 +128,8 @@ pub async fn revoke(context: &Context, dir: &Path, args: RevokeArgs) -> Result<(
     };
     if was_known.as_ref().is_err_and(|error| error.code() == "no_quorum") {
         note(format!(
-            "{name} may be revoked in some shards, but is not in all; run this again until it succeeds"
+            "{name} may be revoked on the nodes in reach, but others may still serve them; \
+             run this again until it succeeds"
         ));
     }
     ensure!(
@@ -146,6 +148,9 @@ pub async fn renew(context: &Context, folder: &ClusterFolder, args: RenewArgs) -
     for path in if files.is_empty() { &own[..] } else { &files } {
         let old = Credential::load(path)?;
         let certified = authority.verify(&old).with_context(|| path.display().to_string())?;
+        let is_first_operator =
+            Principal::from(&certified.identity.holder) == Principal::Person(FIRST_OPERATOR.into());
+        let valid_for = valid_for.or(is_first_operator.then_some(Identity::NODE_LASTS));
         let new = old.renewed(&authority.renew(&certified, valid_for)?)?;
         write_private(path, new.pem())?;
         renewed.push(new.holder().name.clone());

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use futures::{StreamExt, stream};
-use kiln_net::{Call, Peer, Receiver, Router, Sender};
+use kiln_net::{Call, Peer, Receiver, Role, Router, Sender};
 use kiln_types::NodeId;
 use openraft::raft::{SnapshotResponse, TransferLeaderResponse, VoteResponse};
 
@@ -33,7 +33,8 @@ impl<C: LogCommand> Replicas<C> {
             this.clone().on_probe(Probe { shard, from })
         });
         self.route(router, Self::on_initialize);
-        self.route(router, Self::on_create_replica);
+        let this = self.clone();
+        router.on_call(move |peer, request| this.clone().on_create_replica(peer.role, request));
         self.route(router, Self::on_force_recover);
         self.route(router, Self::on_status);
         self.route(router, Self::on_locate);
@@ -166,7 +167,16 @@ impl<C: LogCommand> Replicas<C> {
         ProbeReply { from, disk_state, is_removed, knows_shard, has_failed }
     }
 
-    async fn on_create_replica(self, request: CreateReplica) -> Result<ReplicaId, String> {
+    async fn on_create_replica(
+        self,
+        by: Role,
+        request: CreateReplica,
+    ) -> Result<ReplicaId, String> {
+        // An operator's call is taken before anyone can say whether they are revoked, so it must
+        // not be able to erase a replica that has a history.
+        if by != Role::Node && !request.is_bootstrap {
+            return Err("only a shard's leader adds a replica to it".into());
+        }
         self.check_identity(&request).await?;
         self.handle_for(request.shard).create(request).await
     }

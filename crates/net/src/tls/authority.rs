@@ -13,6 +13,7 @@ use rcgen::{
 use super::{
     Credential, CredentialError, Identity,
     credential::{NODE_DNS_NAME, damaged, split_key},
+    identity::ENDORSED_URI,
 };
 use crate::Role;
 
@@ -92,6 +93,15 @@ impl Authority {
         self.sign(&old.identity.clone().lasting(time), old)
     }
 
+    /// The same credential, marked as being in the hands of someone who has this key. Revoking them
+    /// would achieve nothing, so a node answers them even while it cannot tell who is revoked.
+    /// Never save it.
+    pub fn endorse(&self, credential: &Credential) -> Result<Credential, CredentialError> {
+        let certified = self.verify(credential)?;
+        let identity = Identity { is_endorsed: true, ..certified.identity.clone() };
+        credential.renewed(&self.sign(&identity, &certified)?)
+    }
+
     /// The authority's certificate, and then the holder's.
     fn sign(&self, who: &Identity, key: &impl PublicKeyData) -> Result<String, CredentialError> {
         let certificate = holder_params(who)?.signed_by(key, &self.issuer).map_err(damaged)?;
@@ -129,5 +139,8 @@ pub(super) fn holder_params(who: &Identity) -> Result<CertificateParams, Credent
 pub(super) fn name(params: &mut CertificateParams, who: &Identity) -> Result<(), CredentialError> {
     params.not_after = rcgen::date_time_ymd(1970, 1, 1) + Duration::from_secs(who.expires_s);
     params.subject_alt_names.push(SanType::URI(who.to_uri().try_into().map_err(damaged)?));
+    if who.is_endorsed {
+        params.subject_alt_names.push(SanType::URI(ENDORSED_URI.try_into().map_err(damaged)?));
+    }
     Ok(())
 }

@@ -12,6 +12,8 @@ use crate::{Peer, Role};
 
 const ROLES: [Role; 4] = [Role::User, Role::Operator, Role::Node, Role::Invitee];
 const MAX_NAME_BYTES: usize = 64;
+/// A second URI, so that a release that does not know it still reads the first.
+pub(super) const ENDORSED_URI: &str = "kiln:endorsed";
 const DAY: Duration = Duration::from_secs(24 * 3600);
 
 /// Whom a credential is for, and until when.
@@ -23,6 +25,8 @@ pub struct Identity {
     pub generation: u32,
     /// When it stops working, in seconds since 1970.
     pub expires_s: u64,
+    /// See [`Authority::endorse`](super::Authority::endorse).
+    pub is_endorsed: bool,
 }
 
 impl Identity {
@@ -41,7 +45,7 @@ impl Identity {
             return Err(CredentialError::BadName(name.into()));
         }
         let holder = Peer { name: name.into(), role };
-        Ok(Self { holder, generation: 0, expires_s: 0 }.lasting(None))
+        Ok(Self { holder, generation: 0, expires_s: 0, is_endorsed: false }.lasting(None))
     }
 
     /// The same, but expiring `time` from now, or after the usual time for its role.
@@ -61,17 +65,17 @@ impl Identity {
     }
 
     pub(super) fn to_uri(&self) -> String {
-        let Self { holder: Peer { name, role }, generation, expires_s } = self;
+        let Self { holder: Peer { name, role }, generation, expires_s, .. } = self;
         format!("kiln:{role}:{name}:{generation}:{expires_s}")
     }
 
-    fn from_uri(uri: &str) -> Option<Self> {
+    fn from_uri(uri: &str, is_endorsed: bool) -> Option<Self> {
         let ["kiln", role, name, generation, expires_s] = Vec::from_iter(uri.split(':'))[..] else {
             return None;
         };
         let role = ROLES.into_iter().find(|known| known.as_str() == role)?;
         let (generation, expires_s) = (generation.parse().ok()?, expires_s.parse().ok()?);
-        Some(Self { holder: Peer { name: name.into(), role }, generation, expires_s })
+        Some(Self { holder: Peer { name: name.into(), role }, generation, expires_s, is_endorsed })
     }
 
     /// Reads a chain that TLS has verified against the authority whose subject is `authority`.
@@ -86,7 +90,8 @@ impl Identity {
             [_, invitation] => EndEntityCert::try_from(invitation).ok()?,
             _ => return None,
         };
-        Self::from_uri(signed.valid_uri_names().next()?)
+        let mut uris = signed.valid_uri_names();
+        Self::from_uri(uris.next()?, uris.next() == Some(ENDORSED_URI))
     }
 }
 

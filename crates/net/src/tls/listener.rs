@@ -22,6 +22,7 @@ use crate::{
     NetError, Role, Router, UserLimitsConfig,
     allowance::{Allowance, UserLimiters},
     hello::Purpose,
+    router::Visitor,
 };
 
 const BACKLOG: i32 = 4096;
@@ -215,7 +216,7 @@ impl Acceptor {
         // credential is renewed while its connections stay open.
         let lasts = if who.holder.role == Role::Node { Duration::MAX } else { who.time_left() };
         let pipe = revocation_guard.guard(pipe);
-        let _ = timeout(lasts, self.router.serve_after_hello(pipe, who.holder, purpose, allowance))
-            .await;
+        let visitor = Visitor { peer: who.holder.into(), is_endorsed: who.is_endorsed };
+        _ = timeout(lasts, self.router.serve_after_hello(pipe, visitor, purpose, allowance)).await;
     }
 }

@@ -20,7 +20,7 @@ use super::Identity;
 use crate::{NetError, Peer, Pipe, Role};
 
 /// The holder of a credential that can be revoked. Nodes and people have separate namespaces.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Principal {
     /// A user or an operator.
     Person(String),
@@ -88,6 +88,11 @@ impl Revocations {
             }
         }
         Some(state.revoked.clone())
+    }
+
+    /// Whether `subject`'s credentials from before `generation` are turned away.
+    pub fn has(&self, subject: &Principal, generation: u32) -> bool {
+        self.0.lock().revoked.get(subject) >= Some(&generation)
     }
 
     /// Lets `who` have a connection, unless their credential has expired or is revoked.

@@ -5,7 +5,9 @@ mod belonging;
 mod contacts;
 mod credentials;
 mod data_dir;
+mod gate;
 mod preflight;
+mod revocations;
 mod shutdown;
 
 use std::{net::SocketAddr, sync::Arc, time::Duration};
@@ -32,8 +34,8 @@ use tokio::{
     signal::unix::{SignalKind, signal},
 };
 
-pub(crate) use self::credentials::RevocationList;
 use self::preflight::ResolvedConfig;
+pub(crate) use self::revocations::RevocationList;
 pub use self::{credentials::write_private, preflight::check};
 use crate::{
     NodeConfig,
@@ -129,9 +131,8 @@ async fn serve(config: NodeConfig, compiler: Compiler, runtimes: Runtimes) -> Re
     serve_self(&mut router, &config, info.clone(), leaders.clone());
     let revocations =
         RevocationList::follow(credential.revocations().clone(), &config.dir, worker.revoked());
-    // All else that a person could read here needs a shard's leader, which knows who is revoked.
-    let in_touch = worker.clone();
-    router.gate(Store::FETCH_METHOD, move || in_touch.is_in_touch());
+    revocations.serve(&mut router, leaders.clone(), replicas.clone(), worker.partners());
+    gate::install(&mut router, config.name.clone(), revocations.clone(), worker.clone());
     let problems = network.problems().clone();
     credentials::serve(&mut router, credential.clone(), config.credential.clone(), problems);
     let _server =

@@ -7,7 +7,8 @@ use kiln_protocol::{
     NotLeader,
     audit::{AuditAction, AuditEvent},
     trust::{
-        CopyRevocation, Enrol, Invite, ListPeople, REGISTRY_SHARD, Redeem, Revoke, TrustError,
+        CopyRevocation, Enrol, Invite, ListPeople, ListRevoked, REGISTRY_SHARD, Redeem, Revoke,
+        TrustError,
     },
 };
 use kiln_types::NodeId;
@@ -33,6 +34,9 @@ pub(crate) fn add_routes(shards: &LocalShards, router: &mut Router) {
     });
     shards.route(router, |inbox, _, ListPeople| async move {
         inbox.ask_confirmed(|_, state| state.registry.people()).await
+    });
+    shards.route(router, |inbox, _, ListRevoked| async move {
+        inbox.ask_confirmed(|_, state| state.registry.revoked().clone()).await
     });
 }
 

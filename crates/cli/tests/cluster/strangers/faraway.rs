@@ -9,7 +9,7 @@ use super::*;
 use crate::harness::{text, wait_until};
 
 /// Each of its two shards has three nodes to itself.
-fn two_shards_apart() -> (Cluster, [Vec<String>; 2]) {
+pub(super) fn two_shards_apart() -> (Cluster, [Vec<String>; 2]) {
     let cluster = Cluster::start_with("--nodes 6 --slots 1");
     let dir = cluster.node("n0").config.ancestors().nth(3).unwrap().to_owned();
     let shards = ClusterFile::read(&dir).unwrap().shards.try_into().unwrap();
@@ -33,16 +33,6 @@ async fn a_shard_keeps_a_revoked_operator_out_with_no_help_from_shard_zero() {
         raw::until_verdict(&eve, address(&cluster, name), Err(NetError::Revoked("eve".into())))
             .await;
     }
-}
-
-#[tokio::test]
-async fn a_revocation_is_not_confirmed_while_a_shard_lacks_it() {
-    let (cluster, [_, one]) = two_shards_apart();
-    add_user(&cluster, "ada");
-    one.iter().for_each(|name| cluster.kill(name));
-    cluster.kiln(&words("cluster revoke ada --timeout 3s")).fails("no_quorum");
-    cluster.up();
-    cluster.kiln(&words("cluster revoke ada")).ok();
 }
 
 #[tokio::test]
@@ -182,19 +172,4 @@ fn a_node_is_not_said_to_be_renewed_because_another_has_its_address() {
 fn a_plan_leaves_a_shard_of_three_replicas_as_it_is() {
     let cluster = Cluster::start();
     assert!(!kiln_node::NodeConfig::read(&cluster.node("n0").config).unwrap().adds_fourth_replica);
-}
-
-/// An open bug: see `journal/bugs/k24-revoked-credentials-served.md`.
-#[tokio::test]
-#[should_panic = "a revoked operator is let in"]
-async fn a_node_that_has_reached_no_shard_keeps_a_revoked_operator_out() {
-    let cluster = Cluster::start();
-    let [eve, ada] = ["eve --operator", "ada"].map(|it| add_user(&cluster, it).credential);
-    cluster.kiln(&words("cluster revoke eve")).ok();
-    cluster.kiln(&["cluster", "down"]).ok();
-    let (node, to) = (cluster.node("n1"), address(&cluster, "n1"));
-    fs::remove_file(node.dir.unwrap().join("revocations.json")).ok();
-    let _alone = cluster.kiln(&["node", "--config", node.config.to_str().unwrap()]);
-    raw::until_verdict(&ada, to, Err(NetError::Starting)).await;
-    assert!(raw::connect(&eve, to, Lane::Control).await.is_err(), "a revoked operator is let in");
 }

@@ -45,11 +45,21 @@ const FOR_USERS: &[&str] = &[
     "store.stats",
 ];
 
-/// Those of `methods` that `who` is not denied. Each is sent with no arguments.
+/// Those of `methods` that `who` is not denied.
 async fn open_to(
     who: &Credential,
     to: SocketAddr,
     methods: &[(String, Option<Lane>)],
+) -> BTreeSet<String> {
+    not_refused(who, to, methods, |error| matches!(error, NetError::Denied(_))).await
+}
+
+/// Each method is sent with no arguments.
+pub(super) async fn not_refused(
+    who: &Credential,
+    to: SocketAddr,
+    methods: &[(String, Option<Lane>)],
+    is_refusal: fn(&NetError) -> bool,
 ) -> BTreeSet<String> {
     let mut open = BTreeSet::new();
     for (method, lane) in methods {
@@ -67,7 +77,7 @@ async fn open_to(
                 (kind == raw::ERROR).then(|| postcard::from_bytes(&body).unwrap())
             }
         };
-        if !matches!(error, Some(NetError::Denied(_))) {
+        if !error.is_some_and(|error| is_refusal(&error)) {
             open.insert(method.clone());
         }
     }

@@ -1,6 +1,7 @@
 //! Keeping strangers out of a running cluster, and users within their bounds.
 
 mod audit;
+mod doubts;
 mod faraway;
 mod floods;
 mod joining;

@@ -1,0 +1,205 @@
+//! Nodes that may have missed a revocation, and the `revoke` that does not wait for them.
+
+use std::{fs, time::Duration};
+
+use kiln_net::{Identity, Lane, NetError};
+use kiln_protocol::trust::{DOUBT_AFTER_PAUSE, ListMethods};
+use kiln_types::ShardId;
+use rustix::process::{Pid, Signal, kill_process};
+use tokio::time::{sleep, timeout};
+
+use super::{faraway::two_shards_apart, *};
+use crate::harness::Running;
+
+fn signal(cluster: &Cluster, names: &[String], signal: Signal) {
+    for name in names {
+        let pid = Pid::from_raw(cluster.node(name).pid.unwrap() as i32).unwrap();
+        kill_process(pid, signal).unwrap();
+    }
+}
+
+fn start(cluster: &Cluster, name: &str) -> Running {
+    cluster.kiln(&["node", "--config", cluster.node(name).config.to_str().unwrap()])
+}
+
+fn forget_revocations(cluster: &Cluster, name: &str) {
+    fs::remove_file(cluster.node(name).dir.unwrap().join("revocations.json")).ok();
+}
+
+/// Whether the node keeps `who` from `method` because they may be revoked.
+async fn is_in_doubt(who: &Credential, to: SocketAddr, method: &str) -> bool {
+    let answer = raw::call(who, to, Lane::Control, method, &ShardId(1)).await;
+    answer == postcard::to_stdvec(&NetError::Starting).unwrap()
+}
+
+async fn until_doubt_is(is_wanted: bool, who: &Credential, to: SocketAddr, method: &str) {
+    let wait = async {
+        while is_in_doubt(who, to, method).await != is_wanted {
+            sleep(Duration::from_millis(100)).await;
+        }
+    };
+    timeout(raw::DEADLINE, wait).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_revoke_does_not_wait_for_a_dead_shard_which_then_serves_no_operator_by_itself() {
+    let (cluster, [zero, one]) = two_shards_apart();
+    let eve = add_user(&cluster, "eve --operator").credential;
+    let own = cluster.client().await.credential().clone();
+    one.iter().for_each(|name| cluster.kill(name));
+    cluster.kiln(&words("cluster revoke eve")).ok();
+    zero.iter().for_each(|name| cluster.kill(name));
+
+    let _running = Vec::from_iter(one.iter().map(|name| start(&cluster, name)));
+    for to in one.iter().map(|name| address(&cluster, name)) {
+        raw::until_verdict(&own, to, Ok(())).await;
+        assert!(is_in_doubt(&eve, to, "job.list").await);
+        assert!(!is_in_doubt(&own, to, "job.list").await);
+    }
+}
+
+#[tokio::test]
+async fn a_revoke_does_not_wait_for_a_paused_shard_which_then_serves_no_user_by_itself() {
+    let (cluster, [zero, one]) = two_shards_apart();
+    let [ada, bob] = ["ada", "bob"].map(|it| add_user(&cluster, it).credential);
+    let client = cluster.client().await;
+    signal(&cluster, &one, Signal::STOP);
+    // Or the revocation would be waiting for them in their sessions' buffers.
+    let is_connected =
+        |it: &kiln_protocol::RosterEntry| it.connected && one.contains(&it.info.name);
+    let roster = kiln_protocol::GetRoster { shard: ShardId(0) };
+    while client.leaders().call(&roster).await.unwrap().nodes.iter().any(is_connected) {
+        sleep(Duration::from_millis(100)).await;
+    }
+    cluster.kiln(&words("cluster revoke ada")).ok();
+    zero.iter().for_each(|name| cluster.kill(name));
+    signal(&cluster, &one, Signal::CONT);
+    for to in one.iter().map(|name| address(&cluster, name)) {
+        raw::until_verdict(&bob, to, Ok(())).await;
+        assert!(is_in_doubt(&bob, to, "job.list").await);
+    }
+
+    cluster.up();
+    for to in one.iter().map(|name| address(&cluster, name)) {
+        until_doubt_is(false, &bob, to, "job.list").await;
+        let verdict = raw::connect(&ada, to, Lane::Control).await.err();
+        assert_eq!(verdict, Some(NetError::Revoked("ada".into())));
+    }
+}
+
+#[tokio::test]
+async fn a_revocation_is_not_confirmed_while_a_shard_lacks_it_and_a_node_may_be_serving() {
+    let (cluster, [_, one]) = two_shards_apart();
+    add_user(&cluster, "ada");
+    one.iter().for_each(|name| cluster.kill(name));
+    // A port whose queue is full drops what is sent to it, as a cut link does.
+    let to = address(&cluster, &one[0]);
+    let bind = || {
+        let socket = tokio::net::TcpSocket::new_v4()?;
+        socket.set_reuseaddr(true)?;
+        socket.bind(to)?;
+        socket.listen(0)
+    };
+    let mut port = None;
+    crate::harness::wait_until("its port is free", || {
+        port = bind().ok();
+        port.is_some()
+    });
+    let _queued = timeout(Duration::from_secs(1), tokio::net::TcpStream::connect(to)).await;
+    cluster.kiln(&words("cluster revoke ada --timeout 20s")).fails("no_quorum");
+    drop(port);
+    cluster.kiln(&words("cluster revoke ada")).ok();
+}
+
+#[tokio::test]
+async fn a_node_that_wakes_with_shard_zero_away_takes_the_word_of_one_that_stayed_up() {
+    let (cluster, [zero, one]) = two_shards_apart();
+    let bob = add_user(&cluster, "bob").credential;
+    zero.iter().for_each(|name| cluster.kill(name));
+    signal(&cluster, &one[..1], Signal::STOP);
+    sleep(DOUBT_AFTER_PAUSE).await;
+    signal(&cluster, &one[..1], Signal::CONT);
+    until_doubt_is(false, &bob, address(&cluster, &one[0]), "job.list").await;
+}
+
+#[tokio::test]
+async fn a_node_that_has_reached_no_shard_keeps_a_revoked_operator_out() {
+    let cluster = Cluster::start();
+    let [eve, ada] = ["eve --operator", "ada"].map(|it| add_user(&cluster, it).credential);
+    let (client, to) = (cluster.client().await, address(&cluster, "n1"));
+    let methods = client.leaders().network().call(to, &ListMethods).await.unwrap();
+    cluster.kiln(&words("cluster revoke eve")).ok();
+    cluster.kiln(&["cluster", "down"]).ok();
+    forget_revocations(&cluster, "n1");
+    let _alone = start(&cluster, "n1");
+    raw::until_verdict(&ada, to, Err(NetError::Starting)).await;
+
+    let is_refusal = |error: &_| matches!(error, NetError::Denied(_) | NetError::Starting);
+    let open = methods::not_refused(&eve, to, &methods, is_refusal).await;
+    // None of these reads a user's data, or changes a node that knows its shards.
+    let harmless = "consensus.create_replica consensus.initialize consensus.probe consensus.status \
+        leaders.who node.identify node.stats shard.roster trust.keeps_revocation trust.renew";
+    assert_eq!(Vec::from_iter(open), Vec::from_iter(harmless.split_whitespace()));
+
+    let recover = "consensus.force_recover";
+    assert!(is_in_doubt(&credential_of(&cluster, "n2"), to, recover).await);
+    assert!(!is_in_doubt(&credential_of(&cluster, "n1"), to, recover).await);
+    assert!(!is_in_doubt(client.credential(), to, recover).await);
+}
+
+#[tokio::test]
+async fn a_node_that_has_lost_every_shard_is_recovered_only_by_whoever_has_the_authority() {
+    let cluster = Cluster::start();
+    let (eve, to) = (add_user(&cluster, "eve --operator"), address(&cluster, "n0"));
+    cluster.kill("n1");
+    cluster.kill("n2");
+    until_doubt_is(true, &eve.credential, to, "consensus.force_recover").await;
+
+    let _restarted = start(&cluster, "n1");
+    let recover = words("cluster force-recover n1");
+    crate::harness::wait_until("eve is told why not", || {
+        let mut by_eve = cluster.kiln(&[&recover[..], &["--cluster", &eve.dir]].concat());
+        let (has_succeeded, output) = by_eve.finish();
+        assert!(!has_succeeded);
+        output.contains("cannot tell whether you are revoked")
+    });
+    cluster.kiln(&recover).ok();
+}
+
+#[tokio::test]
+async fn a_node_on_an_old_disk_hears_of_a_revoked_node_from_a_peer_though_no_shard_has_a_leader() {
+    let cluster = Cluster::start_with("--nodes 5 --slots 1");
+    cluster.kiln(&words("cluster revoke n4 --node")).ok();
+    let revoked = credential_of(&cluster, "n4");
+    let verdict = || Err(NetError::Revoked("n4".into()));
+    raw::until_verdict(&revoked, address(&cluster, "n0"), verdict()).await;
+    for name in ["n1", "n2", "n3", "n4"] {
+        cluster.kill(name);
+    }
+    fs::remove_dir_all(cluster.node("n3").dir.unwrap()).unwrap();
+    let _emptied = start(&cluster, "n3");
+    raw::until_verdict(&revoked, address(&cluster, "n3"), verdict()).await;
+}
+
+#[tokio::test]
+async fn the_first_operators_credential_is_renewed_for_as_long_as_the_nodes() {
+    let cluster = Cluster::start();
+    cluster.kiln(&["cluster", "renew"]).ok();
+    let left = cluster.client().await.credential().identity().time_left();
+    assert!(left > Identity::NODE_LASTS - Identity::PERSON_LASTS);
+}
+
+/// An open bug: see `journal/bugs/k24-revoked-credentials-served.md`.
+#[tokio::test]
+#[should_panic = "a revoked node is let in"]
+async fn a_node_that_is_alone_on_an_old_disk_keeps_a_revoked_node_out() {
+    let cluster = Cluster::start();
+    let (own, to) = (cluster.client().await.credential().clone(), address(&cluster, "n1"));
+    cluster.kiln(&words("cluster revoke n2 --node")).ok();
+    NODES.iter().for_each(|name| cluster.kill(name));
+    forget_revocations(&cluster, "n1");
+    let _alone = start(&cluster, "n1");
+    raw::until_verdict(&own, to, Ok(())).await;
+    let verdict = raw::connect(&credential_of(&cluster, "n2"), to, Lane::Control).await;
+    assert!(verdict.is_err(), "a revoked node is let in");
+}
