@@ -18,5 +18,9 @@ passes. `suspects_run_side_by_side_once_their_node_has_stayed_up` and `a_suspect
 `crates/shard/tests/shard/suspects.rs` failed with the fix switched off. The two tests of a real killer now begin its trials, as a node does. The
 script holds, with its trigger and without.
 
-**Still open.** A suspect that outlasts its ten minutes alone, or whose only node crashes by itself less often than that, can still be blamed. No test
-shows it.
+**Second fix.** The last trial no longer has the node to itself. From the tenth crash on, a suspect is not blamed if another was on trial beside it, or if any task ran beside it
+on its only node, however long the trial has lasted. So a real killer that is never alone on its only node can crash it twenty times, ten minutes apart, before it fails.
+`a_suspect_does_not_fail_if_its_only_node_dies_as_soon_as_another_task_starts` in `crates/shard/tests/shard/suspects.rs` failed without the fix. There is a new attempt event.
+
+**Still open.** A node that crashes by itself only when the task runs, after staying up without it for up to ten minutes each time, gives just the record that a killer gives.
+No rule can fail the one and spare the other.

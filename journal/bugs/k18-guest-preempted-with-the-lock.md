@@ -6,8 +6,11 @@
 
 **Cause.** Guests have a low priority, and the thread that renews leases waits for the lock that they share with it.
 
-**Fix.** None was tried. A grant must follow the stops before it, and a stop takes that lock, so renewals cannot simply go round it. Attempts' signals would have to be kept outside the state.
+**Fix.** Attempts' signals are also kept outside the state, so grants, stops and confirmations need no lock. A session that cannot have the lock within a millisecond goes on
+serving those while it waits, and the thread's other tasks no longer block. The cost in speed was not measured.
 
-**Test.** `the_thread_of_a_nodes_sessions_never_waits_for_a_guest_that_has_the_lock` in `crates/worker/src/state/tests.rs` is expected to fail.
+**Test.** `a_node_renews_its_lease_and_obeys_stops_while_a_guest_has_the_lock` and `the_thread_of_a_nodes_sessions_never_waits_for_a_guest_that_has_the_lock` in
+`crates/worker/src/state/tests.rs`. Both failed without the fix.
 
-**Still open.** All of it.
+**Still open.** If the lock is held for 8 s, the leader takes the session's main connection for stuck. The start of a suspect's trial still blocks on the lock, and starting any attempt
+takes a few other locks that guests hold briefly. The losses on separate machines and on 6,000 nodes were not run again, so it is not shown that they had this cause.

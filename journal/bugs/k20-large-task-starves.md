@@ -13,3 +13,5 @@ There is a new attempt event, and a new count in the ledger.
 
 **Test.** `a_large_task_runs_while_another_user_keeps_starting_small_ones` in `crates/shard/tests/shard/progress.rs`. Seen to fail on the code before
 the fix. The script now holds, and so does its control.
+
+[A later fix](memory-turns-keep-out-small-jobs.md) took away a turn's right to evict users who are within their share, and says what that costs the large task.

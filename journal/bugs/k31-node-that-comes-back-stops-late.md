@@ -11,4 +11,5 @@ that it knows. It costs one more call for each probe, and is a new message on th
 
 **Test.** `a_node_that_comes_back_just_after_the_acknowledgement_stops_without_a_session` in `crates/shard/tests/shard/cancels.rs`. It failed without the fix.
 
-**Still open.** A new leader does not know what its predecessor fenced. A node that was out of reach through an election stops those attempts only once it has a session, or when its lease ends.
+**After an election.** A new leader does not know what its predecessor fenced. So its `StopFenced` lists the node's live attempts, and the node stops any other that an earlier
+leader sent. `a_node_that_was_away_through_an_election_stops_only_what_was_cancelled_without_a_session`, in the same file, took 7.8 s without that.

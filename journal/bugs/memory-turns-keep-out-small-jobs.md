@@ -10,5 +10,16 @@
 
 **Test.** `a_turn_at_memory_keeps_out_its_own_users_newcomers_before_anothers` in `crates/worker/src/state/tests.rs`. Seen to fail without the fix.
 
-A cost of turns remains, which docs/security.md lists: a job that needs more than a turn leaves, though within its share, waits for the turn or goes to another node.
-On a cluster of one node, jobs of 110 MiB beside a long task of 220 MiB waited 6, 11, 21, 41 and 81 s, where none had taken 3 s.
+**What was left.** A turn still evicted a newcomer that needed more than was left, though its user was within their share. On one node, jobs of 110 MiB beside a
+long task of 220 MiB waited 6, 11, 21, 41 and 81 s, where none had taken 3 s.
+
+**Second fix.** A turn evicts nobody who is within their share. A new attempt that is not expected to fit is handed back, so that it can go to another node, and
+otherwise waits before it starts (`worker/state/turn_gate.rs`). In a job's first 30 s that wait is at most 2.5 s. The attempt then starts, and the large task
+loses its turn if they do not fit. A user whose attempt has done that and then run for over 5 s loses this right for five minutes, whenever a turn has already let
+in a task of theirs. `Start` has the job's age.
+
+**Test.** `a_turn_neither_holds_up_nor_evicts_a_small_job_that_is_within_its_share` (160 s without the fix) and
+`a_large_task_runs_beside_a_long_job_that_is_within_its_share_and_evicts_none_of_it` in `crates/shard/tests/shard/memory_turns.rs`. Both were seen to fail.
+
+**What no rule can do.** If a long task and an endless stream of small jobs do not fit on their only node together, either a small job waits for the whole task or
+the task never runs. Only moving a guest's memory to disk would avoid that. The small jobs now win.

@@ -12,4 +12,5 @@ its parent may still run several times, and a parent whose endless child is in i
 
 **Test.** `a_parents_turns_at_memory_leave_its_child_ever_longer_to_end` in `crates/shard/tests/shard/progress.rs`. Seen to fail without the fix.
 
-**Still open.** A child that runs for over two minutes, and cannot share a node with its parent, may still be run several times.
+**Still open.** A child that runs for over two minutes, and cannot share a node with its parent, may still be run several times. A parent that has been woken may be about to
+cancel that child, which may never end otherwise, and only running the parent can tell. So sparing the child would bring back [the hang](ledger-restarted-parent-no-memory.md).

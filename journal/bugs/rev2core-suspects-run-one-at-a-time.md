@@ -17,4 +17,10 @@ to ten minutes, and that node's other tasks restart. So that many crashes under 
 `tasks_under_which_nodes_keep_dying_run_one_at_a_time` required this bug, and is replaced by
 `a_suspect_that_one_more_crash_would_fail_runs_beside_nothing`. The script holds, with its trigger and without.
 
-**Still open.** After nine crashes a suspect still takes a whole node for up to ten minutes, and that node's other tasks restart.
+**Second fix.** A last trial no longer takes the node or restarts anything. The node tells the ledger what runs beside the suspect, before that starts, and
+[the ledger weighs it](k10-only-node-crashes-task-blamed.md). The scheduler also keeps a suspect from nodes that have restarted too lately, while another has a free slot.
+A node still begins only one last trial at a time, for up to ten minutes, since suspects that always run together cannot be told apart.
+
+`a_suspect_that_one_more_crash_would_fail_runs_beside_nothing` required the restarts. It is replaced by
+`suspects_that_one_more_crash_would_fail_run_apart_and_cost_other_tasks_nothing`, and by a test that the suspect is not blamed for its neighbours. Both failed without the fix,
+as did `a_suspect_goes_straight_to_a_node_that_has_been_up_for_long_enough`.

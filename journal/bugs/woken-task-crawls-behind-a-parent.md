@@ -13,3 +13,6 @@ except a parent that is nearer the root, and a preempted parent takes one back o
 still gets only turns while every slot that its job has on the node is held by such a parent that computes, even one that is not its ancestor.
 
 **Test.** `a_woken_task_takes_a_slot_from_a_parent_that_is_not_above_it` in `crates/shard/tests/shard/progress.rs`. Seen to fail without the fix.
+
+**What remained** is mended too. If only parents hold a job's slots on a node, and one has computed for a second while a task that has begun waits, it lends its slot for a second.
+That can halve such a parent's speed. `a_woken_task_shares_the_slot_of_a_parent_that_computes_for_long`, in the same file, took 87 s without the fix, where 15 are allowed.

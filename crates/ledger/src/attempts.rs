@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use kiln_protocol::{
     Liveness,
-    events::{Action, AttemptEvent, AttemptReport},
+    events::{Action, AttemptEvent, AttemptReport, Company},
 };
 use kiln_types::{
     AttemptId, Failure, FailureKind, Incarnation, NamesDigest, NodeInfo, NodeRef, Object, Outcome,
@@ -20,6 +20,8 @@ use crate::{
 /// A node that dies by itself does not get that far with any task, because leaders quarantine it,
 /// and it tries no suspect until it has stayed up.
 const MAX_CRASHES: u32 = 10;
+/// It fails after this many even if another task could have caused each.
+const MAX_DOUBTFUL_CRASHES: u32 = 20;
 /// After this many, a crash counts only while it is on trial, as `worker/attempt/trial.rs` explains.
 const SUSPECT_CRASHES: u32 = 5;
 
@@ -90,18 +92,36 @@ impl Ledger {
             let Some(task) = self.task_mut(attempt.task) else { continue };
             // A parent that waits for its children is unlikely to be what killed the node.
             let was_running = task.open_children == 0 && !task.is_standing_by(attempt.number);
-            task.crashes += u32::from(liveness == Liveness::Crashed && was_running);
+            let counts = liveness == Liveness::Crashed && was_running;
+            task.crashes += u32::from(counts);
             let crashes = task.crashes;
             most_crashes = most_crashes.max(Some(crashes));
-            if crashes < MAX_CRASHES {
-                self.requeue(attempt, AttemptExit::Fenced);
-            } else {
-                let message = format!("{MAX_CRASHES} nodes in a row died while running this task");
+            if counts && crashes >= MAX_CRASHES && self.is_to_blame(attempt.task, node) {
+                let message = format!("{crashes} nodes in a row died while running this task");
                 self.end(attempt.task, Failure::new(FailureKind::KillsNodes, message).into());
+            } else {
+                self.displace(attempt, AttemptExit::Fenced);
             }
         }
         if let (Liveness::Crashed, Some(crashes)) = (liveness, most_crashes) {
             self.roster.note_loss(node.id, crashes);
+        }
+    }
+
+    /// Whether a suspect fails for the crash of `node` in its last trial. Another suspect may have
+    /// followed it from node to node, and on its only node it cannot get away from any task.
+    fn is_to_blame(&self, id: TaskId, node: NodeRef) -> bool {
+        let Some(Task { company, crashes, spec, .. }) = self.task(id) else { return false };
+        let could_run_it = |it: &RosterMember| {
+            it.info.node.id != node.id
+                && it.is_in_service()
+                && it.info.suits(&spec.options.labels, spec.options.limits.memory_bytes)
+        };
+        match company {
+            _ if *crashes >= MAX_DOUBTFUL_CRASHES => true,
+            Company::Alone => true,
+            Company::Bystanders => self.roster.members().any(could_run_it),
+            Company::Suspects => false,
         }
     }
 
@@ -134,6 +154,7 @@ impl Ledger {
             self.room.take(&job.user, id.job, ATTEMPT_BYTES);
         }
         task.supersede_attempts();
+        task.company = Company::Alone;
         task.attempts += 1;
         let attempt = AttemptId { task: id, number: task.attempts };
         task.state = TaskState::Running(
@@ -155,7 +176,7 @@ impl Ledger {
         if !self.roster.accepts_receipts(receipts) {
             // A node that stored the attempt's objects has gone down since. That is rare, so the
             // task simply runs again. If the node is alive, the leader is having it introduced.
-            return self.requeue(attempt, AttemptExit::Fenced);
+            return self.displace(attempt, AttemptExit::Fenced);
         }
         if self.would_show_unconfirmed_names(attempt, &action) {
             return self.requeue(attempt, AttemptExit::Fenced);
@@ -187,6 +208,16 @@ impl Ledger {
             }
             Action::OutlastedTurn => self.note_restart(attempt, TaskRestarts::note_outlasted_turn),
             Action::Release => self.put_out(attempt),
+            Action::Interrupt => {
+                self.note_restart(attempt, TaskRestarts::note_put_out);
+                self.displace(attempt, AttemptExit::Retired);
+            }
+            Action::Reinstated => self.note_restart(attempt, |it| it.is_displaced = false),
+            Action::Beside(company) => {
+                if let Some(task) = self.task_mut(attempt.task) {
+                    task.company = company;
+                }
+            }
             Action::StandBy(is_standing_by) => {
                 if let Some(task) = self.task_mut(attempt.task) {
                     task.on_trial = (!is_standing_by).then_some(attempt.number);
@@ -197,7 +228,7 @@ impl Ledger {
                 if let Some(task) = self.task_mut(attempt.task) {
                     task.misses += 1;
                 }
-                self.requeue(attempt, AttemptExit::Retired);
+                self.displace(attempt, AttemptExit::Retired);
             }
         }
     }
@@ -235,7 +266,7 @@ impl Ledger {
         }
         if !succeeded && task.failures < task.spec.options.retries {
             task.failures += 1;
-            return self.requeue(attempt, AttemptExit::Retired);
+            return self.displace(attempt, AttemptExit::Retired);
         }
         debug_assert!(task.accepted.is_none(), "promise 2: {attempt} is the second to be accepted");
         task.accepted = Some(attempt.number);
@@ -279,6 +310,12 @@ impl Ledger {
         if let Some(task) = self.task_mut(attempt.task) {
             note(&mut task.restarts);
         }
+    }
+
+    /// Like [`Self::requeue`], for an attempt that had its place on a node.
+    fn displace(&mut self, attempt: AttemptId, exit: AttemptExit) {
+        self.note_restart(attempt, |restarts| restarts.is_displaced = true);
+        self.requeue(attempt, exit);
     }
 
     /// Ends an attempt without a result. Its task waits again, unless it has another live attempt.

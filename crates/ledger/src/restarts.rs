@@ -33,6 +33,8 @@ pub(crate) struct TaskRestarts {
     wasted: u8,
     times_put_out: u8,
     turns_outlasted: u8,
+    /// Whether it has lost an attempt that had a place on a node, and has yet to take memory back.
+    pub(crate) is_displaced: bool,
     /// The number of its latest attempt that has departed from what the one before it spawned.
     diverged_in: u32,
     is_doubtful: bool,
@@ -141,6 +143,12 @@ impl Task {
     /// How many turns at a node's memory have been too short for it.
     pub fn turns_outlasted(&self) -> u8 {
         self.restarts.turns_outlasted
+    }
+
+    /// Whether it may take memory from tasks that came to a node before it. They may be waiting for it,
+    /// and would not be in its way if it had kept its place.
+    pub fn is_displaced(&self) -> bool {
+        self.restarts.is_displaced
     }
 
     /// Whether starting it again is known to repeat its children's work.

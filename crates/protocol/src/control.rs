@@ -8,10 +8,10 @@
 //! before its permit is renewed. It has no order with respect to the
 //! [`SessionStream`](crate::session::SessionStream).
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use kiln_net::{Access, Call, Lane, Stream};
-use kiln_types::{AttemptId, JobId, ShardId};
+use kiln_types::{AttemptId, JobId, NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -81,6 +81,9 @@ pub struct StopFenced {
     pub leader: LeaderRef,
     /// The ledger has fenced these for good.
     pub attempts: Vec<AttemptId>,
+    /// The node and its live attempts, if the leader does not know what its predecessors fenced there.
+    /// Any other attempt that they sent is fenced too.
+    pub live: Option<(NodeId, BTreeSet<AttemptId>)>,
 }
 
 impl Call for StopFenced {

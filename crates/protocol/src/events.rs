@@ -49,6 +49,10 @@ pub enum Action {
     OutlastedTurn,
     /// Gives up the attempt. The task waits for another.
     Release,
+    /// Like [`Action::Release`], but its guest had started, so the task is *displaced*.
+    Interrupt,
+    /// Says that the displaced task has taken memory from its user's other tasks, as it may do only once.
+    Reinstated,
     /// Gives up the attempt because it could not find some data. The ledger counts these, so that
     /// the loss is reported only after several.
     DataNotFound,
@@ -59,9 +63,23 @@ pub enum Action {
     },
     /// Says whether a suspect stands by, as it does at first. Meanwhile a crash is not its fault.
     StandBy(bool),
+    /// Says what else could crash the node of a suspect that is on its last trial.
+    Beside(Company),
     /// A root's guest has returned, and its node is about to confirm the copies of the job's names.
     /// From now on, a child that would add to those is cancelled instead, as the root's end would do.
     Return,
+}
+
+/// What runs on a suspect's node besides it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Company {
+    /// Nothing.
+    #[default]
+    Alone,
+    /// Other tasks, of which none is on trial.
+    Bystanders,
+    /// Another suspect on trial.
+    Suspects,
 }
 
 impl Action {

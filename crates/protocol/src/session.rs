@@ -251,6 +251,10 @@ pub struct Start {
     pub times_put_out: u8,
     /// How many turns at a node's memory have been too short for it.
     pub turns_outlasted: u8,
+    /// Whether an earlier attempt had started, and was lost for some other reason than memory.
+    pub is_displaced: bool,
+    /// How long ago its job was submitted.
+    pub job_age: Duration,
     /// The task that spawned it.
     pub parent: Option<TaskId>,
     /// How many ancestors it has.
@@ -274,6 +278,11 @@ pub struct RecomputeTarget {
     pub cuts: Arc<[u64]>,
     /// The children that had been given new ids by the time of its accepted attempt.
     pub disowned: Disowned,
+}
+
+/// How long a node must have been up to try a suspect that `chances` more crashes would fail.
+pub fn uptime_for_trial(chances: u32) -> Duration {
+    Duration::from_secs(600) / 4_u32.saturating_pow(chances.saturating_sub(1))
 }
 
 /// Returns the encoded size of `message`, if that is over [`MAX_LOGGED_BYTES`].

@@ -73,6 +73,14 @@ impl Quarantine {
         self.watched.get(&node).is_some_and(|watched| watched.uptime(now) < LEAST_BACKOFF)
     }
 
+    pub(crate) fn restarted_within(
+        &self,
+        span: Duration,
+        now: Instant,
+    ) -> impl Iterator<Item = NodeId> {
+        self.watched.iter().filter(move |(_, it)| it.uptime(now) < span).map(|(&node, _)| node)
+    }
+
     pub(crate) fn reason(&self, node: NodeId) -> Option<QuarantineReason> {
         self.watched.get(&node)?.reason
     }

@@ -8,7 +8,7 @@ use std::{
 };
 
 use kiln_ledger::{Effect, Job, Ledger, Task, TaskState};
-use kiln_protocol::session::Start;
+use kiln_protocol::session::{Start, uptime_for_trial};
 use kiln_types::{AttemptId, Equivalent, NodeRef, Phase, Spec, TaskId};
 
 use crate::{Decision, Scheduler, WaitingTask, waiting::tier};
@@ -75,13 +75,12 @@ impl Scheduler {
         self.overdue.note_waiting(id, task, now);
         let may_reuse = job.reuse && task.attempts == 0 && task.recomputes.is_none();
         let equivalent = task.equivalent.as_deref().copied();
-        self.enqueue(
-            WaitingTask::from_ledger(id, job, task),
-            &task.spec,
-            may_reuse,
-            equivalent,
-            now,
-        );
+        let mut waiting = WaitingTask::from_ledger(id, job, task);
+        if let Some(chances) = task.chances_left() {
+            // It would only stand by on these.
+            waiting.avoid(self.quarantine.restarted_within(uptime_for_trial(chances), now));
+        }
+        self.enqueue(waiting, &task.spec, may_reuse, equivalent, now);
     }
 
     /// A cached task is looked up first, and `reuse.rs` queues it only if no earlier result will do.
@@ -158,6 +157,8 @@ impl Scheduler {
             is_overdue: self.overdue.placed.contains(&attempt.task),
             times_put_out: task.times_put_out(),
             turns_outlasted: task.turns_outlasted(),
+            is_displaced: task.is_displaced(),
+            job_age: job.activity.changed.into(),
             parent: task.parent,
             depth: task.depth,
             share_rank: self.share_rank(&job.user, attempt.task.job),

@@ -19,6 +19,9 @@ const PUT_OUT_TIER: i64 = ORPHAN_TIER - 1;
 /// A task that its restarted parent has not spawned again goes last, because nothing may need it.
 const ORPHAN_TIER: i64 = i64::MAX;
 
+/// Placement compares each node that it considers with all that a task avoids.
+const MAX_AVOIDED: usize = 64;
+
 /// A task that needs a node.
 #[derive(Clone, Debug)]
 pub(crate) struct WaitingTask {
@@ -33,7 +36,7 @@ pub(crate) struct WaitingTask {
     /// Identifies the tree that it is given, if nothing else says where it should run. A node may then
     /// claim it, and so become the one node that it is near.
     pub(crate) tree: Option<u64>,
-    /// The nodes that keep handing it back, and that get it only if no other has a free slot.
+    /// The nodes that get it only if no other has a free slot, such as those that keep handing it back.
     pub(crate) avoided: Vec<NodeId>,
     /// The timings of its counterpart in an earlier job. It is `None` once the task has lost an
     /// attempt.
@@ -96,6 +99,11 @@ impl WaitingTask {
             .near
             .retain(|near| last_node != Some(near.node) && !waiting.avoided.contains(&near.node));
         waiting
+    }
+
+    pub(crate) fn avoid(&mut self, nodes: impl Iterator<Item = NodeId>) {
+        self.avoided.extend(nodes.take(MAX_AVOIDED));
+        self.near.retain(|near| !self.avoided.contains(&near.node));
     }
 }
 

@@ -54,7 +54,7 @@ pub async fn reason(
                     because("disk_space", format!("waits for disk space (on {node}): {advice}"))
                 }
                 Some(Some((_, it))) if it.awaits_memory => {
-                    let why = "it was evicted, and other tasks have not left as much as it needs";
+                    let why = "other tasks have not left as much as it is expected to need";
                     because("memory", format!("waits for memory (on {node}): {why}"))
                 }
                 Some(Some(((phase, lasted), _))) => on_node(task, phase, lasted, node),

@@ -38,6 +38,7 @@ use crate::{
     idle_limiter::IdleLimiter,
     lease::Lease,
     peer_check::PeerCheck,
+    signal::Signals,
     state::{CHECK_QUEUE_EVERY, StateLock, WorkerState},
 };
 
@@ -105,6 +106,7 @@ struct WorkerShared {
     leaders: Leaders,
     began: Instant,
     state: StateLock,
+    signals: Signals,
     /// The lease from each shard, indexed by shard.
     leases: Box<[Lease]>,
     /// Notified when new attempts arrive, to wake the housekeeping task.
@@ -126,6 +128,7 @@ impl Worker {
         Self(Arc::new(WorkerShared {
             state: StateLock::new(WorkerState::new(&config, shard_count)),
             leases: ShardId::all(shard_count).map(|_| Lease::default()).collect(),
+            signals: Signals::default(),
             busy: Notify::new(),
             idle_limiter: IdleLimiter::default(),
             partners: watch::Sender::default(),
@@ -224,15 +227,18 @@ impl WorkerShared {
     /// Runs [`WorkerState::housekeep`] periodically, for as long as the node has attempts.
     async fn housekeep(self: Arc<Self>) {
         loop {
-            let within = self.state.lock().housekeeping_period();
+            let within = self.state.lock_patiently().await.housekeeping_period();
             let is_slow_period = within != Some(CHECK_QUEUE_EVERY);
             tokio::select! {
                 biased;
                 () = sleep_until(self.next_tick(within.unwrap_or(CHECK_QUEUE_EVERY))), if within.is_some() => {}
                 () = self.busy.notified(), if is_slow_period => {}
             }
+            let mut state = self.state.lock_patiently().await;
             let now = self.config.clock.now();
-            self.state.lock().housekeep(|shard| !self.lease(shard).lets_run(now));
+            state.housekeep(|shard| !self.lease(shard).lets_run(now));
+            drop(state);
+            self.signals.forget_stopped();
         }
     }
 
@@ -240,11 +246,23 @@ impl WorkerShared {
         let mut stops = self.stops.subscribe();
         loop {
             // The leader repeats any that were dropped.
-            let Ok(StopFenced { shard, leader, attempts }) = stops.recv().await else { continue };
+            let Ok(StopFenced { shard, leader, mut attempts, live }) = stops.recv().await else {
+                continue;
+            };
             self.leaders.learn(shard, leader);
             // A forced recovery may have undone an earlier leader's fences.
             if *self.leaders.watch(shard).borrow() == Some(leader) {
-                let mut state = self.state.lock();
+                if let Some((_, live)) = live.filter(|(node, _)| *node == self.config.info.node.id)
+                {
+                    let is_fenced = |id: &AttemptId| {
+                        id.task.job.shard(self.leaders.shard_count()) == shard && !live.contains(id)
+                    };
+                    attempts.extend(
+                        self.signals.sent_before(leader.term).into_iter().filter(is_fenced),
+                    );
+                }
+                attempts.iter().for_each(|&attempt| self.signals.stop(attempt));
+                let mut state = self.state.lock_patiently().await;
                 attempts.into_iter().for_each(|attempt| state.stop(attempt));
             }
         }

@@ -146,7 +146,7 @@ async fn ping_all(shared: &WorkerShared, mut peers: Vec<NodeRef>) -> Round {
 }
 
 fn has_stalled_attempt(shared: &WorkerShared) -> bool {
-    let state = shared.state.lock();
+    let Some(state) = shared.state.try_lock() else { return false };
     let mut phases = state.attempts.keys().filter_map(|&attempt| state.slots.phase(attempt));
     phases.any(|(phase, lasted)| {
         matches!(phase, Phase::Fetching | Phase::Storing) && lasted > STALLED_AFTER

@@ -358,3 +358,19 @@ fn a_task_does_not_fail_because_one_new_task_after_another_kills_its_node() {
     }
     assert_eq!(rig.ledger.outcome(JOB.root()), None);
 }
+
+#[test]
+fn a_task_that_kills_nodes_fails_even_if_it_never_runs_alone() {
+    use kiln_protocol::events::Company;
+    for (company, limit) in [(Company::Bystanders, 10), (Company::Suspects, 20)] {
+        let mut rig = Rig::new();
+        for times in 1..=limit {
+            assert_eq!(rig.ledger.outcome(JOB.root()), None);
+            let attempt = rig.assign(JOB.root(), 0);
+            rig.send_event(attempt, Action::Beside(company));
+            rig.send_event(attempt, Action::StandBy(false));
+            rig.apply(LedgerCommand::Join(restarted(node(0), times)));
+        }
+        assert!(rig.ledger.outcome(JOB.root()).is_some());
+    }
+}

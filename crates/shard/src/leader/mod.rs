@@ -222,7 +222,7 @@ impl Leader {
         }
         self.detector.probe_silent_machines(&self.io, now);
         self.leases.start_round(&self.io);
-        let stops = |node| self.cancels.unconfirmed_stops(node);
+        let stops = |node| self.cancels.unconfirmed_stops(&self.io, &state.ledger, node);
         self.detector.watch(&self.io, &self.cancels.overdue_nodes(now), stops, now);
         self.cancels.review_fences(now, |node| self.detector.is_out_of_reach(&self.sessions, node));
         self.has_roster_changed |= self.undialable.borrow_and_update().has_changed();

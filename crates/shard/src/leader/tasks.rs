@@ -42,12 +42,12 @@ impl Leader {
             }
         }
         // The node holds back its next large report until it hears that this one has been applied.
-        // It also waits to begin a suspect's trial.
+        // It also waits to begin a suspect's trial, or another task beside that.
         let is_awaited = !children.is_empty()
             || events.iter().any(|event| matches!(event.action, Action::Return))
-            || events
-                .iter()
-                .any(|it| is_large_report(it) || matches!(it.action, Action::StandBy(_)));
+            || events.iter().any(|it| {
+                is_large_report(it) || matches!(it.action, Action::StandBy(_) | Action::Beside(_))
+            });
         let applied =
             AppliedEvents { node, session, through, is_awaited, children, cancels, offers };
 

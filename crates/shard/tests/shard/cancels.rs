@@ -152,3 +152,31 @@ async fn a_silent_node_holds_up_no_cancel_of_a_job_that_it_has_no_part_in() {
     let (own, other) = tokio::join!(cancel(&rig, attempt), other);
     assert!(own > START_PERMIT && other < SECOND / 2, "{own:?}, {other:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_was_away_through_an_election_stops_only_what_was_cancelled_without_a_session()
+{
+    let rig = Rig::with_followers(&["second", "third"]).await;
+    let endless: crate::node::Guest =
+        |attempt| async { attempt.sleep(Duration::MAX).await.map(|()| success(0)) }.boxed();
+    let node = Node::start(&rig, endless).await;
+    let task = rig.submit(1, "victim").await;
+    rig.submit(2, "bystander").await;
+    node.until_started("bystander").await;
+    node.refuse_sessions();
+    let cancel = Cancel { task };
+    _ = tokio::time::timeout(SECOND / 10, async {
+        rig.worker.cut();
+        rig.call(&cancel).await
+    })
+    .await;
+    rig.host.cut();
+    sleep(SECOND / 10).await;
+    rig.worker.heal();
+    let healed = Instant::now();
+    sleep(RUN_LEASE).await;
+    let [victim, bystander] = ["victim", "bystander"].map(|it| node.runs(it)[0].ended);
+    let late = victim.unwrap() - healed;
+    assert!(late < STOP_WITHIN, "it stopped {late:?} after the node came back");
+    assert!(bystander.is_none_or(|ended| ended > victim.unwrap() + SECOND));
+}

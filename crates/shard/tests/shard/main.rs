@@ -10,6 +10,7 @@ mod holds;
 mod leadership;
 mod links;
 mod memory;
+mod memory_turns;
 mod node;
 mod operating;
 mod order;

@@ -36,6 +36,7 @@ pub struct Node {
     pub downlink: Arc<Wire>,
     endpoint: Endpoint,
     guest: Guest,
+    is_mute: Arc<AtomicBool>,
     network: Arc<OnceLock<Network>>,
     runs: Arc<Mutex<Vec<Run>>>,
 }
@@ -70,6 +71,7 @@ impl Node {
             downlink: Default::default(),
             endpoint,
             guest,
+            is_mute: Default::default(),
             network: Default::default(),
             runs: Default::default(),
         };
@@ -100,6 +102,11 @@ impl Node {
 
     pub fn cut(&self) {
         self.endpoint.cut();
+    }
+
+    /// It opens no more connections, but still answers calls.
+    pub fn refuse_sessions(&self) {
+        self.is_mute.store(true, Relaxed);
     }
 
     pub fn problems(&self) -> Vec<String> {
@@ -141,6 +148,9 @@ impl Runner for Node {
 #[async_trait::async_trait]
 impl Transport for Node {
     async fn connect(&self, to: SocketAddr) -> Result<Box<dyn Pipe>, NetError> {
+        if self.is_mute.load(Relaxed) {
+            return Err(NetError::Silent);
+        }
         let (near, relay) = duplex(PACKET_BYTES);
         let (relay, far) = (split(relay), split(self.endpoint.connect(to).await?));
         tokio::spawn(self.uplink.clone().carry(relay.0, far.1));

@@ -1,6 +1,6 @@
 //! A task that has begun is never kept from a slot or from memory for ever, even by tasks that only it can end.
 
-use std::time::Duration;
+use std::{cell::Cell, time::Duration};
 
 use futures::{FutureExt, future::BoxFuture};
 use kiln_protocol::{
@@ -17,6 +17,8 @@ use crate::{
 };
 
 const SECOND: Duration = Duration::from_secs(1);
+
+thread_local!(static ENDED_QUICKLY: Cell<bool> = const { Cell::new(false) });
 
 async fn allocate(attempt: &Attempt, size_mib: u64) -> Result<(), Stopped> {
     attempt.set_memory(size_mib << 20);
@@ -71,10 +73,20 @@ async fn race(attempt: &Attempt, name: &str) -> Result<(), Stopped> {
             attempt.sleep(150 * SECOND).await
         }
         "race for 2 s" => attempt.sleep(2 * SECOND).await,
+        "race its own child" => {
+            spawn(attempt, "race quickly", payload(0), 1).await?;
+            attempt.wait(Some(SECOND)).await?;
+            loop {
+                attempt.sleep(SECOND / 10).await?;
+                if ENDED_QUICKLY.get() {
+                    return Ok(());
+                }
+            }
+        }
         "race by a child" => fan(attempt, "race quickly", 1).await,
         "race quickly" => {
             attempt.wait(Some(2 * SECOND)).await?;
-            attempt.sleep(4 * SECOND).await
+            attempt.sleep(4 * SECOND).await.map(|()| ENDED_QUICKLY.set(true))
         }
         "race slowly" => {
             fan(attempt, "brief", 1).await?;
@@ -198,7 +210,6 @@ async fn a_restarted_leaf_gets_a_slot_from_its_endless_siblings() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "never ends")]
 async fn a_restarted_leaf_gets_memory_from_its_endless_siblings() {
     ends_on(30, "waits for a leaf that needs memory").await;
 }
@@ -225,6 +236,13 @@ async fn a_woken_task_takes_a_slot_from_a_parent_that_is_not_above_it() {
         ends_on(1, root).await;
         assert!(began.elapsed() < 15 * SECOND, "{root} took {:?}", began.elapsed());
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_woken_task_shares_the_slot_of_a_parent_that_computes_for_long() {
+    let began = Instant::now();
+    ends_on(1, "race its own child").await;
+    assert!(began.elapsed() < 15 * SECOND, "it took {:?}", began.elapsed());
 }
 
 #[tokio::test(start_paused = true)]

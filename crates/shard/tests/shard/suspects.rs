@@ -3,14 +3,14 @@
 use std::time::Duration;
 
 use futures::{FutureExt, future::BoxFuture};
-use kiln_protocol::events::Action;
+use kiln_protocol::{Cancel, events::Action};
 use kiln_types::{FailureKind, Outcome, Stopped, TaskId};
 use kiln_worker::Attempt;
 use tokio::time::{Instant, sleep};
 
 use crate::{
     node::{Node, success},
-    rig::Rig,
+    rig::{Rig, Worker, info},
 };
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -59,26 +59,73 @@ async fn suspects_run_side_by_side_once_their_node_has_stayed_up() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_suspect_that_one_more_crash_would_fail_runs_beside_nothing() {
+async fn suspects_that_one_more_crash_would_fail_run_apart_and_cost_other_tasks_nothing() {
     let rig = Rig::start().await;
     let tasks = suspects(&rig, "20", 9).await;
     let node = Node::named("sound", &rig, guest, 4).await;
     sleep(590 * SECOND).await;
     let earlier = rig.submit(3, "30").await;
     sleep(15 * SECOND).await;
-    let later = rig.submit(4, "5").await;
+    let (submitted, later) = (Instant::now(), rig.submit(4, "5").await);
     sleep(100 * SECOND).await;
     succeed(&rig, tasks.into_iter().chain([earlier, later])).await;
 
-    let runs = ["20", "30", "5"].map(|name| node.runs(name));
-    assert_eq!(runs[0].len(), 2);
-    for (index, suspect) in runs[0].iter().enumerate() {
-        for (_, other) in runs.concat().iter().enumerate().filter(|it| it.0 != index) {
-            let is_apart =
-                other.ended.unwrap() <= suspect.started || suspect.ended.unwrap() <= other.started;
-            assert!(is_apart, "{suspect:?} ran beside {other:?}");
-        }
+    let [first, second] = &node.runs("20")[..] else { panic!("{:?}", node.runs("20")) };
+    assert!(first.ended.unwrap() <= second.started, "{first:?} ran beside {second:?}");
+    assert_eq!(node.runs("30").len(), 1, "a task was restarted for a suspect");
+    assert!(node.runs("5")[0].started < submitted + SECOND, "a task waited for a suspect");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_suspect_does_not_fail_if_its_only_node_dies_as_soon_as_another_task_starts() {
+    // The other task comes before the last trial, early in it, or after ten minutes of it.
+    for arrives_s in [590, 620, 1300] {
+        let rig = Rig::start().await;
+        let [task, other] = suspects(&rig, "800", 9).await;
+        rig.call(&Cancel { task: other }).await;
+        let node = Node::named("victim", &rig, guest, 4).await;
+        sleep(arrives_s * SECOND).await;
+        let killer = rig.submit(3, "1000").await;
+        node.until_started("1000").await;
+        node.until_started("800").await;
+        node.cut();
+        rig.restart_node("victim").await.offer_slots(0);
+        rig.call(&Cancel { task: killer }).await;
+        let _other = Node::named("sound", &rig, guest, 4).await;
+        sleep(1400 * SECOND).await;
+        succeed(&rig, [task]).await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_suspect_goes_straight_to_a_node_that_has_been_up_for_long_enough() {
+    let rig = Rig::start().await;
+    let (mut steady, mut worker) = (rig.bystander().await, rig.worker().await);
+    let task = rig.submit(1, "suspect").await;
+    for crash in 1..=8 {
+        let attempt = loop {
+            let (given, _) = tokio::join!(worker.stay_up(SECOND), steady.stay_up(SECOND));
+            if let Some(&attempt) = given.last() {
+                break attempt;
+            }
+        };
+        worker.send_event(attempt, Action::StandBy(false));
+        tokio::join!(worker.stay_up(SECOND), steady.stay_up(SECOND));
+        worker = rig.restart_worker(crash + 1).await;
+        worker.offer_slots(if crash < 8 { 100 } else { 0 });
+    }
+    // This one has restarted only once, so it is not in quarantine.
+    let endpoint = rig.new_node("fresh");
+    let mut fresh =
+        Worker::connect(info("fresh", &endpoint), &endpoint, rig.host.address(), &[]).await;
+    fresh.attach().await;
+    let mut fresh = rig.restart_node("fresh").await;
+    fresh.offer_slots(100);
+    let attempt = fresh.next_start().await;
+    steady.offer_slots(1);
+    sleep(SECOND / 10).await;
+    fresh.send_event(attempt, Action::Release);
+    assert!(steady.stay_up(SECOND).await.iter().any(|it| it.task == task));
 }
 
 #[tokio::test(start_paused = true)]

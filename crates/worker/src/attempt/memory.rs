@@ -1,13 +1,20 @@
 //! How an attempt reports its memory use. Any growth may cause it, or another attempt, to be
 //! evicted.
 
-use std::{sync::atomic::Ordering::Relaxed, time::Duration};
+use std::{
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    time::Duration,
+};
 
+use kiln_protocol::session::Start;
 use kiln_types::Stopped;
 use tokio::time::{Instant, sleep};
 
 use super::Attempt;
-use crate::{slots::AwayReason, state::Footprint};
+use crate::{
+    slots::AwayReason,
+    state::{Footprint, WorkerState},
+};
 
 /// An attempt that cannot reserve its memory in this time is released, since another node may have
 /// room.
@@ -17,43 +24,88 @@ const RESERVE_WITHIN: Duration = Duration::from_secs(1);
 const STARVED_AFTER: u8 = 15;
 const STARVED_RESERVE_WITHIN: Duration = Duration::from_secs(10);
 const RESERVE_EVERY: Duration = Duration::from_millis(100);
+/// A displaced task that has been put out this many times, which takes about a minute, is reinstated.
+const REINSTATED_AFTER: u8 = 20;
+/// An attempt that another's turn keeps out is handed back at once this many times, after which its
+/// leader prefers any other node.
+const QUICK_RELEASES: u8 = 2;
+
+/// What an attempt must wait for before it starts, as far as memory goes.
+pub(super) struct MemoryClaim {
+    /// Whether it may have to wait, and has not done so yet.
+    is_pending: AtomicBool,
+    size_bytes: u64,
+    times_put_out: u8,
+    turns_outlasted: u8,
+    is_displaced: bool,
+    job_age: Duration,
+    received: Instant,
+}
+
+impl MemoryClaim {
+    /// `is_in_a_turn` says whether the attempt has come during some task's turn at memory.
+    pub(super) fn new(start: &Start, is_in_a_turn: bool) -> Self {
+        Self {
+            is_pending: (start.reserved_memory_bytes > 0 || is_in_a_turn).into(),
+            size_bytes: start.reserved_memory_bytes,
+            times_put_out: start.times_put_out,
+            turns_outlasted: start.turns_outlasted,
+            is_displaced: start.is_displaced,
+            job_age: start.job_age,
+            received: Instant::now(),
+        }
+    }
+
+    fn is_starved(&self) -> bool {
+        self.size_bytes > 0 && self.times_put_out >= STARVED_AFTER
+    }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Reservation {
+    Made,
+    NoRoom,
+    /// It has a turn, and room is being made.
+    InTurn,
+    /// Another user's task has a turn.
+    Gated,
+}
 
 impl Attempt {
     /// Whether [`Self::reserve_memory`] may have to wait.
     pub fn must_reserve_memory(&self) -> bool {
-        self.unreserved_bytes.load(Relaxed) > 0
+        self.claim.is_pending.load(Relaxed)
     }
 
-    /// If an earlier attempt was evicted, waits until this one can be sure of as much memory.
+    /// If an earlier attempt was evicted, waits until this one can be sure of as much memory. It may
+    /// also wait for another task's turn.
     pub async fn reserve_memory(&self) -> Result<(), Stopped> {
-        let size_bytes = self.unreserved_bytes.swap(0, Relaxed);
-        if size_bytes == 0 {
+        let claim = &self.claim;
+        if !claim.is_pending.swap(false, Relaxed) {
             return self.check_live();
         }
-        let (began, is_starved) = (Instant::now(), self.times_put_out >= STARVED_AFTER);
-        let time_limit = if is_starved { STARVED_RESERVE_WITHIN } else { RESERVE_WITHIN };
-        let (mut problem, mut has_turn) = (None, false);
+        let (began, mut problem) = (Instant::now(), None);
         loop {
-            let is_reserved = self.with_state(|state| {
-                has_turn =
-                    is_starved && state.take_memory_turn(self.id, size_bytes, self.turns_outlasted);
-                let is_reserved = match has_turn {
-                    true => state.reserve_for_turn(),
-                    false => state.reserve_memory(self.id, size_bytes),
-                };
-                state.attempts.entry(self.id).and_modify(|it| it.awaits_memory = !is_reserved);
-                is_reserved
+            let reservation = self.with_state(|state| {
+                let reservation = self.try_to_reserve(state);
+                let is_made = reservation == Reservation::Made;
+                state.attempts.entry(self.id).and_modify(|it| it.awaits_memory = !is_made);
+                reservation
             });
-            if is_reserved {
-                return self.check_live();
-            }
-            if is_starved && problem.is_none() {
+            let time_limit = match reservation {
+                Reservation::Made => return self.check_live(),
+                Reservation::Gated if claim.times_put_out < QUICK_RELEASES => Duration::ZERO,
+                _ if claim.is_starved() => STARVED_RESERVE_WITHIN,
+                _ => RESERVE_WITHIN,
+            };
+            if claim.is_starved() && problem.is_none() {
                 problem = Some(self.shared.leaders.network().problems().raise(format_args!(
                     "a task waits for {} MiB of memory, and other tasks never leave that much; \
                      give it a larger node, or one of its own by a label",
-                    size_bytes >> 20
+                    claim.size_bytes >> 20
                 )));
             }
+            let has_turn = reservation == Reservation::InTurn;
             if !has_turn && began.elapsed() >= time_limit {
                 self.give_up();
             }
@@ -61,6 +113,26 @@ impl Attempt {
             self.release_slot(if has_turn { AwayReason::Waiting } else { AwayReason::Fetching });
             self.unless_stopped(sleep(RESERVE_EVERY)).await?;
         }
+    }
+
+    fn try_to_reserve(&self, state: &mut WorkerState) -> Reservation {
+        let (id, claim @ &MemoryClaim { size_bytes, .. }) = (self.id, &self.claim);
+        let sizes = (size_bytes, self.spec.options.limits.memory_bytes);
+        if !state.pass_turn_gate(id, sizes, claim.job_age + claim.received.elapsed()) {
+            return Reservation::Gated;
+        }
+        if size_bytes == 0 {
+            return Reservation::Made;
+        }
+        let is_overdue = claim.is_displaced && claim.times_put_out >= REINSTATED_AFTER;
+        if is_overdue && state.reinstate(id, size_bytes) {
+            state.end_memory_turn(id);
+        } else if claim.is_starved()
+            && state.take_memory_turn(id, size_bytes, claim.turns_outlasted)
+        {
+            return if state.reserve_for_turn() { Reservation::Made } else { Reservation::InTurn };
+        }
+        if state.reserve_memory(id, size_bytes) { Reservation::Made } else { Reservation::NoRoom }
     }
 
     /// Sets the size of the guest's memory or, once the guest has ended, of its report.
@@ -80,6 +152,7 @@ impl Attempt {
     fn resize(&self, change: impl FnOnce(&mut Footprint)) {
         let mut state = self.shared.state.lock();
         state.resize(self.id, |record| change(&mut record.footprint));
+        state.note_peak(self.id);
         state.reclaim_memory();
     }
 }

@@ -7,7 +7,7 @@ mod trial;
 use std::{
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -29,6 +29,8 @@ use tokio::{
     time::{Instant, timeout},
 };
 
+use self::memory::MemoryClaim;
+pub(crate) use self::trial::{LastTrials, Trial};
 use crate::{
     WorkerShared,
     signal::{AttemptSignal, SlotHold},
@@ -56,10 +58,7 @@ pub struct Attempt {
     earlier_misses: u32,
     first_miss: std::sync::OnceLock<Instant>,
     quota: QuotaTerms,
-    /// The memory that it must still reserve before it starts.
-    unreserved_bytes: AtomicU64,
-    times_put_out: u8,
-    turns_outlasted: u8,
+    claim: MemoryClaim,
     job_attempts: u32,
     user: u64,
     job_reuses: bool,
@@ -82,8 +81,10 @@ impl Attempt {
         shard: ShardId,
         start: Start,
         signal: Arc<AttemptSignal>,
+        is_in_a_turn: bool,
     ) -> Self {
         Self {
+            claim: MemoryClaim::new(&start, is_in_a_turn),
             shared,
             shard,
             id: start.attempt,
@@ -99,9 +100,6 @@ impl Attempt {
             earlier_misses: start.misses,
             first_miss: std::sync::OnceLock::new(),
             quota: start.quota,
-            unreserved_bytes: start.reserved_memory_bytes.into(),
-            times_put_out: start.times_put_out,
-            turns_outlasted: start.turns_outlasted,
             child_count: AtomicUsize::new(0),
             held_time: Mutex::default(),
             last_polling_pause: Mutex::default(),
@@ -217,6 +215,7 @@ impl Attempt {
             // arrived by the last check is confirmed only after `now`.
             let now = self.shared.config.clock.now();
             if lease.lets_start(now) {
+                self.check_live()?;
                 let mut state = self.shared.state.lock();
                 state.attempts.get_mut(&self.id).ok_or(Stopped)?.started = true;
                 state.set_has_guest(self.id, true);

@@ -3,10 +3,13 @@
 use std::collections::BTreeMap;
 
 use kiln_net::{NetError, Receiver, Sender};
-use kiln_protocol::control::{ControlOrder, ControlRequest};
-use kiln_types::{AttemptId, ShardId};
+use kiln_protocol::{
+    control::{ControlOrder, ControlRequest},
+    session::FairShareRank,
+};
+use kiln_types::{AttemptId, JobId, ShardId};
 
-use crate::WorkerShared;
+use crate::{WorkerShared, state::WorkerState};
 
 pub(super) struct ControlChannel {
     requests: Sender<Vec<ControlRequest>>,
@@ -17,6 +20,8 @@ pub(super) struct ControlChannel {
     /// Attempts whose stop may have overtaken their start, each with how many starts the leader had
     /// sent before the stop. An entry is dropped once that many starts have arrived.
     early_stops: BTreeMap<AttemptId, u64>,
+    stopped: Vec<AttemptId>,
+    share_ranks: Vec<(JobId, FairShareRank)>,
 }
 
 impl Drop for ControlChannel {
@@ -29,9 +34,11 @@ impl ControlChannel {
     pub(super) fn new(
         (requests, orders): (Sender<Vec<ControlRequest>>, Receiver<Vec<ControlOrder>>),
     ) -> Self {
-        Self { requests, orders, unsent: Vec::new(), roster_size: 0, early_stops: BTreeMap::new() }
+        let (unsent, early_stops, stopped, share_ranks) = Default::default();
+        Self { requests, orders, unsent, roster_size: 0, early_stops, stopped, share_ranks }
     }
 
+    /// This never waits for the worker's lock. Call [`Self::update`] once that has been taken.
     pub(super) fn handle_orders(
         &mut self,
         orders: Vec<ControlOrder>,
@@ -39,7 +46,6 @@ impl ControlChannel {
         shard: ShardId,
         starts_seen: u64,
     ) {
-        let mut state = shared.state.lock();
         for order in orders {
             match order {
                 ControlOrder::Grant { sent, roster_size } => {
@@ -48,19 +54,26 @@ impl ControlChannel {
                     shared.leaders.set_roster_size(roster_size);
                 }
                 ControlOrder::Stop { attempt, starts_sent } => {
-                    if starts_seen < starts_sent && !state.attempts.contains_key(&attempt) {
+                    if starts_seen < starts_sent {
                         self.early_stops.insert(attempt, starts_sent);
                     }
-                    state.stop(attempt);
+                    shared.signals.stop(attempt);
+                    self.stopped.push(attempt);
                 }
                 ControlOrder::Confirm(number) => {
                     self.unsent.push(ControlRequest::Confirmed(number))
                 }
                 ControlOrder::ShareRank(job, share_rank) => {
-                    state.slots.set_share_rank(job, share_rank)
+                    self.share_ranks.push((job, share_rank))
                 }
             }
         }
+    }
+
+    /// Does the rest of what the orders so far have asked for.
+    pub(super) fn update(&mut self, state: &mut WorkerState) {
+        self.stopped.drain(..).for_each(|attempt| state.stop(attempt));
+        self.share_ranks.drain(..).for_each(|(job, rank)| state.slots.set_share_rank(job, rank));
     }
 
     /// Promise 4: whether a start that has just come was overtaken by its stop, and must be ignored.

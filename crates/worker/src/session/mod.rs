@@ -6,25 +6,28 @@
 
 mod control;
 
-use std::{pin::pin, sync::Arc, time::Duration};
+use std::{pin::Pin, sync::Arc, time::Duration};
 
 use kiln_net::{NetError, Receiver, Sender};
 use kiln_protocol::{
     LeaderRef,
-    control::{ControlRequest, ControlStream, Frames},
+    control::{ControlOrder, ControlRequest, ControlStream, Frames},
     session::{
         HealthCheck, Hello, LoadReport, NodeLoad, NodeRequest, Order, RENEW_EVERY, SUSPECT_AFTER,
-        SessionStream,
+        SessionStream, Start,
     },
 };
 use kiln_types::{NodeRef, ShardId};
 use tokio::{
     task::JoinSet,
-    time::{Instant, sleep, timeout},
+    time::{Instant, Sleep, sleep, timeout},
 };
 
 use self::control::ControlChannel;
-use crate::{Attempt, Runner, WorkerShared, state::ShardOutbox};
+use crate::{
+    Attempt, Runner, WorkerShared,
+    state::{RETRY_LOCK_AFTER, ShardOutbox, StateGuard},
+};
 
 /// Events stay in the outbox while the connection has this much unsent.
 const MAX_BACKLOG_BYTES: usize = 8 << 20;
@@ -66,6 +69,12 @@ struct OpenSession<'a> {
     requests: Sender<Vec<NodeRequest>>,
     orders: Receiver<Vec<Order>>,
     control: ControlChannel,
+    /// The term of the leader that has welcomed it.
+    term: u64,
+    renewal: Pin<Box<Sleep>>,
+    last_heard: Instant,
+    unanswered_renewals: u32,
+    may_send: bool,
     frames: Frames,
     /// Orders that came with the welcome.
     first_orders: Vec<Order>,
@@ -108,6 +117,11 @@ impl<'a> OpenSession<'a> {
             requests,
             orders,
             control: ControlChannel::new(control),
+            term: leader.term,
+            renewal: Box::pin(sleep(Duration::ZERO)),
+            last_heard: Instant::now(),
+            unanswered_renewals: 0,
+            may_send: false,
             frames: Frames { sent: 0, received: 1 },
             first_orders: Vec::new(),
             unsent: Vec::new(),
@@ -128,6 +142,7 @@ impl<'a> OpenSession<'a> {
         match open.first_orders.first() {
             Some(&Order::Welcome(session)) if session.term >= leader.term => {
                 open.control.unsent.push(ControlRequest::Attach { shard, session });
+                (open.term, open.last_heard) = (session.term, Instant::now());
                 Ok(open)
             }
             _ => Err(NetError::Closed),
@@ -137,7 +152,7 @@ impl<'a> OpenSession<'a> {
     /// Introduces the node and its attempts, and returns the leader's answer.
     async fn say_hello(&mut self) -> Result<Vec<Order>, NetError> {
         let (shared, shard) = (self.shared, self.shard);
-        let attempts = shared.state.lock().attempts_in(shard);
+        let attempts = shared.state.lock_patiently().await.attempts_in(shard);
         let shard_count = shared.leaders.shard_count();
         let (info, uptime) = (shared.config.info.clone(), shared.began.elapsed());
         let (retention, settings) = (shared.config.retention, shared.config.settings.clone());
@@ -150,34 +165,29 @@ impl<'a> OpenSession<'a> {
     async fn run(mut self, runner: &Arc<dyn Runner>) -> Result<(), NetError> {
         let wake_session = self.shared.state.session_waker(self.shard);
         let first_orders = std::mem::take(&mut self.first_orders);
-        self.handle_orders(first_orders, runner);
+        self.handle_orders(first_orders, runner).await?;
         // Failed checks must be reported before the first load report, which makes the leader send
         // work.
         self.report_checks(runner);
-        let mut renewal = pin!(sleep(Duration::ZERO));
-        let (mut last_heard, mut unanswered) = (Instant::now(), 0);
         loop {
-            let mut may_send = unanswered < MAX_UNANSWERED_RENEWALS;
+            self.may_send = self.unanswered_renewals < MAX_UNANSWERED_RENEWALS;
             let is_rate_limited = self.is_rate_limited();
             tokio::select! {
                 biased;
-                () = &mut renewal => {
-                    if last_heard.elapsed() > SUSPECT_AFTER {
-                        return Err(NetError::Silent);
-                    }
+                () = &mut self.renewal => {
+                    self.renew()?;
                     self.report_checks(runner);
-                    renewal.as_mut().reset(self.renew());
-                    unanswered += 1;
+                    let state = self.lock().await?;
+                    self.report_with_renewal(state);
                 }
                 orders = self.control.orders.recv() => {
-                    (last_heard, unanswered, may_send) = (Instant::now(), 0, true);
-                    let orders = orders.ok_or(NetError::Closed)?;
-                    self.control.handle_orders(orders, self.shared, self.shard, self.starts_seen);
+                    self.handle_control_orders(orders)?;
+                    drop(self.lock().await?);
                 }
                 orders = self.orders.recv() => {
-                    (unanswered, may_send) = (0, true);
+                    (self.unanswered_renewals, self.may_send) = (0, true);
                     self.frames.received += 1;
-                    self.handle_orders(orders.ok_or(NetError::Closed)?, runner);
+                    self.handle_orders(orders.ok_or(NetError::Closed)?, runner).await?;
                 }
                 Some(Ok(silent)) = self.probes.join_next() => {
                     if !silent.is_empty() {
@@ -187,15 +197,44 @@ impl<'a> OpenSession<'a> {
                 () = wake_session.notified(), if !is_rate_limited => {}
                 () = sleep(FRAME_GAP), if is_rate_limited => {}
             }
-            if may_send {
+            if self.may_send {
                 self.control.send()?;
             }
-            if may_send && self.is_rate_limited() {
+            if self.may_send && self.is_rate_limited() {
                 wake_session.notify_one();
-            } else if may_send {
-                self.send()?;
+            } else if self.may_send {
+                self.send().await?;
             }
         }
+    }
+
+    /// Takes the worker's lock. A guest's thread that has it may wait seconds for a processor, so
+    /// meanwhile this keeps the lease and obeys stops.
+    async fn lock(&mut self) -> Result<StateGuard<'a>, NetError> {
+        let shared = self.shared;
+        loop {
+            if let Some(mut state) = shared.state.try_lock() {
+                self.control.update(&mut state);
+                return Ok(state);
+            }
+            if self.may_send {
+                self.control.send()?;
+            }
+            self.may_send = self.unanswered_renewals < MAX_UNANSWERED_RENEWALS;
+            tokio::select! {
+                biased;
+                () = &mut self.renewal => self.renew()?,
+                orders = self.control.orders.recv() => self.handle_control_orders(orders)?,
+                () = sleep(RETRY_LOCK_AFTER) => {}
+            }
+        }
+    }
+
+    fn handle_control_orders(&mut self, orders: Option<Vec<ControlOrder>>) -> Result<(), NetError> {
+        (self.last_heard, self.unanswered_renewals, self.may_send) = (Instant::now(), 0, true);
+        let orders = orders.ok_or(NetError::Closed)?;
+        self.control.handle_orders(orders, self.shared, self.shard, self.starts_seen);
+        Ok(())
     }
 
     fn is_rate_limited(&self) -> bool {
@@ -213,18 +252,26 @@ impl<'a> OpenSession<'a> {
         }
     }
 
-    /// Queues a renewal, and returns when the next is due. All of a node's sessions renew at the
-    /// same moments, so that it wakes once for all of them.
-    fn renew(&mut self) -> Instant {
+    /// Queues a renewal. All of a node's sessions renew at the same moments, so that it wakes once for
+    /// all of them.
+    fn renew(&mut self) -> Result<(), NetError> {
+        if self.last_heard.elapsed() > SUSPECT_AFTER {
+            return Err(NetError::Silent);
+        }
         let sent = self.shared.config.clock.now();
         self.control.unsent.push(ControlRequest::Renew { sent, frames: self.frames });
+        self.unanswered_renewals += 1;
+        self.renewal.as_mut().reset(self.shared.next_tick(RENEW_EVERY));
+        Ok(())
+    }
+
+    /// Queues the reports that go with a renewal, and puts the next off if the shard has no work here.
+    fn report_with_renewal(&mut self, mut state: StateGuard) {
         let problems = self.shared.leaders.network().problems().list();
         if problems != self.reported_problems {
             self.reported_problems.clone_from(&problems);
             self.unsent.push(NodeRequest::Problems(problems));
         }
-        let shared = self.shared;
-        let mut state = shared.state.lock();
         let computing = state.computing_parents(self.shard);
         let has_computing = !computing.is_empty();
         if has_computing || self.had_computing {
@@ -243,8 +290,9 @@ impl<'a> OpenSession<'a> {
             self.control.unsent.extend(report.map(ControlRequest::Load));
         }
         let is_in_use = reports_every_change || state.has_attempts_in(self.shard);
-        let periods = if is_in_use && self.control.roster_size <= LARGE_ROSTER { 1 } else { 2 };
-        self.shared.next_tick(RENEW_EVERY * periods)
+        if !is_in_use || self.control.roster_size > LARGE_ROSTER {
+            self.renewal.as_mut().reset(self.shared.next_tick(RENEW_EVERY * 2));
+        }
     }
 
     /// The next load report, or `None` if the leader already knows this load.
@@ -260,10 +308,19 @@ impl<'a> OpenSession<'a> {
 
     /// Carries out the leader's orders, and hands each newly started attempt to the runner, which is
     /// `NodeRunner::run` in `node/attempt/runner.rs`.
-    fn handle_orders(&mut self, orders: Vec<Order>, runner: &Arc<dyn Runner>) {
+    async fn handle_orders(
+        &mut self,
+        orders: Vec<Order>,
+        runner: &Arc<dyn Runner>,
+    ) -> Result<(), NetError> {
+        let state = self.lock().await?;
+        self.carry_out(orders, state, runner);
+        Ok(())
+    }
+
+    fn carry_out(&mut self, orders: Vec<Order>, mut state: StateGuard, runner: &Arc<dyn Runner>) {
         let (shared, shard) = (self.shared, self.shard);
         let mut admitted = Vec::new();
-        let mut state = shared.state.lock();
         for order in orders {
             match order {
                 Order::Challenge => {}
@@ -273,19 +330,7 @@ impl<'a> OpenSession<'a> {
                     let leaders = shared.leaders.clone();
                     self.probes.spawn(async move { leaders.unreachable_among(nodes).await });
                 }
-                Order::Start(start) => {
-                    self.starts_seen += 1;
-                    state.outbox(shard).reports_every_change = true;
-                    state.outbox(shard).believed_free -= 1;
-                    if self.control.was_stopped(start.attempt) {
-                        continue;
-                    }
-                    let signal = state.admit(&start);
-                    admitted.push((
-                        start.chances_left,
-                        Attempt::new(shared.clone(), shard, start, signal),
-                    ));
-                }
+                Order::Start(start) => admitted.extend(self.admit(start, &mut state)),
                 Order::Stop(attempt) => state.stop(attempt),
                 Order::Applied(through) => {
                     if let Some(took) = state.outbox(shard).on_applied(through) {
@@ -318,7 +363,7 @@ impl<'a> OpenSession<'a> {
                 Order::Draining(draining) => _ = shared.draining.send_replace(draining),
             }
         }
-        let is_isolating = state.slots.is_isolating;
+        let has_suspects = state.last_trials.are_under_way();
         drop(state);
         self.control.forget_early_stops(self.starts_seen);
         if !admitted.is_empty() {
@@ -326,38 +371,60 @@ impl<'a> OpenSession<'a> {
         }
         for (chances_left, attempt) in admitted {
             match chances_left {
-                _ if is_isolating => drop(tokio::spawn(attempt.turn_away())),
+                None if has_suspects => {
+                    drop(tokio::spawn(attempt.run_beside_suspects(runner.clone())))
+                }
                 None => runner.run(attempt),
                 Some(chances) => drop(tokio::spawn(attempt.run_on_trial(runner.clone(), chances))),
             }
         }
     }
 
+    /// Returns the attempt, with its chances if it is a suspect, unless it has been stopped already.
+    fn admit(&mut self, start: Start, state: &mut StateGuard) -> Option<(Option<u32>, Attempt)> {
+        let (shared, shard) = (self.shared.clone(), self.shard);
+        self.starts_seen += 1;
+        state.outbox(shard).reports_every_change = true;
+        state.outbox(shard).believed_free -= 1;
+        if self.control.was_stopped(start.attempt) {
+            return None;
+        }
+        let signal = state.admit(&start);
+        shared.signals.add(start.attempt, signal.clone(), self.term);
+        Some((
+            start.chances_left,
+            Attempt::new(shared, shard, start, signal, state.has_memory_turn()),
+        ))
+    }
+
     /// Sends what is in the outbox, with a load report if one is due. It comes to `Leader::on_requests`
     /// in `shard/leader/on_node.rs`.
-    fn send(&mut self) -> Result<(), NetError> {
-        let shared = self.shared;
+    async fn send(&mut self) -> Result<(), NetError> {
         loop {
-            let has_room = self.requests.backlog_bytes() < MAX_BACKLOG_BYTES;
-            let mut state = shared.state.lock();
-            let load = state.slots.load(self.starts_seen);
-            let wants_load = state.wants_load(self.shard);
-            let outbox = state.outbox(self.shard);
-            if has_room {
-                self.unsent.extend(outbox.next_request());
-            }
-            let is_due = |last: LoadReport| last.load.is_outdated_by(&load) && wants_load;
-            if !self.unsent.is_empty() || self.reported.is_none_or(is_due) {
-                let report = self.next_report(load, outbox);
-                self.unsent.extend(report.map(NodeRequest::Load));
-            }
-            drop(state);
+            let state = self.lock().await?;
+            self.take_requests(state);
+            // The wait for the lock may have left a renewal or a confirmation.
+            self.control.send()?;
             if self.unsent.is_empty() {
                 return Ok(());
             }
             self.requests.send(&std::mem::take(&mut self.unsent))?;
             self.frames.sent += 1;
             self.frames_end = self.frames_end.max(Instant::now()) + FRAME_GAP;
+        }
+    }
+
+    fn take_requests(&mut self, mut state: StateGuard) {
+        let load = state.slots.load(self.starts_seen);
+        let wants_load = state.wants_load(self.shard);
+        let outbox = state.outbox(self.shard);
+        if self.requests.backlog_bytes() < MAX_BACKLOG_BYTES {
+            self.unsent.extend(outbox.next_request());
+        }
+        let is_due = |last: LoadReport| last.load.is_outdated_by(&load) && wants_load;
+        if !self.unsent.is_empty() || self.reported.is_none_or(is_due) {
+            let report = self.next_report(load, outbox);
+            self.unsent.extend(report.map(NodeRequest::Load));
         }
     }
 }

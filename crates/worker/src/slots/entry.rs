@@ -38,6 +38,8 @@ pub(super) struct SlotEntry {
     pub(super) depth: u32,
     /// Whether it has a child that it has not seen end.
     pub(super) is_parent: bool,
+    /// Whether it is a parent that is lending its slot, and so queues as a leaf.
+    pub(super) lends: bool,
     /// When it arrived. This is cleared when it first requests a slot.
     pub(super) fetching_since: Option<Instant>,
 }

@@ -43,8 +43,6 @@ pub(crate) struct Slots {
     pub(crate) queue_depth: QueueDepth,
     /// Set once the node is shutting down. It then reports no free slots.
     pub(crate) is_closed: bool,
-    /// Set while a suspect has the node to itself. It then reports none either.
-    pub(crate) is_isolating: bool,
 }
 
 /// One job's attempts that are queued for a slot.
@@ -71,7 +69,6 @@ impl Slots {
             turns: Turns::default(),
             queue_depth: QueueDepth::new(),
             is_closed: false,
-            is_isolating: false,
         }
     }
 
@@ -93,6 +90,7 @@ impl Slots {
             resumes: false,
             depth: 0,
             is_parent: false,
+            lends: false,
             fetching_since: Some(now),
         };
         self.entries.insert(id, entry);
@@ -158,8 +156,10 @@ impl Slots {
                 _ => QueueReason::Fresh,
             };
             let is_ahead = entry.is_parent || reason == QueueReason::Woken;
-            let level = if is_ahead { entry.depth } else { LEAF };
-            let key = QueueKey::new(level, reason, entry.expected, self.request_count);
+            entry.lends &= reason == QueueReason::Preempted;
+            let level = if is_ahead && !entry.lends { entry.depth } else { LEAF };
+            let path = if entry.lends { Duration::ZERO } else { entry.expected };
+            let key = QueueKey::new(level, reason, path, self.request_count);
             self.set_status(id, SlotStatus::Queued(key));
             self.assign_slots();
         }
@@ -222,7 +222,7 @@ impl Slots {
 
     /// The number of slots minus the demand for them, which is negative when attempts are queued.
     pub(crate) fn free(&self) -> i32 {
-        if self.is_closed || self.is_isolating { 0 } else { self.count as i32 - self.demand }
+        if self.is_closed { 0 } else { self.count as i32 - self.demand }
     }
 
     /// Whether `count` is more than half of the slots.
@@ -231,7 +231,7 @@ impl Slots {
     }
 
     pub(crate) fn load(&self, starts_seen: u64) -> NodeLoad {
-        if self.is_closed || self.is_isolating {
+        if self.is_closed {
             return NodeLoad { starts_seen, ..NodeLoad::default() };
         }
         let (free, heaviest) = (self.free(), self.heaviest());
@@ -315,6 +315,7 @@ impl Slots {
             SlotStatus::Away(_) => {}
             SlotStatus::Queued(key) => drop(job.queue.insert(key, (id, now))),
             SlotStatus::Holding => {
+                entry.lends = false;
                 self.holders.insert(id, now);
                 self.peak = self.peak.max(self.holders.len() as u32);
                 entry.signal.set_hold(SlotHold::Held);

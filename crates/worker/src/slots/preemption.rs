@@ -5,13 +5,46 @@ use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
 use kiln_types::{AttemptId, Phase};
 use tokio::time::Instant;
 
-use super::{FairShareRank, Slots, entry::QueueReason, time_slicing::are_peers};
+use super::{
+    FairShareRank, Slots,
+    entry::{QueueReason, SlotStatus},
+    time_slicing::are_peers,
+};
 use crate::signal::SlotHold;
 
 /// How long an attempt waits for a slot before it takes one from its own job.
 const WOKEN_WAITS: Duration = Duration::from_millis(250);
+/// How long a parent that computes keeps its slot from a task that has begun, and how long it then lends it.
+const LOAN: Duration = Duration::from_secs(1);
 
 impl Slots {
+    /// A task that has begun cannot move to another node. So if all its job's slots here are held by
+    /// parents that compute for long, they lend it those half of the time.
+    pub(crate) fn lend_parents_slots(&mut self) {
+        for job in Vec::from_iter(self.queued_jobs.iter().copied()) {
+            let queue = self.jobs[&job].queue.iter();
+            let begun = queue.filter(|(key, _)| key.reason != QueueReason::Fresh);
+            let (lenders, waiters): (Vec<_>, Vec<_>) = begun
+                .map(|(&key, &(id, since))| (key, id, since))
+                .partition(|it| self.entries[&it.1].lends);
+            for (mut key, id, _) in lenders.into_iter().filter(|(.., since)| since.elapsed() > LOAN)
+            {
+                self.entries.entry(id).and_modify(|entry| entry.lends = false);
+                key.level = self.entries[&id].depth;
+                self.set_status(id, SlotStatus::Queued(key));
+            }
+            let of_job = || self.preemptible().filter(|(id, _)| id.task.job == job);
+            if waiters.is_empty() || of_job().any(|(id, _)| !self.entries[&id].is_parent) {
+                continue;
+            }
+            let due = of_job().filter(|(_, since)| since.elapsed() > LOAN).min_by_key(|it| it.1);
+            if let Some(entry) = due.and_then(|(id, _)| self.entries.get_mut(&id)) {
+                entry.lends = true;
+                entry.signal.set_hold(SlotHold::YieldRequested);
+            }
+        }
+    }
+
     /// Preempts an attempt of the same job for each woken attempt or parent that has queued for too long.
     /// It may be about to cancel the holders, or to spawn work for idle nodes. A woken attempt leaves
     /// alone the parents that may be its ancestors, and a preempted parent takes only from deeper tasks.

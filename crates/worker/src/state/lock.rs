@@ -2,8 +2,9 @@
 //!
 //! Guests have a low priority, and on a saturated machine one may wait seconds for a processor. A
 //! session that waits for such a thread stops renewing its lease, and its node is taken for lost.
-//! This priority inversion is avoided in two ways:
+//! This priority inversion is avoided in three ways:
 //!
+//! - The sessions' thread waits only briefly, and then turns to its other tasks. Leases and stops need no lock.
 //! - Waiters poll. A queueing mutex wakes one waiter at a time, so a session would also have to wait
 //!   for every guest that was ahead of it to be run.
 //! - Sessions are woken after the lock is released. Waking one is a system call, and that is where
@@ -26,7 +27,8 @@ use super::WorkerState;
 /// These take some tens of microseconds, which is longer than a running thread usually holds the lock.
 const SPINS: u32 = 1_000;
 const FIRST_PAUSE: Duration = Duration::from_micros(20);
-const LONGEST_PAUSE: Duration = Duration::from_millis(5);
+const PAUSES: u32 = 5;
+pub(crate) const RETRY_LOCK_AFTER: Duration = Duration::from_millis(2);
 
 pub(crate) struct StateLock {
     state: Mutex<WorkerState>,
@@ -47,19 +49,39 @@ impl StateLock {
     }
 
     pub(crate) fn lock(&self) -> StateGuard<'_> {
-        let (mut spins, mut pause) = (0, FIRST_PAUSE);
         loop {
-            if let Some(state) = self.state.try_lock() {
-                return StateGuard { state: Some(state), session_wakers: &self.session_wakers };
+            if let Some(state) = self.try_lock() {
+                return state;
             }
-            if spins < SPINS {
-                spins += 1;
-                spin_loop();
-            } else {
-                thread::sleep(pause);
-                pause = LONGEST_PAUSE.min(pause * 2);
+            thread::sleep(RETRY_LOCK_AFTER);
+        }
+    }
+
+    /// Like [`Self::lock`], for a thread that must not block.
+    pub(crate) async fn lock_patiently(&self) -> StateGuard<'_> {
+        loop {
+            if let Some(state) = self.try_lock() {
+                return state;
+            }
+            tokio::time::sleep(RETRY_LOCK_AFTER).await;
+        }
+    }
+
+    /// Gives up after about a millisecond, since the holder has then probably been preempted.
+    pub(crate) fn try_lock(&self) -> Option<StateGuard<'_>> {
+        for tries in 0..SPINS + PAUSES {
+            if let Some(state) = self.state.try_lock() {
+                return Some(StateGuard {
+                    state: Some(state),
+                    session_wakers: &self.session_wakers,
+                });
+            }
+            match tries.checked_sub(SPINS) {
+                None => spin_loop(),
+                Some(pauses) => thread::sleep(FIRST_PAUSE * (1 << pauses)),
             }
         }
+        None
     }
 
     pub(crate) fn session_waker(&self, shard: ShardId) -> &Notify {

@@ -8,7 +8,7 @@
 //! they could always be evicted: a user's last one that does not wait for others, the oldest at each
 //! depth of the parents that cannot be parked, and parents that are costly to restart. For their sake the node goes
 //! over its memory by up to a quarter. Beyond that, the user who has most loses even those.
-//! A task that keeps losing gets a turn (`memory_turn.rs`).
+//! A task that keeps losing gets a turn (`memory_turn.rs`), and one that a fault has displaced is reinstated.
 
 use std::{cmp::Reverse, collections::BTreeMap};
 
@@ -102,11 +102,32 @@ impl WorkerState {
         self.resize(id, |record| record.footprint.reserved_bytes = size_bytes);
         while let Some(victim) = self.memory_victim() {
             if victim == id {
-                self.resize(id, |record| record.footprint.reserved_bytes = 0);
+                self.resize(id, |it| (it.footprint.reserved_bytes, it.pass) = (0, None));
                 return false;
             }
             self.evict_for_memory(victim);
         }
+        true
+    }
+
+    /// Makes a displaced leaf its user's oldest, if evicting their other leaves would make room for it.
+    /// Those may never end until it has run. Returns whether it has done so.
+    pub(crate) fn reinstate(&mut self, id: AttemptId, size_bytes: u64) -> bool {
+        let Some(record) = self.attempts.get(&id).filter(|it| !it.has_open_tasks()) else {
+            return false;
+        };
+        let is_sibling = |it: &&AttemptState| {
+            it.user == record.user && !it.has_open_tasks() && !it.has_only_spec()
+        };
+        let siblings = self.attempts.values().filter(is_sibling);
+        let freed_bytes: u64 = siblings.map(AttemptState::memory_bytes).sum();
+        if freed_bytes == 0 || self.lacking_bytes(size_bytes) > freed_bytes {
+            return false;
+        }
+        self.arrivals += 1;
+        let rank = -(self.arrivals as i64);
+        self.attempts.entry(id).and_modify(|record| record.eviction_rank = rank);
+        self.send_event(id, Action::Reinstated);
         true
     }
 
@@ -115,6 +136,7 @@ impl WorkerState {
         tracing::info!(attempt = %id, memory_bytes, "evicting an attempt to free memory");
         let evict = || Action::Evict { memory_bytes, is_crowded_out: self.is_crowded_out(id) };
         let action = self.park_action(id).unwrap_or_else(evict);
+        self.note_eviction(id);
         self.end_attempt(id, action);
     }
 
@@ -142,16 +164,18 @@ impl WorkerState {
         }
         // A user's turn costs their own other attempts before anyone else's.
         if let Some(own) = spared.and_then(|id| by_user.get_mut(&self.attempts[&id].user)) {
-            own.sort_by_key(|(_, record)| Reverse(record.arrival));
+            own.sort_by_key(|(_, record)| Reverse(record.eviction_rank));
             return self.expendable(own).or_else(|| last_resort(own));
         }
-        let share_bytes = self.memory.capacity_bytes / by_user.len().max(1) as u64;
+        let user_count = by_user.len() + usize::from(spared.is_some());
+        let share_bytes = self.memory.capacity_bytes / user_count.max(1) as u64;
         let mut users: Vec<_> = by_user.into_values().collect();
-        users.retain(|attempts| spared.is_some() || total_bytes(attempts) > share_bytes);
-        users.iter_mut().for_each(|it| it.sort_by_key(|(_, record)| Reverse(record.arrival)));
+        users.retain(|attempts| total_bytes(attempts) > share_bytes);
+        users.iter_mut().for_each(|it| it.sort_by_key(|(_, record)| Reverse(record.eviction_rank)));
         users.sort_by_cached_key(|it| Reverse((total_bytes(it), it[0].1.arrival)));
         let expendable = users.iter().find_map(|attempts| self.expendable(attempts));
-        expendable.or_else(|| last_resort(users.first().filter(|_| is_over_hard_limit)?))
+        // Not even a turn costs a user who is within their share an attempt.
+        expendable.or_else(|| last_resort(users.first().filter(|_| is_over_hard_limit)?)).or(spared)
     }
 
     /// Which of one user's attempts to evict, if any can be without endangering progress. Parents

@@ -9,6 +9,7 @@ mod memory_turn;
 mod outbox;
 #[cfg(test)]
 mod tests;
+mod turn_gate;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -29,9 +30,19 @@ use self::{
     mailbox::Mailbox,
     memory::MemoryUsage,
     memory_turn::MemoryTurns,
+    turn_gate::{Pass, TurnGate},
 };
-pub(crate) use self::{lock::StateLock, memory::Footprint, outbox::ShardOutbox};
-use crate::{WorkerConfig, signal::AttemptSignal, slots::Slots};
+pub(crate) use self::{
+    lock::{RETRY_LOCK_AFTER, StateGuard, StateLock},
+    memory::Footprint,
+    outbox::ShardOutbox,
+};
+use crate::{
+    WorkerConfig,
+    attempt::{LastTrials, Trial},
+    signal::AttemptSignal,
+    slots::Slots,
+};
 
 pub(crate) const CHECK_QUEUE_EVERY: Duration = Duration::from_millis(50);
 const CHECK_LEASES_EVERY: Duration = Duration::from_millis(500);
@@ -45,6 +56,8 @@ pub(crate) struct WorkerState {
     pub(crate) waiting_parents: WaitingParents,
     pub(crate) memory: MemoryUsage,
     memory_turns: MemoryTurns,
+    turn_gate: TurnGate,
+    pub(crate) last_trials: LastTrials,
     /// How many of the attempts have a guest instance in the sandbox.
     pub(crate) guest_count: usize,
     outboxes: Vec<ShardOutbox>,
@@ -57,12 +70,16 @@ pub(crate) struct AttemptState {
     pub(crate) user: u64,
     /// Its sequence number in the order in which attempts arrived.
     pub(crate) arrival: u64,
+    /// Of a user's leaves, the one with the highest is evicted first.
+    eviction_rank: i64,
+    /// How it has been let in during another's turn at memory, if it has.
+    pass: Option<Pass>,
     received: Instant,
     pub(crate) started: bool,
     pub(crate) has_guest: bool,
     is_parent: bool,
-    /// Whether it is a suspect that has been given the node to itself.
-    pub(crate) was_isolated: bool,
+    /// Set if it is suspected of killing nodes.
+    pub(crate) trial: Option<Trial>,
     parent: Option<TaskId>,
     depth: u32,
     /// Whether earlier attempts left children that have not ended, and it has yet to spawn.
@@ -94,6 +111,8 @@ impl WorkerState {
             waiting_parents: WaitingParents::new(config.max_waiting_guests),
             memory: MemoryUsage::new(config.info.memory_bytes),
             memory_turns: MemoryTurns::default(),
+            turn_gate: TurnGate::default(),
+            last_trials: LastTrials::default(),
             guest_count: 0,
             arrivals: 0,
             outboxes: ShardId::all(shard_count).map(|_| ShardOutbox::default()).collect(),
@@ -147,11 +166,13 @@ impl WorkerState {
             signal: signal.clone(),
             user: start.share_rank.user,
             arrival: self.arrivals,
+            eviction_rank: self.arrivals as i64,
+            pass: None,
             received: Instant::now(),
             started: false,
             has_guest: false,
             is_parent: false,
-            was_isolated: false,
+            trial: start.chances_left.map(|_| Trial::NotBegun),
             parent: start.parent,
             depth: start.depth,
             is_catching_up: start.has_open_children,
@@ -199,7 +220,9 @@ impl WorkerState {
 
     /// Queues the attempt's last event, and stops it.
     pub(crate) fn end_attempt(&mut self, id: AttemptId, action: Action) {
-        self.send_event(id, action);
+        let has_started = self.attempts.get(&id).is_some_and(|record| record.started);
+        let is_interrupted = has_started && matches!(action, Action::Release);
+        self.send_event(id, if is_interrupted { Action::Interrupt } else { action });
         self.stop(id);
     }
 
@@ -302,10 +325,12 @@ impl WorkerState {
     /// reclaims memory. Then it releases attempts whose lease has expired, or that have queued for so long
     /// that another node could start them sooner.
     pub(crate) fn housekeep(&mut self, lapsed: impl Fn(ShardId) -> bool) {
+        self.slots.lend_parents_slots();
         self.slots.preempt_for_woken();
         self.slots.give_turns();
         self.slots.end_time_slices();
         self.expire_memory_turn();
+        self.review_turn_gate();
         self.reclaim_memory();
         let mut to_release = self.slots.overdue();
         if ShardId::all(self.outboxes.len() as u16).any(&lapsed) {

@@ -56,6 +56,8 @@ fn start_of(user: u8) -> Start {
         is_overdue: false,
         times_put_out: 0,
         turns_outlasted: 0,
+        is_displaced: false,
+        job_age: Duration::ZERO,
         parent: None,
         depth: 0,
         share_rank: Default::default(),
@@ -111,9 +113,7 @@ impl crate::Runner for NoGuests {
     fn run(&self, _: crate::Attempt) {}
 }
 
-/// An open bug: a node renews no lease while a guest's thread is preempted with the lock.
 #[tokio::test]
-#[should_panic = "waited for the guest"]
 async fn the_thread_of_a_nodes_sessions_never_waits_for_a_guest_that_has_the_lock() {
     let node = kiln_net::testing::Hub::new().endpoint("node", kiln_net::Role::Node);
     let leaders = kiln_protocol::Leaders::new(node.network(), Vec::new(), 1);
@@ -130,6 +130,69 @@ async fn the_thread_of_a_nodes_sessions_never_waits_for_a_guest_that_has_the_loc
     tokio::time::sleep(Duration::from_millis(10)).await;
     _ = resume.send(());
     assert!(guest.join().unwrap().is_ok(), "the sessions' thread waited for the guest");
+}
+
+/// Keeps each attempt, and never runs it.
+struct Keeper(tokio::sync::mpsc::UnboundedSender<crate::Attempt>);
+
+impl crate::Runner for Keeper {
+    fn run(&self, attempt: crate::Attempt) {
+        _ = self.0.send(attempt);
+    }
+}
+
+#[tokio::test]
+async fn a_node_renews_its_lease_and_obeys_stops_while_a_guest_has_the_lock() {
+    use kiln_protocol::{
+        control::{ControlOrder, ControlRequest, ControlStream},
+        session::{Order, SessionId, SessionStream},
+    };
+    use tokio::sync::mpsc::unbounded_channel;
+
+    let hub = kiln_net::testing::Hub::new();
+    let [node, leader] = ["node", "leader"].map(|it| hub.endpoint(it, kiln_net::Role::Node));
+    let (mut router, (opened, mut controls)) = (kiln_net::Router::new(), unbounded_channel());
+    router.on_stream::<SessionStream, _>(async |_, orders, mut requests| {
+        let welcome = Order::Welcome(SessionId { term: 1, number: 1 });
+        orders.send(&vec![welcome, Order::Start(start_of(1))]).unwrap();
+        while requests.recv().await.is_some() {}
+    });
+    router.on_stream::<ControlStream, _>(move |_, orders, requests| {
+        _ = opened.send((orders, requests));
+        async {}
+    });
+    leader.serve(router);
+    let leaders = kiln_protocol::Leaders::new(node.network(), Vec::new(), 1);
+    let (identity, address) = (ShardIdentity { shard_count: 1, origin: 0 }, leader.address());
+    leaders.learn(ShardId(0), kiln_protocol::LeaderRef { identity, term: 1, address });
+    let (worker, (keeper, mut kept)) = (crate::Worker::new(config(), leaders), unbounded_channel());
+    worker.start(Arc::new(Keeper(keeper)));
+    let attempt = kept.recv().await.unwrap();
+    let (orders, mut requests) = controls.recv().await.unwrap();
+
+    let [(locked, is_locked), (resume, is_resumed)] = [(); 2].map(|()| std::sync::mpsc::channel());
+    let shared = worker.0.clone();
+    let guest = std::thread::spawn(move || {
+        let _state = shared.state.lock();
+        locked.send(()).unwrap();
+        is_resumed.recv_timeout(Duration::from_secs(20))
+    });
+    is_locked.recv().unwrap();
+    let stop = ControlOrder::Stop { attempt: attempt.id(), starts_sent: 1 };
+    orders.send(&vec![stop, ControlOrder::Confirm(1)]).unwrap();
+    let (mut renewal_count, mut is_confirmed) = (0, false);
+    while renewal_count < 3 || !is_confirmed {
+        for request in requests.recv().await.expect("the session has ended") {
+            is_confirmed |= matches!(request, ControlRequest::Confirmed(1));
+            if let ControlRequest::Renew { sent, .. } = request {
+                renewal_count += 1;
+                orders.send(&vec![ControlOrder::Grant { sent, roster_size: 1 }]).unwrap();
+            }
+        }
+    }
+    attempt.stopped().await;
+    _ = resume.send(());
+    assert!(guest.join().unwrap().is_ok(), "the session waited for the guest");
 }
 
 #[test]

@@ -78,10 +78,9 @@ impl Fences {
         }
     }
 
-    /// The fenced attempts that `node` is known not to have confirmed.
-    pub(super) fn attempts_on(&self, node: NodeRef) -> Vec<AttemptId> {
-        let fences = self.unconfirmed.range((node, 0)..=(node, u64::MAX));
-        fences.filter_map(|(_, fence)| fence.attempt).collect()
+    /// The attempt of each fence that `node` has not confirmed, or `None` if it could be any.
+    pub(super) fn attempts_on(&self, node: NodeRef) -> impl Iterator<Item = Option<AttemptId>> {
+        self.unconfirmed.range((node, 0)..=(node, u64::MAX)).map(|(_, fence)| fence.attempt)
     }
 
     pub(super) fn overdue_nodes(&self, now: Instant) -> BTreeSet<NodeRef> {

@@ -9,12 +9,12 @@ mod fences;
 use std::collections::{BTreeMap, BTreeSet};
 
 use kiln_ledger::{Ledger, LedgerCommand};
-use kiln_protocol::session::SessionId;
+use kiln_protocol::{control::StopFenced, session::SessionId};
 use kiln_types::{AttemptId, JobId, NodeId, NodeRef, TaskId};
 use tokio::{sync::oneshot, time::Instant};
 
 use self::fences::Fences;
-use super::{AfterCommit, Proposals, leases::Grant};
+use super::{AfterCommit, LeaderIo, Proposals, leases::Grant};
 
 /// Who waits for a cancel to be acknowledged.
 pub(super) enum Requester {
@@ -53,9 +53,21 @@ impl Cancels {
         self.fences.add(node, Some(attempt), grant, Instant::now());
     }
 
-    /// The attempts that `node` has yet to confirm that it has stopped.
-    pub(super) fn unconfirmed_stops(&self, node: NodeRef) -> Vec<AttemptId> {
-        self.fences.attempts_on(node)
+    /// The call that stops what `node` has yet to confirm that it has stopped.
+    pub(super) fn unconfirmed_stops(
+        &self,
+        io: &LeaderIo,
+        ledger: &Ledger,
+        node: NodeRef,
+    ) -> StopFenced {
+        let could_be_any = self.fences.attempts_on(node).any(|attempt| attempt.is_none());
+        let member = ledger.roster().member(node.id).filter(|_| could_be_any);
+        StopFenced {
+            shard: io.shard,
+            leader: io.me,
+            attempts: self.fences.attempts_on(node).flatten().collect(),
+            live: member.map(|member| (node.id, member.attempts.iter().copied().collect())),
+        }
     }
 
     /// The number that a node must echo to confirm all its fences so far.

@@ -15,9 +15,9 @@ mod reconnection;
 use std::{collections::BTreeSet, mem, net::SocketAddr, sync::Arc, time::Duration};
 
 use kiln_ledger::Roster;
-use kiln_protocol::session::SUSPECT_AFTER;
+use kiln_protocol::{control::StopFenced, session::SUSPECT_AFTER};
 use kiln_scheduler::Scheduler;
-use kiln_types::{AttemptId, NodeId, NodeRef};
+use kiln_types::{NodeId, NodeRef};
 use tokio::time::Instant;
 
 pub(super) use self::probes::ProbeResult;
@@ -95,7 +95,7 @@ impl FailureDetector {
         &mut self,
         io: &LeaderIo,
         nodes: &BTreeSet<NodeRef>,
-        stops: impl Fn(NodeRef) -> Vec<AttemptId>,
+        stops: impl Fn(NodeRef) -> StopFenced,
         now: Instant,
     ) {
         self.watchlist.watch(io, nodes, stops, now);

@@ -7,7 +7,7 @@ use std::{
 
 use kiln_net::NetError;
 use kiln_protocol::{Announce, control::StopFenced, session::PROBE_TIMEOUT};
-use kiln_types::{AttemptId, NodeRef};
+use kiln_types::NodeRef;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::leader::{Finished, LeaderIo};
@@ -52,10 +52,9 @@ pub(super) fn probe(io: &LeaderIo, node: NodeRef, began: Instant) {
 
 /// A cancel may be acknowledged just before its node comes back into reach. That node must not have to
 /// open a session, which takes a commit, before it stops its guests.
-fn send_stops(io: &LeaderIo, node: NodeRef, attempts: Vec<AttemptId>) {
-    if !attempts.is_empty() {
+fn send_stops(io: &LeaderIo, node: NodeRef, stops: StopFenced) {
+    if !stops.attempts.is_empty() || stops.live.is_some() {
         let network = io.leaders.network().clone();
-        let stops = StopFenced { shard: io.shard, leader: io.me, attempts };
         tokio::spawn(
             async move { timeout(PROBE_TIMEOUT, network.call(node.address, &stops)).await },
         );
@@ -80,7 +79,7 @@ impl Watchlist {
         &mut self,
         io: &LeaderIo,
         nodes: &BTreeSet<NodeRef>,
-        stops: impl Fn(NodeRef) -> Vec<AttemptId>,
+        stops: impl Fn(NodeRef) -> StopFenced,
         now: Instant,
     ) {
         if nodes.len() > MAX_WATCHED_NODES {
