@@ -93,6 +93,24 @@ async fn a_large_task_runs_beside_streams_of_jobs_that_turn_out_not_to_be_small(
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_large_task_runs_beside_streams_of_small_jobs_if_it_leaves_enough_to_serve_them() {
+    let rig = Rig::start().await;
+    let _node = Node::with_slots(&rig, guest, 4).await;
+    let stream = async |first: u8| {
+        sleep(SECOND * 2 / 3 * first.into()).await;
+        run_jobs(&rig, (first..250).step_by(3), "168 2").await
+    };
+    let large = async {
+        sleep(5 * SECOND).await;
+        rig.finish(submit_large(&rig, "860 30").await).await.outcome
+    };
+    tokio::select! {
+        _ = async { tokio::join!(stream(1), stream(2), stream(3)) } => unreachable!(),
+        outcome = large => assert_eq!(outcome, success(0)),
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn long_siblings_that_do_not_fit_together_wait_for_each_other() {
     let rig = Rig::start().await;
     let node = Node::with_slots(&rig, guest, 6).await;

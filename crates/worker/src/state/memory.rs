@@ -132,7 +132,13 @@ impl WorkerState {
     }
 
     pub(super) fn evict_for_memory(&mut self, id: AttemptId) {
-        let memory_bytes = self.attempts[&id].footprint.guest_bytes.max(1);
+        let Footprint { guest_bytes, reserved_bytes, .. } = self.attempts[&id].footprint;
+        // A task in its turn first gives up what it has reserved and not used, which may be enough.
+        if reserved_bytes > guest_bytes && self.spared_for_turn() == Some(id) {
+            self.resize(id, |record| record.footprint.reserved_bytes = 0);
+            return;
+        }
+        let memory_bytes = guest_bytes.max(1);
         tracing::info!(attempt = %id, memory_bytes, "evicting an attempt to free memory");
         let evict = || Action::Evict { memory_bytes, is_crowded_out: self.is_crowded_out(id) };
         let action = self.park_action(id).unwrap_or_else(evict);

@@ -61,8 +61,9 @@ impl WorkerState {
         }
         let expected_bytes =
             if known_bytes > 0 { known_bytes } else { self.peak_bytes(user).min(limit_bytes) };
-        let fits =
-            self.bytes_beside(turn, own).is_none_or(|left_bytes| expected_bytes <= left_bytes);
+        let fits = self
+            .bytes_beside(turn, job_age < JUMPING_AGES.end)
+            .is_none_or(|left_bytes| expected_bytes <= left_bytes);
         let passes = fits || JUMPING_AGES.contains(&job_age) && self.may_jump(user, turn);
         let pass = passes.then(|| Pass { expected_bytes, jumped_at: (!fits).then(Instant::now) });
         self.attempts.entry(id).and_modify(|record| record.pass = pass);
@@ -71,17 +72,23 @@ impl WorkerState {
 
     /// What is left for other users' new attempts. `None` while attempts from before the turn are in its
     /// way, since they may never end, and it would then be no use to hold anything back.
-    fn bytes_beside(&self, turn: Turn, own: Option<u64>) -> Option<u64> {
+    ///
+    /// A young job is also let into the margin of the reservation, once the task has grown to about its
+    /// earlier size. Then fewer have to jump.
+    fn bytes_beside(&self, turn: Turn, is_young: bool) -> Option<u64> {
+        let large = self.attempts.get(&turn.id)?;
+        let guest_bytes = large.footprint.guest_bytes;
+        let has_grown = guest_bytes + guest_bytes / 4 >= turn.size_bytes;
+        let size_bytes = if is_young && has_grown { guest_bytes } else { turn.size_bytes };
         let (mut earlier_bytes, mut later_bytes) = (0, 0);
         for (&id, record) in &self.attempts {
             if record.arrival > turn.last_arrival {
-                later_bytes += if own == Some(record.user) { 0 } else { record.expected_bytes() };
+                later_bytes += if record.user == large.user { 0 } else { record.expected_bytes() };
             } else if id != turn.id && !turn.may_evict(id, record) {
                 earlier_bytes += record.memory_bytes();
             }
         }
-        let left_bytes =
-            self.memory.hard_limit_bytes().checked_sub(turn.size_bytes + earlier_bytes);
+        let left_bytes = self.memory.hard_limit_bytes().checked_sub(size_bytes + earlier_bytes);
         Some(left_bytes?.saturating_sub(later_bytes))
     }
 
