@@ -13,4 +13,6 @@ nodes spare it. Each eviction now costs a pass over the node's attempts, which w
 The script no longer shows the failure, but proves nothing: the task now waits for its lost attempts' writes to be collected, as after a fault, and had not ended
 within the script's 60 s. Meanwhile `kiln why` wrongly says that it waits for a timer.
 
-**Still open.** That wait, and what `kiln why` says of it. [The script](../../testing/known-bugs/answers/eviction-for-another-user-fails-a-quota) is kept.
+**Later.** Repeats were forgiven only up to half of the quota, however empty the disks were. Beyond that they now go in a pool, which is a quarter of the room, and of which each user may have half of what the others leave.
+A write still waits once that is used up, and `kiln why` then gives the reason `quota`, which no test checks. The test is `a_small_quota_has_room_for_many_repeats_while_the_disks_are_empty` in `crates/catalog/src/accounts.rs`.
+The script holds, after four evictions, and so does its control.

@@ -9,4 +9,5 @@
 
 **Test.** `a_job_does_not_fail_for_what_another_user_stores_after_it_was_accepted` in `crates/cli/tests/cluster/quota_faults.rs`, and `a_job_keeps_the_default_quota_that_it_was_accepted_under_while_the_disks_have_room` and `a_write_that_a_recount_has_seen_is_charged_once` in `crates/catalog/src/accounts.rs`. They were seen to fail with the fix switched off. The script now holds, and so does its control.
 
-**Still open.** An upload that is made during a recount can still count twice, until the next. `an_upload_that_a_recount_has_seen_is_charged_once` shows it, and is expected to fail.
+**Later.** An upload during a recount still counted twice. All of a user's uploads between two recounts are now tracked as one attempt, and each pack is reported with that attempt's run.
+The test is `an_upload_is_charged_once_whenever_a_recount_begins` in `crates/store/tests/store/quotas.rs`, with the real collector. It replaces one that was expected to fail, whose recount was made by hand.

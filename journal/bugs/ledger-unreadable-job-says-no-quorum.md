@@ -13,6 +13,6 @@ The collector's reads wait as before.
 **Test.** `a_job_whose_records_holders_are_down_is_unreadable` in `crates/shard/tests/shard/links.rs`, which fails without the fix. The
 script holds, after 4 s.
 
-**Still open.** A list of jobs still waits the store's whole patience for such a record, and so fails with `no_quorum`. To pass over the record
-after 4 s would leave jobs out of the list without a word, and its reply has no way to say so yet.
-`a_list_of_jobs_whose_records_holders_are_down_is_answered` shows it, and is expected to fail.
+**Later.** A list of jobs still waited the store's whole patience for such a record, and failed with `no_quorum`. It now passes over the record after 4 s, and its reply says how late the missing jobs may have ended.
+`kiln jobs` notes that, and sets `incomplete` in its JSON. `kiln delete --all` notes it too. A command that takes the latest job fails with `job_unreadable` if that may be a missing one. The web page lists the rest, and
+shows the cluster's problem. `a_list_of_jobs_whose_records_holders_are_down_is_answered` was expected to fail, and now passes.

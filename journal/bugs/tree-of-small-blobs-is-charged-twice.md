@@ -6,5 +6,8 @@
 
 **Cause.** Small blobs that do not fit in their handles are charged in packs of their own, and again in the attempt's.
 
-**Still open.** The fixes that caused it are kept, since before them such a task failed for memory however much room its user had. [Its
-script](../../testing/known-bugs/answers/tree-of-small-blobs-is-charged-twice) shows it.
+**Fix.** Nothing that leaves the attempt leads to those packs, so they count as garbage from the start, and go in [the pool for that](eviction-for-another-user-fails-a-quota.md). They are charged only for what passes the user's share of it,
+which is an eighth of the room if nobody else uses it. So users can now take up to a quarter of the room beyond their quotas, all together, for as long as such tasks run and three periods more.
+
+**Test.** `what_stands_in_for_an_attempts_memory_leaves_its_quota_to_its_result` in `crates/store/tests/store/quotas.rs`, and `all_users_temporary_writes_take_a_quarter_of_the_room_at_most` in `crates/catalog/src/accounts.rs`.
+The script holds, and so does its control.

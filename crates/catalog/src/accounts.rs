@@ -9,7 +9,7 @@ use imbl::{OrdMap, OrdSet};
 use kiln_types::{FIRST_OPERATOR, PackId};
 use serde::{Deserialize, Serialize};
 
-use crate::{AttemptWrites, Reply, attempts::TrackedAttempts};
+use crate::{AttemptWrites, Reply, RunId, attempts::TrackedAttempts};
 
 /// The quota value that means no limit.
 pub const UNLIMITED_BYTES: u64 = u64::MAX;
@@ -22,6 +22,9 @@ const UNREPORTED_DIVISOR: u64 = 4;
 const RESERVE_DIVISOR: u64 = 8;
 /// What faults have had written again is left out of a user's usage, up to this fraction of their quota.
 const REPEATS_DIVISOR: u64 = 2;
+/// Further repeats, and temporary writes, go in a pool of this fraction of the room that other users
+/// leave. A user may have half of what they leave of that.
+const POOL_DIVISOR: u64 = 4;
 /// The copies of an uploaded pack arrive within a few packs of each other.
 const REMEMBERED_UPLOADS: usize = 64;
 /// Once an uploaded pack has this many copies, further ones are charged and not remembered.
@@ -40,7 +43,8 @@ pub enum AccountCommand {
     /// Replies with [`Reply::Allowance`], [`Reply::OverQuota`] or [`Reply::OverQuotaForNow`].
     Spend(Spend),
     /// Asks to keep a pack that `user` is uploading. Each holder asks. The first three copies are
-    /// charged once, and each further one a third as much. Replies likewise. A repeat, which has
+    /// charged once, and each further one a third as much. Replies with [`Reply::Uploaded`], or
+    /// refuses likewise. A repeat, which has
     /// the same random `id`, is not a further copy.
     Upload { user: Arc<str>, pack: PackId, id: u64, size_bytes: u64 },
     /// Takes back an `Upload` whose holder could not store its copy.
@@ -54,8 +58,9 @@ pub enum AccountCommand {
     /// unless its `round` is the highest yet.
     BeginRecount { round: u64 },
     /// Replaces the previous recount, and all that was reported before this one began, with these
-    /// figures. It is ignored unless `round` is the one that is under way.
-    EndRecount { round: u64, figures: Vec<(Arc<str>, Recounted)> },
+    /// figures. It is ignored unless `round` is the one that is under way. If it `looks_back`,
+    /// its attempts include those that have written since the previous recount began.
+    EndRecount { round: u64, figures: Vec<(Arc<str>, Recounted)>, looks_back: bool },
     /// Sets a user's quota or, with `None`, goes back to the default. It is outdated if any quota
     /// has been set since `seen_version`.
     SetQuota { user: Arc<str>, quota_bytes: Option<u64>, seen_version: u64 },
@@ -87,6 +92,8 @@ pub struct Recounted {
     pub usage: StorageUsage,
     /// Their largest attempts that may still be writing, or whose garbage is still charged.
     pub attempts: Vec<AttemptWrites>,
+    /// Whether some of those have been left out.
+    pub has_more_attempts: bool,
     /// Their pins need no more than this of other users' data.
     pub most_borrowed_bytes: u64,
     /// The part of that which is in `usage`, since its writers have let it go.
@@ -174,6 +181,8 @@ pub(crate) struct StorageAccounts {
     by_user: OrdMap<Arc<str>, StorageAccount>,
     /// The sum of every account's [`StorageAccount::counted_bytes`].
     total_bytes: u64,
+    /// The sum of every account's [`StorageAccount::pooled_bytes`].
+    pooled_bytes: u64,
     /// All nodes' disk budgets together.
     disk_bytes: u64,
     node_count: u64,
@@ -201,6 +210,8 @@ struct StorageAccount {
     spends: VecDeque<(u64, bool)>,
     /// Their quota as it was when they were last allowed to write.
     last_quota_bytes: Option<u64>,
+    /// Their share of the pool for garbage, as it was then.
+    last_share_bytes: u64,
 }
 
 /// How much of other users' data one user's pins need.
@@ -238,9 +249,13 @@ impl StorageAccount {
         self.uncounted_bytes = self.uncounted_bytes.saturating_add(size_bytes);
     }
 
-    fn end_recount(&mut self, found: &Recounted) {
-        let missed_bytes =
-            self.uncounted_bytes.saturating_sub(self.attempts.end_recount(&found.attempts));
+    fn end_recount(&mut self, found: &Recounted, looks_back: bool) {
+        let is_complete = looks_back && !found.has_more_attempts;
+        let tracked = self.attempts.end_recount(&found.attempts, is_complete);
+        let missed_bytes = self
+            .uncounted_bytes
+            .saturating_sub(tracked.seen_bytes)
+            .saturating_add(tracked.missed_bytes);
         let recent_bytes = found.usage.recent_bytes.saturating_add(missed_bytes);
         self.usage = StorageUsage { recent_bytes, ..found.usage };
         self.borrowed.taken_over_bytes = found.taken_over_bytes;
@@ -248,22 +263,32 @@ impl StorageAccount {
     }
 
     /// A recount that has begun since has forgotten the upload, and will drop its charge.
-    fn refund(&mut self, pack: PackId, id: u64, size_bytes: u64) {
+    fn refund(&mut self, run: RunId, pack: PackId, id: u64, size_bytes: u64) {
         let upload = self.uploads.iter_mut().find(|it| it.0 == pack && it.1.contains(&id));
         let Some((_, ids)) = upload else { return };
         ids.retain(|&it| it != id);
         let size_bytes = cost_of_copy(ids.len(), size_bytes);
+        self.attempts.refund(run, size_bytes);
         self.usage.recent_bytes = self.usage.recent_bytes.saturating_sub(size_bytes);
         self.uncounted_bytes = self.uncounted_bytes.saturating_sub(size_bytes);
     }
 
-    fn repeated_bytes(&self) -> u64 {
-        self.attempts.repeated_bytes().min(self.usage.recent_bytes)
+    /// What is in their usage, but will be collected without their doing anything.
+    fn garbage_bytes(&self) -> u64 {
+        let attempts = &self.attempts;
+        attempts
+            .repeated_bytes()
+            .saturating_add(attempts.temporary_bytes())
+            .min(self.usage.recent_bytes)
+    }
+
+    fn pooled_bytes(&self) -> u64 {
+        self.garbage_bytes().min(self.last_share_bytes)
     }
 
     /// How much this account reduces other users' default quotas. A user can be charged past their
-    /// quota, because for one period what they uploaded during a recount may count twice. That excess
-    /// must not affect other users.
+    /// quota, because for one period some of what they wrote during a recount may count twice. That
+    /// excess must not affect other users.
     fn counted_bytes(&self) -> u64 {
         self.usage.total_bytes().min(self.last_quota_bytes.unwrap_or(u64::MAX))
     }
@@ -286,7 +311,8 @@ impl StorageAccounts {
                 return self.upload(user, pack, id, size_bytes);
             }
             AccountCommand::Refund { user, pack, id, size_bytes } => {
-                self.update(&user, |account| account.refund(pack, id, size_bytes));
+                let run = self.uploads_run();
+                self.update(&user, |account| account.refund(run, pack, id, size_bytes));
             }
             AccountCommand::Borrow { user, size_bytes } => {
                 self.update(&user, |account| account.borrowed.note(size_bytes));
@@ -295,7 +321,9 @@ impl StorageAccounts {
                 return self.take_up(user, packs, accepted_quota_bytes);
             }
             AccountCommand::BeginRecount { round } => self.begin_recount(round),
-            AccountCommand::EndRecount { round, figures } => self.end_recount(round, figures),
+            AccountCommand::EndRecount { round, figures, looks_back } => {
+                self.end_recount(round, figures, looks_back)
+            }
             AccountCommand::SetQuota { user, quota_bytes, .. } => {
                 self.by_user.entry(user).or_default().quota_bytes = quota_bytes;
             }
@@ -344,7 +372,8 @@ impl StorageAccounts {
         let default_bytes = || self.default_quota_bytes(user, accepted_quota_bytes);
         let quota_bytes = account.quota_bytes.unwrap_or_else(default_bytes);
         let (mut usage, is_default) = (account.usage, account.quota_bytes.is_none());
-        usage.recent_bytes -= account.repeated_bytes().min(quota_bytes / REPEATS_DIVISOR);
+        let repeated_bytes = account.attempts.repeated_bytes().min(quota_bytes / REPEATS_DIVISOR);
+        usage.recent_bytes -= account.garbage_bytes().min(repeated_bytes + self.share_bytes(user));
         let (size_bytes, taken_over_bytes) =
             (account.borrowed.size_bytes(), account.borrowed.taken_over_bytes);
         // A default quota grows by half of whatever others release.
@@ -359,11 +388,30 @@ impl StorageAccounts {
         if user == FIRST_OPERATOR || self.disk_bytes == 0 {
             return UNLIMITED_BYTES;
         }
-        let capacity_bytes = self.disk_bytes / self.node_count.clamp(1, COPIES);
-        let own_bytes = self.by_user.get(user).map_or(0, StorageAccount::counted_bytes);
-        let left_bytes = capacity_bytes.saturating_sub(self.total_bytes.saturating_sub(own_bytes));
-        let most_bytes = left_bytes.saturating_sub(capacity_bytes / RESERVE_DIVISOR);
+        let left_bytes = self.left_bytes(user);
+        let most_bytes = left_bytes.saturating_sub(self.capacity_bytes() / RESERVE_DIVISOR);
         (left_bytes / 2).max(accepted_quota_bytes.min(most_bytes))
+    }
+
+    fn capacity_bytes(&self) -> u64 {
+        self.disk_bytes / self.node_count.clamp(1, COPIES)
+    }
+
+    /// The space that the other users leave.
+    fn left_bytes(&self, user: &str) -> u64 {
+        let own_bytes = self.by_user.get(user).map_or(0, StorageAccount::counted_bytes);
+        self.capacity_bytes().saturating_sub(self.total_bytes.saturating_sub(own_bytes))
+    }
+
+    /// The user's share of the pool for garbage.
+    fn share_bytes(&self, user: &str) -> u64 {
+        let own_bytes = self.by_user.get(user).map_or(0, StorageAccount::pooled_bytes);
+        let others_bytes = self.pooled_bytes.saturating_sub(own_bytes);
+        (self.left_bytes(user) / POOL_DIVISOR).saturating_sub(others_bytes) / 2
+    }
+
+    fn uploads_run(&self) -> RunId {
+        RunId::of_uploads(self.round.map_or(0, |(round, _)| round))
     }
 
     fn spend_once(&mut self, spend: &Spend) -> Reply {
@@ -390,11 +438,13 @@ impl StorageAccounts {
         let mut account = self.by_user.get(user).cloned().unwrap_or_default();
         let refusal = self.statement_of(user, &account, accepted_quota_bytes).refusal();
         account.charge(wanted_bytes, wanted_by.map(|it| (it, wanted_bytes)).as_slice());
+        wanted_by.into_iter().for_each(|it| account.attempts.note_asked(it.writer));
         let after = self.statement_of(user, &account, accepted_quota_bytes);
-        let lasting_bytes = account.usage.total_bytes() - account.repeated_bytes();
+        let lasting_bytes = account.usage.total_bytes() - account.garbage_bytes();
         match after.room_after(0) {
             Ok(room_bytes) => {
                 account.last_quota_bytes = Some(after.quota_bytes);
+                account.last_share_bytes = self.share_bytes(user);
                 self.update(user, |it| *it = account);
                 Reply::Allowance(self.allowance_bytes(room_bytes))
             }
@@ -428,31 +478,40 @@ impl StorageAccounts {
     fn upload(&mut self, user: Arc<str>, pack: PackId, id: u64, size_bytes: u64) -> Reply {
         let mut uploads = self.by_user.get(&user).into_iter().flat_map(|account| &account.uploads);
         let mut ids = uploads.find(|it| it.0 == pack).map_or(Vec::new(), |it| it.1.clone());
+        let (run, wanted_bytes) = (self.uploads_run(), cost_of_copy(ids.len(), size_bytes));
         if ids.contains(&id) {
-            return Reply::Allowance(0);
+            return Reply::Uploaded(run);
         }
-        let reply = match cost_of_copy(ids.len(), size_bytes) {
-            0 => Reply::Allowance(0),
-            wanted_bytes => {
-                self.spend(&Spend { user: user.clone(), wanted_bytes, ..Spend::default() })
+        if wanted_bytes > 0 {
+            let none = TrackedAttempts::default();
+            let attempts = self.by_user.get(&user).map_or(&none, |account| &account.attempts);
+            let wanted_by = Some(attempts.uploads_after(run, wanted_bytes));
+            match self.spend(&Spend {
+                user: user.clone(),
+                wanted_bytes,
+                wanted_by,
+                ..Spend::default()
+            }) {
+                Reply::Allowance(_) => {}
+                refusal => return refusal,
             }
-        };
-        if let Reply::Allowance(_) = reply {
-            ids.push(id);
-            ids.truncate(REMEMBERED_COPIES);
-            let uploads = &mut self.by_user.entry(user).or_default().uploads;
-            uploads.retain(|it| it.0 != pack);
-            uploads.push_front((pack, ids));
-            uploads.truncate(REMEMBERED_UPLOADS);
         }
-        reply
+        ids.push(id);
+        ids.truncate(REMEMBERED_COPIES);
+        let uploads = &mut self.by_user.entry(user).or_default().uploads;
+        uploads.retain(|it| it.0 != pack);
+        uploads.push_front((pack, ids));
+        uploads.truncate(REMEMBERED_UPLOADS);
+        Reply::Uploaded(run)
     }
 
     /// Changes one account, and the total with it.
     fn update(&mut self, user: &Arc<str>, change: impl FnOnce(&mut StorageAccount)) {
         let account = self.by_user.entry(user.clone()).or_default();
         let others_bytes = self.total_bytes.saturating_sub(account.counted_bytes());
+        let others_pooled_bytes = self.pooled_bytes.saturating_sub(account.pooled_bytes());
         change(account);
+        self.pooled_bytes = others_pooled_bytes.saturating_add(account.pooled_bytes());
         self.total_bytes = others_bytes.saturating_add(account.counted_bytes());
     }
 
@@ -472,7 +531,7 @@ impl StorageAccounts {
         });
     }
 
-    fn end_recount(&mut self, round: u64, figures: Vec<(Arc<str>, Recounted)>) {
+    fn end_recount(&mut self, round: u64, figures: Vec<(Arc<str>, Recounted)>, looks_back: bool) {
         if self.round != Some((round, true)) {
             return;
         }
@@ -480,9 +539,13 @@ impl StorageAccounts {
         let (figures, none) =
             (std::collections::BTreeMap::from_iter(figures), Recounted::default());
         figures.keys().for_each(|user| self.update(user, |_| {}));
-        self.update_all(|user, account| account.end_recount(figures.get(user).unwrap_or(&none)));
+        self.update_all(|user, account| {
+            account.end_recount(figures.get(user).unwrap_or(&none), looks_back)
+        });
         let totals = self.by_user.values().map(StorageAccount::counted_bytes);
         self.total_bytes = totals.fold(0, u64::saturating_add);
+        let pooled = self.by_user.values().map(StorageAccount::pooled_bytes);
+        self.pooled_bytes = pooled.fold(0, u64::saturating_add);
         self.recounts += 1;
     }
 
@@ -533,7 +596,11 @@ mod tests {
     }
 
     fn end_with(user: &str, found: Recounted) -> AccountCommand {
-        AccountCommand::EndRecount { round: 1, figures: vec![(user.into(), found)] }
+        AccountCommand::EndRecount {
+            round: 1,
+            figures: vec![(user.into(), found)],
+            looks_back: false,
+        }
     }
 
     fn upload(id: u64, size_bytes: u64) -> AccountCommand {
@@ -608,15 +675,65 @@ mod tests {
         assert_eq!(total_bytes(&accounts), 420);
     }
 
-    /// This is an open bug: see journal/bugs/k11-others-data-fails-a-job.md.
     #[test]
-    #[should_panic(expected = "it counts twice")]
-    fn an_upload_that_a_recount_has_seen_is_charged_once() {
+    fn a_pack_that_is_on_its_way_during_a_recount_stays_charged_until_the_next() {
         let mut accounts = accounts();
-        accounts.apply(BEGIN);
-        accounts.apply(upload(0, 300));
-        accounts.apply(end("ada", StorageUsage { pinned_bytes: 300, ..StorageUsage::default() }));
-        assert_eq!(total_bytes(&accounts), 300, "it counts twice");
+        assert!(is_allowed(&mut accounts, write_of(attempt(1, 1, 200))));
+        assert!(is_allowed(&mut accounts, write_of(attempt(2, 2, 100))));
+        accounts.apply(upload(0, 50));
+        for (round, expected_bytes) in [(1, 350), (2, 150)] {
+            accounts.apply(AccountCommand::BeginRecount { round });
+            let usage = StorageUsage { running_bytes: 150, ..StorageUsage::default() };
+            let found =
+                Recounted { usage, attempts: vec![attempt(1, 1, 150)], ..Recounted::default() };
+            let figures = vec![("ada".into(), found)];
+            accounts.apply(AccountCommand::EndRecount { round, figures, looks_back: true });
+            assert_eq!(total_bytes(&accounts), expected_bytes);
+        }
+    }
+
+    /// This is an open bug: see journal/bugs/k29-pin-others-first-beats-quota.md.
+    #[test]
+    #[should_panic(expected = "its charge was dropped")]
+    fn a_pack_that_waits_through_two_recounts_stays_charged() {
+        let mut accounts = accounts();
+        assert!(is_allowed(&mut accounts, write_of(attempt(1, 1, 200))));
+        for round in 1..=2 {
+            accounts.apply(AccountCommand::BeginRecount { round });
+            accounts.apply(AccountCommand::EndRecount { round, figures: vec![], looks_back: true });
+        }
+        assert_eq!(total_bytes(&accounts), 200, "its charge was dropped");
+    }
+
+    #[test]
+    fn a_small_quota_has_room_for_many_repeats_while_the_disks_are_empty() {
+        let mut accounts = accounts();
+        let (user, quota_bytes) = ("ada".into(), Some(32));
+        accounts.apply(AccountCommand::SetQuota { user, quota_bytes, seen_version: 0 });
+        let fits = |&number: &u8| is_allowed(&mut accounts, write_of(attempt(1, number, 20)));
+        assert_eq!((1..20).take_while(fits).count(), 8);
+    }
+
+    #[test]
+    fn all_users_temporary_writes_take_a_quarter_of_the_room_at_most() {
+        let mut accounts = accounts();
+        let mut written = Vec::new();
+        for user in ["a", "b", "c", "d", "e", "f"].map(Arc::<str>::from) {
+            let quota = AccountCommand::SetQuota {
+                user: user.clone(),
+                quota_bytes: Some(0),
+                seen_version: 0,
+            };
+            accounts.apply(quota);
+            let fits = |&size_bytes: &u64| {
+                let wanted_by = Some(attempt(u64::MAX, 1, size_bytes));
+                let spend =
+                    Spend { user: user.clone(), wanted_bytes: 1, wanted_by, ..Spend::default() };
+                is_allowed(&mut accounts, spend)
+            };
+            written.push((1..1000).take_while(fits).count());
+        }
+        assert_eq!(written, [125, 62, 31, 16, 8, 4]);
     }
 
     #[test]
@@ -629,8 +746,11 @@ mod tests {
             assert_eq!(accounts.statement(&"ada".into()).reserved_bytes, 400);
             accounts.apply(AccountCommand::BeginRecount { round });
             let found = Recounted { most_borrowed_bytes: 100, ..Recounted::default() };
-            accounts
-                .apply(AccountCommand::EndRecount { round, figures: vec![("ada".into(), found)] });
+            accounts.apply(AccountCommand::EndRecount {
+                round,
+                figures: vec![("ada".into(), found)],
+                looks_back: false,
+            });
         }
         assert_eq!(accounts.statement(&"ada".into()).reserved_bytes, 50);
     }
@@ -655,7 +775,11 @@ mod tests {
         accounts.apply(AccountCommand::BeginRecount { round: 2 });
         assert!(may_write(&mut accounts, "bob", 100));
         old.iter().for_each(|it| _ = accounts.apply(it.clone()));
-        accounts.apply(AccountCommand::EndRecount { round: 2, figures: Vec::new() });
+        accounts.apply(AccountCommand::EndRecount {
+            round: 2,
+            figures: Vec::new(),
+            looks_back: false,
+        });
         old.iter().for_each(|it| _ = accounts.apply(it.clone()));
         assert_eq!((total_bytes(&accounts), accounts.total_bytes), (0, 100));
     }
@@ -707,7 +831,7 @@ mod tests {
     fn the_copies_of_an_upload_are_charged_once() {
         let mut accounts = accounts();
         (0..3)
-            .for_each(|it| assert!(matches!(accounts.apply(upload(it, 400)), Reply::Allowance(_))));
+            .for_each(|it| assert!(matches!(accounts.apply(upload(it, 400)), Reply::Uploaded(_))));
         assert_eq!(accounts.total_bytes, 400);
     }
 
@@ -726,6 +850,6 @@ mod tests {
     fn an_upload_to_every_node_meets_the_quota() {
         let mut accounts = accounts();
         let replies = (0..100).map(|id| accounts.apply(upload(id, 300)));
-        assert_eq!(replies.filter(|it| matches!(it, Reply::Allowance(_))).count(), 5);
+        assert_eq!(replies.filter(|it| matches!(it, Reply::Uploaded(_))).count(), 5);
     }
 }

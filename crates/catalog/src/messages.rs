@@ -32,7 +32,7 @@ pub struct PackFacts {
     pub size_bytes: u32,
     /// The user who wrote it, if the reporter knows.
     pub writer: Option<Arc<str>>,
-    /// The run of the attempt that wrote it, if the reporter knows.
+    /// The run of the attempt that wrote it, or that it was uploaded in, if the reporter knows.
     pub run: Option<RunId>,
     /// Whether the reporter knows that a client wrote it, and not a task.
     pub is_upload: bool,
@@ -323,6 +323,8 @@ pub enum Reply {
     Orders(CopyOrders),
     /// Nothing was done, because the command's epoch is closed. The sender must hold its objects again.
     Lapsed,
+    /// The upload may be kept. Its holder reports it with this run.
+    Uploaded(RunId),
 }
 
 /// A question for the catalog.

@@ -120,7 +120,13 @@ impl Shard {
             let jobs = jobs.into_iter().map(|(id, _)| id).collect();
             let blocks =
                 [false, true].map(|is_spare| SegmentBlock { range: 0..1, item_count: 1, is_spare });
-            let file = SegmentBlob { object: object(), index: 0..1, blocks: blocks.into() };
+            let file = SegmentBlob {
+                object: object(),
+                index: 0..1,
+                blocks: blocks.into(),
+                needed: Default::default(),
+                spare: Default::default(),
+            };
             let archival = Archival { jobs, owner, file, receipts: Vec::new(), now };
             self.apply(LedgerCommand::Archive(Box::new(archival)));
         }

@@ -179,6 +179,7 @@ impl AttemptReport {
     pub fn size_bytes(&self) -> usize {
         self.outcome.size_bytes()
             + size_of_val(&self.cuts[..])
+            + self.log.as_ref().map_or(0, Object::size_bytes)
             + self.published.iter().map(Publication::size_bytes).sum::<usize>()
     }
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use kiln_catalog::{Answer, Command, Query, Reply};
-use kiln_types::{JobId, NodeId, Object, PackId, ShardId, TaskId, WriterId};
+use kiln_types::{JobId, NodeId, Object, PackId, RootTags, ShardId, TaskId, WriterId};
 use serde::{Deserialize, Serialize};
 
 /// Commits a command to a shard's catalog.
@@ -75,12 +75,10 @@ pub struct LiveObjects {
     /// The last page's `next`, or `None` to begin.
     pub from: Option<LiveObjectsCursor>,
 }
-shard_call!(LiveObjects, "shard.live_objects", Operator, Result<LiveObjectsPage, LostJobs>, |this, _| {
-    this.shard
-});
+shard_call!(LiveObjects, "shard.live_objects", Operator, LiveObjectsPage, |this, _| this.shard);
 
-/// Some archived jobs cannot be read, so what they refer to is not known.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+/// Some archived jobs cannot be read, so what they refer to is known only roughly.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[error(
     "every copy of the records of {job_count} finished jobs is lost; bring their holders back, or \
      `kiln delete` those jobs, whose ids are in the log of shard {shard}'s leader"
@@ -88,8 +86,12 @@ shard_call!(LiveObjects, "shard.live_objects", Operator, Result<LiveObjectsPage,
 pub struct LostJobs {
     /// Their shard.
     pub shard: ShardId,
-    /// How many there are. Others may be found once these have been dealt with.
+    /// How many there are. Later pages may have others.
     pub job_count: u64,
+    /// Where the objects that they need may be.
+    pub needed: Vec<RootTags>,
+    /// Where their arguments and inner results may be, if those are still kept.
+    pub spare: Vec<RootTags>,
 }
 
 /// Where a page of [`LiveObjects`] begins.
@@ -125,6 +127,8 @@ pub struct LiveObjectsPage {
     pub shared: Vec<Object>,
     /// How many bytes of the `shared` segments each user is charged for.
     pub shares_bytes: Vec<(Arc<str>, u64)>,
+    /// The jobs whose objects are missing from this page.
+    pub lost: Option<LostJobs>,
     /// `None` on the last page.
     pub next: Option<LiveObjectsCursor>,
 }

@@ -201,6 +201,9 @@ pub struct JobsPage {
     /// Set in a list of all users' jobs, which are not archived in the order in which they ended. No
     /// job on a later page ended after this.
     pub rest_ended_by_unix_us: Option<u64>,
+    /// Set if jobs may have been left out, because their records cannot be read. None of them ended
+    /// after this.
+    pub unreadable_ended_by_unix_us: Option<u64>,
 }
 
 /// Lists a few of the caller's jobs whose ids are from `first` to `last`, expired ones included. An operator
@@ -295,6 +298,8 @@ pub struct AttemptSnapshot {
     pub phases: Option<Phases>,
     /// Whether something that it wrote waits because the cluster's disks are full.
     pub awaits_disk_space: bool,
+    /// Whether something that it wrote waits for shard 0, or for room in its user's quota.
+    pub awaits_quota: bool,
     /// Whether it waits for other attempts to leave as much memory as an earlier one needed.
     pub awaits_memory: bool,
     /// Where in the log `log` begins. Later than was asked for, if the node has dropped the start.

@@ -36,6 +36,6 @@ pub use kiln_catalog::{Pin, PinNote, RunId, ShortCounts, Statement, UNLIMITED_BY
 pub use kiln_protocol::ObjectOwner;
 pub use kiln_types::{Item, TreeEntry};
 pub use node::{BlobWriter, Durability, HoldDate, Lender, Scratch, Store, TreeWriter, WriteTerms};
-pub use read::{MAX_WAITING_HINTS, ReadAhead, Reader};
+pub use read::{MAX_WAITING_HINTS, ReadAhead, Reader, inline_log, inline_log_bytes};
 pub use tuning::Tuning;
 pub use wire::{FlushReports, GetStats, IsSettled, ReadThrough, Stats};

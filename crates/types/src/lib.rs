@@ -27,7 +27,8 @@ pub use maps::decode_map;
 pub use nans::Nans;
 pub use node::{NodeInfo, NodeRef};
 pub use object::{
-    Handle, HoldEpoch, Home, MAX_INLINE_BYTES, Object, ObjectKind, PackId, Receipt, WriterId,
+    Handle, HoldEpoch, Home, MAX_INLINE_BYTES, MAX_INLINE_LOG_BYTES, Object, ObjectKind, PackId,
+    Receipt, RootTags, WriterId,
 };
 pub use outcome::{Failure, FailureKind, NamesDigest, Outcome, Publication, Refusal, Stopped};
 pub use records::{MAX_PACK_RECORDS, RecordSet};

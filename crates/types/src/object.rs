@@ -11,6 +11,10 @@ use crate::{HANDLE_BYTES, NodeRef, ParseError, ShardId, ids::from_hex};
 /// payload has many such blobs.
 pub const MAX_INLINE_BYTES: usize = 4096;
 
+/// A log for which the store has no room may be inline up to this size, which is the default limit
+/// on logs, with room for the node's own remarks.
+pub const MAX_INLINE_LOG_BYTES: usize = (1 << 20) + MAX_INLINE_BYTES;
+
 /// The two kinds of object.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum ObjectKind {
@@ -91,7 +95,8 @@ impl From<Handle> for Object {
 pub enum Home {
     /// The location is unknown, so the reader must ask the catalog.
     Unknown,
-    /// The bytes themselves, of which there are at most [`MAX_INLINE_BYTES`].
+    /// The bytes themselves, of which there are at most [`MAX_INLINE_BYTES`], or
+    /// [`MAX_INLINE_LOG_BYTES`] of a log.
     Inline(Bytes),
     /// Its root is in this pack, and says which packs the rest is in.
     Pack {
@@ -100,6 +105,39 @@ pub enum Home {
         /// Who held it when the hint was made. If none of them answers, ask the catalog.
         holders: Vec<NodeRef>,
     },
+}
+
+/// Short hashes of the places where some objects' roots are. Like a Bloom filter, it has a few false
+/// positives and no false negatives.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RootTags {
+    /// The tag of each object's pack, or of its handle if its pack is not known.
+    Listed(Box<[u32]>),
+    /// There are too many to list, so they could be anywhere.
+    #[default]
+    Any,
+}
+
+impl RootTags {
+    /// These take about a megabyte in a message.
+    const MAX_LISTED: usize = 200_000;
+
+    /// The tags of `objects`.
+    pub fn of<'a>(objects: impl Iterator<Item = &'a Object>) -> Self {
+        let tags = std::collections::BTreeSet::from_iter(objects.map(|it| match it.home {
+            Home::Pack { pack, .. } => Self::tag(&pack.0),
+            Home::Unknown | Home::Inline(_) => Self::tag(&it.handle.hash),
+        }));
+        match tags.len() <= Self::MAX_LISTED {
+            true => Self::Listed(tags.into_iter().collect()),
+            false => Self::Any,
+        }
+    }
+
+    /// The tag of a pack's id or of a handle's hash, which are random enough.
+    pub fn tag(id: &[u8]) -> u32 {
+        id.as_chunks().0.iter().fold(0, |tag, &word| tag ^ u32::from_le_bytes(word))
+    }
 }
 
 /// The id of a pack, which is a group of records that are stored, copied and collected together.

@@ -21,6 +21,23 @@ pub(crate) fn or_client_error<T>(
     })
 }
 
+/// What [`jobs`] has found.
+pub struct JobList {
+    /// The jobs, in order.
+    pub jobs: Vec<JobView>,
+    /// Set if jobs may be missing, because their records cannot be read. None ended after this.
+    pub unreadable_ended_by_unix_us: Option<u64>,
+}
+
+impl JobList {
+    /// Whether a job that cannot be read might be among the first `count`.
+    pub fn may_lack_any_of(&self, count: usize) -> bool {
+        let last_end =
+            count.checked_sub(1).map_or(Some(u64::MAX), |it| self.jobs.get(it).map(end_of));
+        self.unreadable_ended_by_unix_us.is_some_and(|by| last_end.is_none_or(|end| end <= by))
+    }
+}
+
 /// The jobs that the client may see: the live ones, newest first, and then the finished, the last
 /// to end first. That is also the order in which each shard lists any one user's.
 ///
@@ -31,15 +48,16 @@ pub async fn jobs(
     client: &Client,
     user: Option<&str>,
     is_enough: impl Fn(&[JobView], usize) -> bool,
-) -> Result<Vec<JobView>, Error> {
+) -> Result<JobList, Error> {
     let is_enough = &is_enough;
     let list = |shard| async move {
         let mut call = ListJobs { shard, user: user.map(String::from), from: None };
         let mut jobs = Vec::new();
-        let mut pages = 0;
+        let (mut pages, mut unreadable) = (0, None);
         loop {
             let page = client.leaders().call(&call).await?;
             jobs.extend(page.jobs);
+            unreadable = unreadable.max(page.unreadable_ended_by_unix_us);
             (call.from, pages) = (page.next, pages + 1);
             // Only those count that no job on a later page can come before.
             let settled_count = page.rest_ended_by_unix_us.map_or(jobs.len(), |bound| {
@@ -47,17 +65,18 @@ pub async fn jobs(
                 jobs.partition_point(|job| end_of(job) >= bound)
             });
             if call.from.is_none() || is_enough(&jobs[..settled_count], pages) {
-                return Ok::<_, Error>(jobs);
+                return Ok::<_, Error>((jobs, unreadable));
             }
         }
     };
-    let mut jobs =
-        try_join_all(ShardId::all(client.leaders().shard_count()).map(list)).await?.concat();
+    let lists = try_join_all(ShardId::all(client.leaders().shard_count()).map(list)).await?;
+    let unreadable_ended_by_unix_us = lists.iter().filter_map(|it| it.1).max();
+    let mut jobs = Vec::from_iter(lists.into_iter().flat_map(|it| it.0));
     // A job that ended between two pages may appear on both.
     jobs.sort_by_key(|job| (job.id, u32::MAX - job.version));
     jobs.dedup_by_key(|job| job.id);
     jobs.sort_by_key(|job| Reverse((end_of(job), job.submitted_unix_us)));
-    Ok(jobs)
+    Ok(JobList { jobs, unreadable_ended_by_unix_us })
 }
 
 /// The job that the client's user submitted last.
@@ -68,8 +87,12 @@ pub async fn latest_job(client: &Client) -> Result<Option<JobId>, Error> {
         let ended = last.and_then(JobView::ended_unix_us);
         ended.is_some_and(|ended| jobs.iter().any(|job| job.submitted_unix_us > ended))
     };
-    let jobs = jobs(client, Some(client.user()), is_enough).await?;
-    Ok(jobs.iter().max_by_key(|job| job.submitted_unix_us).map(|job| job.id))
+    let list = jobs(client, Some(client.user()), is_enough).await?;
+    let latest = list.jobs.iter().max_by_key(|job| job.submitted_unix_us);
+    if list.unreadable_ended_by_unix_us > latest.map(|job| job.submitted_unix_us) {
+        return Err(Error::Gone(kiln_protocol::JobGone::Unreadable));
+    }
+    Ok(latest.map(|job| job.id))
 }
 
 /// A live job ends after all that have ended.

@@ -53,6 +53,14 @@ pub async fn reason(
                     let advice = "the cluster's disks are full; see `kiln storage`";
                     because("disk_space", format!("waits for disk space (on {node}): {advice}"))
                 }
+                Some(Some(((phase, _), it))) if it.awaits_quota && phase != Phase::Computing => {
+                    let why =
+                        "what its lost attempts wrote must be collected, or shard 0 must answer";
+                    because(
+                        "quota",
+                        format!("waits for room in its user's quota (on {node}): {why}"),
+                    )
+                }
                 Some(Some((_, it))) if it.awaits_memory => {
                     let why = "other tasks have not left as much as it is expected to need";
                     because("memory", format!("waits for memory (on {node}): {why}"))

@@ -90,7 +90,7 @@ struct ApiQuery {
 
 async fn jobs(State(client): State<Client>) -> ApiResult {
     let is_enough = |jobs: &[JobView], pages| jobs.len() >= LISTED_JOBS || pages == JOB_PAGES;
-    let jobs = kiln_watch::jobs(&client, None, is_enough).await?;
+    let jobs = kiln_watch::jobs(&client, None, is_enough).await?.jobs;
     Ok(Json(jobs.iter().take(LISTED_JOBS).map(describe::job).collect()))
 }
 

@@ -6,7 +6,7 @@ use kiln_client::Client;
 use kiln_types::JobId;
 use serde_json::json;
 
-use crate::{Context, watch::TaskSelector};
+use crate::{Context, output::note, watch::TaskSelector};
 
 const DELETES_AT_ONCE: usize = 16;
 
@@ -37,8 +37,12 @@ impl DeleteArgs {
     async fn resolve(self, client: &Client) -> Result<Vec<JobId>> {
         if self.all {
             let user = self.user.as_deref().unwrap_or(client.user());
-            let jobs = kiln_watch::jobs(client, Some(user), |_, _| false).await?;
-            return Ok(jobs
+            let list = kiln_watch::jobs(client, Some(user), |_, _| false).await?;
+            if list.unreadable_ended_by_unix_us.is_some() {
+                note("jobs whose records cannot be read are left; see `kiln status`");
+            }
+            return Ok(list
+                .jobs
                 .iter()
                 .filter(|job| job.status.has_ended())
                 .map(|job| job.id)

@@ -51,11 +51,17 @@ pub struct TasksArgs {
 
 pub async fn jobs(context: &Context, JobsArgs { user, limit }: JobsArgs) -> Result<()> {
     let client = context.connect().await?;
-    let mut jobs =
-        kiln_watch::jobs(&client, user.as_deref(), |jobs, _| jobs.len() >= limit).await?;
+    let list = kiln_watch::jobs(&client, user.as_deref(), |jobs, _| jobs.len() >= limit).await?;
+    let (is_incomplete, mut jobs) = (list.may_lack_any_of(limit), list.jobs);
     jobs.truncate(limit);
     let header = ["JOB", "USER", "STATE", "TASKS", "REUSED", "TIME", "SUBMITTED", "CALL"];
-    let json = json!({ "jobs": Vec::from_iter(jobs.iter().map(kiln_watch::json::job)) });
+    let mut json = json!({ "jobs": Vec::from_iter(jobs.iter().map(kiln_watch::json::job)) });
+    if is_incomplete {
+        json["incomplete"] = true.into();
+        note(
+            "some finished jobs may be missing, since their records cannot be read; see `kiln status`",
+        );
+    }
     context.print(json, printable(&table(header, jobs.iter().map(job_row))))
 }
 

@@ -18,7 +18,7 @@ fn ask(cluster: &Cluster, line: &str) -> Value {
 }
 
 /// Waits until the shards have this many jobs in their archives, which must fit on a page of each.
-fn wait_until_archived(cluster: &Cluster, job_count: usize) {
+pub fn wait_until_archived(cluster: &Cluster, job_count: usize) {
     let runtime = tokio::runtime::Runtime::new().unwrap();
     let (client, from) =
         (runtime.block_on(cluster.client()), Some(JobsCursor::Archived(u32::MAX, 0)));

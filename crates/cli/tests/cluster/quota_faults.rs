@@ -15,12 +15,21 @@ fn signal(cluster: &Cluster, name: &str, signal: Signal) {
 }
 
 #[test]
-fn a_task_whose_log_does_not_fit_in_the_quota_fails_and_says_so() {
-    let cluster = Cluster::start();
+fn a_log_that_does_not_fit_in_the_quota_is_kept_whole_whatever_the_outcome() {
+    let cluster = Cluster::start_with("--set history.archive_every_ms=600");
     cluster.kiln(&["quota", "ada", "1kB"]).ok();
-    let lines = serde_json::json!(vec!["x".repeat(1000); 50]);
-    let failed = cluster.run(&format!("say {lines} --user ada")).fails("over_quota");
-    assert!(text(&failed["error"]["message"]).contains("its log"), "{failed}");
+    let line = "x".repeat(1000);
+    let lines = serde_json::json!(vec![&line; 50]);
+    let succeeded = cluster.run(&format!("say {lines} --user ada")).ok();
+    let failed = cluster.run(&format!("say_and_fail {} --user ada", line.repeat(50))).finish().1;
+    for ended in [succeeded, serde_json::from_str(&failed).unwrap()] {
+        let log = cluster.kiln(&["logs", &text(&ended["job"])]).finish().1;
+        assert_eq!(log.matches(&line).count(), 50, "{ended}");
+        assert_eq!(
+            String::from_utf8(cluster.get(&ended["log"])).unwrap().matches(&line).count(),
+            50
+        );
+    }
 }
 
 #[test]
@@ -126,4 +135,22 @@ fn a_result_that_is_a_file_of_its_argument_is_reused_from_a_later_upload() {
     let report = pick("two");
     assert_eq!(report["tasks_reused"], 1);
     assert!(cluster.get(&report["result"]) == bytes);
+}
+
+#[test]
+fn a_handle_is_not_called_unknown_while_a_job_that_may_have_it_is_unreadable() {
+    let holders = ["n6", "n7"];
+    let flags = holders.map(|it| format!("--set {it}:slots=0 --set {it}:disk_bytes=99000000"));
+    let cluster = Cluster::start_with(&format!(
+        "--nodes 8 --slots 1 --set history.archive_every_ms=600 --set disk_bytes=0 {}",
+        flags.join(" ")
+    ));
+    let job = text(&cluster.run("pass_handle hello").ok()["job"]);
+    let handle = text(&cluster.kiln(&["join", &format!("{job}/1")]).ok()["result"]);
+    crate::history::wait_until_archived(&cluster, 1);
+    holders.into_iter().for_each(|name| cluster.kill(name));
+    wait_until("they are down", || cluster.status().nodes[6..].iter().all(|it| !it.up));
+    assert_eq!(cluster.kiln(&["jobs"]).ok()["incomplete"], true);
+    let (succeeded, answer) = cluster.kiln(&["get", &handle, "-o", &cluster.path("out")]).finish();
+    assert!(!succeeded && answer.contains("jobs that can be read"), "{answer}");
 }

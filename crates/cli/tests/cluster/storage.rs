@@ -242,7 +242,7 @@ fn a_log_that_cannot_be_stored_does_not_fail_its_task() {
     let lines = serde_json::json!(vec!["x".repeat(1000); 50]);
     let job = text(&cluster.run(&format!("say {lines}")).ok()["job"]);
     let log = cluster.kiln(&["logs", &job]).finish().1;
-    assert!(log.contains("disks are full") && log.contains(&"x".repeat(1000)), "{log}");
+    assert_eq!(log.matches(&"x".repeat(1000)).count(), 50, "{log}");
 }
 
 #[test]

@@ -7,7 +7,7 @@
 use std::{collections::BTreeSet, ops::Range, sync::Arc, time::Duration};
 
 use imbl::OrdMap;
-use kiln_types::{JobId, Object};
+use kiln_types::{JobId, Object, RootTags};
 use serde::{Deserialize, Serialize};
 
 use crate::Job;
@@ -69,6 +69,10 @@ pub struct SegmentBlob {
     pub index: Range<u64>,
     /// The lists of the objects that its jobs refer to.
     pub blocks: Box<[SegmentBlock]>,
+    /// What the collector must keep while it cannot read those lists.
+    pub needed: RootTags,
+    /// The same, for the spare ones.
+    pub spare: RootTags,
 }
 
 /// A list of objects that the collector can read in one step.
@@ -99,6 +103,13 @@ struct UserArchiveUsage {
 fn user_tag(user: &str) -> u16 {
     let [.., first, second] = JobId([0; 16]).marked_for(user).0;
     u16::from_le_bytes([first, second])
+}
+
+impl ArchiveSegment {
+    /// How many of its jobs have not been deleted.
+    pub fn job_count(&self) -> u64 {
+        self.row_count.into()
+    }
 }
 
 impl JobArchive {

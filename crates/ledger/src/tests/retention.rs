@@ -28,7 +28,13 @@ fn run(rig: &mut Rig, user: &str, number: u32, outcome: Outcome) -> Option<JobId
 }
 
 fn archival(jobs: Vec<JobId>, owner: Option<Arc<str>>, now: Duration) -> Archival {
-    let file = SegmentBlob { object: object(9), index: 0..1, blocks: Box::default() };
+    let file = SegmentBlob {
+        object: object(9),
+        index: 0..1,
+        blocks: Box::default(),
+        needed: Default::default(),
+        spare: Default::default(),
+    };
     Archival { jobs, owner, file, receipts: Vec::new(), now }
 }
 

@@ -326,11 +326,7 @@ impl kiln_sandbox::Host for AttemptHost {
     }
 
     async fn spill(&self, blob: Object) -> Result<Object, HostError> {
-        let scratch = self.buffers.spilled.get_or_init(|| {
-            let scratch = self.scratch.sibling();
-            scratch.stop_waiting_for_room();
-            scratch
-        });
+        let scratch = self.buffers.spilled.get_or_init(|| self.scratch.temporary());
         let spilled = in_store(&self.node.store, &self.attempt, scratch.packed(&blob)).await;
         self.buffers.charge();
         spilled

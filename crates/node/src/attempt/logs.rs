@@ -87,6 +87,7 @@ impl AttemptLogs {
                     phase,
                     phases: logs.phases(attempt),
                     awaits_disk_space,
+                    awaits_quota: store.awaits_quota(attempt),
                     awaits_memory: worker.awaits_memory(attempt),
                     log_from,
                     log,

@@ -9,10 +9,10 @@ use std::{ops::Range, sync::Arc, time::Duration};
 use futures::FutureExt;
 use kiln_protocol::{events::AttemptReport, session::HealthCheck};
 use kiln_sandbox::Module;
-use kiln_store::{Durability, StoreError};
+use kiln_store::{Durability, StoreError, inline_log};
 use kiln_types::{
-    Cap, Failure, FailureKind, Home, MAX_INLINE_BYTES, NamesDigest, Object, Outcome, Payload,
-    Publication, Receipt, Spec, Stopped,
+    Cap, Failure, FailureKind, Home, MAX_INLINE_BYTES, MAX_INLINE_LOG_BYTES, NamesDigest, Object,
+    Outcome, Payload, Publication, Receipt, Spec, Stopped,
 };
 use kiln_worker::Attempt;
 use tokio::time::{sleep, timeout};
@@ -165,7 +165,14 @@ async fn report(host: Arc<AttemptHost>, outcome: Outcome) {
         host.spawns.sent().await;
         let (published, log) = host.take_effects();
         let work = || prepare_report(&host, &outcome, &published, &log);
-        with_recovery_and_retry(store, attempt, work).await
+        match with_recovery_and_retry(store, attempt, work).await {
+            Ok(report) => Ok(report),
+            Err(error) => {
+                let failure = unstorable("its result", classify(attempt, error)?);
+                let report = prepare_report(&host, &failure, &[], &log).await;
+                report.map_err(|error| classify(attempt, error).err().unwrap_or(Stopped))
+            }
+        }
     });
     match stored.await {
         Ok(report) => {
@@ -173,10 +180,7 @@ async fn report(host: Arc<AttemptHost>, outcome: Outcome) {
             host.node.trace.offered(&host.attempt);
             host.attempt.finish(report);
         }
-        Err(error) => {
-            let error = classify(&host.attempt, error);
-            fail_or_give_up(&host.attempt, error.map(|it| unstorable("its result", it))).await
-        }
+        Err(Stopped) => sleep(GIVE_UP_PAUSE).await,
     }
 }
 
@@ -267,20 +271,14 @@ async fn store_results(
         return Ok(report);
     }
     if !log.is_empty() {
-        let (mut log, receipts) = match store_log(host, log).await {
-            Err(error) if !error.is_transient() => {
-                let end = abridged(log, &error);
-                // A task that succeeds is kept with its log, so a quota refuses both or neither.
-                if let (Outcome::Succeeded(_), StoreError::OverQuota(_)) = (&report.outcome, &error)
-                {
-                    report = unstorable("its log", error).into();
-                }
-                store_log(host, &end).await?
+        match store_log(host, log).await {
+            Ok((mut stored, receipts)) => {
+                report.log = stored.pop();
+                report.receipts.extend(receipts);
             }
-            outcome => outcome?,
-        };
-        report.log = log.pop();
-        report.receipts.extend(receipts);
+            Err(error) if error.is_transient() => return Err(error),
+            Err(error) => report.log = Some(log_for_ledger(log, &error)?),
+        }
     }
     Ok(report)
 }
@@ -344,11 +342,29 @@ async fn store_log(
     host.scratch.persist(&[writer.finish().await?], durability).await
 }
 
-/// The end of a log that cannot be stored, and why. It is small enough to go in the ledger.
-fn abridged(log: &[u8], why: &StoreError) -> Vec<u8> {
+/// A log that the store has refused goes in the ledger, where it counts towards its user's work.
+/// That has room for all of it, unless the task has raised its limit on logs.
+fn log_for_ledger(log: &[u8], why: &StoreError) -> Result<Object, StoreError> {
+    if log.len() <= MAX_INLINE_LOG_BYTES {
+        return inline_log(log.to_vec().into());
+    }
     let mut text = format!("kiln: the start of this log could not be stored: {why}");
     text.truncate(text.floor_char_boundary(MAX_INLINE_BYTES / 2));
-    let end = &log[log.len().saturating_sub(MAX_INLINE_BYTES - text.len() - 1)..];
+    let end = &log[log.len() - (MAX_INLINE_LOG_BYTES - text.len() - 1)..];
     let first_char = end.iter().position(|byte| byte & 0xc0 != 0x80).unwrap_or(end.len());
-    [text.as_bytes(), b"\n", &end[first_char..]].concat()
+    inline_log([text.as_bytes(), b"\n", &end[first_char..]].concat().into())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// This is an open bug: see journal/bugs/k2-dropped-log.md.
+    #[test]
+    #[should_panic(expected = "it was cut")]
+    fn a_refused_log_of_over_a_megabyte_is_kept_whole() {
+        let log = vec![b'x'; 2 << 20];
+        let kept = log_for_ledger(&log, &StoreError::Full).unwrap();
+        assert_eq!(kept.handle.len_bytes, log.len() as u64, "it was cut");
+    }
 }

@@ -79,7 +79,14 @@ impl kiln_shard::ShardServices for ShardBackend {
             let scratch = store.scratch_for(user.clone());
             scratch.stop_waiting_for_room();
             scratch.set_lender(Lender::Holds(store.date_holds().await.epoch));
-            let admitted = store.admit_all(&user, vec![object], Vec::new()).await?;
+            let admitted = match kiln_store::inline_log_bytes(&object) {
+                Some(log) => {
+                    let mut writer = scratch.writer();
+                    writer.write(log).await?;
+                    vec![writer.finish().await?]
+                }
+                None => store.admit_all(&user, vec![object], Vec::new()).await?,
+            };
             scratch.persist(&admitted, Durability::Output).await
         });
         match named.await {

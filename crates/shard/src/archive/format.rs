@@ -8,7 +8,7 @@ use std::{collections::BTreeSet, ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use kiln_ledger::{Job, SegmentBlob, SegmentBlock};
-use kiln_types::{Home, JobId, Object, PackId};
+use kiln_types::{Home, JobId, Object, PackId, RootTags};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::references::{Need, objects_of, reusable_roots};
@@ -45,11 +45,14 @@ pub(crate) struct JobReferences {
 pub(super) struct SegmentLayout {
     index: Range<u64>,
     blocks: Vec<SegmentBlock>,
+    needed: RootTags,
+    spare: RootTags,
 }
 
 impl SegmentLayout {
     pub(super) fn in_blob(self, object: Object) -> SegmentBlob {
-        SegmentBlob { object, index: self.index, blocks: self.blocks.into() }
+        let Self { index, blocks, needed, spare } = self;
+        SegmentBlob { object, index, blocks: blocks.into(), needed, spare }
     }
 }
 
@@ -65,10 +68,12 @@ pub(super) fn encode(jobs: &[(JobId, Arc<Job>)]) -> (Bytes, SegmentLayout) {
         spare.extend(references(*id, job, Need::Spare, 0));
         index.push(entry);
     }
+    let tags = [&needed, &spare].map(|lists| RootTags::of(lists.iter().flat_map(|it| &it.objects)));
     let mut blocks = append_blocks(&mut out, needed, Need::Needed);
     blocks.extend(append_blocks(&mut out, spare, Need::Spare));
     let index = append(&mut out, &index);
-    (out.into(), SegmentLayout { index, blocks })
+    let [needed, spare] = tags;
+    (out.into(), SegmentLayout { index, blocks, needed, spare })
 }
 
 /// Returns `None` only if another version of Kiln wrote the section, since the store checks its bytes.

@@ -19,7 +19,7 @@ use tokio::sync::oneshot;
 pub use self::blobs::{BlobError, BlobStore, MemoryBlobs, StoredBlob};
 pub(crate) use self::{
     format::JobReferences,
-    reader::{ArchiveReader, JobDetail},
+    reader::{ArchiveReader, HOLDERS_BACK_WITHIN, JobDetail},
 };
 use crate::ShardServices;
 

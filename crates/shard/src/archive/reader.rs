@@ -14,7 +14,7 @@ use kiln_ledger::{ArchiveSegment, Job, SegmentBlock};
 use kiln_types::{Handle, JobId};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::{
     BlobError,
@@ -26,6 +26,11 @@ use crate::ShardServices;
 /// What the cached jobs may weigh, besides the one that was used last.
 const CACHE_BYTES: u64 = 256 << 20;
 const CACHE_WHILE_USED_WITHIN: Duration = Duration::from_secs(20);
+/// Even the least patient caller waits longer than this for an answer.
+pub(crate) const HOLDERS_BACK_WITHIN: Duration = Duration::from_secs(4);
+const CHECK_HOLDERS_EVERY: Duration = Duration::from_secs(1);
+/// A lost segment's jobs are logged this often. Finding them takes a pass over all of a shard's.
+const LOG_LOST_EVERY: Duration = Duration::from_secs(600);
 
 /// How much of a job a question needs.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -40,6 +45,8 @@ pub(crate) enum JobDetail {
 pub(crate) struct ArchiveReader {
     services: Arc<dyn ShardServices>,
     large: Arc<LargeJobs>,
+    /// When each lost segment's jobs were logged, if that was lately.
+    logged: Arc<Mutex<BTreeMap<Handle, Instant>>>,
 }
 
 #[derive(Default)]
@@ -59,11 +66,39 @@ struct CachedJob {
 
 impl ArchiveReader {
     pub(crate) fn new(services: Arc<dyn ShardServices>) -> Self {
-        Self { services, large: Arc::default() }
+        Self { services, large: Arc::default(), logged: Arc::default() }
     }
 
     pub(crate) fn services(&self) -> &Arc<dyn ShardServices> {
         &self.services
+    }
+
+    /// Awaits a `read` of `segment`. From `deadline` on, it is lost if its holders are all down. The
+    /// store would wait for them for longer than a caller waits for an answer.
+    pub(crate) async fn unless_stranded<T>(
+        &self,
+        segment: &ArchiveSegment,
+        deadline: Instant,
+        read: impl Future<Output = Result<T, BlobError>>,
+    ) -> Result<T, BlobError> {
+        let stranded = async {
+            sleep_until(deadline).await;
+            while !self.services.blobs().is_stranded(&segment.file.object).await {
+                sleep(CHECK_HOLDERS_EVERY).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            read = read => read,
+            () = stranded => Err(BlobError::Lost),
+        }
+    }
+
+    /// Whether it is time to log the jobs of this lost segment.
+    pub(crate) fn is_due_in_log(&self, segment: &ArchiveSegment) -> bool {
+        let (mut logged, handle) = (self.logged.lock(), segment.file.object.handle);
+        logged.retain(|_, at| at.elapsed() < LOG_LOST_EVERY);
+        !logged.contains_key(&handle) && logged.insert(handle, Instant::now()).is_none()
     }
 
     /// A segment's jobs, deleted ones included, in the order in which they finished.

@@ -14,7 +14,8 @@ use kiln_ledger::{ArchiveSegment, Job, JobArchive, Ledger};
 use kiln_protocol::{
     LiveObjects, LiveObjectsCursor, LiveObjectsPage, LostJobs, NotLeader, ObjectOwner,
 };
-use kiln_types::{Handle, JobId, Object, PackId};
+use kiln_types::{Handle, JobId, Object, PackId, ShardId};
+use tokio::time::Instant;
 
 use crate::{
     archive::{
@@ -29,6 +30,8 @@ const PAGE_STEPS: usize = 1_000;
 /// These keep a page of archived jobs well inside a frame, and bound the reads that are under way for it.
 const PAGE_ITEMS: u32 = 16_384;
 const PAGE_SEGMENTS: usize = 64;
+/// The collector can do without a segment, so it hardly waits for holders that are down.
+const HOLDERS_WAIT: Duration = Duration::from_millis(250);
 const LOGGED_JOBS_PER_LINE: usize = 256;
 /// Once a user has archived this many later tasks, a job's arguments and inner results are let go early. Each
 /// result has an entry in the catalog, which a flood would otherwise fill.
@@ -44,6 +47,7 @@ struct PageBuilder {
     reusable: BTreeMap<Arc<str>, Vec<PackId>>,
     shared: Vec<Object>,
     shares_bytes: BTreeMap<Arc<str>, u64>,
+    lost: Option<LostJobs>,
     next: Option<LiveObjectsCursor>,
 }
 
@@ -57,11 +61,11 @@ struct BlockToRead {
 pub(crate) async fn page(
     inbox: Inbox,
     LiveObjects { shard, from }: LiveObjects,
-) -> Result<Result<LiveObjectsPage, LostJobs>, NotLeader> {
+) -> Result<LiveObjectsPage, NotLeader> {
     let (number, block) = match from {
-        None => return page_of_ledger(&inbox, JobId([0; 16]), 0).await.map(Ok),
+        None => return page_of_ledger(&inbox, JobId([0; 16]), 0).await,
         Some(LiveObjectsCursor::Job { job, tasks_done }) => {
-            return page_of_ledger(&inbox, job, tasks_done as usize).await.map(Ok);
+            return page_of_ledger(&inbox, job, tasks_done as usize).await;
         }
         Some(LiveObjectsCursor::Segment { number, blocks_done }) => (number, blocks_done as usize),
     };
@@ -71,22 +75,12 @@ pub(crate) async fn page(
         (state.ledger.archive().clone(), now.saturating_sub(kept_for))
     });
     let (archive, spare_since) = copy.await?;
-    match page_of_archive(&inbox.archive, archive, spare_since, number, block).await {
-        Ok(Ok(page)) => Ok(Ok(page)),
-        // Nothing is collected while a segment cannot be read, since its jobs' results would go too.
-        Ok(Err(lost)) => {
-            for jobs in lost.chunks(LOGGED_JOBS_PER_LINE) {
-                let jobs = Vec::from_iter(jobs.iter().map(JobId::to_string)).join(" ");
-                tracing::warn!(%shard, jobs, "every copy of these finished jobs' records is lost");
-            }
-            Ok(Err(LostJobs { shard, job_count: lost.len() as u64 }))
-        }
+    let blocks = next_blocks(&archive, spare_since, number, block);
+    page_of_archive(&inbox.archive, shard, archive, blocks).await.map_err(|error| {
+        tracing::warn!(%error, "cannot list the objects of archived jobs");
         // The caller asks again.
-        Err(error) => {
-            tracing::warn!(%error, "cannot list the objects of archived jobs");
-            Err(NotLeader)
-        }
-    }
+        NotLeader
+    })
 }
 
 async fn page_of_ledger(
@@ -99,35 +93,51 @@ async fn page_of_ledger(
     Ok(draft.await?.finish())
 }
 
-/// If some of the page's segments are lost, gives their jobs in its place.
 async fn page_of_archive(
     reader: &ArchiveReader,
+    shard: ShardId,
     archive: JobArchive,
-    spare_since: Duration,
-    first_number: u32,
-    blocks_done: usize,
-) -> Result<Result<LiveObjectsPage, Vec<JobId>>, BlobError> {
-    let (unread, next) = next_blocks(&archive, spare_since, first_number, blocks_done);
-    let reads =
-        unread.iter().map(|it| reader.references(&it.segment, &it.segment.file.blocks[it.block]));
+    (unread, next): (Vec<BlockToRead>, Option<LiveObjectsCursor>),
+) -> Result<LiveObjectsPage, BlobError> {
+    let deadline = Instant::now() + HOLDERS_WAIT;
+    let reads = unread.iter().map(|BlockToRead { segment, block, .. }| {
+        let read = reader.references(segment, &segment.file.blocks[*block]);
+        reader.unless_stranded(segment, deadline, read)
+    });
     let outcomes = join_all(Vec::from_iter(reads)).await;
-    let (mut read, mut lost) = (Vec::new(), BTreeSet::new());
-    for (block, outcome) in unread.into_iter().zip(outcomes) {
-        match outcome {
-            Ok(lists) => read.push((block, lists)),
-            Err(BlobError::Lost) => _ = lost.insert(block.number),
-            Err(error) => return Err(error),
-        }
-    }
+    let its_reader = reader.clone();
     let assemble = move || {
-        if !lost.is_empty() {
-            return Err(archive.jobs_in(&lost));
-        }
         let mut draft = PageBuilder { next, ..PageBuilder::default() };
-        read.into_iter().for_each(|(block, lists)| draft.add_block(&archive, &block, lists));
+        let (mut lost, mut unlogged) = (BTreeSet::new(), BTreeSet::new());
+        for (block, outcome) in unread.into_iter().zip(outcomes) {
+            let BlockToRead { number, ref segment, .. } = block;
+            if block.block == 0 {
+                draft.add_segment(segment);
+            }
+            let is_spare = segment.file.blocks[block.block].is_spare;
+            match outcome {
+                Ok(lists) => draft.add_block(&archive, &block, lists),
+                Err(BlobError::Lost) if lost.insert((number, is_spare)) => {
+                    draft.add_lost(shard, segment, is_spare);
+                    unlogged.extend(its_reader.is_due_in_log(segment).then_some(number));
+                }
+                Err(BlobError::Lost) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        if !unlogged.is_empty() {
+            log_lost(shard, &archive.jobs_in(&unlogged));
+        }
         Ok(draft.finish())
     };
-    off_thread(reader.services(), assemble).await
+    off_thread(reader.services(), assemble).await?
+}
+
+fn log_lost(shard: ShardId, jobs: &[JobId]) {
+    for jobs in jobs.chunks(LOGGED_JOBS_PER_LINE) {
+        let jobs = Vec::from_iter(jobs.iter().map(JobId::to_string)).join(" ");
+        tracing::warn!(%shard, jobs, "every copy of these finished jobs' records is lost");
+    }
 }
 
 /// The blocks for one page, and where the next page begins.
@@ -184,6 +194,25 @@ impl PageBuilder {
         added.count().max(1)
     }
 
+    fn add_segment(&mut self, ArchiveSegment { owner, file, .. }: &ArchiveSegment) {
+        match owner.clone().map(|user| ObjectOwner { user, is_live: false }) {
+            Some(owner) => self.add(&owner, file.object.clone(), Need::Needed),
+            None => self.shared.push(file.object.clone()),
+        }
+    }
+
+    /// Adds all that a segment may refer to, since its holders may yet come back.
+    fn add_lost(&mut self, shard: ShardId, segment: &ArchiveSegment, is_spare: bool) {
+        let none = || LostJobs { shard, job_count: 0, needed: Vec::new(), spare: Vec::new() };
+        let lost = self.lost.get_or_insert_with(none);
+        if is_spare {
+            lost.spare.push(segment.file.spare.clone());
+        } else {
+            lost.job_count += segment.job_count();
+            lost.needed.push(segment.file.needed.clone());
+        }
+    }
+
     fn add_block(
         &mut self,
         archive: &JobArchive,
@@ -191,11 +220,6 @@ impl PageBuilder {
         mut lists: Vec<JobReferences>,
     ) {
         let ArchiveSegment { owner, file, .. } = &*unread.segment;
-        match owner.clone().map(|user| ObjectOwner { user, is_live: false }) {
-            _ if unread.block > 0 => {}
-            Some(owner) => self.add(&owner, file.object.clone(), Need::Needed),
-            None => self.shared.push(file.object.clone()),
-        }
         let need = if file.blocks[unread.block].is_spare { Need::Spare } else { Need::Needed };
         // A job that was deleted is still in its segment, but keeps nothing.
         lists.retain(|it| archive.locate(it.job).is_some_and(|(at, _)| at == unread.number));
@@ -227,6 +251,7 @@ impl PageBuilder {
             reusable: self.reusable.into_iter().collect(),
             shared: self.shared,
             shares_bytes: self.shares_bytes.into_iter().collect(),
+            lost: self.lost,
             next: self.next,
         }
     }

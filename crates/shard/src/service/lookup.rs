@@ -1,6 +1,6 @@
 //! Finds a job for a caller who may see it, whether it is in the ledger or in the archive.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use kiln_ledger::{ArchiveSegment, Job};
 use kiln_net::Peer;
@@ -10,19 +10,15 @@ use kiln_protocol::{
     watch::JobLookupError,
 };
 use kiln_types::{JobId, TaskId};
-use tokio::time::sleep;
+use tokio::time::Instant;
 
 use crate::{
     access::may_act_for,
-    archive::{BlobError, JobDetail, off_thread},
+    archive::{BlobError, HOLDERS_BACK_WITHIN, JobDetail, off_thread},
     audit,
     leader::{Inbox, Leader},
     state::ShardState,
 };
-
-/// Even the least patient caller waits longer than this for an answer.
-const HOLDERS_BACK_WITHIN: Duration = Duration::from_secs(4);
-const CHECK_HOLDERS_EVERY: Duration = Duration::from_secs(1);
 
 pub(crate) type LookupReply<T> = Result<Result<T, JobLookupError>, NotLeader>;
 
@@ -119,18 +115,7 @@ pub(crate) async fn find_archived<T: Send + 'static>(
         let job = reader.job(segment, entry, detail).await?;
         off_thread(reader.services(), move || view(&job, 0).ok_or(JobLookupError::Unknown)).await
     };
-    // The store would wait for the holders for longer than the caller waits for an answer.
-    let stranded = async {
-        sleep(HOLDERS_BACK_WITHIN).await;
-        while !reader.services().blobs().is_stranded(&segment.file.object).await {
-            sleep(CHECK_HOLDERS_EVERY).await;
-        }
-    };
-    let seen = tokio::select! {
-        biased;
-        seen = seen => seen,
-        () = stranded => Err(BlobError::Lost),
-    };
+    let seen = reader.unless_stranded(segment, Instant::now() + HOLDERS_BACK_WITHIN, seen).await;
     seen.or_else(|error| {
         tracing::warn!(job = %id, %error, "cannot read an archived job");
         match error {

@@ -2,8 +2,8 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use kiln_protocol::{Delete, LiveObjects, LiveObjectsCursor, LostJobs, watch::ListJobs};
-use kiln_types::{Handle, JobId, Object, ObjectKind, Outcome, Payload};
+use kiln_protocol::{Delete, LiveObjects, watch::ListJobs};
+use kiln_types::{Handle, JobId, Object, ObjectKind, Outcome, Payload, RootTags};
 use tokio::time::{advance, sleep};
 
 use crate::rig::{Rig, SHARD, submit};
@@ -11,9 +11,13 @@ use crate::rig::{Rig, SHARD, submit};
 /// Far more than fit on a page, once there are a hundred jobs.
 const OBJECTS_PER_JOB: u64 = 300;
 
+fn hash(job: u8) -> [u8; 32] {
+    std::array::from_fn(|at| if at == 0 { job } else { 0 })
+}
+
 fn objects(job: u8, kind: ObjectKind) -> Vec<Object> {
     (0..OBJECTS_PER_JOB)
-        .map(|len_bytes| Handle { kind, len_bytes, hash: [job; 32] }.into())
+        .map(|len_bytes| Handle { kind, len_bytes, hash: hash(job) }.into())
         .collect()
 }
 
@@ -40,7 +44,8 @@ async fn live_object_counts(rig: &Rig) -> [u64; 2] {
     let (mut call, mut found) =
         (LiveObjects { shard: SHARD, from: None }, [(); 2].map(|()| BTreeSet::new()));
     loop {
-        let page = rig.peer.call(&call).await.unwrap().unwrap();
+        let page = rig.peer.call(&call).await.unwrap();
+        assert_eq!(page.lost, None);
         let needed = page.objects.iter().flat_map(|(_, objects)| objects).map(|it| it.handle);
         // The others are segments.
         found[0].extend(needed.filter(|handle| handle.len_bytes < OBJECTS_PER_JOB));
@@ -81,23 +86,39 @@ async fn each_archived_job_is_listed_once_and_keeps_its_objects_unless_it_was_de
     }
 }
 
+/// The lost jobs' count, and the tags of what they need and of what is spare, from all pages.
+async fn lost_jobs(rig: &Rig) -> (u64, Vec<RootTags>, Vec<RootTags>) {
+    let (mut call, mut all) = (LiveObjects { shard: SHARD, from: None }, Vec::new());
+    loop {
+        let page = rig.peer.call(&call).await.unwrap();
+        all.extend(page.lost);
+        call.from = page.next;
+        if call.from.is_none() {
+            let needed = all.iter().flat_map(|it| it.needed.clone()).collect();
+            let spare = all.iter().flat_map(|it| it.spare.clone()).collect();
+            return (all.iter().map(|it| it.job_count).sum(), needed, spare);
+        }
+    }
+}
+
 #[tokio::test(start_paused = true)]
-async fn a_lost_segment_stops_collection_and_says_so_until_an_operator_deletes_its_jobs() {
+async fn a_lost_segment_keeps_its_objects_and_says_so_until_an_operator_deletes_its_jobs() {
     let rig = Rig::start().await;
     let jobs = archive_jobs(&rig).await;
     sleep(Duration::from_secs(70)).await;
     rig.blobs.lose_latest(2);
-    let from = Some(LiveObjectsCursor::Segment { number: 70, blocks_done: 0 });
-    let mut call = LiveObjects { shard: SHARD, from };
-    let lost = loop {
-        match rig.peer.call(&call).await.unwrap() {
-            Ok(page) => call.from = Some(page.next.expect("the lost segments were passed over")),
-            Err(lost) => break lost,
-        }
+    // A job's module is spare, like its arguments.
+    let tags = |job| {
+        let spare =
+            [objects(job, ObjectKind::Tree), vec![submit(job, "root").module.into()]].concat();
+        (RootTags::of(objects(job, ObjectKind::Blob).iter()), RootTags::of(spare.iter()))
     };
-    assert_eq!(lost, LostJobs { shard: SHARD, job_count: 2 });
+    let (needed, spare) = [198, 199].map(tags).into_iter().unzip();
+    assert_eq!(lost_jobs(&rig).await, (2, needed, spare));
     for &job in &jobs[198..] {
         rig.peer.call(&Delete { job }).await.unwrap();
     }
     assert_eq!(live_object_counts(&rig).await, [198 * OBJECTS_PER_JOB; 2]);
+    rig.blobs.strand();
+    assert!(lost_jobs(&rig).await.0 >= 198, "it does not wait for holders that are down");
 }

@@ -136,7 +136,6 @@ async fn a_job_whose_records_holders_are_down_is_unreadable() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic = "a known issue"]
 async fn a_list_of_jobs_whose_records_holders_are_down_is_answered() {
     let rig = Rig::start().await;
     let mut worker = rig.worker().await;
@@ -145,5 +144,5 @@ async fn a_list_of_jobs_whose_records_holders_are_down_is_answered() {
     worker.stay_up(Duration::from_secs(150)).await;
     rig.blobs.strand();
     let listed = rig.user.call(&ListJobs { shard: SHARD, user: None, from: None }).await;
-    assert!(listed.is_ok(), "a known issue");
+    assert!(listed.unwrap().unreadable_ended_by_unix_us.is_some());
 }

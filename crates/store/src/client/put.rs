@@ -9,8 +9,10 @@ use std::{
 
 use bytes::Bytes;
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt, stream};
-use kiln_format::{BlobBuilder, Chunk, FormatError, Link, Pack, Packer, TreeBuilder};
-use kiln_types::{Home, Item, Object, TreeEntry};
+use kiln_format::{
+    BlobBuilder, Chunk, FormatError, Link, Pack, Packer, RecordKind, RecordSlot, TreeBuilder,
+};
+use kiln_types::{Home, Item, Object, ObjectKind, TreeEntry};
 use tokio::{
     sync::Semaphore,
     task::{JoinHandle, JoinSet, spawn_blocking},
@@ -101,8 +103,15 @@ impl StoreClient {
         let finder = upload.clone();
         let matched = stage(hashed, move |batch| tokio::spawn(finder.clone().find_stored(batch)));
         let store = async {
-            let (root, links, progress) =
-                pack_and_ship(&upload, &self.shipping_room, matched.boxed(), report).await?;
+            let Packed { root, links, mut progress, top } =
+                pack_and_ship(&upload, &self.shipping_room, matched.boxed(), &report).await?;
+            if let Some((pack, offset_bytes)) = top {
+                if let Some(root) = upload.commit_stored(root, &self.label, patience).await? {
+                    return Ok((root, vec![root], progress));
+                }
+                progress.sent_bytes += upload.clone().ship(pack, offset_bytes).await?;
+                report(progress);
+            }
             upload.commit(root, &self.label, patience).await.map(|()| (root, links, progress))
         };
         // This is spawned, so that holds are renewed however busy the caller's task is.
@@ -135,15 +144,25 @@ fn hash(batch: UploadBatch<Bytes>) -> UploadBatch<Chunk> {
     batch.into_iter().map(|step| step.map(Chunk::new)).collect()
 }
 
+/// An upload that is ready to be committed, once its `top` is shipped.
+struct Packed {
+    root: Link,
+    links: Vec<Link>,
+    progress: Progress,
+    /// The upper nodes of a blob whose chunks were all stored already. No hook leads to a pack of
+    /// nodes, so the cluster may have those too.
+    top: Option<(Pack, u64)>,
+}
+
 async fn pack_and_ship(
     upload: &Arc<Upload>,
     room: &Arc<Semaphore>,
     mut batches: stream::BoxStream<'static, Result<Matched>>,
     report: impl Fn(Progress),
-) -> Result<(Link, Vec<Link>, Progress)> {
+) -> Result<Packed> {
     let mut assembler = Assembler::new(Packer::for_upload(upload.key, COPIES));
     let (mut progress, mut shipping) = (Progress::default(), JoinSet::new());
-    let mut is_ended = false;
+    let (mut is_ended, mut has_shipped, mut top) = (false, false, None);
     while !(is_ended && shipping.is_empty()) {
         let mut sealed = Vec::new();
         tokio::select! {
@@ -157,6 +176,10 @@ async fn pack_and_ship(
                 progress.read_bytes = assembler.read_bytes;
             }
         }
+        if is_ended && !has_shipped && assembler.is_top_of_blob(&sealed) {
+            top = sealed.pop();
+        }
+        has_shipped |= !sealed.is_empty();
         for (pack, offset_bytes) in sealed {
             let room = room.clone().acquire_many_owned(pack.data.len() as u32).await;
             shipping.spawn(upload.clone().ship(pack, offset_bytes).inspect(|_| drop(room)));
@@ -166,7 +189,7 @@ async fn pack_and_ship(
     let unfinished = || StoreError::Invalid("the upload ended inside a folder".into());
     let Assembler { packer, root, finished, .. } = assembler;
     let links = finished.into_iter().map(|link| packer.settled(link)).collect();
-    Ok((packer.settled(root.ok_or_else(unfinished)?), links, progress))
+    Ok(Packed { root: packer.settled(root.ok_or_else(unfinished)?), links, progress, top })
 }
 
 /// Builds the object's Merkle tree and packs from the upload's steps.
@@ -212,6 +235,12 @@ impl Assembler {
             take_sealed(self);
         }
         Ok(sealed)
+    }
+
+    fn is_top_of_blob(&self, sealed: &[(Pack, u64)]) -> bool {
+        let is_node = |slot: &RecordSlot| slot.kind() == RecordKind::Node;
+        self.root.is_some_and(|root| root.shape.kind == ObjectKind::Blob)
+            && matches!(sealed, [(pack, _)] if pack.manifest.slots.iter().all(is_node))
     }
 
     /// Returns how many bytes of files the step had.

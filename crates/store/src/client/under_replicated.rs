@@ -9,7 +9,7 @@ use kiln_types::{Home, NodeId, NodeInfo, PackId};
 use parking_lot::Mutex;
 
 use super::StoreClient;
-use crate::error::Result;
+use crate::{StoreError, error::Result};
 
 /// A pack with fewer copies than it should have.
 #[derive(Clone, Debug)]
@@ -52,7 +52,9 @@ impl StoreClient {
     /// references, and only an operator may.
     pub async fn unlisted_packs(&self, nodes: &[NodeId]) -> Result<BTreeSet<PackId>> {
         let (catalog, packs) = (&self.cluster().catalog, Mutex::new(BTreeSet::new()));
+        let lost = Mutex::new(None);
         let take = |page: LiveObjectsPage| {
+            page.lost.into_iter().for_each(|jobs| *lost.lock() = Some(jobs));
             let needed = page.objects.into_iter().flat_map(|(_, objects)| objects);
             for object in needed.chain(page.shared) {
                 if let Home::Pack { pack, holders } = object.home
@@ -63,6 +65,9 @@ impl StoreClient {
             }
         };
         try_join_all(catalog.shards().map(|shard| catalog.live_objects(shard, take))).await?;
+        if let Some(lost) = lost.into_inner() {
+            return Err(StoreError::Invalid(lost.to_string()));
+        }
         let mut packs = packs.into_inner();
         for listed in catalog.inspect(&Vec::from_iter(packs.clone())).await? {
             packs.remove(&listed.location.pack);

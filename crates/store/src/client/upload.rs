@@ -11,7 +11,7 @@ use futures::{
     FutureExt,
     future::{BoxFuture, Shared, WeakShared, try_join_all},
 };
-use kiln_catalog::{Location, PackPart};
+use kiln_catalog::{Location, PackPart, Query};
 use kiln_format::{Chunk, Fingerprints, Hash, Link, Pack, UploadKey};
 use kiln_types::{Home, NodeRef, PackId, RecordSet};
 use parking_lot::Mutex;
@@ -37,6 +37,8 @@ const ROSTER_REFRESH: Duration = Duration::from_secs(3);
 const MIN_POLL: Duration = Duration::from_millis(2);
 const MAX_POLL: Duration = Duration::from_millis(250);
 const DESCRIBES_AT_ONCE: usize = 256;
+/// If a stored copy is not found to be whole within this time, the upload makes its own.
+const STORED_COPY_WAIT: Duration = Duration::from_secs(1);
 const MIN_RENEWAL: Duration = Duration::from_millis(300);
 
 /// A batch, and the fingerprints of stored packs that may have its chunks.
@@ -290,6 +292,20 @@ impl Upload {
             sleep(pause).await;
             pause = (pause * 3 / 2).min(MAX_POLL);
         }
+    }
+
+    /// Commits a copy of the object that the cluster has already, and returns its root. Returns
+    /// `None` if there is none, or it will not do for any reason.
+    pub async fn commit_stored(
+        &self,
+        root: Link,
+        label: &str,
+        patience: Duration,
+    ) -> Result<Option<Link>> {
+        let named = self.cluster.search(Query::Named(root.handle())).await?;
+        let Some(root) = named.first().map(|&pack| Link { pack, ..root }) else { return Ok(None) };
+        let committed = self.commit(root, label, patience.min(STORED_COPY_WAIT)).await;
+        Ok(committed.ok().map(|()| root))
     }
 
     /// Has a node check the object, pin it and make it findable.

@@ -11,7 +11,7 @@ use futures::{Stream, future::try_join_all, stream::FuturesUnordered};
 use kiln_catalog::{
     AccountCommand, Allowances, Answer, Claim, Command, CopyOrders, CopyReport, Exemption,
     LiveNodes, Location, MAX_BATCH_LEN, MisreplicatedPack, PackFacts, PackPart, PackReport,
-    PackSummary, Pin, Query, Reply, ShortCounts, Statement, UnusedParts, UserPin,
+    PackSummary, Pin, Query, Reply, RunId, ShortCounts, Statement, UnusedParts, UserPin,
 };
 use kiln_format::PackManifest;
 use kiln_net::{NetError, Patience};
@@ -158,10 +158,10 @@ impl CatalogClient {
         self.write(ShardId(0), Command::Account(command)).await
     }
 
-    /// Sends a command that charges a user. Returns this node's new allowance for them, in bytes.
-    pub async fn charge(&self, command: AccountCommand) -> Result<u64> {
+    /// Sends an [`AccountCommand::Upload`]. Returns the run that it counts in.
+    pub async fn charge_upload(&self, command: AccountCommand) -> Result<RunId> {
         match self.account(command).await? {
-            Reply::Allowance(allowance_bytes) => Ok(allowance_bytes),
+            Reply::Uploaded(run) => Ok(run),
             Reply::OverQuota(over) | Reply::OverQuotaForNow(over) => {
                 Err(StoreError::OverQuota(over))
             }

@@ -61,8 +61,7 @@ impl Shards for Leaders {
     }
 
     async fn live_objects(&self, call: LiveObjects) -> Result<LiveObjectsPage> {
-        let page = self.call(&call).await.map_err(StoreError::unavailable)?;
-        page.map_err(|lost| StoreError::Invalid(lost.to_string()))
+        self.call(&call).await.map_err(StoreError::unavailable)
     }
 
     fn is_crowded_out(&self) -> bool {

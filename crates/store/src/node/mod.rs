@@ -127,7 +127,7 @@ impl Store {
             hand_over: archiving::HandOver::default(),
             room_survey: room::RoomSurvey::default(),
             unarchiving: Semaphore::new(archiving::UNARCHIVES_AT_ONCE),
-            quota_meters: quota::QuotaMeters::default(),
+            quota_meters: quota::QuotaMeters::open(dir.join("unreported")),
             default_quotas: quota::DefaultQuotas::default(),
             shares: parking_lot::Mutex::default(),
             location_hints: location_hints::LocationHints::default(),
@@ -142,6 +142,8 @@ impl Store {
         upkeep.spawn_on(node.clone().follow_epochs(), &runtime);
         upkeep.spawn_on(node.clone().renew_holds(), &runtime);
         upkeep.spawn_on(node.clone().refresh_allowances(), &runtime);
+        let saver = node.clone();
+        upkeep.spawn_on(async move { saver.quota_meters.save_forever().await }, &runtime);
         upkeep.spawn_on(node.clone().watch_disk(), &runtime);
         upkeep.spawn_on(node.clone().repair_while_leading(leading.clone()), &runtime);
         upkeep.spawn_on(node.clone().collect_while_leading(leading), &runtime);

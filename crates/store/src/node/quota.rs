@@ -10,7 +10,9 @@
 //! user who has never written here.
 
 use std::{
-    collections::HashMap,
+    collections::{BTreeMap, HashMap},
+    fs, io,
+    path::{Path, PathBuf},
     sync::{
         Arc, Weak,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -27,7 +29,11 @@ use kiln_catalog::{
 };
 use kiln_types::{PackId, WriterId};
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
+use tokio::{
+    sync::Notify,
+    task::spawn_blocking,
+    time::{Instant, sleep, sleep_until, timeout, timeout_at},
+};
 
 use super::{
     Store, StoreNode,
@@ -47,6 +53,7 @@ const POLL_OWNER_EVERY: Duration = Duration::from_millis(250);
 const RECOUNTS_TO_INCLUDE: u64 = 2;
 /// A write waits this many periods for superseded attempts' garbage to go, which takes up to four.
 const PERIODS_TO_COLLECT: u32 = 6;
+const SAVE_AGAIN_AFTER: Duration = Duration::from_secs(1);
 /// A report names the writers of at most this many attempts' bytes.
 const MAX_REPORTED_ATTEMPTS: usize = 64;
 /// A user's jobs are accepted under a default quota that was read at most this long ago.
@@ -123,14 +130,23 @@ pub(super) struct DefaultQuotas(Mutex<HashMap<Arc<str>, (Instant, QuotaRead)>>);
 type QuotaRead = Shared<BoxFuture<'static, u64>>;
 
 /// One for each user who has an account, or whose tasks have recently written here.
-#[derive(Default)]
-pub(super) struct QuotaMeters(Mutex<HashMap<Arc<str>, QuotaMeter>>);
+pub(super) struct QuotaMeters {
+    by_user: Mutex<HashMap<Arc<str>, QuotaMeter>>,
+    /// Has each user's [`QuotaMeter::saved_bytes`], so that a restart does not renew their allowance.
+    path: PathBuf,
+    is_unsaved: Notify,
+}
 
 #[derive(Default)]
 struct QuotaMeter {
     /// The most that `unreported_bytes` may grow to.
     allowance_bytes: u64,
     unreported_bytes: u64,
+    /// What this node's last run may have left unreported, and how many recounts had ended when this
+    /// one first heard. It comes out of the allowance. It is not reported, since it is not exact.
+    inherited: (u64, Option<u64>),
+    /// No less than those two together. It is saved for the node's next run.
+    saved_bytes: u64,
     /// The attempts that wrote those, each with its part.
     unreported_by: HashMap<WriterId, (AttemptWrites, u64)>,
     /// Until then, writes rely on shard 0's last answer. Afterwards they first try to renew it.
@@ -155,9 +171,14 @@ impl QuotaMeter {
         self.fresh_until.is_some_and(|until| time < until)
     }
 
+    /// What shard 0 may not know of.
+    fn unknown_bytes(&self) -> u64 {
+        self.unreported_bytes + self.inherited.0
+    }
+
     /// Takes a write from the allowance. Returns false if it does not fit.
     fn spend(&mut self, write: &Write) -> bool {
-        let fits = self.unreported_bytes + write.size_bytes <= self.allowance_bytes;
+        let fits = self.unknown_bytes() + write.size_bytes <= self.allowance_bytes;
         if fits {
             self.unreported_bytes += write.size_bytes;
             self.idle_since_recount = None;
@@ -225,24 +246,88 @@ impl QuotaMeter {
             self.unreported_bytes = 0;
             self.unreported_by.clear();
         }
+        if recounts >= *self.inherited.1.get_or_insert(recounts) + RECOUNTS_TO_INCLUDE {
+            self.inherited.0 = 0;
+        }
+        self.saved_bytes = self.unknown_bytes();
     }
 }
 
 impl QuotaMeters {
+    /// A file that is missing or damaged costs only an allowance. It blocks.
+    pub(super) fn open(path: PathBuf) -> Self {
+        let saved = fs::read(&path).ok().and_then(|it| postcard::from_bytes::<Saved>(&it).ok());
+        let inherit = |(user, size_bytes): (_, u64)| {
+            let saved_bytes = size_bytes.min(u64::MAX / 4);
+            (
+                user,
+                QuotaMeter { inherited: (saved_bytes, None), saved_bytes, ..QuotaMeter::default() },
+            )
+        };
+        let by_user = Mutex::new(saved.into_iter().flatten().map(inherit).collect());
+        Self { by_user, path, is_unsaved: Notify::new() }
+    }
+
+    /// Has a user's figure saved if it has grown. It is rounded up, so that this is seldom.
+    fn note_spent(&self, user: &Arc<str>) {
+        self.with(user, |meter| {
+            if meter.unknown_bytes() > meter.saved_bytes {
+                meter.saved_bytes = meter.inherited.0 + meter.unreported_bytes.next_power_of_two();
+                self.is_unsaved.notify_one();
+            }
+        });
+    }
+
+    /// No write waits for this, since a node whose disk hangs still writes to others'.
+    pub(super) async fn save_forever(&self) {
+        let mut last = None;
+        loop {
+            self.is_unsaved.notified().await;
+            let figure = |(user, meter): (&Arc<str>, &QuotaMeter)| {
+                (meter.saved_bytes > 0).then(|| (user.clone(), meter.saved_bytes))
+            };
+            let saved: Saved = self.by_user.lock().iter().filter_map(figure).collect();
+            let (path, new) = (self.path.clone(), saved.clone());
+            if last.as_ref() == Some(&saved) {
+                continue;
+            }
+            // A new store has no folder until its first pack has been written.
+            match spawn_blocking(move || save(&path, &new)).await {
+                Ok(Err(_)) if !saved.is_empty() => {
+                    sleep(SAVE_AGAIN_AFTER).await;
+                    self.is_unsaved.notify_one();
+                }
+                _ => last = Some(saved),
+            }
+        }
+    }
+
     fn with<T>(&self, user: &Arc<str>, change: impl FnOnce(&mut QuotaMeter) -> T) -> T {
-        change(self.0.lock().entry(user.clone()).or_default())
+        change(self.by_user.lock().entry(user.clone()).or_default())
     }
 
     fn refresh(&self, Allowances { by_user, recounts }: Allowances, asked: Instant) {
-        let (by_user, mut meters) = (HashMap::<_, _>::from_iter(by_user), self.0.lock());
+        let (by_user, mut meters) = (HashMap::<_, _>::from_iter(by_user), self.by_user.lock());
         by_user.keys().for_each(|user| _ = meters.entry(user.clone()).or_default());
         meters.retain(|user, meter| {
             let listed = by_user.get(user).copied();
             let unlisted_bytes = if meter.is_fresh_at(asked) { meter.allowance_bytes } else { 0 };
             meter.refresh(listed.unwrap_or(unlisted_bytes), recounts, asked);
-            meter.allowance_bytes > 0 || meter.unreported_bytes > 0 || meter.renewal.is_some()
+            meter.allowance_bytes > 0 || meter.unknown_bytes() > 0 || meter.renewal.is_some()
         });
+        self.is_unsaved.notify_one();
     }
+}
+
+type Saved = BTreeMap<Arc<str>, u64>;
+
+fn save(path: &Path, saved: &Saved) -> io::Result<()> {
+    if saved.is_empty() {
+        return fs::remove_file(path);
+    }
+    let new = path.with_extension("new");
+    fs::write(&new, postcard::to_stdvec(saved).map_err(io::Error::other)?)?;
+    fs::rename(new, path)
 }
 
 impl Store {
@@ -330,11 +415,16 @@ impl StoreNode {
         loop {
             let Refusal { over, is_for_now, .. } =
                 match self.try_charge(user, &write, owner).await? {
-                    Ok(was_reported) => return Ok(was_reported),
+                    Ok(was_reported) => {
+                        self.quota_meters.note_spent(user);
+                        return Ok(was_reported);
+                    }
                     Err(refusal) => refusal,
                 };
             let attempt = owner.upgrade().and_then(|owner| owner.attempt.get().copied());
-            if !is_for_now || attempt.is_none() || Instant::now() > deadline {
+            let is_temporary =
+                write.by.as_ref().is_some_and(|it| it.terms.run == Some(RunId::TEMPORARY));
+            if !is_for_now || is_temporary || attempt.is_none() || Instant::now() > deadline {
                 return Err(StoreError::OverQuota(over));
             }
             // What it would wait for may be the live original's, which waits for it in turn.
@@ -363,7 +453,7 @@ impl StoreNode {
     ) -> Result<Result<bool, Refusal>> {
         loop {
             let (renewal, is_for_this_write) = {
-                let mut meters = self.quota_meters.0.lock();
+                let mut meters = self.quota_meters.by_user.lock();
                 let meter = meters.entry(user.clone()).or_default();
                 if meter.is_fresh_at(Instant::now()) {
                     if let Some(own) =
@@ -442,17 +532,20 @@ impl StoreNode {
 
     /// Charges a pack that `user` is uploading. No allowance is used, since an upload needs shard
     /// 0's roster anyway. Each holder asks shard 0, which matches up the copies of one pack.
-    /// Returns the command that undoes the charge.
+    /// Notes its run in `facts`, and returns the command that undoes the charge.
     pub(super) async fn charge_upload(
         &self,
         user: &str,
-        facts: &PackFacts,
+        facts: &mut PackFacts,
     ) -> Result<AccountCommand, WritePackError> {
         let (user, pack, size_bytes) = (Arc::<str>::from(user), facts.id, facts.size_bytes.into());
         let id = rand::random();
         let upload = AccountCommand::Upload { user: user.clone(), pack, id, size_bytes };
-        match self.cluster.catalog.charge(upload).await {
-            Ok(_) => Ok(AccountCommand::Refund { user, pack, id, size_bytes }),
+        match self.cluster.catalog.charge_upload(upload).await {
+            Ok(run) => {
+                facts.run = Some(run);
+                Ok(AccountCommand::Refund { user, pack, id, size_bytes })
+            }
             Err(StoreError::OverQuota(over)) => Err(WritePackError::OverQuota(over)),
             Err(error) => Err(WritePackError::Unreachable(error.to_string())),
         }

@@ -31,12 +31,12 @@ impl StoreNode {
         claimed.transpose()?;
         self.check_open()?;
         let writer = if peer.role == Role::User { &peer.name } else { FIRST_OPERATOR };
-        let upload = is_from_client.then(|| PackFacts {
+        let mut upload = is_from_client.then(|| PackFacts {
             writer: Some(writer.into()),
             is_upload: true,
             ..facts(&pack.manifest)
         });
-        let refund = match upload.as_ref().filter(|_| peer.role == Role::User) {
+        let refund = match upload.as_mut().filter(|_| peer.role == Role::User) {
             Some(facts) => Some(self.charge_upload(writer, facts).await?),
             None => None,
         };

@@ -12,7 +12,7 @@ use futures::{
     FutureExt,
     future::{BoxFuture, Shared},
 };
-use kiln_catalog::{PackFacts, PackPart, PackReport};
+use kiln_catalog::{PackFacts, PackPart, PackReport, RunId};
 use kiln_format::{
     BlobBuilder, Chunk, Chunker, FormatError, Hash, Link, Pack, Packer, TreeBuilder,
 };
@@ -110,12 +110,25 @@ impl Scratch {
 
     /// Another scratch for the same attempt, with packs of its own.
     pub fn sibling(&self) -> Self {
+        self.sibling_with(WriteTerms::of_sibling)
+    }
+
+    /// A sibling for what only stands in for the attempt's memory. Nothing that leaves the attempt
+    /// may lead to its packs, so they count as garbage from the start. Its writes never wait for room.
+    pub fn temporary(&self) -> Self {
+        let sibling =
+            self.sibling_with(|terms| WriteTerms { run: Some(RunId::TEMPORARY), ..terms });
+        sibling.stop_waiting_for_room();
+        sibling
+    }
+
+    fn sibling_with(&self, terms: fn(WriteTerms) -> WriteTerms) -> Self {
         let sibling = Self::new(self.0.node.clone(), self.0.user.clone());
         if let Some(&attempt) = self.0.owner.attempt.get() {
             sibling.set_attempt(attempt);
         }
         if let Some(meter) = self.0.owner.meter.get() {
-            sibling.set_terms(meter.terms.of_sibling());
+            sibling.set_terms(terms(meter.terms));
         }
         sibling
     }

@@ -74,7 +74,12 @@ impl Store {
     /// Whether anything that `attempt` has written waits for disk space, or for shard 0 to check
     /// its user's quota.
     pub fn has_waiting_writes(&self, attempt: AttemptId) -> bool {
-        self.awaits_disk_space(attempt) || self.node.waiting_writes.has(attempt, Awaited::Quota)
+        self.awaits_disk_space(attempt) || self.awaits_quota(attempt)
+    }
+
+    /// Whether anything that `attempt` has written waits for shard 0, or for room in its user's quota.
+    pub fn awaits_quota(&self, attempt: AttemptId) -> bool {
+        self.node.waiting_writes.has(attempt, Awaited::Quota)
     }
 
     /// Whether so many writes wait that the node should take no more work.

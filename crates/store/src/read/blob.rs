@@ -30,7 +30,7 @@ impl Reader {
     /// The part of `range` that lies within the blob.
     pub async fn read(&self, blob: &Object, range: Range<u64>) -> Result<Bytes> {
         let range = clamp(blob, &range);
-        if let Some(bytes) = inline_bytes(blob) {
+        if let Some(bytes) = inline_bytes(blob).or_else(|| super::inline_log_bytes(blob)) {
             return Ok(bytes.slice(range.start as usize..range.end as usize));
         }
         if range.end - range.start > MAX_READ_BYTES {

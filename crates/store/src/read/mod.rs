@@ -284,6 +284,20 @@ pub(crate) fn inline_bytes(object: &Object) -> Option<&Bytes> {
         .then_some(bytes)
 }
 
+/// A blob that carries its own bytes, however many. Only a log may be larger than other inline
+/// blobs, since such a one can be read but not linked to.
+pub fn inline_log(bytes: Bytes) -> Result<Object> {
+    Ok(Object { handle: kiln_format::blob_handle(&bytes)?, home: Home::Inline(bytes) })
+}
+
+/// The bytes of a log that is larger than other inline blobs, if they match its handle.
+pub fn inline_log_bytes(object: &Object) -> Option<&Bytes> {
+    let Home::Inline(bytes) = &object.home else { return None };
+    let sizes = kiln_types::MAX_INLINE_BYTES + 1..=kiln_types::MAX_INLINE_LOG_BYTES;
+    (sizes.contains(&bytes.len()) && kiln_format::blob_handle(bytes) == Ok(object.handle))
+        .then_some(bytes)
+}
+
 pub(crate) fn inline_handle(bytes: &[u8]) -> Handle {
     Handle { kind: ObjectKind::Blob, len_bytes: bytes.len() as u64, hash: chunk_hash(bytes) }
 }

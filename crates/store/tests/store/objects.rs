@@ -156,7 +156,6 @@ async fn a_put_cuts_as_a_task_does_however_its_bytes_arrive() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "it was stored again")]
 async fn a_second_put_of_a_large_file_stores_nothing_more() {
     let rig = Rig::new(1, QUICK);
     let put = async || {

@@ -101,7 +101,7 @@ async fn a_put_or_a_pin_past_the_quota_waits_out_a_cut_and_is_then_refused() {
 }
 
 fn forget_usage(rig: &Rig) {
-    let end = AccountCommand::EndRecount { round: 1, figures: Vec::new() };
+    let end = AccountCommand::EndRecount { round: 1, figures: Vec::new(), looks_back: false };
     for command in [AccountCommand::BeginRecount { round: 1 }, end] {
         rig.ledger.catalogs[0].lock().apply(Command::Account(command));
     }
@@ -266,4 +266,49 @@ async fn a_speculative_attempt_gives_way_if_the_quota_has_no_room_for_both() {
     };
     assert_eq!(write(false).await, Ok(()));
     assert!(write(true).await.is_err_and(|error| error.is_transient()));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_upload_is_charged_once_whenever_a_recount_begins() {
+    let rig = Rig::new(3, COLLECTING);
+    let (eve, held_up) = (rig.client_of("eve"), rig.ledger.delay(&["Account(BeginRecount"]));
+    eventually("a recount begins", async || held_up.caught.load(Relaxed) > 0).await;
+    eve.put_bytes(data(1, 5_000_000)).await.unwrap();
+    held_up.outcome.send_replace(Some(Ok(())));
+    let until_ms = rig.ledger.clock_ms() + 4 * COLLECTING.hold_ms;
+    let has_gone_round = async || {
+        let used_bytes = eve.usage().await.unwrap()[0].usage.total_bytes();
+        assert!((5_000_000..5_100_000).contains(&used_bytes), "{used_bytes}");
+        rig.ledger.clock_ms() >= until_ms
+    };
+    eventually("the collector goes round", has_gone_round).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_that_restarts_does_not_spend_an_allowance_again() {
+    let mut rig = cut_off_node().await;
+    store(attempt_of(&rig, "ada").1, 300_000).await.unwrap();
+    eventually("it is saved", async || rig.dir(0).join("unreported").exists()).await;
+    rig.stop(0);
+    // No recount may end, since that would find the write.
+    let _no_recounts = rig.ledger.delay(&["Announce"]);
+    rig.start(0);
+    rig.ledger.accounts_are_cut_off.send_replace(false);
+    let reads = || rig.ledger.allowance_reads.load(Relaxed);
+    let until = reads() + 3;
+    eventually("the node has read its allowances", async || reads() >= until).await;
+    rig.ledger.accounts_are_cut_off.send_replace(true);
+    waiting_write(&rig, "ada", 300_000).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn what_stands_in_for_an_attempts_memory_leaves_its_quota_to_its_result() {
+    let rig = Rig::new(3, QUICK);
+    rig.ledger.catalogs[0].lock().set_disks([1 << 30; 3].into_iter());
+    rig.client().set_quota("eve", Some(5_000_000)).await.unwrap();
+    let (scratch, run) = (attempt_of(&rig, "eve").1, Some(RunId(1.try_into().unwrap())));
+    scratch.set_terms(WriteTerms { run, ..WriteTerms::default() });
+    assert_eq!(store(scratch.temporary(), 8_000_000).await, Ok(()));
+    assert_eq!(store(scratch.clone(), 4_000_000).await, Ok(()));
+    assert!(is_refused(&store(scratch, 4_000_000).await));
 }

@@ -236,3 +236,28 @@ async fn elections_do_not_use_up_a_pin_s_time() {
     }
     assert_eq!(client.pins().await.unwrap(), pins);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn garbage_goes_while_a_job_is_unreadable_and_all_that_it_needs_stays() {
+    let rig = Rig::new(3, COLLECTING);
+    let scratch = rig.store(0).scratch();
+    let files = [write(&scratch, &data(1, 10_000)).await, write(&scratch, &data(2, 7 * MIB)).await];
+    let files = scratch.persist(&files, Durability::Result).await.unwrap().0;
+    let named = rig.client().put_bytes(data(3, 50_000)).await.unwrap().object.handle;
+    // Without the unreadable job, most of the first file's pack would be pruned.
+    rig.ledger.live.lock().push(files[0].clone());
+    rig.ledger.unreadable.lock().extend([files[1].clone(), named.into()]);
+    drop(scratch);
+    let garbage = rig.client().put_bytes(data(4, MIB)).await.unwrap().object;
+    for handle in [named, garbage.handle] {
+        rig.client().unpin(handle).await.unwrap();
+    }
+    eventually("it is collected", async || rig.scanned(pack_of(&garbage)).is_none()).await;
+    await_collections(&rig).await;
+    await_collections(&rig).await;
+    assert!(rig.client().read(&files[1], 0..u64::MAX).await.unwrap() == data(2, 7 * MIB));
+    assert!(rig.client().read(&named.into(), 0..u64::MAX).await.unwrap() == data(3, 50_000));
+    let problems = || rig.networks[&0].problems().list().concat();
+    eventually("it is shown", async || problems().contains("1 finished jobs")).await;
+    assert!(rig.client().unlisted_packs(&[]).await.is_err(), "what is unknown is not safe");
+}

@@ -60,6 +60,8 @@ pub struct Ledger {
     pub allowance_reads: AtomicUsize,
     pub live: Mutex<Vec<Object>>,
     pub spare: Mutex<Vec<Object>>,
+    /// What jobs need whose records cannot be read.
+    pub unreadable: Mutex<Vec<Object>>,
     /// This many empty pages, which each take [`SLOW_PAGE`], come before those objects.
     pub slow_pages: AtomicUsize,
     /// Once the collector has collected something, it begins no further round while this is locked.
@@ -198,6 +200,11 @@ impl Shards for Ledger {
             let owner = ObjectOwner { user: "ada".into(), is_live: true };
             page.objects.push((owner, self.live.lock().clone()));
             page.spare = self.spare.lock().clone();
+            let unreadable = self.unreadable.lock();
+            page.lost = (!unreadable.is_empty()).then(|| {
+                let needed = vec![kiln_types::RootTags::of(unreadable.iter())];
+                kiln_protocol::LostJobs { shard: call.shard, job_count: 1, needed, spare: vec![] }
+            });
         }
         Ok(page)
     }
@@ -230,8 +237,8 @@ impl Shards for AsUser {
         self.0.roster().await
     }
 
-    async fn live_objects(&self, _: LiveObjects) -> Result<LiveObjectsPage, StoreError> {
-        unimplemented!()
+    async fn live_objects(&self, call: LiveObjects) -> Result<LiveObjectsPage, StoreError> {
+        self.0.live_objects(call).await
     }
 }
 

@@ -11,11 +11,12 @@ use kiln_protocol::{
     watch::{JobView, JobsCursor, JobsPage, ListJobs},
 };
 use kiln_types::JobId;
+use tokio::time::Instant;
 
 use super::views::job_view;
 use crate::{
     access::{may_act_for, may_take_id},
-    archive::{ArchiveReader, BlobError, JobDetail},
+    archive::{ArchiveReader, BlobError, HOLDERS_BACK_WITHIN, JobDetail},
     leader::Inbox,
 };
 
@@ -45,11 +46,18 @@ pub(super) async fn page(
         (page, segments, ledger.archive().clone())
     });
     let (mut page, segments, archive) = begun.await?;
+    let (reader, deadline) = (&inbox.archive, Instant::now() + HOLDERS_BACK_WITHIN);
     for unread in segments {
-        match add_archived(&mut page, &inbox.archive, &archive, only.as_deref(), unread).await {
+        let (number, segment) = (unread.number, unread.segment.clone());
+        let add = add_archived(&mut page, reader, &archive, only.as_deref(), unread);
+        match reader.unless_stranded(&segment, deadline, add).await {
             Ok(()) if page.jobs.len() >= PAGE_JOBS => break,
+            Ok(()) => {}
             // One lost segment must not hide all the older ones.
-            Ok(()) | Err(BlobError::Lost) => {}
+            Err(BlobError::Lost) => {
+                let ended_by = archive.latest_end_unix_us(number.saturating_add(1));
+                page.unreadable_ended_by_unix_us.get_or_insert(ended_by);
+            }
             Err(_) => return Err(NotLeader),
         }
     }

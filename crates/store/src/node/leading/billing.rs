@@ -50,11 +50,12 @@ pub(super) struct Recount {
 }
 
 impl Billing {
-    /// Charges every pack that somebody needs. The `held` ones may still be being added to.
+    /// Charges every pack that somebody needs. The `held` ones may still be being added to, and those
+    /// that were `held_before` may have been when the recount began.
     pub(super) fn take(
         roots: &Roots,
         packs: &Packs,
-        held: &[PackId],
+        (held, held_before): (&[PackId], &[PackId]),
         shares: Option<&Shares>,
     ) -> Self {
         let mut unpaid: HashMap<_, _> = packs.iter().map(|(&pack, it)| (pack, &**it)).collect();
@@ -67,7 +68,7 @@ impl Billing {
             let start = links.iter().map(|link| link.pack).collect();
             billing.claim_own_packs(&mut unpaid, start, payer);
         }
-        billing.list_attempts(packs, held, &unpaid);
+        billing.list_attempts(packs, (held, held_before), &unpaid);
         billing.bound_borrowing(roots, packs);
         for (pack, summary) in unpaid {
             let PackSummary { size_bytes, exemption, .. } = *summary;
@@ -147,28 +148,34 @@ impl Billing {
     }
 
     /// Lists the largest attempts of the runs that have a pack which is held, or is newly unneeded.
+    /// Those that have one which was held before come after them.
     fn list_attempts(
         &mut self,
         packs: &Packs,
-        held: &[PackId],
+        (held, held_before): (&[PackId], &[PackId]),
         unpaid: &HashMap<PackId, &PackSummary>,
     ) {
         let garbage = unpaid.values().filter(|it| it.exemption == Exemption::None).map(|it| it.run);
         let runs = held.iter().map(|pack| packs.get(pack)?.run).chain(garbage);
         let (runs, mut by_user) = (HashSet::<_>::from_iter(runs.flatten()), HashMap::new());
+        let earlier =
+            HashSet::<_>::from_iter(held_before.iter().filter_map(|it| packs.get(it)?.run));
         for (pack, summary) in packs.iter().filter(|it| it.1.exemption != Exemption::Exempt) {
-            let run = summary.run.filter(|run| runs.contains(run));
+            let run = summary.run.filter(|run| runs.contains(run) || earlier.contains(run));
             let (Some(user), Some(run)) = (&summary.writer, run) else { continue };
-            let none = AttemptWrites { run, writer: pack.writer(), size_bytes: 0 };
+            let writer = if summary.is_upload { run.uploader() } else { pack.writer() };
+            let none = AttemptWrites { run, writer, size_bytes: 0 };
             let attempts: &mut HashMap<_, _> = by_user.entry(user).or_default();
             attempts.entry(none.writer).or_insert(none).size_bytes += u64::from(summary.size_bytes);
         }
         let most = MAX_TRACKED_ATTEMPTS.min(MAX_LISTED_ATTEMPTS / by_user.len().max(1));
         for (user, attempts) in by_user {
             let mut attempts = Vec::from_iter(attempts.into_values());
-            attempts.sort_unstable_by_key(|it| Reverse(it.size_bytes));
+            attempts.sort_unstable_by_key(|it| Reverse((runs.contains(&it.run), it.size_bytes)));
+            let found = self.users.entry(user.clone()).or_default();
+            found.has_more_attempts = attempts.len() > most;
             attempts.truncate(most);
-            self.users.entry(user.clone()).or_default().attempts = attempts;
+            found.attempts = attempts;
         }
     }
 

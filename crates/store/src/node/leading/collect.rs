@@ -82,6 +82,7 @@ impl StoreNode {
             try_join_all(catalog.shards().map(|it| catalog.tick(it, period, None))).await?;
         sleep(period).await;
         let (_, mut last_live, _) = self.scan().await?;
+        let mut last_since_ms = None;
         loop {
             let advance = |(shard, from_ms)| catalog.tick(shard, period, Some(from_ms));
             since_ms = try_join_all(catalog.shards().zip(since_ms).map(advance)).await?;
@@ -90,13 +91,16 @@ impl StoreNode {
             catalog.account(AccountCommand::BeginRecount { round }).await?;
             let (mut packs, live, roots) = self.scan().await?;
             let before = std::mem::replace(&mut last_live, live.clone());
-            let since = |pack: &PackId| since_ms.get(usize::from(catalog.shard_of(&pack.0).0));
-            let held = packs.iter().filter(|(pack, it)| Some(&it.held_ms) >= since(pack));
-            let held = Vec::from_iter(held.map(|(&pack, _)| pack));
+            let held = self.held_since(&packs, &since_ms);
+            let held_before = last_since_ms.replace(since_ms.clone());
+            let held_before = held_before.map(|it| self.held_since(&packs, &it));
+            let (looks_back, held_before) =
+                (held_before.is_some(), held_before.unwrap_or_default());
             let shares = self.shares.lock().clone();
-            let billing = Billing::take(&roots, &packs, &held, shares.as_deref());
-            let roots = held.into_iter().chain(live.needed).chain(before.needed).collect();
-            remove_reachable(&mut packs, roots);
+            let billing = Billing::take(&roots, &packs, (&held, &held_before), shares.as_deref());
+            let kept = held.into_iter().chain(live.needed).chain(before.needed).collect();
+            let lost = roots.lost;
+            remove_reachable(&mut packs, kept);
             let Recount { figures, exemptions } = billing.finish(&packs);
             let mut spare = &live.spare | &before.spare;
             self.evict(&mut spare, &packs).await?;
@@ -106,9 +110,20 @@ impl StoreNode {
             for (exemption, packs) in exemptions {
                 catalog.exempt(packs, exemption).await?;
             }
-            catalog.account(AccountCommand::EndRecount { round, figures }).await?;
-            problem.clear();
+            catalog.account(AccountCommand::EndRecount { round, figures, looks_back }).await?;
+            match lost {
+                Some(lost) => problem.report(lost),
+                None => problem.clear(),
+            }
         }
+    }
+
+    /// The packs that have been held since their shards' clocks had these readings.
+    fn held_since(&self, packs: &Packs, since_ms: &[u64]) -> Vec<PackId> {
+        let since =
+            |pack: &PackId| since_ms.get(usize::from(self.cluster.catalog.shard_of(&pack.0).0));
+        let held = packs.iter().filter(|(pack, it)| Some(&it.held_ms) >= since(pack));
+        held.map(|(&pack, _)| pack).collect()
     }
 
     /// Reads every pack, and finds those that jobs and pins refer to.
@@ -118,8 +133,12 @@ impl StoreNode {
         let mut packs = scan_packs(catalog).await?;
         self.mark_reusable(std::mem::take(&mut referrers.reusable), &mut packs).await?;
         let roots = referrers.resolve(&packs);
-        let needed = roots.needed.iter().flat_map(|(_, links)| links).map(|it| it.pack).collect();
-        let live = LivePacks { needed, spare: roots.spare.iter().map(|it| it.pack).collect() };
+        let needed = roots.needed.iter().flat_map(|(_, links)| links).map(|it| it.pack);
+        let spare = roots.spare.iter().map(|it| it.pack);
+        let live = LivePacks {
+            needed: needed.chain(roots.maybe_needed.iter().copied()).collect(),
+            spare: spare.chain(roots.maybe_spare.iter().copied()).collect(),
+        };
         Ok((packs, live, roots))
     }
 

@@ -137,6 +137,9 @@ impl CompactionRound<'_> {
         self.marker
             .mark_as_spare(self.packs.values().map(Box::as_ref).filter(is_cache).collect())
             .await;
+        // This comes last, so that others still pay for what they need of those packs.
+        let maybe_used = roots.maybe_needed.iter().chain(&roots.maybe_spare);
+        self.marker.keep_all_reachable(maybe_used.copied().collect());
     }
 
     fn count_unused_rounds(&self) -> HashMap<PackId, u8> {

@@ -164,7 +164,7 @@ impl<'a> Marker<'a> {
             return;
         }
         if self.waiting_count >= MAX_WAITING_LINKS {
-            return self.keep_all_reachable(pack);
+            return self.keep_all_reachable(vec![pack]);
         }
         let is_leaf = summary.refs.is_empty();
         let waiting = self.waiting.entry(pack).or_insert_with(|| {
@@ -229,7 +229,7 @@ impl<'a> Marker<'a> {
         for (summary, outcome) in join_all(Vec::from_iter(step.into_iter().map(trace))).await {
             let pack = summary.location.pack;
             let Ok(replies) = outcome else {
-                self.keep_all_reachable(pack);
+                self.keep_all_reachable(vec![pack]);
                 continue;
             };
             for (cause, TracedRecords { records, size_bytes, links }) in replies {
@@ -241,9 +241,8 @@ impl<'a> Marker<'a> {
         }
     }
 
-    /// Keeps the whole of a pack whose links are unknown, and of all the packs that they might lead to.
-    fn keep_all_reachable(&mut self, pack: PackId) {
-        let mut unvisited = vec![pack];
+    /// Keeps the whole of packs whose links are unknown, and of all the packs that they might lead to.
+    pub fn keep_all_reachable(&mut self, mut unvisited: Vec<PackId>) {
         while let Some(pack) = unvisited.pop() {
             let Some(summary) = self.packs.get(&pack) else { continue };
             if !std::mem::replace(&mut self.marks.entry(pack).or_default().is_whole, true) {

@@ -1,12 +1,15 @@
 //! Reads what the cluster stores, and which objects its jobs and pins refer to.
 
-use std::{collections::HashMap, sync::Arc};
+use std::{
+    collections::{HashMap, HashSet},
+    sync::Arc,
+};
 
 use futures::future::{try_join, try_join_all};
 use kiln_catalog::{PackSummary, UserPin};
 use kiln_format::Link;
-use kiln_protocol::LiveObjectsPage;
-use kiln_types::{FIRST_OPERATOR, Handle, Home, Object, PackId};
+use kiln_protocol::{LiveObjectsPage, LostJobs};
+use kiln_types::{FIRST_OPERATOR, Handle, Home, Object, PackId, RootTags};
 use parking_lot::Mutex;
 
 use super::payer::{ChargeReason, NOBODY, Payer};
@@ -22,6 +25,7 @@ pub(super) struct Referrers {
     needed: Vec<(Payer, Vec<Object>)>,
     spare: Vec<Object>,
     shares_bytes: HashMap<Arc<str>, u64>,
+    lost: Vec<LostJobs>,
     /// The packs that have the roots of reusable results, for each user.
     pub reusable: Vec<(Arc<str>, Vec<PackId>)>,
 }
@@ -37,6 +41,12 @@ pub(super) struct Roots {
     pub shares_bytes: HashMap<Arc<str>, u64>,
     /// The sum of the shared bytes of each user's pins, if that is not zero.
     pub borrowed_bytes: HashMap<Arc<str>, u64>,
+    /// The packs that unreadable jobs may need. Which of their records is not known.
+    pub maybe_needed: Vec<PackId>,
+    /// The same, for those jobs' arguments and inner results.
+    pub maybe_spare: Vec<PackId>,
+    /// The first shard's unreadable jobs, without their tags.
+    pub lost: Option<LostJobs>,
 }
 
 /// Reads every pack from the catalog. Call this after reading the referrers, so that every pack
@@ -81,6 +91,7 @@ impl Referrers {
         }
         self.spare.extend(page.spare);
         self.reusable.extend(page.reusable);
+        self.lost.extend(page.lost);
     }
 
     /// Turns the referenced objects into roots, looking up the packs of those that came without a
@@ -108,6 +119,12 @@ impl Referrers {
         };
         let mut roots =
             Roots { shares_bytes: self.shares_bytes, borrowed_bytes, ..Roots::default() };
+        roots.maybe_needed = tagged(packs, self.lost.iter().flat_map(|it| &it.needed));
+        roots.maybe_spare = tagged(packs, self.lost.iter().flat_map(|it| &it.spare));
+        roots.lost = self.lost.iter().map(|it| it.shard).min().map(|shard| {
+            let counts = self.lost.iter().filter(|it| it.shard == shard).map(|it| it.job_count);
+            LostJobs { shard, job_count: counts.sum(), needed: Vec::new(), spare: Vec::new() }
+        });
         roots.spare.extend(self.spare.iter().flat_map(copies));
         self.needed.sort_by(|a, b| a.0.cmp(&b.0));
         for (payer, objects) in self.needed {
@@ -120,6 +137,26 @@ impl Referrers {
         }
         roots
     }
+}
+
+/// The packs that have any of these tags, or a name that has.
+fn tagged<'a>(packs: &Packs, lists: impl Iterator<Item = &'a RootTags>) -> Vec<PackId> {
+    let mut tags = HashSet::<u32>::new();
+    for list in lists {
+        match list {
+            RootTags::Listed(listed) => tags.extend(listed),
+            RootTags::Any => return packs.keys().copied().collect(),
+        }
+    }
+    if tags.is_empty() {
+        return Vec::new();
+    }
+    let is_tagged = |id: &[u8]| tags.contains(&RootTags::tag(id));
+    let tagged = packs.iter().filter(|(pack, summary)| {
+        let mut names = summary.names.iter().chain(&summary.superseded);
+        is_tagged(&pack.0) || names.any(|name| is_tagged(&name.hash))
+    });
+    tagged.map(|(&pack, _)| pack).collect()
 }
 
 /// The copies that a pin needs: the one that was pinned and, if that no longer has the object's
