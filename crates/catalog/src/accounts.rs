@@ -273,13 +273,13 @@ impl StorageAccount {
         self.uncounted_bytes = self.uncounted_bytes.saturating_sub(size_bytes);
     }
 
-    /// What is in their usage, but will be collected without their doing anything.
+    /// What is in their usage, but is only temporary or repeated. A live job may need both repeats,
+    /// as when a parent has given one to each of two children.
     fn garbage_bytes(&self) -> u64 {
-        let attempts = &self.attempts;
-        attempts
-            .repeated_bytes()
-            .saturating_add(attempts.temporary_bytes())
-            .min(self.usage.recent_bytes)
+        let (attempts, StorageUsage { recent_bytes, running_bytes, .. }) =
+            (&self.attempts, self.usage);
+        let size_bytes = attempts.repeated_bytes().saturating_add(attempts.temporary_bytes());
+        size_bytes.min(recent_bytes.saturating_add(running_bytes))
     }
 
     fn pooled_bytes(&self) -> u64 {
@@ -373,7 +373,9 @@ impl StorageAccounts {
         let quota_bytes = account.quota_bytes.unwrap_or_else(default_bytes);
         let (mut usage, is_default) = (account.usage, account.quota_bytes.is_none());
         let repeated_bytes = account.attempts.repeated_bytes().min(quota_bytes / REPEATS_DIVISOR);
-        usage.recent_bytes -= account.garbage_bytes().min(repeated_bytes + self.share_bytes(user));
+        let free_bytes = account.garbage_bytes().min(repeated_bytes + self.share_bytes(user));
+        usage.running_bytes -= free_bytes.saturating_sub(usage.recent_bytes);
+        usage.recent_bytes = usage.recent_bytes.saturating_sub(free_bytes);
         let (size_bytes, taken_over_bytes) =
             (account.borrowed.size_bytes(), account.borrowed.taken_over_bytes);
         // A default quota grows by half of whatever others release.
@@ -440,7 +442,11 @@ impl StorageAccounts {
         account.charge(wanted_bytes, wanted_by.map(|it| (it, wanted_bytes)).as_slice());
         wanted_by.into_iter().for_each(|it| account.attempts.note_asked(it.writer));
         let after = self.statement_of(user, &account, accepted_quota_bytes);
-        let lasting_bytes = account.usage.total_bytes() - account.garbage_bytes();
+        // It is no use for a temporary write to wait for its own attempt's to be collected.
+        let own = wanted_by.filter(|it| it.run == RunId::TEMPORARY);
+        let own_bytes = own.map_or(0, |it| it.size_bytes.saturating_sub(self.share_bytes(user)));
+        let lasting_bytes =
+            account.usage.total_bytes() - account.garbage_bytes().saturating_sub(own_bytes);
         match after.room_after(0) {
             Ok(room_bytes) => {
                 account.last_quota_bytes = Some(after.quota_bytes);

@@ -20,7 +20,8 @@ pub const MAX_TRACKED_ATTEMPTS: usize = 256;
 pub struct RunId(pub NonZeroU64);
 
 impl RunId {
-    /// The run of writes that only stand in for a guest's memory. Nothing that lasts leads to them.
+    /// The run of writes that only stand in for a guest's memory, or restore what is charged already.
+    /// Nothing that outlasts their job leads to them.
     pub const TEMPORARY: Self = Self(NonZeroU64::MAX);
 
     /// All of a user's uploads that are charged after one recount has begun, and before the next,

@@ -6,7 +6,8 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use kiln_observation::Recorder;
 use kiln_types::{
-    Ancestors, EmbeddedModule, Manifest, Object, Outcome, Refusal, Spec, Stopped, TaskId, TreeEntry,
+    Ancestors, EmbeddedModule, Failure, Manifest, Object, Outcome, Refusal, Spec, Stopped, TaskId,
+    TreeEntry,
 };
 
 /// Why the host did not read or write.
@@ -123,9 +124,10 @@ pub trait Host: Send + Sync + 'static {
     /// Begins a blob. At most [`MAX_WRITERS`](crate::MAX_WRITERS) are open at once.
     async fn create(&self) -> Result<Box<dyn BlobSink>, HostError>;
 
-    /// Moves a small blob's bytes out of its handle, and into the store.
-    async fn spill(&self, blob: Object) -> Result<Object, HostError> {
-        Ok(blob)
+    /// Moves a small blob's bytes out of its handle, and into the store. If the store refuses them,
+    /// it gives the failure for a guest that has no room for them either.
+    async fn spill(&self, blob: Object) -> Result<Result<Object, Failure>, Stopped> {
+        Ok(Ok(blob))
     }
 
     /// Makes one folder. The names are valid, distinct and in order.

@@ -131,3 +131,16 @@ fn every_handle_that_a_job_shows_can_be_fetched_pinned_and_given_to_another_job(
         assert!(cluster.get(&log).starts_with(line.as_bytes()));
     }
 }
+
+#[test]
+fn small_blobs_that_do_not_fit_in_a_tasks_memory_wait_for_room() {
+    let (cluster, _) = with_room(MIB);
+    await_waiting(&cluster, &cluster.submit("hold_small_files"));
+}
+
+#[test]
+fn small_blobs_that_fit_in_neither_memory_nor_quota_fail_their_task_for_the_quota() {
+    let cluster = Cluster::start_with("--nodes 2 --set disk_bytes=40000000");
+    cluster.kiln(&["quota", "ada", "1kB"]).ok();
+    cluster.run("hold_small_files --user ada").fails("over_quota");
+}

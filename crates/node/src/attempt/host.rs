@@ -14,8 +14,8 @@ use kiln_store::{
     BlobWriter, Lender, MAX_WAITING_HINTS, ReadAhead, RunId, Scratch, Store, StoreError, WriteTerms,
 };
 use kiln_types::{
-    Ancestors, Cap, EmbeddedModule, Item, Manifest, Object, Outcome, Publication, Refusal, Spec,
-    Stopped, TaskId, TreeEntry,
+    Ancestors, Cap, EmbeddedModule, Failure, FailureKind, Item, Manifest, Object, Outcome,
+    Publication, Refusal, Spec, Stopped, TaskId, TreeEntry,
 };
 use kiln_worker::Attempt;
 use parking_lot::Mutex;
@@ -158,8 +158,10 @@ fn write_terms(attempt: &Attempt) -> WriteTerms {
     let run = postcard::to_stdvec(&(attempt.id().task, terms.own_restarts));
     let hash = blake3::hash(&run.expect("plain data always encodes"));
     let run = u64::from_le_bytes(std::array::from_fn(|at| hash.as_bytes()[at]));
+    // All that a recomputation leaves is its original's packs, which are charged already.
+    let temporary = attempt.recomputes().map(|_| RunId::TEMPORARY);
     WriteTerms {
-        run: run.try_into().ok().map(RunId),
+        run: temporary.or(run.try_into().ok().map(RunId)),
         accepted_quota_bytes: terms.default_bytes,
         is_speculative: terms.is_speculative,
     }
@@ -325,11 +327,19 @@ impl kiln_sandbox::Host for AttemptHost {
         }))
     }
 
-    async fn spill(&self, blob: Object) -> Result<Object, HostError> {
+    async fn spill(&self, blob: Object) -> Result<Result<Object, Failure>, Stopped> {
         let scratch = self.buffers.spilled.get_or_init(|| self.scratch.temporary());
         let spilled = in_store(&self.node.store, &self.attempt, scratch.packed(&blob)).await;
         self.buffers.charge();
-        spilled
+        let kind =
+            || if scratch.is_over_quota() { FailureKind::OverQuota } else { FailureKind::Error };
+        match spilled {
+            Ok(spilled) => Ok(Ok(spilled)),
+            Err(HostError::Stopped(stopped)) => Err(stopped),
+            Err(HostError::Data(why)) => {
+                Ok(Err(Failure::new(kind(), format!("its small blobs could not be stored: {why}"))))
+            }
+        }
     }
 
     /// A large tree takes seconds to write, so this passes checkpoints at which the guest can be

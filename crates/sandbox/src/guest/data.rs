@@ -58,8 +58,11 @@ impl Guest {
     /// in theirs, and the rest go to the store.
     pub(super) async fn hold(&mut self, mut object: Object) -> Result<u32> {
         if self.handles.should_spill(&object) {
-            // If the store has no room for it, it takes the guest's memory instead.
-            object = reply(self.host.spill(object.clone()).await)?.unwrap_or(object);
+            match self.host.spill(object.clone()).await? {
+                Ok(spilled) => object = spilled,
+                // It takes the guest's memory instead.
+                Err(why) => self.handles.memory.note_refused(object.handle.len_bytes, why),
+            }
         }
         Ok(self.handles.hold(object)?)
     }

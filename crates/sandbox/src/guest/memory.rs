@@ -52,6 +52,8 @@ pub(super) struct MemoryLimiter {
     /// The bytes of the small blobs that are kept in their handles. That is the node's choice, so
     /// they do not count against the limit either.
     inline_bytes: u64,
+    /// The part of `size_bytes` that is small blobs which the store refused, and why it did.
+    refused: Option<(u64, Failure)>,
 }
 
 impl MemoryLimiter {
@@ -63,6 +65,7 @@ impl MemoryLimiter {
             outcomes_bytes: 0,
             arguments_bytes: 0,
             inline_bytes: 0,
+            refused: None,
         }
     }
 
@@ -74,6 +77,11 @@ impl MemoryLimiter {
     pub(super) fn size_with(&self, more_bytes: usize) -> Result<u64, Failure> {
         let size_bytes = self.size_bytes.saturating_add(more_bytes as u64);
         if size_bytes > self.limit_bytes {
+            if let Some((refused_bytes, why)) = &self.refused
+                && size_bytes.saturating_sub(*refused_bytes) <= self.limit_bytes
+            {
+                return Err(why.clone());
+            }
             let advice = match self.limit_bytes {
                 MAX_MEMORY_BYTES => "no task can have more, so stream its data or split it",
                 _ => "use less, or raise `memory`",
@@ -128,6 +136,11 @@ impl MemoryLimiter {
     pub(super) fn shrink(&mut self, by_bytes: u64) {
         self.size_bytes -= by_bytes;
         self.report();
+    }
+
+    /// Call this before a small blob is charged to the guest, because the store has refused it.
+    pub(super) fn note_refused(&mut self, len_bytes: u64, why: Failure) {
+        self.refused.get_or_insert((0, why)).0 += len_bytes;
     }
 
     /// Whether another small blob may be kept in its handle.

@@ -9,6 +9,7 @@ use std::{
 };
 
 use kiln_catalog::{Exemption, MAX_BATCH_LEN};
+use kiln_format::Link;
 use kiln_types::{Object, PackId};
 
 use super::{Scratch, StoreNode, waiting::WriteOwner};
@@ -25,17 +26,18 @@ impl Scratch {
         if borrowed.is_empty() {
             return Ok(());
         }
-        let charge = node.end_exemptions(user, borrowed, self.owner());
+        let charge = node.end_exemptions(user, roots, borrowed, self.owner());
         self.0.node.reader.on_runtime(|_| charge).await
     }
 }
 
 impl StoreNode {
-    /// Charges `user` for the exempt packs of theirs that `seen` leads to. It follows the
-    /// references that a recount would.
+    /// Charges `user` for the exempt packs of theirs that `roots` need. It looks for them from
+    /// `seen`, by the references that a recount would follow.
     async fn end_exemptions(
         self: Arc<Self>,
         user: Arc<str>,
+        roots: Vec<Link>,
         mut seen: BTreeSet<PackId>,
         owner: Weak<WriteOwner>,
     ) -> Result<()> {
@@ -55,6 +57,13 @@ impl StoreNode {
         // Those are in the account already, so all that matters is whether it has any room.
         if has_ended {
             self.charge_older(&user, 1, &owner).await?;
+        }
+        // References also lead to what was only stored beside the outputs.
+        if exempt.len() > 1
+            && let Ok(reached) = self.measure(&user, roots).await
+            && reached.gap.is_none()
+        {
+            exempt.retain(|&(pack, _)| reached.has(pack));
         }
         for packs in exempt.chunks(MAX_BATCH_LEN) {
             self.take_up(&user, packs.to_vec(), &owner).await?;

@@ -75,7 +75,7 @@ pub struct WriteTerms {
 impl WriteTerms {
     /// A sibling's writes come on top of its attempt's own, so they are a run of their own.
     pub(super) fn of_sibling(self) -> Self {
-        Self { run: self.run.and_then(|run| run.0.checked_add(1)).map(RunId), ..self }
+        Self { run: self.run.map(|run| RunId(run.0.saturating_add(1))), ..self }
     }
 }
 
@@ -422,9 +422,7 @@ impl StoreNode {
                     Err(refusal) => refusal,
                 };
             let attempt = owner.upgrade().and_then(|owner| owner.attempt.get().copied());
-            let is_temporary =
-                write.by.as_ref().is_some_and(|it| it.terms.run == Some(RunId::TEMPORARY));
-            if !is_for_now || is_temporary || attempt.is_none() || Instant::now() > deadline {
+            if !is_for_now || attempt.is_none() || Instant::now() > deadline {
                 return Err(StoreError::OverQuota(over));
             }
             // What it would wait for may be the live original's, which waits for it in turn.

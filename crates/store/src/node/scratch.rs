@@ -114,12 +114,9 @@ impl Scratch {
     }
 
     /// A sibling for what only stands in for the attempt's memory. Nothing that leaves the attempt
-    /// may lead to its packs, so they count as garbage from the start. Its writes never wait for room.
+    /// may lead to its packs, so they count as garbage from the start.
     pub fn temporary(&self) -> Self {
-        let sibling =
-            self.sibling_with(|terms| WriteTerms { run: Some(RunId::TEMPORARY), ..terms });
-        sibling.stop_waiting_for_room();
-        sibling
+        self.sibling_with(|terms| WriteTerms { run: Some(RunId::TEMPORARY), ..terms })
     }
 
     fn sibling_with(&self, terms: fn(WriteTerms) -> WriteTerms) -> Self {

@@ -123,6 +123,10 @@ impl Reached {
         }
     }
 
+    pub fn has(&self, pack: PackId) -> bool {
+        self.packs.contains_key(&pack)
+    }
+
     pub fn size_bytes(&self) -> u64 {
         self.packs.values().map(|it| u64::from(it.size_bytes)).sum()
     }

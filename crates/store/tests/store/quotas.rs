@@ -4,7 +4,7 @@ use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
 use kiln_catalog::{AccountCommand, Command};
 use kiln_store::{Durability, RunId, Scratch, StoreError, Tuning, WriteTerms};
-use kiln_types::{AttemptId, Item, JobId, TreeEntry};
+use kiln_types::{AttemptId, Item, JobId, Object, TreeEntry};
 use tokio::time::timeout;
 
 use crate::rig::*;
@@ -311,4 +311,66 @@ async fn what_stands_in_for_an_attempts_memory_leaves_its_quota_to_its_result() 
     assert_eq!(store(scratch.temporary(), 8_000_000).await, Ok(()));
     assert_eq!(store(scratch.clone(), 4_000_000).await, Ok(()));
     assert!(is_refused(&store(scratch, 4_000_000).await));
+}
+
+async fn used_bytes(rig: &Rig) -> u64 {
+    rig.client_of("ada").usage().await.unwrap()[0].usage.total_bytes()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn what_two_attempts_wrote_counts_once_even_if_a_live_job_needs_both() {
+    let rig = Rig::new(3, COLLECTING);
+    rig.ledger.catalogs[0].lock().set_disks([1 << 30; 3].into_iter());
+    rig.client().set_quota("ada", Some(5_000_000)).await.unwrap();
+    // The second is the same task after a fault, and the third its recomputation.
+    for run in [RunId(1.try_into().unwrap()), RunId(1.try_into().unwrap()), RunId::TEMPORARY] {
+        let scratch = attempt_of(&rig, "ada").1;
+        scratch.set_terms(WriteTerms { run: Some(run), ..WriteTerms::default() });
+        let blob = [write(&scratch, &data(1, 4_000_000)).await];
+        let given = scratch.persist(&blob, Durability::Arguments).await.unwrap().0;
+        rig.ledger.live.lock().extend(given);
+        drop(scratch);
+        await_collections(&rig).await;
+        assert!(used_bytes(&rig).await < 4_100_000);
+    }
+}
+
+/// Has ada write a folder of five files of 4 MiB, which is then spare. Returns the files.
+async fn spare_folder(rig: &Rig) -> Vec<Object> {
+    let (scratch, mut files) = (attempt_of(rig, "ada").1, Vec::new());
+    for seed in 0..5 {
+        files.push(write(&scratch, &data(seed, 4 * MIB)).await);
+    }
+    let entry = |(at, object): (usize, &Object)| TreeEntry {
+        name: at.to_string(),
+        item: Item::File { object: object.clone(), executable: false },
+    };
+    files.push(scratch.make_tree(files.iter().enumerate().map(entry).collect()).await.unwrap());
+    let mut files = scratch.persist(&files, Durability::Result).await.unwrap().0;
+    rig.ledger.spare.lock().extend(files.pop());
+    files
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_file_of_a_spare_folder_is_not_charged_as_the_whole_folder() {
+    let rig = Rig::new(3, COLLECTING);
+    let files = spare_folder(&rig).await;
+    rig.ledger.live.lock().push(files[2].clone());
+    let is_one_file = async || (4..10).contains(&(used_bytes(&rig).await >> 20));
+    await_collections(&rig).await;
+    eventually("only its packs are charged", is_one_file).await;
+
+    rig.client().set_quota("ada", Some(19 * MIB as u64)).await.unwrap();
+    let scratch = attempt_of(&rig, "ada").1;
+    scratch.set_terms(WriteTerms::default());
+    assert_eq!(scratch.charge_outputs(&files[..1]).await, Ok(()));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_rest_of_a_spare_folder_is_evicted_although_one_file_is_needed() {
+    let rig = Rig::with(vec![0], COLLECTING, 23 * MIB as u64);
+    let files = spare_folder(&rig).await;
+    rig.ledger.live.lock().push(files[2].clone());
+    eventually("there is room", async || rig.total(|it| it.durable_bytes) < 10 * MIB as u64).await;
+    assert!(rig.store(0).read(&files[2], 0..u64::MAX).await.unwrap() == data(2, 4 * MIB));
 }

@@ -9,11 +9,12 @@
 use std::{
     cmp::Reverse,
     collections::{BTreeMap, HashMap, HashSet},
+    hash::{BuildHasher, RandomState},
     sync::Arc,
 };
 
-use kiln_catalog::{AttemptWrites, Exemption, MAX_TRACKED_ATTEMPTS, PackSummary, Recounted};
-use kiln_types::PackId;
+use kiln_catalog::{AttemptWrites, Exemption, MAX_TRACKED_ATTEMPTS, PackSummary, Recounted, RunId};
+use kiln_types::{PackId, WriterId};
 
 use super::{
     payer::{ChargeReason, NOBODY, Payer},
@@ -23,9 +24,50 @@ use super::{
 /// A recount lists at most this many attempts of all users together, which take about 1 MB.
 const MAX_LISTED_ATTEMPTS: usize = 32_768;
 
-/// Who pays how many bytes of each pack that is in use, if its writer does not need it. The compactor
-/// finds this, so it is up to a round older than the collector's scan.
-pub(in crate::node) struct Shares(pub(super) HashMap<PackId, Vec<(Payer, u32)>>);
+/// What the compactor has found by following links. It is up to a round older than the collector's scan.
+pub(in crate::node) struct Shares {
+    /// Who pays how many bytes of each pack that is in use, if its writer does not need it.
+    pub(super) by_pack: HashMap<PackId, Vec<(Payer, u32)>>,
+    pub(super) bystanders: Bystanders,
+}
+
+/// The packs that needed packs refer to, although no needed object has a record in them. One pack of
+/// nodes may have the tops of many files, of which only one is needed.
+#[derive(Default)]
+pub(super) struct Bystanders {
+    packs: HashSet<PackId>,
+    /// The hashes of the roots that were needed then.
+    roots: HashSet<u64>,
+    hasher: RandomState,
+}
+
+impl Bystanders {
+    pub(super) fn find(roots: &Roots, packs: &Packs, is_needed: impl Fn(&PackId) -> bool) -> Self {
+        let refs = packs.iter().filter(|it| is_needed(it.0)).flat_map(|it| &it.1.refs);
+        let mut found = Self::default();
+        found.packs.extend(refs.filter(|it| !is_needed(it)));
+        if !found.packs.is_empty() {
+            let links = roots.needed.iter().flat_map(|(_, links)| links);
+            found.roots = links.map(|link| found.hasher.hash_one(link)).collect();
+        }
+        found
+    }
+
+    /// Those that no newer root could need either.
+    fn still(&self, roots: &Roots, packs: &Packs) -> HashSet<PackId> {
+        let (mut left, mut seen) = (self.packs.clone(), HashSet::new());
+        let links = roots.needed.iter().flat_map(|(_, links)| links);
+        let newer = links.filter(|link| !self.roots.contains(&self.hasher.hash_one(link)));
+        let mut unvisited = Vec::from_iter(newer.map(|link| link.pack));
+        while let Some(pack) = unvisited.pop().filter(|_| !left.is_empty()) {
+            if seen.insert(pack) {
+                left.remove(&pack);
+                unvisited.extend(packs.get(&pack).into_iter().flat_map(|it| &it.refs));
+            }
+        }
+        left
+    }
+}
 
 #[derive(Default)]
 pub(super) struct Billing {
@@ -34,6 +76,9 @@ pub(super) struct Billing {
     unclaimed: Vec<Unclaimed>,
     /// The packs whose exemption is out of date, under the one that they should have.
     exemptions: BTreeMap<Exemption, Vec<PackId>>,
+    bystanders: HashSet<PackId>,
+    /// The runs whose packs live jobs need, each with its writer unless there are several.
+    live_runs: HashMap<RunId, Option<WriterId>>,
 }
 
 struct Unclaimed {
@@ -59,7 +104,8 @@ impl Billing {
         shares: Option<&Shares>,
     ) -> Self {
         let mut unpaid: HashMap<_, _> = packs.iter().map(|(&pack, it)| (pack, &**it)).collect();
-        let mut billing = Self::default();
+        let bystanders = shares.map(|it| it.bystanders.still(roots, packs)).unwrap_or_default();
+        let mut billing = Self { bystanders, ..Self::default() };
         for (user, &size_bytes) in &roots.shares_bytes {
             billing
                 .charge(&Payer { reason: ChargeReason::Finished, user: user.clone() }, size_bytes);
@@ -72,7 +118,7 @@ impl Billing {
         billing.bound_borrowing(roots, packs);
         for (pack, summary) in unpaid {
             let PackSummary { size_bytes, exemption, .. } = *summary;
-            if let Some(shares) = shares.and_then(|shares| shares.0.get(&pack)) {
+            if let Some(shares) = shares.and_then(|shares| shares.by_pack.get(&pack)) {
                 billing.charge_shares(summary, shares);
             } else if let Some(writer) = summary.writer.clone() {
                 billing.unclaimed.push(Unclaimed { pack, writer, size_bytes, exemption });
@@ -107,7 +153,15 @@ impl Billing {
         let mut size_bytes = 0;
         while let Some(pack) = roots.pop() {
             let is_own = |summary: &&&PackSummary| summary.writer.as_ref() == Some(&payer.user);
-            if let Some(&summary) = unpaid.get(&pack).filter(is_own) {
+            if let Some(&summary) = unpaid.get(&pack).filter(is_own)
+                && !self.bystanders.contains(&pack)
+            {
+                if let (Some(run), ChargeReason::Running, false) =
+                    (summary.run, payer.reason, summary.is_upload)
+                {
+                    let writer = self.live_runs.entry(run).or_insert(Some(pack.writer()));
+                    *writer = writer.filter(|&it| it == pack.writer());
+                }
                 unpaid.remove(&pack);
                 size_bytes += u64::from(summary.size_bytes);
                 roots.extend(&summary.refs);
@@ -148,7 +202,8 @@ impl Billing {
     }
 
     /// Lists the largest attempts of the runs that have a pack which is held, or is newly unneeded.
-    /// Those that have one which was held before come after them.
+    /// So it does for repeats that live jobs need. The runs that have a pack which was held before,
+    /// or which a live job needs and may yet write again, come after those unless they are very large.
     fn list_attempts(
         &mut self,
         packs: &Packs,
@@ -157,11 +212,16 @@ impl Billing {
     ) {
         let garbage = unpaid.values().filter(|it| it.exemption == Exemption::None).map(|it| it.run);
         let runs = held.iter().map(|pack| packs.get(pack)?.run).chain(garbage);
+        let repeats =
+            self.live_runs.iter().filter(|it| it.1.is_none() || *it.0 == RunId::TEMPORARY);
+        let runs = runs.chain(repeats.map(|it| Some(*it.0)));
         let (runs, mut by_user) = (HashSet::<_>::from_iter(runs.flatten()), HashMap::new());
         let earlier =
             HashSet::<_>::from_iter(held_before.iter().filter_map(|it| packs.get(it)?.run));
         for (pack, summary) in packs.iter().filter(|it| it.1.exemption != Exemption::Exempt) {
-            let run = summary.run.filter(|run| runs.contains(run) || earlier.contains(run));
+            let run = summary.run.filter(|run| {
+                runs.contains(run) || earlier.contains(run) || self.live_runs.contains_key(run)
+            });
             let (Some(user), Some(run)) = (&summary.writer, run) else { continue };
             let writer = if summary.is_upload { run.uploader() } else { pack.writer() };
             let none = AttemptWrites { run, writer, size_bytes: 0 };
@@ -171,7 +231,9 @@ impl Billing {
         let most = MAX_TRACKED_ATTEMPTS.min(MAX_LISTED_ATTEMPTS / by_user.len().max(1));
         for (user, attempts) in by_user {
             let mut attempts = Vec::from_iter(attempts.into_values());
-            attempts.sort_unstable_by_key(|it| Reverse((runs.contains(&it.run), it.size_bytes)));
+            attempts.sort_unstable_by_key(|it| Reverse(it.size_bytes));
+            let largest_count = attempts.len().min(most / 4);
+            attempts[largest_count..].sort_by_key(|it| !runs.contains(&it.run));
             let found = self.users.entry(user.clone()).or_default();
             found.has_more_attempts = attempts.len() > most;
             attempts.truncate(most);

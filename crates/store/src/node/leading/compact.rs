@@ -22,7 +22,7 @@ use kiln_types::{Handle, PackId, RecordSet};
 use tokio::time::{Instant, sleep};
 
 use super::{
-    billing::Shares,
+    billing::{Bystanders, Shares},
     mark::{KeepReason, Marker, PackMark, is_sparse},
     payer::{ChargeReason, Payer},
     roots::{Packs, Referrers, Roots, scan_packs},
@@ -113,23 +113,33 @@ impl StoreNode {
         let mut round =
             CompactionRound { node: self, packs: &packs, marker: Marker::new(self, &packs), last };
 
-        round.mark_referred(&roots, is_nearly_full).await;
+        let bystanders = round.mark_referred(&roots, is_nearly_full).await;
         let unused_rounds = round.count_unused_rounds();
         let mut waste = round.find_unused(&roots, &unused_rounds).await;
         round.prune_names(&mut waste).await?;
-        *self.shares.lock() = Some(Arc::new(round.shares(&waste, is_nearly_full)));
+        *self.shares.lock() =
+            Some(Arc::new(Shares { by_pack: round.shares(&waste, is_nearly_full), bystanders }));
         round.prune_records(&mut waste).await?;
         Ok(CompactorState { unused_rounds, ..round.condemn(waste).await? })
     }
 }
 
 impl CompactionRound<'_> {
-    async fn mark_referred(&mut self, roots: &Roots, is_nearly_full: bool) {
+    async fn mark_referred(&mut self, roots: &Roots, is_nearly_full: bool) -> Bystanders {
         let needed = roots.needed.iter().flat_map(|(payer, links)| {
             links.iter().map(|&link| (KeepReason::Needed(payer.clone()), link))
         });
         self.marker.mark(Vec::from_iter(needed).into_iter()).await;
-        let spare = Vec::from_iter(roots.spare.iter().map(|&link| (KeepReason::Spare, link)));
+        let bystanders =
+            Bystanders::find(roots, self.packs, |it| self.marker.marks.contains_key(it));
+        // The collector cannot evict what a needed pack refers to, and nobody pays for it.
+        let is_evicted = |link: &&Link| {
+            is_nearly_full
+                && self.packs.get(&link.pack).is_some_and(|it| !it.refs.is_empty())
+                && self.marker.marks.contains_key(&link.pack)
+        };
+        let spare = roots.spare.iter().filter(|it| !is_evicted(it));
+        let spare = Vec::from_iter(spare.map(|&link| (KeepReason::Spare, link)));
         self.marker.mark(spare.into_iter()).await;
         // The results that are stored for reuse cannot be listed, so their packs stay whole while there is room.
         let is_cache =
@@ -140,6 +150,7 @@ impl CompactionRound<'_> {
         // This comes last, so that others still pay for what they need of those packs.
         let maybe_used = roots.maybe_needed.iter().chain(&roots.maybe_spare);
         self.marker.keep_all_reachable(maybe_used.copied().collect());
+        bystanders
     }
 
     fn count_unused_rounds(&self) -> HashMap<PackId, u8> {
@@ -296,7 +307,11 @@ impl CompactionRound<'_> {
     }
 
     /// Works out who pays for each pack that its writer does not need.
-    fn shares(&self, waste: &BTreeMap<PackId, PackWaste>, is_nearly_full: bool) -> Shares {
+    fn shares(
+        &self,
+        waste: &BTreeMap<PackId, PackWaste>,
+        is_nearly_full: bool,
+    ) -> HashMap<PackId, Vec<(Payer, u32)>> {
         let share = |pack, summary: &PackSummary| {
             let marked = self.marker.marks.get(&pack).map_or(&[][..], |mark| &mark.shares);
             let held = waste.get(&pack).map_or(&[][..], |pack_waste| &pack_waste.held_bytes);
@@ -305,7 +320,7 @@ impl CompactionRound<'_> {
             let is_cache_free = !is_nearly_full && self.last.unused_rounds.get(&pack) == Some(&0);
             Some((pack, split(summary, marked, held, is_cache_free)?))
         };
-        Shares(self.packs.iter().filter_map(|(pack, summary)| share(*pack, summary)).collect())
+        self.packs.iter().filter_map(|(pack, summary)| share(*pack, summary)).collect()
     }
 }
 
