@@ -8,4 +8,4 @@
 
 **Fix.** Results of any size are checked, and those records are counted. Whatever makes live jobs fill the room [ends the largest](others-jobs-fail-a-small-build.md).
 
-**Test.** `small_results_cannot_take_a_job_past_the_disks_room` in `crates/ledger/src/tests/bounds.rs`. It was seen to fail on the code from before. The script holds; its control was not run.
+**Test.** `small_results_cannot_take_a_job_past_the_disks_room` in `crates/ledger/src/tests/room.rs`. It was seen to fail on the code from before. The script holds; its control was not run.

@@ -20,6 +20,7 @@ pub struct Replicas<C>(Arc<ReplicasInner<C>>);
 
 struct ReplicasInner<C> {
     disk: Arc<dyn ReplicaDisk>,
+    drafting: Arc<tokio::sync::Mutex<()>>,
     peers: Arc<Peers>,
     config: ConsensusConfig,
     incarnation: Incarnation,
@@ -55,6 +56,7 @@ impl<C: LogCommand> Replicas<C> {
             incarnation: info.node.incarnation,
             runtime: runtime::Handle::current(),
             started,
+            drafting: Arc::default(),
             handles: Mutex::default(),
             origins: Mutex::default(),
         }));
@@ -126,6 +128,7 @@ impl<C: LogCommand> Replicas<C> {
                 disk: node.disk.clone(),
                 shard,
                 syncs_seals: node.config.syncs_seals,
+                drafting: node.drafting.clone(),
             };
             let (handle, requests) =
                 ReplicaHandle::new(files, node.peers.clone(), node.config.clone());

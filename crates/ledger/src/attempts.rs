@@ -127,7 +127,9 @@ impl Ledger {
 
     /// Gives a waiting task its next attempt, with [`Effect::Assigned`].
     pub(crate) fn assign(&mut self, task: TaskId, node: NodeRef) {
-        if self.task(task).is_some_and(|task| task.state == TaskState::Waiting) {
+        if self.task(task).is_some_and(|task| task.state == TaskState::Waiting)
+            && !self.hold_if_short(task)
+        {
             self.begin_attempt(task, node);
         }
     }
@@ -179,6 +181,9 @@ impl Ledger {
             return self.displace(attempt, AttemptExit::Fenced);
         }
         if self.would_show_unconfirmed_names(attempt, &action) {
+            return self.requeue(attempt, AttemptExit::Fenced);
+        }
+        if self.growth_bytes(&action).is_some_and(|it| !self.finds_room(attempt.task.job, it)) {
             return self.requeue(attempt, AttemptExit::Fenced);
         }
         match action {

@@ -88,7 +88,7 @@ impl Ledger {
             LedgerCommand::Drain { node, draining, version } => {
                 self.roster.set_draining(node, draining, version)
             }
-            LedgerCommand::SetRoom { size_bytes } => self.room.resize(size_bytes),
+            LedgerCommand::SetRoom { size_bytes } => self.resize_room(size_bytes),
             LedgerCommand::CountRestart(node) => self.roster.count_restart(node),
             LedgerCommand::ForgetRestarts(node) => self.roster.forget_restarts(node),
             LedgerCommand::Forget(node) => {
@@ -96,7 +96,7 @@ impl Ledger {
                 self.refuse_unplaceable();
             }
         }
-        self.make_room();
+        self.review_room();
         self.update_history(details);
         effects.append(&mut self.effects);
     }

@@ -77,10 +77,6 @@ impl Ledger {
             self.end(id.job.root(), Failure::from(Refusal::TooMuchLiveWork { limit }).into());
             return false;
         }
-        if let Err(refusal) = self.room.check_result(&job.user) {
-            self.end(id.job.root(), Failure::from(refusal).into());
-            return false;
-        }
         self.room.take(&job.user, id.job, size_bytes);
         job.add_weight(id, Weight { tasks: 0, size_bytes, staged_bytes });
         self.quotas.add(&job.user, 0, size_bytes);
@@ -106,7 +102,7 @@ impl Ledger {
     pub fn check_submission(&self, job: &Submission) -> Result<(), Refusal> {
         self.roster.check_eligible(&job.spec.options)?;
         self.retention.check(&job.user)?;
-        self.room.check_task(&job.user)?;
+        self.room.check_job(&job.user, job.size_bytes())?;
         self.quotas.check(&job.user, 1)
     }
 

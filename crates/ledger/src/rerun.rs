@@ -8,7 +8,7 @@ use std::sync::Arc;
 use kiln_types::{JobId, Object, ObjectKind, Outcome, Refusal, Spec, SpecHash, TaskId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Effect, Job, Submission, Task, TaskState, restarts::Weight};
+use crate::{Effect, Job, Submission, Task, TaskState, restarts::Weight, room::TASK_BYTES};
 
 /// The stand-ins go into the log together, and are gathered on the leader's thread.
 const MAX_STAND_IN_BYTES: usize = 8 << 20;
@@ -62,6 +62,13 @@ impl Submission {
             default_quota_bytes: 0,
             stand_ins,
         }))
+    }
+
+    /// About what the job takes in the ledger at first.
+    pub(crate) fn size_bytes(&self) -> u64 {
+        let stand_ins =
+            self.stand_ins.iter().map(|it| it.spec.size_bytes() + it.outcome.size_bytes());
+        stand_ins.chain([self.spec.size_bytes()]).map(|it| TASK_BYTES + it as u64).sum()
     }
 
     /// The objects that the job's root is given, in its spec or as the results of stand-ins.

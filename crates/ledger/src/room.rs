@@ -1,14 +1,25 @@
-//! What jobs take of the replicas' disks, from their submit until they are archived. A replica that
-//! cannot write its log stops, so work that would not fit is refused or ended.
+//! What jobs take of the replicas' disks and memory, from their submit until they are archived. A
+//! replica that cannot write its log stops, so the ledger takes nothing that would not fit.
 //!
-//! When room is short it is always those who have the most who give way, whoever came first.
+//! A job fails only if its own user has reached their *limit*. If it is others who have the room, the job
+//! is *short*: the attempt whose spawn or result did not fit is taken away, and the job's tasks are *held*
+//! until there is room.
+//!
+//! Jobs free room only by ending, so they must not all wait for each other. As in the banker's algorithm,
+//! all users but the largest therefore keep within a *pool*, which is the room less one user's limit. The
+//! largest can always go on to that limit, and once their jobs have ended the next largest can.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem,
+    sync::Arc,
+};
 
-use kiln_types::{Failure, JobId, Refusal};
+use kiln_protocol::events::Action;
+use kiln_types::{Failure, JobId, Object, Refusal, TaskId};
 use serde::{Deserialize, Serialize};
 
-use crate::Ledger;
+use crate::{Effect, Ledger, TaskState};
 
 /// About what a task takes in a snapshot with one attempt, besides its spec and outcome.
 pub(crate) const TASK_BYTES: u64 = 384;
@@ -16,19 +27,61 @@ pub(crate) const TASK_BYTES: u64 = 384;
 pub(crate) const ATTEMPT_BYTES: u64 = 64;
 /// Disks that are nearly full of something else must not stop ordinary builds.
 const LEAST_ROOM_BYTES: u64 = 64 << 20;
-/// A user who has less than this is never refused.
-const FEW_BYTES: u64 = 1 << 20;
-/// Looking for a job to end takes a pass over all of them, so it is done only after this much growth.
-const REVIEW_EVERY_BYTES: u64 = 256 << 10;
+/// Every replica also has all of it in memory.
+const MAX_ROOM_BYTES: u64 = 16 << 30;
+/// More than `quota.rs` lets a user have, which leaves something for their orphans.
+const MAX_LIMIT_BYTES: u64 = 5 << 30;
+/// A job is accepted only if it could grow by this much at once.
+const HEADROOM_BYTES: u64 = 256 << 10;
+/// How many held tasks one command lets go, so that a large job does not stall the leader.
+const RELEASE_STEP: usize = if cfg!(test) { 64 } else { 4_096 };
+/// How many periods of archiving a job waits for its own user's finished jobs to be stored.
+const MAX_WAITS_FOR_ARCHIVE: u8 = 10;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Room {
     /// As a leader last measured it.
     measured_bytes: Option<u64>,
-    by_job: BTreeMap<JobId, u64>,
-    by_user: BTreeMap<Arc<str>, u64>,
+    by_job: BTreeMap<JobId, JobRoom>,
+    by_user: BTreeMap<Arc<str>, UserRoom>,
     total_bytes: u64,
-    unreviewed_bytes: u64,
+    /// What the largest user has.
+    largest_bytes: u64,
+    shortages: BTreeMap<JobId, Shortage>,
+    /// Whether some job may no longer be short.
+    is_review_due: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+struct JobRoom {
+    size_bytes: u64,
+    /// The limit when it was accepted. It does not fail for less, whatever fills the disks afterwards.
+    limit_bytes: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+struct UserRoom {
+    size_bytes: u64,
+    /// The part that is in jobs which have ended.
+    ended_bytes: u64,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+struct Shortage {
+    /// The most that has not fitted. It is `None` once there is room, while the held tasks are let go.
+    needed_bytes: Option<u64>,
+    held: BTreeSet<TaskId>,
+    waits_for_archive: u8,
+}
+
+/// Whether a job may grow.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Verdict {
+    Fits,
+    WaitsForOthers,
+    /// Its user is at their limit, but only with jobs that have ended.
+    WaitsForArchive,
+    PastLimit,
 }
 
 impl Room {
@@ -36,23 +89,40 @@ impl Room {
         self.measured_bytes
     }
 
-    pub(crate) fn resize(&mut self, size_bytes: u64) {
-        (self.measured_bytes, self.unreviewed_bytes) = (Some(size_bytes), REVIEW_EVERY_BYTES);
+    pub(crate) fn open(&mut self, user: &Arc<str>, job: JobId, size_bytes: u64) {
+        let limit_bytes = self.measured_bytes.map_or(0, |_| self.limit_bytes());
+        self.by_job.insert(job, JobRoom { size_bytes: 0, limit_bytes });
+        self.take(user, job, size_bytes);
     }
 
     pub(crate) fn take(&mut self, user: &Arc<str>, job: JobId, size_bytes: u64) {
-        *self.by_job.entry(job).or_default() += size_bytes;
-        *self.by_user.entry(user.clone()).or_default() += size_bytes;
+        self.by_job.entry(job).or_default().size_bytes += size_bytes;
         self.total_bytes += size_bytes;
-        self.unreviewed_bytes = self.unreviewed_bytes.saturating_add(size_bytes);
+        let own = self.by_user.entry(user.clone()).or_default();
+        let was_smaller = own.size_bytes < self.largest_bytes;
+        own.size_bytes += size_bytes;
+        if own.size_bytes >= self.largest_bytes {
+            self.largest_bytes = own.size_bytes;
+            self.is_review_due |= was_smaller;
+        }
+    }
+
+    /// The job has ended, and keeps its room until it is archived.
+    pub(crate) fn close(&mut self, user: &str, job: JobId) {
+        self.shortages.remove(&job);
+        if let (Some(own), Some(job)) = (self.by_user.get_mut(user), self.by_job.get(&job)) {
+            own.ended_bytes += job.size_bytes;
+        }
     }
 
     pub(crate) fn give_back(&mut self, user: &str, job: JobId) {
-        let Some(used_bytes) = self.by_user.get_mut(user) else { return };
-        let freed_bytes = self.by_job.remove(&job).unwrap_or(0);
-        *used_bytes -= freed_bytes;
+        let Some(own) = self.by_user.get_mut(user) else { return };
+        let freed_bytes = self.by_job.remove(&job).map_or(0, |it| it.size_bytes);
+        own.size_bytes -= freed_bytes;
+        own.ended_bytes = own.ended_bytes.saturating_sub(freed_bytes);
         self.total_bytes -= freed_bytes;
-        if *used_bytes == 0 {
+        self.is_review_due = true;
+        if own.size_bytes == 0 {
             self.by_user.remove(user);
         }
     }
@@ -60,67 +130,210 @@ impl Room {
     /// Whether it counts exactly these jobs.
     #[cfg(test)]
     pub(crate) fn counts<'a>(&self, jobs: impl Iterator<Item = &'a JobId>) -> bool {
-        self.by_job.keys().eq(jobs) && self.total_bytes == self.by_job.values().sum::<u64>()
+        self.by_job.keys().eq(jobs)
+            && self.total_bytes == self.by_job.values().map(|it| it.size_bytes).sum::<u64>()
+            && self.largest_bytes == self.measure_largest()
     }
 
-    /// A user may add tasks until they have seven eighths of the room. Once all of it is taken, only
-    /// those may who have under half as much as the largest user.
-    pub(crate) fn check_task(&self, user: &str) -> Result<(), Refusal> {
-        self.check(user, |size_bytes| match self.total_bytes < size_bytes {
-            true => size_bytes / 8 * 7,
-            false => (self.by_user.values().max().unwrap_or(&0) / 2).min(size_bytes / 8 * 7),
-        })
+    /// Checks that the user has room for a new job, and for their others to go on beside it.
+    pub(crate) fn check_job(&self, user: &str, size_bytes: u64) -> Result<(), Refusal> {
+        let own_bytes = self.of(user).size_bytes;
+        if own_bytes + size_bytes > self.limit_bytes() {
+            return Err(refusal(self.limit_bytes()));
+        }
+        if !self.fits(own_bytes, size_bytes + own_bytes / 4 + HEADROOM_BYTES) {
+            let limit = "live work for now, since other users' jobs have the rest of the room on \
+                         the disks of the shard's replicas";
+            return Err(Refusal::TooMuchLiveWork { limit: limit.into() });
+        }
+        Ok(())
     }
 
-    /// Their tasks' results may take them to the whole of it.
-    pub(crate) fn check_result(&self, user: &str) -> Result<(), Refusal> {
-        self.check(user, |size_bytes| size_bytes)
-    }
-
-    fn check(&self, user: &str, share: impl Fn(u64) -> u64) -> Result<(), Refusal> {
-        let limit_bytes = share(self.size_bytes()).max(FEW_BYTES);
-        match self.by_user.get(user) < Some(&limit_bytes) {
-            true => Ok(()),
-            false => Err(refusal(limit_bytes)),
+    fn judge(&self, user: &str, job: JobId, size_bytes: u64, margin_bytes: u64) -> Verdict {
+        let (own, limit_bytes) = (self.of(user), self.limit_of(job));
+        if own.size_bytes - own.ended_bytes + size_bytes > limit_bytes {
+            Verdict::PastLimit
+        } else if own.size_bytes + size_bytes > limit_bytes {
+            Verdict::WaitsForArchive
+        } else if self.fits(own.size_bytes, size_bytes + margin_bytes) {
+            Verdict::Fits
+        } else {
+            Verdict::WaitsForOthers
         }
     }
 
+    /// Whether the others leave a user who has `own_bytes` room for `size_bytes` more.
+    fn fits(&self, own_bytes: u64, size_bytes: u64) -> bool {
+        let pool_bytes = self.size_bytes() - self.limit_bytes();
+        // The eighth keeps the largest user going when the disks have lost a little room.
+        if self.total_bytes + size_bytes > self.size_bytes() / 8 * 9 {
+            return false;
+        }
+        if own_bytes >= self.largest_bytes || self.total_bytes - own_bytes <= pool_bytes / 4 * 3 {
+            return true;
+        }
+        // A user's share of the pool is at most the square of the share that stays free. So however
+        // many take all that they can, they leave some for the next.
+        let free_bytes =
+            pool_bytes.saturating_sub(self.total_bytes - self.largest_bytes + size_bytes);
+        u128::from(own_bytes + size_bytes) * u128::from(pool_bytes) <= u128::from(free_bytes).pow(2)
+    }
+
+    fn of(&self, user: &str) -> UserRoom {
+        self.by_user.get(user).copied().unwrap_or_default()
+    }
+
+    fn measure_largest(&self) -> u64 {
+        self.by_user.values().map(|it| it.size_bytes).max().unwrap_or(0)
+    }
+
     fn size_bytes(&self) -> u64 {
-        self.measured_bytes.map_or(u64::MAX, |it| it.max(LEAST_ROOM_BYTES))
+        self.measured_bytes.unwrap_or(u64::MAX).clamp(LEAST_ROOM_BYTES, MAX_ROOM_BYTES)
+    }
+
+    fn limit_bytes(&self) -> u64 {
+        (self.size_bytes() / 4 * 3).min(MAX_LIMIT_BYTES)
+    }
+
+    fn limit_of(&self, job: JobId) -> u64 {
+        self.by_job.get(&job).map_or(0, |it| it.limit_bytes).max(self.limit_bytes())
     }
 }
 
 fn refusal(limit_bytes: u64) -> Refusal {
     let limit = format!(
         "{limit_bytes} bytes in jobs that are live or have only just ended, which is what the \
-         disks of the shard's replicas have room for, beside other users' jobs"
+         disks of the shard's replicas have room for"
     );
     Refusal::TooMuchLiveWork { limit }
 }
 
 impl Ledger {
-    /// If the live jobs alone take all the room, fails the largest job of the user who has the most.
-    /// Jobs that have ended are left out, since they will soon be archived.
-    pub(crate) fn make_room(&mut self) {
-        let (size_bytes, room) = (self.room.size_bytes(), &mut self.room);
-        if room.total_bytes < size_bytes || room.unreviewed_bytes < REVIEW_EVERY_BYTES {
-            return;
+    /// Whether the job waits for room, or is just going on after such a wait.
+    pub fn is_short_of_room(&self, job: JobId) -> bool {
+        self.room.shortages.contains_key(&job)
+    }
+
+    /// How many jobs are short of room.
+    pub fn short_job_count(&self) -> usize {
+        self.room.shortages.len()
+    }
+
+    /// Whether the task must not be given a node yet. [`Effect::Ready`] says when it may.
+    pub fn is_held(&self, id: TaskId) -> bool {
+        self.room.shortages.get(&id.job).is_some_and(|it| it.held.contains(&id))
+    }
+
+    /// About what the action would add to the ledger, if anything.
+    pub(crate) fn growth_bytes(&self, action: &Action) -> Option<u64> {
+        match action {
+            Action::Spawn(spawn) if self.task(spawn.child).is_none() => {
+                Some(TASK_BYTES + spawn.spec.size_bytes() as u64)
+            }
+            Action::Finish(report) => Some(
+                (report.size_bytes() + report.log.as_ref().map_or(0, Object::size_bytes)) as u64,
+            ),
+            _ => None,
         }
-        room.unreviewed_bytes = 0;
-        let mut users = BTreeMap::<&str, (u64, Option<(u64, JobId)>)>::new();
-        for (&id, &job_bytes) in self.room.by_job.iter().filter(|(id, _)| !self.is_ending(**id)) {
-            if let Some(job) = self.job(id).filter(|job| job.outcome().is_none()) {
-                let (used_bytes, largest) = users.entry(&job.user).or_default();
-                *used_bytes += job_bytes;
-                *largest = Some((job_bytes, id)).max(*largest);
+    }
+
+    /// Whether the job may grow by this much now. If not, it has become short, or has failed.
+    pub(crate) fn finds_room(&mut self, id: JobId, size_bytes: u64) -> bool {
+        let Some(job) = self.job(id) else { return false };
+        match self.room.judge(&job.user, id, size_bytes, 0) {
+            Verdict::Fits => return true,
+            Verdict::PastLimit => self.fail_for_room(id, self.room.limit_of(id)),
+            Verdict::WaitsForOthers | Verdict::WaitsForArchive => {
+                let shortage = self.room.shortages.entry(id).or_default();
+                shortage.needed_bytes = shortage.needed_bytes.max(Some(size_bytes));
             }
         }
-        let live_bytes: u64 = users.values().map(|&(used_bytes, _)| used_bytes).sum();
-        if let Some((used_bytes, Some((_, job)))) = users.into_values().max()
-            && live_bytes >= size_bytes
-        {
-            let left_bytes = size_bytes.saturating_sub(live_bytes - used_bytes);
-            self.end(job.root(), Failure::from(refusal(left_bytes)).into());
+        false
+    }
+
+    /// Holds a waiting task if its job is short, since its work would be thrown away. Says whether it did.
+    pub(crate) fn hold_if_short(&mut self, id: TaskId) -> bool {
+        let Some(shortage) = self.room.shortages.get_mut(&id.job) else { return false };
+        match shortage.needed_bytes {
+            Some(_) => shortage.held.insert(id),
+            None => shortage.held.remove(&id),
+        };
+        shortage.needed_bytes.is_some()
+    }
+
+    /// Lets some held tasks go, if their jobs have room now. Every command ends with this.
+    pub(crate) fn review_room(&mut self) {
+        if !mem::take(&mut self.room.is_review_due) {
+            return;
         }
+        self.room.largest_bytes = self.room.measure_largest();
+        let mut released = Vec::new();
+        for (id, verdict) in self.judge_shortages() {
+            let Some(shortage) = self.room.shortages.get_mut(&id) else { continue };
+            // A job that is past its limit fails when it tries again.
+            if matches!(verdict, Verdict::Fits | Verdict::PastLimit) {
+                shortage.needed_bytes = None;
+                let count = RELEASE_STEP - released.len();
+                released.extend(std::iter::from_fn(|| shortage.held.pop_first()).take(count));
+                match shortage.held.is_empty() {
+                    true => _ = self.room.shortages.remove(&id),
+                    false => self.room.is_review_due = true,
+                }
+            }
+        }
+        released.retain(|&id| self.task(id).is_some_and(|it| it.state == TaskState::Waiting));
+        self.effects.extend(released.into_iter().map(Effect::Ready));
+    }
+
+    /// A short job needs a margin to go on, or its parents would start again for each byte that is freed.
+    fn judge_shortages(&self) -> Vec<(JobId, Verdict)> {
+        let judge = |(&id, shortage): (&JobId, &Shortage)| {
+            let user = &self.job(id)?.user;
+            let margin_bytes = self.room.of(user).size_bytes / 8;
+            let verdict =
+                shortage.needed_bytes.map(|it| self.room.judge(user, id, it, margin_bytes));
+            Some((id, verdict.unwrap_or(Verdict::Fits)))
+        };
+        self.room.shortages.iter().filter_map(judge).collect()
+    }
+
+    /// Call this once in each period of archiving. A user's finished jobs may never be stored, as when
+    /// they are over their quota, and then count against their limit as live ones do.
+    pub(crate) fn count_waits_for_archive(&mut self) {
+        self.room.is_review_due = true;
+        for (id, verdict) in self.judge_shortages() {
+            let Some(shortage) = self.room.shortages.get_mut(&id) else { continue };
+            let waits = &mut shortage.waits_for_archive;
+            *waits = if verdict == Verdict::WaitsForArchive { waits.saturating_add(1) } else { 0 };
+            if *waits > MAX_WAITS_FOR_ARCHIVE {
+                self.fail_for_room(id, self.room.limit_of(id));
+            }
+        }
+    }
+
+    pub(crate) fn resize_room(&mut self, size_bytes: u64) {
+        (self.room.measured_bytes, self.room.is_review_due) = (Some(size_bytes), true);
+        self.save_shard();
+    }
+
+    /// Once the disks have lost over half of the room that live jobs have taken, no snapshot fits, and the
+    /// log will fill them and stop the shard for good. So the largest user's largest job fails first.
+    fn save_shard(&mut self) {
+        let room = &self.room;
+        let live_bytes = |it: &UserRoom| it.size_bytes - it.ended_bytes;
+        if room.by_user.values().map(live_bytes).sum::<u64>() <= 2 * room.size_bytes() {
+            return;
+        }
+        let sizes = room.by_job.iter().filter_map(|(&id, own)| {
+            let job = self.job(id).filter(|job| job.outcome().is_none())?;
+            Some((live_bytes(&room.of(&job.user)), own.size_bytes, id))
+        });
+        if let Some((.., id)) = sizes.max() {
+            self.fail_for_room(id, room.limit_bytes());
+        }
+    }
+
+    fn fail_for_room(&mut self, id: JobId, limit_bytes: u64) {
+        self.end(id.root(), Failure::from(refusal(limit_bytes)).into());
     }
 }

@@ -48,7 +48,7 @@ impl Ledger {
         self.effects.extend(stand_ins.into_iter().map(|stand_in| job.add_stand_in(stand_in)));
         self.keys.extend(key.map(|key| (key, id)));
         self.quotas.open(&job);
-        self.room.take(&job.user, id, job.counts.tasks * TASK_BYTES + job.size_bytes);
+        self.room.open(&job.user, id, job.counts.tasks * TASK_BYTES + job.size_bytes);
         self.jobs.insert(id, Arc::new(job));
         self.effects.push(Effect::Ready(id.root()));
     }
@@ -100,7 +100,7 @@ impl Ledger {
             let limit = format!("{MAX_JOB_TASKS} tasks or {MAX_JOB_BYTES} bytes of arguments");
             return self.end(attempt.task, Failure::from(Refusal::JobTooLarge { limit }).into());
         }
-        if let Err(refusal) = self.quotas.check(&job.user, 0).and(self.room.check_task(&job.user)) {
+        if let Err(refusal) = self.quotas.check(&job.user, 0) {
             return self.end(attempt.task, Failure::from(refusal).into());
         }
         self.quotas.add(&job.user, 1, spec.size_bytes() as u64);
@@ -162,16 +162,22 @@ impl Ledger {
     }
 
     pub(crate) fn reuse(&mut self, id: TaskId, result: Arc<Payload>) {
-        let Some(job) = self.jobs.get_mut(&id.job).map(Arc::make_mut) else { return };
-        if job.tasks.get(&id).is_some_and(|task| task.state == TaskState::Waiting) {
-            job.counts.reused += 1;
-            for object in &result.objects {
-                if let Home::Pack { pack, .. } = object.home {
-                    job.note_likely_writer(pack.writer(), id);
-                }
-            }
-            self.accept(id, Outcome::Succeeded(result), Vec::new());
+        if self.task(id).is_none_or(|task| task.state != TaskState::Waiting) {
+            return;
         }
+        let outcome = Outcome::Succeeded(result);
+        if !self.finds_room(id.job, outcome.size_bytes() as u64) {
+            self.hold_if_short(id);
+            return;
+        }
+        let Some(job) = self.jobs.get_mut(&id.job).map(Arc::make_mut) else { return };
+        job.counts.reused += 1;
+        for object in outcome.objects() {
+            if let Home::Pack { pack, .. } = object.home {
+                job.note_likely_writer(pack.writer(), id);
+            }
+        }
+        self.accept(id, outcome, Vec::new());
     }
 
     /// Ends a task with its result. If the job or its user has no room for the result, the whole
@@ -250,6 +256,7 @@ impl Ledger {
             job.reveal_publications();
             job.writers.clear();
             self.quotas.close(job);
+            self.room.close(&job.user, id.job);
             self.retention.recent.add(id.job, job);
         }
         for parked in to_wake {

@@ -254,6 +254,8 @@ pub enum PendingReason {
         /// A few of the nodes that would do, if they came back.
         away: Vec<String>,
     },
+    /// Other jobs have the room on the disks of the shard's replicas.
+    Room,
 }
 
 /// Asks a job's leader to pass a [`Peek`] on to a node, since only the leader knows who may see the

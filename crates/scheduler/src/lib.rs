@@ -158,7 +158,11 @@ impl Scheduler {
             SchedulerEvent::SpeculateCommitted(node) => farm.release_reservation(node),
             // Each of these tasks has now ended, unless its spawn was refused.
             SchedulerEvent::ReuseCommitted(tasks) => {
-                tasks.into_iter().for_each(|it| self.reuse.forget(it))
+                for task in tasks {
+                    self.reuse.forget(task);
+                    // The ledger may have had no room for its result.
+                    self.enqueue_if_waiting(ledger, task, now);
+                }
             }
             SchedulerEvent::SearchFinished { user, mut found } => {
                 if let Some(early) = &mut self.early {

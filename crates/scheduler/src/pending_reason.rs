@@ -20,6 +20,9 @@ impl Scheduler {
         if task.state != TaskState::Waiting {
             return None;
         }
+        if ledger.is_short_of_room(id.job) {
+            return Some(PendingReason::Room);
+        }
         if self.reuse.is_pending(id) {
             return Some(PendingReason::EqualTask);
         }
@@ -56,6 +59,8 @@ impl Scheduler {
         };
         match task.state {
             TaskState::Ended(_) => TaskProgress::Gone,
+            // Its job may be waiting for the asker's to end.
+            _ if ledger.is_short_of_room(id.job) => TaskProgress::Gone,
             TaskState::Waiting if self.reuse.is_making_way(id) && !is_foreign => TaskProgress::Gone,
             // It is behind nothing yet, and cannot be recalled until it is.
             TaskState::Waiting if self.reuse.is_pending(id) => queued(0, Needs::default()),

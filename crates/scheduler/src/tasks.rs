@@ -69,7 +69,7 @@ impl Scheduler {
     /// Takes in a task that the ledger says is waiting for a node.
     pub(crate) fn enqueue_if_waiting(&mut self, ledger: &Ledger, id: TaskId, now: Instant) {
         let Some((job, task)) = find(ledger, id) else { return };
-        if task.state != TaskState::Waiting || ledger.is_ending(id.job) {
+        if task.state != TaskState::Waiting || ledger.is_ending(id.job) || ledger.is_held(id) {
             return;
         }
         self.overdue.note_waiting(id, task, now);

@@ -14,7 +14,7 @@ use crate::{
 /// What a task is waiting for.
 #[derive(Clone, Debug)]
 pub struct WaitReason {
-    /// For scripts: `slot`, `label`, `memory`, `equal_task`, `data`, `child`, `timer`,
+    /// For scripts: `slot`, `label`, `memory`, `ledger_space`, `equal_task`, `data`, `child`, `timer`,
     /// `second_copy`, `disk_space`, `node`, `ledger` or, if it computes or has ended, `nothing`.
     pub waits_for: &'static str,
     /// The reason for people, as a phrase that follows the task's label.
@@ -79,6 +79,9 @@ fn queued(reason: PendingReason) -> WaitReason {
     match reason {
         PendingReason::EqualTask => {
             because("equal_task", "waits to share the result of an equal task")
+        }
+        PendingReason::Room => {
+            because("ledger_space", "waits for other jobs to free room on the ledger's disks")
         }
         PendingReason::Slot { slots, queued } => {
             let why = format!("the {slots} that suit it are taken, and {queued} tasks are queued");

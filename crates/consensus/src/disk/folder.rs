@@ -5,7 +5,10 @@ use std::{
     io::{self, ErrorKind, Write},
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
 };
 
 use async_trait::async_trait;
@@ -16,12 +19,18 @@ use super::{DiskFile, DiskSpace, LazyBytes, NewFile, ReplicaDisk};
 const DRAFT_EXTENSION: &str = "draft";
 
 /// A folder that holds nothing but a node's replicas.
-pub struct FolderDisk(PathBuf);
+#[derive(Clone)]
+pub struct FolderDisk(PathBuf, Arc<AtomicU64>);
 
 impl FolderDisk {
     /// The folder at `path`, which is made when it is first written to.
     pub fn new(path: impl Into<PathBuf>) -> Self {
-        Self(path.into())
+        Self(path.into(), Arc::default())
+    }
+
+    /// Sets [`DiskSpace::cache_bytes`], for this and its clones.
+    pub fn count_on_cache(&self, cache_bytes: u64) {
+        self.1.store(cache_bytes, Relaxed);
     }
 }
 
@@ -131,7 +140,8 @@ impl ReplicaDisk for FolderDisk {
 
     async fn space(&self) -> Option<DiskSpace> {
         let folder = self.0.clone();
-        blocking(move || space_in(&folder)).await.ok()
+        let space = blocking(move || space_in(&folder)).await.ok()?;
+        Some(DiskSpace { cache_bytes: self.1.load(Relaxed), ..space })
     }
 }
 

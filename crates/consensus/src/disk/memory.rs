@@ -149,7 +149,7 @@ impl ReplicaDisk for MemoryDisk {
         let size_bytes = state.size_bytes?;
         let used_bytes = state.files.values().map(|file| file.cached.len() as u64).sum();
         let free_bytes = size_bytes.saturating_sub(used_bytes);
-        Some(DiskSpace { free_bytes, used_bytes, draft_bytes: 0 })
+        Some(DiskSpace { free_bytes, used_bytes, ..DiskSpace::default() })
     }
 }
 

@@ -45,6 +45,8 @@ pub struct DiskSpace {
     pub used_bytes: u64,
     /// What their replacements take, while those are being written.
     pub draft_bytes: u64,
+    /// What a cache takes that makes way as the files grow.
+    pub cache_bytes: u64,
 }
 
 /// What [`ReplicaDisk::replace`] has made, or [`ReplicaDisk::reopen`] has opened.

@@ -10,8 +10,27 @@ use crate::storage::Snapshots;
 
 /// For a snapshot that did not fit. The state shrinks as jobs end.
 const RETRY_AFTER: Duration = Duration::from_secs(5);
+const MEASURE_EVERY: Duration = Duration::from_secs(2);
 
 pub(super) async fn run(
+    handle: &ReplicaHandle,
+    running: &RunningReplica,
+    snapshots: &Snapshots,
+) -> Infallible {
+    let measure = async {
+        loop {
+            snapshots.measure_disk().await;
+            sleep(MEASURE_EVERY).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        never = compact(handle, running, snapshots) => never,
+        never = measure => never,
+    }
+}
+
+async fn compact(
     handle: &ReplicaHandle,
     running: &RunningReplica,
     snapshots: &Snapshots,

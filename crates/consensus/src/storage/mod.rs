@@ -64,6 +64,16 @@ pub(crate) struct ReplicaFiles {
     pub shard: ShardId,
     /// See [`ConsensusConfig::syncs_seals`](crate::ConsensusConfig::syncs_seals).
     pub syncs_seals: bool,
+    /// Held by the node's one replica that is writing a snapshot, since the disk may not have room for two.
+    pub drafting: Arc<tokio::sync::Mutex<()>>,
+}
+
+/// What one replica may take of its disk.
+struct DiskShare {
+    /// For its state, whether that is in the snapshot or the log.
+    state_bytes: u64,
+    /// For its log besides, until a snapshot is begun.
+    log_bytes: u64,
 }
 
 /// All that a replica had on disk.
@@ -114,16 +124,22 @@ impl ReplicaFiles {
     }
 
     /// How large a state each of the node's replicas has room for, if that can be told.
-    ///
-    /// At its fullest a replica has a snapshot, a log that is as long, the draft of the next snapshot,
-    /// and what is logged while that is written. And however long the log is, that draft must fit.
     pub async fn room_bytes(&self) -> Option<u64> {
-        let DiskSpace { free_bytes, used_bytes, draft_bytes } = self.disk.space().await?;
+        Some(self.disk_share().await?.state_bytes)
+    }
+
+    /// At its fullest the disk has each replica's state, and the draft of one more snapshot. An eighth
+    /// is left for the logs. And however long those are, that draft must fit.
+    async fn disk_share(&self) -> Option<DiskShare> {
+        let DiskSpace { free_bytes, used_bytes, draft_bytes, cache_bytes } =
+            self.disk.space().await?;
         let names = self.disk.list().await.ok()?;
-        let replica_count = names.iter().filter_map(|name| Self::shard_of(name)).count().max(1);
-        let free_bytes = free_bytes.saturating_add(draft_bytes);
-        let room_bytes = free_bytes.saturating_add(used_bytes) / 7 * 2;
-        Some(room_bytes.min(snapshot::largest_in(free_bytes)) / replica_count as u64)
+        let count = names.iter().filter_map(|name| Self::shard_of(name)).count().max(1) as u64;
+        let free_bytes = free_bytes.saturating_add(draft_bytes).saturating_add(cache_bytes);
+        let eighth_bytes = free_bytes.saturating_add(used_bytes) / 8;
+        let state_bytes = (eighth_bytes * 7 / (count + 1)).min(snapshot::largest_in(free_bytes));
+        // The rest of that eighth is for what is logged while a snapshot is written.
+        Some(DiskShare { state_bytes, log_bytes: eighth_bytes / count / 4 })
     }
 
     /// The contacts in a damaged log's header, if the header is intact.

@@ -97,6 +97,8 @@ pub(crate) struct Snapshots {
     owner: ReplicaId,
     newest: Mutex<Newest>,
     size_bytes: AtomicU64,
+    /// How far the log may grow before the disk is too full for the next snapshot.
+    max_growth_bytes: AtomicU64,
     /// Raft asks for the snapshot twice as it starts, and is given the one that was just loaded.
     loaded: parking_lot::Mutex<Option<SnapshotImage>>,
     /// Signalled when a snapshot has been left out for want of room.
@@ -120,6 +122,7 @@ impl Snapshots {
             owner,
             newest: Mutex::new(Newest::Covers(None)),
             size_bytes: AtomicU64::new(0),
+            max_growth_bytes: AtomicU64::new(u64::MAX),
             loaded: parking_lot::Mutex::default(),
             put_off: Notify::new(),
         }
@@ -142,9 +145,18 @@ impl Snapshots {
 
     /// How much the log should grow before the next: three to four quarters of this one's size, so
     /// that a snapshot costs about what the log that it replaces did. It differs between replicas,
-    /// so that a quorum of them are seldom busy with one at once.
+    /// so that a quorum of them are seldom busy with one at once. It is less if the disk is short.
     pub fn next_after_bytes(&self) -> u64 {
-        self.size_bytes.load(Relaxed) / 64 * (64 - self.owner % 17)
+        let usual_bytes = self.size_bytes.load(Relaxed) / 64 * (64 - self.owner % 17);
+        usual_bytes.min(self.max_growth_bytes.load(Relaxed))
+    }
+
+    /// Brings [`Self::next_after_bytes`] up to date with the disk.
+    pub async fn measure_disk(&self) {
+        if let Some(share) = self.files.disk_share().await {
+            let unused_bytes = share.state_bytes.saturating_sub(self.size_bytes.load(Relaxed));
+            self.max_growth_bytes.store(unused_bytes + share.log_bytes, Relaxed);
+        }
     }
 
     /// The newest snapshot, if there has been one. It fails if that is missing or damaged.
@@ -169,13 +181,8 @@ impl Snapshots {
     }
 
     pub async fn save(&self, image: &SnapshotImage) -> io::Result<()> {
-        self.save_from(
-            image.meta.clone(),
-            image.next_batch_id,
-            image.state.clone().into(),
-            u64::MAX,
-        )
-        .await
+        self.save_from(image.meta.clone(), image.next_batch_id, image.state.clone().into(), false)
+            .await
     }
 
     /// Saves a snapshot of this replica's own state, if there is room, and returns whether there was.
@@ -186,9 +193,7 @@ impl Snapshots {
         next_batch_id: BatchId,
         state: LazyBytes,
     ) -> io::Result<bool> {
-        let max_bytes =
-            self.files.disk.space().await.map_or(u64::MAX, |it| largest_in(it.free_bytes));
-        match self.save_from(meta, next_batch_id, state, max_bytes).await {
+        match self.save_from(meta, next_batch_id, state, true).await {
             Err(error) if error.kind() == io::ErrorKind::StorageFull => {
                 tracing::warn!(shard = %self.files.shard, "the disk has no room for a snapshot yet");
                 self.put_off.notify_one();
@@ -204,8 +209,11 @@ impl Snapshots {
         meta: SnapshotMeta,
         next_batch_id: BatchId,
         state: LazyBytes,
-        max_bytes: u64,
+        can_wait: bool,
     ) -> io::Result<()> {
+        let _turn = self.files.drafting.lock().await;
+        let space = if can_wait { self.files.disk.space().await } else { None };
+        let max_bytes = space.map_or(u64::MAX, |it| largest_in(it.free_bytes));
         let Newest::Covers(covered) = &mut *self.newest.lock().await else {
             return Err(io::Error::other("the replica has stopped"));
         };
@@ -226,6 +234,7 @@ impl Snapshots {
             let new = self.files.disk.replace(&self.files.snapshot_name(), file).await?;
             *covered = covers;
             self.size_bytes.store(new.length_bytes, Relaxed);
+            self.measure_disk().await;
         }
         Ok(())
     }

@@ -21,7 +21,12 @@ pub(super) fn entry(index: u64) -> RaftEntry {
 }
 
 pub(super) fn files(disk: impl ReplicaDisk) -> ReplicaFiles {
-    ReplicaFiles { disk: Arc::new(disk), shard: ShardId(0), syncs_seals: false }
+    ReplicaFiles {
+        disk: Arc::new(disk),
+        shard: ShardId(0),
+        syncs_seals: false,
+        drafting: Arc::default(),
+    }
 }
 
 /// A log of `count` entries, each fsynced by itself.
@@ -161,4 +166,21 @@ async fn a_real_folder_keeps_a_log_until_it_is_erased() {
     assert_eq!(files.load().await.unwrap().unwrap().last(), Some(entry(2).log_id));
     files.erase().await.unwrap();
     assert!(files.disk.list().await.unwrap().is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn replicas_leave_room_for_one_draft_between_them_and_keep_their_logs_short_if_they_must() {
+    let disk = MemoryDisk::default();
+    disk.set_size(24 << 20);
+    let files = files(disk.clone());
+    for name in ["shard-0.log", "shard-1.log"] {
+        disk.replace(name, Vec::new().into()).await.unwrap();
+    }
+    assert_eq!(files.room_bytes().await, Some(7 << 20));
+
+    let snapshots = Snapshots::new(files, 0);
+    let meta = SnapshotMeta { last_log_id: Some(entry(1).log_id), ..Default::default() };
+    let state = vec![0; 7 << 20].into();
+    assert!(snapshots.save_if_room(meta, Default::default(), state).await.unwrap());
+    assert!(snapshots.next_after_bytes() < 1 << 20);
 }

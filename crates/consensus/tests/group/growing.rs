@@ -100,11 +100,11 @@ async fn a_snapshot_that_does_not_fit_stops_no_replica_and_is_taken_once_it_does
 #[tokio::test(start_paused = true)]
 async fn a_leader_goes_by_the_room_that_a_majority_have() {
     let cluster = Cluster::new(3, 3).await;
-    for (node, size_bytes) in cluster.nodes.iter().zip([70 << 20, 7 << 20, 35 << 20]) {
+    for (node, size_bytes) in cluster.nodes.iter().zip([64 << 20, 16 << 20, 32 << 20]) {
         node.disk.set_size(size_bytes);
     }
     sleep(A_WHILE).await;
-    assert_eq!(cluster.leader().await.1.room_bytes(), Some(10 << 20));
+    assert_eq!(cluster.leader().await.1.room_bytes(), Some(14 << 20));
 }
 
 #[tokio::test(start_paused = true)]

@@ -128,6 +128,7 @@ impl Ledger {
             self.expire_recent(through);
         }
         self.remove_stale_entries(SWEEP_STEP);
+        self.count_waits_for_archive();
     }
 
     /// Expires the jobs that the store has had no room for in all their time.

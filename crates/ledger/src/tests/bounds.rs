@@ -3,7 +3,7 @@
 use super::*;
 
 /// The heaviest that a payload can be: about 5 MB.
-fn heavy() -> Payload {
+pub(super) fn heavy() -> Payload {
     let inline = Object { home: Home::Inline(vec![0; MAX_INLINE_BYTES].into()), ..object(1) };
     Payload { objects: vec![inline; 1_300], ..Payload::default() }
 }
@@ -117,63 +117,4 @@ fn a_task_that_parks_again_and_again_is_listed_once() {
         rig.apply(LedgerCommand::Cancel { task: quick });
     }
     assert_eq!(rig.ledger.job(JOB).unwrap().parked_on[&slow].len(), 1);
-}
-
-#[test]
-fn work_that_the_disks_have_no_room_for_is_refused_and_leaves_room_for_others() {
-    let mut rig = Rig::new();
-    rig.apply(LedgerCommand::SetRoom { size_bytes: 100 << 20 });
-    let (root, result) = (rig.assign(JOB.root(), 0), Outcome::Succeeded(Arc::new(heavy())));
-    let children = Vec::from_iter((0..30).map(|number| rig.spawn(root, &number.to_string())));
-    let attempts = Vec::from_iter(children.into_iter().map(|child| rig.assign(child, 1)));
-    attempts.into_iter().for_each(|attempt| _ = rig.finish(attempt, result.clone()));
-    let Some(Outcome::Failed(failure)) = rig.ledger.outcome(JOB.root()) else {
-        panic!("the ledger holds 150 MB");
-    };
-    assert_eq!(failure.kind.code(), "too_much_live_work");
-
-    let next = submission(JobId([2; 16]), spec("root"));
-    assert!(rig.ledger.room.check_task("ada").is_err());
-    assert!(rig.ledger.would_accept(&Submission { user: "bob".into(), ..next }));
-    rig.apply(LedgerCommand::Delete { job: JOB, user: "ada".into() });
-    assert!(rig.ledger.room.check_task("ada").is_ok());
-}
-
-/// Starts a job of `user`'s that spawns `count` children with `size_bytes` of arguments each.
-fn hoard(rig: &mut Rig, user: &str, job: JobId, count: u32, size_bytes: usize) -> Vec<TaskId> {
-    let submission = Submission { user: user.into(), ..submission(job, spec("root")) };
-    rig.apply(LedgerCommand::Submit(submission));
-    let root = rig.assign(job.root(), 0);
-    let args = Payload { value: vec![0; size_bytes].into(), ..Payload::default() };
-    let specs = (0..count).map(|number| Spec { args: args.clone(), ..spec(&number.to_string()) });
-    specs.map(|spec| rig.spawn_spec(root, spec).0).collect()
-}
-
-#[test]
-fn when_the_disks_run_out_of_room_it_is_the_largest_user_whose_job_fails() {
-    let mut rig = Rig::new();
-    rig.apply(LedgerCommand::SetRoom { size_bytes: 100 << 20 });
-    let jobs = [("eve", 2, 86), ("mal", 3, 12), ("bob", 4, 6)].map(|(user, byte, count)| {
-        hoard(&mut rig, user, JobId([byte; 16]), count, 1 << 20);
-        JobId([byte; 16])
-    });
-    assert_eq!(jobs.map(|job| rig.ledger.outcome(job.root()).is_some()), [true, false, false]);
-}
-
-#[test]
-fn small_results_cannot_take_a_job_past_the_disks_room() {
-    let mut rig = Rig::new();
-    rig.apply(LedgerCommand::SetRoom { size_bytes: 64 << 20 });
-    let children = hoard(&mut rig, "eve", JobId([2; 16]), 900, 1);
-    // The rest of the room goes to arguments, all but 400 KB.
-    hoard(&mut rig, "eve", JobId([3; 16]), 1, (64 << 20) - 800_000);
-    let result = Payload { value: vec![0; 900].into(), ..Payload::default() };
-    for child in children {
-        if rig.ledger.outcome(child).is_none() {
-            let attempt = rig.assign(child, 1);
-            rig.finish(attempt, Outcome::Succeeded(Arc::new(result.clone())));
-        }
-    }
-    let has_failed = |byte| rig.ledger.outcome(JobId([byte; 16]).root()).is_some();
-    assert!(has_failed(2) || has_failed(3));
 }

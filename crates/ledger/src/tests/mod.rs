@@ -7,6 +7,7 @@ mod random;
 mod recompute;
 mod restarts;
 mod retention;
+mod room;
 mod same_result;
 mod sweep;
 

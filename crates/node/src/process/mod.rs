@@ -6,6 +6,7 @@ mod contacts;
 mod credentials;
 mod data_dir;
 mod gate;
+mod ledger_room;
 mod preflight;
 mod revocations;
 mod shutdown;
@@ -96,7 +97,8 @@ async fn serve(config: NodeConfig, compiler: Compiler, runtimes: Runtimes) -> Re
     let shards = LocalShards::new(address, leaders.clone(), config.users.clone());
 
     let disk = FolderDisk::new(config.dir.join("ledger"));
-    let (replicas, opened) = Replicas::open(disk, &info, network.clone(), consensus).await?;
+    let (replicas, opened) =
+        Replicas::open(disk.clone(), &info, network.clone(), consensus).await?;
     tokio::spawn(belonging.bind(leaders.clone(), replicas.clone()));
     let results_kept_since = data_dir::results_kept_since(&config.dir);
     let (kv, kv_host) = start_kv(&config, address, &leaders, &replicas, &runtimes);
@@ -113,6 +115,8 @@ async fn serve(config: NodeConfig, compiler: Compiler, runtimes: Runtimes) -> Re
     };
     let store =
         Store::open(store_config(&config, &info), wiring).context("cannot open the store")?;
+    let dirs = ["ledger", "store"].map(|name| config.dir.join(name));
+    runtimes.bulk.spawn(ledger_room::keep(disk, replicas.clone(), store.clone(), dirs));
     let sandbox = sandbox(&config, compiler);
     let context = build_context(&config, &info, sandbox, store, kv, &network, &runtimes)?;
     let NodeContext { store, observations, profiles, logs, .. } = &*context;

@@ -21,6 +21,8 @@ use crate::{ShardEntry, ShardServices, state::ShardState};
 const LABEL_SETS_SHOWN: usize = 32;
 const UNDIALABLE: &str = "it cannot be dialled at its address, so its copies do not count; check \
     its `advertise` and its firewall";
+const SHORT_OF_ROOM: &str = "jobs of a shard that it leads wait for room on the replicas' disks; \
+    free some there, or cancel or delete the largest jobs";
 const SHORTER_RETENTION: &str = "its `history` has shorter times than another node's, and the \
     longest apply; give every node the same";
 
@@ -78,6 +80,10 @@ impl Leader {
         let asks_less = |it: &RosterMember| state.retention_of(it.info.node.id) != longest;
         let mut nodes = Vec::from_iter(members.map(|it| self.node_status(it, asks_less(it))));
         self.name_odd_settings(&mut nodes);
+        let own = nodes.iter_mut().find(|it| it.info.node.id == self.io.leadership.node());
+        if let Some(own) = own.filter(|_| state.ledger.short_job_count() > 0) {
+            own.problems.push(SHORT_OF_ROOM.into());
+        }
         RosterView {
             leader: self.io.leadership.node(),
             nodes,

@@ -58,6 +58,8 @@ pub(crate) struct Disk {
     reserve: reserve::Reserve,
     archive: archive::PackArchive,
     cache: cache::ChunkCache,
+    /// The most that the cache can take and still [leave enough free](Self::keep_free).
+    cache_ceiling_bytes: AtomicU64,
     pub health: health::DiskHealth,
 }
 
@@ -81,6 +83,7 @@ impl Disk {
         let disk = Self {
             archive: archive::PackArchive::open(dir.join("archive"), budget_bytes),
             cache: cache::ChunkCache::open(dir.join("cache"), budget_bytes),
+            cache_ceiling_bytes: AtomicU64::new(u64::MAX),
             reserve: reserve::Reserve::new(dir.join("reserve")),
             packs_dir,
             segment_prefix: format!("{:016x}", rand::random::<u64>()),
@@ -251,7 +254,16 @@ impl Disk {
 
     /// The most that the cache may hold at the moment.
     pub fn cache_limit_bytes(&self) -> u64 {
-        self.spare_bytes().saturating_sub(self.archive.size_bytes())
+        let spare_bytes = self.spare_bytes().saturating_sub(self.archive.size_bytes());
+        spare_bytes.min(self.cache_ceiling_bytes.load(Relaxed))
+    }
+
+    /// Has the cache leave this much of the file system free, and returns the cache's size. It blocks.
+    pub fn keep_free(&self, wanted_bytes: u64) -> u64 {
+        let usable_bytes = self.free_bytes().saturating_add(self.cache.size_bytes());
+        self.cache_ceiling_bytes.store(usable_bytes.saturating_sub(wanted_bytes), Relaxed);
+        self.cache.shrink_to(self.cache_limit_bytes());
+        self.cache.size_bytes()
     }
 
     /// Copies a pack that is about to be removed to the archive, if there is room. It blocks.
@@ -313,9 +325,12 @@ impl Disk {
 
     /// How many more bytes of packs would fit, within both the budget and the disk's free space.
     fn room_bytes(&self) -> u64 {
+        self.spare_bytes().min(self.free_bytes().saturating_add(self.evictable_bytes()))
+    }
+
+    fn free_bytes(&self) -> u64 {
         let free = self.packs_dir.ancestors().find_map(|dir| rustix::fs::statvfs(dir).ok());
-        let free_bytes = free.map_or(u64::MAX, |it| it.f_bavail.saturating_mul(it.f_frsize));
-        self.spare_bytes().min(free_bytes.saturating_add(self.evictable_bytes()))
+        free.map_or(u64::MAX, |it| it.f_bavail.saturating_mul(it.f_frsize))
     }
 
     pub fn stats(&self) -> Stats {

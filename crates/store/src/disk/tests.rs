@@ -200,3 +200,19 @@ fn a_power_loss_at_any_step_of_pruning_leaves_a_sound_copy_of_what_is_in_use() {
         }
     }
 }
+
+#[test]
+fn the_cache_makes_way_when_room_is_to_be_kept_free() {
+    let dir = tempfile::tempdir().unwrap();
+    run(dir.path(), &[], async |disk| {
+        let values = [([1; 32], Bytes::from("bytes"))];
+        disk.cache(&values);
+        assert!(disk.keep_free(0) > 0);
+        assert_eq!(disk.keep_free(u64::MAX), 0);
+        disk.cache(&values);
+        assert!(!disk.is_cached(&values[0].0));
+        disk.keep_free(0);
+        disk.cache(&values);
+        assert!(disk.is_cached(&values[0].0));
+    });
+}

@@ -188,6 +188,11 @@ impl Store {
         self.node.cluster.missing.causes_of(handle)
     }
 
+    /// Has the cache leave this much of the file system free, and returns the cache's size. It blocks.
+    pub fn keep_free(&self, wanted_bytes: u64) -> u64 {
+        self.node.disk.keep_free(wanted_bytes)
+    }
+
     /// This node's figures.
     pub fn stats(&self) -> Stats {
         self.node.stats()
