@@ -14,4 +14,5 @@ different children still fails.
 **Test.** `a_parent_that_cancels_a_child_each_time_is_not_failed_while_its_other_children_end` in `crates/ledger/src/tests/restarts.rs`. It
 was seen to fail without the fix. There is no script.
 
-**Still open.** By reading: the end of a task that the parent was given as an argument does not start the count again.
+**Later.** The end of a task that the parent was given as an argument did not start the count again. Now it does. The test is
+`a_parent_that_cancels_a_child_each_time_is_not_failed_while_the_tasks_that_it_was_given_end`.

@@ -16,5 +16,6 @@ children run again, and the ledger keeps one id for each dropped child. Neither 
 `crates/ledger/src/tests/restarts.rs`. All were seen to fail without the fix. The last had asserted the bug. The script now holds, with a
 cancel and with a drop, and so does its control.
 
-**Still open.** By reading: a reused result can have several writers, each with recomputations of its own. Those share children, so one can
-still see another's cancel.
+**Later.** A reused result can have several writers, each with recomputations of its own. Those share children, so one could still see another's cancel.
+One that has spawned a child which another cancels now starts again, and gives that child an id of its own. The test is
+`recomputations_of_a_reused_result_share_children_but_not_cancels`. The disk and wire formats change.

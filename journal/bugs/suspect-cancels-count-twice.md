@@ -15,5 +15,8 @@ which is twice its own.
 **Test.** `earlier_attempts_cancels_do_not_count_against_a_tasks_limit` and `orphans_do_not_count_against_a_jobs_limit_on_tasks` in
 `crates/ledger/src/tests/restarts.rs`. Both were seen to fail with the fix switched off.
 
-**Still open.** Orphans stay in the ledger until their job ends, since a join of one must not change. So they count against their user's
-2,000,000 live tasks and 2 GiB, and that job would fail with `too_much_live_work` at its fifteenth restart.
+**Later.** Orphans still counted against their user's 2,000,000 live tasks and 2 GiB, so one restart could fail the job of a user who was near those. They no longer
+do. `orphans_do_not_count_against_a_users_limit_on_tasks` was expected to fail, and now passes.
+
+**Still open.** Orphans stay in the ledger until their job ends, since a join of one must not change. So they take [its room](others-work-fails-a-large-job.md), of which a
+user may have 5 GiB. By arithmetic that job would fail at about its seventieth restart, and sooner on small disks. No test shows it.

@@ -14,5 +14,5 @@ it.
 **Test.** `a_name_that_the_root_publishes_again_counts_once` and `only_the_names_that_a_job_could_show_count_against_its_limit` in
 `crates/ledger/src/tests/restarts.rs`. Both were seen to fail with the fix switched off. The script now holds, and so does its control.
 
-**Still open.** The names that have moved go in the root's one report, which may be 7 MiB. By reading, a job still fails if more than that
-of its 8 MiB move.
+**Later.** The names that have moved go in the root's one report, which could be only 7 MiB. It may now be 9, and a command in the log 10.
+`a_root_can_publish_again_all_the_names_that_a_job_may_have` shows that they fit.

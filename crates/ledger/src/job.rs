@@ -48,6 +48,8 @@ pub struct Job {
     /// Maps each writer of packs to the task that would have to run again if those packs were lost.
     /// It is emptied when the job ends.
     pub(crate) writers: BTreeMap<WriterId, Writer>,
+    /// Maps an unfinished child of a recomputation to the other recomputations that have spawned it.
+    pub(crate) sharers: BTreeMap<TaskId, BTreeSet<TaskId>>,
     /// The total size of the job's specs, results, logs and staged names.
     pub(crate) size_bytes: u64,
     /// What counts against the job's limits: all its tasks but orphans and their descendants.
@@ -268,6 +270,7 @@ impl Job {
             staged: Vec::new(),
             parked_on: BTreeMap::new(),
             writers: BTreeMap::new(),
+            sharers: BTreeMap::new(),
             ..*self
         }
     }

@@ -20,7 +20,7 @@ const MAX_HELD_BYTES: u64 = MAX_LIVE_BYTES + (512 << 20);
 pub(crate) struct Quotas(BTreeMap<Arc<str>, LiveUsage>);
 
 /// The totals of one user's live jobs. A task counts until its job ends, because the whole tree
-/// stays in memory until then.
+/// stays in memory until then. Orphans do not, since a fault may have made them: `room.rs` bounds those.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 struct LiveUsage {
     jobs: u64,
@@ -31,20 +31,21 @@ struct LiveUsage {
 impl Quotas {
     pub(crate) fn open(&mut self, job: &Job) {
         self.0.entry(job.user.clone()).or_default().jobs += 1;
-        self.add(&job.user, job.counts.tasks, job.size_bytes);
+        self.update(job, Weight::default());
     }
 
-    pub(crate) fn add(&mut self, user: &str, tasks: u64, size_bytes: u64) {
-        let Some(used) = self.0.get_mut(user) else { return };
-        used.tasks += tasks;
-        used.size_bytes += size_bytes;
+    /// Call this when the job's wanted tasks have changed, from `before`.
+    pub(crate) fn update(&mut self, job: &Job, before: Weight) {
+        let Some(used) = self.0.get_mut(&job.user) else { return };
+        used.tasks = used.tasks + job.wanted.tasks - before.tasks;
+        used.size_bytes = used.size_bytes + job.wanted.size_bytes - before.size_bytes;
     }
 
     pub(crate) fn close(&mut self, job: &Job) {
         let Some(used) = self.0.get_mut(&job.user) else { return };
         used.jobs -= 1;
-        used.tasks -= job.counts.tasks;
-        used.size_bytes -= job.size_bytes;
+        used.tasks -= job.wanted.tasks;
+        used.size_bytes -= job.wanted.size_bytes;
         if used.jobs == 0 {
             self.0.remove(&job.user);
         }
@@ -78,8 +79,9 @@ impl Ledger {
             return false;
         }
         self.room.take(&job.user, id.job, size_bytes);
+        let before = job.wanted;
         job.add_weight(id, Weight { tasks: 0, size_bytes, staged_bytes });
-        self.quotas.add(&job.user, 0, size_bytes);
+        self.quotas.update(job, before);
         true
     }
 
@@ -93,7 +95,7 @@ impl Ledger {
         self.quotas.0.get(user).map_or(0, |used| used.jobs)
     }
 
-    /// How many tasks all live jobs have. It takes time in proportion to the number of users.
+    /// How many tasks all live jobs have, besides orphans. It takes time in proportion to the number of users.
     pub fn live_task_count(&self) -> u64 {
         self.quotas.0.values().map(|used| used.tasks).sum()
     }

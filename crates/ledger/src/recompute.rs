@@ -11,7 +11,7 @@ use kiln_protocol::{events::Spawn, session::RecomputeTarget};
 use kiln_types::{AttemptId, Disowned, JobId, Outcome, Spec, SpecHash, TaskId, WriterId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Job, Ledger, Task, tree::MAX_CANCELLED_CHILDREN};
+use crate::{Job, Ledger, Task, attempts::AttemptExit, tree::MAX_CANCELLED_CHILDREN};
 
 /// How often a task may be run again, whether because its result is lost once more or because the
 /// last recomputation was cancelled.
@@ -54,10 +54,10 @@ impl Job {
 
     /// The children that a run which follows `ended` must start afresh. `ended` saw each of them
     /// under way, so a run that found it cancelled could take another path.
-    fn disowned_after(&self, ended: &Task) -> Disowned {
+    fn disowned_after(&self, ended: &Task, run: TaskId) -> Disowned {
         let unswept = ended.children.iter().filter(|&id| self.tasks[id].outcome().is_none());
         let cancelled = Vec::from_iter(ended.cancelled.iter().chain(unswept).copied());
-        let mut disowned = ended.disowned.clone();
+        let mut disowned = ended.disowned.for_run(run);
         disowned.extend(&cancelled, MAX_CANCELLED_CHILDREN);
         disowned
     }
@@ -87,7 +87,7 @@ impl Ledger {
         let mut ancestors = std::iter::successors(task.parent, |it| job.tasks.get(it)?.parent);
         let parent = ancestors.find(|it| job.tasks[it].decided().is_none())?;
         let (spec, disowned) =
-            (task.spec.clone(), job.disowned_after(last.map_or(task, |it| it.1)));
+            (task.spec.clone(), job.disowned_after(last.map_or(task, |it| it.1), id));
         let objects = task.decided()?.objects().to_vec();
         let target = RecomputeTarget {
             task: original,
@@ -101,6 +101,29 @@ impl Ledger {
         let added = self.task_mut(id)?;
         added.disowned = disowned;
         added.recomputes = Some(Arc::new(target));
+        Some(())
+    }
+
+    /// Call this when the recomputation `sharer` has spawned another task's child. A reused result may have
+    /// several writers, each with a recomputation of its own, and those share children. If one cancels such
+    /// a child, the others start again without it, since no run by itself would see that cancel.
+    pub(crate) fn share_child(&mut self, sharer: TaskId, id: TaskId) -> Option<()> {
+        let child = self.task(id)?;
+        let owner = self.task(child.parent?).filter(|it| it.recomputes.is_some())?;
+        let Some(outcome) = child.outcome() else {
+            let job = self.jobs.get_mut(&id.job).map(Arc::make_mut)?;
+            job.sharers.entry(id).or_default().insert(sharer);
+            return Some(());
+        };
+        if *outcome != Outcome::Cancelled {
+            return None;
+        }
+        let cancelled = owner.cancelled.clone();
+        let task = self.task_mut(sharer).filter(|it| it.decided().is_none())?;
+        task.cancelled.extend(cancelled.into_iter().chain([id]));
+        for live in task.live().to_vec() {
+            self.requeue(AttemptId { task: sharer, number: live.number }, AttemptExit::Fenced);
+        }
         Some(())
     }
 

@@ -4,7 +4,7 @@
 //! A parent that starts again usually spawns the same children, and reattaches to them. One that has
 //! cancelled a child, or whose spawns depend on timing, makes new ones instead. Those that it leaves
 //! unclaimed are *orphans*. They cannot be cancelled, since it may yet come to spawn them. But the job
-//! would not have them if nothing had restarted, so they do not count against its limits.
+//! would not have them if nothing had restarted, so they count against neither its limits nor its user's.
 //!
 //! A child that is spawned beside orphans may become one itself. So it is *doubtful*, and is no sign
 //! of progress until a later attempt has reattached to it.
@@ -29,8 +29,10 @@ pub(crate) struct TaskRestarts {
     /// How many of its children are orphans.
     orphans: u32,
     /// How many evictions it has had with doubtful children, since one last proved to be wanted or
-    /// a wanted child ended.
+    /// a wanted child or a task that it was given ended.
     wasted: u8,
+    /// How many of the tasks that it was given had ended by its last eviction.
+    given_ended: u32,
     times_put_out: u8,
     turns_outlasted: u8,
     /// Whether it has lost an attempt that had a place on a node, and has yet to take memory back.
@@ -196,7 +198,13 @@ impl Ledger {
         // The first wasted restart always counts, since that is what makes nodes spare the task.
         let is_excused =
             is_crowded_out && self.task(attempt.task).is_some_and(Task::is_costly_to_restart);
+        let given = self.task(attempt.task).map_or(&[][..], |task| &task.spec.args.tasks);
+        let given_ended = given.iter().filter(|&&it| self.outcome(it).is_some()).count() as u32;
         let Some(Task { restarts, .. }) = self.task_mut(attempt.task) else { return false };
+        // Each of those ends once, and wakes it if it is parked.
+        if mem::replace(&mut restarts.given_ended, given_ended) < given_ended {
+            restarts.wasted = 0;
+        }
         restarts.memory_bytes = restarts.memory_bytes.max(memory_bytes);
         restarts.own_evictions = restarts.own_evictions.wrapping_add((!is_crowded_out).into());
         restarts.wasted += u8::from(has_doubtful && restarts.orphans > 0 && !is_excused);
@@ -247,7 +255,7 @@ impl Ledger {
         let job = self.jobs.get_mut(&id.job).map(Arc::make_mut)?;
         let task = job.tasks.get_mut(&id).filter(|it| it.restarts.is_orphan != is_orphan)?;
         task.restarts.is_orphan = is_orphan;
-        let parent = task.parent?;
+        let (parent, before) = (task.parent?, job.wanted);
         let parent = &mut job.tasks[&parent].restarts;
         parent.orphans = parent.orphans.saturating_add_signed(if is_orphan { 1 } else { -1 });
         let mut subtree = Vec::from_iter((!parent.is_unwanted).then_some(id));
@@ -266,6 +274,7 @@ impl Ledger {
                 self.effects.push(Effect::Reranked(below));
             }
         }
+        self.quotas.update(job, before);
         Some(())
     }
 }

@@ -16,7 +16,7 @@ use crate::{
 pub(crate) const MAX_JOB_TASKS: u64 = if cfg!(test) { 1_000 } else { 1_000_000 };
 const MAX_JOB_BYTES: u64 = 1 << 30;
 /// A join returns all of a job's published names in one message, so their total size is limited.
-const MAX_STAGED_BYTES: u64 = 8 << 20;
+pub(crate) const MAX_STAGED_BYTES: u64 = 8 << 20;
 /// The ids of a task's cancelled children are sent with each of its later attempts in one message,
 /// so their number is limited.
 pub(crate) const MAX_CANCELLED_CHILDREN: usize = if cfg!(test) { 250 } else { 250_000 };
@@ -42,6 +42,7 @@ impl Ledger {
             returned: None,
             parked_on: BTreeMap::new(),
             writers: BTreeMap::new(),
+            sharers: BTreeMap::new(),
             wanted: Default::default(),
         };
         job.add_task(id.root(), Task::new(spec));
@@ -72,6 +73,7 @@ impl Ledger {
             // outcome, and the child keeps its parent.
             Some(child) if is_recomputation && child.parent != Some(attempt.task) => {
                 self.effects.push(Effect::NotifyParent { child: spawn.child, node: this.node });
+                self.share_child(attempt.task, spawn.child);
             }
             Some(child) if child.parent == Some(attempt.task) => {
                 if child.outcome().is_some() {
@@ -103,7 +105,6 @@ impl Ledger {
         if let Err(refusal) = self.quotas.check(&job.user, 0) {
             return self.end(attempt.task, Failure::from(refusal).into());
         }
-        self.quotas.add(&job.user, 1, spec.size_bytes() as u64);
         self.room.take(&job.user, id.job, TASK_BYTES + spec.size_bytes() as u64);
 
         let parent = &mut job.tasks[&attempt.task];
@@ -127,7 +128,9 @@ impl Ledger {
             restarts,
             ..Task::new(spec)
         };
+        let before = job.wanted;
         job.add_task(id, child);
+        self.quotas.update(job, before);
         match eligible {
             Ok(()) => self.effects.push(Effect::Ready(id)),
             Err(refusal) => self.accept(id, Failure::from(refusal).into(), Vec::new()),
@@ -236,6 +239,7 @@ impl Ledger {
         job.counts.parents -= u64::from(task.has_children());
         self.effects.push(Effect::Ended(id));
 
+        let sharers = job.sharers.remove(&id).unwrap_or_default();
         let mut to_wake = Vec::from_iter(job.parked_on.remove(&id).unwrap_or_default());
         if let (Some(parent_id), spawned_by) = (task.parent, task.spawned_by) {
             let restarts = task.restarts;
@@ -265,5 +269,6 @@ impl Ledger {
                 self.effects.push(Effect::Ready(parked));
             }
         }
+        sharers.into_iter().for_each(|sharer| _ = self.share_child(sharer, id));
     }
 }

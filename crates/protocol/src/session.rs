@@ -34,7 +34,9 @@ pub const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The size limit for an attempt event, a submit or a write to the catalog. A larger one would not
 /// fit in the log, and would make each leader in turn step down as it was sent again.
-pub const MAX_LOGGED_BYTES: usize = 7 << 20;
+///
+/// A root's report may have to name again all the 8 MiB of names that its job may publish.
+pub const MAX_LOGGED_BYTES: usize = 9 << 20;
 
 /// A report up to this size never waits for room on its way to the ledger.
 pub const SMALL_REPORT_BYTES: usize = 16 << 10;

@@ -11,7 +11,8 @@ use serde::Serialize;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// Enough to keep a disk busy, and little enough for a cancel to get past in a fraction of a second.
-const BUDGET_BYTES: usize = 2 * kiln_consensus::MAX_COMMAND_BYTES;
+const BUDGET_BYTES: usize = 16 << 20;
+const _: () = assert!(kiln_consensus::MAX_COMMAND_BYTES < BUDGET_BYTES);
 /// Proposals up to this size are bounded by how many each source may have under way.
 const SMALL_BYTES: usize = 8 << 10;
 

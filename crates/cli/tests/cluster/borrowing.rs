@@ -3,6 +3,7 @@
 use std::{
     fs,
     sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+    time::{Duration, Instant},
 };
 
 use rustix::process::{Pid, Signal, kill_process};
@@ -18,6 +19,8 @@ use crate::{
 const STORES: [&str; 5] = ["n7", "n8", "n9", "n10", "n11"];
 /// The node that a job must hear from before it goes on.
 const GATE: &str = "n6";
+const PATIENCE: Duration = Duration::from_secs(5);
+const LITTLE_PATIENCE: &str = "--set store.patience_ms=5000";
 
 /// A cluster in which a job stands at its gate, and in which repair never comes round by itself.
 struct Gated {
@@ -221,9 +224,11 @@ fn a_task_that_gathers_many_small_blobs_is_computed_again() {
 
 #[test]
 fn a_lost_result_that_comes_out_differently_fails_whoever_needs_it_and_says_so() {
-    let gated = Gated::start(|_| "relay_part false".into());
+    let gated = Gated::start_with(LITTLE_PATIENCE, |_| "relay_part false".into());
+    let began = Instant::now();
     gated.wipe_stores_and_open_gate();
     let failed = gated.cluster.kiln(&["join", &gated.job]).fails("error");
+    assert!(began.elapsed() > 6 * PATIENCE, "its holders had no time to find their disks");
     let message = text(&failed["error"]["message"]);
     assert!(message.contains("make_part") && message.contains("different"), "{message}");
 }
@@ -244,7 +249,7 @@ fn a_lost_blob_that_a_child_published_is_computed_again_before_the_job_ends() {
 
 #[test]
 fn a_job_fails_if_what_a_child_published_is_lost_and_comes_out_differently() {
-    let gated = Gated::start(|_| "have_part_published false".into());
+    let gated = Gated::start_with(LITTLE_PATIENCE, |_| "have_part_published false".into());
     gated.wipe_stores_and_open_gate();
     let failed = gated.cluster.kiln(&["join", &gated.job]).fails("error");
     let message = text(&failed["error"]["message"]);

@@ -22,7 +22,7 @@ use crate::{
 };
 
 /// The largest command, encoded. Proposing a larger one ends the leadership.
-pub const MAX_COMMAND_BYTES: usize = 8 << 20;
+pub const MAX_COMMAND_BYTES: usize = 10 << 20;
 /// A leadership whose proposals pile up beyond this ends.
 const MAX_BACKLOG_BYTES: usize = 512 << 20;
 

@@ -1,7 +1,7 @@
 //! Nothing that an earlier attempt did misleads a later one, or is held against it.
 
 use super::*;
-use crate::tree::{MAX_CANCELLED_CHILDREN, MAX_JOB_TASKS};
+use crate::tree::{MAX_CANCELLED_CHILDREN, MAX_JOB_TASKS, MAX_STAGED_BYTES};
 
 const WRITER: WriterId = WriterId([7; 12]);
 
@@ -244,6 +244,68 @@ fn a_parent_that_cancels_a_child_each_time_is_not_failed_while_its_other_childre
 }
 
 #[test]
+fn a_parent_that_cancels_a_child_each_time_is_not_failed_while_the_tasks_that_it_was_given_end() {
+    let mut rig = Rig::new();
+    let mut root = Parent::start(&mut rig, JOB.root());
+    let given = Vec::from_iter((0..30).map(|step| root.spawn(&mut rig, step)));
+    let args = Payload { tasks: given.clone(), ..Payload::default() };
+    let (waiter, _) = rig.spawn_spec(root.attempt, Spec { args, ..spec("waiter") });
+    for ended in 0..given.len() {
+        let mut parent = Parent::start(&mut rig, waiter);
+        parent.spawn_and_cancel(&mut rig, "optional");
+        let others = given[ended..].to_vec();
+        rig.send_event(
+            parent.attempt,
+            Action::Park { open_children: 0, others, is_crowded_out: false },
+        );
+        assert_eq!(rig.state(waiter), &TaskState::Parked);
+        let step = rig.assign(given[ended], 1);
+        rig.finish(step, value(1));
+    }
+}
+
+#[test]
+fn a_root_can_publish_again_all_the_names_that_a_job_may_have() {
+    let name = |number| Publication { name: format!("{number:4000}"), object: object(1) };
+    let published = (0..MAX_STAGED_BYTES / name(0).size_bytes() as u64).map(name).collect();
+    let report = AttemptReport { published, ..value(0).into() };
+    assert_eq!(kiln_protocol::session::too_large_to_log(&report), None);
+}
+
+#[test]
+fn recomputations_of_a_reused_result_share_children_but_not_cancels() {
+    for spawns_before_cancel in [true, false] {
+        let mut rig = Rig::new();
+        let reused = Parent::start(&mut rig, JOB.root()).spawn(&mut rig, "maker");
+        let packs = [1, 2].map(|byte| PackId([byte; 16]));
+        let in_pack = |pack| Object { home: Home::Pack { pack, holders: Vec::new() }, ..object(1) };
+        let result = Arc::new(Payload { objects: packs.map(in_pack).into(), ..Payload::default() });
+        rig.apply(LedgerCommand::Reuse { task: reused, result });
+        let [mut first, mut second] = packs.map(|pack| {
+            let writer = pack.writer();
+            let task = rig.ledger.recomputations(JOB, writer).unwrap().next.unwrap();
+            rig.apply(LedgerCommand::Recompute { task, writer });
+            Parent::start(&mut rig, task)
+        });
+        let [kept, optional] = ["kept", "optional"].map(|name| first.spawn(&mut rig, name));
+        if spawns_before_cancel {
+            second.spawn(&mut rig, "optional");
+        }
+        rig.send_event(first.attempt, Action::Cancel(optional));
+        if !spawns_before_cancel {
+            second.spawn(&mut rig, "optional");
+        }
+        assert!(!rig.ledger.is_live(second.attempt), "it would see the other's cancel");
+
+        let mut second = Parent::start(&mut rig, second.attempt.task);
+        assert_eq!(second.spawn(&mut rig, "kept"), kept);
+        second.spawn_and_cancel(&mut rig, "optional");
+        Parent::start(&mut rig, first.attempt.task).spawn_and_cancel(&mut rig, "optional");
+        assert!(rig.ledger.is_live(second.attempt));
+    }
+}
+
+#[test]
 fn children_that_no_later_attempt_wants_are_no_progress() {
     let mut rig = Rig::new();
     let mut miss_after = |children: &[u32]| {
@@ -331,9 +393,7 @@ fn a_task_fails_once_the_compiler_has_kept_dying_of_its_module_on_every_node() {
     assert_eq!(rig.state(JOB.root()), &TaskState::Waiting, "another node may yet compile it");
 }
 
-/// Expected to fail: see `journal/bugs/suspect-cancels-count-twice.md`.
 #[test]
-#[should_panic = "TooMuchLiveWork"]
 fn orphans_do_not_count_against_a_users_limit_on_tasks() {
     let mut rig = Rig::new();
     for wave in 0..3 {
@@ -341,6 +401,7 @@ fn orphans_do_not_count_against_a_users_limit_on_tasks() {
         (0..MAX_JOB_TASKS * 4 / 5).for_each(|it| _ = root.spawn(&mut rig, format!("{wave} {it}")));
     }
     assert_eq!(rig.ledger.outcome(JOB.root()), None);
+    assert_eq!(rig.ledger.live_task_count(), 1 + MAX_JOB_TASKS * 4 / 5);
 }
 
 #[test]

@@ -73,8 +73,9 @@ pub(crate) async fn outwait_loss<T, E, F: Future<Output = Result<T, E>>>(
     }
 }
 
+/// A result that came out differently is no more lost than any other: its holders may yet come back.
 fn is_loss(error: &StoreError) -> bool {
-    matches!(error, StoreError::Lost { .. })
+    matches!(error, StoreError::Lost { .. } | StoreError::Irreproducible { .. })
 }
 
 async fn recover<T, F: Future<Output = Result<T, StoreError>>>(
