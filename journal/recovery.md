@@ -80,7 +80,7 @@ The first idea was five. Working through the late acknowledgement showed it to b
   leave no majority, as with three.
 - **With three, a replica that restarts while another is away waits for that one.** The shard is then down, though
   two are up; plain Raft would carry on. So after power loss **all** must come back, though one may be empty. A shard
-  [can be given a fourth](bugs/k16-three-replicas-for-life.md) once the cluster has a fourth machine, but not by default.
+  [is given a fourth](bugs/k16-three-replicas-for-life.md) once the cluster has a fourth machine.
 - If the absent one never returns, an operator must `vouch` for the waiting disks. That is the only guess, and a
   person makes it. The window for this is the 45 s before a dead replica is replaced, or for ever on a cluster
   with no spare node.

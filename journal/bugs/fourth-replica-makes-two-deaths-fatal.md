@@ -9,3 +9,5 @@
 **Fix.** That default is undone: `plan` no longer sets `adds_fourth_replica`. A shard that is lost is worse than one that stops until it is forced to recover.
 
 **Test.** `a_plan_leaves_a_shard_of_three_replicas_as_it_is` in `crates/cli/tests/cluster/strangers/faraway.rs`. It was not run without the fix. The script holds; its control was not run.
+
+**Later.** Two of four [can now be forced to recover](k16-three-replicas-for-life.md), so the default is back, and that test has been turned round.

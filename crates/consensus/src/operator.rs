@@ -8,7 +8,7 @@ use std::{
 
 use futures::future::{join_all, try_join_all};
 use kiln_net::{Call, NetError, Network};
-use kiln_types::ShardId;
+use kiln_types::{NodeId, ShardId};
 use tokio::time::{sleep, timeout};
 
 use crate::{
@@ -183,6 +183,17 @@ pub async fn force_recover(
     shard: ShardId,
     address: SocketAddr,
 ) -> Result<(), OperatorError> {
-    let waiting = ask(network, address, ForceRecover { shard }).await?;
+    force_recover_without(network, shard, address, None).await
+}
+
+/// As [`force_recover`], but a shard that has only half of its voters left also gives up the one on the
+/// node `abandoned`. Each replica that is left must be told the same node.
+pub async fn force_recover_without(
+    network: &Network,
+    shard: ShardId,
+    address: SocketAddr,
+    abandoned: Option<NodeId>,
+) -> Result<(), OperatorError> {
+    let waiting = ask(network, address, ForceRecover { shard, abandoned }).await?;
     waiting.then_some(()).ok_or_else(|| refused(address, "it has no replica that is waiting"))
 }

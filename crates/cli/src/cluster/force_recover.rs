@@ -8,7 +8,7 @@ use std::{
 use anyhow::{Result, bail, ensure};
 use futures::future::join_all;
 use kiln_client::{AUTHORITY_FILE, resolve};
-use kiln_consensus::{OperatorError, ReplicaRole};
+use kiln_consensus::{OperatorError, ReplicaRole, ReplicaStatus};
 use kiln_net::Network;
 use kiln_protocol::{Identify, session::PROBE_TIMEOUT};
 use kiln_types::{NodeId, ShardId};
@@ -18,7 +18,7 @@ use tokio::time::timeout;
 use super::folder::ClusterFolder;
 use crate::{
     Context,
-    operate::{audit::report_force_recovery, replicas::ReplicaSurvey},
+    operate::{audit::report_force_recovery, quorum::voter_to_abandon, replicas::ReplicaSurvey},
     output::note,
 };
 
@@ -61,14 +61,29 @@ pub async fn run(
             None => bail!("no node called `{node}` answers; start it, or give its HOST:PORT"),
         };
         for replica in kiln_consensus::status_at(&network, address).await? {
-            if replica.role == ReplicaRole::Recovering && is_wanted(replica.shard) {
-                waiting.push((node, address, replica.shard));
+            let abandoned = voter_to_abandon(&survey.members(replica.shard));
+            let is_waiting = replica.role == ReplicaRole::Recovering || abandoned.is_some();
+            if is_waiting && is_wanted(replica.shard) {
+                waiting.push((node, address, replica, abandoned));
             }
         }
     }
+    for (.., replica, _) in waiting.iter().filter(|(.., abandoned)| abandoned.is_some()) {
+        let shard = replica.shard;
+        let is_named =
+            |node| waiting.iter().any(|(.., it, _)| (it.shard, it.node) == (shard, node));
+        ensure!(
+            survey
+                .members(shard)
+                .iter()
+                .all(|it| !(it.is_voter && it.has_survived()) || is_named(it.node)),
+            "shard {shard} has only half of its replicas left, so name all of their nodes; \
+             `kiln status` shows which"
+        );
+    }
     let mut recovered = Vec::new();
-    for (node, address, shard) in waiting {
-        match kiln_consensus::force_recover(&network, shard, address).await {
+    for (node, address, ReplicaStatus { shard, .. }, abandoned) in waiting {
+        match kiln_consensus::force_recover_without(&network, shard, address, abandoned).await {
             Ok(()) => recovered.push((node, shard)),
             // The replica has recovered by itself in the meantime.
             Err(OperatorError::Refused { .. }) => {}

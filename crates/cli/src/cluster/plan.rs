@@ -43,8 +43,8 @@ pub struct ClusterShape {
     /// every 250 nodes.
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..=256))]
     shards: Option<u16>,
-    /// How many replicas each shard has. It cannot be changed later. Default: 4, or 3 on fewer than
-    /// four machines.
+    /// How many replicas each shard has. It cannot be changed later. Default: 4, or 3 for as long as
+    /// there are fewer than four machines.
     #[arg(long, value_parser = clap::value_parser!(u8).range(3..=6))]
     replicas: Option<u8>,
     /// Sets a field of every node's configuration, or of one node's: `slots=0`,
@@ -94,6 +94,7 @@ pub fn write(
     let contacts = initial_members.iter().chain(others.iter().take(SPARE_CONTACTS));
     let contacts: Vec<_> = contacts.map(|&node| address(&nodes[node])).collect();
     let alone = nodes.len() == 1;
+    let is_short_of_machines = shape.replicas.is_none() && replica_count == 3;
     warn_if_small(nodes.len());
 
     let authority = folder.new_authority()?;
@@ -101,10 +102,18 @@ pub fn write(
         let contacts = if node.contacts.is_empty() { &contacts } else { &node.contacts }.clone();
         let identity = Identity::new(&node.name, Role::Node)?;
         let shares_machine = machines.iter().filter(|&&it| it == node.machine).nth(1).is_some();
+        let adds_fourth_replica = node.adds_fourth_replica || is_short_of_machines;
         folder.write_node(
             &authority,
             &identity,
-            &NodeConfig { contacts, shards, alone, shares_machine, ..node.clone() },
+            &NodeConfig {
+                contacts,
+                shards,
+                alone,
+                shares_machine,
+                adds_fourth_replica,
+                ..node.clone()
+            },
         )
     })?;
     let names = |shard: &Vec<usize>| shard.iter().map(|&node| nodes[node].name.clone()).collect();

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use kiln_consensus::ReplicaRole;
+use kiln_types::NodeId;
 
 use super::replicas::{ReplicaAnswer, ReplicaSurvey, ShardMember};
 
@@ -27,6 +28,16 @@ pub fn lost_quorums(survey: &ReplicaSurvey) -> Vec<String> {
         shards => format!("shards {} have NO QUORUM: {advice}", shards.join(", ")),
     };
     shards_by_advice.into_iter().map(paragraph).collect()
+}
+
+/// The node whose voter a forced recovery gives up, if just half of a shard's four or six are left.
+pub fn voter_to_abandon(members: &[ShardMember]) -> Option<NodeId> {
+    let (left, gone): (Vec<_>, Vec<_>) =
+        members.iter().filter(|it| it.is_voter).partition(|it| it.has_survived());
+    // A node that is up can be given a new replica at once.
+    let rank = |it: &&&ShardMember| (!matches!(it.answer, ReplicaAnswer::Silent), it.node);
+    let abandoned = gone.iter().min_by_key(rank).map(|it| it.node);
+    abandoned.filter(|_| left.len() >= 2 && left.len() == gone.len())
 }
 
 /// Explains how to restore a shard's quorum, or returns `None` if a majority of its voters can
@@ -63,7 +74,15 @@ fn advise(members: &[ShardMember]) -> Option<String> {
         sentences.push(format!("Start or reconnect {silent}."));
     }
     let missing_count = needed_count.saturating_sub(able_count + recovering.len());
-    if missing_count > 0 {
+    if !gone.is_empty() && voter_to_abandon(members).is_some() {
+        let left = voters(|it| it.has_survived());
+        sentences.push(format!(
+            "If {gone} will never return, an operator can run `kiln cluster force-recover {}`. \
+             That is safe only if no disk of {} was restored from a copy, and the others are never forced.",
+            left.join(" "),
+            left.join(", "),
+        ));
+    } else if missing_count > 0 {
         sentences.push(format!("At least {missing_count} must return with the disk that it had."));
     } else if gone.is_empty() {
         sentences.push(format!("Wait for {} to catch up.", recovering.join(", ")));

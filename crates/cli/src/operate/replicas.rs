@@ -64,6 +64,11 @@ impl ShardMember<'_> {
         !self.is_cut_off && matches!(self.role(), Some(ReplicaRole::Leader | ReplicaRole::Voter))
     }
 
+    /// Whether it can vote, or could once it is forced to.
+    pub fn has_survived(&self) -> bool {
+        self.can_vote() || self.role() == Some(ReplicaRole::Recovering)
+    }
+
     pub fn role(&self) -> Option<ReplicaRole> {
         match self.answer {
             ReplicaAnswer::Replica(replica) => Some(replica.role),

@@ -83,3 +83,19 @@ fn the_page_shows_a_lost_quorum_and_its_end() {
     wait_until("the warning goes", || browser.text("#outage").is_empty());
     assert_eq!(browser.errors, [""; 0]);
 }
+
+#[test]
+fn a_shard_that_loses_two_of_its_four_replicas_for_good_can_be_forced_to_recover() {
+    let cluster = Cluster::start_with("--nodes 4 --replicas 4");
+    let report = cluster.run("add 1 2").ok();
+    ["n2", "n3"].into_iter().for_each(|name| cluster.kill(name));
+    await_advice(&cluster, "If n");
+    let refused = cluster.kiln(&words("cluster force-recover n0")).fails("other");
+    assert!(text(&refused["error"]["message"]).contains("name all"), "{refused}");
+    wait_until("both have given up waiting for a leader, and are forced", || {
+        cluster.kiln(&words("cluster force-recover n0 n1")).finish();
+        let (_, json) = cluster.kiln(&words("jobs --timeout 5s")).finish();
+        json.contains(&text(&report["job"]))
+    });
+    assert_eq!(cluster.kiln(&["join", &text(&report["job"])]).ok()["result"], 3);
+}

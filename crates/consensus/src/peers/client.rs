@@ -85,6 +85,11 @@ impl PeerClient {
         reply.and_then(|reply| reply.ok_or(CallError::Absent)).map_err(unreachable)
     }
 
+    /// Whether this side answers for the peer: see [`ReplicaHandle::abandon`].
+    fn is_abandoned(&self) -> bool {
+        self.handle.abandoned() == Some(self.envelope.to)
+    }
+
     fn may_lead(&self) -> Result<(), Unreachable<Types>> {
         match self.handle.is_muted() {
             true => Err(Unreachable::from_string("making way for another leader")),
@@ -124,6 +129,9 @@ impl PeerClient {
         image: SnapshotImage,
     ) -> Result<SnapshotResponse<Types>, Unreachable<Types>> {
         self.may_lead()?;
+        if self.is_abandoned() {
+            return Ok(SnapshotResponse::new(vote));
+        }
         let SnapshotImage { meta, next_batch_id, state } = image;
         let snapshot_id =
             SnapshotId { vote, covers: meta.last_log_id, total_bytes: state.len() as u64 };
@@ -151,6 +159,9 @@ impl RaftNetworkV2<Types> for PeerClient {
         _: RPCOption,
     ) -> AppendOutcome {
         self.may_lead()?;
+        if self.is_abandoned() {
+            return Ok(Ok(request.entries.last().map(|it| it.log_id).or(request.prev_log_id)));
+        }
         let append = Append { envelope: self.envelope.clone(), request };
         Ok(self.call(append, ELECTION_MAX).await?.into())
     }
@@ -163,7 +174,7 @@ impl RaftNetworkV2<Types> for PeerClient {
     where
         S: Stream<Item = AppendEntriesRequest<Types>> + Send + Unpin + 'static,
     {
-        match self.pipelined {
+        match self.pipelined && !self.is_abandoned() {
             true => async { Ok(self.open(input).await? as BoxStream<'s, _>) }.boxed(),
             false => openraft::network::stream_append_sequential(self, input, option),
         }
@@ -174,6 +185,9 @@ impl RaftNetworkV2<Types> for PeerClient {
         request: VoteRequest<Types>,
         _: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        if self.is_abandoned() {
+            return Ok(VoteResponse::new(request.vote, None, true));
+        }
         let request_vote =
             RequestVote { envelope: self.envelope.clone(), request, pre_vote: false };
         Ok(self.call(request_vote, APPEND_TIMEOUT).await?)
@@ -184,6 +198,9 @@ impl RaftNetworkV2<Types> for PeerClient {
         request: VoteRequest<Types>,
         _: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        if self.is_abandoned() {
+            return Ok(VoteResponse::new(request.vote, None, true));
+        }
         let request_vote = RequestVote { envelope: self.envelope.clone(), request, pre_vote: true };
         Ok(self.call(request_vote, ELECTION_MAX).await?)
     }

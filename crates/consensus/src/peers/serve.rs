@@ -208,8 +208,10 @@ impl<C: LogCommand> Replicas<C> {
         self.status()
     }
 
-    async fn on_force_recover(self, ForceRecover { shard }: ForceRecover) -> bool {
-        self.handle(shard).is_some_and(|handle| handle.force_recover())
+    async fn on_force_recover(self, ForceRecover { shard, abandoned }: ForceRecover) -> bool {
+        let Some(handle) = self.handle(shard) else { return false };
+        let has_abandoned = abandoned.is_some_and(|node| handle.abandon(node));
+        handle.force_recover() || has_abandoned
     }
 
     async fn on_initialize(self, request: Initialize) -> Result<(), String> {

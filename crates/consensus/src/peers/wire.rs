@@ -3,7 +3,7 @@
 
 use bytes::Bytes;
 use kiln_net::{Access, Call, Lane, Stream};
-use kiln_types::ShardId;
+use kiln_types::{NodeId, ShardId};
 use openraft::raft::{
     AppendEntriesRequest, AppendError, AppendResult, ConflictHint, SnapshotResponse,
     TransferLeaderRequest, TransferLeaderResponse, VoteRequest, VoteResponse,
@@ -249,4 +249,6 @@ pub(crate) struct GetStatus;
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ForceRecover {
     pub shard: ShardId,
+    /// The node whose voter is to be given up, if only half of the voters are left.
+    pub abandoned: Option<NodeId>,
 }

@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use kiln_types::ShardId;
+use kiln_types::{NodeId, ShardId};
 use openraft::ServerState;
 use parking_lot::Mutex;
 use tokio::{
@@ -22,7 +22,8 @@ use crate::{
         Peers,
         wire::{CreateReplica, DiskState, ReplicaProgress},
     },
-    raft::{Membership, RaftMember, ReplicaId, is_voter},
+    raft::{Membership, Metrics, RaftMember, ReplicaId, is_voter},
+    recovery::rule::may_be_silent,
     storage::ReplicaFiles,
 };
 
@@ -34,6 +35,8 @@ pub(crate) struct ReplicaHandle {
     phase: Mutex<ReplicaPhase>,
     last_caller: Mutex<Option<RaftMember>>,
     muted_until: Mutex<Option<Instant>>,
+    /// See [`Self::abandon`].
+    abandoned: Mutex<Option<ReplicaId>>,
 }
 
 pub(crate) enum LifecycleRequest {
@@ -77,6 +80,7 @@ impl ReplicaHandle {
             phase: Mutex::new(ReplicaPhase::Loading),
             last_caller: Mutex::default(),
             muted_until: Mutex::default(),
+            abandoned: Mutex::default(),
         };
         (Arc::new(handle), receiver)
     }
@@ -120,6 +124,37 @@ impl ReplicaHandle {
             _ => return false,
         }
         true
+    }
+
+    /// Gives up the voter on `node`, and returns false if there is none or the shard has a leader.
+    ///
+    /// That voter is from now on taken to grant each of this replica's requests, and a leader removes it at
+    /// once. So two of the other three are a quorum. Any two such quorums share a replica, and each shares one
+    /// with every true majority of the four. So Raft is as safe as ever, if all give up the *same* voter.
+    pub fn abandon(&self, node: NodeId) -> bool {
+        let members = match &*self.phase.lock() {
+            ReplicaPhase::Recovering { progress, .. } => progress.members.clone(),
+            ReplicaPhase::Running(it) if it.silence().is_none_or(|it| it > QUORUM_TIMEOUT) => {
+                it.metric(|it| it.membership_config.membership().clone())
+            }
+            _ => return false,
+        };
+        let id = members.nodes().find(|(_, it)| it.node == node).map(|(&id, _)| id);
+        let id = id.filter(|&id| can_do_without(&members, id));
+        *self.abandoned.lock() = id;
+        id.is_some()
+    }
+
+    /// The voter that has been given up, for as long as it is a member.
+    pub fn abandoned(&self) -> Option<ReplicaId> {
+        let id = (*self.abandoned.lock())?;
+        let is_safe = |it: &Metrics| can_do_without(it.membership_config.membership(), id);
+        self.running()?.metric(is_safe).then_some(id)
+    }
+
+    /// Call this while another replica leads, which may have found a true quorum.
+    pub(super) fn forget_abandoned(&self) {
+        self.abandoned.lock().take();
     }
 
     /// Records why recovery is waiting. Returns whether an operator has forced it to go on.
@@ -228,6 +263,12 @@ impl ReplicaHandle {
             }
         })
     }
+}
+
+/// Only with an even number of voters does half of them meet every majority.
+fn can_do_without(members: &Membership, id: ReplicaId) -> bool {
+    let mut sets = members.get_joint_config().iter().filter(|voters| voters.contains(&id));
+    is_voter(members, id) && sets.all(|voters| may_be_silent(voters.len()) > 0)
 }
 
 fn describe(

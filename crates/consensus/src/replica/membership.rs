@@ -74,6 +74,9 @@ impl MembershipRepair<'_> {
             let _changing = running.changing.lock().await;
             return self.change(change).await;
         }
+        if let Some(id) = self.handle.abandoned() {
+            return self.remove(&members, id).await;
+        }
         self.failing.retain(|id, Failing { goal, .. }| {
             let matched = running.metric(|it| *it.replication.as_ref()?.get(id)?);
             members.get_node(id).is_some() && matched < *goal

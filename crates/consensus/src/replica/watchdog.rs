@@ -46,6 +46,9 @@ pub(super) async fn until_removed(handle: &ReplicaHandle, running: &RunningRepli
             last_contact = Instant::now();
             running.is_alone.store(false, Relaxed);
             running.is_forced.store(false, Relaxed);
+            if running.metric(|it| it.current_leader.is_some_and(|leader| leader != it.id)) {
+                handle.forget_abandoned();
+            }
             sleep(left.clamp(HEARTBEAT / 10, 2 * SUSPECT_AFTER)).await;
             continue;
         }

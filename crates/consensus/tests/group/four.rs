@@ -1,8 +1,8 @@
 //! A shard of four replicas restarts without one of them, and still trusts no disk.
 
-use kiln_consensus::ReplicaRole;
+use kiln_consensus::{ReplicaRole, force_recover_without};
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, SHARD};
 
 #[tokio::test(start_paused = true)]
 async fn after_power_loss_three_carry_on_and_replace_the_one_that_never_returns() {
@@ -53,4 +53,64 @@ async fn two_answers_are_never_spared() {
     cluster.start(3).await;
     cluster.stays_leaderless().await;
     assert_eq!(cluster.role(1), Some(ReplicaRole::Recovering));
+}
+
+async fn force(cluster: &Cluster, node: usize, abandoned: usize) -> bool {
+    let (at, abandoned) = (cluster.nodes[node].endpoint.address(), &cluster.nodes[abandoned].info);
+    force_recover_without(&cluster.operator(), SHARD, at, Some(abandoned.node.id)).await.is_ok()
+}
+
+#[tokio::test(start_paused = true)]
+async fn any_two_of_four_can_be_forced_to_recover_and_lose_nothing() {
+    // Node 0 leads, and node 3 lacks a commit, which is too large to be left in the log.
+    for [first, second, dead, abandoned] in [[0, 3, 1, 2], [1, 3, 2, 0], [1, 2, 0, 3], [0, 1, 2, 3]]
+    {
+        for restarts in [false, true] {
+            let mut cluster = Cluster::new(5, 4).await;
+            cluster.commit("a").await;
+            cluster.settle(&[0, 1, 2, 3], &["a"]).await;
+            cluster.nodes[3].endpoint.cut();
+            let expected = ["a".into(), "b".repeat(100_000), "c".into(), "d".into()];
+            cluster.commit(&expected[1]).await;
+            cluster.commit("c").await;
+            cluster.kill(dead).await;
+            cluster.kill(abandoned).await;
+            cluster.nodes[3].endpoint.heal();
+            for node in [first, second].into_iter().filter(|_| restarts) {
+                cluster.kill(node).await;
+                cluster.start(node).await;
+            }
+            cluster.until("nobody leads", |it| it.leadership().is_none()).await;
+            cluster.stays_leaderless().await;
+
+            // One that has yet to give up on the other as its leader need not be told.
+            assert!(
+                force(&cluster, first, abandoned).await | force(&cluster, second, abandoned).await
+            );
+            cluster.commit("d").await;
+            cluster.leader().await.1.offer_hosts(vec![cluster.nodes[4].info.clone()]);
+            cluster.settle(&[first, second, 4], &expected).await;
+            cluster.start(dead).await;
+            cluster.start(abandoned).await;
+            let are_erased = |it: &Cluster| it.role(dead).or(it.role(abandoned)).is_none();
+            cluster.until("those that come back after all are erased", are_erased).await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_voter_is_given_up_by_a_shard_that_has_a_leader_and_no_replica_leads_alone() {
+    for count in [3, 4] {
+        let mut cluster = Cluster::new(count, count).await;
+        cluster.commit("a").await;
+        cluster.settle(&Vec::from_iter(0..count), &["a"]).await;
+        assert!(!force(&cluster, 0, 2).await && !force(&cluster, 1, 2).await);
+        for node in 1..count {
+            cluster.kill(node).await;
+        }
+        cluster.until("nobody leads", |it| it.leadership().is_none()).await;
+        cluster.stays_leaderless().await;
+        assert_eq!(force(&cluster, 0, 2).await, count == 4);
+        cluster.stays_leaderless().await;
+    }
 }

@@ -52,10 +52,8 @@ pub struct NodeConfig {
     /// Set only in a cluster of one node, which can keep only one copy of anything.
     #[serde(default)]
     pub alone: bool,
-    /// Set on every node of a cluster that began with three replicas, once it has grown. Each shard
-    /// then has a fourth while four machines are in service, and can restart without one. It is off by
-    /// default because any machine may get that replica, and a shard that loses two of four for good is
-    /// lost. So set it only if all are steady. See `journal/bugs/k16-three-replicas-for-life.md`.
+    /// Set on every node of a cluster that was planned on too few machines for four replicas, unless
+    /// `--replicas` was given. Each shard then has a fourth while four machines are in service.
     #[serde(default)]
     pub adds_fourth_replica: bool,
     /// Set if its machine has other nodes too. They then hold large jobs back while it is short of

@@ -169,7 +169,7 @@ fn a_node_is_not_said_to_be_renewed_because_another_has_its_address() {
 }
 
 #[test]
-fn a_plan_leaves_a_shard_of_three_replicas_as_it_is() {
+fn a_plan_lets_a_shard_of_three_replicas_grow() {
     let cluster = Cluster::start();
-    assert!(!kiln_node::NodeConfig::read(&cluster.node("n0").config).unwrap().adds_fourth_replica);
+    assert!(kiln_node::NodeConfig::read(&cluster.node("n0").config).unwrap().adds_fourth_replica);
 }
