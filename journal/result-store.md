@@ -117,5 +117,4 @@ when somebody asks. A parent that was reused hides its children from that job, s
 - A job that is deleted before the collector's next scan has nothing archived.
 - An archive is not repaired. A result survives the loss of one of its holders, and not of both.
 - A node's archive holds a million packs at most, so a week of the studio's results needs a hundred nodes.
-- `reuse_bytes` bounds what the values add up to. The journal takes up to about 130 MB more, and compaction some more again.
 - Until its first survey after a restart has ended, a host counts only what has been written since.

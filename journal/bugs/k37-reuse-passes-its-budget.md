@@ -1,5 +1,14 @@
-# The folder of reusable results grows past `reuse_bytes`
+# The folder of reusable results grew past `reuse_bytes`
 
 **Found** by reading, at bdb6977.
 
-**Still open.** No fix has been tried. [Its script](../../testing/known-bugs/other/k37-reuse-passes-its-budget) shows it, and gives the likely cause.
+**How it showed.** After 8,000 cached tasks, a folder with a budget of 2 MiB took 4.5 MB.
+
+**Cause.** The budget bounded what the values added up to. The database also has a journal, which it lets grow to 64 MB, and keeps evicted values until it compacts them.
+
+**Fix.** The values get nine tenths of the budget less 384 MiB, or half of it if that is more, which it is under 960 MiB. There the folder is measured, and
+while a copy of the values still fits they are copied to a new database, and the old one is removed. Writes wait meanwhile, and reads do not. So the same
+budget holds fewer results: half as many if it is small, and 71% at 2 GiB. The allowance in a large budget is worked out from the tree's settings, and was not measured.
+The folder's layout changes.
+
+**Test.** `the_folder_stays_within_the_budget_and_keeps_its_values_through_a_restart` in `crates/kv/tests/kv/limits.rs`.

@@ -1,6 +1,7 @@
 //! Keeps the keys of the shards that this node has a replica of, and answers other nodes.
 
 mod database;
+mod files;
 mod filter;
 mod panic_pool;
 mod relay;
@@ -33,7 +34,7 @@ const PROBLEM_AFTER: Duration = Duration::from_secs(10);
 pub struct KvConfig {
     /// A folder of its own, which may be deleted whenever the node is stopped.
     pub dir: PathBuf,
-    /// What its values may add up to. Its journal and compactions take some more.
+    /// What the folder may take. The values get half of a small budget, and nearly nine tenths of a large one.
     pub budget_bytes: u64,
     /// Where other nodes reach this one.
     pub address: SocketAddr,

@@ -5,17 +5,16 @@ use std::{
     fs,
     ops::Bound,
     path::{Path, PathBuf},
+    sync::atomic::{AtomicU64, Ordering::Relaxed},
 };
 
-use fjall::{
-    KeyspaceCreateOptions, PersistMode,
-    config::{PartitioningPolicy, PinningPolicy},
-};
+use fjall::PersistMode;
 use kiln_types::ShardId;
 use parking_lot::{Mutex, RwLock};
 use rustix::io::Errno;
 
 use super::{
+    files::{Generation, value_budget_bytes},
     filter::KeyFilter,
     usage::{Eviction, HostUsage, UsageScan},
 };
@@ -25,13 +24,6 @@ use crate::{
     wire::{BATCH_BYTES, BATCH_KEYS, next_batch},
 };
 
-/// With the memtables, this is nearly all the memory that the table takes, however large it grows.
-const CACHE_BYTES: u64 = 128 << 20;
-/// A small budget gets a smaller cache, which would otherwise fill with the blocks of deleted files.
-const BUDGET_PER_CACHE_BYTE: u64 = 4;
-const MEMTABLE_BYTES: u64 = 16 << 20;
-/// The least that fjall allows. It bounds what a restart must read again.
-const JOURNAL_BYTES: u64 = 64 << 20;
 const CHECKSUM_BYTES: usize = 8;
 /// The errors that mean a temporary shortage of some resource. Any other error could recur each
 /// time that the table is opened, so the table is discarded.
@@ -68,8 +60,9 @@ type Result<T> = std::result::Result<T, Fault>;
 
 pub(super) struct Table {
     dir: PathBuf,
-    database: fjall::Database,
-    sets: fjall::Keyspace,
+    files: RwLock<Generation>,
+    /// What has been written since the files were last measured.
+    unmeasured_bytes: AtomicU64,
     shard_count: u16,
     /// A key is added before it is written. The lock is never held while the database is used.
     pub filter: RwLock<KeyFilter>,
@@ -79,23 +72,10 @@ pub(super) struct Table {
 
 impl Table {
     pub fn open(dir: &Path, shard_count: u16, budget_bytes: u64) -> Result<Self> {
-        let database = fjall::Database::builder(dir.join("database"))
-            .cache_size(CACHE_BYTES.min(budget_bytes / BUDGET_PER_CACHE_BYTE))
-            .max_journaling_size(JOURNAL_BYTES)
-            .max_cached_files(Some(256))
-            .worker_threads(2)
-            .open()?;
-        // A new tree starts at its last level, so filters are partitioned at every level but the first.
-        let partitioning = || PartitioningPolicy::new([false, true]);
-        let options = KeyspaceCreateOptions::default()
-            .max_memtable_size(MEMTABLE_BYTES)
-            .index_block_pinning_policy(PinningPolicy::all(true))
-            .filter_block_pinning_policy(PinningPolicy::new([true, false]))
-            .index_block_partitioning_policy(partitioning())
-            .filter_block_partitioning_policy(partitioning());
-        let sets = database.keyspace("sets", || options)?;
-        let usage = Mutex::new(HostUsage::new(budget_bytes));
-        Ok(Self { dir: dir.into(), database, sets, shard_count, filter: RwLock::default(), usage })
+        let files = RwLock::new(Generation::open_current(&dir.join("database"), budget_bytes)?);
+        let usage = Mutex::new(HostUsage::new(value_budget_bytes(budget_bytes)));
+        let (unmeasured_bytes, filter) = Default::default();
+        Ok(Self { dir: dir.into(), files, unmeasured_bytes, shard_count, filter, usage })
     }
 
     /// The sets of as many of the first `keys` as fit.
@@ -116,7 +96,8 @@ impl Table {
         let first = Bound::Included(stored_key(shard, &Key([0; 32])));
         let start = after.map_or(first, |key| Bound::Excluded(stored_key(shard, &key)));
         let end = Bound::Included(stored_key(shard, &Key([0xff; 32])));
-        let mut sets = self.sets.range((start, end)).map(|pair| {
+        let files = self.files.read();
+        let mut sets = files.sets.range((start, end)).map(|pair| {
             let (stored_key, encoded) = pair.into_inner()?;
             let key = stored_key.last_chunk().map(|&key| Key(key));
             let key = key.ok_or_else(|| Fault::Damage("a key is too short".into()))?;
@@ -145,7 +126,7 @@ impl Table {
             };
             usage.change(set, |set| set.merge(arriving, on_conflict));
         }
-        self.write(changed)
+        self.write(changed, &usage)
     }
 
     /// Adds the page after `after` to `usage_scan`. Returns its last key, or `None` at the end.
@@ -176,12 +157,12 @@ impl Table {
         page.retain_mut(|(_, set)| {
             usage.change(set, |set| eviction.apply(set)) || set.0.is_empty()
         });
-        self.write(page).map(|()| last)
+        self.write(page, &usage).map(|()| last)
     }
 
     /// Makes what has been written outlive a power cut, and not only the process.
     pub fn sync(&self) -> Result<()> {
-        Ok(self.database.persist(PersistMode::SyncData)?)
+        Ok(self.files.read().database.persist(PersistMode::SyncData)?)
     }
 
     /// Whether the other hosts' sets of `shard` have been copied here.
@@ -203,21 +184,39 @@ impl Table {
         if self.filter.read().rules_out(key) {
             return Ok(ValueSet::default());
         }
-        let encoded = self.sets.get(stored_key(key.shard(self.shard_count), key))?;
+        let encoded = self.files.read().sets.get(stored_key(key.shard(self.shard_count), key))?;
         Ok(encoded.map_or_else(ValueSet::default, |encoded| decode(key, &encoded)))
     }
 
-    fn write(&self, sets: impl IntoIterator<Item = (Key, ValueSet)>) -> Result<()> {
-        let mut batch = self.database.batch().durability(Some(PersistMode::Buffer));
+    /// The caller has locked `usage`, so nothing else is written meanwhile.
+    fn write(
+        &self,
+        sets: impl IntoIterator<Item = (Key, ValueSet)>,
+        usage: &HostUsage,
+    ) -> Result<()> {
+        let files = self.files.read();
+        let mut batch = files.database.batch().durability(Some(PersistMode::Buffer));
         for (key, set) in sets {
             self.filter.write().insert(&key);
             let stored_key = stored_key(key.shard(self.shard_count), &key);
+            self.unmeasured_bytes.fetch_add((stored_key.len() + set.size_bytes()) as u64, Relaxed);
             match set.0.is_empty() {
-                true => batch.remove(&self.sets, stored_key),
-                false => batch.insert(&self.sets, stored_key, encode(&key, &set)),
+                true => batch.remove(&files.sets, stored_key),
+                false => batch.insert(&files.sets, stored_key, encode(&key, &set)),
             }
         }
-        Ok(batch.commit()?)
+        batch.commit()?;
+        if self.unmeasured_bytes.load(Relaxed) < files.slack_bytes() {
+            return Ok(());
+        }
+        self.unmeasured_bytes.store(0, Relaxed);
+        if files.needs_copying(usage.total_bytes()) {
+            let next = files.copy()?;
+            drop(files);
+            let old = std::mem::replace(&mut *self.files.write(), next);
+            old.remove()?;
+        }
+        Ok(())
     }
 }
 

@@ -31,6 +31,10 @@ impl HostUsage {
         (self.budget_bytes as f64 * share) as u64
     }
 
+    pub fn total_bytes(&self) -> u64 {
+        self.total_bytes
+    }
+
     pub fn needs_eviction(&self) -> bool {
         self.total_bytes > self.share_of_budget(HIGH_WATER)
     }

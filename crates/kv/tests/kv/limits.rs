@@ -1,5 +1,7 @@
 //! Answers, keys and hosts are bounded in bytes, and one user's flood costs only that user.
 
+use std::{fs, os::unix::fs::MetadataExt, path::Path};
+
 use kiln_kv::{KvEntry, Lookup, MAX_VALUES_PER_KEY};
 
 use crate::rig::{Rig, count, entries, key, value, wait_until};
@@ -29,8 +31,9 @@ async fn a_key_keeps_its_latest_values_and_one_of_each_id_and_a_flood_spares_oth
 
 #[tokio::test]
 async fn a_flood_stays_within_the_budget_and_pushes_out_nothing_that_another_user_relies_on() {
+    // The values get half of a small folder.
     const BUDGET_BYTES: u64 = 2_000_000;
-    let rig = Rig::start(1, BUDGET_BYTES);
+    let rig = Rig::start(1, 2 * BUDGET_BYTES);
     rig.kv.put("ada", entries(0..300, 1_000)).await;
     // Mallory computed these, and Bob relies on them.
     rig.kv.put("mallory", entries(300..400, 1_000)).await;
@@ -50,4 +53,24 @@ async fn a_flood_stays_within_the_budget_and_pushes_out_nothing_that_another_use
     let kept = count(&rig.kv, "mallory", 1_000..21_000).await;
     assert!((kept as u64 + 500) * 1_000 < BUDGET_BYTES, "{kept} of the flood are kept");
     assert_eq!(count(&rig.kv, "ada", 0..500).await, 500);
+}
+
+fn used_bytes(path: &Path) -> u64 {
+    let below = fs::read_dir(path).into_iter().flatten().flatten().map(|it| used_bytes(&it.path()));
+    path.metadata().map_or(0, |it| it.blocks() * 512) + below.sum::<u64>()
+}
+
+#[tokio::test]
+async fn the_folder_stays_within_the_budget_and_keeps_its_values_through_a_restart() {
+    const BUDGET_BYTES: u64 = 4 << 20;
+    let mut rig = Rig::start(1, BUDGET_BYTES);
+    rig.kv.put("ada", entries(0..300, 1_000)).await;
+    for first in (1_000..11_000).step_by(50) {
+        rig.kv.put("mallory", entries(first..first + 50, 1_000)).await;
+        wait_until("it fits", async || used_bytes(&rig.nodes[0].dir) <= BUDGET_BYTES).await;
+        // A flood is refused, but what is there can be written again and again.
+        rig.kv.put("ada", entries(0..50, 1_000)).await;
+    }
+    rig.restart(0);
+    wait_until("it has opened", async || count(&rig.kv, "ada", 0..300).await == 300).await;
 }
