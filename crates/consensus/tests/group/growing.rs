@@ -108,6 +108,20 @@ async fn a_leader_goes_by_the_room_that_a_majority_have() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_leader_goes_by_a_small_disk_only_once_a_larger_has_been_away_for_long() {
+    let mut cluster = Cluster::new(3, 3).await;
+    for (node, size_bytes) in cluster.nodes.iter().zip([64 << 20, 16 << 20, 32 << 20]) {
+        node.disk.set_size(size_bytes);
+    }
+    sleep(A_WHILE).await;
+    cluster.kill(2).await;
+    sleep(A_WHILE).await;
+    assert_eq!(cluster.leader().await.1.room_bytes(), Some(14 << 20));
+    sleep(4 * A_WHILE).await;
+    assert_eq!(cluster.leader().await.1.room_bytes(), Some(7 << 20));
+}
+
+#[tokio::test(start_paused = true)]
 async fn two_nodes_that_move_at_once_find_each_other_through_the_third() {
     let mut cluster = Cluster::new(3, 3).await;
     cluster.commit("a").await;

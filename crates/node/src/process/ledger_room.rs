@@ -14,12 +14,12 @@ const INTERVAL: Duration = Duration::from_millis(500);
 /// For what a small ledger may grow by in one interval.
 const MARGIN_BYTES: u64 = 64 << 20;
 
-/// `dirs` are the folders of `ledger` and `store`.
+/// `dir` is the node's folder, in which the two may be on different file systems.
 pub(super) async fn keep(
     ledger: FolderDisk,
     replicas: Replicas<ShardEntry>,
     store: Store,
-    dirs: [PathBuf; 2],
+    dir: PathBuf,
 ) {
     let mut was_hosting = false;
     loop {
@@ -29,7 +29,7 @@ pub(super) async fn keep(
             // The next snapshot may be as large as all the files, and the logs grow meanwhile.
             let wanted_bytes = space
                 .map_or(0, |it| (2 * it.used_bytes).saturating_sub(it.draft_bytes) + MARGIN_BYTES);
-            let (store, dirs) = (store.clone(), dirs.clone());
+            let (store, dirs) = (store.clone(), ["ledger", "store"].map(|name| dir.join(name)));
             let make_way = move || {
                 let [ours, theirs] = dirs.map(|dir| fs::metadata(dir).ok().map(|it| it.dev()));
                 if ours == theirs { store.keep_free(wanted_bytes) } else { 0 }

@@ -115,8 +115,12 @@ async fn serve(config: NodeConfig, compiler: Compiler, runtimes: Runtimes) -> Re
     };
     let store =
         Store::open(store_config(&config, &info), wiring).context("cannot open the store")?;
-    let dirs = ["ledger", "store"].map(|name| config.dir.join(name));
-    runtimes.bulk.spawn(ledger_room::keep(disk, replicas.clone(), store.clone(), dirs));
+    runtimes.bulk.spawn(ledger_room::keep(
+        disk,
+        replicas.clone(),
+        store.clone(),
+        config.dir.clone(),
+    ));
     let sandbox = sandbox(&config, compiler);
     let context = build_context(&config, &info, sandbox, store, kv, &network, &runtimes)?;
     let NodeContext { store, observations, profiles, logs, .. } = &*context;
