@@ -5,7 +5,7 @@ pub mod drain;
 mod health;
 pub mod metrics;
 pub mod outage;
-mod quorum;
+pub mod quorum;
 pub mod replicas;
 mod safety;
 pub mod status;

@@ -3,7 +3,12 @@
 //! The cache grows until the store has used all of `disk_bytes`. That would leave a busy shard only
 //! the little that the operator has set aside, on a disk that is mostly full of what can be fetched again.
 
-use std::{fs, os::unix::fs::MetadataExt, path::PathBuf, time::Duration};
+use std::{
+    fs,
+    os::unix::fs::MetadataExt,
+    path::{Path, PathBuf},
+    time::Duration,
+};
 
 use kiln_consensus::{FolderDisk, ReplicaDisk, Replicas};
 use kiln_shard::ShardEntry;
@@ -15,12 +20,16 @@ const INTERVAL: Duration = Duration::from_millis(500);
 const MARGIN_BYTES: u64 = 64 << 20;
 
 /// `dir` is the node's folder, in which the two may be on different file systems.
-pub(super) async fn keep(
+pub(super) fn keep(
     ledger: FolderDisk,
-    replicas: Replicas<ShardEntry>,
-    store: Store,
-    dir: PathBuf,
-) {
+    replicas: &Replicas<ShardEntry>,
+    store: &Store,
+    dir: &Path,
+) -> impl Future<Output = ()> + use<> {
+    run(ledger, replicas.clone(), store.clone(), dir.into())
+}
+
+async fn run(ledger: FolderDisk, replicas: Replicas<ShardEntry>, store: Store, dir: PathBuf) {
     let mut was_hosting = false;
     loop {
         let is_hosting = !replicas.status().is_empty();
