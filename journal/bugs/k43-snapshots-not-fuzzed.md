@@ -10,4 +10,7 @@
 
 **Test.** `fuzz_snapshots` in `crates/shard/src/state.rs`, which aborted without the fix. It has run only on its seeds, and not yet under libFuzzer.
 
-**Still open.** The wire's fuzzers still run no handler. Only calls that a client may make meet real handlers, in `no_call_that_a_client_may_make_brings_a_node_down`.
+**Later.** `fuzz_shard_handlers` in `crates/shard/tests/shard/handlers.rs` sends attempt events, session messages and calls to a real shard that has a running job.
+It has run only on its seeds.
+
+**Still open.** No fuzzer reaches the handlers of the store, the reuse store, Raft or the registry of credentials.

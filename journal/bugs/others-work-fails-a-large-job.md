@@ -16,7 +16,7 @@ A byte of a user's limit now takes 3 bytes of space with one replica on a node a
 did not fit. Its wait lasts as long as the jobs that have the room. A shard that is at its room writes up to 14 bytes of snapshot for each of log with one replica on
 a node, and more with several. Speed was not measured. The formats change.
 
-**Test.** `crates/ledger/src/tests/room.rs`, `replicas_leave_room_for_one_draft_*` in `crates/consensus/src/storage/tests.rs`, and `the_cache_makes_way_*` in
+**Test.** `crates/ledger/src/tests/room.rs`, `crates/shard/tests/shard/room.rs`, `replicas_leave_room_for_one_draft_*` in `crates/consensus/src/storage/tests.rs`, and `the_cache_makes_way_*` in
 `crates/store/src/disk/tests.rs`.
 
 **Still open.** A node whose packs and archive leave only the documented 2 GiB gives a user about 230 MB. The 2 GiB of work cannot fit there, but up to twice as

@@ -25,6 +25,7 @@ const TARGETS: &[(&str, &str)] = &[
     ("segments", "--package kiln-store --lib"),
     ("replica_files", "--package kiln-consensus --lib"),
     ("snapshots", "--package kiln-shard --lib"),
+    ("shard_handlers", "--package kiln-shard --test shard"),
     ("wasi_calls", "--package kiln-wasi --test files"),
     ("wasi_files", "--package kiln-wasi --test files"),
 ];

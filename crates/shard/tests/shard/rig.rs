@@ -368,6 +368,10 @@ impl Worker {
         self.requests.send(&vec![request]).unwrap();
     }
 
+    pub fn send_control(&self, request: ControlRequest) {
+        self.control.0.send(&vec![request]).unwrap();
+    }
+
     pub fn offer_slots(&self, free: i32) {
         self.send(NodeRequest::Load(LoadReport {
             number: 0,
