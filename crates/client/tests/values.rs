@@ -263,3 +263,29 @@ fn a_number_that_is_not_finite_is_read_inside_a_tagged_enum() {
     let far = Plane::Far { name: "inf".into(), limits, limit: f64::INFINITY };
     assert_eq!(decode::<(Plane,)>(&given("Plane", json).unwrap()).unwrap().0, far);
 }
+
+#[test]
+fn a_number_names_a_variant_and_is_never_its_index() {
+    #[derive(Debug, PartialEq, Deserialize)]
+    enum Level {
+        #[serde(rename = "1")]
+        One,
+        #[serde(rename = "2")]
+        Two,
+    }
+    #[derive(Debug, PartialEq, Deserialize)]
+    #[serde(tag = "version")]
+    enum Config {
+        #[serde(rename = "1")]
+        One {},
+        #[serde(rename = "2")]
+        Two {},
+    }
+    let level = |json| decode::<(Level,)>(&given("Level", json).unwrap()).ok();
+    assert_eq!(
+        (level("0"), level("1"), level("2")),
+        (None, Some((Level::One,)), Some((Level::Two,)))
+    );
+    let config = decode::<(Config,)>(&given("Config", r#"{"version": 1}"#).unwrap());
+    assert_eq!(config.unwrap().0, Config::One {});
+}

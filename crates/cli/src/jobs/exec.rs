@@ -85,6 +85,7 @@ async fn run_and_deliver(context: &Context, args: ExecArgs) -> Result<ExitCode> 
     let (tool, words) = args.command.split_first().context("name a program to run")?;
     let name = args.name(tool)?;
     let env = args.env();
+    args.dirs.iter().try_for_each(|dir| check_guest_path(dir))?;
     if context.cluster.is_none() {
         cluster::start_local(context).await?;
     }
@@ -176,6 +177,22 @@ impl ExecArgs {
 
 fn source_and_guest_path(dir: &str) -> (&str, &str) {
     dir.split_once("::").unwrap_or((dir, dir))
+}
+
+/// The program's working folder is its root, which has nothing above it.
+fn check_guest_path(dir: &str) -> Result<()> {
+    let (source, guest_path) = source_and_guest_path(dir);
+    let depth = Path::new(guest_path).components().try_fold(0_usize, |depth, part| match part {
+        Component::ParentDir => depth.checked_sub(1),
+        Component::Normal(_) => Some(depth + 1),
+        _ => Some(depth),
+    });
+    ensure!(
+        depth.is_some(),
+        "a program sees nothing above its working folder, so nothing can be mounted at \
+         {guest_path}; give it a place, as in `--dir {source}::/in`"
+    );
+    Ok(())
 }
 
 async fn mount(client: &Client, dir: &str) -> Result<(String, Mount)> {

@@ -151,6 +151,14 @@ fn exec_writes_into_a_subfolder_that_is_a_mount() {
 }
 
 #[test]
+fn exec_refuses_a_mount_above_the_root_before_it_asks_a_cluster() {
+    let place = Cluster::unmade();
+    let refused = here(&place, &["exec", "--dir", "../src", FILES_TOOL]).output().unwrap();
+    let said = String::from_utf8_lossy(&refused.stderr);
+    assert!(!refused.status.success() && said.contains("--dir ../src::/in"), "{said}");
+}
+
+#[test]
 fn exec_puts_back_what_it_replaced_on_a_mount_that_fills() {
     let cluster = one_node();
     cluster.write("at/.keep", "");

@@ -164,6 +164,7 @@ fn check_shape(shape: &Type) -> Result<()> {
 
 /// The type and all the types inside it, except a `Result`'s error type, which is sent as text.
 fn parts(shape: &Type) -> Vec<&Type> {
+    let shape = bare(shape);
     let inner: Vec<_> = match shape {
         Type::Tuple(tuple) => tuple.elems.iter().collect(),
         Type::Array(array) => vec![&*array.elem],
@@ -171,6 +172,15 @@ fn parts(shape: &Type) -> Vec<&Type> {
         _ => Vec::new(),
     };
     std::iter::once(shape).chain(inner.into_iter().flat_map(parts)).collect()
+}
+
+/// The type without parentheses, or the unseen ones that `macro_rules!` puts around a `$shape:ty`.
+fn bare(shape: &Type) -> &Type {
+    match shape {
+        Type::Group(group) => bare(&group.elem),
+        Type::Paren(paren) => bare(&paren.elem),
+        _ => shape,
+    }
 }
 
 fn type_arguments(segment: &syn::PathSegment) -> Vec<&Type> {
@@ -250,7 +260,7 @@ fn returns(output: &ReturnType) -> (TokenStream, TokenStream) {
         return (quote!(()), quote!(::kiln::Result::Ok));
     };
     let is_result = |last: &syn::PathSegment| last.ident == "Result";
-    match &**shape {
+    match bare(shape) {
         Type::Path(path) if path.path.segments.last().is_some_and(is_result) => (
             quote_spanned!(shape.span()=> <#shape as ::kiln::__private::Fallible>::Value),
             quote_spanned!(shape.span()=> ::kiln::__private::Fallible::into_result),

@@ -309,8 +309,21 @@ impl<'de> Deserializer<'de> for &mut Decoder<'de, '_> {
         self.nested(|decoder| visitor.visit_enum(Variant { decoder, has_content }))
     }
 
+    /// Serde would take a number for the index of a variant, which the encoder never writes. It is
+    /// a name, as `2` on a command line is. Only a key of a flattened map can really be a number.
+    fn deserialize_identifier<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value> {
+        let mut rest = self.rest;
+        match decode::read_int::<i128, _>(&mut rest) {
+            Ok(number) if !self.is_key => {
+                self.rest = rest;
+                visitor.visit_string(number.to_string())
+            }
+            _ => self.deserialize_any(visitor),
+        }
+    }
+
     serde::forward_to_deserialize_any! {
-        char str string bytes byte_buf unit unit_struct seq tuple tuple_struct map struct identifier
+        char str string bytes byte_buf unit unit_struct seq tuple tuple_struct map struct
         ignored_any
     }
 }

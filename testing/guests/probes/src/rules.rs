@@ -210,6 +210,46 @@ mod tests {
         Ok(())
     }
 
+    macro_rules! declare {
+        ($name:ident, $returned:ty) => {
+            #[kiln::task]
+            async fn $name() -> $returned {
+                Err(std::fmt::Error)
+            }
+        };
+    }
+    declare!(declared_by_a_macro, std::result::Result<u32, std::fmt::Error>);
+
+    #[kiln::test]
+    async fn a_task_that_a_macro_declared_fails_with_its_error() {
+        assert_eq!(kind_of(declared_by_a_macro()).await, Some(ErrorKind::Error));
+    }
+
+    #[kiln::task]
+    async fn catch(is_denied: bool) -> bool {
+        let body = || if is_denied { kiln::log!("text") } else { panic!("on purpose") };
+        std::panic::catch_unwind(body).is_err()
+    }
+
+    #[kiln::test]
+    async fn a_task_cannot_catch_what_ends_a_guest() {
+        assert_eq!(kind_of(catch(false)).await, Some(ErrorKind::Panic));
+        assert_eq!(kind_of(catch(true)).await, Some(ErrorKind::Denied));
+    }
+
+    #[kiln::test]
+    async fn only_a_file_that_was_mounted_executable_is_stored_so() -> Result<()> {
+        let script = Content::File { blob: Blob::from_bytes(b"script")?, executable: true };
+        let folder = kiln::fs::mount(&Tree::from_paths([("script", script)])?)?;
+        std::fs::copy(folder.join("script"), folder.join("copy"))?;
+        std::fs::rename(folder.join("script"), folder.join("moved"))?;
+        let entries = kiln::fs::store_folder(&folder)?.entries().await?;
+        let is_executable =
+            |it: &kiln::Entry| matches!(it.content, Content::File { executable: true, .. });
+        assert_eq!(Vec::from_iter(entries.iter().map(is_executable)), [false, true]);
+        Ok(())
+    }
+
     /// Publishes once `after` has ended.
     #[kiln::task(caps(join, write, publish))]
     async fn name(name: String, text: String, after: Option<Task<u64>>) -> Result<()> {

@@ -7,9 +7,9 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     fmt::Display,
     io,
-    panic::{AssertUnwindSafe, catch_unwind, resume_unwind},
+    panic::{self, AssertUnwindSafe, catch_unwind, resume_unwind},
     rc::Rc,
-    sync::Arc,
+    sync::{Arc, Once},
     thread,
     time::Instant,
 };
@@ -18,6 +18,7 @@ use super::{
     cluster::TestCluster,
     declared::{TaskSettings, excess},
     failures::{cancelled, failure},
+    files::Executables,
     objects::{self, Stored},
 };
 use crate::{
@@ -45,10 +46,28 @@ pub(super) struct TestAttempt {
     pub mounts: OnceCell<tempfile::TempDir>,
     /// The objects that it has mounted, with all that is in them.
     pub mounted: RefCell<BTreeSet<sys::ObjectId>>,
+    pub executables: Executables,
 }
 
 thread_local! {
     static CURRENT: RefCell<Option<Rc<TestAttempt>>> = const { RefCell::new(None) };
+    /// Why this thread first began to unwind. A guest would have ended there, so to catch it is no use.
+    static UNWOUND: OnceCell<sys::Failure> = const { OnceCell::new() };
+}
+
+fn note_unwinding(failure: sys::Failure) {
+    _ = UNWOUND.try_with(|first| first.set(failure));
+}
+
+fn note_panics() {
+    static HOOK: Once = Once::new();
+    HOOK.call_once(|| {
+        let report = panic::take_hook();
+        panic::set_hook(Box::new(move |info| {
+            note_unwinding(panicked(info.payload()));
+            report(info);
+        }));
+    });
 }
 
 /// The attempt that this thread runs.
@@ -76,6 +95,7 @@ pub(super) fn allowed(cap: &str, call: &str) -> Rc<TestAttempt> {
 /// returns instead, since a second panic would abort every test.
 pub(super) fn fail(kind: ErrorKind, message: impl Display) {
     if !thread::panicking() {
+        note_unwinding(failure(kind, &message));
         resume_unwind(Box::new(failure(kind, message)));
     }
 }
@@ -115,6 +135,7 @@ impl TestAttempt {
             published: RefCell::default(),
             mounts: OnceCell::new(),
             mounted: RefCell::default(),
+            executables: Executables::default(),
         })
     }
 
@@ -168,7 +189,10 @@ impl TestAttempt {
         let run = || {
             entrypoint::run(name, |it| it.declared.crate_name == crate_name, objects::receive(args))
         };
-        let returned = self.enter(run).map_err(unwound)?;
+        note_panics();
+        let returned = self.enter(run);
+        UNWOUND.with(|first| first.get().cloned().map_or(Ok(()), Err))?;
+        let returned = returned.map_err(|cause| panicked(&*cause))?;
         let result = returned.map_err(|error| failure(ErrorKind::Error, error))?;
         if !result.tasks.is_empty() {
             let message = "the task returned a task handle; return the joined value";
@@ -196,11 +220,8 @@ impl TestAttempt {
     }
 }
 
-/// Why a thread unwound: [`fail`], or a panic of the task's own.
-fn unwound(cause: Box<dyn Any + Send>) -> sys::Failure {
-    cause.downcast::<sys::Failure>().map(|failure| *failure).unwrap_or_else(|cause| {
-        let text = cause.downcast_ref::<String>().map(String::as_str);
-        let text = text.or(cause.downcast_ref::<&str>().copied());
-        failure(ErrorKind::Panic, format_args!("panicked: {}", text.unwrap_or_default()))
-    })
+fn panicked(cause: &(dyn Any + Send)) -> sys::Failure {
+    let text = cause.downcast_ref::<String>().map(String::as_str);
+    let text = text.or(cause.downcast_ref::<&str>().copied());
+    failure(ErrorKind::Panic, format_args!("panicked: {}", text.unwrap_or_default()))
 }

@@ -2,6 +2,8 @@
 #![allow(missing_docs, reason = "`kiln.wit` documents them")]
 
 use std::{
+    cell::{OnceCell, RefCell},
+    collections::BTreeSet,
     env, fs, io,
     path::{Component, Path, PathBuf},
 };
@@ -11,6 +13,35 @@ use super::{
     objects::{self, Stored},
 };
 use crate::{Content, Object, sys::ObjectId};
+
+/// The executable files that an attempt has mounted. A guest cannot make another, since WASI has no
+/// modes: not even by copying one.
+#[derive(Default)]
+#[cfg_attr(not(unix), allow(dead_code))]
+pub(super) struct Executables {
+    inodes: RefCell<BTreeSet<(u64, u64)>>,
+    /// A hard link to each, so that no other file gets its inode.
+    links: OnceCell<Option<tempfile::TempDir>>,
+}
+
+#[cfg(unix)]
+impl Executables {
+    fn add(&self, path: &Path) -> io::Result<()> {
+        use std::os::unix::fs::{MetadataExt, PermissionsExt};
+        fs::set_permissions(path, PermissionsExt::from_mode(0o755))?;
+        let metadata = fs::metadata(path)?;
+        self.inodes.borrow_mut().insert((metadata.dev(), metadata.ino()));
+        if let Some(links) = self.links.get_or_init(|| tempfile::tempdir().ok()) {
+            _ = fs::hard_link(path, links.path().join(metadata.ino().to_string()));
+        }
+        Ok(())
+    }
+
+    pub fn has(&self, metadata: &fs::Metadata) -> bool {
+        use std::os::unix::fs::MetadataExt;
+        self.inodes.borrow().contains(&(metadata.dev(), metadata.ino()))
+    }
+}
 
 /// A folder that is deleted when the attempt ends.
 pub(crate) fn mount_folder() -> PathBuf {
@@ -47,7 +78,7 @@ fn copy_out(path: &Path, object: ObjectId) -> io::Result<()> {
             #[cfg(unix)]
             Content::File { blob, executable: true } => {
                 copy_out(&path, blob.id())?;
-                fs::set_permissions(path, std::os::unix::fs::PermissionsExt::from_mode(0o755))
+                current().executables.add(&path)
             }
             Content::File { blob, .. } => copy_out(&path, blob.id()),
             #[cfg(unix)]

@@ -23,6 +23,7 @@ pub(super) fn store(folder: &Path) -> Result<Tree> {
     tree_of(&folder, Some(&Vec::from_iter(&above)))
 }
 
+/// Stores a folder of a task's own.
 pub(super) fn store_whole(folder: &Path) -> Result<Tree> {
     tree_of(folder, None)
 }
@@ -60,7 +61,10 @@ fn content_of(path: &Path, rules: Option<&[&IgnoreFile]>) -> Result<Content> {
         return Ok(Content::Symlink(fs::read_link(path)?.to_string_lossy().into()));
     }
     #[cfg(unix)]
-    let executable = std::os::unix::fs::MetadataExt::mode(&metadata) & 0o100 != 0;
+    let executable = match rules {
+        Some(_) => std::os::unix::fs::MetadataExt::mode(&metadata) & 0o100 != 0,
+        None => super::attempt::current().executables.has(&metadata),
+    };
     #[cfg(not(unix))]
     let executable = false;
     let blob = Blob::from_raw(objects::put(Stored::Blob(fs::read(path)?)));
