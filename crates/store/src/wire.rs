@@ -205,6 +205,8 @@ pub(crate) struct PinObject {
 pub(crate) struct VerifyLinks {
     pub pack: PackId,
     pub digest: [u8; 16],
+    /// What the catalog says has been pruned. A copy that lacks more cannot call a link false.
+    pub dropped: RecordSet,
     pub links: Vec<Link>,
 }
 
@@ -224,6 +226,8 @@ pub(crate) struct VerifiedLinks {
 pub(crate) struct TraceRecords {
     pub pack: PackId,
     pub digest: [u8; 16],
+    /// What the catalog says has been pruned. A copy that lacks more cannot say what is reachable.
+    pub dropped: RecordSet,
     /// The records to start from. `None` is all of them.
     pub from: Option<Vec<Hash>>,
     /// Records that have been traced already, and are not visited again.

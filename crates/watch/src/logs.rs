@@ -41,8 +41,8 @@ struct LogCursor {
     is_done: bool,
     /// Whether the log is stored, and could not be read.
     is_unreadable: bool,
-    /// Whether the attempt had left its node with a part of its log unread, although it was listed as
-    /// live. A later listing will say where that part is.
+    /// Whether the attempt was listed as live, but had left its node with a part of its log unread,
+    /// or that node did not answer. A later listing will say where that part is.
     is_behind: bool,
 }
 
@@ -138,7 +138,7 @@ impl LogFollower {
                         cursor.is_behind = true;
                     }
                     Some(glimpse) => cursor.take(source, glimpse.log_from, &glimpse.log, show),
-                    None if source.1.fate == Fate::Live => {}
+                    None if source.1.fate == Fate::Live => cursor.is_behind = true,
                     None => remark(source, "its node has its log, and does not answer", show),
                 }
                 if source.1.fate != Fate::Live && !is_full {

@@ -25,11 +25,11 @@ pub const OPERATOR_FILE: &str = "operator.pem";
 pub const CREDENTIAL_FILE: &str = "credential.pem";
 const FIRST_NODE_FILE: &str = "first-node.toml";
 
-/// An open cluster folder. It holds a lock, so no other `kiln cluster` command can change the
-/// folder.
+/// An open cluster folder. Unless it is only to be read, it holds a lock, so no other
+/// `kiln cluster` command can change the folder.
 pub struct ClusterFolder {
     path: PathBuf,
-    _lock: File,
+    _lock: Option<File>,
 }
 
 impl ClusterFolder {
@@ -39,7 +39,7 @@ impl ClusterFolder {
             fs::create_dir_all(path)?;
             let lock = File::open(path)?;
             lock.lock()?;
-            anyhow::Ok(Self { path: path.canonicalize()?, _lock: lock })
+            anyhow::Ok(Self { path: path.canonicalize()?, _lock: Some(lock) })
         };
         lock().with_context(|| format!("cannot use the folder {}", path.display()))
     }
@@ -47,6 +47,21 @@ impl ClusterFolder {
     pub fn open(path: &Path) -> Result<Self> {
         ClusterFile::read(path)?;
         Self::create(path)
+    }
+
+    /// Opens it without waiting for other commands, which replace each file in one step. Those may
+    /// themselves be waiting for the cluster.
+    pub fn open_to_read(path: &Path) -> Result<Self> {
+        ClusterFile::read(path)?;
+        Ok(Self { path: path.canonicalize()?, _lock: None })
+    }
+
+    /// Like [`Self::open_to_read`], but it waits for another forced recovery.
+    pub fn open_to_recover(path: &Path) -> Result<Self> {
+        let folder = Self::open_to_read(path)?;
+        let lock = File::open(ClusterFile::path(path))?;
+        lock.lock()?;
+        Ok(Self { _lock: Some(lock), ..folder })
     }
 
     pub fn path(&self) -> &Path {

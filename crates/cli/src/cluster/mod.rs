@@ -93,6 +93,10 @@ impl<T: clap::Args> InFolder<T> {
         ClusterFolder::open(&self.path(context)?)
     }
 
+    fn open_to_read(&self, context: &Context) -> Result<ClusterFolder> {
+        ClusterFolder::open_to_read(&self.path(context)?)
+    }
+
     /// Returns a copy of `context` that uses this folder as its cluster.
     fn context(&self, context: &Context) -> Context {
         let mut context = context.clone();
@@ -113,11 +117,14 @@ impl ClusterCommand {
             Self::Undrain(it) => drain::undrain(&it.context(context), it.args).await,
             Self::Remove(it) => retire::remove(&it.context(context), it.args).await,
             Self::ForceRecover(it) => {
-                force_recover::run(context, &it.open(context)?, it.args).await
+                let folder = ClusterFolder::open_to_recover(&it.path(context)?)?;
+                force_recover::run(context, &folder, it.args).await
             }
             Self::AddNode(it) => members::add_node(context, &it.open(context)?, it.args).await,
-            Self::AddUser(it) => members::add_user(context, &it.open(context)?, it.args).await,
-            Self::Invite(it) => trust::invite(context, &it.open(context)?, it.args).await,
+            Self::AddUser(it) => {
+                members::add_user(context, &it.open_to_read(context)?, it.args).await
+            }
+            Self::Invite(it) => trust::invite(context, &it.open_to_read(context)?, it.args).await,
             Self::Join(args) => trust::join(context, args).await,
             Self::Users(it) => trust::users(context, &it.path(context)?).await,
             Self::Revoke(it) => trust::revoke(context, &it.path(context)?, it.args).await,

@@ -58,7 +58,10 @@ pub async fn show(
         let may_catch_up = logs.is_behind() && catch_ups < MAX_CATCH_UPS;
         catch_ups += u32::from(may_catch_up && (is_last || !follow));
         if (is_last || !follow) && !may_catch_up {
-            ensure!(!logs.is_behind(), "some logs are still being stored; ask again");
+            ensure!(
+                !logs.is_behind(),
+                "some logs are still being stored, or their nodes do not answer; ask again"
+            );
             ensure!(logs.is_whole(), "some logs could not be read, as is noted above");
             return Ok(());
         }

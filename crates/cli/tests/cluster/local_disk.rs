@@ -159,6 +159,39 @@ fn exec_refuses_a_mount_above_the_root_before_it_asks_a_cluster() {
 }
 
 #[test]
+fn exec_does_not_replace_a_file_that_was_hidden_from_the_program() {
+    let cluster = one_node();
+    cluster.write("at/.kilnignore", "*.log");
+    cluster.write("at/build.log", "old");
+    let exec = |step| {
+        let exec = ["exec", "--dir", "at", "-o", ".", FILES_TOOL, "write at/beside text", step];
+        here(&cluster, &exec).output().unwrap().status.success()
+    };
+    assert!(!exec("write at/build.log new"));
+    assert_eq!(read(&cluster, "at/build.log"), "old");
+    assert_eq!(names(&cluster.path("at")), [".kilnignore", "build.log"]);
+    assert!(exec("write at/build.log old") && exec("write at/other.log new"));
+}
+
+#[test]
+fn a_run_that_fills_a_mount_puts_back_what_it_removed_there() {
+    let cluster = one_node();
+    let tree = |step: &str| {
+        let exec = ["exec", "--json", FILES_TOOL, step];
+        text(&Running::start(&mut here(&cluster, &exec)).ok()["files"])
+    };
+    let (old, new) = (tree("write old text"), tree(&format!("write new {}", "x".repeat(50_000))));
+    let run = |tree| ["run", &PROBES, "publish_under_each", r#"["game"]"#, tree];
+    assert!(succeeds(&cluster, &run(&old)));
+    let script = r#"mount -t tmpfs -o size=32k none at; cp -a kiln-out/game/. at
+        mount --bind at kiln-out/game; if "$@" > said 2>&1; then exit 1; fi; cp -a at after"#;
+    if with_mounts(&cluster, script, &run(&new)).is_some() {
+        assert!(read(&cluster, "said").contains("No space left"), "{}", read(&cluster, "said"));
+        assert_eq!(names(&cluster.path("after")), ["old"]);
+    }
+}
+
+#[test]
 fn exec_puts_back_what_it_replaced_on_a_mount_that_fills() {
     let cluster = one_node();
     cluster.write("at/.keep", "");

@@ -141,3 +141,13 @@ fn a_user_runs_their_own_jobs_and_cannot_touch_anothers() {
     cluster.kiln(&["cancel", &anothers, "--cluster", &folder]).fails("forbidden");
     cluster.kiln(&["cancel", &own, "--cluster", &folder]).ok();
 }
+
+#[test]
+fn force_recover_does_not_wait_for_a_command_that_has_the_folder() {
+    let cluster = Cluster::start();
+    let folder = std::fs::File::open(&cluster.dir).unwrap();
+    folder.lock().unwrap();
+    let mut recover = Running::start(&mut cluster.command(&["cluster", "force-recover", "n0"]));
+    recover.finish();
+    assert!(!(recover.stdout() + &recover.stderr()).is_empty());
+}

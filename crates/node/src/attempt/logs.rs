@@ -76,39 +76,46 @@ impl AttemptLogs {
     pub(crate) fn serve(&self, router: &mut Router, worker: Worker, store: Store) {
         let logs = self.clone();
         router.on_call(move |_, Peek(attempts)| {
-            let mut room_bytes = PEEK_BYTES;
-            let glimpse = |(attempt, seen_bytes)| {
-                let (log_from, log) = logs.read(attempt, seen_bytes, room_bytes);
-                room_bytes -= log.len();
-                let phase = worker.phase(attempt).map(|(phase, lasted)| (phase, lasted.into()));
-                let awaits_disk_space = store.awaits_disk_space(attempt);
-                AttemptSnapshot {
-                    attempt,
-                    phase,
-                    phases: logs.phases(attempt),
-                    awaits_disk_space,
-                    awaits_quota: store.awaits_quota(attempt),
-                    awaits_memory: worker.awaits_memory(attempt),
-                    log_from,
-                    log,
-                }
+            let snapshot = |&(attempt, seen_bytes): &(AttemptId, u64)| AttemptSnapshot {
+                attempt,
+                phase: worker.phase(attempt).map(|(phase, lasted)| (phase, lasted.into())),
+                phases: None,
+                awaits_disk_space: store.awaits_disk_space(attempt),
+                awaits_quota: store.awaits_quota(attempt),
+                awaits_memory: worker.awaits_memory(attempt),
+                log_from: seen_bytes,
+                log: Bytes::new(),
             };
-            std::future::ready(attempts.into_iter().take(PEEK_ATTEMPTS).map(glimpse).collect())
+            logs.clone().fill(attempts.iter().take(PEEK_ATTEMPTS).map(snapshot).collect())
         });
+    }
+
+    /// Adds each attempt's log from its `log_from` on, and its phase times. A short answer means that
+    /// a log ends there, so this waits for a guest that is adding a line. That must not be on the
+    /// control thread, since a guest's has a low priority.
+    async fn fill(self, mut snapshots: Vec<AttemptSnapshot>) -> Vec<AttemptSnapshot> {
+        let fill = move || {
+            let mut room_bytes = PEEK_BYTES;
+            for it in &mut snapshots {
+                (it.log_from, it.log) = self.read(it.attempt, it.log_from, room_bytes);
+                it.phases = self.phases(it.attempt);
+                room_bytes -= it.log.len();
+            }
+            snapshots
+        };
+        tokio::task::spawn_blocking(fill).await.unwrap_or_default()
     }
 
     fn phases(&self, attempt: AttemptId) -> Option<Phases> {
         let text = self.0.lock().texts.get(&attempt).cloned()?;
-        text.try_lock()?.phases
+        text.lock().phases
     }
 
     fn read(&self, attempt: AttemptId, from: u64, max_bytes: usize) -> (u64, Bytes) {
         let Some(text) = self.0.lock().texts.get(&attempt).cloned() else {
             return (from, Bytes::new());
         };
-        // This runs on the control thread, which must not wait for a lock that a low-priority guest
-        // thread may hold.
-        let Some(text) = text.try_lock() else { return (from, Bytes::new()) };
+        let text = text.lock();
         let from = from.max(text.dropped_bytes as u64);
         let rest = text.bytes.get(from as usize - text.dropped_bytes..).unwrap_or_default();
         (from, Bytes::copy_from_slice(&rest[..rest.len().min(max_bytes)]))
@@ -198,6 +205,21 @@ mod tests {
         assert_eq!((from, tail.len(), tail.ends_with(b"\nend\n")), (5, TAIL_BYTES, true));
         assert!(logs.0.lock().texts.len() <= KEPT_BYTES / TAIL_BYTES);
         assert!(logs.read(attempt(0), u64::MAX, usize::MAX).1.is_empty());
+    }
+
+    #[test]
+    fn a_log_that_is_being_written_is_not_taken_to_have_ended() {
+        let (logs, attempt) =
+            (AttemptLogs::default(), AttemptId { task: JobId([1; 16]).root(), number: 1 });
+        let log = logs.open(attempt, 0);
+        log.add("first");
+        std::thread::scope(|scope| {
+            let writing = log.buffer().lock();
+            let reader = scope.spawn(|| logs.read(attempt, 0, usize::MAX).1);
+            std::thread::sleep(std::time::Duration::from_millis(200));
+            drop(writing);
+            assert_eq!(reader.join().unwrap(), "first\n");
+        });
     }
 
     #[test]

@@ -199,9 +199,15 @@ impl Cluster {
     }
 
     /// Fetches the manifest of a pack from the first known holder that has a sound copy, or else
-    /// from any. Only nodes may ask.
-    pub async fn manifest(&self, pack: PackId) -> Option<PackManifest> {
-        let digest = |it: &PackManifest| (it.id == pack && it.check().is_ok()).then(|| it.digest());
+    /// from any, among those that `fit`. Only nodes may ask.
+    pub async fn manifest(
+        &self,
+        pack: PackId,
+        fit: impl Fn(&PackManifest) -> bool,
+    ) -> Option<PackManifest> {
+        let digest = |it: &PackManifest| {
+            (it.id == pack && it.check().is_ok() && fit(it)).then(|| it.digest())
+        };
         Some(self.describe(pack, &Describe(pack), digest, 1).await?.0)
     }
 

@@ -336,6 +336,6 @@ impl StoreNode {
         if let Some(copy) = self.disk.copy(pack) {
             return Ok(Some(copy.manifest.clone()));
         }
-        Ok(self.cluster.manifest(pack).await)
+        Ok(self.cluster.manifest(pack, |_| true).await)
     }
 }

@@ -7,7 +7,7 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use kiln_catalog::PackSummary;
 use kiln_format::{LinkedNode, PackManifest, Part, RecordKind};
-use kiln_types::PackId;
+use kiln_types::{PackId, RecordSet};
 use tokio::{task::spawn_blocking, time::sleep};
 
 use super::StoreNode;
@@ -22,13 +22,18 @@ const NODES_PER_CALL: usize = 512;
 /// Packs are rewritten one at a time and no faster than this, to leave the disk to builds.
 const REWRITE_BYTES_PER_S: f64 = 50e6;
 
+/// Whether a copy has every record that the catalog says its pack has. Pruning keeps the digest.
+pub(super) fn is_as_listed(copy: &PackManifest, digest: [u8; 16], dropped: &RecordSet) -> bool {
+    copy.digest() == digest && copy.dropped().is_subset(dropped)
+}
+
 impl StoreNode {
     pub(super) async fn on_trace(
         self: Arc<Self>,
         request: TraceRecords,
     ) -> Result<TracedRecords, VerifyError> {
-        let TraceRecords { pack, digest, from, mut known } = request;
-        let copy = self.disk.copy(pack).filter(|copy| copy.manifest.digest() == digest);
+        let TraceRecords { pack, digest, dropped, from, mut known } = request;
+        let copy = self.disk.copy(pack).filter(|it| is_as_listed(&it.manifest, digest, &dropped));
         let manifest = &copy.as_ref().ok_or(VerifyError::Missing(pack))?.manifest;
         let from = from.unwrap_or_else(|| manifest.slots.iter().map(|slot| slot.hash).collect());
         let (mut waiting, find) = (VecDeque::from(from), manifest.index());
@@ -81,13 +86,11 @@ impl StoreNode {
     /// The manifest of a pack as the catalog has it, even if its holders have yet to prune their copies.
     pub(super) async fn listed_manifest(&self, summary: &PackSummary) -> Option<PackManifest> {
         let (pack, dropped) = (self.cluster.learn_location(&summary.location), summary.dropped());
-        let fits =
-            |it: &PackManifest| it.digest() == summary.digest && it.dropped().is_subset(&dropped);
+        let fits = |it: &PackManifest| is_as_listed(it, summary.digest, &dropped);
         if let Some(copy) = self.disk.copy(pack).filter(|copy| fits(&copy.manifest)) {
             return Some(copy.manifest.without(&dropped));
         }
-        let manifest = self.cluster.manifest(pack).await?;
-        fits(&manifest).then(|| manifest.without(&dropped))
+        Some(self.cluster.manifest(pack, fits).await?.without(&dropped))
     }
 
     /// Whether this node's copy is missing records that the catalog expects it to have. That

@@ -20,6 +20,7 @@ use kiln_types::{Home, Object, PackId, RecordSet};
 use parking_lot::Mutex;
 use tokio::{sync::Semaphore, time::timeout};
 
+use super::prune::is_as_listed;
 use super::{Store, StoreNode};
 use crate::{
     StoreError,
@@ -337,7 +338,12 @@ impl StoreNode {
         links: Vec<Link>,
         copies: RequiredCopies<'_>,
     ) -> Result<(Arc<PackSummary>, VerifiedLinks), VerifyError> {
-        let request = VerifyLinks { pack: summary.location.pack, digest: summary.digest, links };
+        let request = VerifyLinks {
+            pack: summary.location.pack,
+            digest: summary.digest,
+            dropped: summary.dropped(),
+            links,
+        };
         let verified = self.ask_holders(&summary.location, &request, copies).await?;
         Ok((summary, verified))
     }
@@ -378,7 +384,7 @@ impl StoreNode {
         self: Arc<Self>,
         request: VerifyLinks,
     ) -> Result<VerifiedLinks, VerifyError> {
-        let VerifyLinks { pack, digest, links } = request;
+        let VerifyLinks { pack, digest, dropped, links } = request;
         let copy = self.disk.copy(pack).filter(|copy| copy.manifest.digest() == digest);
         let manifest = &copy.as_ref().ok_or(VerifyError::Missing(pack))?.manifest;
         if links.len() > LINKS_PER_CALL {
@@ -395,7 +401,11 @@ impl StoreNode {
                 continue;
             }
             let found = find(&link.part.hash).filter(|(_, slot)| fits(slot, &link));
-            let (number, slot) = found.ok_or(VerifyError::FalseLink(pack))?;
+            let (number, slot) =
+                found.ok_or_else(|| match is_as_listed(manifest, digest, &dropped) {
+                    true => VerifyError::FalseLink(pack),
+                    false => VerifyError::Missing(pack),
+                })?;
             if records.insert(number) {
                 size_bytes += slot.size_bytes();
             }

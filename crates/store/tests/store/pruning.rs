@@ -249,3 +249,38 @@ async fn nothing_is_pruned_below_a_pack_whose_holders_are_all_away() {
     await_collections(&rig).await;
     assert_reads(&rig, &blobs[1], data(1, MIB)).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_copy_that_was_pruned_in_the_packs_earlier_life_does_not_say_what_is_in_use() {
+    let mut rig = Rig::new(3, COLLECTING);
+    let files = keep_first_of_ten(&rig).await;
+    let pack = pack_of(&files[0]);
+    rig.stop(2);
+    let is_small = async || rig.store(1).stats().durable_bytes < 2 * FILE_BYTES as u64;
+    eventually("the copy is pruned", is_small).await;
+    rig.stop(1);
+    rig.ledger.live.lock().clear();
+    eventually("it is collected", async || rig.scanned(pack).is_none()).await;
+    // The catalog forgets that it collected the pack.
+    await_collections(&rig).await;
+    await_collections(&rig).await;
+
+    // The whole copy comes back and is used again, and then only the pruned one can be asked.
+    rig.ledger.live.lock().clone_from(&files);
+    rig.start(2);
+    rig.await_report(2, pack).await;
+    rig.start(1);
+    eventually("both are listed", async || {
+        rig.listed(pack).iter().any(|it| it.node == rig.info(1).node)
+    })
+    .await;
+    [0, 2].into_iter().for_each(|index| rig.stop(index));
+    rig.ledger.live.lock().truncate(2);
+    for _ in 0..3 {
+        await_collections(&rig).await;
+    }
+    [0, 2].into_iter().for_each(|index| rig.start(index));
+    await_pruning(&rig, pack).await;
+    assert!(rig.store(0).admit("ada", &files[1]).await.unwrap().is_some());
+    assert_reads(&rig, &files[1], data(1, FILE_BYTES)).await;
+}

@@ -21,7 +21,7 @@ use std::{
 pub use ignore::IGNORE_FILE;
 use kiln_types::{Handle, PackId};
 pub(super) use read::{CheckedFile, Verdict, hash_file};
-pub(super) use scan::inode_of;
+pub(super) use scan::{inode_of, is_ignored};
 use serde::{Deserialize, Serialize};
 use stamp::Mount;
 pub(super) use stamp::Stamp;

@@ -5,7 +5,7 @@ use std::{
     fs::File,
     io::{self, Read},
     os::unix::ffi::OsStringExt,
-    path::Path,
+    path::{Path, PathBuf},
     sync::atomic::{AtomicBool, Ordering::Relaxed},
 };
 
@@ -172,23 +172,40 @@ impl Scan<'_> {
 
     /// Reads the ignore files above the root. Like `git add`, it refuses a root that they exclude.
     fn rules_above(&self) -> io::Result<Vec<IgnoreFile>> {
-        let (mut above, mut path) = (Vec::new(), std::path::PathBuf::new());
-        for name in self.root.iter().filter(|_| self.local.honours_ignore_files) {
-            if path.is_absolute() && path.join(IGNORE_FILE).is_file() {
-                above.push(read_rules(&Folder::open(&path)?, &path)?);
-            }
-            path.push(name);
-            if let Some(file) = ignored_by(&Vec::from_iter(&above), &path, true) {
-                let (file, path) = (file.folder.join(IGNORE_FILE), path.display());
-                let advice = "`kiln put --no-ignore` stores it all the same";
-                return Err(io::Error::other(format!(
-                    "{} excludes {path}; {advice}",
-                    file.display()
-                )));
-            }
+        if !self.local.honours_ignore_files {
+            return Ok(Vec::new());
         }
-        Ok(above)
+        let (above, excluded) = read_rules_above(self.root, true)?;
+        let advice = "`kiln put --no-ignore` stores it all the same";
+        excluded.map_or(Ok(above), |it| Err(io::Error::other(format!("{it}; {advice}"))))
     }
+}
+
+/// Reads the ignore files above `whole`, which has no symlinks, as far as one that excludes it or a
+/// folder above it. Also says which that is, and what it excludes.
+fn read_rules_above(
+    whole: &Path,
+    is_folder: bool,
+) -> io::Result<(Vec<IgnoreFile>, Option<String>)> {
+    let (mut above, mut path) = (Vec::new(), PathBuf::new());
+    for name in whole {
+        if path.is_absolute() && path.join(IGNORE_FILE).is_file() {
+            above.push(read_rules(&Folder::open(&path)?, &path)?);
+        }
+        path.push(name);
+        if let Some(file) = ignored_by(&Vec::from_iter(&above), &path, is_folder || path != whole) {
+            let file = file.folder.join(IGNORE_FILE);
+            return Ok((above, Some(format!("{} excludes {}", file.display(), path.display()))));
+        }
+    }
+    Ok((above, None))
+}
+
+/// Whether an ignore file leaves out the file or symlink at `path`.
+pub fn is_ignored(path: &Path) -> io::Result<bool> {
+    let (Some(parent), Some(name)) = (path.parent(), path.file_name()) else { return Ok(false) };
+    let whole = Path::new(".").join(parent).canonicalize()?.join(name);
+    Ok(read_rules_above(&whole, false)?.1.is_some())
 }
 
 fn file(stat: &Stat, mount: Option<Mount>) -> EntryKind {

@@ -10,7 +10,7 @@ use std::{
 };
 
 use kiln_types::Object;
-use rustix::fs::{FileType, Stat};
+use rustix::fs::{FileType, Stat, readlinkat};
 
 use super::{
     Staged, Wanted,
@@ -19,13 +19,14 @@ use super::{
     mark::{self, MARK},
     moves::{Executable, Moves, explain_clash},
     reserved_name,
-    staging::Staging,
+    staging::{Site, Staging},
     sync::create_folder,
 };
 use crate::{
     client::{
         StoreClient,
         folder::{Folder, file_type},
+        local::{IGNORE_FILE, is_ignored},
         local_error,
     },
     error::Result,
@@ -72,11 +73,49 @@ impl Originals {
 
     /// The original of what was at `path` when the program began.
     fn first_at(&self, path: &Path) -> Option<Metadata> {
+        let (mount, rest) = self.mount_of(path)?;
+        fs::metadata(PathBuf::from_iter(mount.iter().chain(rest))).ok()
+    }
+
+    /// The original of the innermost mount around `path`, and the rest of the path.
+    fn mount_of<'a>(&self, path: &'a Path) -> Option<(&Path, &'a Path)> {
         let around =
             self.mounts.iter().filter_map(|it| Some((it, path.strip_prefix(&it.inside).ok()?)));
         let (innermost, rest) = around.max_by_key(|(it, _)| it.inside.iter().count())?;
-        fs::metadata(PathBuf::from_iter(innermost.path.iter().chain(rest))).ok()
+        Some((&innermost.path, rest))
     }
+
+    /// Refuses to replace a file that the program would have seen, but for an ignore file. It may
+    /// have meant to add to that file, or to make one only if there was none.
+    fn check_was_shown(&self, site: &Site, place: &Place) -> io::Result<()> {
+        let inside = self.mount_of(&place.path).filter(|(_, rest)| !rest.as_os_str().is_empty());
+        let Some(original) = inside.map(|(mount, rest)| mount.join(rest)) else { return Ok(()) };
+        let (folder, name) = site.target.locate(&place.path)?;
+        let is_old = |old: &Stat| is_same_file(&original, old);
+        if !folder.stat(name)?.as_ref().is_some_and(is_old) || !is_ignored(&original)? {
+            return Ok(());
+        }
+        let (staging, staged) = site.staging.locate(&place.staged)?;
+        if content(&folder, name)? == content(&staging, staged)? {
+            return Ok(());
+        }
+        Err(io::Error::other(format!(
+            "a {IGNORE_FILE} hid this file from the program, which would now replace it; remove \
+             it, or choose another folder"
+        )))
+    }
+}
+
+fn is_same_file(path: &Path, stat: &Stat) -> bool {
+    fs::symlink_metadata(path).is_ok_and(|it| (it.dev(), it.ino()) == (stat.st_dev, stat.st_ino))
+}
+
+/// Whether it is a symlink, and the hash of its target or its bytes.
+fn content(folder: &Folder, name: &OsStr) -> io::Result<(bool, blake3::Hash)> {
+    Ok(match readlinkat(folder, name, Vec::new()) {
+        Ok(target) => (true, blake3::hash(target.as_bytes())),
+        Err(_) => (false, blake3::Hasher::new().update_reader(folder.open_file(name)?)?.finalize()),
+    })
 }
 
 /// What to do with one entry of a staged folder.
@@ -107,9 +146,14 @@ impl StoreClient {
             // The first pass moves nothing, and finds what is in the way.
             // It notes the limits, since an original may be among the files that are replaced.
             let mut limits = HashMap::new();
-            merge(moves, &root, &originals.mounts, |_, _, Place { path, .. }| {
-                limits.insert(path.clone(), originals.mode_limit(path));
-                Ok(())
+            merge(moves, &root, &originals.mounts, |moves, step, place| {
+                limits.insert(place.path.clone(), originals.mode_limit(&place.path));
+                match step {
+                    MergeStep::Replace => originals
+                        .check_was_shown(moves.site, place)
+                        .map_err(|error| moves.site.error_at(&place.path, error)),
+                    MergeStep::Add | MergeStep::Enter => Ok(()),
+                }
             })?;
             merge(moves, &root, &originals.mounts, |moves, step, place| match step {
                 MergeStep::Add => moves.add(place),
@@ -190,10 +234,7 @@ fn choose(
     let (new, old) = (new.type_of(name)?.ok_or(io::ErrorKind::NotFound)?, existing.find(name)?);
     let Some(old) = old else { return Ok(MergeStep::Add) };
     // The program was given what such a link leads to, and knew nothing of the link.
-    let is_original = |it: &Original| {
-        fs::symlink_metadata(&it.path)
-            .is_ok_and(|it| (it.dev(), it.ino()) == (old.st_dev, old.st_ino))
-    };
+    let is_original = |it: &Original| is_same_file(&it.path, &old);
     let in_the_way = match (new, file_type(&old)) {
         (Directory, Directory) => return Ok(MergeStep::Enter),
         (_, Symlink) if new == Directory || originals.iter().any(is_original) => {

@@ -139,7 +139,7 @@ impl<'a> Moves<'a> {
     pub fn remove(&mut self, path: &Path) -> io::Result<()> {
         self.at(path, |this, folder, name| {
             let kept = this.place_for_old(path);
-            match renameat(folder, name, &this.site.staging, &kept.staged) {
+            match renameat(folder, name, this.make_staging_for(folder)?, &kept.staged) {
                 Err(Errno::NOENT) if folder.stat(name)?.is_none() => {}
                 // An overlay cannot rename a folder of its lower layer.
                 Err(Errno::XDEV) => {
@@ -154,17 +154,22 @@ impl<'a> Moves<'a> {
 
     /// Copies what is staged for `folder` to that folder's mount, unless it is there.
     fn bring(&mut self, place: &Place, folder: &Folder) -> io::Result<Place> {
-        let mount = mount_of(folder)?;
-        if mount == mount_of(&self.site.staging)? {
+        if mount_of(folder)? == mount_of(&self.site.staging)? {
             return Ok(place.clone());
         }
-        let annex = match self.annexes.entry(mount) {
-            Entry::Occupied(annex) => annex.into_mut(),
-            Entry::Vacant(vacant) => vacant.insert(self.site.annex(folder)?),
-        };
-        let staged = PathBuf::from(format!("copy-{:016x}", rand::random::<u64>()));
-        copy(&self.site.staging, &place.staged, &annex.staging, &staged)?;
-        Ok(Place { staged, path: place.path.clone() })
+        let (site, staged) = (self.site, format!("copy-{:016x}", rand::random::<u64>()));
+        copy(&site.staging, &place.staged, self.make_staging_for(folder)?, staged.as_ref())?;
+        Ok(Place { staged: staged.into(), path: place.path.clone() })
+    }
+
+    fn make_staging_for(&mut self, folder: &Folder) -> io::Result<&Folder> {
+        let mount = mount_of(folder)?;
+        if mount != mount_of(&self.site.staging)?
+            && let Entry::Vacant(vacant) = self.annexes.entry(mount)
+        {
+            vacant.insert(self.site.annex(folder)?);
+        }
+        self.staging_for(folder)
     }
 
     /// The staging folder that is on the mount of `folder`.

@@ -278,7 +278,13 @@ impl StoreNode {
     ) -> Result<Vec<(KeepReason, TracedRecords)>, VerifyError> {
         let (pack, digest, mut replies) = (summary.location.pack, summary.digest, Vec::new());
         for (cause, from) in calls {
-            let request = TraceRecords { pack, digest, from, known: known.clone() };
+            let request = TraceRecords {
+                pack,
+                digest,
+                dropped: summary.dropped(),
+                from,
+                known: known.clone(),
+            };
             let traced = self.ask_holders(&summary.location, &request, None).await?;
             known = known.union(&traced.records);
             replies.push((cause, traced));
