@@ -10,6 +10,9 @@ use kiln_types::{
     TreeEntry,
 };
 
+/// Says whether a result's value is the one that the guest was given.
+pub type SameValue<'a> = &'a (dyn Fn(&[u8]) -> bool + Sync);
+
 /// Why the host did not read or write.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum HostError {
@@ -78,6 +81,10 @@ pub trait Host: Send + Sync + 'static {
     /// first few if they are large. It waits for at least one, unless the timeout passes. A zero
     /// timeout only polls, and should keep the slot.
     async fn wait(&self, timeout: Option<Duration>) -> Result<Vec<(TaskId, Outcome)>, Stopped>;
+
+    /// Fetches again the value of a result that `wait` has returned. If that has since been computed
+    /// again and is not the same, the attempt is stopped, and its task restarts.
+    async fn recall(&self, task: TaskId, is_same: SameValue<'_>) -> Result<Bytes, Stopped>;
 
     /// Cancels a child, and returns once that is acknowledged. `wait` still reports its outcome.
     async fn cancel(&self, child: TaskId) -> Result<(), Stopped>;

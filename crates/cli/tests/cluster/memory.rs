@@ -49,3 +49,8 @@ fn long_values_that_guests_never_take_do_not_outgrow_their_node() {
 fn a_parent_that_cancels_a_child_finishes_on_a_node_that_is_short_of_memory() {
     assert_eq!(one_worker(2).result("cancel_hint 72"), true);
 }
+
+#[test]
+fn results_that_come_before_they_are_awaited_do_not_fill_a_parents_memory() {
+    assert_eq!(Cluster::start().result("last_first 600"), 600);
+}

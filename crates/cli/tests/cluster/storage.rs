@@ -278,3 +278,16 @@ fn a_nearly_full_cluster_drops_what_finished_jobs_were_given_and_keeps_what_they
     wait_until("there is room", || total(&cluster, "durable_bytes") < 20 * MIB);
     assert!(cluster.get(&result).into_iter().eq((0..5_000_000).map(|at| (at % 251) as u8)));
 }
+
+#[test]
+fn each_unpin_of_a_users_object_is_recorded() {
+    let cluster = Cluster::start();
+    let (ada, path) = (cluster.path("ada"), cluster.write("file", noise(9000)));
+    cluster.kiln(&["cluster", "add-user", "ada", "-o", &ada]).ok();
+    for _ in 0..3 {
+        let handle = text(&cluster.kiln(&["put", &path, "--cluster", &ada]).ok()["handle"]);
+        cluster.kiln(&["unpin", &handle]).ok();
+    }
+    let audit = Running::start(&mut cluster.command(&["audit"])).finish().1;
+    assert_eq!(audit.matches("unpin").count(), 3, "{audit}");
+}

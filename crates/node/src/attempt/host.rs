@@ -249,6 +249,20 @@ impl kiln_sandbox::Host for AttemptHost {
         self.attempt.wait(limit).await
     }
 
+    async fn recall(
+        &self,
+        task: TaskId,
+        is_same: kiln_sandbox::SameValue<'_>,
+    ) -> Result<Bytes, Stopped> {
+        match self.attempt.outcome(task).await? {
+            Some(Outcome::Succeeded(result)) if is_same(&result.value) => Ok(result.value.clone()),
+            _ => {
+                self.attempt.give_up();
+                Err(Stopped)
+            }
+        }
+    }
+
     async fn cancel(&self, child: TaskId) -> Result<(), Stopped> {
         self.spawns.await_sent().await?;
         self.attempt.cancel(child).await?;

@@ -131,6 +131,10 @@ impl Host for DryHost {
         Err(Stopped)
     }
 
+    async fn recall(&self, _: TaskId, _: crate::SameValue<'_>) -> Result<Bytes, Stopped> {
+        Err(Stopped)
+    }
+
     async fn cancel(&self, _: TaskId) -> Result<(), Stopped> {
         Err(Stopped)
     }

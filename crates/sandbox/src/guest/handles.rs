@@ -30,7 +30,11 @@ pub(super) struct Handles {
 struct HeldTask {
     id: TaskId,
     relation: TaskRelation,
+    /// Set while the guest may ask for the value of its result again.
+    recallable: Option<ValueDigest>,
 }
+
+pub(super) type ValueDigest = [u8; 16];
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum TaskRelation {
@@ -144,7 +148,7 @@ impl Handles {
 
     fn add_task(&mut self, id: TaskId, relation: TaskRelation) -> Result<u32, Failure> {
         self.memory.grow(TASK_BYTES)?;
-        self.tasks.push(HeldTask { id, relation });
+        self.tasks.push(HeldTask { id, relation, recallable: None });
         Ok(self.tasks.len() as u32 - 1)
     }
 
@@ -162,7 +166,7 @@ impl Handles {
     /// Looks up a task that must be this task's own child, since only a parent may cancel a task.
     pub(super) fn child(&self, id: u32) -> Result<TaskId, Failure> {
         match self.task(id)? {
-            HeldTask { id, relation: TaskRelation::Child } => Ok(*id),
+            HeldTask { id, relation: TaskRelation::Child, .. } => Ok(*id),
             _ => Err(misuse("the task cancelled a task that is not its own child")),
         }
     }
@@ -170,7 +174,7 @@ impl Handles {
     /// Marks a task from the arguments as watched. The first time, it returns the task, which the
     /// host must then be asked to watch.
     pub(super) fn watch(&mut self, id: u32) -> Result<Option<TaskId>, Failure> {
-        let &HeldTask { id: task, relation: TaskRelation::Given } = self.task(id)? else {
+        let &HeldTask { id: task, relation: TaskRelation::Given, .. } = self.task(id)? else {
             return Ok(None);
         };
         self.tasks[id as usize].relation = TaskRelation::Watched;
@@ -184,6 +188,17 @@ impl Handles {
         let id = self.awaited.remove(&task)?;
         self.live_children -= u32::from(self.tasks[id as usize].relation == TaskRelation::Child);
         Some(id)
+    }
+
+    pub(super) fn allow_recall(&mut self, id: u32, digest: ValueDigest) {
+        self.tasks[id as usize].recallable = Some(digest);
+    }
+
+    /// Each recall is a call to the leader, so a guest gets one for each task.
+    pub(super) fn take_recallable(&mut self, id: u32) -> Result<(TaskId, ValueDigest), Failure> {
+        let task = self.task(id)?.id;
+        let digest = self.tasks[id as usize].recallable.take();
+        Ok((task, digest.ok_or_else(|| misuse("the task recalled a result that it may not"))?))
     }
 
     pub(super) fn live_children(&self) -> u32 {

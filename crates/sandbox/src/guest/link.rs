@@ -59,6 +59,7 @@ fn define(linker: &mut LinkerInstance<Guest>) -> Result<()> {
         Some(Spawn) => spawn(child: wit::Child) waits -> reply;
         Some(Join) => watch(task: u32);
         None => wait(timeout_ns: Option<u64>) waits -> reply;
+        None => recall(task: u32) waits -> reply;
         Some(Spawn) => cancel(task: u32) waits;
         None => describe(object: u32) -> reply;
         None => length(object: u32, at_most: u64) -> reply;

@@ -8,7 +8,12 @@ use kiln_types::{
 };
 use wasmtime::Result;
 
-use super::{Guest, failure::misuse, handles::to_wit_object, wit};
+use super::{
+    Guest,
+    failure::misuse,
+    handles::{ValueDigest, to_wit_object},
+    wit,
+};
 use crate::{
     HostError,
     text::{shorten, truncate_middle},
@@ -19,6 +24,8 @@ const MAX_READ_HINTS: usize = 1024;
 /// results in batches.
 const BATCH_BYTES: usize = 256 << 10;
 const ENDED_BYTES: usize = 64;
+/// Only a result whose value is larger can be recalled.
+const RECALL_OVER_BYTES: usize = 256;
 
 pub(crate) const LABEL_RULE: &str = "a task may have 32 labels, of up to 128 bytes each";
 
@@ -195,7 +202,12 @@ impl Guest {
             batch_bytes += weight_bytes(&outcome);
             self.handles.memory.release_outcomes(self.ended_bytes - batch_bytes);
             let outcome = match outcome {
-                Outcome::Succeeded(result) => Ok(self.receive_result(&result).await?),
+                Outcome::Succeeded(result) => {
+                    if result.value.len() > RECALL_OVER_BYTES {
+                        self.handles.allow_recall(task, digest_of(&result.value));
+                    }
+                    Ok(self.receive_result(&result).await?)
+                }
                 Outcome::Failed(failure) => Err(to_wit_failure(&failure)),
                 Outcome::Cancelled => Err(cancelled()),
             };
@@ -203,6 +215,11 @@ impl Guest {
         }
         self.ended_bytes -= batch_bytes;
         Ok(batch)
+    }
+
+    pub(super) async fn recall(&mut self, task: u32) -> Result<Vec<u8>> {
+        let (task, digest) = self.handles.take_recallable(task)?;
+        Ok(self.host.recall(task, &|value| digest_of(value) == digest).await?.into())
     }
 
     /// Grants the objects that a joined result mentions.
@@ -231,6 +248,11 @@ impl Guest {
 
 pub(super) fn size_bytes(sent: &wit::Sent) -> usize {
     sent.value.len() + HANDLE_BYTES * (sent.objects.len() + sent.tasks.len())
+}
+
+fn digest_of(value: &[u8]) -> ValueDigest {
+    let hash = blake3::hash(value);
+    std::array::from_fn(|index| hash.as_bytes()[index])
 }
 
 fn weight_bytes(outcome: &Outcome) -> usize {

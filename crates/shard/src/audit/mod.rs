@@ -57,10 +57,12 @@ pub(crate) fn on_catalog(catalog: &Catalog, peer: &Peer, command: &Command) -> V
             };
             vec![AuditEvent::new(&peer.name, AuditAction::SetQuota, user, quota)]
         }
-        Command::Unpin { handle, user, .. } if peer.role == Role::Operator => {
+        Command::Unpin { handle, user, seen_version } if peer.role == Role::Operator => {
             let is_ended = |owner: &&str| user.as_deref().is_none_or(|user| user == *owner);
             let owners = catalog.users_pinning(handle).filter(is_ended);
-            owners.filter_map(|owner| on_others(peer, AuditAction::Unpin, owner, handle)).collect()
+            let events =
+                owners.filter_map(|owner| on_others(peer, AuditAction::Unpin, owner, handle));
+            events.map(|event| event.in_request(*seen_version)).collect()
         }
         _ => Vec::new(),
     }

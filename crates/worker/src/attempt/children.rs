@@ -105,6 +105,12 @@ impl Attempt {
         self.collect().await
     }
 
+    /// Asks the leader again for the outcome of a task that has ended.
+    pub async fn outcome(&self, task: TaskId) -> Result<Option<Outcome>, Stopped> {
+        let call = GetOutcomes { job: task.job, tasks: vec![task] };
+        Ok(self.without_slot(self.shared.leaders.call(&call)).await?.unwrap_or_default().pop())
+    }
+
     /// Takes outcomes from the mailbox, and fetches from the leader those that were too large to
     /// keep.
     async fn collect(&self) -> Result<Vec<(TaskId, Outcome)>, Stopped> {

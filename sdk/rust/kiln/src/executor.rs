@@ -2,7 +2,7 @@
 //! host until a child ends or a timer fires, and then wakes only the futures concerned.
 
 use std::{
-    cell::RefCell,
+    cell::{Cell, RefCell},
     collections::BTreeMap,
     fmt,
     pin::Pin,
@@ -18,6 +18,13 @@ use crate::{overlap, sys};
 /// The host is polled for ended children after this many polls, so that a future that keeps waking
 /// itself cannot starve them.
 const POLLS_BETWEEN_HOST_CALLS: u32 = 64;
+
+/// Results that come before anything has awaited them are kept up to this size in all. Past it only
+/// their handles are, and the host is asked again. Otherwise one late child could fill the memory of a
+/// parent that joins them in order.
+const MAX_EARLY_BYTES: usize = 1 << 20;
+/// The host recalls only values that are larger.
+const RECALL_OVER_BYTES: usize = 256;
 
 pub(crate) type Outcome = Result<sys::Received, sys::Failure>;
 
@@ -40,6 +47,33 @@ pub(crate) struct WaitState {
 
 thread_local! {
     static WAITS: RefCell<WaitState> = RefCell::default();
+    static EARLY_BYTES: Cell<usize> = const { Cell::new(0) };
+}
+
+/// A result that came before anything had awaited it.
+struct Early {
+    result: sys::Received,
+    /// The size of its value, unless that was dropped.
+    kept_bytes: Option<KeptBytes>,
+}
+
+/// A share of [`MAX_EARLY_BYTES`].
+struct KeptBytes(usize);
+
+impl KeptBytes {
+    fn take(size_bytes: usize) -> Option<Self> {
+        let total_bytes = EARLY_BYTES.get() + size_bytes;
+        (total_bytes <= MAX_EARLY_BYTES).then(|| {
+            EARLY_BYTES.set(total_bytes);
+            Self(size_bytes)
+        })
+    }
+}
+
+impl Drop for KeptBytes {
+    fn drop(&mut self) {
+        EARLY_BYTES.set(EARLY_BYTES.get().saturating_sub(self.0));
+    }
 }
 
 /// What all clones of one [`Task`](crate::Task) share.
@@ -51,6 +85,7 @@ pub(crate) struct JoinState {
     /// The turn in which it was last found pending.
     polled_in: AtomicU32,
     outcome: OnceLock<Outcome>,
+    early: Mutex<Option<Early>>,
     wakers: Mutex<Vec<Waker>>,
 }
 
@@ -63,6 +98,7 @@ impl JoinState {
             watched,
             polled_in: AtomicU32::new(0),
             outcome: OnceLock::new(),
+            early: Mutex::default(),
             wakers: Mutex::default(),
         })
     }
@@ -76,11 +112,38 @@ impl JoinState {
         self.wakers.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
+    fn early(&self) -> MutexGuard<'_, Option<Early>> {
+        self.early.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn end(&self, outcome: Outcome) {
+        match outcome {
+            Ok(mut result)
+                if self.polled_in.load(Relaxed) == 0 && result.value.len() > RECALL_OVER_BYTES =>
+            {
+                let kept_bytes = KeptBytes::take(result.value.len());
+                if kept_bytes.is_none() {
+                    result.value = Vec::new();
+                }
+                *self.early() = Some(Early { result, kept_bytes });
+            }
+            outcome => _ = self.outcome.set(outcome),
+        }
+        let wakers = std::mem::take(&mut *self.wakers());
+        wakers.into_iter().for_each(Waker::wake);
+    }
+
     pub(crate) fn poll(
         self: &Arc<Self>,
         waker: &Waker,
         index: &mut Option<usize>,
     ) -> Poll<&Outcome> {
+        if let Some(Early { mut result, kept_bytes }) = self.early().take() {
+            if kept_bytes.is_none() {
+                result.value = sys::recall(self.id);
+            }
+            _ = self.outcome.set(Ok(result));
+        }
         if let Some(outcome) = self.outcome.get() {
             return Poll::Ready(outcome);
         }
@@ -194,9 +257,7 @@ fn wait(timeout_ns: Option<u64>) {
     for sys::Ended { task, outcome } in sys::wait(timeout_ns) {
         let join = WAITS.with_borrow_mut(|waits| waits.pending.remove(&task));
         if let Some(join) = join.and_then(|join| join.upgrade()) {
-            join.outcome.get_or_init(|| outcome);
-            let wakers = std::mem::take(&mut *join.wakers());
-            wakers.into_iter().for_each(Waker::wake);
+            join.end(outcome);
         }
     }
     WAITS.with_borrow_mut(|waits| waits.is_joining &= !waits.pending.is_empty());

@@ -47,8 +47,8 @@ pub(crate) use crate::testing::calls::mount_folder;
 #[cfg(not(target_family = "wasm"))]
 pub use crate::testing::calls::{
     cancel, create, describe, discard, entries, finish, forbid_reuse, length, log, lookup,
-    make_tree, monotonic_ns, mount, prefetch, prefetch_path, processor_ns, publish, read, sleep,
-    spawn, store_file, store_folder, wait, watch, write,
+    make_tree, monotonic_ns, mount, prefetch, prefetch_path, processor_ns, publish, read, recall,
+    sleep, spawn, store_file, store_folder, wait, watch, write,
 };
 
 /// Where `fs::mount` puts things.

@@ -25,6 +25,19 @@ async fn fan(width: u64) -> Result<u64> {
     Ok(try_join_all((0..width).map(|i| kiln::spawn(add(i, 0)))).await?.into_iter().sum())
 }
 
+/// Joins children with large results in order, but the last one first.
+#[kiln::task(caps(spawn), memory = "16 MiB")]
+async fn last_first(width: u64) -> Result<u64> {
+    let text = |index: u64| index.to_string().repeat(20_000);
+    let mut children =
+        Vec::from_iter((100..100 + width).map(|it| (it, kiln::spawn(crate::echo(text(it))))));
+    children.rotate_right(1);
+    for (index, child) in children {
+        assert!(child.await? == text(index));
+    }
+    Ok(width)
+}
+
 /// Gives the number of leaves, each of which sleeps. Siblings have equal specs.
 #[kiln::task(caps(spawn, clock))]
 async fn tree(depth: u32, width: u32, leaf_ms: u64) -> Result<u64> {

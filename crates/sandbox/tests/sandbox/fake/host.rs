@@ -201,6 +201,17 @@ impl Host for FakeHost {
         Ok(ended)
     }
 
+    async fn recall(
+        &self,
+        task: TaskId,
+        is_same: kiln_sandbox::SameValue<'_>,
+    ) -> Result<Bytes, Stopped> {
+        match &*Self::end(&self.farm, task).borrow() {
+            Some(Outcome::Succeeded(result)) if is_same(&result.value) => Ok(result.value.clone()),
+            _ => Err(Stopped),
+        }
+    }
+
     async fn cancel(&self, child: TaskId) -> Result<(), Stopped> {
         self.children.lock().1[&child].abort();
         settle(&Self::end(&self.farm, child), Outcome::Cancelled);

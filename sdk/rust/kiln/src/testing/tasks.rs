@@ -62,6 +62,11 @@ pub fn wait(timeout_ns: Option<u64>) -> Vec<Ended> {
     std::mem::take(&mut attempt.cluster.lock().task(attempt.id).ended)
 }
 
+pub fn recall(task: TaskId) -> Vec<u8> {
+    let outcome = current().cluster.lock().task(task).outcome.clone();
+    outcome.and_then(Result::ok).map(|result| result.value).unwrap_or_default()
+}
+
 pub fn cancel(task: TaskId) {
     let parent = allowed("spawn", "cancel");
     let is_child = parent.cluster.lock().task(parent.id).children.contains(&task);
