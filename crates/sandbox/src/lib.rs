@@ -73,6 +73,11 @@ impl Sandbox {
         }
     }
 
+    /// Lets modules borrow the memory that guests may have and are not using, which `spare_bytes` gives.
+    pub fn lend_to_modules(&self, spare_bytes: impl Fn() -> u64 + Send + Sync + 'static) {
+        _ = self.loader.spare_memory.set(Box::new(spare_bytes));
+    }
+
     /// The kind of NaN that guests produce on this node.
     pub fn nans(&self) -> Nans {
         self.nans

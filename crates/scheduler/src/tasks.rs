@@ -207,7 +207,8 @@ impl Scheduler {
     /// which a node also does while it fetches.
     ///
     /// One that was released reports no times, and counts as having had no slot. That is true of
-    /// nearly all, which were queued on a node that two shards had filled at once.
+    /// nearly all, which were queued on a node that two shards had filled at once. It is not assumed of a task
+    /// that has been evicted or displaced.
     fn learn_from_end(&mut self, ledger: &Ledger, attempt: AttemptId, node: NodeRef, now: Instant) {
         let Some((job, task)) = find(ledger, attempt.task) else { return };
         let record = task.history.attempts.iter().find(|it| it.number == attempt.number);
@@ -216,7 +217,10 @@ impl Scheduler {
             self.stragglers.finished(attempt, &job.user, time_in(Phase::Computing), now);
         }
         let used = time_in(Phase::Computing) + time_in(Phase::Fetching);
-        self.placement.shares.note_end(attempt.task, node.id, used, now);
+        let may_have_run = task.reserved_memory_bytes() > 0 || task.is_displaced();
+        if !(used.is_zero() && may_have_run) {
+            self.placement.shares.note_end(attempt.task, node.id, used, now);
+        }
     }
 
     /// The attempt is over, or has become a parent that mostly waits. So it no longer counts towards

@@ -189,6 +189,11 @@ impl Worker {
         self.0.state.lock().attempts.get(&attempt).is_some_and(|record| record.awaits_memory)
     }
 
+    /// How much of the node's memory for attempts none of them has or has reserved.
+    pub fn spare_memory_bytes(&self) -> u64 {
+        self.0.config.info.memory_bytes.saturating_sub(self.0.state.lock().memory.used_bytes)
+    }
+
     /// Subscribes to whether an operator is draining this node.
     pub fn draining(&self) -> watch::Receiver<bool> {
         self.0.draining.subscribe()

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use crate::{WAIT_LIMIT, cluster::SimCluster, now};
+use crate::{TOTAL_WAIT_LIMIT, WAIT_LIMIT, cluster::SimCluster, now};
 
 #[derive(Debug, Default)]
 pub(crate) struct Backlog {
@@ -34,6 +34,9 @@ impl Backlog {
 
     pub fn check(&self) -> Result<(), String> {
         tracing::info!("{self:.1?}");
+        if self.wasted + self.uneven + self.narrow > TOTAL_WAIT_LIMIT {
+            return Err(format!("the jobs took too long, though there were slots: {self:.1?}"));
+        }
         match self.wasted <= WAIT_LIMIT {
             true => Ok(()),
             false => Err(format!("slots stood idle while tasks waited: {self:.1?}")),

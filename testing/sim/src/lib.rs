@@ -37,7 +37,8 @@ const FAULTS_LAST: Duration = Duration::from_secs(30);
 const WAIT_LIMIT: Duration = Duration::from_secs(15);
 /// Like [`WAIT_LIMIT`], but counting all time.
 const TOTAL_WAIT_LIMIT: Duration = Duration::from_secs(90);
-/// Replaces [`TOTAL_WAIT_LIMIT`] while the cluster works off its backlog.
+/// Replaces [`TOTAL_WAIT_LIMIT`] while the cluster works off its backlog. Only time in which every slot
+/// is at work may take it past that.
 const BACKLOG_WAIT_LIMIT: Duration = Duration::from_secs(400);
 
 /// How long the jobs of [`run_starving`] have. They take seconds if nothing is in their way.

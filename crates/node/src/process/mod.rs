@@ -116,7 +116,7 @@ async fn serve(config: NodeConfig, compiler: Compiler, runtimes: Runtimes) -> Re
     let store =
         Store::open(store_config(&config, &info), wiring).context("cannot open the store")?;
     runtimes.bulk.spawn(ledger_room::keep(disk, &replicas, &store, &config.dir));
-    let sandbox = sandbox(&config, compiler);
+    let sandbox = sandbox(&config, compiler, worker.clone());
     let context = build_context(&config, &info, sandbox, store, kv, &network, &runtimes)?;
     let NodeContext { store, observations, profiles, logs, .. } = &*context;
 
@@ -245,14 +245,16 @@ fn start_kv(
     (Kv::new(network.clone(), directory), host)
 }
 
-fn sandbox(config: &NodeConfig, compiler: Compiler) -> Sandbox {
-    Sandbox::new(kiln_sandbox::SandboxConfig {
+fn sandbox(config: &NodeConfig, compiler: Compiler, worker: Worker) -> Sandbox {
+    let sandbox = Sandbox::new(kiln_sandbox::SandboxConfig {
         cache_dir: config.module_cache.clone().unwrap_or_else(|| config.dir.join("modules")),
         compiler,
         canonical_nans: config.canonical_nans,
         threads: config.slots as usize + 1,
         max_guests: kiln_worker::max_guests(config.max_waiting_guests) as u32,
-    })
+    });
+    sandbox.lend_to_modules(move || worker.spare_memory_bytes());
+    sandbox
 }
 
 /// Answers who this node is, how it is configured, and whom it can reach.

@@ -56,6 +56,7 @@ pub(crate) struct Loader {
     manifests: Mutex<FairCache<Handle, Inspected>>,
     modules: Mutex<FairCache<Handle, Loaded>>,
     mapped: Mutex<MappedModules>,
+    pub(crate) spare_memory: std::sync::OnceLock<Box<dyn Fn() -> u64 + Send + Sync>>,
     /// When one user makes several calls for one module, the first does the work and the rest wait
     /// on these.
     inspecting: Semaphores<(UserKey, Handle)>,
@@ -80,6 +81,7 @@ impl Loader {
             manifests: Mutex::new(FairCache::new(MAX_MANIFESTS_BYTES, MAX_MANIFESTS)),
             modules: Mutex::new(FairCache::new(MAX_MODULES_BYTES, MAX_MODULES)),
             mapped: Mutex::default(),
+            spare_memory: Default::default(),
             inspecting: Semaphores::new(1),
             loading: Semaphores::new(1),
             inspectors: FairQueue::new(2, 6),

@@ -1,6 +1,7 @@
 //! Shares out the memory that mapped modules take. A running guest keeps its module mapped even
-//! after every cache has dropped it. So when there is no room, the user who has most loses modules,
-//! and with them the guests that run them.
+//! after every cache has dropped it. Modules that outgrow their own room *borrow* the memory that guests
+//! are not using. Only if that runs out too does the user who has most lose modules, and with them the
+//! guests that run them.
 
 use std::{
     collections::HashMap,
@@ -28,11 +29,12 @@ impl Room {
         Self { user, size_bytes, is_evicted: watch::Sender::default() }
     }
 
-    fn fits_beside(&self, others: &[Arc<Self>]) -> bool {
+    fn fits_beside(&self, others: &[Arc<Self>], spare_bytes: u64) -> bool {
         let all_bytes: u64 = others.iter().map(|it| it.size_bytes).sum();
         let own = others.iter().filter(|it| it.user == self.user);
         let own_bytes: u64 = own.map(|it| it.size_bytes).sum();
-        all_bytes + self.size_bytes <= MAX_BYTES || own_bytes + self.size_bytes <= RESERVED_BYTES
+        self.size_bytes <= MAX_BYTES && all_bytes + self.size_bytes <= MAX_BYTES + spare_bytes
+            || own_bytes + self.size_bytes <= RESERVED_BYTES
     }
 
     pub(crate) fn is_evicted(&self) -> bool {
@@ -48,6 +50,10 @@ impl Room {
 pub(super) struct MappedModules {
     /// Oldest first.
     rooms: Vec<Weak<Room>>,
+    /// What guests could have and were not using, when that was last asked.
+    pub(super) spare_bytes: u64,
+    /// Whether a thread is watching for guests to want their memory back.
+    pub(super) is_watched: bool,
 }
 
 impl MappedModules {
@@ -63,7 +69,7 @@ impl MappedModules {
     pub(super) fn take_by_evicting(&mut self, user: UserKey, size_bytes: u64) -> Option<Arc<Room>> {
         let (room, mut staying, mut victims) = (Room::new(user, size_bytes), self.held(), vec![]);
         staying.retain(|it| !it.is_evicted());
-        while !room.fits_beside(&staying) {
+        while !room.fits_beside(&staying, self.spare_bytes) {
             let mut used_bytes = HashMap::from([(user, size_bytes)]);
             staying.iter().for_each(|it| *used_bytes.entry(it.user).or_default() += it.size_bytes);
             let heaviest = (0..staying.len()).max_by_key(|&it| used_bytes[&staying[it].user]);
@@ -79,7 +85,31 @@ impl MappedModules {
     pub(super) fn has_room_for(&mut self, room: &Room) -> bool {
         let mut others = self.held();
         others.retain(|it| !std::ptr::eq(&**it, room));
-        room.fits_beside(&others)
+        room.fits_beside(&others, self.spare_bytes)
+    }
+
+    pub(super) fn is_borrowing(&mut self) -> bool {
+        self.held().iter().map(|it| it.size_bytes).sum::<u64>() > MAX_BYTES
+    }
+
+    /// The module to evict if guests want back what has been borrowed: the latest of the user who has most.
+    fn surplus(&mut self) -> Option<Arc<Room>> {
+        let (mut staying, mut used_bytes) = (self.held(), HashMap::<_, u64>::new());
+        staying.retain(|it| !it.is_evicted());
+        staying.iter().for_each(|it| *used_bytes.entry(it.user).or_default() += it.size_bytes);
+        let unreserved = used_bytes.values().filter(|&&bytes| bytes > RESERVED_BYTES);
+        let is_over = unreserved.sum::<u64>() > MAX_BYTES + self.spare_bytes;
+        staying.into_iter().filter(|_| is_over).max_by_key(|it| used_bytes[&it.user])
+    }
+
+    pub(super) fn must_repay(&mut self) -> bool {
+        self.surplus().is_some()
+    }
+
+    pub(super) fn repay(&mut self) {
+        while let Some(room) = self.surplus() {
+            room.is_evicted.send_replace(true);
+        }
     }
 
     fn insert(&mut self, room: Room) -> Arc<Room> {
@@ -117,4 +147,19 @@ fn a_user_who_has_less_takes_room_from_the_one_who_has_most_and_keeps_it() {
     assert!(mapped.has_room_for(&his));
     assert!(mapped.take_free(alice, 98 << 20).is_none());
     assert!(mapped.take_by_evicting(alice, 98 << 20).is_none() && !his.is_evicted());
+}
+
+#[test]
+fn no_guest_loses_its_module_while_the_node_has_memory_to_spare() {
+    let (mut mapped, [alice, bob]) = (MappedModules::default(), [1, 2].map(UserKey));
+    let hers = Vec::from_iter(std::iter::from_fn(|| mapped.take_free(alice, 98 << 20)));
+    mapped.spare_bytes = 200 << 20;
+    let his = mapped.take_by_evicting(bob, 150 << 20).unwrap();
+    mapped.repay();
+    assert!(mapped.has_room_for(&his) && hers.iter().all(|it| !it.is_evicted()));
+    mapped.spare_bytes = 0;
+    mapped.repay();
+    assert!(
+        !his.is_evicted() && hers.iter().map(|it| it.is_evicted()).eq((0..9).map(|it| it >= 7))
+    );
 }

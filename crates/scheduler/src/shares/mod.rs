@@ -15,7 +15,7 @@ use kiln_protocol::{UserDemand, session::FairShareRank};
 use kiln_types::{JobId, NodeId, ShardId, TaskId};
 use siphasher::sip::SipHasher13;
 
-use self::overhead::Overhead;
+use self::overhead::{Overhead, YOUNG_FOR};
 use crate::{
     Farm, Needs, Policy, UserShare, WaitingTask,
     fairness::FairLevel,
@@ -56,6 +56,8 @@ pub(crate) struct Shares {
     waiting_by_labels: BTreeMap<BTreeSet<String>, u64>,
     /// The tasks that count towards a share.
     charged: HashMap<(TaskId, NodeId), Charge>,
+    /// Those of them that are young, by when they were placed.
+    young: BTreeSet<(Instant, TaskId, NodeId)>,
     other_shards: BTreeMap<ShardId, BTreeMap<Arc<str>, UserDemand>>,
     level: FairLevel,
     level_is_due: bool,
@@ -78,6 +80,8 @@ struct Charge {
 #[derive(Default)]
 struct UserQueues {
     running: u64,
+    /// How many of those have only just been placed.
+    young: u64,
     overhead: Overhead,
     waiting: u64,
     jobs: BTreeMap<JobId, JobQueues>,
@@ -90,7 +94,7 @@ struct UserQueues {
 impl UserQueues {
     /// How many slots its running tasks are using.
     fn slots(&self) -> u64 {
-        self.overhead.slots_of(self.running)
+        self.overhead.slots_of(self.running, self.young)
     }
 
     /// The jobs from `first` on, until they have had this many classes of needs.
@@ -174,6 +178,7 @@ impl Shares {
             delayed: BTreeMap::new(),
             waiting_by_labels: BTreeMap::new(),
             charged: HashMap::new(),
+            young: BTreeSet::new(),
             other_shards: BTreeMap::new(),
             level: FairLevel::UNLIMITED,
             level_is_due: true,
@@ -286,7 +291,7 @@ impl Shares {
 
     fn add_charge(&mut self, task: TaskId, node: NodeId, charge: Charge) {
         if let Entry::Vacant(entry) = self.charged.entry((task, node)) {
-            let (user, end) = (charge.user.clone(), charge.end);
+            let (user, end, placed_at) = (charge.user.clone(), charge.end, charge.placed_at);
             entry.insert(charge);
             self.update(&user, task.job, (1, 0), |job| {
                 job.running += 1;
@@ -294,6 +299,9 @@ impl Shares {
                     job.slack.ends.insert((end, task));
                 }
             });
+            if let (Some(at), Some(user)) = (placed_at, self.users.get_mut(&user)) {
+                user.young += u64::from(self.young.insert((at, task, node)));
+            }
         }
     }
 
@@ -310,7 +318,10 @@ impl Shares {
 
     /// Stops counting a task that has left its node, or that mostly waits there.
     pub(crate) fn release(&mut self, task: TaskId, node: NodeId) {
-        if let Some(Charge { user, end, .. }) = self.charged.remove(&(task, node)) {
+        if let Some(Charge { user, end, placed_at }) = self.charged.remove(&(task, node)) {
+            if let (Some(at), Some(user)) = (placed_at, self.users.get_mut(&user)) {
+                user.young -= u64::from(self.young.remove(&(at, task, node)));
+            }
             self.update(&user, task.job, (-1, 0), |job| {
                 job.running -= 1;
                 if let Some(end) = end {
@@ -366,6 +377,12 @@ impl Shares {
     pub(crate) fn tick(&mut self, slots: u64, now: Instant) {
         let elapsed = now - self.ticked_at.replace(now).unwrap_or(now);
         self.users.values_mut().for_each(|user| user.overhead.decay(elapsed, user.running));
+        while self.young.first().is_some_and(|&(at, ..)| at + YOUNG_FOR < now)
+            && let Some((_, task, node)) = self.young.pop_first()
+        {
+            let name = self.charged.get(&(task, node)).map(|charge| &charge.user);
+            name.and_then(|name| self.users.get_mut(name)).into_iter().for_each(|it| it.young -= 1);
+        }
         self.level_is_due = true;
         self.refresh(slots);
     }
@@ -523,4 +540,21 @@ impl Shares {
         }
         result
     }
+}
+
+#[test]
+fn bursts_of_short_tasks_do_not_hide_long_ones() {
+    let (mut shares, user) = (Shares::new(Arc::default()), Arc::<str>::from("ada"));
+    let (began, node) = (Instant::now(), NodeId([0; 8]));
+    let task = |number| JobId([0; 16]).root().child(kiln_types::SpecHash([0; 32]), number);
+    let charge = |at| Charge { user: user.clone(), placed_at: Some(at), end: None };
+    (0..10).for_each(|long| shares.add_charge(task(long), node, charge(began)));
+    let [placed, ended] = [5_000, 5_500].map(|ms| began + Duration::from_millis(ms));
+    shares.tick(100, placed);
+    for short in 10..50 {
+        shares.add_charge(task(short), node, charge(placed));
+        shares.note_end(task(short), node, Duration::ZERO, ended);
+        shares.release(task(short), node);
+    }
+    assert_eq!(shares.slots_of(&user), 10);
 }

@@ -13,6 +13,9 @@ use std::time::Duration;
 const AVERAGED_OVER: Duration = Duration::from_secs(2);
 /// Each attempt adds at most this much. One that was suspended for minutes says nothing of the next.
 const MAX_PER_ATTEMPT: Duration = Duration::from_secs(1);
+/// A task is *young* for this long after it is placed. It is well over [`MAX_PER_ATTEMPT`], since tasks
+/// start in waves.
+pub(super) const YOUNG_FOR: Duration = Duration::from_secs(3);
 
 /// A moving average of the number of a user's tasks that have a node and no slot.
 #[derive(Default)]
@@ -29,9 +32,10 @@ impl Overhead {
         self.0 = self.0.min(running as f64) * (-elapsed.div_duration_f64(AVERAGED_OVER)).exp();
     }
 
-    /// How many slots `running` tasks count for. The average lags, so for a few seconds after a burst
-    /// of short tasks, long ones count for too little. They never count for less than half.
-    pub(super) fn slots_of(&self, running: u64) -> u64 {
-        running - (self.0.round() as u64).min(running / 2)
+    /// How many slots `running` tasks count for. The average lags, so a burst of short tasks would hide
+    /// long ones. But at a steady rate it is never more than the `young` tasks.
+    /// Tasks never count for less than half.
+    pub(super) fn slots_of(&self, running: u64, young: u64) -> u64 {
+        running - (self.0.round() as u64).min(young).min(running / 2)
     }
 }

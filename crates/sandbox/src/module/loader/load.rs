@@ -11,6 +11,7 @@ use std::{
 
 use bytes::Bytes;
 use kiln_types::Handle;
+use parking_lot::MutexGuard;
 use tokio::{
     task::spawn_blocking,
     time::{sleep, timeout},
@@ -22,12 +23,17 @@ use crate::module::{
     cache::{CachedModule, OpenedModule},
     child::CompilerRequest,
     compile_lock::CompileLock,
-    mapped::Room,
+    mapped::{MappedModules, Room},
 };
 
 const POLL_INTERVAL: Duration = Duration::from_millis(25);
 /// The guests of an evicted module stop within this time, as cancelled ones do.
 const EVICT_WITHIN: Duration = Duration::from_secs(2);
+const REPAY_WITHIN: Duration = Duration::from_millis(100);
+
+fn is_idle(loaded: &Loaded) -> bool {
+    loaded.as_ref().is_ok_and(|it| Arc::strong_count(&it.linked) == 1)
+}
 
 /// One user's request to load one module.
 #[derive(Clone)]
@@ -129,14 +135,24 @@ impl ModuleLoad {
         Ok(self.map(self.make_room(size_bytes).ok_or_else(no_room)?))
     }
 
-    /// Drops idle modules if it must, and then those of users who have more.
+    /// Drops idle modules if it must, then borrows, and then drops those of users who have more.
     fn make_room(&self, size_bytes: u64) -> Option<Arc<Room>> {
-        let mapped = || self.loader.mapped.lock();
-        if let Some(room) = mapped().take_free(self.user, size_bytes) {
+        let mut mapped = self.loader.mapped.lock();
+        mapped.spare_bytes = 0;
+        if let Some(room) = mapped.take_free(self.user, size_bytes) {
             return Some(room);
         }
-        self.uncache(|it| it.as_ref().is_ok_and(|it| Arc::strong_count(&it.linked) == 1));
+        drop(mapped);
+        self.uncache(is_idle);
+        let mapped = || self.mapped();
         let room = mapped().take_by_evicting(self.user, size_bytes)?;
+        if !std::mem::replace(&mut mapped().is_watched, true) {
+            let this = self.clone();
+            if thread::Builder::new().spawn(move || this.repay_when_asked()).is_err() {
+                mapped().is_watched = false;
+                return None;
+            }
+        }
         let began = Instant::now();
         while began.elapsed() < EVICT_WITHIN {
             self.uncache(is_evicted);
@@ -146,6 +162,31 @@ impl ModuleLoad {
             thread::sleep(POLL_INTERVAL);
         }
         None
+    }
+
+    /// Runs for as long as modules have borrowed memory.
+    fn repay_when_asked(&self) {
+        loop {
+            thread::sleep(REPAY_WITHIN);
+            if self.mapped().must_repay() {
+                self.uncache(is_idle);
+                self.mapped().repay();
+                self.uncache(is_evicted);
+            }
+            let mut mapped = self.mapped();
+            if !mapped.is_borrowing() {
+                mapped.is_watched = false;
+                return;
+            }
+        }
+    }
+
+    /// The mapped modules, which know what they may borrow now.
+    fn mapped(&self) -> MutexGuard<'_, MappedModules> {
+        let spare_bytes = self.loader.spare_memory.get().map_or(0, |spare_bytes| spare_bytes());
+        let mut mapped = self.loader.mapped.lock();
+        mapped.spare_bytes = spare_bytes;
+        mapped
     }
 
     fn uncache(&self, is_unwanted: impl Fn(&Loaded) -> bool) {
