@@ -21,5 +21,6 @@ in a task of theirs. `Start` has the job's age.
 **Test.** `a_turn_neither_holds_up_nor_evicts_a_small_job_that_is_within_its_share` (160 s without the fix) and
 `a_large_task_runs_beside_a_long_job_that_is_within_its_share_and_evicts_none_of_it` in `crates/shard/tests/shard/memory_turns.rs`. Both were seen to fail.
 
-**What no rule can do.** If a long task and an endless stream of small jobs do not fit on their only node together, either a small job waits for the whole task or
-the task never runs. Only moving a guest's memory to disk would avoid that. The small jobs now win.
+**Still open.** If a long task and an endless stream of small jobs do not fit on their only node together, either a small job waits for the whole task or
+the task never runs. Only moving a guest's memory to disk would avoid that. The small jobs now win, so that much of
+[the large task's starving](k20-large-task-starves.md) is back. `a_large_task_runs_even_if_none_of_a_stream_of_small_jobs_fits_beside_it` is expected to fail.

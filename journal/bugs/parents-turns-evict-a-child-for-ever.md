@@ -14,3 +14,4 @@ its parent may still run several times, and a parent whose endless child is in i
 
 **Still open.** A child that runs for over two minutes, and cannot share a node with its parent, may still be run several times. A parent that has been woken may be about to
 cancel that child, which may never end otherwise, and only running the parent can tell. So sparing the child would bring back [the hang](ledger-restarted-parent-no-memory.md).
+`a_parents_turns_at_memory_never_evict_a_child_that_would_end` is expected to fail.

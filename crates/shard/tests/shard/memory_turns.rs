@@ -110,6 +110,16 @@ async fn a_large_task_runs_beside_streams_of_small_jobs_if_it_leaves_enough_to_s
     }
 }
 
+/// Expected to fail: see `journal/bugs/memory-turns-keep-out-small-jobs.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "never ends")]
+async fn a_large_task_runs_even_if_none_of_a_stream_of_small_jobs_fits_beside_it() {
+    let rig = Rig::start().await;
+    let _node = Node::with_slots(&rig, guest, 4).await;
+    let large = async { rig.finish(submit_large(&rig, "1000 30").await).await };
+    tokio::join!(run_jobs(&rig, 1..250, "330 1"), large);
+}
+
 #[tokio::test(start_paused = true)]
 async fn long_siblings_that_do_not_fit_together_wait_for_each_other() {
     let rig = Rig::start().await;

@@ -257,6 +257,19 @@ async fn a_parents_turns_at_memory_leave_its_child_ever_longer_to_end() {
     assert!(node.runs("race for 150 s").len() <= 4);
 }
 
+/// Expected to fail: see `journal/bugs/parents-turns-evict-a-child-for-ever.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the child was run again")]
+async fn a_parents_turns_at_memory_never_evict_a_child_that_would_end() {
+    let rig = Rig::start().await;
+    let node = Node::with_slots(&rig, guest, 4).await;
+    let mut submit = submit(1, "race a giant");
+    submit.overrides.memory_bytes = Some(1 << 30);
+    rig.call(&submit).await.unwrap();
+    sleep(400 * SECOND).await;
+    assert_eq!(node.runs("race for 150 s").len(), 1, "the child was run again");
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_large_task_runs_while_another_user_keeps_starting_small_ones() {
     let rig = Rig::start().await;
