@@ -97,7 +97,7 @@ async fn inspect(
     address: SocketAddr,
 ) -> Result<ProbeReply, OperatorError> {
     for _ in 0..50 {
-        let report = ask(network, address, Probe { shard, from: None }).await?;
+        let report = ask(network, address, Probe::anonymous(shard)).await?;
         match report.disk_state {
             DiskState::Unknown => sleep(HEARTBEAT).await,
             _ => return Ok(report),

@@ -42,6 +42,11 @@ impl ReplicaStatus {
             _ => Some(self.trouble.as_deref().unwrap_or("it is catching up")),
         }
     }
+
+    /// Whether it has restarted, and has had no answer from a replica that it must hear from.
+    pub fn awaits_answer(&self) -> bool {
+        self.trouble.as_ref().is_some_and(|it| it.starts_with(crate::recovery::MUST_HEAR))
+    }
 }
 
 /// What a replica is doing.

@@ -45,7 +45,9 @@ pub(crate) struct Room {
     by_job: BTreeMap<JobId, JobRoom>,
     by_user: BTreeMap<Arc<str>, UserRoom>,
     total_bytes: u64,
-    /// What the largest user has.
+    /// The part of that which is in jobs that have ended.
+    ended_bytes: u64,
+    /// The most that one user has in live jobs.
     largest_bytes: u64,
     shortages: BTreeMap<JobId, Shortage>,
     /// Whether some job may no longer be short.
@@ -64,6 +66,12 @@ struct UserRoom {
     size_bytes: u64,
     /// The part that is in jobs which have ended.
     ended_bytes: u64,
+}
+
+impl UserRoom {
+    fn live_bytes(&self) -> u64 {
+        self.size_bytes - self.ended_bytes
+    }
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -99,10 +107,10 @@ impl Room {
         self.by_job.entry(job).or_default().size_bytes += size_bytes;
         self.total_bytes += size_bytes;
         let own = self.by_user.entry(user.clone()).or_default();
-        let was_smaller = own.size_bytes < self.largest_bytes;
+        let was_smaller = own.live_bytes() < self.largest_bytes;
         own.size_bytes += size_bytes;
-        if own.size_bytes >= self.largest_bytes {
-            self.largest_bytes = own.size_bytes;
+        if own.live_bytes() >= self.largest_bytes {
+            self.largest_bytes = own.live_bytes();
             self.is_review_due |= was_smaller;
         }
     }
@@ -112,6 +120,8 @@ impl Room {
         self.shortages.remove(&job);
         if let (Some(own), Some(job)) = (self.by_user.get_mut(user), self.by_job.get(&job)) {
             own.ended_bytes += job.size_bytes;
+            self.ended_bytes += job.size_bytes;
+            self.is_review_due |= own.live_bytes() + job.size_bytes >= self.largest_bytes;
         }
     }
 
@@ -119,7 +129,8 @@ impl Room {
         let Some(own) = self.by_user.get_mut(user) else { return };
         let freed_bytes = self.by_job.remove(&job).map_or(0, |it| it.size_bytes);
         own.size_bytes -= freed_bytes;
-        own.ended_bytes = own.ended_bytes.saturating_sub(freed_bytes);
+        own.ended_bytes -= freed_bytes;
+        self.ended_bytes -= freed_bytes;
         self.total_bytes -= freed_bytes;
         self.is_review_due = true;
         if own.size_bytes == 0 {
@@ -132,16 +143,17 @@ impl Room {
     pub(crate) fn counts<'a>(&self, jobs: impl Iterator<Item = &'a JobId>) -> bool {
         self.by_job.keys().eq(jobs)
             && self.total_bytes == self.by_job.values().map(|it| it.size_bytes).sum::<u64>()
+            && self.ended_bytes == self.by_user.values().map(|it| it.ended_bytes).sum::<u64>()
             && self.largest_bytes == self.measure_largest()
     }
 
     /// Checks that the user has room for a new job, and for their others to go on beside it.
     pub(crate) fn check_job(&self, user: &str, size_bytes: u64) -> Result<(), Refusal> {
-        let own_bytes = self.of(user).size_bytes;
-        if own_bytes + size_bytes > self.limit_bytes() {
+        let own = self.of(user);
+        if own.size_bytes + size_bytes > self.limit_bytes() {
             return Err(refusal(self.limit_bytes()));
         }
-        if !self.fits(own_bytes, size_bytes + own_bytes / 4 + HEADROOM_BYTES) {
+        if !self.fits(own, size_bytes + own.size_bytes / 4 + HEADROOM_BYTES) {
             let limit = "live work for now, since other users' jobs have the rest of the room on \
                          the disks of the shard's replicas";
             return Err(Refusal::TooMuchLiveWork { limit: limit.into() });
@@ -151,32 +163,38 @@ impl Room {
 
     fn judge(&self, user: &str, job: JobId, size_bytes: u64, margin_bytes: u64) -> Verdict {
         let (own, limit_bytes) = (self.of(user), self.limit_of(job));
-        if own.size_bytes - own.ended_bytes + size_bytes > limit_bytes {
+        if own.live_bytes() + size_bytes > limit_bytes {
             Verdict::PastLimit
         } else if own.size_bytes + size_bytes > limit_bytes {
             Verdict::WaitsForArchive
-        } else if self.fits(own.size_bytes, size_bytes + margin_bytes) {
+        } else if self.fits(own, size_bytes + margin_bytes) {
             Verdict::Fits
         } else {
             Verdict::WaitsForOthers
         }
     }
 
-    /// Whether the others leave a user who has `own_bytes` room for `size_bytes` more.
-    fn fits(&self, own_bytes: u64, size_bytes: u64) -> bool {
-        let pool_bytes = self.size_bytes() - self.limit_bytes();
-        // The eighth keeps the largest user going when the disks have lost a little room.
-        if self.total_bytes + size_bytes > self.size_bytes() / 8 * 9 {
-            return false;
-        }
-        if own_bytes >= self.largest_bytes || self.total_bytes - own_bytes <= pool_bytes / 4 * 3 {
+    /// Whether the others leave this user room for `size_bytes` more. Jobs that have ended take room, but
+    /// are no part of the pool, since they need no more in order to free it.
+    fn fits(&self, own: UserRoom, size_bytes: u64) -> bool {
+        let (room_bytes, after_bytes) = (self.size_bytes(), self.total_bytes + size_bytes);
+        let pool_bytes = room_bytes - self.limit_bytes();
+        let live_bytes = self.total_bytes - self.ended_bytes;
+        let may_reach_limit = own.live_bytes() >= self.largest_bytes
+            || live_bytes - own.live_bytes() <= pool_bytes / 4 * 3;
+        // The eighth keeps such a user going when the disks have lost a little room. But others' finished
+        // jobs may stay for long, so with many of those they leave half of the pool free.
+        let kept_bytes =
+            (2 * (self.ended_bytes - own.ended_bytes)).min(room_bytes / 8 + pool_bytes / 2);
+        if may_reach_limit && after_bytes + kept_bytes <= room_bytes / 8 * 9 {
             return true;
         }
         // A user's share of the pool is at most the square of the share that stays free. So however
         // many take all that they can, they leave some for the next.
-        let free_bytes =
-            pool_bytes.saturating_sub(self.total_bytes - self.largest_bytes + size_bytes);
-        u128::from(own_bytes + size_bytes) * u128::from(pool_bytes) <= u128::from(free_bytes).pow(2)
+        let free_bytes = (pool_bytes.saturating_sub(live_bytes - self.largest_bytes + size_bytes))
+            .min(room_bytes.saturating_sub(after_bytes));
+        u128::from(own.size_bytes + size_bytes) * u128::from(pool_bytes)
+            <= u128::from(free_bytes).pow(2)
     }
 
     fn of(&self, user: &str) -> UserRoom {
@@ -184,7 +202,7 @@ impl Room {
     }
 
     fn measure_largest(&self) -> u64 {
-        self.by_user.values().map(|it| it.size_bytes).max().unwrap_or(0)
+        self.by_user.values().map(UserRoom::live_bytes).max().unwrap_or(0)
     }
 
     fn size_bytes(&self) -> u64 {
@@ -320,13 +338,12 @@ impl Ledger {
     /// log will fill them and stop the shard for good. So the largest user's largest job fails first.
     fn save_shard(&mut self) {
         let room = &self.room;
-        let live_bytes = |it: &UserRoom| it.size_bytes - it.ended_bytes;
-        if room.by_user.values().map(live_bytes).sum::<u64>() <= 2 * room.size_bytes() {
+        if room.total_bytes - room.ended_bytes <= 2 * room.size_bytes() {
             return;
         }
         let sizes = room.by_job.iter().filter_map(|(&id, own)| {
             let job = self.job(id).filter(|job| job.outcome().is_none())?;
-            Some((live_bytes(&room.of(&job.user)), own.size_bytes, id))
+            Some((room.of(&job.user).live_bytes(), own.size_bytes, id))
         });
         if let Some((.., id)) = sizes.max() {
             self.fail_for_room(id, room.limit_bytes());

@@ -131,7 +131,7 @@ impl Roster {
     }
 
     /// Whether a later incarnation has replaced `node`.
-    pub(crate) fn is_replaced(&self, node: NodeRef) -> bool {
+    pub fn is_replaced(&self, node: NodeRef) -> bool {
         self.member(node.id).is_some_and(|member| member.past.contains(&node.incarnation))
     }
 

@@ -164,6 +164,11 @@ pub enum Order {
     /// Asks for the hello again, before a welcome. The leader knows another incarnation of the node,
     /// and an answer shows that this one has outlived it, rather than being a dead one's late message.
     Challenge,
+    /// Refuses the session, since another process has joined under this node's name since this one did.
+    Replaced {
+        /// Where that listens, unless it is down. This one must then start again, to join as a new one.
+        by: Option<SocketAddr>,
+    },
     /// Accepts the session. A node ignores a leader if it has heard of a later term.
     Welcome(SessionId),
     /// Asks the node to tell another who leads.

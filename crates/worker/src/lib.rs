@@ -117,6 +117,8 @@ struct WorkerShared {
     down: watch::Sender<Arc<BTreeSet<SocketAddr>>>,
     peer_check: PeerCheck,
     draining: watch::Sender<bool>,
+    /// Set by [`Order::Replaced`](kiln_protocol::session::Order::Replaced).
+    replaced: watch::Sender<Option<Option<std::net::SocketAddr>>>,
     revoked: watch::Sender<HeardRevocations>,
     stops: broadcast::Sender<StopFenced>,
 }
@@ -136,6 +138,7 @@ impl Worker {
             down: watch::Sender::default(),
             peer_check: PeerCheck::default(),
             draining: watch::Sender::default(),
+            replaced: watch::Sender::default(),
             revoked: watch::Sender::default(),
             stops: broadcast::Sender::new(MAX_QUEUED_STOPS),
             began: Instant::now(),
@@ -192,6 +195,22 @@ impl Worker {
     /// How much of the node's memory for attempts none of them has or has reserved.
     pub fn spare_memory_bytes(&self) -> u64 {
         self.0.config.info.memory_bytes.saturating_sub(self.0.state.lock().memory.used_bytes)
+    }
+
+    /// Returns once a leader says that another process has taken this one's place, and is down. This one
+    /// can never join again, so it should exit.
+    pub async fn until_shut_out(&self) {
+        let mut replaced = self.0.replaced.subscribe();
+        loop {
+            match *replaced.borrow_and_update() {
+                Some(Some(by)) => {
+                    tracing::error!(%by, "another process has joined with this node's name")
+                }
+                Some(None) => return,
+                None => {}
+            }
+            _ = replaced.changed().await;
+        }
     }
 
     /// Subscribes to whether an operator is draining this node.

@@ -40,6 +40,10 @@ pub fn voter_to_abandon(members: &[ShardMember]) -> Option<NodeId> {
     abandoned.filter(|_| left.len() >= 2 && left.len() == gone.len())
 }
 
+fn waits_for_peer(member: &ShardMember) -> bool {
+    matches!(member.answer, ReplicaAnswer::Replica(it) if it.awaits_answer())
+}
+
 /// Explains how to restore a shard's quorum, or returns `None` if a majority of its voters can
 /// vote.
 fn advise(members: &[ShardMember]) -> Option<String> {
@@ -84,6 +88,13 @@ fn advise(members: &[ShardMember]) -> Option<String> {
         ));
     } else if missing_count > 0 {
         sentences.push(format!("At least {missing_count} must return with the disk that it had."));
+    } else if gone.is_empty() && members.iter().any(waits_for_peer) {
+        sentences.push(format!(
+            "Check the links from {1} to the other replicas. If one cannot be mended, an operator can run \
+             `kiln cluster force-recover {0}`. That is safe only if no disk of {1} was restored from a copy.",
+            recovering.join(" "),
+            recovering.join(", "),
+        ));
     } else if gone.is_empty() {
         sentences.push(format!("Wait for {} to catch up.", recovering.join(", ")));
     } else {
@@ -95,4 +106,35 @@ fn advise(members: &[ShardMember]) -> Option<String> {
         ));
     }
     Some(sentences.join(" "))
+}
+
+#[test]
+fn replicas_that_cannot_reach_each_other_are_not_said_to_be_catching_up() {
+    let status = |role, trouble: Option<&str>| kiln_consensus::ReplicaStatus {
+        shard: kiln_types::ShardId(0),
+        node: NodeId::from_name("any"),
+        role,
+        term: 0,
+        leader: None,
+        members: Vec::new(),
+        is_changing_members: false,
+        has_spare_replica: false,
+        is_alone: false,
+        trouble: trouble.map(Into::into),
+    };
+    let voter = status(ReplicaRole::Voter, None);
+    let waiting =
+        status(ReplicaRole::Recovering, Some("it must hear from the replica at 10.0.0.2:1"));
+    let members =
+        [("a", &voter), ("b", &waiting), ("c", &waiting)].map(|(name, status)| ShardMember {
+            node: NodeId::from_name(name),
+            address: ([10, 0, 0, 1], 1).into(),
+            name: Some(name),
+            is_voter: true,
+            answer: ReplicaAnswer::Replica(status),
+            seen_by_leader: None,
+            is_cut_off: false,
+        });
+    let advice = advise(&members).unwrap();
+    assert!(advice.contains("links") && advice.contains("force-recover b c"), "{advice}");
 }

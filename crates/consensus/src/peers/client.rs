@@ -81,8 +81,16 @@ impl PeerClient {
         request: C,
         time_limit: Duration,
     ) -> Result<R, Unreachable<Types>> {
-        let reply = self.handle.peers.call(&self.member, &request, time_limit).await;
-        reply.and_then(|reply| reply.ok_or(CallError::Absent)).map_err(unreachable)
+        let to = self.located();
+        let reply = super::call(&self.handle.peers.network, to.address, &request, time_limit).await;
+        let counts = |_: &R| !self.handle.claims.is_displaced(self.envelope.to, &to);
+        reply.and_then(|reply| reply.filter(counts).ok_or(CallError::Absent)).map_err(unreachable)
+    }
+
+    /// The peer, at its latest address.
+    fn located(&self) -> RaftMember {
+        let address = self.handle.address_of(self.envelope.to, &self.member);
+        RaftMember { address, ..self.member.clone() }
     }
 
     /// Whether this side answers for the peer: see [`ReplicaHandle::abandon`].
@@ -102,9 +110,8 @@ impl PeerClient {
         S: Stream<Item = AppendEntriesRequest<Types>> + Send + Unpin + 'static,
     {
         self.may_lead()?;
-        let peers = &self.handle.peers;
-        let opened =
-            timeout(ELECTION_MAX, peers.network.open::<Appends>(peers.address(&self.member)));
+        let (handle, id, to) = (self.handle.clone(), self.envelope.to, self.located());
+        let opened = timeout(ELECTION_MAX, handle.peers.network.open::<Appends>(to.address));
         let opened = opened.await.map_err(|_| unreachable(CallError::Timeout))?;
         let (sender, receiver) = opened.map_err(unreachable)?;
         let pipeline = Pipeline {
@@ -120,7 +127,11 @@ impl PeerClient {
             let answer = pipeline.next().await.map_err(unreachable)?;
             Ok(answer.map(|answer| (answer.into(), pipeline)))
         });
-        Ok(answers.boxed())
+        let checked = answers.map(move |answer| match handle.claims.is_displaced(id, &to) {
+            true => Err(unreachable(CallError::Absent).into()),
+            false => answer,
+        });
+        Ok(checked.boxed())
     }
 
     async fn send_snapshot(

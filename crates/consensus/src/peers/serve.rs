@@ -1,6 +1,6 @@
 //! The receiving side of every message.
 
-use std::sync::Arc;
+use std::{future::ready, sync::Arc};
 
 use futures::{StreamExt, stream};
 use kiln_net::{Call, Peer, Receiver, Role, Router, Sender};
@@ -14,7 +14,7 @@ use super::wire::{
 };
 use crate::{
     LogCommand, ReplicaStatus, Replicas,
-    raft::{RaftMember, ReplicaId, Runtime, Types},
+    raft::{RaftMember, ReplicaId, Runtime, Types, Vote},
     replica::RunningReplica,
     storage::{Snapshot, SnapshotImage},
 };
@@ -28,9 +28,9 @@ impl<C: LogCommand> Replicas<C> {
         self.route_from_sender(router, |it| &it.envelope, Self::on_snapshot_chunk);
         self.route_from_sender(router, |it| &it.envelope, Self::on_install_snapshot);
         let this = self.clone();
-        router.on_call(move |peer, Probe { shard, from }| {
+        router.on_call(move |peer, Probe { shard, from, is_claim }| {
             let from = from.filter(|(_, member)| is_sender(&peer, member));
-            this.clone().on_probe(Probe { shard, from })
+            this.clone().on_probe(Probe { shard, from, is_claim })
         });
         self.route(router, Self::on_initialize);
         let this = self.clone();
@@ -71,14 +71,18 @@ impl<C: LogCommand> Replicas<C> {
         });
     }
 
-    fn recipient(&self, envelope: &RaftEnvelope) -> Option<Arc<RunningReplica>> {
+    /// `vote` is the sender's own, as a leader's or a candidate's is.
+    fn recipient(&self, envelope: &RaftEnvelope, vote: &Vote) -> Option<Arc<RunningReplica>> {
         let handle = self.handle(envelope.shard)?;
+        if handle.claims.is_displaced(vote.leader_id.voted_for, &envelope.from) {
+            return None;
+        }
         handle.heard_from(&envelope.from);
         handle.running().filter(|running| running.id() == envelope.to)
     }
 
     async fn on_request_vote(self, vote: RequestVote) -> Option<VoteResponse<Types>> {
-        let running = self.recipient(&vote.envelope)?;
+        let running = self.recipient(&vote.envelope, &vote.request.vote)?;
         if !running.may_vote_for(vote.request.last_log_id) {
             return None;
         }
@@ -93,12 +97,14 @@ impl<C: LogCommand> Replicas<C> {
         transfer: TransferLeader,
     ) -> Option<TransferLeaderResponse<Types>> {
         // A campaign is a vote for oneself, which a replica below its floor must not cast.
-        let running = self.recipient(&transfer.envelope).filter(|it| !it.is_behind())?;
+        let running = self
+            .recipient(&transfer.envelope, transfer.request.from_leader())
+            .filter(|it| !it.is_behind())?;
         running.raft.handle_transfer_leader(transfer.request).await.ok()
     }
 
     async fn on_heartbeat(self, append: Append) -> Option<Appended> {
-        let running = self.recipient(&append.envelope)?;
+        let running = self.recipient(&append.envelope, &append.request.vote)?;
         running.raft.append_entries(append.request).await.ok().map(Appended::from)
     }
 
@@ -109,10 +115,15 @@ impl<C: LogCommand> Replicas<C> {
         mut appends: Receiver<Append>,
     ) -> Option<()> {
         let first = appends.recv().await.filter(|first| is_sender(peer, &first.envelope.from))?;
-        let running = self.recipient(&first.envelope)?;
+        let running = self.recipient(&first.envelope, &first.request.vote)?;
         let rest =
             stream::unfold(appends, async |mut appends| Some((appends.recv().await?, appends)));
-        let requests = stream::iter([first]).chain(rest).map(|append| append.request);
+        let handle = self.handle(first.envelope.shard)?;
+        let is_current = move |Append { envelope, request }: &Append| {
+            ready(!handle.claims.is_displaced(request.vote.leader_id.voted_for, &envelope.from))
+        };
+        let requests =
+            stream::iter([first]).chain(rest).take_while(is_current).map(|append| append.request);
         let mut results = std::pin::pin!(running.raft.stream_append(requests));
         drop(running);
         loop {
@@ -121,7 +132,7 @@ impl<C: LogCommand> Replicas<C> {
     }
 
     async fn on_snapshot_chunk(self, chunk: SnapshotChunk) -> Option<()> {
-        let running = self.recipient(&chunk.envelope)?;
+        let running = self.recipient(&chunk.envelope, &chunk.snapshot_id.vote)?;
         let mut incoming = running.incoming.lock();
         if chunk.offset == 0 {
             *incoming = Some((chunk.snapshot_id, Vec::new()));
@@ -136,7 +147,7 @@ impl<C: LogCommand> Replicas<C> {
         install: InstallSnapshot,
     ) -> Option<SnapshotResponse<Types>> {
         let InstallSnapshot { envelope, snapshot_id, meta, next_batch_id } = install;
-        let running = self.recipient(&envelope)?;
+        let running = self.recipient(&envelope, &snapshot_id.vote)?;
         let (_, state) = running.incoming.lock().take_if(|(received, state)| {
             *received == snapshot_id && state.len() as u64 == snapshot_id.total_bytes
         })?;
@@ -154,17 +165,24 @@ impl<C: LogCommand> Replicas<C> {
                 is_removed: false,
                 knows_shard,
                 has_failed: false,
+                claims: Default::default(),
             };
         };
         let mut is_removed = false;
         if let Some((id, member)) = &probe.from {
-            handle.heard_from(member);
+            if probe.is_claim {
+                handle.claims.accept(*id, member);
+            }
+            if !handle.claims.is_displaced(*id, member) {
+                handle.heard_from(member);
+            }
             if let Some(running) = handle.running() {
                 is_removed = running.is_removed_for_good(*id).await;
             }
         }
         let (disk_state, has_failed) = (handle.disk_state().await, handle.has_failed());
-        ProbeReply { from, disk_state, is_removed, knows_shard, has_failed }
+        let claims = handle.claims.list();
+        ProbeReply { from, disk_state, is_removed, knows_shard, has_failed, claims }
     }
 
     async fn on_create_replica(
@@ -184,7 +202,7 @@ impl<C: LogCommand> Replicas<C> {
     /// Refuses a replica of any shard but the one that this node knows under that number.
     async fn check_identity(&self, request: &CreateReplica) -> Result<(), String> {
         self.config().check_shard_count(request.shard_count)?;
-        let held = self.clone().on_probe(Probe { shard: request.shard, from: None }).await;
+        let held = self.clone().on_probe(Probe::anonymous(request.shard)).await;
         let held = held.disk_state.progress().filter(|it| it.last.is_some());
         let known = self.known_origin(request.shard).or(held.and_then(|it| it.origin));
         match known {

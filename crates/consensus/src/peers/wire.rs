@@ -143,6 +143,14 @@ pub(crate) struct InstallSnapshot {
 pub(crate) struct Probe {
     pub shard: ShardId,
     pub from: Option<(ReplicaId, RaftMember)>,
+    /// Whether the sender is starting, and [claims](crate::replica::claims) its id for its address.
+    pub is_claim: bool,
+}
+
+impl Probe {
+    pub fn anonymous(shard: ShardId) -> Self {
+        Self { shard, from: None, is_claim: false }
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -155,6 +163,8 @@ pub(crate) struct ProbeReply {
     pub knows_shard: bool,
     /// Whether its replica has stopped, as on a full disk, and is waiting to try again.
     pub has_failed: bool,
+    /// The claims that it goes by.
+    pub claims: crate::replica::claims::ClaimList,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

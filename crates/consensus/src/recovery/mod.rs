@@ -49,15 +49,19 @@ impl Floor {
     }
 }
 
+pub(crate) const MUST_HEAR: &str = "it must hear from the replica at";
+
 /// Why a round of answers does not give a floor.
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum NoFloor {
     #[error("it knows of no other replica yet")]
     NoMembers,
-    #[error("it must hear from the replica at {0} to be sure that its own disk is not old")]
+    #[error("{MUST_HEAR} {0} to be sure that its own disk is not old")]
     Silent(SocketAddr),
     #[error("most of the shard's replicas have lost their disks")]
     MostLost,
+    #[error("another process has started as this replica")]
+    Displaced,
 }
 
 /// The answers to one round of probes, including the asking replica's own state.
@@ -67,19 +71,22 @@ pub(crate) struct ProbeRound {
     /// The nodes that refused the connection, which means that their process is dead.
     pub refused: BTreeSet<NodeId>,
     pub is_removed: bool,
+    pub is_displaced: bool,
 }
 
 impl ProbeRound {
     /// Asks `contacts`, the members that `own` names, and the members that their answers name,
-    /// until all have answered or timed out, or the answers so far are `enough`.
+    /// until all have answered or timed out, or the answers so far are `enough`. The flag says whether the
+    /// probes [claim](crate::replica::claims) the replica's id.
     pub async fn ask(
         handle: &ReplicaHandle,
         own: &ReplicaProgress,
         contacts: &[RaftMember],
-        time_limit: Duration,
+        (time_limit, is_claim): (Duration, bool),
         enough: impl Fn(&Self) -> bool,
     ) -> Self {
-        let probe = &Probe { shard: handle.shard(), from: Some((own.id, handle.peers.me.clone())) };
+        let (me, claims) = (&handle.peers.me, &handle.claims);
+        let probe = &Probe { shard: handle.shard(), from: Some((own.id, me.clone())), is_claim };
         let members_of = |progress: &ReplicaProgress| -> Vec<RaftMember> {
             progress.members.nodes().map(|(_, member)| member.clone()).collect()
         };
@@ -91,7 +98,10 @@ impl ProbeRound {
         while !round.is_removed && !enough(&round) {
             for member in unasked.drain(..).filter(|member| member.node != handle.peers.me.node) {
                 // Either may be the newer: where it last called from, or where this answer says.
-                for address in [handle.peers.address(&member), member.address] {
+                let claimed = claims.list().get(&member.node).map(|it| it.1);
+                for address in
+                    [handle.peers.address(&member), member.address].into_iter().chain(claimed)
+                {
                     if asked.insert((member.node, address)) {
                         let call = peers::call(&handle.peers.network, address, probe, time_limit);
                         calls.push(call.map(move |reply| (member.node, reply)));
@@ -101,11 +111,22 @@ impl ProbeRound {
             match calls.next().await {
                 None => break,
                 Some((node, Ok(mut report))) if report.from.node == node => {
+                    if report
+                        .disk_state
+                        .progress()
+                        .is_some_and(|it| claims.is_displaced(it.id, &report.from))
+                    {
+                        continue;
+                    }
                     // A replica of another shard with this number knows nothing about this one.
                     let theirs = report.disk_state.progress().and_then(|it| it.origin);
                     if own.origin.zip(theirs).is_some_and(|(ours, theirs)| ours != theirs) {
                         (report.disk_state, report.is_removed) = (DiskState::Nothing, false);
                     }
+                    if is_claim {
+                        claims.inherit(&report.claims, me);
+                    }
+                    round.is_displaced |= claims.find_rival(&report.claims, own.id, me);
                     handle.peers.note(node, report.from.address);
                     unasked.extend(report.disk_state.progress().into_iter().flat_map(members_of));
                     round.is_removed |= report.is_removed;
@@ -149,6 +170,9 @@ impl ProbeRound {
     /// node that has lost its replica counts as having answered, since that is the one disk failure
     /// that the rule tolerates.
     pub fn floor(&self, own: &ReplicaProgress) -> Result<Floor, NoFloor> {
+        if self.is_displaced {
+            return Err(NoFloor::Displaced);
+        }
         let newest = self.replicas().max_by_key(|it| it.last).unwrap_or(own);
         let members = &newest.members;
         if members.voter_ids().next().is_none() {
@@ -211,7 +235,7 @@ impl ProbeRound {
 
 /// Finds out which nodes are at the configured contacts' addresses now.
 async fn probe_contacts(handle: &ReplicaHandle) -> Vec<RaftMember> {
-    let (peers, probe) = (&handle.peers, &Probe { shard: handle.shard(), from: None });
+    let (peers, probe) = (&handle.peers, &Probe::anonymous(handle.shard()));
     let ask = |&address| peers::call(&peers.network, address, probe, PROBE_TIMEOUT);
     let reports = join_all(handle.config.contacts.iter().map(ask)).await.into_iter().flatten();
     let found: Vec<_> = reports.map(|report| report.from).collect();
@@ -233,6 +257,20 @@ pub(crate) async fn search_for_peers(
     contacts.into_iter().chain(moved.into_iter().flatten().flatten()).collect()
 }
 
+/// Whether another process of this node answers at `address`, and has the replica `id` under way.
+pub(crate) async fn is_rival_alive(
+    handle: &ReplicaHandle,
+    id: ReplicaId,
+    address: SocketAddr,
+) -> bool {
+    let (peers, probe) = (&handle.peers, &Probe::anonymous(handle.shard()));
+    let report = peers::call(&peers.network, address, probe, PROBE_TIMEOUT).await;
+    report.is_ok_and(|it| {
+        let is_twin = it.from.node == peers.me.node && it.from.address != peers.me.address;
+        is_twin && !it.has_failed && !it.disk_state.lacks(id)
+    })
+}
+
 /// Whether the shard has a leader, and no longer any use for a replica on this node.
 pub(crate) async fn is_unwanted(handle: &ReplicaHandle, known: &[RaftMember]) -> bool {
     let nobody = ReplicaProgress {
@@ -245,7 +283,8 @@ pub(crate) async fn is_unwanted(handle: &ReplicaHandle, known: &[RaftMember]) ->
         led: false,
     };
     let contacts = [known, &probe_contacts(handle).await].concat();
-    let round = ProbeRound::ask(handle, &nobody, &contacts, PROBE_TIMEOUT, |_| false).await;
+    let round =
+        ProbeRound::ask(handle, &nobody, &contacts, (PROBE_TIMEOUT, false), |_| false).await;
     let mut members = round.replicas().flat_map(|progress| progress.members.nodes());
     round.is_removed && members.all(|(_, member)| member.node != handle.peers.me.node)
 }
@@ -267,8 +306,9 @@ pub(crate) async fn search_for_floor(
     ignored: Option<NodeId>,
 ) -> FloorSearch {
     let mut floor = Floor::default();
-    for _ in 0..ROUNDS {
-        let mut round = ask_for_floor(handle, own, contacts).await;
+    for number in 0..ROUNDS {
+        let is_claim = number == 0 && handle.running().is_none();
+        let mut round = ask_for_floor(handle, own, contacts, is_claim).await;
         round.answers.retain(|&node, _| Some(node) != ignored);
         match round.floor(own) {
             _ if round.is_removed => return FloorSearch::Removed,
@@ -285,12 +325,13 @@ async fn ask_for_floor(
     handle: &ReplicaHandle,
     own: &ReplicaProgress,
     contacts: &[RaftMember],
+    is_claim: bool,
 ) -> ProbeRound {
     let has_floor = |round: &ProbeRound| round.floor(own).is_ok();
     let has_all = |round: &ProbeRound| round.is_whole() && has_floor(round);
-    match ProbeRound::ask(handle, own, contacts, LAST_ANSWER_TIMEOUT, has_all).await {
+    match ProbeRound::ask(handle, own, contacts, (LAST_ANSWER_TIMEOUT, is_claim), has_all).await {
         round if round.is_removed || has_floor(&round) => round,
-        _ => ProbeRound::ask(handle, own, contacts, PROBE_TIMEOUT, has_floor).await,
+        _ => ProbeRound::ask(handle, own, contacts, (PROBE_TIMEOUT, is_claim), has_floor).await,
     }
 }
 

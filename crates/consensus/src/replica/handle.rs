@@ -2,6 +2,7 @@
 //! outlives the replica's restarts and replacements.
 
 use std::{
+    net::SocketAddr,
     sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
@@ -14,7 +15,7 @@ use tokio::{
     time::Instant,
 };
 
-use super::RunningReplica;
+use super::{RunningReplica, claims::Claims};
 use crate::{
     ConsensusConfig, MemberStatus, ReplicaRole, ReplicaStatus,
     config::QUORUM_TIMEOUT,
@@ -31,6 +32,7 @@ pub(crate) struct ReplicaHandle {
     pub files: ReplicaFiles,
     pub peers: Arc<Peers>,
     pub config: ConsensusConfig,
+    pub claims: Claims,
     requests: mpsc::Sender<LifecycleRequest>,
     phase: Mutex<ReplicaPhase>,
     last_caller: Mutex<Option<RaftMember>>,
@@ -76,6 +78,7 @@ impl ReplicaHandle {
             files,
             peers,
             config,
+            claims: Claims::default(),
             requests,
             phase: Mutex::new(ReplicaPhase::Loading),
             last_caller: Mutex::default(),
@@ -164,6 +167,11 @@ impl ReplicaHandle {
         };
         *reason = Some(new_reason);
         *is_forced
+    }
+
+    /// Where to reach the replica `id`. The address that its node last called from may be a twin's.
+    pub fn address_of(&self, id: ReplicaId, member: &RaftMember) -> SocketAddr {
+        self.claims.address(id, member.node).unwrap_or_else(|| self.peers.address(member))
     }
 
     pub fn heard_from(&self, member: &RaftMember) {

@@ -1,6 +1,6 @@
 //! The task that loads, recovers, starts, stops and erases a node's replica of one shard.
 
-use std::{io, sync::Arc, time::Duration};
+use std::{io, net::SocketAddr, sync::Arc, time::Duration};
 
 use kiln_types::ShardIdentity;
 use tokio::{
@@ -24,7 +24,9 @@ use crate::{
         wire::{DiskState, ReplicaProgress},
     },
     raft::{LogId, RaftMember, ReplicaId},
-    recovery::{Floor, FloorSearch, is_unwanted, search_for_floor, search_for_peers},
+    recovery::{
+        Floor, FloorSearch, is_rival_alive, is_unwanted, search_for_floor, search_for_peers,
+    },
     storage::{LogContents, RaftLog, ReplicaIdentity, ReplicaLoadError, SavedReplica, Snapshots},
 };
 
@@ -43,6 +45,8 @@ enum LifecycleStep {
     Erase,
     Stop,
     Fail(String),
+    /// Another process, at this address, has [claimed](super::claims) the replica.
+    MakeWay(ReplicaId, SocketAddr),
 }
 
 /// The parts that must be shut down when a replica stops.
@@ -71,6 +75,7 @@ impl<C: LogCommand> Lifecycle<C> {
                 LifecycleStep::Stop => return,
                 LifecycleStep::Load => self.load().await,
                 LifecycleStep::Create(request) => self.create(request).await,
+                LifecycleStep::MakeWay(id, rival) => self.make_way(id, rival).await,
                 LifecycleStep::Erase => {
                     tracing::info!(%shard, "erasing a replica that has been replaced");
                     let erased = self.handle.files.erase().await;
@@ -95,6 +100,7 @@ impl<C: LogCommand> Lifecycle<C> {
     }
 
     async fn load(&mut self) -> LifecycleStep {
+        self.handle.claims.rival.send_replace(None);
         match self.handle.files.load().await {
             Ok(Some(saved)) => self.recover(saved).await,
             Ok(None) => {
@@ -125,6 +131,30 @@ impl<C: LogCommand> Lifecycle<C> {
         }
     }
 
+    /// Stays out of the shard for as long as the other process has the replica.
+    async fn make_way(&mut self, id: ReplicaId, rival: SocketAddr) -> LifecycleStep {
+        let handle = &self.handle;
+        let reason = format!(
+            "a process at {rival} has started with a copy of this node's folder; stop one of them"
+        );
+        let wait = async {
+            // A peer may only have missed that this node has moved.
+            let mut is_told = false;
+            while is_rival_alive(handle, id, rival).await {
+                if !std::mem::replace(&mut is_told, true) {
+                    tracing::error!(shard = %handle.shard(), "a replica has stopped: {reason}");
+                    handle.enter(ReplicaPhase::Failed(reason.clone(), DiskState::Unknown));
+                }
+                sleep(FAILURE_PAUSE).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            step = await_request(&mut self.requests, Some(id)) => step,
+            () = wait => LifecycleStep::Load,
+        }
+    }
+
     async fn recover(&mut self, mut saved: SavedReplica) -> LifecycleStep {
         let ReplicaIdentity { id, shard, contacts } = saved.log.identity.clone();
         let own = progress(&saved);
@@ -141,6 +171,7 @@ impl<C: LogCommand> Lifecycle<C> {
         let floor = tokio::select! {
             biased;
             step = await_request(&mut self.requests, Some(id)) => return step,
+            step = until_displaced(&self.handle, id) => return step,
             floor = find_floor(&self.handle, &own, &contacts) => floor,
         };
         let Some(floor) = floor else { return LifecycleStep::Erase };
@@ -154,6 +185,7 @@ impl<C: LogCommand> Lifecycle<C> {
     /// A replica with a new id has promised nothing, so it needs no floor.
     async fn create(&mut self, CreateRequest { create, reply }: CreateRequest) -> LifecycleStep {
         self.handle.enter(ReplicaPhase::Loading);
+        self.handle.claims.rival.send_replace(None);
         self.last_id = self.last_id.wrapping_add(1);
         let id = self.last_id;
         let origin = create.origin.unwrap_or(id);
@@ -209,6 +241,7 @@ impl<C: LogCommand> Lifecycle<C> {
             biased;
             reason = running.failure() => LifecycleStep::Fail(reason),
             step = await_request(&mut self.requests, Some(running.id())) => step,
+            step = until_displaced(handle, running.id()) => step,
             () = watchdog::until_removed(handle, &running) => LifecycleStep::Erase,
             never = running.enable_elections_at_floor() => match never {},
             never = proposer::run(handle, &running, &event_sender) => match never {},
@@ -246,6 +279,14 @@ fn progress(saved: &SavedReplica) -> ReplicaProgress {
         floor: None,
         members: saved.members(),
         led: false,
+    }
+}
+
+async fn until_displaced(handle: &ReplicaHandle, id: ReplicaId) -> LifecycleStep {
+    let mut rivals = handle.claims.rival.subscribe();
+    match rivals.wait_for(Option::is_some).await.ok().and_then(|it| *it) {
+        Some(rival) => LifecycleStep::MakeWay(id, rival),
+        None => LifecycleStep::Stop,
     }
 }
 

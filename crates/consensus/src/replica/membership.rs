@@ -229,7 +229,7 @@ impl MembershipRepair<'_> {
             return Some(ChangeMembers::RemoveNodes(learners));
         }
         let moved = members.nodes().filter_map(|(&id, member)| {
-            let address = self.locate(member);
+            let address = self.handle.address_of(id, member);
             (address != member.address).then(|| (id, RaftMember { address, ..member.clone() }))
         });
         let moved: BTreeMap<_, _> = moved.collect();
@@ -332,7 +332,7 @@ impl MembershipRepair<'_> {
     }
 
     async fn probe(&self, member: &RaftMember) -> Result<ProbeReply, String> {
-        let probe = Probe { shard: self.handle.shard(), from: None };
+        let probe = Probe::anonymous(self.handle.shard());
         // A node that moved and lost its disk has no replica to announce its new address.
         let offered = self.leader.hosts.lock().iter().find(|it| it.node == member.node).cloned();
         let known = self.locate(member);
@@ -343,6 +343,8 @@ impl MembershipRepair<'_> {
                 && report.from.node == member.node
             {
                 self.handle.peers.note(member.node, report.from.address);
+                let (id, me) = (self.leader.running.id(), &self.handle.peers.me);
+                self.handle.claims.find_rival(&report.claims, id, me);
                 return Ok(report);
             }
         }

@@ -6,6 +6,7 @@
 //! - While it leads, `proposer` passes the commands of its `leadership` to Raft, `membership`
 //!   replaces lost replicas, `room` watches the disks, and `transfer` can hand the shard to another voter.
 
+pub(crate) mod claims;
 mod compaction;
 mod event_sender;
 mod handle;

@@ -68,7 +68,8 @@ pub(super) async fn until_removed(handle: &ReplicaHandle, running: &RunningRepli
                 contacts.extend(search_for_peers(handle, &own).await);
             }
             let enough = |round: &ProbeRound| cut_off.is_some_and(|it| round.lacks_only(&own, it));
-            let round = ProbeRound::ask(handle, &own, &contacts, PROBE_TIMEOUT, enough).await;
+            let round =
+                ProbeRound::ask(handle, &own, &contacts, (PROBE_TIMEOUT, false), enough).await;
             if round.is_removed {
                 return;
             }

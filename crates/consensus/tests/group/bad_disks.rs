@@ -194,3 +194,59 @@ async fn damage_to_the_last_write_after_a_power_loss_loses_nothing_that_was_comm
     cluster.start(0).await;
     cluster.settle(&[0, 1, 2], &["a", "b"]).await;
 }
+
+/// Starts node 3 as a twin of node 2, with a copy of its disk.
+async fn start_twin(cluster: &mut Cluster) {
+    let (info, image) = (cluster.nodes[2].info.clone(), cluster.nodes[2].disk.image());
+    cluster.kill(3).await;
+    let twin = &mut cluster.nodes[3];
+    (twin.info, twin.endpoint) = (info, cluster.hub.endpoint("n2", kiln_net::Role::Node));
+    twin.disk.restore(&image);
+    cluster.start(3).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn of_two_processes_with_copies_of_one_disk_only_one_takes_part_until_it_is_stopped() {
+    for start_together in [false, true] {
+        let mut cluster = Cluster::new(4, 3).await;
+        cluster.commit("a").await;
+        cluster.settle(&[0, 1, 2], &["a"]).await;
+        if start_together {
+            cluster.kill(2).await;
+            cluster.start(2).await;
+        }
+        start_twin(&mut cluster).await;
+        tokio::time::sleep(crate::cluster::A_WHILE).await;
+        let has_stopped = |node| cluster.role(node) == Some(ReplicaRole::Failed);
+        assert_ne!(has_stopped(2), has_stopped(3), "both vote as one replica");
+        let [winner, loser] = if has_stopped(2) { [3, 2] } else { [2, 3] };
+        assert!(cluster.status(loser).unwrap().trouble.unwrap().contains("copy"));
+        cluster.commit("b").await;
+        cluster.settle(&[0, 1, winner], &["a", "b"]).await;
+        cluster.kill(winner).await;
+        cluster.settle(&[0, 1, loser], &["a", "b"]).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_twin_that_missed_being_displaced_makes_no_quorum_with_a_peer_that_has_restarted() {
+    let mut cluster = Cluster::new(4, 3).await;
+    cluster.commit("a").await;
+    cluster.settle(&[0, 1, 2], &["a"]).await;
+    cluster.nodes[2].endpoint.cut();
+    start_twin(&mut cluster).await;
+    cluster.settle(&[0, 1, 3], &["a"]).await;
+    cluster.kill(1).await;
+    cluster.start(1).await;
+    cluster.commit("b").await;
+    cluster.settle(&[0, 1, 3], &["a", "b"]).await;
+    cluster.nodes[1].endpoint.cut();
+    cluster
+        .until("one of the others leads", |it| it.leadership().is_some_and(|it| it.0 != 1))
+        .await;
+    cluster.commit("c").await;
+    [0, 3].into_iter().for_each(|node| cluster.nodes[node].endpoint.cut());
+    [1, 2].into_iter().for_each(|node| cluster.nodes[node].endpoint.heal());
+    cluster.until("nobody leads", |it| it.leadership().is_none()).await;
+    cluster.stays_leaderless().await;
+}

@@ -147,6 +147,26 @@ fn users_who_take_all_that_they_can_fail_nobody_and_leave_room_for_a_small_build
 }
 
 #[test]
+fn finished_jobs_that_cannot_be_stored_hold_up_only_what_does_not_fit_beside_them() {
+    let mut rig = with_room(120);
+    let builds = [("a", 2, 27), ("b", 3, 12), ("c", 4, 12), ("d", 5, 12), ("e", 6, 1)];
+    let builds = builds.map(|(user, byte, count)| {
+        let build = Build::submit(&mut rig, user, byte, count);
+        build.run(&mut rig);
+        build
+    });
+    let done = Some(value(1));
+    assert_eq!(
+        builds.each_ref().map(|it| it.outcome(&rig) == done),
+        [true, true, true, false, true]
+    );
+    assert!(rig.ledger.jobs.values().map(|it| it.size_bytes).sum::<u64>() <= 120 << 20);
+    remove(&mut rig, builds[0].job);
+    builds[3].run(&mut rig);
+    assert_eq!(builds[3].outcome(&rig), done);
+}
+
+#[test]
 fn held_tasks_are_all_let_go_once_there_is_room_but_a_few_at_a_time() {
     let (mut rig, eve, bob) = (with_room(64), JobId([2; 16]), JobId([3; 16]));
     hoard(&mut rig, "eve", eve, 40, MIB);
@@ -154,7 +174,8 @@ fn held_tasks_are_all_let_go_once_there_is_room_but_a_few_at_a_time() {
     let result = Arc::new(Payload { value: vec![0; 10 * MIB].into(), ..Payload::default() });
     assert_eq!(rig.apply(LedgerCommand::Reuse { task: children[0], result }), []);
     assert!(children.iter().all(|&child| Build::attempt(&mut rig, child).is_none()));
-    let first = remove(&mut rig, eve);
+    let mut first = rig.apply(LedgerCommand::Cancel { task: eve.root() });
+    first.retain(|it| matches!(it, Effect::Ready(_)));
     let rest = rig.apply(LedgerCommand::Join(node(0)));
     assert_eq!((first.len(), rest.len(), rig.ledger.short_job_count()), (64, 36, 0));
     assert!(children.iter().all(|&child| Build::attempt(&mut rig, child).is_some()));

@@ -25,10 +25,15 @@ pub(crate) async fn until_handed_over(
     replicas: &Replicas<ShardEntry>,
 ) {
     let mut draining = worker.draining();
+    let mut shut_out = std::pin::pin!(worker.until_shut_out());
     loop {
         store.set_closed(*draining.borrow_and_update());
         tokio::select! {
             _ = terminate.recv() => break,
+            () = &mut shut_out => {
+                tracing::error!("a process that took this one's place is gone; start this node again");
+                std::process::exit(1)
+            }
             Ok(()) = draining.changed() => {}
         }
     }

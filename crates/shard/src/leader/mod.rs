@@ -34,6 +34,7 @@ mod waiters;
 use std::{
     collections::{BTreeMap, BTreeSet},
     mem,
+    net::SocketAddr,
     sync::Arc,
 };
 
@@ -89,6 +90,8 @@ pub(crate) struct Leader {
     has_roster_changed: bool,
     /// What each node's last hello said of its configuration.
     settings: BTreeMap<NodeId, SharedSettings>,
+    /// Where a process that has been replaced last said hello from, and when.
+    twins: BTreeMap<NodeId, (SocketAddr, Instant)>,
     /// See [`LocalShards::set_undialable`](crate::LocalShards::set_undialable).
     undialable: watch::Receiver<BTreeSet<NodeRef>>,
 
@@ -138,6 +141,7 @@ impl Leader {
             leases: Leases::default(),
             has_roster_changed: true,
             settings: BTreeMap::new(),
+            twins: BTreeMap::new(),
             undialable: context.undialable.subscribe(),
             admission: Admission::new(shard_count),
             cancels: Cancels::new(sessions.contacts().map(|it| (it.node, it.last_grant)), now),

@@ -11,6 +11,7 @@ use kiln_protocol::{
 };
 use kiln_scheduler::SchedulerEvent;
 use kiln_types::{AttemptId, Incarnation, NodeId, NodeRef, ShardId, TaskId};
+use tokio::time::Instant;
 
 use super::{AfterCommit, FromNode, Leader, message::ReplySender, sessions::Orders};
 use crate::state::{ShardState, StateChange};
@@ -56,7 +57,13 @@ impl Leader {
         orders: Orders,
         reply: ReplySender<SessionId>,
     ) {
-        let node = hello.info.node;
+        let (node, roster) = (hello.info.node, state.ledger.roster());
+        if let Some(member) = roster.member(node.id).filter(|_| roster.is_replaced(node)) {
+            let by = (member.liveness == Liveness::Up).then_some(member.info.node.address);
+            _ = orders.send(&vec![Order::Replaced { by }]);
+            self.twins.insert(node.id, (node.address, Instant::now()));
+            return;
+        }
         let latest = self.latest_incarnation(state, node.id);
         let is_new = latest != Some(node.incarnation);
         // Yet another incarnation has joined meanwhile. The sender may be dead, and must begin again.

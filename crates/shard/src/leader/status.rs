@@ -4,6 +4,7 @@ use std::{
     cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
+    time::Duration,
 };
 
 use kiln_consensus::Leadership;
@@ -19,6 +20,8 @@ use super::Leader;
 use crate::{ShardEntry, ShardServices, state::ShardState};
 
 const LABEL_SETS_SHOWN: usize = 32;
+/// Longer than a node waits between two hellos.
+const TWIN_SHOWN_FOR: Duration = Duration::from_secs(10);
 const UNDIALABLE: &str = "it cannot be dialled at its address, so its copies do not count; check \
     its `advertise` and its firewall";
 const SHORT_OF_ROOM: &str = "jobs of a shard that it leads wait for room on the replicas' disks; \
@@ -100,6 +103,10 @@ impl Leader {
         let is_silent = member.liveness == Liveness::Up && self.is_undialable(member.info.node);
         problems.extend(is_silent.then(|| UNDIALABLE.into()));
         problems.extend(asks_less.then(|| SHORTER_RETENTION.into()));
+        let twin = self.twins.get(&node).filter(|(_, heard)| heard.elapsed() < TWIN_SHOWN_FOR);
+        problems.extend(twin.map(|(address, _)| {
+            format!("an older process with its name still runs at {address}; stop one of them")
+        }));
         problems.extend_from_slice(self.sessions.problems(node));
         RosterEntry {
             info: member.info.clone(),

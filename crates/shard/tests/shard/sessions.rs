@@ -104,3 +104,23 @@ async fn the_other_nodes_are_told_when_one_falls_silent_and_when_it_is_back() {
     let _back = rig.worker().await;
     assert_eq!(bystander.next(down_count).await, 0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_process_that_has_been_replaced_is_told_so_and_when_its_successor_is_gone() {
+    let rig = Rig::start().await;
+    let _first = rig.worker().await;
+    let successor = rig.restart_worker(8).await;
+    let ask = async || {
+        let mut old = rig.hello(&[]).await;
+        old.next(|order| matches!(order, Order::Challenge).then_some(())).await;
+        old.say_hello();
+        old.next(|order| if let Order::Replaced { by } = order { Some(by) } else { None }).await
+    };
+    assert_eq!(ask().await, Some(rig.worker.address()));
+    let roster =
+        rig.peer.call(&kiln_protocol::GetRoster { shard: crate::rig::SHARD }).await.unwrap();
+    assert!(roster.nodes.iter().flat_map(|it| &it.problems).any(|it| it.contains("older process")));
+    drop(successor);
+    sleep(Duration::from_secs(30)).await;
+    assert_eq!(ask().await, None);
+}

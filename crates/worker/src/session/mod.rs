@@ -145,6 +145,10 @@ impl<'a> OpenSession<'a> {
                 (open.term, open.last_heard) = (session.term, Instant::now());
                 Ok(open)
             }
+            Some(&Order::Replaced { by }) => {
+                shared.replaced.send_if_modified(|it| it.replace(by) != Some(by));
+                Err(NetError::Closed)
+            }
             _ => Err(NetError::Closed),
         }
     }
@@ -323,7 +327,7 @@ impl<'a> OpenSession<'a> {
         let mut admitted = Vec::new();
         for order in orders {
             match order {
-                Order::Challenge => {}
+                Order::Challenge | Order::Replaced { .. } => {}
                 Order::Welcome(_) => state.outbox(shard).rewind(),
                 Order::AnnounceTo(node) => shared.leaders.announce(node, shard, self.leader),
                 Order::Probe(nodes) => {

@@ -1,0 +1,12 @@
+# While finished jobs could not be archived, ten users' jobs filled the ledger's disks, and the shard stopped for good
+
+**Found** independently, at 59c2720, in the fix for [a small build](others-jobs-fail-a-small-build.md).
+
+**How it showed.** One store of three was full. No job was refused, and every replica stopped.
+
+**Cause.** Each user could have half as much as the largest, and what bounded the sum left out the jobs that had ended.
+
+**Fix.** [The ledger takes nothing past its room](others-work-fails-a-large-job.md), whether jobs have ended or not. A job that does not fit beside the finished ones is
+refused, or waits until they are stored or deleted. They take no part of the pool, so they hold up nothing that does fit.
+
+**Test.** `finished_jobs_that_cannot_be_stored_hold_up_only_what_does_not_fit_beside_them` in `crates/ledger/src/tests/room.rs`.
