@@ -15,4 +15,5 @@ is gone for good, a loss now takes the whole of `store.patience_ms` to report.
 **Test.** `a_node_that_has_taken_a_holders_address_does_not_make_its_data_lost` in `crates/store/tests/store/faults.rs`, for reads only. It
 was seen to fail with the fix switched off. The script now holds, and so does its control.
 
-**Still open.** Until the scrub, reuse may miss on such a holder, and each first read of a pack there takes two more rounds.
+Reuse was thought to miss on such a holder, but does not: `request_unarchive` looks the holders up in the roster first. `a_result_is_reused_although_other_nodes_have_taken_its_holders_addresses`
+now holds it to that, and passed with no change. What the move costs is two more rounds for the first read of each pack there, until the scrub.

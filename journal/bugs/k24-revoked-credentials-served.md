@@ -33,7 +33,8 @@ The costs: with shard 0 away, an operator who lacks the authority's key is refus
 credential. A node that wakes refuses people for one round trip to a peer, or until shard 0 is back if all its peers stood still too. Each command beside `authority.pem` signs
 a certificate, and each node wakes once more a second. Neither was measured. There are three new methods.
 
-**Test.** `crates/cli/tests/cluster/strangers/doubts.rs`. `a_revocation_is_not_confirmed_while_a_shard_lacks_it…` used dead nodes, and now has one whose port drops what is sent.
+**Test.** `crates/cli/tests/cluster/strangers/doubts.rs`, whose tests were seen to fail with the parts switched off. The checks on an operator's replica and on a renewal's signature have no test.
+`a_revocation_is_not_confirmed_while_a_shard_lacks_it…` used dead nodes, and now has one whose port drops what is sent.
 `a_node_that_has_reached_no_shard_keeps_a_revoked_operator_out` required the connection to be refused, which would hide an outage from operators. It now tries every method.
 Both scripts hold with a `revoke` that succeeds at once, and so do their controls.
 

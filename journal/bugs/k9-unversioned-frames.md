@@ -11,4 +11,5 @@
 **Test.** `no_type_that_is_sent_or_stored_changes_unless_its_version_is_raised` in `xtask/tests/formats.rs`. It was seen to fail when one of
 those functions was changed.
 
-**Still open.** The functions are listed by name, so a new kind of frame must be added to the list.
+The functions were at first listed by name, so a new kind of frame could be missed. The test now also finds every function of those crates that turns a number into bytes, which added about twenty.
+`a_new_function_that_lays_bytes_out_is_found_without_being_listed` tests the finding.

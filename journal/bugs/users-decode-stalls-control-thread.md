@@ -16,3 +16,5 @@ The counting costs a little for each byte, which was not measured. What a reques
 for time has no test of its own. The script holds: 0.4 s, and no restart.
 `a_catalog_write_too_large_for_the_log_does_not_end_the_leadership` now sends its write as a node too, since a user's no longer gets as far
 as the log.
+
+The bound refuses nothing that would otherwise be accepted from Kiln's own clients, by reading: arguments weigh at most 64 KiB, handles included, and a write to the catalog has at most 512 packs.

@@ -57,6 +57,18 @@ const BY_HAND: [(&str, &str, &[&str]); 7] = [
     ("disk", "store/src/disk/segment.rs", &["checksum", "header_len_bytes"]),
 ];
 
+/// Any other function that calls one of these is taken to lay bytes out by hand too.
+const LAYING_OUT: [&str; 8] = [
+    "to_le_bytes",
+    "to_be_bytes",
+    "put_u16",
+    "put_u32",
+    "put_u64",
+    "put_u16_le",
+    "put_u32_le",
+    "put_u64_le",
+];
+
 /// The items that decide an encoding, by `crate::Name`.
 type Items = BTreeMap<String, Source>;
 
@@ -67,6 +79,8 @@ struct Source {
     types: Vec<String>,
     /// An alias counts only if something that is encoded names it.
     is_alias: bool,
+    /// Nothing shows whether the bytes of a function are stored, so they may be.
+    is_by_hand: bool,
 }
 
 #[test]
@@ -97,11 +111,11 @@ fn no_type_that_is_sent_or_stored_changes_unless_its_version_is_raised() {
 fn describe(items: &Items) -> String {
     let encoded = items.iter().filter(|(_, source)| !source.is_alias).map(|(name, _)| &**name);
     let (all, stored) = (reach(items, encoded.collect()), reach(items, STORED.to_vec()));
-    let line = |(name, Source { words, .. }): (&String, &Source)| {
+    let line = |(name, Source { words, is_by_hand, .. }): (&String, &Source)| {
         if name.ends_with("_VERSION") {
             return format!("version {name} {}\n", words.iter().nth_back(1).unwrap());
         }
-        let kind = if stored.contains(name.as_str()) { "disk" } else { "wire" };
+        let kind = if *is_by_hand || stored.contains(name.as_str()) { "disk" } else { "wire" };
         format!("{kind} {name} {}\n", &blake3::hash(words.join(" ").as_bytes()).to_hex()[..12])
     };
     items.iter().filter(|(name, _)| all.contains(name.as_str())).map(line).collect()
@@ -163,11 +177,19 @@ fn reach<'a>(items: &'a Items, mut unread: Vec<&'a str>) -> BTreeSet<&'a str> {
 
 fn read_folder(dir: &Path, krate: &str, items: &mut Items) {
     let paths = BTreeSet::from_iter(fs::read_dir(dir).unwrap().map(|it| it.unwrap().path()));
-    for path in paths.iter().filter(|path| path.file_stem().unwrap() != "tests") {
+    for path in paths
+        .iter()
+        .filter(|path| !["tests", "fuzz"].iter().any(|it| path.file_stem().unwrap() == *it))
+    {
         if path.is_dir() {
             read_folder(path, krate, items);
         } else if path.extension().is_some_and(|it| it == "rs") {
             for item in syn::parse_file(&fs::read_to_string(path).unwrap()).unwrap().items {
+                for (name, words) in laying_out(&item) {
+                    let source = items.entry(format!("{krate}::{name}()")).or_default();
+                    source.words.extend(words);
+                    source.is_by_hand = true;
+                }
                 if let Some(name) = name_if_encoded(&item) {
                     let source = items.entry(format!("{krate}::{name}")).or_default();
                     add_words(item.to_token_stream(), &mut source.words);
@@ -179,6 +201,35 @@ fn read_folder(dir: &Path, krate: &str, items: &mut Items) {
             }
         }
     }
+}
+
+/// The functions of `item` that turn numbers into bytes, each with its words.
+fn laying_out(item: &Item) -> Vec<(String, Vec<String>)> {
+    let functions = match item {
+        Item::Fn(it) => vec![(&it.attrs, &it.sig, &*it.block)],
+        Item::Impl(it) => Vec::from_iter(it.items.iter().filter_map(|it| match it {
+            syn::ImplItem::Fn(it) => Some((&it.attrs, &it.sig, &it.block)),
+            _ => None,
+        })),
+        _ => Vec::new(),
+    };
+    let is_test = |it: &syn::Attribute| {
+        it.meta.to_token_stream().to_string().trim_end_matches(')').ends_with("test")
+    };
+    let functions =
+        functions.into_iter().filter(|(attributes, ..)| !attributes.iter().any(is_test));
+    let read = functions.map(|(_, signature, body)| {
+        let mut words = Vec::new();
+        add_words(body.to_token_stream(), &mut words);
+        (signature.ident.to_string(), words)
+    });
+    read.filter(|(_, words)| words.iter().any(|it| LAYING_OUT.contains(&&**it))).collect()
+}
+
+#[test]
+fn a_new_function_that_lays_bytes_out_is_found_without_being_listed() {
+    let item = syn::parse_str("impl Frame { fn a() { n.to_le_bytes(); } fn b() { n.len(); } }");
+    assert_eq!(Vec::from_iter(laying_out(&item.unwrap()).into_iter().map(|it| it.0)), ["a"]);
 }
 
 fn types(item: &Item) -> Vec<&syn::Type> {

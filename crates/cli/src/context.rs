@@ -10,9 +10,12 @@ use std::{
 
 use anyhow::Result;
 use kiln_client::{CLUSTER_VARIABLE, CREDENTIAL_VARIABLE, Client, ClusterFile, Error, Settings};
+use kiln_protocol::Leaders;
 use serde_json::Value;
 
 use crate::{output, process, units};
+
+const READ_CONTACTS_EVERY: Duration = Duration::from_secs(30);
 
 #[derive(Clone, clap::Args)]
 #[command(next_help_heading = "Options of every command")]
@@ -97,6 +100,7 @@ impl Context {
     pub async fn connect_with(&self, dir: &Path, settings: Settings) -> Result<Client, Error> {
         let client = Client::connect(Settings { max_wait: self.timeout, ..settings }).await?;
         let ClusterFile { shards, nodes, .. } = ClusterFile::read(dir)?;
+        tokio::spawn(follow_contacts(dir.into(), client.leaders().clone()));
         let node_names = nodes.into_iter().map(|node| node.name).chain(shards.concat()).collect();
         _ = self.connected.set(Connected { client: client.clone(), node_names });
         Ok(client)
@@ -109,5 +113,17 @@ impl Context {
     /// Prints a command's result in the form that was asked for.
     pub fn print(&self, json: Value, text: impl Display) -> Result<()> {
         if self.json { output::line(json) } else { output::line(text) }
+    }
+}
+
+/// A command such as `kiln web` may outlive the contacts that it began with.
+async fn follow_contacts(dir: PathBuf, leaders: Leaders) {
+    loop {
+        tokio::time::sleep(READ_CONTACTS_EVERY).await;
+        let (dir, leaders) = (dir.clone(), leaders.clone());
+        // Unlike a blocking task, a thread that waits for DNS does not hold up the command's exit.
+        _ = std::thread::Builder::new().spawn(move || {
+            ClusterFile::read(&dir).map(|file| leaders.set_acquaintances(file.contact_addresses()))
+        });
     }
 }

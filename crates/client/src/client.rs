@@ -23,7 +23,7 @@ use tokio::{
 
 use crate::{
     CLUSTER_VARIABLE, CREDENTIAL_VARIABLE, ClusterFile, ClusterStatus, Error, JobRequest, Joined,
-    resolve, window::SubmitWindow,
+    window::SubmitWindow,
 };
 
 const PROBED_CONTACTS: usize = 3;
@@ -53,10 +53,8 @@ impl Settings {
         if !file.bootstrapped {
             return Err(Error::NotBootstrapped);
         }
-        // Skip contacts that do not resolve: a retired machine may have been removed from DNS.
-        let contacts = file.contacts.iter().filter_map(|contact| resolve(contact).ok()).collect();
         Ok(Self {
-            contacts,
+            contacts: file.contact_addresses(),
             shards: file.shards.len() as u16,
             credential: file.credential(dir, credential)?,
             max_wait: Duration::from_secs(60),

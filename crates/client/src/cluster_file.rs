@@ -63,6 +63,11 @@ impl ClusterFile {
         serde_json::from_slice(&text).map_err(|cause| error(cause.to_string()))
     }
 
+    /// Where the contacts are now. One that has left DNS, as a retired machine may, is skipped.
+    pub fn contact_addresses(&self) -> Vec<SocketAddr> {
+        self.contacts.iter().flat_map(|contact| addresses_of(contact)).collect()
+    }
+
     /// The credential at `named`, or else that of the folder `dir`. The folder's own operator is
     /// [endorsed](Authority::endorse) if the authority's key is there too.
     pub(crate) fn credential(&self, dir: &Path, named: Option<&Path>) -> Result<Credential, Error> {
@@ -79,9 +84,17 @@ impl ClusterFile {
     }
 }
 
-/// The address that a `host:port` stands for. It may block while it asks DNS.
+/// Every address that a `host:port` stands for. Those of IPv4 come first, since that is where a node
+/// listens unless it is told otherwise. It may block while it asks DNS.
+pub fn addresses_of(address: &str) -> Vec<SocketAddr> {
+    let mut found = address.to_socket_addrs().map(Vec::from_iter).unwrap_or_default();
+    found.sort_by_key(SocketAddr::is_ipv6);
+    found
+}
+
+/// The first of [`addresses_of`].
 pub fn resolve(address: &str) -> Result<SocketAddr, Error> {
-    let found = address.to_socket_addrs().ok().and_then(|mut found| found.next());
+    let found = addresses_of(address).first().copied();
     found.ok_or_else(|| {
         NetError::Unreachable(format!("`{address}` is not a known host:port")).into()
     })

@@ -29,7 +29,8 @@ mod window;
 pub use audit::Audit;
 pub use client::{Client, Settings};
 pub use cluster_file::{
-    AUTHORITY_FILE, CLUSTER_VARIABLE, CREDENTIAL_VARIABLE, ClusterFile, NodeEntry, resolve,
+    AUTHORITY_FILE, CLUSTER_VARIABLE, CREDENTIAL_VARIABLE, ClusterFile, NodeEntry, addresses_of,
+    resolve,
 };
 pub use error::Error;
 pub use job::{JobRequest, Joined};

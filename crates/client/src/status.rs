@@ -48,6 +48,9 @@ pub struct NodeStatus {
     pub up: bool,
     /// Whether it has a session with every shard's leader, and is not known to be beyond dialling.
     pub ready: bool,
+    /// The shards that have given it up, or have never heard from it.
+    #[serde(skip)]
+    pub lost_to: Vec<ShardId>,
     /// Whether an operator is draining it.
     pub draining: bool,
     /// Whether it is quarantined, and gets no work until it recovers. Its `problems` say why.
@@ -130,6 +133,12 @@ impl ClusterStatus {
                 node.quarantined |= seen.quarantined;
             }
         }
+        for (&shard, view) in views {
+            let present = view.nodes.iter().filter(|it| it.connected || it.is_up());
+            let present = BTreeSet::from_iter(present.map(|it| it.info.node.id));
+            let absent = nodes.iter_mut().filter(|(id, _)| !present.contains(id));
+            absent.for_each(|(_, (node, _))| node.lost_to.push(shard));
+        }
         let shard = |shard| ShardStatus {
             shard,
             leader: views
@@ -175,6 +184,7 @@ impl NodeStatus {
             name,
             up: false,
             ready: false,
+            lost_to: Vec::new(),
             draining: false,
             quarantined: false,
             leader: false,
@@ -187,4 +197,44 @@ impl NodeStatus {
             problems: Vec::new(),
         }
     }
+}
+
+#[test]
+fn a_node_that_only_one_shard_has_given_up_is_known_to_be_lost_to_it() {
+    use kiln_protocol::{Liveness, RosterEntry};
+    use kiln_types::{Incarnation, NodeId, NodeRef};
+
+    let (id, address) = (NodeId::from_name("d"), ([127, 0, 0, 1], 1).into());
+    let info = NodeInfo {
+        node: NodeRef { id, incarnation: Incarnation(1), address },
+        name: "d".into(),
+        machine: "d".into(),
+        slots: 1,
+        memory_bytes: 1,
+        disk_bytes: 1,
+        labels: BTreeSet::new(),
+    };
+    let view = |seen: Option<(Liveness, bool)>| {
+        let entry = seen.map(|(liveness, connected)| RosterEntry {
+            info: info.clone(),
+            liveness,
+            draining: false,
+            quarantined: false,
+            connected,
+            running: 0,
+            problems: Vec::new(),
+        });
+        let (nodes, (waiting, waiting_by_labels, counters)) =
+            (entry.into_iter().collect(), Default::default());
+        RosterView { leader: id, nodes, waiting, waiting_by_labels, counters }
+    };
+    // The second is how a leader that has just been elected sees every node.
+    let seen = [
+        Some((Liveness::Up, true)),
+        Some((Liveness::Up, false)),
+        Some((Liveness::Silent, false)),
+        None,
+    ];
+    let status = ClusterStatus::merge(4, &ShardId::all(4).zip(seen.map(view)).collect());
+    assert_eq!(status.nodes[0].lost_to, [ShardId(2), ShardId(3)]);
 }

@@ -22,7 +22,7 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
-use crate::{Client, Error, Settings, resolve};
+use crate::{Client, Error, Settings, addresses_of};
 
 const TOKEN_PREFIX: &str = "kiln1-";
 /// How long a shard has to record a revocation before the nodes are asked, and how often they are.
@@ -46,7 +46,7 @@ pub struct JoinToken {
 impl JoinToken {
     /// Generates the node's key locally, and exchanges the token for the node's credential.
     pub async fn redeem(&self, max_wait: Duration) -> Result<Credential, Error> {
-        let contacts = self.contacts.iter().filter_map(|contact| resolve(contact).ok()).collect();
+        let contacts = self.contacts.iter().flat_map(|contact| addresses_of(contact)).collect();
         let credential = self.invitation.pass()?;
         let shards = self.shards;
         let share = async {

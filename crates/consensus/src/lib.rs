@@ -28,7 +28,7 @@ pub use disk::{
 pub use event::{LogCommand, Replica, ReplicaEvent};
 pub use operator::{
     FORCE_RECOVER_METHOD, HARMLESS_METHODS, OperatorError, bootstrap, force_recover,
-    force_recover_without, is_bootstrapped, status_at,
+    force_recover_without, is_bootstrapped, status_at, status_via,
 };
 pub use replica::leadership::{Leadership, LeadershipLost, MAX_COMMAND_BYTES};
 pub use replicas::Replicas;

@@ -175,6 +175,15 @@ pub async fn status_at(
     ask(network, address, GetStatus).await
 }
 
+/// The same, asked by way of the node at `via`.
+pub async fn status_via(
+    network: &Network,
+    via: SocketAddr,
+    address: SocketAddr,
+) -> Result<Vec<ReplicaStatus>, NetError> {
+    network.call_via(via, address, &GetStatus).await
+}
+
 /// Tells the recovering replica of `shard` at `address` that its disk is not an old copy, so that
 /// it stops waiting for replicas that will never answer. If its disk *is* old, commands that were
 /// committed may be lost.

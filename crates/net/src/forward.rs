@@ -40,12 +40,19 @@ impl Network {
         Ok(shared_bytes::decode(&reply, &reply)?)
     }
 
-    /// Lets other nodes call by way of this one.
-    pub fn serve_forwarding(&self, router: &mut Router) {
+    /// Lets other nodes call by way of this one, those methods that it `may_forward`. They must be
+    /// ones whose callee does not go by the caller's name, since that will be this node's.
+    pub fn serve_forwarding(&self, router: &mut Router, may_forward: fn(&str) -> bool) {
         let this = self.clone();
         router.on_call(move |_, Forward { to, request }| {
-            let (this, frame) = (this.clone(), EncodedFrame::of_body(FrameKind::Request, request));
-            async move { this.send(to, Lane::Control, || Ok(frame)).await }
+            let this = this.clone();
+            async move {
+                if !may_forward(postcard::take_from_bytes(&request)?.0) {
+                    return Err(NetError::Denied(Forward::METHOD.into()));
+                }
+                let frame = EncodedFrame::of_body(FrameKind::Request, request);
+                this.send(to, Lane::Control, || Ok(frame)).await
+            }
         });
     }
 }

@@ -8,6 +8,7 @@ mod allowance;
 mod batcher;
 mod bounded;
 mod caller;
+mod crowd;
 mod error;
 mod forward;
 mod frame;

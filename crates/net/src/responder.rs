@@ -80,6 +80,12 @@ impl Responder<'_> {
     ) -> Result<(), NetError> {
         let outbox = self.outbox;
         loop {
+            let is_idle = self.calls.is_empty();
+            let seat = self.visitor.seat.as_ref().filter(|_| is_idle);
+            let unwanted = async {
+                seat?.until_wanted(|| outbox.backlog_bytes() == 0).await;
+                Some(())
+            };
             let next = async {
                 // A peer that does not read its replies gets to make no more calls.
                 outbox.room().await;
@@ -104,6 +110,7 @@ impl Responder<'_> {
                     Some(frame) => self.receive(frame)?,
                     None => self.send_keepalive(),
                 },
+                Some(()) = unwanted => return Err(NetError::TooManyConnections),
             }
         }
     }

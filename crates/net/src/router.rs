@@ -9,6 +9,7 @@ use crate::{
     Access, Call, Lane, NetError, Peer, Pipe, Receiver, Role, Sender, Stream,
     allowance::Allowance,
     bounded,
+    crowd::Seat,
     frame::{EncodedFrame, FrameKind},
     hello::{self, Purpose, Verdict},
     responder, shared_bytes, stream,
@@ -24,6 +25,7 @@ pub(crate) struct Visitor {
     pub peer: Arc<Peer>,
     /// Whether they pass the gate unasked.
     pub is_endorsed: bool,
+    pub seat: Option<Seat>,
 }
 
 /// The methods that a node serves.
@@ -90,7 +92,7 @@ impl Router {
     /// Serves one connection from `peer` until it closes. For transports with a single runtime.
     pub async fn serve(self: Arc<Self>, mut pipe: impl Pipe, peer: Peer) {
         if let Ok(purpose) = self.exchange_hello(&mut pipe, &peer, Ok(())).await {
-            let visitor = Visitor { peer: peer.into(), is_endorsed: false };
+            let visitor = Visitor { peer: peer.into(), is_endorsed: false, seat: None };
             self.serve_after_hello(Box::new(pipe), visitor, purpose, None).await;
         }
     }
@@ -138,7 +140,7 @@ impl Router {
     /// Decodes a request, checks the peer's access, and returns the future of its reply.
     pub(crate) fn answer(
         &self,
-        Visitor { peer, is_endorsed }: &Visitor,
+        Visitor { peer, is_endorsed, .. }: &Visitor,
         lane: Lane,
         body: &Bytes,
     ) -> Result<ReplyFuture, NetError> {

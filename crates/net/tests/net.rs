@@ -248,6 +248,32 @@ async fn many_streams_are_served_by_more_than_the_control_thread_and_a_few_by_th
     assert_eq!((moved[0], moved[200], moved[299]), (0, 0, 1));
 }
 
+#[tokio::test]
+async fn a_node_that_is_short_of_descriptors_closes_idle_connections_and_no_others() {
+    let authority = Authority::generate().unwrap();
+    let listener = Listener::bind(([127, 0, 0, 1], 0).into()).unwrap().with_descriptors(8);
+    let (to, own) = (listener.address(), authority.issue("leader", Role::Node).unwrap());
+    let _server = listener.serve(&own, router(), Runtimes::current()).unwrap();
+    let nodes = Vec::from_iter((0..20).map(|_| network(&authority, "n", Role::Node)));
+    let (session, mut doubled) = nodes[0].open::<Double>(to).await.unwrap();
+    let (busy, long) = (network(&authority, "busy", Role::Node), Sleep(Duration::from_secs(3600)));
+    let crowd = async {
+        for node in &nodes {
+            node.call(to, &NOW).await.unwrap();
+        }
+        while nodes.iter().filter(|it| it.is_connected(to, Lane::Control)).count() > 4 {
+            sleep(Duration::from_millis(50)).await;
+        }
+    };
+    tokio::select! {
+        ended = busy.call(to, &long) => panic!("{ended:?}"),
+        thinned = timeout(Duration::from_secs(60), crowd) => thinned.unwrap(),
+    }
+    session.send(&21).unwrap();
+    assert_eq!(doubled.recv().await, Some(42));
+    nodes[0].call(to, &NOW).await.unwrap();
+}
+
 call!(Count((Vec<String>, Vec<u64>)) -> usize, Control, Anyone);
 
 #[tokio::test]

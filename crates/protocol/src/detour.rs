@@ -27,6 +27,30 @@ const CHECKS_TO_SEEK: u32 = 5;
 const SEEK_EVERY: Duration = Duration::from_secs(1);
 const NODES_PER_SEEK: usize = 3;
 
+/// The calls that nodes make by way of each other. None depends on which node makes it.
+const FORWARDED: [&str; 16] = [
+    "catalog.read",
+    "catalog.write",
+    "consensus.status",
+    "leaders.who",
+    "node.info",
+    "node.ping_peers",
+    "reuse.claim",
+    "reuse.progress",
+    "shard.gossip",
+    "shard.is_live",
+    "shard.live_objects",
+    "shard.outcomes",
+    "shard.recompute",
+    "shard.revoked",
+    "shard.roster",
+    "shard.staged_names",
+];
+
+pub(crate) fn may_forward(method: &str) -> bool {
+    FORWARDED.contains(&method)
+}
+
 /// The way round to one shard's leader.
 #[derive(Default)]
 pub(crate) struct Detour {
@@ -52,7 +76,7 @@ impl Leaders {
         request: &C,
     ) -> Result<C::Reply, NetError> {
         let mut direct = pin!(self.network().call(leader, request));
-        if self.is_client() || C::LANE != Lane::Control {
+        if self.is_client() || !may_forward(C::METHOD) {
             return direct.await;
         }
         let (via, early) = tokio::select! {
@@ -120,7 +144,7 @@ impl Leaders {
         let Ok(_turn) = detour.seeking.try_lock() else { return };
         // When a leader dies, all of a large cluster's nodes come here.
         let pause = sleep(SEEK_EVERY.max(self.search_gap()));
-        let mut nodes = self.nodes_to_ask();
+        let mut nodes = [self.nodes_to_ask(), self.acquaintances()].concat();
         nodes.retain(|&node| node != leader);
         let count = self.contacts_per_search().min(NODES_PER_SEEK).min(nodes.len());
         let first = detour.next_contact.fetch_add(count, Relaxed) + self.relay_turn();
@@ -152,4 +176,43 @@ async fn a_call_whose_detour_fails_before_its_stalled_link_does_returns_an_error
     leader.cut();
     leaders.detour(shard).route.send_replace(Some((leader.address(), via.address())));
     assert!(leaders.send(shard, leader.address(), &crate::leaders::WhoLeads).await.is_err());
+}
+
+#[cfg(test)]
+fn test_node(hub: &kiln_net::testing::Hub, name: &str) -> (Leaders, SocketAddr) {
+    let node = hub.endpoint(name, kiln_net::Role::Node);
+    let leaders = Leaders::new(node.network(), Vec::new(), 1).with_backoff(0);
+    let mut router = kiln_net::Router::new();
+    leaders.serve(&mut router);
+    leaders.serve_searches(&mut router, |_, _| {});
+    node.serve(router);
+    (leaders, node.address())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_call_that_speaks_for_its_caller_is_not_forwarded() {
+    let hub = kiln_net::testing::Hub::new();
+    let [(liar, at), (_, via), (_, to)] = ["liar", "via", "to"].map(|it| test_node(&hub, it));
+    assert!(liar.network().call_via(via, to, &WhoLeads).await.is_ok());
+    let moved = liar.network().call_via(via, to, &crate::leaders::WhoLeadsFor(at)).await;
+    assert!(matches!(moved, Err(NetError::Denied(_))), "{moved:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_whose_contacts_have_gone_finds_a_leader_and_a_detour_through_other_nodes() {
+    let (hub, shard) = (kiln_net::testing::Hub::new(), ShardId(0));
+    let [(lost, _), (partner, via), (_, address)] =
+        ["lost", "partner", "leader"].map(|it| test_node(&hub, it));
+    let identity = kiln_types::ShardIdentity { shard_count: 1, origin: 1 };
+    let retired = hub.endpoint("retired", kiln_net::Role::Node).address();
+    lost.learn(shard, crate::LeaderRef { identity, term: 1, address: retired });
+    partner.learn(shard, crate::LeaderRef { identity, term: 2, address });
+    lost.set_acquaintances(vec![via]);
+    let mut known = lost.watch(shard);
+    for _ in 0..3 {
+        lost.wait_before_retry(&mut known).await;
+    }
+    assert_eq!(known.borrow().unwrap().address, address);
+    lost.clone().seek(shard, address).await;
+    assert_eq!(lost.detour(shard).via(address), Some(via));
 }

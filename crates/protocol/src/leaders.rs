@@ -20,7 +20,10 @@ use tokio::{
 };
 
 use crate::{
-    CatalogRead, CatalogWrite, JOIN_POLL, Join, ShardCall, detour::Detour, session::PROBE_TIMEOUT,
+    CatalogRead, CatalogWrite, JOIN_POLL, Join, ShardCall,
+    detour::{Detour, may_forward},
+    session::PROBE_TIMEOUT,
+    trust::ListRevoked,
 };
 
 /// The time between two searches for a leader that is known to be gone. It is longer in a large
@@ -82,7 +85,7 @@ impl Call for WhoLeads {
 
 /// A node's [`WhoLeads`], which also says where the caller listens.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct WhoLeadsFor(SocketAddr);
+pub(crate) struct WhoLeadsFor(pub(crate) SocketAddr);
 
 impl Call for WhoLeadsFor {
     const METHOD: &'static str = "leaders.who_for";
@@ -113,6 +116,8 @@ pub struct NoLeader {
 pub struct Leaders {
     network: Network,
     contacts: Arc<[SocketAddr]>,
+    /// Whom to ask when the contacts and the leaders are all gone or out of reach.
+    acquaintances: watch::Sender<Vec<SocketAddr>>,
     known: Arc<[watch::Sender<Option<LeaderRef>>]>,
     /// Each is that of the first leader that was known.
     identities: Arc<[OnceLock<ShardIdentity>]>,
@@ -156,6 +161,9 @@ impl Backoff {
 struct Search {
     last: Option<Instant>,
     next_contact: usize,
+    /// Whether no node answered the last search.
+    was_in_vain: bool,
+    next_acquaintance: usize,
     last_error: Option<String>,
     last_mismatch: Option<Instant>,
 }
@@ -178,6 +186,7 @@ impl Leaders {
         Self {
             network,
             contacts: contacts.into(),
+            acquaintances: watch::Sender::default(),
             known: ShardId::all(shard_count.max(1)).map(|_| watch::Sender::new(None)).collect(),
             identities: ShardId::all(shard_count.max(1)).map(|_| OnceLock::new()).collect(),
             search: Arc::default(),
@@ -238,7 +247,7 @@ impl Leaders {
     }
 
     /// A contact that leads no shard, if this is a node of a cluster that is large enough to need one.
-    pub(crate) fn relay(&self) -> Option<SocketAddr> {
+    pub fn relay(&self) -> Option<SocketAddr> {
         let backoff =
             self.backoff.as_ref().filter(|it| it.roster_size.load(Relaxed) > RELAY_ABOVE_NODES)?;
         let leads =
@@ -278,6 +287,25 @@ impl Leaders {
         let mut seen = BTreeSet::new();
         nodes.retain(|&node| seen.insert(node));
         nodes
+    }
+
+    /// Names further nodes that are likely to be up. The contacts may be retired while this runs.
+    pub fn set_acquaintances(&self, nodes: Vec<SocketAddr>) {
+        self.acquaintances.send_replace(nodes);
+    }
+
+    /// What [`Self::set_acquaintances`] was last given, less those that are asked anyway.
+    pub fn acquaintances(&self) -> Vec<SocketAddr> {
+        let (usual, mut nodes) = (self.nodes_to_ask(), self.acquaintances.borrow().clone());
+        nodes.retain(|node| !usual.contains(node) && Some(*node) != self.address);
+        nodes
+    }
+
+    /// The acquaintance to ask besides the contacts, if none of those answered the last search.
+    fn last_resort(&self, search: &mut Search) -> Option<SocketAddr> {
+        let nodes = search.was_in_vain.then(|| self.acquaintances())?;
+        search.next_acquaintance += 1;
+        Some(nodes[search.next_acquaintance.checked_rem(nodes.len())?])
     }
 
     pub(crate) fn contacts_per_search(&self) -> usize {
@@ -329,7 +357,8 @@ impl Leaders {
 
     /// Lets a node hear from new leaders, pass on what it knows, and be a relay.
     pub fn serve(&self, router: &mut Router) {
-        self.network.serve_forwarding(router);
+        self.network.serve_forwarding(router, may_forward);
+        self.serve_relay::<ListRevoked>(router);
         self.serve_relay::<CatalogWrite>(router);
         self.serve_relay::<CatalogRead>(router);
         let this = self.clone();
@@ -497,9 +526,12 @@ impl Leaders {
         let (firsts, rest): (Vec<&SocketAddr>, Vec<_>) =
             in_turn.partition(|it| machines.insert(it.ip()));
 
+        let last_resort = self.last_resort(&mut search);
+        search.was_in_vain = true;
         let ask = |&to| async move { (to, timeout(SEARCH_TIMEOUT, self.ask_who_leads(to)).await) };
         let mut unasked = firsts.into_iter().chain(rest);
-        let mut answers: FuturesUnordered<_> = unasked.by_ref().take(count).map(ask).collect();
+        let mut answers: FuturesUnordered<_> =
+            unasked.by_ref().take(count).chain(&last_resort).map(ask).collect();
         let mut deadline = Instant::now() + 2 * SEARCH_TIMEOUT;
         let (mut rejection, mut is_let_in) = (None, false);
         while let Ok(Some((contact, answer))) = timeout_at(deadline, answers.next()).await {
@@ -507,6 +539,8 @@ impl Leaders {
                 Ok(Ok(_)) => {
                     deadline = deadline.min(Instant::now() + LATER_ANSWERS_WITHIN);
                     is_let_in = true;
+                    // A node that is its own contact learns nothing from itself.
+                    search.was_in_vain &= Some(contact) == self.address;
                 }
                 Ok(Err(NetError::Starting | NetError::TooManyConnections)) => is_let_in = true,
                 // One node of another version is no verdict on the cluster, so the rest are asked.

@@ -9,7 +9,7 @@ use kiln_net::{Access, Call, Lane, Router};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
-use crate::{CatalogRead, CatalogWrite, Leaders, NoLeader, ShardCall};
+use crate::{CatalogRead, CatalogWrite, Leaders, NoLeader, ShardCall, trust::ListRevoked};
 
 /// Longer than an election, or every node would leave its relay when a leader dies.
 const RELAY_TIMEOUT: Duration = Duration::from_secs(8);
@@ -26,6 +26,10 @@ impl Relayable for CatalogWrite {
 
 impl Relayable for CatalogRead {
     const RELAY_METHOD: &'static str = "catalog.relay_read";
+}
+
+impl Relayable for ListRevoked {
+    const RELAY_METHOD: &'static str = "shard.relay_revoked";
 }
 
 #[derive(Serialize, Deserialize)]

@@ -374,6 +374,10 @@ pub struct IsSettled;
 #[derive(Serialize, Deserialize)]
 pub struct FlushReports;
 
+/// Bytes that a node throws away. Their sender times them.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Ballast(#[serde(with = "kiln_net::shared_bytes")] pub Bytes);
+
 /// Asks a node for its [`Stats`].
 #[derive(Serialize, Deserialize)]
 pub struct GetStats;
@@ -444,5 +448,6 @@ calls! {
     ReadThrough => Result<(), String>, "store.read_through", Operator;
     IsSettled => bool, "store.is_settled", Operator;
     FlushReports => Option<NodeRef>, "store.flush_reports", Operator;
+    Ballast => (), "store.ballast", Anyone;
     GetStats => Stats, "store.stats", Anyone;
 }

@@ -1,13 +1,22 @@
 //! Bootstrapping a cluster's shards, and waiting until its nodes are ready.
 
-use std::{collections::BTreeSet, path::Path, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    net::SocketAddr,
+    path::Path,
+    time::Duration,
+};
 
 use anyhow::{Result, anyhow, bail};
-use futures::future::try_join_all;
-use kiln_client::{Client, ClusterFile, Settings, resolve};
+use futures::future::{join_all, try_join_all};
+use kiln_client::{Client, ClusterFile, NodeEntry, Settings, addresses_of, resolve};
 use kiln_net::{Credential, Network, Runtimes, Tls};
+use kiln_protocol::session::PROBE_TIMEOUT;
 use kiln_types::ShardId;
-use tokio::time::{sleep, timeout};
+use tokio::{
+    net::TcpStream,
+    time::{sleep, timeout},
+};
 
 use super::folder::ClusterFolder;
 use crate::{
@@ -70,10 +79,15 @@ pub async fn until_ready(
 }
 
 async fn bootstrap_all(network: &Network, file: &ClusterFile) -> Result<()> {
+    let shards = file.shards.iter().flatten();
+    let is_member = |node: &&NodeEntry| shards.clone().any(|name| *name == node.name);
+    let find = async |node: &NodeEntry| (node.name.clone(), listening_address(&node.address).await);
+    let listening = join_all(Vec::from_iter(file.nodes.iter().filter(is_member).map(find))).await;
+    let listening = BTreeMap::from_iter(listening);
     let member = |name: &String| {
         let node = file.nodes.iter().find(|node| node.name == *name);
         let node = node.ok_or_else(|| anyhow!("cluster.json has no node `{name}`"))?;
-        anyhow::Ok(resolve(&node.address)?)
+        anyhow::Ok(listening[name].map_or_else(|| resolve(&node.address), Ok)?)
     };
     let shard_count = file.shards.len() as u16;
     let planned = BTreeSet::from_iter(file.shards.iter().flatten()).into_iter().map(member);
@@ -99,6 +113,16 @@ async fn bootstrap_all(network: &Network, file: &ClusterFile) -> Result<()> {
         )
     };
     try_join_all(ShardId::all(shard_count).zip(&file.shards).map(bootstrap)).await.map(drop)
+}
+
+/// Which of a name's addresses accepts connections, if it has several.
+async fn listening_address(host_and_port: &str) -> Option<SocketAddr> {
+    for address in Some(addresses_of(host_and_port)).filter(|all| all.len() > 1)? {
+        if let Ok(Ok(_)) = timeout(PROBE_TIMEOUT, TcpStream::connect(address)).await {
+            return Some(address);
+        }
+    }
+    None
 }
 
 /// Describes what the cluster is still waiting for, or returns `None` if it is ready.

@@ -6,7 +6,7 @@ use std::{
 };
 
 use anyhow::Result;
-use kiln_client::{Client, ClusterStatus, Demand, NodeStatus};
+use kiln_client::{Client, ClusterStatus, Demand, NodeStatus, ShardStatus};
 use kiln_store::{ShortCounts, Stats};
 use kiln_types::NodeId;
 use serde::Serialize;
@@ -132,9 +132,27 @@ impl HealthReport {
             .chain(self.machine_problems())
             .chain(self.pack_problems())
             .chain(nodes)
+            .chain(self.link_problems())
             .chain(self.node_problems())
             .chain(unschedulable)
             .collect()
+    }
+
+    /// The nodes that are up for some shards, and down for another.
+    fn link_problems(&self) -> Vec<String> {
+        let line = |ShardStatus { shard, leader, .. }: &ShardStatus| {
+            let nodes = self.status.nodes.iter();
+            let lost = nodes.filter(|it| it.is_in_service() && it.lost_to.contains(shard));
+            let (lost, leader) = (Vec::from_iter(lost.map(|it| &*it.name)), leader.as_ref()?);
+            (!lost.is_empty()).then(|| {
+                format!(
+                    "{}: up, but shard {shard} gives it no work; check its link to {leader}, which \
+                     leads that shard",
+                    name_list(&lost)
+                )
+            })
+        };
+        self.status.shards.iter().filter_map(line).collect()
     }
 
     /// The problems that nodes report about themselves. Nodes with the same problem share a line.

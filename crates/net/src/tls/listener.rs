@@ -21,6 +21,7 @@ use super::{
 use crate::{
     NetError, Role, Router, UserLimitsConfig,
     allowance::{Allowance, UserLimiters},
+    crowd::Crowd,
     hello::Purpose,
     router::Visitor,
 };
@@ -40,6 +41,7 @@ pub struct Listener {
     socket: std::net::TcpListener,
     address: SocketAddr,
     limits: UserLimitsConfig,
+    descriptors: usize,
 }
 
 /// Closes the port and its connections when it is dropped.
@@ -57,12 +59,18 @@ impl Listener {
         socket.bind(&address.into())?;
         socket.listen(BACKLOG)?;
         let socket = std::net::TcpListener::from(socket);
-        Ok(Self { address: socket.local_addr()?, socket, limits: UserLimitsConfig::default() })
+        let (limits, descriptors) = (UserLimitsConfig::default(), usize::MAX);
+        Ok(Self { address: socket.local_addr()?, socket, limits, descriptors })
     }
 
     /// Holds each user to `limits`, in place of the usual ones.
     pub fn with_limits(self, limits: UserLimitsConfig) -> Self {
         Self { limits, ..self }
+    }
+
+    /// Closes idle connections, rather than take most of the `descriptors` that the process may have.
+    pub fn with_descriptors(self, descriptors: usize) -> Self {
+        Self { descriptors, ..self }
     }
 
     /// The address, with the port that was chosen if 0 was asked for.
@@ -86,6 +94,7 @@ impl Listener {
             router,
             runtimes,
             overflow: Overflow::new(),
+            crowd: Crowd::new(self.descriptors),
             nodes: Semaphore::new(NODE_CONNECTIONS).into(),
             operators: Semaphore::new(OPERATOR_CONNECTIONS).into(),
             users: Semaphore::new(USER_CONNECTIONS).into(),
@@ -102,6 +111,7 @@ struct Acceptor {
     router: Router,
     runtimes: Runtimes,
     overflow: Overflow,
+    crowd: Arc<Crowd>,
     nodes: Arc<Semaphore>,
     operators: Arc<Semaphore>,
     users: Arc<Semaphore>,
@@ -216,7 +226,8 @@ impl Acceptor {
         // credential is renewed while its connections stay open.
         let lasts = if who.holder.role == Role::Node { Duration::MAX } else { who.time_left() };
         let pipe = revocation_guard.guard(pipe);
-        let visitor = Visitor { peer: who.holder.into(), is_endorsed: who.is_endorsed };
+        let (is_endorsed, seat) = (who.is_endorsed, Some(self.crowd.join()));
+        let visitor = Visitor { peer: who.holder.into(), is_endorsed, seat };
         _ = timeout(lasts, self.router.serve_after_hello(pipe, visitor, purpose, allowance)).await;
     }
 }

@@ -1,9 +1,9 @@
 //! Whom a node answers while it may have missed a revocation.
 
 use kiln_consensus::{FORCE_RECOVER_METHOD, HARMLESS_METHODS};
-use kiln_net::{Call, Role, Router};
+use kiln_net::{Call, Forward, Role, Router};
 use kiln_protocol::{
-    GetConfig, GetNodeStats, GetRoster, Identify, WhoLeads,
+    CatalogRead, CatalogWrite, GetConfig, GetNodeStats, GetRoster, Identify, Relayable, WhoLeads,
     trust::{KeepsRevocation, Renew},
 };
 use kiln_store::Store;
@@ -21,17 +21,27 @@ const ALWAYS_OPEN: [&str; 6] = [
     Renew::METHOD,
 ];
 /// What else a person can read or change, they can only with a shard's leader, which is not cut off.
-const NEED_A_LEASE: [&str; 3] = [Store::FETCH_METHOD, FORCE_RECOVER_METHOD, GetConfig::METHOD];
+const NEED_A_LEASE: [&str; 2] = [FORCE_RECOVER_METHOD, GetConfig::METHOD];
+/// A leader takes what these pass on for this node's own call, so it cannot refuse the revoked.
+const PASSED_ON: [&str; 3] =
+    [Forward::METHOD, CatalogRead::RELAY_METHOD, CatalogWrite::RELAY_METHOD];
 
 pub(super) fn install(router: &mut Router, own_name: String, list: RevocationList, worker: Worker) {
     router.gate(move |peer, method| {
-        // Nodes must elect the leaders that know who is revoked. Whoever has this node's own key
-        // has its disk too.
-        if peer.role == Role::Node && (method != FORCE_RECOVER_METHOD || peer.name == own_name) {
-            return true;
+        let is_informed = || list.is_sure() && worker.is_in_touch();
+        match peer.role {
+            // Whoever has this node's own key has its disk too.
+            Role::Node if method == FORCE_RECOVER_METHOD => peer.name == own_name || is_informed(),
+            // Nodes must elect the leaders that know who is revoked.
+            Role::Node => !PASSED_ON.contains(&method) || is_informed(),
+            _ if NEED_A_LEASE.contains(&method) || Store::GUARDED_METHODS.contains(&method) => {
+                is_informed()
+            }
+            _ => {
+                ALWAYS_OPEN.contains(&method)
+                    || HARMLESS_METHODS.contains(&method)
+                    || list.is_sure()
+            }
         }
-        ALWAYS_OPEN.contains(&method)
-            || HARMLESS_METHODS.contains(&method)
-            || list.is_sure() && (!NEED_A_LEASE.contains(&method) || worker.is_in_touch())
     });
 }

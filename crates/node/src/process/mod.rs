@@ -26,7 +26,7 @@ use kiln_store::{Store, Wiring};
 use kiln_types::{Incarnation, NodeId, NodeInfo, NodeRef};
 use kiln_worker::{BootClock, Worker};
 use rustix::{
-    process::{getpriority_process, setpriority_process},
+    process::{Resource, getpriority_process, getrlimit, setpriority_process},
     thread::gettid,
     time::{ClockId, clock_gettime},
 };
@@ -77,11 +77,11 @@ pub fn run(config: NodeConfig, compiler: Compiler) -> Result<()> {
 }
 
 async fn serve(config: NodeConfig, compiler: Compiler, runtimes: Runtimes) -> Result<()> {
-    let ResolvedConfig { credential, belonging, advertise, contacts: configured } =
+    let ResolvedConfig { credential, belonging, listen, advertise, contacts: configured } =
         ResolvedConfig::of(&config)?;
     let _data_dir_lock = data_dir::lock(&config.dir)?;
-    let listener = Listener::bind(config.listen)
-        .with_context(|| format!("cannot listen on {}", config.listen))?;
+    let listener = Listener::bind(listen).with_context(|| format!("cannot listen on {listen}"))?;
+    let listener = listener.with_limits(config.limits).with_descriptors(descriptor_limit());
     let address = advertise.unwrap_or(listener.address());
     let info = describe(&config, address);
 
@@ -92,14 +92,13 @@ async fn serve(config: NodeConfig, compiler: Compiler, runtimes: Runtimes) -> Re
         .with_backoff(info.node.incarnation.0)
         .with_address(address);
     let worker = Worker::new(worker_config(&config, &info), leaders.clone());
-    let dir = config.dir.clone();
-    runtimes.bulk.spawn(contacts::keep_saved(dir, configured, leaders.clone(), worker.partners()));
     let shards = LocalShards::new(address, leaders.clone(), config.users.clone());
 
     let disk = FolderDisk::new(config.dir.join("ledger"));
     let (replicas, opened) =
         Replicas::open(disk.clone(), &info, network.clone(), consensus).await?;
     tokio::spawn(belonging.bind(leaders.clone(), replicas.clone()));
+    contacts::follow(&config, configured, &leaders, &replicas, &worker, &runtimes.bulk);
     let results_kept_since = data_dir::results_kept_since(&config.dir);
     let (kv, kv_host) = start_kv(&config, address, &leaders, &replicas, &runtimes);
 
@@ -134,12 +133,11 @@ async fn serve(config: NodeConfig, compiler: Compiler, runtimes: Runtimes) -> Re
     serve_self(&mut router, &config, info.clone(), leaders.clone());
     let revocations =
         RevocationList::follow(credential.revocations().clone(), &config.dir, worker.revoked());
-    revocations.serve(&mut router, leaders.clone(), replicas.clone(), worker.partners());
+    revocations.serve(&mut router, leaders.clone(), worker.clone());
     gate::install(&mut router, config.name.clone(), revocations.clone(), worker.clone());
     let problems = network.problems().clone();
     credentials::serve(&mut router, credential.clone(), config.credential.clone(), problems);
-    let _server =
-        listener.with_limits(config.limits).serve(&credential, router, runtimes.clone())?;
+    let _server = listener.serve(&credential, router, runtimes.clone())?;
 
     let backend = ShardBackend::new(&context, config.history, results_kept_since, revocations);
     shards.start(opened, Arc::new(backend));
@@ -190,6 +188,10 @@ fn build_context(
         kv,
         bulk,
     }))
+}
+
+fn descriptor_limit() -> usize {
+    getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize)
 }
 
 fn describe(config: &NodeConfig, address: SocketAddr) -> NodeInfo {

@@ -12,20 +12,18 @@ use std::{
     time::Duration,
 };
 
-use kiln_consensus::Replicas;
+use futures::FutureExt;
 use kiln_net::{Principal, Revocations, Revoked, Router};
 use kiln_protocol::{
     Leaders,
     trust::{CompareRevoked, DOUBT_AFTER_PAUSE, KeepsRevocation, ListRevoked, PeersRevoked},
 };
-use kiln_shard::ShardEntry;
-use kiln_types::NodeInfo;
-use kiln_worker::{BootClock, HeardRevocations, LeaseClock};
+use kiln_worker::{BootClock, HeardRevocations, LeaseClock, Worker};
 use parking_lot::Mutex;
 use tokio::{
     sync::watch,
     task::spawn_blocking,
-    time::{sleep, timeout},
+    time::{Instant, sleep, timeout},
 };
 
 use super::write_private;
@@ -94,8 +92,7 @@ impl RevocationList {
                 let heard = heard.borrow_and_update();
                 this.merge(&heard.revoked);
                 if heard.is_complete {
-                    this.with_doubt(|doubt| doubt.settle(0));
-                    this.revocations.mark_complete();
+                    this.on_first_whole_list();
                 }
             }
         });
@@ -118,14 +115,10 @@ impl RevocationList {
     }
 
     /// Answers questions about the list, and starts to ask others about theirs.
-    pub(super) fn serve(
-        &self,
-        router: &mut Router,
-        leaders: Leaders,
-        replicas: Replicas<ShardEntry>,
-        partners: watch::Receiver<Vec<NodeInfo>>,
-    ) {
-        tokio::spawn(self.clone().resolve_doubts(leaders, replicas, partners));
+    pub(super) fn serve(&self, router: &mut Router, leaders: Leaders, worker: Worker) {
+        tokio::spawn(self.clone().resolve_doubts(leaders.clone(), worker.clone()));
+        let (heard, has_lease) = (worker.revoked(), move || worker.is_in_touch());
+        tokio::spawn(self.clone().admit_users_without_session(leaders, heard, has_lease));
         let this = self.clone();
         router.on_call(move |_, KeepsRevocation { subject, generation }| {
             std::future::ready(!this.is_sure() || this.revocations.has(&subject, generation))
@@ -138,27 +131,46 @@ impl RevocationList {
         });
     }
 
-    /// Notices pauses, and asks around whenever the node has a doubt. It never returns.
-    async fn resolve_doubts(
+    /// A node that serves other shards may have no session with shard 0, if its link to that leader
+    /// is cut. A call can go round the link, which a session cannot.
+    async fn admit_users_without_session(
         self,
         leaders: Leaders,
-        replicas: Replicas<ShardEntry>,
-        partners: watch::Receiver<Vec<NodeInfo>>,
+        mut heard: watch::Receiver<HeardRevocations>,
+        has_lease: impl Fn() -> bool,
     ) {
-        let peers = || {
-            let members = replicas.status().into_iter().flat_map(|it| it.members);
-            let mut peers = Vec::from_iter(members.map(|it| it.address));
-            peers.extend(partners.borrow().iter().map(|it| it.node.address));
-            peers.extend(leaders.contacts());
-            peers.sort();
-            peers.dedup();
-            peers
+        let ask = async {
+            while !has_lease() {
+                sleep(LOOK_AT_CLOCK_EVERY).await;
+            }
+            sleep(ASK_PEERS_AFTER).await;
+            self.ask_shard_zero(&leaders).await;
+            self.on_first_whole_list();
         };
-        let mut turn = usize::from(rand::random::<u16>());
+        tokio::select! {
+            () = ask => {}
+            _ = heard.wait_for(|heard| heard.is_complete).map(drop) => {}
+        }
+    }
+
+    fn on_first_whole_list(&self) {
+        self.with_doubt(|doubt| doubt.settle(0));
+        self.revocations.mark_complete();
+    }
+
+    /// Notices pauses, and asks around whenever the node has a doubt or no lease. It never returns.
+    async fn resolve_doubts(self, leaders: Leaders, worker: Worker) {
+        let peers = || [leaders.contacts(), &leaders.acquaintances()].concat();
+        let (mut turn, mut asked_at) = (usize::from(rand::random::<u16>()), Instant::now());
         sleep(ASK_PEERS_AFTER).await;
         loop {
             let (pauses, is_sure) = self.with_doubt(|doubt| (doubt.pauses, doubt.is_sure));
             if is_sure {
+                // With no session it is told nothing, though a detour may still take it to a leader.
+                if !worker.is_in_touch() && asked_at.elapsed() >= leaders.search_gap() {
+                    (turn, asked_at) = (turn + 1, Instant::now());
+                    self.ask_peer(&leaders, &peers(), turn).await;
+                }
                 sleep(LOOK_AT_CLOCK_EVERY).await;
                 continue;
             }
@@ -191,7 +203,7 @@ impl RevocationList {
 
     async fn ask_shard_zero(&self, leaders: &Leaders) {
         loop {
-            match leaders.call(&ListRevoked).await {
+            match leaders.call_or_relay(&ListRevoked).await {
                 Ok(revoked) => return self.merge(&revoked),
                 Err(_) => sleep(PEER_TIMEOUT).await,
             }
@@ -230,4 +242,24 @@ fn a_list_that_was_asked_for_before_a_pause_does_not_end_the_doubt_after_it() {
     assert!(!doubt.is_sure);
     doubt.settle(1);
     assert!(doubt.is_sure);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_with_no_session_with_shard_zero_asks_it_for_the_list_and_lets_users_in() {
+    let hub = kiln_net::testing::Hub::new();
+    let [node, zero] = ["node", "zero"].map(|name| hub.endpoint(name, kiln_net::Role::Node));
+    let (ada, mut router) = (Principal::Person("ada".into()), Router::new());
+    let revoked = Revoked::from([(ada.clone(), 1)]);
+    router.on_call(move |_, ListRevoked| std::future::ready(Ok(revoked.clone())));
+    zero.serve(router);
+    let leaders = Leaders::new(node.network(), Vec::new(), 2);
+    let identity = kiln_types::ShardIdentity { shard_count: 2, origin: 1 };
+    let leader = kiln_protocol::LeaderRef { identity, term: 1, address: zero.address() };
+    leaders.learn(kiln_types::ShardId(0), leader);
+
+    let (dir, heard) = (tempfile::tempdir().unwrap(), watch::Sender::default());
+    let list = RevocationList::follow(Revocations::default(), dir.path(), heard.subscribe());
+    let admit = list.clone().admit_users_without_session(leaders, heard.subscribe(), || true);
+    timeout(Duration::from_secs(60), admit).await.unwrap();
+    assert!(list.revocations.has(&ada, 1));
 }

@@ -102,6 +102,8 @@ impl Leader {
         let mut problems = Vec::from_iter(quarantine.map(|reason| reason.to_string()));
         let is_silent = member.liveness == Liveness::Up && self.is_undialable(member.info.node);
         problems.extend(is_silent.then(|| UNDIALABLE.into()));
+        // One that others have introduced has never said what it asks for.
+        let asks_less = asks_less && self.settings.contains_key(&node);
         problems.extend(asks_less.then(|| SHORTER_RETENTION.into()));
         let twin = self.twins.get(&node).filter(|(_, heard)| heard.elapsed() < TWIN_SHOWN_FOR);
         problems.extend(twin.map(|(address, _)| {

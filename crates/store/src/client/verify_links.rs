@@ -10,6 +10,7 @@ use crate::{StoreError, cluster::Cluster, wire::VerifyError};
 
 const TIMEOUT: Duration = Duration::from_secs(5);
 const TIMEOUT_PER_PACK: Duration = Duration::from_millis(5);
+const NODES_CONSIDERED: usize = 16;
 const MIN_TRIES: usize = 3;
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
 const LONGEST_BACKOFF: Duration = Duration::from_secs(8);
@@ -51,7 +52,11 @@ async fn call(
 ) -> Result<(), VerifyError> {
     let (mut limit, mut tries) = (TIMEOUT + TIMEOUT_PER_PACK * pack_count as u32, 0);
     loop {
-        let node = node_for(tries).ok_or_else(|| StoreError::unavailable("no node is up"))?;
+        // A pack that went round a slow node is still on its way there, and this would follow it.
+        let in_turn = (tries..tries + NODES_CONSIDERED).filter_map(&node_for);
+        let node =
+            in_turn.min_by_key(|&node| (cluster.is_queueing(node), cluster.is_suspect(node)));
+        let node = node.ok_or_else(|| StoreError::unavailable("no node is up"))?;
         let call = cluster.network.call(node, request);
         let error = match Patience::within(limit, || cluster.is_queueing(node), call).await {
             Some(Ok(Err(error @ (VerifyError::Missing(_) | VerifyError::Unavailable(_))))) => error,

@@ -4,6 +4,7 @@ mod catalog;
 mod choose;
 mod count_copies;
 mod fetch;
+mod link_test;
 mod locate;
 mod missing;
 mod moves;
@@ -44,6 +45,8 @@ pub(crate) struct Cluster {
     pub address: Option<SocketAddr>,
     id: Option<NodeId>,
     pub sent_bytes: AtomicU64,
+    /// The size of the packs that are on their way to their holders.
+    shipping_bytes: AtomicU64,
     pub network: Network,
     pub missing: missing::MissingTracker,
     /// Odd, and different in each process. It spreads readers over holders.
@@ -73,6 +76,7 @@ impl Cluster {
             address: me.map(|me| me.address),
             id: me.map(|me| me.id),
             sent_bytes: AtomicU64::new(0),
+            shipping_bytes: AtomicU64::new(0),
             network,
             missing: missing::MissingTracker::default(),
             salt: rand::random::<u64>() | 1,

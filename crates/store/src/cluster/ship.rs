@@ -12,7 +12,7 @@ use kiln_protocol::RosterEntry;
 use kiln_types::{NodeId, NodeInfo, NodeRef, PackId};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{Cluster, candidates};
+use super::{Cluster, candidates, link_test::LinkTest};
 use crate::{
     StoreError,
     disk::Disk,
@@ -27,7 +27,7 @@ const RETRY_PAUSE: Duration = Duration::from_millis(250);
 /// A node counts as slow only after it has had the time to write the pack at this rate.
 const SLOW_BYTES_PER_S: f64 = 10e6;
 /// On a full link, it counts as slow once it has had this many times as long as the fastest.
-const LAGS_AT_TIMES: u32 = 3;
+pub(super) const LAGS_AT_TIMES: u32 = 3;
 
 /// When a shipment may stop. It aims for the number of copies in the pack's manifest.
 #[derive(Clone, Copy)]
@@ -171,6 +171,7 @@ impl<'a> Shipment<'a> {
         let mut in_flight = Vec::<&NodeInfo>::new();
         // A backlog excuses a node only while no other has taken this pack much faster.
         let (mut asked_at, mut fastest) = (Instant::now(), None::<Duration>);
+        let mut link_test = LinkTest::new(cluster, request.pack.data.len());
         while !(receipts.len() >= copies && is_durable(receipts)) {
             while refusals.len() < MAX_TRIES
                 && !matches!(refusals.last(), Some(WritePackError::OverQuota(_)))
@@ -201,7 +202,8 @@ impl<'a> Shipment<'a> {
                     }
                 }
                 None if fastest.is_none_or(|took| asked_at.elapsed() < took * LAGS_AT_TIMES)
-                    && in_flight.iter().any(|it| cluster.is_congested(it.node.address)) => {}
+                    && in_flight.iter().any(|it| cluster.is_congested(it.node.address))
+                    && (fastest.is_some() || !link_test.clears_own_link(&untried)) => {}
                 None => {
                     asked_at = Instant::now();
                     in_flight.drain(..).for_each(|slow| health.suspect(slow.node.address));

@@ -150,8 +150,13 @@ impl Store {
         Ok(Self { node, _upkeep: Arc::new(upkeep) })
     }
 
-    /// The call by which a client reads objects' bytes.
-    pub const FETCH_METHOD: &str = <crate::wire::FetchRecords as kiln_net::Call>::METHOD;
+    /// The calls by which a client reads objects' bytes, or has this node write to the catalog.
+    pub const GUARDED_METHODS: [&str; 3] = {
+        use kiln_net::Call;
+
+        use crate::wire::{CommitUpload, FetchRecords, PinObject};
+        [FetchRecords::METHOD, CommitUpload::METHOD, PinObject::METHOD]
+    };
 
     /// Adds the store's calls to `router`.
     pub fn serve(&self, router: &mut Router) {

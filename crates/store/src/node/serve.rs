@@ -46,6 +46,7 @@ pub(super) fn add_routes(node: &Arc<StoreNode>, router: &mut Router) {
     });
     route(node, router, |node, _, release| node.on_release(release));
     route(node, router, |node, _, ReadThrough(blob)| node.on_read_through(blob));
+    route(node, router, |_, _, _: crate::wire::Ballast| async {});
     route(node, router, |node, _, GetStats| async move { node.stats() });
     route(node, router, |node, _, FlushReports| async move {
         node.clone().flush_reports().await.then_some(node.me.node)

@@ -330,6 +330,20 @@ async fn a_pin_is_not_sent_to_a_quarantined_node() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_result_is_reused_although_other_nodes_have_taken_its_holders_addresses() {
+    let mut rig = Rig::new(5, Tuning { repair_delay_ms: 600_000, ..QUICK });
+    (2..5).for_each(|index| rig.stop(index));
+    let mut object = rig.result(0, &data(1, 9000)).await;
+    (2..5).for_each(|index| rig.start(index));
+    // The catalog does not list the pack, as if its holders had yet to report it.
+    rig.settle().await;
+    rig.ledger.catalogs.iter().for_each(|it| *it.lock() = Default::default());
+    let kiln_types::Home::Pack { holders, .. } = &mut object.home else { panic!() };
+    (2..).zip(holders).for_each(|(index, it)| it.address = rig.info(index).node.address);
+    assert!(rig.store(4).adopt("ada", &[object]).await[0].is_some());
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_node_that_has_taken_a_holders_address_does_not_make_its_data_lost() {
     let mut rig = Rig::new(5, Tuning { repair_delay_ms: 600_000, ..QUICK });
     (2..5).for_each(|index| rig.stop(index));

@@ -127,3 +127,34 @@ async fn a_put_goes_round_two_nodes_that_are_behind_a_slow_link() {
     let put = timeout(Duration::from_secs(75), client.put_bytes(data(1, 48 * MIB)));
     put.await.unwrap().unwrap();
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_put_goes_round_three_slow_nodes_that_were_to_keep_the_same_pack() {
+    let rig = Rig::new(6, QUICK);
+    // The first nodes that are sent a pack turn out to be the slow ones.
+    let link = SlowLink::new(&rig, 70e3);
+    let network = Network::new(Arc::new(FirstAreSlow { link, slow: Default::default() }));
+    let client = StoreClient::with_patience_ms(network, rig.ledger.clone(), 60_000);
+    // The three copies share that link, and would take longer.
+    let put = timeout(Duration::from_secs(75), client.put_bytes(data(1, 19 * MIB / 10)));
+    put.await.unwrap().unwrap();
+}
+
+struct FirstAreSlow {
+    link: SlowLink,
+    slow: parking_lot::Mutex<Vec<SocketAddr>>,
+}
+
+#[async_trait::async_trait]
+impl Transport for FirstAreSlow {
+    async fn connect(&self, to: SocketAddr) -> Result<Box<dyn Pipe>, NetError> {
+        let is_slow = {
+            let mut slow = self.slow.lock();
+            if slow.len() < 3 && !slow.contains(&to) {
+                slow.push(to);
+            }
+            slow.contains(&to)
+        };
+        if is_slow { self.link.connect(to).await } else { self.link.endpoint.connect(to).await }
+    }
+}

@@ -19,7 +19,12 @@ fn signal(cluster: &Cluster, names: &[String], signal: Signal) {
 }
 
 fn start(cluster: &Cluster, name: &str) -> Running {
-    cluster.kiln(&["node", "--config", cluster.node(name).config.to_str().unwrap()])
+    // A process that was killed keeps its files until its last thread has gone.
+    let node = cluster.node(name);
+    crate::harness::wait_until("its port is free", || {
+        std::net::TcpListener::bind(&node.address).is_ok()
+    });
+    cluster.kiln(&["node", "--config", node.config.to_str().unwrap()])
 }
 
 fn forget_revocations(cluster: &Cluster, name: &str) {
@@ -167,6 +172,23 @@ async fn a_node_that_has_lost_every_shard_is_recovered_only_by_whoever_has_the_a
 }
 
 #[tokio::test]
+async fn a_node_with_no_lease_passes_no_call_on_to_a_leader() {
+    let cluster = Cluster::start();
+    let (node, to) = (credential_of(&cluster, "n1"), address(&cluster, "n0"));
+    let ada = add_user(&cluster, "ada").credential;
+    until_doubt_is(false, &node, to, "net.forward").await;
+    cluster.kill("n1");
+    cluster.kill("n2");
+    for method in ["net.forward", "catalog.relay_read", "catalog.relay_write"] {
+        until_doubt_is(true, &node, to, method).await;
+    }
+    let refusal = postcard::to_stdvec(&NetError::Starting).unwrap();
+    for method in ["store.commit", "store.pin"] {
+        assert_eq!(raw::call(&ada, to, Lane::Bulk, method, &()).await, refusal);
+    }
+}
+
+#[tokio::test]
 async fn a_node_on_an_old_disk_hears_of_a_revoked_node_from_a_peer_though_no_shard_has_a_leader() {
     let cluster = Cluster::start_with("--nodes 5 --slots 1");
     cluster.kiln(&words("cluster revoke n4 --node")).ok();
@@ -178,6 +200,7 @@ async fn a_node_on_an_old_disk_hears_of_a_revoked_node_from_a_peer_though_no_sha
     }
     fs::remove_dir_all(cluster.node("n3").dir.unwrap()).unwrap();
     let _emptied = start(&cluster, "n3");
+    raw::until_verdict(&credential_of(&cluster, "n0"), address(&cluster, "n3"), Ok(())).await;
     raw::until_verdict(&revoked, address(&cluster, "n3"), verdict()).await;
 }
 

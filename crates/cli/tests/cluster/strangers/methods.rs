@@ -36,6 +36,7 @@ const FOR_USERS: &[&str] = &[
     "job.tasks",
     "job.why",
     "shard.roster",
+    "store.ballast",
     "store.commit",
     "store.fetch",
     "store.find_room",
