@@ -1,7 +1,7 @@
 //! Arguments and results as JSON, for callers that do not know their types. A handle is a string,
 //! and so is a number that JSON cannot hold.
 
-use std::{cell::RefCell, fmt};
+use std::{cell::RefCell, collections::BTreeSet, fmt};
 
 use kiln_sdk_value::{Kind, Sender};
 use kiln_types::{Handle, Object, ObjectKind, Param, Payload};
@@ -185,11 +185,16 @@ impl<'de> Visitor<'de> for Printer {
     }
 
     fn visit_map<A: MapAccess<'de>>(self, mut entries: A) -> Result<Value, A::Error> {
-        let mut all = Map::new();
+        let (mut texts, mut pairs) = (Vec::new(), Vec::new());
         while let Some((Printed(key), Printed(value))) = entries.next_entry()? {
-            all.insert(key_text(key).map_err(serde::de::Error::custom)?, value);
+            texts.push(key_text(key.clone()).map_err(serde::de::Error::custom)?);
+            pairs.push([key, value]);
         }
-        Ok(all.into())
+        // Keys such as `None` and `Some("null")` print alike, and one entry would hide the other.
+        if BTreeSet::from_iter(&texts).len() < texts.len() {
+            return Ok(pairs.into_iter().map(Vec::from).collect());
+        }
+        Ok(Map::from_iter(texts.into_iter().zip(pairs.into_iter().map(|[_, it]| it))).into())
     }
 }
 
@@ -238,6 +243,13 @@ mod tests {
                 assert_eq!(decode(&payload).unwrap(), json!([arg]));
             }
         }
+    }
+
+    #[test]
+    fn a_map_whose_keys_print_alike_loses_no_entry() {
+        let value = b"\x82\xc0\x01\xa4null\x02".to_vec().into();
+        let printed = decode(&Payload { value, ..Payload::default() }).unwrap();
+        assert_eq!(printed, json!([[null, 1], ["null", 2]]));
     }
 
     #[test]

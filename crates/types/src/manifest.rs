@@ -20,6 +20,8 @@ pub struct Manifest {
     pub modules: Vec<EmbeddedModule>,
     /// Roughly what each guest takes besides its linear memory. It counts against the task's limit.
     pub instance_bytes: u64,
+    /// Whether it is a command that Go's compiler made.
+    pub is_go: bool,
 }
 
 /// A whole module that another carries, so that it can spawn its tasks. Those run, and are reused,

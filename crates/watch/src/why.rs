@@ -65,7 +65,9 @@ pub async fn reason(
                     let why = "other tasks have not left as much as it is expected to need";
                     because("memory", format!("waits for memory (on {node}): {why}"))
                 }
-                Some(Some(((phase, lasted), _))) => on_node(task, phase, lasted, node),
+                Some(Some(((phase, lasted), it))) => {
+                    on_node(task, phase, lasted, it.awaits_tasks, node)
+                }
                 Some(None) => because("ledger", format!("is on its way to or from {node}")),
                 None => {
                     because("node", format!("is on {node}, which does not answer; it will restart"))
@@ -103,8 +105,7 @@ fn queued(reason: PendingReason) -> WaitReason {
     }
 }
 
-fn on_node(task: &TaskView, phase: Phase, lasted: Span, node: &str) -> WaitReason {
-    let may_join = task.history.status == TaskStatus::Waiting || !task.given.is_empty();
+fn on_node(task: &TaskView, phase: Phase, lasted: Span, may_join: bool, node: &str) -> WaitReason {
     let (waits_for, doing) = match phase {
         Phase::Queueing => ("slot", "waits for a slot"),
         Phase::Fetching => ("data", "waits for data"),
@@ -123,5 +124,8 @@ fn on_node(task: &TaskView, phase: Phase, lasted: Span, node: &str) -> WaitReaso
 #[test]
 fn a_suspect_that_stands_by_is_not_said_to_wait_for_a_timer() {
     let task = TaskView { is_standing_by: true, ..crate::testing::task(0, None, [0; 3]) };
-    assert_eq!(on_node(&task, Phase::Waiting, Span::default(), "a").waits_for, "stable_node");
+    assert_eq!(
+        on_node(&task, Phase::Waiting, Span::default(), false, "a").waits_for,
+        "stable_node"
+    );
 }

@@ -213,6 +213,11 @@ impl Worker {
         }
     }
 
+    /// Whether any task that an attempt has spawned or awaited has yet to end.
+    pub fn awaits_tasks(&self, attempt: AttemptId) -> bool {
+        self.0.state.lock().attempts.get(&attempt).is_some_and(|record| !record.open.is_empty())
+    }
+
     /// Subscribes to whether an operator is draining this node.
     pub fn draining(&self) -> watch::Receiver<bool> {
         self.0.draining.subscribe()

@@ -350,3 +350,11 @@ fn a_terminal_gets_a_view_that_is_redrawn_and_a_pipe_gets_lines() {
     ask(&cluster, &format!("cancel {job}"));
     wait_until("there is a summary", || piped.stderr().contains("cancelled in "));
 }
+
+#[test]
+fn why_does_not_blame_a_given_task_that_has_ended() {
+    let cluster = Cluster::start();
+    let job = cluster.submit("join_then_gate");
+    wait_until("it has joined its sibling", || say(&cluster, "logs").contains("joined"));
+    wait_for_chain(&cluster, &job, &["child", "timer"]);
+}

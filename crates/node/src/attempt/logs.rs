@@ -83,6 +83,7 @@ impl AttemptLogs {
                 awaits_disk_space: store.awaits_disk_space(attempt),
                 awaits_quota: store.awaits_quota(attempt),
                 awaits_memory: worker.awaits_memory(attempt),
+                awaits_tasks: worker.awaits_tasks(attempt),
                 log_from: seen_bytes,
                 log: Bytes::new(),
             };

@@ -150,7 +150,17 @@ impl Guest {
             None if withholds_stdin => Stdin::Withheld,
             None => Stdin::Empty,
         };
-        let mounts = mounts.into_iter().map(|(path, handle)| Ok((path, item(handle)?)));
+        // Go picks a preopened folder by a bare prefix, and would find `/index.js` at `/in/dex.js`.
+        let ending = |path: &str, item: &HostItem| {
+            let is_folder = matches!(item, HostItem::Folder(_));
+            let is_at_risk = is_folder && path.starts_with('/') && !path.ends_with('/');
+            if self.manifest.is_go && is_at_risk { "/" } else { "" }
+        };
+        let mounts = mounts.into_iter().map(|(path, handle): (String, _)| {
+            let item = item(handle)?;
+            let ending = ending(&path, &item);
+            Ok((path + ending, item))
+        });
         let mounts = mounts.collect::<Result<_, Failure>>()?;
         Ok(ProcessSetup { args, env, stdin, mounts, prints_to_log: false, ..self.task_setup() })
     }

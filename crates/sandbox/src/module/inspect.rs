@@ -43,7 +43,7 @@ pub(crate) fn inspect(wasm: &[u8]) -> Result<Manifest, Refusal> {
     let instance_bytes = instance_bytes(wasm).map_err(malformed)?;
     if Parser::is_core_wasm(wasm) {
         command::check_types(types.as_ref())?;
-        return Ok(Manifest { instance_bytes, ..Manifest::of_command() });
+        return Ok(Manifest { instance_bytes, is_go: summary.is_go, ..Manifest::of_command() });
     }
     let (resolve, world) = &*WORLD;
     wit_component::targets(resolve, *world, wasm).map_err(|error| {
@@ -72,6 +72,7 @@ struct ModuleSummary<'a> {
     table_lens: Vec<u64>,
     entrypoints: Vec<u8>,
     has_built_ins: bool,
+    is_go: bool,
 }
 
 impl<'a> ModuleSummary<'a> {
@@ -104,6 +105,9 @@ impl<'a> ModuleSummary<'a> {
                     for table in tables {
                         summary.table_lens.push(table?.ty.initial);
                     }
+                }
+                Payload::CustomSection(section) if section.name() == "go:buildid" => {
+                    summary.is_go = true;
                 }
                 Payload::CustomSection(section) if section.name() == manifest::SECTION => {
                     summary.entrypoints.extend(section.data());

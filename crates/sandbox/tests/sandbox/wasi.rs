@@ -326,3 +326,22 @@ async fn the_node_counts_a_native_stack_at_its_deepest_and_only_for_the_guest_th
     let (deep, shallow) = (memory_after(20_000).await, memory_after(1).await);
     assert!(deep > shallow + (192 << 10), "{deep} {shallow}");
 }
+
+#[tokio::test]
+async fn only_a_go_programs_mounts_are_named_with_a_final_slash() {
+    let farm = Farm::new();
+    for (section, name) in [("go:buildid", "/src/"), ("other", "/src")] {
+        // It exits with the length of its first mount's name.
+        let program = format!(
+            r#"(module (@custom "{section}" "")
+            (import "wasi_snapshot_preview1" "fd_prestat_get" (func $get (param i32 i32) (result i32)))
+            (import "wasi_snapshot_preview1" "proc_exit" (func $exit (param i32)))
+            (memory (export "memory") 1)
+            (func (export "_start")
+                (drop (call $get (i32.const 4) (i32.const 0))) (call $exit (i32.load (i32.const 4)))))"#
+        );
+        let (wasm, none) = (wat::parse_str(program).unwrap().into(), [(); 0]);
+        let spec = spec(&farm, &wasm, "tool", (none, none, (), [("/src", SOURCES)]), "").await;
+        assert_eq!(output(&farm, spec).await.0 as usize, name.len());
+    }
+}

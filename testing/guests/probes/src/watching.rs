@@ -109,3 +109,17 @@ async fn reject(_step: String, _file: Blob) -> Result<()> {
 fn compress(len_bytes: usize, palette: &str) {
     assert!(len_bytes == 0, "{len_bytes} bytes are too {palette}");
 }
+
+/// Has a child join its sibling, log that, and then wait at a gate.
+#[kiln::task(caps(spawn), grants(join, clock, log))]
+async fn join_then_gate() -> Result<()> {
+    gate_after(kiln::spawn(crate::nothing())).await
+}
+
+#[kiln::task(caps(join, clock, log))]
+async fn gate_after(sibling: kiln::Task<()>) -> Result<()> {
+    sibling.await?;
+    kiln::log!("joined");
+    _ = kiln::time::timer(std::time::Duration::from_secs(3600)).await;
+    Ok(())
+}
