@@ -4,7 +4,7 @@ use std::io::{self, Read, Write};
 
 use bytes::Bytes;
 use kiln_catalog::Pruning;
-use kiln_store::{Durability, Piece};
+use kiln_store::{Durability, Piece, Tuning};
 use kiln_types::{Item, Object, PackId, TreeEntry};
 
 use crate::rig::*;
@@ -252,34 +252,30 @@ async fn nothing_is_pruned_below_a_pack_whose_holders_are_all_away() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_copy_that_was_pruned_in_the_packs_earlier_life_does_not_say_what_is_in_use() {
-    let mut rig = Rig::new(3, COLLECTING);
+    let mut rig = Rig::new(4, Tuning { scrub_pause_ms: 200, ..COLLECTING });
     let files = keep_first_of_ten(&rig).await;
-    let pack = pack_of(&files[0]);
-    rig.stop(2);
-    let is_small = async || rig.store(1).stats().durable_bytes < 2 * FILE_BYTES as u64;
+    let (pack, holders) = (pack_of(&files[0]), rig.holders());
+    let (pruned, whole) = (holders[1], holders[2]);
+    rig.stop(whole);
+    let is_small = async || rig.store(pruned).stats().durable_bytes < 2 * FILE_BYTES as u64;
     eventually("the copy is pruned", is_small).await;
-    rig.stop(1);
+    rig.stop(pruned);
     rig.ledger.live.lock().clear();
     eventually("it is collected", async || rig.scanned(pack).is_none()).await;
     // The catalog forgets that it collected the pack.
     await_collections(&rig).await;
     await_collections(&rig).await;
 
-    // The whole copy comes back and is used again, and then only the pruned one can be asked.
+    // The whole copy comes back and is used again. Then so does the pruned one, which is asked
+    // first once each of the others has been scrubbed.
     rig.ledger.live.lock().clone_from(&files);
-    rig.start(2);
-    rig.await_report(2, pack).await;
-    rig.start(1);
-    eventually("both are listed", async || {
-        rig.listed(pack).iter().any(|it| it.node == rig.info(1).node)
-    })
-    .await;
-    [0, 2].into_iter().for_each(|index| rig.stop(index));
+    rig.start(whole);
+    let has_copies = async || rig.listed(pack).iter().filter(|it| it.is_sound()).count() == 3;
+    eventually("it has its copies", has_copies).await;
+    rig.start(pruned);
+    let is_first = async || rig.listed(pack)[0].node == rig.info(pruned).node;
+    eventually("the pruned copy is listed first", is_first).await;
     rig.ledger.live.lock().truncate(2);
-    for _ in 0..3 {
-        await_collections(&rig).await;
-    }
-    [0, 2].into_iter().for_each(|index| rig.start(index));
     await_pruning(&rig, pack).await;
     assert!(rig.store(0).admit("ada", &files[1]).await.unwrap().is_some());
     assert_reads(&rig, &files[1], data(1, FILE_BYTES)).await;
