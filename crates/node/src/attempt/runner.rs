@@ -85,7 +85,7 @@ async fn prepare(host: Arc<AttemptHost>, inputs: Vec<(Object, Range<u64>)>) {
         throttle.await_room(host.attempt.job_attempts()).await;
     }
     let prefetch = timeout(PREFETCH_WAIT, host.ahead.start(&inputs));
-    let load = || node.modules.load(&host.attempt);
+    let load = || node.store.test_disk_during(node.modules.load(&host.attempt));
     let load = outwait_loss(&node.store, &host.attempt, load, ModuleError::is_loss);
     let (module, spec, _) = tokio::join!(load, with_readable_arguments(&host), prefetch);
     match module {

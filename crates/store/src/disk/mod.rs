@@ -2,6 +2,7 @@
 
 mod archive;
 mod cache;
+mod cache_writer;
 mod commit;
 mod health;
 mod recover;
@@ -55,12 +56,14 @@ pub(crate) struct Disk {
     durable_bytes: AtomicU64,
     /// The queue of the commit thread, which the first write starts.
     committer: OnceLock<Option<commit::CommitQueue>>,
+    /// The queue of the thread that writes the cache, which the first such write starts.
+    cache_writer: Mutex<Option<cache_writer::CacheQueue>>,
     reserve: reserve::Reserve,
     archive: archive::PackArchive,
     cache: cache::ChunkCache,
     /// The most that the cache can take and still [leave enough free](Self::keep_free).
     cache_ceiling_bytes: AtomicU64,
-    pub health: health::DiskHealth,
+    pub health: Arc<health::DiskHealth>,
 }
 
 impl Disk {
@@ -94,7 +97,8 @@ impl Disk {
             unscanned: Mutex::default(),
             durable_bytes: AtomicU64::new(0),
             committer: OnceLock::new(),
-            health: health::DiskHealth::default(),
+            cache_writer: Mutex::default(),
+            health: Arc::default(),
         };
         disk.retry_unscanned();
         disk.cache.shrink_to(disk.cache_limit_bytes());
@@ -241,14 +245,15 @@ impl Disk {
         if let Some(bytes) = extent.read_without_waiting() {
             return Some(bytes.into());
         }
+        let health = self.health.clone();
         // A blocking thread that a guest's thread started would inherit its low priority.
-        let read = async { spawn_blocking(move || extent.read()).await };
+        let read = async { spawn_blocking(move || health.watch_other(|| extent.read())).await };
         Some(self.runtime.spawn(read).await.ok()?.ok()?.ok()?.into())
     }
 
     /// Caches verified chunks by their hashes, or other values of no more than a chunk's size, if
     /// there is room. It blocks.
-    pub fn cache(&self, values: &[(Hash, Bytes)]) {
+    fn cache(&self, values: &[(Hash, Bytes)]) {
         self.cache.insert(values, self.cache_limit_bytes());
     }
 

@@ -12,7 +12,7 @@ impl StoreNode {
         let (health, tuning) = (&self.disk.health, self.cluster.tuning);
         let report_all = || self.report_copies_now(self.disk.pack_ids());
         loop {
-            health.until_failed(tuning.patience() / 4).await;
+            health.until_failed().await;
             tracing::error!("the store's disk has failed or hangs, so its copies no longer count");
             report_all();
             while health.has_failed() {

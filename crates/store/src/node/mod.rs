@@ -100,6 +100,7 @@ struct StoreNode {
 
 impl Store {
     /// Finds the packs in the store's folder, and starts checking them in the background.
+    /// The caller's runtime watches for a disk that hangs, so nothing should block there.
     pub fn open(config: StoreConfig, wiring: Wiring) -> io::Result<Self> {
         let StoreConfig { dir, budget_bytes, copies, me, tuning } = config;
         let Wiring { network, shards, runtime, partners, proxy, down, leading, kv } = wiring;
@@ -145,6 +146,8 @@ impl Store {
         let saver = node.clone();
         upkeep.spawn_on(async move { saver.quota_meters.save_forever().await }, &runtime);
         upkeep.spawn_on(node.clone().watch_disk(), &runtime);
+        let watcher = tokio::runtime::Handle::try_current().unwrap_or_else(|_| runtime.clone());
+        upkeep.spawn_on(node.disk.clone().watch_for_hangs(tuning.patience() / 4), &watcher);
         upkeep.spawn_on(node.clone().repair_while_leading(leading.clone()), &runtime);
         upkeep.spawn_on(node.clone().collect_while_leading(leading), &runtime);
         Ok(Self { node, _upkeep: Arc::new(upkeep) })
@@ -181,6 +184,11 @@ impl Store {
     /// Whether the disk has failed or hangs, and has not yet been seen to work again.
     pub fn has_disk_failed(&self) -> bool {
         self.node.disk.health.has_failed()
+    }
+
+    /// Runs `work`, which may wait for the node's disk, so that a hang of that disk is noticed.
+    pub async fn test_disk_during<T>(&self, work: impl Future<Output = T>) -> T {
+        self.node.disk.test_during(work).await
     }
 
     /// The packs that this node has recently failed to find, grouped by writer.

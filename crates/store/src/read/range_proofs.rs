@@ -143,7 +143,7 @@ impl RangeProofs {
                 self.enqueue(ProofPeer::Holder(holder), request);
             }
         }
-        self.deliver(proxy, answered, range_proofs);
+        self.deliver(proxy, answered, range_proofs).await;
     }
 
     fn enqueue(self: &Arc<Self>, peer: ProofPeer, request: ProofRequest) {
@@ -173,7 +173,7 @@ impl RangeProofs {
             };
             let call = FetchRangeProofs(requests.iter().map(request).collect());
             match self.records.cluster.try_shortcut(holder, &call).await {
-                Some(range_proofs) => self.deliver(holder, requests, range_proofs),
+                Some(range_proofs) => self.deliver(holder, requests, range_proofs).await,
                 None => return drop(self.queues.lock().remove(&peer)),
             }
         }
@@ -190,7 +190,7 @@ impl RangeProofs {
         Some(requests)
     }
 
-    fn deliver(
+    async fn deliver(
         &self,
         holder: SocketAddr,
         requests: Vec<ProofRequest>,
@@ -208,8 +208,8 @@ impl RangeProofs {
             let encoded = postcard::to_stdvec(&proof).map(Bytes::from);
             verified.extend(encoded.map(|it| (disk_key(&node, &range), it)));
         }
-        if let Some(disk) = self.records.disk().filter(|_| !verified.is_empty()) {
-            disk.cache(&verified);
+        if let Some(disk) = self.records.disk() {
+            disk.write_to_cache(verified).await;
         }
     }
 }

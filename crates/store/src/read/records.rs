@@ -220,12 +220,8 @@ impl Records {
                 fetch.await
             }
         };
-        if let Some((disk, _)) = self.local.clone().filter(|_| !chunks.is_empty()) {
-            // A small write only reaches the page cache, and costs less than waking a thread for it.
-            match is_large {
-                true => _ = tokio::task::spawn_blocking(move || disk.cache(&chunks)).await,
-                false => disk.cache(&chunks),
-            }
+        if let Some(disk) = self.disk() {
+            disk.write_to_cache(chunks).await;
         }
         let mut flights = self.flights.lock();
         links.iter().for_each(|it| _ = flights.under_way.remove(&key(it)));

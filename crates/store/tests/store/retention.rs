@@ -261,3 +261,25 @@ async fn garbage_goes_while_a_job_is_unreadable_and_all_that_it_needs_stays() {
     eventually("it is shown", async || problems().contains("1 finished jobs")).await;
     assert!(rig.client().unlisted_packs(&[]).await.is_err(), "what is unknown is not safe");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_write_to_the_cache_that_hangs_fails_the_disk_and_stops_no_read() {
+    let mut rig = Rig::new(4, QUICK);
+    rig.stop(3);
+    let mut objects = Vec::new();
+    for seed in 0..40 {
+        objects.push(rig.client().put_bytes(data(seed, 20_000)).await.unwrap().object);
+    }
+    rig.start(3);
+    // To open a FIFO for writing blocks until it has a reader.
+    let index = rig.dir(3).join("cache/1.index-v1");
+    std::fs::create_dir_all(index.parent().unwrap()).unwrap();
+    rustix::fs::mkfifoat(rustix::fs::CWD, &index, rustix::fs::Mode::RWXU).unwrap();
+    let store = rig.store(3);
+    for (seed, object) in (0..).zip(&objects) {
+        assert!(store.read(object, 0..20_000).await.unwrap() == data(seed, 20_000));
+    }
+    eventually("the hang is noticed", async || store.has_disk_failed()).await;
+    let _reader = std::fs::File::open(index).unwrap();
+    eventually("the disk works again", async || !store.has_disk_failed()).await;
+}
