@@ -3,10 +3,11 @@
 use std::{path::PathBuf, time::Duration};
 
 use anyhow::{Context as _, Result, ensure};
-use kiln_client::{ClusterFile, NodeStatus};
+use kiln_client::{ClusterFile, NodeStatus, Settings, resolve};
 use kiln_net::{Identity, Role};
 use kiln_node::{NodeConfig, write_private};
 use kiln_protocol::GetConfig;
+use kiln_types::FIRST_OPERATOR;
 use serde_json::json;
 use tokio::time::{Instant, sleep};
 
@@ -16,7 +17,7 @@ use super::{
     plan,
     up::LOCAL_MACHINE,
 };
-use crate::{Context, units};
+use crate::{Context, output::note, units};
 
 const RETRY_GAP: Duration = Duration::from_millis(200);
 
@@ -134,11 +135,39 @@ pub async fn add_user(context: &Context, folder: &ClusterFolder, args: UserArgs)
     ensure!(!ClusterFile::path(&output).exists(), "{dir} is in use; choose another folder");
     let authority = folder.authority()?;
     let role = if operator { Role::Operator } else { Role::User };
-    let identity = context.connect_to(folder.path()).await?.enrol(&name, role).await?;
+    let identity = enrol_person(context, folder, &name, role).await?;
     let credential = authority.issue_for(&identity.lasting(valid_for))?;
     let file = ClusterFile { credential: CREDENTIAL_FILE.into(), nodes: Vec::new(), ..file };
     write_private(&output.join(CREDENTIAL_FILE), credential.pem())?;
     write_private(&ClusterFile::path(&output), &serde_json::to_string_pretty(&file)?)?;
     let next = format!("Give {dir} to {name}, who should point KILN_CLUSTER at it.");
     context.print(json!({ "user": name, "dir": output.to_string_lossy() }), next)
+}
+
+/// The authority's key is enough for this, so that its holder can get back a cluster whose last
+/// operator's credential has been revoked or lost.
+async fn enrol_person(
+    context: &Context,
+    folder: &ClusterFolder,
+    name: &str,
+    role: Role,
+) -> Result<Identity> {
+    let file = folder.read()?;
+    match async { context.connect_to(folder.path()).await?.enrol(name, role).await }.await {
+        Err(error) if context.credential.is_none() && error.code() == "revoked" => {}
+        Err(_)
+            if context.credential.is_none() && !folder.path().join(&file.credential).exists() => {}
+        enrolled => return Ok(enrolled?),
+    }
+    note("this folder's credential is revoked or missing, so the authority's key stands in for it");
+    // No revocation reaches this generation, so the credential must never be saved.
+    let first = Identity::new(FIRST_OPERATOR, Role::Operator)?;
+    let stand_in = Identity { generation: u32::MAX, is_endorsed: true, ..first };
+    let settings = Settings {
+        contacts: file.contacts.iter().filter_map(|it| resolve(it).ok()).collect(),
+        shards: file.shards.len() as u16,
+        credential: folder.authority()?.issue_for(&stand_in)?,
+        max_wait: context.timeout,
+    };
+    Ok(context.connect_with(folder.path(), settings).await?.enrol(name, role).await?)
 }

@@ -116,6 +116,20 @@ fn a_revoke_that_fails_records_nothing_and_fails_again() {
 }
 
 #[test]
+fn the_authoritys_key_makes_an_operator_when_the_folders_own_is_revoked_or_lost() {
+    let cluster = Cluster::start();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let revoke = |by: &Person, name: &str| {
+        let subject = Principal::Person(name.into());
+        runtime.block_on(async { by.connect().await.revoke(subject).await }).unwrap();
+    };
+    revoke(&add_user(&cluster, "bob --operator"), "operator");
+    revoke(&add_user(&cluster, "root --operator"), "bob");
+    fs::remove_file(cluster.dir.join("operator.pem")).unwrap();
+    revoke(&add_user(&cluster, "toor --operator"), "root");
+}
+
+#[test]
 fn no_user_can_take_the_first_operators_name() {
     let cluster = Cluster::start();
     let add = format!("cluster add-user operator -o {}", cluster.path("namesake"));
