@@ -22,6 +22,9 @@ pub struct ReplicaStatus {
     pub leader: Option<SocketAddr>,
     /// The shard's replicas, as far as it knows.
     pub members: Vec<MemberStatus>,
+    /// The term and index of an entry of its log that is no older than that list. Of two lists,
+    /// the one with the greater is the newer.
+    pub members_as_of: Option<(u64, u64)>,
     /// Whether it leads a change of members that has not committed. Until it has, an election may
     /// need a majority of the old members too, of whom one is already gone.
     pub is_changing_members: bool,

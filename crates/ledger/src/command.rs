@@ -37,6 +37,8 @@ pub enum LedgerCommand {
     Sweep(JobId),
     /// Replaces some finished jobs by the segment of the store that they have been written to.
     Archive(Box<Archival>),
+    /// Remembers which job `key` names, as a `Submit` of `job` would, but never starts one.
+    NoteRepeat { job: JobId, key: Option<JobKey>, user: Arc<str> },
     /// Removes a finished job. The tombstone that records this counts against `user`'s limit.
     Delete { job: JobId, user: Arc<str> },
     /// Moves the retention clock on to `now`, and expires the jobs that have been archived for `keep`.

@@ -83,6 +83,7 @@ impl Ledger {
             LedgerCommand::Cancel { task } => self.end(task, Outcome::Cancelled),
             LedgerCommand::Sweep(job) => self.sweep(job),
             LedgerCommand::Archive(archival) => self.archive_jobs(*archival),
+            LedgerCommand::NoteRepeat { job, key, user } => self.note_repeat(job, key, user),
             LedgerCommand::Delete { job, user } => self.delete(job, user),
             LedgerCommand::Expire { now, keep } => self.expire(now, keep),
             LedgerCommand::Drain { node, draining, version } => {
@@ -135,7 +136,7 @@ impl Ledger {
     /// Returns the existing job that has this id or key. A submit that finds one starts no new job.
     pub fn find_job(&self, id: JobId, key: Option<JobKey>) -> Option<JobId> {
         let named = key.and_then(|key| self.keys.get(&key).copied());
-        [id].into_iter().chain(named).find(|&job| self.has_job(job))
+        [id].into_iter().chain(self.found_by(id)).chain(named).find(|&job| self.has_job(job))
     }
 
     /// Returns a task, if its job is live or recent.

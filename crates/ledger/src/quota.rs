@@ -111,7 +111,7 @@ impl Ledger {
     /// Whether a submit would make a new job now.
     pub fn would_accept(&self, job: &Submission) -> bool {
         self.find_job(job.job, job.key).is_none()
-            && self.gone(job.job).is_none()
+            && self.gone_for_submit(job.job).is_none()
             && self.check_submission(job).is_ok()
     }
 }

@@ -14,6 +14,9 @@ const REMEMBERED_INCARNATIONS: usize = 16;
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Roster {
     members: BTreeMap<NodeId, RosterMember>,
+    /// `draining` and `drain_version` of the nodes that are not members. An operator may drain a node
+    /// that has joined only other shards.
+    outsiders: BTreeMap<NodeId, (bool, u64)>,
 }
 
 /// One node.
@@ -73,6 +76,12 @@ impl Roster {
     /// The member with this id, whatever its incarnation.
     pub fn member(&self, id: NodeId) -> Option<&RosterMember> {
         self.members.get(&id)
+    }
+
+    /// Whether a node is draining, and how many times that has been set. It need not be a member.
+    pub fn drain_state(&self, id: NodeId) -> (bool, u64) {
+        let as_member = self.member(id).map(|it| (it.draining, it.drain_version));
+        as_member.or_else(|| self.outsiders.get(&id).copied()).unwrap_or_default()
     }
 
     /// The member, if `node` is its latest incarnation.
@@ -136,11 +145,12 @@ impl Roster {
     }
 
     pub(crate) fn admit(&mut self, info: NodeInfo) {
+        let (draining, drain_version) = self.outsiders.remove(&info.node.id).unwrap_or_default();
         let member = self.members.entry(info.node.id).or_insert_with(|| RosterMember {
             info: info.clone(),
             liveness: Liveness::Up,
-            draining: false,
-            drain_version: 0,
+            draining,
+            drain_version,
             attempts: BTreeSet::new(),
             restarts: Restarts::default(),
             past: VecDeque::new(),
@@ -180,16 +190,25 @@ impl Roster {
     }
 
     pub(crate) fn set_draining(&mut self, id: NodeId, draining: bool, version: u64) {
-        if let Some(member) = self.member_mut(id).filter(|it| it.drain_version == version) {
-            (member.draining, member.drain_version) = (draining, version + 1);
+        if self.drain_state(id).1 != version {
+            return;
+        }
+        match self.member_mut(id) {
+            Some(member) => (member.draining, member.drain_version) = (draining, version + 1),
+            None => _ = self.outsiders.insert(id, (draining, version + 1)),
         }
     }
 
     /// A member that is down has no attempts, so no task is forgotten with it.
     pub(crate) fn forget(&mut self, id: NodeId) {
-        if self.member(id).is_some_and(|member| member.liveness != Liveness::Up) {
-            self.members.remove(&id);
+        if self.member(id).is_some_and(|member| member.liveness == Liveness::Up) {
+            return;
         }
+        // The version stays, or a late copy of the drain would catch the next node of that name.
+        if let (_, version @ 1..) = self.drain_state(id) {
+            self.outsiders.insert(id, (false, version));
+        }
+        self.members.remove(&id);
     }
 
     pub(crate) fn member_mut(&mut self, id: NodeId) -> Option<&mut RosterMember> {

@@ -24,7 +24,7 @@ pub(crate) const MAX_CANCELLED_CHILDREN: usize = if cfg!(test) { 250 } else { 25
 impl Ledger {
     pub(crate) fn submit(&mut self, submission: Submission) {
         if !self.would_accept(&submission) {
-            return;
+            return self.note_repeat(submission.job, submission.key, submission.user);
         }
         let Submission { job: id, key, user, spec, reuse, default_quota_bytes, stand_ins } =
             submission;

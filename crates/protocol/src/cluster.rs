@@ -106,7 +106,7 @@ pub enum Liveness {
 pub struct DrainNode {
     /// The shard. Each keeps its own roster, so an operator tells them all.
     pub shard: ShardId,
-    /// The node. One that the shard does not know is left alone.
+    /// The node. One that has not joined the shard yet is draining when it does.
     pub node: NodeId,
     /// What to do.
     pub step: DrainStep,

@@ -117,6 +117,7 @@ fn replicas_that_cannot_reach_each_other_are_not_said_to_be_catching_up() {
         term: 0,
         leader: None,
         members: Vec::new(),
+        members_as_of: None,
         is_changing_members: false,
         has_spare_replica: false,
         is_alone: false,

@@ -166,10 +166,13 @@ impl ReplicaSurvey {
         ShardId::all(self.shard_count)
     }
 
-    /// The members of `shard`, in order of address. A leader's list is trusted over the others'.
+    /// The members of `shard`, in order of address. A leader's list is trusted over the others', and
+    /// then the newest: a replica that was replaced while it was away still lists those of its day.
     pub fn members(&self, shard: ShardId) -> Vec<ShardMember<'_>> {
         let heard = self.replicas.values().filter(|replica| replica.shard == shard);
-        let lists = self.leader(shard).map_or_else(|| heard.collect(), |leader| vec![leader]);
+        let latest = heard.clone().filter_map(|it| it.members_as_of).max();
+        let newest = heard.filter(|it| it.members_as_of == latest);
+        let lists = self.leader(shard).map_or_else(|| newest.collect(), |leader| vec![leader]);
         let listed = lists.into_iter().flat_map(|replica| &replica.members);
         let by_node = BTreeMap::from_iter(listed.map(|member| (member.node, member)));
         let running_count =
@@ -276,4 +279,32 @@ impl ReplicaSurvey {
         }
         problems
     }
+}
+
+#[test]
+fn a_replica_that_was_replaced_long_ago_does_not_add_its_members() {
+    let mut survey = ReplicaSurvey::default();
+    for (name, members, index) in [("c", "abc", 10), ("d", "def", 90), ("e", "def", 80)] {
+        let member = |letter: char| {
+            let address = ([10, 0, 0, letter as u8], 1).into();
+            let node = NodeId::from_name(&letter.to_string());
+            MemberStatus { node, address, latest_address: address, voter: true, silence: None }
+        };
+        let status = ReplicaStatus {
+            shard: ShardId(0),
+            node: NodeId::from_name(name),
+            role: ReplicaRole::Recovering,
+            term: 0,
+            leader: None,
+            members: members.chars().map(member).collect(),
+            members_as_of: Some((1, index)),
+            is_changing_members: false,
+            has_spare_replica: false,
+            is_alone: false,
+            trouble: None,
+        };
+        survey.replicas.insert((status.shard, status.node), status);
+    }
+    let members = Vec::from_iter(survey.members(ShardId(0)).iter().map(|it| it.node));
+    assert_eq!(members, ["d", "e", "f"].map(NodeId::from_name));
 }

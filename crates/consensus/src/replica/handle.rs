@@ -223,6 +223,7 @@ impl ReplicaHandle {
             term: 0,
             leader: None,
             members: describe(&self.peers, members, |_| None),
+            members_as_of: None,
             is_changing_members: false,
             has_spare_replica: false,
             is_alone: false,
@@ -234,12 +235,14 @@ impl ReplicaHandle {
             ReplicaPhase::Damaged(why) | ReplicaPhase::Failed(why, _) => {
                 status(ReplicaRole::Failed, &Membership::default(), Some(why))
             }
-            ReplicaPhase::Recovering { progress, reason, .. } => {
-                status(ReplicaRole::Recovering, &progress.members, reason)
-            }
+            ReplicaPhase::Recovering { progress, reason, .. } => ReplicaStatus {
+                members_as_of: progress.last.map(position),
+                ..status(ReplicaRole::Recovering, &progress.members, reason)
+            },
             ReplicaPhase::Running(running) => {
-                let (state, leader, members) = running
-                    .metric(|it| (it.state, it.current_leader, it.membership_config.clone()));
+                let (state, leader, members, applied) = running.metric(|it| {
+                    (it.state, it.current_leader, it.membership_config.clone(), it.last_applied)
+                });
                 let role = match state {
                     _ if running.is_behind() => ReplicaRole::Recovering,
                     ServerState::Leader => ReplicaRole::Leader,
@@ -263,6 +266,7 @@ impl ReplicaHandle {
                     term: running.metric(|it| it.current_term),
                     leader,
                     members: describe(&self.peers, members.membership(), silence),
+                    members_as_of: (*members.log_id()).max(applied).map(position),
                     is_changing_members,
                     has_spare_replica: self.has_spare_replica(members.membership()),
                     is_alone: is_out_of_touch && running.is_alone.load(Relaxed),
@@ -271,6 +275,10 @@ impl ReplicaHandle {
             }
         })
     }
+}
+
+fn position(entry: crate::raft::LogId) -> (u64, u64) {
+    (entry.leader_id.term, entry.index)
 }
 
 /// Only with an even number of voters does half of them meet every majority.

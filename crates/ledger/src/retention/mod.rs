@@ -50,6 +50,9 @@ pub(crate) struct FinishedJobs {
     pub(crate) recent: RecentJobs,
     archive: JobArchive,
     tombstones: Tombstones,
+    /// The ids of the submits whose key found a job. They have a limit of their own, so that they
+    /// push out no deleted job.
+    repeats: Tombstones,
     /// The key at which the search for stale keys continues.
     swept_key: Option<JobKey>,
     #[serde(skip)]
@@ -94,8 +97,31 @@ impl Ledger {
     /// Besides telling a join what happened, this stops a late copy of a submit from running the job a
     /// second time, which could give its id another result.
     pub fn gone(&self, id: JobId) -> Option<JobGone> {
-        let deleted = self.retention.tombstones.contains(id).then_some(JobGone::Deleted);
+        let deleted = self.retention.tombstones.get(id).map(|_| JobGone::Deleted);
         deleted.or_else(|| self.archive().has_expired(id).then_some(JobGone::Expired))
+    }
+
+    /// Like [`Self::gone`], for the job that a submit with this id made, or found by its key.
+    pub fn gone_for_submit(&self, id: JobId) -> Option<JobGone> {
+        match self.found_by(id) {
+            Some(found) if self.has_job(found) => None,
+            Some(found) => self.gone(found).or(Some(JobGone::Expired)),
+            None => self.gone(id),
+        }
+    }
+
+    /// The job that the submit with this id found by its key.
+    pub(crate) fn found_by(&self, id: JobId) -> Option<JobId> {
+        self.retention.repeats.get(id)
+    }
+
+    /// Remembers which job a submit's key has found, if any. Otherwise a late copy of that submit
+    /// would start a job once the key is free.
+    pub(crate) fn note_repeat(&mut self, id: JobId, key: Option<JobKey>, user: Arc<str>) {
+        let is_new = self.found_by(id).is_none() && self.gone(id).is_none();
+        if let Some(found) = self.find_job(id, key).filter(|&found| is_new && found != id) {
+            self.retention.repeats.add(id, found, user, self.retention.clock);
+        }
     }
 
     /// The jobs that have left the ledger since the last call. A large one takes a second to free, which
@@ -126,9 +152,19 @@ impl Ledger {
             archive.expire_through(through, *clock);
             tombstones.remove_through(through);
             self.expire_recent(through);
+            self.expire_repeats(through);
         }
         self.remove_stale_entries(SWEEP_STEP);
         self.count_waits_for_archive();
+    }
+
+    /// A repeat is remembered for at least as long as the id of the job that it found.
+    fn expire_repeats(&mut self, through: Duration) {
+        for (id, found, user) in self.retention.repeats.remove_through(through) {
+            if self.has_job(found) || self.gone(found).is_some() {
+                self.retention.repeats.add(id, found, user, self.retention.clock);
+            }
+        }
     }
 
     /// Expires the jobs that the store has had no room for in all their time.
@@ -151,7 +187,7 @@ impl Ledger {
             None if self.retention.archive.remove(id) => {}
             None => return,
         }
-        self.retention.tombstones.add(id, user, self.retention.clock);
+        self.retention.tombstones.add(id, id, user, self.retention.clock);
     }
 
     /// Takes a job out of the ledger, if it is recent.

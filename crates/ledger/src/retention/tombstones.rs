@@ -1,4 +1,4 @@
-//! Remembers the ids of deleted jobs, for as long as a finished job is kept.
+//! Remembers ids that must start no job, for as long as a finished job is kept.
 
 use std::{sync::Arc, time::Duration};
 
@@ -14,7 +14,9 @@ const REMOVE_STEP: usize = 4_096;
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Tombstones {
     next_sequence: u64,
-    jobs: OrdSet<JobId>,
+    /// The job that each id stood for.
+    #[serde(deserialize_with = "kiln_types::decode_map")]
+    jobs: OrdMap<JobId, JobId>,
     #[serde(deserialize_with = "kiln_types::decode_map")]
     by_sequence: OrdMap<u64, Tombstone>,
     #[serde(deserialize_with = "kiln_types::decode_map")]
@@ -25,15 +27,15 @@ pub(super) struct Tombstones {
 struct Tombstone {
     job: JobId,
     user: Arc<str>,
-    deleted_at: Duration,
+    added_at: Duration,
 }
 
 impl Tombstones {
-    pub(super) fn add(&mut self, job: JobId, user: Arc<str>, deleted_at: Duration) {
+    pub(super) fn add(&mut self, job: JobId, meant: JobId, user: Arc<str>, added_at: Duration) {
         let sequence = self.next_sequence;
         self.next_sequence += 1;
-        self.jobs.insert(job);
-        self.by_sequence.insert(sequence, Tombstone { job, user: user.clone(), deleted_at });
+        self.jobs.insert(job, meant);
+        self.by_sequence.insert(sequence, Tombstone { job, user: user.clone(), added_at });
         let theirs = self.by_user.entry(user).or_default();
         theirs.insert(sequence);
         if let Some(&oldest) = theirs.get_min().filter(|_| theirs.len() > MAX_PER_USER) {
@@ -41,24 +43,25 @@ impl Tombstones {
         }
     }
 
-    pub(super) fn contains(&self, job: JobId) -> bool {
-        self.jobs.contains(&job)
+    pub(super) fn get(&self, job: JobId) -> Option<JobId> {
+        self.jobs.get(&job).copied()
     }
 
-    pub(super) fn remove_through(&mut self, time: Duration) {
-        let due = self.by_sequence.iter().take_while(|(_, it)| it.deleted_at <= time);
-        for sequence in Vec::from_iter(due.take(REMOVE_STEP).map(|(&sequence, _)| sequence)) {
-            self.remove(sequence);
-        }
+    /// Returns the ids that it removed, each with the job that it stood for and its user.
+    pub(super) fn remove_through(&mut self, time: Duration) -> Vec<(JobId, JobId, Arc<str>)> {
+        let due = self.by_sequence.iter().take_while(|(_, it)| it.added_at <= time);
+        let due = Vec::from_iter(due.take(REMOVE_STEP).map(|(&sequence, _)| sequence));
+        due.into_iter().filter_map(|sequence| self.remove(sequence)).collect()
     }
 
-    fn remove(&mut self, sequence: u64) {
-        let Some(Tombstone { job, user, .. }) = self.by_sequence.remove(&sequence) else { return };
-        self.jobs.remove(&job);
-        let Some(theirs) = self.by_user.get_mut(&user) else { return };
+    fn remove(&mut self, sequence: u64) -> Option<(JobId, JobId, Arc<str>)> {
+        let Tombstone { job, user, .. } = self.by_sequence.remove(&sequence)?;
+        let meant = self.jobs.remove(&job);
+        let theirs = self.by_user.get_mut(&user)?;
         theirs.remove(&sequence);
         if theirs.is_empty() {
             self.by_user.remove(&user);
         }
+        Some((job, meant?, user))
     }
 }

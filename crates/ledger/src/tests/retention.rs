@@ -154,7 +154,11 @@ fn a_key_finds_its_job_until_that_goes_and_an_id_is_not_used_twice() {
 
         rig.apply(removal);
         assert_eq!((rig.apply(submit(first)), rig.ledger.gone(first)), (vec![], Some(why)));
-        assert_eq!(rig.apply(submit(second)), [Effect::Ready(second.root())]);
+        // A late copy of the submit that found the first job starts nothing, but a new one does.
+        assert_eq!(rig.apply(submit(second)), []);
+        assert_eq!(rig.ledger.gone_for_submit(second), Some(why));
+        let third = id("ada", 3);
+        assert_eq!(rig.apply(submit(third)), [Effect::Ready(third.root())]);
     }
 }
 

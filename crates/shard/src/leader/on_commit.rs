@@ -86,7 +86,7 @@ impl Leader {
 
 /// What to tell the client whose submit has just been applied.
 fn submit_reply(state: &ShardState, job: Box<Submission>) -> SubmitReply {
-    if let Some(gone) = state.ledger.gone(job.job) {
+    if let Some(gone) = state.ledger.gone_for_submit(job.job) {
         return SubmitReply::Decided(Err(SubmitError::Gone(gone)));
     }
     let id = state.ledger.find_job(job.job, job.key).unwrap_or(job.job);

@@ -16,22 +16,18 @@ pub(super) async fn take_step(
     call: DrainNode,
 ) -> Result<Result<(), u64>, NotLeader> {
     let DrainNode { node, step, version, .. } = call;
-    let look = move |_: &Leader, state: &ShardState| {
-        state.ledger.roster().member(node).map(|it| (it.draining, it.drain_version))
-    };
+    let look = move |_: &Leader, state: &ShardState| state.ledger.roster().drain_state(node);
     match (step, inbox.ask_confirmed(look).await?) {
-        (DrainStep::Begin | DrainStep::Undo, Some((_, latest))) if latest != version => {
+        (DrainStep::Begin | DrainStep::Undo, (_, latest)) if latest != version => {
             return Ok(Err(latest));
         }
-        (DrainStep::Evict, Some((false, _))) => return Ok(Ok(())),
+        (DrainStep::Evict, (false, _)) => return Ok(Ok(())),
         _ => {}
     }
     inbox.call(|reply| LeaderCall::Drain { call, asker, reply }).await?;
     // The opposite step may have committed first, and the ledger then dropped this one.
     Ok(match (step, inbox.ask(look).await?) {
-        (DrainStep::Begin, Some((false, latest))) | (DrainStep::Undo, Some((true, latest))) => {
-            Err(latest)
-        }
+        (DrainStep::Begin, (false, latest)) | (DrainStep::Undo, (true, latest)) => Err(latest),
         _ => Ok(()),
     })
 }

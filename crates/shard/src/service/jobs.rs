@@ -89,6 +89,10 @@ async fn find_repeated(
     let Some(id) = inbox.ask(move |_, state| state.ledger.find_job(own_id, key)).await? else {
         return Ok(None);
     };
+    if id != own_id {
+        let command = Box::new(LedgerCommand::NoteRepeat { job: own_id, key, user: user.clone() });
+        inbox.call(|reply| LeaderCall::Commit { command, reply }).await?;
+    }
     let if_same = move |job: &Job, _| {
         let found = &job.tasks[0].spec;
         let (entrypoint, args) = (submit.entrypoint.clone(), submit.args.clone());

@@ -63,7 +63,8 @@ async fn an_expired_job_says_so_and_its_key_makes_a_new_one() {
         sleep(Duration::from_secs(1)).await;
     }
     assert_eq!(rig.call(&nightly(1)).await, Err(SubmitError::Gone(JobGone::Expired)));
-    assert_eq!(rig.call(&nightly(2)).await, Ok(nightly(2).job));
+    assert_eq!(rig.call(&nightly(2)).await, Err(SubmitError::Gone(JobGone::Expired)));
+    assert_eq!(rig.call(&nightly(3)).await, Ok(nightly(3).job));
 }
 
 #[tokio::test(start_paused = true)]

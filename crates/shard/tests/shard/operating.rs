@@ -24,6 +24,24 @@ async fn a_late_copy_of_a_drain_or_an_undrain_undoes_nothing() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_node_that_is_drained_before_it_joins_is_draining_unless_it_was_removed() {
+    use DrainStep::{Begin, Forget, Undo};
+    for (steps, is_draining) in [
+        (&[(Begin, 0)][..], true),
+        (&[(Begin, 0), (Undo, 1)], false),
+        (&[(Begin, 0), (Forget, 0), (Begin, 0)], false),
+    ] {
+        let (rig, node) = (Rig::start().await, NodeId::from_name("worker"));
+        for &(step, version) in steps {
+            _ = rig.peer.call(&DrainNode { shard: SHARD, node, step, version }).await.unwrap();
+        }
+        let _worker = rig.worker().await;
+        let roster = rig.call(&GetRoster { shard: SHARD }).await;
+        assert_eq!(roster.nodes[0].draining, is_draining, "{steps:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn no_job_on_a_later_page_ended_after_the_time_that_a_page_gives() {
     let rig = Rig::start().await;
     let mut worker = rig.worker().await;
