@@ -62,12 +62,30 @@ impl Ledger {
         if let Some(known) = known.filter(|known| known.incarnation != info.node.incarnation) {
             self.lose(known, Liveness::Crashed);
         }
+        self.settle_crash(info.node);
         let offers_less = self.roster.member(info.node.id).is_some_and(|known| {
             known.info.slots > 0 && !info.suits(&known.info.labels, known.info.memory_bytes)
         });
         self.roster.admit(info);
         if offers_less {
             self.refuse_unplaceable();
+        }
+    }
+
+    /// A node that refuses a connection is taken for crashed, but a firewall can refuse too. If the
+    /// same incarnation is back, the crash counts against no task.
+    fn settle_crash(&mut self, node: NodeRef) {
+        let Some(member) = self.roster.member_mut(node.id) else { return };
+        let accused = std::mem::take(&mut member.accused);
+        if member.info.node.incarnation != node.incarnation {
+            return;
+        }
+        for id in accused {
+            if self.outcome(id).is_none()
+                && let Some(task) = self.task_mut(id)
+            {
+                task.crashes = task.crashes.saturating_sub(1);
+            }
         }
     }
 
@@ -96,6 +114,9 @@ impl Ledger {
             task.crashes += u32::from(counts);
             let crashes = task.crashes;
             most_crashes = most_crashes.max(Some(crashes));
+            if counts && let Some(member) = self.roster.member_mut(node.id) {
+                member.accused.push(attempt.task);
+            }
             if counts && crashes >= MAX_CRASHES && self.is_to_blame(attempt.task, node) {
                 let message = format!("{crashes} nodes in a row died while running this task");
                 self.end(attempt.task, Failure::new(FailureKind::KillsNodes, message).into());

@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use kiln_protocol::Liveness;
-use kiln_types::{AttemptId, Incarnation, NodeId, NodeInfo, NodeRef, Options, Receipt, Refusal};
+use kiln_types::{
+    AttemptId, Incarnation, NodeId, NodeInfo, NodeRef, Options, Receipt, Refusal, TaskId,
+};
 use serde::{Deserialize, Serialize};
 
 /// A process that has been replaced is turned away for this many restarts of its node, even if it is
@@ -35,6 +37,8 @@ pub struct RosterMember {
     pub attempts: BTreeSet<AttemptId>,
     /// Its recent restarts.
     pub restarts: Restarts,
+    /// If it is taken for crashed, the tasks that this has counted against.
+    pub(crate) accused: Vec<TaskId>,
     /// Its earlier incarnations, newest first. None of them may join again.
     past: VecDeque<Incarnation>,
 }
@@ -153,6 +157,7 @@ impl Roster {
             drain_version,
             attempts: BTreeSet::new(),
             restarts: Restarts::default(),
+            accused: Vec::new(),
             past: VecDeque::new(),
         });
         if member.info.node.incarnation != info.node.incarnation {

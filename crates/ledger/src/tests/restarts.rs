@@ -435,3 +435,20 @@ fn a_task_that_kills_nodes_fails_even_if_it_never_runs_alone() {
         assert!(rig.ledger.outcome(JOB.root()).is_some());
     }
 }
+
+#[test]
+fn a_crash_counts_against_no_task_if_the_same_process_comes_back() {
+    for has_restarted in [false, true] {
+        let mut rig = Rig::new();
+        let mut info = node(0);
+        for times in 1..=10 {
+            let attempt = rig.assign(JOB.root(), 0);
+            rig.send_event(attempt, Action::StandBy(false));
+            let liveness = kiln_protocol::Liveness::Crashed;
+            rig.apply(LedgerCommand::Lose { node: info.node, liveness });
+            info = if has_restarted { restarted(info, times) } else { info };
+            rig.apply(LedgerCommand::Join(info.clone()));
+        }
+        assert_eq!(rig.ledger.outcome(JOB.root()).is_some(), has_restarted);
+    }
+}
