@@ -328,3 +328,13 @@ fn jobs_under_load_end_rightly_while_two_disks_at_a_time_are_wiped() {
     });
     assert!(has_lost_something, "nothing was lost, so nothing was tested");
 }
+
+#[test]
+fn a_recomputation_needs_no_room_in_the_quota() {
+    let gated = Gated::start(|cluster| {
+        cluster.kiln(&["quota", "ada", &(the_part().len() * 3 / 2).to_string()]).ok();
+        "have_part_published true --user ada".into()
+    });
+    gated.wipe_stores_and_open_gate();
+    assert!(gated.cluster.get(&gated.join()["published"]["part"]) == the_part());
+}
