@@ -36,7 +36,6 @@ It does not help, and the task that needs the data fails as before, after six at
 - the result's handles differ;
 - the handles are the same but the task wrote in another order, and the data is reached through a tree. An object that is
   read or returned by its own handle is still found, by its name;
-- it [cut its packs](bugs/scatter-parent-cannot-be-recomputed.md) over 16,384 times, or published [small blobs that had been spilled](bugs/gatherer-of-small-blobs-cannot-be-recomputed.md);
 - the data is a module, an upload, an argument that a running parent wrote, or a part of a reused result that another task wrote.
 
 ## Names that children publish

@@ -24,6 +24,11 @@ impl RunId {
     /// Nothing that outlasts their job leads to them.
     pub const TEMPORARY: Self = Self(NonZeroU64::MAX);
 
+    /// The run that has this hash.
+    pub fn of(hash: [u8; 32]) -> Option<Self> {
+        NonZeroU64::new(u64::from_le_bytes(std::array::from_fn(|at| hash[at]))).map(Self)
+    }
+
     /// All of a user's uploads that are charged after one recount has begun, and before the next,
     /// count as one attempt of this run.
     pub(crate) fn of_uploads(round: u64) -> Self {

@@ -338,3 +338,8 @@ fn a_recomputation_needs_no_room_in_the_quota() {
     gated.wipe_stores_and_open_gate();
     assert!(gated.cluster.get(&gated.join()["published"]["part"]) == the_part());
 }
+
+#[test]
+fn a_task_that_gathers_and_publishes_many_small_blobs_is_computed_again() {
+    assert_is_computed_again("publish_small");
+}

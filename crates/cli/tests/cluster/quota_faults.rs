@@ -154,3 +154,27 @@ fn a_handle_is_not_called_unknown_while_a_job_that_may_have_it_is_unreadable() {
     let (succeeded, answer) = cluster.kiln(&["get", &handle, "-o", &cluster.path("out")]).finish();
     assert!(!succeeded && answer.contains("jobs that can be read"), "{answer}");
 }
+
+#[test]
+fn a_task_whose_result_is_refused_keeps_its_log() {
+    let cluster = Cluster::start();
+    cluster.kiln(&["quota", "ada", "1kB"]).ok();
+    let failed = cluster.run("make_part true --user ada").fails("over_quota");
+    assert!(cluster.kiln(&["logs", &text(&failed["job"])]).finish().1.contains("making the part"));
+}
+
+#[test]
+fn a_record_that_does_not_fit_in_the_quota_takes_none_of_it() {
+    let cluster =
+        Cluster::start_with("--set store.hold_ms=1000 --set history.archive_every_ms=600");
+    // The result takes 4 MB, and so does the record.
+    cluster.kiln(&["quota", "ada", "7500kB"]).ok();
+    cluster.run("gather_small --user ada").ok();
+    let mut calm_since = Instant::now();
+    wait_until("no garbage is charged for five periods", || {
+        if usage(&cluster, "ada", "recent_bytes") > 1_000_000 {
+            calm_since = Instant::now();
+        }
+        calm_since.elapsed().as_secs() >= 5
+    });
+}

@@ -101,17 +101,6 @@ impl AttemptHost {
         Ok(())
     }
 
-    /// Like [`Self::unspill`], but moves them to the attempt's own packs, since there may be many.
-    pub(crate) async fn unspill_outputs(&self, outputs: &mut [Object]) -> Result<(), StoreError> {
-        let Some(spilled) = self.buffers.spilled.get() else { return Ok(()) };
-        for output in outputs {
-            if spilled.unpack(output).await? {
-                *output = self.scratch.packed(output).await?;
-            }
-        }
-        Ok(())
-    }
-
     /// Awaits a read from the store, without a slot. If the data is lost, this asks for it to be recomputed.
     async fn fetch<T, F: Future<Output = Result<T, StoreError>>>(
         &self,
@@ -157,11 +146,10 @@ fn write_terms(attempt: &Attempt) -> WriteTerms {
     let terms = attempt.quota_terms();
     let run = postcard::to_stdvec(&(attempt.id().task, terms.own_restarts));
     let hash = blake3::hash(&run.expect("plain data always encodes"));
-    let run = u64::from_le_bytes(std::array::from_fn(|at| hash.as_bytes()[at]));
     // All that a recomputation leaves is its original's packs, which are charged already.
     let temporary = attempt.recomputes().map(|_| RunId::TEMPORARY);
     WriteTerms {
-        run: temporary.or(run.try_into().ok().map(RunId)),
+        run: temporary.or(RunId::of(hash.into())),
         accepted_quota_bytes: terms.default_bytes,
         is_speculative: terms.is_speculative,
     }

@@ -224,7 +224,11 @@ async fn store_results(
 ) -> Result<AttemptReport, StoreError> {
     // All of these stay in memory until the report is sent, and there are two copies of the names
     // and the log.
-    let names_bytes: usize = published.iter().map(Publication::size_bytes).sum();
+    let is_small = |it: &&Publication| it.object.handle.len_bytes <= MAX_INLINE_BYTES as u64;
+    let unspilled =
+        published.iter().filter(is_small).filter(|it| !matches!(it.object.home, Home::Inline(_)));
+    let unspilled = unspilled.map(|it| it.object.handle.len_bytes as usize);
+    let names_bytes: usize = published.iter().map(Publication::size_bytes).chain(unspilled).sum();
     let held_bytes = outcome.size_bytes() + 2 * (names_bytes + log.len());
     host.attempt.set_memory(held_bytes as u64);
     let mut report = AttemptReport::from(outcome);
@@ -243,8 +247,8 @@ async fn store_results(
         let (names, mut outputs): (Vec<_>, Vec<_>) =
             published.into_iter().map(|it| (it.name, it.object)).unzip();
         let mut result = Payload::clone(payload);
-        host.unspill(result.objects.iter_mut().collect()).await?;
-        host.unspill_outputs(&mut outputs).await?;
+        // Which blobs were spilled depends on timing, so it must not decide what goes in which pack.
+        host.unspill(result.objects.iter_mut().chain(&mut outputs).collect()).await?;
         host.scratch.spill(result.excess_inline_blobs(), durability).await?;
         let ((objects, receipts), (outputs, output_receipts), staged) = tokio::try_join!(
             host.scratch.persist(&result.objects, durability),

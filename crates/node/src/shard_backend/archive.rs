@@ -4,8 +4,8 @@ use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use kiln_shard::{BlobError, BlobStore, StoredBlob};
-use kiln_store::{Durability, Store, StoreError};
-use kiln_types::Object;
+use kiln_store::{Durability, RunId, Store, StoreError, WriteTerms};
+use kiln_types::{JobId, Object};
 use tokio::{
     runtime,
     task::{JoinError, JoinSet},
@@ -20,12 +20,24 @@ pub(crate) struct SegmentStore {
 
 #[async_trait::async_trait]
 impl BlobStore for SegmentStore {
-    async fn write(&self, owner: Option<Arc<str>>, bytes: Bytes) -> Result<StoredBlob, BlobError> {
-        let scratch = owner.map_or_else(|| self.store.scratch(), |it| self.store.scratch_for(it));
+    async fn write(
+        &self,
+        owner: Option<Arc<str>>,
+        first: JobId,
+        bytes: Bytes,
+    ) -> Result<StoredBlob, BlobError> {
+        let store = self.store.clone();
+        let scratch = owner.clone().map_or_else(|| store.scratch(), |it| store.scratch_for(it));
+        let run = RunId::of(blake3::derive_key("kiln 2027-01 segment", &first.0));
+        scratch.set_terms(WriteTerms { run, ..WriteTerms::default() });
         // This write must not wait for disk space, because other users' segments are queued behind
         // it.
         scratch.stop_waiting_for_room();
         self.on_bulk(async move {
+            // The start of a segment that does not fit would take the rest of the quota at each try.
+            if let Some(owner) = owner {
+                store.check_room(&owner, bytes.len() as u64).await?;
+            }
             let mut writer = scratch.writer();
             writer.write(&bytes).await?;
             let blob = [writer.finish().await?];

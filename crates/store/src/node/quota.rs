@@ -331,6 +331,19 @@ fn save(path: &Path, saved: &Saved) -> io::Result<()> {
 }
 
 impl Store {
+    /// Fails if a blob of `len_bytes` would not fit in the user's quota. It passes if shard 0 is slow
+    /// to say, since each pack is checked anyway.
+    pub async fn check_room(&self, user: &str, len_bytes: u64) -> Result<()> {
+        // Merkle nodes and manifests take far less than this.
+        let size_bytes = len_bytes + len_bytes / 32;
+        match timeout(RENEWAL_WAIT, self.node.cluster.catalog.statement(user)).await {
+            Ok(Ok(statement)) => {
+                statement.room_after(size_bytes).map(drop).map_err(StoreError::OverQuota)
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// The user's quota if it is the default, and otherwise zero. A job that is accepted now is held
     /// to no less than that, whatever other users go on to store.
     pub async fn default_quota_bytes(&self, user: &Arc<str>) -> u64 {

@@ -18,8 +18,8 @@ use super::{
 };
 use crate::{cluster::facts, error::Result};
 
-/// A task that has cut its packs more often than this may not be able to restore its last ones.
-const MAX_CUTS: usize = 16_384;
+/// Each cut is for a child, and no job has this many tasks. They still fit in a report.
+const MAX_CUTS: usize = 1 << 20;
 
 /// Where an attempt's packs were sealed early, because a child needed what was in them. That depends
 /// on timing, so a recomputation must be told. A cut is the number of writing steps before it.
@@ -174,4 +174,20 @@ fn as_replacement(
         }
     }
     None
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_parent_that_cuts_a_pack_for_each_of_a_million_children_can_report_them_all() {
+        let mut cuts = Cuts { steps: 1 << 30, ..Cuts::default() };
+        for _ in 0..1_000_000 {
+            cuts.step();
+            cuts.note();
+        }
+        assert_eq!(cuts.made.len(), 1_000_000);
+        assert_eq!(kiln_protocol::session::too_large_to_log(&cuts.made), None);
+    }
 }

@@ -188,13 +188,14 @@ async fn write_before(_deadline: kiln::Task<()>) -> Result<Blob> {
 }
 
 /// Has the task called `maker` make a tree, passes the gate, and gives it in another, at `made`.
-#[kiln::task(caps(spawn, write), grants(read, clock, join))]
+#[kiln::task(caps(spawn, write), grants(read, clock, join, publish))]
 async fn relay_made(maker: String) -> Result<Tree> {
     let made = match maker.as_str() {
         "scatter" => scatter(300).await?,
         "take_turns" => take_turns(100).await?,
         "nest" => nest().await?,
         "gather_small" => gather_small().await?,
+        "publish_small" => publish_small().await?,
         "wrap_twice" => wrap_twice().await?,
         "wrap_in_time" => wrap_in_time().await?,
         _ => have_tree_copied().await?,
@@ -230,12 +231,24 @@ async fn nest() -> Result<Tree> {
 /// Gathers more small blobs than its handles may hold. It joins them in another order on each run.
 #[kiln::task(caps(spawn, write, clock), memory = "16 MiB")]
 async fn gather_small() -> Result<Tree> {
+    Tree::from_paths(small_in_any_order().await?)
+}
+
+/// Publishes those blobs, always in the same order, and gives something else.
+#[kiln::task(caps(spawn, write, clock, publish), memory = "16 MiB")]
+async fn publish_small() -> Result<Tree> {
+    let blobs = std::collections::BTreeMap::from_iter(small_in_any_order().await?);
+    blobs.iter().try_for_each(|(name, blob)| kiln::publish(name, blob))?;
+    Tree::from_paths([("part", noise(0, 1_600_000)?)])
+}
+
+async fn small_in_any_order() -> Result<Vec<(String, Blob)>> {
     let children = Vec::from_iter((0..1000).map(|at| kiln::spawn(write_noise(at, 4_000))));
     let (first, mut blobs) = (time::monotonic().as_micros() as usize % 1000, Vec::new());
     for at in (first..1000).chain(0..first) {
         blobs.push((at.to_string(), children[at].clone().await?));
     }
-    Tree::from_paths(blobs)
+    Ok(blobs)
 }
 
 /// Makes 8 MB of small blobs, logs too much for the ledger, and gives nothing.
