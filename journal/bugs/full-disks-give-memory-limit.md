@@ -9,3 +9,4 @@
 its limit only for those, it fails with the store's reason: `over_quota`, or that the disks are full.
 
 **Test.** `small_blobs_that_do_not_fit_in_a_tasks_memory_wait_for_room` and `small_blobs_that_fit_in_neither_memory_nor_quota_fail_their_task_for_the_quota` in `crates/cli/tests/cluster/holds.rs`.
+Both were seen to fail with the fix switched off. The script holds, and so does its control.

@@ -11,4 +11,5 @@ copied to the attempt's packs ahead of the others, so a task that also publishes
 
 **Test.** `a_task_that_gathers_many_small_blobs_is_computed_again` in `crates/cli/tests/cluster/borrowing.rs`. It fails on a build from before the fix. The script now holds.
 
-**Still open.** A task that also publishes such blobs. No test shows it.
+**Later.** Published blobs are now put back in their handles too, which takes 4 MiB at most, so they are packed in the same order on every run. The test is
+`a_task_that_gathers_and_publishes_many_small_blobs_is_computed_again`, in the same file. It was seen to fail with the fix switched off.

@@ -11,3 +11,4 @@
 
 **Later.** An upload during a recount still counted twice. All of a user's uploads between two recounts are now tracked as one attempt, and each pack is reported with that attempt's run.
 The test is `an_upload_is_charged_once_whenever_a_recount_begins` in `crates/store/tests/store/quotas.rs`, with the real collector. It replaces one that was expected to fail, whose recount was made by hand.
+It was seen to fail with the fix switched off.

@@ -12,4 +12,4 @@ all that they refer to, and are charged to their writers. The rest is collected,
 and keeps everything while it is lost.
 
 **Test.** `garbage_goes_while_a_job_is_unreadable_and_all_that_it_needs_stays` in `crates/store/tests/store/retention.rs`, and `a_lost_segment_keeps_its_objects_and_says_so_until_an_operator_deletes_its_jobs`
-in `crates/shard/tests/shard/archive.rs`, which replaces one that asked for collection to stop. The script holds, and so does its control.
+in `crates/shard/tests/shard/archive.rs`, which replaces one that asked for collection to stop. Each was seen to fail with its part of the fix switched off. The script holds, and so does its control.

@@ -15,7 +15,8 @@ Storing the log regardless would have let any user store a megabyte a task for a
 **Later still.** That broke another promise, and a task that failed still kept only 4 KiB. One whose *result* was refused kept no log at all. Now a log that the store refuses goes
 whole in the ledger, as a blob that carries its own bytes, and no task fails for its log. No quota is overshot: it counts towards the user's live work, and their jobs that wait to be stored, which have
 limits of their own. It costs the shard's log up to 1 MiB for each such attempt, which was not measured. The last test above asked for the failure, and is replaced by
-`a_log_that_does_not_fit_in_the_quota_is_kept_whole_whatever_the_outcome`. `a_log_that_cannot_be_stored_does_not_fail_its_task` now asks for the whole log. The script holds, and so does its control.
+`a_log_that_does_not_fit_in_the_quota_is_kept_whole_whatever_the_outcome`. `a_log_that_cannot_be_stored_does_not_fail_its_task` now asks for the whole log, and `a_task_whose_result_is_refused_keeps_its_log` is new.
+All three were seen to fail with the fix switched off. The script holds, and so does its control.
 
 **Still open.** A task that has raised its limit on logs keeps only the last 1 MiB of a log that the store refuses, under a line that says why. Eight attempts' logs must fit in one reply.
 `a_refused_log_of_over_a_megabyte_is_kept_whole` in `crates/node/src/attempt/runner.rs` shows it, and is expected to fail.

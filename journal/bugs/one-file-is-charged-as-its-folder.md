@@ -10,3 +10,4 @@ So the whole folder is still charged until the compactor's next round. The rest 
 An output that takes up free data now has its links walked, and is charged only for the packs that it reaches. That walk was not measured, nor the eight bytes or so that shard 0's leader keeps for each needed root.
 
 **Test.** `one_file_of_a_spare_folder_is_not_charged_as_the_whole_folder` and `the_rest_of_a_spare_folder_is_evicted_although_one_file_is_needed` in `crates/store/tests/store/quotas.rs`.
+Both were seen to fail with the fix switched off. The script holds, and so does its control.

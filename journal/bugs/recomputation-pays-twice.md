@@ -7,4 +7,5 @@
 
 **Fix.** They count as temporary, and go in [the pool for garbage](eviction-for-another-user-fails-a-quota.md). They are charged only for what passes the user's share of that.
 
-**Test.** `what_two_attempts_wrote_counts_once_even_if_a_live_job_needs_both` in `crates/store/tests/store/quotas.rs`.
+**Test.** `a_recomputation_needs_no_room_in_the_quota` in `crates/cli/tests/cluster/borrowing.rs`.
+It was seen to fail with the fix switched off. The script holds, and so does its control.

@@ -11,3 +11,4 @@
 
 **Later.** A page that took over 15 s, or failed, ended the search of its shard, and the handle was called unknown. The search now goes on past records that cannot be read, until `--timeout`. If it had to leave any job out, it says
 that instead. So while one of a user's records is lost, a mistyped handle gives `unavailable`. The test is `a_handle_is_not_called_unknown_while_a_job_that_may_have_it_is_unreadable` in `crates/cli/tests/cluster/quota_faults.rs`.
+It was seen to fail with the fix switched off.

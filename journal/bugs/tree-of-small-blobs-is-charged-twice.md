@@ -10,4 +10,4 @@
 which is an eighth of the room if nobody else uses it. So users can now take up to a quarter of the room beyond their quotas, all together, for as long as such tasks run and three periods more.
 
 **Test.** `what_stands_in_for_an_attempts_memory_leaves_its_quota_to_its_result` in `crates/store/tests/store/quotas.rs`, and `all_users_temporary_writes_take_a_quarter_of_the_room_at_most` in `crates/catalog/src/accounts.rs`.
-The script holds, and so does its control.
+Each was seen to fail with its part of the fix switched off. The script holds, and so does its control.

@@ -3,10 +3,13 @@
 //! Once a period the collector does a *recount*, which charges each pack to its users afresh.
 //! Between recounts, nodes report what users write. All figures count one copy of the data.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+};
 
 use imbl::{OrdMap, OrdSet};
-use kiln_types::{FIRST_OPERATOR, PackId};
+use kiln_types::{FIRST_OPERATOR, PackId, WriterId};
 use serde::{Deserialize, Serialize};
 
 use crate::{AttemptWrites, Reply, RunId, attempts::TrackedAttempts};
@@ -92,6 +95,9 @@ pub struct Recounted {
     pub usage: StorageUsage,
     /// Their largest attempts that may still be writing, or whose garbage is still charged.
     pub attempts: Vec<AttemptWrites>,
+    /// How much of each of those is not in `usage`, or is there as a pin or a finished job's although
+    /// it was temporary.
+    pub unpaid_bytes: BTreeMap<WriterId, u64>,
     /// Whether some of those have been left out.
     pub has_more_attempts: bool,
     /// Their pins need no more than this of other users' data.
@@ -251,7 +257,7 @@ impl StorageAccount {
 
     fn end_recount(&mut self, found: &Recounted, looks_back: bool) {
         let is_complete = looks_back && !found.has_more_attempts;
-        let tracked = self.attempts.end_recount(&found.attempts, is_complete);
+        let tracked = self.attempts.end_recount(&found.attempts, &found.unpaid_bytes, is_complete);
         let missed_bytes = self
             .uncounted_bytes
             .saturating_sub(tracked.seen_bytes)
@@ -542,8 +548,7 @@ impl StorageAccounts {
             return;
         }
         self.round = Some((round, false));
-        let (figures, none) =
-            (std::collections::BTreeMap::from_iter(figures), Recounted::default());
+        let (figures, none) = (BTreeMap::from_iter(figures), Recounted::default());
         figures.keys().for_each(|user| self.update(user, |_| {}));
         self.update_all(|user, account| {
             account.end_recount(figures.get(user).unwrap_or(&none), looks_back)
@@ -614,7 +619,7 @@ mod tests {
     }
 
     fn attempt(run: u64, number: u8, size_bytes: u64) -> AttemptWrites {
-        let writer = kiln_types::WriterId([number; 12]);
+        let writer = WriterId([number; 12]);
         AttemptWrites { run: crate::RunId(run.try_into().unwrap()), writer, size_bytes }
     }
 
@@ -709,6 +714,15 @@ mod tests {
             accounts.apply(AccountCommand::EndRecount { round, figures: vec![], looks_back: true });
         }
         assert_eq!(total_bytes(&accounts), 200, "its charge was dropped");
+    }
+
+    #[test]
+    fn a_late_report_of_garbage_that_has_gone_frees_nothing_else() {
+        let mut accounts = accounts();
+        let written_by = vec![(attempt(u64::MAX, 1, 100), 1)];
+        let late = Spend { user: "ada".into(), written_bytes: 1, written_by, ..Spend::default() };
+        send(&mut accounts, late);
+        assert!(!may_write(&mut accounts, "ada", 550));
     }
 
     #[test]

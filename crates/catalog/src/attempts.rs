@@ -70,17 +70,22 @@ struct Tracked {
     earlier_bytes: u64,
     /// Whether it has asked before a write. What is only reported may have been written long ago.
     has_asked: bool,
+    /// The part that is not in its user's usage as garbage could be. To forgive that would free
+    /// something else.
+    unpaid_bytes: u64,
 }
 
 impl Tracked {
     fn new(writes: AttemptWrites) -> Self {
-        Self { writes, uncounted_bytes: 0, earlier_bytes: 0, has_asked: false }
+        Self { writes, uncounted_bytes: 0, earlier_bytes: 0, has_asked: false, unpaid_bytes: 0 }
     }
 
     /// Raises its total. Returns how much of `new_bytes` that shows to be really new.
     fn grow(&mut self, total_bytes: u64, new_bytes: u64) -> u64 {
-        let due_bytes = new_bytes.min(total_bytes.saturating_sub(self.writes.size_bytes));
-        self.writes.size_bytes = self.writes.size_bytes.max(total_bytes);
+        let growth_bytes = total_bytes.saturating_sub(self.writes.size_bytes);
+        let due_bytes = new_bytes.min(growth_bytes);
+        self.writes.size_bytes += growth_bytes;
+        self.unpaid_bytes += growth_bytes - due_bytes;
         due_bytes
     }
 }
@@ -155,12 +160,17 @@ impl TrackedAttempts {
     pub(crate) fn end_recount(
         &mut self,
         counted: &[AttemptWrites],
+        unpaid_bytes: &BTreeMap<WriterId, u64>,
         is_complete: bool,
     ) -> Corrections {
-        let counted = counted.iter().map(|&writes| (writes.writer, Tracked::new(writes)));
+        let counted = counted.iter().map(|&writes| {
+            let unpaid_bytes = unpaid_bytes.get(&writes.writer).copied().unwrap_or(0);
+            (writes.writer, Tracked { unpaid_bytes, ..Tracked::new(writes) })
+        });
         let reported = std::mem::replace(&mut self.by_writer, counted.collect());
         let mut corrections = Corrections::default();
-        for Tracked { writes, uncounted_bytes, earlier_bytes, has_asked } in reported.into_values()
+        for Tracked { writes, uncounted_bytes, earlier_bytes, has_asked, .. } in
+            reported.into_values()
         {
             let is_counted =
                 is_complete && has_asked || self.by_writer.contains_key(&writes.writer);
@@ -185,6 +195,10 @@ impl TrackedAttempts {
         for small in all.split_off(all.len().min(MAX_TRACKED_ATTEMPTS)) {
             self.by_writer.remove(&small.writer);
         }
+        for it in &mut all {
+            it.size_bytes = it.size_bytes.saturating_sub(self.by_writer[&it.writer].unpaid_bytes);
+        }
+        all.sort_unstable_by_key(|it| std::cmp::Reverse(it.size_bytes));
         let mut runs = std::collections::BTreeSet::new();
         (self.repeated_bytes, self.temporary_bytes) = (0, 0);
         for AttemptWrites { run, size_bytes, .. } in all {

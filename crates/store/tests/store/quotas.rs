@@ -374,3 +374,24 @@ async fn the_rest_of_a_spare_folder_is_evicted_although_one_file_is_needed() {
     eventually("there is room", async || rig.total(|it| it.durable_bytes) < 10 * MIB as u64).await;
     assert!(rig.store(0).read(&files[2], 0..u64::MAX).await.unwrap() == data(2, 4 * MIB));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn temporary_writes_that_have_just_been_collected_free_nothing_else() {
+    let rig = Rig::new(3, COLLECTING);
+    rig.ledger.catalogs[0].lock().set_disks([1 << 30; 3].into_iter());
+    rig.client().set_quota("ada", Some(2_000_000)).await.unwrap();
+    let scratch = attempt_of(&rig, "ada").1;
+    scratch.set_terms(WriteTerms::default());
+    // The collector stops after the recount of the round that collects them.
+    let _last_round = rig.ledger.next_round.lock().await;
+    store(scratch.temporary(), 1_900_000).await.unwrap();
+    rig.ledger.start_log();
+    let has_ended = async || {
+        let log = rig.ledger.log.lock();
+        let mut since =
+            log.iter().flatten().skip_while(|it| !matches!(it.1, Command::Collect { .. }));
+        since.any(|it| matches!(it.1, Command::Account(AccountCommand::EndRecount { .. })))
+    };
+    eventually("they are collected", has_ended).await;
+    assert!(is_refused(&store(scratch, 3_500_000).await));
+}

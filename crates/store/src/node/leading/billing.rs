@@ -79,6 +79,8 @@ pub(super) struct Billing {
     bystanders: HashSet<PackId>,
     /// The runs whose packs live jobs need, each with its writer unless there are several.
     live_runs: HashMap<RunId, Option<WriterId>>,
+    /// For [`Recounted::unpaid_bytes`].
+    unpaid_bytes: HashMap<WriterId, u64>,
 }
 
 struct Unclaimed {
@@ -135,7 +137,13 @@ impl Billing {
             self.update_exemption(pack, exemption, reason);
             if let Some(reason) = reason {
                 self.charge(&Payer { reason, user: writer }, size_bytes.into());
+            } else {
+                self.note_unpaid(pack, exemption, size_bytes.into());
             }
+        }
+        for found in self.users.values_mut() {
+            let unpaid = |it: &AttemptWrites| self.unpaid_bytes.remove_entry(&it.writer);
+            found.unpaid_bytes = found.attempts.iter().filter_map(unpaid).collect();
         }
         self.users.remove(NOBODY);
         Recount { figures: Vec::from_iter(self.users), exemptions: self.exemptions }
@@ -162,6 +170,9 @@ impl Billing {
                     let writer = self.live_runs.entry(run).or_insert(Some(pack.writer()));
                     *writer = writer.filter(|&it| it == pack.writer());
                 }
+                if outlasts_run(summary, payer) {
+                    self.note_unpaid(pack, summary.exemption, summary.size_bytes.into());
+                }
                 unpaid.remove(&pack);
                 size_bytes += u64::from(summary.size_bytes);
                 roots.extend(&summary.refs);
@@ -172,19 +183,30 @@ impl Billing {
     }
 
     fn charge_shares(&mut self, summary: &PackSummary, shares: &[(Payer, u32)]) {
-        let mut writers_bytes = 0;
+        let (mut writers_bytes, mut unpaid_bytes) = (0, u64::from(summary.size_bytes));
         for (payer, size_bytes) in shares {
             let size_bytes = u64::from(*size_bytes);
             self.charge(payer, size_bytes);
             if summary.writer.as_ref() == Some(&payer.user) {
                 writers_bytes += size_bytes;
+                if !outlasts_run(summary, payer) {
+                    unpaid_bytes = unpaid_bytes.saturating_sub(size_bytes);
+                }
             } else if payer.reason == ChargeReason::Pinned {
                 self.users.entry(payer.user.clone()).or_default().taken_over_bytes += size_bytes;
             }
         }
+        self.note_unpaid(summary.location.pack, summary.exemption, unpaid_bytes);
         let is_writers = 2 * writers_bytes > summary.size_bytes.into();
         let reason = is_writers.then_some(ChargeReason::Recent);
         self.update_exemption(summary.location.pack, summary.exemption, reason);
+    }
+
+    /// Exempt packs are left out, as they are of the attempts' totals.
+    fn note_unpaid(&mut self, pack: PackId, exemption: Exemption, size_bytes: u64) {
+        if exemption != Exemption::Exempt && size_bytes > 0 {
+            *self.unpaid_bytes.entry(pack.writer()).or_default() += size_bytes;
+        }
     }
 
     /// `reason` is why the pack's writer pays for it, if they do.
@@ -276,4 +298,9 @@ impl Billing {
         };
         *charged_bytes += size_bytes;
     }
+}
+
+/// Whether a temporary pack is kept for good, as when an upload has found its chunks there.
+fn outlasts_run(summary: &PackSummary, payer: &Payer) -> bool {
+    summary.run == Some(RunId::TEMPORARY) && payer.reason < ChargeReason::Running
 }
