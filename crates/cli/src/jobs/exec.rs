@@ -156,8 +156,7 @@ impl ExecArgs {
     /// The mounts that came from this machine's disk.
     fn originals(&self) -> Vec<Original> {
         let original = |(source, guest_path): (&str, &str)| {
-            let parts = Path::new(guest_path).components();
-            let inside = parts.filter(|it| matches!(it, Component::Normal(_))).collect();
+            let inside = from_root(guest_path)?;
             source.parse::<Handle>().is_err().then(|| Original { inside, path: source.into() })
         };
         self.dirs.iter().map(|dir| source_and_guest_path(dir)).filter_map(original).collect()
@@ -179,16 +178,24 @@ fn source_and_guest_path(dir: &str) -> (&str, &str) {
     dir.split_once("::").unwrap_or((dir, dir))
 }
 
+/// Where a guest's path leads, unless that is above its root.
+fn from_root(guest_path: &str) -> Option<PathBuf> {
+    let mut path = PathBuf::new();
+    for part in Path::new(guest_path).components() {
+        match part {
+            Component::ParentDir => path.pop().then_some(())?,
+            Component::Normal(name) => path.push(name),
+            _ => {}
+        }
+    }
+    Some(path)
+}
+
 /// The program's working folder is its root, which has nothing above it.
 fn check_guest_path(dir: &str) -> Result<()> {
     let (source, guest_path) = source_and_guest_path(dir);
-    let depth = Path::new(guest_path).components().try_fold(0_usize, |depth, part| match part {
-        Component::ParentDir => depth.checked_sub(1),
-        Component::Normal(_) => Some(depth + 1),
-        _ => Some(depth),
-    });
     ensure!(
-        depth.is_some(),
+        from_root(guest_path).is_some(),
         "a program sees nothing above its working folder, so nothing can be mounted at \
          {guest_path}; give it a place, as in `--dir {source}::/in`"
     );

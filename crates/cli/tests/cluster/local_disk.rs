@@ -174,6 +174,21 @@ fn exec_does_not_replace_a_file_that_was_hidden_from_the_program() {
 }
 
 #[test]
+fn exec_knows_a_hidden_file_in_a_mount_whose_path_goes_up_and_down() {
+    let cluster = one_node();
+    cluster.write("tools/any", "");
+    cluster.write("at/.kilnignore", "*.log");
+    cluster.write("at/build.log", "old");
+    let exec = |step| {
+        let exec = ["exec", "--dir", "tools/../at", "-o", ".", FILES_TOOL, step];
+        here(&cluster, &exec).output().unwrap().status.success()
+    };
+    assert!(!exec("write at/build.log new"));
+    assert_eq!(read(&cluster, "at/build.log"), "old");
+    assert!(exec("write at/other.log new"));
+}
+
+#[test]
 fn a_run_that_fills_a_mount_puts_back_what_it_removed_there() {
     let cluster = one_node();
     let tree = |step: &str| {
