@@ -288,4 +288,13 @@ fn a_number_names_a_variant_and_is_never_its_index() {
     );
     let config = decode::<(Config,)>(&given("Config", r#"{"version": 1}"#).unwrap());
     assert_eq!(config.unwrap().0, Config::One {});
+
+    #[derive(Debug, PartialEq, Deserialize)]
+    struct Settings {
+        #[serde(flatten)]
+        config: Config,
+    }
+    let flattened = |json| decode::<(Settings,)>(&given("Settings", json).unwrap()).ok();
+    assert_eq!(flattened(r#"{"version": 1}"#), None);
+    assert_eq!(flattened(r#"{"version": "1"}"#), Some((Settings { config: Config::One {} },)));
 }

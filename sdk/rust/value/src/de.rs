@@ -228,7 +228,12 @@ impl<'de> Deserializer<'de> for &mut Decoder<'de, '_> {
         match self.token()? {
             Token::Nil => visitor.visit_unit(),
             Token::Bool(truth) => visitor.visit_bool(truth),
-            Token::Unsigned(number) => visitor.visit_u64(number),
+            // Serde takes a `u64` that it has buffered for the index of a variant, but refuses a `u32`.
+            // A key of a flattened map must get past that very check.
+            Token::Unsigned(number) => match u32::try_from(number) {
+                Ok(small) if !self.is_key => visitor.visit_u32(small),
+                _ => visitor.visit_u64(number),
+            },
             Token::Signed(number) => visitor.visit_i64(number),
             Token::WideInteger(digits) if digits.starts_with('-') => {
                 visitor.visit_i128(parse(digits)?)
