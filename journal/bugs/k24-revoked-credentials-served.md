@@ -26,7 +26,7 @@ replicas' state, and it takes in the lists of its peers, which keeps out a revok
 can take away: a command in the folder that has `authority.pem` marks its own certificate with it, and a node accepts its own credential. An operator can no longer create a replica
 except to bootstrap, and a node checks the signature of its renewal.
 
-So `revoke` need not wait for a shard whose nodes will doubt. If a shard has not recorded it in 2 s, the command asks every node, and succeeds once each knows, refuses connections, or has
+So a person's `revoke` need not wait for a shard whose nodes will doubt. [A node's must](revoked-node-vouches-for-itself.md). If a shard has not recorded it in 2 s, the command asks every node, and succeeds once each knows, refuses connections, or has
 accepted them in silence for 8 s. `remove` needs every shard as it always did, to drain the node. The first operator's credential is renewed for five years, as it was issued.
 
 The costs: with shard 0 away, an operator who lacks the authority's key is refused by nodes that have restarted and find no peer to vouch, and cannot `force-recover` with their own
@@ -40,5 +40,5 @@ Both scripts hold with a `revoke` that succeeds at once, and so do their control
 
 **Still open.** Three things remain, and no fix is possible for any, since in each a node sees the same as in a case where it must do the opposite.
 A node that has reached no informed peer takes a revoked node's calls, as it must those of any replica (`a_node_that_is_alone_on_an_old_disk_keeps_a_revoked_node_out`, expected to fail).
-`revoke` fails if a shard has no quorum while a machine is out of reach, which may be that shard, serving. And a user's `get` waits at a node with no lease, which cannot tell an outage
+While a shard has no quorum, `revoke` fails for a node, and for a person if a machine is out of reach, which may be that shard, serving. And a user's `get` waits at a node with no lease, which cannot tell an outage
 from being cut off. `revoke` also now trusts a refusal or a silent port, so a firewall that rejects, or a proxy that swallows, can make it succeed while a cut-off shard serves.

@@ -9,4 +9,4 @@
 **Fix.** A node with no lease forwards and relays nothing, and takes no `store.pin` or `store.commit`. It also asks one peer a second for its list, or less often in a large cluster.
 So the revoked have at most the 8 s of its lease. The cost is that such a node is no use as a detour.
 
-**Test.** `a_node_with_no_lease_passes_no_call_on_to_a_leader` in `crates/cli/tests/cluster/strangers/doubts.rs`, which was not run without the fix. The asking has no test of its own. The script holds, and so does its control.
+**Test.** `a_node_with_no_lease_passes_no_call_on_to_a_leader` in `crates/cli/tests/cluster/strangers/doubts.rs`, seen to fail with the fix switched off. The asking has no test of its own. The script holds, and so does its control.

@@ -126,11 +126,13 @@ impl Client {
         };
         let others = ShardId::all(leaders.shard_count()).filter(|&it| it != REGISTRY_SHARD);
         let keeps = KeepsRevocation { subject: revoke.subject.clone(), generation };
+        // A node in doubt keeps people out, but must go on working with any node.
+        let is_person = matches!(keeps.subject, Principal::Person(_));
         tokio::select! {
             copied = join_all(Vec::from_iter(others.map(copy))) => {
                 copied.into_iter().collect::<Result<(), _>>()?;
             }
-            () = self.until_every_node_keeps(&keeps) => {}
+            () = self.until_every_node_keeps(&keeps), if is_person => {}
         }
         Ok(true)
     }
@@ -141,9 +143,7 @@ impl Client {
             let roster = self.leaders().call(&GetRoster { shard: REGISTRY_SHARD }).await;
             let nodes = roster.map(|it| it.nodes.into_iter().map(|node| node.info));
             let Ok(nodes) = nodes else { continue };
-            // A revoked node can do nothing once the others keep it out.
-            let others = nodes.filter(|it| keeps.subject != Principal::Node(it.name.clone()));
-            let asks = Vec::from_iter(others.map(|it| self.node_keeps(it.node.address, keeps)));
+            let asks = Vec::from_iter(nodes.map(|it| self.node_keeps(it.node.address, keeps)));
             if stream::iter(asks).buffer_unordered(NODES_AT_ONCE).all(std::future::ready).await {
                 return;
             }

@@ -7,7 +7,7 @@ use std::{
 
 use anyhow::{Result, bail, ensure};
 use futures::future::join_all;
-use kiln_client::{AUTHORITY_FILE, resolve};
+use kiln_client::resolve;
 use kiln_consensus::{OperatorError, ReplicaRole, ReplicaStatus};
 use kiln_net::Network;
 use kiln_protocol::{Identify, session::PROBE_TIMEOUT};
@@ -21,6 +21,9 @@ use crate::{
     operate::{audit::report_force_recovery, quorum::voter_to_abandon, replicas::ReplicaSurvey},
     output::note,
 };
+
+const IN_DOUBT: &str = "cannot tell whether you are revoked; run this in the folder that has \
+    authority.pem, or give --credential that node's own";
 
 #[derive(clap::Args)]
 pub struct ForceRecoverArgs {
@@ -81,20 +84,24 @@ pub async fn run(
              `kiln status` shows which"
         );
     }
-    let mut recovered = Vec::new();
+    let (mut recovered, mut doubting) = (Vec::new(), None);
     for (node, address, ReplicaStatus { shard, .. }, abandoned) in waiting {
         match kiln_consensus::force_recover_without(&network, shard, address, abandoned).await {
             Ok(()) => recovered.push((node, shard)),
             // The replica has recovered by itself in the meantime.
             Err(OperatorError::Refused { .. }) => {}
-            Err(OperatorError::Starting(_)) => bail!(
-                "{node} cannot tell whether you are revoked; run this in the folder that has \
-                 {AUTHORITY_FILE}, or give --credential that node's own"
-            ),
+            Err(OperatorError::Starting(_)) => doubting = Some(node),
             Err(error) => {
                 note(format!("warning: {node} was not recovered in shard {shard}: {error}"))
             }
         }
+    }
+    let reports = recovered
+        .iter()
+        .map(|&(node, shard)| report_force_recovery(context, folder.path(), node, shard));
+    join_all(reports).await;
+    if let Some(node) = doubting {
+        bail!("{node} {IN_DOUBT}");
     }
     let names = nodes.join(", ");
     ensure!(
@@ -102,10 +109,6 @@ pub async fn run(
         "no replica on {names} was recovered; `kiln status` shows which wait"
     );
 
-    let reports = recovered
-        .iter()
-        .map(|&(node, shard)| report_force_recovery(context, folder.path(), node, shard));
-    join_all(reports).await;
     let json = recovered.iter().map(|(node, shard)| json!({ "node": node, "shard": shard }));
     let lines = recovered.iter().map(|(node, shard)| format!("{node} may vote in shard {shard}"));
     context.print(json!({ "recovered": Vec::from_iter(json) }), Vec::from_iter(lines).join("\n"))

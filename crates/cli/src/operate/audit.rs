@@ -6,7 +6,8 @@ use std::{
 };
 
 use anyhow::Result;
-use kiln_client::{Audit, AuditAction, AuditRecord};
+use kiln_client::{Audit, AuditAction, AuditRecord, Settings};
+use kiln_net::Role;
 use kiln_types::ShardId;
 use serde_json::{Value, json};
 use tokio::time::timeout;
@@ -79,11 +80,17 @@ pub fn to_json(Audit { records, dropped }: &Audit) -> Value {
 /// A shard cannot record that it is being recovered, so that is reported once it has a leader again.
 pub async fn report_force_recovery(context: &Context, dir: &Path, node: &str, shard: ShardId) {
     let report = async {
-        let client = context.connect_to(dir).await?;
+        let mut client = context.connect_to(dir).await?;
+        // The recovery was made with the node's own credential, which cannot write to the log.
+        if client.credential().holder().role == Role::Node {
+            client = context.connect_with(dir, Settings::read(dir, None)?).await?;
+        }
         let detail = format!("shard {}", shard.0);
         client.report(shard, AuditAction::ForceRecover, node, &detail).await
     };
-    if !matches!(timeout(REPORT_WITHIN, report).await, Ok(Ok(()))) {
-        note("warning: the shard has no leader yet, so this is not in the audit log");
+    match timeout(REPORT_WITHIN, report).await {
+        Ok(Ok(())) => {}
+        Ok(Err(error)) => note(format!("warning: this is not in the audit log: {error}")),
+        Err(_) => note("warning: the shard has no leader yet, so this is not in the audit log"),
     }
 }

@@ -116,6 +116,13 @@ async fn a_revocation_is_not_confirmed_while_a_shard_lacks_it_and_a_node_may_be_
     cluster.kiln(&words("cluster revoke ada")).ok();
 }
 
+#[test]
+fn a_nodes_revocation_is_not_confirmed_while_any_shard_lacks_it() {
+    let (cluster, [_, one]) = two_shards_apart();
+    one.iter().for_each(|name| cluster.kill(name));
+    cluster.kiln(&["cluster", "revoke", &one[0], "--node", "--timeout", "8s"]).fails("no_quorum");
+}
+
 #[tokio::test]
 async fn a_node_that_wakes_with_shard_zero_away_takes_the_word_of_one_that_stayed_up() {
     let (cluster, [zero, one]) = two_shards_apart();
@@ -153,7 +160,8 @@ async fn a_node_that_has_reached_no_shard_keeps_a_revoked_operator_out() {
 }
 
 #[tokio::test]
-async fn a_node_that_has_lost_every_shard_is_recovered_only_by_whoever_has_the_authority() {
+async fn a_node_that_has_lost_every_shard_is_recovered_with_its_own_credential_and_that_is_audited()
+{
     let cluster = Cluster::start();
     let (eve, to) = (add_user(&cluster, "eve --operator"), address(&cluster, "n0"));
     cluster.kill("n1");
@@ -168,7 +176,14 @@ async fn a_node_that_has_lost_every_shard_is_recovered_only_by_whoever_has_the_a
         assert!(!has_succeeded);
         output.contains("cannot tell whether you are revoked")
     });
-    cluster.kiln(&recover).ok();
+    let own = cluster.node("n1").config.with_file_name("credential.pem");
+    let flags = ["--cluster", &eve.dir, "--credential", own.to_str().unwrap()];
+    let mut recovery = cluster.kiln(&[&recover[..], &flags].concat());
+    assert!(recovery.finish().0, "{}", recovery.stderr());
+    // An election can take longer than the command waits, but only then may it say so.
+    let audit = cluster.kiln(&["audit"]).ok();
+    let is_recorded = audit["records"].as_array().unwrap().iter().any(|it| it["actor"] == "eve");
+    assert!(is_recorded || recovery.stderr().contains("no leader yet"), "{}", recovery.stderr());
 }
 
 #[tokio::test]
