@@ -20,3 +20,5 @@
 With the order of pins switched off, the scenario lost or revived 8 to 13 pins in each of four runs. The stricter rules have found nothing yet.
 
 **Still open.** `bench/month.py` still lets memory grow by 10% a week. A replica's grew by 7% in [the last run](../retention.md#a-compressed-month), and nobody has traced that.
+In a later run of 70 days (development build, `--day-s 10 --seed 1`, a busy machine), that replica's memory stopped rising at about day 41, at 430 to 450 MB: its last week was 1.00 times the one before.
+The largest node's was 1.04 times, so the limit was not tightened.
