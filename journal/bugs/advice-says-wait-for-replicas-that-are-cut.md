@@ -8,4 +8,4 @@
 
 **Fix.** If a replica says that it waits for an answer, the advice is to check the links, and names the command.
 
-**Test.** `replicas_that_cannot_reach_each_other_are_not_said_to_be_catching_up` in `crates/cli/src/operate/quorum.rs`.
+**Test.** `replicas_that_cannot_reach_each_other_are_not_said_to_be_catching_up` in `crates/cli/src/operate/quorum.rs`. Seen to fail with the fix switched off. The script holds; its control was not run.

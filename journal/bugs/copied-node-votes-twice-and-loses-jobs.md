@@ -11,7 +11,7 @@ A commit rested on the leader and one twin, and the third replica and the other 
 requests and answers at any other address, and a peer that restarts learns the claims from the others. The older process stops its replica, says why in `kiln status`, and starts it again once
 the newer has gone. A peer that was away while a node moved now makes that node's replica start once more. The wire format changes.
 
-**Test.** `of_two_processes_with_copies_of_one_disk_*` and `a_twin_that_missed_being_displaced_*` in `crates/consensus/tests/group/bad_disks.rs`.
+**Test.** `of_two_processes_with_copies_of_one_disk_*` and `a_twin_that_missed_being_displaced_*` in `crates/consensus/tests/group/bad_disks.rs`. Seen to fail with the fix switched off. The script and its control hold.
 
-**Still open.** Claims are kept only in memory. By reading, twins could still both take part if one has been out of everyone's reach since the other started, and both
-peers restart together meanwhile. A copy of a whole farm that can reach the original displaces its replicas.
+**Still open.** Claims are kept only in memory. By reading, twins could still both take part if one has been out of everyone's reach since the other started, both
+peers restart together, and each then hears a different twin. No test shows that. A copy of a whole farm that can reach the original displaces its replicas.

@@ -18,4 +18,4 @@ two of the other three are a quorum, and their leader removes it by an ordinary 
 so no commit is lost and no file is rewritten. What it costs: a grown farm that loses a first machine and the fourth replica's within 45 s stops until one returns
 or it is forced, as a farm that was planned on four does. Forcing both halves of a split shard would make two. The wire format changes.
 The tests are `any_two_of_four_can_be_forced_to_recover_and_lose_nothing` and `no_voter_is_given_up_*` in `crates/consensus/tests/group/four.rs`, and
-`a_shard_that_loses_two_of_its_four_*` in `crates/cli/tests/cluster/quorum.rs`.
+`a_shard_that_loses_two_of_its_four_*` in `crates/cli/tests/cluster/quorum.rs`. The first and the last were seen to fail with the fix switched off. The script and its control hold, and so do those for the two deaths.

@@ -11,4 +11,4 @@ while a copy of the values still fits they are copied to a new database, and the
 budget holds fewer results: half as many if it is small, and 71% at 2 GiB. The allowance in a large budget is worked out from the tree's settings, and was not measured.
 The folder's layout changes.
 
-**Test.** `the_folder_stays_within_the_budget_and_keeps_its_values_through_a_restart` in `crates/kv/tests/kv/limits.rs`.
+**Test.** `the_folder_stays_within_the_budget_and_keeps_its_values_through_a_restart` in `crates/kv/tests/kv/limits.rs`. Seen to fail with the fix switched off. The script and its control hold.

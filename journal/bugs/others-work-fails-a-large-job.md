@@ -17,8 +17,9 @@ did not fit. Its wait lasts as long as the jobs that have the room. A shard that
 a node, and more with several. Speed was not measured. The formats change.
 
 **Test.** `crates/ledger/src/tests/room.rs`, `crates/shard/tests/shard/room.rs`, `replicas_leave_room_for_one_draft_*` in `crates/consensus/src/storage/tests.rs`, and `the_cache_makes_way_*` in
-`crates/store/src/disk/tests.rs`.
+`crates/store/src/disk/tests.rs`. Those that are new were seen to fail with the fix switched off. On three nodes with 1 GiB each, three users' jobs of 264 MB each
+all succeeded. The cache's making way has not been run on a real node whose disk is short.
 
 **Still open.** A node whose packs and archive leave only the documented 2 GiB gives a user about 230 MB. The 2 GiB of work cannot fit there, but up to twice as
 much as now could if a snapshot did not write the whole state again. And a job still fails if something else fills the disks until live jobs have twice their room,
-since the shard would otherwise stop.
+since the shard would otherwise stop. `a_user_may_have_two_gibibytes_where_two_copies_of_that_fit` is expected to fail: a quarter of the room is kept for other users.

@@ -15,4 +15,4 @@ different children still fails.
 was seen to fail without the fix. There is no script.
 
 **Later.** The end of a task that the parent was given as an argument did not start the count again. Now it does. The test is
-`a_parent_that_cancels_a_child_each_time_is_not_failed_while_the_tasks_that_it_was_given_end`.
+`a_parent_that_cancels_a_child_each_time_is_not_failed_while_the_tasks_that_it_was_given_end`. Seen to fail with the fix switched off.

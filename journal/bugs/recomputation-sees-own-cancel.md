@@ -18,4 +18,4 @@ cancel and with a drop, and so does its control.
 
 **Later.** A reused result can have several writers, each with recomputations of its own. Those share children, so one could still see another's cancel.
 One that has spawned a child which another cancels now starts again, and gives that child an id of its own. The test is
-`recomputations_of_a_reused_result_share_children_but_not_cancels`. The disk and wire formats change.
+`recomputations_of_a_reused_result_share_children_but_not_cancels`. Seen to fail with the fix switched off. The disk and wire formats change.

@@ -10,5 +10,5 @@
 **Test.** `a_task_waits_six_times_the_stores_patience_for_data_that_its_holders_say_they_lack` in `crates/cli/tests/cluster/quota_faults.rs`. It was seen to fail with the fix switched off. The script now holds, and so does its control. `an_upload_outlives_the_loss_of_every_disk_one_at_a_time_but_not_all_at_once` relied on the quick verdict, and now sets a shorter patience.
 
 **Later.** If the data was a result of the same job, and came out differently when it was computed again, its readers still failed in seconds. They now wait
-as long as for any other. `a_lost_result_that_comes_out_differently_fails_whoever_needs_it_and_says_so` in `crates/cli/tests/cluster/borrowing.rs` now checks that. It and
+as long as for any other. `a_lost_result_that_comes_out_differently_fails_whoever_needs_it_and_says_so` in `crates/cli/tests/cluster/borrowing.rs` now checks that. Seen to fail with the fix switched off. It and
 the test for published names set a shorter patience.

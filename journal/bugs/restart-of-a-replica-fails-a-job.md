@@ -8,4 +8,4 @@
 
 **Fix.** The room stays as it was until all voters have answered, or one has been silent for a minute. And a job [keeps the limit that it was accepted with](others-work-fails-a-large-job.md).
 
-**Test.** `a_leader_goes_by_a_small_disk_only_once_a_larger_has_been_away_for_long` in `crates/consensus/tests/group/growing.rs`.
+**Test.** `a_leader_goes_by_a_small_disk_only_once_a_larger_has_been_away_for_long` in `crates/consensus/tests/group/growing.rs`. Seen to fail with the fix switched off. The script holds; its control was not run.

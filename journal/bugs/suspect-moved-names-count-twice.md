@@ -15,4 +15,4 @@ it.
 `crates/ledger/src/tests/restarts.rs`. Both were seen to fail with the fix switched off. The script now holds, and so does its control.
 
 **Later.** The names that have moved go in the root's one report, which could be only 7 MiB. It may now be 9, and a command in the log 10.
-`a_root_can_publish_again_all_the_names_that_a_job_may_have` shows that they fit.
+`a_root_can_publish_again_all_the_names_that_a_job_may_have` shows that they fit. It was seen to fail with the old limit.

@@ -9,4 +9,5 @@
 **Fix.** [The ledger takes nothing past its room](others-work-fails-a-large-job.md), whether jobs have ended or not. A job that does not fit beside the finished ones is
 refused, or waits until they are stored or deleted. They take no part of the pool, so they hold up nothing that does fit.
 
-**Test.** `finished_jobs_that_cannot_be_stored_hold_up_only_what_does_not_fit_beside_them` in `crates/ledger/src/tests/room.rs`.
+**Test.** `finished_jobs_that_cannot_be_stored_hold_up_only_what_does_not_fit_beside_them` in `crates/ledger/src/tests/room.rs`. Seen to fail with the waiting switched off. The script took a job that waits for one that hangs, and
+[has been ported](../../testing/known-bugs/fixed/unarchived-jobs-fill-the-ledgers-disk). It holds; its control was not run.

@@ -28,7 +28,7 @@ use crate::{
         wire::{DiskState, Locate, Probe, ReplicaProgress},
     },
     raft::{LogId, Membership, RaftMember, ReplicaId, Vote, is_voter},
-    replica::ReplicaHandle,
+    replica::{ReplicaHandle, claims::ClaimList},
 };
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -72,6 +72,8 @@ pub(crate) struct ProbeRound {
     pub refused: BTreeSet<NodeId>,
     pub is_removed: bool,
     pub is_displaced: bool,
+    /// Where each replica answered from.
+    addresses: ClaimList,
 }
 
 impl ProbeRound {
@@ -129,6 +131,8 @@ impl ProbeRound {
                     round.is_displaced |= claims.find_rival(&report.claims, own.id, me);
                     handle.peers.note(node, report.from.address);
                     unasked.extend(report.disk_state.progress().into_iter().flat_map(members_of));
+                    let id = report.disk_state.progress().map(|it| it.id);
+                    round.addresses.extend(id.map(|id| (node, (id, report.from.address))));
                     round.is_removed |= report.is_removed;
                     round.answers.insert(node, report.disk_state);
                 }
@@ -314,6 +318,10 @@ pub(crate) async fn search_for_floor(
             _ if round.is_removed => return FloorSearch::Removed,
             Ok(found) => floor = floor.max(found),
             Err(reason) => return FloorSearch::Incomplete(reason, floor.max(round.furthest())),
+        }
+        // If all its peers have restarted too, no claim is left. It keeps to the processes that it has heard.
+        if is_claim {
+            handle.claims.inherit(&round.addresses, &handle.peers.me);
         }
     }
     FloorSearch::Floor(floor)

@@ -230,23 +230,29 @@ async fn of_two_processes_with_copies_of_one_disk_only_one_takes_part_until_it_i
 
 #[tokio::test(start_paused = true)]
 async fn a_twin_that_missed_being_displaced_makes_no_quorum_with_a_peer_that_has_restarted() {
-    let mut cluster = Cluster::new(4, 3).await;
-    cluster.commit("a").await;
-    cluster.settle(&[0, 1, 2], &["a"]).await;
-    cluster.nodes[2].endpoint.cut();
-    start_twin(&mut cluster).await;
-    cluster.settle(&[0, 1, 3], &["a"]).await;
-    cluster.kill(1).await;
-    cluster.start(1).await;
-    cluster.commit("b").await;
-    cluster.settle(&[0, 1, 3], &["a", "b"]).await;
-    cluster.nodes[1].endpoint.cut();
-    cluster
-        .until("one of the others leads", |it| it.leadership().is_some_and(|it| it.0 != 1))
-        .await;
-    cluster.commit("c").await;
-    [0, 3].into_iter().for_each(|node| cluster.nodes[node].endpoint.cut());
-    [1, 2].into_iter().for_each(|node| cluster.nodes[node].endpoint.heal());
-    cluster.until("nobody leads", |it| it.leadership().is_none()).await;
-    cluster.stays_leaderless().await;
+    for restarted in [&[1][..], &[0, 1]] {
+        let mut cluster = Cluster::new(4, 3).await;
+        cluster.commit("a").await;
+        cluster.settle(&[0, 1, 2], &["a"]).await;
+        cluster.nodes[2].endpoint.cut();
+        start_twin(&mut cluster).await;
+        cluster.settle(&[0, 1, 3], &["a"]).await;
+        for &node in restarted {
+            cluster.kill(node).await;
+        }
+        for &node in restarted {
+            cluster.start(node).await;
+        }
+        cluster.commit("b").await;
+        cluster.settle(&[0, 1, 3], &["a", "b"]).await;
+        cluster.nodes[1].endpoint.cut();
+        cluster
+            .until("one of the others leads", |it| it.leadership().is_some_and(|it| it.0 != 1))
+            .await;
+        cluster.commit("c").await;
+        [0, 3].into_iter().for_each(|node| cluster.nodes[node].endpoint.cut());
+        [1, 2].into_iter().for_each(|node| cluster.nodes[node].endpoint.heal());
+        cluster.until("nobody leads", |it| it.leadership().is_none()).await;
+        cluster.stays_leaderless().await;
+    }
 }

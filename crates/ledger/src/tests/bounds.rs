@@ -118,3 +118,16 @@ fn a_task_that_parks_again_and_again_is_listed_once() {
     }
     assert_eq!(rig.ledger.job(JOB).unwrap().parked_on[&slow].len(), 1);
 }
+
+/// Expected to fail: see `journal/bugs/k27-huge-job-stalls-a-leader.md`.
+#[test]
+#[should_panic = "the whole job was copied"]
+fn a_change_to_one_task_during_a_snapshot_copies_no_other() {
+    let mut rig = Rig::new();
+    let root = rig.assign(JOB.root(), 0);
+    let children = Vec::from_iter((0..500).map(|number| rig.spawn(root, &number.to_string())));
+    let snapshot = rig.ledger.clone();
+    rig.assign(children[0], 1);
+    let [old, new] = [&snapshot, &rig.ledger].map(|it| it.task(children[499]).unwrap());
+    assert!(std::ptr::eq(old, new), "the whole job was copied");
+}

@@ -224,3 +224,26 @@ fn a_shard_has_a_bound_on_all_users_work_however_large_its_disks_are() {
     let accepted = (2..100).filter(|&it| !rig.apply(LedgerCommand::Submit(job(it))).is_empty());
     assert!((16..=32).contains(&accepted.count()));
 }
+
+/// Expected to fail: see `journal/bugs/suspect-cancels-count-twice.md`.
+#[test]
+#[should_panic = "TooMuchLiveWork"]
+fn orphans_give_their_room_back() {
+    let mut rig = with_room(64);
+    let args = Payload { value: vec![0; 20 * MIB].into(), ..Payload::default() };
+    for wave in 0..3 {
+        let root = rig.assign(JOB.root(), 0);
+        rig.spawn_spec(root, Spec { args: args.clone(), ..spec(&wave.to_string()) });
+        assert_eq!(rig.ledger.outcome(JOB.root()), None);
+        rig.send_event(root, Action::Release);
+    }
+}
+
+/// Expected to fail: see `journal/bugs/others-work-fails-a-large-job.md`.
+#[test]
+#[should_panic = "it was refused"]
+fn a_user_may_have_two_gibibytes_where_two_copies_of_that_fit() {
+    let args = Payload { value: vec![0; 1_900 * MIB].into(), ..Payload::default() };
+    let job = submission(JobId([2; 16]), Spec { args, ..spec("root") });
+    assert!(with_room(2_300).ledger.would_accept(&job), "it was refused");
+}
