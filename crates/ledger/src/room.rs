@@ -35,8 +35,9 @@ const MAX_LIMIT_BYTES: u64 = 5 << 30;
 const HEADROOM_BYTES: u64 = 256 << 10;
 /// How many held tasks one command lets go, so that a large job does not stall the leader.
 const RELEASE_STEP: usize = if cfg!(test) { 64 } else { 4_096 };
-/// How many periods of archiving a job waits for its own user's finished jobs to be stored.
-const MAX_WAITS_FOR_ARCHIVE: u8 = 10;
+/// How many periods of archiving a job waits for its own user's finished jobs to be stored, or for the
+/// disks to get back their room.
+const MAX_IDLE_WAITS: u8 = 10;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Room {
@@ -79,7 +80,7 @@ struct Shortage {
     /// The most that has not fitted. It is `None` once there is room, while the held tasks are let go.
     needed_bytes: Option<u64>,
     held: BTreeSet<TaskId>,
-    waits_for_archive: u8,
+    idle_waits: u8,
 }
 
 /// Whether a job may grow.
@@ -89,6 +90,8 @@ enum Verdict {
     WaitsForOthers,
     /// Its user is at their limit, but only with jobs that have ended.
     WaitsForArchive,
+    /// The disks have lost so much room that not even the largest user's live jobs can go on.
+    WaitsForDisks,
     PastLimit,
 }
 
@@ -169,6 +172,11 @@ impl Room {
             Verdict::WaitsForArchive
         } else if self.fits(own, size_bytes + margin_bytes) {
             Verdict::Fits
+        } else if own.live_bytes() >= self.largest_bytes
+            && self.total_bytes - self.ended_bytes + size_bytes + margin_bytes
+                > self.size_bytes() / 8 * 9
+        {
+            Verdict::WaitsForDisks
         } else {
             Verdict::WaitsForOthers
         }
@@ -261,7 +269,7 @@ impl Ledger {
         match self.room.judge(&job.user, id, size_bytes, 0) {
             Verdict::Fits => return true,
             Verdict::PastLimit => self.fail_for_room(id, self.room.limit_of(id)),
-            Verdict::WaitsForOthers | Verdict::WaitsForArchive => {
+            Verdict::WaitsForOthers | Verdict::WaitsForArchive | Verdict::WaitsForDisks => {
                 let shortage = self.room.shortages.entry(id).or_default();
                 shortage.needed_bytes = shortage.needed_bytes.max(Some(size_bytes));
             }
@@ -316,15 +324,18 @@ impl Ledger {
     }
 
     /// Call this once in each period of archiving. A user's finished jobs may never be stored, as when
-    /// they are over their quota, and then count against their limit as live ones do.
-    pub(crate) fn count_waits_for_archive(&mut self) {
+    /// they are over their quota, and then count against their limit as live ones do. Nor may
+    /// the disks ever get back room that they have lost, and then no job could end unless one fails.
+    pub(crate) fn count_idle_waits(&mut self) {
         self.room.is_review_due = true;
         for (id, verdict) in self.judge_shortages() {
             let Some(shortage) = self.room.shortages.get_mut(&id) else { continue };
-            let waits = &mut shortage.waits_for_archive;
-            *waits = if verdict == Verdict::WaitsForArchive { waits.saturating_add(1) } else { 0 };
-            if *waits > MAX_WAITS_FOR_ARCHIVE {
-                self.fail_for_room(id, self.room.limit_of(id));
+            let waits = &mut shortage.idle_waits;
+            let may_never_end =
+                matches!(verdict, Verdict::WaitsForArchive | Verdict::WaitsForDisks);
+            *waits = if may_never_end { waits.saturating_add(1) } else { 0 };
+            if *waits > MAX_IDLE_WAITS {
+                self.fail_for_room(id, self.room.limit_bytes());
             }
         }
     }

@@ -82,9 +82,10 @@ fn queued(reason: PendingReason) -> WaitReason {
         PendingReason::EqualTask => {
             because("equal_task", "waits to share the result of an equal task")
         }
-        PendingReason::Room => {
-            because("ledger_space", "waits for other jobs to free room on the ledger's disks")
-        }
+        PendingReason::Room => because(
+            "ledger_space",
+            "waits for room on the ledger's disks, which jobs or other data have taken",
+        ),
         PendingReason::Slot { slots, queued } => {
             let why = format!("the {slots} that suit it are taken, and {queued} tasks are queued");
             because("slot", format!("waits for a slot: {why}"))

@@ -78,10 +78,11 @@ fn advise(members: &[ShardMember]) -> Option<String> {
         sentences.push(format!("Start or reconnect {silent}."));
     }
     let missing_count = needed_count.saturating_sub(able_count + recovering.len());
-    if !gone.is_empty() && voter_to_abandon(members).is_some() {
-        let left = voters(|it| it.has_survived());
+    if voter_to_abandon(members).is_some() {
+        let (left, gone) =
+            (voters(|it| it.has_survived()), voters(|it| !it.has_survived()).join(", "));
         sentences.push(format!(
-            "If {gone} will never return, an operator can run `kiln cluster force-recover {}`. \
+            "If {gone} will never return with their disks, an operator can run `kiln cluster force-recover {}`. \
              That is safe only if no disk of {} was restored from a copy, and the others are never forced.",
             left.join(" "),
             left.join(", "),

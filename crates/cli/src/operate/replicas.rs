@@ -173,8 +173,10 @@ impl ReplicaSurvey {
         let latest = heard.clone().filter_map(|it| it.members_as_of).max();
         let newest = heard.filter(|it| it.members_as_of == latest);
         let lists = self.leader(shard).map_or_else(|| newest.collect(), |leader| vec![leader]);
-        let listed = lists.into_iter().flat_map(|replica| &replica.members);
-        let by_node = BTreeMap::from_iter(listed.map(|member| (member.node, member)));
+        let mut listed = Vec::from_iter(lists.into_iter().flat_map(|replica| &replica.members));
+        // A node may have both a lost voter and the learner that is to replace it. The last one counts.
+        listed.sort_by_key(|member| member.voter);
+        let by_node = BTreeMap::from_iter(listed.into_iter().map(|member| (member.node, member)));
         let running_count =
             by_node.keys().filter(|&&it| self.replicas.contains_key(&(shard, it))).count();
         let describe = |member @ &MemberStatus { node, latest_address, voter, .. }| {

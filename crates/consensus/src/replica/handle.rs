@@ -142,8 +142,9 @@ impl ReplicaHandle {
             }
             _ => return false,
         };
-        let id = members.nodes().find(|(_, it)| it.node == node).map(|(&id, _)| id);
-        let id = id.filter(|&id| can_do_without(&members, id));
+        // The node may also have a learner, which was to take that voter's place.
+        let mut there = members.nodes().filter(|(_, it)| it.node == node).map(|(&id, _)| id);
+        let id = there.find(|&id| can_do_without(&members, id));
         *self.abandoned.lock() = id;
         id.is_some()
     }

@@ -114,3 +114,23 @@ async fn no_voter_is_given_up_by_a_shard_that_has_a_leader_and_no_replica_leads_
         cluster.stays_leaderless().await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_voter_can_be_given_up_although_its_node_has_a_learner_too() {
+    // Which of the two has the lower id differs from node to node.
+    for [left, wiped, dead] in [[1, 2, 3], [1, 3, 2], [2, 1, 3], [3, 1, 2], [2, 3, 1], [3, 2, 1]] {
+        let mut cluster = Cluster::new(4, 4).await;
+        cluster.commit("a").await;
+        cluster.settle(&[0, 1, 2, 3], &["a"]).await;
+        cluster.kill(dead).await;
+        cluster.kill(wiped).await;
+        cluster.nodes[wiped].disk.restore(&Default::default());
+        cluster.nodes[wiped].info.node.incarnation.0 = u64::MAX / 4 * left as u64;
+        cluster.start(wiped).await;
+        cluster.until("a learner is added", |it| it.status(0).unwrap().members.len() == 5).await;
+        cluster.until("nobody leads", |it| it.leadership().is_none()).await;
+        cluster.stays_leaderless().await;
+        assert!(force(&cluster, 0, wiped).await | force(&cluster, left, wiped).await);
+        cluster.commit("b").await;
+    }
+}

@@ -247,3 +247,20 @@ fn a_user_may_have_two_gibibytes_where_two_copies_of_that_fit() {
     let job = submission(JobId([2; 16]), Spec { args, ..spec("root") });
     assert!(with_room(2_300).ledger.would_accept(&job), "it was refused");
 }
+
+#[test]
+fn a_job_does_not_wait_for_ever_for_room_that_the_disks_have_lost() {
+    let mut rig = with_room(400);
+    let builds = [("bob", 2, 60), ("eve", 3, 10)]
+        .map(|(user, at, count)| Build::submit(&mut rig, user, at, count));
+    rig.apply(LedgerCommand::SetRoom { size_bytes: 64 << 20 });
+    builds.iter().for_each(|it| it.run(&mut rig));
+    for _ in 0..11 {
+        assert_eq!(builds[0].outcome(&rig), None);
+        rig.apply(LedgerCommand::Expire { now: Duration::ZERO, keep: Duration::MAX });
+    }
+    assert!(matches!(builds[0].outcome(&rig), Some(Outcome::Failed(_))));
+    remove(&mut rig, builds[0].job);
+    builds[1].run(&mut rig);
+    assert_eq!(builds[1].outcome(&rig), Some(value(1)));
+}
