@@ -8,3 +8,4 @@
 **Fix.** Shard 0 tracks how much of each attempt is not in the usage, and forgives only the rest. Temporary data that a pin or a finished job has come to need is not forgiven either, which no test covers.
 
 **Test.** `temporary_writes_that_have_just_been_collected_free_nothing_else` in `crates/store/tests/store/quotas.rs`, and `a_late_report_of_garbage_that_has_gone_frees_nothing_else` in `crates/catalog/src/accounts.rs`.
+Both were seen to fail with the fix switched off.
