@@ -132,8 +132,12 @@ pub async fn add_user(context: &Context, folder: &ClusterFolder, args: UserArgs)
     let UserArgs { name, operator, valid_for, output } = args;
     let file = folder.read()?;
     let dir = output.display();
-    ensure!(!ClusterFile::path(&output).exists(), "{dir} is in use; choose another folder");
+    let in_use = || format!("{dir} is in use; choose another folder");
+    ensure!(!ClusterFile::path(&output).exists(), in_use());
     let authority = folder.authority()?;
+    // Another `add-user` may be about to fill the same folder, so look again under its lock.
+    let locked = ClusterFolder::create(&output)?;
+    ensure!(!locked.has_cluster(), in_use());
     let role = if operator { Role::Operator } else { Role::User };
     let identity = enrol_person(context, folder, &name, role).await?;
     let credential = authority.issue_for(&identity.lasting(valid_for))?;

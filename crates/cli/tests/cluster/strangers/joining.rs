@@ -122,3 +122,14 @@ fn a_credential_that_was_edited_is_neither_renewed_nor_taken_for_a_nodes() {
     let mut check = cluster.kiln(&["node", "--check", "--config", config.to_str().unwrap()]);
     assert!(!check.finish().0);
 }
+
+#[test]
+fn of_users_that_are_added_to_one_folder_at_once_only_one_succeeds() {
+    let (cluster, users) = (Cluster::start(), ["ada", "bob", "eve", "joe"]);
+    let dir = cluster.path("shared");
+    let adds = users.map(|name| cluster.kiln(&["cluster", "add-user", name, "-o", &dir]));
+    let outcomes = users.into_iter().zip(adds.map(|mut add| add.finish().0));
+    let added = Vec::from_iter(outcomes.filter_map(|(name, is_added)| is_added.then_some(name)));
+    let credential = Settings::read(Path::new(&dir), None).unwrap().credential;
+    assert_eq!(added, [&credential.holder().name]);
+}
