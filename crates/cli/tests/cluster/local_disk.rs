@@ -189,6 +189,26 @@ fn exec_knows_a_hidden_file_in_a_mount_whose_path_goes_up_and_down() {
 }
 
 #[test]
+fn a_run_neither_moves_nor_empties_a_mount_inside_a_folder_that_it_would_remove() {
+    let cluster = one_node();
+    let tree = |step: &str| {
+        let exec = ["exec", "--json", FILES_TOOL, step];
+        text(&Running::start(&mut here(&cluster, &exec)).ok()["files"])
+    };
+    let (old, new) = (tree("write old text"), tree("write new text"));
+    let run = |tree| ["run", &PROBES, "publish_under_each", r#"["game"]"#, tree];
+    assert!(succeeds(&cluster, &run(&old)));
+    cluster.write("at/kept", "text");
+    let script = r#"mkdir -p kiln-out/game/stale/media; mount --bind at kiln-out/game/stale/media
+        if "$@" > said 2>&1; then exit 1; fi"#;
+    if with_mounts(&cluster, script, &run(&new)).is_some() {
+        assert!(read(&cluster, "said").contains("unmount"), "{}", read(&cluster, "said"));
+        assert_eq!(names(&cluster.path("at")), ["kept"]);
+        assert_eq!(names(&cluster.path("kiln-out/game")), ["old", "stale"]);
+    }
+}
+
+#[test]
 fn a_run_that_fills_a_mount_puts_back_what_it_removed_there() {
     let cluster = one_node();
     let tree = |step: &str| {

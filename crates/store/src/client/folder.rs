@@ -11,12 +11,15 @@ use std::{
         fd::{AsFd, BorrowedFd, OwnedFd},
         unix::ffi::OsStrExt,
     },
-    path::Path,
+    path::{Path, PathBuf},
     time::Duration,
 };
 
 use rustix::{
-    fs::{AtFlags, Dir, FileType, Mode, OFlags, Stat, openat, statat, unlinkat},
+    fs::{
+        AtFlags, Dir, FileType, Mode, OFlags, Stat, StatxFlags, fstat, openat, statat, statx,
+        unlinkat,
+    },
     io::Errno,
 };
 
@@ -118,6 +121,7 @@ impl Folder {
     }
 
     /// Removes `name`, and all that is below it. It is no error if that has gone already.
+    /// It fails at a mount, and removes nothing from it.
     pub fn remove_all(&self, name: &OsStr) -> io::Result<()> {
         // The folders that are being emptied, each with the names that are left in it.
         let mut stack = vec![(self.descend("".as_ref())?, vec![name.to_owned()])];
@@ -125,6 +129,9 @@ impl Folder {
             match names.last() {
                 Some(name) if folder.type_of(name)? == Some(FileType::Directory) => {
                     let inner = folder.child(name)?;
+                    if !inner.is_on_mount_of(folder)? {
+                        return Err(Errno::BUSY.into());
+                    }
                     // Nothing can be removed from a folder that is read-only.
                     _ = inner.reopen().map(|it| rustix::fs::fchmod(it, Mode::RWXU));
                     let names = inner.names()?;
@@ -140,6 +147,34 @@ impl Folder {
             }
         }
         Ok(())
+    }
+
+    /// A mount point at or below `name`, in the folders that can be read.
+    pub fn find_mount(&self, name: &OsStr) -> Option<PathBuf> {
+        let mut unvisited = vec![PathBuf::from(name)];
+        while let Some(path) = unvisited.pop() {
+            let Ok(folder) = self.descend(&path) else { continue };
+            if !folder.is_on_mount_of(self).unwrap_or(true) {
+                return Some(path);
+            }
+            let names = folder.names().unwrap_or_default().into_iter();
+            let is_folder =
+                |it: &OsString| matches!(folder.type_of(it), Ok(Some(FileType::Directory)));
+            unvisited.extend(names.filter(is_folder).map(|it| path.join(it)));
+        }
+        None
+    }
+
+    fn is_on_mount_of(&self, other: &Self) -> io::Result<bool> {
+        let id = |folder| {
+            let stat = statx(folder, "", AtFlags::EMPTY_PATH, StatxFlags::MNT_ID).ok()?;
+            (stat.stx_mask & StatxFlags::MNT_ID.bits() != 0).then_some(stat.stx_mnt_id)
+        };
+        match id(self).zip(id(other)) {
+            Some((ours, theirs)) => Ok(ours == theirs),
+            // Linux gives no mount's id before 5.8.
+            None => Ok(fstat(self)?.st_dev == fstat(other)?.st_dev),
+        }
     }
 
     fn unlink(&self, name: Option<OsString>, flags: AtFlags) -> io::Result<()> {

@@ -138,6 +138,12 @@ impl<'a> Moves<'a> {
     /// Removes whatever is at `path`, and all below it.
     pub fn remove(&mut self, path: &Path) -> io::Result<()> {
         self.at(path, |this, folder, name| {
+            // A rename would take the mount along, into the staging folder.
+            if let Some(mount) = folder.find_mount(name) {
+                let why =
+                    format!("it is to be removed, but {} is a mount; unmount it", mount.display());
+                return Err(io::Error::new(io::ErrorKind::ResourceBusy, why));
+            }
             let kept = this.place_for_old(path);
             match renameat(folder, name, this.make_staging_for(folder)?, &kept.staged) {
                 Err(Errno::NOENT) if folder.stat(name)?.is_none() => {}
