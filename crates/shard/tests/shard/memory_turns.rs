@@ -75,6 +75,18 @@ async fn a_large_task_runs_beside_a_long_job_that_is_within_its_share_and_evicts
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_large_task_that_takes_over_a_minute_runs_beside_a_long_job() {
+    let rig = Rig::start().await;
+    let node = Node::with_slots(&rig, guest, 3).await;
+    rig.submit_as("bob", 1, "5000 of 330 1").await;
+    sleep(5 * SECOND).await;
+    let large = submit_large(&rig, "1000 68").await;
+    sleep(400 * SECOND).await;
+    assert_eq!(rig.finish(large).await.outcome, success(0));
+    assert!(node.runs("330 1").len() < 5000, "it waited for the whole of the other job");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_large_task_runs_beside_streams_of_jobs_that_turn_out_not_to_be_small() {
     let rig = Rig::start().await;
     let _node = Node::with_slots(&rig, guest, 4).await;

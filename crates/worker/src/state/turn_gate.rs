@@ -125,7 +125,10 @@ impl WorkerState {
                 gate.long_jumps.insert(record.user, now);
             }
         }
-        gate.peaks.retain(|_, &mut (_, at)| now < at + PEAK_LASTS);
+        // During a turn the gate itself holds back the tasks that would renew a peak.
+        if self.memory_turns.current.is_none() {
+            gate.peaks.retain(|_, &mut (_, at)| now < at + PEAK_LASTS);
+        }
         gate.long_jumps.retain(|_, &mut at| now < at + LONG_JUMP_LASTS);
     }
 }
