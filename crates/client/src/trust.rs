@@ -11,16 +11,13 @@ use kiln_net::{
 use kiln_protocol::{
     GetRoster,
     trust::{
-        CopyRevocation, DOUBT_AFTER_PAUSE, Enrol, Invite, KeepsRevocation, ListPeople,
-        REGISTRY_SHARD, Redeem, Renew, Revoke, TrustError,
+        CopyRevocation, Enrol, Invite, KeepsRevocation, ListPeople, REGISTRY_SHARD, Redeem, Renew,
+        Revoke, TrustError,
     },
 };
 use kiln_types::ShardId;
 use serde::{Deserialize, Serialize};
-use tokio::{
-    net::TcpStream,
-    time::{Instant, sleep, timeout},
-};
+use tokio::time::sleep;
 
 use crate::{Client, Error, Settings, addresses_of};
 
@@ -28,7 +25,6 @@ const TOKEN_PREFIX: &str = "kiln1-";
 /// How long a shard has to record a revocation before the nodes are asked, and how often they are.
 const ASK_NODES_EVERY: Duration = Duration::from_secs(2);
 const NODES_AT_ONCE: usize = 256;
-const ACCEPT_WITHIN: Duration = Duration::from_secs(1);
 
 /// Lets one new node join, once, until it expires.
 #[derive(Clone, Serialize, Deserialize)]
@@ -151,25 +147,11 @@ impl Client {
     }
 
     /// Whether the node at `address` knows of a revocation, or will ask before it serves anyone, as
-    /// one does that is dead or stands still. One whose machine is out of reach may be serving.
+    /// one does that is dead. One that is silent may be cut off or starved, and serving.
     async fn node_keeps(&self, address: SocketAddr, keeps: &KeepsRevocation) -> bool {
         // The connection closes with this, so that a large cluster does not use up descriptors.
-        let (network, began) = (self.leaders().network().with_own_connections(), Instant::now());
-        loop {
-            match network.call(address, keeps).await {
-                Ok(is_kept) => return is_kept,
-                Err(NetError::Refused) => return true,
-                Err(NetError::Silent | NetError::Unreachable(_)) => {}
-                Err(_) => return false,
-            }
-            let silent_for = began.elapsed();
-            if !matches!(timeout(ACCEPT_WITHIN, TcpStream::connect(address)).await, Ok(Ok(_))) {
-                return false;
-            }
-            if silent_for > DOUBT_AFTER_PAUSE {
-                return true;
-            }
-        }
+        let network = self.leaders().network().with_own_connections();
+        matches!(network.call(address, keeps).await, Ok(true) | Err(NetError::Refused))
     }
 
     /// The enrolled users and their roles. A revoked user has no role.

@@ -1,6 +1,6 @@
 //! Keeps a node's list of the revoked up to date, and knows when it may not be.
 //!
-//! `revoke` does not wait for a node that is dead or stands still. So a node that has started or
+//! A node that was dead or stood still may have missed a revocation. So a node that has started or
 //! woken doubts its list, until it has had that of shard 0, or of a node that has no doubt.
 
 use std::{

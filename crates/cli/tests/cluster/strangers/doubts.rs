@@ -64,7 +64,7 @@ async fn a_revoke_does_not_wait_for_a_dead_shard_which_then_serves_no_operator_b
 }
 
 #[tokio::test]
-async fn a_revoke_does_not_wait_for_a_paused_shard_which_then_serves_no_user_by_itself() {
+async fn a_revoke_is_not_confirmed_for_a_silent_shard_which_on_waking_serves_no_user_by_itself() {
     let (cluster, [zero, one]) = two_shards_apart();
     let [ada, bob] = ["ada", "bob"].map(|it| add_user(&cluster, it).credential);
     let client = cluster.client().await;
@@ -76,7 +76,7 @@ async fn a_revoke_does_not_wait_for_a_paused_shard_which_then_serves_no_user_by_
     while client.leaders().call(&roster).await.unwrap().nodes.iter().any(is_connected) {
         sleep(Duration::from_millis(100)).await;
     }
-    cluster.kiln(&words("cluster revoke ada")).ok();
+    cluster.kiln(&words("cluster revoke ada --timeout 15s")).fails("no_quorum");
     zero.iter().for_each(|name| cluster.kill(name));
     signal(&cluster, &one, Signal::CONT);
     for to in one.iter().map(|name| address(&cluster, name)) {
