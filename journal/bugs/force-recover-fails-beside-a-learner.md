@@ -8,4 +8,4 @@
 
 **Fix.** Both take the voter, and the advice names every voter that is not left.
 
-**Test.** `a_voter_can_be_given_up_although_its_node_has_a_learner_too` in `crates/consensus/tests/group/four.rs`. It was not run without the fix. Only the script shows the command's part.
+**Test.** `a_voter_can_be_given_up_although_its_node_has_a_learner_too` in `crates/consensus/tests/group/four.rs`. It was not run without the fix. Only the script shows the command's part, and it holds.

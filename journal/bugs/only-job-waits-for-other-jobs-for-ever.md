@@ -9,3 +9,4 @@
 **Fix.** If live jobs alone leave the largest user no room, that user's waiting jobs fail after ten periods of archiving, as a write does on full disks. `why` says what it waits for.
 
 **Test.** `a_job_does_not_wait_for_ever_for_room_that_the_disks_have_lost` in `crates/ledger/src/tests/room.rs`. It was not run without the fix.
+The script waits only 30 s, so it was run with periods of a second, and then holds.

@@ -8,7 +8,7 @@
 
 **Fix.** Only live jobs count towards the pool and towards who is largest.
 
-**Test.** `finished_jobs_that_cannot_be_stored_hold_up_only_what_does_not_fit_beside_them` in `crates/ledger/src/tests/room.rs`.
+**Test.** `finished_jobs_that_cannot_be_stored_hold_up_only_what_does_not_fit_beside_them` in `crates/ledger/src/tests/room.rs`. The script holds; its control was not run.
 
 **Still open.** A job that does not fit beside others' records waits until those are stored, deleted or expire. And one that needs more than a tenth of the room waits for a
 larger job that is live but idle. Both need disks on which a user's limit is under 5 GiB, or several users at that limit.
