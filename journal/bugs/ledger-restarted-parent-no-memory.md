@@ -14,6 +14,5 @@ go before any parent. If a parent and its one child do not fit together, the par
 `crates/shard/tests/shard/progress.rs`. Seen to fail on the code before the fix. The script now holds, and so does its control.
 
 **Leaves.** A restarted leaf could still be kept from memory by endless siblings, whose parent waited for it. The ledger now notes that a task is *displaced* when it loses
-an attempt to a fault or a retry. If it then finds no room for about a minute, it becomes its user's oldest leaf on a node, so their newest are evicted for it. That happens
-once for each loss, so long siblings never evict each other in turn, and it costs those that are evicted their work. After a second fault, a task that is reinstated later
-can evict it again. There are two new attempt events. `a_restarted_leaf_gets_memory_from_its_endless_siblings` was expected to fail, and passes.
+an attempt to a fault or a retry. If it then finds no room for about two minutes, it becomes its user's oldest leaf on a node, so their newest are evicted for it. That costs
+them their work, and they are [displaced in turn](reinstated-task-evicts-the-one-its-job-needs.md). There are two new attempt events. `a_restarted_leaf_gets_memory_from_its_endless_siblings` was expected to fail, and passes.

@@ -238,7 +238,8 @@ impl Ledger {
                 self.note_restart(attempt, TaskRestarts::note_put_out);
                 self.displace(attempt, AttemptExit::Retired);
             }
-            Action::Reinstated => self.note_restart(attempt, |it| it.is_displaced = false),
+            Action::Reinstated => self.note_restart(attempt, |it| it.displacement = 0),
+            Action::Displaced(by) => self.note_restart(attempt, |it| it.note_displaced(by)),
             Action::Beside(company) => {
                 if let Some(task) = self.task_mut(attempt.task) {
                     task.company = company;
@@ -332,7 +333,7 @@ impl Ledger {
         self.requeue(attempt, AttemptExit::Retired);
     }
 
-    fn note_restart(&mut self, attempt: AttemptId, note: fn(&mut TaskRestarts)) {
+    fn note_restart(&mut self, attempt: AttemptId, note: impl FnOnce(&mut TaskRestarts)) {
         if let Some(task) = self.task_mut(attempt.task) {
             note(&mut task.restarts);
         }
@@ -340,7 +341,7 @@ impl Ledger {
 
     /// Like [`Self::requeue`], for an attempt that had its place on a node.
     fn displace(&mut self, attempt: AttemptId, exit: AttemptExit) {
-        self.note_restart(attempt, |restarts| restarts.is_displaced = true);
+        self.note_restart(attempt, |it| it.displacement = it.displacement.max(1));
         self.requeue(attempt, exit);
     }
 

@@ -35,8 +35,8 @@ pub(crate) struct TaskRestarts {
     given_ended: u32,
     times_put_out: u8,
     turns_outlasted: u8,
-    /// Whether it has lost an attempt that had a place on a node, and has yet to take memory back.
-    pub(crate) is_displaced: bool,
+    /// Above zero if it has lost an attempt that had a place on a node, and has yet to take memory back.
+    pub(crate) displacement: u8,
     /// The number of its latest attempt that has departed from what the one before it spawned.
     diverged_in: u32,
     is_doubtful: bool,
@@ -70,6 +70,11 @@ impl TaskRestarts {
     /// A parked task starts again only when it has something to do.
     pub(crate) fn note_parked(&mut self) {
         self.times_put_out = 0;
+    }
+
+    /// Its wait to be reinstated begins afresh.
+    pub(crate) fn note_displaced(&mut self, displacement: u8) {
+        (self.displacement, self.times_put_out) = (displacement, 0);
     }
 
     pub(crate) fn note_outlasted_turn(&mut self) {
@@ -147,10 +152,10 @@ impl Task {
         self.restarts.turns_outlasted
     }
 
-    /// Whether it may take memory from tasks that came to a node before it. They may be waiting for it,
+    /// Above zero if it may take memory from tasks that came to a node before it. They may be waiting for it,
     /// and would not be in its way if it had kept its place.
-    pub fn is_displaced(&self) -> bool {
-        self.restarts.is_displaced
+    pub fn displacement(&self) -> u8 {
+        self.restarts.displacement
     }
 
     /// Whether starting it again is known to repeat its children's work.

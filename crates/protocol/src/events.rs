@@ -51,8 +51,10 @@ pub enum Action {
     Release,
     /// Like [`Action::Release`], but its guest had started, so the task is *displaced*.
     Interrupt,
-    /// Says that the displaced task has taken memory from its user's other tasks, as it may do only once.
+    /// Says that the displaced task has taken memory from its user's other tasks, and is displaced no more.
     Reinstated,
+    /// Says that the attempt is about to be evicted for a reinstated one, and gives its task's displacement.
+    Displaced(u8),
     /// Gives up the attempt because it could not find some data. The ledger counts these, so that
     /// the loss is reported only after several.
     DataNotFound,

@@ -258,8 +258,9 @@ pub struct Start {
     pub times_put_out: u8,
     /// How many turns at a node's memory have been too short for it.
     pub turns_outlasted: u8,
-    /// Whether an earlier attempt had started, and was lost for some other reason than memory.
-    pub is_displaced: bool,
+    /// One if an earlier attempt had started, and was lost for some other reason than memory. If it was
+    /// evicted for a displaced task, one more than that task's. Otherwise zero.
+    pub displacement: u8,
     /// How long ago its job was submitted.
     pub job_age: Duration,
     /// The task that spawned it.

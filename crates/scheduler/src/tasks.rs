@@ -157,7 +157,7 @@ impl Scheduler {
             is_overdue: self.overdue.placed.contains(&attempt.task),
             times_put_out: task.times_put_out(),
             turns_outlasted: task.turns_outlasted(),
-            is_displaced: task.is_displaced(),
+            displacement: task.displacement(),
             job_age: job.activity.changed.into(),
             parent: task.parent,
             depth: task.depth,
@@ -217,7 +217,7 @@ impl Scheduler {
             self.stragglers.finished(attempt, &job.user, time_in(Phase::Computing), now);
         }
         let used = time_in(Phase::Computing) + time_in(Phase::Fetching);
-        let may_have_run = task.reserved_memory_bytes() > 0 || task.is_displaced();
+        let may_have_run = task.reserved_memory_bytes() > 0 || task.displacement() > 0;
         if !(used.is_zero() && may_have_run) {
             self.placement.shares.note_end(attempt.task, node.id, used, now);
         }

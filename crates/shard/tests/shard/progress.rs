@@ -83,6 +83,35 @@ async fn race(attempt: &Attempt, name: &str) -> Result<(), Stopped> {
                 }
             }
         }
+        "race a parent" => {
+            spawn(attempt, "naps first", payload(0), 1).await?;
+            spawn(attempt, "race with a child", payload(0), 1).await?;
+            join(attempt, 1).await.map(drop)
+        }
+        "race with a child" => {
+            spawn(attempt, "race a timer", payload(0), 1).await?;
+            attempt.wait(Some(2 * SECOND)).await?;
+            attempt.sleep(6 * SECOND).await
+        }
+        "race a timer" => attempt.wait(Some(3600 * SECOND)).await.map(drop),
+        "race a loser" => {
+            spawn(attempt, "race until lost", payload(0), 1).await?;
+            spawn(attempt, "race for 200 s", payload(0), 1).await?;
+            join(attempt, 1).await.map(drop)
+        }
+        "race until lost" if attempt.id().number == 1 => {
+            attempt.sleep(5 * SECOND).await?;
+            attempt.give_up();
+            Err(Stopped)
+        }
+        "race until lost" => {
+            allocate(attempt, 512).await?;
+            attempt.sleep(Duration::MAX).await
+        }
+        "race for 200 s" => {
+            allocate(attempt, 800).await?;
+            attempt.sleep(200 * SECOND).await
+        }
         "race by a child" => fan(attempt, "race quickly", 1).await,
         "race quickly" => {
             attempt.wait(Some(2 * SECOND)).await?;
@@ -243,6 +272,23 @@ async fn a_woken_task_shares_the_slot_of_a_parent_that_computes_for_long() {
     let began = Instant::now();
     ends_on(1, "race its own child").await;
     assert!(began.elapsed() < 15 * SECOND, "it took {:?}", began.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_parent_gets_back_the_slot_that_it_has_lent_to_a_sibling() {
+    let began = Instant::now();
+    ends_on(1, "race a parent").await;
+    assert!(began.elapsed() < 20 * SECOND, "it took {:?}", began.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leaf_that_is_evicted_for_an_endless_restarted_sibling_gets_its_memory_back() {
+    let rig = Rig::start().await;
+    let node = Node::with_slots(&rig, guest, 4).await;
+    let root = rig.submit(1, "race a loser").await;
+    sleep(700 * SECOND).await;
+    assert_eq!(rig.finish(root).await.outcome, success(0));
+    assert_eq!(node.runs("race for 200 s").len(), 2);
 }
 
 #[tokio::test(start_paused = true)]

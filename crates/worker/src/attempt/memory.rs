@@ -24,8 +24,11 @@ const RESERVE_WITHIN: Duration = Duration::from_secs(1);
 const STARVED_AFTER: u8 = 15;
 const STARVED_RESERVE_WITHIN: Duration = Duration::from_secs(10);
 const RESERVE_EVERY: Duration = Duration::from_millis(100);
-/// A displaced task that has been put out this many times, which takes about a minute, is reinstated.
-const REINSTATED_AFTER: u8 = 20;
+/// A displaced task that has been put out this many times, which takes about two minutes, is reinstated.
+const REINSTATED_AFTER: u8 = 26;
+/// A task that is evicted for a reinstated one waits about this many times as long as that did. So
+/// whichever of them does end is left long enough in the end.
+const DISPLACEMENT_FACTOR: u32 = 4;
 /// An attempt that another's turn keeps out is handed back at once this many times, after which its
 /// leader prefers any other node.
 const QUICK_RELEASES: u8 = 2;
@@ -37,7 +40,7 @@ pub(super) struct MemoryClaim {
     size_bytes: u64,
     times_put_out: u8,
     turns_outlasted: u8,
-    is_displaced: bool,
+    displacement: u8,
     job_age: Duration,
     received: Instant,
 }
@@ -50,7 +53,7 @@ impl MemoryClaim {
             size_bytes: start.reserved_memory_bytes,
             times_put_out: start.times_put_out,
             turns_outlasted: start.turns_outlasted,
-            is_displaced: start.is_displaced,
+            displacement: start.displacement,
             job_age: start.job_age,
             received: Instant::now(),
         }
@@ -95,7 +98,10 @@ impl Attempt {
             let time_limit = match reservation {
                 Reservation::Made => return self.check_live(),
                 Reservation::Gated if claim.times_put_out < QUICK_RELEASES => Duration::ZERO,
-                _ if claim.is_starved() => STARVED_RESERVE_WITHIN,
+                _ if claim.is_starved() => {
+                    let steps = claim.displacement.saturating_sub(1).into();
+                    STARVED_RESERVE_WITHIN * DISPLACEMENT_FACTOR.saturating_pow(steps)
+                }
                 _ => RESERVE_WITHIN,
             };
             if claim.is_starved() && problem.is_none() {
@@ -124,8 +130,8 @@ impl Attempt {
         if size_bytes == 0 {
             return Reservation::Made;
         }
-        let is_overdue = claim.is_displaced && claim.times_put_out >= REINSTATED_AFTER;
-        if is_overdue && state.reinstate(id, size_bytes) {
+        let is_overdue = claim.displacement > 0 && claim.times_put_out >= REINSTATED_AFTER;
+        if is_overdue && state.reinstate(id, size_bytes, claim.displacement) {
             state.end_memory_turn(id);
         } else if claim.is_starved()
             && state.take_memory_turn(id, size_bytes, claim.turns_outlasted)

@@ -40,6 +40,8 @@ pub(super) struct SlotEntry {
     pub(super) is_parent: bool,
     /// Whether it is a parent that is lending its slot, and so queues as a leaf.
     pub(super) lends: bool,
+    /// Whether it has ever done so. It may then take a slot back from a leaf at any depth.
+    pub(super) has_lent: bool,
     /// When it arrived. This is cleared when it first requests a slot.
     pub(super) fetching_since: Option<Instant>,
 }

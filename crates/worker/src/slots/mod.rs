@@ -91,6 +91,7 @@ impl Slots {
             depth: 0,
             is_parent: false,
             lends: false,
+            has_lent: false,
             fetching_since: Some(now),
         };
         self.entries.insert(id, entry);

@@ -7,7 +7,7 @@ use tokio::time::Instant;
 
 use super::{
     FairShareRank, Slots,
-    entry::{QueueReason, SlotStatus},
+    entry::{LEAF, QueueReason, SlotStatus},
     time_slicing::are_peers,
 };
 use crate::signal::SlotHold;
@@ -39,7 +39,7 @@ impl Slots {
             }
             let due = of_job().filter(|(_, since)| since.elapsed() > LOAN).min_by_key(|it| it.1);
             if let Some(entry) = due.and_then(|(id, _)| self.entries.get_mut(&id)) {
-                entry.lends = true;
+                (entry.lends, entry.has_lent) = (true, true);
                 entry.signal.set_hold(SlotHold::YieldRequested);
             }
         }
@@ -47,17 +47,19 @@ impl Slots {
 
     /// Preempts an attempt of the same job for each woken attempt or parent that has queued for too long.
     /// It may be about to cancel the holders, or to spawn work for idle nodes. A woken attempt leaves
-    /// alone the parents that may be its ancestors, and a preempted parent takes only from deeper tasks.
+    /// alone the parents that may be its ancestors, and a preempted parent takes only from deeper tasks,
+    /// unless it has lent its slot.
     pub(crate) fn preempt_for_woken(&self) {
         for job in &self.queued_jobs {
-            let Some((key, (_, since))) = self.jobs[job].queue.first_key_value() else {
+            let Some((key, (waiter, since))) = self.jobs[job].queue.first_key_value() else {
                 continue;
             };
             let of_job = self.preemptible().filter(|(id, _)| id.task.job == *job);
             let holders = of_job.map(|(id, since)| (&self.entries[&id], since, id));
+            let reclaims = self.entries[waiter].has_lent && key.level != LEAF;
             let takeable = holders.filter(|(holder, ..)| match key.reason {
                 QueueReason::Woken => !holder.is_parent || holder.depth >= key.level,
-                QueueReason::Preempted => holder.depth > key.level,
+                QueueReason::Preempted => holder.depth > key.level || reclaims && !holder.is_parent,
                 QueueReason::Fresh => false,
             });
             if since.elapsed() > WOKEN_WAITS

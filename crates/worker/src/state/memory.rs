@@ -112,7 +112,7 @@ impl WorkerState {
 
     /// Makes a displaced leaf its user's oldest, if evicting their other leaves would make room for it.
     /// Those may never end until it has run. Returns whether it has done so.
-    pub(crate) fn reinstate(&mut self, id: AttemptId, size_bytes: u64) -> bool {
+    pub(crate) fn reinstate(&mut self, id: AttemptId, size_bytes: u64, displacement: u8) -> bool {
         let Some(record) = self.attempts.get(&id).filter(|it| !it.has_open_tasks()) else {
             return false;
         };
@@ -126,7 +126,9 @@ impl WorkerState {
         }
         self.arrivals += 1;
         let rank = -(self.arrivals as i64);
-        self.attempts.entry(id).and_modify(|record| record.eviction_rank = rank);
+        self.attempts
+            .entry(id)
+            .and_modify(|it| (it.eviction_rank, it.displacement) = (rank, displacement));
         self.send_event(id, Action::Reinstated);
         true
     }
@@ -142,8 +144,25 @@ impl WorkerState {
         tracing::info!(attempt = %id, memory_bytes, "evicting an attempt to free memory");
         let evict = || Action::Evict { memory_bytes, is_crowded_out: self.is_crowded_out(id) };
         let action = self.park_action(id).unwrap_or_else(evict);
+        if let Some(by) = self.displacer_of(id) {
+            self.send_event(id, Action::Displaced(by.saturating_add(1)));
+        }
         self.note_eviction(id);
         self.end_attempt(id, action);
+    }
+
+    /// The displacement of a reinstated attempt that has been put ahead of this leaf. That one may be
+    /// the one that never ends, so this must be reinstated in its turn, after a longer wait.
+    fn displacer_of(&self, id: AttemptId) -> Option<u8> {
+        let victim = self.attempts.get(&id).filter(|it| it.started && !it.has_open_tasks())?;
+        let came_first = |it: &&AttemptState| {
+            it.user == victim.user
+                && it.displacement > 0
+                && it.eviction_rank < victim.eviction_rank
+                && it.eviction_rank.unsigned_abs() > victim.arrival
+        };
+        let by = self.attempts.values().filter(came_first).map(|it| it.displacement).max()?;
+        Some(by.max(victim.displacement))
     }
 
     fn memory_victim(&self) -> Option<AttemptId> {

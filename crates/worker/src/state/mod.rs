@@ -72,6 +72,8 @@ pub(crate) struct AttemptState {
     pub(crate) arrival: u64,
     /// Of a user's leaves, the one with the highest is evicted first.
     eviction_rank: i64,
+    /// If it has been reinstated, the displacement that it had.
+    displacement: u8,
     /// How it has been let in during another's turn at memory, if it has.
     pass: Option<Pass>,
     received: Instant,
@@ -167,6 +169,7 @@ impl WorkerState {
             user: start.share_rank.user,
             arrival: self.arrivals,
             eviction_rank: self.arrivals as i64,
+            displacement: 0,
             pass: None,
             received: Instant::now(),
             started: false,

@@ -56,7 +56,7 @@ fn start_of(user: u8) -> Start {
         is_overdue: false,
         times_put_out: 0,
         turns_outlasted: 0,
-        is_displaced: false,
+        displacement: 0,
         job_age: Duration::ZERO,
         parent: None,
         depth: 0,
