@@ -83,6 +83,22 @@ async fn race(attempt: &Attempt, name: &str) -> Result<(), Stopped> {
                 }
             }
         }
+        "race by a child" => fan(attempt, "race quickly", 1).await,
+        "race quickly" => {
+            attempt.wait(Some(2 * SECOND)).await?;
+            attempt.sleep(4 * SECOND).await.map(|()| ENDED_QUICKLY.set(true))
+        }
+        "race slowly" => {
+            fan(attempt, "brief", 1).await?;
+            attempt.sleep(Duration::MAX).await
+        }
+        other => race_back(attempt, other).await,
+    }
+}
+
+/// Tasks that lose a slot or memory to a sibling that never ends.
+async fn race_back(attempt: &Attempt, name: &str) -> Result<(), Stopped> {
+    match name {
         "race a parent" => {
             spawn(attempt, "naps first", payload(0), 1).await?;
             spawn(attempt, "race with a child", payload(0), 1).await?;
@@ -111,15 +127,6 @@ async fn race(attempt: &Attempt, name: &str) -> Result<(), Stopped> {
         "race for 200 s" => {
             allocate(attempt, 800).await?;
             attempt.sleep(200 * SECOND).await
-        }
-        "race by a child" => fan(attempt, "race quickly", 1).await,
-        "race quickly" => {
-            attempt.wait(Some(2 * SECOND)).await?;
-            attempt.sleep(4 * SECOND).await.map(|()| ENDED_QUICKLY.set(true))
-        }
-        "race slowly" => {
-            fan(attempt, "brief", 1).await?;
-            attempt.sleep(Duration::MAX).await
         }
         other => unreachable!("{other}"),
     }
