@@ -24,3 +24,5 @@ in a task of theirs. `Start` has the job's age.
 **Still open.** If a long task and an endless stream of small jobs do not fit on their only node together, either a small job waits for the whole task or
 the task never runs. Only moving a guest's memory to disk would avoid that. The small jobs now win, so that much of
 [the large task's starving](k20-large-task-starves.md) is back. `a_large_task_runs_even_if_none_of_a_stream_of_small_jobs_fits_beside_it` is expected to fail.
+Long jobs that come one at a time starve it too, since nothing tells them from small ones when they start (`long-jobs-in-a-row-starve-a-large-task`). Barring their user
+outright would end that, but hold up that user's small jobs for whole turns. It was not tried.

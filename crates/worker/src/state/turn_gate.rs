@@ -6,6 +6,7 @@
 //! A small job must not wait for long, and any new job may be small. So after a short wait it *jumps* the gate,
 //! and the turn's task is evicted if they do not both fit. Streams of long jobs could starve the task like that.
 //! So a user whose jumper has turned out to be long jumps no more while they have a task that was let in.
+//! That is no help if not even one of their tasks fits beside it.
 
 use std::{collections::BTreeMap, time::Duration};
 
