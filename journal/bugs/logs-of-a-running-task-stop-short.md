@@ -11,3 +11,4 @@ too: the command now asks again, and fails if that goes on.
 
 **Test.** `a_log_that_is_being_written_is_not_taken_to_have_ended` in `crates/node/src/attempt/logs.rs`. It was seen to fail without the fix. The
 script and its control now hold.
+The script had to be given 120 s in place of 30: whole logs take longer to read, and it had too few calls to compare.

@@ -7,12 +7,9 @@
 **Cause.** Serde buffers such values before it knows their fields' types. A handle from a command line may be wanted as text, so the SDK asked for its
 text, which depends on the whole tree.
 
-**Fix.** The SDK first decodes with a seal in place of each such handle: bytes that only a `Blob` or a `Tree` can open. That value stands only if
-every seal was opened and no error was made on the way, not even one that Serde swallowed. Otherwise it decodes again, with text. An earlier try did
-not count errors, and [gave a task the wrong variant of an enum](sealed-handle-picks-another-variant.md).
+**Fix.** None. Two tries decoded first with a seal in place of the text, to learn whether only a `Blob` or a `Tree` takes it. One [gave a task the
+wrong variant of an enum](sealed-handle-picks-another-variant.md). The other also counted the errors that Serde swallows, and still [leaked the seal
+into a value](seal-leaks-into-a-value.md). Serde lets any type copy what it has buffered without a word, so the SDK cannot prove that the text was not
+used. A task that runs again is better than one that is given a wrong value.
 
-**Test.** `a_buffered_handle_is_asked_for_its_text_only_if_something_else_takes_it` in `sdk/rust/kiln/src/payload.rs` fails with the fix switched off.
-The script and its control now hold.
-
-**Still open.** If an untagged enum tries another variant first, or the same arguments hold a handle as text, the task still depends on all of each
-buffered tree. `a_handle_in_a_later_variant_of_an_untagged_enum_is_not_asked_for_its_text` shows it, and is expected to fail.
+**Still open.** [Its script](../../testing/known-bugs/other/revclient-flattened-tree-defeats-reuse) shows it.

@@ -4,7 +4,7 @@
 
 use std::cell::RefCell;
 
-use kiln_sdk_value::{Kind, Loan, Mention, Receiver, Sender};
+use kiln_sdk_value::{Kind, Mention, Receiver, Sender};
 use kiln_types::{Handle, Object, ObjectKind, Payload};
 use serde::{
     Deserialize, Deserializer, Serialize, Serializer,
@@ -69,9 +69,8 @@ impl Receiver for Incoming<'_> {
         is_there.then_some(kiln_sdk_value::Handle { kind, id })
     }
 
-    fn lend(&self, handle: kiln_sdk_value::Handle, _: bool) -> Loan {
-        let object = self.0.get(handle.id as usize);
-        object.map_or(Loan::Handle(handle), |it| Loan::Text(it.handle.to_string()))
+    fn lend(&self, handle: kiln_sdk_value::Handle, _: bool) -> Option<String> {
+        Some(self.0.get(handle.id as usize)?.handle.to_string())
     }
 
     fn max_depth(&self) -> u32 {
@@ -83,7 +82,6 @@ impl Receiver for Incoming<'_> {
 fn mentioned(mention: &Mention) -> Option<Object> {
     TABLE.with_borrow(|table| match mention {
         Mention::Handle(handle) => table.as_ref()?.get(handle.id as usize).cloned(),
-        Mention::Seal(_) => None,
         Mention::Text(text) => {
             let handle = text.parse().ok()?;
             table.as_ref()?.iter().find(|object| object.handle == handle).cloned()

@@ -10,8 +10,8 @@ use kiln_types::{
     TreeEntry,
 };
 
-/// Says whether a result's value is the one that the guest was given.
-pub type SameValue<'a> = &'a (dyn Fn(&[u8]) -> bool + Sync);
+/// Says whether an outcome is the one that the guest was given.
+pub type SameOutcome<'a> = &'a (dyn Fn(&Outcome) -> bool + Sync);
 
 /// Why the host did not read or write.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -82,9 +82,9 @@ pub trait Host: Send + Sync + 'static {
     /// timeout only polls, and should keep the slot.
     async fn wait(&self, timeout: Option<Duration>) -> Result<Vec<(TaskId, Outcome)>, Stopped>;
 
-    /// Fetches again the value of a result that `wait` has returned. If that has since been computed
+    /// Fetches again an outcome that `wait` has returned. If that has since been computed
     /// again and is not the same, the attempt is stopped, and its task restarts.
-    async fn recall(&self, task: TaskId, is_same: SameValue<'_>) -> Result<Bytes, Stopped>;
+    async fn recall(&self, task: TaskId, is_same: SameOutcome<'_>) -> Result<Outcome, Stopped>;
 
     /// Cancels a child, and returns once that is acknowledged. `wait` still reports its outcome.
     async fn cancel(&self, child: TaskId) -> Result<(), Stopped>;

@@ -20,7 +20,7 @@ use std::{path::PathBuf, sync::Arc};
 pub use async_task::Task;
 use bytes::Bytes;
 pub use guest::{FirstStep, Module};
-pub use host::{BlobSink, Host, HostError, SameValue};
+pub use host::{BlobSink, Host, HostError, SameOutcome};
 use kiln_types::{Handle, Manifest, Nans, Outcome, Refusal, Spec, Stopped, TaskId};
 pub use module::{CodeExchange, Compiler, ModuleLoadError, UserKey, compile_main};
 use tokio::{runtime, sync::Semaphore};

@@ -30,6 +30,7 @@ pub struct LogLine<'a> {
 pub struct LogFollower {
     with_superseded: bool,
     cursors: HashMap<AttemptId, LogCursor>,
+    has_made_a_pass: bool,
 }
 
 /// How far one attempt's log has been read.
@@ -44,6 +45,9 @@ struct LogCursor {
     /// Whether the attempt was listed as live, but had left its node with a part of its log unread,
     /// or that node did not answer. A later listing will say where that part is.
     is_behind: bool,
+    /// Whether the attempt was in the first listing. A busy job always has some that are leaving their
+    /// nodes, so a reader could never catch up with all the later ones.
+    was_listed_first: bool,
 }
 
 type LogSource<'a> = (&'a TaskView, &'a AttemptRecord);
@@ -61,7 +65,7 @@ fn id((task, attempt): LogSource) -> AttemptId {
 impl LogFollower {
     /// Leaves superseded attempts out unless `with_superseded`.
     pub fn new(with_superseded: bool) -> Self {
-        Self { with_superseded, cursors: HashMap::new() }
+        Self { with_superseded, cursors: HashMap::new(), has_made_a_pass: false }
     }
 
     /// Whether every stored log that was to be shown could be read.
@@ -89,6 +93,7 @@ impl LogFollower {
         for source in sources.filter(|&source| may_have_log(source)) {
             let cursor = self.cursors.entry(id(source)).or_default();
             cursor.is_behind = false;
+            cursor.was_listed_first |= !self.has_made_a_pass;
             let attempt = source.1;
             let is_superseded = source.1.fate.is_superseded();
             match &attempt.log {
@@ -103,6 +108,7 @@ impl LogFollower {
             }
             cursor.close(source, &mut show);
         }
+        self.has_made_a_pass = true;
         let batches = on_nodes.values().flat_map(|all| all.chunks(PEEK_ATTEMPTS));
         let mut batches: Vec<_> = batches.map(<[_]>::to_vec).collect();
         while !batches.is_empty() {
@@ -137,7 +143,12 @@ impl LogFollower {
                     Some(it) if it.log_from > cursor.seen_bytes && source.1.fate == Fate::Live => {
                         cursor.is_behind = true;
                     }
-                    Some(glimpse) => cursor.take(source, glimpse.log_from, &glimpse.log, show),
+                    Some(glimpse) => {
+                        cursor.take(source, glimpse.log_from, &glimpse.log, show);
+                        // A node that has dropped a log answers as if it were empty.
+                        let has_left = source.1.fate == Fate::Live && glimpse.phase.is_none();
+                        cursor.is_behind = has_left && cursor.was_listed_first;
+                    }
                     None if source.1.fate == Fate::Live => cursor.is_behind = true,
                     None => remark(source, "its node has its log, and does not answer", show),
                 }

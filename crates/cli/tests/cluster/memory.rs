@@ -54,3 +54,8 @@ fn a_parent_that_cancels_a_child_finishes_on_a_node_that_is_short_of_memory() {
 fn results_that_come_before_they_are_awaited_do_not_fill_a_parents_memory() {
     assert_eq!(Cluster::start().result("last_first 600"), 600);
 }
+
+#[test]
+fn failures_that_come_before_they_are_awaited_do_not_fill_a_parents_memory() {
+    assert_eq!(Cluster::start().result("last_failure_first 3000"), 3000);
+}

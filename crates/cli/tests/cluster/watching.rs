@@ -118,6 +118,24 @@ fn no_line_is_lost_if_an_attempt_ends_between_its_listing_and_the_reading_of_its
 }
 
 #[test]
+fn a_reader_of_logs_is_behind_if_an_attempt_has_left_its_node_since_it_was_listed() {
+    let cluster = Cluster::start();
+    let job = cluster.submit("count_after_gate 1");
+    wait_for_chain(&cluster, &job, &["child", "timer"]);
+    let (id, runtime) = (job.parse::<kiln_types::JobId>().unwrap(), Runtime::new().unwrap());
+    let settings = Settings::read(cluster.dir.as_ref(), None).unwrap();
+    let client = runtime.block_on(Client::connect(settings)).unwrap();
+    let tasks = runtime.block_on(Tasks::fetch(&client, id, Select::WithLogs)).unwrap();
+    ask(&cluster, &format!("cancel {job}/1"));
+    runtime.block_on(client.join(id.root())).unwrap();
+    wait_until("the attempt has left its node", || {
+        let (mut logs, top) = (LogFollower::new(false), tasks.find(id.root()).unwrap());
+        runtime.block_on(logs.show_new_lines(&client, &tasks, top, |_| {})).unwrap();
+        logs.is_behind()
+    });
+}
+
+#[test]
 fn a_superseded_attempts_log_is_shown_only_on_request() {
     let cluster = Cluster::start_with("--nodes 4 --slots 2 --set n3:labels=[\"far\"]");
     cluster.run("say_and_fail no --retries 1").fails("error");

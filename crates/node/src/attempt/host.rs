@@ -240,10 +240,10 @@ impl kiln_sandbox::Host for AttemptHost {
     async fn recall(
         &self,
         task: TaskId,
-        is_same: kiln_sandbox::SameValue<'_>,
-    ) -> Result<Bytes, Stopped> {
+        is_same: kiln_sandbox::SameOutcome<'_>,
+    ) -> Result<Outcome, Stopped> {
         match self.attempt.outcome(task).await? {
-            Some(Outcome::Succeeded(result)) if is_same(&result.value) => Ok(result.value.clone()),
+            Some(outcome) if is_same(&outcome) => Ok(outcome),
             _ => {
                 self.attempt.give_up();
                 Err(Stopped)

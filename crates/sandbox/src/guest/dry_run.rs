@@ -131,7 +131,7 @@ impl Host for DryHost {
         Err(Stopped)
     }
 
-    async fn recall(&self, _: TaskId, _: crate::SameValue<'_>) -> Result<Bytes, Stopped> {
+    async fn recall(&self, _: TaskId, _: crate::SameOutcome<'_>) -> Result<Outcome, Stopped> {
         Err(Stopped)
     }
 

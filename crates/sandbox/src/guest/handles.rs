@@ -30,11 +30,11 @@ pub(super) struct Handles {
 struct HeldTask {
     id: TaskId,
     relation: TaskRelation,
-    /// Set while the guest may ask for the value of its result again.
-    recallable: Option<ValueDigest>,
+    /// Set while the guest may ask for its outcome again.
+    recallable: Option<OutcomeDigest>,
 }
 
-pub(super) type ValueDigest = [u8; 16];
+pub(super) type OutcomeDigest = [u8; 16];
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum TaskRelation {
@@ -190,12 +190,12 @@ impl Handles {
         Some(id)
     }
 
-    pub(super) fn allow_recall(&mut self, id: u32, digest: ValueDigest) {
-        self.tasks[id as usize].recallable = Some(digest);
+    pub(super) fn allow_recall(&mut self, id: u32, digest: Option<OutcomeDigest>) {
+        self.tasks[id as usize].recallable = digest;
     }
 
     /// Each recall is a call to the leader, so a guest gets one for each task.
-    pub(super) fn take_recallable(&mut self, id: u32) -> Result<(TaskId, ValueDigest), Failure> {
+    pub(super) fn take_recallable(&mut self, id: u32) -> Result<(TaskId, OutcomeDigest), Failure> {
         let task = self.task(id)?.id;
         let digest = self.tasks[id as usize].recallable.take();
         Ok((task, digest.ok_or_else(|| misuse("the task recalled a result that it may not"))?))

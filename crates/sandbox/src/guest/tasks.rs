@@ -11,7 +11,7 @@ use wasmtime::Result;
 use super::{
     Guest,
     failure::misuse,
-    handles::{ValueDigest, to_wit_object},
+    handles::{OutcomeDigest, to_wit_object},
     wit,
 };
 use crate::{
@@ -201,13 +201,9 @@ impl Guest {
         {
             batch_bytes += weight_bytes(&outcome);
             self.handles.memory.release_outcomes(self.ended_bytes - batch_bytes);
+            self.handles.allow_recall(task, digest_of(&outcome));
             let outcome = match outcome {
-                Outcome::Succeeded(result) => {
-                    if result.value.len() > RECALL_OVER_BYTES {
-                        self.handles.allow_recall(task, digest_of(&result.value));
-                    }
-                    Ok(self.receive_result(&result).await?)
-                }
+                Outcome::Succeeded(result) => Ok(self.receive_result(&result).await?),
                 Outcome::Failed(failure) => Err(to_wit_failure(&failure)),
                 Outcome::Cancelled => Err(cancelled()),
             };
@@ -217,9 +213,13 @@ impl Guest {
         Ok(batch)
     }
 
-    pub(super) async fn recall(&mut self, task: u32) -> Result<Vec<u8>> {
+    pub(super) async fn recall(&mut self, task: u32) -> Result<Result<Vec<u8>, wit::Failure>> {
         let (task, digest) = self.handles.take_recallable(task)?;
-        Ok(self.host.recall(task, &|value| digest_of(value) == digest).await?.into())
+        Ok(match self.host.recall(task, &|outcome| digest_of(outcome) == Some(digest)).await? {
+            Outcome::Succeeded(result) => Ok(result.value.to_vec()),
+            Outcome::Failed(failure) => Err(to_wit_failure(&failure)),
+            Outcome::Cancelled => Err(cancelled()),
+        })
     }
 
     /// Grants the objects that a joined result mentions.
@@ -250,9 +250,15 @@ pub(super) fn size_bytes(sent: &wit::Sent) -> usize {
     sent.value.len() + HANDLE_BYTES * (sent.objects.len() + sent.tasks.len())
 }
 
-fn digest_of(value: &[u8]) -> ValueDigest {
-    let hash = blake3::hash(value);
-    std::array::from_fn(|index| hash.as_bytes()[index])
+/// Stands for all that a recall would give, unless that is too small to be recalled.
+fn digest_of(outcome: &Outcome) -> Option<OutcomeDigest> {
+    let hash = match outcome {
+        Outcome::Succeeded(result) if result.value.len() <= RECALL_OVER_BYTES => return None,
+        Outcome::Succeeded(result) => blake3::hash(&result.value),
+        Outcome::Failed(failure) => blake3::keyed_hash(&[1; 32], failure.message.as_bytes()),
+        Outcome::Cancelled => [0; 32].into(),
+    };
+    Some(std::array::from_fn(|index| hash.as_bytes()[index]))
 }
 
 fn weight_bytes(outcome: &Outcome) -> usize {

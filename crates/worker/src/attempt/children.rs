@@ -20,6 +20,9 @@ const POLLING_PAUSE: Duration = Duration::from_millis(25);
 /// A spawn that waits longer than this for the ledger gives up its slot.
 const SPAWN_HOLDS_SLOT_FOR: Duration = Duration::from_millis(250);
 
+/// For how long an attempt keeps its slot while it asks for an outcome again.
+const RECALL_GRACE: Duration = Duration::from_millis(100);
+
 impl Attempt {
     /// Creates the generator of its children's ids. Call this only once.
     pub fn child_ids(&self) -> ChildIds {
@@ -108,7 +111,15 @@ impl Attempt {
     /// Asks the leader again for the outcome of a task that has ended.
     pub async fn outcome(&self, task: TaskId) -> Result<Option<Outcome>, Stopped> {
         let call = GetOutcomes { job: task.job, tasks: vec![task] };
-        Ok(self.without_slot(self.shared.leaders.call(&call)).await?.unwrap_or_default().pop())
+        // A parent may ask for thousands in a row, and would wait behind a sibling for each if it
+        // gave up its slot at once.
+        let mut call = std::pin::pin!(self.shared.leaders.call(&call));
+        let outcomes =
+            match self.unless_stopped(tokio::time::timeout(RECALL_GRACE, &mut call)).await? {
+                Ok(outcomes) => outcomes,
+                Err(_) => self.without_slot(call).await?,
+            };
+        Ok(outcomes.unwrap_or_default().pop())
     }
 
     /// Takes outcomes from the mailbox, and fetches from the leader those that were too large to

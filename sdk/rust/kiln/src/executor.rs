@@ -19,7 +19,7 @@ use crate::{overlap, sys};
 /// itself cannot starve them.
 const POLLS_BETWEEN_HOST_CALLS: u32 = 64;
 
-/// Results that come before anything has awaited them are kept up to this size in all. Past it only
+/// Outcomes that come before anything has awaited them are kept up to this size in all. Past it only
 /// their handles are, and the host is asked again. Otherwise one late child could fill the memory of a
 /// parent that joins them in order.
 const MAX_EARLY_BYTES: usize = 1 << 20;
@@ -50,11 +50,22 @@ thread_local! {
     static EARLY_BYTES: Cell<usize> = const { Cell::new(0) };
 }
 
-/// A result that came before anything had awaited it.
-struct Early {
-    result: sys::Received,
-    /// The size of its value, unless that was dropped.
-    kept_bytes: Option<KeptBytes>,
+/// An outcome that came before anything had awaited it.
+enum Early {
+    Kept(Outcome, KeptBytes),
+    /// Only the handles of its result were kept.
+    Dropped(Vec<sys::Object>),
+}
+
+impl Early {
+    fn into_outcome(self, task: sys::TaskId) -> Outcome {
+        match self {
+            Self::Kept(outcome, _share) => outcome,
+            Self::Dropped(objects) => {
+                sys::recall(task).map(|value| sys::Received { value, objects, tasks: Vec::new() })
+            }
+        }
+    }
 }
 
 /// A share of [`MAX_EARLY_BYTES`].
@@ -117,17 +128,17 @@ impl JoinState {
     }
 
     fn end(&self, outcome: Outcome) {
-        match outcome {
-            Ok(mut result)
-                if self.polled_in.load(Relaxed) == 0 && result.value.len() > RECALL_OVER_BYTES =>
-            {
-                let kept_bytes = KeptBytes::take(result.value.len());
-                if kept_bytes.is_none() {
-                    result.value = Vec::new();
-                }
-                *self.early() = Some(Early { result, kept_bytes });
-            }
-            outcome => _ = self.outcome.set(outcome),
+        let size_bytes = match &outcome {
+            Ok(result) => result.value.len(),
+            Err(it) => it.message.len() + it.backtrace.iter().map(String::len).sum::<usize>(),
+        };
+        if self.polled_in.load(Relaxed) == 0 && size_bytes > RECALL_OVER_BYTES {
+            *self.early() = Some(match KeptBytes::take(size_bytes) {
+                Some(share) => Early::Kept(outcome, share),
+                None => Early::Dropped(outcome.map(|it| it.objects).unwrap_or_default()),
+            });
+        } else {
+            _ = self.outcome.set(outcome);
         }
         let wakers = std::mem::take(&mut *self.wakers());
         wakers.into_iter().for_each(Waker::wake);
@@ -138,11 +149,8 @@ impl JoinState {
         waker: &Waker,
         index: &mut Option<usize>,
     ) -> Poll<&Outcome> {
-        if let Some(Early { mut result, kept_bytes }) = self.early().take() {
-            if kept_bytes.is_none() {
-                result.value = sys::recall(self.id);
-            }
-            _ = self.outcome.set(Ok(result));
+        if let Some(early) = self.early().take() {
+            _ = self.outcome.set(early.into_outcome(self.id));
         }
         if let Some(outcome) = self.outcome.get() {
             return Poll::Ready(outcome);

@@ -9,7 +9,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
 };
 
-use kiln_sdk_value::{Handle, Kind, Loan, Mention, Receiver, Sender, errors_made};
+use kiln_sdk_value::{Handle, Kind, Mention, Receiver, Sender};
 use serde::{
     Deserialize, Deserializer, Serialize, Serializer,
     de::{DeserializeOwned, Error as _},
@@ -61,18 +61,10 @@ struct Lent {
     texts: BTreeMap<String, Handle>,
 }
 
-/// The handles of the value that is being decoded.
-#[derive(Default)]
-struct Arrived {
-    handles: BTreeSet<Handle>,
-    /// Those that were lent under seal, and that no `Blob` or `Tree` has taken yet, by number.
-    unopened: BTreeSet<u32>,
-    sealed: Vec<Handle>,
-}
-
 thread_local! {
     static OUTGOING: RefCell<Option<Outgoing>> = const { RefCell::new(None) };
-    static INCOMING: RefCell<Option<Arrived>> = const { RefCell::new(None) };
+    /// The handles that came with the value that is being decoded.
+    static INCOMING: RefCell<Option<BTreeSet<Handle>>> = const { RefCell::new(None) };
     static LENT: RefCell<Lent> = RefCell::default();
 }
 
@@ -109,49 +101,29 @@ fn lent_as(text: &str) -> Option<Handle> {
     LENT.with_borrow(|lent| lent.texts.get(text).copied())
 }
 
-struct Incoming<'a> {
-    payload: &'a sys::Received,
-    /// Whether handles that may be text are lent under seal.
-    seals: bool,
-}
+struct Incoming<'a>(&'a sys::Received);
 
 impl Receiver for Incoming<'_> {
     fn handle(&self, kind: Kind, index: u32) -> Option<Handle> {
         let handle = match kind {
-            Kind::Task => Handle { kind, id: *self.payload.tasks.get(index as usize)? },
-            _ => {
-                self.payload.objects.get(index as usize).map(|it| object_handle(it.kind, it.id))?
-            }
+            Kind::Task => Handle { kind, id: *self.0.tasks.get(index as usize)? },
+            _ => self.0.objects.get(index as usize).map(|it| object_handle(it.kind, it.id))?,
         };
         (handle.kind == kind).then_some(handle)
     }
 
-    fn lend(&self, handle: Handle, may_be_text: bool) -> Loan {
-        let may_be_text = may_be_text && handle.kind != Kind::Task;
-        if let Some(number) = (may_be_text && self.seals).then(|| seal(handle)).flatten() {
-            return Loan::Seal(number);
-        }
-        let text = may_be_text.then(|| sys::describe(handle.id));
+    fn lend(&self, handle: Handle, may_be_text: bool) -> Option<String> {
+        let text = (may_be_text && handle.kind != Kind::Task).then(|| sys::describe(handle.id));
         LENT.with_borrow_mut(|lent| {
             lent.handles.insert(handle);
             lent.texts.extend(text.clone().map(|text| (text, handle)));
         });
-        text.map_or(Loan::Handle(handle), Loan::Text)
+        text
     }
 
     fn max_depth(&self) -> u32 {
         MAX_DEPTH
     }
-}
-
-fn seal(handle: Handle) -> Option<u32> {
-    INCOMING.with_borrow_mut(|arrived| {
-        let Arrived { sealed, unopened, .. } = arrived.as_mut()?;
-        let number = sealed.len() as u32;
-        sealed.push(handle);
-        unopened.insert(number);
-        Some(number)
-    })
 }
 
 fn object_handle(kind: sys::Kind, id: sys::ObjectId) -> Handle {
@@ -169,28 +141,13 @@ pub(crate) fn encode_for(reader: Reader, value: &impl Serialize) -> Result<sys::
     Ok(sys::Sent { value: value?, objects: objects.ids, tasks: tasks.ids })
 }
 
-/// A handle's text depends on all of its object, and Serde buffers a flattened struct or a tagged
-/// enum before it knows whether text is wanted. So the first try lends seals. It stands only if each
-/// went to a `Blob` or a `Tree`, and nothing was refused on the way: text would have gone the same way.
 pub(crate) fn decode<T: DeserializeOwned>(payload: &sys::Received) -> Result<T> {
-    let errors_before = errors_made();
-    let (value, Arrived { sealed, unopened, .. }) =
-        try_decoding(&Incoming { payload, seals: true });
-    if sealed.is_empty() || unopened.is_empty() && errors_made() == errors_before {
-        return value;
-    }
-    drop(value);
-    try_decoding(&Incoming { payload, seals: false }).0
-}
-
-fn try_decoding<T: DeserializeOwned>(incoming: &Incoming) -> (Result<T>, Arrived) {
-    let sys::Received { value, objects, tasks } = incoming.payload;
-    let objects = objects.iter().map(|it| object_handle(it.kind, it.id));
-    let tasks = tasks.iter().map(|&id| Handle { kind: Kind::Task, id });
-    let handles = objects.chain(tasks).collect();
-    let outer = INCOMING.replace(Some(Arrived { handles, ..Arrived::default() }));
-    let value = kiln_sdk_value::decode(value, incoming);
-    (value.map_err(Error::msg), INCOMING.replace(outer).unwrap_or_default())
+    let objects = payload.objects.iter().map(|it| object_handle(it.kind, it.id));
+    let tasks = payload.tasks.iter().map(|&id| Handle { kind: Kind::Task, id });
+    let outer = INCOMING.replace(Some(objects.chain(tasks).collect()));
+    let value = kiln_sdk_value::decode(&payload.value, &Incoming(payload));
+    INCOMING.set(outer);
+    value.map_err(Error::msg)
 }
 
 fn mention<S: Serializer>(handle: Handle, serializer: S) -> Result<S::Ok, S::Error> {
@@ -220,18 +177,13 @@ fn resolve<'de, D: Deserializer<'de>>(
     deserializer: D,
 ) -> Result<u32, D::Error> {
     let wrong = || D::Error::custom(format_args!("expected the handle of a {expected}"));
-    let mention = Mention::deserialize(deserializer).map_err(|_| wrong())?;
-    INCOMING.with_borrow_mut(|arrived| {
-        let arrived = arrived.as_mut().ok_or_else(|| D::Error::custom(OUTSIDE))?;
-        let handle = match mention {
-            Mention::Handle(handle) => Some(handle),
-            Mention::Text(text) => lent_as(&text),
-            Mention::Seal(number) => {
-                arrived.unopened.remove(&number);
-                arrived.sealed.get(number as usize).copied()
-            }
-        };
-        let handle = handle.filter(|it| it.kind == kind && arrived.handles.contains(it));
+    let handle = match Mention::deserialize(deserializer).map_err(|_| wrong())? {
+        Mention::Handle(handle) => Some(handle),
+        Mention::Text(text) => lent_as(&text),
+    };
+    INCOMING.with_borrow(|incoming| {
+        let incoming = incoming.as_ref().ok_or_else(|| D::Error::custom(OUTSIDE))?;
+        let handle = handle.filter(|it| it.kind == kind && incoming.contains(it));
         handle.map(|it| it.id).ok_or_else(wrong)
     })
 }
@@ -374,48 +326,44 @@ mod tests {
     }
 
     #[test]
-    fn a_buffered_handle_is_asked_for_its_text_only_if_something_else_takes_it() {
-        #[derive(Deserialize)]
-        struct Common {
-            input: Blob,
+    fn a_handle_that_is_read_twice_is_its_text_to_a_reader_that_takes_any_bytes() {
+        struct Raw(Vec<u8>);
+        struct RawVisitor;
+        impl serde::de::Visitor<'_> for RawVisitor {
+            type Value = Raw;
+
+            fn expecting(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+                f.write_str("text or bytes")
+            }
+
+            fn visit_bytes<E>(self, bytes: &[u8]) -> Result<Raw, E> {
+                Ok(Raw(bytes.into()))
+            }
+
+            fn visit_str<E>(self, text: &str) -> Result<Raw, E> {
+                Ok(Raw(text.into()))
+            }
+        }
+        impl<'de> Deserialize<'de> for Raw {
+            fn deserialize<D: Deserializer<'de>>(input: D) -> Result<Self, D::Error> {
+                input.deserialize_any(RawVisitor)
+            }
         }
         #[derive(Deserialize)]
-        struct Options<T> {
+        struct Both {
             #[serde(flatten)]
-            first: T,
+            raw: BTreeMap<String, Raw>,
             #[serde(flatten)]
-            common: Common,
+            blobs: BTreeMap<String, Blob>,
         }
         crate::testing::run(async {
             let blob = Blob::from_bytes(b"a").unwrap();
             let value = [&b"\x81\xa5input\x81\xa5$blob\xcf"[..], &[0; 8]].concat();
-            let sent =
-                || sys::Sent { value: value.clone(), objects: vec![blob.id()], tasks: vec![] };
-            let options: Options<()> = arrived(sent());
-            assert_eq!(options.common.input.id(), blob.id());
-            assert!(LENT.with_borrow(|lent| lent.texts.is_empty()));
-
-            let options: Options<serde_json::Value> = arrived(sent());
-            assert_eq!(options.common.input.id(), blob.id());
-            assert_eq!(options.first["input"], blob.to_string());
-        });
-    }
-
-    #[test]
-    #[should_panic(expected = "its text was asked for")]
-    fn a_handle_in_a_later_variant_of_an_untagged_enum_is_not_asked_for_its_text() {
-        #[derive(Deserialize)]
-        #[serde(untagged)]
-        enum Input {
-            Nothing(()),
-            File(Blob),
-        }
-        crate::testing::run(async {
-            let objects = vec![Blob::from_bytes(b"a").unwrap().id()];
-            let value = [&b"\x81\xa5$blob\xcf"[..], &[0; 8]].concat();
-            let input = arrived(sys::Sent { value, objects: objects.clone(), tasks: vec![] });
-            assert!(matches!(input, Input::File(blob) if blob.id() == objects[0]));
-            assert!(LENT.with_borrow(|lent| lent.texts.is_empty()), "its text was asked for");
+            let both: Both = arrived(sys::Sent { value, objects: vec![blob.id()], tasks: vec![] });
+            assert_eq!(
+                (&*both.raw["input"].0, both.blobs["input"]),
+                (blob.to_string().as_bytes(), blob)
+            );
         });
     }
 

@@ -9,11 +9,7 @@ use serde::{
     de::{self, DeserializeSeed, Visitor, value::MapDeserializer},
 };
 
-use crate::{
-    Error, Handle, INT, Kind, MAP, Result, SOME,
-    handle::{SEAL, WANTS_HANDLE},
-    inside,
-};
+use crate::{Error, Handle, INT, Kind, MAP, Result, SOME, handle::WANTS_HANDLE, inside};
 
 /// Has the tables of handles that came beside an encoded value.
 pub trait Receiver {
@@ -21,21 +17,11 @@ pub trait Receiver {
     fn handle(&self, kind: Kind, index: u32) -> Option<Handle>;
 
     /// A value that is not known to be a handle is about to take `handle`, and may keep it. Returns
-    /// what to give it. `may_be_text` is whether the sender had it as text.
-    fn lend(&self, handle: Handle, may_be_text: bool) -> Loan;
+    /// the text to give it instead, if any. `may_be_text` is whether the sender had it as text.
+    fn lend(&self, handle: Handle, may_be_text: bool) -> Option<String>;
 
     /// How deeply a value may be nested. Decoding recurses, and the sender chooses the depth.
     fn max_depth(&self) -> u32;
-}
-
-/// What a value of an unknown type is given for a handle.
-pub enum Loan {
-    /// The handle.
-    Handle(Handle),
-    /// Its text.
-    Text(String),
-    /// A number, in bytes that are not UTF-8. Only a [`Mention`](crate::Mention) can open it.
-    Seal(u32),
 }
 
 /// Decodes the value that `bytes` begin with.
@@ -77,11 +63,13 @@ enum Token<'de> {
     F32(f32),
     F64(f64),
     Text(&'de str),
+    /// A handle that was lent as its text.
+    Lent(String),
     Bytes(&'de [u8]),
     Some,
     Array(u32),
     Map(u32),
-    Handle(Loan),
+    Handle(Handle),
 }
 
 fn malformed<E>(_: E) -> Error {
@@ -156,7 +144,8 @@ impl<'de> Decoder<'de, '_> {
 
     fn map_token(&mut self) -> Result<Token<'de>> {
         if let Some((handle, may_be_text)) = self.handle() {
-            Ok(Token::Handle(self.receiver.lend(handle, may_be_text)))
+            let text = self.receiver.lend(handle, may_be_text);
+            Ok(text.map_or(Token::Handle(handle), Token::Lent))
         } else if self.enter(SOME) {
             Ok(Token::Some)
         } else if self.enter(INT) {
@@ -245,15 +234,12 @@ impl<'de> Deserializer<'de> for &mut Decoder<'de, '_> {
                 visitor.visit_f64(parse(text)?)
             }
             Token::Text(text) => visitor.visit_borrowed_str(text),
+            Token::Lent(text) => visitor.visit_string(text),
             Token::Bytes(bytes) => visitor.visit_borrowed_bytes(bytes),
             Token::Some => self.nested(|decoder| visitor.visit_some(decoder)),
             Token::Array(count) => self.items(count, |items| visitor.visit_seq(items)),
             Token::Map(count) => self.items(count, |items| visitor.visit_map(items)),
-            Token::Handle(Loan::Handle(handle)) => visit_handle(handle, visitor),
-            Token::Handle(Loan::Text(text)) => visitor.visit_string(text),
-            Token::Handle(Loan::Seal(number)) => {
-                visitor.visit_bytes(&[SEAL, &number.to_le_bytes()].concat())
-            }
+            Token::Handle(handle) => visit_handle(handle, visitor),
         }
     }
 

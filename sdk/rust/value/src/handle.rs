@@ -14,9 +14,6 @@ use serde::{
 /// Asks the decoder for a handle, where it might otherwise give the handle's text.
 pub(crate) const WANTS_HANDLE: &str = "$kiln::handle";
 
-/// How the bytes of a [`Loan::Seal`](crate::Loan::Seal) begin.
-pub(crate) const SEAL: &[u8] = b"\xff$kiln::seal";
-
 /// What a handle names.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 #[allow(missing_docs, reason = "the names say it")]
@@ -63,8 +60,6 @@ pub enum Mention {
     Handle(Handle),
     /// Text, which [`Receiver::lend`](crate::Receiver::lend) may have given in place of one.
     Text(String),
-    /// The number of a [`Loan::Seal`](crate::Loan::Seal).
-    Seal(u32),
 }
 
 impl<'de> Deserialize<'de> for Mention {
@@ -88,13 +83,6 @@ impl<'de> Visitor<'de> for MentionVisitor {
 
     fn visit_str<E>(self, text: &str) -> Result<Mention, E> {
         Ok(Mention::Text(text.into()))
-    }
-
-    fn visit_bytes<E: serde::de::Error>(self, bytes: &[u8]) -> Result<Mention, E> {
-        let number = bytes.strip_prefix(SEAL).and_then(|it| it.try_into().ok());
-        number
-            .map(|it| Mention::Seal(u32::from_le_bytes(it)))
-            .ok_or_else(|| E::custom("expected a handle"))
     }
 
     fn visit_map<A: MapAccess<'de>>(self, mut map: A) -> Result<Mention, A::Error> {

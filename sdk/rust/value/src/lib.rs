@@ -17,11 +17,11 @@ mod de;
 mod handle;
 mod ser;
 
-use std::{cell::Cell, fmt};
+use std::fmt;
 
 use serde::de::{Expected, Unexpected};
 
-pub use de::{Loan, Receiver, decode};
+pub use de::{Receiver, decode};
 pub use handle::{Handle, Kind, Mention};
 pub use ser::{Sender, encode};
 
@@ -39,19 +39,8 @@ pub struct Error {
 
 type Result<T> = std::result::Result<T, Error>;
 
-thread_local! {
-    static ERRORS_MADE: Cell<u64> = const { Cell::new(0) };
-}
-
-/// How many errors this thread has made. That includes those which Serde swallows, as when it
-/// tries the variants of an untagged enum.
-pub fn errors_made() -> u64 {
-    ERRORS_MADE.get()
-}
-
 impl Error {
     fn new(message: impl fmt::Display) -> Self {
-        ERRORS_MADE.set(errors_made() + 1);
         Self { message: message.to_string().into(), float_as_text: None }
     }
 }

@@ -38,6 +38,19 @@ async fn last_first(width: u64) -> Result<u64> {
     Ok(width)
 }
 
+/// The same, with children that fail.
+#[kiln::task(caps(spawn), memory = "8 MiB")]
+async fn last_failure_first(width: u64) -> u64 {
+    let text = |index: u64| index.to_string().repeat(700);
+    let spawn = |index| (index, kiln::spawn(crate::fail(text(index))));
+    let mut children = Vec::from_iter((10_000..10_000 + width).map(spawn));
+    children.rotate_right(1);
+    for (index, child) in children {
+        assert!(child.await.is_err_and(|error| error.to_string().ends_with(&text(index))));
+    }
+    width
+}
+
 /// Gives the number of leaves, each of which sleeps. Siblings have equal specs.
 #[kiln::task(caps(spawn, clock))]
 async fn tree(depth: u32, width: u32, leaf_ms: u64) -> Result<u64> {

@@ -204,10 +204,10 @@ impl Host for FakeHost {
     async fn recall(
         &self,
         task: TaskId,
-        is_same: kiln_sandbox::SameValue<'_>,
-    ) -> Result<Bytes, Stopped> {
+        is_same: kiln_sandbox::SameOutcome<'_>,
+    ) -> Result<Outcome, Stopped> {
         match &*Self::end(&self.farm, task).borrow() {
-            Some(Outcome::Succeeded(result)) if is_same(&result.value) => Ok(result.value.clone()),
+            Some(outcome) if is_same(outcome) => Ok(outcome.clone()),
             _ => Err(Stopped),
         }
     }

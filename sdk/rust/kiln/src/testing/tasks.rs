@@ -62,9 +62,9 @@ pub fn wait(timeout_ns: Option<u64>) -> Vec<Ended> {
     std::mem::take(&mut attempt.cluster.lock().task(attempt.id).ended)
 }
 
-pub fn recall(task: TaskId) -> Vec<u8> {
+pub fn recall(task: TaskId) -> Result<Vec<u8>, Failure> {
     let outcome = current().cluster.lock().task(task).outcome.clone();
-    outcome.and_then(Result::ok).map(|result| result.value).unwrap_or_default()
+    outcome.unwrap_or_else(|| Err(cancelled())).map(|result| result.value)
 }
 
 pub fn cancel(task: TaskId) {
