@@ -275,6 +275,8 @@ async fn a_copy_that_was_pruned_in_the_packs_earlier_life_does_not_say_what_is_i
     rig.start(pruned);
     let is_first = async || rig.listed(pack)[0].node == rig.info(pruned).node;
     eventually("the pruned copy is listed first", is_first).await;
+    // The compactor asks a holder last for ten seconds after it has failed to answer.
+    tokio::time::sleep(std::time::Duration::from_secs(11)).await;
     rig.ledger.live.lock().truncate(2);
     await_pruning(&rig, pack).await;
     assert!(rig.store(0).admit("ada", &files[1]).await.unwrap().is_some());
