@@ -94,6 +94,9 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 
 | | |
 |---|---|
+| [advice-says-wait-for-replicas-that-are-cut](bugs/advice-says-wait-for-replicas-that-are-cut.md) | When two restarted replicas could not reach each other, every command said to wait for them to catch up |
+| [audit-misses-repeated-unpin](bugs/audit-misses-repeated-unpin.md) | An operator ended a user's pin three times, and the audit log recorded it once |
+| [authority-cannot-make-an-operator](bugs/authority-cannot-make-an-operator.md) | Once the last operator's credential was revoked or lost, the authority's key could not make another |
 | [broken-json-becomes-text](bugs/broken-json-becomes-text.md) | A JSON argument with a typing error reached the task as a string |
 | [build-leaves-cut-off-module](bugs/build-leaves-cut-off-module.md) | `kiln build -o` on a full disk left a cut-off module, which `make` would take for built |
 | [cancel-acknowledged-to-another-attempt](bugs/cancel-acknowledged-to-another-attempt.md) | An attempt could take the acknowledgement of its predecessor's cancel for its own |
@@ -143,26 +146,44 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [clients-reader-depends-on-length](bugs/clients-reader-depends-on-length.md) | A cached task that read a header with `blob.reader()` ran again whenever the blob grew |
 | [clients-resolver-1-turns-features-on](bugs/clients-resolver-1-turns-features-on.md) | Under Cargo's first resolver, a task crate ran with default features that had been turned off |
 | [clients-test-host-limits-differ](bugs/clients-test-host-limits-differ.md) | `cargo test` failed tasks that a cluster runs, and passed tasks that a cluster fails |
+| [collected-garbage-is-forgiven-again](bugs/collected-garbage-is-forgiven-again.md) | Garbage that was no longer charged was still taken off a user's usage |
+| [compactor-trusts-an-overpruned-copy](bugs/compactor-trusts-an-overpruned-copy.md) | Compaction deleted a pinned upload from every node, on the word of a copy that lacked it |
+| [copied-node-votes-twice-and-loses-jobs](bugs/copied-node-votes-twice-and-loses-jobs.md) | A node's folder was copied to a new machine, the old one booted again, and accepted jobs were lost (*partly*) |
+| [copy-loses-executable-only-on-cluster](bugs/copy-loses-executable-only-on-cluster.md) | `cargo test` kept a copied script executable, and let a task catch a panic |
 | [core-client-aborts-at-exit](bugs/core-client-aborts-at-exit.md) | A client that had done its work sometimes died of SIGABRT as it exited |
 | [core-large-farm-falsely-full](bugs/core-large-farm-falsely-full.md) | A put called a large farm full although its new nodes were empty |
 | [core-ledger-outgrows-its-disk](bugs/core-ledger-outgrows-its-disk.md) | Two builds within every limit filled the ledger's disk, and stopped their shard |
-| [core-moved-nodes-data-called-lost](bugs/core-moved-nodes-data-called-lost.md) | After nodes restarted at each other's addresses, jobs failed with "every copy is lost" (*partly*) |
+| [core-moved-nodes-data-called-lost](bugs/core-moved-nodes-data-called-lost.md) | After nodes restarted at each other's addresses, jobs failed with "every copy is lost" |
 | [core-rotten-module-poisons-reuse](bugs/core-rotten-module-poisons-reuse.md) | One bit that rotted in a loaded module's file made tasks succeed with wrong results |
+| [cut-link-stops-submits-once-contacts-are-replaced](bugs/cut-link-stops-submits-once-contacts-are-replaced.md) | One cut link stopped submits, once the contacts that the nodes began with had been retired |
+| [dotdot-mount-overwrites-ignored-file](bugs/dotdot-mount-overwrites-ignored-file.md) | `kiln exec --dir tools/../game` overwrote a file that `.kilnignore` hid, and made a private file readable by all |
+| [drain-misses-a-shard-not-yet-joined](bugs/drain-misses-a-shard-not-yet-joined.md) | A node that was drained before it had joined one shard went on to get that shard's tasks |
 | [drain-of-a-hung-disk-never-returns](bugs/drain-of-a-hung-disk-never-returns.md) | `cluster drain` never returned for a node whose disk hung, once one of its packs had been collected |
 | [drain-waits-for-an-overpruned-copy](bugs/drain-waits-for-an-overpruned-copy.md) | `cluster drain` never returned for a node whose copy of a pack had been pruned before the pack came back whole |
 | [each-publisher-pays-for-the-same-data](bugs/each-publisher-pays-for-the-same-data.md) | Each task that published a part of one free result was charged for all of it |
 | [each-read-waits-for-dead-holders](bugs/each-read-waits-for-dead-holders.md) | After a lost input had been stored again, each read of it still waited for its dead holders |
-| [eviction-for-another-user-fails-a-quota](bugs/eviction-for-another-user-fails-a-quota.md) | Another user's use of memory made a task that fitted its quota fail with over_quota (*partly*) |
-| [exec-output-fails-across-mounts](bugs/exec-output-fails-across-mounts.md) | `kiln exec -o` cannot write into a subfolder that is a mount (*open*) |
+| [early-failures-fill-a-parents-memory](bugs/early-failures-fill-a-parents-memory.md) | One late child still filled the memory of a parent that joins in order, if the others failed |
+| [eviction-for-another-user-fails-a-quota](bugs/eviction-for-another-user-fails-a-quota.md) | Another user's use of memory made a task that fitted its quota fail with over_quota |
+| [exec-output-fails-across-mounts](bugs/exec-output-fails-across-mounts.md) | `kiln exec -o` cannot write into a subfolder that is a mount |
+| [exec-overwrites-ignored-file](bugs/exec-overwrites-ignored-file.md) | `kiln exec --dir .::/ -o .` overwrote a file that `.kilnignore` had hidden from the program |
+| [exec-refuses-folder-above](bugs/exec-refuses-folder-above.md) | `kiln exec --dir ../src` failed with a backtrace of the program |
+| [failed-archiving-eats-the-quota](bugs/failed-archiving-eats-the-quota.md) | Failed tries to archive a finished job kept its user's quota full of garbage |
 | [failed-detour-panics](bugs/failed-detour-panics.md) | A node panicked if a call's detour failed, and then its stalled direct link did too |
 | [failed-join-deletes-a-nodes-config](bugs/failed-join-deletes-a-nodes-config.md) | A `cluster join` that was refused deleted a running node's `node.toml` |
+| [failed-run-deletes-output-on-a-mount](bugs/failed-run-deletes-output-on-a-mount.md) | A `kiln run` that could not write into a mounted subfolder first deleted old outputs there |
 | [failed-write-across-mounts-is-not-undone](bugs/failed-write-across-mounts-is-not-undone.md) | A failed `kiln exec -o` left a file on another mount overwritten |
 | [file-called-dash-is-standard-input](bugs/file-called-dash-is-standard-input.md) | A file called `-` was replaced by standard input |
 | [firewalled-nodes-quarantine-the-healthy](bugs/firewalled-nodes-quarantine-the-healthy.md) | Two nodes that only the leader could dial put every healthy node in quarantine |
+| [force-recover-by-node-key-is-not-audited](bugs/force-recover-by-node-key-is-not-audited.md) | A `force-recover` with the node's own credential never reached the audit log |
+| [force-recover-fails-beside-a-learner](bugs/force-recover-fails-beside-a-learner.md) | `force-recover` could not recover a shard from two of four if a lost voter's node had a learner |
+| [force-recover-waits-behind-invite](bugs/force-recover-waits-behind-invite.md) | `force-recover` hung behind commands that were waiting for the quorum |
+| [forward-speaks-in-another-nodes-name](bugs/forward-speaks-in-another-nodes-name.md) | A node could send a Raft message in another's name, by having that one forward it |
 | [fourth-replica-makes-two-deaths-fatal](bugs/fourth-replica-makes-two-deaths-fatal.md) | A farm that had grown from three machines was lost if one of those and the newest died together |
+| [full-disks-give-memory-limit](bugs/full-disks-give-memory-limit.md) | While the disks were full, a task that held many small blobs failed with `memory_limit` |
 | [full-nodes-multiply-a-puts-charge](bugs/full-nodes-multiply-a-puts-charge.md) | A put was charged for a copy on each full node that refused it |
-| [gatherer-of-small-blobs-cannot-be-recomputed](bugs/gatherer-of-small-blobs-cannot-be-recomputed.md) | A task that gathered many small blobs into a tree could no longer be computed again (*partly*) |
+| [gatherer-of-small-blobs-cannot-be-recomputed](bugs/gatherer-of-small-blobs-cannot-be-recomputed.md) | A task that gathered many small blobs into a tree could no longer be computed again |
 | [get-over-quota-says-unknown-object](bugs/get-over-quota-says-unknown-object.md) | `kiln get` called a small inner result unknown if its user was over quota |
+| [go-program-writes-into-a-mount](bugs/go-program-writes-into-a-mount.md) | With a mount at `/in`, esbuild's `index.js` was written as `in/dex.js` |
 | [guest-crash-called-stack-overflow](bugs/guest-crash-called-stack-overflow.md) | A program's bad pointer was called a stack overflow |
 | [guest-deleted-files-still-count](bugs/guest-deleted-files-still-count.md) | Deleted files still counted against a program's memory |
 | [guest-dry-run-wedge](bugs/guest-dry-run-wedge.md) | A child's dry run could not be stopped inside a WASI call, and wedged a node's guest threads |
@@ -179,30 +200,35 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [guest-some-becomes-none](bugs/guest-some-becomes-none.md) | `Some(None)`, `Some(())` and the like arrived as `None` |
 | [guest-time-limit-in-host-call](bugs/guest-time-limit-in-host-call.md) | The time limit was not checked inside a long WASI call |
 | [hashmap-argument-defeats-reuse](bugs/hashmap-argument-defeats-reuse.md) | A cached task that was given a `HashMap` ran again in every job (*partly*) |
+| [host-name-with-ipv6-never-starts](bugs/host-name-with-ipv6-never-starts.md) | A farm that was planned with host names never started, if they also had IPv6 addresses |
+| [hung-disk-is-never-quarantined](bugs/hung-disk-is-never-quarantined.md) | A node whose disk hung was never quarantined, and its tasks hung with it |
 | [joined-small-blobs-fail-a-parents-log](bugs/joined-small-blobs-fail-a-parents-log.md) | A task that held many small blobs failed with `over_quota` for a log of 6 KB |
 | [k1-stalled-commit](bugs/k1-stalled-commit.md) | A job was accepted after its argument had been collected |
 | [k10-innocent-beside-killer](bugs/k10-innocent-beside-killer.md) | An innocent task was failed with `kills_nodes` beside a killer on its only node |
 | [k10-only-node-crashes-task-blamed](bugs/k10-only-node-crashes-task-blamed.md) | A task that only slept failed with `kills_nodes` when the cluster's only node kept crashing (*partly*) |
 | [k11-crowded-out-parent-fails](bugs/k11-crowded-out-parent-fails.md) | Other users' need for memory could fail a parent |
-| [k11-others-data-fails-a-job](bugs/k11-others-data-fails-a-job.md) | A job failed with `over_quota` for what another user stored while it ran (*partly*) |
+| [k11-others-data-fails-a-job](bugs/k11-others-data-fails-a-job.md) | A job failed with `over_quota` for what another user stored while it ran |
 | [k12-more-bytes-unread-than-moved](bugs/k12-more-bytes-unread-than-moved.md) | The count of prefetched bytes that were never read exceeded all that was fetched |
 | [k13-compiler-dies-everywhere](bugs/k13-compiler-dies-everywhere.md) | A task was handed back for ever if the compiler died of its module on every node |
 | [k14-lost-data-never-fails](bugs/k14-lost-data-never-fails.md) | A task whose data was lost for good never ended, if each attempt started a new child |
 | [k15-moved-and-wiped-node-stops-shard](bugs/k15-moved-and-wiped-node-stops-shard.md) | A shard had no leader after one node came back empty at a new address and the others restarted |
-| [k16-three-replicas-for-life](bugs/k16-three-replicas-for-life.md) | A farm that grew from three machines kept three replicas, and stopped if one restarted while another was away (*partly*) |
-| [k17-lost-archive-stops-collection](bugs/k17-lost-archive-stops-collection.md) | While one finished job's record is lost, no garbage is collected on any node (*open*) |
-| [k18-guest-preempted-with-the-lock](bugs/k18-guest-preempted-with-the-lock.md) | A guest's thread that is preempted with the worker's lock can cost its node a lease (*open*) |
+| [k16-three-replicas-for-life](bugs/k16-three-replicas-for-life.md) | A farm that grew from three machines kept three replicas, and stopped if one restarted while another was away |
+| [k17-lost-archive-stops-collection](bugs/k17-lost-archive-stops-collection.md) | While one finished job's record is lost, no garbage is collected on any node |
+| [k18-guest-preempted-with-the-lock](bugs/k18-guest-preempted-with-the-lock.md) | A guest's thread that is preempted with the worker's lock can cost its node a lease (*partly*) |
 | [k2-dropped-log](bugs/k2-dropped-log.md) | An accepted attempt's log was dropped if it could not be stored at once (*partly*) |
 | [k20-large-task-starves](bugs/k20-large-task-starves.md) | A task that needed most of a node's memory never ran while another user kept submitting small ones |
 | [k21-submits-wait-behind-joins](bugs/k21-submits-wait-behind-joins.md) | Past 16,384 live jobs, a client's submits and cancels waited behind its joins |
 | [k22-native-stacks-pass-node-memory](bugs/k22-native-stacks-pass-node-memory.md) | Guests that recursed deeply and then waited took a node far past its memory |
+| [k23-leader-runs-out-of-descriptors](bugs/k23-leader-runs-out-of-descriptors.md) | A leader of 6,000 nodes held 19,000 of its 20,000 descriptors |
 | [k24-revoked-credentials-served](bugs/k24-revoked-credentials-served.md) | A shard that was away during a revocation served the revoked user or operator while shard 0 was down (*partly*) |
 | [k24-used-token-works-again](bugs/k24-used-token-works-again.md) | A used token worked again after shard 0's disks were restored from a backup (*partly*) |
 | [k25-wasi-call-trusts-wasmtime](bugs/k25-wasi-call-trusts-wasmtime.md) | The `wasi` call was sound only while Wasmtime did not copy a list (*partly*) |
+| [k27-huge-job-stalls-a-leader](bugs/k27-huge-job-stalls-a-leader.md) | One user's huge job stalls a leader (*open*) |
+| [k28-bursts-hide-long-tasks](bugs/k28-bursts-hide-long-tasks.md) | A user's bursts of short tasks hid up to half of their long ones from fair shares (*partly*) |
 | [k29-pin-others-first-beats-quota](bugs/k29-pin-others-first-beats-quota.md) | A user kept nearly twice their quota by pinning another's data first (*partly*) |
-| [k3-archive-has-two-copies](bugs/k3-archive-has-two-copies.md) | A job left the ledger when its archive had two copies, where three are promised (*partly*) |
+| [k3-archive-has-two-copies](bugs/k3-archive-has-two-copies.md) | A job left the ledger when its archive had two copies, where three are promised |
 | [k30-large-guest-stops-late](bugs/k30-large-guest-stops-late.md) | A cancelled guest of 4 GiB missed its 2 s on a busy machine (*partly*) |
-| [k31-node-that-comes-back-stops-late](bugs/k31-node-that-comes-back-stops-late.md) | A node that missed a probe and came straight back had 10 s to stop, not 2 (*partly*) |
+| [k31-node-that-comes-back-stops-late](bugs/k31-node-that-comes-back-stops-late.md) | A node that missed a probe and came straight back had 10 s to stop, not 2 |
 | [k32-task-ends-before-its-descendants](bugs/k32-task-ends-before-its-descendants.md) | In a large job, a cancelled task ended before its descendants, and its cancel waited for other sweeps |
 | [k33-slow-acknowledgements](bugs/k33-slow-acknowledgements.md) | One silent machine held up every cancel in its shard (*partly*) |
 | [k35-half-connected-node-not-named](bugs/k35-half-connected-node-not-named.md) | A node that could not reach half of the others was not named |
@@ -211,7 +237,8 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [k36-drain-drops-archived-results](bugs/k36-drain-drops-archived-results.md) | A drain threw away the cached results that its nodes had archived |
 | [k36-equal-tasks-rerun-after-stall](bugs/k36-equal-tasks-rerun-after-stall.md) | Equal cached tasks ran twice if a leader stalled for under a second (*partly*) |
 | [k36-pruned-upload-misses](bugs/k36-pruned-upload-misses.md) | A cached result that was a file of its input missed once that upload had gone (*partly*) |
-| [k37-reuse-passes-its-budget](bugs/k37-reuse-passes-its-budget.md) | The folder of reusable results grows past `reuse_bytes` (*open*) |
+| [k37-reuse-passes-its-budget](bugs/k37-reuse-passes-its-budget.md) | The folder of reusable results grew past `reuse_bytes` |
+| [k39-simulations-limit-for-jobs](bugs/k39-simulations-limit-for-jobs.md) | The simulation gave jobs 400 s to end, where it had given them 90 (*partly*) |
 | [k4-outputs-not-fsynced](bugs/k4-outputs-not-fsynced.md) | `kiln run` fsynced no folder, so a power loss after it succeeded could leave old or mixed outputs |
 | [k40-eased-checks](bugs/k40-eased-checks.md) | Five checks were weaker than their promises, and the fault harness lacked the faults that lost data (*partly*) |
 | [k42-races-in-cluster-tests](bugs/k42-races-in-cluster-tests.md) | Cluster tests could fail by chance (*open*) |
@@ -220,23 +247,27 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [k6-index-trusted-without-proof](bugs/k6-index-trusted-without-proof.md) | The index of files gave old bytes on a slow network file system, and after a mapped write that was not written back |
 | [k7-superseded-attempts-record](bugs/k7-superseded-attempts-record.md) | A superseded attempt left a record of what it had read |
 | [k8-nans-after-upgrade](bugs/k8-nans-after-upgrade.md) | K8: after an upgrade of Wasmtime, a reused result's NaNs could differ from a new run's |
-| [k9-unversioned-frames](bugs/k9-unversioned-frames.md) | A change to openraft's types, or to a frame that is written by hand, needed no new version (*partly*) |
+| [k9-unversioned-frames](bugs/k9-unversioned-frames.md) | A change to openraft's types, or to a frame that is written by hand, needed no new version |
+| [large-task-over-a-minute-starves](bugs/large-task-over-a-minute-starves.md) | A large task that takes over a minute was evicted after a minute of every turn |
+| [late-child-fills-its-parents-memory](bugs/late-child-fills-its-parents-memory.md) | One late child made a parent that joins its children in order fail with `memory_limit` |
 | [late-drain-undoes-undrain](bugs/late-drain-undoes-undrain.md) | A late copy of a drain or an undrain could undo a later one |
+| [late-keyed-submit-starts-a-second-job](bugs/late-keyed-submit-starts-a-second-job.md) | A late copy of a submit with a key started a second job, once the first had been deleted |
 | [ledger-equal-siblings-shift](bugs/ledger-equal-siblings-shift.md) | A restarted parent was reattached to the wrong ones of several equal children |
 | [ledger-key-refused-after-a-day](bugs/ledger-key-refused-after-a-day.md) | After a day, repeating a submit with its key was refused, although the job was still kept |
 | [ledger-recomputation-behind-readers](bugs/ledger-recomputation-behind-readers.md) | A lost result was not computed again while its readers filled the slots |
 | [ledger-recomputation-not-awaited](bugs/ledger-recomputation-not-awaited.md) | A job failed with "every copy is lost" while its lost result was being computed again |
 | [ledger-restart-reorders-names](bugs/ledger-restart-reorders-names.md) | Killing a parent's node changed the contents of a job's output |
 | [ledger-restarted-parent-crowded-out](bugs/ledger-restarted-parent-crowded-out.md) | A restarted parent never got a slot if its children had woken and queued on every node |
-| [ledger-restarted-parent-no-memory](bugs/ledger-restarted-parent-no-memory.md) | A restarted parent never ran again if its own children filled the nodes' memory (*partly*) |
+| [ledger-restarted-parent-no-memory](bugs/ledger-restarted-parent-no-memory.md) | A restarted parent never ran again if its own children filled the nodes' memory |
 | [ledger-restarted-parent-no-slot](bugs/ledger-restarted-parent-no-slot.md) | A restarted parent never got a slot if the children that held them had children of their own |
 | [ledger-similar-memory-blocks](bugs/ledger-similar-memory-blocks.md) | A task that idle nodes could run waited behind a sibling whose only node was down |
 | [ledger-steady-parent-blamed](bugs/ledger-steady-parent-blamed.md) | A parent that always spawned the same children failed for spawning different ones |
 | [ledger-timer-parents-starve](bugs/ledger-timer-parents-starve.md) | Parents that waited with a timer restarted for ever, and their children never started |
 | [ledger-twin-recomputations-hang](bugs/ledger-twin-recomputations-hang.md) | Two recomputations of one reused task shared children, and one waited for ever |
 | [ledger-unplaceable-task-blocks-preemption](bugs/ledger-unplaceable-task-blocks-preemption.md) | One task that waited for a dead node stopped all of its user's jobs from preempting |
-| [ledger-unreadable-job-says-no-quorum](bugs/ledger-unreadable-job-says-no-quorum.md) | While an archived job's holders were down, a join said `no_quorum` (*partly*) |
+| [ledger-unreadable-job-says-no-quorum](bugs/ledger-unreadable-job-says-no-quorum.md) | While an archived job's holders were down, a join said `no_quorum` |
 | [ledger-woken-parents-deadlock](bugs/ledger-woken-parents-deadlock.md) | Two jobs deadlocked when each one's parent woke behind the other's children |
+| [lent-slot-never-comes-back](bugs/lent-slot-never-comes-back.md) | A parent that lent its slot to a sibling never got it back |
 | [local-clock-ahead-defeats-index](bugs/local-clock-ahead-defeats-index.md) | One put while the client's clock was ahead made later puts use a file's old bytes |
 | [local-feature-dropped](bugs/local-feature-dropped.md) | `--features` was dropped from the dependencies of a task crate outside the workspace |
 | [local-get-ignores-close-error](bugs/local-get-ignores-close-error.md) | On a full network share, `kiln get` and `kiln run` exited 0 and left cut-off files |
@@ -248,16 +279,23 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [local-run-trusts-mapped-files](bugs/local-run-trusts-mapped-files.md) | On an overlay over a tmpfs, `kiln run` sent a mapped file's old bytes, and left a changed output as it was |
 | [local-shared-target-dir](bugs/local-shared-target-dir.md) | Two checkouts that shared `build.target-dir` ran each other's code |
 | [local-signal-tears-outputs](bugs/local-signal-tears-outputs.md) | A signal while `kiln run` moved its outputs into place deleted the old ones and the new ones |
+| [logs-of-a-running-task-stop-short](bugs/logs-of-a-running-task-stop-short.md) | `kiln logs` printed only the start of a running task's log, and exited 0 |
 | [machine-error-reused](bugs/machine-error-reused.md) | A machine's error could become part of a reused result |
-| [memory-turns-keep-out-small-jobs](bugs/memory-turns-keep-out-small-jobs.md) | A greedy user's turns at memory kept out another user's small jobs |
+| [macro-task-error-is-success](bugs/macro-task-error-is-success.md) | A task that `macro_rules!` declared succeeded when it returned an error |
+| [memory-turns-keep-out-small-jobs](bugs/memory-turns-keep-out-small-jobs.md) | A greedy user's turns at memory kept out another user's small jobs (*partly*) |
 | [missing-blob-becomes-text](bugs/missing-blob-becomes-text.md) | A handle that the cluster lacked reached a task as text, and the job succeeded |
 | [mount-at-refuses-empty-folder](bugs/mount-at-refuses-empty-folder.md) | `mount_at` refused an empty folder of a mounted tree |
 | [nan-text-becomes-null](bugs/nan-text-becomes-null.md) | The text `"NaN"` in one argument became null, if another had `"inf"` in a tagged enum |
 | [nested-recomputations-stall-for-minutes](bugs/nested-recomputations-stall-for-minutes.md) | Nested recomputations that read each other's packs stood still for a minute at a time |
+| [node-never-finds-farm-although-dns-contacts-moved](bugs/node-never-finds-farm-although-dns-contacts-moved.md) | A node that missed the replacement of the first machines never found the farm again |
+| [number-picks-another-variant-when-nested](bugs/number-picks-another-variant-when-nested.md) | A number given as the tag of a flattened or nested enum still picked another variant |
+| [number-picks-another-variant](bugs/number-picks-another-variant.md) | `kiln run . TASK 2` gave an enum the variant called `3` |
 | [old-disk-prunes-a-pinned-upload](bugs/old-disk-prunes-a-pinned-upload.md) | One node that came back on an old disk made every node delete most of a pinned upload |
 | [old-job-restored-for-ever](bugs/old-job-restored-for-ever.md) | In a job over five days old, a second loss of one result would restart its reader without end |
 | [older-file-during-build-stays-stale](bugs/older-file-during-build-stays-stale.md) | If an older file replaced a source during a build, every later build gave the code that was gone |
+| [one-file-is-charged-as-its-folder](bugs/one-file-is-charged-as-its-folder.md) | A job that returned one large file of a folder was charged for the whole folder |
 | [one-full-disk-stops-expiry](bugs/one-full-disk-stops-expiry.md) | On three machines, one full disk kept every finished job in the ledger |
+| [only-job-waits-for-other-jobs-for-ever](bugs/only-job-waits-for-other-jobs-for-ever.md) | A farm's only job waited for ever for the ledger's room, once its own results had filled the disks |
 | [operator-deleting-reuse-does-not-forget](bugs/operator-deleting-reuse-does-not-forget.md) | Deleting `reuse` on every stopped node did not forget the latest results |
 | [operator-invited-node-forgets-history](bugs/operator-invited-node-forgets-history.md) | An invited node did not inherit `history`, and expired jobs by its own when it led |
 | [operator-no-invite-after-replacing-all](bugs/operator-no-invite-after-replacing-all.md) | Once the planned machines had all been replaced, no machine could be added |
@@ -280,33 +318,43 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [ops-status-says-dead-node-leads](bugs/ops-status-says-dead-node-leads.md) | `status` said that a dead node led a shard, once its successor at that address did |
 | [ops-users-get-wrong-quorum-advice](bugs/ops-users-get-wrong-quorum-advice.md) | Without a quorum, users were told to start a node that was running |
 | [others-jobs-fail-a-small-build](bugs/others-jobs-fail-a-small-build.md) | Two users' sleeping jobs made a third's small build fail |
+| [others-work-fails-a-large-job](bugs/others-work-fails-a-large-job.md) | An accepted job failed when other users filled the ledger's room, and that room was a sixteenth of the free space (*partly*) |
 | [output-with-mark-is-fetched-once](bugs/output-with-mark-is-fetched-once.md) | An output that held a file called `.kiln-outputs` could be written only once |
 | [overdue-task-returns-to-refusing-node](bugs/overdue-task-returns-to-refusing-node.md) | An overdue task could be sent again and again to a node that kept handing it back |
 | [parents-turns-evict-a-child-for-ever](bugs/parents-turns-evict-a-child-for-ever.md) | A parent's turns at memory evicted its child for ever (*partly*) |
-| [parked-parent-that-cancels-blamed](bugs/parked-parent-that-cancels-blamed.md) | A parent that cancelled one child in each attempt failed after ten parkings, although its other children were ending (*partly*) |
+| [parked-parent-that-cancels-blamed](bugs/parked-parent-that-cancels-blamed.md) | A parent that cancelled one child in each attempt failed after ten parkings, although its other children were ending |
 | [plan-overwrites-the-authority](bugs/plan-overwrites-the-authority.md) | `cluster plan` replaced the authority's key in a folder that lacked only `cluster.json` |
+| [printed-map-loses-an-entry](bugs/printed-map-loses-an-entry.md) | A printed result lost an entry of a map whose keys print alike |
 | [rebooting-machine-fails-task](bugs/rebooting-machine-fails-task.md) | A machine that kept rebooting could fail a task on each of its nodes in turn |
+| [recalls-wait-behind-siblings](bugs/recalls-wait-behind-siblings.md) | A parent took half a minute to join children that had all ended |
 | [recomputation-cuts-where-the-original-did-not](bugs/recomputation-cuts-where-the-original-did-not.md) | A parent still could not be computed again if its last spawns had been sent after their pack filled |
+| [recomputation-pays-twice](bugs/recomputation-pays-twice.md) | A recomputation was charged on top of the result that it restored |
 | [recomputation-reruns-sibling-of-dropped-child](bugs/recomputation-reruns-sibling-of-dropped-child.md) | A task could not be computed again if it had given one child the handle of another, which it left unfinished |
-| [recomputation-sees-own-cancel](bugs/recomputation-sees-own-cancel.md) | A lost result could not be computed again if its task had cancelled or dropped a child (*partly*) |
+| [recomputation-sees-own-cancel](bugs/recomputation-sees-own-cancel.md) | A lost result could not be computed again if its task had cancelled or dropped a child |
 | [recomputation-waits-at-every-spawn](bugs/recomputation-waits-at-every-spawn.md) | A recomputation waited 2 s at every spawn while the lost result's holders were silent |
 | [recomputations-wait-for-each-other](bugs/recomputations-wait-for-each-other.md) | A job never ended if a lost result linked to a blob that its task's parent had written |
 | [record-late-unpin-removes-new-pin](bugs/record-late-unpin-removes-new-pin.md) | A finished `kiln unpin` struck again, and removed the pin of a later put |
 | [record-link-between-leaders](bugs/record-link-between-leaders.md) | One cut link between two leaders failed jobs with `no_quorum` |
 | [record-unpinned-pin-returns](bugs/record-unpinned-pin-returns.md) | A pin that had been removed came back when a cut healed |
+| [reinstated-task-evicts-the-one-its-job-needs](bugs/reinstated-task-evicts-the-one-its-job-needs.md) | An endless task that had lost its node evicted the sibling that its job waited for, for good |
+| [rejected-packets-count-as-crashes](bugs/rejected-packets-count-as-crashes.md) | A firewall that rejected a leader's packets ten times failed a task with `kills_nodes` |
 | [renew-reports-a-node-it-never-reached](bugs/renew-reports-a-node-it-never-reached.md) | `cluster renew` listed a node that was down, if another had its address |
 | [repeated-spend-charged-twice](bugs/repeated-spend-charged-twice.md) | A task's write was charged twice, and could fail with `over_quota` |
+| [replaced-machine-boots-and-shuts-out-the-new](bugs/replaced-machine-boots-and-shuts-out-the-new.md) | After a replaced machine had booted once more, the node's new process was shut out for good, and said nothing |
 | [replica-on-full-disk-never-replaced](bugs/replica-on-full-disk-never-replaced.md) | A replica whose disk was full was never replaced |
 | [rerun-calls-running-task-cancelled](bugs/rerun-calls-running-task-cancelled.md) | `kiln rerun` told a task that one which it had been given was cancelled, although that was still running |
 | [rest-build-script-misses-older-file](bugs/rest-build-script-misses-older-file.md) | Stale code was built if an older file replaced a watched one before any build had succeeded |
 | [rest-dead-attempts-writes-fail-retry](bugs/rest-dead-attempts-writes-fail-retry.md) | A job that fitted in its quota failed with `over_quota` if its node died |
 | [rest-differing-settings-not-noticed](bugs/rest-differing-settings-not-noticed.md) | Nothing noticed a node whose `store`, `users` or `canonical_nans` differed from the others' |
 | [rest-fast-clock-contact-locks-users-out](bugs/rest-fast-clock-contact-locks-users-out.md) | One contact with a fast clock made a user's commands fail with `expired` |
-| [rest-lost-verdict-comes-in-seconds](bugs/rest-lost-verdict-comes-in-seconds.md) | A job failed for lost data in seconds if its holders came up without their disks for a moment (*partly*) |
+| [rest-lost-verdict-comes-in-seconds](bugs/rest-lost-verdict-comes-in-seconds.md) | A job failed for lost data in seconds if its holders came up without their disks for a moment |
 | [rest-nested-names-clash](bugs/rest-nested-names-clash.md) | Two published names that no folder can hold together kept every output from being written |
-| [rest-old-jobs-handles-not-gettable](bugs/rest-old-jobs-handles-not-gettable.md) | `kiln get` called a handle unknown if its job was not among the latest 200 (*partly*) |
+| [rest-old-jobs-handles-not-gettable](bugs/rest-old-jobs-handles-not-gettable.md) | `kiln get` called a handle unknown if its job was not among the latest 200 |
 | [rest-operators-list-misses-latest-jobs](bugs/rest-operators-list-misses-latest-jobs.md) | An operator's `kiln jobs` showed older jobs in place of the latest |
 | [rest-returned-data-beats-quota](bugs/rest-returned-data-beats-quota.md) | A user kept any multiple of their quota by having jobs return what had become free |
+| [restart-of-a-replica-fails-a-job](bugs/restart-of-a-replica-fails-a-job.md) | A clean restart of one replica failed a running job, if another replica's disk was small |
+| [restart-with-a-cut-link-locks-users-out](bugs/restart-with-a-cut-link-locks-users-out.md) | After a restart, one cut link between two leaders locked every user out |
+| [restarted-parent-pays-twice](bugs/restarted-parent-pays-twice.md) | A parent that was restarted between two children paid twice for what it gave them |
 | [reuse-another-user-stalls-a-chain](bugs/reuse-another-user-stalls-a-chain.md) | One user's queued tasks held another's job up for 2 s a step |
 | [reuse-equal-tasks-run-many-times](bugs/reuse-equal-tasks-run-many-times.md) | Two equal builds that started together both ran nearly everything |
 | [reuse-record-of-another-run](bugs/reuse-record-of-another-run.md) | A parent was reused on the record of another run of its child |
@@ -316,7 +364,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [rev2client-output-mark-defeats-reuse](bugs/rev2client-output-mark-defeats-reuse.md) | An output folder was stored as another tree each time that it was made |
 | [rev2client-put-tears-mapped-file](bugs/rev2client-put-tears-mapped-file.md) | A put stored a mix of two states of a file that was being written through a mapping |
 | [rev2client-sleepers-keep-others-modules-out](bugs/rev2client-sleepers-keep-others-modules-out.md) | One user's sleeping guests kept another's program off an idle node |
-| [rev2core-suspects-run-one-at-a-time](bugs/rev2core-suspects-run-one-at-a-time.md) | After five crashes, innocent tasks ran one at a time, and `kiln why` blamed a timer (*partly*) |
+| [rev2core-suspects-run-one-at-a-time](bugs/rev2core-suspects-run-one-at-a-time.md) | After five crashes, innocent tasks ran one at a time, and `kiln why` blamed a timer |
 | [rev2core-tiny-trees-switch-pin-quota-off](bugs/rev2core-tiny-trees-switch-pin-quota-off.md) | 180 tiny trees switched off the check of a user's pins |
 | [revclient-c-long-double-aborts](bugs/revclient-c-long-double-aborts.md) | A C task that printed or parsed a `long double` aborted |
 | [revclient-flattened-tree-defeats-reuse](bugs/revclient-flattened-tree-defeats-reuse.md) | A cached task with a tree in a flattened struct or tagged enum ran again after any edit (*open*) |
@@ -325,18 +373,26 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [revclient-older-file-still-runs-stale-code](bugs/revclient-older-file-still-runs-stale-code.md) | After an older file replaced a source, the old code could still run |
 | [revclient-renamed-private-file-becomes-public](bugs/revclient-renamed-private-file-becomes-public.md) | `kiln exec -o` made a private file readable by all if the program renamed it |
 | [revclient-target-dir-ties-module-to-folder](bugs/revclient-target-dir-ties-module-to-folder.md) | With `target-dir` set, generated code built to other bytes in each checkout |
+| [revoked-node-vouches-for-itself](bugs/revoked-node-vouches-for-itself.md) | A shard that was paused took a revoked node back, on that node's own word |
+| [revoked-node-writes-the-catalog-by-forwarding](bugs/revoked-node-writes-the-catalog-by-forwarding.md) | A revoked node changed the catalog by way of a node that had no session |
 | [revops-leader-cannot-dial-puts-on-one-machine](bugs/revops-leader-cannot-dial-puts-on-one-machine.md) | A leader that could make no new connections wrote off every other machine, and uploads got all their copies on its own |
 | [revops-local-cluster-plus-node-never-ready](bugs/revops-local-cluster-plus-node-never-ready.md) | A local cluster that gained a node at 127.0.0.1 was degraded for good, and `wait` never returned |
 | [revops-spread-makes-new-machine-fatal](bugs/revops-spread-makes-new-machine-fatal.md) | Spreading replicas gave an added machine half of each shard, so that losing it stopped the farm |
 | [room-of-an-ended-pin-never-comes-back](bugs/room-of-an-ended-pin-never-comes-back.md) | The room of an ended pin never came back while its user went on putting shared data |
 | [root-cannot-end-while-children-publish](bugs/root-cannot-end-while-children-publish.md) | A root could not end while children that it had not waited for kept publishing |
 | [rotten-snapshot-stops-shard](bugs/rotten-snapshot-stops-shard.md) | Rot in a leader's snapshot stopped its shard when it began to replace a dead replica |
+| [run-empties-a-mount-again-and-again](bugs/run-empties-a-mount-again-and-again.md) | `kiln run` moved a mount into its staging folder, and every later run emptied it |
 | [same-bytes-made-older-stay-stale](bugs/same-bytes-made-older-stay-stale.md) | A build gave stale code if an edit got an older time after a build with other flags had seen it |
-| [scatter-parent-cannot-be-recomputed](bugs/scatter-parent-cannot-be-recomputed.md) | A parent that wrote its children's arguments as it spawned them could not be computed again (*partly*) |
+| [scatter-parent-cannot-be-recomputed](bugs/scatter-parent-cannot-be-recomputed.md) | A parent that wrote its children's arguments as it spawned them could not be computed again |
+| [seal-leaks-into-a-value](bugs/seal-leaks-into-a-value.md) | A task was given the SDK's private bytes in place of a handle's text |
 | [sealed-handle-picks-another-variant](bugs/sealed-handle-picks-another-variant.md) | A task was silently given the wrong variant of an untagged enum |
-| [second-put-writes-a-root-pack](bugs/second-put-writes-a-root-pack.md) | A put of a file of over 2 MiB that is stored already still writes a small pack (*open*) |
+| [second-put-writes-a-root-pack](bugs/second-put-writes-a-root-pack.md) | A put of a file of over 2 MiB that is stored already still writes a small pack |
+| [slow-reader-of-logs-loses-lines](bugs/slow-reader-of-logs-loses-lines.md) | `kiln logs / less` on a running job lost lines, and exited 0 |
 | [small-results-fill-the-ledgers-disk](bugs/small-results-fill-the-ledgers-disk.md) | A job with many small results filled the replicas' disks, and stopped its shard |
 | [source-away-for-a-build-stays-stale](bugs/source-away-for-a-build-stays-stale.md) | A build gave stale code if a source was away during another build, and an older folder then took its place |
+| [stale-replica-makes-advice-call-a-shard-lost](bugs/stale-replica-makes-advice-call-a-shard-lost.md) | A replica that was replaced long ago made the advice in an outage say that a lost disk must return |
+| [starved-shard-serves-the-revoked](bugs/starved-shard-serves-the-revoked.md) | `revoke` took starved nodes for paused ones, and their shard then served the revoked user |
+| [status-healthy-while-a-shard-lacks-a-node](bugs/status-healthy-while-a-shard-lacks-a-node.md) | Status said healthy while one shard could not reach a node, and jobs waited for it |
 | [store-failed-disk-counts-again](bugs/store-failed-disk-counts-again.md) | A writer's report made a copy on a failed disk count again |
 | [store-full-file-system-cannot-prune](bugs/store-full-file-system-cannot-prune.md) | A full file system could never free what was unused in its packs |
 | [store-inner-result-unfetchable](bugs/store-inner-result-unfetchable.md) | A joined inner result could not be fetched |
@@ -351,7 +407,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [suspect-cancels-count-twice](bugs/suspect-cancels-count-twice.md) | One restart failed a job that cancelled 130,000 children, of the 250,000 that it may (*partly*) |
 | [suspect-dead-copy-hides-pinned-one](bugs/suspect-dead-copy-hides-pinned-one.md) | A job failed with "every copy is lost" while its argument was pinned and whole |
 | [suspect-drain-misses-unreported-pack](bugs/suspect-drain-misses-unreported-pack.md) | `drain` and `remove` gave up a pack whose two holders had stopped just after writing it |
-| [suspect-moved-names-count-twice](bugs/suspect-moved-names-count-twice.md) | A job within its limit on names failed after a fault, because moved names counted twice (*partly*) |
+| [suspect-moved-names-count-twice](bugs/suspect-moved-names-count-twice.md) | A job within its limit on names failed after a fault, because moved names counted twice |
 | [suspect-old-answer-prunes-restored-pack](bugs/suspect-old-answer-prunes-restored-pack.md) | Holders pruned a restored pack on an old answer from the catalog |
 | [suspect-paused-writer-names-broken-tree](bugs/suspect-paused-writer-names-broken-tree.md) | A paused writer named a tree that had lost a file |
 | [suspect-phantom-holder](bugs/suspect-phantom-holder.md) | A late report listed a copy that had been deleted |
@@ -364,11 +420,14 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [symlinked-cargo-home-changes-module](bugs/symlinked-cargo-home-changes-module.md) | A module had other bytes if `CARGO_HOME` was reached through a symlink |
 | [tagged-hashmap-defeats-reuse](bugs/tagged-hashmap-defeats-reuse.md) | A cached task runs again if its argument has a `HashMap` directly inside a tagged enum (*open*) |
 | [test-host-publishes-other-names](bugs/test-host-publishes-other-names.md) | `cargo test` gave a job other outputs than a cluster does |
-| [tree-of-small-blobs-is-charged-twice](bugs/tree-of-small-blobs-is-charged-twice.md) | A tree of many small blobs counts twice against its user's quota (*open*) |
+| [tree-of-small-blobs-is-charged-twice](bugs/tree-of-small-blobs-is-charged-twice.md) | A tree of many small blobs counts twice against its user's quota |
 | [twin-fails-task-for-quota](bugs/twin-fails-task-for-quota.md) | A speculative attempt could fail a task that would have fitted in its quota |
 | [twins-wait-for-each-other-and-fail](bugs/twins-wait-for-each-other-and-fail.md) | A task and its speculative attempt waited for each other's room, and then failed |
+| [two-add-users-share-one-folder](bugs/two-add-users-share-one-folder.md) | Two `add-user` at once with one output folder both succeeded, so one user was handed the other's credential |
 | [two-moved-nodes-stop-a-shard](bugs/two-moved-nodes-stop-a-shard.md) | A shard had no leader after two nodes restarted at new addresses |
-| [two-slow-nodes-hold-up-a-put](bugs/two-slow-nodes-hold-up-a-put.md) | Two nodes behind a slow link held up a put from a client whose own link was fast (*partly*) |
+| [two-slow-nodes-hold-up-a-put](bugs/two-slow-nodes-hold-up-a-put.md) | Two nodes behind a slow link held up a put from a client whose own link was fast |
+| [unarchived-job-holds-anothers-for-ever](bugs/unarchived-job-holds-anothers-for-ever.md) | One user's finished job could not be archived, and another's then waited for ever with the ledger half empty (*partly*) |
+| [unarchived-jobs-fill-the-ledgers-disk](bugs/unarchived-jobs-fill-the-ledgers-disk.md) | While finished jobs could not be archived, ten users' jobs filled the ledger's disks, and the shard stopped for good |
 | [upgrade-renew-fails-on-expired-node](bugs/upgrade-renew-fails-on-expired-node.md) | `kiln cluster renew` could not renew a running node that had expired, and nothing warned of it |
 | [upgrade-renew-signs-forgery](bugs/upgrade-renew-signs-forgery.md) | `kiln cluster renew FILE` signed a forged credential |
 | [upgrade-second-revoke-says-revoked](bugs/upgrade-second-revoke-says-revoked.md) | A mistaken `revoke` failed, was recorded, and succeeded when it was repeated |
@@ -388,5 +447,6 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [users-two-packs-one-id-hide-object](bugs/users-two-packs-one-id-hide-object.md) | A user hid another's pinned object, by storing two packs under one id |
 | [users-uploads-starve-repair](bugs/users-uploads-starve-repair.md) | One user's uploads kept another's object from being repaired |
 | [valid-arguments-refused](bugs/valid-arguments-refused.md) | `kiln run` refused four kinds of argument that the documents allow (*partly*) |
+| [why-blames-a-task-that-has-ended](bugs/why-blames-a-task-that-has-ended.md) | `kiln why` said that a task waited for other tasks, when they had ended and it waited for a timer |
 | [woken-task-crawls-behind-a-parent](bugs/woken-task-crawls-behind-a-parent.md) | A task that woke behind a sibling that had once had a child ran at a twentieth of its speed |
 | [wrong-task-is-recomputed](bugs/wrong-task-is-recomputed.md) | The wrong task was run again for a lost result |

@@ -43,7 +43,8 @@ fn a_job_does_not_fail_for_what_another_user_stores_after_it_was_accepted() {
     wait_until("the node is down", || !cluster.status().nodes[4].up);
     let job = cluster.submit("write_noise 1 45000000 --user ada --label late");
     cluster.result("write_noise 2 45000000 --user bob");
-    assert!(usage(&cluster, "bob", "total_bytes") > 40_000_000);
+    // A node reports writes by itself, and a job's end does not wait for that.
+    wait_until("bob is charged", || usage(&cluster, "bob", "total_bytes") > 40_000_000);
     signal(&cluster, "n4", Signal::CONT);
     cluster.kiln(&["join", &job]).ok();
 }
