@@ -60,6 +60,9 @@ absent one counts that promise later. And each commit is on three, so the floor 
 catches up before it votes, as promised. The code is `may_be_silent`. A replica waits 250 ms a round for the last answer,
 and spares none if a peer has lost its replica.
 
+A change of voters must be known to a majority of the old ones before the new ones commit on their own. openraft skips the joint
+membership where majorities must meet anyway, so [Kiln appends it itself](bugs/old-disk-after-unjoint-change-loses-jobs.md).
+
 `kiln cluster plan` gives a shard four replicas where there are four machines. With fewer, two would share a machine
 and be lost together, so it keeps three. `--replicas 6` also spares one answer, and survives two deaths while it runs.
 The first idea was five. Working through the late acknowledgement showed it to be wrong, and a test now replays that history.

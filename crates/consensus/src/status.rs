@@ -78,6 +78,10 @@ pub struct MemberStatus {
     pub latest_address: SocketAddr,
     /// Whether it counts towards a majority.
     pub voter: bool,
+    /// Whether a change of voters is under way that makes it one.
+    pub is_joining: bool,
+    /// Whether a change of voters is under way that removes it.
+    pub is_leaving: bool,
     /// How long ago the last message that it answered was sent. Only a leader knows.
     pub silence: Option<Duration>,
 }

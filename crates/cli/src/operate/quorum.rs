@@ -31,12 +31,20 @@ pub fn lost_quorums(survey: &ReplicaSurvey) -> Vec<String> {
 }
 
 /// The node whose voter a forced recovery gives up, if just half of a shard's four or six are left.
+/// A change of voters cannot finish without the old ones, so it is those that count.
 pub fn voter_to_abandon(members: &[ShardMember]) -> Option<NodeId> {
-    let (left, gone): (Vec<_>, Vec<_>) =
-        members.iter().filter(|it| it.is_voter).partition(|it| it.has_survived());
-    // A node that is up can be given a new replica at once.
-    let rank = |it: &&&ShardMember| (!matches!(it.answer, ReplicaAnswer::Silent), it.node);
-    let abandoned = gone.iter().min_by_key(rank).map(|it| it.node);
+    let (left, gone): (Vec<_>, Vec<_>) = members
+        .iter()
+        .filter(|it| it.was_voter())
+        .partition(|it| it.has_survived() && !it.is_joining);
+    // The three that a shard is shrinking to cannot do without one of theirs.
+    let shrinks = members.iter().any(|it| it.is_leaving) && !members.iter().any(|it| it.is_joining);
+    let candidates = gone.iter().filter(|it| it.is_leaving || !shrinks);
+    // One that stays helps the new voters to a majority too. A node that is up can be given a new
+    // replica at once.
+    let rank =
+        |it: &&&ShardMember| (it.is_leaving, !matches!(it.answer, ReplicaAnswer::Silent), it.node);
+    let abandoned = candidates.min_by_key(rank).map(|it| it.node);
     abandoned.filter(|_| left.len() >= 2 && left.len() == gone.len())
 }
 
@@ -54,8 +62,10 @@ fn advise(members: &[ShardMember]) -> Option<String> {
         let wanted = members.iter().filter(|member| member.is_voter && is_wanted(member));
         Vec::from_iter(wanted.map(ShardMember::label))
     };
-    let voter_count = voters(|_| true).len();
-    let able_count = voters(|it| it.can_vote()).len();
+    let is_halved = voter_to_abandon(members).is_some();
+    let counted = members.iter().filter(|it| if is_halved { it.was_voter() } else { it.is_voter });
+    let voter_count = counted.clone().count();
+    let able_count = counted.filter(|it| it.can_vote() && !(is_halved && it.is_joining)).count();
     let needed_count = voter_count / 2 + 1;
     if able_count >= needed_count {
         return None;
@@ -78,7 +88,7 @@ fn advise(members: &[ShardMember]) -> Option<String> {
         sentences.push(format!("Start or reconnect {silent}."));
     }
     let missing_count = needed_count.saturating_sub(able_count + recovering.len());
-    if voter_to_abandon(members).is_some() {
+    if is_halved {
         let (left, gone) =
             (voters(|it| it.has_survived()), voters(|it| !it.has_survived()).join(", "));
         sentences.push(format!(
@@ -133,10 +143,39 @@ fn replicas_that_cannot_reach_each_other_are_not_said_to_be_catching_up() {
             address: ([10, 0, 0, 1], 1).into(),
             name: Some(name),
             is_voter: true,
+            is_joining: false,
+            is_leaving: false,
             answer: ReplicaAnswer::Replica(status),
             seen_by_leader: None,
             is_cut_off: false,
         });
     let advice = advise(&members).unwrap();
     assert!(advice.contains("links") && advice.contains("force-recover b c"), "{advice}");
+}
+
+#[test]
+fn the_voter_that_is_given_up_lets_an_unfinished_change_finish() {
+    let abandoned = |left: &str, leaving: char, joining: Option<char>| {
+        let member = |name: char| ShardMember {
+            node: NodeId([name as u8; 8]),
+            address: ([10, 0, 0, 1], 1).into(),
+            name: None,
+            is_voter: true,
+            is_joining: Some(name) == joining,
+            is_leaving: name == leaving,
+            answer: match left.contains(name) {
+                true => ReplicaAnswer::Starting,
+                false => ReplicaAnswer::Silent,
+            },
+            seen_by_leader: None,
+            is_cut_off: false,
+        };
+        let members =
+            Vec::from_iter("abcd".chars().chain(joining.filter(|&it| it > 'd')).map(member));
+        voter_to_abandon(&members).map(|it| char::from(it.0[0]))
+    };
+    assert_eq!(abandoned("ab", 'd', None), Some('d'));
+    assert_eq!(abandoned("cd", 'd', None), None);
+    assert_eq!(abandoned("abe", 'c', Some('e')), Some('d'));
+    assert_eq!(abandoned("abc", 'c', Some('c')), Some('d'));
 }

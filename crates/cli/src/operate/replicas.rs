@@ -37,6 +37,10 @@ pub struct ShardMember<'a> {
     pub address: SocketAddr,
     pub name: Option<&'a str>,
     pub is_voter: bool,
+    /// Whether an unfinished change of voters adds one on its node.
+    pub is_joining: bool,
+    /// Whether that change removes one there. It does both if the node has lost its replica.
+    pub is_leaving: bool,
     pub answer: ReplicaAnswer<'a>,
     /// What the shard's leader says of it, if there is a leader.
     pub seen_by_leader: Option<&'a MemberStatus>,
@@ -67,6 +71,11 @@ impl ShardMember<'_> {
     /// Whether it can vote, or could once it is forced to.
     pub fn has_survived(&self) -> bool {
         self.can_vote() || self.role() == Some(ReplicaRole::Recovering)
+    }
+
+    /// Whether its node had a voter before any change of voters that is unfinished.
+    pub fn was_voter(&self) -> bool {
+        self.is_voter && (self.is_leaving || !self.is_joining)
     }
 
     pub fn role(&self) -> Option<ReplicaRole> {
@@ -176,7 +185,7 @@ impl ReplicaSurvey {
         let mut listed = Vec::from_iter(lists.into_iter().flat_map(|replica| &replica.members));
         // A node may have both a lost voter and the learner that is to replace it. The last one counts.
         listed.sort_by_key(|member| member.voter);
-        let by_node = BTreeMap::from_iter(listed.into_iter().map(|member| (member.node, member)));
+        let by_node = BTreeMap::from_iter(listed.iter().map(|&member| (member.node, member)));
         let running_count =
             by_node.keys().filter(|&&it| self.replicas.contains_key(&(shard, it))).count();
         let describe = |member @ &MemberStatus { node, latest_address, voter, .. }| {
@@ -190,6 +199,8 @@ impl ReplicaSurvey {
                 is_cut_off: running_count > 1 && replica.is_some_and(|it| it.is_alone),
                 name: self.names.get(&node).map(String::as_str),
                 is_voter: voter,
+                is_joining: listed.iter().any(|it| it.node == node && it.is_joining),
+                is_leaving: listed.iter().any(|it| it.node == node && it.is_leaving),
                 answer: match (replica, self.answered.get(&address)) {
                     (Some(replica), _) => ReplicaAnswer::Replica(replica),
                     (None, Some(there)) if there.is_none_or(|it| it == node) => {
@@ -290,7 +301,15 @@ fn a_replica_that_was_replaced_long_ago_does_not_add_its_members() {
         let member = |letter: char| {
             let address = ([10, 0, 0, letter as u8], 1).into();
             let node = NodeId::from_name(&letter.to_string());
-            MemberStatus { node, address, latest_address: address, voter: true, silence: None }
+            MemberStatus {
+                node,
+                address,
+                latest_address: address,
+                voter: true,
+                is_joining: false,
+                is_leaving: false,
+                silence: None,
+            }
         };
         let status = ReplicaStatus {
             shard: ShardId(0),

@@ -293,11 +293,16 @@ fn describe(
     members: &Membership,
     silence: impl Fn(ReplicaId) -> Option<Duration>,
 ) -> Vec<MemberStatus> {
+    let (old, new) = (members.get_joint_config().first(), members.get_joint_config().last());
+    let is_old = |id: &ReplicaId| old.is_some_and(|voters| voters.contains(id));
+    let is_new = |id: &ReplicaId| new.is_some_and(|voters| voters.contains(id));
     let describe = |(id, member): (&ReplicaId, &RaftMember)| MemberStatus {
         node: member.node,
         address: member.address,
         latest_address: peers.address(member),
         voter: is_voter(members, *id),
+        is_joining: is_new(id) && !is_old(id),
+        is_leaving: is_old(id) && !is_new(id),
         silence: silence(*id),
     };
     members.nodes().map(describe).collect()

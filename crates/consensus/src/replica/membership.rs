@@ -10,7 +10,9 @@ use std::{
     time::Duration,
 };
 
-use openraft::{ChangeMembers, raft::Precondition, type_config::alias::CommittedLeaderIdOf};
+use openraft::{
+    ChangeMembers, EntryPayload, raft::Precondition, type_config::alias::CommittedLeaderIdOf,
+};
 use tokio::time::{Instant, sleep};
 
 use super::{ReplicaHandle, leadership::LeaderState};
@@ -152,7 +154,7 @@ impl MembershipRepair<'_> {
         let _changing = self.leader.running.changing.lock().await;
         tracing::info!(shard = %self.handle.shard(), id, "giving up a fourth replica");
         let voters = members.voter_ids().filter(|&voter| voter != id);
-        self.change(ChangeMembers::ReplaceAllVoters(voters.collect())).await
+        self.change_voters(voters.collect()).await
     }
 
     /// Moves one replica off a machine that has several, if a machine that has fewer is in service.
@@ -300,7 +302,11 @@ impl MembershipRepair<'_> {
         self.change(ChangeMembers::AddNodes([(id, host.clone())].into())).await?;
         self.wait_until_caught_up(id, &host).await?;
         let voters = members.voter_ids().filter(|&voter| Some(voter) != lost).chain([id]);
-        self.change(ChangeMembers::ReplaceAllVoters(voters.collect())).await?;
+        match lost {
+            Some(_) => self.change_voters(voters.collect()).await?,
+            // Any three of the four are a majority of the old three as well.
+            None => self.change(ChangeMembers::ReplaceAllVoters(voters.collect())).await?,
+        }
         self.failures = 0;
         Ok(())
     }
@@ -324,9 +330,30 @@ impl MembershipRepair<'_> {
         Ok(())
     }
 
-    async fn change(&self, change: ChangeMembers<ReplicaId, RaftMember>) -> Result<(), String> {
+    /// Changes the voters through a joint membership, which openraft would skip whenever old and new
+    /// majorities must meet, as from four voters to three. Recovery needs more than that they meet:
+    /// a majority of the old voters must know of the change before the new ones commit on their own.
+    async fn change_voters(&self, voters: BTreeSet<ReplicaId>) -> Result<(), String> {
+        let running = &self.leader.running;
+        let old = running.metric(|it| it.membership_config.clone());
+        let mut sets = old.membership().get_joint_config().clone();
+        sets.push(voters.clone());
+        let nodes = BTreeMap::from_iter(old.membership().nodes().map(|(&id, it)| (id, it.clone())));
+        let joint = Membership::new(sets, nodes).map_err(|error| error.to_string())?;
+        let unchanged = Precondition::LastMembershipLogId { last_membership_log_id: *old.log_id() };
+        let conditions = [self.still_leading(), unchanged];
+        let appended = running.raft.append_membership(joint, EntryPayload::Blank, conditions);
+        appended.await.map_err(|error| error.to_string())?;
+        self.change(ChangeMembers::ReplaceAllVoters(voters)).await
+    }
+
+    fn still_leading(&self) -> Precondition<Types> {
         let committed_leader_id = CommittedLeaderIdOf::<Types>::new(self.leader.raft_term);
-        let still_leading = [Precondition::CommittedLeaderId { committed_leader_id }];
+        Precondition::CommittedLeaderId { committed_leader_id }
+    }
+
+    async fn change(&self, change: ChangeMembers<ReplicaId, RaftMember>) -> Result<(), String> {
+        let still_leading = [self.still_leading()];
         let changed = self.leader.running.raft.change_membership_if(change, false, still_leading);
         changed.await.map(drop).map_err(|error| error.to_string())
     }

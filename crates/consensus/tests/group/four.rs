@@ -134,3 +134,25 @@ async fn a_voter_can_be_given_up_although_its_node_has_a_learner_too() {
         cluster.commit("b").await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn two_of_four_can_be_forced_to_finish_a_replacement() {
+    let mut cluster = Cluster::new(5, 4).await;
+    cluster.commit("a").await;
+    cluster.settle(&[0, 1, 2, 3], &["a"]).await;
+    cluster.nodes[4].disk.set_sync_time(std::time::Duration::from_millis(200));
+    cluster.leader().await.1.offer_hosts(vec![cluster.nodes[4].info.clone()]);
+    cluster.kill(2).await;
+    let has_learner = |it: &Cluster| it.status(3).unwrap().members.len() == 5;
+    cluster.until("a learner is added", has_learner).await;
+    tokio::time::sleep(std::time::Duration::from_millis(20)).await;
+    cluster.kill(3).await;
+    cluster.until("nobody leads", |it| it.leadership().is_none()).await;
+    cluster.stays_leaderless().await;
+    assert!(cluster.status(0).unwrap().members.iter().any(|it| it.is_joining));
+    for node in [0, 1, 4] {
+        force(&cluster, node, 3).await;
+    }
+    cluster.commit("b").await;
+    cluster.settle(&[0, 1, 4], &["a", "b"]).await;
+}

@@ -164,3 +164,32 @@ async fn a_leader_whose_snapshot_has_rotted_writes_it_again_for_a_new_replica() 
     cluster.settle(&[leader, (leader + 2) % 3, 3], &expected).await;
     assert_eq!(cluster.leader().await.1.term(), leadership.term());
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_old_disk_loses_nothing_after_a_fourth_replica_is_given_up_with_two_away() {
+    let mut cluster = grown().await;
+    let (leader, leadership) = cluster.leader().await;
+    let [witness, stale, drained] = [1, 2, 3].map(|it| (leader + it) % 4);
+    let backup = cluster.nodes[leader].disk.image();
+    offer(&cluster, &[leader, witness, stale]).await;
+    // The leader begins the change before it has noticed that these two are gone.
+    cluster.kill(stale).await;
+    cluster.kill(drained).await;
+    leadership.evacuate([cluster.nodes[drained].info.node.id].into());
+    leadership.propose("b".into());
+    sleep(A_WHILE).await;
+    let committed = cluster.list(leader);
+
+    cluster.kill(leader).await;
+    cluster.nodes[leader].disk.restore(&backup);
+    cluster.nodes[witness].endpoint.cut();
+    for node in [leader, stale, drained] {
+        cluster.start(node).await;
+    }
+    sleep(A_WHILE).await;
+    cluster.nodes[witness].endpoint.heal();
+    sleep(A_WHILE).await;
+    cluster.commit("c").await;
+    let list = cluster.list(cluster.leader().await.0);
+    assert!(list.starts_with(&committed), "{list:?} lacks some of {committed:?}");
+}
