@@ -24,3 +24,5 @@ on its only node, however long the trial has lasted. So a real killer that is ne
 
 **Still open.** A node that crashes by itself only when the task runs, after staying up without it for up to ten minutes each time, gives just the record that a killer gives.
 No rule can fail the one and spare the other.
+And since a suspect's last trial no longer has a node to itself, it fails if a new task kills that node too, after nine others have:
+`a_task_does_not_fail_if_a_new_task_kills_the_node_of_its_last_trial_too` in `crates/ledger/src/tests/restarts.rs` is expected to fail.

@@ -30,6 +30,11 @@ impl Claims {
         self.peers.lock().insert(member.node, (id, member.address));
     }
 
+    /// A node with no replica hears no claims, so those that it heard earlier go out of date.
+    pub fn forget(&self) {
+        self.peers.lock().clear();
+    }
+
     pub fn list(&self) -> ClaimList {
         self.peers.lock().clone()
     }

@@ -105,7 +105,10 @@ impl<C: LogCommand> Lifecycle<C> {
             Ok(Some(saved)) => self.recover(saved).await,
             Ok(None) => {
                 self.handle.enter(ReplicaPhase::Empty);
-                await_request(&mut self.requests, None).await
+                self.handle.claims.forget();
+                let step = await_request(&mut self.requests, None).await;
+                self.handle.claims.forget();
+                step
             }
             Err(error @ ReplicaLoadError::Damaged(_)) => self.wait_while_damaged(error).await,
             Err(error) => LifecycleStep::Fail(error.to_string()),

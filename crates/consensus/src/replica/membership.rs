@@ -371,7 +371,9 @@ impl MembershipRepair<'_> {
             {
                 self.handle.peers.note(member.node, report.from.address);
                 let (id, me) = (self.leader.running.id(), &self.handle.peers.me);
-                self.handle.claims.find_rival(&report.claims, id, me);
+                if !matches!(report.disk_state, crate::peers::wire::DiskState::Nothing) {
+                    self.handle.claims.find_rival(&report.claims, id, me);
+                }
                 return Ok(report);
             }
         }

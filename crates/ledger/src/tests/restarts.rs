@@ -411,13 +411,29 @@ fn a_task_does_not_fail_because_one_new_task_after_another_kills_its_node() {
         let killer = JobId([1 + times; 16]);
         rig.submit(killer, spec("killer"));
         let [innocent, _] = [JOB, killer].map(|job| rig.assign(job.root(), 0));
-        // For its last chance a node waits ten minutes, and then runs it beside nothing.
+        // For its last chance a node waits ten minutes. The next test has what may happen then.
         if times < 10 {
             rig.send_event(innocent, Action::StandBy(false));
         }
         rig.apply(LedgerCommand::Join(restarted(node(0), times.into())));
     }
     assert_eq!(rig.ledger.outcome(JOB.root()), None);
+}
+
+/// An open bug: see `journal/bugs/k10-only-node-crashes-task-blamed.md`.
+#[test]
+#[should_panic = "an innocent task has failed"]
+fn a_task_does_not_fail_if_a_new_task_kills_the_node_of_its_last_trial_too() {
+    let mut rig = Rig::new();
+    for times in 1..=10 {
+        let killer = JobId([1 + times; 16]);
+        rig.submit(killer, spec("killer"));
+        let [innocent, _] = [JOB, killer].map(|job| rig.assign(job.root(), 0));
+        rig.send_event(innocent, Action::Beside(kiln_protocol::events::Company::Bystanders));
+        rig.send_event(innocent, Action::StandBy(false));
+        rig.apply(LedgerCommand::Join(restarted(node(0), times.into())));
+    }
+    assert!(rig.ledger.outcome(JOB.root()).is_none(), "an innocent task has failed");
 }
 
 #[test]

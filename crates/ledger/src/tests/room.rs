@@ -264,3 +264,15 @@ fn a_job_does_not_wait_for_ever_for_room_that_the_disks_have_lost() {
     builds[1].run(&mut rig);
     assert_eq!(builds[1].outcome(&rig), Some(value(1)));
 }
+
+#[test]
+fn only_the_largest_users_job_fails_when_something_else_fills_the_disks() {
+    let mut rig = Rig::new();
+    rig.apply(LedgerCommand::SetRoom { size_bytes: 400 << 20 });
+    let jobs = [("eve", 2, 150), ("bob", 3, 12), ("cy", 4, 6)].map(|(user, id, size_mib)| {
+        hoard(&mut rig, user, JobId([id; 16]), size_mib, 1 << 20);
+        JobId([id; 16])
+    });
+    rig.apply(LedgerCommand::SetRoom { size_bytes: 64 << 20 });
+    assert_eq!(jobs.map(|job| rig.ledger.outcome(job.root()).is_some()), [true, false, false]);
+}

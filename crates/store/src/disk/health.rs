@@ -32,6 +32,11 @@ const TRIAL_EVERY: Duration = Duration::from_secs(1);
 /// The errors that mean a broken disk or file system. A disk that is merely full is not broken.
 const BROKEN: [Errno; 4] = [Errno::IO, Errno::ROFS, Errno::UCLEAN, Errno::NXIO];
 
+/// The device that `dir` is on, or would be made on.
+pub(super) fn device_of(dir: &std::path::Path) -> Option<u64> {
+    dir.ancestors().find_map(|it| rustix::fs::stat(it).ok()).map(|it| it.st_dev)
+}
+
 #[derive(Default)]
 pub(crate) struct DiskHealth {
     commits: Operations,
@@ -179,8 +184,11 @@ impl Disk {
     pub fn probe(&self) {
         let path = self.packs_dir.with_file_name("trial");
         let write = || {
-            // A store has no folder until it has written something.
-            path.parent().map_or(Ok(()), fs::create_dir_all)?;
+            // A store has no folder until it has written something. One that has gone with its disk
+            // must not be made again below the mount point.
+            if device_of(&self.packs_dir) == self.device {
+                path.parent().map_or(Ok(()), fs::create_dir_all)?;
+            }
             let (mut file, block) =
                 (File::create(&path)?, [rand::random::<u8>(); BLOCK_BYTES as usize]);
             file.write_all(&block).and_then(|()| file.sync_all())?;

@@ -46,6 +46,8 @@ pub(crate) enum DiskEvent {
 
 pub(crate) struct Disk {
     packs_dir: PathBuf,
+    /// The device that it was on when it was opened.
+    device: Option<u64>,
     /// What the names of this run's segments start with.
     segment_prefix: String,
     budget_bytes: u64,
@@ -88,6 +90,7 @@ impl Disk {
             cache: cache::ChunkCache::open(dir.join("cache"), budget_bytes),
             cache_ceiling_bytes: AtomicU64::new(u64::MAX),
             reserve: reserve::Reserve::new(dir.join("reserve")),
+            device: health::device_of(&packs_dir),
             packs_dir,
             segment_prefix: format!("{:016x}", rand::random::<u64>()),
             budget_bytes,
