@@ -288,6 +288,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [mount-at-refuses-empty-folder](bugs/mount-at-refuses-empty-folder.md) | `mount_at` refused an empty folder of a mounted tree |
 | [nan-text-becomes-null](bugs/nan-text-becomes-null.md) | The text `"NaN"` in one argument became null, if another had `"inf"` in a tagged enum |
 | [nested-recomputations-stall-for-minutes](bugs/nested-recomputations-stall-for-minutes.md) | Nested recomputations that read each other's packs stood still for a minute at a time |
+| [new-replica-votes-with-the-old-twin](bugs/new-replica-votes-with-the-old-twin.md) | A new replica knew no claims, led with an old twin of a moved node, and joined jobs were lost |
 | [node-never-finds-farm-although-dns-contacts-moved](bugs/node-never-finds-farm-although-dns-contacts-moved.md) | A node that missed the replacement of the first machines never found the farm again |
 | [number-picks-another-variant-when-nested](bugs/number-picks-another-variant-when-nested.md) | A number given as the tag of a flattened or nested enum still picked another variant |
 | [number-picks-another-variant](bugs/number-picks-another-variant.md) | `kiln run . TASK 2` gave an enum the variant called `3` |

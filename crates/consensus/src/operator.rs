@@ -156,8 +156,15 @@ pub async fn bootstrap(
     for (&address, report) in members.iter().zip(&reports) {
         let replaces = report.disk_state.progress().map(|progress| progress.id);
         let (origin, contacts) = (ids.first().copied(), contacts.clone());
-        let create =
-            CreateReplica { shard, shard_count, origin, is_bootstrap: true, replaces, contacts };
+        let create = CreateReplica {
+            shard,
+            shard_count,
+            origin,
+            is_bootstrap: true,
+            replaces,
+            contacts,
+            claims: Default::default(),
+        };
         ids.push(ask(network, address, create).await?.map_err(|reason| refused(address, reason))?);
     }
 

@@ -234,6 +234,8 @@ pub(crate) struct CreateReplica {
     /// no harm.
     pub replaces: Option<ReplicaId>,
     pub contacts: Vec<RaftMember>,
+    /// The leader's [claims](crate::replica::claims), its own included. They replace the host's.
+    pub claims: crate::replica::claims::ClaimList,
 }
 
 /// Gives newly created replicas their first membership.

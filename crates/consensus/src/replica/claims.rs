@@ -30,9 +30,10 @@ impl Claims {
         self.peers.lock().insert(member.node, (id, member.address));
     }
 
-    /// A node with no replica hears no claims, so those that it heard earlier go out of date.
-    pub fn forget(&self) {
-        self.peers.lock().clear();
+    /// A node with no replica hears no claims, so those that it heard earlier go out of date. A new
+    /// replica takes its leader's.
+    pub fn replace(&self, claims: ClaimList) {
+        *self.peers.lock() = claims;
     }
 
     pub fn list(&self) -> ClaimList {

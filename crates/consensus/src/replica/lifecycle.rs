@@ -105,10 +105,8 @@ impl<C: LogCommand> Lifecycle<C> {
             Ok(Some(saved)) => self.recover(saved).await,
             Ok(None) => {
                 self.handle.enter(ReplicaPhase::Empty);
-                self.handle.claims.forget();
-                let step = await_request(&mut self.requests, None).await;
-                self.handle.claims.forget();
-                step
+                self.handle.claims.replace(Default::default());
+                await_request(&mut self.requests, None).await
             }
             Err(error @ ReplicaLoadError::Damaged(_)) => self.wait_while_damaged(error).await,
             Err(error) => LifecycleStep::Fail(error.to_string()),
@@ -189,6 +187,7 @@ impl<C: LogCommand> Lifecycle<C> {
     async fn create(&mut self, CreateRequest { create, reply }: CreateRequest) -> LifecycleStep {
         self.handle.enter(ReplicaPhase::Loading);
         self.handle.claims.rival.send_replace(None);
+        self.handle.claims.replace(create.claims);
         self.last_id = self.last_id.wrapping_add(1);
         let id = self.last_id;
         let origin = create.origin.unwrap_or(id);

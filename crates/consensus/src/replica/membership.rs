@@ -287,8 +287,18 @@ impl MembershipRepair<'_> {
         }
         let contacts = members.nodes().map(|(_, member)| member.clone()).collect();
         let (shard_count, origin) = (running.shard.shard_count, Some(running.shard.origin));
-        let request =
-            CreateReplica { shard, shard_count, origin, is_bootstrap: false, replaces, contacts };
+        let (mut claims, me) = (self.handle.claims.list(), &self.handle.peers.me);
+        claims.insert(me.node, (running.id(), me.address));
+        claims.remove(&host.node);
+        let request = CreateReplica {
+            shard,
+            shard_count,
+            origin,
+            is_bootstrap: false,
+            replaces,
+            contacts,
+            claims,
+        };
         let hosted = self.handle.peers.call(&host, &request, LEARNER_TIMEOUT).await;
         let id = hosted.map_err(|error| error.to_string())??;
 

@@ -256,3 +256,23 @@ async fn a_twin_that_missed_being_displaced_makes_no_quorum_with_a_peer_that_has
         cluster.stays_leaderless().await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_twin_that_missed_being_displaced_makes_no_quorum_with_a_new_replica() {
+    let mut cluster = Cluster::new(4, 3).await;
+    cluster.commit("a").await;
+    cluster.settle(&[0, 1, 2], &["a"]).await;
+    cluster.nodes[2].endpoint.cut();
+    start_twin(&mut cluster).await;
+    cluster.settle(&[0, 1, 3], &["a"]).await;
+    cluster.kill(1).await;
+    cluster.nodes[1].disk.restore(&Default::default());
+    cluster.start(1).await;
+    cluster.commit("b").await;
+    cluster.settle(&[0, 1, 3], &["a", "b"]).await;
+    tokio::time::sleep(crate::cluster::A_WHILE).await;
+    [0, 3].into_iter().for_each(|node| cluster.nodes[node].endpoint.cut());
+    cluster.nodes[2].endpoint.heal();
+    cluster.until("nobody leads", |it| it.leadership().is_none()).await;
+    cluster.stays_leaderless().await;
+}
