@@ -227,7 +227,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [k27-huge-job-stalls-a-leader](bugs/k27-huge-job-stalls-a-leader.md) | One user's huge job stalls a leader (*open*) |
 | [k28-bursts-hide-long-tasks](bugs/k28-bursts-hide-long-tasks.md) | A user's bursts of short tasks hid up to half of their long ones from fair shares (*partly*) |
 | [k29-pin-others-first-beats-quota](bugs/k29-pin-others-first-beats-quota.md) | A user kept nearly twice their quota by pinning another's data first (*partly*) |
-| [k3-archive-has-two-copies](bugs/k3-archive-has-two-copies.md) | A job left the ledger when its archive had two copies, where three are promised |
+| [k3-archive-has-two-copies](bugs/k3-archive-has-two-copies.md) | A job left the ledger when its archive had two copies, where three are promised (*partly*) |
 | [k30-large-guest-stops-late](bugs/k30-large-guest-stops-late.md) | A cancelled guest of 4 GiB missed its 2 s on a busy machine (*partly*) |
 | [k31-node-that-comes-back-stops-late](bugs/k31-node-that-comes-back-stops-late.md) | A node that missed a probe and came straight back had 10 s to stop, not 2 |
 | [k32-task-ends-before-its-descendants](bugs/k32-task-ends-before-its-descendants.md) | In a large job, a cancelled task ended before its descendants, and its cancel waited for other sweeps |

@@ -296,8 +296,7 @@ fn why_tells_data_from_a_second_copy() {
 
 #[test]
 fn the_critical_path_is_each_stages_last_task_and_adds_up_to_the_job() {
-    // The root's phases are shared out over its steps, so it must never wait for a slot.
-    let cluster = Cluster::start_with("--nodes 3 --slots 4");
+    let cluster = Cluster::start();
     ask(&cluster, &format!("run {} stages [[10,700,20],[30,40,500]]", *PROBES));
     let (tasks, path) = (ask(&cluster, "tasks"), ask(&cluster, "why")["critical_path"].take());
     let ms = |value: &Value| value.as_f64().unwrap();
