@@ -177,6 +177,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [force-recover-by-node-key-is-not-audited](bugs/force-recover-by-node-key-is-not-audited.md) | A `force-recover` with the node's own credential never reached the audit log |
 | [force-recover-fails-beside-a-learner](bugs/force-recover-fails-beside-a-learner.md) | `force-recover` could not recover a shard from two of four if a lost voter's node had a learner |
 | [force-recover-waits-behind-invite](bugs/force-recover-waits-behind-invite.md) | `force-recover` hung behind commands that were waiting for the quorum |
+| [forced-half-of-unfinished-growth-drops-jobs](bugs/forced-half-of-unfinished-growth-drops-jobs.md) | `status` called it safe to force two replicas after a growth that never committed, and that dropped joined jobs |
 | [forced-stale-half-drops-jobs](bugs/forced-stale-half-drops-jobs.md) | Forcing two replicas of four, which `status` called safe, dropped accepted jobs |
 | [forward-speaks-in-another-nodes-name](bugs/forward-speaks-in-another-nodes-name.md) | A node could send a Raft message in another's name, by having that one forward it |
 | [fourth-replica-makes-two-deaths-fatal](bugs/fourth-replica-makes-two-deaths-fatal.md) | A farm that had grown from three machines was lost if one of those and the newest died together |
@@ -292,6 +293,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [node-never-finds-farm-although-dns-contacts-moved](bugs/node-never-finds-farm-although-dns-contacts-moved.md) | A node that missed the replacement of the first machines never found the farm again |
 | [number-picks-another-variant-when-nested](bugs/number-picks-another-variant-when-nested.md) | A number given as the tag of a flattened or nested enum still picked another variant |
 | [number-picks-another-variant](bugs/number-picks-another-variant.md) | `kiln run . TASK 2` gave an enum the variant called `3` |
+| [old-disk-after-split-growth-loses-jobs](bugs/old-disk-after-split-growth-loses-jobs.md) | One old disk and a pause lost joined jobs, if the farm was split while it added a fourth replica |
 | [old-disk-after-unjoint-change-loses-jobs](bugs/old-disk-after-unjoint-change-loses-jobs.md) | One old disk lost accepted jobs, after a shard of four had changed its voters with two of them away |
 | [old-disk-prunes-a-pinned-upload](bugs/old-disk-prunes-a-pinned-upload.md) | One node that came back on an old disk made every node delete most of a pinned upload |
 | [old-job-restored-for-ever](bugs/old-job-restored-for-ever.md) | In a job over five days old, a second loss of one result would restart its reader without end |

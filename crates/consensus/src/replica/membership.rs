@@ -312,11 +312,7 @@ impl MembershipRepair<'_> {
         self.change(ChangeMembers::AddNodes([(id, host.clone())].into())).await?;
         self.wait_until_caught_up(id, &host).await?;
         let voters = members.voter_ids().filter(|&voter| Some(voter) != lost).chain([id]);
-        match lost {
-            Some(_) => self.change_voters(voters.collect()).await?,
-            // Any three of the four are a majority of the old three as well.
-            None => self.change(ChangeMembers::ReplaceAllVoters(voters.collect())).await?,
-        }
+        self.change_voters(voters.collect()).await?;
         self.failures = 0;
         Ok(())
     }

@@ -189,6 +189,7 @@ impl Cluster {
             cluster.status(index).is_some_and(|status| {
                 matches!(status.role, ReplicaRole::Leader | ReplicaRole::Voter)
                     && status.members.len() == nodes.len()
+                    && status.members.iter().all(|it| !it.is_joining && !it.is_leaving)
                     && nodes.iter().all(|&node| {
                         let address = cluster.nodes[node].endpoint.address();
                         status.members.iter().any(|it| it.voter && it.address == address)
