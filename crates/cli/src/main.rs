@@ -131,7 +131,7 @@ enum ClientCommand {
 
 fn main() {
     let code = run_command();
-    _ = std::io::stdout().flush();
+    _ = output::Blocking(std::io::stdout()).flush();
     // An `ExitCode` does not tell its number.
     signals::exit((0..=u8::MAX).find(|it| ExitCode::from(*it) == code).unwrap_or(1).into())
 }
@@ -206,7 +206,7 @@ fn print_completions(shell: clap_complete::Shell) -> Result<()> {
     // Given standard output itself, the generator would panic if that were a closed pipe.
     let mut script = Vec::new();
     clap_complete::generate(shell, &mut Cli::command(), "kiln", &mut script);
-    Ok(std::io::stdout().write_all(&script)?)
+    Ok(output::Blocking(std::io::stdout()).write_all(&script)?)
 }
 
 fn block_on<T>(command: impl Future<Output = Result<T>>) -> Result<T> {

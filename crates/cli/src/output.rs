@@ -3,13 +3,18 @@
 use std::{
     fmt::Display,
     fs::{self, File},
-    io::{self, IsTerminal, Write},
+    io::{self, IsTerminal, Read, Write},
+    os::fd::AsFd,
     path::Path,
 };
 
 use anyhow::{Context as _, Result};
 use indicatif::{ProgressBar, ProgressStyle};
 use parking_lot::Mutex;
+use rustix::{
+    event::{PollFd, PollFlags, poll},
+    io::retry_on_intr,
+};
 use time::UtcDateTime;
 
 const NAMES_SHOWN: usize = 8;
@@ -17,9 +22,45 @@ const NAMES_SHOWN: usize = 8;
 /// The notes so far, while they are being held back.
 static HELD_NOTES: Mutex<Option<Vec<String>>> = Mutex::new(None);
 
+/// A standard stream that waits, even if a process that shares it has made it non-blocking.
+pub struct Blocking<S>(pub S);
+
+impl<S: AsFd> Blocking<S> {
+    fn when_ready<T>(
+        &mut self,
+        event: PollFlags,
+        mut call: impl FnMut(&mut S) -> io::Result<T>,
+    ) -> io::Result<T> {
+        loop {
+            match call(&mut self.0) {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
+                    retry_on_intr(|| poll(&mut [PollFd::new(&self.0, event)], None))?;
+                }
+                outcome => return outcome,
+            }
+        }
+    }
+}
+
+impl<S: AsFd + Read> Read for Blocking<S> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.when_ready(PollFlags::IN, |it| it.read(buffer))
+    }
+}
+
+impl<S: AsFd + Write> Write for Blocking<S> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.when_ready(PollFlags::OUT, |it| it.write(bytes))
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.when_ready(PollFlags::OUT, S::flush)
+    }
+}
+
 /// Writes a line to standard output. A reader that has gone away is not an error.
 pub fn line(text: impl Display) -> Result<()> {
-    match writeln!(io::stdout(), "{text}") {
+    match writeln!(Blocking(io::stdout().lock()), "{text}") {
         Err(error) if error.kind() != io::ErrorKind::BrokenPipe => Err(error.into()),
         _ => Ok(()),
     }
@@ -29,7 +70,7 @@ pub fn line(text: impl Display) -> Result<()> {
 pub fn note(text: impl Display) {
     match &mut *HELD_NOTES.lock() {
         Some(held) => held.push(text.to_string()),
-        None => _ = writeln!(io::stderr(), "{text}"),
+        None => _ = writeln!(Blocking(io::stderr().lock()), "{text}"),
     }
 }
 

@@ -152,7 +152,8 @@ pub async fn renew(context: &Context, folder: &ClusterFolder, args: RenewArgs) -
             Principal::from(&certified.identity.holder) == Principal::Person(FIRST_OPERATOR.into());
         let valid_for = valid_for.or(is_first_operator.then_some(Identity::NODE_LASTS));
         let new = old.renewed(&authority.renew(&certified, valid_for)?)?;
-        write_private(path, new.pem())?;
+        // Otherwise a symlink would be replaced, and the file that it leads to would still expire.
+        write_private(&path.canonicalize()?, new.pem())?;
         renewed.push(new.holder().name.clone());
     }
     if files.is_empty() {

@@ -30,7 +30,7 @@ use super::{
 use crate::{
     Context, cluster,
     objects::{fetch, fetch_progress, upload, upload_stdin},
-    output::{self, note},
+    output::{self, Blocking, note},
     watch::live,
 };
 
@@ -84,7 +84,7 @@ pub async fn exec(context: &Context, args: ExecArgs) -> Result<ExitCode> {
 async fn run_and_deliver(context: &Context, args: ExecArgs) -> Result<ExitCode> {
     let (tool, words) = args.command.split_first().context("name a program to run")?;
     let name = args.name(tool)?;
-    let env = args.env();
+    let env = args.env()?;
     args.dirs.iter().try_for_each(|dir| check_guest_path(dir))?;
     if context.cluster.is_none() {
         cluster::start_local(context).await?;
@@ -162,13 +162,16 @@ impl ExecArgs {
         self.dirs.iter().map(|dir| source_and_guest_path(dir)).filter_map(original).collect()
     }
 
-    fn env(&self) -> Vec<String> {
+    fn env(&self) -> Result<Vec<String>> {
         let with_value = |variable: &String| {
             if variable.contains('=') {
-                Some(variable.clone())
-            } else {
-                Some(format!("{variable}={}", std::env::var(variable).ok()?))
+                return Some(Ok(variable.clone()));
             }
+            let value = std::env::var_os(variable)?;
+            let assigned = value.to_str().map(|value| format!("{variable}={value}"));
+            Some(assigned.with_context(|| {
+                format!("the value of {variable} is not UTF-8; put it in a file, and mount that")
+            }))
         };
         self.variables.iter().filter_map(with_value).collect()
     }
@@ -252,9 +255,9 @@ async fn deliver(
     args: &ExecArgs,
 ) -> Result<()> {
     if !context.json {
-        copy(client, &output.stdout, io::stdout()).await?;
+        copy(client, &output.stdout, Blocking(io::stdout())).await?;
     }
-    copy(client, &output.stderr, io::stderr()).await?;
+    copy(client, &output.stderr, Blocking(io::stderr())).await?;
     let Some(folder) = &args.output else {
         if output.files.handle().len_bytes > 0 && io::stderr().is_terminal() {
             note("note: it wrote files, which `-o OUT` would fetch");

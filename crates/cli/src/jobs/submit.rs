@@ -29,7 +29,8 @@ pub struct JobArgs {
     /// An idempotency key: repeating this command with the same key finds the same job instead of
     /// making a second one. Once that job has expired or been deleted, the key makes a new job with
     /// a new id.
-    #[arg(long)]
+    // An empty one is most likely a shell's variable that was never set.
+    #[arg(long, value_parser = clap::builder::NonEmptyStringValueParser::new())]
     key: Option<String>,
     /// Runs the root task only on a node with this label. May be repeated.
     #[arg(long)]

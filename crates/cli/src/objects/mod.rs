@@ -74,7 +74,7 @@ async fn upload_local(
     let progress = move |progress: Progress| counter.set_position(progress.read_bytes);
     let stored = match local {
         Some(local) => store.put_path(local, progress).await,
-        None => store.put_stream(std::io::stdin(), progress).await,
+        None => store.put_stream(output::Blocking(std::io::stdin()), progress).await,
     };
     let path = path.unwrap_or("standard input".into());
     stored.map_err(Error::from).with_context(|| format!("cannot store {}", path.display()))

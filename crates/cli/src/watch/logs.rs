@@ -13,7 +13,7 @@ use tokio::time::sleep;
 use super::target;
 use crate::{
     Context,
-    output::{for_stdout, note, printable},
+    output::{Blocking, for_stdout, note, printable},
 };
 
 const FOLLOW_EVERY: Duration = Duration::from_millis(400);
@@ -92,5 +92,5 @@ fn print(&LogLine { task, attempt, text, is_remark }: &LogLine, as_json: bool) -
     } else {
         for_stdout(&format!("{source} {text}"))
     };
-    writeln!(io::stdout(), "{line}")
+    writeln!(Blocking(io::stdout().lock()), "{line}")
 }

@@ -86,4 +86,8 @@ fn a_key_finds_its_job_after_the_jobs_arguments_have_been_collected() {
 
     assert_eq!(text(&submit("nightly").ok()["job"]), job);
     submit("another").fails("unknown_object");
+    for flag in ["--no-cache", "--allow=none"] {
+        let other = ["submit", "--key", "nightly", flag, &module, "skim", &blob];
+        cluster.kiln(&other).fails("unknown_object");
+    }
 }

@@ -51,6 +51,17 @@ fn a_tree_grants_what_is_inside_it() {
     cluster.run(&format!("read_text {tree}")).fails("bad_arguments");
 }
 
+/// An open bug: see `journal/bugs/printed-handle-in-a-tree-not-gettable.md`.
+#[test]
+#[should_panic = "unknown_object"]
+fn a_file_inside_a_tree_can_be_fetched_by_the_handle_that_a_task_would_print() {
+    let (cluster, elsewhere) = (Cluster::start_with("--nodes 1"), Cluster::start_with("--nodes 1"));
+    let file = cluster.write("in/file", noise(100_000));
+    cluster.result(&format!("list_tree {}", cluster.put(&cluster.path("in"))));
+    // A handle depends on the bytes alone, so another cluster tells it without storing the file here.
+    assert!(cluster.get(&elsewhere.put(&file).into()) == noise(100_000));
+}
+
 #[test]
 fn a_task_handle_goes_down_to_be_joined_and_never_up() {
     let cluster = Cluster::start();

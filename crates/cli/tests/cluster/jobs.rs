@@ -49,6 +49,8 @@ fn a_submit_that_is_repeated_makes_one_job() {
     assert!(reports.iter().all(|report| *report == later), "{reports:?}");
     assert_eq!(later["attempts"], 1);
     cluster.run("varying 2 --key nightly").fails("key_in_use");
+    cluster.run("varying 1 --key nightly --no-cache").fails("key_in_use");
+    assert!(!cluster.run("varying 1 --key=").finish().0, "an empty key was taken");
     assert_ne!(cluster.submit("varying 1 --key nightly --user ada"), later["job"]);
 }
 

@@ -1,15 +1,23 @@
 //! What `get`, `run`, `exec` and `put` do to the user's own files, and when they are signalled.
 
 use std::{
+    ffi::OsStr,
     fs::{self, Permissions},
-    io::{Read, Write},
-    os::unix::fs::{MetadataExt, PermissionsExt, symlink},
+    io::{Read, Write, pipe},
+    os::unix::{
+        ffi::OsStrExt,
+        fs::{MetadataExt, PermissionsExt, chown, symlink},
+    },
     path::Path,
     process::{Child, Command, Stdio},
+    time::Duration,
 };
 
 use kiln_test_modules::FILES_TOOL;
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::{
+    io::ioctl_fionbio,
+    process::{Pid, Signal, kill_process},
+};
 use serde_json::Value;
 
 use crate::{
@@ -186,6 +194,53 @@ fn exec_knows_a_hidden_file_in_a_mount_whose_path_goes_up_and_down() {
     assert!(!exec("write at/build.log new"));
     assert_eq!(read(&cluster, "at/build.log"), "old");
     assert!(exec("write at/other.log new"));
+}
+
+#[test]
+fn exec_knows_a_hidden_file_below_a_nested_mount() {
+    let cluster = one_node();
+    cluster.write("other/any", "");
+    cluster.write("at/.kilnignore", "*.log");
+    cluster.write("at/sub/build.log", "old");
+    let exec = |nested| {
+        let step = "write at/sub/build.log new";
+        succeeds(&cluster, &["exec", "--dir", "at", "--dir", nested, "-o", ".", FILES_TOOL, step])
+    };
+    assert!(!exec("other::at/sub"));
+    assert_eq!(read(&cluster, "at/sub/build.log"), "old");
+    assert!(exec("at/sub/build.log"), "a file that is named on its own is shown");
+}
+
+#[test]
+fn exec_refuses_a_variable_that_it_cannot_pass_on() {
+    let place = Cluster::unmade();
+    let mut exec = here(&place, &["exec", "--env", "NAME", FILES_TOOL, "env"]);
+    let refused = exec.env("NAME", OsStr::from_bytes(b"caf\xe9")).output().unwrap();
+    let said = String::from_utf8_lossy(&refused.stderr);
+    assert!(!refused.status.success() && said.contains("NAME is not UTF-8"), "{said}");
+}
+
+#[test]
+fn exec_waits_for_pipes_that_do_not_block() {
+    let cluster = one_node();
+    let ((input, mut producer), (mut consumer, output)) = (pipe().unwrap(), pipe().unwrap());
+    ioctl_fionbio(&input, true).and(ioctl_fionbio(&output, true)).unwrap();
+    let bytes = noise(4 << 20);
+    let mut exec = cluster.command(&["exec", FILES_TOOL, "copy-input"]);
+    let mut child = exec.stdin(input).stdout(output).spawn().unwrap();
+    drop(exec);
+    // This end is slow, so that the other finds its input empty and its output full.
+    let pause = || std::thread::sleep(Duration::from_millis(5));
+    for piece in bytes.chunks(1 << 16) {
+        producer.write_all(piece).unwrap();
+        pause();
+    }
+    drop(producer);
+    let mut copied = Vec::new();
+    while (&mut consumer).take(1 << 16).read_to_end(&mut copied).unwrap() > 0 {
+        pause();
+    }
+    assert!(child.wait().unwrap().success() && copied == bytes);
 }
 
 #[test]
@@ -418,7 +473,7 @@ fn a_key_finds_the_same_exec_however_fast_its_input_comes() {
     late.stdin.take().unwrap().write_all(b"text").unwrap();
     assert_eq!(late.wait_with_output().unwrap().stdout, b"text");
 
-    let (input, mut producer) = std::io::pipe().unwrap();
+    let (input, mut producer) = pipe().unwrap();
     producer.write_all(b"text").unwrap();
     drop(producer);
     assert_eq!(cluster.command(&args).stdin(input).output().unwrap().stdout, b"text");
@@ -436,6 +491,20 @@ fn braces_are_plain_in_an_ignore_file_and_a_folder_that_one_excludes_is_refused(
     for folder in ["in/private", "in/private/keys"] {
         assert!(!succeeds(&cluster, &["put", folder]));
         assert!(succeeds(&cluster, &["put", "--no-ignore", folder]));
+    }
+}
+
+#[test]
+fn an_ignore_file_that_a_stranger_left_in_a_shared_folder_above_does_not_count() {
+    let cluster = one_node();
+    let rules = cluster.write("tmp/.kilnignore", "*.c\n");
+    cluster.write("tmp/in/a.c", "text");
+    fs::set_permissions(cluster.path("tmp"), Permissions::from_mode(0o1777)).unwrap();
+    let stored_bytes = || cluster.kiln(&["put", &cluster.path("tmp/in")]).ok()["bytes"].take();
+    assert_eq!(stored_bytes(), 0);
+    match chown(rules, Some(54321), None) {
+        Ok(()) => assert_eq!(stored_bytes(), 4),
+        Err(error) => eprintln!("only root can test the rest: {error}"),
     }
 }
 

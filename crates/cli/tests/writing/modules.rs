@@ -103,6 +103,7 @@ fn a_project_of_several_modules() {
     editing_the_pipeline_reruns_no_other_task(&project);
     any_modules_task_can_be_run_explained_and_rerun(&project);
     a_change_reruns_its_own_module_and_those_that_use_it(&project);
+    a_call_into_a_module_that_came_as_a_blob_runs_no_namesake(&project);
     another_folder_gives_the_same_bytes(&mut project);
 }
 
@@ -164,6 +165,21 @@ fn a_change_reruns_its_own_module_and_those_that_use_it(project: &Project) {
     fs::write(&path, fs::read_to_string(&path).unwrap().replace("count())", "count() + 1)"))
         .unwrap();
     assert_eq!(project.run(". both texts/clay.txt"), (1212, 3));
+}
+
+fn a_call_into_a_module_that_came_as_a_blob_runs_no_namesake(project: &Project) {
+    let tasks = r#"
+        #[kiln::task(name = "count_words")]
+        async fn namesake(_file: Blob) -> usize { 7 }
+
+        #[kiln::task(caps(spawn), grants(read))]
+        async fn through(module: Blob, file: Blob) -> Result<usize> {
+            let own = namesake(file).module(&module).await?;
+            Ok(100 * own + counting::count_words(file).module(&module).await?)
+        }"#;
+    project.append("src/lib.rs", tasks);
+    project.kiln("build -o whole.wasm");
+    assert_eq!(project.run("whole.wasm through whole.wasm texts/clay.txt").0, 712);
 }
 
 fn another_folder_gives_the_same_bytes(project: &mut Project) {

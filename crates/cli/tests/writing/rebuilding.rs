@@ -8,7 +8,7 @@ use std::{
 };
 
 use crate::{
-    harness::{Cluster, Running},
+    harness::{Cluster, Running, is_alive, wait_until},
     succeed,
 };
 
@@ -355,4 +355,55 @@ fn generated_code_gives_the_same_bytes_in_each_checkout_that_shares_a_target_fol
         fs::read(place.path(&format!("{name}.wasm"))).unwrap()
     });
     assert!(here == there);
+}
+
+/// Builds a program whose script ends `kiln`, its grandparent, as soon as `words` has been compiled
+/// and `data`'s own script has run. Cargo is left to end by itself.
+fn interrupt_a_build(place: &Cluster) {
+    let both = "words = { path = 'words' }\ndata = { path = 'data' }\n";
+    place.write("tool/Cargo.toml", format!("{MANIFEST}[build-dependencies]\n{both}"));
+    for name in ["words", "data"] {
+        let manifest = format!("[package]\nname = '{name}'\nedition = '2024'\n");
+        place.write(&format!("tool/{name}/Cargo.toml"), manifest);
+    }
+    place.write("tool/words/src/lib.rs", r#"pub static TEXT: &str = "the edited source";"#);
+    place.write("tool/data/src/lib.rs", r#"pub static TEXT: &str = env!("TEXT");"#);
+    place.write("tool/data/assets/texts/text", "the edited asset");
+    let reads = r#"fn main() {
+        println!("cargo::rerun-if-changed=assets/texts");
+        println!("cargo::rustc-env=TEXT={}", std::fs::read_to_string("assets/texts/text").unwrap());
+    }"#;
+    place.write("tool/data/build.rs", reads);
+    let kills = r#"fn main() {
+        if std::fs::remove_file("../interrupt").is_ok() {
+            let cargo = std::os::unix::process::parent_id();
+            let status = std::fs::read_to_string(format!("/proc/{cargo}/status")).unwrap();
+            let kiln = status.lines().find_map(|it| it.strip_prefix("PPid:")).unwrap().trim();
+            let kill = format!("echo {cargo} > ../cargo; grep -qx kiln /proc/{kiln}/comm && kill -9 {kiln}");
+            std::process::Command::new("sh").args(["-c", &kill]).status().unwrap();
+        }
+        println!("cargo::rustc-env=TEXT={} {}", words::TEXT, data::TEXT);
+    }"#;
+    place.write("tool/build.rs", kills);
+    place.write("tool/src/main.rs", r#"fn main() { println!(env!("TEXT")) }"#);
+    place.write("interrupt", "");
+    assert!(!build(place, "tool", TOOL).output().unwrap().status.success());
+    let cargo = fs::read_to_string(place.path("cargo")).unwrap().trim().parse().unwrap();
+    wait_until("Cargo has ended", || !is_alive(cargo));
+}
+
+#[test]
+fn an_older_folder_is_noticed_after_a_build_that_was_interrupted() {
+    for (folder, file, older, text) in [
+        ("words/src", "lib.rs", r#"pub static TEXT: &str = "restored source";"#, "restored source"),
+        ("data/assets", "texts/text", "restored asset", "restored asset"),
+    ] {
+        let (place, folder) = (Cluster::unmade(), format!("tool/{folder}"));
+        place.write(&format!("older/{file}"), older);
+        interrupt_a_build(&place);
+        for (from, to) in [(&*folder, "aside"), ("older", &folder)] {
+            fs::rename(place.path(from), place.path(to)).unwrap();
+        }
+        assert!(is_built_with(&place, "tool", TOOL, text), "{folder}");
+    }
 }

@@ -98,10 +98,18 @@ impl Guest {
                 (module, manifest)
             }
         };
-        let found = match manifest {
-            Ok(manifest) => self.find_entrypoint(module, manifest, &child.entrypoint).await?,
-            Err(refusal) => Err(refusal),
+        let manifest = match manifest {
+            Ok(manifest) => manifest,
+            Err(refusal) => return Ok(Err(refusal)),
         };
+        let name = match child.entrypoint.split_once('\0') {
+            Some((inner, name)) if manifest.modules.iter().any(|it| it.name == inner) => {
+                &format!("{inner}::{name}")
+            }
+            Some((_, name)) => name,
+            None => &child.entrypoint,
+        };
+        let found = self.find_entrypoint(module, manifest, name).await?;
         let Callee { module, manifest, entrypoint } = match found {
             Ok(callee) => callee,
             Err(refusal) => return Ok(Err(refusal)),

@@ -130,7 +130,9 @@ impl SubmitReply {
         found: &Job,
         job: &Submission,
     ) -> Result<JobId, SubmitError> {
-        let is_same = found.user == job.user && found.tasks[0].spec.hash() == job.spec.hash();
+        let is_same = found.user == job.user
+            && found.reuse == job.reuse
+            && found.tasks[0].spec.hash() == job.spec.hash();
         if is_same { Ok(id) } else { Err(SubmitError::KeyInUse) }
     }
 }

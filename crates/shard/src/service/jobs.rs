@@ -99,7 +99,8 @@ async fn find_repeated(
         let mut asked =
             Spec { module: submit.module.into(), entrypoint, args, ..Spec::clone(found) };
         submit.overrides.clone().apply(&mut asked.options);
-        (job.user == user && asked.hash() == found.hash()).then_some(id)
+        let is_same = job.user == user && job.reuse == submit.reuse && asked.hash() == found.hash();
+        (is_same && found.check(submit.allow).is_ok()).then_some(id)
     };
     Ok(find(inbox, peer, id, JobDetail::Root, if_same).await?.ok())
 }

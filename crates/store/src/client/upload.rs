@@ -15,7 +15,7 @@ use kiln_catalog::{Location, PackPart, Query};
 use kiln_format::{Chunk, Fingerprints, Hash, Link, Pack, UploadKey};
 use kiln_types::{Home, NodeRef, PackId, RecordSet};
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{
     COPIES,
@@ -27,7 +27,7 @@ use crate::{
     StoreError,
     cluster::{Cluster, CopyGoal, HoldOutcome, Shipment},
     error::Result,
-    wire::{CommitUpload, WritePack},
+    wire::{CommitUpload, GetFingerprints, WritePack},
 };
 
 /// An upload that nobody pins or uses is kept for this long.
@@ -57,8 +57,8 @@ pub(super) struct Upload {
     asking: Mutex<BTreeMap<PackId, WeakShared<Reuse>>>,
     /// Every pack that the object may refer to, with the nodes that gave this upload a receipt for it.
     used: Mutex<BTreeMap<PackId, Vec<NodeRef>>>,
-    /// Those of them that this upload wrote.
-    own: Mutex<BTreeSet<PackId>>,
+    /// Those of them that this upload wrote, each with one of its records.
+    own: Mutex<BTreeMap<PackId, Option<Hash>>>,
     /// The records of other writers' packs that the object links to so far.
     reused: Mutex<BTreeMap<PackId, RecordSet>>,
     /// Records of stored packs that have been pruned or may be soon, so that the object must not
@@ -192,7 +192,7 @@ impl Upload {
 
     /// What the object may need of a pack that it uses.
     fn part_of(&self, pack: PackId) -> PackPart {
-        match self.own.lock().contains(&pack) {
+        match self.own.lock().contains_key(&pack) {
             true => PackPart::All,
             false => PackPart::Records(self.reused.lock().get(&pack).cloned().unwrap_or_default()),
         }
@@ -202,7 +202,7 @@ impl Upload {
     pub async fn ship(self: Arc<Self>, pack: Pack, offset_bytes: u64) -> Result<u64> {
         let (layout, id, len_bytes) =
             (self.layout.lock().clone(), pack.manifest.id, pack.data.len());
-        self.own.lock().insert(id);
+        self.own.lock().insert(id, pack.manifest.slots.first().map(|it| it.hash));
         self.unreported.lock().insert(id);
         self.used.lock().insert(id, Vec::new());
         let targets = match self.small_uploads.group_for(&pack, offset_bytes, &layout) {
@@ -238,7 +238,7 @@ impl Upload {
             sleep(pause).await;
             pause = self.hold().await?.map_or(pause, |valid| MIN_RENEWAL.max(valid / 3));
             let mut stored = Vec::from_iter(self.used.lock().keys().copied());
-            stored.retain(|pack| !self.own.lock().contains(pack));
+            stored.retain(|pack| !self.own.lock().contains_key(pack));
             self.find_unlinkable(&stored).await?;
         }
     }
@@ -277,6 +277,12 @@ impl Upload {
             if unconfirmed.is_empty() {
                 return Ok(());
             }
+            let unlisted = unconfirmed.iter().find(|(pack, _)| !listed.contains(pack));
+            if let Some((&pack, holders)) = unlisted.filter(|_| pause == MAX_POLL)
+                && self.has_left(pack, holders).await
+            {
+                return Err(StoreError::UploadStalled);
+            }
             if Instant::now() >= deadline {
                 // The catalog drops a pack whose holders are all still up only by collecting it.
                 let was_collected = |(pack, holders): (&PackId, &Vec<NodeRef>)| {
@@ -292,6 +298,19 @@ impl Upload {
             sleep(pause).await;
             pause = (pause * 3 / 2).min(MAX_POLL);
         }
+    }
+
+    /// Whether each node that gave this upload a receipt for `pack` says that it no longer has it.
+    /// That tells a pack that was collected from one that has not been reported yet.
+    async fn has_left(&self, pack: PackId, holders: &[NodeRef]) -> bool {
+        let Some(&Some(known_record)) = self.own.lock().get(&pack) else { return false };
+        let request = GetFingerprints { pack, known_record };
+        let asks = holders.iter().map(|it| self.cluster.call(it.address, &request));
+        let Ok(Ok(answers)) = timeout(MAX_POLL, try_join_all(asks)).await else { return false };
+        let layout = self.layout.lock().clone();
+        !holders.is_empty()
+            && answers.iter().all(Option::is_none)
+            && holders.iter().all(|&node| layout.is_up(node))
     }
 
     /// Commits a copy of the object that the cluster has already, and returns its root. Returns

@@ -48,8 +48,8 @@ async fn garbage_is_collected_though_listing_the_jobs_takes_longer_than_any_one_
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_put_that_stalls_until_its_packs_are_collected_blames_no_node() {
-    let rig = Rig::new(3, Tuning { patience_ms: 2000, ..COLLECTING });
+async fn a_put_that_stalls_until_its_packs_are_collected_fails_at_once_and_blames_no_node() {
+    let rig = Rig::new(3, Tuning { patience_ms: 90_000, ..COLLECTING });
     let (client, (wake, woken)) = (rig.client(), std::sync::mpsc::channel::<()>());
     // Blocking the only thread of the put's runtime stops its renewals too, as sleeping would.
     let put = tokio::task::spawn_blocking(move || {
@@ -64,7 +64,9 @@ async fn a_put_that_stalls_until_its_packs_are_collected_blames_no_node() {
     eventually("it is stored", async || rig.total(|it| it.durable_bytes) > 0).await;
     eventually("it is collected", async || rig.total(|it| it.durable_bytes) == 0).await;
     drop(wake);
+    let woke = std::time::Instant::now();
     assert_eq!(put.await.unwrap(), Err(StoreError::UploadStalled));
+    assert!(woke.elapsed() < Duration::from_secs(60), "it waited until its patience ran out");
 }
 
 #[tokio::test(flavor = "multi_thread")]

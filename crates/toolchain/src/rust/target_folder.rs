@@ -45,6 +45,7 @@ impl TargetFolder {
         let lock = path.join(LOCK_FILE);
         let _lock = locked(&lock, messages).map_err(io_error(&lock))?;
         let folder = Self { path, workspace: workspace.into(), _lock };
+        folder.forget_interrupted_build().map_err(io_error(&folder.path))?;
         folder.forget_if_backdated().map_err(io_error(&folder.path))?;
         folder.forget_stale_script_runs().map_err(io_error(&folder.path))?;
         Ok(folder)
@@ -152,6 +153,14 @@ impl TargetFolder {
     }
 
     fn stale_script_runs(&self) -> Vec<PathBuf> {
+        let has_changed = |(run, roots): &(PathBuf, BTreeSet<PathBuf>)| {
+            roots.iter().any(|root| is_stale(run, root, &self.path))
+        };
+        self.local_script_runs().into_iter().filter(has_changed).map(|(run, _)| run).collect()
+    }
+
+    /// Where Cargo keeps each run of a local script, with the folders of the packages of its name.
+    fn local_script_runs(&self) -> Vec<(PathBuf, BTreeSet<PathBuf>)> {
         let mut roots = BTreeMap::<String, BTreeSet<PathBuf>>::new();
         for compiled in children(&self.path.join("release/build")) {
             let sources = self.sources_listed_in(&compiled);
@@ -159,11 +168,26 @@ impl TargetFolder {
             roots.entry(name_and_hash(&compiled).0).or_default().extend(folders);
         }
         let runs = self.profiles().into_iter().flat_map(|it| children(&it.join("build")));
-        let has_changed = |run: &PathBuf| {
-            let mut roots = roots.get(&name_and_hash(run).0).into_iter().flatten();
-            roots.any(|root| is_stale(run, root, &self.path))
-        };
-        runs.filter(has_changed).collect()
+        let roots_of = |run: &Path| roots.get(&name_and_hash(run).0).filter(|it| !it.is_empty());
+        runs.filter_map(|run| roots_of(&run).map(|it| (run, it.clone()))).collect()
+    }
+
+    /// Nobody has noted what an interrupted build read. So Cargo must compile again the local crates
+    /// that it began, and run again the local scripts that it ran.
+    fn forget_interrupted_build(&self) -> io::Result<()> {
+        let Some(began) = modified(&self.path.join(BUILDING_FILE)) else { return Ok(()) };
+        let is_recent = |it: &PathBuf| modified(&it.join("invoked.timestamp")) >= Some(began);
+        for profile in self.profiles() {
+            let folders = children(&profile.join("build")).chain([profile.join("deps")]);
+            let sources = folders.flat_map(|it| self.sources_listed_in(&it));
+            let local = BTreeSet::from_iter(sources.map(|(_, hash)| hash));
+            let crates = children(&profile.join(".fingerprint")).filter(is_recent);
+            crates
+                .filter(|it| local.contains(&name_and_hash(it).1))
+                .try_for_each(|it| remove(&it))?;
+        }
+        let runs = self.local_script_runs().into_iter().map(|(run, _)| run).filter(is_recent);
+        runs.map(|it| it.join("output")).filter(|it| it.exists()).try_for_each(fs::remove_file)
     }
 
     /// Cargo notices only a file that is newer than its last build. So it must build everything

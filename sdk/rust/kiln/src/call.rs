@@ -11,9 +11,9 @@ use crate::{Blob, Object, Result, payload, sys};
 #[must_use = "a call does nothing until it is spawned or awaited"]
 pub struct Call<T> {
     pub(crate) child: Result<sys::Child>,
-    /// The length of the `crate_name::` prefix that the task's generated function put in front of
-    /// the entrypoint's name.
-    pub(crate) prefix_len: usize,
+    /// The crate of the task whose generated function made this call, and whether that is the
+    /// caller's own module.
+    pub(crate) home: Option<(&'static str, bool)>,
     returns: PhantomData<fn() -> T>,
 }
 
@@ -42,17 +42,13 @@ impl<T> Call<T> {
                 reads: Vec::new(),
             }),
         };
-        Self { child, prefix_len: 0, returns: PhantomData }
+        Self { child, home: None, returns: PhantomData }
     }
 
-    /// Makes the call that a task's generated function returns. `crate_name` is empty if the task
-    /// is in the caller's own module.
+    /// Makes the call that a task's generated function returns.
     #[doc(hidden)]
-    pub fn __of_task<A: Serialize>(crate_name: &str, entrypoint: &str, args: &A) -> Self {
-        let prefix =
-            if crate_name.is_empty() { String::new() } else { [crate_name, "::"].concat() };
-        let call = Self { prefix_len: prefix.len(), ..Self::named(entrypoint, args) };
-        call.with(|child| child.entrypoint.insert_str(0, &prefix))
+    pub fn __of_task<A: Serialize>(home: (&'static str, bool), entrypoint: &str, args: &A) -> Self {
+        Self { home: Some(home), ..Self::named(entrypoint, args) }
     }
 
     fn with(mut self, change: impl FnOnce(&mut sys::Child)) -> Self {
@@ -62,13 +58,10 @@ impl<T> Call<T> {
         self
     }
 
-    /// Looks for the entrypoint in another module.
-    pub fn module(mut self, module: &Blob) -> Self {
-        let prefix_len = std::mem::take(&mut self.prefix_len);
-        self.with(|child| {
-            child.entrypoint.drain(..prefix_len);
-            child.module = Some(module.id());
-        })
+    /// Looks for the entrypoint in another module. If that embeds the crate of the task whose
+    /// function was called, it looks there.
+    pub fn module(self, module: &Blob) -> Self {
+        self.with(|child| child.module = Some(module.id()))
     }
 
     /// Runs it only on a node that also has this label.

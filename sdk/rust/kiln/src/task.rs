@@ -20,10 +20,17 @@ use crate::{
 /// Starts a child at once. If it is refused, awaiting it gives the reason. Needs `spawn`.
 pub fn spawn<T>(call: Call<T>) -> Task<T> {
     Task::new(call.child.and_then(|mut child| {
+        let prefix = match (call.home, child.module) {
+            (None, _) | (Some((_, true)), None) => String::new(),
+            (Some((crate_name, _)), None) => [crate_name, "::"].concat(),
+            // `kiln.wit` says what this separator means.
+            (Some((crate_name, _)), Some(_)) => [crate_name, "\0"].concat(),
+        };
+        child.entrypoint.insert_str(0, &prefix);
         // `Guest::spawn` in `sandbox/guest/tasks.rs` answers this host call.
         let spawned = sys::spawn(&child);
         // Remove the crate prefix, so that errors name the task as the cluster's own reports do.
-        child.entrypoint.drain(..call.prefix_len);
+        child.entrypoint.drain(..prefix.len());
         let name = child.entrypoint;
         match spawned {
             Ok(id) => Ok(executor::spawned(id, name)),

@@ -6,6 +6,8 @@ use crate::{Blob, Error, Object, Result, overlap, payload, sys};
 
 /// How many entries the host lists at a time.
 const PAGE_LEN: usize = 1024;
+/// A file with a longer path could be neither looked up nor written to a disk.
+pub(crate) const MAX_PATH_BYTES: usize = 4095;
 
 /// A stored folder that never changes. Holding it grants all that is inside it.
 #[derive(Clone, Copy)]
@@ -54,6 +56,9 @@ impl Tree {
         let mut entries = Vec::new();
         let mut folders = BTreeMap::<String, Vec<_>>::new();
         for (path, content) in paths {
+            if path.len() > MAX_PATH_BYTES {
+                return Err(Error::data("a path in a tree may take 4,095 bytes".into()));
+            }
             match path.split_once('/') {
                 Some((top, rest)) => {
                     folders.entry(top.into()).or_default().push((rest.into(), content));
@@ -178,4 +183,14 @@ impl From<Tree> for Content {
     fn from(tree: Tree) -> Self {
         Self::Folder(tree)
     }
+}
+
+#[test]
+fn a_path_that_is_too_long_to_fetch_is_refused() {
+    let is_made = |name: &str| {
+        let path = "folder/".repeat(584) + name;
+        crate::testing::run(async move { Tree::from_paths([(path, Blob::from_bytes(b"")?)]) })
+            .is_ok()
+    };
+    assert!(is_made("seven.c") && !is_made("eighth.c"));
 }

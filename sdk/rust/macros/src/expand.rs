@@ -59,7 +59,7 @@ pub(crate) fn task(settings: TokenStream, function: TokenStream) -> Result<Token
         #[allow(dead_code)]
         #vis fn #ident(#(#names: #shapes),*) -> ::kiln::Call<#value> {
             #[allow(unexpected_cfgs)]
-            const __KILN_CRATE: &str = if ::std::cfg!(kiln_module) { "" } else { #crate_name };
+            const __KILN_CRATE: (&str, bool) = (#crate_name, ::std::cfg!(kiln_module));
             ::kiln::Call::__of_task::<#tuple_shape>(__KILN_CRATE, #name, &#tuple)
         }
 

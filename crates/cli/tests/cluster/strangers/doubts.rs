@@ -227,6 +227,16 @@ async fn the_first_operators_credential_is_renewed_for_as_long_as_the_nodes() {
     assert!(left > Identity::NODE_LASTS - Identity::PERSON_LASTS);
 }
 
+#[test]
+fn a_credential_is_renewed_through_a_symlink() {
+    let cluster = Cluster::start_with("--nodes 1");
+    let (file, link) = (cluster.dir.join("operator.pem"), cluster.path("link.pem"));
+    std::os::unix::fs::symlink(&file, &link).unwrap();
+    let old = fs::read(&file).unwrap();
+    cluster.kiln(&["cluster", "renew", "--valid-for", "10d", &link]).ok();
+    assert!(fs::read_link(link).is_ok() && fs::read(file).unwrap() != old);
+}
+
 /// An open bug: see `journal/bugs/k24-revoked-credentials-served.md`.
 #[tokio::test]
 #[should_panic = "a revoked node is let in"]

@@ -17,7 +17,7 @@ use rustix::{
 
 use super::{
     EntryKind, LocalPath, Scanned, ScannedEntry,
-    ignore::{IGNORE_FILE, IgnoreFile, ignored_by},
+    ignore::{IGNORE_FILE, IgnoreFile, ignored_by, is_below_strangers_file},
     stamp::{Mount, Stamp},
 };
 use crate::client::{
@@ -189,7 +189,10 @@ fn read_rules_above(
 ) -> io::Result<(Vec<IgnoreFile>, Option<String>)> {
     let (mut above, mut path) = (Vec::new(), PathBuf::new());
     for name in whole {
-        if path.is_absolute() && path.join(IGNORE_FILE).is_file() {
+        if path.is_absolute()
+            && path.join(IGNORE_FILE).is_file()
+            && !is_below_strangers_file(&path.join(name))
+        {
             above.push(read_rules(&Folder::open(&path)?, &path)?);
         }
         path.push(name);

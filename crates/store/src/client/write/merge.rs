@@ -1,6 +1,7 @@
 //! Adds the files that a program wrote to a folder of the user's, and leaves its others alone.
 
 use std::{
+    cmp::Reverse,
     collections::HashMap,
     ffi::OsStr,
     fs::{self, Metadata},
@@ -73,26 +74,32 @@ impl Originals {
 
     /// The original of what was at `path` when the program began.
     fn first_at(&self, path: &Path) -> Option<Metadata> {
-        let (mount, rest) = self.mount_of(path)?;
+        let (mount, rest) = self.mounts_around(path).pop()?;
         fs::metadata(PathBuf::from_iter(mount.iter().chain(rest))).ok()
     }
 
-    /// The original of the innermost mount around `path`, and the rest of the path.
-    fn mount_of<'a>(&self, path: &'a Path) -> Option<(&Path, &'a Path)> {
-        let around =
-            self.mounts.iter().filter_map(|it| Some((it, path.strip_prefix(&it.inside).ok()?)));
-        let (innermost, rest) = around.max_by_key(|(it, _)| it.inside.iter().count())?;
-        Some((&innermost.path, rest))
+    /// The original of each mount around `path`, and the rest of the path. The innermost is last.
+    fn mounts_around<'a>(&self, path: &'a Path) -> Vec<(&Path, &'a Path)> {
+        let mounts = self.mounts.iter();
+        let around = mounts.filter_map(|it| Some((&*it.path, path.strip_prefix(&it.inside).ok()?)));
+        let mut around = Vec::from_iter(around);
+        around.sort_by_key(|(_, rest)| Reverse(rest.iter().count()));
+        around
     }
 
     /// Refuses to replace a file that the program would have seen, but for an ignore file. It may
     /// have meant to add to that file, or to make one only if there was none.
     fn check_was_shown(&self, site: &Site, place: &Place) -> io::Result<()> {
-        let inside = self.mount_of(&place.path).filter(|(_, rest)| !rest.as_os_str().is_empty());
-        let Some(original) = inside.map(|(mount, rest)| mount.join(rest)) else { return Ok(()) };
         let (folder, name) = site.target.locate(&place.path)?;
-        let is_old = |old: &Stat| is_same_file(&original, old);
-        if !folder.stat(name)?.as_ref().is_some_and(is_old) || !is_ignored(&original)? {
+        let Some(old) = folder.stat(name)? else { return Ok(()) };
+        let around = self.mounts_around(&place.path).into_iter();
+        let mut originals =
+            around.map(|(mount, rest)| (PathBuf::from_iter(mount.iter().chain(rest)), rest));
+        let Some((original, rest)) = originals.rfind(|(it, _)| is_same_file(it, &old)) else {
+            return Ok(());
+        };
+        // A file that is mounted by itself is shown, whatever ignore files say.
+        if rest.as_os_str().is_empty() || !is_ignored(&original)? {
             return Ok(());
         }
         let (staging, staged) = site.staging.locate(&place.staged)?;

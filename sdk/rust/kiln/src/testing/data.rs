@@ -10,10 +10,10 @@ use super::{
 use crate::{
     Content,
     sys::{self, Entry, ObjectId, WriterId},
+    tree::MAX_PATH_BYTES,
 };
 
 const MAX_NAME_BYTES: usize = 255;
-const MAX_PATH_BYTES: usize = 4095;
 const MAX_PUBLISHED: usize = 1024;
 const MAX_PUBLISHED_BYTES: usize = 256 << 10;
 const CLOSED: &str = "the blob is not open in this task";

@@ -57,7 +57,7 @@ impl TaskSettings {
             let message = format!("the arguments take {excess}; write them to a blob");
             return Err(failure(ErrorKind::OversizedArguments, message));
         }
-        let declared = self.find(&child.entrypoint)?.overridden_by(child);
+        let declared = self.find(&child.entrypoint.replace('\0', "::"))?.overridden_by(child);
         let name = declared.name;
         if let Some(cap) =
             declared.caps.iter().chain(declared.grants).find(|cap| !self.may_grant(cap))

@@ -61,6 +61,21 @@ impl IgnoreFile {
     }
 }
 
+/// Whether the folder above `path` is one like `/tmp`, where anybody may make files, and has an
+/// ignore file of a stranger's: not of this user, nor of the owner of that folder or of `path`.
+pub fn is_below_strangers_file(path: &Path) -> bool {
+    #[cfg(unix)]
+    if let Some(folder) = path.parent()
+        && let Ok(file) = folder.join(IGNORE_FILE).symlink_metadata()
+    {
+        use std::os::unix::fs::MetadataExt;
+        let is_shared = folder.metadata().is_ok_and(|it| it.mode() & 0o1002 == 0o1002);
+        let has_same_owner = |it: &&Path| it.metadata().is_ok_and(|it| it.uid() == file.uid());
+        return is_shared && ![folder, path, "/proc/self".as_ref()].iter().any(has_same_owner);
+    }
+    false
+}
+
 /// The nearest of `rules` that mentions the path decides. They come outermost first.
 pub fn ignored_by<'a>(
     rules: &[&'a IgnoreFile],

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, fs, path::Path};
 
 use super::{
-    ignore::{IGNORE_FILE, IgnoreFile, ignored_by},
+    ignore::{IGNORE_FILE, IgnoreFile, ignored_by, is_below_strangers_file},
     objects::{self, Stored},
 };
 use crate::{Blob, Content, Context, Result, Tree, bail};
@@ -15,10 +15,12 @@ const OUTPUT_MARK: &str = ".kiln-outputs";
 pub(super) fn store(folder: &Path) -> Result<Tree> {
     let (folder, mut above) = (folder.canonicalize()?, Vec::new());
     for path in Vec::from_iter(folder.ancestors()).into_iter().rev() {
+        if let Some(parent) = path.parent().filter(|_| !is_below_strangers_file(path)) {
+            above.extend(rules_in(parent)?);
+        }
         if let Some(file) = ignored_by(&Vec::from_iter(&above), path, true) {
             bail!("{} excludes it", file.folder.join(IGNORE_FILE).display());
         }
-        above.extend(if path == folder { None } else { rules_in(path)? });
     }
     tree_of(&folder, Some(&Vec::from_iter(&above)))
 }
