@@ -8,4 +8,4 @@
 
 **Fix.** It returns an error. Trees that are put inside one another can still pass the limit together, since a tree does not record its depth. `kiln get` then says so.
 
-**Test.** `a_path_that_is_too_long_to_fetch_is_refused` in `sdk/rust/kiln/src/tree.rs`.
+**Test.** `a_path_that_is_too_long_to_fetch_is_refused` in `sdk/rust/kiln/src/tree.rs`. It failed without the fix.

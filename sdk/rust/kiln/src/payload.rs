@@ -7,6 +7,7 @@
 use std::{
     cell::RefCell,
     collections::{BTreeMap, BTreeSet},
+    hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
 };
 
 use kiln_sdk_value::{Handle, Kind, Mention, Receiver, Sender};
@@ -53,6 +54,16 @@ struct Outgoing {
     typed: BTreeSet<Handle>,
 }
 
+impl Outgoing {
+    fn is_ours(&self, handle: Handle) -> bool {
+        self.typed.contains(&handle) || LENT.with_borrow(|lent| lent.handles.contains(&handle))
+    }
+
+    fn table(&mut self, handle: Handle) -> &mut Table {
+        if handle.kind == Kind::Task { &mut self.tasks } else { &mut self.objects }
+    }
+}
+
 /// The handles that this attempt has given to values of other types, such as a `serde_json::Value`.
 /// Such a value may be encoded much later, and must then name the same handles.
 #[derive(Default)]
@@ -83,12 +94,16 @@ pub(crate) enum Reader {
 impl Sender for Reader {
     fn index(&self, handle: Handle) -> Option<u32> {
         OUTGOING.with_borrow_mut(|outgoing| {
-            let Outgoing { objects, tasks, typed } = outgoing.as_mut()?;
-            let is_ours =
-                typed.contains(&handle) || LENT.with_borrow(|lent| lent.handles.contains(&handle));
-            let table = if handle.kind == Kind::Task { tasks } else { objects };
-            is_ours.then(|| table.index(handle.id))
+            Some(outgoing.as_mut().filter(|it| it.is_ours(handle))?.table(handle).index(handle.id))
         })
+    }
+
+    /// To be a key it has been hashed, so the task depends on all of it already.
+    fn rank(&self, handle: Handle) -> Option<u32> {
+        let is_ours = OUTGOING.with_borrow(|it| it.as_ref().is_some_and(|it| it.is_ours(handle)));
+        let hasher = BuildHasherDefault::<DefaultHasher>::new();
+        (is_ours && handle.kind != Kind::Task)
+            .then(|| hasher.hash_one(sys::describe(handle.id)) as u32)
     }
 
     fn index_of_text(&self, text: &str) -> Option<(Kind, u32)> {
@@ -137,8 +152,21 @@ pub(crate) fn encode(value: &impl Serialize) -> Result<sys::Sent> {
 pub(crate) fn encode_for(reader: Reader, value: &impl Serialize) -> Result<sys::Sent> {
     let outer = OUTGOING.replace(Some(Outgoing::default()));
     let value = kiln_sdk_value::encode(value, &reader);
-    let Outgoing { objects, tasks, .. } = OUTGOING.replace(outer).unwrap_or_default();
-    Ok(sys::Sent { value: value?, objects: objects.ids, tasks: tasks.ids })
+    with_tables(value, OUTGOING.replace(outer).unwrap_or_default())
+}
+
+/// It is apart from its generic caller, so that a module has only one copy of it.
+#[inline(never)]
+fn with_tables(
+    value: Result<Vec<u8>, kiln_sdk_value::Error>,
+    mut outgoing: Outgoing,
+) -> Result<sys::Sent> {
+    let (value, typed) = (value?, std::mem::take(&mut outgoing.typed));
+    // Some other serializer took it, so the reader would get only this attempt's id for it.
+    if typed.into_iter().any(|it| !outgoing.table(it).indices.contains_key(&it.id)) {
+        return Err(Error::msg(OUTSIDE));
+    }
+    Ok(sys::Sent { value, objects: outgoing.objects.ids, tasks: outgoing.tasks.ids })
 }
 
 pub(crate) fn decode<T: DeserializeOwned>(payload: &sys::Received) -> Result<T> {
@@ -297,6 +325,55 @@ mod tests {
             let sent = encode(&(Blob::from_raw(5), &map)).unwrap();
             assert_eq!(arrived::<(Blob, serde_json::Value)>(sent).1, map);
         }
+    }
+
+    #[test]
+    fn a_handle_that_would_travel_as_the_senders_own_number_is_refused() {
+        #[derive(Serialize)]
+        #[serde(tag = "kind")]
+        enum Tagged {
+            Bare(Blob),
+            Named {
+                file: Blob,
+            },
+            Quoted {
+                #[serde(serialize_with = "as_json")]
+                file: Blob,
+            },
+        }
+        fn as_json<S: Serializer>(blob: &Blob, serializer: S) -> Result<S::Ok, S::Error> {
+            serializer.serialize_str(&serde_json::to_string(blob).unwrap())
+        }
+        let file = Blob::from_raw(7);
+        assert!(encode(&(file, Tagged::Bare(file))).is_err());
+        assert!(encode(&Tagged::Quoted { file }).is_err());
+        assert_eq!(encode(&Tagged::Named { file }).unwrap().objects, [7]);
+    }
+
+    /// An open bug: see `journal/bugs/blob-in-untagged-enum-becomes-another-variant.md`.
+    #[test]
+    #[should_panic = "it became another variant"]
+    fn a_handle_in_an_untagged_enum_is_not_taken_for_a_struct_of_optional_fields() {
+        #[derive(Serialize, Deserialize)]
+        #[serde(untagged)]
+        enum Config {
+            Inline { level: Option<u32> },
+            File(Blob),
+        }
+        let config = arrived(encode(&Config::File(Blob::from_raw(7))).unwrap());
+        assert!(matches!(config, Config::File(_)), "it became another variant");
+    }
+
+    #[test]
+    fn a_set_of_blobs_is_sent_in_an_order_that_their_contents_decide() {
+        crate::testing::run(async {
+            let mut blobs = Vec::from_iter((0..20).map(|it| Blob::from_bytes(&[it]).unwrap()));
+            let sent = encode(&std::collections::HashSet::<&Blob>::from_iter(&blobs)).unwrap();
+            let hasher = std::hash::BuildHasherDefault::<std::hash::DefaultHasher>::new();
+            blobs
+                .sort_by_key(|it| std::hash::BuildHasher::hash_one(&hasher, it.to_string()) as u32);
+            assert_eq!(sent.objects, Vec::from_iter(blobs.iter().map(Blob::id)));
+        });
     }
 
     #[test]

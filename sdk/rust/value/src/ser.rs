@@ -15,6 +15,11 @@ pub trait Sender {
     /// The kind and index of the handle that `text` stands for, if it stands for one.
     fn index_of_text(&self, text: &str) -> Option<(Kind, u32)>;
 
+    /// A number that depends only on what the handle names, by which a hash map's keys are sorted.
+    fn rank(&self, _: Handle) -> Option<u32> {
+        None
+    }
+
     /// Whether such text is surely a handle. Otherwise the reader may take it for either.
     fn is_text_a_handle(&self) -> bool {
         false
@@ -34,11 +39,15 @@ struct Encoder<'a> {
 }
 
 /// Encodes only for the sake of sorting, and so must not enter a handle in any table.
-struct Unsent;
+struct Unsent<'a>(&'a dyn Sender);
 
-impl Sender for Unsent {
-    fn index(&self, _: Handle) -> Option<u32> {
-        None
+impl Sender for Unsent<'_> {
+    fn index(&self, handle: Handle) -> Option<u32> {
+        self.rank(handle)
+    }
+
+    fn rank(&self, handle: Handle) -> Option<u32> {
+        self.0.rank(handle)
     }
 
     fn index_of_text(&self, _: &str) -> Option<(Kind, u32)> {
@@ -55,10 +64,14 @@ fn is_unordered<I>() -> bool {
     is_known && (path.ends_with("::HashMap") || path.ends_with("::HashSet"))
 }
 
-fn sorted<T, K: Serialize>(items: impl IntoIterator<Item = T>, key: fn(&T) -> &K) -> Vec<T> {
+fn sorted<T, K: Serialize>(
+    items: impl IntoIterator<Item = T>,
+    key: fn(&T) -> &K,
+    sender: &dyn Sender,
+) -> Vec<T> {
     let mut items = Vec::from_iter(items);
     // A key that cannot be encoded fails again, when it is encoded in earnest.
-    items.sort_by_cached_key(|item| encode(key(item), &Unsent).ok());
+    items.sort_by_cached_key(|item| encode(key(item), &Unsent(sender)).ok());
     items
 }
 
@@ -120,7 +133,15 @@ impl<'a> Encoder<'a> {
     fn begin(&mut self, variant: Option<&str>) -> Result<Compound<'_, 'a>> {
         let variant_start = variant.map(|_| self.out.len());
         variant.map(|name| self.text(name)).transpose()?;
-        Ok(Compound { start: self.out.len(), count: 0, variant_start, encoder: self })
+        let start = self.out.len();
+        Ok(Compound {
+            start,
+            count: 0,
+            variant_start,
+            key_start: start,
+            has_handle: false,
+            encoder: self,
+        })
     }
 }
 
@@ -131,6 +152,10 @@ struct Compound<'e, 'a> {
     count: u32,
     /// Where the name of the variant that it is the content of begins.
     variant_start: Option<usize>,
+    /// Where a map's latest key begins.
+    key_start: usize,
+    /// Whether some entry of a map is how a handle looks to Serde.
+    has_handle: bool,
 }
 
 impl Compound<'_, '_> {
@@ -147,6 +172,13 @@ impl Compound<'_, '_> {
     }
 
     fn end_map(self) -> Result<()> {
+        // The reader would take the sender's id for one of its own.
+        if self.has_handle && self.count > 1 {
+            return Err(Error::new(
+                "a handle cannot be flattened, or be all of a variant of an enum with only a `tag`; \
+                 put it in a named field",
+            ));
+        }
         self.encoder.end_map(self.start, self.count)?;
         self.end_variant()
     }
@@ -263,10 +295,11 @@ impl<'e, 'a> ser::Serializer for &'e mut Encoder<'a> {
     }
 
     fn collect_seq<I: IntoIterator<Item: Serialize>>(self, items: I) -> Result<()> {
+        let sender = self.sender;
         let mut array = self.begin(None)?;
         let push = |item| array.push(&item);
         match is_unordered::<I>() {
-            true => sorted(items, |item| item).into_iter().try_for_each(push)?,
+            true => sorted(items, |item| item, sender).into_iter().try_for_each(push)?,
             false => items.into_iter().try_for_each(push)?,
         }
         array.end_array()
@@ -298,10 +331,11 @@ impl<'e, 'a> ser::Serializer for &'e mut Encoder<'a> {
         self,
         entries: I,
     ) -> Result<()> {
+        let sender = self.sender;
         let mut map = self.begin(None)?;
         let push = |(key, value)| ser::SerializeMap::serialize_entry(&mut map, &key, &value);
         match is_unordered::<I>() {
-            true => sorted(entries, |entry| &entry.0).into_iter().try_for_each(push)?,
+            true => sorted(entries, |entry| &entry.0, sender).into_iter().try_for_each(push)?,
             false => entries.into_iter().try_for_each(push)?,
         }
         map.end_map()
@@ -371,11 +405,15 @@ impl ser::SerializeMap for Compound<'_, '_> {
     type Error = Error;
 
     fn serialize_key<T: Serialize + ?Sized>(&mut self, key: &T) -> Result<()> {
+        self.key_start = self.encoder.out.len();
         key.serialize(&mut *self.encoder)
     }
 
     fn serialize_value<T: Serialize + ?Sized>(&mut self, value: &T) -> Result<()> {
-        self.push(value)
+        self.push(value)?;
+        let entry = &self.encoder.out[self.key_start..];
+        self.has_handle |= self.encoder.index_of_entry(entry).is_some();
+        Ok(())
     }
 
     fn end(self) -> Result<()> {

@@ -115,6 +115,19 @@ async fn mounting_and_storing_work_natively_too() -> Result<()> {
     Ok(())
 }
 
+#[cfg(test)]
+#[kiln::test]
+async fn a_tasks_mounts_are_gone_from_the_disk_once_it_has_been_joined() -> Result<()> {
+    #[kiln::task(caps(read))]
+    async fn mount_only(tree: Tree) -> Result<std::path::PathBuf> {
+        kiln::fs::mount(&tree)
+    }
+    let blob = Blob::from_bytes(b"")?;
+    let tree = Tree::from_paths((0..2000).map(|it| (it.to_string(), blob)))?;
+    assert!(!mount_only(tree).await?.exists());
+    Ok(())
+}
+
 /// One file of `tree`, which it neither reads nor copies.
 #[kiln::task(caps(read), cache)]
 async fn pick_file(tree: Tree, path: String) -> Result<Blob> {

@@ -299,3 +299,22 @@ mod tests {
         Ok(())
     }
 }
+
+/// An open bug: see `journal/bugs/polled-stream-of-tasks-never-ends.md`.
+#[cfg(test)]
+#[test]
+#[should_panic = "the stream never saw it end"]
+fn a_stream_that_is_polled_in_a_loop_sees_a_child_end() {
+    let has_ended = kiln::testing::run(async {
+        // This child has not ended when the stream first polls it.
+        let child = kiln::spawn(crate::clocks::sleep(3_000_000));
+        let mut running = FuturesUnordered::from_iter([child.clone()]);
+        assert!(running.next().now_or_never().is_none());
+        child.cancel();
+        (0..100).any(|_| {
+            kiln::time::sleep(Duration::from_millis(1));
+            running.next().now_or_never().is_some()
+        })
+    });
+    assert!(has_ended, "the stream never saw it end");
+}

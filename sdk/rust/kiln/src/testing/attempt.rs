@@ -43,7 +43,7 @@ pub(super) struct TestAttempt {
     pub written_bytes: Cell<u64>,
     pub writers: RefCell<[Option<Vec<u8>>; MAX_WRITERS]>,
     pub published: RefCell<BTreeMap<String, Content>>,
-    pub mounts: OnceCell<tempfile::TempDir>,
+    pub mounts: RefCell<Option<tempfile::TempDir>>,
     /// The objects that it has mounted, with all that is in them.
     pub mounted: RefCell<BTreeSet<sys::ObjectId>>,
     pub executables: Executables,
@@ -116,6 +116,9 @@ fn start(cluster: Arc<TestCluster>, id: TaskId) -> io::Result<()> {
     let run = move || {
         let attempt = TestAttempt::new(cluster, id);
         let outcome = attempt.run();
+        // Once its outcome is known, the test may end the process.
+        attempt.mounts.take();
+        attempt.executables.links.take();
         attempt.finish(outcome);
     };
     thread::Builder::new().name("task".into()).stack_size(STACK_BYTES).spawn(run).map(drop)
@@ -133,7 +136,7 @@ impl TestAttempt {
             written_bytes: Cell::new(0),
             writers: RefCell::default(),
             published: RefCell::default(),
-            mounts: OnceCell::new(),
+            mounts: RefCell::default(),
             mounted: RefCell::default(),
             executables: Executables::default(),
         })

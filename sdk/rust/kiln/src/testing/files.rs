@@ -2,7 +2,7 @@
 #![allow(missing_docs, reason = "`kiln.wit` documents them")]
 
 use std::{
-    cell::{OnceCell, RefCell},
+    cell::RefCell,
     collections::BTreeSet,
     env, fs, io,
     path::{Component, Path, PathBuf},
@@ -21,7 +21,7 @@ use crate::{Content, Object, sys::ObjectId};
 pub(super) struct Executables {
     inodes: RefCell<BTreeSet<(u64, u64)>>,
     /// A hard link to each, so that no other file gets its inode.
-    links: OnceCell<Option<tempfile::TempDir>>,
+    pub links: RefCell<Option<tempfile::TempDir>>,
 }
 
 #[cfg(unix)]
@@ -31,7 +31,9 @@ impl Executables {
         fs::set_permissions(path, PermissionsExt::from_mode(0o755))?;
         let metadata = fs::metadata(path)?;
         self.inodes.borrow_mut().insert((metadata.dev(), metadata.ino()));
-        if let Some(links) = self.links.get_or_init(|| tempfile::tempdir().ok()) {
+        let mut links = self.links.borrow_mut();
+        *links = links.take().or_else(|| tempfile::tempdir().ok());
+        if let Some(links) = &*links {
             _ = fs::hard_link(path, links.path().join(metadata.ino().to_string()));
         }
         Ok(())
@@ -46,7 +48,7 @@ impl Executables {
 /// A folder that is deleted when the attempt ends.
 pub(crate) fn mount_folder() -> PathBuf {
     let make = || tempfile::tempdir().expect("the temporary folder can be written to");
-    current().mounts.get_or_init(make).path().into()
+    current().mounts.borrow_mut().get_or_insert_with(make).path().into()
 }
 
 pub fn mount(path: &str, object: ObjectId) -> Result<(), String> {
