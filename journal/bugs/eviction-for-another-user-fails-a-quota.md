@@ -16,3 +16,4 @@ within the script's 60 s. Meanwhile `kiln why` wrongly says that it waits for a 
 **Later.** Repeats were forgiven only up to half of the quota, however empty the disks were. Beyond that they now go in a pool, which is a quarter of the room, and of which each user may have half of what the others leave.
 A write still waits once that is used up, and `kiln why` then gives the reason `quota`, which no test checks. The test is `a_small_quota_has_room_for_many_repeats_while_the_disks_are_empty` in `crates/catalog/src/accounts.rs`.
 It was seen to fail with the fix switched off. The script holds, after four evictions, and so does its control.
+It was run again on a later release build, with the same result.

@@ -26,19 +26,20 @@ replicas' state, and it takes in the lists of its peers, which keeps out a revok
 can take away: a command in the folder that has `authority.pem` marks its own certificate with it, and a node accepts its own credential. An operator can no longer create a replica
 except to bootstrap, and a node checks the signature of its renewal.
 
-So a person's `revoke` need not wait for a shard whose nodes will doubt. [A node's must](revoked-node-vouches-for-itself.md). If a shard has not recorded it in 2 s, the command asks every node, and succeeds once each knows or refuses connections.
-[Silence will not do](starved-shard-serves-the-revoked.md). `remove` needs every shard as it always did, to drain the node. The first operator's credential is renewed for five years, as it was issued.
+So a person's `revoke` need not wait for a shard whose nodes will doubt. [A node's must](revoked-node-vouches-for-itself.md). If a shard has not recorded it in 2 s, the command asks every node, and succeeds once each knows or doubts.
+[Silence will not do](starved-shard-serves-the-revoked.md), and [nor will a refused connection](revoke-trusts-a-refused-connection.md). `remove` needs every shard as it always did, to drain the node. The first operator's credential is renewed for five years, as it was issued.
 
 The costs: with shard 0 away, an operator who lacks the authority's key is refused by nodes that have restarted and find no peer to vouch, and cannot `force-recover` with their own
 credential. A node that wakes refuses people for one round trip to a peer, or until shard 0 is back if all its peers stood still too. Each command beside `authority.pem` signs
 a certificate, and each node wakes once more a second. Neither was measured. There are three new methods.
 
-**Test.** `crates/cli/tests/cluster/strangers/doubts.rs`, whose tests were seen to fail with the parts switched off. The checks on an operator's replica and on a renewal's signature have no test.
+**Test.** `crates/cli/tests/cluster/strangers/doubts.rs`, whose tests were seen to fail with the parts switched off. Tries to create a replica, to initialize one and to renew with a false signature were added later, and were not seen to fail.
+The test of a recovery's audit record once accepted a warning in its place. It no longer does, and `force-recover` now waits 20 s for a leader to record it, up from 5.
 `a_revocation_is_not_confirmed_while_a_shard_lacks_it…` used dead nodes, and now has one whose port drops what is sent.
 `a_node_that_has_reached_no_shard_keeps_a_revoked_operator_out` required the connection to be refused, which would hide an outage from operators. It now tries every method.
-Both scripts hold, and so do their controls. The operator's now has a `revoke` that succeeds at once.
+Both scripts hold, and so do their controls.
 
 **Still open.** Three things remain, and no fix is possible for any, since in each a node sees the same as in a case where it must do the opposite.
 A node that has reached no informed peer takes a revoked node's calls, as it must those of any replica (`a_node_that_is_alone_on_an_old_disk_keeps_a_revoked_node_out`, expected to fail).
-While a shard has no quorum, `revoke` fails for a node, and for a person if a node is silent or out of reach, which may be that shard, serving. And a user's `get` waits at a node with no lease, which cannot tell an outage
-from being cut off. `revoke` also now trusts a refusal, so a firewall that rejects can make it succeed while a cut-off shard serves.
+While a shard has no quorum, `revoke` fails for a node, and for a person if a node does not answer, which may be that shard, serving. And a user's `get` waits at a node with no lease, which cannot tell an outage
+from being cut off.

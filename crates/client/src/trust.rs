@@ -146,12 +146,12 @@ impl Client {
         }
     }
 
-    /// Whether the node at `address` knows of a revocation, or will ask before it serves anyone, as
-    /// one does that is dead. One that is silent may be cut off or starved, and serving.
+    /// Whether the node at `address` knows of a revocation, or will ask before it serves anyone. One
+    /// that is silent may be serving, and so may one whose firewall refuses the connection.
     async fn node_keeps(&self, address: SocketAddr, keeps: &KeepsRevocation) -> bool {
         // The connection closes with this, so that a large cluster does not use up descriptors.
         let network = self.leaders().network().with_own_connections();
-        matches!(network.call(address, keeps).await, Ok(true) | Err(NetError::Refused))
+        network.call(address, keeps).await.unwrap_or(false)
     }
 
     /// The enrolled users and their roles. A revoked user has no role.

@@ -18,8 +18,8 @@ use crate::{
     units,
 };
 
-/// How long to try to record a forced recovery. It is longer than an election takes.
-const REPORT_WITHIN: Duration = Duration::from_secs(5);
+/// How long to try to record a forced recovery. It is longer than several elections take.
+const REPORT_WITHIN: Duration = Duration::from_secs(20);
 
 #[derive(clap::Args)]
 pub struct AuditArgs {

@@ -223,8 +223,9 @@ impl ReplicaSurvey {
     /// How many replicas `shard` keeps, or at least keeps if one is being replaced.
     pub fn voter_count(&self, shard: ShardId) -> usize {
         self.leader(shard).map_or(0, |leader| {
-            let voters = leader.members.iter().filter(|member| member.voter).count();
-            voters.saturating_sub(leader.is_changing_members.into())
+            let voters = || leader.members.iter().filter(|member| member.voter);
+            let old_count = voters().filter(|it| !it.is_joining).count();
+            old_count.min(voters().filter(|it| !it.is_leaving).count())
         })
     }
 
@@ -328,4 +329,34 @@ fn a_replica_that_was_replaced_long_ago_does_not_add_its_members() {
     }
     let members = Vec::from_iter(survey.members(ShardId(0)).iter().map(|it| it.node));
     assert_eq!(members, ["d", "e", "f"].map(NodeId::from_name));
+}
+
+#[test]
+fn a_shard_of_three_needs_three_nodes_at_each_step_of_replacing_a_replica() {
+    let member = |name: &str, voter, is_joining, is_leaving| {
+        let (node, address) = (NodeId::from_name(name), SocketAddr::from(([127, 0, 0, 1], 1)));
+        let (latest_address, silence) = (address, None);
+        MemberStatus { node, address, latest_address, voter, is_joining, is_leaving, silence }
+    };
+    let voter = |name| member(name, true, false, false);
+    let learning = vec![voter("c"), member("d", false, false, false)];
+    let joint = vec![member("c", true, false, true), member("d", true, true, false)];
+    for others in [learning, joint, vec![voter("d")]] {
+        let status = ReplicaStatus {
+            shard: ShardId(0),
+            node: NodeId::from_name("a"),
+            role: ReplicaRole::Leader,
+            term: 1,
+            leader: None,
+            members: [vec![voter("a"), voter("b")], others].concat(),
+            members_as_of: None,
+            is_changing_members: true,
+            has_spare_replica: false,
+            is_alone: false,
+            trouble: None,
+        };
+        let replicas = [((status.shard, status.node), status)].into();
+        let survey = ReplicaSurvey { replicas, ..ReplicaSurvey::default() };
+        assert_eq!(survey.least_voter_count(ShardId(0)), 3);
+    }
 }

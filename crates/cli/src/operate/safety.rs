@@ -160,7 +160,8 @@ impl Departure<'_> {
     }
 }
 
-const UNREADABLE: &str = "packs whose every holder is down (`remove --abandon-data` gives them up)";
+const UNREADABLE: &str = "packs whose every holder is down or cut off from shard 0's leader \
+    (`kiln status` says which; if all are gone for good, `remove --abandon-data` gives them up)";
 const UNREPORTED: &str =
     "packs whose holders stopped before reporting them (`remove --abandon-data` gives them up)";
 const UNREADABLE_JOBS: &str =

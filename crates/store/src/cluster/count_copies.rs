@@ -57,6 +57,17 @@ impl Cluster {
         patience: Duration,
         has_enough: impl Fn(&ReportedCopies) -> bool,
     ) -> BTreeMap<PackId, ReportedCopies> {
+        self.count_copies_if(packs, patience, has_enough, |_| true).await
+    }
+
+    /// The same, but it passes over each copy unless that `is_usable`.
+    pub async fn count_copies_if(
+        &self,
+        packs: &[PackId],
+        patience: Duration,
+        has_enough: impl Fn(&ReportedCopies) -> bool,
+        is_usable: impl Fn(&PackFacts) -> bool,
+    ) -> BTreeMap<PackId, ReportedCopies> {
         let (mut all, mut by_holder) = (BTreeMap::new(), BTreeMap::<_, Vec<_>>::new());
         for &pack in packs {
             let silent = self.holders(pack);
@@ -84,7 +95,8 @@ impl Cluster {
                 let Some(known) = all.get_mut(&pack) else { continue };
                 // Another node may have taken a holder's address, and cannot answer for it.
                 known.silent.retain(|it| it.id != holder.id);
-                let Some((facts, is_sound)) = copy.filter(|it| it.0.id == pack) else { continue };
+                let copy = copy.filter(|(facts, _)| facts.id == pack && is_usable(facts));
+                let Some((facts, is_sound)) = copy else { continue };
                 if known.agrees_with(facts) && is_sound {
                     known.sound.insert(holder, machine.clone());
                 }

@@ -167,8 +167,11 @@ impl Disk {
             _ = self.events.send(DiskEvent::SegmentChanged);
         }
         let roomy = current.take().filter(|appender| appender.len_bytes < SEGMENT_BYTES);
-        let mut appender =
-            roomy.map_or_else(|| Appender::create(&self.packs_dir, &self.segment_prefix), Ok)?;
+        let create = || {
+            self.check_device()?;
+            Appender::create(&self.packs_dir, &self.segment_prefix)
+        };
+        let mut appender = roomy.map_or_else(create, Ok)?;
         // A new pack is taken only if room is left to replace it. Not every file system can keep any.
         let new = batch.iter().filter(|write| !self.is_replacement(write));
         let reserved = new.map(|it| size_bytes(&it.pack)).max().map(|it| self.reserve.fill(it));

@@ -179,16 +179,19 @@ impl Disk {
         drop(dir.map(|dir| rustix::fs::open(dir, flags, Mode::RUSR)));
     }
 
+    /// Fails if the disk has been unmounted, since the next one would hide what is written below it.
+    pub(super) fn check_device(&self) -> io::Result<()> {
+        if device_of(&self.packs_dir) == self.device { Ok(()) } else { Err(Errno::NXIO.into()) }
+    }
+
     /// Clears a failure if nothing still hangs and a new write can be fsynced and read back. It
     /// blocks.
     pub fn probe(&self) {
         let path = self.packs_dir.with_file_name("trial");
         let write = || {
-            // A store has no folder until it has written something. One that has gone with its disk
-            // must not be made again below the mount point.
-            if device_of(&self.packs_dir) == self.device {
-                path.parent().map_or(Ok(()), fs::create_dir_all)?;
-            }
+            self.check_device()?;
+            // A store has no folder until it has written something.
+            path.parent().map_or(Ok(()), fs::create_dir_all)?;
             let (mut file, block) =
                 (File::create(&path)?, [rand::random::<u8>(); BLOCK_BYTES as usize]);
             file.write_all(&block).and_then(|()| file.sync_all())?;

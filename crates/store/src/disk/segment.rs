@@ -21,7 +21,10 @@ use bytes::Bytes;
 use kiln_format::{Pack, PackManifest, RecordSlot};
 use kiln_types::RecordSet;
 use parking_lot::Mutex;
-use rustix::fs::{Advice, FallocateFlags, OFlags, SeekFrom, fadvise, fallocate, seek};
+use rustix::{
+    fs::{Advice, FallocateFlags, OFlags, SeekFrom, fadvise, fallocate, seek},
+    io::Errno,
+};
 
 use super::{Extent, create_file};
 
@@ -55,6 +58,19 @@ impl SegmentFile {
     /// is open, but would not survive a restart.
     fn linked_len_bytes(&self) -> Option<u64> {
         self.file.metadata().ok().filter(|it| it.nlink() > 0).map(|it| it.len())
+    }
+
+    /// A process that has run out of descriptors has found no damage, so it uses the one that it has.
+    fn read_uncached(&self, offset: u64, len_bytes: usize) -> io::Result<Bytes> {
+        let read = read_uncached(&self.path, offset, len_bytes);
+        let errno = read.as_ref().err().and_then(Errno::from_io_error);
+        if matches!(errno, Some(Errno::MFILE | Errno::NFILE)) {
+            let (named, open) = (fs::metadata(&self.path)?, self.file.metadata()?);
+            if (named.dev(), named.ino()) == (open.dev(), open.ino()) {
+                return evict_and_read(&self.file, offset, len_bytes);
+            }
+        }
+        read
     }
 
     fn checksum(&self, offset: u64, manifest: &[u8]) -> [u8; 16] {
@@ -95,28 +111,32 @@ impl SegmentFile {
 pub(super) fn read_uncached(path: &Path, offset: u64, len_bytes: usize) -> io::Result<Bytes> {
     let open =
         |flags: OFlags| File::options().read(true).custom_flags(flags.bits() as i32).open(path);
-    let read = |file: File| {
-        let mut buffer = vec![0; len_bytes + BLOCK_BYTES as usize];
-        let start = buffer.as_ptr().addr().wrapping_neg() % BLOCK_BYTES as usize;
-        let (mut end, limit) = (start, start + len_bytes);
-        let file_bytes = file.metadata()?.len().saturating_sub(offset);
-        while end < limit && ((end - start) as u64) < file_bytes {
-            match file.read_at(&mut buffer[end..limit], offset + (end - start) as u64)? {
-                0 => break,
-                read_bytes => end += read_bytes,
-            }
-        }
-        io::Result::Ok(Bytes::from(buffer).slice(start..end))
-    };
-    match open(OFlags::DIRECT).and_then(read) {
+    match open(OFlags::DIRECT).and_then(|file| read_blocks(&file, offset, len_bytes)) {
         // This file system has no direct reads.
         Err(error) if error.kind() == io::ErrorKind::InvalidInput => {
-            let file = open(OFlags::empty())?;
-            fadvise(&file, offset, NonZeroU64::new(len_bytes as u64), Advice::DontNeed)?;
-            read(file)
+            evict_and_read(&open(OFlags::empty())?, offset, len_bytes)
         }
         outcome => outcome,
     }
+}
+
+fn evict_and_read(file: &File, offset: u64, len_bytes: usize) -> io::Result<Bytes> {
+    fadvise(file, offset, NonZeroU64::new(len_bytes as u64), Advice::DontNeed)?;
+    read_blocks(file, offset, len_bytes)
+}
+
+fn read_blocks(file: &File, offset: u64, len_bytes: usize) -> io::Result<Bytes> {
+    let mut buffer = vec![0; len_bytes + BLOCK_BYTES as usize];
+    let start = buffer.as_ptr().addr().wrapping_neg() % BLOCK_BYTES as usize;
+    let (mut end, limit) = (start, start + len_bytes);
+    let file_bytes = file.metadata()?.len().saturating_sub(offset);
+    while end < limit && ((end - start) as u64) < file_bytes {
+        match file.read_at(&mut buffer[end..limit], offset + (end - start) as u64)? {
+            0 => break,
+            read_bytes => end += read_bytes,
+        }
+    }
+    Ok(Bytes::from(buffer).slice(start..end))
 }
 
 fn header_len_bytes(frame: &[u8]) -> Option<usize> {
@@ -222,7 +242,7 @@ impl PackCopy {
 
     /// How many of its records are bad on disk, plus one if a restart would not find it.
     pub(super) fn count_faults(&self) -> io::Result<usize> {
-        let frame = read_uncached(&self.segment.path, self.offset, self.size_bytes() as usize)?;
+        let frame = self.segment.read_uncached(self.offset, self.size_bytes() as usize)?;
         let is_findable = self.segment.parse_header(self.offset, &frame).is_some();
         let data = frame.get((self.data_offset - self.offset) as usize..).unwrap_or_default();
         let is_good =

@@ -216,3 +216,39 @@ fn the_cache_makes_way_when_room_is_to_be_kept_free() {
         assert!(disk.is_cached(&values[0].0));
     });
 }
+
+#[test]
+fn a_scrub_that_can_open_no_file_still_tells_sound_copies_from_damaged_ones() {
+    let (dir, mut kept) = (tempfile::tempdir().unwrap(), None);
+    run(dir.path(), &[], async |disk| kept = disk.write_pack(pack()).await.ok().map(|()| disk));
+    let (disk, elsewhere) = (kept.unwrap(), tempfile::tempdir().unwrap());
+    let check = || {
+        let check = async |_| _ = disk.check(PACK);
+        run_with_error(elsewhere.path(), &[libc::SYS_openat], libc::EMFILE, check);
+        disk.has_sound(PACK)
+    };
+    assert!(check());
+    let extent = disk.copy(PACK).unwrap().extent(&pack().manifest.slots[0]);
+    extent.file.write_all_at(b"rot", extent.offset).unwrap();
+    assert!(!check());
+}
+
+#[test]
+fn nothing_is_stored_below_the_mount_point_of_a_disk_that_has_gone() {
+    // The cache makes the store's folder again, wherever that now is.
+    for has_cached in [false, true] {
+        let dir = tempfile::tempdir().unwrap();
+        let mount_point = dir.path().join("disk");
+        // A link to another file system stands for a mount, which would need root.
+        std::os::unix::fs::symlink("/proc", &mount_point).unwrap();
+        run(&mount_point.join("store"), &[], async |disk| {
+            fs::remove_file(&mount_point).and_then(|()| fs::create_dir(&mount_point)).unwrap();
+            if has_cached {
+                disk.cache(&[([1; 32], Bytes::from("bytes"))]);
+            }
+            assert!(disk.write_pack(pack()).await.is_err());
+            disk.probe();
+            assert!(disk.health.has_failed());
+        });
+    }
+}

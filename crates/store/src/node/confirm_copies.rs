@@ -3,7 +3,7 @@
 //!
 //! The holders are asked directly, with one call to each holder for each layer of references. So a
 //! holder that has only just died is not counted, and no leader is asked anything while all holders
-//! answer. An under-replicated pack is copied at once.
+//! answer and none has pruned its copy. An under-replicated pack is copied at once.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -12,6 +12,7 @@ use std::{
 };
 
 use futures::{StreamExt, stream};
+use kiln_catalog::PackFacts;
 use kiln_format::Link;
 use kiln_types::{NodeRef, PackId, Receipt, WriterId};
 use tokio::time::{Instant, sleep};
@@ -190,6 +191,8 @@ impl StoreNode {
 
     /// Counts each pack's copies on the holders that hints name. Where those are too few, it also
     /// asks the holders that the catalog names.
+    ///
+    /// Only the catalog can tell whether a pruned copy lacks records that are in use again.
     pub(super) async fn count_copies(
         &self,
         packs: &[PackId],
@@ -197,16 +200,25 @@ impl StoreNode {
         let (cluster, is_durable) =
             (&self.cluster, |copies: &ReportedCopies| self.is_durable(copies));
         let mut all = cluster.count_copies(packs, FIRST_WAIT, is_durable).await;
-        let short = Vec::from_iter(all.iter().filter(|it| !is_durable(it.1)).map(|it| *it.0));
-        if !short.is_empty() {
-            for summary in cluster.catalog.inspect(&short).await? {
-                cluster.learn_location(&summary.location);
-            }
-            for &pack in short.iter().filter(|pack| all[pack].facts.is_none()) {
-                cluster.follow_moves(pack).await;
-            }
-            all.extend(cluster.count_copies(&short, SECOND_WAIT, is_durable).await);
+        let is_enough = |copies: &ReportedCopies, is_usable: &dyn Fn(&PackFacts) -> bool| {
+            is_durable(copies) && copies.facts.as_ref().is_some_and(is_usable)
+        };
+        let mut short = Vec::from_iter(all.keys().copied());
+        short.retain(|pack| !is_enough(&all[pack], &|facts| facts.dropped.is_empty()));
+        if short.is_empty() {
+            return Ok(all);
         }
+        let mut dropped = BTreeMap::new();
+        for summary in cluster.catalog.inspect(&short).await? {
+            dropped.insert(cluster.learn_location(&summary.location), summary.dropped());
+        }
+        let is_usable =
+            |facts: &PackFacts| dropped.get(&facts.id).is_none_or(|it| facts.dropped.is_subset(it));
+        short.retain(|pack| !is_enough(&all[pack], &is_usable));
+        for &pack in short.iter().filter(|pack| all[pack].facts.is_none()) {
+            cluster.follow_moves(pack).await;
+        }
+        all.extend(cluster.count_copies_if(&short, SECOND_WAIT, is_durable, is_usable).await);
         Ok(all)
     }
 

@@ -141,3 +141,31 @@ async fn an_argument_gets_no_old_receipt_for_a_copy_that_no_longer_counts() {
     let (_, later) = scratch.persist(&objects, Durability::Arguments).await.unwrap();
     assert!(later[0].holders.len() >= 2 && !later[0].holders.contains(&old), "{later:?}");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_copy_that_was_pruned_in_the_packs_earlier_life_is_no_second_copy_of_a_result() {
+    let mut rig = Rig::new(3, Tuning { repair_delay_ms: 8000, ..QUICK });
+    let object = reported_result(&rig).await;
+    let (pack, records) = (pack_of(&object), [0].into_iter().collect());
+    let parts = PackParts { records, names: Vec::new() };
+    let unused = |seen_round| vec![UnusedParts { pack, seen_round, parts: parts.clone() }];
+    (0..3).for_each(|index| rig.stop(index));
+    apply(&rig, pack, Command::Condemn { unused: unused(0), round: 7 });
+    apply(&rig, pack, Command::Prune(unused(7)));
+    rig.start(0);
+    eventually("it is pruned", async || rig.store(0).stats().durable_bytes < 9000).await;
+    rig.stop(0);
+    collect(&rig, pack);
+    forget_collections(&rig);
+
+    // The whole copy comes back, and then the pruned one.
+    rig.start(1);
+    rig.await_report(1, pack).await;
+    rig.start(0);
+    let is_listed = async || rig.listed(pack).iter().any(|it| it.node == rig.info(0).node);
+    eventually("the pruned copy is reported", is_listed).await;
+    rig.start(2);
+    rig.store(2).scratch().persist(&[object], Durability::Result).await.unwrap();
+    let whole = (0..3).filter(|&index| rig.store(index).stats().durable_bytes > 9000);
+    assert!(whole.count() >= 2, "the result has one copy");
+}

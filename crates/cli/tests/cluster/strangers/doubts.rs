@@ -1,10 +1,10 @@
-//! Nodes that may have missed a revocation, and the `revoke` that does not wait for them.
+//! Nodes that may have missed a revocation, and the `revoke` that cannot reach them.
 
 use std::{fs, time::Duration};
 
-use kiln_net::{Identity, Lane, NetError};
-use kiln_protocol::trust::{DOUBT_AFTER_PAUSE, ListMethods};
-use kiln_types::ShardId;
+use kiln_net::{CredentialError, Identity, Lane, NetError, Runtimes, Tls};
+use kiln_protocol::trust::{DOUBT_AFTER_PAUSE, ListMethods, Renew};
+use kiln_types::{NodeId, ShardId};
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::time::{sleep, timeout};
 
@@ -47,12 +47,13 @@ async fn until_doubt_is(is_wanted: bool, who: &Credential, to: SocketAddr, metho
 }
 
 #[tokio::test]
-async fn a_revoke_does_not_wait_for_a_dead_shard_which_then_serves_no_operator_by_itself() {
+async fn a_revoke_is_not_confirmed_for_a_shard_that_refuses_connections_or_seems_dead() {
     let (cluster, [zero, one]) = two_shards_apart();
     let eve = add_user(&cluster, "eve --operator").credential;
     let own = cluster.client().await.credential().clone();
     one.iter().for_each(|name| cluster.kill(name));
-    cluster.kiln(&words("cluster revoke eve")).ok();
+    // A firewall that rejects connections to a shard that is serving looks just the same.
+    cluster.kiln(&words("cluster revoke eve --timeout 15s")).fails("no_quorum");
     zero.iter().for_each(|name| cluster.kill(name));
 
     let _running = Vec::from_iter(one.iter().map(|name| start(&cluster, name)));
@@ -113,6 +114,7 @@ async fn a_revocation_is_not_confirmed_while_a_shard_lacks_it_and_a_node_may_be_
     let _queued = timeout(Duration::from_secs(1), tokio::net::TcpStream::connect(to)).await;
     cluster.kiln(&words("cluster revoke ada --timeout 20s")).fails("no_quorum");
     drop(port);
+    cluster.up();
     cluster.kiln(&words("cluster revoke ada")).ok();
 }
 
@@ -134,12 +136,49 @@ async fn a_node_that_wakes_with_shard_zero_away_takes_the_word_of_one_that_staye
     until_doubt_is(false, &bob, address(&cluster, &one[0]), "job.list").await;
 }
 
+/// Consensus keeps its requests' types to itself, so these are tuples that encode as they do.
+async fn assert_replica_cannot_be_replaced(who: &Credential, to: SocketAddr) {
+    let (shard, none, empty) = (ShardId(0), None::<u64>, Vec::<()>::new());
+    let refusal = |reason| postcard::to_stdvec(&Err::<(), &str>(reason)).unwrap();
+    for (is_bootstrap, reason) in [
+        (false, "only a shard's leader adds a replica to it"),
+        (true, "the shard is bootstrapped already"),
+    ] {
+        let create = (shard, 2_u16, none, is_bootstrap, none, &empty, &empty);
+        let answer = raw::call(who, to, Lane::Control, "consensus.create_replica", &create).await;
+        assert_eq!(answer, refusal(reason), "{}", String::from_utf8_lossy(&answer));
+    }
+    let envelope = (shard, 1_u64, (NodeId::from_name("n1"), to, "machine"));
+    let initialize = (envelope, (&empty, &empty));
+    let answer = raw::call(who, to, Lane::Control, "consensus.initialize", &initialize).await;
+    assert_eq!(
+        answer,
+        refusal("its new replica has stopped"),
+        "{}",
+        String::from_utf8_lossy(&answer)
+    );
+}
+
+/// A credential's certificates, with one letter changed in the signature of its holder's.
+fn with_false_signature(pem: &str) -> String {
+    let end = "-----END CERTIFICATE-----\n";
+    let mut parts = Vec::from_iter(pem.split_inclusive(end).map(|it| it.as_bytes().to_vec()));
+    parts.retain(|it| it.ends_with(end.as_bytes()));
+    let mut letters =
+        parts[1].iter_mut().rev().skip(end.len()).filter(|it| it.is_ascii_alphanumeric());
+    let letter = letters.nth(10).unwrap();
+    *letter = if *letter == b'A' { b'B' } else { b'A' };
+    String::from_utf8(parts.concat()).unwrap()
+}
+
 #[tokio::test]
 async fn a_node_that_has_reached_no_shard_keeps_a_revoked_operator_out() {
     let cluster = Cluster::start();
     let [eve, ada] = ["eve --operator", "ada"].map(|it| add_user(&cluster, it).credential);
     let (client, to) = (cluster.client().await, address(&cluster, "n1"));
     let methods = client.leaders().network().call(to, &ListMethods).await.unwrap();
+    let own = cluster.node("n1").config.with_file_name("credential.pem");
+    let own_pem = fs::read_to_string(&own).unwrap();
     cluster.kiln(&words("cluster revoke eve")).ok();
     cluster.kiln(&["cluster", "down"]).ok();
     forget_revocations(&cluster, "n1");
@@ -152,6 +191,12 @@ async fn a_node_that_has_reached_no_shard_keeps_a_revoked_operator_out() {
     let harmless = "consensus.create_replica consensus.initialize consensus.probe consensus.status \
         leaders.who node.identify node.stats shard.roster trust.keeps_revocation trust.renew";
     assert_eq!(Vec::from_iter(open), Vec::from_iter(harmless.split_whitespace()));
+    // Three of them could, so they are tried in earnest.
+    assert_replica_cannot_be_replaced(&eve, to).await;
+    let renew = Renew { certificates_pem: with_false_signature(&own_pem) };
+    let refusal = Tls::network(&eve, Runtimes::current()).call(to, &renew).await.unwrap();
+    assert_eq!(refusal, Err(CredentialError::NotSigned.to_string()));
+    assert_eq!(fs::read_to_string(&own).unwrap(), own_pem);
 
     let recover = "consensus.force_recover";
     assert!(is_in_doubt(&credential_of(&cluster, "n2"), to, recover).await);
@@ -180,10 +225,9 @@ async fn a_node_that_has_lost_every_shard_is_recovered_with_its_own_credential_a
     let flags = ["--cluster", &eve.dir, "--credential", own.to_str().unwrap()];
     let mut recovery = cluster.kiln(&[&recover[..], &flags].concat());
     assert!(recovery.finish().0, "{}", recovery.stderr());
-    // An election can take longer than the command waits, but only then may it say so.
     let audit = cluster.kiln(&["audit"]).ok();
     let is_recorded = audit["records"].as_array().unwrap().iter().any(|it| it["actor"] == "eve");
-    assert!(is_recorded || recovery.stderr().contains("no leader yet"), "{}", recovery.stderr());
+    assert!(is_recorded, "{}", recovery.stderr());
 }
 
 #[tokio::test]
