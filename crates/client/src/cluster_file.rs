@@ -68,15 +68,16 @@ impl ClusterFile {
         self.contacts.iter().flat_map(|contact| addresses_of(contact)).collect()
     }
 
-    /// The credential at `named`, or else that of the folder `dir`. The folder's own operator is
-    /// [endorsed](Authority::endorse) if the authority's key is there too.
+    /// The credential at `named`, or else that of the folder `dir`. The folder's own operator, or
+    /// any if it has none, is [endorsed](Authority::endorse) if the authority's key is there too.
     pub(crate) fn credential(&self, dir: &Path, named: Option<&Path>) -> Result<Credential, Error> {
         let own = dir.join(&self.credential);
         let credential = Credential::load(named.unwrap_or(&own))?;
         let endorse = || {
             let authority = std::fs::read_to_string(dir.join(AUTHORITY_FILE)).ok()?;
             let holder = credential.holder();
-            let is_own = named.is_none() || Credential::load(&own).ok()?.holder() == holder;
+            let is_own =
+                named.is_none() || !own.exists() || Credential::load(&own).ok()?.holder() == holder;
             (is_own && holder.role == Role::Operator).then_some(())?;
             Authority::from_pem(&authority).ok()?.endorse(&credential).ok()
         };

@@ -26,7 +26,8 @@ pub async fn drain(context: &Context, args: DrainArgs) -> Result<()> {
 }
 
 pub async fn remove(context: &Context, args: RemoveArgs) -> Result<()> {
-    let drained = drain::remove(context, &args).await?;
+    let listed = ClusterFile::read(&context.cluster_dir()?)?.nodes;
+    let drained = drain::remove(context, &args, &listed).await?;
     let folder = ClusterFolder::open(&context.cluster_dir()?)?;
     let names = &args.nodes.names;
     let mut file = folder.read()?;

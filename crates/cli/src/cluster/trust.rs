@@ -143,7 +143,8 @@ pub async fn revoke(context: &Context, dir: &Path, args: RevokeArgs) -> Result<(
 pub async fn renew(context: &Context, folder: &ClusterFolder, args: RenewArgs) -> Result<()> {
     let RenewArgs { files, valid_for } = args;
     let authority = folder.authority()?;
-    let own = [folder.path().join(folder.read()?.credential)];
+    let own = folder.path().join(folder.read()?.credential);
+    let own = [context.credential.clone().filter(|_| !own.exists()).unwrap_or(own)];
     let mut renewed = Vec::new();
     for path in if files.is_empty() { &own[..] } else { &files } {
         let old = Credential::load(path)?;

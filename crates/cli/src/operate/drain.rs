@@ -13,7 +13,7 @@ use std::{
 
 use anyhow::{Result, bail, ensure};
 use futures::future::try_join_all;
-use kiln_client::{Client, DrainStep, NodeStatus};
+use kiln_client::{Client, DrainStep, NodeEntry, NodeStatus, resolve};
 use kiln_net::Principal;
 use kiln_store::Shards;
 use kiln_types::{NodeId, ShardId};
@@ -68,6 +68,8 @@ pub struct RemoveArgs {
 struct DrainOperation<'a> {
     client: Client,
     names: &'a [String],
+    /// Those of them that only the cluster's folder still lists.
+    forgotten: BTreeSet<&'a String>,
     max_wait: Duration,
     abandon_data: bool,
 }
@@ -94,32 +96,47 @@ pub async fn undrain(context: &Context, nodes: NodeNames) -> Result<()> {
     context.print(json!({ "nodes": nodes.names }), format!("{nodes}: back in service"))
 }
 
-/// Returns once the nodes are revoked, and no shard knows them.
-pub async fn remove(context: &Context, args: &RemoveArgs) -> Result<DrainedNodes> {
-    let drain = DrainOperation {
+/// Returns once the nodes are revoked, and no shard knows them. The shards need not know one that
+/// the folder has `listed`, since an earlier try may have got that far.
+pub async fn remove(
+    context: &Context,
+    args: &RemoveArgs,
+    listed: &[NodeEntry],
+) -> Result<DrainedNodes> {
+    let mut drain = DrainOperation {
         abandon_data: args.abandon_data,
         ..DrainOperation::new(context, &args.nodes).await?
     };
     let mut report = drain.check_health().await?;
     drain.ensure_down(&report)?;
+    let is_forgotten = |name: &&String| {
+        listed.iter().any(|it| it.name == **name) && find(&report.status, name).is_err()
+    };
+    drain.forgotten = drain.names.iter().filter(is_forgotten).collect();
     drain.begin(&report).await?;
-    let drained = drain.until_empty(Duration::ZERO).await?;
+    let mut drained = drain.until_empty(Duration::ZERO).await?;
+    let forgotten = listed.iter().filter(|it| drain.forgotten.contains(&it.name));
+    let is_unused = |&it: &SocketAddr| report.status.nodes.iter().all(|node| node.address != it);
+    drained.nodes.extend(forgotten.filter_map(|it| resolve(&it.address).ok()).filter(is_unused));
     let revoke = |name: &String| drain.client.revoke(Principal::Node(name.clone()));
     try_join_all(drain.names.iter().map(revoke)).await?;
     // A shard refuses to forget a node that it still believes is up, so repeat the step.
-    while report.status.nodes.iter().any(|node| drain.names.contains(&node.name)) {
+    loop {
         drain.take(DrainStep::Forget).await?;
         report.pause().await;
         report = drain.check_health().await?;
         drain.ensure_down(&report)?;
+        if !report.status.nodes.iter().any(|node| drain.names.contains(&node.name)) {
+            return Ok(drained);
+        }
     }
-    Ok(drained)
 }
 
 impl<'a> DrainOperation<'a> {
     async fn new(context: &Context, NodeNames { names }: &'a NodeNames) -> Result<Self> {
         let client = context.connect().await?;
-        Ok(Self { client, names, max_wait: context.timeout, abandon_data: false })
+        let forgotten = BTreeSet::new();
+        Ok(Self { client, names, forgotten, max_wait: context.timeout, abandon_data: false })
     }
 
     /// Checks the cluster's health. Each drain step briefly closes the nodes' sessions, which must
@@ -142,11 +159,16 @@ impl<'a> DrainOperation<'a> {
     }
 
     fn nodes<'c>(&self, report: &'c HealthReport) -> Result<Vec<&'c NodeStatus>> {
-        self.names.iter().map(|name| find(&report.status, name)).collect()
+        let known = self.names.iter().filter(|name| !self.forgotten.contains(name));
+        known.map(|name| find(&report.status, name)).collect()
     }
 
     async fn take(&self, step: DrainStep) -> Result<()> {
-        try_join_all(self.names.iter().map(|name| self.client.drain(name, step))).await?;
+        // A drain would be remembered for the next node of that name.
+        let applies =
+            |name: &&String| matches!(step, DrainStep::Forget) || !self.forgotten.contains(name);
+        let names = self.names.iter().filter(applies);
+        try_join_all(names.map(|name| self.client.drain(name, step))).await?;
         Ok(())
     }
 

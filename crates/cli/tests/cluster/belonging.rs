@@ -113,6 +113,23 @@ fn a_new_node_starts_from_the_first_ones_configuration_even_once_that_is_removed
 }
 
 #[test]
+fn a_remove_that_ended_before_it_changed_the_folder_can_be_run_again() {
+    let cluster = Cluster::start_with("--nodes 4 --slots 1");
+    cluster.kiln(&words("cluster drain n0")).ok();
+    cluster.kill("n0");
+    wait_until("n0 is seen to be down", || !cluster.status().nodes[0].up);
+    let path = cluster.dir.join("cluster.json");
+    let before = fs::read(&path).unwrap();
+    cluster.kiln(&words("cluster remove n0")).ok();
+    fs::write(&path, before).unwrap();
+    cluster.kiln(&words("cluster remove n0")).ok();
+    let file = kiln_client::ClusterFile::read(&cluster.dir).unwrap();
+    assert!(file.nodes.iter().all(|it| it.name != "n0"));
+    // Now neither the folder nor the shards know it.
+    assert!(!cluster.kiln(&words("cluster remove n0")).finish().0);
+}
+
+#[test]
 fn up_on_a_copy_of_a_running_cluster_starts_nothing() {
     let (cluster, copy) = (Cluster::start(), Cluster::unmade());
     cluster.kiln(&["cluster", "down"]).ok();

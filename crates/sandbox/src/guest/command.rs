@@ -117,6 +117,18 @@ pub(super) async fn run(
     Ok(guest.succeed(result)?)
 }
 
+/// Go picks a preopened folder by a bare prefix. It would find `/index.js` at `/in/dex.js` and, if
+/// the root were called `.`, `.gen` at `gen`.
+fn mount_name_for_go(path: String) -> String {
+    if !path.is_empty() && path.split('/').all(|name| matches!(name, "" | ".")) {
+        "/".into()
+    } else if path.starts_with('/') && !path.ends_with('/') {
+        path + "/"
+    } else {
+        path
+    }
+}
+
 impl Guest {
     fn command_setup(&mut self) -> Result<ProcessSetup, Failure> {
         let spec = self.spec.clone();
@@ -150,16 +162,10 @@ impl Guest {
             None if withholds_stdin => Stdin::Withheld,
             None => Stdin::Empty,
         };
-        // Go picks a preopened folder by a bare prefix, and would find `/index.js` at `/in/dex.js`.
-        let ending = |path: &str, item: &HostItem| {
-            let is_folder = matches!(item, HostItem::Folder(_));
-            let is_at_risk = is_folder && path.starts_with('/') && !path.ends_with('/');
-            if self.manifest.is_go && is_at_risk { "/" } else { "" }
-        };
         let mounts = mounts.into_iter().map(|(path, handle): (String, _)| {
             let item = item(handle)?;
-            let ending = ending(&path, &item);
-            Ok((path + ending, item))
+            let is_renamed = self.manifest.is_go && matches!(item, HostItem::Folder(_));
+            Ok((if is_renamed { mount_name_for_go(path) } else { path }, item))
         });
         let mounts = mounts.collect::<Result<_, Failure>>()?;
         Ok(ProcessSetup { args, env, stdin, mounts, prints_to_log: false, ..self.task_setup() })

@@ -106,8 +106,12 @@ impl<'a> ModuleSummary<'a> {
                         summary.table_lens.push(table?.ty.initial);
                     }
                 }
-                Payload::CustomSection(section) if section.name() == "go:buildid" => {
-                    summary.is_go = true;
+                // Custom sections can be stripped, but Go's runtime needs its functions' names.
+                Payload::DataSection(segments) => {
+                    for segment in segments {
+                        let name = b"runtime.goexit";
+                        summary.is_go |= segment?.data.windows(name.len()).any(|it| it == name);
+                    }
                 }
                 Payload::CustomSection(section) if section.name() == manifest::SECTION => {
                     summary.entrypoints.extend(section.data());

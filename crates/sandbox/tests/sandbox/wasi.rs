@@ -330,18 +330,31 @@ async fn the_node_counts_a_native_stack_at_its_deepest_and_only_for_the_guest_th
 #[tokio::test]
 async fn only_a_go_programs_mounts_are_named_with_a_final_slash() {
     let farm = Farm::new();
-    for (section, name) in [("go:buildid", "/src/"), ("other", "/src")] {
-        // It exits with the length of its first mount's name.
+    let (go, other) = ("runtime.goexit", "other");
+    for (data, path, descriptor, name) in [
+        (go, "/src", 4, "/src/"),
+        (other, "/src", 4, "/src"),
+        (go, ".", 3, "/"),
+        (go, "./", 3, "/"),
+        (other, ".", 3, "."),
+    ] {
+        // It exits with the length of its mount's name, plus the first byte of that.
         let program = format!(
-            r#"(module (@custom "{section}" "")
+            r#"(module
             (import "wasi_snapshot_preview1" "fd_prestat_get" (func $get (param i32 i32) (result i32)))
+            (import "wasi_snapshot_preview1" "fd_prestat_dir_name"
+                (func $name (param i32 i32 i32) (result i32)))
             (import "wasi_snapshot_preview1" "proc_exit" (func $exit (param i32)))
             (memory (export "memory") 1)
+            (data (i32.const 64) "{data}")
             (func (export "_start")
-                (drop (call $get (i32.const 4) (i32.const 0))) (call $exit (i32.load (i32.const 4)))))"#
+                (drop (call $get (i32.const {descriptor}) (i32.const 0)))
+                (drop (call $name (i32.const {descriptor}) (i32.const 16) (i32.load (i32.const 4))))
+                (call $exit (i32.add (i32.load (i32.const 4)) (i32.load8_u (i32.const 16))))))"#
         );
         let (wasm, none) = (wat::parse_str(program).unwrap().into(), [(); 0]);
-        let spec = spec(&farm, &wasm, "tool", (none, none, (), [("/src", SOURCES)]), "").await;
-        assert_eq!(output(&farm, spec).await.0 as usize, name.len());
+        let spec = spec(&farm, &wasm, "tool", (none, none, (), [(path, SOURCES)]), "").await;
+        let expected = name.len() + usize::from(name.as_bytes()[0]);
+        assert_eq!(output(&farm, spec).await.0 as usize, expected, "{data} at {path}");
     }
 }

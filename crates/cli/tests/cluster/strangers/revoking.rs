@@ -130,6 +130,22 @@ fn the_authoritys_key_makes_an_operator_when_the_folders_own_is_revoked_or_lost(
 }
 
 #[test]
+fn an_operator_who_replaces_the_folders_own_renews_and_is_endorsed() {
+    let cluster = Cluster::start();
+    let root = add_user(&cluster, "root --operator");
+    let own = cluster.dir.join("operator.pem");
+    let kept = fs::read(&own).unwrap();
+    fs::remove_file(&own).unwrap();
+    let path = cluster.write("root.pem", root.credential.pem());
+    let (is_renewed, said) = cluster.kiln(&["cluster", "renew", "--credential", &path]).finish();
+    let shown = Settings::read(&cluster.dir, Some(Path::new(&path))).unwrap().credential;
+    fs::write(own, kept).unwrap();
+    assert!(is_renewed, "{said}");
+    // Endorsing signs the certificate again.
+    assert_ne!(shown.pem(), Credential::load(Path::new(&path)).unwrap().pem());
+}
+
+#[test]
 fn no_user_can_take_the_first_operators_name() {
     let cluster = Cluster::start();
     let add = format!("cluster add-user operator -o {}", cluster.path("namesake"));
