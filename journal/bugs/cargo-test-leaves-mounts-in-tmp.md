@@ -8,4 +8,4 @@
 
 **Fix.** It deletes them first. A task that is still running when its test ends can still leave its own.
 
-**Test.** `a_tasks_mounts_are_gone_from_the_disk_once_it_has_been_joined` in `testing/guests/files/src/lib.rs`.
+**Test.** `a_tasks_mounts_are_gone_from_the_disk_once_it_has_been_joined` in `testing/guests/files/src/lib.rs`. The script holds, and so does its control.

@@ -52,6 +52,17 @@ async fn each_call_reaches_its_own_crate() -> Result<()> {
 }
 "#;
 
+const NAMESAKE: &str = r#"
+#[kiln::task(name = "count_words")]
+async fn namesake(_file: Blob) -> usize { 7 }
+
+#[kiln::task(caps(spawn), grants(read))]
+async fn through(module: Blob, file: Blob) -> Result<usize> {
+    let own = namesake(file).module(&module).await?;
+    Ok(100 * own + counting::count_words(file).module(&module).await?)
+}
+"#;
+
 struct Project {
     cluster: Cluster,
     folder: String,
@@ -164,20 +175,12 @@ fn a_change_reruns_its_own_module_and_those_that_use_it(project: &Project) {
     let path = format!("{}/counting/src/lib.rs", project.folder);
     fs::write(&path, fs::read_to_string(&path).unwrap().replace("count())", "count() + 1)"))
         .unwrap();
+    // This is for the next step, which then needs no module of its own.
+    project.append("src/lib.rs", NAMESAKE);
     assert_eq!(project.run(". both texts/clay.txt"), (1212, 3));
 }
 
 fn a_call_into_a_module_that_came_as_a_blob_runs_no_namesake(project: &Project) {
-    let tasks = r#"
-        #[kiln::task(name = "count_words")]
-        async fn namesake(_file: Blob) -> usize { 7 }
-
-        #[kiln::task(caps(spawn), grants(read))]
-        async fn through(module: Blob, file: Blob) -> Result<usize> {
-            let own = namesake(file).module(&module).await?;
-            Ok(100 * own + counting::count_words(file).module(&module).await?)
-        }"#;
-    project.append("src/lib.rs", tasks);
     project.kiln("build -o whole.wasm");
     assert_eq!(project.run("whole.wasm through whole.wasm texts/clay.txt").0, 712);
 }
