@@ -15,3 +15,4 @@ script holds, with its trigger and without.
 
 **Still open.** A map under `#[serde(flatten)]` is still encoded in its own order. That has the cause of [the same in a tagged enum](tagged-hashmap-defeats-reuse.md),
 which has a script.
+`equal_hash_maps_encode_equally_when_they_are_flattened` in `payload.rs` shows this one, and is expected to fail.

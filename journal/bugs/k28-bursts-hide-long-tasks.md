@@ -13,3 +13,4 @@ evicted or displaced. The scheduler keeps one more ordered set, whose cost was n
 **Test.** `bursts_of_short_tasks_do_not_hide_long_ones` in `crates/scheduler/src/shares/mod.rs` failed with the fix switched off. No test covers the evictions.
 
 **Still open.** For a few seconds after a burst, tasks may still go uncounted in their first 3 s.
+`bursts_of_short_tasks_do_not_hide_long_ones_that_have_just_begun`, beside that test, shows it, and is expected to fail.

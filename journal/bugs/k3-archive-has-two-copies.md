@@ -17,3 +17,4 @@ The tests are `a_writer_that_needs_three_copies_is_told_if_no_node_has_room_for_
 
 **Still open.** While only two nodes of the whole cluster are up, a job's record is archived with two copies, and repair makes the third once another is. No design can do better: a job that stayed in the ledger would be on
 the same two disks, and its user's submits would be refused in the end.
+`a_writer_that_needs_three_copies_gets_them_or_is_told_while_two_nodes_are_up` in `crates/store/tests/store/holds.rs` shows it, and is expected to fail.

@@ -14,4 +14,6 @@ notice the stop.
 without the fix, though only under load. With it, at a load of 120, the guest had stopped by the time that the cancel returned. The test's 2 s no
 longer cover the freeing, so it now also waits for the node's memory to fall. Several such guests at once were not measured.
 
-**Still open.** On a busy machine the guest's own thread may not get its turn within 2 s. No test shows it.
+**Still open.** On a busy machine the guest's own thread may not get its turn within 2 s.
+[A script](../../testing/known-bugs/other/k30-starved-guest-stops-late) shows it: beside 100 busy programs on one processor, guests stopped after 5 and 11 s.
+The test now allows 10 s for the freeing, where it had come to allow 20.

@@ -12,3 +12,4 @@
 
 **Still open.** A job that had an attempt on the silent machine still waits 2.3 s, and any cancel waits for an election: the acknowledgement must know that nothing more can start.
 The 1.07 s on 6,000 nodes was not looked into, since one machine cannot show it.
+`a_cancel_is_acknowledged_in_half_a_second_though_its_jobs_node_is_silent`, beside that test, shows the 2.3 s, and is expected to fail.

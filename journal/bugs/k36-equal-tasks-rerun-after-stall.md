@@ -18,4 +18,5 @@ a new leader adopts are looked up 750 ms later, if their keys are that shard's. 
 `a_new_leader_claims_the_keys_*` in `crates/scheduler/src/tests/scenarios.rs`. Each was seen to fail with its fix switched off. The script now holds, and so
 does its control.
 
-**Still open.** Equal tasks can still run twice if a leader stalls for 3 s, or if a claim is lost in an election. No test shows it.
+**Still open.** Equal tasks can still run twice if a leader stalls for 3 s, or if a claim is lost in an election.
+`no_task_runs_beside_an_equal_one_while_a_leader_stalls_for_four_seconds` in `search.rs` shows the first, and is expected to fail.

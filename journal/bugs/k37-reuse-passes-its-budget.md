@@ -12,3 +12,6 @@ budget holds fewer results: half as many if it is small, and 71% at 2 GiB. The a
 The folder's layout changes.
 
 **Test.** `the_folder_stays_within_the_budget_and_keeps_its_values_through_a_restart` in `crates/kv/tests/kv/limits.rs`. Seen to fail with the fix switched off. The script and its control hold.
+
+**Still open.** Since values get only half of a small folder, a flood pushes out others' values that the same `reuse_bytes` used to keep. The flood's test had its budget doubled for that.
+`a_flood_spares_others_whose_values_take_a_quarter_of_the_folder` is that test with its first budget, and is expected to fail. The other half is the room for the copy, so giving it back would undo the fix.

@@ -13,9 +13,10 @@
 | `a_node_that_is_told_to_stop…` | The node had just handed its shard over. | If its log says so, the next leader is stopped. |
 | `why_counts_the_slots…` | A slow start lowered the mean. | The job runs for eight times as long as it took to start. |
 | `why_names_the_path…` | It slept for a write. | It waits for the explanation. |
+| `the_critical_path_is…` | The system. Its root could queue when it woke. | [That no longer dilutes its computing](critical-path-understates-a-parent.md). |
 | `whoever_keeps_anothers…` | Probably a hold that lapsed between two slow submits. The error's text was lost. | The data is put again, if it is gone and more than a hold has passed. |
 
 **Test.** Those tests. None of the races was made to happen, so no fix was seen to turn a failure into a pass.
 
-**Still open.** `a_large_file_starts_early…` needs a profile to be saved, and opened, within a second. `the_critical_path_is…` needs its root not to queue when it wakes.
-`uploads_and_pins_count…` can fail only if a recount misses a pack, which is a fault of the system. None of the three has been seen to fail.
+**Still open.** `a_large_file_starts_early…` needs a profile to be saved, and opened, within a second.
+`uploads_and_pins_count…` can fail only if a recount misses a pack, which is a fault of the system. Neither has been seen to fail.

@@ -13,3 +13,4 @@ nothing refers to them.
 control now hold.
 
 **Still open.** No command says which objects or jobs the abandoned packs belong to.
+`status_names_the_job_whose_data_was_abandoned`, beside that test, shows it, and is expected to fail.

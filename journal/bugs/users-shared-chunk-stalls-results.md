@@ -10,3 +10,4 @@
 **Test.** `a_result_copies_none_of_the_packs_that_its_file_s_first_writer_attached` in `crates/store/tests/store/forgery.rs`. It fails with the fix switched off. No test covers the bound on counting. The script that showed it, ported to the new ids, now holds, and so does its control.
 
 **Still open.** A lookup for reuse still holds every pack that references lead to, and a pin or an output still has them all raised to three copies in the background.
+`an_output_has_repair_copy_none_of_the_packs_that_its_file_s_first_writer_attached`, beside that test, shows the copies, and is expected to fail.

@@ -185,6 +185,7 @@ impl Scheduler {
                 self.quarantine.on_connected(node, uptime, now);
                 self.quarantine.review(ledger, farm, node, now, out);
             }
+            SchedulerEvent::SessionStuck(node) => self.quarantine.on_stuck(node, now),
             SchedulerEvent::NodeDisconnected(node) => {
                 farm.remove(node);
                 self.quarantine.on_disconnected(node);

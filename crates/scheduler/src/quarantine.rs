@@ -1,5 +1,5 @@
-//! Keeps work away from nodes that are connected but sick: those that keep restarting, and those
-//! that fail one of their own health checks.
+//! Keeps work away from nodes that are connected but sick: those that keep restarting, those
+//! whose sessions keep sticking, and those that fail one of their own health checks.
 //!
 //! How tasks fare on a node is never used as evidence, because the tasks' authors control that. A
 //! quarantine ends by itself. [`Restriction`] says whether placement may still use such a node when
@@ -26,6 +26,10 @@ const CRASH_LOOP_RESTARTS: u32 = 3;
 const LEAST_BACKOFF: Duration = Duration::from_secs(10);
 /// Once a node has stayed up for this long, its restarts are forgotten.
 const STABLE_AFTER: Duration = Duration::from_secs(600);
+/// A session that sticks this soon after the last shows that a new connection is no cure.
+const STUCK_AGAIN_WITHIN: Duration = Duration::from_secs(30);
+/// How long a node then stays in quarantine.
+const STUCK_BACKOFF: Duration = Duration::from_secs(60);
 
 pub(crate) struct Quarantine {
     shard: ShardId,
@@ -33,7 +37,14 @@ pub(crate) struct Quarantine {
     is_connected: BTreeMap<NodeId, bool>,
     /// The connected nodes that have restarted lately, or that fail a check.
     watched: BTreeMap<NodeId, WatchedNode>,
+    /// The nodes that have had a session stick in this term. This outlasts their sessions.
+    stuck: BTreeMap<NodeId, StuckNode>,
     reviewed_at: Option<Instant>,
+}
+
+struct StuckNode {
+    last_at: Instant,
+    quarantined_until: Instant,
 }
 
 struct WatchedNode {
@@ -53,11 +64,14 @@ pub enum QuarantineReason {
     CrashLoop { restarts: u32, backoff: Duration, is_barred: bool },
     /// It fails this check.
     Failed(HealthCheck),
+    /// It keeps its lease, but its results and orders do not get through.
+    Stuck,
 }
 
 impl Quarantine {
     pub(crate) fn new(shard: ShardId) -> Self {
-        Self { shard, is_connected: BTreeMap::new(), watched: BTreeMap::new(), reviewed_at: None }
+        let (is_connected, watched, stuck) = Default::default();
+        Self { shard, is_connected, watched, stuck, reviewed_at: None }
     }
 
     pub(crate) fn has_seen(&self, node: NodeId) -> bool {
@@ -94,6 +108,17 @@ impl Quarantine {
         if let Some(is_connected) = self.is_connected.get_mut(&node) {
             *is_connected = false;
         }
+    }
+
+    pub(crate) fn on_stuck(&mut self, node: NodeId, now: Instant) {
+        let again = |it: &mut StuckNode| {
+            if now < it.last_at + STUCK_AGAIN_WITHIN {
+                it.quarantined_until = now + STUCK_BACKOFF;
+            }
+            it.last_at = now;
+        };
+        let first = StuckNode { last_at: now, quarantined_until: now };
+        self.stuck.entry(node).and_modify(again).or_insert(first);
     }
 
     pub(crate) fn on_failed_checks(
@@ -138,14 +163,16 @@ impl Quarantine {
             return;
         };
         let (shard, name) = (self.shard, &member.info.name);
-        let reason = watched.diagnose(member.restarts, now);
+        let is_stuck = self.stuck.get(&node).is_some_and(|it| now < it.quarantined_until);
+        let stuck = is_stuck.then_some(QuarantineReason::Stuck);
+        let reason = watched.diagnose(member.restarts, now).or(stuck);
         match (std::mem::replace(&mut watched.reason, reason), reason) {
             (None, Some(reason)) => tracing::warn!(%shard, name, %reason, "a node is sick"),
             (Some(_), None) => tracing::info!(%shard, name, "a node has left quarantine"),
             _ => {}
         }
         farm.restrict(node, reason.map(QuarantineReason::restriction));
-        if watched.may_stall_attempts() {
+        if is_stuck || watched.may_stall_attempts() {
             out.extend(move_attempts_off(ledger, farm, member));
         }
         let has_restarted = member.restarts.count > 0;
@@ -205,7 +232,7 @@ impl QuarantineReason {
     fn restriction(self) -> Restriction {
         match self {
             Self::CrashLoop { is_barred: true, .. } => Restriction::Barred,
-            Self::CrashLoop { .. } | Self::Failed(_) => Restriction::LastResort,
+            Self::CrashLoop { .. } | Self::Failed(_) | Self::Stuck => Restriction::LastResort,
         }
     }
 }
@@ -218,6 +245,10 @@ impl fmt::Display for QuarantineReason {
                 f,
                 "it has restarted {restarts} times in a row; it gets work again once it has stayed \
                  up for {backoff:?}"
+            ),
+            Self::Stuck => f.write_str(
+                "large messages between it and a shard's leader do not get through; check that \
+                 link's speed and MTU",
             ),
             Self::Failed(HealthCheck::Peers) => {
                 f.write_str("many other nodes do not answer it; check its network and firewall")

@@ -144,9 +144,9 @@ fn peak_resident_bytes() -> u64 {
     line.trim_end_matches("kB").trim().parse::<u64>().unwrap() * 1024
 }
 
+/// The most memory that this process has had, once so many packs have been collected and compacted.
 #[tokio::main(flavor = "current_thread")]
-async fn main() {
-    let pack_count: u32 = std::env::args().nth(1).map_or(1_000_000, |it| it.parse().unwrap());
+async fn peak_bytes_with(pack_count: u32) -> u64 {
     let packs_per_shard = pack_count / u32::from(SHARDS);
     let shards = Arc::new(MadeUpShards { packs_per_shard, ..MadeUpShards::default() });
     let (dir, leading) = (tempfile::tempdir().unwrap(), watch::Sender::new([ShardId(0)].into()));
@@ -177,7 +177,20 @@ async fn main() {
     while shards.scans_begun.load(Relaxed) < shards.recounts.load(Relaxed) + 2 + 4 {
         tokio::time::sleep(Duration::from_millis(100)).await;
     }
-    let peak_bytes = peak_resident_bytes();
+    peak_resident_bytes()
+}
+
+fn main() {
+    let pack_count: u32 = std::env::args().nth(1).map_or(1_000_000, |it| it.parse().unwrap());
+    let peak_bytes = peak_bytes_with(pack_count);
     let (peak_mb, bytes_per_pack) = (peak_bytes / 1_000_000, peak_bytes / u64::from(pack_count));
     println!("{pack_count} packs: at most {peak_mb} MB, or {bytes_per_pack} bytes a pack");
+}
+
+/// Expected to fail: see `journal/bugs/k22-collectors-memory-has-no-bound.md`.
+#[test]
+#[should_panic = "it grows with the packs"]
+fn the_collectors_memory_does_not_grow_with_the_number_of_packs() {
+    let [few_mb, many_mb] = [10_000, 100_000].map(|count| peak_bytes_with(count) / 1_000_000);
+    assert!(many_mb < few_mb + 20, "it grows with the packs, from {few_mb} MB to {many_mb}");
 }

@@ -209,4 +209,19 @@ mod tests {
         let split = check(vec![root], &[(0, 100)]);
         assert_eq!((split.queueing, split.restarts, split.compute), (ms(15), ms(45), ms(40)));
     }
+
+    /// Expected to fail: see `journal/bugs/critical-path-understates-a-parent.md`.
+    #[test]
+    #[should_panic = "queueing that was off the path"]
+    fn a_parent_that_queued_before_it_spawned_a_child_off_the_path_is_not_said_to_queue_on_it() {
+        // The first child wakes it. It queues from 20 to 620, spawns the third, and waits for the second.
+        let mut root = woken(task(0, None, [0, 0, 1000]), None, Some(900));
+        let phases = &mut root.history.attempts[0].phases;
+        (phases[Phase::Queueing], phases[Phase::Computing]) = (ms(600), ms(100));
+        phases[Phase::Waiting] = ms(300);
+        let first = [task(1, Some(0), [0, 0, 20]), task(2, Some(0), [0, 0, 900])];
+        let third = woken(task(3, Some(0), [620, 620, 630]), Some(20), None);
+        let split = check([&[root], &first[..], &[third]].concat(), &[(0, 100), (2, 900)]);
+        assert_eq!(split.queueing, ms(0), "queueing that was off the path is shown on it");
+    }
 }

@@ -225,8 +225,8 @@ fn a_task_that_gathers_many_small_blobs_is_computed_again() {
 #[test]
 fn a_lost_result_that_comes_out_differently_fails_whoever_needs_it_and_says_so() {
     let gated = Gated::start_with(LITTLE_PATIENCE, |_| "relay_part false".into());
-    let began = Instant::now();
-    gated.wipe_stores_and_open_gate();
+    let mut began = Instant::now();
+    gated.wipe_stores_and_open_gate_after(|| began = Instant::now());
     let failed = gated.cluster.kiln(&["join", &gated.job]).fails("error");
     assert!(began.elapsed() > 6 * PATIENCE, "its holders had no time to find their disks");
     let message = text(&failed["error"]["message"]);

@@ -107,7 +107,7 @@ fn check_stops_within_two_seconds(functions: &str) {
         let resident: usize = pages.split(' ').nth(1).unwrap().parse().unwrap();
         resident * rustix::param::page_size() < 1 << 30
     });
-    assert!(acknowledged.elapsed() < Duration::from_secs(20), "{:?}", acknowledged.elapsed());
+    assert!(acknowledged.elapsed() < Duration::from_secs(10), "{:?}", acknowledged.elapsed());
 }
 
 #[test]

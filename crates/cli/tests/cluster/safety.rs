@@ -41,7 +41,7 @@ fn kill(cluster: &Cluster, name: &str) {
 }
 
 /// The nodes whose packs have these bytes.
-fn holders(cluster: &Cluster, mark: &[u8]) -> Vec<String> {
+pub fn holders(cluster: &Cluster, mark: &[u8]) -> Vec<String> {
     let entries =
         |dir: &Path| fs::read_dir(dir).into_iter().flatten().flatten().map(|it| it.path());
     let has_mark = |dir: &Path| {
@@ -122,8 +122,8 @@ fn a_drain_waits_for_a_pack_whose_holders_died_before_they_reported_it() {
     drain.ok();
 }
 
-#[test]
-fn wait_returns_after_data_is_abandoned() {
+/// A cluster whose only job has an inner result that was abandoned, once `status` says so.
+fn with_abandoned_data() -> Cluster {
     let cluster = Cluster::start_with(&format!("{GATED} --set store.repair_delay_ms=1000"));
     kill(&cluster, "n7");
     let names = store_an_inner_result(&cluster);
@@ -140,6 +140,22 @@ fn wait_returns_after_data_is_abandoned() {
     wait_until("status says so", || {
         run(&cluster, "status").ok()["problems"].to_string().contains("were abandoned")
     });
+    cluster
+}
+
+#[test]
+fn wait_returns_after_data_is_abandoned() {
+    with_abandoned_data();
+}
+
+/// Expected to fail: see `journal/bugs/operator-wait-never-returns-after-abandon.md`.
+#[test]
+#[should_panic = "the job is not named"]
+fn status_names_the_job_whose_data_was_abandoned() {
+    let cluster = with_abandoned_data();
+    let job = text(&run(&cluster, "jobs").ok()["jobs"][0]["job"]);
+    let problems = run(&cluster, "status").ok()["problems"].to_string();
+    assert!(problems.contains(&job[..8]), "the job is not named in {problems}");
 }
 
 #[test]

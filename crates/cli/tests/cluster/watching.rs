@@ -319,6 +319,17 @@ fn the_critical_path_is_each_stages_last_task_and_adds_up_to_the_job() {
 }
 
 #[test]
+fn a_parent_that_queued_behind_its_children_has_all_its_computing_on_the_critical_path() {
+    let cluster = Cluster::start_with("--nodes 1 --slots 1");
+    // After short tasks a node asks for more than it has slots for, and the root mostly has to queue.
+    for _ in 0..4 {
+        ask(&cluster, &format!("run {} stages [[{}300,300,300,300]]", *PROBES, "1,".repeat(16)));
+        let root = ask(&cluster, "why")["critical_path"]["steps"][0].take();
+        assert!(root["split_ms"]["compute"].as_f64().unwrap() >= 44.0, "{root}");
+    }
+}
+
+#[test]
 fn time_without_a_node_is_on_the_critical_path_as_queueing() {
     let cluster = Cluster::start_with("--nodes 3 --slots 1 --set n2:labels=[\"gpu\"]");
     cluster.kill("n2");

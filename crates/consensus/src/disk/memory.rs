@@ -20,6 +20,7 @@ pub struct MemoryImage(BTreeMap<String, Vec<u8>>);
 struct MemoryDiskState {
     files: BTreeMap<String, StoredFile>,
     sync_time: Duration,
+    time_per_kib: Duration,
     failing: bool,
     size_bytes: Option<u64>,
 }
@@ -51,6 +52,11 @@ impl MemoryDisk {
     /// Sets how long each fsync takes from now on.
     pub fn set_sync_time(&self, sync_time: Duration) {
         self.0.lock().sync_time = sync_time;
+    }
+
+    /// Sets how much longer a write takes for each KiB of it.
+    pub fn set_time_per_kib(&self, time_per_kib: Duration) {
+        self.0.lock().time_per_kib = time_per_kib;
     }
 
     /// Makes every fsync fail, as on a full or dying disk, or makes them work again.
@@ -183,6 +189,10 @@ impl DiskFile for MemoryFile {
         let growth_bytes = (end + seal.len()).saturating_sub(length) as u64;
         if self.disk.space().await.is_some_and(|space| growth_bytes > space.free_bytes) {
             return Err(io::ErrorKind::StorageFull.into());
+        }
+        let transfer_time = self.disk.0.lock().time_per_kib * (data.len() >> 10) as u32;
+        if !transfer_time.is_zero() {
+            tokio::time::sleep(transfer_time).await;
         }
         self.change(|file| file.write(offset as usize, data))?;
         self.sync().await?;

@@ -29,11 +29,23 @@ async fn a_key_keeps_its_latest_values_and_one_of_each_id_and_a_flood_spares_oth
     assert_eq!(get().await, Lookup::Found(expected.collect()));
 }
 
+const FLOODED_BYTES: u64 = 2_000_000;
+
 #[tokio::test]
 async fn a_flood_stays_within_the_budget_and_pushes_out_nothing_that_another_user_relies_on() {
     // The values get half of a small folder.
-    const BUDGET_BYTES: u64 = 2_000_000;
-    let rig = Rig::start(1, 2 * BUDGET_BYTES);
+    check_flood(2 * FLOODED_BYTES).await;
+}
+
+/// Expected to fail: see `journal/bugs/k37-reuse-passes-its-budget.md`.
+#[tokio::test]
+#[should_panic = "others' values were pushed out"]
+async fn a_flood_spares_others_whose_values_take_a_quarter_of_the_folder() {
+    check_flood(FLOODED_BYTES).await;
+}
+
+async fn check_flood(folder_bytes: u64) {
+    let rig = Rig::start(1, folder_bytes);
     rig.kv.put("ada", entries(0..300, 1_000)).await;
     // Mallory computed these, and Bob relies on them.
     rig.kv.put("mallory", entries(300..400, 1_000)).await;
@@ -51,8 +63,8 @@ async fn a_flood_stays_within_the_budget_and_pushes_out_nothing_that_another_use
     })
     .await;
     let kept = count(&rig.kv, "mallory", 1_000..21_000).await;
-    assert!((kept as u64 + 500) * 1_000 < BUDGET_BYTES, "{kept} of the flood are kept");
-    assert_eq!(count(&rig.kv, "ada", 0..500).await, 500);
+    assert!((kept as u64 + 500) * 1_000 < FLOODED_BYTES, "{kept} of the flood are kept");
+    assert_eq!(count(&rig.kv, "ada", 0..500).await, 500, "others' values were pushed out");
 }
 
 fn used_bytes(path: &Path) -> u64 {

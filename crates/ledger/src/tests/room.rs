@@ -276,3 +276,43 @@ fn only_the_largest_users_job_fails_when_something_else_fills_the_disks() {
     rig.apply(LedgerCommand::SetRoom { size_bytes: 64 << 20 });
     assert_eq!(jobs.map(|job| rig.ledger.outcome(job.root()).is_some()), [true, false, false]);
 }
+
+/// Has a job of Bob's wait for the room that Eve's has, while a day's periods pass.
+fn check_ends_beside(eves: impl FnOnce(&mut Rig)) {
+    let mut rig = with_room(120);
+    eves(&mut rig);
+    let build = Build::submit(&mut rig, "bob", 9, 30);
+    for _ in 0..24 * 60 {
+        build.run(&mut rig);
+        rig.apply(LedgerCommand::Expire { now: Duration::ZERO, keep: Duration::MAX });
+    }
+    assert!(build.outcome(&rig).is_some(), "it still waits for another user's job");
+}
+
+/// Expected to fail: see `journal/bugs/unarchived-job-holds-anothers-for-ever.md`.
+#[test]
+#[should_panic = "it still waits"]
+fn a_job_does_not_wait_without_end_for_anothers_idle_job() {
+    check_ends_beside(|rig| _ = hoard(rig, "eve", JobId([2; 16]), 80, MIB));
+}
+
+/// Expected to fail: see `journal/bugs/unarchived-job-holds-anothers-for-ever.md`.
+#[test]
+#[should_panic = "it still waits"]
+fn a_job_does_not_wait_without_end_for_anothers_record_that_cannot_be_stored() {
+    check_ends_beside(|rig| {
+        let eves = Build::submit(rig, "eve", 2, 40);
+        eves.run(rig);
+        assert_eq!(eves.outcome(rig), Some(value(1)));
+    });
+}
+
+/// Expected to fail: see `journal/bugs/unarchived-job-holds-anothers-for-ever.md`.
+#[test]
+#[should_panic = "was refused"]
+fn a_users_first_job_is_accepted_however_many_others_wait_for_room() {
+    let mut rig = with_room(64);
+    for byte in 2..100_u8 {
+        Build::submit(&mut rig, &byte.to_string(), byte, 6).run(&mut rig);
+    }
+}

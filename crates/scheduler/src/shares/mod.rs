@@ -542,19 +542,32 @@ impl Shares {
     }
 }
 
-#[test]
-fn bursts_of_short_tasks_do_not_hide_long_ones() {
+/// How many slots ten long tasks count for at this age, just after forty short ones have ended.
+#[cfg(test)]
+fn slots_after_a_burst(age_ms: u64) -> u64 {
     let (mut shares, user) = (Shares::new(Arc::default()), Arc::<str>::from("ada"));
     let (began, node) = (Instant::now(), NodeId([0; 8]));
     let task = |number| JobId([0; 16]).root().child(kiln_types::SpecHash([0; 32]), number);
     let charge = |at| Charge { user: user.clone(), placed_at: Some(at), end: None };
     (0..10).for_each(|long| shares.add_charge(task(long), node, charge(began)));
-    let [placed, ended] = [5_000, 5_500].map(|ms| began + Duration::from_millis(ms));
+    let [placed, ended] = [age_ms - 500, age_ms].map(|ms| began + Duration::from_millis(ms));
     shares.tick(100, placed);
     for short in 10..50 {
         shares.add_charge(task(short), node, charge(placed));
         shares.note_end(task(short), node, Duration::ZERO, ended);
         shares.release(task(short), node);
     }
-    assert_eq!(shares.slots_of(&user), 10);
+    shares.slots_of(&user)
+}
+
+#[test]
+fn bursts_of_short_tasks_do_not_hide_long_ones() {
+    assert_eq!(slots_after_a_burst(5_500), 10);
+}
+
+/// Expected to fail: see `journal/bugs/k28-bursts-hide-long-tasks.md`.
+#[test]
+#[should_panic = "some are hidden"]
+fn bursts_of_short_tasks_do_not_hide_long_ones_that_have_just_begun() {
+    assert_eq!(slots_after_a_burst(2_500), 10, "some are hidden");
 }

@@ -169,6 +169,7 @@ impl Leader {
                 ControlRequest::Renew { sent, frames } => {
                     if self.sessions.channels(node, session).is_some_and(|it| it.is_stuck(frames)) {
                         tracing::warn!(address = %sender.address, "closing a session that is stuck");
+                        self.tell_scheduler(state, SchedulerEvent::SessionStuck(node));
                         return self.close_session(state, node);
                     }
                     self.leases.request(&self.io, &self.sessions, node, session, sent);

@@ -181,8 +181,9 @@ mod tests {
     use super::*;
     use crate::{MemoryResults, ReuseRequest};
 
-    #[tokio::test(start_paused = true)]
-    async fn a_shard_that_stalls_is_asked_again_and_one_that_stays_silent_is_not() {
+    /// Gives a function that searches for one task while its key's shard is silent, and says whether
+    /// the task is to run.
+    fn beside_a_silent_shard() -> impl AsyncFn() -> bool {
         let hub = Hub::new();
         let [asker, silent] = ["asker", "silent"].map(|name| hub.endpoint(name, Role::Node));
         let leaders = Leaders::new(asker.network(), vec![silent.address()], 1);
@@ -192,18 +193,32 @@ mod tests {
         let entrypoint = Entrypoint { name, params, caps, grants, options };
         let spec = Arc::new(entrypoint.spec(module.into(), Payload::default()));
         let (task, key) = (JobId([1; 16]).root(), spec.reuse_key());
-        let runs = async || {
+        async move || {
             let wanted = Some(ReuseRequest { task, key, equivalent: None, spec: spec.clone() });
             let claim = KeyClaim { key, task, displaces: None, awaited: None };
             let queries = vec![SearchQuery { claim, wanted, recalls: None }];
             let found = search(&leaders, &batchers, &results, "ada", queries).await;
             matches!(found[0].1, SearchResult::Nothing)
-        };
-        let began = Instant::now();
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_shard_that_stalls_is_asked_again_and_one_that_stays_silent_is_not() {
+        let (runs, began) = (beside_a_silent_shard(), Instant::now());
         while !runs().await {
             assert!(began.elapsed() < Duration::from_secs(5));
         }
         assert!(began.elapsed() > Duration::from_secs(2));
         assert!(runs().await, "each task waits for a shard that is down");
+    }
+
+    /// Expected to fail: see `journal/bugs/k36-equal-tasks-rerun-after-stall.md`.
+    #[tokio::test(start_paused = true)]
+    #[should_panic = "it runs without a claim"]
+    async fn no_task_runs_beside_an_equal_one_while_a_leader_stalls_for_four_seconds() {
+        let (runs, began) = (beside_a_silent_shard(), Instant::now());
+        while began.elapsed() < Duration::from_secs(4) {
+            assert!(!runs().await, "it runs without a claim");
+        }
     }
 }

@@ -180,3 +180,14 @@ async fn a_node_that_was_away_through_an_election_stops_only_what_was_cancelled_
     assert!(late < STOP_WITHIN, "it stopped {late:?} after the node came back");
     assert!(bystander.is_none_or(|ended| ended > victim.unwrap() + SECOND));
 }
+
+/// Expected to fail: see `journal/bugs/k33-slow-acknowledgements.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic = "the acknowledgement took"]
+async fn a_cancel_is_acknowledged_in_half_a_second_though_its_jobs_node_is_silent() {
+    let rig = Rig::start().await;
+    let BusyNode { session: _session, attempt, .. } = BusyNode::start(&rig).await;
+    rig.worker.cut();
+    let took = cancel(&rig, attempt).await;
+    assert!(took < SECOND / 2, "the acknowledgement took {took:?}");
+}

@@ -7,6 +7,7 @@ use std::{
     time::Duration,
 };
 
+use futures::FutureExt;
 use kiln_net::{NetError, Network, Pipe, Role, Router, Transport, testing::Endpoint};
 use kiln_protocol::{
     GetNodeInfo, GetRoster, JobGone, Join, JoinReply, Leaders, Liveness,
@@ -16,7 +17,10 @@ use kiln_protocol::{
 use kiln_types::{Incarnation, NodeInfo, Receipt};
 use tokio::time::{Instant, advance, sleep};
 
-use crate::rig::{Rig, SHARD, Worker, info, value};
+use crate::{
+    node::{Guest, Node, success},
+    rig::{Rig, SHARD, Worker, info, value},
+};
 
 /// An endpoint whose dials to some addresses fail with `error`, or hang if there is none.
 struct Cut {
@@ -145,4 +149,35 @@ async fn a_list_of_jobs_whose_records_holders_are_down_is_answered() {
     rig.blobs.strand();
     let listed = rig.user.call(&ListJobs { shard: SHARD, user: None, from: None }).await;
     assert!(listed.unwrap().unreadable_ended_by_unix_us.is_some());
+}
+
+const TAKES_THREE_SECONDS: Guest =
+    |attempt| async { attempt.sleep(Duration::from_secs(3)).await.map(|()| success(0)) }.boxed();
+
+/// Expected to fail: see `journal/bugs/node-cut-from-a-leader-gets-no-work.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic = "root never started"]
+async fn a_node_that_is_cut_only_from_a_shards_leader_runs_that_shards_jobs() {
+    let rig = Rig::with_followers(&["a", "b"]).await;
+    let node = Node::start(&rig, TAKES_THREE_SECONDS).await;
+    node.cut_from(rig.host.address());
+    rig.submit(1, "root").await;
+    node.until_started("root").await;
+}
+
+/// Expected to fail: see `journal/bugs/k19-failures-without-a-cause.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic = "it finished twice"]
+async fn a_task_that_finishes_just_after_a_cut_has_healed_is_not_run_again() {
+    let rig = Rig::start().await;
+    let node = Node::start(&rig, TAKES_THREE_SECONDS).await;
+    let task = rig.submit(1, "root").await;
+    node.until_started("root").await;
+    sleep(Duration::from_millis(2_850)).await;
+    node.cut();
+    sleep(Duration::from_millis(100)).await;
+    node.heal();
+    rig.finish(task).await;
+    let lasted = node.runs("root").into_iter().filter_map(|it| Some(it.ended? - it.started));
+    assert_eq!(lasted.filter(|it| it.as_secs() >= 3).count(), 1, "it finished twice");
 }

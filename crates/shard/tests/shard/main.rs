@@ -18,6 +18,7 @@ mod order;
 mod overload;
 mod progress;
 mod quarantine;
+mod recalls;
 mod reconnection;
 mod restarts;
 mod reuse;

@@ -37,6 +37,7 @@ pub struct Node {
     endpoint: Endpoint,
     guest: Guest,
     is_mute: Arc<AtomicBool>,
+    unreachable: Arc<Mutex<Option<SocketAddr>>>,
     network: Arc<OnceLock<Network>>,
     runs: Arc<Mutex<Vec<Run>>>,
 }
@@ -72,6 +73,7 @@ impl Node {
             endpoint,
             guest,
             is_mute: Default::default(),
+            unreachable: Default::default(),
             network: Default::default(),
             runs: Default::default(),
         };
@@ -104,9 +106,20 @@ impl Node {
         self.endpoint.cut();
     }
 
+    /// Loses its connections, and can then dial every address but `peer`.
+    pub fn cut_from(&self, peer: SocketAddr) {
+        *self.unreachable.lock() = Some(peer);
+        self.endpoint.cut();
+        self.endpoint.heal();
+    }
+
     /// It opens no more connections, but still answers calls.
     pub fn refuse_sessions(&self) {
         self.is_mute.store(true, Relaxed);
+    }
+
+    pub fn heal(&self) {
+        self.endpoint.heal();
     }
 
     pub fn problems(&self) -> Vec<String> {
@@ -148,7 +161,7 @@ impl Runner for Node {
 #[async_trait::async_trait]
 impl Transport for Node {
     async fn connect(&self, to: SocketAddr) -> Result<Box<dyn Pipe>, NetError> {
-        if self.is_mute.load(Relaxed) {
+        if self.is_mute.load(Relaxed) || *self.unreachable.lock() == Some(to) {
             return Err(NetError::Silent);
         }
         let (near, relay) = duplex(PACKET_BYTES);

@@ -10,7 +10,7 @@ use kiln_types::JobId;
 use tokio::time::{Instant, sleep};
 
 use crate::{
-    node::{Node, success},
+    node::{Guest, Node, join, payload, spawn, success},
     rig::{Rig, SHARD, submit},
 };
 
@@ -128,4 +128,47 @@ async fn small_jobs_that_are_admitted_under_lasting_overload_wait_behind_few_oth
     assert!((2_000..FLOOD_JOBS).contains(&times.len()), "{} were accepted", times.len());
     let longest = times.into_iter().max().unwrap();
     assert!(longest < Duration::from_secs(2), "one took {longest:?}");
+}
+
+/// How long a small job takes while another user's tasks spawn without end on this many nodes. The
+/// log's disk writes 10 MB a second.
+async fn small_job_beside_a_flood_from(node_count: usize) -> Duration {
+    let guest: Guest = |attempt| {
+        async move {
+            match attempt.spec().entrypoint.as_str() {
+                "flood" => _ = spawn(attempt, "leaf", payload(1_500), 100_000).await?,
+                "small" => {
+                    spawn(attempt, "leaf", payload(0), 1).await?;
+                    join(attempt, 1).await?;
+                }
+                _ => {}
+            }
+            Ok(success(0))
+        }
+        .boxed()
+    };
+    let (rig, mut nodes) = (Rig::start().await, Vec::new());
+    rig.disk.set_time_per_kib(Duration::from_micros(100));
+    for number in 0..node_count {
+        nodes.push(Node::named(&format!("n{number}"), &rig, guest, 4).await);
+    }
+    let floods = (0..2 * node_count).map(|job| rig.submit_as("mallory", 10 + job as u8, "flood"));
+    join_all(floods).await;
+    sleep(Duration::from_secs(2)).await;
+    let began = Instant::now();
+    rig.finish(rig.submit(1, "small").await).await;
+    began.elapsed()
+}
+
+/// Expected to fail: see `journal/bugs/k26-flood-from-many-nodes.md`.
+#[test]
+#[should_panic = "on the larger farm"]
+fn a_flood_of_the_log_holds_up_no_small_job_for_five_seconds_however_large_the_farm() {
+    let [few, many] = [2, 40].map(|node_count| {
+        let mut runtime = tokio::runtime::Builder::new_current_thread();
+        let runtime = runtime.enable_time().start_paused(true).build().unwrap();
+        runtime.block_on(small_job_beside_a_flood_from(node_count))
+    });
+    assert!(few < Duration::from_secs(5), "it took {few:?}");
+    assert!(many < Duration::from_secs(5), "it took {many:?} on the larger farm, and {few:?}");
 }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use kiln_protocol::{
+    GetRoster,
     control::{ControlOrder, Frames},
     events::Action,
     session::{Order, RENEW_EVERY, RUN_LEASE, SUSPECT_AFTER},
@@ -10,7 +11,7 @@ use kiln_protocol::{
 use kiln_types::Outcome;
 use tokio::time::{Instant, sleep};
 
-use crate::rig::Rig;
+use crate::rig::{Rig, SHARD};
 
 /// Otherwise the node would hold an attempt that the ledger has not, and no cancel would reach it.
 #[tokio::test(start_paused = true)]
@@ -123,4 +124,30 @@ async fn a_process_that_has_been_replaced_is_told_so_and_when_its_successor_is_g
     drop(successor);
     sleep(Duration::from_secs(30)).await;
     assert_eq!(ask().await, None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_whose_sessions_keep_sticking_loses_its_attempts_and_is_quarantined_for_a_while() {
+    let rig = Rig::start().await;
+    let mut worker = rig.worker().await;
+    rig.submit(1, "root").await;
+    let attempt = worker.next_start().await;
+    let mut other = rig.bystander().await;
+    other.offer_slots(1);
+    let is_quarantined =
+        async || rig.call(&GetRoster { shard: SHARD }).await.nodes.iter().any(|it| it.quarantined);
+    for is_again in [false, true] {
+        let stick_and_return = async {
+            while worker.is_granted_with(Frames { sent: 100, received: 1 }).await {
+                sleep(RENEW_EVERY).await;
+            }
+            worker = rig.hello(&[attempt]).await;
+            worker.attach().await;
+            worker.stay_up(4 * RENEW_EVERY).await;
+        };
+        let ((), given) = tokio::join!(stick_and_return, other.stay_up(RUN_LEASE + SUSPECT_AFTER));
+        assert_eq!((given.len(), is_quarantined().await), (usize::from(is_again), is_again));
+    }
+    tokio::join!(worker.stay_up(8 * RUN_LEASE), other.stay_up(8 * RUN_LEASE));
+    assert!(!is_quarantined().await);
 }

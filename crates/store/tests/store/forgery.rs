@@ -359,6 +359,28 @@ async fn a_result_copies_none_of_the_packs_that_its_file_s_first_writer_attached
     assert!(rig.total(|it| it.durable_bytes) < 2 * MIB as u64);
 }
 
+/// Expected to fail: see `journal/bugs/users-shared-chunk-stalls-results.md`.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic = "the attached pack is copied"]
+async fn an_output_has_repair_copy_none_of_the_packs_that_its_file_s_first_writer_attached() {
+    let rig = Rig::new(3, QUICK);
+    let (junk, packs) = pack_blob(packer(1), &data(2, MIB));
+    let (attached, mut packer) = (packs[0].manifest.id, packer(2));
+    for index in [0, 1] {
+        offer(&rig, index, &packs[0]).await.unwrap();
+        rig.await_report(index, attached).await;
+    }
+    folder_of(&mut packer, Link::root(junk, attached));
+    let (handle, top) = pack_blob(packer, &data(1, 9000));
+    let home = Home::Pack { pack: store(&rig, &top).await, holders: Vec::new() };
+    rig.settle().await;
+    assert_eq!(rig.listed(attached).len(), 2);
+    let output = [Object { handle, home }];
+    rig.store(2).scratch().persist(&output, Durability::Output).await.unwrap();
+    eventually("it is left alone", async || rig.listed(attached).len() > 2).await;
+    panic!("the attached pack is copied");
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_pack_of_tiny_records_is_charged_about_what_it_takes() {
     let (rig, mut packer) = (Rig::new(1, QUICK), packer(1));

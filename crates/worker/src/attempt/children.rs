@@ -59,6 +59,7 @@ impl Attempt {
     pub fn spawn(&self, spawn: Spawn) -> Result<(), Stopped> {
         let (child, spawn) = (spawn.child, Spawn { awake: self.awake(), ..spawn });
         let mut state = self.shared.state.lock();
+        state.slots.note_spawn(self.id);
         state.await_task(self.id, child, true);
         state.send_event(self.id, Action::Spawn(spawn));
         self.check_live()
@@ -91,6 +92,8 @@ impl Attempt {
                 let mut state = self.shared.state.lock();
                 if !has_outcome(&state) {
                     state.begin_waiting(self.id, limit.is_some());
+                } else if !self.signal.is_stopped() {
+                    state.slots.note_wake(self.id);
                 }
                 has_outcome(&state).then_some(())
             });

@@ -218,3 +218,25 @@ fn a_turn_at_memory_keeps_out_its_own_users_newcomers_before_anothers() {
     admit(&mut state, 3, 200);
     assert_eq!(state.newcomer_in_the_way(), Some(own));
 }
+
+/// Expected to fail: see `journal/bugs/k18-guest-preempted-with-the-lock.md`.
+#[tokio::test]
+#[should_panic = "the sessions' thread waited for the guest"]
+async fn the_start_of_a_suspects_trial_never_waits_for_a_guest_that_has_the_lock() {
+    let node = kiln_net::testing::Hub::new().endpoint("node", kiln_net::Role::Node);
+    let leaders = kiln_protocol::Leaders::new(node.network(), Vec::new(), 1);
+    let shared = crate::Worker::new(config(), leaders).0.clone();
+    let suspect =
+        crate::Attempt::new(shared.clone(), ShardId(0), start_of(1), Arc::default(), false);
+    let [(locked, is_locked), (resume, is_resumed)] = [(); 2].map(|()| std::sync::mpsc::channel());
+    let guest = std::thread::spawn(move || {
+        let _state = shared.state.lock();
+        locked.send(()).unwrap();
+        is_resumed.recv_timeout(Duration::from_secs(2))
+    });
+    is_locked.recv().unwrap();
+    tokio::spawn(suspect.run_on_trial(Arc::new(NoGuests), 3));
+    tokio::time::sleep(Duration::from_millis(10)).await;
+    _ = resume.send(());
+    assert!(guest.join().unwrap().is_ok(), "the sessions' thread waited for the guest");
+}

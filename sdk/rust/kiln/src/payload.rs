@@ -463,4 +463,18 @@ mod tests {
         let values = (Some(None::<u32>), Some(()), Some(Some(None::<()>)), None::<Option<u8>>);
         assert_eq!(values, arrived(encode(&values).unwrap()));
     }
+
+    /// Expected to fail: Serde does not say what kind of map a flattened field is.
+    #[test]
+    #[should_panic = "its order shows"]
+    fn equal_hash_maps_encode_equally_when_they_are_flattened() {
+        #[derive(serde::Serialize)]
+        struct Settings {
+            #[serde(flatten)]
+            more: std::collections::HashMap<String, u32>,
+        }
+        let settings = || Settings { more: (0..50).map(|it| (it.to_string(), it)).collect() };
+        let sent = || encode(&settings()).unwrap().value;
+        assert!(sent() == sent(), "its order shows");
+    }
 }

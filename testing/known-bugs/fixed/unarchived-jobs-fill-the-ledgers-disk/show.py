@@ -129,33 +129,27 @@ def on_disks(cluster, disks, is_control):
             file.write(os.urandom(size))
         pins.append(cluster.ask("put", filler)["handle"])
     free_mib = lambda: [shutil.disk_usage(disk).free >> 20 for disk in disks]
-    waiting = []
+    waiting, refused = [], []
     for user in range(16):  # One after another, so that only one job runs at a time.
         job = cluster.ask("submit", cluster.module, "gather", 400 if user else 900, "--user", f"u{user}", limit=10)
-        answer = job and "job" in job and cluster.ask("join", job["job"], limit=15)
+        answer = job and "job" in job and cluster.ask("join", job["job"], limit=5 if waiting else 15)
         print(f"u{user}: {answer and answer.get('state')}; free MiB {free_mib()}", flush=True)
-        if job and "too_much_live_work" in str(job.get("error")):
+        if min(free_mib()) <= 5:
+            break
+        if job and not is_control and "other users' jobs" in str(job.get("error")):
+            refused.append(user)  # An open bug, with a test of its own. The job must succeed later.
             continue
-        if not answer and job and "ledger_space" in str(cluster.ask("why", job["job"], limit=10)):
+        if job and job.get("error"):
+            return 1, f"BUG: a user who has no other job was refused: {str(job)[:200]}"
+        if answer and answer.get("state") != "succeeded":
+            return 1, f"BUG: a correct job did not succeed: {str(answer)[:200]}"
+        if not answer and job and not is_control and "ledger_space" in str(cluster.ask("why", job["job"], limit=10)):
             waiting.append(job["job"])
         elif not answer:
             break
         time.sleep(1)
     else:
-        for pin in pins:
-            cluster.ask("unpin", pin)
-        for job in cluster.ask("jobs", "-n", 100)["jobs"]:
-            if job["job"] not in waiting:
-                cluster.ask("delete", job["job"])
-        while waiting:  # Their records may not fit in the store either.
-            ended = [it for it in cluster.ask("jobs", "-n", 100)["jobs"] if it["job"] in waiting and it["state"] != "running"]
-            for job in ended:
-                if job["state"] != "succeeded":
-                    return 1, f"BUG: a job that waited for room has {job['state']}"
-                waiting.remove(job["job"])
-                cluster.ask("delete", job["job"])
-            time.sleep(1)
-        return 0, "HELD: every job ended, and the shard still serves"
+        return once_there_is_room(cluster, pins, waiting, refused, free_mib)
     if min(free_mib()) > 5:
         raise Inconclusive(f"a job did not end, with {free_mib()} MiB free")
     time.sleep(10)
@@ -163,7 +157,36 @@ def on_disks(cluster, disks, is_control):
     deleted = cluster.ask("--timeout", "10s", "delete", "--all", "--user", "u0", limit=20)
     if all(not it or it.get("error") for it in (unpinned, deleted)):
         return 1, f"BUG: the ledger filled the disks at job {user + 1}, and neither `unpin` nor `delete` works: {str(unpinned)[:200]}"
-    raise Inconclusive(f"the disks were filled, but the shard came back: {unpinned} {deleted}")
+    return 1, f"BUG: the ledger filled the disks at job {user + 1}, though the shard came back"
+
+
+def once_there_is_room(cluster, pins, waiting, refused, free_mib):
+    """Unpins and deletes what is in the way. Each command must work, and each job that waited or was refused must then succeed."""
+    def failure(*args):
+        answer = cluster.ask(*args)
+        return (answer is None or answer.get("error")) and f"BUG: `{args[0]}` does not work: {str(answer)[:200]}"
+
+    finished = [it["job"] for it in cluster.ask("jobs", "-n", 100)["jobs"] if it["job"] not in waiting]
+    for command in [("unpin", it) for it in pins] + [("delete", it) for it in finished]:
+        if line := failure(*command):
+            return 1, line
+    count, deadline = len(waiting) + len(refused), time.monotonic() + 120
+    while waiting:  # Their records may not fit in the store either.
+        if time.monotonic() > deadline or min(free_mib()) <= 5:
+            return 1, f"BUG: {len(waiting)} jobs still wait, with {free_mib()} MiB free"
+        for job in cluster.ask("jobs", "-n", 100)["jobs"]:
+            if job["job"] in waiting and job["state"] != "running":
+                if job["state"] != "succeeded":
+                    return 1, f"BUG: a job that waited for room has {job['state']}"
+                waiting.remove(job["job"])
+                if line := failure("delete", job["job"]):
+                    return 1, line
+        time.sleep(1)
+    for user in refused:
+        job = cluster.submit("gather", 400, "--user", f"u{user}")
+        if line := failure("join", job) or failure("delete", job):
+            return 1, line
+    return 0, f"HELD: no disk was filled and every job succeeded, {count} of them only once others had been deleted"
 
 
 if __name__ == "__main__":
