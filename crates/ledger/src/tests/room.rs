@@ -313,6 +313,9 @@ fn a_job_does_not_wait_without_end_for_anothers_record_that_cannot_be_stored() {
 fn a_users_first_job_is_accepted_however_many_others_wait_for_room() {
     let mut rig = with_room(64);
     for byte in 2..100_u8 {
-        Build::submit(&mut rig, &byte.to_string(), byte, 6).run(&mut rig);
+        let (user, job) = (byte.to_string(), JobId([byte; 16]));
+        let first = Submission { user: user.as_str().into(), ..submission(job, spec("root")) };
+        assert!(rig.ledger.would_accept(&first), "user {user} was refused");
+        hoard(&mut rig, &user, job, if byte == 2 { 700 } else { 100 }, 60_000);
     }
 }
