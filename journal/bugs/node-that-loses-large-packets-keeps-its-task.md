@@ -9,4 +9,4 @@
 **Fix.** A node whose session sticks twice within 30 s is quarantined for a minute, and its attempts move if another node can run them. So such a task is about 20 s late.
 The cost is that a node with a very slow link loses the work that it had begun.
 
-**Test.** `a_node_whose_sessions_keep_sticking_loses_its_attempts_and_is_quarantined_for_a_while` in `crates/shard/tests/shard/sessions.rs`, which was seen to fail with the fix switched off. SCRIPT
+**Test.** `a_node_whose_sessions_keep_sticking_loses_its_attempts_and_is_quarantined_for_a_while` in `crates/shard/tests/shard/sessions.rs`, which was seen to fail with the fix switched off. The finder's script holds, and so does its control.

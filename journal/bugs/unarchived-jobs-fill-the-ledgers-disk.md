@@ -13,4 +13,4 @@ refused, or waits until they are stored or deleted. They take no part of the poo
 [has been ported](../../testing/known-bugs/fixed/unarchived-jobs-fill-the-ledgers-disk). It holds; its control was not run.
 
 **Later.** That port passed over failed jobs, full disks and failed commands, and had no deadline. It now checks all four, and its control allows no job to wait.
-It found that a user with no other job can be refused, which is [still open](unarchived-job-holds-anothers-for-ever.md) and has a test of its own. The script requires such a job to succeed once there is room.
+Both hold. It found that a user with no other job can be refused, which is [still open](unarchived-job-holds-anothers-for-ever.md) and has a test of its own. The script requires such a job to succeed once there is room.

@@ -146,7 +146,7 @@ fn a_new_tree_that_links_to_a_pruned_upload_is_reused_from_a_later_upload() {
         Cluster::start_with("--set store.hold_ms=1500 --set history.archive_every_ms=3600000");
     let wrap =
         |tree: &str| cluster.kiln(&["run", "--no-fetch", FILES_TASKS, "wrap_file", tree, "a"]).ok();
-    // About one round in eight finds the result all the same.
+    // Now and then a round finds the result all the same.
     for round in 0..8 {
         let bytes = noise(1_000_000 + round);
         cluster.write("in/a", &bytes);
