@@ -19,7 +19,7 @@ restarted replica takes any part in Raft, it asks **every** other voter for its 
 3. It answers these questions even while it is asking them. So when all restart at once, all get a floor, the
    one with the longest log is already at its floor, and the others may vote for it.
 
-Nothing is written for this, and it costs two round trips. It is in `crates/consensus/src/recovery/`.
+Nothing is written for this, and it costs two round trips, and one before them to [look for a twin](bugs/old-twin-stops-a-degraded-shard.md). It is in `crates/consensus/src/recovery/`.
 "Every voter" means those of the newest membership in any answer, and of any older one that one of those is
 still in, unless its own floor keeps it from voting there. openraft's `allow_log_reversion` is on, so that a leader refills a log that has shrunk; the floor is
 what makes that safe.
@@ -62,6 +62,7 @@ and spares none if a peer has lost its replica.
 
 A change of voters must be known to a majority of the old ones before the new ones commit on their own. openraft skips the joint
 membership where majorities must meet anyway, so [Kiln appends it itself](bugs/old-disk-after-unjoint-change-loses-jobs.md).
+A voter that leaves erases itself, so [two that stay must know too](bugs/old-disk-after-drain-loses-jobs.md).
 
 `kiln cluster plan` gives a shard four replicas where there are four machines. With fewer, two would share a machine
 and be lost together, so it keeps three. `--replicas 6` also spares one answer, and survives two deaths while it runs.

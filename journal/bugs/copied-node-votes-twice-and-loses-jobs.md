@@ -13,5 +13,8 @@ the newer has gone. A peer that was away while a node moved now makes that node'
 
 **Test.** `of_two_processes_with_copies_of_one_disk_*` and `a_twin_that_missed_being_displaced_*` in `crates/consensus/tests/group/bad_disks.rs`. Seen to fail with the fix switched off. The script and its control hold.
 
-**Still open.** Claims are kept only in memory. By reading, twins could still both take part if one has been out of everyone's reach since the other started, both
-peers restart together, and each then hears a different twin. No test shows that. A copy of a whole farm that can reach the original displaces its replicas.
+**Later.** Claims are kept only in memory, so two peers that restarted together could each keep to a different twin. A test then lost a commit. Each now compares its claims with the other voters'
+in its second round, and on a difference drops its own and starts again. Each has chosen before it looks, so at least one sees the difference. Shards of four or six need no such check.
+`peers_that_restart_together_and_hear_different_twins_*` in the same file was seen to fail without it. It was not tried on real processes.
+
+**Still open.** A copy of a whole farm that can reach the original displaces its replicas. The documents forbid starting one.

@@ -8,4 +8,4 @@
 
 **Fix.** The same.
 
-**Test.** Its script, which is in `testing/known-bugs/fixed/`, failed without the fix and now holds. There is no test in Rust.
+**Test.** `the_two_that_missed_commits_while_*` in `crates/consensus/tests/group/growing.rs`, and its script in `testing/known-bugs/fixed/`. Both were seen to fail without the fix.

@@ -1,19 +1,26 @@
 //! All the replicas on one node.
 
-use std::{collections::BTreeMap, io, net::SocketAddr, sync::Arc};
+use std::{collections::BTreeMap, io, net::SocketAddr, sync::Arc, time::Duration};
 
 use kiln_net::Network;
 use kiln_types::{Incarnation, NodeId, NodeInfo, ShardId, ShardIdentity};
 use parking_lot::Mutex;
-use tokio::{runtime, sync::mpsc};
+use tokio::{
+    runtime,
+    sync::mpsc,
+    time::{Instant, sleep},
+};
 
 use crate::{
     ConsensusConfig, LogCommand, Replica, ReplicaDisk, ReplicaStatus,
+    config::HEARTBEAT,
     peers::Peers,
     raft::{RaftMember, ReplicaId, Runtime},
     replica::{Lifecycle, ReplicaHandle},
     storage::ReplicaFiles,
 };
+
+const FIND_TWIN_WITHIN: Duration = Duration::from_secs(3);
 
 /// All the replicas on this node. They run on the runtime that opened them.
 pub struct Replicas<C>(Arc<ReplicasInner<C>>);
@@ -77,6 +84,23 @@ impl<C: LogCommand> Replicas<C> {
     pub fn address_noter(&self) -> impl Fn(NodeId, SocketAddr) + Send + Sync + use<C> {
         let peers = self.0.peers.clone();
         move |node, address| peers.note(node, address)
+    }
+
+    /// Waits while a replica here makes way for a copy of this node, and briefly while one may yet do
+    /// so. A process that joined the cluster meanwhile would shut out the one that has the replica.
+    pub async fn until_without_twin(&self) {
+        let any = |is: fn(&ReplicaHandle) -> bool| self.0.handles.lock().values().any(|it| is(it));
+        let mut deadline = Instant::now() + FIND_TWIN_WITHIN;
+        loop {
+            // In this order, a replica that goes from the one to the other is not missed.
+            let is_starting = any(ReplicaHandle::is_starting);
+            if any(ReplicaHandle::is_making_way) {
+                deadline = Instant::now() + FIND_TWIN_WITHIN;
+            } else if !is_starting || Instant::now() > deadline {
+                return;
+            }
+            sleep(HEARTBEAT / 20).await;
+        }
     }
 
     /// Each replica here, by shard.

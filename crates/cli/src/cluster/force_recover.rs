@@ -24,6 +24,10 @@ use crate::{
 
 const IN_DOUBT: &str = "cannot tell whether you are revoked; run this in the folder that has \
     authority.pem, or give --credential that node's own";
+/// See `journal/bugs/abandoned-nodes-outvote-the-forced.md`.
+const UNAWARE: &str = "do not know of this recovery, and together with one old disk could undo \
+    all that follows it. Keep them from starting by themselves. If they turn up, start them one at \
+    a time while every shard has a leader, and run `kiln cluster wait NODE` after each";
 
 #[derive(clap::Args)]
 pub struct ForceRecoverArgs {
@@ -49,7 +53,7 @@ pub async fn run(
             .iter()
             .filter_map(|it| nodes.contains(&it.name).then(|| resolve(&it.address).ok())?),
     );
-    let survey = ReplicaSurvey::take(&client).await;
+    let survey = ReplicaSurvey::take(&client).await.with_names(planned.iter().map(|it| &it.name));
     addresses.extend(survey.shards().flat_map(|it| survey.members(it)).map(|it| it.address));
     addresses.extend(client.contacts());
     let found = identify(&network, addresses.into_iter().collect()).await;
@@ -71,23 +75,16 @@ pub async fn run(
             }
         }
     }
-    for (.., replica, _) in waiting.iter().filter(|(.., abandoned)| abandoned.is_some()) {
-        let shard = replica.shard;
-        let is_named =
-            |node| waiting.iter().any(|(.., it, _)| (it.shard, it.node) == (shard, node));
-        ensure!(
-            survey
-                .members(shard)
-                .iter()
-                .all(|it| !(it.is_voter && it.has_survived()) || is_named(it.node)),
-            "shard {shard} has only half of its replicas left, so name all of their nodes; \
-             `kiln status` shows which"
-        );
-    }
-    let (mut recovered, mut doubting) = (Vec::new(), None);
+    let waiting = without_partial_shards(&survey, waiting)?;
+    let (mut recovered, mut doubting, mut left_behind) = (Vec::new(), None, BTreeSet::new());
     for (node, address, ReplicaStatus { shard, .. }, abandoned) in waiting {
         match kiln_consensus::force_recover_without(&network, shard, address, abandoned).await {
-            Ok(()) => recovered.push((node, shard)),
+            Ok(()) => {
+                recovered.push((node, shard));
+                let members = survey.members(shard).into_iter().filter(|_| abandoned.is_some());
+                let gone = members.filter(|it| it.is_voter && !it.has_survived());
+                left_behind.extend(gone.map(|it| it.label()));
+            }
             // The replica has recovered by itself in the meantime.
             Err(OperatorError::Refused { .. }) => {}
             Err(OperatorError::Starting(_)) => doubting = Some(node),
@@ -95,6 +92,10 @@ pub async fn run(
                 note(format!("warning: {node} was not recovered in shard {shard}: {error}"))
             }
         }
+    }
+    if !left_behind.is_empty() {
+        let names = Vec::from_iter(left_behind).join(", ");
+        note(format!("warning: {names} {UNAWARE}"));
     }
     let reports = recovered
         .iter()
@@ -112,6 +113,34 @@ pub async fn run(
     let json = recovered.iter().map(|(node, shard)| json!({ "node": node, "shard": shard }));
     let lines = recovered.iter().map(|(node, shard)| format!("{node} may vote in shard {shard}"));
     context.print(json!({ "recovered": Vec::from_iter(json) }), Vec::from_iter(lines).join("\n"))
+}
+
+/// A node's name and address, its replica, and the node whose voter that is to give up.
+type Waiting<'a> = (&'a String, SocketAddr, ReplicaStatus, Option<NodeId>);
+
+/// Leaves out each shard that must give up a voter, unless all that are left of it were named. The
+/// advice has a command for each shard, and a node that it names may be in other shards too.
+fn without_partial_shards<'a>(
+    survey: &ReplicaSurvey,
+    waiting: Vec<Waiting<'a>>,
+) -> Result<Vec<Waiting<'a>>> {
+    let named = BTreeSet::from_iter(waiting.iter().map(|(.., it, _)| (it.shard, it.node)));
+    let is_left_out = |shard| {
+        let mut voters = survey.members(shard).into_iter().filter(|it| it.is_voter);
+        voters.any(|it| it.has_survived() && !named.contains(&(shard, it.node)))
+    };
+    let (partial, waiting): (Vec<_>, Vec<_>) = waiting
+        .into_iter()
+        .partition(|(.., it, abandoned)| abandoned.is_some() && is_left_out(it.shard));
+    for shard in BTreeSet::from_iter(partial.iter().map(|(.., it, _)| it.shard)) {
+        let reason = format!(
+            "shard {shard} has only half of its replicas left, so name all of their nodes; \
+             `kiln status` shows which"
+        );
+        ensure!(!waiting.is_empty(), reason);
+        note(format!("warning: {reason}"));
+    }
+    Ok(waiting)
 }
 
 /// Which node is at each of `addresses` now. It need not be the one that was planned there, and

@@ -30,22 +30,63 @@ pub fn lost_quorums(survey: &ReplicaSurvey) -> Vec<String> {
     shards_by_advice.into_iter().map(paragraph).collect()
 }
 
+/// The voters from before an unfinished change, or those from after it. A shard needs a majority of
+/// each. With no such change, the two are the same.
+struct VoterSet {
+    size: usize,
+    able_count: usize,
+    /// The nodes whose voter could not vote even if it were forced to.
+    gone: Vec<NodeId>,
+}
+
+impl VoterSet {
+    fn old_and_new(members: &[ShardMember]) -> [Self; 2] {
+        [false, true].map(|is_new| {
+            let mut set = Self { size: 0, able_count: 0, gone: Vec::new() };
+            for it in members.iter().filter(|it| if is_new { it.stays() } else { it.was_voter() }) {
+                // On a node that has lost its voter, it is the new one that answers.
+                let answers = is_new || !it.is_joining;
+                set.size += 1;
+                set.able_count += usize::from(answers && it.counts_in_quorum());
+                set.gone.extend((!answers || !it.has_survived()).then_some(it.node));
+            }
+            set
+        })
+    }
+
+    fn needed_count(&self) -> usize {
+        self.size / 2 + 1
+    }
+
+    /// How many of those that are gone it needs.
+    fn missing_count(&self) -> usize {
+        (self.needed_count() + self.gone.len()).saturating_sub(self.size)
+    }
+
+    /// Whether it has a majority once the voter on `node` is given up, which only a set of four or
+    /// six allows.
+    fn recovers_without(&self, node: NodeId) -> bool {
+        match self.gone.contains(&node) {
+            true => self.size >= 4 && self.size.is_multiple_of(2) && self.missing_count() <= 1,
+            false => self.missing_count() == 0,
+        }
+    }
+}
+
 /// The node whose voter a forced recovery gives up, if just half of a shard's four or six are left.
-/// A change of voters cannot finish without the old ones, so it is those that count.
 pub fn voter_to_abandon(members: &[ShardMember]) -> Option<NodeId> {
-    let (left, gone): (Vec<_>, Vec<_>) = members
-        .iter()
-        .filter(|it| it.was_voter())
-        .partition(|it| it.has_survived() && !it.is_joining);
-    // The three that a shard is shrinking to cannot do without one of theirs.
-    let shrinks = members.iter().any(|it| it.is_leaving) && !members.iter().any(|it| it.is_joining);
-    let candidates = gone.iter().filter(|it| it.is_leaving || !shrinks);
-    // One that stays helps the new voters to a majority too. A node that is up can be given a new
-    // replica at once.
-    let rank =
-        |it: &&&ShardMember| (it.is_leaving, !matches!(it.answer, ReplicaAnswer::Silent), it.node);
-    let abandoned = candidates.min_by_key(rank).map(|it| it.node);
-    abandoned.filter(|_| left.len() >= 2 && left.len() == gone.len())
+    let sets = VoterSet::old_and_new(members);
+    let candidates = members.iter().filter(|it| {
+        it.is_voter
+            && sets.iter().any(|set| set.missing_count() > 0)
+            && sets.iter().all(|set| set.recovers_without(it.node))
+    });
+    // Only one that is in both sets is a voter to every replica, however far it has followed the
+    // change. A node that is up can be given a new replica at once.
+    let rank = |it: &&ShardMember| {
+        (it.is_leaving || it.is_joining, !matches!(it.answer, ReplicaAnswer::Silent), it.node)
+    };
+    candidates.min_by_key(rank).map(|it| it.node)
 }
 
 fn waits_for_peer(member: &ShardMember) -> bool {
@@ -62,11 +103,11 @@ fn advise(members: &[ShardMember]) -> Option<String> {
         let wanted = members.iter().filter(|member| member.is_voter && is_wanted(member));
         Vec::from_iter(wanted.map(ShardMember::label))
     };
-    let is_halved = voter_to_abandon(members).is_some();
-    let counted = members.iter().filter(|it| if is_halved { it.was_voter() } else { it.is_voter });
-    let voter_count = counted.clone().count();
-    let able_count = counted.filter(|it| it.can_vote() && !(is_halved && it.is_joining)).count();
-    let needed_count = voter_count / 2 + 1;
+    let worst = VoterSet::old_and_new(members)
+        .into_iter()
+        .max_by_key(|it| (it.missing_count(), it.needed_count().saturating_sub(it.able_count)))?;
+    let (able_count, voter_count, needed_count) =
+        (worst.able_count, worst.size, worst.needed_count());
     if able_count >= needed_count {
         return None;
     }
@@ -87,8 +128,8 @@ fn advise(members: &[ShardMember]) -> Option<String> {
     if !silent.is_empty() {
         sentences.push(format!("Start or reconnect {silent}."));
     }
-    let missing_count = needed_count.saturating_sub(able_count + recovering.len());
-    if is_halved {
+    let missing_count = worst.missing_count();
+    if voter_to_abandon(members).is_some() {
         let (left, gone) =
             (voters(|it| it.has_survived()), voters(|it| !it.has_survived()).join(", "));
         sentences.push(format!(
@@ -178,4 +219,37 @@ fn the_voter_that_is_given_up_lets_an_unfinished_change_finish() {
     assert_eq!(abandoned("cd", 'd', None), None);
     assert_eq!(abandoned("abe", 'c', Some('e')), Some('d'));
     assert_eq!(abandoned("abc", 'c', Some('c')), Some('d'));
+}
+
+#[test]
+fn the_old_and_the_new_voters_of_an_unfinished_change_are_judged_each_by_themselves() {
+    let advice = |old: &str, new: &str, left: &str| {
+        let names = ["a", "b", "c", "d", "e"].into_iter();
+        let members = names.filter(|it| old.contains(it) || new.contains(it)).map(|name| {
+            let answer =
+                if left.contains(name) { ReplicaAnswer::Starting } else { ReplicaAnswer::Silent };
+            ShardMember {
+                node: NodeId([name.as_bytes()[0]; 8]),
+                address: ([10, 0, 0, 1], 1).into(),
+                name: Some(name),
+                is_voter: true,
+                is_joining: !old.contains(name),
+                is_leaving: !new.contains(name),
+                answer,
+                seen_by_leader: None,
+                is_cut_off: false,
+            }
+        });
+        let members = Vec::from_iter(members);
+        let abandoned = voter_to_abandon(&members).map(|it| char::from(it.0[0]));
+        (abandoned, advise(&members).unwrap().contains("force-recover"))
+    };
+    assert_eq!(advice("abcd", "abde", "abc"), (Some('d'), true));
+    assert_eq!(advice("abc", "abcd", "ab"), (Some('d'), true));
+    assert_eq!(advice("abc", "abd", "acd"), (None, true));
+    // Those that are gone may have committed on their own.
+    assert_eq!(advice("abcd", "abde", "ac"), (None, false));
+    assert_eq!(advice("abcd", "abde", "ae"), (None, false));
+    assert_eq!(advice("abc", "abcd", "ad"), (None, false));
+    assert_eq!(advice("abc", "abd", "ac"), (None, false));
 }

@@ -68,14 +68,25 @@ impl ShardMember<'_> {
         !self.is_cut_off && matches!(self.role(), Some(ReplicaRole::Leader | ReplicaRole::Voter))
     }
 
-    /// Whether it can vote, or could once it is forced to.
+    /// Whether it can vote, or is a newcomer that counts before it has heard that it is a voter.
+    pub fn counts_in_quorum(&self) -> bool {
+        let is_newcomer = self.is_joining && self.role() == Some(ReplicaRole::Learner);
+        self.can_vote() || (is_newcomer && !self.is_cut_off)
+    }
+
+    /// Whether it counts towards a quorum, or would once it is forced to.
     pub fn has_survived(&self) -> bool {
-        self.can_vote() || self.role() == Some(ReplicaRole::Recovering)
+        self.counts_in_quorum() || self.role() == Some(ReplicaRole::Recovering)
     }
 
     /// Whether its node had a voter before any change of voters that is unfinished.
     pub fn was_voter(&self) -> bool {
         self.is_voter && (self.is_leaving || !self.is_joining)
+    }
+
+    /// Whether its node has a voter once that change has finished.
+    pub fn stays(&self) -> bool {
+        self.is_voter && (self.is_joining || !self.is_leaving)
     }
 
     pub fn role(&self) -> Option<ReplicaRole> {

@@ -99,3 +99,22 @@ fn a_shard_that_loses_two_of_its_four_replicas_for_good_can_be_forced_to_recover
     });
     assert_eq!(cluster.kiln(&["join", &text(&report["job"])]).ok()["result"], 3);
 }
+
+#[test]
+fn shards_that_share_a_survivor_can_be_forced_one_by_one() {
+    let cluster = Cluster::start_with("--nodes 5 --replicas 4");
+    let report = cluster.run("add 1 2").ok();
+    ["n2", "n3"].into_iter().for_each(|name| cluster.kill(name));
+    await_advice(&cluster, "If n");
+    for nodes in ["n0 n1", "n1 n4"] {
+        wait_until("they have given up waiting for a leader, and are forced", || {
+            let mut forcing = cluster.kiln(&words(&format!("cluster force-recover {nodes}")));
+            forcing.finish().0 && forcing.stderr().contains("start them one at a time")
+        });
+    }
+    wait_until("both shards have a leader", || {
+        // A replica that had not given up yet was not told, and may be the one that must lead.
+        cluster.kiln(&words("cluster force-recover n0 n1 n4")).finish();
+        cluster.kiln(&words("jobs --timeout 5s")).finish().1.contains(&text(&report["job"]))
+    });
+}

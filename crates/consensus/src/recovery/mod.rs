@@ -52,7 +52,7 @@ impl Floor {
 pub(crate) const MUST_HEAR: &str = "it must hear from the replica at";
 
 /// Why a round of answers does not give a floor.
-#[derive(Debug, thiserror::Error)]
+#[derive(Clone, Copy, Debug, thiserror::Error)]
 pub(crate) enum NoFloor {
     #[error("it knows of no other replica yet")]
     NoMembers,
@@ -62,6 +62,19 @@ pub(crate) enum NoFloor {
     MostLost,
     #[error("another process has started as this replica")]
     Displaced,
+    #[error("it and another replica have heard from different copies of a third")]
+    Disputed,
+}
+
+/// What a round's probes say of their sender.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Introduction {
+    /// Nothing, so its peers go on calling whichever process they called before.
+    Anonymous,
+    /// Its id and its address.
+    Named,
+    /// Those, and that it [claims](crate::replica::claims) the id for that address.
+    Claim,
 }
 
 /// The answers to one round of probes, including the asking replica's own state.
@@ -74,21 +87,24 @@ pub(crate) struct ProbeRound {
     pub is_displaced: bool,
     /// Where each replica answered from.
     addresses: ClaimList,
+    /// The claims that each replica goes by.
+    claims: BTreeMap<ReplicaId, ClaimList>,
 }
 
 impl ProbeRound {
     /// Asks `contacts`, the members that `own` names, and the members that their answers name,
-    /// until all have answered or timed out, or the answers so far are `enough`. The flag says whether the
-    /// probes [claim](crate::replica::claims) the replica's id.
+    /// until all have answered or timed out, or the answers so far are `enough`.
     pub async fn ask(
         handle: &ReplicaHandle,
         own: &ReplicaProgress,
         contacts: &[RaftMember],
-        (time_limit, is_claim): (Duration, bool),
+        (time_limit, introduction): (Duration, Introduction),
         enough: impl Fn(&Self) -> bool,
     ) -> Self {
         let (me, claims) = (&handle.peers.me, &handle.claims);
-        let probe = &Probe { shard: handle.shard(), from: Some((own.id, me.clone())), is_claim };
+        let from = (introduction != Introduction::Anonymous).then(|| (own.id, me.clone()));
+        let is_claim = introduction == Introduction::Claim;
+        let probe = &Probe { shard: handle.shard(), from, is_claim };
         let members_of = |progress: &ReplicaProgress| -> Vec<RaftMember> {
             progress.members.nodes().map(|(_, member)| member.clone()).collect()
         };
@@ -128,11 +144,14 @@ impl ProbeRound {
                     if is_claim {
                         claims.inherit(&report.claims, me);
                     }
-                    round.is_displaced |= claims.find_rival(&report.claims, own.id, me);
+                    if probe.from.is_some() {
+                        round.is_displaced |= claims.find_rival(&report.claims, own.id, me);
+                    }
                     handle.peers.note(node, report.from.address);
                     unasked.extend(report.disk_state.progress().into_iter().flat_map(members_of));
                     let id = report.disk_state.progress().map(|it| it.id);
                     round.addresses.extend(id.map(|id| (node, (id, report.from.address))));
+                    round.claims.extend(id.map(|id| (id, report.claims)));
                     round.is_removed |= report.is_removed;
                     round.answers.insert(node, report.disk_state);
                 }
@@ -222,6 +241,15 @@ impl ProbeRound {
         Ok(lost)
     }
 
+    /// The claims of the voters with which this replica must agree. Two majorities of an odd number
+    /// may have only a pair of twins in common, and those of an even number always have another voter.
+    fn binding_claims(&self) -> impl Iterator<Item = &ClaimList> {
+        let newest = self.replicas().max_by_key(|it| it.last);
+        let sets = newest.into_iter().flat_map(|it| it.members.get_joint_config());
+        let voters = sets.filter(|voters| may_be_silent(voters.len()) == 0).flatten();
+        voters.filter_map(|id| self.claims.get(id))
+    }
+
     fn disk_state(&self, member: &RaftMember) -> Option<&DiskState> {
         self.answers
             .get(&member.node)
@@ -288,7 +316,10 @@ pub(crate) async fn is_unwanted(handle: &ReplicaHandle, known: &[RaftMember]) ->
     };
     let contacts = [known, &probe_contacts(handle).await].concat();
     let round =
-        ProbeRound::ask(handle, &nobody, &contacts, (PROBE_TIMEOUT, false), |_| false).await;
+        ProbeRound::ask(handle, &nobody, &contacts, (PROBE_TIMEOUT, Introduction::Named), |_| {
+            false
+        })
+        .await;
     let mut members = round.replicas().flat_map(|progress| progress.members.nodes());
     round.is_removed && members.all(|(_, member)| member.node != handle.peers.me.node)
 }
@@ -301,6 +332,38 @@ pub(crate) enum FloorSearch {
     Incomplete(NoFloor, Floor),
 }
 
+/// What a replica that is starting finds before it claims its id.
+pub(crate) enum TwinSearch {
+    /// It has no twin, or it can take that one's place.
+    MayClaim,
+    /// A twin is alive at this address, and a claim would only leave the shard without either.
+    Twin(SocketAddr),
+    /// No other node answered, so it cannot tell.
+    Alone(NoFloor, Floor),
+}
+
+/// Asks the other replicas, without giving its own address, whether they know it at another.
+pub(crate) async fn search_for_twin(
+    handle: &ReplicaHandle,
+    own: &ReplicaProgress,
+    contacts: &[RaftMember],
+) -> TwinSearch {
+    let (how, has_floor) =
+        ((PROBE_TIMEOUT, Introduction::Anonymous), |it: &ProbeRound| it.floor(own).is_ok());
+    let round = ProbeRound::ask(handle, own, contacts, how, has_floor).await;
+    let Err(reason) = round.floor(own) else { return TwinSearch::MayClaim };
+    let known = round.replicas().filter_map(|it| Some(it.members.get_node(&own.id)?.address));
+    for address in BTreeSet::from_iter(known.filter(|&it| it != handle.peers.me.address)) {
+        if is_rival_alive(handle, own.id, address).await {
+            return TwinSearch::Twin(address);
+        }
+    }
+    match round.answers.len() {
+        1 => TwinSearch::Alone(reason, round.furthest()),
+        _ => TwinSearch::MayClaim,
+    }
+}
+
 /// Probes the other replicas [`ROUNDS`] times, and combines the floors that the rounds give. The node
 /// `ignored` counts as silent, whatever it says.
 pub(crate) async fn search_for_floor(
@@ -311,8 +374,10 @@ pub(crate) async fn search_for_floor(
 ) -> FloorSearch {
     let mut floor = Floor::default();
     for number in 0..ROUNDS {
-        let is_claim = number == 0 && handle.running().is_none();
-        let mut round = ask_for_floor(handle, own, contacts, is_claim).await;
+        let is_starting = handle.running().is_none();
+        let is_claim = number == 0 && is_starting;
+        let introduction = if is_claim { Introduction::Claim } else { Introduction::Named };
+        let mut round = ask_for_floor(handle, own, contacts, introduction).await;
         round.answers.retain(|&node, _| Some(node) != ignored);
         match round.floor(own) {
             _ if round.is_removed => return FloorSearch::Removed,
@@ -320,8 +385,11 @@ pub(crate) async fn search_for_floor(
             Err(reason) => return FloorSearch::Incomplete(reason, floor.max(round.furthest())),
         }
         // If all its peers have restarted too, no claim is left. It keeps to the processes that it has heard.
+        // Of two peers that chose differently, at least one sees that in its next round.
         if is_claim {
             handle.claims.inherit(&round.addresses, &handle.peers.me);
+        } else if is_starting && round.binding_claims().any(|it| handle.claims.drop_disputed(it)) {
+            return FloorSearch::Incomplete(NoFloor::Disputed, floor);
         }
     }
     FloorSearch::Floor(floor)
@@ -333,13 +401,13 @@ async fn ask_for_floor(
     handle: &ReplicaHandle,
     own: &ReplicaProgress,
     contacts: &[RaftMember],
-    is_claim: bool,
+    how: Introduction,
 ) -> ProbeRound {
     let has_floor = |round: &ProbeRound| round.floor(own).is_ok();
     let has_all = |round: &ProbeRound| round.is_whole() && has_floor(round);
-    match ProbeRound::ask(handle, own, contacts, (LAST_ANSWER_TIMEOUT, is_claim), has_all).await {
+    match ProbeRound::ask(handle, own, contacts, (LAST_ANSWER_TIMEOUT, how), has_all).await {
         round if round.is_removed || has_floor(&round) => round,
-        _ => ProbeRound::ask(handle, own, contacts, (PROBE_TIMEOUT, is_claim), has_floor).await,
+        _ => ProbeRound::ask(handle, own, contacts, (PROBE_TIMEOUT, how), has_floor).await,
     }
 }
 

@@ -5,6 +5,8 @@
 //! starts also *claims* its id for its address, in the rule's first round, and its peers then ignore that id
 //! at any other. The second round shows that no other process has claimed it meanwhile. To its peers the
 //! older process is then as good as dead, and the newer has merely come back with an old disk.
+//!
+//! A process that cannot get a floor could not take the other's place, so it claims nothing while that one lives.
 
 use std::{collections::BTreeMap, net::SocketAddr};
 
@@ -56,6 +58,15 @@ impl Claims {
         for (&node, &claim) in theirs.iter().filter(|(node, _)| **node != me.node) {
             peers.entry(node).or_insert(claim);
         }
+    }
+
+    /// Forgets each claim that `theirs` has at another address, so that a further round inherits that
+    /// one. Returns whether there was any.
+    pub fn drop_disputed(&self, theirs: &ClaimList) -> bool {
+        let mut peers = self.peers.lock();
+        let count = peers.len();
+        peers.retain(|node, ours| theirs.get(node).is_none_or(|it| it.0 != ours.0 || it == ours));
+        peers.len() < count
     }
 
     /// Notes a rival if a peer's list has one for this node's replica `id`, and returns whether it has.

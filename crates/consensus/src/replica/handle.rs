@@ -28,6 +28,8 @@ use crate::{
     storage::ReplicaFiles,
 };
 
+pub(super) const HAS_TWIN: &str = "has started with a copy of this node's folder; stop one of them";
+
 pub(crate) struct ReplicaHandle {
     pub files: ReplicaFiles,
     pub peers: Arc<Peers>,
@@ -105,6 +107,17 @@ impl ReplicaHandle {
 
     pub fn has_failed(&self) -> bool {
         matches!(*self.phase.lock(), ReplicaPhase::Failed(..))
+    }
+
+    /// Whether it is starting, and has yet to hear what its peers say.
+    pub fn is_starting(&self) -> bool {
+        let phase = self.phase.lock();
+        matches!(*phase, ReplicaPhase::Loading | ReplicaPhase::Recovering { reason: None, .. })
+    }
+
+    /// Whether it has left the replica to another process of this node.
+    pub fn is_making_way(&self) -> bool {
+        matches!(&*self.phase.lock(), ReplicaPhase::Failed(why, _) if why.ends_with(HAS_TWIN))
     }
 
     pub async fn create(&self, create: CreateReplica) -> Result<ReplicaId, String> {

@@ -12,7 +12,7 @@ use tokio::{
 use super::{
     ReplicaHandle, RunningReplica, compaction,
     event_sender::EventSender,
-    handle::{CreateRequest, LifecycleRequest, ReplicaPhase},
+    handle::{CreateRequest, HAS_TWIN, LifecycleRequest, ReplicaPhase},
     proposer,
     state_machine::{Raft, StateMachine},
     watchdog,
@@ -25,7 +25,8 @@ use crate::{
     },
     raft::{LogId, RaftMember, ReplicaId},
     recovery::{
-        Floor, FloorSearch, is_rival_alive, is_unwanted, search_for_floor, search_for_peers,
+        Floor, FloorSearch, TwinSearch, is_rival_alive, is_unwanted, search_for_floor,
+        search_for_peers, search_for_twin,
     },
     storage::{LogContents, RaftLog, ReplicaIdentity, ReplicaLoadError, SavedReplica, Snapshots},
 };
@@ -135,9 +136,7 @@ impl<C: LogCommand> Lifecycle<C> {
     /// Stays out of the shard for as long as the other process has the replica.
     async fn make_way(&mut self, id: ReplicaId, rival: SocketAddr) -> LifecycleStep {
         let handle = &self.handle;
-        let reason = format!(
-            "a process at {rival} has started with a copy of this node's folder; stop one of them"
-        );
+        let reason = format!("a process at {rival} {HAS_TWIN}");
         let wait = async {
             // A peer may only have missed that this node has moved.
             let mut is_told = false;
@@ -175,7 +174,10 @@ impl<C: LogCommand> Lifecycle<C> {
             step = until_displaced(&self.handle, id) => return step,
             floor = find_floor(&self.handle, &own, &contacts) => floor,
         };
-        let Some(floor) = floor else { return LifecycleStep::Erase };
+        let floor = match floor {
+            Ok(floor) => floor,
+            Err(step) => return step,
+        };
         saved.log.vote = floor.vote(&own);
         match self.start(saved, floor.log).await {
             Ok(parts) => self.serve(parts).await,
@@ -307,21 +309,27 @@ async fn await_request(
     LifecycleStep::Stop
 }
 
-/// Probes the other replicas until it has a floor. Returns `None` if this replica has been
-/// replaced.
+/// Probes the other replicas until it has a floor. Returns what to do instead if this replica has
+/// been replaced, or must leave its place to a twin.
 async fn find_floor(
     handle: &ReplicaHandle,
     own: &ReplicaProgress,
     contacts: &[RaftMember],
-) -> Option<Floor> {
+) -> Result<Floor, LifecycleStep> {
     let (mut contacts, known_count) = (contacts.to_vec(), contacts.len());
     let (mut pause, mut next_probe) = (Duration::from_millis(20), Instant::now() + FAILURE_PAUSE);
+    let mut twins = search_for_twin(handle, own, &contacts).await;
     loop {
-        match search_for_floor(handle, own, &contacts, None).await {
-            FloorSearch::Floor(floor) => return Some(floor),
-            FloorSearch::Removed => return None,
+        let search = match &twins {
+            TwinSearch::Twin(address) => return Err(LifecycleStep::MakeWay(own.id, *address)),
+            TwinSearch::Alone(reason, best) => FloorSearch::Incomplete(*reason, *best),
+            TwinSearch::MayClaim => search_for_floor(handle, own, &contacts, None).await,
+        };
+        match search {
+            FloorSearch::Floor(floor) => return Ok(floor),
+            FloorSearch::Removed => return Err(LifecycleStep::Erase),
             FloorSearch::Incomplete(reason, best) if handle.note_wait(reason.to_string()) => {
-                return Some(best);
+                return Ok(best);
             }
             FloorSearch::Incomplete(..) if Instant::now() >= next_probe => {
                 contacts.splice(known_count.., search_for_peers(handle, own).await);
@@ -330,5 +338,8 @@ async fn find_floor(
             FloorSearch::Incomplete(..) => sleep(pause).await,
         }
         pause = (pause + pause / 4).min(2 * config::HEARTBEAT);
+        if matches!(twins, TwinSearch::Alone(..)) {
+            twins = search_for_twin(handle, own, &contacts).await;
+        }
     }
 }

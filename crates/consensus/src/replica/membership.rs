@@ -48,6 +48,12 @@ fn is_vital(count: usize, total: usize) -> bool {
     2 * count >= total
 }
 
+/// Whether enough of the voters that stay through a change can tell of it. One that leaves erases its
+/// replica, and one of the rest may come back with an old disk.
+fn has_witnesses(staying: &BTreeSet<ReplicaId>, is_witness: impl Fn(ReplicaId) -> bool) -> bool {
+    staying.iter().filter(|&&voter| is_witness(voter)).count() >= staying.len().min(2)
+}
+
 struct MembershipRepair<'a> {
     handle: &'a ReplicaHandle,
     leader: &'a LeaderState,
@@ -198,15 +204,18 @@ impl MembershipRepair<'_> {
     /// transfers leadership.
     async fn evacuate(&mut self, members: &Membership) -> Result<(), String> {
         let is_leaving = |it: &RaftMember| self.leader.leaving.lock().contains(&it.node);
-        let mut others = members.nodes().filter(|(id, _)| **id != self.leader.running.id());
-        if let Some((&id, member)) = others.find(|(_, member)| is_leaving(member)) {
+        let others = members.nodes().filter(|(id, _)| **id != self.leader.running.id());
+        let leaving = others.filter(|(_, member)| is_leaving(member));
+        if let Some((&id, member)) = leaving.min_by_key(|(id, _)| self.is_sound(**id)) {
+            let staying = BTreeSet::from_iter(members.voter_ids().filter(|&voter| voter != id));
             if self.is_surplus(members, member) {
                 // Otherwise a sound replica could go, and leave a bare majority of three.
-                let mut staying = members.voter_ids().filter(|&voter| voter != id);
-                if staying.all(|voter| self.is_sound(voter)) {
+                if staying.iter().all(|&voter| self.is_sound(voter)) {
                     self.remove(members, id).await?;
                 }
-            } else if let Some(host) = self.next_host(members, member, false) {
+            } else if has_witnesses(&staying, |voter| self.is_sound(voter))
+                && let Some(host) = self.next_host(members, member, false)
+            {
                 self.add(members, Some(id), host).await?;
             }
         } else if is_leaving(&self.handle.peers.me)
@@ -342,6 +351,9 @@ impl MembershipRepair<'_> {
     async fn change_voters(&self, voters: BTreeSet<ReplicaId>) -> Result<(), String> {
         let running = &self.leader.running;
         let old = running.metric(|it| it.membership_config.clone());
+        let old_voters = BTreeSet::from_iter(old.membership().voter_ids());
+        let staying = &old_voters & &voters;
+        self.wait_for_witnesses(&staying, running.metric(|it| it.last_applied)).await?;
         let mut sets = old.membership().get_joint_config().clone();
         sets.push(voters.clone());
         let nodes = BTreeMap::from_iter(old.membership().nodes().map(|(&id, it)| (id, it.clone())));
@@ -349,8 +361,28 @@ impl MembershipRepair<'_> {
         let unchanged = Precondition::LastMembershipLogId { last_membership_log_id: *old.log_id() };
         let conditions = [self.still_leading(), unchanged];
         let appended = running.raft.append_membership(joint, EntryPayload::Blank, conditions);
-        appended.await.map_err(|error| error.to_string())?;
-        self.change(ChangeMembers::ReplaceAllVoters(voters)).await
+        let joint_id = appended.await.map_err(|error| error.to_string())?.log_id;
+        // Only this leader may undo the change, since no other knows that it has not been finished.
+        let witnessed = self.wait_for_witnesses(&staying, Some(joint_id)).await;
+        let voters = if witnessed.is_ok() { voters } else { old_voters };
+        self.change(ChangeMembers::ReplaceAllVoters(voters)).await.and(witnessed)
+    }
+
+    /// Waits until [enough](has_witnesses) of `staying` hold the log up to `goal`.
+    async fn wait_for_witnesses(
+        &self,
+        staying: &BTreeSet<ReplicaId>,
+        goal: Option<LogId>,
+    ) -> Result<(), String> {
+        let (running, began) = (&self.leader.running, Instant::now());
+        let holds = |id| running.metric(|it| *it.replication.as_ref()?.get(&id)?) >= goal;
+        while !has_witnesses(staying, holds) {
+            if began.elapsed() > LEARNER_TIMEOUT {
+                return Err("a replica that is to stay is away or behind".into());
+            }
+            sleep(HEARTBEAT / 20).await;
+        }
+        Ok(())
     }
 
     fn still_leading(&self) -> Precondition<Types> {

@@ -14,8 +14,8 @@ use super::{ReplicaHandle, RunningReplica};
 use crate::{
     config::{ELECTION_MAX, HEARTBEAT, QUORUM_TIMEOUT},
     peers::wire::ReplicaProgress,
-    raft::{Vote, is_voter},
-    recovery::{FloorSearch, ProbeRound, search_for_floor, search_for_peers},
+    raft::{Metrics, Vote, is_voter},
+    recovery::{FloorSearch, Introduction, ProbeRound, search_for_floor, search_for_peers},
 };
 
 const SUSPECT_AFTER: Duration = Duration::from_millis(200);
@@ -46,7 +46,7 @@ pub(super) async fn until_removed(handle: &ReplicaHandle, running: &RunningRepli
             last_contact = Instant::now();
             running.is_alone.store(false, Relaxed);
             running.is_forced.store(false, Relaxed);
-            if running.metric(|it| it.current_leader.is_some_and(|leader| leader != it.id)) {
+            if running.metric(follows_leader_that_stays) {
                 handle.forget_abandoned();
             }
             sleep(left.clamp(HEARTBEAT / 10, 2 * SUSPECT_AFTER)).await;
@@ -68,8 +68,14 @@ pub(super) async fn until_removed(handle: &ReplicaHandle, running: &RunningRepli
                 contacts.extend(search_for_peers(handle, &own).await);
             }
             let enough = |round: &ProbeRound| cut_off.is_some_and(|it| round.lacks_only(&own, it));
-            let round =
-                ProbeRound::ask(handle, &own, &contacts, (PROBE_TIMEOUT, false), enough).await;
+            let round = ProbeRound::ask(
+                handle,
+                &own,
+                &contacts,
+                (PROBE_TIMEOUT, Introduction::Named),
+                enough,
+            )
+            .await;
             if round.is_removed {
                 return;
             }
@@ -87,6 +93,13 @@ pub(super) async fn until_removed(handle: &ReplicaHandle, running: &RunningRepli
         }
         sleep((last_contact.elapsed() / 8).clamp(HEARTBEAT / 4, 5 * HEARTBEAT)).await;
     }
+}
+
+/// A leader that a change of voters removes will step down before it has removed an abandoned voter.
+fn follows_leader_that_stays(metrics: &Metrics) -> bool {
+    let staying = metrics.membership_config.membership().get_joint_config().last();
+    let leader = metrics.current_leader.filter(|&leader| leader != metrics.id);
+    leader.zip(staying).is_some_and(|(leader, staying)| staying.contains(&leader))
 }
 
 /// Searches for a floor again, without the node `ignored`. If too few answer, only an operator can

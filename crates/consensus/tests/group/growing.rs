@@ -1,9 +1,15 @@
 //! Shards that outgrow their machines, their addresses or their disks.
 
+use std::time::Duration;
+
+use kiln_consensus::{MemoryImage, ReplicaRole};
 use kiln_net::Role;
 use tokio::time::sleep;
 
-use crate::cluster::{A_WHILE, Cluster};
+use crate::{
+    cluster::{A_WHILE, Cluster},
+    four::force,
+};
 
 async fn offer(cluster: &Cluster, nodes: &[usize]) {
     let hosts = nodes.iter().map(|&node| cluster.nodes[node].info.clone()).collect();
@@ -192,4 +198,85 @@ async fn an_old_disk_loses_nothing_after_a_fourth_replica_is_given_up_with_two_a
     cluster.commit("c").await;
     let list = cluster.list(cluster.leader().await.0);
     assert!(list.starts_with(&committed), "{list:?} lacks some of {committed:?}");
+}
+
+/// Parts the leader and the fourth replica, which is catching up, from the other two. Those commit
+/// "b". Returns the nodes in that order, and a copy of the third's disk from before.
+async fn split_while_growing() -> (Cluster, [usize; 4], MemoryImage) {
+    let mut cluster = Cluster::new(4, 3).await;
+    cluster.commit("a").await;
+    cluster.config.adds_fourth_replica = true;
+    restart_all(&mut cluster).await;
+    cluster.settle(&[0, 1, 2], &["a"]).await;
+    let leader = cluster.leader().await.0;
+    let nodes @ [_, _, third, last] = [leader, 3, (leader + 1) % 3, (leader + 2) % 3];
+    let backup = cluster.nodes[third].disk.image();
+    cluster.nodes[3].disk.set_sync_time(Duration::from_millis(200));
+    offer(&cluster, &[0, 1, 2, 3]).await;
+    cluster.until("a learner is added", |it| it.status(third).unwrap().members.len() == 4).await;
+    sleep(Duration::from_millis(20)).await;
+    // An endpoint is cut from all or from none, so the two sides take turns.
+    [third, last].into_iter().for_each(|node| cluster.nodes[node].endpoint.cut());
+    cluster.until("the fourth is a voter", |it| it.role(3) == Some(ReplicaRole::Voter)).await;
+    cluster.until("nobody leads", |it| it.leadership().is_none()).await;
+    [leader, 3].into_iter().for_each(|node| cluster.nodes[node].endpoint.cut());
+    [third, last].into_iter().for_each(|node| cluster.nodes[node].endpoint.heal());
+    cluster.commit("b").await;
+    (cluster, nodes, backup)
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_old_disk_loses_nothing_after_a_split_while_the_fourth_replica_was_added() {
+    let (mut cluster, [leader, fourth, old, witness], backup) = split_while_growing().await;
+    cluster.nodes[witness].endpoint.cut();
+    cluster.kill(old).await;
+    cluster.nodes[old].disk.restore(&backup);
+    cluster.until("nobody leads", |it| it.leadership().is_none()).await;
+    [leader, fourth].into_iter().for_each(|node| cluster.nodes[node].endpoint.heal());
+    cluster.start(old).await;
+    cluster.stays_leaderless().await;
+    cluster.nodes[witness].endpoint.heal();
+    sleep(A_WHILE).await;
+    cluster.commit("c").await;
+    assert_eq!(cluster.list(cluster.leader().await.0), ["a", "b", "c"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_two_that_missed_commits_while_the_fourth_replica_was_added_cannot_be_forced() {
+    let (mut cluster, [leader, fourth, third, last], _) = split_while_growing().await;
+    cluster.kill(third).await;
+    cluster.kill(last).await;
+    [leader, fourth].into_iter().for_each(|node| cluster.nodes[node].endpoint.heal());
+    cluster.stays_leaderless().await;
+    for abandoned in [third, last] {
+        assert!(!force(&cluster, leader, abandoned).await);
+        assert!(!force(&cluster, fourth, abandoned).await);
+    }
+    cluster.stays_leaderless().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_spare_that_knew_the_leader_at_another_address_does_not_stop_a_replacement() {
+    let mut cluster = Cluster::new(4, 3).await;
+    cluster.commit("a").await;
+    // Node 3 has a replica while node 2 restarts, and none while node 2 moves.
+    for (from, to) in [(1, 3), (3, 1)] {
+        let leadership = cluster.leader().await.1;
+        leadership.offer_hosts(vec![cluster.nodes[to].info.clone()]);
+        leadership.evacuate([cluster.nodes[from].info.node.id].into());
+        cluster.settle(&[0, 2, to], &["a"]).await;
+        cluster.until("it is erased", |it| it.role(from).is_none()).await;
+        cluster.kill(2).await;
+        if from == 3 {
+            cluster.nodes[2].endpoint = cluster.hub.endpoint("n2", Role::Node);
+        }
+        cluster.start(2).await;
+        cluster.settle(&[0, 2, to], &["a"]).await;
+    }
+    sleep(A_WHILE).await;
+    assert!(cluster.leader().await.1.transfer_to(&[cluster.nodes[2].info.node.id]).await);
+    cluster.until("it leads", |it| it.leadership().is_some_and(|it| it.0 == 2)).await;
+    offer(&cluster, &[3]).await;
+    cluster.kill(0).await;
+    cluster.settle(&[1, 2, 3], &["a"]).await;
 }

@@ -202,3 +202,59 @@ async fn replicas_do_not_move_to_a_second_machine_where_that_would_not_help() {
         assert!((replica_count..6).all(|node| cluster.role(node).is_none()));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_old_disk_loses_nothing_after_one_of_three_is_drained_while_another_is_away() {
+    // Node 1 dies before the drain, while the newcomer catches up, or before it has stored the change.
+    for stage in 0..3 {
+        let mut cluster = Cluster::new(4, 3).await;
+        cluster.commit("a").await;
+        cluster.settle(&[0, 1, 2], &["a"]).await;
+        let (leadership, backup) = (cluster.leader().await.1, cluster.nodes[0].disk.image());
+        cluster.nodes[3].disk.set_sync_time(A_WHILE / 100);
+        leadership.offer_hosts(vec![cluster.nodes[3].info.clone()]);
+        leadership.evacuate([cluster.nodes[2].info.node.id].into());
+        if stage > 0 {
+            let has_learner = |it: &Cluster| it.status(1).unwrap().members.len() == 4;
+            cluster.until("a learner is added", has_learner).await;
+        }
+        if stage > 1 {
+            cluster.nodes[1].disk.set_sync_time(A_WHILE / 100);
+            let is_joint =
+                |it: &Cluster| it.status(0).unwrap().members.iter().any(|it| it.is_joining);
+            cluster.until("the change of voters begins", is_joint).await;
+            cluster.nodes[1].endpoint.cut();
+        }
+        let image = cluster.nodes[1].disk.image();
+        cluster.kill(1).await;
+        // A write that was under way does not survive.
+        cluster.nodes[1].disk.restore(&image);
+        cluster.nodes[1].endpoint.heal();
+        if stage == 1 {
+            cluster.commit("b").await;
+        }
+        sleep(A_WHILE).await;
+        assert!(cluster.status(0).unwrap().members.iter().all(|it| !it.is_joining));
+        cluster.commit("c").await;
+        let committed = cluster.list(0);
+
+        cluster.kill(0).await;
+        cluster.nodes[0].disk.restore(&backup);
+        cluster.nodes[3].endpoint.cut();
+        cluster.start(1).await;
+        cluster.start(0).await;
+        cluster.commit("d").await;
+        let (leader, leadership) = cluster.leader().await;
+        let list = cluster.list(leader);
+        assert!(list.starts_with(&committed), "{list:?} lacks some of {committed:?}");
+
+        cluster.nodes[3].endpoint.heal();
+        sleep(A_WHILE).await;
+        leadership.transfer_to(&[cluster.nodes[0].info.node.id]).await;
+        sleep(A_WHILE).await;
+        let leadership = cluster.leader().await.1;
+        leadership.offer_hosts(vec![cluster.nodes[3].info.clone()]);
+        leadership.evacuate([cluster.nodes[2].info.node.id].into());
+        cluster.settle(&[0, 1, 3], &list).await;
+    }
+}

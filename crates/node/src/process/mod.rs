@@ -142,7 +142,7 @@ async fn serve(config: NodeConfig, compiler: Compiler, runtimes: Runtimes) -> Re
     let backend = ShardBackend::new(&context, config.history, results_kept_since, revocations);
     shards.start(opened, Arc::new(backend));
     runtimes.bulk.spawn(callbacks::run_while_leading(info.node, shards.clone(), leaders.clone()));
-    start_sessions(worker.clone(), NodeRunner(context.clone()))?;
+    start_sessions(worker.clone(), NodeRunner(context.clone()), replicas.clone())?;
     let terminate = signal(SignalKind::terminate())?;
     tracing::info!(name = config.name, %address, "started");
     let saved = async { _ = tokio::join!(observations.saved(), profiles.saved()) };
@@ -153,9 +153,14 @@ async fn serve(config: NodeConfig, compiler: Compiler, runtimes: Runtimes) -> Re
 
 /// The worker's sessions have a thread of their own. So a saturated leader does not delay its own
 /// node's renewals, and consensus never waits for a lock that a guest's thread holds.
-fn start_sessions(worker: Worker, runner: NodeRunner) -> Result<()> {
+fn start_sessions(
+    worker: Worker,
+    runner: NodeRunner,
+    replicas: Replicas<kiln_shard::ShardEntry>,
+) -> Result<()> {
     let runtime = Builder::new_current_thread().enable_all().build()?;
     let run = async move {
+        replicas.until_without_twin().await;
         worker.start(Arc::new(runner));
         std::future::pending::<()>().await
     };

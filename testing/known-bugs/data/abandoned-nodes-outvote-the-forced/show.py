@@ -1,12 +1,12 @@
 #!/usr/bin/env python3
-"""An old machine that boots while another replica is away stops the shard, and stopping it again does not help
+"""Two of four replicas are forced. The other two return as one of the first gets an old disk and one is paused, and jobs are lost.
 
     show.py KILN [--control]
 
-In the control, the old machine stays off. It needs root, `ip`, `nft`, `unshare` and `nsenter`.
+In the control, the two return one at a time while the shard has a leader. It needs root, `ip`, `unshare` and `nsenter`.
 Exits 1 if the bug shows, 0 if the promise held, and 2 if nothing was proved.
 """
-import hashlib, json, os, random, re, shutil, signal, subprocess, sys, tempfile, threading, time
+import json, os, shutil, signal, subprocess, sys, tempfile, time
 
 now = time.monotonic
 BEGAN = now()
@@ -35,18 +35,8 @@ class Farm:
         sh("ip", "link", "add", f"v{m}", "type", "veth", "peer", "name", "eth", "netns", f"m{m}")
         sh("ip", "link", "set", f"v{m}", "master", "br0", "up")
         sh("ip", "-n", f"m{m}", "-batch", "-", input=f"addr add 192.0.2.{m}/24 dev eth\nlink set lo up\nlink set eth up\n")
-        self.nft(m, "add table ip f\nadd chain ip f i { type filter hook input priority 0; }\n")
 
     def enter(self, m): return ["nsenter", f"--net=/run/netns/m{m}"]
-    def nft(self, m, text): sh(*self.enter(m), "nft", "-f", "-", input=text)
-    def drop(self, sender, receiver, rule="drop"):
-        self.nft(self.machine[receiver], f"add rule ip f i ip saddr 192.0.2.{self.machine[sender]} {rule}\n")
-    def reject(self, a, b):
-        """A firewall on b answers a's packets with a reset."""
-        self.drop(a, b, "tcp flags & rst == 0 reject with tcp reset")
-    def cut(self, a, b): self.drop(a, b); self.drop(b, a)
-    def heal(self):
-        for m in self.made: self.nft(m, "flush chain ip f i\n")
 
     def place(self, name, m):
         self.host(m)
@@ -78,20 +68,6 @@ class Farm:
         self.start(*machines)
         self.must("cluster", "bootstrap")
 
-    def invite(self, name, m, *flags):
-        token = self.must("cluster", "invite", self.place(name, m), *flags)["token"]
-        self.must("cluster", "join", token, "-o", f"{self.tmp}/{name}")
-
-    def add(self, name, m, *flags):
-        self.invite(name, m, *flags)
-        self.start(name)
-        self.must("cluster", "wait", name)
-
-    def user(self, name, *flags):
-        dir = tempfile.mkdtemp(dir=self.tmp)
-        self.must("cluster", "add-user", name, "-o", dir, *flags)
-        return dir
-
     def start(self, *names):
         for name in names:
             with open(f"{self.tmp}/{name}.log", "a") as log:
@@ -103,10 +79,6 @@ class Farm:
         for name in names: self.procs.pop(name).wait()
 
     def kill(self, *names): self.stop(*names, how=signal.SIGKILL)
-    def wipe(self, name): shutil.rmtree(f"{self.tmp}/{name}/data", ignore_errors=True)
-    def edit(self, name, pattern, to):
-        with open(f"{self.tmp}/{name}/node.toml") as f: text = f.read()
-        with open(f"{self.tmp}/{name}/node.toml", "w") as f: f.write(re.sub(pattern, to, text, flags=re.M))
     def status(self, timeout=20): return self.kiln("status", timeout=timeout)[1]
     def leaders(self): return [it.get("leader") for it in self.status().get("shards", [])]
     def file(self, data):
@@ -143,27 +115,38 @@ def main(run):
 WASM = bytes.fromhex("0061736d01000000010401600000030201000503010001071302066d656d6f72790200065f737461727400000a040102000b")
 
 def run(farm, control):
-    farm.up(machines("abc"), "--shards", 1)
+    farm.up(machines("abcd"), "--shards", 1)
     tool = farm.must("put", farm.file(WASM))["handle"]
-    def works(seconds): return farm.kiln("submit", tool, "_start", "[]", "[]", "null", "[]", timeout=seconds)[0] == 0
-    farm.stop("c")
-    shutil.copytree(f"{farm.tmp}/c", f"{farm.tmp}/new")
-    farm.place("new", 9)
-    for key in "advertise", "listen": farm.edit("new", rf"^{key} = .*$", f'{key} = "{farm.address["new"]}"')
-    farm.start("new")
-    farm.must("cluster", "wait")
-    farm.kill("b")
-    if not works(20): raise Inconclusive("no job was accepted with b away")
-    if not control:
-        farm.start("c")
-        time.sleep(5)
-        say("the old machine is up; a submit works:", works(5))
-        farm.stop("c")
-    time.sleep(3)
-    if works(30): return 0, "HELD: the shard carries on"
-    status = farm.status(5)
-    say(status.get("problems"))
-    if code_of(status) != "no_quorum": raise Inconclusive(status)
-    return 1, "BUG: the old machine has been stopped again, and the two replicas that never stopped have no quorum"
+    def submit(seconds=10): return farm.kiln("submit", tool, "_start", "[]", "[]", "null", "[]", timeout=seconds)[1].get("job")
+    def listed(): return {it["job"] for it in farm.must("jobs", "--limit", 1000, timeout=30)["jobs"]}
+    farm.must("join", until("a first job", 30, submit))
+    farm.procs["a"].send_signal(signal.SIGSTOP)
+    shutil.copytree(f"{farm.tmp}/a/data/ledger", f"{farm.tmp}/old")
+    farm.procs["a"].send_signal(signal.SIGCONT)
+    farm.kill("c", "d")
+    time.sleep(4)
+    def force():
+        farm.kiln("cluster", "force-recover", "a", "b", timeout=10)
+        return submit(5)
+    accepted = {until("a forced recovery", 40, force), until("a job", 20, submit), until("a job", 20, submit)}
+    for job in accepted: farm.must("join", job, timeout=20)
+    say(f"a and b were forced, and {len(accepted)} jobs were accepted and joined")
+    for name in "cd" if control else "":
+        farm.start(name)
+        farm.kiln("cluster", "wait", name, timeout=10)
+
+    say("now b is paused, a gets its old disk, and c and d are up")
+    farm.procs["b"].send_signal(signal.SIGSTOP)
+    farm.kill("a")
+    shutil.rmtree(f"{farm.tmp}/a/data/ledger")
+    os.rename(f"{farm.tmp}/old", f"{farm.tmp}/a/data/ledger")
+    farm.start(*("a" if control else "acd"))
+    if job := submit(20): accepted.add(job)
+    say("with b paused, a job was", "accepted" if job else "not accepted")
+    farm.procs["b"].send_signal(signal.SIGCONT)
+    time.sleep(6)
+    say("problems:", farm.status(10).get("problems"))
+    if not (lost := accepted - listed()): return 0, "HELD: every accepted job is there"
+    return 1, f"BUG: {len(lost)} of {len(accepted)} accepted jobs are gone, and `join` gives {code_of(farm.kiln('join', min(lost), timeout=5)[1])}"
 
 main(run)

@@ -1,0 +1,17 @@
+# One old disk lost every job since a drain, if a shard of three had drained a replica while another was down
+
+**Found** independently.
+
+**How it showed.** b was down while c's replica moved to d. Then a got an old disk and b returned. They elected a leader under the old membership, and d erased the only copy of the commits.
+
+**Cause.** Of the old voters only a and c knew of the change, and c then erased its replica. [The recovery rule](../recovery.md) took that for the one bad disk, when a's was.
+
+**Fix.** A leader finishes a change of voters only once two of those that stay hold the joint membership. It begins one only when they have caught up, and goes back to the old voters if
+they do not get it within 5 s. In a shard of four or more, the commit of the joint membership has seen to that already.
+
+**Cost.** A shard of three no longer drains one replica while another is away. The drain waits until that one has returned or been replaced.
+
+**Test.** `an_old_disk_loses_nothing_after_one_of_three_is_drained_*` in `crates/consensus/tests/group/replacing.rs`, seen to fail without the fix. The script and its control hold.
+
+**Still open.** By reading: a new leader finishes any change that it finds, since it cannot know that going back is safe. So the gap remains if b dies in the milliseconds before the joint
+membership reaches it, and the leader changes within the next 5 s. No test shows that.
