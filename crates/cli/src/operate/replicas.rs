@@ -186,6 +186,17 @@ impl ReplicaSurvey {
         ShardId::all(self.shard_count)
     }
 
+    /// The members of `shard` that lack some of what its leader had applied in the `earlier` survey.
+    /// One on a slow link may answer every heartbeat, and still be of no use to a quorum.
+    pub fn behind(&self, earlier: &Self, shard: ShardId) -> Vec<String> {
+        let goal = earlier.leader(shard).and_then(|it| it.members_as_of);
+        let has_caught_up = |member: &ShardMember| {
+            self.replicas.get(&(shard, member.node)).is_some_and(|it| it.members_as_of >= goal)
+        };
+        let behind = earlier.members(shard).into_iter().filter(|it| !has_caught_up(it));
+        behind.map(|it| format!("shard {shard}, replica on {}: it is behind", it.label())).collect()
+    }
+
     /// The members of `shard`, in order of address. A leader's list is trusted over the others', and
     /// then the newest: a replica that was replaced while it was away still lists those of its day.
     pub fn members(&self, shard: ShardId) -> Vec<ShardMember<'_>> {
@@ -370,4 +381,36 @@ fn a_shard_of_three_needs_three_nodes_at_each_step_of_replacing_a_replica() {
         let survey = ReplicaSurvey { replicas, ..ReplicaSurvey::default() };
         assert_eq!(survey.least_voter_count(ShardId(0)), 3);
     }
+}
+
+#[test]
+fn a_replica_is_behind_until_it_has_what_its_leader_had() {
+    let survey = |indexes: [u64; 2]| {
+        let member = |name: &str| {
+            let (node, address) = (NodeId::from_name(name), SocketAddr::from(([127, 0, 0, 1], 1)));
+            let (latest_address, silence) = (address, Some(Duration::ZERO));
+            let (voter, is_joining, is_leaving) = (true, false, false);
+            MemberStatus { node, address, latest_address, voter, is_joining, is_leaving, silence }
+        };
+        let roles = [("a", ReplicaRole::Leader), ("b", ReplicaRole::Voter)];
+        let replicas = roles.into_iter().zip(indexes).map(|((name, role), index)| {
+            let status = ReplicaStatus {
+                shard: ShardId(0),
+                node: NodeId::from_name(name),
+                role,
+                term: 1,
+                leader: None,
+                members: vec![member("a"), member("b")],
+                members_as_of: Some((1, index)),
+                is_changing_members: false,
+                has_spare_replica: false,
+                is_alone: false,
+                trouble: None,
+            };
+            ((status.shard, status.node), status)
+        });
+        ReplicaSurvey { replicas: replicas.collect(), ..ReplicaSurvey::default() }
+    };
+    assert_eq!(survey([90, 49]).behind(&survey([50, 10]), ShardId(0)).len(), 1);
+    assert_eq!(survey([90, 50]).behind(&survey([50, 10]), ShardId(0)).len(), 0);
 }

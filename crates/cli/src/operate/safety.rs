@@ -15,7 +15,10 @@ use kiln_store::{FlushReports, IsSettled, ShortPack};
 use kiln_types::{NodeId, NodeInfo, NodeRef, PackId, ShardId};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{health::HealthReport, replicas::ShardMember};
+use super::{
+    health::HealthReport,
+    replicas::{ReplicaSurvey, ShardMember},
+};
 use crate::output::name_list;
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(10);
@@ -52,6 +55,11 @@ pub async fn obstacles_to_losing_a_machine(client: &Client, max_wait: Duration) 
     let mut obstacles = [report.shard_problems(), report.fragile_shards()].concat();
     for shard in report.survey.shards().filter(|_| obstacles.is_empty()).collect::<Vec<_>>() {
         obstacles.extend(evidence.missing_votes(client, shard).await);
+    }
+    if obstacles.is_empty() {
+        sleep(HEARTBEATS).await;
+        let later = ReplicaSurvey::take(client).await;
+        obstacles.extend(report.survey.shards().flat_map(|it| later.behind(&report.survey, it)));
     }
     let silent = roll.silent.iter().filter(|it| !it.draining);
     let silent = Vec::from_iter(silent.map(|it| &*it.info.name));

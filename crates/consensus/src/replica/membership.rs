@@ -99,7 +99,7 @@ impl MembershipRepair<'_> {
             let failed_for = reply.filter(|it| it.has_failed).map(|_| self.note_failure(id));
             let absence = self.silence(id, self.began).max(failed_for.unwrap_or_default());
             let overdue = absence > self.handle.config.replace_after;
-            if overdue && !emptied && self.is_surplus(&members, member) {
+            if overdue && self.is_surplus(&members, member) {
                 return self.remove(&members, id).await;
             }
             if (emptied || overdue)

@@ -65,6 +65,18 @@ async fn a_fourth_replica_is_given_up_when_a_machine_is_drained_or_dies() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_fourth_replica_that_is_lost_is_given_up_if_its_node_cannot_make_another() {
+    let mut cluster = grown().await;
+    offer(&cluster, &[0, 1, 2, 3]).await;
+    cluster.kill(3).await;
+    cluster.nodes[3].disk.restore(&Default::default());
+    cluster.nodes[3].disk.set_failing(true);
+    cluster.start(3).await;
+    cluster.settle(&[0, 1, 2], &["a"]).await;
+    cluster.commit("b").await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_node_that_has_moved_and_lost_its_disk_is_found_through_a_contact() {
     let mut cluster = Cluster::new(4, 3).await;
     cluster.commit("a").await;
