@@ -94,12 +94,18 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 
 | | |
 |---|---|
+| [abandoned-nodes-outvote-the-forced](bugs/abandoned-nodes-outvote-the-forced.md) | After two of four were forced, the other two returned beside one old disk, and the jobs accepted since were lost (*open*) |
 | [advice-says-wait-for-replicas-that-are-cut](bugs/advice-says-wait-for-replicas-that-are-cut.md) | When two restarted replicas could not reach each other, every command said to wait for them to catch up |
+| [advised-force-recover-is-refused](bugs/advised-force-recover-is-refused.md) | On five or six machines, each `force-recover` command that `status` advised was refused |
 | [audit-misses-repeated-unpin](bugs/audit-misses-repeated-unpin.md) | An operator ended a user's pin three times, and the audit log recorded it once |
 | [authority-cannot-make-an-operator](bugs/authority-cannot-make-an-operator.md) | Once the last operator's credential was revoked or lost, the authority's key could not make another |
+| [blob-in-tagged-enum-becomes-another-blob](bugs/blob-in-tagged-enum-becomes-another-blob.md) | A `Blob` in a newtype variant of an enum with a `tag` reached the other task as a different blob |
+| [blob-in-untagged-enum-becomes-another-variant](bugs/blob-in-untagged-enum-becomes-another-variant.md) | Between tasks, a `Blob` in an untagged enum can arrive as an earlier variant (*open*) |
 | [broken-json-becomes-text](bugs/broken-json-becomes-text.md) | A JSON argument with a typing error reached the task as a string |
 | [build-leaves-cut-off-module](bugs/build-leaves-cut-off-module.md) | `kiln build -o` on a full disk left a cut-off module, which `make` would take for built |
+| [call-into-a-module-runs-a-namesake](bugs/call-into-a-module-runs-a-namesake.md) | `texture::cook(png).module(&blob)` ran another crate's `cook` |
 | [cancel-acknowledged-to-another-attempt](bugs/cancel-acknowledged-to-another-attempt.md) | An attempt could take the acknowledgement of its predecessor's cancel for its own |
+| [cargo-test-leaves-mounts-in-tmp](bugs/cargo-test-leaves-mounts-in-tmp.md) | `cargo test` left copies of mounted trees in the temporary folder |
 | [client-build-hangs-on-folder-lock](bugs/client-build-hangs-on-folder-lock.md) | `flock PROJECT kiln build PROJECT` waited for ever, and said nothing |
 | [client-connection-limit-deadlock](bugs/client-connection-limit-deadlock.md) | Past a user's limit on connections, commands blocked each other and reported no quorum |
 | [client-exec-ignores-signals](bugs/client-exec-ignores-signals.md) | `kiln exec` ignored Ctrl-C and SIGTERM while it waited for its input or wrote its output |
@@ -147,6 +153,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [clients-resolver-1-turns-features-on](bugs/clients-resolver-1-turns-features-on.md) | Under Cargo's first resolver, a task crate ran with default features that had been turned off |
 | [clients-test-host-limits-differ](bugs/clients-test-host-limits-differ.md) | `cargo test` failed tasks that a cluster runs, and passed tasks that a cluster fails |
 | [collected-garbage-is-forgiven-again](bugs/collected-garbage-is-forgiven-again.md) | Garbage that was no longer charged was still taken off a user's usage |
+| [commands-fail-on-non-blocking-pipes](bugs/commands-fail-on-non-blocking-pipes.md) | `kiln exec` and `kiln put -` failed on a pipe that was non-blocking |
 | [compactor-trusts-an-overpruned-copy](bugs/compactor-trusts-an-overpruned-copy.md) | Compaction deleted a pinned upload from every node, on the word of a copy that lacked it |
 | [copied-node-votes-twice-and-loses-jobs](bugs/copied-node-votes-twice-and-loses-jobs.md) | A node's folder was copied to a new machine, the old one booted again, and accepted jobs were lost (*partly*) |
 | [copy-loses-executable-only-on-cluster](bugs/copy-loses-executable-only-on-cluster.md) | `cargo test` kept a copied script executable, and let a task catch a panic |
@@ -155,8 +162,10 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [core-ledger-outgrows-its-disk](bugs/core-ledger-outgrows-its-disk.md) | Two builds within every limit filled the ledger's disk, and stopped their shard |
 | [core-moved-nodes-data-called-lost](bugs/core-moved-nodes-data-called-lost.md) | After nodes restarted at each other's addresses, jobs failed with "every copy is lost" |
 | [core-rotten-module-poisons-reuse](bugs/core-rotten-module-poisons-reuse.md) | One bit that rotted in a loaded module's file made tasks succeed with wrong results |
+| [critical-path-understates-a-parent](bugs/critical-path-understates-a-parent.md) | A critical path understated the computing of a parent that had waited for a slot (*partly*) |
 | [cut-link-stops-submits-once-contacts-are-replaced](bugs/cut-link-stops-submits-once-contacts-are-replaced.md) | One cut link stopped submits, once the contacts that the nodes began with had been retired |
 | [dotdot-mount-overwrites-ignored-file](bugs/dotdot-mount-overwrites-ignored-file.md) | `kiln exec --dir tools/../game` overwrote a file that `.kilnignore` hid, and made a private file readable by all |
+| [drain-miscounts-changing-members](bugs/drain-miscounts-changing-members.md) | While every shard changed members, `drain` let one node too many go |
 | [drain-misses-a-shard-not-yet-joined](bugs/drain-misses-a-shard-not-yet-joined.md) | A node that was drained before it had joined one shard went on to get that shard's tasks |
 | [drain-of-a-hung-disk-never-returns](bugs/drain-of-a-hung-disk-never-returns.md) | `cluster drain` never returned for a node whose disk hung, once one of its packs had been collected |
 | [drain-waits-for-an-overpruned-copy](bugs/drain-waits-for-an-overpruned-copy.md) | `cluster drain` never returned for a node whose copy of a pack had been pruned before the pack came back whole |
@@ -164,6 +173,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [each-read-waits-for-dead-holders](bugs/each-read-waits-for-dead-holders.md) | After a lost input had been stored again, each read of it still waited for its dead holders |
 | [early-failures-fill-a-parents-memory](bugs/early-failures-fill-a-parents-memory.md) | One late child still filled the memory of a parent that joins in order, if the others failed |
 | [eviction-for-another-user-fails-a-quota](bugs/eviction-for-another-user-fails-a-quota.md) | Another user's use of memory made a task that fitted its quota fail with over_quota |
+| [exec-drops-a-variable-that-is-not-utf8](bugs/exec-drops-a-variable-that-is-not-utf8.md) | `kiln exec --env NAME` ran the program without a variable whose value was not UTF-8 |
 | [exec-output-fails-across-mounts](bugs/exec-output-fails-across-mounts.md) | `kiln exec -o` cannot write into a subfolder that is a mount |
 | [exec-overwrites-ignored-file](bugs/exec-overwrites-ignored-file.md) | `kiln exec --dir .::/ -o .` overwrote a file that `.kilnignore` had hidden from the program |
 | [exec-refuses-folder-above](bugs/exec-refuses-folder-above.md) | `kiln exec --dir ../src` failed with a backtrace of the program |
@@ -185,6 +195,8 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [full-nodes-multiply-a-puts-charge](bugs/full-nodes-multiply-a-puts-charge.md) | A put was charged for a copy on each full node that refused it |
 | [gatherer-of-small-blobs-cannot-be-recomputed](bugs/gatherer-of-small-blobs-cannot-be-recomputed.md) | A task that gathered many small blobs into a tree could no longer be computed again |
 | [get-over-quota-says-unknown-object](bugs/get-over-quota-says-unknown-object.md) | `kiln get` called a small inner result unknown if its user was over quota |
+| [go-program-with-dir-dot-uses-wrong-file](bugs/go-program-with-dir-dot-uses-wrong-file.md) | With `kiln exec --dir .`, a Go program that named `.gen/v.js` read and wrote `gen/v.js` |
+| [go-program-without-build-id-writes-into-a-mount](bugs/go-program-without-build-id-writes-into-a-mount.md) | A Go program that was linked with `-buildid=` still wrote `index.js` as `in/dex.js` |
 | [go-program-writes-into-a-mount](bugs/go-program-writes-into-a-mount.md) | With a mount at `/in`, esbuild's `index.js` was written as `in/dex.js` |
 | [guest-crash-called-stack-overflow](bugs/guest-crash-called-stack-overflow.md) | A program's bad pointer was called a stack overflow |
 | [guest-deleted-files-still-count](bugs/guest-deleted-files-still-count.md) | Deleted files still counted against a program's memory |
@@ -204,8 +216,10 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [hashmap-argument-defeats-reuse](bugs/hashmap-argument-defeats-reuse.md) | A cached task that was given a `HashMap` ran again in every job (*partly*) |
 | [host-name-with-ipv6-never-starts](bugs/host-name-with-ipv6-never-starts.md) | A farm that was planned with host names never started, if they also had IPv6 addresses |
 | [hung-disk-is-never-quarantined](bugs/hung-disk-is-never-quarantined.md) | A node whose disk hung was never quarantined, and its tasks hung with it |
+| [interrupted-build-leaves-stale-code](bugs/interrupted-build-leaves-stale-code.md) | After a build was interrupted, the next could keep the code of a folder that had been replaced |
+| [interrupted-remove-cannot-be-finished](bugs/interrupted-remove-cannot-be-finished.md) | A `cluster remove` that was interrupted near its end could never be finished |
 | [joined-small-blobs-fail-a-parents-log](bugs/joined-small-blobs-fail-a-parents-log.md) | A task that held many small blobs failed with `over_quota` for a log of 6 KB |
-| [joint-swap-cannot-be-forced](bugs/joint-swap-cannot-be-forced.md) | A shard that loses its newcomer and one other voter during a drain cannot be forced to recover (*open*) |
+| [joint-swap-cannot-be-forced](bugs/joint-swap-cannot-be-forced.md) | A shard that loses its newcomer and one other voter during a drain cannot be forced to recover |
 | [k1-stalled-commit](bugs/k1-stalled-commit.md) | A job was accepted after its argument had been collected |
 | [k10-innocent-beside-killer](bugs/k10-innocent-beside-killer.md) | An innocent task was failed with `kills_nodes` beside a killer on its only node |
 | [k10-only-node-crashes-task-blamed](bugs/k10-only-node-crashes-task-blamed.md) | A task that only slept failed with `kills_nodes` when the cluster's only node kept crashing (*partly*) |
@@ -218,14 +232,17 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [k16-three-replicas-for-life](bugs/k16-three-replicas-for-life.md) | A farm that grew from three machines kept three replicas, and stopped if one restarted while another was away |
 | [k17-lost-archive-stops-collection](bugs/k17-lost-archive-stops-collection.md) | While one finished job's record is lost, no garbage is collected on any node |
 | [k18-guest-preempted-with-the-lock](bugs/k18-guest-preempted-with-the-lock.md) | A guest's thread that is preempted with the worker's lock can cost its node a lease (*partly*) |
+| [k19-failures-without-a-cause](bugs/k19-failures-without-a-cause.md) | Four failures whose causes were never found (*open*) |
 | [k2-dropped-log](bugs/k2-dropped-log.md) | An accepted attempt's log was dropped if it could not be stored at once (*partly*) |
 | [k20-large-task-starves](bugs/k20-large-task-starves.md) | A task that needed most of a node's memory never ran while another user kept submitting small ones |
 | [k21-submits-wait-behind-joins](bugs/k21-submits-wait-behind-joins.md) | Past 16,384 live jobs, a client's submits and cancels waited behind its joins |
+| [k22-collectors-memory-has-no-bound](bugs/k22-collectors-memory-has-no-bound.md) | The collector's memory has no bound (*open*) |
 | [k22-native-stacks-pass-node-memory](bugs/k22-native-stacks-pass-node-memory.md) | Guests that recursed deeply and then waited took a node far past its memory |
 | [k23-leader-runs-out-of-descriptors](bugs/k23-leader-runs-out-of-descriptors.md) | A leader of 6,000 nodes held 19,000 of its 20,000 descriptors |
 | [k24-revoked-credentials-served](bugs/k24-revoked-credentials-served.md) | A shard that was away during a revocation served the revoked user or operator while shard 0 was down (*partly*) |
 | [k24-used-token-works-again](bugs/k24-used-token-works-again.md) | A used token worked again after shard 0's disks were restored from a backup (*partly*) |
 | [k25-wasi-call-trusts-wasmtime](bugs/k25-wasi-call-trusts-wasmtime.md) | The `wasi` call was sound only while Wasmtime did not copy a list (*partly*) |
+| [k26-flood-from-many-nodes](bugs/k26-flood-from-many-nodes.md) | One user delays everyone by flooding a shard's log from many nodes (*open*) |
 | [k27-huge-job-stalls-a-leader](bugs/k27-huge-job-stalls-a-leader.md) | One user's huge job stalls a leader (*open*) |
 | [k28-bursts-hide-long-tasks](bugs/k28-bursts-hide-long-tasks.md) | A user's bursts of short tasks hid up to half of their long ones from fair shares (*partly*) |
 | [k29-pin-others-first-beats-quota](bugs/k29-pin-others-first-beats-quota.md) | A user kept nearly twice their quota by pinning another's data first (*partly*) |
@@ -234,13 +251,14 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [k31-node-that-comes-back-stops-late](bugs/k31-node-that-comes-back-stops-late.md) | A node that missed a probe and came straight back had 10 s to stop, not 2 |
 | [k32-task-ends-before-its-descendants](bugs/k32-task-ends-before-its-descendants.md) | In a large job, a cancelled task ended before its descendants, and its cancel waited for other sweeps |
 | [k33-slow-acknowledgements](bugs/k33-slow-acknowledgements.md) | One silent machine held up every cancel in its shard (*partly*) |
+| [k34-deadlines-on-busy-machines](bugs/k34-deadlines-on-busy-machines.md) | Deadlines were missed on busy machines (*open*) |
 | [k35-half-connected-node-not-named](bugs/k35-half-connected-node-not-named.md) | A node that could not reach half of the others was not named |
 | [k35-one-cut-link-quarantines-both](bugs/k35-one-cut-link-quarantines-both.md) | One broken link put both of its ends in quarantine |
 | [k36-archived-result-misses](bugs/k36-archived-result-misses.md) | A cached result missed for five periods after it was archived |
 | [k36-drain-drops-archived-results](bugs/k36-drain-drops-archived-results.md) | A drain threw away the cached results that its nodes had archived |
 | [k36-equal-tasks-rerun-after-stall](bugs/k36-equal-tasks-rerun-after-stall.md) | Equal cached tasks ran twice if a leader stalled for under a second (*partly*) |
 | [k36-pruned-upload-misses](bugs/k36-pruned-upload-misses.md) | A cached result that was a file of its input missed once that upload had gone (*partly*) |
-| [k37-reuse-passes-its-budget](bugs/k37-reuse-passes-its-budget.md) | The folder of reusable results grew past `reuse_bytes` |
+| [k37-reuse-passes-its-budget](bugs/k37-reuse-passes-its-budget.md) | The folder of reusable results grew past `reuse_bytes` (*partly*) |
 | [k39-simulations-limit-for-jobs](bugs/k39-simulations-limit-for-jobs.md) | The simulation gave jobs 400 s to end, where it had given them 90 (*partly*) |
 | [k4-outputs-not-fsynced](bugs/k4-outputs-not-fsynced.md) | `kiln run` fsynced no folder, so a power loss after it succeeded could leave old or mixed outputs |
 | [k40-eased-checks](bugs/k40-eased-checks.md) | Five checks were weaker than their promises, and the fault harness lacked the faults that lost data (*partly*) |
@@ -251,10 +269,13 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [k7-superseded-attempts-record](bugs/k7-superseded-attempts-record.md) | A superseded attempt left a record of what it had read |
 | [k8-nans-after-upgrade](bugs/k8-nans-after-upgrade.md) | K8: after an upgrade of Wasmtime, a reused result's NaNs could differ from a new run's |
 | [k9-unversioned-frames](bugs/k9-unversioned-frames.md) | A change to openraft's types, or to a frame that is written by hand, needed no new version |
+| [key-finds-a-job-with-other-flags](bugs/key-finds-a-job-with-other-flags.md) | `--key K --no-cache` gave the result of a job that reused results, and an empty key was a key |
 | [large-task-over-a-minute-starves](bugs/large-task-over-a-minute-starves.md) | A large task that takes over a minute was evicted after a minute of every turn |
 | [late-child-fills-its-parents-memory](bugs/late-child-fills-its-parents-memory.md) | One late child made a parent that joins its children in order fail with `memory_limit` |
 | [late-drain-undoes-undrain](bugs/late-drain-undoes-undrain.md) | A late copy of a drain or an undrain could undo a later one |
 | [late-keyed-submit-starts-a-second-job](bugs/late-keyed-submit-starts-a-second-job.md) | A late copy of a submit with a key started a second job, once the first had been deleted |
+| [leader-that-loses-large-packets-stops-its-shard](bugs/leader-that-loses-large-packets-stops-its-shard.md) | A leader whose link loses only full-sized packets, as with a wrong MTU, is never replaced (*open*) |
+| [leader-that-takes-no-new-connections-locks-users-out](bugs/leader-that-takes-no-new-connections-locks-users-out.md) | A leader whose port takes no new connections goes on leading, and users' commands fail (*open*) |
 | [ledger-equal-siblings-shift](bugs/ledger-equal-siblings-shift.md) | A restarted parent was reattached to the wrong ones of several equal children |
 | [ledger-key-refused-after-a-day](bugs/ledger-key-refused-after-a-day.md) | After a day, repeating a submit with its key was refused, although the job was still kept |
 | [ledger-recomputation-behind-readers](bugs/ledger-recomputation-behind-readers.md) | A lost result was not computed again while its readers filled the slots |
@@ -283,22 +304,27 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [local-shared-target-dir](bugs/local-shared-target-dir.md) | Two checkouts that shared `build.target-dir` ran each other's code |
 | [local-signal-tears-outputs](bugs/local-signal-tears-outputs.md) | A signal while `kiln run` moved its outputs into place deleted the old ones and the new ones |
 | [logs-of-a-running-task-stop-short](bugs/logs-of-a-running-task-stop-short.md) | `kiln logs` printed only the start of a running task's log, and exited 0 |
+| [lost-fourth-replica-on-a-bad-disk-is-never-given-up](bugs/lost-fourth-replica-on-a-bad-disk-is-never-given-up.md) | A fourth replica that was lost on a disk that could not be written was never given up |
 | [machine-error-reused](bugs/machine-error-reused.md) | A machine's error could become part of a reused result |
 | [macro-task-error-is-success](bugs/macro-task-error-is-success.md) | A task that `macro_rules!` declared succeeded when it returned an error |
 | [memory-turns-keep-out-small-jobs](bugs/memory-turns-keep-out-small-jobs.md) | A greedy user's turns at memory kept out another user's small jobs (*partly*) |
 | [missing-blob-becomes-text](bugs/missing-blob-becomes-text.md) | A handle that the cluster lacked reached a task as text, and the job succeeded |
 | [mount-at-refuses-empty-folder](bugs/mount-at-refuses-empty-folder.md) | `mount_at` refused an empty folder of a mounted tree |
 | [nan-text-becomes-null](bugs/nan-text-becomes-null.md) | The text `"NaN"` in one argument became null, if another had `"inf"` in a tagged enum |
+| [nested-mount-overwrites-ignored-file](bugs/nested-mount-overwrites-ignored-file.md) | With one mount inside another, `kiln exec -o .` overwrote a file that `.kilnignore` hid |
 | [nested-recomputations-stall-for-minutes](bugs/nested-recomputations-stall-for-minutes.md) | Nested recomputations that read each other's packs stood still for a minute at a time |
 | [new-replica-votes-with-the-old-twin](bugs/new-replica-votes-with-the-old-twin.md) | A new replica knew no claims, led with an old twin of a moved node, and joined jobs were lost |
+| [node-cut-from-a-leader-gets-no-work](bugs/node-cut-from-a-leader-gets-no-work.md) | A shard's jobs wait for a node that is cut from that shard's leader (*open*) |
 | [node-never-finds-farm-although-dns-contacts-moved](bugs/node-never-finds-farm-although-dns-contacts-moved.md) | A node that missed the replacement of the first machines never found the farm again |
+| [node-that-loses-large-packets-keeps-its-task](bugs/node-that-loses-large-packets-keeps-its-task.md) | A node whose link to a leader lost only large packets kept its task for ever |
 | [number-picks-another-variant-when-nested](bugs/number-picks-another-variant-when-nested.md) | A number given as the tag of a flattened or nested enum still picked another variant |
 | [number-picks-another-variant](bugs/number-picks-another-variant.md) | `kiln run . TASK 2` gave an enum the variant called `3` |
+| [old-disk-after-drain-loses-jobs](bugs/old-disk-after-drain-loses-jobs.md) | One old disk lost every job since a drain, if a shard of three had drained a replica while another was down (*partly*) |
 | [old-disk-after-split-growth-loses-jobs](bugs/old-disk-after-split-growth-loses-jobs.md) | One old disk and a pause lost joined jobs, if the farm was split while it added a fourth replica |
 | [old-disk-after-unjoint-change-loses-jobs](bugs/old-disk-after-unjoint-change-loses-jobs.md) | One old disk lost accepted jobs, after a shard of four had changed its voters with two of them away |
 | [old-disk-prunes-a-pinned-upload](bugs/old-disk-prunes-a-pinned-upload.md) | One node that came back on an old disk made every node delete most of a pinned upload |
 | [old-job-restored-for-ever](bugs/old-job-restored-for-ever.md) | In a job over five days old, a second loss of one result would restart its reader without end |
-| [old-twin-stops-a-degraded-shard](bugs/old-twin-stops-a-degraded-shard.md) | An old machine that boots while another replica is away stops the shard (*open*) |
+| [old-twin-stops-a-degraded-shard](bugs/old-twin-stops-a-degraded-shard.md) | An old machine that boots while another replica is away stops the shard |
 | [older-file-during-build-stays-stale](bugs/older-file-during-build-stays-stale.md) | If an older file replaced a source during a build, every later build gave the code that was gone |
 | [one-file-is-charged-as-its-folder](bugs/one-file-is-charged-as-its-folder.md) | A job that returned one large file of a folder was charged for the whole folder |
 | [one-full-disk-stops-expiry](bugs/one-full-disk-stops-expiry.md) | On three machines, one full disk kept every finished job in the ledger |
@@ -328,9 +354,12 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [others-work-fails-a-large-job](bugs/others-work-fails-a-large-job.md) | An accepted job failed when other users filled the ledger's room, and that room was a sixteenth of the free space (*partly*) |
 | [output-with-mark-is-fetched-once](bugs/output-with-mark-is-fetched-once.md) | An output that held a file called `.kiln-outputs` could be written only once |
 | [overdue-task-returns-to-refusing-node](bugs/overdue-task-returns-to-refusing-node.md) | An overdue task could be sent again and again to a node that kept handing it back |
+| [overpruned-copy-counts-for-a-result](bugs/overpruned-copy-counts-for-a-result.md) | A result was accepted with one whole copy, and one that lacked its records |
 | [parents-turns-evict-a-child-for-ever](bugs/parents-turns-evict-a-child-for-ever.md) | A parent's turns at memory evicted its child for ever (*partly*) |
 | [parked-parent-that-cancels-blamed](bugs/parked-parent-that-cancels-blamed.md) | A parent that cancelled one child in each attempt failed after ten parkings, although its other children were ending |
 | [plan-overwrites-the-authority](bugs/plan-overwrites-the-authority.md) | `cluster plan` replaced the authority's key in a folder that lacked only `cluster.json` |
+| [polled-stream-of-tasks-never-ends](bugs/polled-stream-of-tasks-never-ends.md) | A parent that polls a `FuturesUnordered` in a loop with no `.await` never sees its children end (*open*) |
+| [printed-handle-in-a-tree-not-gettable](bugs/printed-handle-in-a-tree-not-gettable.md) | `kiln get` does not find the handle that a task printed for a file inside a tree (*open*) |
 | [printed-map-loses-an-entry](bugs/printed-map-loses-an-entry.md) | A printed result lost an entry of a map whose keys print alike |
 | [rebooting-machine-fails-task](bugs/rebooting-machine-fails-task.md) | A machine that kept rebooting could fail a task on each of its nodes in turn |
 | [recalls-wait-behind-siblings](bugs/recalls-wait-behind-siblings.md) | A parent took half a minute to join children that had all ended |
@@ -345,9 +374,11 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [record-unpinned-pin-returns](bugs/record-unpinned-pin-returns.md) | A pin that had been removed came back when a cut healed |
 | [reinstated-task-evicts-the-one-its-job-needs](bugs/reinstated-task-evicts-the-one-its-job-needs.md) | An endless task that had lost its node evicted the sibling that its job waited for, for good |
 | [rejected-packets-count-as-crashes](bugs/rejected-packets-count-as-crashes.md) | A firewall that rejected a leader's packets ten times failed a task with `kills_nodes` |
+| [renew-replaces-a-symlink](bugs/renew-replaces-a-symlink.md) | `kiln cluster renew FILE` replaced a symlink, and left the credential that it led to |
 | [renew-reports-a-node-it-never-reached](bugs/renew-reports-a-node-it-never-reached.md) | `cluster renew` listed a node that was down, if another had its address |
 | [repeated-spend-charged-twice](bugs/repeated-spend-charged-twice.md) | A task's write was charged twice, and could fail with `over_quota` |
 | [replaced-machine-boots-and-shuts-out-the-new](bugs/replaced-machine-boots-and-shuts-out-the-new.md) | After a replaced machine had booted once more, the node's new process was shut out for good, and said nothing |
+| [replacement-operator-cannot-renew-or-force](bugs/replacement-operator-cannot-renew-or-force.md) | After the documented recovery from a lost operator's credential, `renew` and `force-recover` failed |
 | [replica-on-full-disk-never-replaced](bugs/replica-on-full-disk-never-replaced.md) | A replica whose disk was full was never replaced |
 | [rerun-calls-running-task-cancelled](bugs/rerun-calls-running-task-cancelled.md) | `kiln rerun` told a task that one which it had been given was cancelled, although that was still running |
 | [rest-build-script-misses-older-file](bugs/rest-build-script-misses-older-file.md) | Stale code was built if an older file replaced a watched one before any build had succeeded |
@@ -380,6 +411,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [revclient-older-file-still-runs-stale-code](bugs/revclient-older-file-still-runs-stale-code.md) | After an older file replaced a source, the old code could still run |
 | [revclient-renamed-private-file-becomes-public](bugs/revclient-renamed-private-file-becomes-public.md) | `kiln exec -o` made a private file readable by all if the program renamed it |
 | [revclient-target-dir-ties-module-to-folder](bugs/revclient-target-dir-ties-module-to-folder.md) | With `target-dir` set, generated code built to other bytes in each checkout |
+| [revoke-trusts-a-refused-connection](bugs/revoke-trusts-a-refused-connection.md) | `revoke` took a firewall that rejects connections for a dead node, and succeeded too soon |
 | [revoked-node-vouches-for-itself](bugs/revoked-node-vouches-for-itself.md) | A shard that was paused took a revoked node back, on that node's own word |
 | [revoked-node-writes-the-catalog-by-forwarding](bugs/revoked-node-writes-the-catalog-by-forwarding.md) | A revoked node changed the catalog by way of a node that had no session |
 | [revops-leader-cannot-dial-puts-on-one-machine](bugs/revops-leader-cannot-dial-puts-on-one-machine.md) | A leader that could make no new connections wrote off every other machine, and uploads got all their copies on its own |
@@ -391,19 +423,24 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [run-empties-a-mount-again-and-again](bugs/run-empties-a-mount-again-and-again.md) | `kiln run` moved a mount into its staging folder, and every later run emptied it |
 | [same-bytes-made-older-stay-stale](bugs/same-bytes-made-older-stay-stale.md) | A build gave stale code if an edit got an older time after a build with other flags had seen it |
 | [scatter-parent-cannot-be-recomputed](bugs/scatter-parent-cannot-be-recomputed.md) | A parent that wrote its children's arguments as it spawned them could not be computed again |
+| [scrub-takes-no-descriptors-for-damage](bugs/scrub-takes-no-descriptors-for-damage.md) | A node that had run out of file descriptors called its sound copies damaged |
 | [seal-leaks-into-a-value](bugs/seal-leaks-into-a-value.md) | A task was given the SDK's private bytes in place of a handle's text |
 | [sealed-handle-picks-another-variant](bugs/sealed-handle-picks-another-variant.md) | A task was silently given the wrong variant of an untagged enum |
 | [second-put-writes-a-root-pack](bugs/second-put-writes-a-root-pack.md) | A put of a file of over 2 MiB that is stored already still writes a small pack |
+| [set-of-blobs-defeats-reuse](bugs/set-of-blobs-defeats-reuse.md) | Equal `HashSet<Blob>`s were not reused if the parent had got the blobs in another order |
+| [slow-newcomer-keeps-a-dead-replica-from-being-replaced](bugs/slow-newcomer-keeps-a-dead-replica-from-being-replaced.md) | A replica on a link of under 3 Mbit/s never catches up, and while it is a newcomer no dead replica is replaced (*open*) |
 | [slow-reader-of-logs-loses-lines](bugs/slow-reader-of-logs-loses-lines.md) | `kiln logs / less` on a running job lost lines, and exited 0 |
 | [small-results-fill-the-ledgers-disk](bugs/small-results-fill-the-ledgers-disk.md) | A job with many small results filled the replicas' disks, and stopped its shard |
 | [source-away-for-a-build-stays-stale](bugs/source-away-for-a-build-stays-stale.md) | A build gave stale code if a source was away during another build, and an older folder then took its place |
 | [stale-claim-stops-a-shard](bugs/stale-claim-stops-a-shard.md) | A spare node remembered a leader's old address, and the shard stopped when it went to replace a dead replica |
 | [stale-replica-makes-advice-call-a-shard-lost](bugs/stale-replica-makes-advice-call-a-shard-lost.md) | A replica that was replaced long ago made the advice in an outage say that a lost disk must return |
+| [stalled-put-waits-out-its-timeout](bugs/stalled-put-waits-out-its-timeout.md) | A put whose packs were collected while it was paused waited for its whole timeout before it said so |
 | [starved-shard-serves-the-revoked](bugs/starved-shard-serves-the-revoked.md) | `revoke` took starved nodes for paused ones, and their shard then served the revoked user |
 | [status-healthy-while-a-shard-lacks-a-node](bugs/status-healthy-while-a-shard-lacks-a-node.md) | Status said healthy while one shard could not reach a node, and jobs waited for it |
 | [store-failed-disk-counts-again](bugs/store-failed-disk-counts-again.md) | A writer's report made a copy on a failed disk count again |
 | [store-full-file-system-cannot-prune](bugs/store-full-file-system-cannot-prune.md) | A full file system could never free what was unused in its packs |
 | [store-inner-result-unfetchable](bugs/store-inner-result-unfetchable.md) | A joined inner result could not be fetched |
+| [store-leads](bugs/store-leads.md) | Leads about the store that turned out to need little or no change |
 | [store-module-collected-while-waiting](bugs/store-module-collected-while-waiting.md) | A child that waited for disk space was recorded with a module that had been collected |
 | [store-name-pruned-while-waiting](bugs/store-name-pruned-while-waiting.md) | A job that waited for disk space published what could never be fetched |
 | [store-pin-undone](bugs/store-pin-undone.md) | An earlier try of a `kiln pin` removed the pin that a later try had confirmed |
@@ -412,6 +449,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [store-stale-refusal-deletes-reused](bugs/store-stale-refusal-deletes-reused.md) | Holders deleted a reused result on an old answer from the catalog |
 | [store-torn-pack-stays-for-ever](bugs/store-torn-pack-stays-for-ever.md) | A torn pack that nothing needed kept the cluster degraded for good |
 | [store-unreadable-disk-never-replaced](bugs/store-unreadable-disk-never-replaced.md) | A disk that could not read was healed without end, and its copies were never replaced |
+| [strangers-kilnignore-drops-files](bugs/strangers-kilnignore-drops-files.md) | Any local user could drop files from others' uploads, with a `.kilnignore` in `/tmp` |
 | [suspect-cancels-count-twice](bugs/suspect-cancels-count-twice.md) | One restart failed a job that cancelled 130,000 children, of the 250,000 that it may (*partly*) |
 | [suspect-dead-copy-hides-pinned-one](bugs/suspect-dead-copy-hides-pinned-one.md) | A job failed with "every copy is lost" while its argument was pinned and whole |
 | [suspect-drain-misses-unreported-pack](bugs/suspect-drain-misses-unreported-pack.md) | `drain` and `remove` gave up a pack whose two holders had stopped just after writing it |
@@ -429,6 +467,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [tagged-hashmap-defeats-reuse](bugs/tagged-hashmap-defeats-reuse.md) | A cached task runs again if its argument has a `HashMap` directly inside a tagged enum (*open*) |
 | [test-host-publishes-other-names](bugs/test-host-publishes-other-names.md) | `cargo test` gave a job other outputs than a cluster does |
 | [tree-of-small-blobs-is-charged-twice](bugs/tree-of-small-blobs-is-charged-twice.md) | A tree of many small blobs counts twice against its user's quota |
+| [tree-with-too-long-a-path](bugs/tree-with-too-long-a-path.md) | `Tree::from_paths` made a tree that could never be fetched |
 | [twin-fails-task-for-quota](bugs/twin-fails-task-for-quota.md) | A speculative attempt could fail a task that would have fitted in its quota |
 | [twins-wait-for-each-other-and-fail](bugs/twins-wait-for-each-other-and-fail.md) | A task and its speculative attempt waited for each other's room, and then failed |
 | [two-add-users-share-one-folder](bugs/two-add-users-share-one-folder.md) | Two `add-user` at once with one output folder both succeeded, so one user was handed the other's credential |
@@ -456,6 +495,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [users-two-packs-one-id-hide-object](bugs/users-two-packs-one-id-hide-object.md) | A user hid another's pinned object, by storing two packs under one id |
 | [users-uploads-starve-repair](bugs/users-uploads-starve-repair.md) | One user's uploads kept another's object from being repaired |
 | [valid-arguments-refused](bugs/valid-arguments-refused.md) | `kiln run` refused four kinds of argument that the documents allow (*partly*) |
+| [wait-says-ready-beside-a-replica-that-cannot-catch-up](bugs/wait-says-ready-beside-a-replica-that-cannot-catch-up.md) | `cluster wait` said ready beside a replica that was far behind on a slow link |
 | [why-blames-a-task-that-has-ended](bugs/why-blames-a-task-that-has-ended.md) | `kiln why` said that a task waited for other tasks, when they had ended and it waited for a timer |
 | [woken-task-crawls-behind-a-parent](bugs/woken-task-crawls-behind-a-parent.md) | A task that woke behind a sibling that had once had a child ran at a twentieth of its speed |
 | [wrong-task-is-recomputed](bugs/wrong-task-is-recomputed.md) | The wrong task was run again for a lost result |
