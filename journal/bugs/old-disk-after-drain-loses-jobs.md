@@ -13,5 +13,5 @@ they do not get it within 5 s. In a shard of four or more, the commit of the joi
 
 **Test.** `an_old_disk_loses_nothing_after_one_of_three_is_drained_*` in `crates/consensus/tests/group/replacing.rs`, seen to fail without the fix. The script and its control hold.
 
-**Still open.** By reading: a new leader finishes any change that it finds, since it cannot know that going back is safe. So the gap remains if b dies in the milliseconds before the joint
-membership reaches it, and the leader changes within the next 5 s. No test shows that.
+**Second fix.** A new leader still finished any change that it found. So jobs were lost if b died just before the joint membership reached it, and the leader then changed.
+Every leader now leaves a joint membership by the same rule. The test has two more stages for that, and lost commits without it. This was not shown on real processes, where the moment lasts milliseconds.

@@ -78,6 +78,11 @@ impl MembershipRepair<'_> {
     async fn repair_once(&mut self) -> Result<(), String> {
         let running = &self.leader.running;
         let members = running.metric(|it| it.membership_config.membership().clone());
+        if members.get_joint_config().len() > 1 {
+            let _changing = running.changing.lock().await;
+            let joint_id = running.metric(|it| *it.membership_config.log_id());
+            return self.leave_joint(members.get_joint_config(), joint_id).await;
+        }
         if let Some(change) = self.unfinished_change(&members) {
             let _changing = running.changing.lock().await;
             return self.change(change).await;
@@ -226,15 +231,12 @@ impl MembershipRepair<'_> {
         Ok(())
     }
 
-    /// The change that completes or undoes an interrupted replacement, or else one that records
+    /// The change that removes an interrupted replacement's learner, or else one that records
     /// changed addresses.
     fn unfinished_change(
         &self,
         members: &Membership,
     ) -> Option<ChangeMembers<ReplicaId, RaftMember>> {
-        if let [_, .., voters] = members.get_joint_config().as_slice() {
-            return Some(ChangeMembers::ReplaceAllVoters(voters.clone()));
-        }
         let learners: BTreeSet<_> = members.non_write_voter_ids().collect();
         if !learners.is_empty() {
             return Some(ChangeMembers::RemoveNodes(learners));
@@ -357,15 +359,26 @@ impl MembershipRepair<'_> {
         let mut sets = old.membership().get_joint_config().clone();
         sets.push(voters.clone());
         let nodes = BTreeMap::from_iter(old.membership().nodes().map(|(&id, it)| (id, it.clone())));
-        let joint = Membership::new(sets, nodes).map_err(|error| error.to_string())?;
+        let joint = Membership::new(sets.clone(), nodes).map_err(|error| error.to_string())?;
         let unchanged = Precondition::LastMembershipLogId { last_membership_log_id: *old.log_id() };
         let conditions = [self.still_leading(), unchanged];
         let appended = running.raft.append_membership(joint, EntryPayload::Blank, conditions);
         let joint_id = appended.await.map_err(|error| error.to_string())?.log_id;
-        // Only this leader may undo the change, since no other knows that it has not been finished.
-        let witnessed = self.wait_for_witnesses(&staying, Some(joint_id)).await;
-        let voters = if witnessed.is_ok() { voters } else { old_voters };
-        self.change(ChangeMembers::ReplaceAllVoters(voters)).await.and(witnessed)
+        self.leave_joint(&sets, Some(joint_id)).await
+    }
+
+    /// Goes on to the new voters of a joint membership once it has its witnesses, or else back to the
+    /// old. A leader that finds itself in one may do either: had an earlier leader's step out of it
+    /// committed, this one would hold that too.
+    async fn leave_joint(
+        &self,
+        sets: &[BTreeSet<ReplicaId>],
+        joint_id: Option<LogId>,
+    ) -> Result<(), String> {
+        let [old, .., new] = sets else { return Ok(()) };
+        let witnessed = self.wait_for_witnesses(&(old & new), joint_id).await;
+        let voters = if witnessed.is_ok() { new } else { old };
+        self.change(ChangeMembers::ReplaceAllVoters(voters.clone())).await.and(witnessed)
     }
 
     /// Waits until [enough](has_witnesses) of `staying` hold the log up to `goal`.

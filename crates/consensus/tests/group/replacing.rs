@@ -206,7 +206,8 @@ async fn replicas_do_not_move_to_a_second_machine_where_that_would_not_help() {
 #[tokio::test(start_paused = true)]
 async fn an_old_disk_loses_nothing_after_one_of_three_is_drained_while_another_is_away() {
     // Node 1 dies before the drain, while the newcomer catches up, or before it has stored the change.
-    for stage in 0..3 {
+    // In the last two stages the leader then changes too, to the node that leaves or the one that joins.
+    for stage in 0..5 {
         let mut cluster = Cluster::new(4, 3).await;
         cluster.commit("a").await;
         cluster.settle(&[0, 1, 2], &["a"]).await;
@@ -232,6 +233,12 @@ async fn an_old_disk_loses_nothing_after_one_of_three_is_drained_while_another_i
         cluster.nodes[1].endpoint.heal();
         if stage == 1 {
             cluster.commit("b").await;
+        }
+        if stage > 2 {
+            cluster.commit("b").await;
+            leadership.transfer_to(&[cluster.nodes[stage - 1].info.node.id]).await;
+            let has_changed = |it: &Cluster| it.leadership().is_some_and(|it| it.0 == stage - 1);
+            cluster.until("another leads", has_changed).await;
         }
         sleep(A_WHILE).await;
         assert!(cluster.status(0).unwrap().members.iter().all(|it| !it.is_joining));
