@@ -15,3 +15,4 @@ serving those while it waits, and the thread's other tasks no longer block. The 
 **Still open.** If the lock is held for 8 s, the leader takes the session's main connection for stuck. The start of a suspect's trial still blocks on the lock, and starting any attempt
 takes a few other locks that guests hold briefly. The losses on separate machines and on 6,000 nodes were not run again, so it is not shown that they had this cause.
 `the_start_of_a_suspects_trial_never_waits_for_a_guest_that_has_the_lock`, beside those tests, shows the trial, and is expected to fail. The other cases have no test.
+At a load of about 100, `a_flood_of_submissions_costs_no_lease` once lost a healthy node as silent. It passed at 50, and the cause is not known.

@@ -12,4 +12,5 @@ A `pin` is unchanged. It holds its object when it finds it, so it too must be pa
 may be one that repair is replacing. That was not reproduced, and stays among the leads.
 
 **Test.** `a_put_that_stalls_until_its_packs_are_collected_fails_at_once_and_blames_no_node` in `crates/store/tests/store/retention.rs`. It had a patience of 2 s, and now has 90 s, of which
-it may use 60. It failed without the fix.
+it may use 20. It failed without the fix.
+It no longer reaches the same verdict at the deadline, which remains for holders that do not answer.

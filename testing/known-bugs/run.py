@@ -40,7 +40,7 @@ def show(script, kiln, flags):
         except subprocess.TimeoutExpired:
             child.kill()
         return UNCLEAR, f"no answer in {LIMIT_S} s"
-    has_crashed = child.returncode and "Traceback (most recent call last)" in output
+    has_crashed = child.returncode and ("Traceback (most recent call last)" in output or output.startswith("unshare:"))
     verdict = UNCLEAR if has_crashed else {0: HELD, 1: SHOWN}.get(child.returncode, UNCLEAR)
     return verdict, (output.strip().splitlines() or ["it printed nothing"])[-1]
 
