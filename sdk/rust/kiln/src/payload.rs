@@ -5,7 +5,7 @@
 //! as one value is being encoded or decoded.
 
 use std::{
-    cell::RefCell,
+    cell::{Cell, RefCell},
     collections::{BTreeMap, BTreeSet},
     hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
 };
@@ -76,6 +76,8 @@ thread_local! {
     static OUTGOING: RefCell<Option<Outgoing>> = const { RefCell::new(None) };
     /// The handles that came with the value that is being decoded.
     static INCOMING: RefCell<Option<BTreeSet<Handle>>> = const { RefCell::new(None) };
+    /// How often a `Blob`, `Tree` or `Task` has taken one of them.
+    static TAKEN: Cell<u64> = const { Cell::new(0) };
     static LENT: RefCell<Lent> = RefCell::default();
 }
 
@@ -116,14 +118,24 @@ fn lent_as(text: &str) -> Option<Handle> {
     LENT.with_borrow(|lent| lent.texts.get(text).copied())
 }
 
-struct Incoming<'a>(&'a sys::Received);
+struct Incoming<'a> {
+    payload: &'a sys::Received,
+    lends_as_list: bool,
+    /// How many handles the decoder has come to.
+    seen: Cell<u64>,
+    /// Whether it showed one to a type that may not know it for a handle, other than as text.
+    has_lent: Cell<bool>,
+}
 
 impl Receiver for Incoming<'_> {
     fn handle(&self, kind: Kind, index: u32) -> Option<Handle> {
         let handle = match kind {
-            Kind::Task => Handle { kind, id: *self.0.tasks.get(index as usize)? },
-            _ => self.0.objects.get(index as usize).map(|it| object_handle(it.kind, it.id))?,
+            Kind::Task => Handle { kind, id: *self.payload.tasks.get(index as usize)? },
+            _ => {
+                self.payload.objects.get(index as usize).map(|it| object_handle(it.kind, it.id))?
+            }
         };
+        self.seen.set(self.seen.get() + 1);
         (handle.kind == kind).then_some(handle)
     }
 
@@ -133,7 +145,12 @@ impl Receiver for Incoming<'_> {
             lent.handles.insert(handle);
             lent.texts.extend(text.clone().map(|text| (text, handle)));
         });
+        self.has_lent.set(self.has_lent.get() || text.is_none());
         text
+    }
+
+    fn lends_as_list(&self) -> bool {
+        self.lends_as_list
     }
 
     fn max_depth(&self) -> u32 {
@@ -169,13 +186,53 @@ fn with_tables(
     Ok(sys::Sent { value, objects: outgoing.objects.ids, tasks: outgoing.tasks.ids })
 }
 
+const MISTAKEN: &str = "an earlier variant of an untagged enum would take a handle for a struct or a map; put the handle's variant first";
+
 pub(crate) fn decode<T: DeserializeOwned>(payload: &sys::Received) -> Result<T> {
+    let mut first = None;
+    read_and_check(payload, &mut |incoming| {
+        let value = kiln_sdk_value::decode(&payload.value, incoming)?;
+        if first.is_none() {
+            first = Some(value);
+        }
+        Ok(())
+    })?;
+    Ok(first.expect("it was decoded"))
+}
+
+/// It hides the value's type, so that a module has only one copy of its callers.
+type Decode<'a> = dyn FnMut(&Incoming) -> Result<(), kiln_sdk_value::Error> + 'a;
+
+/// To Serde a handle is a map, so an untagged enum may give it to a struct of optional fields. If one
+/// was left untaken, the value is read again with handles that look like lists. An ignored field or
+/// an untyped value takes those as before, so more are taken only if such a struct stood in the way.
+/// The second value is never used, since it may hold such a list.
+#[inline(never)]
+fn read_and_check(payload: &sys::Received, decode: &mut Decode) -> Result<()> {
+    let (outcome, taken, may_have_lost) = read(payload, false, decode);
+    outcome.map_err(Error::msg)?;
+    if may_have_lost && read(payload, true, decode).1 > taken {
+        return Err(Error::msg(MISTAKEN));
+    }
+    Ok(())
+}
+
+/// Gives the outcome, how many handles were taken, and whether one that was shown as a map may be left.
+fn read(
+    payload: &sys::Received,
+    lends_as_list: bool,
+    decode: &mut Decode,
+) -> (Result<(), kiln_sdk_value::Error>, u64, bool) {
     let objects = payload.objects.iter().map(|it| object_handle(it.kind, it.id));
     let tasks = payload.tasks.iter().map(|&id| Handle { kind: Kind::Task, id });
     let outer = INCOMING.replace(Some(objects.chain(tasks).collect()));
-    let value = kiln_sdk_value::decode(&payload.value, &Incoming(payload));
+    let outer_taken = TAKEN.replace(0);
+    let incoming =
+        Incoming { payload, lends_as_list, seen: Cell::new(0), has_lent: Cell::new(false) };
+    let outcome = decode(&incoming);
     INCOMING.set(outer);
-    value.map_err(Error::msg)
+    let taken = TAKEN.replace(outer_taken);
+    (outcome, taken, incoming.has_lent.get() && taken < incoming.seen.get())
 }
 
 fn mention<S: Serializer>(handle: Handle, serializer: S) -> Result<S::Ok, S::Error> {
@@ -212,6 +269,7 @@ fn resolve<'de, D: Deserializer<'de>>(
     INCOMING.with_borrow(|incoming| {
         let incoming = incoming.as_ref().ok_or_else(|| D::Error::custom(OUTSIDE))?;
         let handle = handle.filter(|it| it.kind == kind && incoming.contains(it));
+        TAKEN.set(TAKEN.get() + u64::from(handle.is_some()));
         handle.map(|it| it.id).ok_or_else(wrong)
     })
 }
@@ -305,10 +363,14 @@ mod tests {
     }
 
     /// What the receiver would decode, if its ids were the sender's. Every object is a blob.
-    fn arrived<T: DeserializeOwned>(sent: sys::Sent) -> T {
+    fn received<T: DeserializeOwned>(sent: sys::Sent) -> Result<T> {
         let blob = |id| sys::Object { id, kind: sys::Kind::Blob };
         let objects = sent.objects.into_iter().map(blob).collect();
-        decode(&sys::Received { value: sent.value, objects, tasks: sent.tasks }).unwrap()
+        decode(&sys::Received { value: sent.value, objects, tasks: sent.tasks })
+    }
+
+    fn arrived<T: DeserializeOwned>(sent: sys::Sent) -> T {
+        received(sent).unwrap()
     }
 
     #[test]
@@ -350,18 +412,83 @@ mod tests {
         assert_eq!(encode(&Tagged::Named { file }).unwrap().objects, [7]);
     }
 
+    #[derive(Serialize, Deserialize, Debug, PartialEq)]
+    struct Options {
+        level: Option<u32>,
+    }
+
+    #[derive(Serialize, Deserialize, Debug, PartialEq)]
+    #[serde(untagged)]
+    enum Either<A, B> {
+        First(A),
+        Second(B),
+    }
+
+    #[derive(Serialize, Deserialize, Debug, PartialEq)]
+    struct Field<T> {
+        file: T,
+    }
+
+    #[test]
+    fn a_handle_in_an_untagged_enum_is_not_taken_for_a_struct_of_optional_fields() {
+        fn refused<T: DeserializeOwned>(value: impl Serialize) {
+            let error = received::<T>(encode(&value).unwrap()).err().expect("another variant");
+            assert_eq!(error.to_string(), MISTAKEN);
+        }
+        type Config = Either<Options, Blob>;
+        let file = Blob::from_raw(7);
+        refused::<Config>(file);
+        refused::<Either<BTreeMap<String, u32>, Blob>>(file);
+        refused::<Either<Options, Either<String, Blob>>>(file);
+        refused::<(Blob, serde_json::Value, Option<Config>)>((file, file, file));
+        refused::<Vec<Field<Config>>>([Field { file }]);
+    }
+
     /// An open bug: see `journal/bugs/blob-in-untagged-enum-becomes-another-variant.md`.
     #[test]
     #[should_panic = "it became another variant"]
-    fn a_handle_in_an_untagged_enum_is_not_taken_for_a_struct_of_optional_fields() {
-        #[derive(Serialize, Deserialize)]
-        #[serde(untagged)]
-        enum Config {
-            Inline { level: Option<u32> },
-            File(Blob),
+    fn a_mistaken_handle_is_noticed_beside_one_that_was_taken_twice() {
+        type Twice = Either<(Blob, String), (Blob, u32)>;
+        let file = Blob::from_raw(7);
+        let value = received::<(Twice, Either<Options, Blob>)>(encode(&((file, 1), file)).unwrap());
+        assert!(!matches!(value, Ok((_, Either::First(_)))), "it became another variant");
+    }
+
+    #[test]
+    fn a_handle_that_is_buffered_ignored_or_untyped_is_not_refused() {
+        use serde_json::Value;
+        #[derive(Serialize, Deserialize, Debug, PartialEq)]
+        #[serde(tag = "kind")]
+        enum Tagged<T> {
+            Named { file: T },
         }
-        let config = arrived(encode(&Config::File(Blob::from_raw(7))).unwrap());
-        assert!(matches!(config, Config::File(_)), "it became another variant");
+        #[derive(Serialize, Deserialize, Debug, PartialEq)]
+        struct Flat<T> {
+            #[serde(flatten)]
+            inner: T,
+        }
+        fn same<T: Serialize + DeserializeOwned + PartialEq + std::fmt::Debug>(value: T) {
+            assert_eq!(arrived::<T>(encode(&value).unwrap()), value);
+        }
+        crate::testing::run(async {
+            let file = Blob::from_bytes(b"a").unwrap();
+            let untyped = || arrived::<Value>(encode(&file).unwrap());
+            same((untyped(), Either::<Blob, Options>::First(file)));
+            same((untyped(), Either::<String, Blob>::Second(file)));
+            same((untyped(), Either::<Options, Blob>::First(Options { level: None })));
+            same((untyped(), Tagged::Named { file }, Flat { inner: Field { file: Some(file) } }));
+            same((Tagged::Named { file: untyped() }, Flat { inner: Field { file: untyped() } }));
+            same(Either::<Field<Value>, Field<Blob>>::First(Field { file: untyped() }));
+            same(Either::<Blob, Value>::Second(Value::Array(vec![untyped()])));
+            let sent = || encode(&Field { file }).unwrap();
+            arrived::<Options>(sent());
+            arrived::<Flat<Options>>(sent());
+            arrived::<Either<Blob, Options>>(sent());
+            arrived::<Field<BTreeMap<String, Value>>>(sent());
+            let value = [&b"\x81\xa5$blob\xcf"[..], &[0; 8]].concat();
+            let typed_in = sys::Sent { value, objects: vec![file.id()], tasks: vec![] };
+            assert_eq!(arrived::<Either<Options, Blob>>(typed_in), Either::Second(file));
+        });
     }
 
     #[test]

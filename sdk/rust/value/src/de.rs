@@ -9,7 +9,11 @@ use serde::{
     de::{self, DeserializeSeed, Visitor, value::MapDeserializer},
 };
 
-use crate::{Error, Handle, INT, Kind, MAP, Result, SOME, handle::WANTS_HANDLE, inside};
+use crate::{
+    Error, Handle, INT, Kind, MAP, Result, SOME,
+    handle::{AsList, WANTS_HANDLE},
+    inside,
+};
 
 /// Has the tables of handles that came beside an encoded value.
 pub trait Receiver {
@@ -19,6 +23,11 @@ pub trait Receiver {
     /// A value that is not known to be a handle is about to take `handle`, and may keep it. Returns
     /// the text to give it instead, if any. `may_be_text` is whether the sender had it as text.
     fn lend(&self, handle: Handle, may_be_text: bool) -> Option<String>;
+
+    /// Whether a handle that is not lent as text looks like a list, and not like a map.
+    fn lends_as_list(&self) -> bool {
+        false
+    }
 
     /// How deeply a value may be nested. Decoding recurses, and the sender chooses the depth.
     fn max_depth(&self) -> u32;
@@ -239,6 +248,9 @@ impl<'de> Deserializer<'de> for &mut Decoder<'de, '_> {
             Token::Some => self.nested(|decoder| visitor.visit_some(decoder)),
             Token::Array(count) => self.items(count, |items| visitor.visit_seq(items)),
             Token::Map(count) => self.items(count, |items| visitor.visit_map(items)),
+            Token::Handle(handle) if self.receiver.lends_as_list() => {
+                visitor.visit_seq(AsList::new(handle))
+            }
             Token::Handle(handle) => visit_handle(handle, visitor),
         }
     }

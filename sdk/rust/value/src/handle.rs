@@ -7,7 +7,9 @@ use std::fmt;
 
 use serde::{
     Deserialize, Deserializer, Serialize, Serializer,
-    de::{Error as _, MapAccess, Visitor},
+    de::{
+        DeserializeSeed, Error as _, IgnoredAny, IntoDeserializer, MapAccess, SeqAccess, Visitor,
+    },
     ser::SerializeMap,
 };
 
@@ -54,6 +56,34 @@ impl Serialize for Handle {
     }
 }
 
+/// A handle as a list of its key and its id, repeated so that no struct, tuple or typed list takes it.
+pub(crate) struct AsList {
+    handle: Handle,
+    left: u32,
+}
+
+impl AsList {
+    pub(crate) fn new(handle: Handle) -> Self {
+        Self { handle, left: 16 }
+    }
+}
+
+impl<'de> SeqAccess<'de> for AsList {
+    type Error = crate::Error;
+
+    fn next_element_seed<T: DeserializeSeed<'de>>(
+        &mut self,
+        seed: T,
+    ) -> crate::Result<Option<T::Value>> {
+        let Some(left) = self.left.checked_sub(1) else { return Ok(None) };
+        self.left = left;
+        match left % 2 {
+            1 => seed.deserialize(self.handle.kind.id_key().into_deserializer()).map(Some),
+            _ => seed.deserialize(self.handle.id.into_deserializer()).map(Some),
+        }
+    }
+}
+
 /// What is found where a handle is expected.
 pub enum Mention {
     /// A handle.
@@ -86,9 +116,18 @@ impl<'de> Visitor<'de> for MentionVisitor {
     }
 
     fn visit_map<A: MapAccess<'de>>(self, mut map: A) -> Result<Mention, A::Error> {
-        let handle = map.next_entry::<String, u32>()?.and_then(|(key, id)| {
-            Some(Handle { kind: Kind::ALL.into_iter().find(|it| it.id_key() == key)?, id })
-        });
-        handle.map(Mention::Handle).ok_or_else(|| A::Error::custom("expected a handle"))
+        named(map.next_entry()?).ok_or_else(|| A::Error::custom("expected a handle"))
     }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut list: A) -> Result<Mention, A::Error> {
+        let entry = list.next_element()?.zip(list.next_element()?);
+        while list.next_element::<IgnoredAny>()?.is_some() {}
+        named(entry).ok_or_else(|| A::Error::custom("expected a handle"))
+    }
+}
+
+fn named(entry: Option<(String, u32)>) -> Option<Mention> {
+    let (key, id) = entry?;
+    let kind = Kind::ALL.into_iter().find(|it| it.id_key() == key)?;
+    Some(Mention::Handle(Handle { kind, id }))
 }
