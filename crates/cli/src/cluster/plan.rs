@@ -88,6 +88,10 @@ pub fn write(
     let shards = shape.shards.unwrap_or(layout::default_shards(nodes.len()));
     let machines = Vec::from_iter(nodes.iter().map(|node| &*node.machine));
     let replica_count = shape.replicas.unwrap_or(layout::default_replicas(&machines));
+    ensure!(
+        usize::from(replica_count) <= nodes.len().max(3),
+        "{replica_count} replicas need as many nodes; name more, or leave --replicas out"
+    );
     let replicas = layout::replicas(&machines, shards, replica_count);
     let (initial_members, others): (Vec<_>, Vec<_>) =
         (0..nodes.len()).partition(|node| replicas.iter().any(|shard| shard.contains(node)));

@@ -130,6 +130,13 @@ fn a_remove_that_ended_before_it_changed_the_folder_can_be_run_again() {
 }
 
 #[test]
+fn more_replicas_than_nodes_are_refused() {
+    let cluster = Cluster::unmade();
+    let said = cluster.kiln(&words("cluster up --nodes 3 --replicas 4")).fails("other");
+    assert!(text(&said["error"]["message"]).contains("4 replicas need as many nodes"));
+}
+
+#[test]
 fn up_on_a_copy_of_a_running_cluster_starts_nothing() {
     let (cluster, copy) = (Cluster::start(), Cluster::unmade());
     cluster.kiln(&["cluster", "down"]).ok();

@@ -129,10 +129,11 @@ impl ProbeRound {
             match calls.next().await {
                 None => break,
                 Some((node, Ok(mut report))) if report.from.node == node => {
-                    if report
-                        .disk_state
-                        .progress()
-                        .is_some_and(|it| claims.is_displaced(it.id, &report.from))
+                    // A removed replica hears no claims, so it may take the leader for a twin. But a
+                    // quorum has confirmed whoever says that it is removed.
+                    let is_displaced =
+                        |it: &ReplicaProgress| claims.is_displaced(it.id, &report.from);
+                    if !report.is_removed && report.disk_state.progress().is_some_and(is_displaced)
                     {
                         continue;
                     }
@@ -243,11 +244,16 @@ impl ProbeRound {
 
     /// The claims of the voters with which this replica must agree. Two majorities of an odd number
     /// may have only a pair of twins in common, and those of an even number always have another voter.
-    fn binding_claims(&self) -> impl Iterator<Item = &ClaimList> {
+    /// Only claims about their fellow voters count, since nothing renews those about a former member.
+    fn binding_claims(&self) -> impl Iterator<Item = ClaimList> {
         let newest = self.replicas().max_by_key(|it| it.last);
         let sets = newest.into_iter().flat_map(|it| it.members.get_joint_config());
-        let voters = sets.filter(|voters| may_be_silent(voters.len()) == 0).flatten();
-        voters.filter_map(|id| self.claims.get(id))
+        sets.filter(|voters| may_be_silent(voters.len()) == 0).flat_map(|voters| {
+            voters.iter().filter_map(|id| self.claims.get(id)).cloned().map(|mut claims| {
+                claims.retain(|_, (id, _)| voters.contains(id));
+                claims
+            })
+        })
     }
 
     fn disk_state(&self, member: &RaftMember) -> Option<&DiskState> {
@@ -388,7 +394,7 @@ pub(crate) async fn search_for_floor(
         // Of two peers that chose differently, at least one sees that in its next round.
         if is_claim {
             handle.claims.inherit(&round.addresses, &handle.peers.me);
-        } else if is_starting && round.binding_claims().any(|it| handle.claims.drop_disputed(it)) {
+        } else if is_starting && round.binding_claims().any(|it| handle.claims.drop_disputed(&it)) {
             return FloorSearch::Incomplete(NoFloor::Disputed, floor);
         }
     }

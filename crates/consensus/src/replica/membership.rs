@@ -120,7 +120,7 @@ impl MembershipRepair<'_> {
         if !members.nodes().all(|(&id, _)| self.is_sound(id)) {
             return Ok(());
         }
-        match self.host_of_fourth(&members).filter(|_| Instant::now() >= self.next_fourth) {
+        match self.host_of_addition(&members).filter(|_| Instant::now() >= self.next_fourth) {
             Some(host) => {
                 let added = self.add(&members, None, host).await;
                 added.inspect_err(|_| self.next_fourth = Instant::now() + RETRY_FOURTH_AFTER)
@@ -139,14 +139,23 @@ impl MembershipRepair<'_> {
         self.silence(id, self.began) <= QUORUM_TIMEOUT && !self.failing.contains_key(&id)
     }
 
-    /// Where to add a fourth replica, if the shard should have one and all four would be apart.
-    fn host_of_fourth(&self, members: &Membership) -> Option<RaftMember> {
-        if !self.handle.config.adds_fourth_replica || members.nodes().count() != 3 {
-            return None;
-        }
+    /// Where to add a replica: a third if the shard began on two nodes, or a fourth if it should have
+    /// one and all four would be apart.
+    fn host_of_addition(&self, members: &Membership) -> Option<RaftMember> {
         let machines = BTreeSet::from_iter(members.nodes().map(|(_, it)| self.machine_of(it)));
+        let is_apart = |host: &RaftMember| !machines.contains(&host.machine);
         let mut hosts = self.leader.hosts.lock().clone();
-        hosts.retain(|host| machines.len() == 3 && !machines.contains(&host.machine));
+        match members.nodes().count() {
+            2 => {
+                let must_be_apart = hosts.iter().any(is_apart);
+                hosts.retain(|host| members.nodes().all(|(_, it)| it.node != host.node));
+                hosts.retain(|host| !must_be_apart || is_apart(host));
+            }
+            3 if self.handle.config.adds_fourth_replica && machines.len() == 3 => {
+                hosts.retain(is_apart)
+            }
+            _ => return None,
+        }
         let turn = usize::from(self.handle.shard().0) + self.failures;
         hosts.get(turn % hosts.len().max(1)).cloned()
     }
@@ -318,7 +327,10 @@ impl MembershipRepair<'_> {
             Some(lost) => {
                 tracing::info!(%shard, lost, id, host = %host.address, "replacing a replica")
             }
-            None => tracing::info!(%shard, id, host = %host.address, "adding a fourth replica"),
+            None => {
+                let which = if members.nodes().count() == 2 { "third" } else { "fourth" };
+                tracing::info!(%shard, id, host = %host.address, "adding a {which} replica")
+            }
         }
         self.change(ChangeMembers::AddNodes([(id, host.clone())].into())).await?;
         self.wait_until_caught_up(id, &host).await?;

@@ -292,3 +292,42 @@ async fn a_spare_that_knew_the_leader_at_another_address_does_not_stop_a_replace
     cluster.kill(0).await;
     cluster.settle(&[1, 2, 3], &["a"]).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_shard_that_began_on_two_nodes_gets_a_third_replica_and_then_outlives_a_disk() {
+    let mut cluster = Cluster::new(3, 2).await;
+    cluster.commit("a").await;
+    offer(&cluster, &[0, 1, 2]).await;
+    cluster.settle(&[0, 1, 2], &["a"]).await;
+    cluster.kill(1).await;
+    cluster.nodes[1].disk.restore(&Default::default());
+    cluster.start(1).await;
+    cluster.commit("b").await;
+    cluster.settle(&[0, 1, 2], &["a", "b"]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replica_restarts_although_its_peers_differ_about_where_a_former_one_is() {
+    let mut cluster = grown().await;
+    cluster.kill(3).await;
+    cluster.start(3).await;
+    cluster.settle(&[0, 1, 2, 3], &["a"]).await;
+    let (leader, leadership) = cluster.leader().await;
+    let others = Vec::from_iter((0..3).filter(|&node| node != leader));
+    let (deaf, restarted) = (others[0], others[1]);
+    cluster.nodes[deaf].endpoint.cut();
+    cluster.kill(3).await;
+    cluster.nodes[3].endpoint = cluster.hub.endpoint("n3", Role::Node);
+    cluster.start(3).await;
+    cluster.until("it votes", |it| it.role(3) == Some(ReplicaRole::Voter)).await;
+    // It must not find the rival claim, which would make it claim again.
+    cluster.kill(3).await;
+    sleep(Duration::from_secs(2)).await;
+    cluster.nodes[deaf].endpoint.heal();
+    offer(&cluster, &[0, 1, 2]).await;
+    leadership.evacuate([cluster.nodes[3].info.node.id].into());
+    cluster.settle(&[0, 1, 2], &["a"]).await;
+    cluster.kill(restarted).await;
+    cluster.start(restarted).await;
+    cluster.settle(&[0, 1, 2], &["a"]).await;
+}

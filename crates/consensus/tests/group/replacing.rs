@@ -265,3 +265,39 @@ async fn an_old_disk_loses_nothing_after_one_of_three_is_drained_while_another_i
         cluster.settle(&[0, 1, 3], &list).await;
     }
 }
+
+/// A shard of four whose leader, node 0, moved to another address while node 3 was cut off.
+async fn with_a_move_that_one_missed(is_replaced: bool) -> Cluster {
+    let mut cluster = Cluster::new(5, 4).await;
+    cluster.commit("a").await;
+    cluster.kill(0).await;
+    cluster.start(0).await;
+    cluster.settle(&[0, 1, 2, 3], &["a"]).await;
+    cluster.nodes[3].endpoint.cut();
+    if is_replaced {
+        cluster.leader().await.1.offer_hosts(vec![cluster.nodes[4].info.clone()]);
+        cluster.settle(&[0, 1, 2, 4], &["a"]).await;
+    }
+    cluster.kill(0).await;
+    cluster.nodes[0].endpoint = cluster.hub.endpoint("n0", kiln_net::Role::Node);
+    cluster.start(0).await;
+    sleep(A_WHILE).await;
+    cluster.leader().await.1.transfer_to(&[cluster.nodes[0].info.node.id]).await;
+    cluster.until("it leads", |it| it.leadership().is_some_and(|it| it.0 == 0)).await;
+    cluster.nodes[3].endpoint.heal();
+    cluster
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replaced_replica_learns_that_from_a_leader_whose_move_it_missed() {
+    let cluster = with_a_move_that_one_missed(true).await;
+    cluster.until("it is erased", |it| it.role(3).is_none()).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replica_follows_a_leader_whose_move_it_missed() {
+    let cluster = with_a_move_that_one_missed(false).await;
+    cluster.commit("b").await;
+    sleep(4 * A_WHILE).await;
+    assert_eq!(cluster.list(3), ["a", "b"], "it still ignores its leader");
+}

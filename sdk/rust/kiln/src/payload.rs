@@ -100,7 +100,7 @@ impl Sender for Reader {
         })
     }
 
-    /// To be a key it has been hashed, so the task depends on all of it already.
+    /// This is asked only of keys that differ in nothing else, so the task has compared them already.
     fn rank(&self, handle: Handle) -> Option<u32> {
         let is_ours = OUTGOING.with_borrow(|it| it.as_ref().is_some_and(|it| it.is_ours(handle)));
         let hasher = BuildHasherDefault::<DefaultHasher>::new();
@@ -501,6 +501,26 @@ mod tests {
                 .sort_by_key(|it| std::hash::BuildHasher::hash_one(&hasher, it.to_string()) as u32);
             assert_eq!(sent.objects, Vec::from_iter(blobs.iter().map(Blob::id)));
         });
+    }
+
+    #[test]
+    fn a_set_whose_keys_differ_by_name_does_not_look_at_their_handles() {
+        #[derive(Serialize)]
+        struct Named(u8, Blob);
+        impl PartialEq for Named {
+            fn eq(&self, other: &Self) -> bool {
+                self.0 == other.0
+            }
+        }
+        impl Eq for Named {}
+        impl std::hash::Hash for Named {
+            fn hash<H: std::hash::Hasher>(&self, state: &mut H) {
+                self.0.hash(state);
+            }
+        }
+        // There is no host here, so asking it about a handle would panic.
+        let named = [Named(2, Blob::from_raw(7)), Named(1, Blob::from_raw(8))];
+        assert_eq!(encode(&std::collections::HashSet::from(named)).unwrap().objects, [8, 7]);
     }
 
     #[test]

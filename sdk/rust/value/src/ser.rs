@@ -39,7 +39,8 @@ struct Encoder<'a> {
 }
 
 /// Encodes only for the sake of sorting, and so must not enter a handle in any table.
-struct Unsent<'a>(&'a dyn Sender);
+/// With no sender, all handles look alike.
+struct Unsent<'a>(Option<&'a dyn Sender>);
 
 impl Sender for Unsent<'_> {
     fn index(&self, handle: Handle) -> Option<u32> {
@@ -47,7 +48,7 @@ impl Sender for Unsent<'_> {
     }
 
     fn rank(&self, handle: Handle) -> Option<u32> {
-        self.0.rank(handle)
+        self.0.map_or(Some(0), |sender| sender.rank(handle))
     }
 
     fn index_of_text(&self, _: &str) -> Option<(Kind, u32)> {
@@ -71,8 +72,16 @@ fn sorted<T, K: Serialize>(
 ) -> Vec<T> {
     let mut items = Vec::from_iter(items);
     // A key that cannot be encoded fails again, when it is encoded in earnest.
-    items.sort_by_cached_key(|item| encode(key(item), &Unsent(sender)).ok());
+    let encoded = |item: &T, sender| encode(key(item), &Unsent(sender)).ok();
+    // Ranking a handle makes a task depend on all of it, so that is only for keys that need it.
+    let needs_ranks = has_equals(&mut items.iter().map(|item| encoded(item, None)));
+    items.sort_by_cached_key(|item| encoded(item, needs_ranks.then_some(sender)));
     items
+}
+
+fn has_equals(mut keys: &mut dyn Iterator<Item = Option<Vec<u8>>>) -> bool {
+    let mut seen = std::collections::BTreeSet::new();
+    (&mut keys).any(|key| !seen.insert(key))
 }
 
 /// Writing to memory cannot fail, so its errors need no detail.
