@@ -18,3 +18,4 @@ in its second round, and on a difference drops its own and starts again. Each ha
 `peers_that_restart_together_and_hear_different_twins_*` in the same file was seen to fail without it. It was not tried on real processes.
 
 **Still open.** A copy of a whole farm that can reach the original displaces its replicas. The documents forbid starting one.
+`testing/known-bugs/data/copied-farm-takes-over` shows it. On six nodes the original was often left unavailable, with no leader or with packs that had no copy in reach.

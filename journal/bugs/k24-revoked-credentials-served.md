@@ -43,3 +43,5 @@ Both scripts hold, and so do their controls.
 A node that has reached no informed peer takes a revoked node's calls, as it must those of any replica (`a_node_that_is_alone_on_an_old_disk_keeps_a_revoked_node_out`, expected to fail).
 While a shard has no quorum, `revoke` fails for a node, and for a person if a node does not answer, which may be that shard, serving. And a user's `get` waits at a node with no lease, which cannot tell an outage
 from being cut off.
+Two more have scripts in `testing/known-bugs/security/`. A node that has just been cut off serves the revoked until its leases end (`cut-off-node-serves-the-revoked`).
+And a node with an empty folder can be bootstrapped by a revoked operator (`revoked-operator-bootstraps`).

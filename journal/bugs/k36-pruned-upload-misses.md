@@ -10,4 +10,4 @@
 **Test.** `a_result_that_is_a_file_of_its_argument_is_reused_from_a_later_upload` in `crates/cli/tests/cluster/quota_faults.rs`, which loses the first upload instead of waiting for its pruning. It was seen to fail with the fix switched off. The script now holds, and so does its control.
 
 **Still open.** A result that is a new tree, and links to a pruned file, still misses.
-`a_new_tree_that_links_to_a_pruned_upload_is_reused_from_a_later_upload`, beside that test, shows it, and is expected to fail.
+`testing/known-bugs/other/pruned-upload-defeats-reuse` shows it. It was a test that was expected to fail, until one run in nine reused the result all the same, for a reason that is not known.

@@ -14,4 +14,5 @@ The folder's layout changes.
 **Test.** `the_folder_stays_within_the_budget_and_keeps_its_values_through_a_restart` in `crates/kv/tests/kv/limits.rs`. Seen to fail with the fix switched off. The script and its control hold.
 
 **Still open.** Since values get only half of a small folder, a flood pushes out others' values that the same `reuse_bytes` used to keep. The flood's test had its budget doubled for that.
-`a_flood_spares_others_whose_values_take_a_quarter_of_the_folder` is that test with its first budget, and is expected to fail. The other half is the room for the copy, so giving it back would undo the fix.
+`a_flood_spares_others_whose_values_take_a_quarter_of_the_folder` is that test with its first budget, and is expected to fail.
+Its flood lasts two seconds more: a short one missed the bug in 2 runs of 12, probably by ending before any eviction, and this one showed it in 400 of 400. The other half is the room for the copy, so giving it back would undo the fix.

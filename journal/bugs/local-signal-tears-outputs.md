@@ -7,8 +7,10 @@
 **Cause.** The signal dropped the staging folder while another thread went on moving files out of it.
 
 **Fix.** A write has two phases, and a signal stops only the first, the download. The moves are finished, and the command then succeeds. A
-library caller that drops the future waits for them too. SIGKILL or a power loss during the moves can still leave some files old and some
-new, each of them whole, until the next run.
+library caller that drops the future waits for them too.
 
 **Test.** `a_run_that_is_dropped_finishes_the_moves_that_it_has_begun` in `crates/store/tests/store/local_disk.rs`. It was seen to fail
 without the fix. The script and its control now hold.
+
+**Still open.** SIGKILL or a power loss during the moves can leave some files old, some new and some missing, until the next run. Each that is there is whole.
+`testing/known-bugs/data/sigkill-tears-outputs` shows the first.
