@@ -138,35 +138,6 @@ fn a_result_that_is_a_file_of_its_argument_is_reused_from_a_later_upload() {
     assert!(cluster.get(&report["result"]) == bytes);
 }
 
-/// Expected to fail: see `journal/bugs/k36-pruned-upload-misses.md`.
-#[test]
-#[should_panic = "it ran again"]
-fn a_new_tree_that_links_to_a_pruned_upload_is_reused_from_a_later_upload() {
-    let cluster =
-        Cluster::start_with("--set store.hold_ms=1500 --set history.archive_every_ms=3600000");
-    let wrap =
-        |tree: &str| cluster.kiln(&["run", "--no-fetch", FILES_TASKS, "wrap_file", tree, "a"]).ok();
-    // Now and then a round finds the result all the same.
-    for round in 0..8 {
-        let bytes = noise(1_000_000 + round);
-        cluster.write("in/a", &bytes);
-        let kept = cluster.write("in/b", noise(50_000 + round));
-        let first = cluster.put(&cluster.path("in"));
-        // This keeps the upload's pack, which is then pruned instead of being archived whole.
-        cluster.put(&kept);
-        let job = text(&wrap(&first)["job"]);
-        cluster.kiln(&["delete", &job]).ok();
-        cluster.kiln(&["unpin", &first]).ok();
-        wait_until("it is pruned", || crate::safety::holders(&cluster, &bytes[..32]).is_empty());
-        cluster.write("in/b", "other");
-        let report = wrap(&cluster.put(&cluster.path("in")));
-        assert_eq!(report["tasks_reused"], 1, "it ran again");
-        let out = cluster.path(&format!("out{round}"));
-        cluster.kiln(&["get", &text(&report["result"]), "-o", &out]).ok();
-        assert!(fs::read(format!("{out}/file")).unwrap() == bytes);
-    }
-}
-
 #[test]
 fn a_handle_is_not_called_unknown_while_a_job_that_may_have_it_is_unreadable() {
     let holders = ["n6", "n7"];

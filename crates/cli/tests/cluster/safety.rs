@@ -41,7 +41,7 @@ fn kill(cluster: &Cluster, name: &str) {
 }
 
 /// The nodes whose packs have these bytes.
-pub fn holders(cluster: &Cluster, mark: &[u8]) -> Vec<String> {
+fn holders(cluster: &Cluster, mark: &[u8]) -> Vec<String> {
     let entries =
         |dir: &Path| fs::read_dir(dir).into_iter().flatten().flatten().map(|it| it.path());
     let has_mark = |dir: &Path| {

@@ -175,12 +175,11 @@ fn a_change_reruns_its_own_module_and_those_that_use_it(project: &Project) {
     let path = format!("{}/counting/src/lib.rs", project.folder);
     fs::write(&path, fs::read_to_string(&path).unwrap().replace("count())", "count() + 1)"))
         .unwrap();
-    // This is for the next step, which then needs no module of its own.
-    project.append("src/lib.rs", NAMESAKE);
     assert_eq!(project.run(". both texts/clay.txt"), (1212, 3));
 }
 
 fn a_call_into_a_module_that_came_as_a_blob_runs_no_namesake(project: &Project) {
+    project.append("src/lib.rs", NAMESAKE);
     project.kiln("build -o whole.wasm");
     assert_eq!(project.run("whole.wasm through whole.wasm texts/clay.txt").0, 712);
 }

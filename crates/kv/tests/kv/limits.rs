@@ -50,6 +50,16 @@ async fn check_flood(folder_bytes: u64) {
     // Mallory computed these, and Bob relies on them.
     rig.kv.put("mallory", entries(300..400, 1_000)).await;
     assert_eq!(count(&rig.kv, "bob", 300..400).await, 100);
+    if folder_bytes == FLOODED_BYTES {
+        // Every eviction then counts these, whenever it runs.
+        rig.kv.put("eve", entries(400..500, 1_000)).await;
+        // A scan counts twice what is written during it. A flood that is over before the next scan
+        // may so be refused without any eviction, so this one lasts for many.
+        for first in (40_000..50_000).step_by(500) {
+            rig.kv.put("mallory", entries(first..first + 500, 1_000)).await;
+            tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+        }
+    }
     for first in (1_000..21_000).step_by(100) {
         rig.kv.put("mallory", entries(first..first + 100, 1_000)).await;
     }

@@ -338,7 +338,7 @@ async fn only_a_go_programs_mounts_are_named_with_a_final_slash() {
         (go, "./", 3, "/"),
         (other, ".", 3, "."),
     ] {
-        // It exits with the length of its mount's name, plus the first byte of that.
+        // It exits with twice the length of its mount's name, plus the first byte of that.
         let program = format!(
             r#"(module
             (import "wasi_snapshot_preview1" "fd_prestat_get" (func $get (param i32 i32) (result i32)))
@@ -350,11 +350,12 @@ async fn only_a_go_programs_mounts_are_named_with_a_final_slash() {
             (func (export "_start")
                 (drop (call $get (i32.const {descriptor}) (i32.const 0)))
                 (drop (call $name (i32.const {descriptor}) (i32.const 16) (i32.load (i32.const 4))))
-                (call $exit (i32.add (i32.load (i32.const 4)) (i32.load8_u (i32.const 16))))))"#
+                (call $exit (i32.add (i32.shl (i32.load (i32.const 4)) (i32.const 1))
+                    (i32.load8_u (i32.const 16))))))"#
         );
         let (wasm, none) = (wat::parse_str(program).unwrap().into(), [(); 0]);
         let spec = spec(&farm, &wasm, "tool", (none, none, (), [(path, SOURCES)]), "").await;
-        let expected = name.len() + usize::from(name.as_bytes()[0]);
+        let expected = 2 * name.len() + usize::from(name.as_bytes()[0]);
         assert_eq!(output(&farm, spec).await.0 as usize, expected, "{data} at {path}");
     }
 }

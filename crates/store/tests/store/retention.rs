@@ -66,7 +66,7 @@ async fn a_put_that_stalls_until_its_packs_are_collected_fails_at_once_and_blame
     drop(wake);
     let woke = std::time::Instant::now();
     assert_eq!(put.await.unwrap(), Err(StoreError::UploadStalled));
-    assert!(woke.elapsed() < Duration::from_secs(60), "it waited until its patience ran out");
+    assert!(woke.elapsed() < Duration::from_secs(20), "it waited until its patience ran out");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -119,6 +119,21 @@ async fn a_revocation_is_not_confirmed_while_a_shard_lacks_it_and_a_node_may_be_
 }
 
 #[test]
+fn a_revoke_is_confirmed_without_a_shards_quorum_if_every_node_answers() {
+    let (cluster, [_, one]) = two_shards_apart();
+    add_user(&cluster, "ada");
+    one.iter().for_each(|name| cluster.kill(name));
+    for node in one[1..].iter().map(|name| cluster.node(name)) {
+        crate::harness::wait_until("it has gone", || {
+            std::net::TcpListener::bind(&node.address).is_ok()
+        });
+        fs::remove_dir_all(node.dir.unwrap().join("ledger")).unwrap();
+    }
+    let _running = Vec::from_iter(one.iter().map(|name| start(&cluster, name)));
+    cluster.kiln(&words("cluster revoke ada")).ok();
+}
+
+#[test]
 fn a_nodes_revocation_is_not_confirmed_while_any_shard_lacks_it() {
     let (cluster, [_, one]) = two_shards_apart();
     one.iter().for_each(|name| cluster.kill(name));
