@@ -100,7 +100,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [audit-misses-repeated-unpin](bugs/audit-misses-repeated-unpin.md) | An operator ended a user's pin three times, and the audit log recorded it once |
 | [authority-cannot-make-an-operator](bugs/authority-cannot-make-an-operator.md) | Once the last operator's credential was revoked or lost, the authority's key could not make another |
 | [blob-in-tagged-enum-becomes-another-blob](bugs/blob-in-tagged-enum-becomes-another-blob.md) | A `Blob` in a newtype variant of an enum with a `tag` reached the other task as a different blob |
-| [blob-in-untagged-enum-becomes-another-variant](bugs/blob-in-untagged-enum-becomes-another-variant.md) | Between tasks, a `Blob` in an untagged enum can arrive as an earlier variant (*open*) |
+| [blob-in-untagged-enum-becomes-another-variant](bugs/blob-in-untagged-enum-becomes-another-variant.md) | Between tasks, a `Blob` in an untagged enum can arrive as an earlier variant (*partly*) |
 | [broken-json-becomes-text](bugs/broken-json-becomes-text.md) | A JSON argument with a typing error reached the task as a string |
 | [build-leaves-cut-off-module](bugs/build-leaves-cut-off-module.md) | `kiln build -o` on a full disk left a cut-off module, which `make` would take for built |
 | [call-into-a-module-runs-a-namesake](bugs/call-into-a-module-runs-a-namesake.md) | `texture::cook(png).module(&blob)` ran another crate's `cook` |
@@ -182,6 +182,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [failed-join-deletes-a-nodes-config](bugs/failed-join-deletes-a-nodes-config.md) | A `cluster join` that was refused deleted a running node's `node.toml` |
 | [failed-run-deletes-output-on-a-mount](bugs/failed-run-deletes-output-on-a-mount.md) | A `kiln run` that could not write into a mounted subfolder first deleted old outputs there |
 | [failed-write-across-mounts-is-not-undone](bugs/failed-write-across-mounts-is-not-undone.md) | A failed `kiln exec -o` left a file on another mount overwritten |
+| [farm-begun-on-two-keeps-two-replicas](bugs/farm-begun-on-two-keeps-two-replicas.md) | A farm that was planned on two machines kept two replicas however far it grew, so one lost disk ended it |
 | [file-called-dash-is-standard-input](bugs/file-called-dash-is-standard-input.md) | A file called `-` was replaced by standard input |
 | [firewalled-nodes-quarantine-the-healthy](bugs/firewalled-nodes-quarantine-the-healthy.md) | Two nodes that only the leader could dial put every healthy node in quarantine |
 | [force-recover-by-node-key-is-not-audited](bugs/force-recover-by-node-key-is-not-audited.md) | A `force-recover` with the node's own credential never reached the audit log |
@@ -378,6 +379,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [renew-reports-a-node-it-never-reached](bugs/renew-reports-a-node-it-never-reached.md) | `cluster renew` listed a node that was down, if another had its address |
 | [repeated-spend-charged-twice](bugs/repeated-spend-charged-twice.md) | A task's write was charged twice, and could fail with `over_quota` |
 | [replaced-machine-boots-and-shuts-out-the-new](bugs/replaced-machine-boots-and-shuts-out-the-new.md) | After a replaced machine had booted once more, the node's new process was shut out for good, and said nothing |
+| [replaced-replica-ignores-a-leader-that-moved](bugs/replaced-replica-ignores-a-leader-that-moved.md) | A replica that was replaced while it was away never erased itself, if the leader had moved meanwhile |
 | [replacement-operator-cannot-renew-or-force](bugs/replacement-operator-cannot-renew-or-force.md) | After the documented recovery from a lost operator's credential, `renew` and `force-recover` failed |
 | [replica-on-full-disk-never-replaced](bugs/replica-on-full-disk-never-replaced.md) | A replica whose disk was full was never replaced |
 | [rerun-calls-running-task-cancelled](bugs/rerun-calls-running-task-cancelled.md) | `kiln rerun` told a task that one which it had been given was cancelled, although that was still running |
@@ -427,11 +429,13 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [seal-leaks-into-a-value](bugs/seal-leaks-into-a-value.md) | A task was given the SDK's private bytes in place of a handle's text |
 | [sealed-handle-picks-another-variant](bugs/sealed-handle-picks-another-variant.md) | A task was silently given the wrong variant of an untagged enum |
 | [second-put-writes-a-root-pack](bugs/second-put-writes-a-root-pack.md) | A put of a file of over 2 MiB that is stored already still writes a small pack |
+| [set-keyed-by-name-depends-on-whole-trees](bugs/set-keyed-by-name-depends-on-whole-trees.md) | A cached task that passed on a set of named trees ran again after every edit |
 | [set-of-blobs-defeats-reuse](bugs/set-of-blobs-defeats-reuse.md) | Equal `HashSet<Blob>`s were not reused if the parent had got the blobs in another order |
 | [slow-newcomer-keeps-a-dead-replica-from-being-replaced](bugs/slow-newcomer-keeps-a-dead-replica-from-being-replaced.md) | A replica on a link of under 3 Mbit/s never catches up, and while it is a newcomer no dead replica is replaced (*open*) |
 | [slow-reader-of-logs-loses-lines](bugs/slow-reader-of-logs-loses-lines.md) | `kiln logs / less` on a running job lost lines, and exited 0 |
 | [small-results-fill-the-ledgers-disk](bugs/small-results-fill-the-ledgers-disk.md) | A job with many small results filled the replicas' disks, and stopped its shard |
 | [source-away-for-a-build-stays-stale](bugs/source-away-for-a-build-stays-stale.md) | A build gave stale code if a source was away during another build, and an older folder then took its place |
+| [stale-claim-keeps-a-restarted-replica-out](bugs/stale-claim-keeps-a-restarted-replica-out.md) | A restarted replica of three never voted again, if its peers differed about where a former member was |
 | [stale-claim-stops-a-shard](bugs/stale-claim-stops-a-shard.md) | A spare node remembered a leader's old address, and the shard stopped when it went to replace a dead replica |
 | [stale-replica-makes-advice-call-a-shard-lost](bugs/stale-replica-makes-advice-call-a-shard-lost.md) | A replica that was replaced long ago made the advice in an outage say that a lost disk must return |
 | [stalled-put-waits-out-its-timeout](bugs/stalled-put-waits-out-its-timeout.md) | A put whose packs were collected while it was paused waited for its whole timeout before it said so |
