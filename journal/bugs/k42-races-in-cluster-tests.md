@@ -15,6 +15,7 @@
 | `why_names_the_path…` | It slept for a write. | It waits for the explanation. |
 | `the_critical_path_is…` | The system. Its root could queue when it woke. | [That no longer dilutes its computing](critical-path-understates-a-parent.md). |
 | `whoever_keeps_anothers…` | Probably a hold that lapsed between two slow submits. The error's text was lost. | The data is put again, if it is gone and more than a hold has passed. |
+| `a_log_waits_for_room…` | It failed once, at a load of 150, with room for the log. Probably a refused put had left garbage, which was then collected. | It waits for collection, and fills the disks again until nothing fits after that. |
 
 **Test.** Those tests. None of the races was made to happen, so no fix was seen to turn a failure into a pass.
 

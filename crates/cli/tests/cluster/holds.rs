@@ -67,12 +67,20 @@ fn what_a_job_published_while_its_result_waited_for_room_can_be_fetched() {
 #[test]
 fn a_log_waits_for_room_and_is_kept_whole() {
     let (cluster, filler) = with_room(4 * MIB);
-    let mut len_bytes = 4 * MIB;
-    for round in 1..=u8::MAX {
-        let crumb =
-            cluster.write("crumb", Vec::from_iter(noise(len_bytes).iter().map(|it| it ^ round)));
-        len_bytes /= if cluster.kiln(&["put", &crumb]).finish().0 { 1 } else { 2 };
-        if len_bytes < 8000 {
+    let mut round = 0;
+    let mut fits = |len_bytes| {
+        round += 1;
+        let crumb = Vec::from_iter(noise(len_bytes).iter().map(|it| it ^ round));
+        cluster.kiln(&["put", &cluster.write("crumb", crumb)]).finish().0
+    };
+    // A put that fails may leave garbage, whose collection makes room again.
+    loop {
+        let mut len_bytes = 4 * MIB;
+        while len_bytes >= 8000 {
+            len_bytes /= if fits(len_bytes) { 1 } else { 2 };
+        }
+        await_epochs(&cluster, 8);
+        if !fits(16_000) {
             break;
         }
     }

@@ -93,7 +93,7 @@ impl Attempt {
                 if !has_outcome(&state) {
                     state.begin_waiting(self.id, limit.is_some());
                 } else if !self.signal.is_stopped() {
-                    state.slots.note_wake(self.id);
+                    state.note_wake(self.id);
                 }
                 has_outcome(&state).then_some(())
             });

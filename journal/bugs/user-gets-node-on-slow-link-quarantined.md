@@ -1,0 +1,10 @@
+# One user's large arguments can get a node on a very slow link quarantined, and others' tasks moved
+
+**Found** independently. [A fix](node-that-loses-large-packets-keeps-its-task-for-ever.md) caused it, and is kept, since without it a job never ends.
+
+**How it showed.** On a link of 1 Mbit/s, another user's running tasks started again elsewhere. At 4 Mbit/s they did not.
+
+**Cause.** A session's progress is counted in whole frames of 256 KiB or more, so one whose bytes still move is taken for stuck.
+
+**Still open.** No fix has been tried. The transport would have to report bytes.
+[Its script](../../testing/known-bugs/other/user-gets-node-on-slow-link-quarantined) shows it.
