@@ -103,6 +103,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [blob-in-untagged-enum-becomes-another-variant](bugs/blob-in-untagged-enum-becomes-another-variant.md) | Between tasks, a `Blob` in an untagged enum can arrive as an earlier variant (*partly*) |
 | [broken-json-becomes-text](bugs/broken-json-becomes-text.md) | A JSON argument with a typing error reached the task as a string |
 | [build-leaves-cut-off-module](bugs/build-leaves-cut-off-module.md) | `kiln build -o` on a full disk left a cut-off module, which `make` would take for built |
+| [busy-farm-never-notices-a-stuck-session](bugs/busy-farm-never-notices-a-stuck-session.md) | On a farm in use, a node that lost large packets still kept its tasks |
 | [call-into-a-module-runs-a-namesake](bugs/call-into-a-module-runs-a-namesake.md) | `texture::cook(png).module(&blob)` ran another crate's `cook` |
 | [cancel-acknowledged-to-another-attempt](bugs/cancel-acknowledged-to-another-attempt.md) | An attempt could take the acknowledgement of its predecessor's cancel for its own |
 | [cargo-test-leaves-mounts-in-tmp](bugs/cargo-test-leaves-mounts-in-tmp.md) | `cargo test` left copies of mounted trees in the temporary folder |

@@ -127,6 +127,18 @@ async fn a_process_that_has_been_replaced_is_told_so_and_when_its_successor_is_g
 }
 
 #[tokio::test(start_paused = true)]
+async fn orders_that_arrive_do_not_hide_that_a_nodes_own_frames_are_stuck() {
+    let rig = Rig::start().await;
+    let mut worker = rig.worker().await;
+    let (began, mut received) = (tokio::time::Instant::now(), 0);
+    while worker.is_granted_with(Frames { sent: 100, received }).await {
+        assert!(began.elapsed() < 2 * RUN_LEASE, "its session is still open");
+        received += 1;
+        sleep(RENEW_EVERY).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_node_whose_sessions_keep_sticking_loses_its_attempts_and_is_quarantined_for_a_while() {
     let rig = Rig::start().await;
     let mut worker = rig.worker().await;

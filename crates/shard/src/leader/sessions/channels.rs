@@ -37,6 +37,8 @@ pub(crate) struct Channels {
     is_held_back: bool,
     /// How many frames both ends had received when the data connection last moved or was idle, and when.
     progress: (u64, Instant),
+    /// The same for the node's frames alone, since small orders may pass while those do not.
+    inbound_progress: (u64, Instant),
 }
 
 impl Drop for Channels {
@@ -59,6 +61,7 @@ impl Channels {
             latest_load_number: 0,
             is_held_back: false,
             progress: (0, Instant::now()),
+            inbound_progress: (0, Instant::now()),
         }
     }
 
@@ -131,11 +134,15 @@ impl Channels {
     /// If it alone failed, the node would keep its lease and its attempts, but could never finish
     /// them.
     pub(crate) fn is_stuck(&mut self, theirs: Frames) -> bool {
-        let is_idle = theirs.sent <= self.frames.received && self.frames.sent <= theirs.received;
-        let received = theirs.received.saturating_add(self.frames.received);
-        if is_idle || self.is_held_back || received != self.progress.0 {
-            self.progress = (received, Instant::now());
-        }
-        self.progress.1.elapsed() > STUCK_AFTER
+        let Frames { sent, received } = self.frames;
+        let has_stopped = |progress: &mut (u64, Instant), count, is_idle| {
+            if is_idle || self.is_held_back || count != progress.0 {
+                *progress = (count, Instant::now());
+            }
+            progress.1.elapsed() > STUCK_AFTER
+        };
+        let (has_all, both) = (theirs.sent <= received, theirs.received.saturating_add(received));
+        has_stopped(&mut self.progress, both, has_all && sent <= theirs.received)
+            || has_stopped(&mut self.inbound_progress, received, has_all)
     }
 }
