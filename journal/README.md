@@ -99,6 +99,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [advised-force-recover-is-refused](bugs/advised-force-recover-is-refused.md) | On five or six machines, each `force-recover` command that `status` advised was refused |
 | [audit-misses-repeated-unpin](bugs/audit-misses-repeated-unpin.md) | An operator ended a user's pin three times, and the audit log recorded it once |
 | [authority-cannot-make-an-operator](bugs/authority-cannot-make-an-operator.md) | Once the last operator's credential was revoked or lost, the authority's key could not make another |
+| [blob-in-json-like-enum-still-becomes-a-map](bugs/blob-in-json-like-enum-still-becomes-a-map.md) | A blob in a JSON-like untagged enum still silently becomes a map (*open*) |
 | [blob-in-tagged-enum-becomes-another-blob](bugs/blob-in-tagged-enum-becomes-another-blob.md) | A `Blob` in a newtype variant of an enum with a `tag` reached the other task as a different blob |
 | [blob-in-untagged-enum-becomes-another-variant](bugs/blob-in-untagged-enum-becomes-another-variant.md) | Between tasks, a `Blob` in an untagged enum can arrive as an earlier variant (*partly*) |
 | [broken-json-becomes-text](bugs/broken-json-becomes-text.md) | A JSON argument with a typing error reached the task as a string |
@@ -167,6 +168,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [critical-path-understates-a-parent](bugs/critical-path-understates-a-parent.md) | A critical path understated the computing of a parent that had waited for a slot (*partly*) |
 | [cut-link-stops-submits-once-contacts-are-replaced](bugs/cut-link-stops-submits-once-contacts-are-replaced.md) | One cut link stopped submits, once the contacts that the nodes began with had been retired |
 | [dotdot-mount-overwrites-ignored-file](bugs/dotdot-mount-overwrites-ignored-file.md) | `kiln exec --dir tools/../game` overwrote a file that `.kilnignore` hid, and made a private file readable by all |
+| [drain-hangs-while-a-shard-of-two-grows](bugs/drain-hangs-while-a-shard-of-two-grows.md) | In a farm of two, a drain that begins while the new node's replica catches up never ends (*open*) |
 | [drain-miscounts-changing-members](bugs/drain-miscounts-changing-members.md) | While every shard changed members, `drain` let one node too many go |
 | [drain-misses-a-shard-not-yet-joined](bugs/drain-misses-a-shard-not-yet-joined.md) | A node that was drained before it had joined one shard went on to get that shard's tasks |
 | [drain-of-a-hung-disk-never-returns](bugs/drain-of-a-hung-disk-never-returns.md) | `cluster drain` never returned for a node whose disk hung, once one of its packs had been collected |
@@ -185,6 +187,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [failed-run-deletes-output-on-a-mount](bugs/failed-run-deletes-output-on-a-mount.md) | A `kiln run` that could not write into a mounted subfolder first deleted old outputs there |
 | [failed-write-across-mounts-is-not-undone](bugs/failed-write-across-mounts-is-not-undone.md) | A failed `kiln exec -o` left a file on another mount overwritten |
 | [farm-begun-on-two-keeps-two-replicas](bugs/farm-begun-on-two-keeps-two-replicas.md) | A farm that was planned on two machines kept two replicas however far it grew, so one lost disk ended it |
+| [farm-of-two-cannot-give-back-a-third-node](bugs/farm-of-two-cannot-give-back-a-third-node.md) | A farm of two that has gained a third node cannot go back to two (*open*) |
 | [file-called-dash-is-standard-input](bugs/file-called-dash-is-standard-input.md) | A file called `-` was replaced by standard input |
 | [firewalled-nodes-quarantine-the-healthy](bugs/firewalled-nodes-quarantine-the-healthy.md) | Two nodes that only the leader could dial put every healthy node in quarantine |
 | [force-recover-by-node-key-is-not-audited](bugs/force-recover-by-node-key-is-not-audited.md) | A `force-recover` with the node's own credential never reached the audit log |
@@ -295,6 +298,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [ledger-unreadable-job-says-no-quorum](bugs/ledger-unreadable-job-says-no-quorum.md) | While an archived job's holders were down, a join said `no_quorum` |
 | [ledger-woken-parents-deadlock](bugs/ledger-woken-parents-deadlock.md) | Two jobs deadlocked when each one's parent woke behind the other's children |
 | [lent-slot-never-comes-back](bugs/lent-slot-never-comes-back.md) | A parent that lent its slot to a sibling never got it back |
+| [list-of-text-and-number-becomes-a-blob](bugs/list-of-text-and-number-becomes-a-blob.md) | The list `["$kiln::blob", 0]` arrived as a blob |
 | [local-clock-ahead-defeats-index](bugs/local-clock-ahead-defeats-index.md) | One put while the client's clock was ahead made later puts use a file's old bytes |
 | [local-feature-dropped](bugs/local-feature-dropped.md) | `--features` was dropped from the dependencies of a task crate outside the workspace |
 | [local-get-ignores-close-error](bugs/local-get-ignores-close-error.md) | On a full network share, `kiln get` and `kiln run` exited 0 and left cut-off files |
@@ -323,7 +327,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [node-that-loses-large-packets-keeps-its-task](bugs/node-that-loses-large-packets-keeps-its-task.md) | A node whose link to a leader lost only large packets kept its task for ever |
 | [number-picks-another-variant-when-nested](bugs/number-picks-another-variant-when-nested.md) | A number given as the tag of a flattened or nested enum still picked another variant |
 | [number-picks-another-variant](bugs/number-picks-another-variant.md) | `kiln run . TASK 2` gave an enum the variant called `3` |
-| [old-disk-after-drain-loses-jobs](bugs/old-disk-after-drain-loses-jobs.md) | One old disk lost every job since a drain, if a shard of three had drained a replica while another was down |
+| [old-disk-after-drain-loses-jobs](bugs/old-disk-after-drain-loses-jobs.md) | One old disk lost every job since a drain, if a shard of three had drained a replica while another was down (*partly*) |
 | [old-disk-after-split-growth-loses-jobs](bugs/old-disk-after-split-growth-loses-jobs.md) | One old disk and a pause lost joined jobs, if the farm was split while it added a fourth replica |
 | [old-disk-after-unjoint-change-loses-jobs](bugs/old-disk-after-unjoint-change-loses-jobs.md) | One old disk lost accepted jobs, after a shard of four had changed its voters with two of them away |
 | [old-disk-prunes-a-pinned-upload](bugs/old-disk-prunes-a-pinned-upload.md) | One node that came back on an old disk made every node delete most of a pinned upload |
@@ -332,6 +336,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [older-file-during-build-stays-stale](bugs/older-file-during-build-stays-stale.md) | If an older file replaced a source during a build, every later build gave the code that was gone |
 | [one-file-is-charged-as-its-folder](bugs/one-file-is-charged-as-its-folder.md) | A job that returned one large file of a folder was charged for the whole folder |
 | [one-full-disk-stops-expiry](bugs/one-full-disk-stops-expiry.md) | On three machines, one full disk kept every finished job in the ledger |
+| [one-shared-name-makes-a-set-depend-on-all-its-trees](bugs/one-shared-name-makes-a-set-depend-on-all-its-trees.md) | If two keys of a set differ only in their trees, a cached task that passes it on depends on every key's tree (*open*) |
 | [only-job-waits-for-other-jobs-for-ever](bugs/only-job-waits-for-other-jobs-for-ever.md) | A farm's only job waited for ever for the ledger's room, once its own results had filled the disks |
 | [operator-deleting-reuse-does-not-forget](bugs/operator-deleting-reuse-does-not-forget.md) | Deleting `reuse` on every stopped node did not forget the latest results |
 | [operator-invited-node-forgets-history](bugs/operator-invited-node-forgets-history.md) | An invited node did not inherit `history`, and expired jobs by its own when it led |
@@ -483,7 +488,9 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [two-slow-nodes-hold-up-a-put](bugs/two-slow-nodes-hold-up-a-put.md) | Two nodes behind a slow link held up a put from a client whose own link was fast |
 | [unarchived-job-holds-anothers-for-ever](bugs/unarchived-job-holds-anothers-for-ever.md) | One user's finished job could not be archived, and another's then waited for ever with the ledger half empty (*partly*) |
 | [unarchived-jobs-fill-the-ledgers-disk](bugs/unarchived-jobs-fill-the-ledgers-disk.md) | While finished jobs could not be archived, ten users' jobs filled the ledger's disks, and the shard stopped for good |
+| [undone-change-and-old-disk-lose-jobs](bugs/undone-change-and-old-disk-lose-jobs.md) | After a new leader had undone a drain's change of voters, one old disk lost accepted jobs |
 | [unmounted-disk-is-called-healthy](bugs/unmounted-disk-is-called-healthy.md) | A node whose failed disk was unmounted left quarantine, and wrote copies below the mount point |
+| [untagged-value-that-arrived-whole-is-refused](bugs/untagged-value-that-arrived-whole-is-refused.md) | A value that decodes rightly is refused, if an earlier untagged variant has a list where a later one has a handle (*open*) |
 | [upgrade-renew-fails-on-expired-node](bugs/upgrade-renew-fails-on-expired-node.md) | `kiln cluster renew` could not renew a running node that had expired, and nothing warned of it |
 | [upgrade-renew-signs-forgery](bugs/upgrade-renew-signs-forgery.md) | `kiln cluster renew FILE` signed a forged credential |
 | [upgrade-second-revoke-says-revoked](bugs/upgrade-second-revoke-says-revoked.md) | A mistaken `revoke` failed, was recorded, and succeeded when it was repeated |

@@ -14,4 +14,7 @@ they do not get it within 5 s. In a shard of four or more, the commit of the joi
 **Test.** `an_old_disk_loses_nothing_after_one_of_three_is_drained_*` in `crates/consensus/tests/group/replacing.rs`, seen to fail without the fix. The script and its control hold.
 
 **Second fix.** A new leader still finished any change that it found. So jobs were lost if b died just before the joint membership reached it, and the leader then changed.
-Every leader now leaves a joint membership by the same rule. The test has two more stages for that, and lost commits without it. This was not shown on real processes, where the moment lasts milliseconds.
+It now stays in the joint membership until it has the two witnesses, for up to 45 s. The test has two more stages for that, and lost commits without it. This was not shown on real processes.
+
+**Still open.** If b stays away for longer, the new leader finishes the change, since nothing can be replaced in a joint membership. An old disk can then lose jobs as before. To go back to the old voters
+was tried, and [lost jobs in another way](undone-change-and-old-disk-lose-jobs.md). A change to a, c and d has not been tried. `an_old_disk_loses_nothing_after_a_new_leader_has_given_up_*` is expected to fail.

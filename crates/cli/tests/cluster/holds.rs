@@ -69,7 +69,7 @@ fn a_log_waits_for_room_and_is_kept_whole() {
     let (cluster, filler) = with_room(4 * MIB);
     let mut round = 0;
     let mut fits = |len_bytes| {
-        round += 1;
+        round = u8::checked_add(round, 1).expect("the disks fill");
         let crumb = Vec::from_iter(noise(len_bytes).iter().map(|it| it ^ round));
         cluster.kiln(&["put", &cluster.write("crumb", crumb)]).finish().0
     };

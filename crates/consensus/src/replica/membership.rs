@@ -78,10 +78,8 @@ impl MembershipRepair<'_> {
     async fn repair_once(&mut self) -> Result<(), String> {
         let running = &self.leader.running;
         let members = running.metric(|it| it.membership_config.membership().clone());
-        if members.get_joint_config().len() > 1 {
-            let _changing = running.changing.lock().await;
-            let joint_id = running.metric(|it| *it.membership_config.log_id());
-            return self.leave_joint(members.get_joint_config(), joint_id).await;
+        if let [old, .., new] = members.get_joint_config().as_slice() {
+            return self.finish_inherited_change(old, new).await;
         }
         if let Some(change) = self.unfinished_change(&members) {
             let _changing = running.changing.lock().await;
@@ -371,26 +369,31 @@ impl MembershipRepair<'_> {
         let mut sets = old.membership().get_joint_config().clone();
         sets.push(voters.clone());
         let nodes = BTreeMap::from_iter(old.membership().nodes().map(|(&id, it)| (id, it.clone())));
-        let joint = Membership::new(sets.clone(), nodes).map_err(|error| error.to_string())?;
+        let joint = Membership::new(sets, nodes).map_err(|error| error.to_string())?;
         let unchanged = Precondition::LastMembershipLogId { last_membership_log_id: *old.log_id() };
         let conditions = [self.still_leading(), unchanged];
         let appended = running.raft.append_membership(joint, EntryPayload::Blank, conditions);
         let joint_id = appended.await.map_err(|error| error.to_string())?.log_id;
-        self.leave_joint(&sets, Some(joint_id)).await
+        // Only this leader may undo the change, since no other knows that no replica has its end.
+        let witnessed = self.wait_for_witnesses(&staying, Some(joint_id)).await;
+        let voters = if witnessed.is_ok() { voters } else { old_voters };
+        self.change(ChangeMembers::ReplaceAllVoters(voters)).await.and(witnessed)
     }
 
-    /// Goes on to the new voters of a joint membership once it has its witnesses, or else back to the
-    /// old. A leader that finds itself in one may do either: had an earlier leader's step out of it
-    /// committed, this one would hold that too.
-    async fn leave_joint(
+    /// Finishes a change that an earlier leader began, once it has its witnesses. The joint membership
+    /// is safe meanwhile. But nothing can be replaced in it, so it ends once a replica would have been.
+    async fn finish_inherited_change(
         &self,
-        sets: &[BTreeSet<ReplicaId>],
-        joint_id: Option<LogId>,
+        old: &BTreeSet<ReplicaId>,
+        new: &BTreeSet<ReplicaId>,
     ) -> Result<(), String> {
-        let [old, .., new] = sets else { return Ok(()) };
-        let witnessed = self.wait_for_witnesses(&(old & new), joint_id).await;
-        let voters = if witnessed.is_ok() { new } else { old };
-        self.change(ChangeMembers::ReplaceAllVoters(voters.clone())).await.and(witnessed)
+        let running = &self.leader.running;
+        let _changing = running.changing.lock().await;
+        if self.began.elapsed() < self.handle.config.replace_after {
+            let joint_id = running.metric(|it| *it.membership_config.log_id());
+            self.wait_for_witnesses(&(old & new), joint_id).await?;
+        }
+        self.change(ChangeMembers::ReplaceAllVoters(new.clone())).await
     }
 
     /// Waits until [enough](has_witnesses) of `staying` hold the log up to `goal`.

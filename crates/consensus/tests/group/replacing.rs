@@ -205,9 +205,23 @@ async fn replicas_do_not_move_to_a_second_machine_where_that_would_not_help() {
 
 #[tokio::test(start_paused = true)]
 async fn an_old_disk_loses_nothing_after_one_of_three_is_drained_while_another_is_away() {
+    drain_one_of_three_and_restore_an_old_disk(0..5, A_WHILE).await;
+}
+
+/// An open bug: see `journal/bugs/old-disk-after-drain-loses-jobs.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic = "lacks some of"]
+async fn an_old_disk_loses_nothing_after_a_new_leader_has_given_up_waiting_for_a_witness() {
+    drain_one_of_three_and_restore_an_old_disk(3..4, 5 * A_WHILE).await;
+}
+
+async fn drain_one_of_three_and_restore_an_old_disk(
+    stages: std::ops::Range<usize>,
+    away: Duration,
+) {
     // Node 1 dies before the drain, while the newcomer catches up, or before it has stored the change.
     // In the last two stages the leader then changes too, to the node that leaves or the one that joins.
-    for stage in 0..5 {
+    for stage in stages {
         let mut cluster = Cluster::new(4, 3).await;
         cluster.commit("a").await;
         cluster.settle(&[0, 1, 2], &["a"]).await;
@@ -240,8 +254,8 @@ async fn an_old_disk_loses_nothing_after_one_of_three_is_drained_while_another_i
             let has_changed = |it: &Cluster| it.leadership().is_some_and(|it| it.0 == stage - 1);
             cluster.until("another leads", has_changed).await;
         }
-        sleep(A_WHILE).await;
-        assert!(cluster.status(0).unwrap().members.iter().all(|it| !it.is_joining));
+        sleep(away).await;
+        assert!(stage > 2 || cluster.status(0).unwrap().members.iter().all(|it| !it.is_joining));
         cluster.commit("c").await;
         let committed = cluster.list(0);
 
@@ -250,6 +264,11 @@ async fn an_old_disk_loses_nothing_after_one_of_three_is_drained_while_another_i
         cluster.nodes[3].endpoint.cut();
         cluster.start(1).await;
         cluster.start(0).await;
+        if stage > 2 {
+            // The newcomer is still a voter, and must be heard from.
+            sleep(A_WHILE).await;
+            cluster.nodes[3].endpoint.heal();
+        }
         cluster.commit("d").await;
         let (leader, leadership) = cluster.leader().await;
         let list = cluster.list(leader);

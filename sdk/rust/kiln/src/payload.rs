@@ -100,7 +100,7 @@ impl Sender for Reader {
         })
     }
 
-    /// This is asked only of keys that differ in nothing else, so the task has compared them already.
+    /// This is asked only if two keys differ in nothing else.
     fn rank(&self, handle: Handle) -> Option<u32> {
         let is_ours = OUTGOING.with_borrow(|it| it.as_ref().is_some_and(|it| it.is_ours(handle)));
         let hasher = BuildHasherDefault::<DefaultHasher>::new();
@@ -452,6 +452,13 @@ mod tests {
         let file = Blob::from_raw(7);
         let value = received::<(Twice, Either<Options, Blob>)>(encode(&((file, 1), file)).unwrap());
         assert!(!matches!(value, Ok((_, Either::First(_)))), "it became another variant");
+    }
+
+    #[test]
+    fn a_list_that_looks_like_a_handle_stays_a_list() {
+        let sent = encode(&(Blob::from_raw(7), ("$kiln::blob", 7))).unwrap();
+        let (_, list) = arrived::<(Blob, Either<Blob, (String, u32)>)>(sent);
+        assert!(matches!(list, Either::Second(_)));
     }
 
     #[test]

@@ -11,7 +11,7 @@ use serde::{
 
 use crate::{
     Error, Handle, INT, Kind, MAP, Result, SOME,
-    handle::{AsList, WANTS_HANDLE},
+    handle::{AsList, LENDS_AS_LIST, WANTS_HANDLE},
     inside,
 };
 
@@ -44,7 +44,10 @@ pub fn decode<'de, T: Deserialize<'de>>(bytes: &'de [u8], receiver: &dyn Receive
     loop {
         let mut decoder =
             Decoder { rest: bytes, receiver, floats: &floats, depth_left, is_key: false };
-        match T::deserialize(&mut decoder) {
+        let outer = LENDS_AS_LIST.replace(receiver.lends_as_list());
+        let decoded = T::deserialize(&mut decoder);
+        LENDS_AS_LIST.set(outer);
+        match decoded {
             Err(Error { float_as_text: Some(at), .. })
                 if addresses.contains(&at) && floats.insert(at) => {}
             decoded => return decoded,

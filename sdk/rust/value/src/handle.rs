@@ -56,6 +56,11 @@ impl Serialize for Handle {
     }
 }
 
+thread_local! {
+    /// Whether the value that is being decoded shows its handles [as lists](AsList).
+    pub(crate) static LENDS_AS_LIST: std::cell::Cell<bool> = const { std::cell::Cell::new(false) };
+}
+
 /// A handle as a list of its key and its id, repeated so that no struct, tuple or typed list takes it.
 pub(crate) struct AsList {
     handle: Handle,
@@ -120,6 +125,10 @@ impl<'de> Visitor<'de> for MentionVisitor {
     }
 
     fn visit_seq<A: SeqAccess<'de>>(self, mut list: A) -> Result<Mention, A::Error> {
+        // At any other time a list is the sender's own data.
+        if !LENDS_AS_LIST.get() {
+            return Err(A::Error::invalid_type(serde::de::Unexpected::Seq, &self));
+        }
         let entry = list.next_element()?.zip(list.next_element()?);
         while list.next_element::<IgnoredAny>()?.is_some() {}
         named(entry).ok_or_else(|| A::Error::custom("expected a handle"))
