@@ -386,6 +386,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [renew-replaces-a-symlink](bugs/renew-replaces-a-symlink.md) | `kiln cluster renew FILE` replaced a symlink, and left the credential that it led to |
 | [renew-reports-a-node-it-never-reached](bugs/renew-reports-a-node-it-never-reached.md) | `cluster renew` listed a node that was down, if another had its address |
 | [repeated-spend-charged-twice](bugs/repeated-spend-charged-twice.md) | A task's write was charged twice, and could fail with `over_quota` |
+| [replaced-leader-shows-an-old-view](bugs/replaced-leader-shows-an-old-view.md) | `kiln tasks` showed a job as running just after a join had said that it succeeded (*open*) |
 | [replaced-machine-boots-and-shuts-out-the-new](bugs/replaced-machine-boots-and-shuts-out-the-new.md) | After a replaced machine had booted once more, the node's new process was shut out for good, and said nothing |
 | [replaced-replica-ignores-a-leader-that-moved](bugs/replaced-replica-ignores-a-leader-that-moved.md) | A replica that was replaced while it was away never erased itself, if the leader had moved meanwhile |
 | [replacement-operator-cannot-renew-or-force](bugs/replacement-operator-cannot-renew-or-force.md) | After the documented recovery from a lost operator's credential, `renew` and `force-recover` failed |

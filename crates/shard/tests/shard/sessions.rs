@@ -7,6 +7,7 @@ use kiln_protocol::{
     control::{ControlOrder, Frames},
     events::Action,
     session::{Order, RENEW_EVERY, RUN_LEASE, SUSPECT_AFTER},
+    watch::{GetTasks, Select},
 };
 use kiln_types::Outcome;
 use tokio::time::{Instant, sleep};
@@ -60,6 +61,19 @@ async fn a_leader_that_cannot_confirm_that_it_leads_grants_nothing() {
     assert!(worker.is_granted().await);
     rig.followers.iter().for_each(|follower| follower.cut());
     assert!(!worker.is_granted().await);
+}
+
+/// An open bug: see `journal/bugs/replaced-leader-shows-an-old-view.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic = "its view may be old"]
+async fn a_leader_that_cannot_confirm_that_it_leads_lists_no_tasks() {
+    let rig = Rig::with_followers(&["second", "third"]).await;
+    let _worker = rig.worker().await;
+    let job = rig.submit(1, "root").await.job;
+    rig.followers.iter().for_each(|follower| follower.cut());
+    let list = GetTasks { job, select: Select::WithLogs, since: 0, from: 0 };
+    let listed = tokio::time::timeout(RUN_LEASE, rig.user.call(&list)).await;
+    assert!(!matches!(listed, Ok(Ok(Ok(_)))), "its view may be old");
 }
 
 #[tokio::test(start_paused = true)]
