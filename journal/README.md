@@ -189,6 +189,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [farm-begun-on-two-keeps-two-replicas](bugs/farm-begun-on-two-keeps-two-replicas.md) | A farm that was planned on two machines kept two replicas however far it grew, so one lost disk ended it |
 | [farm-of-two-cannot-give-back-a-third-node](bugs/farm-of-two-cannot-give-back-a-third-node.md) | A farm of two that has gained a third node cannot go back to two (*open*) |
 | [file-called-dash-is-standard-input](bugs/file-called-dash-is-standard-input.md) | A file called `-` was replaced by standard input |
+| [finished-change-after-cut-off-undo-loses-jobs](bugs/finished-change-after-cut-off-undo-loses-jobs.md) | A new leader finished a change that a cut-off leader had undone, and one old disk then lost jobs |
 | [firewalled-nodes-quarantine-the-healthy](bugs/firewalled-nodes-quarantine-the-healthy.md) | Two nodes that only the leader could dial put every healthy node in quarantine |
 | [force-recover-by-node-key-is-not-audited](bugs/force-recover-by-node-key-is-not-audited.md) | A `force-recover` with the node's own credential never reached the audit log |
 | [force-recover-fails-beside-a-learner](bugs/force-recover-fails-beside-a-learner.md) | `force-recover` could not recover a shard from two of four if a lost voter's node had a learner |
@@ -447,6 +448,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [stale-claim-keeps-a-restarted-replica-out](bugs/stale-claim-keeps-a-restarted-replica-out.md) | A restarted replica of three never voted again, if its peers differed about where a former member was |
 | [stale-claim-stops-a-shard](bugs/stale-claim-stops-a-shard.md) | A spare node remembered a leader's old address, and the shard stopped when it went to replace a dead replica |
 | [stale-replica-makes-advice-call-a-shard-lost](bugs/stale-replica-makes-advice-call-a-shard-lost.md) | A replica that was replaced long ago made the advice in an outage say that a lost disk must return |
+| [stall-makes-a-leader-skip-its-witnesses](bugs/stall-makes-a-leader-skip-its-witnesses.md) | A short stall made a leader finish a drain with no witness, and one old disk then lost jobs |
 | [stalled-put-waits-out-its-timeout](bugs/stalled-put-waits-out-its-timeout.md) | A put whose packs were collected while it was paused waited for its whole timeout before it said so |
 | [starved-shard-serves-the-revoked](bugs/starved-shard-serves-the-revoked.md) | `revoke` took starved nodes for paused ones, and their shard then served the revoked user |
 | [status-healthy-while-a-shard-lacks-a-node](bugs/status-healthy-while-a-shard-lacks-a-node.md) | Status said healthy while one shard could not reach a node, and jobs waited for it |

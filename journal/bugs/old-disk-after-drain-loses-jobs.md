@@ -14,7 +14,9 @@ they do not get it within 5 s. In a shard of four or more, the commit of the joi
 **Test.** `an_old_disk_loses_nothing_after_one_of_three_is_drained_*` in `crates/consensus/tests/group/replacing.rs`, seen to fail without the fix. The script and its control hold.
 
 **Second fix.** A new leader still finished any change that it found. So jobs were lost if b died just before the joint membership reached it, and the leader then changed.
-It now stays in the joint membership until it has the two witnesses, for up to 45 s. The test has two more stages for that, and lost commits without it. This was not shown on real processes.
+To [go back to the old voters](undone-change-and-old-disk-lose-jobs.md) lost jobs in another way, and [a wait of 45 s](stall-makes-a-leader-skip-its-witnesses.md) in two. A leader now stays in the joint
+membership until it has the witnesses, or the missing one turns out to have lost its replica. The test has two more stages for that, which lost commits without it, and
+`an_old_disk_loses_nothing_however_long_*` lost them with the wait of 45 s. This last form has had no independent test.
 
-**Still open.** If b stays away for longer, the new leader finishes the change, since nothing can be replaced in a joint membership. An old disk can then lose jobs as before. To go back to the old voters
-was tried, and [lost jobs in another way](undone-change-and-old-disk-lose-jobs.md). A change to a, c and d has not been tried. `an_old_disk_loses_nothing_after_a_new_leader_has_given_up_*` is expected to fail.
+**Still open.** Nothing is replaced meanwhile. So if b never returns, the drain never ends, and the shard needs all three other nodes. Starting b with an empty folder ends that.
+`a_change_that_lacks_a_witness_ends_although_*` is expected to fail.

@@ -79,7 +79,7 @@ impl MembershipRepair<'_> {
         let running = &self.leader.running;
         let members = running.metric(|it| it.membership_config.membership().clone());
         if let [old, .., new] = members.get_joint_config().as_slice() {
-            return self.finish_inherited_change(old, new).await;
+            return self.finish_interrupted_change(&members, old, new).await;
         }
         if let Some(change) = self.unfinished_change(&members) {
             let _changing = running.changing.lock().await;
@@ -380,19 +380,27 @@ impl MembershipRepair<'_> {
         self.change(ChangeMembers::ReplaceAllVoters(voters)).await.and(witnessed)
     }
 
-    /// Finishes a change that an earlier leader began, once it has its witnesses. The joint membership
-    /// is safe meanwhile. But nothing can be replaced in it, so it ends once a replica would have been.
-    async fn finish_inherited_change(
+    /// Finishes a change that was interrupted, once it has its witnesses. The joint membership is safe
+    /// for however long that takes. A voter that has lost its replica cannot come back without knowing
+    /// of the change, so it is not waited for.
+    async fn finish_interrupted_change(
         &self,
+        members: &Membership,
         old: &BTreeSet<ReplicaId>,
         new: &BTreeSet<ReplicaId>,
     ) -> Result<(), String> {
         let running = &self.leader.running;
         let _changing = running.changing.lock().await;
-        if self.began.elapsed() < self.handle.config.replace_after {
-            let joint_id = running.metric(|it| *it.membership_config.log_id());
-            self.wait_for_witnesses(&(old & new), joint_id).await?;
+        let mut staying = old & new;
+        for (&id, member) in members.nodes().filter(|(id, _)| **id != running.id()) {
+            if self.silence(id, self.began) > INTERVAL
+                && self.probe(member).await.is_ok_and(|it| it.disk_state.lacks(id))
+            {
+                staying.remove(&id);
+            }
         }
+        let joint_id = running.metric(|it| *it.membership_config.log_id());
+        self.wait_for_witnesses(&staying, joint_id).await?;
         self.change(ChangeMembers::ReplaceAllVoters(new.clone())).await
     }
 

@@ -208,11 +208,49 @@ async fn an_old_disk_loses_nothing_after_one_of_three_is_drained_while_another_i
     drain_one_of_three_and_restore_an_old_disk(0..5, A_WHILE).await;
 }
 
+#[tokio::test(start_paused = true)]
+async fn an_old_disk_loses_nothing_however_long_a_new_leader_waits_for_a_witness() {
+    drain_one_of_three_and_restore_an_old_disk(3..5, 5 * A_WHILE).await;
+}
+
+/// Node 1 has died just before the joint membership of node 2's drain reached it, and node 2 leads.
+async fn in_a_change_that_lacks_a_witness() -> Cluster {
+    let mut cluster = Cluster::new(4, 3).await;
+    cluster.commit("a").await;
+    cluster.settle(&[0, 1, 2], &["a"]).await;
+    let leadership = cluster.leader().await.1;
+    cluster.nodes[3].disk.set_sync_time(A_WHILE / 100);
+    leadership.offer_hosts(vec![cluster.nodes[3].info.clone()]);
+    leadership.evacuate([cluster.nodes[2].info.node.id].into());
+    cluster.until("a learner is added", |it| it.status(1).unwrap().members.len() == 4).await;
+    cluster.nodes[1].disk.set_sync_time(A_WHILE / 100);
+    cluster.until("the change of voters begins", is_joint).await;
+    cluster.kill(1).await;
+    cluster.commit("b").await;
+    leadership.transfer_to(&[cluster.nodes[2].info.node.id]).await;
+    sleep(5 * A_WHILE).await;
+    cluster
+}
+
+fn is_joint(cluster: &Cluster) -> bool {
+    cluster.status(0).unwrap().members.iter().any(|it| it.is_joining)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_change_that_lacks_a_witness_ends_once_that_node_starts_with_an_empty_disk() {
+    let mut cluster = in_a_change_that_lacks_a_witness().await;
+    assert!(is_joint(&cluster));
+    cluster.commit("c").await;
+    cluster.nodes[1].disk.restore(&Default::default());
+    cluster.start(1).await;
+    cluster.settle(&[0, 1, 3], &["a", "b", "c"]).await;
+}
+
 /// An open bug: see `journal/bugs/old-disk-after-drain-loses-jobs.md`.
 #[tokio::test(start_paused = true)]
-#[should_panic = "lacks some of"]
-async fn an_old_disk_loses_nothing_after_a_new_leader_has_given_up_waiting_for_a_witness() {
-    drain_one_of_three_and_restore_an_old_disk(3..4, 5 * A_WHILE).await;
+#[should_panic = "it cannot be replaced"]
+async fn a_change_that_lacks_a_witness_ends_although_that_node_is_gone_for_good() {
+    assert!(!is_joint(&in_a_change_that_lacks_a_witness().await), "it cannot be replaced");
 }
 
 async fn drain_one_of_three_and_restore_an_old_disk(
@@ -235,8 +273,6 @@ async fn drain_one_of_three_and_restore_an_old_disk(
         }
         if stage > 1 {
             cluster.nodes[1].disk.set_sync_time(A_WHILE / 100);
-            let is_joint =
-                |it: &Cluster| it.status(0).unwrap().members.iter().any(|it| it.is_joining);
             cluster.until("the change of voters begins", is_joint).await;
             cluster.nodes[1].endpoint.cut();
         }

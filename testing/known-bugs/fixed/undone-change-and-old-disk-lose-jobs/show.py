@@ -195,7 +195,8 @@ def run(farm, control):
     time.sleep(0.7)
     for it in others: farm.drop(it, leader)
     for p in list(farm.clients): p.kill()
-    until("the new leader to end the change", 40, lambda: any("erasing a replica" in log(it) for it in (new, drained)))
+    try: until("the new leader to end the change", 40, lambda: any("erasing a replica" in log(it) for it in (new, drained)))
+    except Inconclusive: say("the change has not ended, so the newcomer is the one to be paused")
     is_undone = "erasing a replica" in log(new)
     say("the change was", "undone" if is_undone else "finished", "; replicas:", members())
     jobs = [submit(f"job {i}") for i in range(3)]
