@@ -102,6 +102,21 @@ async fn a_session_whose_data_connection_fails_alone_is_closed() {
     assert!(began.elapsed() > RUN_LEASE);
 }
 
+/// An open bug: see `journal/bugs/working-parent-hides-a-stuck-session.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic = "its session is still open"]
+async fn a_nodes_own_frames_do_not_hide_that_its_orders_are_stuck() {
+    let rig = Rig::start().await;
+    let (mut worker, began) = (rig.worker().await, Instant::now());
+    rig.submit(1, "root").await;
+    worker.next_start().await;
+    while worker.is_granted_with(Frames { sent: 0, received: 0 }).await {
+        assert!(began.elapsed() < 2 * RUN_LEASE, "its session is still open");
+        worker.offer_slots(0);
+        sleep(RENEW_EVERY).await;
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn the_other_nodes_are_told_when_one_falls_silent_and_when_it_is_back() {
     let rig = Rig::start().await;
