@@ -24,6 +24,10 @@ use crate::{
 const QUEUED_WRITE_BYTES: usize = 64 << 20;
 /// Each may hold a full answer.
 const READS_AT_ONCE: usize = 8;
+/// A file with a byte for each opening in a row that its process did not outlive.
+const UNFINISHED_OPENINGS: &str = "unfinished-openings";
+/// One may be chance, as when the power fails just then.
+const MAX_UNFINISHED_OPENINGS: usize = 2;
 
 pub(super) struct Database {
     /// `None` only while this is dropped.
@@ -54,7 +58,9 @@ impl Database {
     pub async fn open(dir: &Path, shard_count: u16, budget_bytes: u64) -> Result<Self, Fault> {
         let threads = PanicPool::new().map_err(|error| Fault::Transient(error.to_string()))?;
         let dir = dir.to_owned();
-        let open = threads.run(move || Table::open(&table_dir(&dir), shard_count, budget_bytes));
+        let open = threads.run(move || {
+            unless_it_aborts(&dir, || Table::open(&table_dir(&dir), shard_count, budget_bytes))
+        });
         Ok(Self {
             table: Some(Arc::new(open.await.map_err(Fault::Damage)??)),
             threads,
@@ -172,10 +178,59 @@ impl Drop for Database {
     }
 }
 
+/// The library allocates by a count in its files before it checks them, so damage can abort the
+/// process at every start. No hook sees that, so the openings that never returned are counted.
+fn unless_it_aborts(
+    dir: &Path,
+    open: impl FnOnce() -> Result<Table, Fault>,
+) -> Result<Table, Fault> {
+    let tally = dir.join(UNFINISHED_OPENINGS);
+    let unfinished = fs::read(&tally).unwrap_or_default().len();
+    if unfinished >= MAX_UNFINISHED_OPENINGS {
+        return Err(Fault::Damage("the node died each time that it opened it".into()));
+    }
+    // This fails where there is no table yet, or no room, and neither should stop the opening.
+    _ = fs::write(&tally, ".".repeat(unfinished + 1));
+    let opened = open();
+    _ = fs::remove_file(tally);
+    opened
+}
+
 /// Each new table has a folder with a new name, since the threads of one that was discarded may
 /// still be writing to the old.
 fn table_dir(dir: &Path) -> PathBuf {
     let folders = fs::read_dir(dir).into_iter().flatten().flatten().map(|entry| entry.path());
     let existing = folders.filter(|path| path.is_dir()).min();
     existing.unwrap_or_else(|| dir.join(format!("{:016x}", rand::random::<u64>())))
+}
+
+#[test]
+fn damage_that_aborts_the_process_as_it_opens_is_found_within_three_starts() {
+    use std::{env, process::Command};
+    const DIR_VARIABLE: &str = "KILN_TEST_DATABASE";
+    const FOUND_DAMAGED: i32 = 42;
+
+    let open = |dir: &Path| futures::executor::block_on(Database::open(dir, 1, 1 << 30));
+    if let Some(dir) = env::var_os(DIR_VARIABLE) {
+        let is_damaged = matches!(open(dir.as_ref()), Err(Fault::Damage(_)));
+        std::process::exit(if is_damaged { FOUND_DAMAGED } else { 0 });
+    }
+    let dir = tempfile::tempdir().unwrap();
+    let start = || {
+        let mut child = Command::new("sh");
+        child.args(["-c", r#"ulimit -c 0; ulimit -d 4000000; exec "$0" damage_that_aborts"#]);
+        child.arg(env::current_exe().unwrap()).env(DIR_VARIABLE, dir.path());
+        child.output().unwrap().status.code()
+    };
+    assert_eq!([start(), start(), start()], [Some(0); 3]);
+    let mut unvisited = vec![dir.path().to_owned()];
+    while let Some(path) = unvisited.pop() {
+        unvisited.extend(fs::read_dir(&path).into_iter().flatten().map(|it| it.unwrap().path()));
+        let mut bytes = fs::read(&path).unwrap_or_default();
+        if let Some(at) = bytes.windows(4).position(|it| it == b"TOC!") {
+            bytes[at + 7] |= 0x80;
+            fs::write(path, bytes).unwrap();
+        }
+    }
+    assert_eq!([start(), start(), start()], [None, None, Some(FOUND_DAMAGED)]);
 }
