@@ -46,7 +46,7 @@ is putting it into one. It rests on the collector's rule: a hold becomes a commi
    | Whoever finds an object by its name | Every name is a root. An unused name is itself condemned and pruned first, and finding it pardons it. |
    | A reused result | It counts at once only if no pack below it has anything pruned or condemned. Otherwise its links are followed as above. |
    | An attempt, for what it wrote | It holds its packs whole three times a period. If one has been pruned all the same, its result is refused. |
-   | An attempt, for what it was given | Its job has those objects in the ledger, where they are roots. |
+   | An attempt, for what it was given | Its job has those objects in the ledger, where they are roots. [The jobs are read twice](bugs/loan-outlives-its-job.md), so that a short job cannot lend between two scans. |
 
 3. **A scan is not a snapshot,** but an object can pass from one job or pin to another only in those ways. Jobs and pins are read both before and after
    the packs, so a name that a former leader's compactor prunes meanwhile hides nothing.

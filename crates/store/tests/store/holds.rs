@@ -1,14 +1,20 @@
 //! What a writer relies on is held until its reference commits, or it is told that it was not.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicBool, Ordering::Relaxed},
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
 };
 
-use futures::FutureExt;
+use futures::{FutureExt, future::join_all};
 use kiln_store::{Durability, Lender, StoreError, Tuning};
 use kiln_types::{Item, Object, TreeEntry};
-use tokio::sync::Notify;
+use tokio::{
+    sync::{Notify, watch},
+    time::sleep,
+};
 
 use crate::rig::*;
 
@@ -57,6 +63,43 @@ async fn a_writer_that_stalls_while_its_job_lets_go_of_a_file_names_no_tree_of_i
     let (outcome, ()) = tokio::join!(scratch.persist(&tree, Durability::Output), stall);
     assert!(outcome.is_err());
     assert_eq!(rig.client().resolve(tree[0].handle).await, Ok(None));
+}
+
+/// The job's reference commits just after the file is condemned, on a hold from before that.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_job_that_lives_between_two_rounds_lends_nothing_that_is_then_pruned() {
+    let rig = Rig::new(3, COLLECTING);
+    let (files, period) = (two_files(&rig).await, Duration::from_millis(COLLECTING.hold_ms));
+    let pruning = || rig.scanned(pack_of(&files[1])).unwrap().pruning.unwrap_or_default();
+    let mut hold_epoch = rig.store(1).date_holds().await.epoch;
+    rig.ledger.live.lock().truncate(1);
+    while pruning().condemned.records.is_empty() {
+        let epoch = rig.store(1).date_holds().await.epoch;
+        sleep(period / 100).await;
+        hold_epoch = if pruning().condemned.records.is_empty() { epoch } else { hold_epoch };
+    }
+    rig.ledger.live.lock().push(files[1].clone());
+    let has_committed = rig.ledger.catalogs[0].lock().is_open(hold_epoch);
+    let is_live = Arc::new(AtomicBool::new(has_committed));
+    let (wake, woken) = watch::channel(false);
+    let borrow = async |number: u32| {
+        sleep(period * number / 12).await;
+        let (scratch, is_live, woken) = (rig.store(1).scratch(), is_live.clone(), woken.clone());
+        let tree = [scratch.make_tree(vec![entry(&number.to_string(), &files[1])]).await.ok()?];
+        scratch.set_lender(Lender::Job(Arc::new(move || {
+            let (was_live, mut woken) = (is_live.load(Relaxed), woken.clone());
+            async move { was_live && woken.wait_for(|it| *it).await.is_ok() }.boxed()
+        })));
+        scratch.persist(&tree, Durability::Output).await.ok()
+    };
+    let end_job = async {
+        sleep(period * 2 / 3).await;
+        is_live.store(false, Relaxed);
+        prune_second(&rig, &files).await;
+        wake.send_replace(true);
+    };
+    let (named, ()) = tokio::join!(join_all((0..8).map(borrow)), end_job);
+    assert_eq!(named.iter().flatten().count(), 0, "trees of a pruned file were named");
 }
 
 #[tokio::test(flavor = "multi_thread")]

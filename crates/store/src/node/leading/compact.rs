@@ -7,12 +7,15 @@
 //!   no job, pin or name that leads to it. Anyone who started to use it before it was condemned has
 //!   put it in one of those by then, or will be refused (`node/epochs.rs`).
 //! - Anyone who starts to use it later holds it, which rescues it (`catalog/pruning.rs`).
+//! - An attempt may borrow it from such a job without a hold. So the jobs are read twice, a period
+//!   apart: one that had gone by the first reading lends nothing that commits after the second.
 //! - An object that can be found by its handle is complete. So names are pruned first, by the same
 //!   rules.
 
 use std::{
     collections::{BTreeMap, HashMap, HashSet},
     sync::Arc,
+    time::Duration,
 };
 
 use futures::{StreamExt, stream};
@@ -68,16 +71,18 @@ impl StoreNode {
         let mut state = self.inherit_condemnations().await.unwrap_or_default();
         let mut pause = period;
         loop {
-            // During this pause, anyone who started to use a record before it was condemned gets it
-            // into a job or a pin, or is refused.
-            let waited = self.outwait_holds(pause.clamp(period, period * MAX_PAUSE_PERIODS)).await;
-            if waited.is_err() {
-                problem.track("compacting packs", &waited);
-                sleep(period).await;
-                continue;
-            }
+            let waited =
+                self.outwait_users(&state, pause.clamp(period, period * MAX_PAUSE_PERIODS));
+            let lenders = match waited.await {
+                Ok(lenders) => lenders,
+                Err(error) => {
+                    problem.track("compacting packs", &Err::<(), _>(error));
+                    sleep(period).await;
+                    continue;
+                }
+            };
             let started = Instant::now();
-            let outcome = self.compact(&state).await;
+            let outcome = self.compact(&state, lenders).await;
             tracing::debug!(took = ?started.elapsed(), "finished a round of compaction");
             problem.track("compacting packs", &outcome);
             // What a failed round condemned carries that round's id, so the state of the last
@@ -87,6 +92,18 @@ impl StoreNode {
                 Err(_) => (state, period),
             };
         }
+    }
+
+    /// Lets anyone who started to use a record before it was condemned get it into a job or a pin, and
+    /// then lets whoever borrows it from such a job do the same. Returns what was referred to between the two.
+    async fn outwait_users(&self, last: &CompactorState, pause: Duration) -> Result<Referrers> {
+        self.outwait_holds(pause).await?;
+        let mut lenders = Referrers::default();
+        if !last.condemned.is_empty() {
+            lenders.read(&self.cluster.catalog).await?;
+            self.outwait_holds(self.cluster.tuning.hold()).await?;
+        }
+        Ok(lenders)
     }
 
     /// Resumes from a former leader's last round. Without this, nothing would be pruned while
@@ -101,8 +118,12 @@ impl StoreNode {
         Ok(state)
     }
 
-    async fn compact(&self, last: &CompactorState) -> Result<CompactorState> {
-        let (catalog, mut referrers) = (&self.cluster.catalog, Referrers::default());
+    async fn compact(
+        &self,
+        last: &CompactorState,
+        mut referrers: Referrers,
+    ) -> Result<CompactorState> {
+        let catalog = &self.cluster.catalog;
         referrers.read(catalog).await?;
         let packs = scan_packs(catalog).await?;
         if !last.condemned.is_empty() {
