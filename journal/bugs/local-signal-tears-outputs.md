@@ -12,5 +12,4 @@ library caller that drops the future waits for them too.
 **Test.** `a_run_that_is_dropped_finishes_the_moves_that_it_has_begun` in `crates/store/tests/store/local_disk.rs`. It was seen to fail
 without the fix. The script and its control now hold.
 
-**Still open.** SIGKILL or a power loss during the moves can leave some files old, some new and some missing, until the next run. Each that is there is whole.
-`testing/known-bugs/data/sigkill-tears-outputs` shows the first.
+SIGKILL and a power loss were closed later, by [stand-ins](../stand-ins.md).

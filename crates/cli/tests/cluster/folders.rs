@@ -7,6 +7,7 @@ use std::{
     os::unix::fs::{FileExt, MetadataExt, PermissionsExt, symlink},
     path::{Path, PathBuf},
     process::{Command, Stdio},
+    time::SystemTime,
 };
 
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
@@ -127,7 +128,7 @@ fn assert_same(a: &str, b: &str) {
 struct Seen {
     bytes_and_mode: (Vec<u8>, u32),
     /// These would change if the file were written again.
-    inode_and_time: (u64, i64),
+    inode_and_time: (u64, Option<SystemTime>, SystemTime),
 }
 
 fn files_under(root: &Path) -> BTreeMap<PathBuf, Seen> {
@@ -138,7 +139,7 @@ fn files_under(root: &Path) -> BTreeMap<PathBuf, Seen> {
             path,
             Seen {
                 bytes_and_mode: (bytes, it.mode() & 0o100),
-                inode_and_time: (it.ino(), it.ctime_nsec()),
+                inode_and_time: (it.ino(), it.created().ok(), it.modified().unwrap()),
             },
         )
     };

@@ -68,6 +68,16 @@ impl Folder {
         Ok((self.descend(parent)?, name))
     }
 
+    pub fn is(&self, other: &Self) -> io::Result<bool> {
+        let (ours, theirs) = (fstat(self)?, fstat(other)?);
+        Ok((ours.st_dev, ours.st_ino) == (theirs.st_dev, theirs.st_ino))
+    }
+
+    /// Whether `path` leads to this folder now.
+    pub fn is_at(&self, path: &Path) -> bool {
+        Self::open(path).and_then(|it| it.is(self)).unwrap_or(false)
+    }
+
     /// The names in it, in byte order.
     pub fn names(&self) -> io::Result<Vec<OsString>> {
         let mut names = Vec::new();

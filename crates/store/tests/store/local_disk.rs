@@ -3,12 +3,17 @@
 
 use std::{
     collections::BTreeMap,
+    ffi::OsString,
     fs::{self, File},
     io::{Read, Write},
-    os::unix::fs::{FileExt, symlink},
+    os::unix::fs::{FileExt, MetadataExt, symlink},
     path::{Path, PathBuf},
     process::{Command, Stdio},
-    sync::{Arc, Mutex, Once, mpsc},
+    sync::{
+        Arc, Mutex, Once,
+        atomic::{AtomicBool, Ordering::Relaxed},
+        mpsc,
+    },
     time::Duration,
 };
 
@@ -23,6 +28,8 @@ type Files = BTreeMap<String, String>;
 
 /// More than a put reads before it first reports its progress.
 const LARGE_BYTES: u64 = 128 << 20;
+
+const OUTPUTS: [&str; 2] = ["a", "b"];
 
 struct Disk {
     client: StoreClient,
@@ -182,6 +189,86 @@ async fn a_run_that_is_dropped_finishes_the_moves_that_it_has_begun() {
     run.abort();
     _ = run.await;
     assert!(files_in(&disk.path("out/game")) == version("new"));
+}
+
+/// Each version of an output folder has two outputs, with a file that stays and many that change.
+async fn version(disk: &Disk, text: &str) -> (Files, BTreeMap<OsString, Wanted>) {
+    let changing = (0..200).map(|it| (format!("level{}/{text}{it}", it % 8), text.into()));
+    let inside = Files::from_iter(changing.chain([("kept".into(), "same".into())]));
+    let tree = disk.tree(&inside).await;
+    let all = OUTPUTS.iter().flat_map(|output| {
+        inside.iter().map(move |(name, text)| (format!("{output}/{name}"), text.clone()))
+    });
+    (all.collect(), OUTPUTS.map(|it| (it.into(), Wanted::Item(tree.clone().into()))).into())
+}
+
+/// What a crash would leave is what a reader sees, so each state of the folder is looked at. A look
+/// counts only if the path led to one folder throughout.
+#[tokio::test(flavor = "multi_thread")]
+async fn outputs_change_all_at_once_and_their_folders_stay_the_same_folders() {
+    let disk = Disk::new();
+    let out = disk.path("out");
+    let write = async |entries| {
+        let staged = disk.client.stage_sync(LocalPath::from(&out), entries, |_| {});
+        staged.await.unwrap().commit().await.unwrap();
+    };
+    let [(old, old_entries), (new, new_entries)] =
+        [version(&disk, "old").await, version(&disk, "new").await];
+    write(old_entries).await;
+    disk.write("out/notes", "mine");
+    let inodes = || ["", "a", "a/level0"].map(|it| out.join(it).metadata().unwrap().ino());
+    let (before, is_done) = (inodes(), Arc::new(AtomicBool::new(false)));
+    let names = [&old, &new].map(|it| Vec::from_iter(it.keys().map(|name| out.join(name))));
+    let (watched, has_ended) = (out.clone(), is_done.clone());
+    let watcher = std::thread::spawn(move || {
+        let changed =
+            || watched.metadata().map(|it| (it.ino(), it.ctime(), it.ctime_nsec())).unwrap();
+        while !has_ended.load(Relaxed) {
+            let began = changed();
+            let is_whole = names.iter().any(|names| names.iter().all(|it| it.exists()));
+            assert!(is_whole || began != changed(), "the outputs are neither old nor new");
+        }
+    });
+    write(new_entries).await;
+    is_done.store(true, Relaxed);
+    watcher.join().unwrap();
+    let mut found = files_in(&out);
+    assert_eq!(found.remove("notes").unwrap(), "mine");
+    found.remove(".kiln-outputs").unwrap();
+    assert!(found == new);
+    assert_eq!(inodes(), before);
+    assert_eq!(out.join("a/kept").metadata().unwrap().nlink(), 1);
+    assert!(!files_in(disk.dir.path()).keys().any(|it| it.contains(".kiln-get-")));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_large_output_that_stays_as_it_is_is_not_read_again_after_others_have_changed() {
+    const KEPT_BYTES: usize = 32 << 20;
+    let (disk, kept) = (Disk::new(), "x".repeat(KEPT_BYTES));
+    let read_bytes = || {
+        let counts = fs::read_to_string("/proc/self/io").unwrap();
+        counts.split_whitespace().nth(1).unwrap().parse::<usize>().unwrap()
+    };
+    let mut trees = Vec::new();
+    for text in ["1", "2", "3"] {
+        trees.push(disk.tree(&files(&[("a", text), ("b", text), ("kept", &kept)])).await);
+    }
+    let local =
+        LocalPath { index_prefix: Some(disk.path("indexes/")), ..(&disk.path("out")).into() };
+    let write = async |tree: &Object| {
+        let entries = [("game".into(), Wanted::Item(tree.clone().into()))].into();
+        let staged = disk.client.stage_sync(local.clone(), entries, |_| {});
+        staged.await.unwrap().commit().await.unwrap();
+    };
+    write(&trees[0]).await;
+    tokio::time::sleep(Duration::from_millis(50)).await;
+    write(&trees[1]).await;
+    let before = read_bytes();
+    write(&trees[2]).await;
+    assert!(read_bytes() - before < KEPT_BYTES);
+    File::options().write(true).open(disk.path("out/game/kept")).unwrap().write_all(b"y").unwrap();
+    write(&trees[2]).await;
+    assert!(files_in(&disk.path("out/game"))["kept"] == kept);
 }
 
 #[tokio::test(flavor = "multi_thread")]

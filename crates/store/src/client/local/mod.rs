@@ -8,6 +8,7 @@
 mod ignore;
 mod index;
 mod read;
+mod renew;
 mod scan;
 mod stamp;
 

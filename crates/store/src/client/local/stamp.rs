@@ -24,7 +24,7 @@ use serde::{Deserialize, Serialize};
 use crate::client::folder::is_on_known_disk;
 
 /// Twice the kernel's longest tick.
-const TICK_NS: i128 = 20_000_000;
+pub const TICK_NS: i128 = 20_000_000;
 /// These are from the kernel's headers. Our libraries do not have them.
 const F_SETSIG: libc::c_int = 10;
 const STATX_MNT_ID_UNIQUE: StatxFlags = StatxFlags::from_bits_retain(0x4000);

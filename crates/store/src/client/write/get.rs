@@ -52,7 +52,7 @@ impl StoreClient {
                 .map_err(|error| moves.site.error_at(&place.path, error))?;
             moves.replace(&place, Executable::AlsoIfOldWas)
         };
-        Ok(Staged { staging, plan: Box::new(plan) })
+        Ok(Staged { staging, plan: Box::new(|site| Moves::new(site).carry_out(plan)) })
     }
 }
 

@@ -25,15 +25,16 @@ const TEXT: &str = "`kiln run` writes a job's outputs here, and replaces any of 
 const MAX_BYTES: u64 = 4096;
 
 /// Refuses `folder`, which is at `path`, unless it is empty or has its own mark. Returns whether it
-/// has that mark.
+/// has that mark, and the mark is up to date.
 pub fn check(folder: &Folder, path: &Path) -> Result<bool> {
     // The mark is read last, as another command makes it before it writes any output.
     let failed = |error| local_error(path, error);
     let (names, mark) = (folder.names().map_err(failed)?, read(folder).map_err(failed)?);
     let ours = identities(folder, path);
-    let mut lines = mark.iter().flat_map(|text| text.split(|it| *it == b'\n'));
-    if lines.any(|line| ours.iter().any(|it| it.as_bytes() == line)) {
-        return Ok(true);
+    let lines = Vec::from_iter(mark.iter().flat_map(|text| text.split(|it| *it == b'\n')));
+    let is_in_mark = |it: &String| lines.contains(&it.as_bytes());
+    if ours.iter().any(is_in_mark) {
+        return Ok(ours.iter().all(is_in_mark));
     }
     if names.iter().all(|name| is_temporary(name) || (name == MARK && mark.is_some())) {
         return Ok(false);

@@ -172,7 +172,7 @@ impl StoreClient {
                 MergeStep::Enter => Ok(()),
             })
         };
-        Ok(Staged { staging, plan: Box::new(plan) })
+        Ok(Staged { staging, plan: Box::new(|site| Moves::new(site).carry_out(plan)) })
     }
 }
 

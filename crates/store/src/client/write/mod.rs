@@ -2,7 +2,8 @@
 //!
 //! Every write has two phases. First all that is needed is downloaded into a [`staging`] folder,
 //! and made durable. That can be abandoned at any time, and leaves nothing. Then it is renamed into
-//! place by [`moves`], which is never abandoned, and is undone if it fails.
+//! place by [`moves`], which is never abandoned, and is undone if it fails. For `kiln run` that
+//! happens behind a [`stand_in`], so that no crash leaves part of it done.
 //!
 //! Nothing is written outside the target, since no name in a tree can have a `/` or be `..`, and
 //! since every path is reached from an open [`Folder`](super::folder::Folder), through no symlink.
@@ -14,6 +15,7 @@ pub(super) mod mark;
 mod merge;
 mod moves;
 mod staging;
+mod stand_in;
 mod sync;
 
 use std::{
@@ -24,8 +26,7 @@ use std::{
 
 use kiln_types::Item;
 pub use merge::{Original, Originals};
-use moves::Moves;
-use staging::Staging;
+use staging::{Site, Staging};
 pub use sync::check_output_folder;
 
 use crate::error::Result;
@@ -39,8 +40,8 @@ pub enum Wanted {
     Folder(BTreeMap<OsString, Wanted>),
 }
 
-/// Says what goes where. It runs once everything has been downloaded.
-type Plan = Box<dyn FnOnce(&mut Moves) -> io::Result<()> + Send>;
+/// Moves everything into place. It runs once everything has been downloaded.
+type Plan = Box<dyn FnOnce(&Site) -> io::Result<()> + Send>;
 
 /// A download that has arrived, and has changed nothing yet. Dropping it removes it.
 #[must_use = "nothing is written until it is committed"]
@@ -54,7 +55,7 @@ impl Staged {
     /// dropped once the first file has moved, the drop waits until the last one has.
     pub async fn commit(self) -> Result<()> {
         let Self { staging, plan } = self;
-        let moved = staging.run(|site| Moves::carry_out(site, plan)).await;
+        let moved = staging.run(plan).await;
         // What was replaced is removed with the staging folder, which may take a while.
         _ = tokio::task::spawn_blocking(|| drop(staging)).await;
         moved

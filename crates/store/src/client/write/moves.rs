@@ -20,7 +20,6 @@ use rustix::{
 };
 
 use super::{
-    Plan,
     download::Place,
     staging::{Mount, Site, copy, mount_of},
 };
@@ -55,19 +54,25 @@ pub struct Moves<'a> {
     annexes: BTreeMap<Mount, Site>,
     undo: Vec<Undo>,
     changed_folders: BTreeSet<PathBuf>,
+    /// The folders that are changed in place of those at their paths in the target.
+    hidden: Option<&'a BTreeMap<PathBuf, Folder>>,
 }
 
 impl<'a> Moves<'a> {
-    pub fn carry_out(site: &'a Site, plan: Plan) -> io::Result<()> {
-        let mut moves = Self {
-            site,
-            annexes: BTreeMap::new(),
-            undo: Vec::new(),
-            changed_folders: BTreeSet::new(),
-        };
-        let Err(error) = plan(&mut moves).and_then(|()| moves.sync()) else { return Ok(()) };
-        let not_undone = moves.undo.iter().rev().filter(|it| it.carry_out(&moves).is_err()).count();
-        _ = moves.sync();
+    pub fn new(site: &'a Site) -> Self {
+        let (annexes, undo, changed_folders) = Default::default();
+        Self { site, annexes, undo, changed_folders, hidden: None }
+    }
+
+    pub fn behind(self, hidden: &'a BTreeMap<PathBuf, Folder>) -> Self {
+        Self { hidden: Some(hidden), ..self }
+    }
+
+    /// Makes all the moves of `plan` durable, or fails and undoes them.
+    pub fn carry_out(mut self, plan: impl FnOnce(&mut Moves) -> io::Result<()>) -> io::Result<()> {
+        let Err(error) = plan(&mut self).and_then(|()| self.sync()) else { return Ok(()) };
+        let not_undone = self.undo.iter().rev().filter(|it| it.carry_out(&self).is_err()).count();
+        _ = self.sync();
         if not_undone == 0 {
             return Err(error);
         }
@@ -195,8 +200,20 @@ impl<'a> Moves<'a> {
     ) -> io::Result<()> {
         let site = self.site;
         self.changed_folders.extend(path.parent().map(Path::to_owned));
-        let changed = site.target.locate(path).and_then(|(at, name)| change(self, &at, name));
+        let changed = self.locate(path).and_then(|(at, name)| change(self, &at, name));
         changed.map_err(|error| site.error_at(path, error))
+    }
+
+    fn descend(&self, path: &Path) -> io::Result<Folder> {
+        let hidden = path.ancestors().find_map(|it| self.hidden?.get_key_value(it));
+        let inside = hidden.and_then(|(at, folder)| Some((folder, path.strip_prefix(at).ok()?)));
+        let (folder, rest) = inside.unwrap_or((&self.site.target, path));
+        folder.descend(rest)
+    }
+
+    fn locate<'p>(&self, path: &'p Path) -> io::Result<(Folder, &'p OsStr)> {
+        let (parent, name) = path.parent().zip(path.file_name()).ok_or(Errno::INVAL)?;
+        Ok((self.descend(parent)?, name))
     }
 
     fn sync(&self) -> io::Result<()> {
@@ -204,7 +221,7 @@ impl<'a> Moves<'a> {
             return self.site.sync_all();
         }
         self.changed_folders.iter().try_for_each(|path| {
-            match self.site.target.descend(path).and_then(|folder| folder.sync()) {
+            match self.descend(path).and_then(|folder| folder.sync()) {
                 // A folder that may be written to but not read cannot be opened for this.
                 Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
                     self.annexes.values().chain([self.site]).try_for_each(Site::sync_all)
@@ -217,19 +234,18 @@ impl<'a> Moves<'a> {
 
 impl Undo {
     fn carry_out(&self, moves: &Moves) -> io::Result<()> {
-        let target = &moves.site.target;
         match self {
             Self::TakeOut(it) => {
-                let (folder, name) = target.locate(&it.path)?;
+                let (folder, name) = moves.locate(&it.path)?;
                 let (staging, staged) = moves.staging_for(&folder)?.locate(&it.staged)?;
                 Ok(renameat(folder, name, staging, staged)?)
             }
             Self::PutBack(it) => {
-                let (folder, name) = target.locate(&it.path)?;
+                let (folder, name) = moves.locate(&it.path)?;
                 Ok(renameat(moves.staging_for(&folder)?, &it.staged, &folder, name)?)
             }
             Self::MakeFolder(path, mode) => {
-                target.locate(path).and_then(|(folder, name)| Ok(mkdirat(folder, name, *mode)?))
+                moves.locate(path).and_then(|(folder, name)| Ok(mkdirat(folder, name, *mode)?))
             }
             Self::Impossible => Err(io::ErrorKind::Unsupported.into()),
         }
@@ -237,7 +253,7 @@ impl Undo {
 }
 
 /// Gives `new` the owner and the permissions of what it replaces, so that a private file stays so.
-fn keep_access(
+pub fn keep_access(
     new: &File,
     old: &Stat,
     old_file: Option<File>,

@@ -12,7 +12,7 @@ use std::{
 
 use parking_lot::RwLock;
 use rustix::fs::{
-    AtFlags, FileType, Mode, OFlags, StatxFlags, fstat, mkdirat, openat, readlinkat, renameat,
+    AtFlags, CWD, FileType, Mode, OFlags, StatxFlags, fstat, mkdirat, openat, readlinkat, renameat,
     statx, symlinkat, unlinkat,
 };
 
@@ -49,9 +49,10 @@ pub struct Staging {
 pub struct Site {
     /// The folder that is to change.
     pub target: Folder,
-    /// The target's path, only for errors.
-    path: PathBuf,
-    name: OsString,
+    /// The path that led to the target when it was opened.
+    pub path: PathBuf,
+    /// The staging folder's name in the target.
+    pub name: OsString,
     pub staging: Folder,
     /// Opened before any write, so that a sync of its file system reports all that failed.
     opened: File,
@@ -104,7 +105,8 @@ impl Site {
                 _ => _ = unlinkat(&target, &name, AtFlags::REMOVEDIR),
             }
         };
-        let can_sync_all = is_on_known_disk(&staging) || is_on_overlay(&staging);
+        let can_sync_all =
+            syncfs_reports_errors() && (is_on_known_disk(&staging) || is_on_overlay(&staging));
         let site = Self { target, path: path.into(), name, staging, opened, can_sync_all, lock };
         mkdirat(&site.staging, NEW, Mode::RWXU)?;
         Ok(site)
@@ -213,6 +215,13 @@ fn remove(parent: &Folder, name: &OsStr, staging: &Folder, lock: Option<Lock>) -
         Err(rustix::io::Errno::NOENT | rustix::io::Errno::NOTEMPTY) => Ok(()),
         removed => Ok(removed?),
     }
+}
+
+/// Before Linux 5.8, `syncfs` succeeds even if a write has failed. Mounts' ids came in that release
+/// too, and asking for one is surer than reading the kernel's name.
+fn syncfs_reports_errors() -> bool {
+    let root = statx(CWD, "/", AtFlags::empty(), StatxFlags::MNT_ID);
+    root.is_ok_and(|it| it.stx_mask & StatxFlags::MNT_ID.bits() != 0)
 }
 
 /// An overlay passes a sync on to the file system below it.

@@ -4,7 +4,7 @@
 //! own. It is locked from the comparison until the last move.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     ffi::{OsStr, OsString},
     io,
     path::{Component, Path, PathBuf},
@@ -24,6 +24,7 @@ use super::{
     moves::{Executable, Moves, explain_clash},
     reserved_name,
     staging::{Site, Staging},
+    stand_in::StandIns,
 };
 use crate::{
     StoreError,
@@ -72,8 +73,9 @@ impl StoreClient {
         for name in &names {
             check_name(name).map_err(|error| local_error(&local.path.join(name), error))?;
         }
-        let target = Arc::new(create_folder(&local.path).await?);
-        let lock = Lock::take(&target, &local.path).await?;
+        let outputs = BTreeSet::from_iter(names.iter().cloned());
+        let (target, lock) = open_locked(&local.path).await?;
+        let target = Arc::new(target);
         let is_marked = mark::check(&target, &local.path)?;
         let mut staging =
             Staging::new(target.descend("".as_ref()).map_err(failed)?, &local.path).await?;
@@ -94,8 +96,11 @@ impl StoreClient {
         changes.sort_by_key(|(_, change)| !matches!(change, SyncChange::Remove));
         let kept = Vec::from_iter(found.iter().map(|it| it.name.clone()).chain([MARK.into()]));
         let remembered = local.clone();
-        spawn_blocking(move || found.iter().for_each(|it| remembered.join(&it.name).remember(it)))
-            .await?;
+        let remember = move || {
+            found.iter().for_each(|it| remembered.join(&it.name).remember(it));
+            found
+        };
+        let mut found = spawn_blocking(remember).await?;
 
         let (mut items, mut steps) = (Vec::new(), Vec::<(Place, Move)>::new());
         for (index, (path, change)) in changes.into_iter().enumerate() {
@@ -111,9 +116,18 @@ impl StoreClient {
             steps.push((place, step));
         }
         Download::new(self, &staging, Default::default()).run(items, progress).await?;
-        let plan = move |moves: &mut Moves| {
-            aliases.iter().try_for_each(|alias| remove_alias(moves, alias.as_ref(), &kept))?;
-            steps.iter().try_for_each(|(place, step)| step(moves, place))
+        let plan = move |site: &Site| {
+            let changed = aliases.iter().map(Path::new).chain(steps.iter().map(|it| &*it.0.path));
+            let stand_ins = StandIns::place(site, &Vec::from_iter(changed), &outputs);
+            let moved = Moves::new(site).behind(&stand_ins.hidden).carry_out(|moves| {
+                stand_ins.sync().map_err(|error| site.error_at("".as_ref(), error))?;
+                aliases.iter().try_for_each(|it| remove_alias(moves, it.as_ref(), &kept))?;
+                steps.iter().try_for_each(|(place, step)| step(moves, place))
+            });
+            let linked = stand_ins.withdraw().map_err(|error| site.error_at("".as_ref(), error));
+            let linked = moved.and(linked)?;
+            local.renew_stamps(&site.target, &mut found, &linked);
+            Ok(())
         };
         Ok(Staged { staging, plan: Box::new(plan) })
     }
@@ -189,7 +203,23 @@ pub fn check_output_folder(path: &Path) -> Result<()> {
     }
     match Folder::open(&eventual) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-        opened => mark::check(&opened.map_err(|it| local_error(path, it))?, &eventual).map(drop),
+        Err(error) => Err(local_error(path, error)),
+        // It may have been another command's stand-in, which has gone since.
+        Ok(folder) => match mark::check(&folder, &eventual) {
+            Err(error) if folder.is_at(&eventual) => Err(error),
+            _ => Ok(()),
+        },
+    }
+}
+
+/// Waits for the lock of the folder at `path`. What is there at first may be a stand-in.
+async fn open_locked(path: &Path) -> Result<(Folder, Lock)> {
+    loop {
+        let folder = create_folder(path).await?;
+        let lock = Lock::take(&folder, path).await;
+        if folder.is_at(path) {
+            return Ok((folder, lock?));
+        }
     }
 }
 

@@ -1,0 +1,33 @@
+# Outputs that change all at once
+
+`kiln run` moved its outputs into place one by one. SIGKILL at the first move left 840 of 2,000 old files and no new one, and a power loss could do the same.
+
+| Option | Why not, or why |
+|---|---|
+| Record the intent, and let the next command finish | The folder is torn until then, and what reads it next is seldom Kiln. |
+| Leave the moves to a detached process | It does nothing for a power loss, or for a CI runner that kills the whole cgroup. |
+| Rename the folder away, change it, and rename it back | It costs nothing for files that stay, but a crash leaves no outputs at all, and a reader finds none meanwhile. |
+| Build the new folder of hard links, and exchange it with the old | Every folder gets a new inode at every build. A shell, a web server, a bind mount or a game's file watcher would be left in the deleted one. |
+| **Exchange the folder with a stand-in of hard links, change it out of sight, and exchange them again** | The same links, and the folders stay the same folders. The moves and their undoing did not have to change. |
+
+These were weighed by reasoning, and only the last was built (`store/client/write/stand_in.rs`). Only the deepest folder that holds every change gets a stand-in,
+and a single change needs none.
+
+## What it costs
+
+A link and an unlink for each file in that folder, and three more syncs. A link also moves a file's status change time, which the index
+trusts, so the next run would have read every output again. `store/client/local/renew.rs` stamps the files of 256 KiB or more anew, if they
+had their old stamp just before the link and have kept their size and modification time. Smaller files are read again. An index of the
+same files under another path, as for a later `kiln put` of the output folder, is not renewed.
+
+`under_random_edits_a_run_sees_every_change_and_writes_only_what_differs` took a new status change time for a rewrite. It now compares the inode, the time of birth and the modification time.
+
+## What cannot be atomic
+
+- The output folder itself cannot be exchanged if it is a mount point or its parent is read-only. Nor is it if it holds a folder that is no output, where another program may be
+  writing. Each output then has its own stand-in. Plain files that others make in the stand-in are passed on.
+- NFS, SMB and most FUSE file systems have no exchange.
+- `kiln exec -o` writes into the user's own folders, which other programs use. Each file is whole, which is more than the tool gives when it is killed locally.
+- A `kiln get` into the output folder that begins during the few milliseconds of a stand-in can fail, with an error. Another `kiln run` opens the folder again and waits its turn.
+
+**Tests.** `outputs_change_all_at_once_and_their_folders_stay_the_same_folders` looks at the folder throughout a write. `testing/known-bugs/fixed/sigkill-tears-outputs` kills a real client.
