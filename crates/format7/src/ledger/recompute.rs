@@ -1,0 +1,125 @@
+//! Runs a task again because its result has been lost.
+//!
+//! A task that has ended never changes, so the second run is a task of its own: a *recomputation*.
+//! It has the same spec, and finds the same children as they ended, but for those that the task itself
+//! cancelled or left unfinished. No attempt spawned it and nothing joins it. All that it leaves behind
+//! is the lost packs, which its node puts back.
+
+use std::sync::Arc;
+
+use crate::protocol::*;
+use crate::types::{AttemptId, Disowned, Outcome, SpecHash, TaskId, WriterId};
+use serde::{Deserialize, Serialize};
+
+use crate::ledger::{Job, Ledger, Task, attempts::AttemptExit, tree::MAX_CANCELLED_CHILDREN};
+
+/// How often a task may be run again, whether because its result is lost once more or because the
+/// last recomputation was cancelled.
+const MAX_RECOMPUTATIONS: u32 = 8;
+
+/// The task that would write some packs again.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Writer {
+    task: TaskId,
+    cuts: Arc<[u64]>,
+}
+
+/// The recomputations so far of the task that wrote some packs.
+pub(crate) struct Recomputations<'a> {
+    /// The latest, if there has been one.
+    pub(crate) last: Option<(TaskId, &'a Task)>,
+    /// The id of the next, if there may be another.
+    pub(crate) next: Option<TaskId>,
+}
+
+impl Job {
+    /// Finds the task whose result is in `writer`'s packs, and lists its recomputations. Returns
+    /// `None` if no task of this job has such a result.
+    pub(crate) fn recomputations(&self, writer: WriterId) -> Option<Recomputations<'_>> {
+        let original = self.writers.get(&writer)?.task;
+        let mut tag = SpecHash([0; 32]);
+        tag.0[..writer.0.len()].copy_from_slice(&writer.0);
+        let ids = (0..MAX_RECOMPUTATIONS).map(|number| original.child(tag, number));
+        let last = ids.clone().map_while(|id| Some((id, self.tasks.get(&id)?))).last();
+        let may_follow = last.is_none_or(|(_, task)| {
+            matches!(task.outcome(), Some(Outcome::Succeeded(_) | Outcome::Cancelled))
+        });
+        let next = ids.clone().find(|id| may_follow && !self.tasks.contains_key(id));
+        self.tasks.contains_key(&original).then_some(Recomputations { last, next })
+    }
+
+    /// The children that a run which follows `ended` must start afresh. `ended` saw each of them
+    /// under way, so a run that found it cancelled could take another path.
+    fn disowned_after(&self, ended: &Task, run: TaskId) -> Disowned {
+        let unswept = ended.children.iter().filter(|&id| self.tasks[id].outcome().is_none());
+        let cancelled = Vec::from_iter(ended.cancelled.iter().chain(unswept).copied());
+        let mut disowned = ended.disowned.for_run(run);
+        disowned.extend(&cancelled, MAX_CANCELLED_CHILDREN);
+        disowned
+    }
+
+    /// Notes that `task` wrote `writer`'s packs.
+    pub(crate) fn note_writer(&mut self, writer: WriterId, task: TaskId, cuts: Vec<u64>) {
+        self.writers.insert(writer, Writer { task, cuts: cuts.into() });
+    }
+
+    /// Notes that the reused `task` has its result in `writer`'s packs. It may only have passed on what
+    /// it was given, so this does not outweigh a task's own word.
+    pub(crate) fn note_likely_writer(&mut self, writer: WriterId, task: TaskId) {
+        self.writers.entry(writer).or_insert(Writer { task, cuts: Arc::default() });
+    }
+}
+
+impl Ledger {
+    /// Starts the recomputation `id`, if it is the one that is due.
+    ///
+    /// Its parent is the nearest of the original's ancestors that has not ended. Only tasks below that
+    /// one can hold the result, so a cancel stops the recomputation just when it stops them.
+    pub(crate) fn recompute(&mut self, id: TaskId, writer: WriterId) -> Option<()> {
+        let job = self.job(id.job).filter(|_| !self.is_ending(id.job))?;
+        let last = job.recomputations(writer).filter(|it| it.next == Some(id))?.last;
+        let Writer { task: original, cuts } = job.writers.get(&writer)?.clone();
+        let task = job.tasks.get(&original)?;
+        let mut ancestors = std::iter::successors(task.parent, |it| job.tasks.get(it)?.parent);
+        let parent = ancestors.find(|it| job.tasks[it].decided().is_none())?;
+        let (spec, disowned) =
+            (task.spec.clone(), job.disowned_after(last.map_or(task, |it| it.1), id));
+        let objects = task.decided()?.objects().to_vec();
+        let target = RecomputeTarget {
+            task: original,
+            writer,
+            objects,
+            cuts,
+            disowned: task.disowned.clone(),
+        };
+        // No attempt has the number 0, so nothing that is published below here is ever revealed.
+        self.add_child(AttemptId { task: parent, number: 0 }, Spawn::of(id, spec));
+        let added = self.task_mut(id)?;
+        added.disowned = disowned;
+        added.recomputes = Some(Arc::new(target));
+        Some(())
+    }
+
+    /// Call this when the recomputation `sharer` has spawned another task's child. A reused result may have
+    /// several writers, each with a recomputation of its own, and those share children. If one cancels such
+    /// a child, the others start again without it, since no run by itself would see that cancel.
+    pub(crate) fn share_child(&mut self, sharer: TaskId, id: TaskId) -> Option<()> {
+        let child = self.task(id)?;
+        let owner = self.task(child.parent?).filter(|it| it.recomputes.is_some())?;
+        let Some(outcome) = child.outcome() else {
+            let job = self.jobs.get_mut(&id.job).map(Arc::make_mut)?;
+            job.sharers.entry(id).or_default().insert(sharer);
+            return Some(());
+        };
+        if *outcome != Outcome::Cancelled {
+            return None;
+        }
+        let cancelled = owner.cancelled.clone();
+        let task = self.task_mut(sharer).filter(|it| it.decided().is_none())?;
+        task.cancelled.extend(cancelled.into_iter().chain([id]));
+        for live in task.live().to_vec() {
+            self.requeue(AttemptId { task: sharer, number: live.number }, AttemptExit::Fenced);
+        }
+        Some(())
+    }
+}
