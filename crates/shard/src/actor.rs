@@ -5,6 +5,7 @@ use std::{mem, sync::Arc, time::Duration};
 use kiln_consensus::{Replica, ReplicaEvent};
 use kiln_ledger::Effect;
 use kiln_types::ShardId;
+use kiln_upgrade::{FORMAT_VERSION, ReadError};
 use tokio::{
     sync::{mpsc, oneshot},
     time::{Instant, MissedTickBehavior, interval},
@@ -12,8 +13,10 @@ use tokio::{
 
 use crate::{
     LocalShards, ShardEntry, ShardServices, archive,
+    entry::{EntryBody, Logged},
     leader::{Envelope, Inbox, Leader},
-    state::{ShardState, StateChange},
+    replicated::Replicated,
+    state::StateChange,
 };
 
 const TICK: Duration = Duration::from_millis(50);
@@ -29,7 +32,7 @@ struct Actor {
     shards: LocalShards,
     services: Arc<dyn ShardServices>,
     inbox: Inbox,
-    state: ShardState,
+    replicated: Replicated,
     leader: Option<Leader>,
     effects: Vec<Effect>,
 }
@@ -47,7 +50,7 @@ pub(crate) fn spawn(
         shards,
         services,
         inbox: inbox.clone(),
-        state: ShardState::default(),
+        replicated: Replicated::default(),
         leader: None,
         effects: Vec::new(),
     };
@@ -71,7 +74,7 @@ impl Actor {
                     // A node whose renewal waits in the inbox has not been silent.
                     self.deliver_queued(&mut envelopes);
                     if let Some(leader) = &mut self.leader {
-                        leader.tick(&self.state);
+                        leader.tick(&self.replicated.state);
                     }
                     Ok(())
                 }
@@ -85,14 +88,14 @@ impl Actor {
                 }
             };
             if let Err(error) = outcome {
-                tracing::error!(shard = %self.shard, %error, "cannot read a snapshot; this replica stops");
+                tracing::error!(shard = %self.shard, %error, "cannot read the shard's state; this replica stops");
                 break;
             }
             // The next round comes only when every ready connection has had its turn, and each may
             // have left a message. So all are taken now, or the leader would fall ever further behind.
             self.deliver_queued(&mut envelopes);
             if let Some(leader) = &mut self.leader {
-                leader.flush(&self.state);
+                leader.flush(&self.replicated.state);
             }
             // Lets what was just proposed or sent leave, before the next round begins.
             tokio::task::yield_now().await;
@@ -109,11 +112,11 @@ impl Actor {
     fn deliver(&mut self, Envelope { message, payer }: Envelope) {
         let Some(leader) = &mut self.leader else { return };
         match payer {
-            None => leader.handle(&self.state, message),
+            None => leader.handle(&self.replicated.state, message),
             Some((budget, give_back)) if budget.is_spent() => _ = give_back.send(message),
             Some((budget, _give_back)) => {
                 let began = Instant::now();
-                leader.handle(&self.state, message);
+                leader.handle(&self.replicated.state, message);
                 budget.charge(began.elapsed());
             }
         }
@@ -122,40 +125,42 @@ impl Actor {
     async fn on_events(
         &mut self,
         events: &mut Vec<ReplicaEvent<ShardEntry>>,
-    ) -> postcard::Result<()> {
+    ) -> Result<(), ReadError> {
         for event in events.drain(..) {
             self.on_event(event).await?;
         }
         Ok(())
     }
 
-    async fn on_event(&mut self, event: ReplicaEvent<ShardEntry>) -> postcard::Result<()> {
+    async fn on_event(&mut self, event: ReplicaEvent<ShardEntry>) -> Result<(), ReadError> {
         match event {
             ReplicaEvent::Committed(entries) => {
                 for entry in entries {
-                    if self.apply(entry) > MANY_EFFECTS {
-                        tokio::task::yield_now().await;
-                    }
+                    self.on_committed(entry).await?;
                 }
             }
-            ReplicaEvent::Snapshot(reply) => _ = reply.send(self.state.snapshot()),
+            ReplicaEvent::Snapshot(reply) => _ = reply.send(self.replicated.snapshot()),
             ReplicaEvent::Restore(snapshot) => {
-                self.set_leader(None);
-                let (stale, (reply, restored)) = (mem::take(&mut self.state), oneshot::channel());
-                self.services.run_in_background(Box::new(move || {
+                let restore = move |stale| {
                     drop(stale);
-                    _ = reply.send(ShardState::restore(&snapshot));
-                }));
-                self.state = restored.await.or(Err(postcard::Error::SerdeDeCustom))??;
-                self.services.revoke(self.state.registry.revoked());
+                    Replicated::restore(&snapshot)
+                };
+                self.replace_state(restore).await?;
             }
             ReplicaEvent::Lead(leadership) => {
+                self.enter_format(FORMAT_VERSION).await?;
                 let (context, inbox) = (self.shards.context(), self.inbox.clone());
                 let services = self.services.clone();
-                let (term, ledger) = (leadership.term(), &self.state.ledger);
+                let (term, ledger) = (leadership.term(), &self.replicated.state.ledger);
                 archive::writer::spawn(inbox.clone(), services.clone(), term, ledger);
-                let leader =
-                    Leader::new(self.shard, leadership, context, services, inbox, &self.state);
+                let leader = Leader::new(
+                    self.shard,
+                    leadership,
+                    context,
+                    services,
+                    inbox,
+                    &self.replicated.state,
+                );
                 self.set_leader(Some(leader));
             }
             ReplicaEvent::Follow => self.set_leader(None),
@@ -163,28 +168,66 @@ impl Actor {
         Ok(())
     }
 
+    async fn on_committed(&mut self, entry: ShardEntry) -> Result<(), ReadError> {
+        match entry.0 {
+            Logged::Format7(entry) => self.replicated.apply_format7(*entry)?,
+            Logged::Since8 { format, body } => {
+                self.enter_format(format).await?;
+                if self.apply(body) > MANY_EFFECTS {
+                    tokio::task::yield_now().await;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    async fn enter_format(&mut self, format: u32) -> Result<(), ReadError> {
+        match self.replicated.format() {
+            now if now == format => {}
+            0 => self.replicated = mem::take(&mut self.replicated).into_format(format)?,
+            from => {
+                self.replace_state(move |old| old.into_format(format)).await?;
+                tracing::info!(shard = %self.shard, from, format, "converted the shard's state");
+            }
+        }
+        Ok(())
+    }
+
+    /// Runs `replace`, which may take long, on another thread than the one that keeps leases.
+    async fn replace_state(
+        &mut self,
+        replace: impl FnOnce(Replicated) -> Result<Replicated, ReadError> + Send + 'static,
+    ) -> Result<(), ReadError> {
+        self.set_leader(None);
+        let (old, (reply, replaced)) = (mem::take(&mut self.replicated), oneshot::channel());
+        self.services.run_in_background(Box::new(move || _ = reply.send(replace(old))));
+        self.replicated = replaced.await.or(Err(postcard::Error::SerdeDeCustom))??;
+        self.services.revoke(self.replicated.state.registry.revoked());
+        Ok(())
+    }
+
     /// Applies a committed entry, which for a task's commands is [`kiln_ledger::Ledger::apply`], and gives
     /// the effects to [`Leader::on_commit`] if this replica leads. Returns how many there were.
-    fn apply(&mut self, ShardEntry { term, stamp_unix_us, change }: ShardEntry) -> usize {
+    fn apply(&mut self, EntryBody { term, stamp_unix_us, change }: EntryBody) -> usize {
         if self.leader.as_ref().is_some_and(|leader| leader.term() != term) {
             self.set_leader(None);
         }
-        self.state.ledger.stamp(stamp_unix_us);
+        self.replicated.state.ledger.stamp(stamp_unix_us);
         let revoked = match &change {
             StateChange::Registry(command) => command.revokes(),
             _ => None,
         };
-        let reply = self.state.apply(change, &mut self.effects);
+        let reply = self.replicated.state.apply(change, &mut self.effects);
         if let Some(subject) = revoked {
-            self.services.revoke(&self.state.registry.revocation_of(subject));
+            self.services.revoke(&self.replicated.state.registry.revocation_of(subject));
         }
-        let released = self.state.ledger.take_released_jobs();
+        let released = self.replicated.state.ledger.take_released_jobs();
         if !released.is_empty() {
             self.services.run_in_background(Box::new(move || drop(released)));
         }
         let (count, effects) = (self.effects.len(), self.effects.drain(..));
         if let Some(leader) = &mut self.leader {
-            leader.on_commit(&self.state, effects, reply);
+            leader.on_commit(&self.replicated.state, effects, reply);
         }
         count
     }

@@ -11,9 +11,13 @@ mod archive;
 mod audit;
 mod cached_calls;
 mod call_limiter;
+mod entry;
+#[cfg(test)]
+mod formats;
 mod leader;
 mod log_budget;
 mod registry;
+mod replicated;
 mod results;
 mod service;
 mod state;
@@ -39,8 +43,8 @@ use crate::leader::Inbox;
 pub use crate::{
     archive::{BlobError, BlobStore, HistorySettings, MemoryBlobs, StoredBlob},
     cached_calls::{CachedCall, CachedCalls},
+    entry::ShardEntry,
     results::{AcceptedResult, LOOKUP_BYTES, MemoryResults, ResultStore, StoredResult},
-    state::ShardEntry,
 };
 
 /// Everything that a shard needs from the rest of its node, such as the store and the sandbox.

@@ -1,12 +1,8 @@
-//! What a shard's replicas agree on, and the entries of its log.
+//! What a shard's replicas agree on, and the changes that its log makes to that.
 
-use std::{
-    collections::BTreeMap,
-    io::{self, BufWriter, Write},
-};
+use std::collections::BTreeMap;
 
 use kiln_catalog::Catalog;
-use kiln_consensus::LazyBytes;
 use kiln_ledger::{Effect, Ledger, LedgerCommand};
 use kiln_protocol::{
     audit::AuditEvent,
@@ -22,28 +18,6 @@ use crate::{
 
 // An entry of attempt events may hold a full frame plus one event of the largest size.
 const _: () = assert!(MAX_LOGGED_BYTES + (1 << 20) <= kiln_consensus::MAX_COMMAND_BYTES);
-
-const SNAPSHOT_BUFFER_BYTES: usize = 256 << 10;
-
-/// One entry of a shard's log.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ShardEntry {
-    /// The leadership that proposed it.
-    pub(crate) term: u64,
-    /// When it was proposed, by the leader's wall clock. It is used only for tasks' histories.
-    pub(crate) stamp_unix_us: u64,
-    pub(crate) change: StateChange,
-}
-
-impl ShardEntry {
-    /// What it asks of the ledger.
-    pub fn commands(&self) -> &[LedgerCommand] {
-        match &self.change {
-            StateChange::Ledger(commands) => commands,
-            _ => &[],
-        }
-    }
-}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum StateChange {
@@ -62,9 +36,18 @@ pub(crate) struct ShardState {
     pub(crate) audit: AuditLog,
     /// What each node asked for when it last joined.
     retentions: BTreeMap<NodeId, Retention>,
+    /// The format whose rules applied the last entry, or zero before the first.
+    #[serde(default)]
+    pub(crate) format: u32,
 }
 
 impl ShardState {
+    /// Moves on to the rules of a later `format`. Every replica does this once, between the same two
+    /// entries. It is the place for a conversion that needs the whole state, and for turning a gate on.
+    pub(crate) fn enter_format(&mut self, format: u32) {
+        self.format = format;
+    }
+
     pub(crate) fn apply(
         &mut self,
         change: StateChange,
@@ -118,35 +101,4 @@ impl ShardState {
     pub(crate) fn retention(&self, own: Retention) -> Retention {
         self.retentions.values().copied().fold(own, Retention::longest)
     }
-
-    /// This costs only a copy, which shares nearly all its memory with the state.
-    pub(crate) fn snapshot(&self) -> LazyBytes {
-        let state = self.clone();
-        LazyBytes::new(move |out| {
-            let mut buffered = BufWriter::with_capacity(SNAPSHOT_BUFFER_BYTES, out);
-            let encoded = postcard::to_io(&state, &mut buffered).map(drop);
-            // Postcard hides why a write failed, and the flush does not.
-            buffered.flush().and(encoded.map_err(io::Error::other))
-        })
-    }
-
-    pub(crate) fn restore(snapshot: &[u8]) -> postcard::Result<Self> {
-        postcard::from_bytes(snapshot)
-    }
-}
-
-#[test]
-fn fuzz_snapshots() {
-    use rand::{SeedableRng, rngs::StdRng};
-
-    let bytes_of = |state: &ShardState| state.snapshot().to_vec().unwrap();
-    let wild = (0..100).map(|seed| bytes_of(&kiln_fuzz::wild(&mut StdRng::seed_from_u64(seed))));
-    let sound = Vec::from_iter(wild.chain([bytes_of(&ShardState::default())]));
-    let damaged = (0..2_000).zip(sound.iter().cycle()).map(|(at, it)| kiln_fuzz::damaged(it, at));
-    let seeds = sound.iter().cloned().chain(damaged);
-    kiln_fuzz::fuzz("snapshots", seeds, &["restored", "refused"], |input| {
-        let Ok(state) = ShardState::restore(input) else { return "refused" };
-        assert!(ShardState::restore(&bytes_of(&state)).is_ok(), "its next snapshot is unreadable");
-        "restored"
-    });
 }

@@ -1,6 +1,6 @@
 //! How a segment is laid out.
 //!
-//! It is a series of *sections*, each one value in postcard, compressed with LZ4: first the jobs, then
+//! It is a series of *sections*, each one [`Stored`] value, compressed with LZ4: first the jobs, then
 //! blocks of [`JobReferences`] for the collector, and last an index of the jobs. The ledger knows where the
 //! blocks and the index are, so any question reads only the sections that it needs.
 
@@ -9,6 +9,7 @@ use std::{collections::BTreeSet, ops::Range, sync::Arc};
 use bytes::Bytes;
 use kiln_ledger::{Job, SegmentBlob, SegmentBlock};
 use kiln_types::{Home, JobId, Object, PackId, RootTags};
+use kiln_upgrade::{ReadError, Stored};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::references::{Need, objects_of, reusable_roots};
@@ -17,6 +18,10 @@ use super::references::{Need, objects_of, reusable_roots};
 /// need not decode them all.
 pub(super) const SMALL_JOB_BYTES: u64 = 256 << 10;
 const BLOCK_ITEMS: usize = 2_048;
+
+pub(crate) const JOB: Stored<Job> = Stored::new("archived job");
+pub(crate) const BLOCK: Stored<Vec<JobReferences>> = Stored::new("archive block");
+pub(crate) const INDEX: Stored<Vec<IndexEntry>> = Stored::new("archive index");
 
 /// One job in a segment's index.
 #[derive(Serialize, Deserialize)]
@@ -71,27 +76,34 @@ pub(super) fn encode(jobs: &[(JobId, Arc<Job>)]) -> (Bytes, SegmentLayout) {
     let tags = [&needed, &spare].map(|lists| RootTags::of(lists.iter().flat_map(|it| &it.objects)));
     let mut blocks = append_blocks(&mut out, needed, Need::Needed);
     blocks.extend(append_blocks(&mut out, spare, Need::Spare));
-    let index = append(&mut out, &index);
+    let index = append(&mut out, &INDEX, &index);
     let [needed, spare] = tags;
     (out.into(), SegmentLayout { index, blocks, needed, spare })
 }
 
-/// Returns `None` only if another version of Kiln wrote the section, since the store checks its bytes.
-pub(super) fn decode<T: DeserializeOwned>(section: &[u8]) -> Option<T> {
-    postcard::from_bytes(&lz4_flex::decompress_size_prepended(section).ok()?).ok()
+/// Fails only if a later release wrote the section, since the store checks its bytes.
+pub(super) fn decode<T>(kind: &Stored<T>, section: &[u8]) -> Result<T, ReadError>
+where
+    T: Serialize + DeserializeOwned,
+{
+    let plain = lz4_flex::decompress_size_prepended(section);
+    kind.read(&plain.or(Err(postcard::Error::DeserializeBadEncoding))?)
 }
 
-fn append(out: &mut Vec<u8>, value: &impl Serialize) -> Range<u64> {
-    let (start, plain) =
-        (out.len(), postcard::to_stdvec(value).expect("plain data always encodes"));
+fn append<T>(out: &mut Vec<u8>, kind: &Stored<T>, value: &T) -> Range<u64>
+where
+    T: Serialize + DeserializeOwned,
+{
+    let (start, mut plain) = (out.len(), Vec::new());
+    kind.write(value, &mut plain).expect("plain data always encodes");
     out.extend(lz4_flex::compress_prepend_size(&plain));
     start as u64..out.len() as u64
 }
 
 fn append_job(out: &mut Vec<u8>, id: JobId, job: &Job) -> IndexEntry {
     let is_large = job.weight_bytes() > SMALL_JOB_BYTES && job.tasks.len() > 1;
-    let root = is_large.then(|| append(out, &job.without_inner_tasks()));
-    let whole = append(out, job);
+    let root = is_large.then(|| append(out, &JOB, &job.without_inner_tasks()));
+    let whole = append(out, &JOB, job);
     IndexEntry { job: id, user: job.user.clone(), root: root.unwrap_or(whole.clone()), whole }
 }
 
@@ -137,7 +149,7 @@ fn append_blocks(out: &mut Vec<u8>, lists: Vec<JobReferences>, need: Need) -> Ve
             item_count += 1 + list.objects.len() + list.reusable.len();
             block.push(list);
         }
-        let (range, item_count) = (append(out, &block), item_count as u32);
+        let (range, item_count) = (append(out, &BLOCK, &block), item_count as u32);
         blocks.push(SegmentBlock { range, item_count, is_spare: need == Need::Spare });
     }
     blocks

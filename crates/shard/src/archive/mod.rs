@@ -5,7 +5,7 @@
 //! decoding happen on other threads than the leader's.
 
 mod blobs;
-mod format;
+pub(crate) mod format;
 mod reader;
 pub(crate) mod references;
 pub(crate) mod writer;

@@ -12,8 +12,9 @@ use std::{
 
 use kiln_ledger::{ArchiveSegment, Job, SegmentBlock};
 use kiln_types::{Handle, JobId};
+use kiln_upgrade::Stored;
 use parking_lot::Mutex;
-use serde::de::DeserializeOwned;
+use serde::{Serialize, de::DeserializeOwned};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::{
@@ -106,7 +107,7 @@ impl ArchiveReader {
         &self,
         segment: &ArchiveSegment,
     ) -> Result<Vec<IndexEntry>, BlobError> {
-        self.section(segment, segment.file.index.clone()).await
+        self.section(segment, &format::INDEX, segment.file.index.clone()).await
     }
 
     /// The index's entry for a job that the ledger has located in this segment.
@@ -124,7 +125,7 @@ impl ArchiveReader {
         segment: &ArchiveSegment,
         block: &SegmentBlock,
     ) -> Result<Vec<JobReferences>, BlobError> {
-        self.section(segment, block.range.clone()).await
+        self.section(segment, &format::BLOCK, block.range.clone()).await
     }
 
     pub(crate) async fn job(
@@ -134,7 +135,7 @@ impl ArchiveReader {
         detail: JobDetail,
     ) -> Result<Arc<Job>, BlobError> {
         if detail == JobDetail::Root || entry.root == entry.whole {
-            return self.section(segment, entry.root).await;
+            return self.section(segment, &format::JOB, entry.root).await.map(Arc::new);
         }
         if let Some(job) = self.cached((segment.file.object.handle, entry.job)) {
             return Ok(job);
@@ -157,7 +158,7 @@ impl ArchiveReader {
             return Ok(job);
         }
         let _turn = self.large.turn.lock().await;
-        let job: Arc<Job> = self.section(segment, entry.whole).await?;
+        let job = Arc::new(self.section(segment, &format::JOB, entry.whole).await?);
         self.large.cache.lock().push_back(CachedJob {
             key,
             job: job.clone(),
@@ -195,12 +196,15 @@ impl ArchiveReader {
         self.services.run_in_background(Box::new(move || drop(evicted)));
     }
 
-    async fn section<T: DeserializeOwned + Send + 'static>(
+    async fn section<T: Serialize + DeserializeOwned + Send + 'static>(
         &self,
         segment: &ArchiveSegment,
+        kind: &'static Stored<T>,
         range: Range<u64>,
     ) -> Result<T, BlobError> {
         let bytes = self.services.blobs().read(&segment.file.object, range).await?;
-        off_thread(&self.services, move || format::decode(&bytes)).await?.ok_or(BlobError::Lost)
+        let decoded = off_thread(&self.services, move || format::decode(kind, &bytes)).await?;
+        // Its bytes are whole, so it is not lost, and the collector must not go on without it.
+        decoded.map_err(|error| BlobError::Unavailable(format!("an archived job: {error}")))
     }
 }

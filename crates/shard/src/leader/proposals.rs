@@ -205,6 +205,6 @@ impl Proposals {
 
     fn enter(&mut self, change: StateChange, then: AfterCommit) -> ShardEntry {
         self.pending.push_back((then, None));
-        ShardEntry { term: self.leadership.term(), stamp_unix_us: self.unix_us(), change }
+        ShardEntry::new(self.leadership.term(), self.unix_us(), change)
     }
 }

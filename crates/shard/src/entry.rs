@@ -1,0 +1,98 @@
+//! An entry of a shard's log, which says in which format it was written.
+//!
+//! It is a zero, the format, and the bytes of an [`EntryBody`]. An entry of format 7 starts with its term
+//! instead, which is never zero.
+
+use std::fmt;
+
+use bytes::Bytes;
+use kiln_ledger::LedgerCommand;
+use kiln_upgrade::{FORMAT_VERSION, Stored};
+use serde::{
+    Deserialize, Deserializer, Serialize, Serializer,
+    de::{self, SeqAccess, Visitor},
+    ser,
+};
+
+use crate::state::StateChange;
+
+pub(crate) const ENTRY: Stored<EntryBody> = Stored::new("entry");
+
+/// One entry of a shard's log.
+#[derive(Clone, Debug)]
+pub struct ShardEntry(pub(crate) Logged);
+
+#[derive(Clone, Debug)]
+pub(crate) enum Logged {
+    Format7(Box<kiln_format7::Entry>),
+    /// It has been read into today's types, and must be applied by the rules of `format`.
+    Since8 {
+        format: u32,
+        body: EntryBody,
+    },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct EntryBody {
+    /// The leadership that proposed it.
+    pub(crate) term: u64,
+    /// When it was proposed, by the leader's wall clock. It is used only for tasks' histories.
+    pub(crate) stamp_unix_us: u64,
+    pub(crate) change: StateChange,
+}
+
+impl ShardEntry {
+    pub(crate) fn new(term: u64, stamp_unix_us: u64, change: StateChange) -> Self {
+        let body = EntryBody { term, stamp_unix_us, change };
+        Self(Logged::Since8 { format: FORMAT_VERSION, body })
+    }
+
+    /// What it asks of the ledger.
+    pub fn commands(&self) -> &[LedgerCommand] {
+        match &self.0 {
+            Logged::Since8 { body: EntryBody { change: StateChange::Ledger(all), .. }, .. } => all,
+            _ => &[],
+        }
+    }
+}
+
+impl Serialize for ShardEntry {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        let Logged::Since8 { format: FORMAT_VERSION, body } = &self.0 else {
+            return Err(ser::Error::custom("an entry of an earlier format is never written again"));
+        };
+        let body = Bytes::from(postcard::to_stdvec(body).map_err(ser::Error::custom)?);
+        (0u64, FORMAT_VERSION, body).serialize(to)
+    }
+}
+
+impl<'de> Deserialize<'de> for ShardEntry {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        from.deserialize_tuple(3, EntryVisitor).map(Self)
+    }
+}
+
+struct EntryVisitor;
+
+impl<'de> Visitor<'de> for EntryVisitor {
+    type Value = Logged;
+
+    fn expecting(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str("an entry of a shard's log")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut parts: A) -> Result<Logged, A::Error> {
+        if next::<u64, A>(&mut parts)? != 0 {
+            return next(&mut parts).map(Logged::Format7);
+        }
+        let format = next(&mut parts)?;
+        let body = ENTRY.read_in(format, next(&mut parts)?);
+        // Postcard drops the text of an error.
+        let body = body.inspect_err(|error| tracing::error!(%error, "cannot read an entry"));
+        Ok(Logged::Since8 { format, body: body.map_err(de::Error::custom)? })
+    }
+}
+
+fn next<'de, T: Deserialize<'de>, A: SeqAccess<'de>>(parts: &mut A) -> Result<T, A::Error> {
+    parts.next_element()?.ok_or_else(|| de::Error::custom("an entry is cut short"))
+}

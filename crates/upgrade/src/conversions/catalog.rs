@@ -1,0 +1,5 @@
+//! The conversions of the catalog.
+
+use super::Conversion;
+
+pub(super) const CONVERSIONS: &[Conversion] = &[];
