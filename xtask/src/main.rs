@@ -22,7 +22,7 @@ const USAGE: &str = "usage: cargo xtask COMMAND
   test    runs every lint and every test
   quick   runs each crate's own tests, which start no cluster; further flags go to nextest
   repeat  COUNT [nextest's flags]: runs the chosen tests COUNT times, and counts the failures of each
-  lint    runs rustfmt, clippy, rustdoc, cargo-deny and ruff
+  lint    runs rustfmt, clippy, rustdoc, cargo-deny, ruff and mypy
   faults  runs a cluster under load and seeded faults: --seed S --duration 60s [--nodes N --shards K];
           `faults --help` shows the directed tests and the rest
   fuzz    TARGET [libFuzzer's flags]: fuzzes for five minutes, and renews the kept corpus;

@@ -80,6 +80,7 @@ fn build_and_run_patient_tests() -> Failures {
         Box::new(|| Vec::from_iter(nextest::test("patient", &[]).err())),
         // nextest runs no documentation tests.
         Box::new(|| in_turn([cargo("test --workspace --no-fail-fast --doc")])),
+        Box::new(|| in_turn([script("tools/test_carry.py")])),
     ]);
     [built, tested].concat()
 }
@@ -98,8 +99,15 @@ fn fault_tests(target: &Path) -> Failures {
 
 /// Shows each bug that is still open. These are expected to fail.
 fn known_bugs() -> Result {
+    run(&mut script("testing/known-bugs/run.py"))
+}
+
+/// Runs the Python script at `path` on the binary that the tests use.
+fn script(path: &str) -> Command {
     let target = env::var_os("CARGO_TARGET_DIR").map_or(root().join("target"), PathBuf::from);
-    run(python().arg("testing/known-bugs/run.py").arg(target.join("debug/kiln")))
+    let mut command = python();
+    command.arg(path).arg(target.join("debug/kiln"));
+    command
 }
 
 fn lint_lanes<'a>() -> Vec<Lane<'a>> {
@@ -113,7 +121,10 @@ fn lint_lanes<'a>() -> Vec<Lane<'a>> {
         tools::set_up_deny()?;
         run_aside(&mut cargo("deny check licenses bans sources"))
     };
-    let python = || run_aside(tools::ruff()?.args(["check", "--no-cache"]));
+    let python = || {
+        run_aside(tools::ruff()?.args(["check", "--no-cache"]))?;
+        run_aside(&mut tools::mypy()?)
+    };
     vec![
         Box::new(rust),
         Box::new(move || Vec::from_iter(dependencies().err())),

@@ -20,6 +20,7 @@ const RUST: &str = "1.95.0";
 const NEXTEST: &str = "0.9.143";
 const DENY: &str = "0.22.3";
 const RUFF: &str = "0.17.5";
+const MYPY: &str = "2.5.0";
 
 /// Fails unless this is the pinned compiler, since another has other lints.
 pub fn require_pinned_rust() -> Result {
@@ -59,14 +60,23 @@ fn set_up_subcommand(name: &str, version: &str) -> Result {
 
 /// Gives the command that runs the Python lint.
 pub fn ruff() -> std::result::Result<Command, String> {
-    let folder = folder().join(format!("ruff-{RUFF}"));
-    let program = folder.join("bin/ruff");
+    python_tool("ruff", RUFF)
+}
+
+/// Gives the command that checks the Python's types.
+pub fn mypy() -> std::result::Result<Command, String> {
+    python_tool("mypy", MYPY)
+}
+
+fn python_tool(name: &str, version: &str) -> std::result::Result<Command, String> {
+    let folder = folder().join(format!("{name}-{version}"));
+    let program = folder.join("bin").join(name);
     if !program.exists() {
-        let install = ["-m", "pip", "install", "--quiet", &format!("ruff=={RUFF}"), "--target"];
-        run_aside(python().args(install).arg(folder))?;
+        let install = ["-m", "pip", "install", "--quiet", &format!("{name}=={version}"), "--target"];
+        run_aside(python().args(install).arg(&folder))?;
     }
     let mut command = Command::new(program);
-    command.current_dir(root());
+    command.current_dir(root()).env("PYTHONPATH", folder);
     Ok(command)
 }
 

@@ -1,0 +1,190 @@
+#!/usr/bin/env python3
+"""Carries pinned objects, and finished jobs' results and logs, out of a cluster in disk format 2 or 4.
+
+    carry.py --old-kiln OLD/kiln --old-cluster OLD_DIR --kiln kiln --cluster NEW_DIR carried.jsonl
+
+Both clusters must be running, and the old one is only read. Each line of the list says what became of one pin or job.
+Run it again, with the same list, to go on after an interruption or a failure. It exits 0 only if nothing is left behind.
+"""
+from __future__ import annotations
+
+import argparse
+import filecmp
+import json
+import os
+import re
+import subprocess
+import sys
+import tempfile
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor, as_completed
+from dataclasses import dataclass, replace
+from pathlib import Path
+from typing import Any
+
+Json = Any
+HANDLE = re.compile(r"(blob|tree)-[0-9a-f]{64}-[0-9]+")
+# The old `kiln logs` says this, and exits 0.
+UNREAD_LOG = re.compile("cannot read its log|has its log, and does not answer")
+ENDED = {"succeeded", "reused", "failed", "cancelled"}
+ALL_JOBS = "1000000000"
+AT_ONCE = 4
+
+
+class NotCarried(Exception):
+    """Says why one pin or job is left behind."""
+
+
+@dataclass(frozen=True)
+class Cluster:
+    kiln: str
+    folder: Path
+    credential: Path | None = None
+
+    def run(self, *args: str | Path, stdout: Any = subprocess.PIPE) -> subprocess.CompletedProcess[str]:
+        environment = {name: value for name, value in os.environ.items() if not name.startswith("KILN_")}
+        environment.update(KILN_CLUSTER=str(self.folder), KILN_WEB="off")
+        if self.credential:
+            environment["KILN_CREDENTIAL"] = str(self.credential)
+        return subprocess.run([self.kiln, *args], env=environment, stdin=subprocess.DEVNULL, stdout=stdout,
+                              stderr=subprocess.PIPE, encoding="utf-8", errors="replace")
+
+    def ask(self, command: str, *args: str | Path) -> Json:
+        done = self.run(command, "--json", *args)
+        if done.returncode:
+            raise NotCarried(f"`kiln {command}` on {self.folder}: {done.stdout.strip() or done.stderr.strip()}")
+        return json.loads(done.stdout)
+
+    def save(self, path: Path, *args: str) -> None:
+        with path.open("wb") as file:
+            done = self.run(*args, stdout=file)
+        if done.returncode or UNREAD_LOG.search(done.stderr):
+            raise NotCarried(f"`kiln {args[0]}` on {self.folder}: {done.stderr.strip()}")
+
+    def keep(self, path: Path, label: str, left_ms: int | None = None) -> str:
+        """Stores and pins what is at `path`, and gives its handle."""
+        handle: str = self.ask("put", "--no-ignore", "--reread", f"--label={label}", path)["handle"]
+        self.ask("pin", handle, f"--label={label}", *([] if left_ms is None else [f"--for={max(left_ms, 1)}ms"]))
+        return handle
+
+
+def is_same(a: Path, b: Path) -> bool:
+    """Compares all that a tree holds: names, bytes, links' targets and the executable bit."""
+    if a.is_symlink() or b.is_symlink():
+        return a.is_symlink() and b.is_symlink() and os.readlink(a) == os.readlink(b)
+    if a.is_dir() and b.is_dir():
+        names = sorted(os.listdir(a))
+        return names == sorted(os.listdir(b)) and all(is_same(a / name, b / name) for name in names)
+    return not (a.stat().st_mode ^ b.stat().st_mode) & 0o100 and filecmp.cmp(a, b, shallow=False)
+
+
+def carry_object(old: Cluster, new: Cluster, handle: str, label: str, left_ms: int | None = None) -> str:
+    """Gives its handle in the new cluster. An equal handle proves that it is whole; otherwise it is read back."""
+    with tempfile.TemporaryDirectory(prefix="kiln-carry-") as scratch:
+        sent, arrived = Path(scratch, "sent"), Path(scratch, "arrived")
+        old.ask("get", handle, "-o", sent)
+        carried = new.keep(sent, label, left_ms)
+        if carried != handle:
+            new.ask("get", carried, "-o", arrived)
+            if not is_same(sent, arrived):
+                raise NotCarried(f"{handle} was stored as {carried}, which lacks a name that Kiln keeps for itself")
+        return carried
+
+
+def handles_in(value: Json) -> Iterator[str]:
+    if isinstance(value, str) and HANDLE.fullmatch(value):
+        yield value
+    elif isinstance(value, list):
+        for item in value:
+            yield from handles_in(item)
+    elif isinstance(value, dict):
+        yield from handles_in([*value, *value.values()])
+
+
+def carry_pin(old: Cluster, new: Cluster, pin: Json) -> Json:
+    handle = pin["handle"]
+    return {"handles": {handle: carry_object(old, new, handle, pin.get("label") or handle, pin["left_ms"])}}
+
+
+def carry_job(old: Cluster, new: Cluster, job: Json) -> Json:
+    """Pins each object that a join of the job gives, and a folder with all that the old commands say of it."""
+    name = job["job"]
+    if job["state"] not in ENDED:
+        raise NotCarried("it has not ended; wait for it, or cancel it")
+    # The join of a job that failed exits 1, and prints its outcome all the same.
+    joined = old.run("join", "--json", name)
+    outcome = json.loads(joined.stdout or "{}")
+    if "state" not in outcome or (joined.returncode and outcome["state"] == "succeeded"):
+        raise NotCarried(f"`kiln join` on {old.folder}: {joined.stdout.strip() or joined.stderr.strip()}")
+    handles, missing = {}, []
+    for handle in sorted(set(handles_in([outcome.get(it) for it in ("result", "published", "log")]))):
+        try:
+            handles[handle] = carry_object(old, new, handle, f"output of job {name}")
+        except NotCarried as why:
+            missing.append(str(why))
+    with tempfile.TemporaryDirectory(prefix="kiln-carry-") as scratch:
+        folder = Path(scratch)
+        (folder / "join.json").write_text(joined.stdout, encoding="utf-8")
+        (folder / "handles.json").write_text(json.dumps(handles))
+        old.save(folder / "tasks.json", "tasks", "--json", name)
+        old.save(folder / "log.txt", "logs", name)
+        record = new.keep(folder, f"job {name}")
+    if missing:
+        raise NotCarried(f"its record is {record}, but: {'; '.join(missing)}")
+    return {"record": record, "handles": handles}
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("--old-kiln", required=True, help="the binary that the old cluster runs")
+    parser.add_argument("--old-cluster", required=True, type=Path, help="its folder, with an operator's credential")
+    parser.add_argument("--kiln", default="kiln", help="the new binary")
+    parser.add_argument("--cluster", required=True, type=Path, help="the new cluster's folder")
+    parser.add_argument("--credential", action="append", default=[], metavar="USER=FILE",
+                        type=lambda text: text.partition("=")[::2],
+                        help="pins this user's things as theirs, with a credential of the new cluster; the rest become the operator's")
+    parser.add_argument("list", type=Path, help="the file that lists what has been carried")
+    return parser.parse_args()
+
+
+def carried_before(path: Path) -> set[str]:
+    """Also cuts off a last line that an interruption left unfinished."""
+    lines = path.read_bytes().split(b"\n")[:-1] if path.exists() else []
+    with path.open("ab") as file:
+        file.truncate(sum(len(line) + 1 for line in lines))
+    return {json.loads(line)["what"] for line in lines}
+
+
+def main() -> int:
+    args = parse_arguments()
+    old, new = Cluster(args.old_kiln, args.old_cluster), Cluster(args.kiln, args.cluster)
+    as_user = {user: replace(new, credential=Path(file)) for user, file in args.credential}
+    new.ask("pins")
+    jobs = old.ask("jobs", "-n", ALL_JOBS)
+    work: dict[str, tuple[Callable[[Cluster, Cluster, Json], Json], str, Json]]
+    work = {f"pin {it['handle']} of {it.get('by', 'everyone')}": (carry_pin, it.get("by"), it) for it in old.ask("pins")["pins"]}
+    work.update({f"job {it['job']}": (carry_job, it["user"], it) for it in jobs["jobs"]})
+    done, left_count = carried_before(args.list), 0
+    with ThreadPoolExecutor(AT_ONCE) as pool, args.list.open("a") as listing:
+        started = {pool.submit(carry, old, as_user.get(user, new), it): what
+                   for what, (carry, user, it) in work.items() if what not in done}
+        try:
+            for future in as_completed(started):
+                try:
+                    print(json.dumps({"what": started[future], **future.result()}), file=listing, flush=True)
+                except NotCarried as why:
+                    left_count += 1
+                    print(f"left behind: {started[future]}: {why}", file=sys.stderr)
+        finally:
+            pool.shutdown(cancel_futures=True)
+    print(f"{len(work) - left_count} of {len(work)} pins and jobs are carried, and listed in {args.list}", file=sys.stderr)
+    if jobs.get("incomplete"):
+        raise NotCarried("the old cluster cannot read some of its jobs' records; see its `kiln status`")
+    return 1 if left_count else 0
+
+
+if __name__ == "__main__":
+    try:
+        sys.exit(main())
+    except (NotCarried, OSError) as error:
+        sys.exit(f"carry.py: {error}")
