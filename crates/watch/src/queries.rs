@@ -49,6 +49,9 @@ pub async fn jobs(
     user: Option<&str>,
     is_enough: impl Fn(&[JobView], usize) -> bool,
 ) -> Result<JobList, Error> {
+    if user.is_some_and(|user| user != client.user()) && !client.is_operator() {
+        return Err(Error::NotOwner);
+    }
     let is_enough = &is_enough;
     let list = |shard| async move {
         let mut call = ListJobs { shard, user: user.map(String::from), from: None };

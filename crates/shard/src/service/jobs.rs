@@ -130,7 +130,7 @@ pub(crate) async fn commit_submission(
     })
 }
 
-/// An outcome never changes, so even a leader that has been replaced may give one. Only "unknown" needs a quorum.
+/// An outcome never changes, so even a leader that has been replaced may give one. Any other answer needs a quorum.
 ///
 /// It waits for the task's end before it takes one of the user's call permits. Otherwise a user
 /// could join only a few jobs at once.
@@ -142,8 +142,9 @@ pub(super) async fn join(
     let (inbox, task) =
         (shards.inbox_for(&peer, call.shard(shards.context().leaders.shard_count()))?, call.task);
     let wait = inbox.call(|reply| LeaderCall::AwaitEnd { task, asker: peer.clone(), reply });
-    if let Ok(Err(NotLeader)) = timeout(JOIN_POLL, wait).await {
-        return Err(NotLeader);
+    match timeout(JOIN_POLL, wait).await {
+        Ok(ended) => ended?,
+        Err(_) => inbox.confirm().await?,
     }
     let _turn = shards.context().limiter.take(&peer).await;
     let asker = peer.clone();

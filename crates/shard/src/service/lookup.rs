@@ -37,7 +37,7 @@ impl JobDetail {
 /// microseconds. If `view` returns `None`, the answer is [`JobLookupError::Unknown`].
 ///
 /// A stale leader may answer with an old view. But "unknown" is given only after a quorum has
-/// confirmed the leader.
+/// confirmed the leader. Use [`find_current`] for a view that a later change could make false.
 pub(crate) async fn find<T: Send + 'static>(
     inbox: &Inbox,
     peer: Arc<Peer>,
@@ -71,14 +71,16 @@ pub(crate) async fn find<T: Send + 'static>(
     }
 }
 
-/// Like [`find`], but also records the read in the audit log if the job belongs to another user.
-pub(crate) async fn find_audited<T: Send + 'static>(
+/// Like [`find`], but sees every change that any leader has acknowledged. It also records the read in the
+/// audit log if the job belongs to another user.
+pub(crate) async fn find_current<T: Send + 'static>(
     inbox: &Inbox,
     peer: Arc<Peer>,
     id: JobId,
     detail: JobDetail,
     view: impl FnOnce(&Job, u64) -> Option<T> + Clone + Send + 'static,
 ) -> LookupReply<T> {
+    inbox.confirm().await?;
     let asker = peer.clone();
     let found = find(inbox, peer, id, detail, move |job, unix_us| {
         Some((view(job, unix_us)?, audit::on_others(&asker, AuditAction::ReadJobs, &job.user, id)))

@@ -7,7 +7,7 @@ use kiln_protocol::{
     control::{ControlOrder, Frames},
     events::Action,
     session::{Order, RENEW_EVERY, RUN_LEASE, SUSPECT_AFTER},
-    watch::{GetTasks, Select},
+    watch::{self, GetTasks, Select},
 };
 use kiln_types::Outcome;
 use tokio::time::{Instant, sleep};
@@ -63,17 +63,26 @@ async fn a_leader_that_cannot_confirm_that_it_leads_grants_nothing() {
     assert!(!worker.is_granted().await);
 }
 
-/// An open bug: see `journal/bugs/replaced-leader-shows-an-old-view.md`.
 #[tokio::test(start_paused = true)]
-#[should_panic = "its view may be old"]
-async fn a_leader_that_cannot_confirm_that_it_leads_lists_no_tasks() {
+async fn a_leader_that_cannot_confirm_that_it_leads_shows_no_view_of_a_job() {
     let rig = Rig::with_followers(&["second", "third"]).await;
     let _worker = rig.worker().await;
-    let job = rig.submit(1, "root").await.job;
+    let task = rig.submit(1, "root").await;
     rig.followers.iter().for_each(|follower| follower.cut());
-    let list = GetTasks { job, select: Select::WithLogs, since: 0, from: 0 };
-    let listed = tokio::time::timeout(RUN_LEASE, rig.user.call(&list)).await;
-    assert!(!matches!(listed, Ok(Ok(Ok(_)))), "its view may be old");
+    let (job, shard) = (task.job, crate::rig::SHARD);
+    let answered = tokio::join!(
+        is_answered(&rig, GetTasks { job, select: Select::WithLogs, since: 0, from: 0 }),
+        is_answered(&rig, watch::ListJobs { shard, user: None, from: None }),
+        is_answered(&rig, watch::FindJobs { shard, first: job, last: job }),
+        is_answered(&rig, watch::WhyQueued { task }),
+        is_answered(&rig, kiln_protocol::ExplainMisses { task }),
+        is_answered(&rig, kiln_protocol::Join { task }),
+    );
+    assert_eq!(<[bool; 6]>::from(answered), [false; 6], "its view may be old");
+}
+
+async fn is_answered(rig: &Rig, call: impl kiln_protocol::ShardCall) -> bool {
+    matches!(tokio::time::timeout(RUN_LEASE, rig.user.call(&call)).await, Ok(Ok(_)))
 }
 
 #[tokio::test(start_paused = true)]

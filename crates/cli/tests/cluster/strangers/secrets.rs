@@ -252,6 +252,17 @@ async fn no_question_about_another_user_s_job_is_answered() {
     }
 }
 
+#[test]
+fn asking_for_another_user_s_jobs_is_refused_and_not_answered_with_none() {
+    let cluster = Cluster::start();
+    let eve = add_user(&cluster, "eve");
+    for command in [&["jobs"][..], &["delete", "--all"]] {
+        let ask = |user| cluster.kiln(&[command, &["--user", user, "--cluster", &eve.dir]].concat());
+        ask("ada").fails("forbidden");
+        ask("eve").ok();
+    }
+}
+
 #[tokio::test]
 async fn a_page_of_jobs_does_not_end_with_another_user_s_id() {
     let Studio { cluster, ada, eve, .. } = &Studio::start().await;

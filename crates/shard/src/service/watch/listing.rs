@@ -39,7 +39,7 @@ pub(super) async fn page(
         return Ok(JobsPage::default());
     }
     let user = only.clone();
-    let begun = inbox.ask(move |leader, state| {
+    let begun = inbox.ask_confirmed(move |leader, state| {
         let (ledger, user) = (&state.ledger, user.as_deref());
         let mut page = jobs_in_ledger(ledger, user, call.from, leader.unix_us());
         let segments = next_segments(ledger.archive(), user, &mut page.next);

@@ -25,7 +25,7 @@ use crate::{
     audit,
     leader::{Inbox, LeaderCall},
     service::jobs::commit_submission,
-    service::lookup::{LookupReply, find_audited},
+    service::lookup::{LookupReply, find_current},
 };
 
 const PEEK_WITHIN: Duration = Duration::from_secs(2);
@@ -35,11 +35,15 @@ impl LocalShards {
         self.route(router, listing::page);
         self.route(router, naming::name);
         self.route(router, |inbox, peer, FindJobs { first, last, .. }| async move {
-            inbox.ask(move |_, state| listing::ids_between(&state.ledger, &peer, first, last)).await
+            inbox
+                .ask_confirmed(move |_, state| {
+                    listing::ids_between(&state.ledger, &peer, first, last)
+                })
+                .await
         });
         self.route(router, |inbox, peer, call: GetTasks| async move {
             let page =
-                find_audited(&inbox, peer, call.job, JobDetail::AllTasks, move |job, unix_us| {
+                find_current(&inbox, peer, call.job, JobDetail::AllTasks, move |job, unix_us| {
                     Some(views::tasks(job, &call, unix_us))
                 });
             let page = page.await?;
@@ -51,7 +55,7 @@ impl LocalShards {
         });
         self.route(router, |inbox, peer, WhyQueued { task }| async move {
             let exists =
-                find_audited(&inbox, peer, task.job, JobDetail::for_task(task), move |job, _| {
+                find_current(&inbox, peer, task.job, JobDetail::for_task(task), move |job, _| {
                     job.tasks.contains_key(&task).then_some(())
                 });
             let exists = exists.await?;
@@ -62,7 +66,7 @@ impl LocalShards {
             reason.await
         });
         self.route(router, |inbox, peer, ExplainMisses { task }| async move {
-            let calls = find_audited(&inbox, peer, task.job, JobDetail::AllTasks, move |job, _| {
+            let calls = find_current(&inbox, peer, task.job, JobDetail::AllTasks, move |job, _| {
                 CachedCalls::at_or_below(task, job)
             });
             Ok(match calls.await? {
@@ -85,7 +89,7 @@ async fn peek(
     PeekVia { job, node, mut peek }: PeekVia,
     leaders: Leaders,
 ) -> LookupReply<Option<Vec<AttemptSnapshot>>> {
-    let may_look = find_audited(&inbox, peer, job, JobDetail::Root, |_, _| Some(())).await?;
+    let may_look = find_current(&inbox, peer, job, JobDetail::Root, |_, _| Some(())).await?;
     let address = inbox.ask(move |_, state| {
         may_look.map(|()| state.ledger.roster().member(node).map(|member| member.info.node.address))
     });
@@ -121,7 +125,7 @@ async fn rerun(
     let _turn = shards.context().limiter.take(&peer).await;
     let asker = peer.clone();
     let submission =
-        find_audited(&inbox, peer.clone(), call.task.job, JobDetail::AllTasks, move |job, _| {
+        find_current(&inbox, peer.clone(), call.task.job, JobDetail::AllTasks, move |job, _| {
             let event = audit::on_others(&asker, AuditAction::RerunTask, &job.user, call.task);
             let event = event.map(|it| it.in_request(u128::from_le_bytes(call.job.0) as u64));
             Some((

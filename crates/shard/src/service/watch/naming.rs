@@ -22,6 +22,7 @@ const OBJECT_STEPS: usize = 20_000;
 
 pub(super) async fn name(inbox: Inbox, peer: Arc<Peer>, call: NameInJob) -> LookupReply<Naming> {
     let (asker, NameInJob { job: id, handle, from }) = (peer.clone(), call);
+    inbox.confirm().await?;
     let found = find(&inbox, peer.clone(), id, JobDetail::AllTasks, move |job, _| {
         let found = search(job, handle, from as usize);
         let event = || audit::on_others(&asker, AuditAction::ReadJobs, &job.user, id);
