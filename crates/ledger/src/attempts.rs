@@ -176,7 +176,8 @@ impl Ledger {
         if (1..MAX_RECORDS).contains(&(task.attempts as usize)) {
             self.room.take(&job.user, id.job, ATTEMPT_BYTES);
         }
-        task.supersede_attempts();
+        job.supersede_attempts(id);
+        let task = &mut job.tasks[&id];
         task.company = Company::Alone;
         task.attempts += 1;
         let attempt = AttemptId { task: id, number: task.attempts };
@@ -299,6 +300,7 @@ impl Ledger {
         task.accepted = Some(attempt.number);
         task.is_tainted = report.is_tainted;
         task.log = report.log.map(Box::new);
+        job.note_watched(attempt.task, &report.watched);
         if let Some(writer) = report.writer.filter(|_| succeeded) {
             job.note_writer(writer, attempt.task, report.cuts);
         }

@@ -17,6 +17,7 @@ use crate::{
     Activity,
     compiler_deaths::CompilerDeaths,
     recompute::Writer,
+    renewals::Renewals,
     restarts::{TaskRestarts, Weight},
 };
 
@@ -50,6 +51,9 @@ pub struct Job {
     pub(crate) writers: BTreeMap<WriterId, Writer>,
     /// Maps an unfinished child of a recomputation to the other recomputations that have spawned it.
     pub(crate) sharers: BTreeMap<TaskId, BTreeSet<TaskId>>,
+    /// Which of its tasks take the place of others. It is emptied when the job ends.
+    #[serde(default)]
+    pub(crate) renewals: Renewals,
     /// The total size of the job's specs, results, logs and staged names.
     pub(crate) size_bytes: u64,
     /// What counts against the job's limits: all its tasks but orphans and their descendants.
@@ -101,10 +105,13 @@ pub struct Task {
     pub(crate) weight: Weight,
     /// The attempt whose result was accepted.
     pub(crate) accepted: Option<u32>,
-    /// The children that the attempts before its latest have cancelled.
+    /// The children that the attempts before its latest have cancelled, and those that may know of that.
     pub(crate) disowned: Disowned,
     /// The children that its latest attempt has cancelled, or left for its end to cancel.
     pub(crate) cancelled: Vec<TaskId>,
+    /// Whether its outcome, or a name from below it, may depend on the cancel of a task that it was given.
+    #[serde(default)]
+    pub(crate) has_seen_cancel: bool,
     pub(crate) restarts: TaskRestarts,
     /// Attempts that failed and were retried.
     pub(crate) failures: u32,
@@ -170,6 +177,7 @@ impl Task {
             accepted: None,
             disowned: Disowned::default(),
             cancelled: Vec::new(),
+            has_seen_cancel: false,
             restarts: TaskRestarts::default(),
             failures: 0,
             crashes: 0,
@@ -271,6 +279,7 @@ impl Job {
             parked_on: BTreeMap::new(),
             writers: BTreeMap::new(),
             sharers: BTreeMap::new(),
+            renewals: Renewals::default(),
             ..*self
         }
     }

@@ -12,6 +12,7 @@ mod history;
 mod job;
 mod quota;
 mod recompute;
+mod renewals;
 mod rerun;
 mod restarts;
 mod retention;
@@ -80,7 +81,7 @@ impl Ledger {
             LedgerCommand::Attempt(event) => self.apply_event(event),
             LedgerCommand::Reuse { task, result } => self.reuse(task, result),
             LedgerCommand::Recompute { task, writer } => _ = self.recompute(task, writer),
-            LedgerCommand::Cancel { task } => self.end(task, Outcome::Cancelled),
+            LedgerCommand::Cancel { task } => _ = self.cancel(task),
             LedgerCommand::Sweep(job) => self.sweep(job),
             LedgerCommand::Archive(archival) => self.archive_jobs(*archival),
             LedgerCommand::NoteRepeat { job, key, user } => self.note_repeat(job, key, user),
@@ -161,7 +162,11 @@ impl Ledger {
         self.task(attempt.task).is_some_and(|task| task.accepted == Some(attempt.number))
     }
 
+    fn job_mut(&mut self, id: JobId) -> Option<&mut Job> {
+        self.jobs.get_mut(&id).map(Arc::make_mut)
+    }
+
     fn task_mut(&mut self, id: TaskId) -> Option<&mut Task> {
-        self.jobs.get_mut(&id.job).map(Arc::make_mut)?.tasks.get_mut(&id)
+        self.job_mut(id.job)?.tasks.get_mut(&id)
     }
 }

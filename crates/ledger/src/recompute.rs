@@ -89,13 +89,7 @@ impl Ledger {
         let (spec, disowned) =
             (task.spec.clone(), job.disowned_after(last.map_or(task, |it| it.1), id));
         let objects = task.decided()?.objects().to_vec();
-        let target = RecomputeTarget {
-            task: original,
-            writer,
-            objects,
-            cuts,
-            disowned: task.disowned.clone(),
-        };
+        let target = RecomputeTarget { task: original, writer, objects, cuts };
         // No attempt has the number 0, so nothing that is published below here is ever revealed.
         self.add_child(AttemptId { task: parent, number: 0 }, Spawn::of(id, spec));
         let added = self.task_mut(id)?;

@@ -14,7 +14,7 @@ use std::{mem, sync::Arc};
 use kiln_types::{AttemptId, Failure, FailureKind, TaskId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Effect, Job, Ledger, Task, TaskState, tree::MAX_CANCELLED_CHILDREN};
+use crate::{Effect, Job, Ledger, Task, TaskState};
 
 /// A task fails once this many evictions in a row have undone all that its attempts had spawned.
 const MAX_WASTED_RESTARTS: u8 = 10;
@@ -169,12 +169,6 @@ impl Task {
         !self.restarts.is_unwanted
     }
 
-    /// Call this before each attempt begins.
-    pub(crate) fn supersede_attempts(&mut self) {
-        self.disowned.extend(&mem::take(&mut self.cancelled), MAX_CANCELLED_CHILDREN);
-        self.spawn_count = 0;
-    }
-
     /// The place of the child that its live attempt is spawning, among that attempt's children.
     pub(crate) fn next_birth_order(&mut self) -> u32 {
         self.spawn_count += 1;
@@ -183,7 +177,7 @@ impl Task {
 
     /// Whether an earlier attempt of its parent spawned it, and attempt `number` has not spawned it
     /// again.
-    fn is_unclaimed_by(&self, number: u32) -> bool {
+    pub(crate) fn is_unclaimed_by(&self, number: u32) -> bool {
         (1..number).contains(&self.spawned_by)
     }
 }

@@ -43,6 +43,7 @@ impl Ledger {
             parked_on: BTreeMap::new(),
             writers: BTreeMap::new(),
             sharers: BTreeMap::new(),
+            renewals: Default::default(),
             wanted: Default::default(),
         };
         job.add_task(id.root(), Task::new(spec));
@@ -67,6 +68,7 @@ impl Ledger {
             self.drop_attempt(AttemptId { number: other.number, ..attempt }, AttemptExit::Fenced);
         }
         self.effects.push(Effect::BecameParent { attempt, node: this.node });
+        self.trace_spawn(attempt, &spawn);
 
         match self.task_mut(spawn.child) {
             // A recomputation has spawned a child of the task that it repeats. It gets that child's
@@ -132,6 +134,7 @@ impl Ledger {
         job.add_task(id, child);
         self.quotas.update(job, before);
         match eligible {
+            _ if job.renewals.is_cancelled(id) => self.end(id, Outcome::Cancelled),
             Ok(()) => self.effects.push(Effect::Ready(id)),
             Err(refusal) => self.accept(id, Failure::from(refusal).into(), Vec::new()),
         }
@@ -259,6 +262,7 @@ impl Ledger {
             debug_assert_eq!(job.counts.ended, job.counts.tasks, "a root must be the last to end");
             job.reveal_publications();
             job.writers.clear();
+            job.renewals = Default::default();
             self.quotas.close(job);
             self.room.close(&job.user, id.job);
             self.retention.recent.add(id.job, job);

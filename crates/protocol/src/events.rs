@@ -150,6 +150,8 @@ pub struct AttemptReport {
     pub outcome: Outcome,
     /// Whether it met a refusal, a store error, a fired timeout or a tainted task's outcome.
     pub is_tainted: bool,
+    /// Those of the tasks in its arguments that it has waited for.
+    pub watched: Vec<TaskId>,
     /// Whether its node waits for [`Order::Accepted`](crate::session::Order::Accepted).
     pub awaits_acceptance: bool,
     /// The names that it staged.
@@ -191,6 +193,7 @@ impl From<Outcome> for AttemptReport {
         Self {
             outcome,
             is_tainted: false,
+            watched: Vec::new(),
             awaits_acceptance: false,
             writer: None,
             cuts: Vec::new(),

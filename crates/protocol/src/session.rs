@@ -284,8 +284,6 @@ pub struct RecomputeTarget {
     pub objects: Vec<Object>,
     /// Where it sealed its packs early.
     pub cuts: Arc<[u64]>,
-    /// The children that had been given new ids by the time of its accepted attempt.
-    pub disowned: Disowned,
 }
 
 /// How long a node must have been up to try a suspect that `chances` more crashes would fail.

@@ -6,8 +6,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Spec, SpecHash, TaskId};
 
-/// The children that a task's earlier attempts cancelled. A later attempt gives each a new id, and
-/// so starts it afresh. Otherwise a superseded attempt's cancel would show. Its siblings keep theirs.
+/// The children that a task's earlier attempts cancelled, and those that may know of that. A later
+/// attempt gives each a new id, and so starts it afresh. Otherwise a superseded attempt's cancel would
+/// show. The other children keep their ids, even if they are given the handle of one that has a new id.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Disowned {
     /// The generation of the latest new ids. Each restart after a cancel begins another.
@@ -18,6 +19,10 @@ pub struct Disowned {
     generations: BTreeMap<TaskId, u32>,
     /// What a recomputation adds to the generations that it begins, so that no other has its new ids.
     offset: u32,
+    /// If the task comes from format 7, what it had disowned by then. The ids that this gives are those
+    /// that count in its children's specs, where otherwise their first ids do.
+    #[serde(default)]
+    base: Option<Box<Disowned>>,
 }
 
 impl Disowned {
@@ -33,6 +38,12 @@ impl Disowned {
         Self { offset, ..self.clone() }
     }
 
+    /// Keeps the ids of the children of a task from format 7. In that format, a child's id depended on the
+    /// ids that `base` gives to the siblings whose handles it has.
+    pub fn rebase(&mut self, base: Self) {
+        self.base = (!base.is_empty()).then(|| Box::new(base));
+    }
+
     /// Adds the children that one attempt has cancelled. If more than `max_count` would have to be
     /// remembered, every child gets a new id instead, which takes no list.
     pub fn extend(&mut self, cancelled: &[TaskId], max_count: usize) {
@@ -44,7 +55,10 @@ impl Disowned {
         self.latest += 1;
         let generation = self.latest.wrapping_add(self.offset);
         let first_id = |id| *first_ids.get(id).unwrap_or(id);
-        self.generations.extend(cancelled.iter().map(|id| (first_id(id), generation)));
+        // A child that has been replaced already says nothing about the one that has its place.
+        let present = cancelled.iter().filter(|id| !self.generations.contains_key(id));
+        let renewed = Vec::from_iter(present.map(|id| (first_id(id), generation)));
+        self.generations.extend(renewed);
         if self.generations.len() > max_count {
             self.floor = generation;
             self.generations.clear();
@@ -66,9 +80,7 @@ pub struct ChildIds {
     disowned: Disowned,
     /// How many ids have been used for each spec.
     occurrences: HashMap<SpecHash, u32>,
-    /// In a recomputation, what the original had disowned.
-    original: Option<Disowned>,
-    /// The id that the original gave each child that a recomputation starts afresh.
+    /// For each child that has been given a new id, the id that counts in its siblings' specs.
     renewed: HashMap<TaskId, TaskId>,
 }
 
@@ -76,16 +88,11 @@ impl ChildIds {
     /// For an attempt that has not spawned yet.
     pub fn new(parent: TaskId, disowned: &Disowned) -> Self {
         let (occurrences, renewed) = Default::default();
-        Self { parent, disowned: disowned.clone(), occurrences, original: None, renewed }
+        Self { parent, disowned: disowned.clone(), occurrences, renewed }
     }
 
-    /// For a recomputation of a task that had disowned the `original` children.
-    pub fn repeating(self, original: &Disowned) -> Self {
-        Self { original: Some(original.clone()), ..self }
-    }
-
-    /// The id of the next child. In a recomputation, one that is given the handle of a sibling that
-    /// starts afresh keeps its own id, since the lost packs may link to its result.
+    /// The id of the next child. It does not change when a sibling that it is given starts afresh, so a
+    /// finished child is not run again, and the packs that a recomputation restores can link to its result.
     pub fn next_for(&mut self, spec: &Spec) -> TaskId {
         if !spec.args.tasks.iter().any(|it| self.renewed.contains_key(it)) {
             return self.next(spec.hash());
@@ -101,8 +108,8 @@ impl ChildIds {
         let child = self.parent.child(spec, *occurrence);
         *occurrence += 1;
         let id = self.disowned.present_id(child);
-        let original = self.original.as_ref().map(|it| it.present_id(child));
-        self.renewed.extend(original.filter(|&it| it != id).map(|it| (id, it)));
+        let in_specs = self.disowned.base.as_ref().map_or(child, |it| it.present_id(child));
+        self.renewed.extend((in_specs != id).then_some((id, in_specs)));
         id
     }
 }

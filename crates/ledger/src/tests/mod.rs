@@ -5,6 +5,7 @@ mod history;
 mod promises;
 mod random;
 mod recompute;
+mod renewals;
 mod restarts;
 mod retention;
 mod room;

@@ -6,14 +6,14 @@ use crate::tree::{MAX_CANCELLED_CHILDREN, MAX_JOB_TASKS, MAX_STAGED_BYTES};
 const WRITER: WriterId = WriterId([7; 12]);
 
 /// An attempt that names its children as a node does.
-struct Parent {
-    attempt: AttemptId,
+pub(super) struct Parent {
+    pub(super) attempt: AttemptId,
     ids: ChildIds,
 }
 
 impl Parent {
     /// Starts the task's next attempt, after releasing the last if that is still live.
-    fn start(rig: &mut Rig, task: TaskId) -> Self {
+    pub(super) fn start(rig: &mut Rig, task: TaskId) -> Self {
         let number = rig.ledger.task(task).unwrap().attempts;
         rig.send_event(AttemptId { task, number }, Action::Release);
         Self { attempt: rig.assign(task, 0), ids: rig.child_ids(task) }
@@ -31,14 +31,19 @@ impl Parent {
         rig.send_event(self.attempt, Action::Finish(report));
     }
 
-    fn spawn(&mut self, rig: &mut Rig, entrypoint: impl ToString) -> TaskId {
-        let spec = Arc::new(spec(&entrypoint.to_string()));
-        let child = self.ids.next(spec.hash());
-        rig.send_event(self.attempt, Action::Spawn(Spawn::of(child, spec)));
+    pub(super) fn spawn(&mut self, rig: &mut Rig, entrypoint: impl ToString) -> TaskId {
+        self.spawn_given(rig, &entrypoint.to_string(), &[])
+    }
+
+    pub(super) fn spawn_given(&mut self, rig: &mut Rig, name: &str, given: &[TaskId]) -> TaskId {
+        let spec =
+            Spec { args: Payload { tasks: given.into(), ..Payload::default() }, ..spec(name) };
+        let child = self.ids.next_for(&spec);
+        rig.send_event(self.attempt, Action::Spawn(Spawn::of(child, Arc::new(spec))));
         child
     }
 
-    fn spawn_and_cancel(&mut self, rig: &mut Rig, entrypoint: impl ToString) -> TaskId {
+    pub(super) fn spawn_and_cancel(&mut self, rig: &mut Rig, entrypoint: impl ToString) -> TaskId {
         let child = self.spawn(rig, entrypoint);
         assert_eq!(rig.state(child), &TaskState::Waiting, "an earlier attempt's cancel shows");
         rig.send_event(self.attempt, Action::Cancel(child));
@@ -54,7 +59,7 @@ impl Parent {
         }
     }
 
-    fn succeed(self, rig: &mut Rig, published: Vec<Publication>) {
+    pub(super) fn succeed(self, rig: &mut Rig, published: Vec<Publication>) {
         rig.send_event(self.attempt, finish_with(published));
         assert_eq!(rig.ledger.outcome(self.attempt.task), Some(&value(0)));
     }

@@ -93,7 +93,7 @@ impl Farm {
             Some(Step::Spawn { program, given, is_doomed }) => {
                 let mut spec = spec(&format!("{}{program}", own.entrypoint));
                 spec.args.tasks.extend(given.map(|index| guest.children[index]));
-                let child = guest.ids.next(spec.hash());
+                let child = guest.ids.next_for(&spec);
                 guest.children.push(child);
                 self.doomed.extend(is_doomed.then_some(child));
                 Some(Action::Spawn(Spawn::of(child, Arc::new(spec))))
@@ -112,6 +112,7 @@ impl Farm {
                 let published = vec![Publication { name, object: object(result as u8) }];
                 Some(Action::Finish(AttemptReport {
                     published,
+                    watched: own.args.tasks.clone(),
                     ..value((result >> 8) as u8).into()
                 }))
             }

@@ -26,11 +26,7 @@ const RECALL_GRACE: Duration = Duration::from_millis(100);
 impl Attempt {
     /// Creates the generator of its children's ids. Call this only once.
     pub fn child_ids(&self) -> ChildIds {
-        let ids = ChildIds::new(self.original_task(), &self.disowned);
-        match self.recomputes() {
-            Some(original) => ids.repeating(&original.disowned),
-            None => ids,
-        }
+        ChildIds::new(self.original_task(), &self.disowned)
     }
 
     /// Applies backpressure: waits while the job has too many events in the outbox. Call this
@@ -67,6 +63,7 @@ impl Attempt {
 
     /// Adds a task from the arguments to those that [`Self::wait`] reports.
     pub fn watch(&self, task: TaskId) {
+        self.watched.lock().push(task);
         self.shared.state.lock().watch(self.id, task);
     }
 

@@ -72,6 +72,8 @@ pub struct Attempt {
     idle_slot_time: Mutex<Duration>,
     /// When the end of another task last woke it.
     woke_at: Mutex<Option<Instant>>,
+    /// The tasks in its arguments that it has waited for.
+    watched: Mutex<Vec<TaskId>>,
     has_reported: AtomicBool,
 }
 
@@ -105,6 +107,7 @@ impl Attempt {
             last_polling_pause: Mutex::default(),
             idle_slot_time: Mutex::default(),
             woke_at: Mutex::default(),
+            watched: Mutex::default(),
             has_reported: AtomicBool::new(false),
         }
     }
@@ -373,6 +376,7 @@ impl Attempt {
             self.taint();
         }
         report.is_tainted = self.is_tainted();
+        report.watched = std::mem::take(&mut self.watched.lock());
         report.awake = self.awake();
         self.has_reported.store(true, Relaxed);
         self.with_state(|state| {

@@ -95,18 +95,23 @@ impl Cancels {
 
     /// A cancel of `task` has committed.
     pub(super) fn on_committed(&mut self, ledger: &Ledger, task: TaskId, requester: Requester) {
-        if ledger.is_being_swept(task.job) && ledger.outcome(task).is_none() {
-            let waiting = self.waiting_for_sweep.entry(task.job).or_default();
-            waiting.entry(task).or_default().push(requester);
-        } else {
-            self.fences.wait(task.job, requester);
+        let open = match requester {
+            Requester::Client(_) => ledger.unfinished_id_of(task),
+            Requester::Node { .. } => ledger.outcome(task).is_none().then_some(task),
+        };
+        match open.filter(|_| ledger.is_being_swept(task.job)) {
+            Some(open) => {
+                let waiting = self.waiting_for_sweep.entry(task.job).or_default();
+                waiting.entry(open).or_default().push(requester);
+            }
+            None => self.fences.wait(task.job, requester),
         }
     }
 
     /// A task ends after its descendants, so the fences of all their attempts have been added.
-    pub(super) fn on_ended(&mut self, task: TaskId) {
+    pub(super) fn on_ended(&mut self, ledger: &Ledger, task: TaskId) {
         let waiting = self.waiting_for_sweep.get_mut(&task.job).and_then(|it| it.remove(&task));
-        waiting.into_iter().flatten().for_each(|it| self.fences.wait(task.job, it));
+        waiting.into_iter().flatten().for_each(|it| self.on_committed(ledger, task, it));
     }
 
     /// Proposes the next step of a sweep, if one is due.

@@ -1,0 +1,149 @@
+//! Tells cancels apart when a parent starts again.
+//!
+//! A superseded attempt's cancel must not show (promise 2), so the child that it cancelled is *renewed*: it
+//! starts afresh under a new id, and so does each sibling that may have learnt of the cancel. A client's
+//! cancel must last (promise 4), so it is kept under the task's *first id*, which is the id that the
+//! task would have if nothing above or beside it had been renewed.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, HashSet},
+    mem,
+};
+
+use kiln_protocol::events::Spawn;
+use kiln_types::{AttemptId, Outcome, Spec, SpecHash, TaskId};
+use serde::{Deserialize, Serialize};
+
+use crate::{Job, Ledger, tree::MAX_CANCELLED_CHILDREN};
+
+/// It is empty for a job in which no task has been renewed, and no client has cancelled one.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Renewals {
+    /// The first id of each task that has another.
+    first_ids: BTreeMap<TaskId, TaskId>,
+    /// The same, the other way round.
+    by_first_id: BTreeMap<TaskId, Vec<TaskId>>,
+    /// How often a parent's latest attempt has spawned each spec, if those children may have been renewed.
+    occurrences: BTreeMap<TaskId, BTreeMap<SpecHash, u32>>,
+    /// The first ids of the tasks that clients have cancelled.
+    cancelled: BTreeSet<TaskId>,
+}
+
+impl Renewals {
+    fn first_id(&self, id: TaskId) -> TaskId {
+        *self.first_ids.get(&id).unwrap_or(&id)
+    }
+
+    /// The hash that `spec` would have if none of the tasks that it names had been renewed.
+    pub(crate) fn first_hash(&self, spec: &Spec) -> SpecHash {
+        let mut spec = spec.clone();
+        spec.args.tasks.iter_mut().for_each(|it| *it = self.first_id(*it));
+        spec.hash()
+    }
+
+    /// Notes that `id` is the given occurrence of the spec `first_hash` among the children of `parent`.
+    pub(crate) fn add(
+        &mut self,
+        id: TaskId,
+        parent: TaskId,
+        first_hash: SpecHash,
+        occurrence: u32,
+    ) {
+        let first_id = self.first_id(parent).child(first_hash, occurrence);
+        if first_id != id && !self.first_ids.contains_key(&id) {
+            self.first_ids.insert(id, first_id);
+            self.by_first_id.entry(first_id).or_default().push(id);
+        }
+    }
+
+    /// Whether a client has cancelled this task, under any of its ids.
+    pub(crate) fn is_cancelled(&self, id: TaskId) -> bool {
+        self.cancelled.contains(&self.first_id(id))
+    }
+
+    /// All the ids that this task has had, and its first id even if it has not had that.
+    fn ids_of(&self, id: TaskId) -> Vec<TaskId> {
+        let first_id = self.first_id(id);
+        self.by_first_id.get(&first_id).into_iter().flatten().copied().chain([first_id]).collect()
+    }
+}
+
+impl Job {
+    /// Call this before each attempt of the task begins.
+    pub(crate) fn supersede_attempts(&mut self, id: TaskId) {
+        let cancelled = mem::take(&mut self.tasks[&id].cancelled);
+        let renewed = self.with_witnesses(id, cancelled);
+        let task = &mut self.tasks[&id];
+        task.disowned.extend(&renewed, MAX_CANCELLED_CHILDREN);
+        task.spawn_count = 0;
+        self.renewals.occurrences.remove(&id);
+    }
+
+    /// Adds the children of `parent` that have learnt of those cancels, or still could.
+    fn with_witnesses(&self, parent: TaskId, mut cancelled: Vec<TaskId>) -> Vec<TaskId> {
+        if cancelled.is_empty() {
+            return cancelled;
+        }
+        let mut renewed = HashSet::<_>::from_iter(cancelled.iter().copied());
+        for &id in &self.tasks[&parent].children {
+            let child = &self.tasks[&id];
+            let is_given_one = child.spec.args.tasks.iter().any(|it| renewed.contains(it));
+            let may_learn = child.decided().is_none() || child.has_seen_cancel;
+            if is_given_one && may_learn && child.recomputes.is_none() && renewed.insert(id) {
+                cancelled.push(id);
+            }
+        }
+        cancelled
+    }
+
+    /// Notes which of the tasks that `id` was given its accepted attempt has waited for. What it learnt
+    /// counts for its ancestors too, even those that did not join it, since its names are shown with theirs.
+    pub(crate) fn note_watched(&mut self, id: TaskId, watched: &[TaskId]) {
+        let watched = watched.iter().filter_map(|it| self.tasks.get(it));
+        let cancels =
+            watched.filter(|it| it.has_seen_cancel || it.decided() == Some(&Outcome::Cancelled));
+        let Some(depth) = cancels.map(|it| it.depth).min() else { return };
+        let mut next = Some(id);
+        while let Some(task) = next.map(|it| &mut self.tasks[&it]).filter(|it| it.depth >= depth) {
+            task.has_seen_cancel = true;
+            next = task.parent;
+        }
+    }
+}
+
+impl Ledger {
+    /// Works out the first id of a child that a live attempt spawns. Without renewals, that costs no hash.
+    pub(crate) fn trace_spawn(&mut self, attempt: AttemptId, spawn: &Spawn) -> Option<()> {
+        let Job { tasks, renewals, .. } = self.job_mut(attempt.task.job)?;
+        let mut named = spawn.spec.args.tasks.iter().chain([&attempt.task]);
+        let may_be_renewed = !tasks.get(&attempt.task)?.disowned.is_empty()
+            || named.any(|it| renewals.first_ids.contains_key(it));
+        let is_new_to_attempt = |child: &crate::Task| {
+            child.parent == Some(attempt.task) && child.is_unclaimed_by(attempt.number)
+        };
+        if may_be_renewed && tasks.get(&spawn.child).is_none_or(is_new_to_attempt) {
+            let hash = renewals.first_hash(&spawn.spec);
+            let count =
+                renewals.occurrences.entry(attempt.task).or_default().entry(hash).or_default();
+            let occurrence = mem::replace(count, *count + 1);
+            renewals.add(spawn.child, attempt.task, hash, occurrence);
+        }
+        Some(())
+    }
+
+    /// Promise 4, across restarts: a client's cancel ends the task under each id that it has had, and
+    /// under any that it gets later.
+    pub(crate) fn cancel(&mut self, id: TaskId) -> Option<()> {
+        self.task(id).filter(|_| self.outcome(id.job.root()).is_none())?;
+        let renewals = &mut self.job_mut(id.job)?.renewals;
+        renewals.cancelled.insert(renewals.first_id(id));
+        renewals.ids_of(id).into_iter().for_each(|it| self.end(it, Outcome::Cancelled));
+        Some(())
+    }
+
+    /// One of this task's ids under which it has yet to end.
+    pub fn unfinished_id_of(&self, id: TaskId) -> Option<TaskId> {
+        let is_open = |it: &TaskId| self.task(*it).is_some_and(|task| task.outcome().is_none());
+        self.job(id.job)?.renewals.ids_of(id).into_iter().find(is_open)
+    }
+}
