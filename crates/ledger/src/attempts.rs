@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use kiln_protocol::{
     Liveness,
-    events::{Action, AttemptEvent, AttemptReport, Company},
+    events::{Action, AttemptEvent, AttemptReport},
+    session::Suspicion,
 };
 use kiln_types::{
     AttemptId, Failure, FailureKind, Incarnation, NamesDigest, NodeInfo, NodeRef, Object, Outcome,
@@ -16,12 +17,6 @@ use crate::{
     restarts::TaskRestarts, room::ATTEMPT_BYTES,
 };
 
-/// A task fails once this many nodes in a row have died under it, with no progress in between.
-/// A node that dies by itself does not get that far with any task, because leaders quarantine it,
-/// and it tries no suspect until it has stayed up.
-const MAX_CRASHES: u32 = 10;
-/// It fails after this many even if another task could have caused each.
-const MAX_DOUBTFUL_CRASHES: u32 = 20;
 /// After this many, a crash counts only while it is on trial, as `worker/attempt/trial.rs` explains.
 const SUSPECT_CRASHES: u32 = 5;
 
@@ -31,9 +26,9 @@ impl Task {
         self.crashes >= SUSPECT_CRASHES
     }
 
-    /// If it is a suspect, how many more crashes would fail it.
-    pub fn chances_left(&self) -> Option<u32> {
-        self.is_suspect().then(|| MAX_CRASHES.saturating_sub(self.crashes))
+    /// How strongly it is suspected, if it is.
+    pub fn suspicion(&self) -> Option<Suspicion> {
+        self.is_suspect().then_some(Suspicion { crashes: self.crashes })
     }
 
     /// Whether it is a suspect, and a crash would not count against its attempt `number`.
@@ -112,12 +107,12 @@ impl Ledger {
             let was_running = task.open_children == 0 && !task.is_standing_by(attempt.number);
             let counts = liveness == Liveness::Crashed && was_running;
             task.crashes += u32::from(counts);
-            let crashes = task.crashes;
+            let (crashes, was_alone) = (task.crashes, !task.has_company);
             most_crashes = most_crashes.max(Some(crashes));
             if counts && let Some(member) = self.roster.member_mut(node.id) {
                 member.accused.push(attempt.task);
             }
-            if counts && crashes >= MAX_CRASHES && self.is_to_blame(attempt.task, node) {
+            if counts && crashes >= Suspicion::FATAL_CRASH && was_alone {
                 let message = format!("{crashes} nodes in a row died while running this task");
                 self.end(attempt.task, Failure::new(FailureKind::KillsNodes, message).into());
             } else {
@@ -126,23 +121,6 @@ impl Ledger {
         }
         if let (Liveness::Crashed, Some(crashes)) = (liveness, most_crashes) {
             self.roster.note_loss(node.id, crashes);
-        }
-    }
-
-    /// Whether a suspect fails for the crash of `node` in its last trial. Another suspect may have
-    /// followed it from node to node, and on its only node it cannot get away from any task.
-    fn is_to_blame(&self, id: TaskId, node: NodeRef) -> bool {
-        let Some(Task { company, crashes, spec, .. }) = self.task(id) else { return false };
-        let could_run_it = |it: &RosterMember| {
-            it.info.node.id != node.id
-                && it.is_in_service()
-                && it.info.suits(&spec.options.labels, spec.options.limits.memory_bytes)
-        };
-        match company {
-            _ if *crashes >= MAX_DOUBTFUL_CRASHES => true,
-            Company::Alone => true,
-            Company::Bystanders => self.roster.members().any(could_run_it),
-            Company::Suspects => false,
         }
     }
 
@@ -178,7 +156,7 @@ impl Ledger {
         }
         job.supersede_attempts(id);
         let task = &mut job.tasks[&id];
-        task.company = Company::Alone;
+        task.has_company = false;
         task.attempts += 1;
         let attempt = AttemptId { task: id, number: task.attempts };
         task.state = TaskState::Running(
@@ -241,9 +219,9 @@ impl Ledger {
             }
             Action::Reinstated => self.note_restart(attempt, |it| it.displacement = 0),
             Action::Displaced(by) => self.note_restart(attempt, |it| it.note_displaced(by)),
-            Action::Beside(company) => {
+            Action::HasCompany => {
                 if let Some(task) = self.task_mut(attempt.task) {
-                    task.company = company;
+                    task.has_company = true;
                 }
             }
             Action::StandBy(is_standing_by) => {

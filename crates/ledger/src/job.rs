@@ -119,8 +119,9 @@ pub struct Task {
     pub(crate) crashes: u32,
     /// If it is a suspect, the attempt against which a crash would count.
     pub(crate) on_trial: Option<u32>,
-    /// If it is on its last trial, what else runs on that node.
-    pub(crate) company: kiln_protocol::events::Company,
+    /// Whether its attempt, if that is a suspect's, has shared its node with another.
+    #[serde(default)]
+    pub(crate) has_company: bool,
     /// Set if the compiler has died of its module since it last made progress.
     pub(crate) compiler_deaths: Option<Box<CompilerDeaths>>,
     /// Attempts that could not find some data, since it last made progress.
@@ -182,7 +183,7 @@ impl Task {
             failures: 0,
             crashes: 0,
             on_trial: None,
-            company: Default::default(),
+            has_company: false,
             compiler_deaths: None,
             misses: 0,
         }

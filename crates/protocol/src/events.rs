@@ -65,23 +65,11 @@ pub enum Action {
     },
     /// Says whether a suspect stands by, as it does at first. Meanwhile a crash is not its fault.
     StandBy(bool),
-    /// Says what else could crash the node of a suspect that is on its last trial.
-    Beside(Company),
+    /// Says that a suspect does not have its node to itself, so that no crash can fail it.
+    HasCompany,
     /// A root's guest has returned, and its node is about to confirm the copies of the job's names.
     /// From now on, a child that would add to those is cancelled instead, as the root's end would do.
     Return,
-}
-
-/// What runs on a suspect's node besides it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Company {
-    /// Nothing.
-    #[default]
-    Alone,
-    /// Other tasks, of which none is on trial.
-    Bystanders,
-    /// Another suspect on trial.
-    Suspects,
 }
 
 impl Action {

@@ -246,9 +246,8 @@ pub struct Start {
     pub reserved_memory_bytes: u64,
     /// Whether evicting it would make its children's work be done again.
     pub is_costly_to_restart: bool,
-    /// If its task is suspected of killing nodes, how many more crashes would fail it. The attempt
-    /// then stands by until its node says otherwise.
-    pub chances_left: Option<u32>,
+    /// Set if its task is suspected of killing nodes. The attempt then stands by until its node says otherwise.
+    pub suspicion: Option<Suspicion>,
     /// Whether earlier attempts left children that have not ended.
     pub has_open_children: bool,
     /// Whether it has waited so long that it was sent whether or not the node has room. The node must
@@ -286,9 +285,31 @@ pub struct RecomputeTarget {
     pub cuts: Arc<[u64]>,
 }
 
-/// How long a node must have been up to try a suspect that `chances` more crashes would fail.
-pub fn uptime_for_trial(chances: u32) -> Duration {
-    Duration::from_secs(600) / 4_u32.saturating_pow(chances.saturating_sub(1))
+/// How strongly a task is suspected of killing nodes.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Suspicion {
+    /// How many nodes in a row have died under it.
+    pub crashes: u32,
+}
+
+impl Suspicion {
+    /// From this crash on, a task fails if it had the node to itself.
+    pub const FATAL_CRASH: u32 = 10;
+
+    /// How long a node must have been up to try it.
+    pub fn least_uptime(self) -> Duration {
+        let spare_count = (Self::FATAL_CRASH - 1).saturating_sub(self.crashes);
+        Duration::from_secs(600) / 4_u32.saturating_pow(spare_count)
+    }
+
+    /// If the next crash could fail it, for how long its node keeps other tasks out. That is no time at
+    /// first. It then grows with each crash, so that even a task that is slow to kill comes to do so alone.
+    pub fn time_alone(self) -> Option<Duration> {
+        Some(match self.crashes.checked_sub(Self::FATAL_CRASH - 1)? {
+            0 => Duration::ZERO,
+            crashes => Duration::from_secs(10) * 4_u32.pow(crashes.min(12) - 1),
+        })
+    }
 }
 
 /// Returns the encoded size of `message`, if that is over [`MAX_LOGGED_BYTES`].

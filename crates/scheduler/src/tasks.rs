@@ -8,7 +8,7 @@ use std::{
 };
 
 use kiln_ledger::{Effect, Job, Ledger, Task, TaskState};
-use kiln_protocol::session::{Start, uptime_for_trial};
+use kiln_protocol::session::Start;
 use kiln_types::{AttemptId, Equivalent, NodeRef, Phase, Spec, TaskId};
 
 use crate::{Decision, Scheduler, WaitingTask, waiting::tier};
@@ -76,9 +76,9 @@ impl Scheduler {
         let may_reuse = job.reuse && task.attempts == 0 && task.recomputes.is_none();
         let equivalent = task.equivalent.as_deref().copied();
         let mut waiting = WaitingTask::from_ledger(id, job, task);
-        if let Some(chances) = task.chances_left() {
+        if let Some(suspicion) = task.suspicion() {
             // It would only stand by on these.
-            waiting.avoid(self.quarantine.restarted_within(uptime_for_trial(chances), now));
+            waiting.avoid(self.quarantine.restarted_within(suspicion.least_uptime(), now));
         }
         self.enqueue(waiting, &task.spec, may_reuse, equivalent, now);
     }
@@ -152,7 +152,7 @@ impl Scheduler {
             misses: task.misses,
             reserved_memory_bytes: task.reserved_memory_bytes(),
             is_costly_to_restart: task.is_costly_to_restart(),
-            chances_left: task.chances_left(),
+            suspicion: task.suspicion(),
             has_open_children: task.has_open_children(),
             is_overdue: self.overdue.placed.contains(&attempt.task),
             times_put_out: task.times_put_out(),

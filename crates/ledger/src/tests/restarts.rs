@@ -425,36 +425,18 @@ fn a_task_does_not_fail_because_one_new_task_after_another_kills_its_node() {
     assert_eq!(rig.ledger.outcome(JOB.root()), None);
 }
 
-/// An open bug: see `journal/bugs/k10-only-node-crashes-task-blamed.md`.
 #[test]
-#[should_panic = "an innocent task has failed"]
 fn a_task_does_not_fail_if_a_new_task_kills_the_node_of_its_last_trial_too() {
     let mut rig = Rig::new();
-    for times in 1..=10 {
+    for times in 1..=30 {
         let killer = JobId([1 + times; 16]);
         rig.submit(killer, spec("killer"));
         let [innocent, _] = [JOB, killer].map(|job| rig.assign(job.root(), 0));
-        rig.send_event(innocent, Action::Beside(kiln_protocol::events::Company::Bystanders));
+        rig.send_event(innocent, Action::HasCompany);
         rig.send_event(innocent, Action::StandBy(false));
         rig.apply(LedgerCommand::Join(restarted(node(0), times.into())));
     }
     assert!(rig.ledger.outcome(JOB.root()).is_none(), "an innocent task has failed");
-}
-
-#[test]
-fn a_task_that_kills_nodes_fails_even_if_it_never_runs_alone() {
-    use kiln_protocol::events::Company;
-    for (company, limit) in [(Company::Bystanders, 10), (Company::Suspects, 20)] {
-        let mut rig = Rig::new();
-        for times in 1..=limit {
-            assert_eq!(rig.ledger.outcome(JOB.root()), None);
-            let attempt = rig.assign(JOB.root(), 0);
-            rig.send_event(attempt, Action::Beside(company));
-            rig.send_event(attempt, Action::StandBy(false));
-            rig.apply(LedgerCommand::Join(restarted(node(0), times)));
-        }
-        assert!(rig.ledger.outcome(JOB.root()).is_some());
-    }
 }
 
 #[test]

@@ -46,7 +46,7 @@ impl Leader {
         let is_awaited = !children.is_empty()
             || events.iter().any(|event| matches!(event.action, Action::Return))
             || events.iter().any(|it| {
-                is_large_report(it) || matches!(it.action, Action::StandBy(_) | Action::Beside(_))
+                is_large_report(it) || matches!(it.action, Action::StandBy(_) | Action::HasCompany)
             });
         let applied =
             AppliedEvents { node, session, through, is_awaited, children, cancels, offers };

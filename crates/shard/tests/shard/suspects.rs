@@ -30,7 +30,10 @@ async fn suspects(rig: &Rig, name: &str, crashes: u64) -> [TaskId; 2] {
         while started.len() < tasks.len() {
             started.extend(worker.stay_up(SECOND).await);
         }
-        started.into_iter().for_each(|it| worker.send_event(it, Action::StandBy(false)));
+        for attempt in started {
+            worker.send_event(attempt, Action::HasCompany);
+            worker.send_event(attempt, Action::StandBy(false));
+        }
         worker.stay_up(SECOND).await;
         worker = rig.restart_worker(crash + 1).await;
         worker.offer_slots(if crash < crashes { 100 } else { 0 });
@@ -59,7 +62,7 @@ async fn suspects_run_side_by_side_once_their_node_has_stayed_up() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn suspects_that_one_more_crash_would_fail_run_apart_and_cost_other_tasks_nothing() {
+async fn suspects_that_one_more_crash_would_fail_cost_other_tasks_nothing() {
     let rig = Rig::start().await;
     let tasks = suspects(&rig, "20", 9).await;
     let node = Node::named("sound", &rig, guest, 4).await;
@@ -70,8 +73,6 @@ async fn suspects_that_one_more_crash_would_fail_run_apart_and_cost_other_tasks_
     sleep(100 * SECOND).await;
     succeed(&rig, tasks.into_iter().chain([earlier, later])).await;
 
-    let [first, second] = &node.runs("20")[..] else { panic!("{:?}", node.runs("20")) };
-    assert!(first.ended.unwrap() <= second.started, "{first:?} ran beside {second:?}");
     assert_eq!(node.runs("30").len(), 1, "a task was restarted for a suspect");
     assert!(node.runs("5")[0].started < submitted + SECOND, "a task waited for a suspect");
 }
@@ -130,18 +131,20 @@ async fn a_suspect_goes_straight_to_a_node_that_has_been_up_for_long_enough() {
 
 #[tokio::test(start_paused = true)]
 async fn two_long_suspects_do_not_displace_each_other() {
-    let rig = Rig::start().await;
-    let tasks = suspects(&rig, "700", 9).await;
-    let node = Node::named("sound", &rig, guest, 4).await;
-    sleep(2000 * SECOND).await;
-    succeed(&rig, tasks).await;
-    assert_eq!(node.runs("700").len(), 2);
+    for crashes in [9, 10, 12] {
+        let rig = Rig::start().await;
+        let tasks = suspects(&rig, "700", crashes).await;
+        let node = Node::named("sound", &rig, guest, 4).await;
+        sleep(2000 * SECOND).await;
+        succeed(&rig, tasks).await;
+        assert_eq!(node.runs("700").len(), 2);
+    }
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_suspect_fails_if_a_real_node_dies_as_soon_as_its_last_trial_has_begun() {
+async fn a_suspect_fails_if_a_real_node_dies_as_soon_as_it_has_that_to_itself() {
     let rig = Rig::start().await;
-    let tasks = suspects(&rig, "20", 9).await;
+    let tasks = suspects(&rig, "20", 10).await;
     let node = Node::named("victim", &rig, guest, 4).await;
     sleep(590 * SECOND).await;
     node.until_started("20").await;
@@ -157,4 +160,60 @@ async fn a_suspect_fails_if_a_real_node_dies_as_soon_as_its_last_trial_has_begun
         );
     }
     assert_eq!(killer_count, 1);
+}
+
+/// Starts the only node that has slots, and crashes it when `is_due`.
+async fn crash_when(rig: &Rig, number: u8, is_due: impl Fn(&Node) -> bool) {
+    let name = format!("victim-{number}");
+    let node = Node::named(&name, rig, guest, 4).await;
+    for _ in 0..1_000 {
+        sleep(SECOND).await;
+        if is_due(&node) {
+            node.cut();
+            rig.restart_node(&name).await.offer_slots(0);
+            return;
+        }
+    }
+    panic!("the task never ran for that long");
+}
+
+fn has_run_for(node: &Node, name: &str, seconds: u32) -> bool {
+    node.runs(name).iter().any(|it| it.ended.is_none() && it.started.elapsed() > seconds * SECOND)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_task_that_kills_a_busy_node_comes_to_do_so_alone_and_fails_however_long_it_takes() {
+    for (kills_after_s, crashes) in [(1, 11), (100, 13)] {
+        let rig = Rig::start().await;
+        let [killer, other] = suspects(&rig, "5000", 9).await;
+        rig.call(&Cancel { task: other }).await;
+        let bystander = rig.submit(3, "1000").await;
+        for crash in 9..crashes {
+            crash_when(&rig, crash, |node| has_run_for(node, "5000", kills_after_s)).await;
+        }
+        let outcome = rig.join(killer).await.outcome;
+        assert!(matches!(outcome, Outcome::Failed(it) if it.kind == FailureKind::KillsNodes));
+        let _node = Node::named("sound", &rig, guest, 4).await;
+        sleep(1100 * SECOND).await;
+        succeed(&rig, [bystander]).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_suspect_does_not_fail_if_one_new_task_after_another_kills_its_node() {
+    let rig = Rig::start().await;
+    let [task, other] = suspects(&rig, "500", 9).await;
+    rig.call(&Cancel { task: other }).await;
+    // With a second node in service, there is no excuse that it could not get away.
+    let mut full = rig.bystander().await;
+    tokio::spawn(async move { full.stay_up(100_000 * SECOND).await });
+    for job in 3..7 {
+        let killer = rig.submit(job, "1000").await;
+        crash_when(&rig, job, |node| has_run_for(node, "500", 0) && has_run_for(node, "1000", 0))
+            .await;
+        rig.call(&Cancel { task: killer }).await;
+    }
+    let _node = Node::named("sound", &rig, guest, 4).await;
+    sleep(1200 * SECOND).await;
+    succeed(&rig, [task]).await;
 }

@@ -30,7 +30,7 @@ use tokio::{
 };
 
 use self::memory::MemoryClaim;
-pub(crate) use self::trial::{LastTrials, Trial};
+pub(crate) use self::trial::{Presence, Solitude};
 use crate::{
     WorkerShared,
     signal::{AttemptSignal, SlotHold},

@@ -14,7 +14,7 @@ use kiln_protocol::{
     control::{ControlOrder, ControlRequest, ControlStream, Frames},
     session::{
         HealthCheck, Hello, LoadReport, NodeLoad, NodeRequest, Order, RENEW_EVERY, SUSPECT_AFTER,
-        SessionStream, Start,
+        SessionStream, Start, Suspicion,
     },
 };
 use kiln_types::{NodeRef, ShardId};
@@ -367,25 +367,26 @@ impl<'a> OpenSession<'a> {
                 Order::Draining(draining) => _ = shared.draining.send_replace(draining),
             }
         }
-        let has_suspects = state.last_trials.are_under_way();
+        let has_lone_suspect = state.solitude.is_some();
         drop(state);
         self.control.forget_early_stops(self.starts_seen);
         if !admitted.is_empty() {
             shared.busy.notify_one();
         }
-        for (chances_left, attempt) in admitted {
-            match chances_left {
-                None if has_suspects => {
-                    drop(tokio::spawn(attempt.run_beside_suspects(runner.clone())))
-                }
-                None => runner.run(attempt),
-                Some(chances) => drop(tokio::spawn(attempt.run_on_trial(runner.clone(), chances))),
+        for (suspicion, attempt) in admitted {
+            match suspicion.is_some() || has_lone_suspect {
+                true => drop(tokio::spawn(attempt.run_fairly(runner.clone(), suspicion))),
+                false => runner.run(attempt),
             }
         }
     }
 
-    /// Returns the attempt, with its chances if it is a suspect, unless it has been stopped already.
-    fn admit(&mut self, start: Start, state: &mut StateGuard) -> Option<(Option<u32>, Attempt)> {
+    /// Returns the attempt, with any suspicion against it, unless it has been stopped already.
+    fn admit(
+        &mut self,
+        start: Start,
+        state: &mut StateGuard,
+    ) -> Option<(Option<Suspicion>, Attempt)> {
         let (shared, shard) = (self.shared.clone(), self.shard);
         self.starts_seen += 1;
         state.outbox(shard).reports_every_change = true;
@@ -395,10 +396,7 @@ impl<'a> OpenSession<'a> {
         }
         let signal = state.admit(&start);
         shared.signals.add(start.attempt, signal.clone(), self.term);
-        Some((
-            start.chances_left,
-            Attempt::new(shared, shard, start, signal, state.has_memory_turn()),
-        ))
+        Some((start.suspicion, Attempt::new(shared, shard, start, signal, state.has_memory_turn())))
     }
 
     /// Sends what is in the outbox, with a load report if one is due. It comes to `Leader::on_requests`

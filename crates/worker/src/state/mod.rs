@@ -39,7 +39,7 @@ pub(crate) use self::{
 };
 use crate::{
     WorkerConfig,
-    attempt::{LastTrials, Trial},
+    attempt::{Presence, Solitude},
     signal::AttemptSignal,
     slots::Slots,
 };
@@ -57,7 +57,7 @@ pub(crate) struct WorkerState {
     pub(crate) memory: MemoryUsage,
     memory_turns: MemoryTurns,
     turn_gate: TurnGate,
-    pub(crate) last_trials: LastTrials,
+    pub(crate) solitude: Option<Solitude>,
     /// How many of the attempts have a guest instance in the sandbox.
     pub(crate) guest_count: usize,
     outboxes: Vec<ShardOutbox>,
@@ -80,8 +80,7 @@ pub(crate) struct AttemptState {
     pub(crate) started: bool,
     pub(crate) has_guest: bool,
     is_parent: bool,
-    /// Set if it is suspected of killing nodes.
-    pub(crate) trial: Option<Trial>,
+    pub(crate) presence: Presence,
     parent: Option<TaskId>,
     depth: u32,
     /// Whether earlier attempts left children that have not ended, and it has yet to spawn.
@@ -114,7 +113,7 @@ impl WorkerState {
             memory: MemoryUsage::new(config.info.memory_bytes),
             memory_turns: MemoryTurns::default(),
             turn_gate: TurnGate::default(),
-            last_trials: LastTrials::default(),
+            solitude: None,
             guest_count: 0,
             arrivals: 0,
             outboxes: ShardId::all(shard_count).map(|_| ShardOutbox::default()).collect(),
@@ -175,7 +174,7 @@ impl WorkerState {
             started: false,
             has_guest: false,
             is_parent: false,
-            trial: start.chances_left.map(|_| Trial::NotBegun),
+            presence: if self.must_keep_out(start) { Presence::KeptOut } else { Presence::LetIn },
             parent: start.parent,
             depth: start.depth,
             is_catching_up: start.has_open_children,

@@ -51,7 +51,7 @@ fn start_of(user: u8) -> Start {
         misses: 0,
         reserved_memory_bytes: 0,
         is_costly_to_restart: true,
-        chances_left: None,
+        suspicion: None,
         has_open_children: false,
         is_overdue: false,
         times_put_out: 0,
@@ -235,7 +235,8 @@ async fn the_start_of_a_suspects_trial_never_waits_for_a_guest_that_has_the_lock
         is_resumed.recv_timeout(Duration::from_secs(2))
     });
     is_locked.recv().unwrap();
-    tokio::spawn(suspect.run_on_trial(Arc::new(NoGuests), 3));
+    let suspicion = kiln_protocol::session::Suspicion { crashes: 7 };
+    tokio::spawn(suspect.run_fairly(Arc::new(NoGuests), Some(suspicion)));
     tokio::time::sleep(Duration::from_millis(10)).await;
     _ = resume.send(());
     assert!(guest.join().unwrap().is_ok(), "the sessions' thread waited for the guest");

@@ -257,7 +257,8 @@ fn asking_for_another_user_s_jobs_is_refused_and_not_answered_with_none() {
     let cluster = Cluster::start();
     let eve = add_user(&cluster, "eve");
     for command in [&["jobs"][..], &["delete", "--all"]] {
-        let ask = |user| cluster.kiln(&[command, &["--user", user, "--cluster", &eve.dir]].concat());
+        let ask =
+            |user| cluster.kiln(&[command, &["--user", user, "--cluster", &eve.dir]].concat());
         ask("ada").fails("forbidden");
         ask("eve").ok();
     }
