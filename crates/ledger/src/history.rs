@@ -9,7 +9,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use kiln_protocol::{
     events::{Action, AttemptEvent},
-    watch::{AttemptRecord, Fate, TaskHistory, TaskStatus},
+    watch::{AttemptRecord, Fate, PhaseMarks, TaskHistory, TaskStatus},
 };
 use kiln_types::{AttemptId, JobId, NodeId, Object, Outcome, Phases, Span, TaskId};
 use serde::{Deserialize, Serialize};
@@ -45,6 +45,8 @@ pub struct Activity {
 #[derive(Default)]
 pub(crate) struct CommandDetails {
     awake: Option<Span>,
+    parent_phases: Option<PhaseMarks>,
+    phases_at_wake: Option<Phases>,
     /// If the command finishes an attempt, this has its phases, and its log if it failed.
     report: Option<(Phases, Option<Box<Object>>)>,
 }
@@ -53,12 +55,17 @@ impl CommandDetails {
     pub(crate) fn of(command: &LedgerCommand) -> Self {
         match command {
             LedgerCommand::Attempt(AttemptEvent { action: Action::Spawn(spawn), .. }) => {
-                Self { awake: spawn.awake, report: None }
+                Self { awake: spawn.awake, parent_phases: spawn.phases, ..Self::default() }
             }
             LedgerCommand::Attempt(AttemptEvent { action: Action::Finish(report), .. }) => {
                 let has_failed = matches!(report.outcome, Outcome::Failed(_));
                 let log = report.log.as_ref().filter(|_| has_failed).cloned().map(Box::new);
-                Self { awake: report.awake, report: Some((report.phases, log)) }
+                Self {
+                    awake: report.awake,
+                    parent_phases: None,
+                    phases_at_wake: report.phases_at_wake,
+                    report: Some((report.phases, log)),
+                }
             }
             _ => Self::default(),
         }
@@ -129,6 +136,7 @@ impl Job {
         if task.history.version == 0 {
             task.history.spawned = now;
             task.history.parent_woke = details.awake.map(|awake| now - awake);
+            task.history.parent_phases = details.parent_phases;
         }
         match *effect {
             Effect::Assigned { attempt, node } => {
@@ -160,6 +168,7 @@ fn retire(task: &mut Task, attempt: AttemptId, details: &mut CommandDetails, now
     let is_accepted = task.accepted == Some(attempt.number);
     if is_accepted {
         task.history.woke = details.awake.map(|awake| now - awake);
+        task.history.phases_at_wake = details.phases_at_wake;
     }
     let fate = if is_accepted { Fate::Accepted } else { Fate::Retried };
     if let Some(record) = end_record(&mut task.history, attempt, fate, now) {

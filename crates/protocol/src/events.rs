@@ -11,6 +11,8 @@ use kiln_types::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::watch::PhaseMarks;
+
 /// One action of one attempt.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AttemptEvent {
@@ -113,6 +115,8 @@ pub struct Spawn {
     pub held: Option<HoldEpoch>,
     /// How long before this spawn the parent was last woken by the end of another task.
     pub awake: Option<Span>,
+    /// Where the parent's time has gone.
+    pub phases: Option<PhaseMarks>,
 }
 
 impl Spawn {
@@ -127,6 +131,7 @@ impl Spawn {
             receipts: Vec::new(),
             held: None,
             awake: None,
+            phases: None,
         }
     }
 }
@@ -164,6 +169,8 @@ pub struct AttemptReport {
     /// How long before this report the attempt was last woken by the end of another task. The
     /// critical path is worked out from these times.
     pub awake: Option<Span>,
+    /// Where its time had gone by then.
+    pub phases_at_wake: Option<Phases>,
 }
 
 impl AttemptReport {
@@ -192,6 +199,7 @@ impl From<Outcome> for AttemptReport {
             confirmed_names: None,
             phases: Phases::default(),
             awake: None,
+            phases_at_wake: None,
         }
     }
 }

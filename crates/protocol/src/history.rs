@@ -18,8 +18,24 @@ pub struct TaskHistory {
     pub parent_woke: Option<Span>,
     /// When the end of some other task last woke its accepted attempt.
     pub woke: Option<Span>,
+    /// Where its parent's time had gone, when it was spawned.
+    #[serde(default)]
+    pub parent_phases: Option<PhaseMarks>,
+    /// Where its accepted attempt's time had gone by [`Self::woke`].
+    #[serde(default)]
+    pub phases_at_wake: Option<Phases>,
     /// Its latest attempts, oldest first.
     pub attempts: Vec<AttemptRecord>,
+}
+
+/// An attempt's totals at two moments. Only the time between them can be on a critical path that comes
+/// through the task that woke it.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct PhaseMarks {
+    /// When the end of another task last woke it. They are all zero if none has.
+    pub at_wake: Phases,
+    /// When it spawned a child, or finished.
+    pub total: Phases,
 }
 
 /// What a task is doing, in the terms that people are shown.

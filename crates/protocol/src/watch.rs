@@ -8,7 +8,7 @@ use kiln_net::{Access, Call, Lane};
 use kiln_types::{AttemptId, Handle, JobId, NodeId, Phase, Phases, ShardId, Span, TaskId};
 use serde::{Deserialize, Serialize};
 
-pub use crate::history::{AttemptRecord, Fate, TaskHistory, TaskStatus};
+pub use crate::history::{AttemptRecord, Fate, PhaseMarks, TaskHistory, TaskStatus};
 use crate::{Counts, JobGone, SubmitError};
 
 /// The most log that one [`Peek`] brings back.

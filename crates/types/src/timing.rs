@@ -79,8 +79,7 @@ pub enum Phase {
     Fetching,
     /// It holds a slot.
     Computing,
-    /// It waits for other tasks, or for a timer. In an attempt's totals, this includes queueing after
-    /// which it spawned nothing and waited for another task again.
+    /// It waits for other tasks, or for a timer.
     Waiting,
     /// Its guest has ended, and its result waits for its second copy.
     Storing,

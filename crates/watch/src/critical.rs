@@ -7,8 +7,8 @@
 
 use std::collections::BTreeMap;
 
-use kiln_protocol::watch::{TaskStatus, TaskView};
-use kiln_types::{Phase, Span};
+use kiln_protocol::watch::{PhaseMarks, TaskStatus, TaskView};
+use kiln_types::{Phase, Phases, Span};
 
 use crate::Tasks;
 
@@ -72,34 +72,53 @@ pub struct PathStep<'a> {
     pub split: TimeSplit,
 }
 
+/// A part of a task's life that is on the path.
+struct Stretch {
+    from: Span,
+    until: Span,
+    /// What its attempt did meanwhile.
+    phases: Phases,
+}
+
 /// The critical path of `top`, which has ended, in the order that its tasks came onto it. The steps
 /// add up to the time from its spawn to its end.
 pub fn critical_path<'a>(tasks: &'a Tasks, top: &'a TaskView) -> Vec<PathStep<'a>> {
     let mut awaited = tasks.awaited();
     awaited.values_mut().for_each(|all| all.sort_by_key(|it| (it.history.ended, it.index)));
-    let (start, mut intervals) = (top.history.spawned, BTreeMap::<_, (_, Vec<_>)>::new());
-    let mut next = Some((top, top.history.ended, last_woke(top)));
-    while let Some((task, until, woke)) = next {
+    let (start, mut stretches) = (top.history.spawned, BTreeMap::<_, (_, Vec<_>)>::new());
+    let mut next = Some((top, top.history.ended, last_woke(top), final_marks(top)));
+    while let Some((task, until, woke, marks)) = next {
         let candidates = awaited.get_mut(&task.index).zip(woke);
         let waker = candidates.and_then(|(all, woke)| take_waker(task, all, woke.min(until)));
         let from = waker.map_or(task.history.spawned, |it| it.history.ended).max(start).min(until);
-        intervals.entry(task.index).or_insert((task, Vec::new())).1.push((from, until));
+        let before = waker.map_or(Phases::default(), |_| marks.at_wake);
+        let phases = Phases(std::array::from_fn(|at| marks.total.0[at] - before.0[at]));
+        let stretch = Stretch { from, until, phases };
+        stretches.entry(task.index).or_insert((task, Vec::new())).1.push(stretch);
         let parent = task.parent.filter(|&it| it < task.index).and_then(|it| tasks.at(it));
         next = match waker {
             _ if from == start && task.id == top.id => None,
-            Some(waker) => Some((waker, from, last_woke(waker))),
+            Some(waker) => Some((waker, from, last_woke(waker), final_marks(waker))),
             None if from == start && task.index < top.index => None,
-            None => parent.map(|parent| (parent, from, task.history.parent_woke)),
+            None => parent.map(|parent| {
+                let marks = task.history.parent_phases.unwrap_or_else(|| final_marks(parent));
+                (parent, from, task.history.parent_woke, marks)
+            }),
         };
     }
-    let step = |(task, intervals): (_, Vec<_>)| PathStep {
+    let step = |(task, stretches): (_, Vec<_>)| PathStep {
         task,
-        split: split(task, &intervals),
-        intervals,
+        split: split(task, &stretches),
+        intervals: stretches.iter().map(|it| (it.from, it.until)).collect(),
     };
-    let mut steps: Vec<_> = intervals.into_values().map(step).collect();
+    let mut steps: Vec<_> = stretches.into_values().map(step).collect();
     steps.sort_by_key(|step| step.intervals.last().map(|&(from, _)| from));
     steps
+}
+
+fn final_marks(task: &TaskView) -> PhaseMarks {
+    let total = task.attempt().map(|it| it.phases).unwrap_or_default();
+    PhaseMarks { at_wake: task.history.phases_at_wake.unwrap_or_default(), total }
 }
 
 /// When the task was last woken. A cancelled task sends no report, so it is assumed to have been
@@ -119,9 +138,9 @@ fn take_waker<'a>(task: &TaskView, all: &mut Vec<&'a TaskView>, by: Span) -> Opt
     (waker.parent == Some(task.index) || waker.history.ended > began).then_some(waker)
 }
 
-fn split(task: &TaskView, intervals: &[(Span, Span)]) -> TimeSplit {
+fn split(task: &TaskView, stretches: &[Stretch]) -> TimeSplit {
     let within = |began: Span, ended: Span| -> Span {
-        intervals.iter().map(|&(from, until)| until.min(ended) - from.max(began)).sum()
+        stretches.iter().map(|it| it.until.min(ended) - it.from.max(began)).sum()
     };
     let history = &task.history;
     let mut split = TimeSplit::default();
@@ -139,10 +158,13 @@ fn split(task: &TaskView, intervals: &[(Span, Span)]) -> TimeSplit {
         split.restarts += within(earlier.began.max(counted_to), earlier.ended.min(last.began));
         counted_to = counted_to.max(earlier.ended);
     }
-    // A parent's phases are known only as totals, so its stretches share them in proportion.
     let on_node = within(last.began, Span::MAX);
-    let busy = last.phases.0.into_iter().sum::<Span>() - last.phases[Phase::Waiting];
-    let share = |phase| last.phases[phase].times(on_node.min(busy), busy);
+    // The phases are timed on the node and the stretch by the leader, so they may not quite fit.
+    let share_of = |Stretch { from, until, phases }: &Stretch, phase| {
+        let busy = phases.0.into_iter().sum::<Span>() - phases[Phase::Waiting];
+        phases[phase].times(*until - last.began.max(*from), busy)
+    };
+    let share = |phase| stretches.iter().map(|it| share_of(it, phase)).sum::<Span>();
     split.queueing = total - on_node - split.restarts + share(Phase::Queueing);
     split.fetching = share(Phase::Fetching);
     split.compute = share(Phase::Computing);
@@ -210,15 +232,47 @@ mod tests {
         assert_eq!((split.queueing, split.restarts, split.compute), (ms(15), ms(45), ms(40)));
     }
 
-    /// Expected to fail: see `journal/bugs/critical-path-understates-a-parent.md`.
+    fn phases(queueing_ms: u64, computing_ms: u64) -> Phases {
+        let mut phases = Phases::default();
+        (phases[Phase::Queueing], phases[Phase::Computing]) = (ms(queueing_ms), ms(computing_ms));
+        phases
+    }
+
     #[test]
-    #[should_panic = "queueing that was off the path"]
+    fn queueing_before_the_join_of_a_given_task_is_on_the_path_only_if_that_task_is_not() {
+        // The reader queues from 100 to 700, joins its sibling at 800, and computes for 100 more.
+        for (sibling_ended, expected) in [(50, [600, 200]), (800, [0, 100])] {
+            let root = woken(task(0, None, [0, 0, 900]), None, Some(900));
+            let mut reader = woken(task(2, Some(0), [0, 100, 900]), None, Some(800));
+            (reader.given, reader.history.spawned) = (vec![1], ms(100));
+            reader.history.attempts[0].phases = phases(600, 200);
+            reader.history.phases_at_wake = Some(phases(600, 100));
+            let tasks = job(vec![root, task(1, Some(0), [0, 0, sibling_ended]), reader]);
+            let steps = critical_path(&tasks, tasks.at(0).unwrap());
+            let split = steps.iter().find(|it| it.task.index == 2).unwrap().split;
+            assert_eq!([split.queueing, split.compute], expected.map(ms));
+        }
+    }
+
+    #[test]
+    fn a_parents_queueing_before_a_spawn_is_on_the_path_through_that_child() {
+        let mut root = woken(task(0, None, [0, 0, 1000]), None, Some(900));
+        root.history.attempts[0].phases = phases(300, 100);
+        root.history.phases_at_wake = Some(phases(300, 0));
+        let mut child = task(1, Some(0), [200, 200, 900]);
+        child.history.parent_phases =
+            Some(PhaseMarks { total: phases(200, 0), ..Default::default() });
+        let split = check(vec![root, child], &[(0, 300), (1, 700)]);
+        assert_eq!((split.queueing, split.compute), (ms(200), ms(800)));
+    }
+
+    #[test]
     fn a_parent_that_queued_before_it_spawned_a_child_off_the_path_is_not_said_to_queue_on_it() {
         // The first child wakes it. It queues from 20 to 620, spawns the third, and waits for the second.
         let mut root = woken(task(0, None, [0, 0, 1000]), None, Some(900));
-        let phases = &mut root.history.attempts[0].phases;
-        (phases[Phase::Queueing], phases[Phase::Computing]) = (ms(600), ms(100));
-        phases[Phase::Waiting] = ms(300);
+        root.history.attempts[0].phases = phases(600, 100);
+        root.history.attempts[0].phases[Phase::Waiting] = ms(300);
+        root.history.phases_at_wake = Some(phases(600, 0));
         let first = [task(1, Some(0), [0, 0, 20]), task(2, Some(0), [0, 0, 900])];
         let third = woken(task(3, Some(0), [620, 620, 630]), Some(20), None);
         let split = check([&[root], &first[..], &[third]].concat(), &[(0, 100), (2, 900)]);

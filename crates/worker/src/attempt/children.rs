@@ -6,6 +6,7 @@ use kiln_protocol::{
     NoLeader,
     events::{Action, Spawn},
     outcomes::{GetOutcomes, GetStagedNames, IsLive},
+    watch::PhaseMarks,
 };
 use kiln_types::{ChildIds, Object, Outcome, Stopped, TaskId};
 use tokio::time::{Instant, timeout};
@@ -53,9 +54,10 @@ impl Attempt {
     /// Queues a child for the ledger, which starts it or reattaches the parent to it.
     /// `OpenSession::send` in `worker/session/mod.rs` takes it from the outbox.
     pub fn spawn(&self, spawn: Spawn) -> Result<(), Stopped> {
-        let (child, spawn) = (spawn.child, Spawn { awake: self.awake(), ..spawn });
+        let (child, mut spawn) = (spawn.child, Spawn { awake: self.awake(), ..spawn });
         let mut state = self.shared.state.lock();
-        state.slots.note_spawn(self.id);
+        let at_wake = self.phases_at_wake().unwrap_or_default();
+        spawn.phases = state.slots.phases(self.id).map(|total| PhaseMarks { at_wake, total });
         state.await_task(self.id, child, true);
         state.send_event(self.id, Action::Spawn(spawn));
         self.check_live()
@@ -89,14 +91,12 @@ impl Attempt {
                 let mut state = self.shared.state.lock();
                 if !has_outcome(&state) {
                     state.begin_waiting(self.id, limit.is_some());
-                } else if !self.signal.is_stopped() {
-                    state.note_wake(self.id);
                 }
-                has_outcome(&state).then_some(())
+                has_outcome(&state).then(|| state.slots.phases(self.id).unwrap_or_default())
             });
             let until_outcome = async {
-                until_outcome.await;
-                *self.woke_at.lock() = Some(Instant::now());
+                let phases = until_outcome.await;
+                *self.last_wake.lock() = Some((Instant::now(), phases));
             };
             match limit {
                 Some(limit) => _ = timeout(limit, until_outcome).await,

@@ -70,8 +70,8 @@ pub struct Attempt {
     /// How long it kept its slot during timer waits, for want of an idle permit. This is not
     /// counted as slot time.
     idle_slot_time: Mutex<Duration>,
-    /// When the end of another task last woke it.
-    woke_at: Mutex<Option<Instant>>,
+    /// When the end of another task last woke it, and where its time had gone by then.
+    last_wake: Mutex<Option<(Instant, Phases)>>,
     /// The tasks in its arguments that it has waited for.
     watched: Mutex<Vec<TaskId>>,
     has_reported: AtomicBool,
@@ -106,7 +106,7 @@ impl Attempt {
             held_time: Mutex::default(),
             last_polling_pause: Mutex::default(),
             idle_slot_time: Mutex::default(),
-            woke_at: Mutex::default(),
+            last_wake: Mutex::default(),
             watched: Mutex::default(),
             has_reported: AtomicBool::new(false),
         }
@@ -377,7 +377,7 @@ impl Attempt {
         }
         report.is_tainted = self.is_tainted();
         report.watched = std::mem::take(&mut self.watched.lock());
-        report.awake = self.awake();
+        (report.awake, report.phases_at_wake) = (self.awake(), self.phases_at_wake());
         self.has_reported.store(true, Relaxed);
         self.with_state(|state| {
             report.phases = state.slots.phases(self.id).unwrap_or_default();
@@ -399,7 +399,11 @@ impl Attempt {
 
     /// The time since the end of another task last woke it.
     fn awake(&self) -> Option<Span> {
-        self.woke_at.lock().map(|woke_at| woke_at.elapsed().into())
+        self.last_wake.lock().map(|(woke_at, _)| woke_at.elapsed().into())
+    }
+
+    fn phases_at_wake(&self) -> Option<Phases> {
+        self.last_wake.lock().map(|(_, phases)| phases)
     }
 
     /// Returns when the attempt must stop, or give up its slot.

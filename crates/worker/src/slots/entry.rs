@@ -28,8 +28,6 @@ pub(super) struct SlotEntry {
     pub(super) since: Instant,
     /// The time that it spent in each phase before that.
     pub(super) spent: Phases<Duration>,
-    /// How long it had queued when it last spawned a task.
-    pub(super) queued_by_last_spawn: Duration,
     /// The longest path from its start to its job's end, or zero if that is unknown.
     pub(super) expected: Duration,
     /// Whether it has ever held a slot and given it up.

@@ -85,7 +85,6 @@ impl Slots {
             status: SlotStatus::Away(AwayReason::Fetching),
             since: now,
             spent: Phases::default(),
-            queued_by_last_spawn: Duration::ZERO,
             expected: Duration::ZERO,
             has_held: false,
             resumes: false,
@@ -208,22 +207,6 @@ impl Slots {
         let &SlotEntry { status, since, mut spent, .. } = self.entries.get(&id)?;
         spent[status.phase()] += since.elapsed();
         Some(Phases(spent.0.map(Into::into)))
-    }
-
-    /// The attempt has spawned a task, which all its queueing so far has delayed.
-    pub(crate) fn note_spawn(&mut self, id: AttemptId) {
-        let Some(entry) = self.entries.get_mut(&id) else { return };
-        entry.queued_by_last_spawn = entry.spent[Phase::Queueing];
-    }
-
-    /// The end of another task has woken the attempt. Its queueing since its last spawn has delayed
-    /// nothing, and so counts as waiting for that task. A critical path is given only the totals, and
-    /// would otherwise blame the queue for time that the attempt spent computing.
-    pub(crate) fn note_wake(&mut self, id: AttemptId) {
-        let Some(entry) = self.entries.get_mut(&id) else { return };
-        let queued =
-            std::mem::replace(&mut entry.spent[Phase::Queueing], entry.queued_by_last_spawn);
-        entry.spent[Phase::Waiting] += queued.saturating_sub(entry.queued_by_last_spawn);
     }
 
     /// Whether the attempt holds or wants a slot, and has had one for longer than `least`.

@@ -224,23 +224,3 @@ async fn turns_reach_every_attempt_that_has_begun_and_take_a_tenth_of_a_slot() {
     assert!(woken.into_iter().all(|id| computed(id) > SECOND / 2));
     assert!(computed(woken[4]) > 3 * SECOND, "a user gains nothing by having more attempts");
 }
-
-#[tokio::test(start_paused = true)]
-async fn queueing_that_delayed_no_spawn_counts_as_waiting_once_another_task_wakes_the_attempt() {
-    let slots = &mut Slots::new(1);
-    let [holder, parent] = [large(slots), large(slots)];
-    advance(SECOND).await;
-    slots.release_slot(holder, AwayReason::Waiting);
-    slots.note_spawn(parent);
-    slots.release_slot(parent, AwayReason::Waiting);
-    for seconds in [2, 4] {
-        slots.request(holder);
-        slots.note_wake(parent);
-        slots.request(parent);
-        advance(seconds * SECOND).await;
-        slots.release_slot(holder, AwayReason::Waiting);
-        slots.release_slot(parent, AwayReason::Waiting);
-    }
-    let phases = slots.phases(parent).unwrap();
-    assert_eq!([Phase::Queueing, Phase::Waiting].map(|it| phases[it].ms()), [5_000.0, 2_000.0]);
-}

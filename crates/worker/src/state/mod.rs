@@ -213,14 +213,6 @@ impl WorkerState {
         self.attempts.entry(id).and_modify(|record| record.last_watch = number);
     }
 
-    /// The end of a task has woken the attempt. One that it was given may have ended long ago, and
-    /// then takes no part of the critical path from it.
-    pub(crate) fn note_wake(&mut self, id: AttemptId) {
-        if self.attempts.get(&id).is_some_and(|it| it.last_watch == 0) {
-            self.slots.note_wake(id);
-        }
-    }
-
     /// Whether the leader has answered all of the attempt's spawns and watches. If so, the attempt
     /// has been told of every such task that had already ended.
     pub(crate) fn is_caught_up(&self, id: AttemptId) -> bool {

@@ -241,19 +241,3 @@ async fn the_start_of_a_suspects_trial_never_waits_for_a_guest_that_has_the_lock
     _ = resume.send(());
     assert!(guest.join().unwrap().is_ok(), "the sessions' thread waited for the guest");
 }
-
-#[tokio::test(start_paused = true)]
-async fn joining_a_task_that_was_given_does_not_hide_earlier_queueing() {
-    for (is_given, queued_ms) in [(false, 0.0), (true, 1_000.0)] {
-        let state = &mut state();
-        let all @ [holder, .., last] = [0, 1, 2, 3, 4].map(|user| admit(state, user, 1));
-        all.into_iter().for_each(|id| state.slots.request(id));
-        tokio::time::advance(Duration::from_secs(1)).await;
-        state.slots.remove(holder);
-        if is_given {
-            state.watch(last, holder.task);
-        }
-        state.note_wake(last);
-        assert_eq!(state.slots.phases(last).unwrap()[Phase::Queueing].ms(), queued_ms);
-    }
-}
