@@ -146,6 +146,7 @@ impl Ledger {
         {
             return;
         }
+        self.cancel_orphans_if_short(id);
         let Some(job) = self.jobs.get_mut(&id.job).map(Arc::make_mut) else { return };
         let Some(task) = job.tasks.get_mut(&id) else { return };
         debug_assert!(task.outcome().is_none(), "{id} has ended, and cannot have another attempt");
@@ -183,8 +184,12 @@ impl Ledger {
         if self.would_show_unconfirmed_names(attempt, &action) {
             return self.requeue(attempt, AttemptExit::Fenced);
         }
-        if self.growth_bytes(&action).is_some_and(|it| !self.finds_room(attempt.task.job, it)) {
-            return self.requeue(attempt, AttemptExit::Fenced);
+        if let Some(size_bytes) = self.growth_bytes(&action) {
+            // It departs from the attempt before it, whose orphans may have room to give back.
+            self.orphan_unclaimed_children(attempt);
+            if !self.finds_room(attempt.task.job, size_bytes) {
+                return self.requeue(attempt, AttemptExit::Fenced);
+            }
         }
         match action {
             Action::Spawn(spawn) => self.spawn(attempt, spawn),
@@ -253,7 +258,6 @@ impl Ledger {
     /// Retries a task that has failed and has retries left. Otherwise it accepts the outcome, which leads
     /// through [`Self::accept`] and [`Self::end`] to [`Self::record_outcome`].
     fn finish(&mut self, attempt: AttemptId, report: AttemptReport) {
-        self.orphan_unclaimed_children(attempt);
         let Some(task) = self.task(attempt.task) else { return };
         let succeeded = matches!(report.outcome, Outcome::Succeeded(_));
         // A small log is kept in the ledger itself, and so are those of a few failed attempts.

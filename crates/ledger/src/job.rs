@@ -58,6 +58,12 @@ pub struct Job {
     pub(crate) size_bytes: u64,
     /// What counts against the job's limits: all its tasks but orphans and their descendants.
     pub(crate) wanted: Weight,
+    /// How many of its tasks have been forgotten, as `orphans.rs` explains.
+    #[serde(default)]
+    pub(crate) forgotten_count: u32,
+    /// The room that its orphans still took after that.
+    #[serde(default)]
+    pub(crate) kept_orphan_bytes: u64,
 }
 
 /// All that the ledger records of one task.
@@ -112,6 +118,12 @@ pub struct Task {
     /// Whether its outcome, or a name from below it, may depend on the cancel of a task that it was given.
     #[serde(default)]
     pub(crate) has_seen_cancel: bool,
+    /// Whether it has been renewed, so that no attempt will spawn this id again.
+    #[serde(default)]
+    pub(crate) is_replaced: bool,
+    /// How many of the tasks that were spawned before it have been forgotten.
+    #[serde(default)]
+    pub(crate) forgotten_before: u32,
     pub(crate) restarts: TaskRestarts,
     /// Attempts that failed and were retried.
     pub(crate) failures: u32,
@@ -179,6 +191,8 @@ impl Task {
             disowned: Disowned::default(),
             cancelled: Vec::new(),
             has_seen_cancel: false,
+            is_replaced: false,
+            forgotten_before: 0,
             restarts: TaskRestarts::default(),
             failures: 0,
             crashes: 0,

@@ -10,6 +10,7 @@ mod compiler_deaths;
 mod eligibility;
 mod history;
 mod job;
+mod orphans;
 mod quota;
 mod recompute;
 mod renewals;

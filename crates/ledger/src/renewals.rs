@@ -61,6 +61,13 @@ impl Renewals {
         self.cancelled.contains(&self.first_id(id))
     }
 
+    pub(crate) fn forget(&mut self, tasks: &HashSet<TaskId>) {
+        self.first_ids.retain(|id, _| !tasks.contains(id));
+        self.occurrences.retain(|id, _| !tasks.contains(id));
+        self.by_first_id.values_mut().for_each(|ids| ids.retain(|id| !tasks.contains(id)));
+        self.by_first_id.retain(|_, ids| !ids.is_empty());
+    }
+
     /// All the ids that this task has had, and its first id even if it has not had that.
     fn ids_of(&self, id: TaskId) -> Vec<TaskId> {
         let first_id = self.first_id(id);
@@ -73,6 +80,10 @@ impl Job {
     pub(crate) fn supersede_attempts(&mut self, id: TaskId) {
         let cancelled = mem::take(&mut self.tasks[&id].cancelled);
         let renewed = self.with_witnesses(id, cancelled);
+        // Another recomputation may yet spawn what one has cancelled.
+        if self.tasks[&id].recomputes.is_none() {
+            renewed.iter().for_each(|child| self.tasks[child].is_replaced = true);
+        }
         let task = &mut self.tasks[&id];
         task.disowned.extend(&renewed, MAX_CANCELLED_CHILDREN);
         task.spawn_count = 0;

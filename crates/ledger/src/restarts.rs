@@ -26,7 +26,7 @@ pub(crate) struct TaskRestarts {
     memory_bytes: u64,
     /// How many of its evictions were not caused by other users.
     own_evictions: u32,
-    /// How many of its children are orphans.
+    /// How many of its children are orphans, or were when they were forgotten.
     orphans: u32,
     /// How many evictions it has had with doubtful children, since one last proved to be wanted or
     /// a wanted child or a task that it was given ended.
@@ -113,7 +113,7 @@ impl Job {
         if task.is_wanted() {
             self.wanted.add(task.weight);
         }
-        self.tasks.insert(id, task);
+        self.tasks.insert(id, Task { forgotten_before: self.forgotten_count, ..task });
     }
 
     pub(crate) fn add_weight(&mut self, id: TaskId, weight: Weight) {
@@ -167,6 +167,10 @@ impl Task {
     /// waiting task.
     pub fn is_wanted(&self) -> bool {
         !self.restarts.is_unwanted
+    }
+
+    pub(crate) fn is_open_orphan(&self) -> bool {
+        self.restarts.is_orphan && self.decided().is_none()
     }
 
     /// The place of the child that its live attempt is spawning, among that attempt's children.
@@ -248,6 +252,7 @@ impl Ledger {
                 self.set_orphan(child, true);
             }
         }
+        self.forget_orphans(task.job);
     }
 
     fn set_orphan(&mut self, id: TaskId, is_orphan: bool) -> Option<()> {

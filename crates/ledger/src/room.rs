@@ -19,7 +19,7 @@ use kiln_protocol::events::Action;
 use kiln_types::{Failure, JobId, Object, Refusal, TaskId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Effect, Ledger, TaskState};
+use crate::{Effect, Ledger, Task, TaskState, history::MAX_RECORDS};
 
 /// About what a task takes in a snapshot with one attempt, besides its spec and outcome.
 pub(crate) const TASK_BYTES: u64 = 384;
@@ -116,6 +116,20 @@ impl Room {
             self.largest_bytes = own.live_bytes();
             self.is_review_due |= was_smaller;
         }
+    }
+
+    /// A live job has forgotten some tasks.
+    pub(crate) fn shrink(&mut self, user: &str, job: JobId, size_bytes: u64) {
+        if let (Some(own), Some(job)) = (self.by_user.get_mut(user), self.by_job.get_mut(&job)) {
+            own.size_bytes -= size_bytes;
+            job.size_bytes -= size_bytes;
+            self.total_bytes -= size_bytes;
+            (self.largest_bytes, self.is_review_due) = (self.measure_largest(), true);
+        }
+    }
+
+    pub(crate) fn is_half_taken_by(&self, user: &str, job: JobId) -> bool {
+        self.of(user).live_bytes() > self.limit_of(job) / 2
     }
 
     /// The job has ended, and keeps its room until it is archived.
@@ -232,6 +246,14 @@ fn refusal(limit_bytes: u64) -> Refusal {
          disks of the shard's replicas have room for"
     );
     Refusal::TooMuchLiveWork { limit }
+}
+
+impl Task {
+    /// All that it has taken of the room.
+    pub(crate) fn room_bytes(&self) -> u64 {
+        let further_attempts = u64::from(self.attempts).clamp(1, MAX_RECORDS as u64) - 1;
+        TASK_BYTES + self.weight.size_bytes + further_attempts * ATTEMPT_BYTES
+    }
 }
 
 impl Ledger {

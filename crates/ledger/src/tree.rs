@@ -45,6 +45,8 @@ impl Ledger {
             sharers: BTreeMap::new(),
             renewals: Default::default(),
             wanted: Default::default(),
+            forgotten_count: 0,
+            kept_orphan_bytes: 0,
         };
         job.add_task(id.root(), Task::new(spec));
         self.effects.extend(stand_ins.into_iter().map(|stand_in| job.add_stand_in(stand_in)));
@@ -84,10 +86,7 @@ impl Ledger {
                 self.reattach(attempt, spawn.child);
                 self.fails_for_its_names(attempt.task.job);
             }
-            None if spawn.child.job == attempt.task.job => {
-                self.orphan_unclaimed_children(attempt);
-                self.add_child(attempt, spawn);
-            }
+            None if spawn.child.job == attempt.task.job => self.add_child(attempt, spawn),
             _ => {}
         }
     }

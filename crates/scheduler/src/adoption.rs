@@ -32,7 +32,8 @@ pub(crate) struct Adoption {
 
 impl Adoption {
     pub(crate) fn new(ledger: &Ledger, shard: ShardId, shard_count: u16) -> Self {
-        let whole = |job: &Job| Some((job.tasks.first()?.0.job, 0..job.tasks.len()));
+        let whole =
+            |job: &Job| Some((job.tasks.first()?.0.job, 0..job.index_at(job.tasks.len() - 1) + 1));
         let mut left = Vec::from_iter(ledger.unfinished_jobs().filter_map(whole));
         // The smallest jobs go first, so that no huge one holds them up.
         left.sort_by_key(|(job, indexes)| Reverse((indexes.len(), *job)));
@@ -71,7 +72,8 @@ impl Scheduler {
     pub(crate) fn adopt_some(&mut self, ledger: &Ledger, now: Instant, out: &mut Vec<Decision>) {
         for (job, indexes) in self.adoption.next_step() {
             let Some(job) = ledger.job(job) else { continue };
-            for (&id, task) in job.tasks.get_range(indexes).into_iter().flatten() {
+            let positions = job.position_from(indexes.start)..job.position_from(indexes.end);
+            for (&id, task) in job.tasks.get_range(positions).into_iter().flatten() {
                 self.restore_claim(id, job, task, now, out);
                 self.enqueue_if_waiting(ledger, id, now);
                 for live in task.live().iter().filter(|_| !task.has_children()) {

@@ -148,6 +148,7 @@ impl Rig {
         let mut live = BTreeSet::new();
         for job in self.ledger.jobs.values() {
             history::check_totals(job);
+            assert_eq!(job.counts.tasks, job.tasks.len() as u64);
             let is_open = |id: &&TaskId| job.tasks[*id].outcome().is_none();
             for (&id, task) in &job.tasks {
                 let open_children = task.children.iter().filter(is_open).count();

@@ -225,18 +225,56 @@ fn a_shard_has_a_bound_on_all_users_work_however_large_its_disks_are() {
     assert!((16..=32).contains(&accepted.count()));
 }
 
-/// Expected to fail: see `journal/bugs/suspect-cancels-count-twice.md`.
-#[test]
-#[should_panic = "TooMuchLiveWork"]
-fn orphans_give_their_room_back() {
-    let mut rig = with_room(64);
+/// Starts the root again. It spawns a child with a third of the user's room as its arguments.
+fn restart_with_heavy_child(rig: &mut Rig, name: &str) -> (AttemptId, TaskId) {
+    let number = rig.ledger.task(JOB.root()).unwrap().attempts;
+    rig.send_event(AttemptId { task: JOB.root(), number }, Action::Release);
+    let root = rig.assign(JOB.root(), 0);
     let args = Payload { value: vec![0; 20 * MIB].into(), ..Payload::default() };
-    for wave in 0..3 {
-        let root = rig.assign(JOB.root(), 0);
-        rig.spawn_spec(root, Spec { args: args.clone(), ..spec(&wave.to_string()) });
-        assert_eq!(rig.ledger.outcome(JOB.root()), None);
-        rig.send_event(root, Action::Release);
+    let spec = Arc::new(Spec { args, ..spec(name) });
+    let child = rig.child_ids(JOB.root()).next_for(&spec);
+    rig.send_event(root, Action::Spawn(Spawn::of(child, spec)));
+    (root, child)
+}
+
+#[test]
+fn orphans_give_their_room_back() {
+    for cancels in [false, true] {
+        let (mut rig, mut children) = (with_room(64), BTreeSet::new());
+        // Some waves come again after they have been forgotten.
+        for wave in (0..8).chain(0..4) {
+            let (root, child) = restart_with_heavy_child(&mut rig, &wave.to_string());
+            assert_eq!(rig.ledger.outcome(JOB.root()), None);
+            assert_eq!(rig.state(child), &TaskState::Waiting);
+            assert!(children.insert(child), "a forgotten task's id is used again");
+            rig.assign(child, 1);
+            if cancels {
+                rig.send_event(root, Action::Cancel(child));
+            }
+        }
+        assert!(rig.ledger.job(JOB).unwrap().tasks.len() <= 3);
     }
+}
+
+#[test]
+fn a_task_that_may_have_been_joined_or_is_named_by_one_is_not_forgotten_and_keeps_its_index() {
+    let mut rig = with_room(200);
+    let (root, forgotten) = restart_with_heavy_child(&mut rig, "heavy");
+    let named = rig.spawn(root, "named");
+    let args = Payload { tasks: vec![named], ..Payload::default() };
+    let (finished, _) = rig.spawn_spec(root, Spec { args, ..spec("finished") });
+    let attempt = rig.assign(finished, 1);
+    rig.finish(attempt, value(1));
+    [forgotten, named].into_iter().for_each(|it| _ = rig.send_event(root, Action::Cancel(it)));
+    let (_, latest) = restart_with_heavy_child(&mut rig, "heavy");
+
+    let job = rig.ledger.job(JOB).unwrap();
+    let index_of = |id| job.tasks.get_index_of(&id).map(|position| job.index_at(position));
+    assert_eq!(
+        [forgotten, named, finished, latest].map(index_of),
+        [None, Some(2), Some(3), Some(4)]
+    );
+    assert_eq!([0, 1, 2, 3, 4, 5].map(|index| job.position_from(index)), [0, 1, 1, 2, 3, 4]);
 }
 
 /// Expected to fail: see `journal/bugs/others-work-fails-a-large-job.md`.

@@ -170,9 +170,11 @@ impl PageBuilder {
     fn of_ledger(ledger: &Ledger, first: JobId, tasks_done: usize) -> Self {
         let (mut draft, mut steps) = (Self::default(), 0);
         for (id, job) in ledger.jobs_from(first) {
-            for index in if id == first { tasks_done } else { 0 }..job.tasks.len() {
+            let start = if id == first { job.position_from(tasks_done) } else { 0 };
+            for index in start..job.tasks.len() {
                 if steps >= PAGE_STEPS {
-                    draft.next = Some(LiveObjectsCursor::Job { job: id, tasks_done: index as u64 });
+                    let tasks_done = job.index_at(index) as u64;
+                    draft.next = Some(LiveObjectsCursor::Job { job: id, tasks_done });
                     return draft;
                 }
                 steps += draft.add_task(job, index);

@@ -44,9 +44,9 @@ pub(super) async fn name(inbox: Inbox, peer: Arc<Peer>, call: NameInJob) -> Look
 
 fn search(job: &Job, handle: Handle, from: usize) -> Result<Object, Naming> {
     let mut steps = 0;
-    for index in from..job.tasks.len() {
+    for index in job.position_from(from)..job.tasks.len() {
         if steps >= OBJECT_STEPS {
-            return Err(Naming::Next(index as u32));
+            return Err(Naming::Next(job.index_at(index) as u32));
         }
         let mut objects = job.tasks[index].objects().inspect(|_| steps += 1);
         if let Some(object) = objects.find(|object| object.handle == handle) {

@@ -50,16 +50,16 @@ fn scan(
     &GetTasks { select, since, from, .. }: &GetTasks,
 ) -> (Vec<TaskView>, Option<u32>) {
     let (mut views, mut handles) = (Vec::new(), 0);
-    for (step, index) in (from as usize..job.tasks.len()).enumerate() {
+    for (step, position) in (job.position_from(from as usize)..job.tasks.len()).enumerate() {
         if step == TASK_STEPS || views.len() == PAGE_TASKS || handles > PAGE_HANDLES {
-            return (views, Some(index as u32));
+            return (views, Some(job.index_at(position) as u32));
         }
-        let task = &job.tasks[index];
+        let task = &job.tasks[position];
         let has_failed = matches!(task.outcome(), Some(Outcome::Failed(_)));
         let is_selected = select != Select::Failures || has_failed || task.has_children();
         if task.history.version > since && is_selected {
             handles += task.spec.args.tasks.len();
-            views.extend(task_view(job, index, select == Select::WithLogs));
+            views.extend(task_view(job, position, select == Select::WithLogs));
         }
     }
     (views, None)
@@ -83,9 +83,9 @@ pub(super) fn job_view(id: JobId, job: &Job, unix_us: u64) -> JobView {
     }
 }
 
-fn task_view(job: &Job, index: usize, with_logs: bool) -> Option<TaskView> {
-    let (&id, task) = job.tasks.get_index(index)?;
-    let place = |id| job.tasks.get_index_of(id).map(|index| index as u32);
+fn task_view(job: &Job, position: usize, with_logs: bool) -> Option<TaskView> {
+    let (&id, task) = job.tasks.get_index(position)?;
+    let place = |id| job.tasks.get_index_of(id).map(|position| job.index_at(position) as u32);
     let mut history = task.history.clone();
     for attempt in &mut history.attempts {
         match (with_logs, attempt.fate) {
@@ -100,7 +100,7 @@ fn task_view(job: &Job, index: usize, with_logs: bool) -> Option<TaskView> {
     };
     Some(TaskView {
         id,
-        index: index as u32,
+        index: job.index_at(position) as u32,
         parent: task.parent.as_ref().and_then(place),
         given: task.spec.args.tasks.iter().filter_map(place).collect(),
         call: call_view(&task.spec),

@@ -1,0 +1,125 @@
+//! Gives back the room of the tasks that restarts leave behind, so that no number of restarts fills it.
+//!
+//! Only a task that was cancelled is forgotten, and only once its id can never be spawned again. One that
+//! has a result of its own stays, since a client may have joined it (promise 1).
+
+use std::collections::HashSet;
+
+use kiln_protocol::watch::TaskStatus;
+use kiln_types::{JobId, Outcome, TaskId};
+
+use crate::{Job, Ledger, Task, room::TASK_BYTES, tree::MAX_CANCELLED_CHILDREN};
+
+/// Forgetting takes a pass over the whole job, so it waits until its orphans have grown by this much.
+const LEAST_GROWTH_BYTES: u64 = 8 << 20;
+
+impl Job {
+    /// The index by which the task at `position` in [`Self::tasks`] is shown and paged. Unlike its
+    /// position, that does not change when earlier tasks are forgotten.
+    pub fn index_at(&self, position: usize) -> usize {
+        position + self.tasks[position].forgotten_before as usize
+    }
+
+    /// The position of the first task whose index is at least `index`.
+    pub fn position_from(&self, index: usize) -> usize {
+        let (mut low, mut high) = (0, self.tasks.len());
+        while low < high {
+            let middle = low.midpoint(high);
+            (low, high) =
+                if self.index_at(middle) < index { (middle + 1, high) } else { (low, middle) };
+        }
+        low
+    }
+
+    fn orphan_bytes(&self) -> u64 {
+        (self.counts.tasks - self.wanted.tasks) * TASK_BYTES + self.size_bytes
+            - self.wanted.size_bytes
+    }
+
+    /// The cancelled tasks at or below a replaced one, to which no remaining task refers.
+    fn forgettable(&self) -> HashSet<TaskId> {
+        let mut dead = HashSet::new();
+        for (&id, task) in self.tasks.iter().filter(|(_, task)| !task.is_wanted()) {
+            let is_spent = task.outcome() == Some(&Outcome::Cancelled) && task.recomputes.is_none();
+            if is_spent && (task.is_replaced || task.parent.is_some_and(|it| dead.contains(&it))) {
+                dead.insert(id);
+            }
+        }
+        self.parked_on.values().flatten().for_each(|it| _ = dead.remove(it));
+        // A task comes after its parent and after all that it was given.
+        for (id, task) in self.tasks.iter().rev() {
+            if !dead.contains(id) {
+                let needed = task.spec.args.tasks.iter().chain(&task.parent);
+                needed.for_each(|it| _ = dead.remove(it));
+            }
+        }
+        dead
+    }
+
+    /// Removes these tasks, and returns the room that they took.
+    fn forget(&mut self, dead: &HashSet<TaskId>) -> u64 {
+        let (mut count, mut freed_bytes) = (0, 0);
+        self.tasks.retain(|id, task| {
+            if dead.contains(id) {
+                count += 1;
+                freed_bytes += task.room_bytes();
+                self.size_bytes -= task.weight.size_bytes;
+                return false;
+            }
+            task.forgotten_before += count;
+            task.children.retain(|it| !dead.contains(it));
+            true
+        });
+        self.forgotten_count += count;
+        self.counts.tasks -= u64::from(count);
+        self.counts.ended -= u64::from(count);
+        self.activity.cancelled -= u64::from(count);
+        self.renewals.forget(dead);
+        self.recount();
+        freed_bytes
+    }
+
+    /// Works out afresh what depends on tasks' positions, or on their having children.
+    fn recount(&mut self) {
+        let running = |(task, position): (&Task, u32)| match task.history.status {
+            TaskStatus::Running { since } => Some((since, position)),
+            _ => None,
+        };
+        self.activity.running = self.tasks.values().zip(0..).filter_map(running).collect();
+        let parents = self.tasks.values().filter(|it| it.outcome().is_none() && it.has_children());
+        self.counts.parents = parents.count() as u64;
+    }
+}
+
+impl Ledger {
+    /// Call this between two attempts of `parent`. If room is running out, it gives up the unfinished
+    /// orphans as if the last attempt had cancelled them. An attempt that wants one starts it afresh.
+    pub(crate) fn cancel_orphans_if_short(&mut self, parent: TaskId) -> Option<()> {
+        let (job, task) = (self.job(parent.job)?, self.task(parent)?);
+        let is_short = task.has_open_children()
+            && job.orphan_bytes() > LEAST_GROWTH_BYTES
+            && self.room.is_half_taken_by(&job.user, parent.job);
+        let is_open_orphan = |id: &&TaskId| job.tasks[*id].is_open_orphan();
+        let orphans = is_short.then_some(&task.children)?.iter().filter(is_open_orphan);
+        for id in Vec::from_iter(orphans.take(MAX_CANCELLED_CHILDREN).copied()) {
+            self.task_mut(parent)?.cancelled.push(id);
+            self.end(id, Outcome::Cancelled);
+        }
+        Some(())
+    }
+
+    /// Call this when a job has gained orphans.
+    pub(crate) fn forget_orphans(&mut self, id: JobId) -> Option<()> {
+        let job = self.job(id).filter(|_| !self.is_being_swept(id))?;
+        let growth_bytes = LEAST_GROWTH_BYTES.max(job.counts.tasks * TASK_BYTES / 8);
+        if job.orphan_bytes() < job.kept_orphan_bytes + growth_bytes {
+            return None;
+        }
+        let job = self.job_mut(id)?;
+        let freed_bytes = job.forget(&job.forgettable());
+        job.kept_orphan_bytes = job.orphan_bytes();
+        let user = job.user.clone();
+        self.room.shrink(&user, id, freed_bytes);
+        Some(())
+    }
+}
