@@ -1,9 +1,9 @@
 //! What jobs take of the replicas' disks and memory, from their submit until they are archived. A
 //! replica that cannot write its log stops, so the ledger takes nothing that would not fit.
 //!
-//! A job fails only if its own user has reached their *limit*. If it is others who have the room, the job
-//! is *short*: the attempt whose spawn or result did not fit is taken away, and the job's tasks are *held*
-//! until there is room.
+//! A job fails if its own user has reached their *limit*. If it is others who have the room, the job is
+//! *short*: the attempt whose spawn or result did not fit is taken away, and the job's tasks are *held*
+//! until there is room. It gives up only if those who have the room do nothing with it for ten minutes.
 //!
 //! Jobs free room only by ending, so they must not all wait for each other. As in the banker's algorithm,
 //! all users but the largest therefore keep within a *pool*, which is the room less one user's limit. The
@@ -13,6 +13,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     mem,
     sync::Arc,
+    time::Duration,
 };
 
 use kiln_protocol::events::Action;
@@ -35,9 +36,11 @@ const MAX_LIMIT_BYTES: u64 = 5 << 30;
 const HEADROOM_BYTES: u64 = 256 << 10;
 /// How many held tasks one command lets go, so that a large job does not stall the leader.
 const RELEASE_STEP: usize = if cfg!(test) { 64 } else { 4_096 };
-/// How many periods of archiving a job waits for its own user's finished jobs to be stored, or for the
-/// disks to get back their room.
-const MAX_IDLE_WAITS: u8 = 10;
+/// How long a job waits for room while nothing moves. A write to a full store waits for as long.
+const MAX_IDLE_WAIT: Duration = Duration::from_secs(600);
+/// A user's limit is not held below this for the pool's sake, if the pool still has [`LEAST_POOL_BYTES`].
+const FULL_LIMIT_BYTES: u64 = 2 << 30;
+const LEAST_POOL_BYTES: u64 = 256 << 20;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Room {
@@ -80,18 +83,16 @@ struct Shortage {
     /// The most that has not fitted. It is `None` once there is room, while the held tasks are let go.
     needed_bytes: Option<u64>,
     held: BTreeSet<TaskId>,
-    idle_waits: u8,
+    /// The retention clock when the largest user was first seen to have this much.
+    #[serde(default)]
+    idle_since: Option<(Duration, u64)>,
 }
 
 /// Whether a job may grow.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Verdict {
     Fits,
-    WaitsForOthers,
-    /// Its user is at their limit, but only with jobs that have ended.
-    WaitsForArchive,
-    /// The disks have lost so much room that not even the largest user's live jobs can go on.
-    WaitsForDisks,
+    Waits,
     PastLimit,
 }
 
@@ -164,13 +165,15 @@ impl Room {
             && self.largest_bytes == self.measure_largest()
     }
 
-    /// Checks that the user has room for a new job, and for their others to go on beside it.
+    /// Checks that the user has room for a new job, and for their others to go on beside it. A user's only
+    /// job is let in to wait instead.
     pub(crate) fn check_job(&self, user: &str, size_bytes: u64) -> Result<(), Refusal> {
         let own = self.of(user);
         if own.size_bytes + size_bytes > self.limit_bytes() {
             return Err(refusal(self.limit_bytes()));
         }
-        if !self.fits(own, size_bytes + own.size_bytes / 4 + HEADROOM_BYTES) {
+        let may_queue = own.size_bytes == 0 && self.may_queue(size_bytes);
+        if !may_queue && !self.fits(own, size_bytes + own.size_bytes / 4 + HEADROOM_BYTES) {
             let limit = "live work for now, since other users' jobs have the rest of the room on \
                          the disks of the shard's replicas";
             return Err(Refusal::TooMuchLiveWork { limit: limit.into() });
@@ -182,18 +185,21 @@ impl Room {
         let (own, limit_bytes) = (self.of(user), self.limit_of(job));
         if own.live_bytes() + size_bytes > limit_bytes {
             Verdict::PastLimit
-        } else if own.size_bytes + size_bytes > limit_bytes {
-            Verdict::WaitsForArchive
-        } else if self.fits(own, size_bytes + margin_bytes) {
-            Verdict::Fits
-        } else if own.live_bytes() >= self.largest_bytes
-            && self.total_bytes - self.ended_bytes + size_bytes + margin_bytes
-                > self.size_bytes() / 8 * 9
+        } else if own.size_bytes + size_bytes <= limit_bytes
+            && self.fits(own, size_bytes + margin_bytes)
         {
-            Verdict::WaitsForDisks
+            Verdict::Fits
         } else {
-            Verdict::WaitsForOthers
+            Verdict::Waits
         }
+    }
+
+    /// Whether a small job may queue for room. Those that do share a sixteenth more than there is.
+    fn may_queue(&self, size_bytes: u64) -> bool {
+        let most_bytes = self.size_bytes() / 16 * 17;
+        let pooled_bytes = self.total_bytes - self.ended_bytes - self.largest_bytes;
+        size_bytes <= HEADROOM_BYTES
+            && self.total_bytes.max(pooled_bytes + self.limit_bytes()) + size_bytes <= most_bytes
     }
 
     /// Whether the others leave this user room for `size_bytes` more. Jobs that have ended take room, but
@@ -232,7 +238,8 @@ impl Room {
     }
 
     fn limit_bytes(&self) -> u64 {
-        (self.size_bytes() / 4 * 3).min(MAX_LIMIT_BYTES)
+        let full_bytes = self.size_bytes().saturating_sub(LEAST_POOL_BYTES).min(FULL_LIMIT_BYTES);
+        (self.size_bytes() / 4 * 3).max(full_bytes).min(MAX_LIMIT_BYTES)
     }
 
     fn limit_of(&self, job: JobId) -> u64 {
@@ -291,7 +298,7 @@ impl Ledger {
         match self.room.judge(&job.user, id, size_bytes, 0) {
             Verdict::Fits => return true,
             Verdict::PastLimit => self.fail_for_room(id, self.room.limit_of(id)),
-            Verdict::WaitsForOthers | Verdict::WaitsForArchive | Verdict::WaitsForDisks => {
+            Verdict::Waits => {
                 let shortage = self.room.shortages.entry(id).or_default();
                 shortage.needed_bytes = shortage.needed_bytes.max(Some(size_bytes));
             }
@@ -320,7 +327,7 @@ impl Ledger {
             let Some(shortage) = self.room.shortages.get_mut(&id) else { continue };
             // A job that is past its limit fails when it tries again.
             if matches!(verdict, Verdict::Fits | Verdict::PastLimit) {
-                shortage.needed_bytes = None;
+                (shortage.needed_bytes, shortage.idle_since) = (None, None);
                 let count = RELEASE_STEP - released.len();
                 released.extend(std::iter::from_fn(|| shortage.held.pop_first()).take(count));
                 match shortage.held.is_empty() {
@@ -345,20 +352,27 @@ impl Ledger {
         self.room.shortages.iter().filter_map(judge).collect()
     }
 
-    /// Call this once in each period of archiving. A user's finished jobs may never be stored, as when
-    /// they are over their quota, and then count against their limit as live ones do. Nor may
-    /// the disks ever get back room that they have lost, and then no job could end unless one fails.
-    pub(crate) fn count_idle_waits(&mut self) {
+    /// Call this whenever the retention clock moves. The room may never come back: a larger job may sleep,
+    /// finished ones may never be stored, or other data may have the disks. The largest of the jobs that
+    /// have waited for too long then fails, which may make room for the rest.
+    pub(crate) fn end_idle_wait(&mut self) {
         self.room.is_review_due = true;
-        for (id, verdict) in self.judge_shortages() {
+        let (now, largest_bytes) = (self.retention_clock(), self.room.largest_bytes);
+        let mut overdue = Vec::new();
+        for (id, _) in self.judge_shortages().into_iter().filter(|it| it.1 == Verdict::Waits) {
             let Some(shortage) = self.room.shortages.get_mut(&id) else { continue };
-            let waits = &mut shortage.idle_waits;
-            let may_never_end =
-                matches!(verdict, Verdict::WaitsForArchive | Verdict::WaitsForDisks);
-            *waits = if may_never_end { waits.saturating_add(1) } else { 0 };
-            if *waits > MAX_IDLE_WAITS {
-                self.fail_for_room(id, self.room.limit_bytes());
+            shortage.idle_since.take_if(|&mut (_, seen_bytes)| seen_bytes != largest_bytes);
+            if now - shortage.idle_since.get_or_insert((now, largest_bytes)).0 >= MAX_IDLE_WAIT {
+                overdue.push((self.room.by_job.get(&id).map(|it| it.size_bytes), id));
             }
+        }
+        if let Some((_, id)) = overdue.into_iter().max() {
+            let limit = "live work for now: for ten minutes, idle jobs or other data have had the rest \
+                         of the room on the disks of the shard's replicas";
+            self.end(
+                id.root(),
+                Failure::from(Refusal::TooMuchLiveWork { limit: limit.into() }).into(),
+            );
         }
     }
 

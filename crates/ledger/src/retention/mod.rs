@@ -155,7 +155,7 @@ impl Ledger {
             self.expire_repeats(through);
         }
         self.remove_stale_entries(SWEEP_STEP);
-        self.count_idle_waits();
+        self.end_idle_wait();
     }
 
     /// A repeat is remembered for at least as long as the id of the job that it found.

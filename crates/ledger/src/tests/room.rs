@@ -110,6 +110,11 @@ fn with_room(size_mib: u64) -> Rig {
     rig
 }
 
+fn pass_a_minute(rig: &mut Rig) {
+    let now = rig.ledger.retention_clock() + Duration::from_secs(60);
+    rig.apply(LedgerCommand::Expire { now, keep: Duration::MAX });
+}
+
 fn remove(rig: &mut Rig, job: JobId) -> Vec<Effect> {
     rig.apply(LedgerCommand::Cancel { task: job.root() });
     rig.apply(LedgerCommand::Delete { job, user: "operator".into() })
@@ -193,7 +198,7 @@ fn a_job_waits_for_its_users_finished_jobs_to_be_stored_but_not_for_ever() {
             remove(&mut rig, first.job);
         }
         for _ in 0..11 {
-            rig.apply(LedgerCommand::Expire { now: Duration::ZERO, keep: Duration::MAX });
+            pass_a_minute(&mut rig);
         }
         second.run(&mut rig);
         assert_eq!(second.outcome(&rig).unwrap() == value(1), is_stored);
@@ -277,9 +282,7 @@ fn a_task_that_may_have_been_joined_or_is_named_by_one_is_not_forgotten_and_keep
     assert_eq!([0, 1, 2, 3, 4, 5].map(|index| job.position_from(index)), [0, 1, 1, 2, 3, 4]);
 }
 
-/// Expected to fail: see `journal/bugs/others-work-fails-a-large-job.md`.
 #[test]
-#[should_panic = "it was refused"]
 fn a_user_may_have_two_gibibytes_where_two_copies_of_that_fit() {
     let args = Payload { value: vec![0; 1_900 * MIB].into(), ..Payload::default() };
     let job = submission(JobId([2; 16]), Spec { args, ..spec("root") });
@@ -295,7 +298,7 @@ fn a_job_does_not_wait_for_ever_for_room_that_the_disks_have_lost() {
     builds.iter().for_each(|it| it.run(&mut rig));
     for _ in 0..11 {
         assert_eq!(builds[0].outcome(&rig), None);
-        rig.apply(LedgerCommand::Expire { now: Duration::ZERO, keep: Duration::MAX });
+        pass_a_minute(&mut rig);
     }
     assert!(matches!(builds[0].outcome(&rig), Some(Outcome::Failed(_))));
     remove(&mut rig, builds[0].job);
@@ -322,21 +325,17 @@ fn check_ends_beside(eves: impl FnOnce(&mut Rig)) {
     let build = Build::submit(&mut rig, "bob", 9, 30);
     for _ in 0..24 * 60 {
         build.run(&mut rig);
-        rig.apply(LedgerCommand::Expire { now: Duration::ZERO, keep: Duration::MAX });
+        pass_a_minute(&mut rig);
     }
     assert!(build.outcome(&rig).is_some(), "it still waits for another user's job");
 }
 
-/// Expected to fail: see `journal/bugs/unarchived-job-holds-anothers-for-ever.md`.
 #[test]
-#[should_panic = "it still waits"]
 fn a_job_does_not_wait_without_end_for_anothers_idle_job() {
     check_ends_beside(|rig| _ = hoard(rig, "eve", JobId([2; 16]), 80, MIB));
 }
 
-/// Expected to fail: see `journal/bugs/unarchived-job-holds-anothers-for-ever.md`.
 #[test]
-#[should_panic = "it still waits"]
 fn a_job_does_not_wait_without_end_for_anothers_record_that_cannot_be_stored() {
     check_ends_beside(|rig| {
         let eves = Build::submit(rig, "eve", 2, 40);
@@ -345,9 +344,7 @@ fn a_job_does_not_wait_without_end_for_anothers_record_that_cannot_be_stored() {
     });
 }
 
-/// Expected to fail: see `journal/bugs/unarchived-job-holds-anothers-for-ever.md`.
 #[test]
-#[should_panic = "was refused"]
 fn a_users_first_job_is_accepted_however_many_others_wait_for_room() {
     let mut rig = with_room(64);
     for byte in 2..100_u8 {
@@ -356,4 +353,31 @@ fn a_users_first_job_is_accepted_however_many_others_wait_for_room() {
         assert!(rig.ledger.would_accept(&first), "user {user} was refused");
         hoard(&mut rig, &user, job, if byte == 2 { 700 } else { 100 }, 60_000);
     }
+}
+
+#[test]
+fn a_job_waits_for_as_long_as_a_larger_one_gets_on() {
+    let mut rig = with_room(120);
+    let eves = Build::submit(&mut rig, "eve", 2, 40);
+    (0..40).for_each(|_| _ = eves.step(&mut rig));
+    let bobs = Build::submit(&mut rig, "bob", 3, 30);
+    while eves.step(&mut rig).is_some() {
+        bobs.run(&mut rig);
+        (0..9).for_each(|_| pass_a_minute(&mut rig));
+        if eves.outcome(&rig).is_none() {
+            assert_eq!(bobs.outcome(&rig), None);
+        }
+    }
+    remove(&mut rig, eves.job);
+    bobs.run(&mut rig);
+    assert_eq!(bobs.outcome(&rig), Some(value(1)));
+}
+
+#[test]
+fn an_ordinary_disk_has_room_for_a_huge_job_and_ten_releases_at_once() {
+    // A million tasks, and then 20,000, with a kilobyte each.
+    let mut rig = with_room(4 << 10);
+    hoard(&mut rig, "cook", JobId([2; 16]), 10, 100 * MIB);
+    (3..13).for_each(|it| _ = hoard(&mut rig, &it.to_string(), JobId([it; 16]), 1, 20 * MIB));
+    assert_eq!((rig.ledger.live_job_count(), rig.ledger.short_job_count()), (12, 0));
 }
