@@ -14,8 +14,11 @@ use serde::{Deserialize, Serialize};
 use crate::{Job, Ledger, Task, attempts::AttemptExit, tree::MAX_CANCELLED_CHILDREN};
 
 /// How often a task may be run again, whether because its result is lost once more or because the
-/// last recomputation was cancelled.
+/// last recomputation was cancelled or failed.
 const MAX_RECOMPUTATIONS: u32 = 8;
+/// How many of those may fail for a reason that could pass, such as a time limit or an input that is
+/// away. Each may first have waited for six minutes.
+const MAX_FAILURES: usize = 3;
 
 /// The task that would write some packs again.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -44,9 +47,12 @@ impl Job {
         let mut tag = SpecHash([0; 32]);
         tag.0[..writer.0.len()].copy_from_slice(&writer.0);
         let ids = (0..MAX_RECOMPUTATIONS).map(|number| original.child(tag, number));
-        let last = ids.clone().map_while(|id| Some((id, self.tasks.get(&id)?))).last();
-        let may_follow = last.is_none_or(|(_, task)| {
-            matches!(task.outcome(), Some(Outcome::Succeeded(_) | Outcome::Cancelled))
+        let runs = ids.clone().map_while(|id| Some((id, self.tasks.get(&id)?)));
+        let failures = runs.clone().filter(|it| matches!(it.1.outcome(), Some(Outcome::Failed(_))));
+        let last = runs.last();
+        let may_follow = last.is_none_or(|(_, task)| match task.outcome() {
+            Some(Outcome::Failed(_)) => task.is_tainted && failures.count() < MAX_FAILURES,
+            outcome => outcome.is_some(),
         });
         let next = ids.clone().find(|id| may_follow && !self.tasks.contains_key(id));
         Some(Recomputations { original, spec: &self.tasks.get(&original)?.spec, last, next })

@@ -67,6 +67,23 @@ fn a_cancel_stops_a_recomputation_below_it_and_a_failed_one_is_the_last() {
 }
 
 #[test]
+fn a_recomputation_that_fails_for_a_passing_reason_is_tried_again_but_not_for_ever() {
+    let mut rig = Rig::new();
+    let root = rig.assign(JOB.root(), 0);
+    let maker = rig.spawn(root, "maker");
+    let first = rig.assign(maker, 1);
+    finish_publishing(&mut rig, first, "first");
+    for kind in [FailureKind::TimeLimit, FailureKind::Error, FailureKind::Error] {
+        let again = recompute(&mut rig);
+        let attempt = rig.assign(again, 1);
+        let report = AttemptReport::from(Outcome::from(Failure::new(kind.clone(), "")));
+        let is_tainted = kind == FailureKind::Error;
+        rig.send_event(attempt, Action::Finish(AttemptReport { is_tainted, ..report }));
+    }
+    assert_eq!(rig.ledger.recomputations(JOB, WRITER).unwrap().next, None);
+}
+
+#[test]
 fn time_passes_after_a_recomputation_however_old_its_job_is() {
     const WEEK_US: u64 = 7 * 86_400_000_000;
     let mut rig = Rig::new();

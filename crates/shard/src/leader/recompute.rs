@@ -54,7 +54,7 @@ fn recover(
             None if lineage(ledger, asker).any(|it| it == id) => return Recovery::None,
             None if may_be_waited_for(ledger, asker, original) => return Recovery::None,
             None => return Recovery::Pending,
-            Some(Outcome::Failed(failure)) => {
+            Some(Outcome::Failed(failure)) if next.is_none() => {
                 let (name, message) = (&spec.entrypoint, &failure.message);
                 let reason = format!("`{name}` made it, and running that again failed: {message}");
                 return Recovery::Failed(reason.chars().take(500).collect());
