@@ -8,6 +8,7 @@ mod attempts;
 mod command;
 mod compiler_deaths;
 mod eligibility;
+mod format7;
 mod history;
 mod job;
 mod orphans;

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Job, Ledger, TaskState, attempts::AttemptExit};
 
 /// A job of up to this many tasks needs no sweep. Cancelling all of them takes about 0.1 s.
-const SMALL_JOB_TASKS: u64 = if cfg!(test) { 16 } else { 32_768 };
+pub(crate) const SMALL_JOB_TASKS: u64 = if cfg!(test) { 16 } else { 32_768 };
 /// How many tasks one step of a sweep looks at.
 const STEP_TASKS: usize = if cfg!(test) { 4 } else { 4_096 };
 /// A job's walks take turns of this many tasks, so that a small cancel does not wait for a large one.

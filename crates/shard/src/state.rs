@@ -45,6 +45,9 @@ impl ShardState {
     /// Moves on to the rules of a later `format`. Every replica does this once, between the same two
     /// entries. It is the place for a conversion that needs the whole state, and for turning a gate on.
     pub(crate) fn enter_format(&mut self, format: u32) {
+        if self.format == 7 {
+            self.ledger.convert_from_format_7();
+        }
         self.format = format;
     }
 

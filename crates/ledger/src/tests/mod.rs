@@ -1,6 +1,7 @@
 //! Every test drives a [`Rig`], which checks the ledger's invariants after each command.
 
 mod bounds;
+mod format7;
 mod history;
 mod promises;
 mod random;
