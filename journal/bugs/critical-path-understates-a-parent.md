@@ -12,5 +12,6 @@ only to wait again. That queueing is on no path, but was in the total.
 **Test.** `a_parent_that_queued_behind_its_children_has_all_its_computing_on_the_critical_path` in `crates/cli/tests/cluster/watching.rs`, whose job showed the bug on the program without the fix.
 `queueing_that_delayed_no_spawn_*` in `crates/worker/src/slots/tests.rs` checks the sums.
 
-**Still open.** Queueing before a spawn stays in the total even if that child is off the path. To be exact, each spawn would have to carry its parent's phases, which changes both formats.
-`a_parent_that_queued_before_it_spawned_a_child_off_the_path_*` in `crates/watch/src/critical.rs` shows it, and is expected to fail.
+**Second fix.** That still misplaced queueing before a spawn that was off the path, and all of a task's that joined one that it was given. Each spawn and result now carries its attempt's phases,
+then and at its last wake, so each stretch of the path has its own. The first fix has gone, with its two tests of the sums, and `kiln tasks` shows queueing as queueing again.
+It costs about 12 bytes a task. The tests are in `crates/watch/src/critical.rs`. Jobs of format 7 have only totals, and keep their error.

@@ -22,7 +22,5 @@ script holds, with its trigger and without.
 on its only node, however long the trial has lasted. So a real killer that is never alone on its only node can crash it twenty times, ten minutes apart, before it fails.
 `a_suspect_does_not_fail_if_its_only_node_dies_as_soon_as_another_task_starts` in `crates/shard/tests/shard/suspects.rs` failed without the fix. There is a new attempt event.
 
-**Still open.** A node that crashes by itself only when the task runs, after staying up without it for up to ten minutes each time, gives just the record that a killer gives.
-No rule can fail the one and spare the other.
-And since a suspect's last trial no longer has a node to itself, it fails if a new task kills that node too, after nine others have:
-`a_task_does_not_fail_if_a_new_task_kills_the_node_of_its_last_trial_too` in `crates/ledger/src/tests/restarts.rs` is expected to fail.
+**Third fix.** A suspect still failed if a new task killed the node of its last trial too. [It is now blamed only when alone](../blame.md).
+A node that crashes by itself only when the task runs gives just the record that a killer gives, and is an assumption of the guarantees.

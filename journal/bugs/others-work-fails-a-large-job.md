@@ -22,4 +22,4 @@ all succeeded. The cache's making way has not been run on a real node whose disk
 
 **Still open.** A node whose packs and archive leave only the documented 2 GiB gives a user about 230 MB. The 2 GiB of work cannot fit there, but up to twice as
 much as now could if a snapshot did not write the whole state again. And a job still fails if something else fills the disks until live jobs have twice their room,
-since the shard would otherwise stop. `a_user_may_have_two_gibibytes_where_two_copies_of_that_fit` is expected to fail: a quarter of the room is kept for other users.
+since the shard would otherwise stop. The guarantees state both as assumptions, and [the journal](../ledger-room.md) has the designs that were weighed.

@@ -13,3 +13,6 @@ six minutes for that of an ancestor is told that the data is lost, and so fails.
 **Test.** `a_parent_and_a_child_whose_results_link_to_each_others_packs_are_computed_again` in `crates/cli/tests/cluster/borrowing.rs`. It was seen to
 fail without the fix. The script and its control now hold. `a_parent_and_a_child_that_read_each_others_packs_are_computed_again` passed before the fix
 too, and no test reaches the limit of six minutes.
+
+**Later.** By reading, a recomputation that failed for that or any other passing reason was never tried again. One whose failure is tainted now is, up to three failures, since each can take
+six minutes at each level. `a_recomputation_that_fails_for_a_passing_reason_*` in `crates/ledger/src/tests/recompute.rs` checks that.

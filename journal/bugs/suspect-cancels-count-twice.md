@@ -18,5 +18,4 @@ which is twice its own.
 **Later.** Orphans still counted against their user's 2,000,000 live tasks and 2 GiB, so one restart could fail the job of a user who was near those. They no longer
 do. `orphans_do_not_count_against_a_users_limit_on_tasks` was expected to fail, and now passes.
 
-**Still open.** Orphans stay in the ledger until their job ends, since a join of one must not change. So they take [its room](others-work-fails-a-large-job.md), of which a
-user may have 5 GiB. By arithmetic that job would fail at about its seventieth restart, and sooner on small disks. `orphans_give_their_room_back` in `crates/ledger/src/tests/room.rs` shows it, and is expected to fail.
+Orphans also took the ledger's room until their job ended, so by arithmetic that job failed at about its seventieth restart. [Those without a result now give it back](../ledger-room.md#orphans).

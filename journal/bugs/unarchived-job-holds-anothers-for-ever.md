@@ -10,7 +10,4 @@
 
 **Test.** `finished_jobs_that_cannot_be_stored_hold_up_only_what_does_not_fit_beside_them` in `crates/ledger/src/tests/room.rs`. The script holds; its control was not run.
 
-**Still open.** A job that does not fit beside others' records waits until those are stored, deleted or expire. And one that needs more than a tenth of the room waits for a
-larger job that is live but idle. Both need disks on which a user's limit is under 5 GiB, or several users at that limit.
-Once enough jobs wait, a user who has no job at all is refused. A deadline would only turn the wait into a failure for another user's sake, so none was added.
-`a_job_does_not_wait_without_end_*` and `a_users_first_job_is_accepted_*` in `crates/ledger/src/tests/room.rs` show these, and are expected to fail.
+**Later.** A job still waited without end beside records or a larger idle job, and a user with no job could be refused. [Such a wait now ends, and that user's job queues](../ledger-room.md).

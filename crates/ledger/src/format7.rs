@@ -23,7 +23,7 @@ impl Ledger {
 impl Job {
     /// Returns the tasks that clients have cancelled.
     fn convert_from_format_7(&mut self) -> Vec<TaskId> {
-        let mut cancelled = Vec::new();
+        let (mut cancelled, mut has_renewals) = (Vec::new(), false);
         // Backwards, since a recomputation needs what its original had disowned, as that was stored.
         for position in (0..self.tasks.len()).rev() {
             let original = self.tasks[position].recomputes.as_ref().map(|it| it.task);
@@ -32,10 +32,15 @@ impl Job {
             self.tasks[position].convert_from_format_7(base);
         }
         for parent in Vec::from_iter(self.tasks.keys().copied()) {
-            if self.tasks[&parent].has_children() && self.tasks[&parent].recomputes.is_none() {
-                self.trace_children(parent);
-                cancelled.extend(self.cancelled_by_clients(&self.tasks[&parent]));
+            let task = &self.tasks[&parent];
+            if !task.has_children() || task.recomputes.is_some() {
+                continue;
             }
+            has_renewals |= !task.disowned.is_empty();
+            if has_renewals {
+                self.trace_children(parent);
+            }
+            cancelled.extend(self.cancelled_by_clients(&self.tasks[&parent]));
         }
         cancelled
     }
@@ -45,14 +50,14 @@ impl Job {
         let Task { children, disowned, .. } = self.tasks[&parent].clone();
         let children = children.into_iter().filter(|it| self.tasks[it].recomputes.is_none());
         let specs = Vec::from_iter(children.map(|id| (id, self.tasks[&id].spec.hash())));
-        let mut namers = [&disowned, &Disowned::default()].map(|it| ChildIds::new(parent, it));
+        let mut ids = ChildIds::new(parent, &disowned);
         let (mut counts, mut occurrences, mut present) =
             (HashMap::new(), HashMap::new(), HashSet::new());
         for &(_, hash) in &specs {
             let count = counts.entry(hash).or_insert(0);
-            let [present_id, oldest_id] = namers.each_mut().map(|it| it.next(hash));
-            occurrences.extend([(present_id, *count), (oldest_id, *count)]);
-            present.insert(present_id);
+            occurrences
+                .extend(disowned.past_ids(parent.child(hash, *count)).map(|id| (id, *count)));
+            present.insert(ids.next(hash));
             *count += 1;
         }
         for (id, _) in specs {

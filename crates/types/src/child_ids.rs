@@ -65,6 +65,14 @@ impl Disowned {
         }
     }
 
+    /// Every id that the child whose first id is `id` may have had. Those from before the last time that all
+    /// the children were renewed are not known.
+    pub fn past_ids(&self, id: TaskId) -> impl Iterator<Item = TaskId> + use<> {
+        let first = id.in_generation(self.floor);
+        let latest = self.generations.get(&first).map_or(0, |&it| it.min(self.latest));
+        (0..=latest).map(move |it| first.in_generation(it)).chain([id])
+    }
+
     fn present_id(&self, id: TaskId) -> TaskId {
         let first = id.in_generation(self.floor);
         self.generations.get(&first).map_or(first, |&it| first.in_generation(it))

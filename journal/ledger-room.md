@@ -1,0 +1,42 @@
+# The ledger's room
+
+**Problem.** At b2310fb a job could wait for ever beside another user's idle job, a user with no job could be refused, restarts could fill the room, and a user got at most
+three quarters of it.
+
+**What no rule can give.** A job's size is unknown until it ends, and the disk is finite. If one job sleeps on two thirds of the room and another needs half, then one of them
+waits, fails or was never let in. Only reserving each user's whole limit at the door avoids the first two.
+
+| Option | Why not, or why |
+|---|---|
+| Reserve each user's limit at the door | 16 GiB then serve eight users at a time, of 2,400. |
+| Preallocate a configured size | It does not say who gets it. Four replicas of two shards would take over 20 GiB for each small cluster on one disk. |
+| A configured size that is not reserved | On a smaller disk one user [stops the shard](bugs/core-ledger-outgrows-its-disk.md). |
+| Never wait; the largest user fails when it is full | [Tried before](bugs/others-work-fails-a-large-job.md). Jobs fail that would have fitted one after another, and [unstorable records filled the disks](bugs/unarchived-jobs-fill-the-ledgers-disk.md). |
+| Each user gets a part of what others leave | [Tried before](bugs/others-jobs-fail-a-small-build.md). Latecomers get next to nothing. |
+| Fail the idle job, not the one that waits | That frees nothing if records cannot be stored, so job after job would fail. |
+| **Keep the pool, and end every wait by one rule** | Built. |
+
+The plan was to replace the pool by something simpler. Each simpler rule is above, and was either tried or fails `unarchived-jobs-fill-the-ledgers-disk` by reasoning.
+What has gone is the telling apart of three kinds of wait. A job gives up after ten minutes in which the largest user's live work has not changed, as a write to a full store does.
+That is measured by the retention clock; the old count of periods shrank with `archive_every_ms`. With 16 GiB of room, a wait needs several users at their limits.
+
+A user's only job is let in to wait. A user gets the full 2 GiB once that leaves the pool 256 MiB. Raising the share to five sixths everywhere would, by arithmetic, have kept a
+build of 6 MB out of a room of 400 MB beside three greedy users.
+
+## Orphans
+
+| Option | Why not, or why |
+|---|---|
+| Drop only their arguments | Each still takes 384 bytes, which was the whole of the case of seventy restarts. |
+| Move them to archive segments | Every lookup of a live job's task would need the store. |
+| **Forget those that were cancelled and replaced** | Built. |
+
+A forgotten id must never be spawned again, or a zombie's attempt could pass for the new task's. So only renewed tasks go, with the cancelled ones below them. Unfinished orphans are first cancelled
+and renewed, between two attempts, and only when their user has taken half of their limit. A wrong guess was to do that whenever orphans are many: a parent that is killed halfway
+through spawning again has a million orphans that it still wants.
+
+The collector, a new leader and watchers all walk a job by index, over many calls. A shift would make the collector skip a task's objects, so each task keeps its index.
+
+**Left.** An orphan that has a result stays, since a client may have joined it. A parent that runs different children to their end in each attempt pays for all of them.
+
+**Tests.** The five in `crates/ledger/src/tests/room.rs` that were expected to fail pass. Those that count minutes now move the clock.
