@@ -72,7 +72,8 @@ fn python_tool(name: &str, version: &str) -> std::result::Result<Command, String
     let folder = folder().join(format!("{name}-{version}"));
     let program = folder.join("bin").join(name);
     if !program.exists() {
-        let install = ["-m", "pip", "install", "--quiet", &format!("{name}=={version}"), "--target"];
+        let install =
+            ["-m", "pip", "install", "--quiet", &format!("{name}=={version}"), "--target"];
         run_aside(python().args(install).arg(&folder))?;
     }
     let mut command = Command::new(program);

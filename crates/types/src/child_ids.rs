@@ -22,8 +22,11 @@ pub struct Disowned {
     /// If the task comes from format 7, what it had disowned by then. The ids that this gives are those
     /// that count in its children's specs, where otherwise their first ids do.
     #[serde(default)]
-    base: Option<Box<Disowned>>,
+    base: Option<Box<Base>>,
 }
+
+/// The [`Disowned::floor`] and [`Disowned::generations`] of an earlier time.
+type Base = (u32, BTreeMap<TaskId, u32>);
 
 impl Disowned {
     /// Whether no earlier attempt has cancelled a child.
@@ -41,7 +44,7 @@ impl Disowned {
     /// Keeps the ids of the children of a task from format 7. In that format, a child's id depended on the
     /// ids that `base` gives to the siblings whose handles it has.
     pub fn rebase(&mut self, base: Self) {
-        self.base = (!base.is_empty()).then(|| Box::new(base));
+        self.base = (!base.is_empty()).then(|| Box::new((base.floor, base.generations)));
     }
 
     /// Adds the children that one attempt has cancelled. If more than `max_count` would have to be
@@ -72,11 +75,11 @@ impl Disowned {
         let latest = self.generations.get(&first).map_or(0, |&it| it.min(self.latest));
         (0..=latest).map(move |it| first.in_generation(it)).chain([id])
     }
+}
 
-    fn present_id(&self, id: TaskId) -> TaskId {
-        let first = id.in_generation(self.floor);
-        self.generations.get(&first).map_or(first, |&it| first.in_generation(it))
-    }
+fn present_id(id: TaskId, floor: u32, generations: &BTreeMap<TaskId, u32>) -> TaskId {
+    let first = id.in_generation(floor);
+    generations.get(&first).map_or(first, |&it| first.in_generation(it))
 }
 
 /// Generates the ids of one attempt's children.
@@ -115,8 +118,9 @@ impl ChildIds {
         let occurrence = self.occurrences.entry(spec).or_default();
         let child = self.parent.child(spec, *occurrence);
         *occurrence += 1;
-        let id = self.disowned.present_id(child);
-        let in_specs = self.disowned.base.as_ref().map_or(child, |it| it.present_id(child));
+        let id = present_id(child, self.disowned.floor, &self.disowned.generations);
+        let in_specs =
+            self.disowned.base.as_ref().map_or(child, |it| present_id(child, it.0, &it.1));
         self.renewed.extend((in_specs != id).then_some((id, in_specs)));
         id
     }

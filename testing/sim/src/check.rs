@@ -147,7 +147,7 @@ fn only_wanted_cancels_show(record: &HistoryData) -> CheckResult {
     for join in record.joins.iter().filter(|join| join.outcome == Outcome::Cancelled) {
         let (task, by) = (join.task, join.by);
         let is_its_own = record.parents.get(&task).copied() == by.map(|attempt| attempt.task);
-        let mut cancels = record.cancels.iter().filter(|cancel| cancel.task == task);
+        let mut cancels = record.cancels.iter().filter(|cancel| record.is_cancel_of(cancel, task));
         let asked = cancels.any(|cancel| cancel.by.is_none() || cancel.by == by);
         ensure!(
             !is_its_own || asked,
@@ -180,7 +180,9 @@ fn cancels_are_bounded(record: &HistoryData) -> CheckResult {
     for cancel in &record.cancels {
         let (task, Some(at)) = (cancel.task, cancel.acknowledged) else { continue };
         let runs = record.runs.iter().filter(|(id, _)| id.task.job == task.job);
-        for (id, run) in runs.filter(|(id, _)| record.lineage(id.task).any(|above| above == task)) {
+        for (id, run) in
+            runs.filter(|(id, _)| record.lineage(id.task).any(|it| record.is_cancel_of(cancel, it)))
+        {
             let AttemptRun { started, active, ended, .. } = *run;
             let cancel = || format!("promise 4: the cancel of {task} was acknowledged at {at:?}");
             ensure!(started <= at, "{}, but {id} started at {started:?}", cancel());

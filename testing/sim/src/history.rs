@@ -21,6 +21,8 @@ pub(crate) struct HistoryData {
     /// The attempts that started.
     pub runs: BTreeMap<AttemptId, AttemptRun>,
     pub parents: BTreeMap<TaskId, TaskId>,
+    /// The id that each child would have had if no attempt had been superseded.
+    pub first_ids: BTreeMap<TaskId, TaskId>,
     /// The tasks that may take the result of another with the same spec.
     pub cached: BTreeMap<TaskId, SpecHash>,
     /// The stragglers that a leader proposed a speculative attempt for, each with where in the log it asked.
@@ -128,6 +130,16 @@ impl HistoryData {
     /// The task, and then its ancestors.
     pub fn lineage(&self, task: TaskId) -> impl Iterator<Item = TaskId> {
         std::iter::successors(Some(task), |task| self.parents.get(task).copied())
+    }
+
+    pub fn first_id(&self, task: TaskId) -> TaskId {
+        *self.first_ids.get(&task).unwrap_or(&task)
+    }
+
+    /// Whether the cancel is of `task`. A client's is also of any task that has taken that one's place.
+    pub fn is_cancel_of(&self, cancel: &CancelRecord, task: TaskId) -> bool {
+        cancel.task == task
+            || cancel.by.is_none() && self.first_id(cancel.task) == self.first_id(task)
     }
 
     pub fn is_faulty(&self, machine: Machine) -> bool {

@@ -108,6 +108,8 @@ impl Rig {
         let node = self.ledger.roster().member(node(number).node.id).unwrap().info.node;
         match self.apply(LedgerCommand::Assign { task, node })[..] {
             [Effect::Assigned { attempt, .. }] => attempt,
+            // Some of its orphans have been given up first.
+            [.., Effect::Ended(_), Effect::Assigned { attempt, .. }] => attempt,
             ref other => panic!("{task} was not assigned: {other:?}"),
         }
     }

@@ -169,6 +169,8 @@ async fn crash_when(rig: &Rig, number: u8, is_due: impl Fn(&Node) -> bool) {
     for _ in 0..1_000 {
         sleep(SECOND).await;
         if is_due(&node) {
+            // With another node in service, a suspect is not excused for having had nowhere to go.
+            let _other = rig.bystander().await;
             node.cut();
             rig.restart_node(&name).await.offer_slots(0);
             return;
@@ -204,9 +206,6 @@ async fn a_suspect_does_not_fail_if_one_new_task_after_another_kills_its_node() 
     let rig = Rig::start().await;
     let [task, other] = suspects(&rig, "500", 9).await;
     rig.call(&Cancel { task: other }).await;
-    // With a second node in service, there is no excuse that it could not get away.
-    let mut full = rig.bystander().await;
-    tokio::spawn(async move { full.stay_up(100_000 * SECOND).await });
     for job in 3..7 {
         let killer = rig.submit(job, "1000").await;
         crash_when(&rig, job, |node| has_run_for(node, "500", 0) && has_run_for(node, "1000", 0))

@@ -44,6 +44,7 @@ impl Runner for SimRunner {
             host,
             attempt: attempt.clone(),
             child_ids,
+            first_hashes: Vec::new(),
             plan,
             per_task_rng,
             per_attempt_rng,
@@ -63,6 +64,8 @@ struct SimGuest {
     host: SimRunner,
     attempt: Arc<Attempt>,
     child_ids: ChildIds,
+    /// What its children's specs would hash to, if no attempt had been superseded.
+    first_hashes: Vec<kiln_types::SpecHash>,
     plan: Plan,
     /// Makes the choices that are the same in every attempt of the task.
     per_task_rng: Rng,
@@ -192,7 +195,8 @@ impl SimGuest {
         let spec = spec(plan.args(sibling));
         let hash = spec.hash();
         self.attempt.await_room_to_spawn().await?;
-        let child = self.child_ids.next(hash);
+        let child = self.child_ids.next_for(&spec);
+        self.note_first_id(child, plan, sibling);
         self.attempt.spawn(Spawn::of(child, spec.into()))?;
         self.host.history.lock().parents.insert(child, self.attempt.id().task);
         if plan.is_common() {
@@ -201,6 +205,16 @@ impl SimGuest {
         self.note(|run| run.spawned.push((child, hash)));
         self.open.insert(child);
         Ok(child)
+    }
+
+    /// Works this out from the workload alone, so that the checks do not rest on the ledger's reckoning.
+    fn note_first_id(&mut self, child: TaskId, plan: Plan, sibling: Option<TaskId>) {
+        let mut record = self.host.history.lock();
+        let hash = spec(plan.args(sibling.map(|it| record.first_id(it)))).hash();
+        let occurrence = self.first_hashes.iter().filter(|&&it| it == hash).count();
+        self.first_hashes.push(hash);
+        let first_id = record.first_id(self.attempt.id().task).child(hash, occurrence as u32);
+        record.first_ids.insert(child, first_id);
     }
 
     async fn join(&mut self, left: usize) -> Result<(), Stopped> {
