@@ -8,4 +8,4 @@
 
 **Fix.** A Go program's root is always called `/`.
 
-**Test.** `only_a_go_programs_mounts_are_named_with_a_final_slash` in `crates/sandbox/tests/sandbox/wasi.rs`, which now has these cases. It was seen to fail without the two fixes for Go. The script and its control hold.
+**Test.** `a_program_with_the_imports_of_gos_runtime_has_its_mounts_named_with_a_final_slash` in `crates/sandbox/tests/sandbox/wasi.rs`, which now has these cases. It was seen to fail without the two fixes for Go. The script and its control hold.

@@ -9,5 +9,5 @@
 **Fix.** A module with Go's `go:buildid` section is given its mounts' names with a final slash. Other programs may look for the exact name, and get it
 as before.
 
-**Test.** `only_a_go_programs_mounts_are_named_with_a_final_slash` in `crates/sandbox/tests/sandbox/wasi.rs`. It was seen to fail without the fix. The
+**Test.** `a_program_with_the_imports_of_gos_runtime_has_its_mounts_named_with_a_final_slash` in `crates/sandbox/tests/sandbox/wasi.rs`. It was seen to fail without the fix. The
 script and its control now hold.

@@ -18,6 +18,7 @@ mod recent;
 mod record;
 #[cfg(test)]
 mod tests;
+pub mod times;
 mod upload_key;
 
 pub use builder::{BlobBuilder, BlobHasher, TreeBuilder, blob_handle};

@@ -60,6 +60,9 @@ pub trait Host: Send + Sync + 'static {
     /// outcomes that it reports.
     fn taint(&self);
 
+    /// Whether the job reuses and records results at all.
+    fn job_reuses(&self) -> bool;
+
     /// Whether the result may be reused, so that what the guest observes is worth recording.
     fn is_recording(&self) -> bool;
 

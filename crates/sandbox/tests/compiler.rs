@@ -40,6 +40,11 @@ async fn the_compilers_exit_says_whose_fault_a_failure_is() {
         let crashed = load(shell(&script), &tiny).await;
         assert!(matches!(crashed, Err(ModuleLoadError::Refused(_))), "{signal}");
     }
+    // A panic aborts a release build, as this does while the debug information is wanted.
+    let crashes_on_lines = format!("ulimit -c 0; [ \"$3\" = false ] || kill -ABRT $$; {run_real}");
+    let crashes_on_lines =
+        format!("[ $(stat -Lc %s /dev/stdin) -le 8 ] && {run_real}; {crashes_on_lines}");
+    assert!(load(shell(&crashes_on_lines), &tiny).await.is_ok());
     let (always_crashes, has_no_memory) =
         ("ulimit -c 0; kill -ABRT $$", &format!("ulimit -d 100000; {run_real}"));
     let has_memory_only_for_an_empty_module = &format!(

@@ -1,6 +1,6 @@
 //! What a module says about its entrypoints, and about the modules that it carries.
 
-use std::{fmt, ops::Range};
+use std::{collections::BTreeSet, fmt, ops::Range};
 
 use serde::{Deserialize, Serialize};
 
@@ -20,8 +20,8 @@ pub struct Manifest {
     pub modules: Vec<EmbeddedModule>,
     /// Roughly what each guest takes besides its linear memory. It counts against the task's limit.
     pub instance_bytes: u64,
-    /// Whether it is a command that Go's compiler made.
-    pub is_go: bool,
+    /// The functions of WASI that its code imports.
+    pub wasi_imports: BTreeSet<String>,
 }
 
 /// A whole module that another carries, so that it can spawn its tasks. Those run, and are reused,
@@ -68,6 +68,11 @@ impl Manifest {
     /// Whether the module is a WASI command.
     pub fn is_command(&self) -> bool {
         matches!(&self.entrypoints[..], [only] if only.name == COMMAND)
+    }
+
+    /// Whether its code imports this function of WASI.
+    pub fn imports(&self, function: &str) -> bool {
+        self.wasi_imports.contains(function)
     }
 
     /// The spec that calls the entrypoint `name` of `module`, for a parent that may grant `grantable`.

@@ -3,6 +3,7 @@
 use std::{ops::Range, time::Duration};
 
 use bytes::Bytes;
+use kiln_types::Handle;
 
 use crate::Halt;
 
@@ -67,6 +68,9 @@ pub trait WasiHost: Send {
     /// The length of `blob`.
     fn length(&mut self, blob: ObjectId) -> Result<u64, Halt>;
 
+    /// The handle of `blob`. The task then depends on all its bytes.
+    fn handle(&mut self, blob: ObjectId) -> Result<Handle, Halt>;
+
     /// The bytes in `range`, which is at most 1 MiB long, cut off at the blob's end.
     fn read(
         &mut self,
@@ -98,6 +102,9 @@ pub trait WasiHost: Send {
 
     /// Adds a line of standard output or standard error to the task's log.
     fn log(&mut self, line: String) -> impl Future<Output = Result<(), Halt>> + Send;
+
+    /// Fills `buffer`, which is at most 1 MiB long, with the next of the attempt's random bytes.
+    fn random(&mut self, buffer: &mut [u8]);
 
     /// Reads a clock. Called only if the process was given real clocks.
     fn now(&mut self, clock: ClockKind) -> Duration;

@@ -13,13 +13,10 @@ use std::{
 
 use anyhow::{Context as _, Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
-use kiln_client::{Blob, Client, JobRequest, Joined, Tree};
+use kiln_client::{Blob, Client, Error, JobRequest, Joined, Tree};
 use kiln_store::{Original, Originals};
 use kiln_types::{Handle, MAX_ENTRYPOINT_BYTES, Object, ObjectKind, TaskId};
-use rustix::{
-    event::{PollFd, PollFlags, Timespec, poll},
-    fs::{FileType, fstat},
-};
+use rustix::fs::{FileType, fstat, makedev};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
@@ -51,11 +48,24 @@ pub struct ExecArgs {
     /// The program's own name, argv[0]. Default: the name of its file.
     #[arg(long, value_name = "NAME")]
     argv0: Option<String>,
+    /// Which times the program sees on the files that are mounted from this machine.
+    #[arg(long, value_enum, default_value_t = Times::Auto)]
+    times: Times,
     #[command(flatten)]
     options: JobArgs,
     /// A .wasm file or the handle of a stored one, followed by the program's arguments.
     #[arg(required = true, trailing_var_arg = true, value_name = "TOOL [ARG]")]
     command: Vec<String>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+enum Times {
+    /// As `content`, but a program that seems to compare them runs again as `real`.
+    Auto,
+    /// Their real times. A result is reused only while those that it asked for are the same.
+    Real,
+    /// Times that derive from their paths and bytes, and whose order means nothing.
+    Content,
 }
 
 #[derive(Serialize)]
@@ -74,6 +84,8 @@ struct CommandResult {
     stderr: Blob,
     files: Tree,
     moves: Option<Blob>,
+    #[serde(default)]
+    compares_times: bool,
 }
 
 pub async fn exec(context: &Context, args: ExecArgs) -> Result<ExitCode> {
@@ -94,28 +106,45 @@ async fn run_and_deliver(context: &Context, args: ExecArgs) -> Result<ExitCode> 
     let (tool, mounts) = tokio::try_join!(stored(&client, tool), mounts)?;
     ensure!(tool.handle.kind == ObjectKind::Blob, "the program must be a .wasm file, not a folder");
 
-    // Standard input may be a terminal, or a pipe that nobody will ever close. So if it has no data
-    // yet, the program first runs without it. It is run again with the input only if it tries to
-    // read it. A key must find the same job each time, however fast a pipe happens to fill.
-    let mut stdin = None;
-    let was_ready = is_stdin_ready() && !(args.options.has_key() && is_stdin_a_pipe());
-    let mut is_wanted = was_ready;
+    // Standard input may never end, or be meant for the next command, and real times would keep
+    // other checkouts from reusing the result. So the program gets each only once it has shown
+    // that it needs it.
+    let (mut stdin, mut times) = (None, None);
+    // A key must find the same jobs whatever kind of file the input is.
+    if is_stdin_null() && !args.options.has_key() {
+        stdin = Some(Blob::try_from(upload_stdin(&client).await?.object)?);
+    }
+    if args.times == Times::Real {
+        times = Some(real_times(&client, &args).await?);
+    }
+    let may_add_times = args.times == Times::Auto && !args.originals().is_empty();
+    let mut key_suffix = String::new();
     let (task, joined, code, output) = loop {
-        if is_wanted {
-            stdin = Some(Blob::try_from(upload_stdin(&client).await?.object)?);
-        }
-        let job = JobRequest::new(tool.handle, &name, &(words, &env, &stdin, &mounts, !is_wanted))?;
-        let mut job = args.options.clone().apply(job);
+        let withholds = stdin.is_none();
+        let job = match &times {
+            None => JobRequest::new(tool.handle, &name, &(words, &env, &stdin, &mounts, withholds)),
+            Some(times) => JobRequest::new(
+                tool.handle,
+                &name,
+                &(words, &env, &stdin, &mounts, withholds, times),
+            ),
+        };
+        let mut job = args.options.clone().apply(job?);
         job.overrides.cache = Some(job.reuse);
-        if is_wanted != was_ready {
-            job.key += "-with-input";
-        }
+        job.key += &key_suffix;
         let (task, joined) = run(&client, &job).await?;
         let output: CommandResult = joined.value()?;
         match output.code {
+            None if stdin.is_some() => bail!("it gave no exit code"),
+            None => {
+                stdin = Some(Blob::try_from(upload_stdin(&client).await?.object)?);
+                key_suffix += "-with-input";
+            }
+            Some(_) if output.compares_times && may_add_times && times.is_none() => {
+                times = Some(real_times(&client, &args).await?);
+                key_suffix += "-with-times";
+            }
             Some(code) => break (task, joined, code, output),
-            None if is_wanted => bail!("it gave no exit code"),
-            None => is_wanted = true,
         }
     };
     deliver(context, &client, &output, &args).await?;
@@ -223,16 +252,20 @@ async fn stored(client: &Client, source: &str) -> Result<Object> {
     }
 }
 
-/// Whether standard input has bytes to give, or has ended.
-fn is_stdin_ready() -> bool {
-    let stdin = io::stdin();
-    let mut wanted = [PollFd::new(&stdin, PollFlags::IN)];
-    !stdin.is_terminal() && poll(&mut wanted, Some(&Timespec::default())) == Ok(1)
+fn is_stdin_null() -> bool {
+    let is_device = |mode| FileType::from_raw_mode(mode) == FileType::CharacterDevice;
+    fstat(io::stdin()).is_ok_and(|it| is_device(it.st_mode) && it.st_rdev == makedev(1, 3))
 }
 
-fn is_stdin_a_pipe() -> bool {
-    let kind = fstat(io::stdin()).map(|it| FileType::from_raw_mode(it.st_mode));
-    matches!(kind, Ok(FileType::Fifo | FileType::Socket))
+/// Stores the times of all that is mounted from this machine.
+async fn real_times(client: &Client, args: &ExecArgs) -> Result<Tree> {
+    let mount = |(source, guest_path): (&str, &str)| {
+        let local = source.parse::<Handle>().is_err().then(|| client.local_path(source.as_ref()));
+        Some((from_root(guest_path)?, local))
+    };
+    let mounts = args.dirs.iter().map(|dir| source_and_guest_path(dir)).filter_map(mount);
+    let table = client.store().labelled("files' times").put_times(mounts.collect()).await;
+    Ok(table.map_err(Error::from).context("cannot store the files' times")?.object.try_into()?)
 }
 
 async fn run(client: &Client, job: &JobRequest) -> Result<(TaskId, Joined)> {

@@ -2,7 +2,7 @@
 
 use std::{
     fs,
-    io::Write,
+    io::{Seek, Write},
     os::unix::fs::symlink,
     process::Stdio,
     sync::LazyLock,
@@ -99,13 +99,98 @@ fn a_command_is_reused_until_something_that_it_read_or_failed_to_find_changes() 
 }
 
 #[test]
+fn exec_leaves_input_that_the_program_does_not_read_and_a_key_takes_a_file_for_a_pipe() {
+    let cluster = Cluster::start_with("--nodes 1");
+    let mut list = fs::File::open(cluster.write("list", "text")).unwrap();
+    let run = |step, input: Stdio| {
+        let mut exec = cluster.command(&["exec", "--key", step, &TOOL, step]);
+        exec.stdin(input).output().unwrap().stdout
+    };
+    let mut unkeyed = cluster.command(&["exec", &TOOL, "name"]);
+    assert!(unkeyed.stdin(list.try_clone().unwrap()).output().unwrap().status.success());
+    assert_eq!(list.stream_position().unwrap(), 0);
+
+    assert_eq!(run("copy-input", list.into()), b"text");
+    let (input, mut producer) = std::io::pipe().unwrap();
+    producer.write_all(b"text").unwrap();
+    drop(producer);
+    assert_eq!(run("copy-input", input.into()), b"text");
+}
+
+/// Whether the command was reused, and what it printed.
+fn reused_and_printed(cluster: &Cluster, flags: &[&str], steps: &[&str]) -> (bool, String) {
+    let mut running = exec(cluster, &[&["--json"], flags].concat(), steps);
+    let report: Value = serde_json::from_str(&running.finish().1).unwrap();
+    (report["reused"] == true, String::from_utf8(cluster.get(&report["stdout"])).unwrap())
+}
+
+#[test]
+fn a_time_follows_a_files_bytes_unless_the_program_compares_it_or_real_times_are_asked_for() {
+    let cluster = Cluster::start_with("--nodes 1");
+    let write = |name: &str, text, time_s| {
+        let file = fs::File::open(cluster.write(&format!("src/{name}"), text)).unwrap();
+        file.set_modified(UNIX_EPOCH + Duration::from_secs(time_s)).unwrap();
+    };
+    let run = |flags: &[&str], steps: &[&str]| reused_and_printed(&cluster, flags, steps);
+    write("a", "3", 100);
+    write("b", "3", 200);
+    let compile = ["cat /src/a", "time /src/b"];
+    let (_, first) = run(&[], &compile);
+    assert_eq!(run(&[], &["newer /src/a /src/b"]).1, "false\n");
+    write("a", "3", 300);
+    assert_eq!(run(&[], &["newer /src/a /src/b"]).1, "true\n");
+    assert_eq!(run(&[], &compile), (true, first.clone()));
+    write("b", "5", 200);
+    assert_ne!(run(&[], &compile).1, first);
+    let steps = ["time /src/b", "write /src/c x", "newer /src/c /src/a"];
+    let (_, real) = run(&["--times", "real"], &steps);
+    assert!(real.contains("200") && real.ends_with("true\n"), "{real}");
+}
+
+#[test]
+fn a_failure_is_reused_only_if_the_program_never_read_the_clock() {
+    let cluster = Cluster::start_with("--nodes 1");
+    cluster.write("src/a", "text");
+    for (steps, is_reused) in
+        [(["name", "exit 7"], true), (["day", "exit 7"], false), (["day", "exit 0"], true)]
+    {
+        let runs = [(); 2].map(|()| reused_and_printed(&cluster, &[], &steps).0);
+        assert_eq!(runs, [false, is_reused], "{steps:?}");
+    }
+}
+
+#[test]
+fn a_cached_task_draws_its_own_ids_for_each_input_and_its_maps_cost_it_no_reuse() {
+    let cluster = Cluster::start_with("--nodes 1");
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let client = runtime.block_on(cluster.client());
+    let draw = |text, wants_id, flags: &[&str]| {
+        cluster.write("src/a", text);
+        let call = ["run", &*TASKS, "draw", &cluster.path("src"), wants_id];
+        let report = cluster.kiln(&[&call, flags].concat()).ok();
+        runtime.block_on(await_records(&client));
+        (report["result"][0].clone(), report["result"][1].clone())
+    };
+    let [one, two, again] = ["one", "two", "one"].map(|text| draw(text, "true", &[]));
+    assert!(one == again && one.0 == two.0 && one.1 != two.1, "{one:?} {two:?} {again:?}");
+    let fresh = [(); 2].map(|()| draw("one", "true", &["--no-cache"]));
+    assert!(fresh[0].0 != fresh[1].0 && fresh[0].1 != fresh[1].1, "{fresh:?}");
+
+    draw("one", "false", &[]);
+    cluster.write("src/a", "two");
+    let report = cluster.kiln(&["run", &*TASKS, "draw", &cluster.path("src"), "false"]).ok();
+    assert_eq!(report["tasks_reused"], 1, "{report}");
+}
+
+#[test]
 fn a_task_runs_many_commands_and_gets_the_same_results_when_a_node_is_killed() {
     let cluster = Cluster::start_with("--nodes 4 --slots 2");
     cluster.write("src/a", "text");
-    let run_all = |scripts: Value| {
+    let run_on = |cluster: &Cluster, scripts: Value| {
         let call = [&*TASKS, "run_all", &TOOL, &cluster.path("src"), &scripts.to_string()];
-        cluster.kiln(&[&["run", "--no-fetch", "--no-cache"], &call[..]].concat())
+        cluster.kiln(&[&["run", "--no-fetch"], &call[..]].concat())
     };
+    let run_all = |scripts| run_on(&cluster, scripts);
     let surroundings =
         run_all(json!([["name", "env", "copy-input", "cat /etc/input", "day"]])).ok();
     assert_eq!(surroundings["result"][0][0], "tool\n[(\"KEY\", \"value\")]\ninputinput\n10957\n");
@@ -122,7 +207,10 @@ fn a_task_runs_many_commands_and_gets_the_same_results_when_a_node_is_killed() {
         ])
     };
     let scripts = || Value::from_iter((0..64).map(script));
-    let (calm, troubled) = (run_all(scripts()).ok(), run_all(scripts()));
+    // `--no-cache` would give other random numbers, so the calm run has a cluster of its own.
+    let other = Cluster::start_with("--nodes 1 --slots 8");
+    other.write("src/a", "text");
+    let (calm, troubled) = (run_on(&other, scripts()).ok(), run_all(scripts()));
     let mut busiest = String::new();
     wait_until("a node is running commands", || {
         let node = cluster.status().nodes.into_iter().max_by_key(|node| node.running).unwrap();

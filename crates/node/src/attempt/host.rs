@@ -202,6 +202,10 @@ impl kiln_sandbox::Host for AttemptHost {
         self.attempt.taint();
     }
 
+    fn job_reuses(&self) -> bool {
+        self.attempt.job_reuses()
+    }
+
     fn is_recording(&self) -> bool {
         self.spawns.observer.is_recording()
     }

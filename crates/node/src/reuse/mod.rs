@@ -1,12 +1,15 @@
 //! Keeps the results of cached tasks in the key-value store, and finds them for later tasks.
 
 mod directory;
+mod entry;
 mod why;
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use futures::{StreamExt, future::join_all, stream};
 use kiln_kv::{Key, Kv, KvEntry, Lookup};
+use kiln_sandbox::UserKey;
+use kiln_scheduler::user_id;
 use kiln_shard::{AcceptedResult, LOOKUP_BYTES, ResultStore, ReuseRequest, StoredResult};
 use kiln_store::{Durability, Lender, Store};
 use kiln_types::{
@@ -14,8 +17,9 @@ use kiln_types::{
 };
 use tokio::{runtime, time::timeout};
 
+use self::entry::{Entry, outlives_its_rules};
 pub(crate) use self::{directory::ReplicaDirectory, why::Explainer};
-use crate::{kv_values::encode, observation::Observations};
+use crate::{attempt::NodeContext, modules::ModuleLoader, observation::Observations};
 
 const MAKE_OUTPUTS_WITHIN: Duration = Duration::from_secs(2);
 const SEARCHES_AT_ONCE: usize = 16;
@@ -26,6 +30,7 @@ pub(crate) struct ReusableResults {
     kv: Kv,
     store: Store,
     observations: Arc<Observations>,
+    modules: ModuleLoader,
     bulk: runtime::Handle,
 }
 
@@ -79,13 +84,15 @@ impl ResultStore for ReusableResults {
 }
 
 impl ReusableResults {
-    pub(crate) fn new(
-        kv: Kv,
-        store: Store,
-        observations: Arc<Observations>,
-        bulk: runtime::Handle,
-    ) -> Self {
-        Self { kv, store, observations, bulk }
+    pub(crate) fn new(node: &NodeContext) -> Self {
+        let (kv, store, bulk) = (node.kv.clone(), node.store.clone(), node.bulk.clone());
+        Self {
+            kv,
+            store,
+            observations: node.observations.clone(),
+            modules: node.modules.clone(),
+            bulk,
+        }
     }
 
     async fn find_usable(&self, user: &str, wanted: &[ReuseRequest]) -> Vec<StoredResult> {
@@ -113,10 +120,27 @@ impl ReusableResults {
     ) -> Vec<StoredResult> {
         let keys = Vec::from_iter(candidates.iter().map(|it| result_key(it.key)));
         let lookups = self.kv.get(user, &keys, LOOKUP_BYTES).await;
-        let found = candidates.iter().zip(lookups).map(|(it, lookup)| it.accept(decode(lookup)));
-        let mut stored = Vec::from_iter(found);
+        let mut stored = Vec::with_capacity(candidates.len());
+        for ((candidate, lookup), spec) in candidates.iter().zip(lookups).zip(specs) {
+            stored.push(candidate.accept(self.decode(user, lookup, spec).await));
+        }
         self.adopt(user, &mut stored, specs).await;
         stored
+    }
+
+    async fn decode(&self, user: &str, lookup: Lookup, spec: &Spec) -> StoredResult {
+        let entry = match lookup {
+            Lookup::Found(values) => values.first().and_then(|value| Entry::decode(value)),
+            Lookup::Missing => None,
+            Lookup::Deferred => return StoredResult::Deferred,
+        };
+        let Some(Entry { result, has_current_rules }) = entry else { return StoredResult::Miss };
+        let manifest = || self.modules.manifest(UserKey(user_id(user)), &spec.module);
+        if has_current_rules || manifest().await.is_ok_and(|it| outlives_its_rules(spec, &it)) {
+            StoredResult::Hit(result)
+        } else {
+            StoredResult::Miss
+        }
     }
 
     /// Returns the indices of the misses that have a second key to try, and those keys. A child has
@@ -214,19 +238,8 @@ fn result_key(spec: SpecHash) -> Key {
 }
 
 fn entry(spec: SpecHash, result: &Payload) -> KvEntry {
-    let value = encode(result).into();
+    let value = Entry::encode(result).into();
     KvEntry { key: result_key(spec), id: 0, value }
-}
-
-fn decode(lookup: Lookup) -> StoredResult {
-    match lookup {
-        Lookup::Found(values) => {
-            let result = values.first().and_then(|value| postcard::from_bytes(value).ok());
-            result.map_or(StoredResult::Miss, StoredResult::Hit)
-        }
-        Lookup::Missing => StoredResult::Miss,
-        Lookup::Deferred => StoredResult::Deferred,
-    }
 }
 
 #[test]

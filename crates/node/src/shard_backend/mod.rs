@@ -154,8 +154,7 @@ impl ShardBackend {
         let NodeContext { modules, store, kv, observations, profiles, bulk, .. } = context;
         let explainer =
             Explainer::new(kv.clone(), observations.clone(), modules.clone(), bulk.clone());
-        let results =
-            ReusableResults::new(kv.clone(), store.clone(), observations.clone(), bulk.clone());
+        let results = ReusableResults::new(context);
         let (modules, store, profiles) = (modules.clone(), store.clone(), profiles.clone());
         let segments = SegmentStore { store: store.clone(), bulk: bulk.clone() };
         Self {

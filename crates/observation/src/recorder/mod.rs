@@ -217,6 +217,8 @@ impl Recorder {
     pub fn observe_range(&mut self, blob: ObjectId, range: Range<u64>, pieces: &[Bytes]) {
         if self.row(blob).needs_detail() {
             self.note_range(blob, range, pieces);
+        } else if self.row(blob).is_recorded && self.row(blob).parent.is_some() {
+            self.note_whole_read(blob);
         }
     }
 

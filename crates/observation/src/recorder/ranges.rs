@@ -31,7 +31,7 @@ impl Recorder {
         }
         let len_bytes = self.row(blob).object().map_or(0, |object| object.handle.len_bytes);
         if range == (0..len_bytes) {
-            self.first_read.get_or_insert(FirstRead { blob, range, digest: Digest::default() });
+            self.note_whole_read(blob);
             return self.observe_whole(blob);
         }
         let runs = &mut self.runs.0;
@@ -48,6 +48,14 @@ impl Recorder {
         self.first_read.get_or_insert_with(|| FirstRead { blob, range, digest: digest() });
         runs.push(run);
         self.close_runs(MAX_OPEN_RUNS);
+    }
+
+    /// A file that is observed whole, as for its time, still serves as the first read.
+    pub(super) fn note_whole_read(&mut self, blob: ObjectId) {
+        let range = 0..self.row(blob).object().map_or(0, |object| object.handle.len_bytes);
+        if !range.is_empty() {
+            self.first_read.get_or_insert(FirstRead { blob, range, digest: Digest::default() });
+        }
     }
 
     /// Closes the oldest runs of reads, until at most `kept_count` are open.

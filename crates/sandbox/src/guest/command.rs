@@ -19,6 +19,9 @@ use crate::{line_table::LineTable, text::shorten};
 const CRASH_CODE: u32 = 134;
 /// How much of standard error a failure quotes.
 const QUOTED_BYTES: usize = 2048;
+/// Go's scheduler cannot do without any of these, however the program is linked or stripped. The C
+/// library takes a mount's name in either form, so it does no harm that other programs match.
+const GO_IMPORTS: [&str; 4] = ["clock_time_get", "poll_oneoff", "random_get", "sched_yield"];
 
 #[derive(Deserialize)]
 struct CommandArgs {
@@ -28,6 +31,8 @@ struct CommandArgs {
     mounts: Vec<(String, HandleIndex)>,
     #[serde(default)]
     withholds_stdin: bool,
+    #[serde(default)]
+    times: Option<HandleIndex>,
 }
 
 #[derive(Serialize)]
@@ -39,6 +44,8 @@ struct CommandResult {
     files: HandleIndex,
     #[serde(skip_serializing_if = "Option::is_none")]
     moves: Option<HandleIndex>,
+    /// Whether a client that has the files' real times should run it again with them.
+    compares_times: bool,
 }
 
 /// An index into a payload's objects.
@@ -111,6 +118,10 @@ pub(super) async fn run(
             _ => return Err(guest.quoting_stderr(error).await),
         },
     };
+    // A failure that may have come of a deadline is not reused, or it would never pass again.
+    if code.is_some_and(|code| code != 0) && guest.wasi.has_seen_time {
+        guest.host.taint();
+    }
     guest.checkpoint.pass().await?;
     let process = guest.take_process().await?;
     let result = guest.command_result(*process, code, crash).await?;
@@ -135,7 +146,7 @@ impl Guest {
         let invalid = |why: &dyn std::fmt::Display| {
             misuse(shorten(format!("the arguments are not those of a command: {why}")))
         };
-        let CommandArgs { mut args, env, stdin, mounts, withholds_stdin } =
+        let CommandArgs { mut args, env, stdin, mounts, withholds_stdin, times } =
             rmp_serde::from_slice(&spec.args.value).map_err(|error| invalid(&error))?;
         args.insert(0, spec.entrypoint.clone());
         if args.iter().chain(&env).any(|string| string.contains('\0')) {
@@ -162,13 +173,27 @@ impl Guest {
             None if withholds_stdin => Stdin::Withheld,
             None => Stdin::Empty,
         };
+        let times = match times.map(item).transpose()? {
+            Some(HostItem::Folder(table)) => Some(table),
+            Some(_) => return Err(invalid(&"the table of times is a blob")),
+            None => None,
+        };
+        let may_be_go = GO_IMPORTS.iter().all(|name| self.manifest.imports(name));
         let mounts = mounts.into_iter().map(|(path, handle): (String, _)| {
             let item = item(handle)?;
-            let is_renamed = self.manifest.is_go && matches!(item, HostItem::Folder(_));
+            let is_renamed = may_be_go && matches!(item, HostItem::Folder(_));
             Ok((if is_renamed { mount_name_for_go(path) } else { path }, item))
         });
         let mounts = mounts.collect::<Result<_, Failure>>()?;
-        Ok(ProcessSetup { args, env, stdin, mounts, prints_to_log: false, ..self.task_setup() })
+        Ok(ProcessSetup {
+            args,
+            env,
+            stdin,
+            mounts,
+            times,
+            prints_to_log: false,
+            ..self.task_setup()
+        })
     }
 
     async fn command_result(
@@ -190,7 +215,9 @@ impl Guest {
         let stderr = HandleIndex::Blob(1);
         let files = HandleIndex::Tree(2);
         let moves = made.moves.map(|_| HandleIndex::Blob(3));
-        let value = rmp_serde::to_vec_named(&CommandResult { code, stdout, stderr, files, moves })?;
+        let compares_times = made.compares_times;
+        let result = CommandResult { code, stdout, stderr, files, moves, compares_times };
+        let value = rmp_serde::to_vec_named(&result)?;
         Ok(wit::Sent { value, objects, tasks: Vec::new() })
     }
 

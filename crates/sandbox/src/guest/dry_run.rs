@@ -116,6 +116,10 @@ impl Host for DryHost {
         Duration::ZERO
     }
 
+    fn job_reuses(&self) -> bool {
+        true
+    }
+
     fn is_recording(&self) -> bool {
         false
     }

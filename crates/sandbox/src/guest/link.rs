@@ -82,6 +82,7 @@ fn define(linker: &mut LinkerInstance<Guest>) -> Result<()> {
         Some(Clock) => processor_ns() -> reply;
         Some(Clock) => sleep(duration_ns: u64) waits;
         None => forbid_reuse();
+        None => seed_hash_tables();
         None => panic(message: String);
     }
     files::link(linker)

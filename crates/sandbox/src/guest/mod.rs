@@ -20,6 +20,7 @@ mod link;
 mod memory;
 mod module;
 mod objects;
+mod random;
 mod run;
 mod stack;
 mod store;
@@ -80,6 +81,7 @@ struct Guest {
     /// How many of the names that it has looked up did not exist.
     missed_count: u32,
     logged_bytes: u64,
+    randomness: random::Randomness,
     wasi: wasi::Wasi,
     written_bytes: u64,
 }

@@ -141,6 +141,7 @@ impl GuestRun {
             published: Default::default(),
             missed_count: 0,
             logged_bytes: 0,
+            randomness: Default::default(),
             wasi: Default::default(),
             written_bytes: 0,
         }

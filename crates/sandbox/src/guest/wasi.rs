@@ -7,7 +7,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use kiln_types::{Cap, Failure, FailureKind, Stopped};
+use kiln_types::{Cap, Failure, FailureKind, Handle, Stopped};
 use kiln_wasi::{
     ClockKind, Halt, HostEntry, HostItem, MAX_PARAMS, ObjectId, Process, ProcessSetup,
 };
@@ -30,6 +30,8 @@ pub(super) struct Wasi {
     /// A command's exported memory.
     pub(super) memory: Option<wasmtime::Memory>,
     has_dropped_output: bool,
+    /// Whether it has read a real clock.
+    pub(super) has_seen_time: bool,
 }
 
 /// The guest exited with this code. There is no code if it tried to read input that was withheld.
@@ -64,21 +66,8 @@ impl Guest {
             args: vec![self.spec.entrypoint.clone()],
             prints_to_log: true,
             has_real_clocks: self.spec.caps.allows(Cap::Clock),
-            seed: self.seed(),
             ..ProcessSetup::default()
         }
-    }
-
-    /// The seed of the guest's random bytes. Every attempt at a task gets the same one, so a
-    /// restarted parent spawns the same children. A cached task is seeded from its identity,
-    /// because the tasks that share its result differ in their ids and their object arguments.
-    fn seed(&self) -> [u8; 32] {
-        let source = if self.spec.options.cache {
-            postcard::to_stdvec(&self.spec.identity())
-        } else {
-            postcard::to_stdvec(&self.host.task())
-        };
-        blake3::derive_key("kiln 2027-01 random", &source.expect("plain data always encodes"))
     }
 }
 
@@ -94,6 +83,10 @@ impl kiln_wasi::WasiHost for Guest {
 
     fn length(&mut self, blob: ObjectId) -> Result<u64, Halt> {
         self.observe_length(blob.0, u64::MAX).map_err(error_to_halt)
+    }
+
+    fn handle(&mut self, blob: ObjectId) -> Result<Handle, Halt> {
+        Ok(self.handles.observe_whole(blob.0)?.handle)
     }
 
     async fn read(&mut self, blob: ObjectId, range: Range<u64>) -> Result<Vec<Bytes>, Halt> {
@@ -143,7 +136,12 @@ impl kiln_wasi::WasiHost for Guest {
         Ok(())
     }
 
+    fn random(&mut self, buffer: &mut [u8]) {
+        self.draw(buffer);
+    }
+
     fn now(&mut self, clock: ClockKind) -> Duration {
+        self.wasi.has_seen_time = true;
         match clock {
             ClockKind::Wall => SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default(),
             ClockKind::Monotonic => self.checkpoint.since_start(),

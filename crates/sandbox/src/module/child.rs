@@ -45,6 +45,8 @@ pub(super) enum CompilerRequest {
     Compile {
         path: PathBuf,
         canonical_nans: bool,
+        /// Whether to read the debug information, if it has any.
+        with_lines: bool,
     },
     /// Inspects only after making sure that the machine would give the child this much memory.
     InspectWithMemory(u64),
@@ -61,8 +63,9 @@ impl CompilerRequest {
     pub(super) fn to_args(&self) -> Vec<OsString> {
         match self {
             Self::Inspect => vec!["inspect".into()],
-            Self::Compile { path, canonical_nans } => {
-                vec!["compile".into(), path.into(), canonical_nans.to_string().into()]
+            Self::Compile { path, canonical_nans, with_lines } => {
+                let [nans, lines] = [canonical_nans, with_lines].map(|it| it.to_string().into());
+                vec!["compile".into(), path.into(), nans, lines]
             }
             Self::InspectWithMemory(bytes) => vec!["inspect".into(), bytes.to_string().into()],
         }
@@ -75,13 +78,21 @@ impl CompilerRequest {
                 let bytes = bytes.to_string_lossy().parse().map_err(io::Error::other)?;
                 Ok(Self::InspectWithMemory(bytes))
             }
-            [verb, path, nans] if verb == "compile" => {
-                Ok(Self::Compile { path: path.into(), canonical_nans: nans == "true" })
-            }
-            _ => {
-                Err(io::Error::other("expected `inspect [BYTES]` or `compile FILE CANONICAL_NANS`"))
-            }
+            [verb, path, nans, lines] if verb == "compile" => Ok(Self::Compile {
+                path: path.into(),
+                canonical_nans: nans == "true",
+                with_lines: lines == "true",
+            }),
+            _ => Err(io::Error::other("expected `inspect [BYTES]` or `compile FILE NANS LINES`")),
         }
+    }
+
+    /// The same request without the debug information, unless it has left that out already.
+    pub(super) fn without_lines(&self) -> Option<Self> {
+        let &Self::Compile { ref path, canonical_nans, with_lines: true } = self else {
+            return None;
+        };
+        Some(Self::Compile { path: path.clone(), canonical_nans, with_lines: false })
     }
 
     /// The limits for this request. They grow with the module's size, so that a small module cannot
@@ -98,9 +109,12 @@ impl CompilerRequest {
     /// Carries the request out. The outer error is this machine's fault, and the inner one is the
     /// module's.
     pub(super) fn serve(&self, wasm: &[u8]) -> io::Result<CompilerReply> {
-        let Self::Compile { path, canonical_nans } = self else { return Ok(inspect(wasm)) };
-        let engine = engine::for_compiling(*canonical_nans, has_debug_information(wasm));
-        match compile(&engine.map_err(io::Error::other)?, wasm) {
+        let Self::Compile { path, canonical_nans, with_lines } = self else {
+            return Ok(inspect(wasm));
+        };
+        let with_lines = *with_lines && has_debug_information(wasm);
+        let engine = engine::for_compiling(*canonical_nans, with_lines);
+        match compile(&engine.map_err(io::Error::other)?, wasm, with_lines) {
             Ok(compiled) if compiled.code.len() as u64 > MAX_CODE_BYTES => {
                 Ok(Err(bad_module(format!("its code is over {} MiB", MAX_CODE_BYTES >> 20))))
             }

@@ -23,14 +23,14 @@ pub(super) struct Compiled {
 }
 
 /// Checks `wasm` in every way that a node will rely on, and compiles it.
-pub(super) fn compile(engine: &Engine, wasm: &[u8]) -> Result<Compiled, Refusal> {
+pub(super) fn compile(engine: &Engine, wasm: &[u8], with_lines: bool) -> Result<Compiled, Refusal> {
     let manifest = inspect(wasm)?;
     let rewritten = rewrite(wasm).map_err(bad_module)?;
     let (code, lines) = thread::scope(|scope| {
-        let lines = thread::Builder::new().spawn_scoped(scope, || line_table(wasm, &rewritten));
+        let read_lines = || line_table(wasm, &rewritten);
+        let lines = with_lines.then(|| thread::Builder::new().spawn_scoped(scope, read_lines));
         let code = Code::compile(engine, &rewritten);
-        // If reading the debug information panics, the module runs without lines.
-        (code, lines.ok().and_then(|thread| thread.join().ok()).unwrap_or_default())
+        (code, lines.and_then(|thread| thread.ok()?.join().ok()).unwrap_or_default())
     });
     let code = code.map_err(bad_module)?;
     code.link().map_err(bad_module)?;

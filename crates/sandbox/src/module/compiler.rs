@@ -58,7 +58,12 @@ impl Compiler {
         wasm: &[u8],
         mut while_waiting: impl FnMut(),
     ) -> io::Result<CompilerReply> {
-        match self.run_once(request, wasm, &mut while_waiting) {
+        let mut ran = self.run_once(request, wasm, &mut while_waiting);
+        // Reading the debug information may be what crashed it, and a module can run without that.
+        if let (Ok(None), Some(plainer)) = (&ran, request.without_lines()) {
+            ran = self.run_once(&plainer, wasm, &mut while_waiting);
+        }
+        match ran {
             Ok(Some(verdict)) => return Ok(verdict),
             Ok(None) => {}
             Err(error) => return self.check(request).and(Err(died(error))),

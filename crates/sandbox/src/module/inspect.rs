@@ -1,8 +1,9 @@
 //! Decides, without compiling it, whether a module can run here, and if not says why.
 
-use std::sync::LazyLock;
+use std::{collections::BTreeSet, sync::LazyLock};
 
 use kiln_types::{Manifest, Refusal};
+use kiln_wasi::{FUNCTIONS, MODULE};
 use wasmparser::{
     CanonicalFunction::{Lift, Lower},
     Parser, Payload, Validator,
@@ -41,9 +42,10 @@ pub(crate) fn inspect(wasm: &[u8]) -> Result<Manifest, Refusal> {
     let summary = ModuleSummary::of(wasm).map_err(malformed)?;
     summary.check()?;
     let instance_bytes = instance_bytes(wasm).map_err(malformed)?;
+    let wasi_imports = summary.wasi_imports.iter().map(|&name| name.into()).collect();
     if Parser::is_core_wasm(wasm) {
         command::check_types(types.as_ref())?;
-        return Ok(Manifest { instance_bytes, is_go: summary.is_go, ..Manifest::of_command() });
+        return Ok(Manifest { instance_bytes, wasi_imports, ..Manifest::of_command() });
     }
     let (resolve, world) = &*WORLD;
     wit_component::targets(resolve, *world, wasm).map_err(|error| {
@@ -53,7 +55,8 @@ pub(crate) fn inspect(wasm: &[u8]) -> Result<Manifest, Refusal> {
         let cause: Vec<_> = cause.lines().skip(1).collect();
         bad_module(format!("it does not fit {HOST_INTERFACE}: {}; {REBUILD}", cause.join(": ")))
     })?;
-    Ok(Manifest { instance_bytes, ..manifest::parse(&summary.entrypoints, embedded::list(wasm)?)? })
+    let declared = manifest::parse(&summary.entrypoints, embedded::list(wasm)?)?;
+    Ok(Manifest { instance_bytes, wasi_imports, ..declared })
 }
 
 pub(super) fn check_size(size_bytes: u64) -> Result<(), Refusal> {
@@ -72,7 +75,7 @@ struct ModuleSummary<'a> {
     table_lens: Vec<u64>,
     entrypoints: Vec<u8>,
     has_built_ins: bool,
-    is_go: bool,
+    wasi_imports: BTreeSet<&'a str>,
 }
 
 impl<'a> ModuleSummary<'a> {
@@ -106,11 +109,12 @@ impl<'a> ModuleSummary<'a> {
                         summary.table_lens.push(table?.ty.initial);
                     }
                 }
-                // Custom sections can be stripped, but Go's runtime needs its functions' names.
-                Payload::DataSection(segments) => {
-                    for segment in segments {
-                        let name = b"runtime.goexit";
-                        summary.is_go |= segment?.data.windows(name.len()).any(|it| it == name);
+                Payload::ImportSection(imports) => {
+                    for import in imports.into_imports() {
+                        let wasmparser::Import { module, name, .. } = import?;
+                        if module == MODULE && FUNCTIONS.iter().any(|known| known.name == name) {
+                            summary.wasi_imports.insert(name);
+                        }
                     }
                 }
                 Payload::CustomSection(section) if section.name() == manifest::SECTION => {

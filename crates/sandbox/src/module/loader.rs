@@ -159,7 +159,7 @@ impl Loader {
                 Err(error) => return Err(error.into()),
             }
             let path = std::path::absolute(draft.path())?;
-            compiler.check(&CompilerRequest::Compile { path, canonical_nans })
+            compiler.check(&CompilerRequest::Compile { path, canonical_nans, with_lines: true })
         })
         .await
     }

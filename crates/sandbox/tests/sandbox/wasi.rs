@@ -155,14 +155,15 @@ async fn a_command_that_only_calls_wasi_can_be_stopped() {
 }
 
 #[tokio::test]
-async fn randomness_repeats_for_one_task_and_for_cached_tasks_of_one_identity() {
+async fn randomness_repeats_for_one_task_and_for_cached_tasks_with_equal_arguments() {
     let farm = Farm::new();
     let draw = async |host: std::sync::Arc<crate::fake::FakeHost>, cache, text| {
         let mut spec = command(&farm, &["random"], text).await;
         spec.options.cache = cache;
         object(host.run(spec).await.unwrap())
     };
-    assert_eq!(draw(farm.host(), true, "one").await, draw(farm.host(), true, "two").await);
+    assert_eq!(draw(farm.host(), true, "one").await, draw(farm.host(), true, "one").await);
+    assert_ne!(draw(farm.host(), true, "one").await, draw(farm.host(), true, "two").await);
     assert_ne!(draw(farm.host(), false, "one").await, draw(farm.host(), false, "one").await);
     let attempt = || crate::fake::FakeHost::new(farm.clone(), kiln_types::JobId([1; 16]).root());
     assert_eq!(draw(attempt(), false, "one").await, draw(attempt(), false, "one").await);
@@ -328,10 +329,17 @@ async fn the_node_counts_a_native_stack_at_its_deepest_and_only_for_the_guest_th
 }
 
 #[tokio::test]
-async fn only_a_go_programs_mounts_are_named_with_a_final_slash() {
+async fn a_program_with_the_imports_of_gos_runtime_has_its_mounts_named_with_a_final_slash() {
     let farm = Farm::new();
-    let (go, other) = ("runtime.goexit", "other");
-    for (data, path, descriptor, name) in [
+    let other = r#"
+        (import "wasi_snapshot_preview1" "random_get" (func (param i32 i32) (result i32)))
+        (import "wasi_snapshot_preview1" "clock_time_get" (func (param i32 i64 i32) (result i32)))"#;
+    let go = &*format!(
+        r#"{other}
+        (import "wasi_snapshot_preview1" "poll_oneoff" (func (param i32 i32 i32 i32) (result i32)))
+        (import "wasi_snapshot_preview1" "sched_yield" (func (result i32)))"#
+    );
+    for (imports, path, descriptor, name) in [
         (go, "/src", 4, "/src/"),
         (other, "/src", 4, "/src"),
         (go, ".", 3, "/"),
@@ -345,8 +353,8 @@ async fn only_a_go_programs_mounts_are_named_with_a_final_slash() {
             (import "wasi_snapshot_preview1" "fd_prestat_dir_name"
                 (func $name (param i32 i32 i32) (result i32)))
             (import "wasi_snapshot_preview1" "proc_exit" (func $exit (param i32)))
+            {imports}
             (memory (export "memory") 1)
-            (data (i32.const 64) "{data}")
             (func (export "_start")
                 (drop (call $get (i32.const {descriptor}) (i32.const 0)))
                 (drop (call $name (i32.const {descriptor}) (i32.const 16) (i32.load (i32.const 4))))
@@ -356,6 +364,6 @@ async fn only_a_go_programs_mounts_are_named_with_a_final_slash() {
         let (wasm, none) = (wat::parse_str(program).unwrap().into(), [(); 0]);
         let spec = spec(&farm, &wasm, "tool", (none, none, (), [(path, SOURCES)]), "").await;
         let expected = 2 * name.len() + usize::from(name.as_bytes()[0]);
-        assert_eq!(output(&farm, spec).await.0 as usize, expected, "{data} at {path}");
+        assert_eq!(output(&farm, spec).await.0 as usize, expected, "{imports} at {path}");
     }
 }

@@ -5,6 +5,7 @@ mod layout;
 mod local;
 mod put;
 mod put_path;
+mod put_times;
 mod read_buffer;
 mod source;
 mod under_replicated;

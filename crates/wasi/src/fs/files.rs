@@ -90,6 +90,7 @@ impl FileSystem {
             FileData::Written(_) => None,
         };
         self[id].is_written = true;
+        self.touch(host, id);
         let mut at = self.pages(id)?.len();
         if len_bytes <= at {
             self.account.release(at - len_bytes);

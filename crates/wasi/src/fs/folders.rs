@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use super::{
     FileSystem, FileType, FolderData, FsNode, FsNodeId, NodeData,
-    node::{NameBinding, inode, name_bytes},
+    node::{NameBinding, name_bytes},
 };
 use crate::{Errno, HostEntry, HostItem, Result, WasiHost};
 
@@ -57,7 +57,7 @@ impl FileSystem {
         let folder = self.folder(id)?;
         let dots = [(".".into(), id), ("..".into(), folder.parent.unwrap_or(id))];
         let named = folder.names.iter().filter_map(|(name, it)| Some((name.clone(), it.node()?)));
-        let listed = |(name, id)| DirEntry { name, inode: self[id].inode, kind: self[id].kind() };
+        let listed = |(name, id)| DirEntry { name, inode: self[id].inode.0, kind: self[id].kind() };
         Ok(dots.into_iter().chain(named).map(listed).collect())
     }
 
@@ -99,7 +99,7 @@ impl FileSystem {
         how: fn(FsNodeId) -> NameBinding,
     ) -> Result<FsNodeId> {
         let origin = Some(self.add_origin(host, folder, name)?);
-        let node = FsNode { origin, ..FsNode::new(inode(self[folder].inode, name), body) };
+        let node = FsNode { origin, ..FsNode::new(self[folder].inode.child(name), body) };
         let id = self.insert(host, node)?;
         self.set_name(host, folder, name, how(id))?;
         Ok(id)
@@ -134,6 +134,9 @@ impl FileSystem {
         } else if old.is_none() {
             self.account.charge(host, name_bytes(name))?;
             self.account.add_name()?;
+        }
+        if matches!(new, NameBinding::Written(_) | NameBinding::Added(_) | NameBinding::Removed) {
+            self.touch(host, id);
         }
         if let Some(child) = new.node() {
             self[child].links += 1;

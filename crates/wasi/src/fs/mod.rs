@@ -2,7 +2,8 @@
 //!
 //! Both are in one table of nodes. A stored file or folder gets a node when it is first looked up,
 //! and changes are made to that node. `paths` resolves paths, `folders` and `files` read and
-//! write nodes, `names` changes which names lead to them, and `capture` stores what was written.
+//! write nodes, `names` changes which names lead to them, `times` dates them, and `capture` stores
+//! what was written.
 
 mod account;
 mod capture;
@@ -13,15 +14,18 @@ mod node;
 mod origins;
 mod pages;
 mod paths;
+mod times;
 
 use std::ops::{Index, IndexMut};
 
 pub(crate) use account::MemoryAccount;
 pub(crate) use capture::Capture;
 pub(crate) use folders::DirEntry;
-pub(crate) use node::{FILE_TIME_NS, FileData, FileType, FolderData, FsNode, FsNodeId, NodeData};
+use kiln_format::times::PathKey;
+pub(crate) use node::{FileData, FileType, FolderData, FsNode, FsNodeId, NodeData};
 pub(crate) use pages::Pages;
 pub(crate) use paths::{FinalSymlink, PathBase, ResolvedPath};
+pub(crate) use times::Times;
 
 use crate::{Halt, WasiHost};
 
@@ -37,18 +41,19 @@ pub(crate) struct FileSystem {
     made_count: u64,
     origins: Vec<origins::Origin>,
     pub(crate) account: MemoryAccount,
+    pub(crate) times: Times,
 }
 
 impl FileSystem {
-    pub(crate) fn new() -> Self {
-        let root =
-            FsNode { links: 1, ..FsNode::new(node::inode(0, "/"), FolderData::empty().into()) };
+    pub(crate) fn new(times: Times) -> Self {
+        let root = FsNode { links: 1, ..FsNode::new(PathKey::root(), FolderData::empty().into()) };
         Self {
             nodes: vec![root],
             free: Vec::new(),
             made_count: 0,
             origins: Vec::new(),
             account: MemoryAccount::default(),
+            times,
         }
     }
 
@@ -60,8 +65,10 @@ impl FileSystem {
     ) -> Result<FsNodeId, Halt> {
         self.made_count += 1;
         // No stored file has an empty name, so this cannot be the inode of one.
-        let inode = node::inode(self.made_count, "");
-        self.insert(host, FsNode { is_written: true, ..FsNode::new(inode, body) })
+        let inode = PathKey(self.made_count).child("");
+        let id = self.insert(host, FsNode { is_written: true, ..FsNode::new(inode, body) })?;
+        self.touch(host, id);
+        Ok(id)
     }
 
     fn insert(&mut self, host: &mut impl WasiHost, node: FsNode) -> Result<FsNodeId, Halt> {
@@ -90,8 +97,10 @@ impl FileSystem {
     /// A folder is always empty by the time that it is freed.
     fn free_if_unreachable(&mut self, id: FsNodeId) {
         if self[id].links == 0 && self[id].opens == 0 {
-            let node =
-                std::mem::replace(&mut self[id], FsNode::new(0, NodeData::Symlink("".into())));
+            let node = std::mem::replace(
+                &mut self[id],
+                FsNode::new(PathKey(0), NodeData::Symlink("".into())),
+            );
             self.account.release(node.size_bytes());
             if let NodeData::Folder(folder) = node.body {
                 self.account.remove_names(folder.names.len());

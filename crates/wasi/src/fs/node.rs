@@ -2,18 +2,18 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
+use kiln_format::times::PathKey;
+
 use super::{Pages, origins::OriginId};
 use crate::{HostItem, ObjectId};
-
-/// The time of every file until the guest sets another: the start of 2000. Zero would be simpler,
-/// but some tools take it for a missing file, and ZIP cannot record it.
-pub(crate) const FILE_TIME_NS: u64 = 946_684_800 * 1_000_000_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct FsNodeId(pub(super) usize);
 
 pub(crate) struct FsNode {
-    pub(crate) inode: u64,
+    /// It derives from where the node first was, and never from its bytes. Clang treats two headers
+    /// with the same inode as one file.
+    pub(crate) inode: PathKey,
     /// How many names lead to it.
     pub(crate) links: u32,
     /// How many descriptors lead to it.
@@ -22,8 +22,9 @@ pub(crate) struct FsNode {
     pub(super) is_written: bool,
     /// Where it first was, unless the guest made it.
     pub(super) origin: Option<OriginId>,
-    pub(crate) accessed_ns: u64,
-    pub(crate) modified_ns: u64,
+    /// Each is `None` while it is the time of what was stored.
+    pub(crate) accessed_ns: Option<u64>,
+    pub(crate) modified_ns: Option<u64>,
     pub(crate) body: NodeData,
 }
 
@@ -76,17 +77,6 @@ pub(super) enum NameBinding {
     Removed,
 }
 
-/// Derives an inode number from a file's location, and never from its bytes. Clang treats two
-/// headers with the same inode as one file, and a task that saw a content-derived inode would
-/// depend on the whole file.
-pub(super) fn inode(folder_inode: u64, name: &str) -> u64 {
-    let mut hasher = blake3::Hasher::new();
-    hasher.update(&folder_inode.to_le_bytes()).update(name.as_bytes());
-    let [a, b, c, d, e, f, g, h, ..] = *hasher.finalize().as_bytes();
-    // Some programs keep inodes in signed integers, and some take zero for a deleted entry.
-    (u64::from_le_bytes([a, b, c, d, e, f, g, h]) >> 1).max(1)
-}
-
 /// The memory that is charged for a name. It takes about 100 bytes in its folder, and several times
 /// that while the folder is being stored.
 pub(super) fn name_bytes(name: &str) -> u64 {
@@ -94,15 +84,15 @@ pub(super) fn name_bytes(name: &str) -> u64 {
 }
 
 impl FsNode {
-    pub(super) fn new(inode: u64, body: NodeData) -> Self {
+    pub(super) fn new(inode: PathKey, body: NodeData) -> Self {
         Self {
             inode,
             links: 0,
             opens: 0,
             is_written: false,
             origin: None,
-            accessed_ns: FILE_TIME_NS,
-            modified_ns: FILE_TIME_NS,
+            accessed_ns: None,
+            modified_ns: None,
             body,
         }
     }

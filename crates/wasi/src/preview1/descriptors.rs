@@ -2,7 +2,12 @@
 
 use std::collections::BTreeSet;
 
-use super::{Process, functions::WasiCall, rights};
+use super::{
+    Process,
+    devices::{DEVICE_TYPE, Device},
+    functions::WasiCall,
+    rights,
+};
 use crate::{
     Errno, Result, WasiHost,
     fs::{DirEntry, FileType, FsNodeId, PathBase},
@@ -30,6 +35,7 @@ pub(super) enum DescriptorKind {
     /// Standard output or standard error.
     Output,
     File,
+    Device(Device),
     Folder {
         preopened_as: Option<String>,
         /// The folder's entries as they were when the guest last began to read it. A `readdir`
@@ -50,7 +56,8 @@ impl Descriptor {
         let (rights, inherited_rights) = match target {
             DescriptorKind::Input { .. } => (rights::OF_INPUT, 0),
             DescriptorKind::Output => (rights::OF_OUTPUT, 0),
-            DescriptorKind::File => (rights::OF_FILE, 0),
+            // A device can seek, which is how the C library tells it from a terminal.
+            DescriptorKind::File | DescriptorKind::Device(_) => (rights::OF_FILE, 0),
             DescriptorKind::Folder { .. } => (rights::OF_FOLDER, rights::ALL),
         };
         Self { node, target, position: 0, flags: 0, rights, inherited_rights }
@@ -176,8 +183,11 @@ impl<H: WasiHost> WasiCall<'_, H> {
 
     pub(super) async fn fd_fdstat_get(&mut self, fd: u32, stat: u32) -> Result<()> {
         let it = self.process.descriptors.get(fd)?;
-        let kind = (!it.is_stream()).then(|| self.process.fs[it.node].kind());
-        let type_and_flags = file_type(kind) | u64::from(it.flags) << 16;
+        let kind = match it.target {
+            DescriptorKind::Device(_) => DEVICE_TYPE,
+            _ => file_type((!it.is_stream()).then(|| self.process.fs[it.node].kind())),
+        };
+        let type_and_flags = kind | u64::from(it.flags) << 16;
         Ok(self.memory.put_words(stat, &[type_and_flags, it.rights, it.inherited_rights])?)
     }
 

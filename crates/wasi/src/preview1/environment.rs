@@ -27,7 +27,7 @@ impl<H: WasiHost> WasiCall<'_, H> {
             if index > 0 {
                 self.host.checkpoint().await?;
             }
-            self.process.random.fill(step);
+            self.host.random(step);
         }
         Ok(())
     }

@@ -48,8 +48,12 @@ impl<H: WasiHost> WasiCall<'_, H> {
 
     async fn read(&mut self, fd: u32, offset: u64, vectors: GuestSlice) -> Result<u32> {
         let it = self.process.descriptors.get(fd)?;
+        if let DescriptorKind::Device(device) = it.target {
+            return self.read_device(device, vectors);
+        }
         let spans = self.memory.vectors(vectors.0, vectors.1)?;
         let node = it.node;
+        self.process.fs.note_read(node);
         let mut done = 0u32;
         for span in spans {
             self.checkpoint_if_long(done).await?;
@@ -82,7 +86,7 @@ impl<H: WasiHost> WasiCall<'_, H> {
         let len = if is_stream && self.process.prints_to_log {
             self.print(node, (vectors, count)).await?
         } else {
-            self.write(node, position, (vectors, count)).await?
+            self.write(fd, position, (vectors, count)).await?
         };
         self.process.descriptors.get(fd)?.position = position + u64::from(len);
         Ok(self.memory.put_u32(done, len)?)
@@ -96,18 +100,22 @@ impl<H: WasiHost> WasiCall<'_, H> {
         offset: u64,
         done: u32,
     ) -> Result<()> {
-        let node = self.process.descriptors.seekable(fd, rights::WRITE)?.node;
-        let len = self.write(node, offset, (vectors, count)).await?;
+        self.process.descriptors.seekable(fd, rights::WRITE)?;
+        let len = self.write(fd, offset, (vectors, count)).await?;
         Ok(self.memory.put_u32(done, len)?)
     }
 
-    async fn write(&mut self, node: FsNodeId, offset: u64, vectors: GuestSlice) -> Result<u32> {
+    async fn write(&mut self, fd: u32, offset: u64, vectors: GuestSlice) -> Result<u32> {
+        let it = self.process.descriptors.get(fd)?;
+        let (node, is_dropped) = (it.node, matches!(it.target, DescriptorKind::Device(_)));
         let mut done = 0u32;
         for span in self.memory.vectors(vectors.0, vectors.1)? {
             self.checkpoint_if_long(done).await?;
             let offset = offset.saturating_add(done.into());
             let bytes = self.memory.bytes(span)?;
-            self.process.fs.write(self.host, node, offset, bytes).await?;
+            if !is_dropped {
+                self.process.fs.write(self.host, node, offset, bytes).await?;
+            }
             done += span.1;
         }
         Ok(done)
@@ -159,18 +167,23 @@ impl<H: WasiHost> WasiCall<'_, H> {
     }
 
     pub(super) async fn fd_filestat_set_size(&mut self, fd: u32, size: u64) -> Result<()> {
-        let node = self.process.descriptors.seekable(fd, rights::WRITE)?.node;
+        let node = self.resizable(fd)?;
         self.process.fs.resize(self.host, node, size).await
     }
 
     pub(super) async fn fd_allocate(&mut self, fd: u32, offset: u64, len: u64) -> Result<()> {
-        let node = self.process.descriptors.seekable(fd, rights::WRITE)?.node;
+        let node = self.resizable(fd)?;
         match offset.saturating_add(len) {
             end if end > self.process.fs.size(self.host, node)? => {
                 self.process.fs.resize(self.host, node, end).await
             }
             _ => Ok(()),
         }
+    }
+
+    fn resizable(&mut self, fd: u32) -> Result<FsNodeId, Errno> {
+        let it = self.process.descriptors.seekable(fd, rights::WRITE)?;
+        matches!(it.target, DescriptorKind::File).then_some(it.node).ok_or(Errno::Inval)
     }
 
     pub(super) async fn fd_readdir(

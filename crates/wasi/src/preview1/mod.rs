@@ -1,11 +1,12 @@
 //! WASI preview 1: one process's arguments, descriptors, clocks and randomness.
 //!
-//! `functions` lists the calls. `descriptors`, `io`, `paths`, `stat`, `time` and `environment`
+//! `functions` lists the calls. `descriptors`, `devices`, `io`, `paths`, `stat`, `time` and `environment`
 //! answer them, with names and layouts as in WASI's `wasi_snapshot_preview1.witx`.
 
 #![allow(clippy::too_many_arguments, reason = "preview 1 fixes its functions' parameters")]
 
 mod descriptors;
+mod devices;
 mod environment;
 mod functions;
 mod io;
@@ -23,7 +24,7 @@ use kiln_types::{Failure, FailureKind};
 
 use crate::{
     Error, Halt, HostItem, ObjectId, Result, WasiHost,
-    fs::{Capture, FileSystem, FinalSymlink, FsNodeId, NodeData, Pages, PathBase, ROOT},
+    fs::{Capture, FileSystem, FinalSymlink, FsNodeId, NodeData, Pages, PathBase, ROOT, Times},
 };
 
 /// What a process starts with.
@@ -41,8 +42,8 @@ pub struct ProcessSetup {
     pub prints_to_log: bool,
     /// Whether it may read the host's clocks. If not, it gets a simulated one.
     pub has_real_clocks: bool,
-    /// What all its random bytes derive from.
-    pub seed: [u8; 32],
+    /// A table of times for what is mounted, as `kiln_format::times` describes it.
+    pub times: Option<ObjectId>,
 }
 
 /// What a process reads from descriptor 0.
@@ -70,6 +71,8 @@ pub struct ProcessOutput {
     /// A blob that lists what it moved or linked there from its mounts, if anything: each new path
     /// and then the old one, each followed by a NUL.
     pub moves: Option<ObjectId>,
+    /// Whether it seems to have compared the times of files that had no real ones.
+    pub compares_times: bool,
 }
 
 /// All the WASI state of one guest.
@@ -84,14 +87,14 @@ pub struct Process {
     prints_to_log: bool,
     /// None if the clocks are real.
     simulated_time: Option<Duration>,
-    random: blake3::OutputReader,
 }
 
 impl Process {
     /// Mounts what `setup` says, over a root that is otherwise empty but for `/tmp`.
     pub async fn new(host: &mut impl WasiHost, setup: ProcessSetup) -> Result<Self, Halt> {
-        let ProcessSetup { args, env, stdin, mounts, prints_to_log, has_real_clocks, seed } = setup;
-        let mut fs = FileSystem::new();
+        let ProcessSetup { args, env, stdin, mounts, prints_to_log, has_real_clocks, times } =
+            setup;
+        let mut fs = FileSystem::new(Times::new(times, has_real_clocks));
         let input = DescriptorKind::Input { is_withheld: matches!(stdin, Stdin::Withheld) };
         let stdin = match stdin {
             Stdin::Blob(blob) => {
@@ -111,7 +114,6 @@ impl Process {
             streams,
             prints_to_log,
             simulated_time: (!has_real_clocks).then_some(Duration::ZERO),
-            random: blake3::Hasher::new_keyed(&seed).finalize_xof(),
         };
         let standard = [
             (stdin, input),
@@ -195,6 +197,7 @@ impl Process {
                     .fs
                     .capture_folder(host, ROOT, Capture::Changes, Some(&mut moves))
                     .await?,
+                compares_times: self.fs.times.usage.may_have_compared(),
                 moves: match moves.len() {
                     0 => None,
                     _ => Some(host.make_blob(moves.pieces()).await?),

@@ -64,6 +64,13 @@ impl<H: WasiHost> WasiCall<'_, H> {
         // Checked first, so that a call that fails has no effect.
         self.memory.bytes((opened, 4))?;
         self.process.descriptors.check_room()?;
+        if let Some(device) = self.device_at(fd, (path, len)).await? {
+            if has(CREATE | EXCLUSIVE) || has(DIRECTORY) {
+                return Err(if has(DIRECTORY) { Errno::Notdir } else { Errno::Exist }.into());
+            }
+            let fd = self.open_device(device)?;
+            return Ok(self.memory.put_u32(opened, fd)?);
+        }
         let last = if has(CREATE | EXCLUSIVE) { FinalSymlink::Name } else { last(lookup) };
         let only_if = |how, right| if has(how) { right } else { 0 };
         let needs = rights::OPEN
@@ -88,6 +95,7 @@ impl<H: WasiHost> WasiCall<'_, H> {
         if has(TRUNCATE) {
             fs.resize(self.host, node, 0).await?;
         }
+        fs.note_opened(node);
         let mut descriptor = Descriptor { flags, ..Descriptor::new(node, target) };
         let inheritable = self.process.descriptors.get(fd)?.inherited_rights;
         descriptor.rights &= inheritable;

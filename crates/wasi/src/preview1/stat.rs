@@ -1,20 +1,31 @@
 //! The calls that get and set a file's attributes.
 
-use super::{descriptors::file_type, functions::WasiCall, paths::last, rights};
-use crate::{
-    Errno, Result, WasiHost,
-    fs::{FILE_TIME_NS, FsNodeId},
+use kiln_format::times::UNDATED_NS;
+
+use super::{
+    descriptors::{DescriptorKind, file_type},
+    devices::DEVICE_TYPE,
+    functions::WasiCall,
+    paths::last,
+    rights,
 };
+use crate::{Errno, Result, WasiHost, fs::FsNodeId};
 
 /// All mounts are one device, so a file can be moved or linked from one to another.
 const DEVICE: u64 = 1;
+/// What `stat` says of anything in `/dev`.
+const DEVICE_STAT: [u64; 8] =
+    [DEVICE + 1, 1, DEVICE_TYPE, 1, 0, UNDATED_NS, UNDATED_NS, UNDATED_NS];
 
 impl<H: WasiHost> WasiCall<'_, H> {
     pub(super) async fn fd_filestat_get(&mut self, fd: u32, stat: u32) -> Result<()> {
         let it = self.process.descriptors.get(fd)?;
-        match (it.is_stream(), it.node) {
-            (true, _) => Ok(self.memory.put_words(stat, &[0; 8])?),
-            (false, node) => self.stat(node, stat),
+        match (&it.target, it.node) {
+            (DescriptorKind::Input { .. } | DescriptorKind::Output, _) => {
+                Ok(self.memory.put_words(stat, &[0; 8])?)
+            }
+            (DescriptorKind::Device(_), _) => Ok(self.memory.put_words(stat, &DEVICE_STAT)?),
+            (_, node) => self.stat(node, stat).await,
         }
     }
 
@@ -26,18 +37,20 @@ impl<H: WasiHost> WasiCall<'_, H> {
         len: u32,
         stat: u32,
     ) -> Result<()> {
+        if self.device_at(fd, (path, len)).await?.is_some() {
+            return Ok(self.memory.put_words(stat, &DEVICE_STAT)?);
+        }
         let node = self.find(fd, rights::STAT, (path, len), last(lookup)).await?;
-        self.stat(node, stat)
+        self.stat(node, stat).await
     }
 
-    fn stat(&mut self, id: FsNodeId, stat: u32) -> Result<()> {
+    async fn stat(&mut self, id: FsNodeId, stat: u32) -> Result<()> {
         let size = self.process.fs.size(self.host, id)?;
+        let (accessed, modified) = self.process.fs.times_of(self.host, id).await?;
         let node = &self.process.fs[id];
         let kind = file_type(Some(node.kind()));
         let links = node.links.into();
-        let accessed = node.accessed_ns;
-        let modified = node.modified_ns;
-        let record = [DEVICE, node.inode, kind, links, size, accessed, modified, FILE_TIME_NS];
+        let record = [DEVICE, node.inode.0, kind, links, size, accessed, modified, modified];
         Ok(self.memory.put_words(stat, &record)?)
     }
 
@@ -48,8 +61,11 @@ impl<H: WasiHost> WasiCall<'_, H> {
         modified: u64,
         flags: u32,
     ) -> Result<()> {
-        let node = self.process.descriptors.get(fd)?.node;
-        self.set_times(node, accessed, modified, flags)
+        let it = self.process.descriptors.get(fd)?;
+        match (&it.target, it.node) {
+            (DescriptorKind::Device(_), _) => Ok(()),
+            (_, node) => self.set_times(node, accessed, modified, flags),
+        }
     }
 
     pub(super) async fn path_filestat_set_times(
@@ -67,13 +83,12 @@ impl<H: WasiHost> WasiCall<'_, H> {
     }
 
     /// Sets a node's times, which last only as long as the attempt, since a tree stores none.
-    /// Setting a time to "now" always gives the same constant, so that touching a file reveals
-    /// nothing of the clock.
     fn set_times(&mut self, id: FsNodeId, accessed: u64, modified: u64, flags: u32) -> Result<()> {
+        let now_ns = self.process.fs.times.next_ns(self.host);
         let new_time = |bits, given, old| match bits {
             0b00 => Ok(old),
-            0b01 => Ok(given),
-            0b10 => Ok(FILE_TIME_NS),
+            0b01 => Ok(Some(given)),
+            0b10 => Ok(Some(now_ns)),
             _ => Err(Errno::Inval),
         };
         let node = &mut self.process.fs[id];

@@ -5,8 +5,10 @@
 
 use std::time::Duration;
 
+use kiln_format::times::UNDATED_NS;
+
 use super::{functions::WasiCall, memory::field};
-use crate::{ClockKind, Errno, Result, WasiHost, fs::FILE_TIME_NS};
+use crate::{ClockKind, Errno, Result, WasiHost};
 
 /// Each reading advances a simulated clock, so that a loop that watches it comes to an end.
 const SIMULATED_TICK: Duration = Duration::from_micros(1);
@@ -43,7 +45,13 @@ impl<H: WasiHost> WasiCall<'_, H> {
         let Some(time) = &mut self.process.simulated_time else { return self.host.now(clock) };
         *time = time.saturating_add(SIMULATED_TICK);
         match clock {
-            ClockKind::Wall => time.saturating_add(Duration::from_nanos(FILE_TIME_NS)),
+            // This clock and the one that dates files never fall behind each other.
+            ClockKind::Wall => {
+                let simulated_ns = u64::try_from(time.as_nanos()).unwrap_or(u64::MAX);
+                let latest_ns = &mut self.process.fs.times.latest_ns;
+                *latest_ns = simulated_ns.saturating_add(UNDATED_NS).max(*latest_ns);
+                Duration::from_nanos(*latest_ns)
+            }
             ClockKind::Monotonic | ClockKind::Processor => *time,
         }
     }

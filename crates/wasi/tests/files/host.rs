@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 use bytes::Bytes;
-use kiln_types::{Failure, FailureKind};
+use kiln_types::{Failure, FailureKind, Handle};
 use kiln_wasi::{ClockKind, Halt, HostEntry, HostItem, ObjectId, WasiHost};
 
 /// Few, so that small folders take several pages.
@@ -135,6 +135,11 @@ impl WasiHost for TestHost {
         Ok(self.ask(blob, |path| format!("length {path}")).bytes().len() as u64)
     }
 
+    fn handle(&mut self, blob: ObjectId) -> Result<Handle, Halt> {
+        Ok(kiln_format::blob_handle(self.ask(blob, |path| format!("whole {path}")).bytes())
+            .unwrap())
+    }
+
     async fn read(&mut self, blob: ObjectId, range: Range<u64>) -> Result<Vec<Bytes>, Halt> {
         assert!(range.end - range.start <= 1 << 20);
         let bytes = self.ask(blob, |path| format!("read {path} {range:?}")).bytes();
@@ -176,6 +181,11 @@ impl WasiHost for TestHost {
     async fn log(&mut self, line: String) -> Result<(), Halt> {
         self.lines.push(line);
         Ok(())
+    }
+
+    fn random(&mut self, buffer: &mut [u8]) {
+        assert!(buffer.len() <= 1 << 20);
+        buffer.fill(4);
     }
 
     fn now(&mut self, _: ClockKind) -> Duration {

@@ -2,9 +2,11 @@
 #![allow(clippy::unwrap_used, reason = "tests")]
 
 mod against_linux;
+mod devices;
 mod guest;
 mod host;
 mod limits;
 mod mounts;
 mod observations;
+mod times;
 mod wild_calls;

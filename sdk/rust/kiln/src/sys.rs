@@ -14,6 +14,9 @@ mod bindings {
                 flush();
                 kiln::task::host::panic(&info.to_string());
             }));
+            // The standard library draws once, for its first map.
+            kiln::task::host::seed_hash_tables();
+            std::hint::black_box(std::hash::RandomState::new());
             // Rust has no temporary folder for WASI, so `tempfile` must be told of one.
             _ = tempfile::env::override_temp_dir("/tmp".as_ref());
             let result = crate::entrypoint::run(&entrypoint, |_| true, args);

@@ -21,6 +21,23 @@ async fn script_without_caps(steps: Vec<String>) {
     steps.iter().for_each(|step| script::run(step));
 }
 
+/// The order of a map, and an id such as `uuid` would draw, if one is wanted. It reads nothing.
+#[cfg(target_family = "wasm")]
+#[kiln::task(cache)]
+async fn draw(_sources: Tree, wants_id: bool) -> (u64, u64) {
+    #[link(wasm_import_module = "wasi_snapshot_preview1")]
+    unsafe extern "C" {
+        fn random_get(buffer: *mut u8, len: usize) -> i32;
+    }
+    let mut id = [0; 16];
+    if wants_id {
+        // SAFETY: it writes only to the buffer.
+        unsafe { random_get(id.as_mut_ptr(), id.len()) };
+    }
+    let order = std::hash::BuildHasher::hash_one(&std::hash::RandomState::new(), 0);
+    (order, u128::from_le_bytes(id) as u64)
+}
+
 /// Copies a file of the tree through a temporary one, and adds its own name to it.
 #[kiln::task(caps(read, write))]
 async fn sign(sources: Tree, name: String) -> anyhow::Result<Blob> {

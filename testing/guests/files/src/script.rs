@@ -28,6 +28,10 @@ fn try_run(words: &[&str]) -> io::Result<()> {
         ["stat", path] => drop(fs::exists(path)?),
         ["open", path] => drop(fs::File::open(path)?),
         ["len", path] => println!("{}", fs::metadata(path)?.len()),
+        ["time", path] => println!("{:?}", fs::metadata(path)?.modified()?),
+        ["newer", one, other] => {
+            println!("{}", fs::metadata(one)?.modified()? > fs::metadata(other)?.modified()?);
+        }
         ["ls", path] => {
             let names = fs::read_dir(path)?.map(|entry| entry.unwrap().file_name());
             println!("{:?}", names.collect::<Vec<_>>());

@@ -211,7 +211,7 @@ impl ModuleLoad {
         tracing::info!(module = %self.handle, "compiling a module");
         let path = std::path::absolute(draft.path())?;
         let canonical_nans = self.loader.config.canonical_nans;
-        let request = CompilerRequest::Compile { path, canonical_nans };
+        let request = CompilerRequest::Compile { path, canonical_nans, with_lines: true };
         match self.loader.config.compiler.run(&request, wasm, || lock.heartbeat())? {
             Ok(manifest) => self.cached.install(draft, manifest, self.user)?,
             Err(refusal) => return Ok(self.keep(Err(refusal), 0)),

@@ -147,6 +147,10 @@ impl Host for FakeHost {
         self.record.lock().is_tainted = true;
     }
 
+    fn job_reuses(&self) -> bool {
+        true
+    }
+
     fn is_recording(&self) -> bool {
         true
     }

@@ -1,0 +1,75 @@
+//! The rule for the times that programs see on stored files, whatever runs those programs.
+//!
+//! A tree stores no times, so that equal checkouts are equal trees. A program is shown:
+//!
+//! 1. The time that a *table of times* has for the path, if it was given one. A table is an
+//!    ordinary tree of [`row`]s, so what is looked up in it is observed like anything else.
+//! 2. Otherwise, for a file, [`PathKey::time_of`] its path and its bytes. That changes with each
+//!    edit and is the same in every checkout, as a precompiled header needs. Its order means nothing.
+//! 3. Otherwise [`UNDATED_NS`].
+//!
+//! What the program writes is newer than all of those. `journal/file-times.md` says why no rule can
+//! do without the table.
+
+use kiln_types::{Handle, Item, TreeEntry};
+
+const SECOND_NS: u64 = 1_000_000_000;
+/// The start of 1981. ZIP cannot record a time before 1980, in any zone.
+const EARLIEST_S: u64 = 347_155_200;
+/// The start of 2000, which is later than any time that derives from a file's bytes.
+pub const UNDATED_NS: u64 = 946_684_800 * SECOND_NS;
+
+/// Stands for a path from a program's root. It is also the inode number of what is there.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct PathKey(pub u64);
+
+impl PathKey {
+    /// The root's.
+    pub fn root() -> Self {
+        Self(0).child("/")
+    }
+
+    /// That of `name` in this folder.
+    pub fn child(self, name: &str) -> Self {
+        // Some programs keep inodes in signed integers, and some take zero for a deleted entry.
+        Self((self.hash_with(name.as_bytes()) >> 1).max(1))
+    }
+
+    /// The name of its row in a table of times.
+    pub fn name(self) -> String {
+        format!("{:016x}", self.0)
+    }
+
+    /// The time of a file here that has no row. Clang compares whole seconds, so all the bits are
+    /// in those. The path counts, because GCC takes equal headers with equal times for one file.
+    pub fn time_of(self, content: Handle) -> u64 {
+        let span_s = UNDATED_NS / SECOND_NS - EARLIEST_S;
+        (EARLIEST_S + self.hash_with(&content.hash) % span_s) * SECOND_NS
+    }
+
+    fn hash_with(self, bytes: &[u8]) -> u64 {
+        let hash = blake3::Hasher::new().update(&self.0.to_le_bytes()).update(bytes).finalize();
+        u64::from_le_bytes(std::array::from_fn(|index| hash.as_bytes()[index]))
+    }
+}
+
+/// A row of a table of times. It is a symlink, because that needs no object of its own.
+pub fn row(path: PathKey, time_ns: u64) -> TreeEntry {
+    TreeEntry { name: path.name(), item: Item::Symlink(time_ns.to_string()) }
+}
+
+/// The time in a [`row`], given its target.
+pub fn time_in_row(target: &str) -> Option<u64> {
+    target.parse().ok()
+}
+
+#[test]
+fn times_never_change_since_stored_precompiled_headers_record_them() {
+    let header = PathKey::root().child("rules.h");
+    let time_s = |path: PathKey, text| path.time_of(crate::blob_handle(text).unwrap()) / SECOND_NS;
+    let other = PathKey::root().child("copy.h");
+    assert_eq!(
+        [time_s(header, b"3"), time_s(header, b"5"), time_s(other, b"3")],
+        [786461753, 888051087, 755548798]
+    );
+}

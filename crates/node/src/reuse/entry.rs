@@ -1,0 +1,61 @@
+//! How a result is kept in the key-value store, and which results of earlier releases still hold.
+
+use std::sync::Arc;
+
+use kiln_types::{Cap, Manifest, Payload, Spec};
+
+use crate::kv_values::encode;
+
+/// Follows each result. It is raised when a guest that does the same could be shown something else.
+/// Format 7 wrote nothing there.
+const RULES: u8 = 1;
+
+/// A result as it was found.
+pub(super) struct Entry {
+    pub(super) result: Arc<Payload>,
+    pub(super) has_current_rules: bool,
+}
+
+impl Entry {
+    pub(super) fn encode(result: &Payload) -> Vec<u8> {
+        encode(&(result, RULES))
+    }
+
+    pub(super) fn decode(value: &[u8]) -> Option<Self> {
+        let (result, rest) = postcard::take_from_bytes(value).ok()?;
+        Some(Self { result, has_current_rules: rest == [RULES] })
+    }
+}
+
+/// Whether a result of format 7 is what the task would give now. Its record does not say whether it
+/// asked for a file's time or drew random bytes, so this asks whether it or a child could have.
+pub(super) fn outlives_its_rules(spec: &Spec, manifest: &Manifest) -> bool {
+    let imports_any = |names: &[&str]| names.iter().any(|name| manifest.imports(name));
+    // A command may also have failed by the clock, or for want of a device.
+    let may_have_failed = manifest.is_command() && imports_any(&["clock_time_get", "path_open"]);
+    !(spec.caps.allows(Cap::Spawn)
+        || imports_any(&["fd_filestat_get", "path_filestat_get", "random_get"])
+        || may_have_failed)
+}
+
+#[test]
+fn a_result_of_format_7_is_kept_only_if_its_task_could_see_nothing_that_has_changed() {
+    use kiln_types::{Caps, Handle, ObjectKind};
+
+    let result = Payload { value: vec![7].into(), ..Payload::default() };
+    let is_current = |value: Vec<u8>| Entry::decode(&value).unwrap().has_current_rules;
+    assert_eq!([encode(&result), Entry::encode(&result)].map(is_current), [false, true]);
+
+    let command = Manifest::of_command();
+    let module = Handle { kind: ObjectKind::Blob, len_bytes: 0, hash: [0; 32] }.into();
+    let leaf = command.spec("tool", module, Payload::default(), Caps::all()).unwrap();
+    let is_kept = |spec: &Spec, manifest: &Manifest, import: &str| {
+        let wasi_imports = [import.into()].into();
+        outlives_its_rules(spec, &Manifest { wasi_imports, ..manifest.clone() })
+    };
+    let task = Manifest::default();
+    assert!(is_kept(&leaf, &command, "fd_write") && is_kept(&leaf, &task, "clock_time_get"));
+    assert!(!is_kept(&leaf, &command, "clock_time_get"));
+    assert!(!is_kept(&leaf, &task, "random_get") && !is_kept(&leaf, &task, "path_filestat_get"));
+    assert!(!is_kept(&Spec { caps: Caps::all(), ..leaf }, &task, "fd_write"));
+}

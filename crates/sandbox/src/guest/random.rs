@@ -1,0 +1,74 @@
+//! Decides what a guest's random bytes derive from. `journal/randomness.md` has the alternatives.
+//!
+//! Every attempt at a task draws the same bytes, so that a restarted parent spawns the same
+//! children. Tasks with other arguments draw other bytes, so that the ids which they make differ.
+
+use blake3::OutputReader;
+use kiln_types::Cap;
+use serde::Serialize;
+use wasmtime::Result;
+
+use super::Guest;
+
+#[derive(Default)]
+pub(super) struct Randomness {
+    hash_seeding: HashSeeding,
+    /// Made at the first draw, other than the one for hash tables.
+    stream: Option<OutputReader>,
+}
+
+/// Runtimes draw bytes for their hash tables whether or not the program wants any. Only a guest
+/// that points that draw out can have its others count as depending on all its arguments.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum HashSeeding {
+    #[default]
+    Unannounced,
+    Next,
+    Done,
+}
+
+impl Guest {
+    pub(super) async fn seed_hash_tables(&mut self) -> Result<()> {
+        self.randomness.hash_seeding = HashSeeding::Next;
+        Ok(())
+    }
+
+    pub(super) fn draw(&mut self, buffer: &mut [u8]) {
+        if self.randomness.hash_seeding == HashSeeding::Next {
+            self.randomness.hash_seeding = HashSeeding::Done;
+            // The tasks that may share a result must agree on the order of their maps.
+            return match self.may_share_result() {
+                true => stream(&("tables", self.spec.identity())).fill(buffer),
+                false => stream(&("tables", self.host.task())).fill(buffer),
+            };
+        }
+        let mut stream = self.randomness.stream.take().unwrap_or_else(|| self.begin_stream());
+        stream.fill(buffer);
+        self.randomness.stream = Some(stream);
+    }
+
+    fn begin_stream(&mut self) -> OutputReader {
+        let is_announced = self.randomness.hash_seeding == HashSeeding::Done;
+        // Such a parent may be in a job that an earlier release began, and must find its children.
+        if !is_announced && self.spec.options.cache && self.spec.caps.allows(Cap::Spawn) {
+            return stream(&self.spec.identity());
+        }
+        if !self.may_share_result() {
+            return stream(&self.host.task());
+        }
+        if is_announced {
+            let arguments = 0..self.spec.args.objects.len() as u32;
+            arguments.for_each(|id| self.handles.objects.observe_whole(id));
+        }
+        stream(&self.spec.reuse_key())
+    }
+
+    fn may_share_result(&self) -> bool {
+        self.spec.options.cache && self.host.job_reuses()
+    }
+}
+
+fn stream(source: &impl Serialize) -> OutputReader {
+    let source = postcard::to_stdvec(source).expect("plain data always encodes");
+    blake3::Hasher::new_keyed(&blake3::derive_key("kiln 2027-01 random", &source)).finalize_xof()
+}
