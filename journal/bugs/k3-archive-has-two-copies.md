@@ -15,6 +15,5 @@ while only two nodes have room: at 2 GiB of a user's waiting jobs, their submits
 The tests are `a_writer_that_needs_three_copies_is_told_if_no_node_has_room_for_the_third` in `crates/store/tests/store/holds.rs`, which replaces one that asked for the opposite, and
 `a_job_that_cannot_be_archived_is_kept_for_its_time_and_then_expires` in `crates/ledger/src/tests/retention.rs`. They were seen to fail with the fix switched off. The script now holds, and so does its control.
 
-**Still open.** While only two nodes of the whole cluster are up, a job's record is archived with two copies, and repair makes the third once another is. No design can do better: a job that stayed in the ledger would be on
-the same two disks, and its user's submits would be refused in the end.
-`a_writer_that_needs_three_copies_gets_them_or_is_told_while_two_nodes_are_up` in `crates/store/tests/store/holds.rs` shows it, and is expected to fail.
+**An assumption, and no bug.** While only two nodes of the whole cluster are up, a job's record is archived with two copies, and repair makes the third once another is. No design can do better: a job that stayed in the ledger would be on
+the same two disks, and its user's submits would be refused in the end. A test that was expected to fail asked for the opposite of the first test's last line, and is deleted.

@@ -12,5 +12,5 @@ nothing refers to them.
 **Test.** `wait_returns_after_data_is_abandoned` in `crates/cli/tests/cluster/safety.rs`. It failed without the fix. The script and its
 control now hold.
 
-**Still open.** No command says which objects or jobs the abandoned packs belong to.
-`status_names_the_job_whose_data_was_abandoned`, beside that test, shows it, and is expected to fail.
+**Later.** `kiln storage --abandoned` lists the pins and jobs that need an abandoned pack, and `status` points to it. It reads the whole catalog and every job's
+objects, which is too slow for `status` itself. The test is `the_job_whose_data_was_abandoned_is_named_and_no_sound_pin_is`.

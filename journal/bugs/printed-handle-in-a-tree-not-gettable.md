@@ -6,6 +6,6 @@
 
 **Cause.** A file inside a tree has no name in the catalog. [The search of the user's jobs](client-task-handles-not-gettable.md) finds only what a task was given or returned.
 
-**Still open.** Finding it would take a walk of every tree of every job, for each mistyped handle too. Get the tree, or have the task return the file.
+**Fix.** `kiln get --in JOB` walks that job's trees. Without a job it would take a walk of every tree of every job, for each mistyped handle too.
 
-**Test.** `a_file_inside_a_tree_can_be_fetched_by_the_handle_that_a_task_would_print` in `crates/cli/tests/cluster/handles.rs`, which is expected to fail.
+**Test.** `a_file_inside_a_tree_can_be_fetched_by_the_handle_that_a_task_would_print` in `crates/cli/tests/cluster/handles.rs`.

@@ -113,7 +113,11 @@ enum ClientCommand {
     /// Sets a user's storage quota. Needs an operator's credential.
     Quota(quota::QuotaArgs),
     /// Shows how full each node's store is, and whether any pack is under-replicated.
-    Storage,
+    Storage {
+        /// Lists instead the pins and jobs that `cluster remove --abandon-data` has harmed. For operators.
+        #[arg(long)]
+        abandoned: bool,
+    },
     /// Shows the cluster's health, nodes, capacity, waiting tasks and under-replicated packs.
     Status,
     /// Shows the audit log: who did what to credentials, quotas, nodes and other users' jobs. For
@@ -192,7 +196,8 @@ impl ClientCommand {
             Self::Pins => pins::list(context).await,
             Self::Usage => quota::usage(context).await,
             Self::Quota(args) => quota::set(context, args).await,
-            Self::Storage => operate::storage::show(context).await,
+            Self::Storage { abandoned: false } => operate::storage::show(context).await,
+            Self::Storage { abandoned: true } => operate::abandoned::list(context).await,
             Self::Status => operate::status::show(context).await,
             Self::Audit(args) => operate::audit::show(context, args).await,
             Self::Metrics => operate::metrics::show(context).await,

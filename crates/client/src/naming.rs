@@ -1,19 +1,21 @@
 //! Finds an object that has no name among the jobs that have shown the user its handle.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use futures::{StreamExt, stream};
 use kiln_protocol::{
     JobGone,
+    outcomes::JobObjects,
     watch::{JobLookupError, ListJobs, NameInJob, Naming},
 };
 use kiln_store::StoreError;
-use kiln_types::{Handle, JobId, Object, ShardId};
+use kiln_types::{Handle, JobId, Object, ObjectKind, ShardId};
 use tokio::time::{Instant, timeout_at};
 
 use crate::{Client, Error};
 
 const JOBS_AT_ONCE: usize = 4;
+const TREES_AT_ONCE: usize = 16;
 /// A search lasts this long, however impatient the client is.
 const LEAST_PATIENCE: Duration = Duration::from_secs(15);
 
@@ -35,6 +37,40 @@ impl Client {
                 Ok(None) => {}
                 Ok(Some(_)) => return found,
                 Err(_) => outcome = found,
+            }
+        }
+        outcome
+    }
+
+    /// The stored objects that a job's tasks were given, returned or logged, and its outputs.
+    pub async fn objects_of(&self, job: JobId) -> Result<Vec<Object>, Error> {
+        let (mut from, mut objects, mut seen) = (Some((0, 0)), Vec::new(), BTreeSet::new());
+        while let Some(at) = from {
+            let answer = self.leaders().call(&JobObjects { job, from: at }).await?;
+            let page = answer.map_err(|unseen| match unseen {
+                JobLookupError::Gone(gone) => Error::Gone(gone),
+                JobLookupError::Unknown => Error::UnknownTask(job.root()),
+                JobLookupError::Forbidden => Error::NotOwner,
+            })?;
+            objects.extend(page.objects.into_iter().filter(|it| seen.insert(it.handle)));
+            from = page.next;
+        }
+        Ok(objects)
+    }
+
+    /// Finds a file or a folder inside any of a job's trees. One that can no longer be read is
+    /// passed over, and is the error if no other has it.
+    pub async fn find_inside(&self, job: JobId, handle: Handle) -> Result<Option<Object>, Error> {
+        let (wanted, mut outcome) = (BTreeSet::from([handle]), Ok(None));
+        let trees = self.objects_of(job).await?;
+        let trees = trees.iter().filter(|it| it.handle.kind == ObjectKind::Tree);
+        let searches = Vec::from_iter(trees.map(|tree| self.store().find_within(tree, &wanted)));
+        let mut searches = stream::iter(searches).buffer_unordered(TREES_AT_ONCE);
+        while let Some(found) = searches.next().await {
+            match found.map(|mut it| it.pop()) {
+                Ok(None) => {}
+                Ok(found) => return Ok(found),
+                Err(error) => outcome = Err(error.into()),
             }
         }
         outcome

@@ -1,5 +1,5 @@
 //! How a node fetches what [`Order::Ended`](crate::session::Order::Ended) leaves out: large
-//! outcomes, and the names that tasks have published.
+//! outcomes, and the names that tasks have published. And how a client lists a job's objects.
 
 use std::collections::BTreeMap;
 
@@ -7,7 +7,7 @@ use kiln_net::{Access, Call, Lane};
 use kiln_types::{AttemptId, JobId, Object, Outcome, ShardId, TaskId};
 use serde::{Deserialize, Serialize};
 
-use crate::{NotLeader, ShardCall};
+use crate::{NotLeader, ShardCall, watch::JobLookupError};
 
 /// An answer ends with the outcome that takes it past this size.
 pub const OUTCOMES_BYTES: usize = 1 << 20;
@@ -77,4 +77,23 @@ impl ShardCall for IsLive {
     fn shard(&self, shard_count: u16) -> ShardId {
         self.0.task.job.shard(shard_count)
     }
+}
+
+/// Lists the stored objects that a job's tasks were given, returned or logged, and its outputs.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct JobObjects {
+    /// The job.
+    pub job: JobId,
+    /// The task to begin at, and how many of its objects have been listed.
+    pub from: (u32, u32),
+}
+shard_call!(JobObjects, "job.objects", Anyone, Result<JobObjectsPage, JobLookupError>, |this, n| this.job.shard(n));
+
+/// Part of the answer to [`JobObjects`].
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct JobObjectsPage {
+    /// An object may appear more than once.
+    pub objects: Vec<Object>,
+    /// `None` on the last page.
+    pub next: Option<(u32, u32)>,
 }

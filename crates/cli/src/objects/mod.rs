@@ -14,6 +14,7 @@ use serde_json::json;
 use crate::{
     Context, output,
     signals::{STOP_OR_HANGUP, Signals},
+    watch::TaskSelector,
 };
 
 #[derive(clap::Args)]
@@ -38,6 +39,9 @@ pub struct GetArgs {
     /// Where to write the file or folder.
     #[arg(short, long, value_name = "PATH")]
     output: PathBuf,
+    /// Also looks inside this job's trees, for a file or a folder whose handle a task printed.
+    #[arg(long = "in", value_name = "JOB")]
+    job: Option<TaskSelector>,
 }
 
 pub async fn put(context: &Context, args: PutArgs) -> Result<()> {
@@ -80,9 +84,17 @@ async fn upload_local(
     stored.map_err(Error::from).with_context(|| format!("cannot store {}", path.display()))
 }
 
-pub async fn get(context: &Context, GetArgs { handle, output: path }: GetArgs) -> Result<()> {
-    let client = context.connect().await?;
-    let object = client.resolve(handle).await?;
+pub async fn get(context: &Context, args: GetArgs) -> Result<()> {
+    let (GetArgs { handle, output: path, job }, client) = (args, context.connect().await?);
+    let inside = match job {
+        Some(job) => client.find_inside(job.resolve(&client).await?.job, handle).await,
+        None => Ok(None),
+    };
+    let object = match inside {
+        Ok(Some(object)) => object,
+        Ok(None) => client.resolve(handle).await?,
+        Err(unsearched) => client.resolve(handle).await.or(Err(unsearched))?,
+    };
     let signals = fetch(client.store().stage_get(&object, &path, fetch_progress())).await?;
     // A get that fails leaves nothing, so no signal may fail it from here on.
     std::mem::forget(signals);

@@ -220,7 +220,7 @@ impl HealthReport {
             (in_repair - unreadable, "need another copy, which is made where there is room"),
             (
                 abandoned,
-                "were abandoned; put their objects again, or unpin them and delete their jobs",
+                "were abandoned; `kiln storage --abandoned` lists what to put again, unpin or delete",
             ),
         ];
         let counts = counts.into_iter().filter(|&(count, _)| count > 0);

@@ -1,5 +1,6 @@
 //! The commands that check and maintain a running cluster. `docs/operating.md` is the guide.
 
+pub mod abandoned;
 pub mod audit;
 pub mod drain;
 mod health;

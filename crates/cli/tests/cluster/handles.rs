@@ -51,18 +51,21 @@ fn a_tree_grants_what_is_inside_it() {
     cluster.run(&format!("read_text {tree}")).fails("bad_arguments");
 }
 
-/// An open bug: see `journal/bugs/printed-handle-in-a-tree-not-gettable.md`.
 #[test]
-#[should_panic = "it is not found"]
 fn a_file_inside_a_tree_can_be_fetched_by_the_handle_that_a_task_would_print() {
     let (cluster, elsewhere) = (Cluster::start_with("--nodes 1"), Cluster::start_with("--nodes 1"));
-    let file = cluster.write("in/file", noise(100_000));
-    cluster.result(&format!("list_tree {}", cluster.put(&cluster.path("in"))));
+    let files = [("in/file", noise(100_000)), ("in/deep/small", noise(9))];
+    let files = files.map(|(path, bytes)| (cluster.write(path, &bytes), bytes));
+    let job = cluster.run(&format!("list_tree {}", cluster.put(&cluster.path("in")))).ok();
     // A handle depends on the bytes alone, so another cluster tells it without storing the file here.
-    let (handle, out) = (elsewhere.put(&file), cluster.path("out"));
-    let (is_got, said) = cluster.kiln(&["get", &handle, "-o", &out]).finish();
-    assert!(!said.contains("unknown_object"), "it is not found: {said}");
-    assert!(is_got && std::fs::read(out).unwrap() == noise(100_000), "{said}");
+    let out = cluster.path("out");
+    let get =
+        |path| cluster.kiln(&["get", &elsewhere.put(path), "--in", &text(&job["job"]), "-o", &out]);
+    for (path, bytes) in &files {
+        get(path).ok();
+        assert!(std::fs::read(&out).unwrap() == *bytes);
+    }
+    get(&cluster.write("other", noise(10))).fails("unknown_object");
 }
 
 #[test]

@@ -148,14 +148,14 @@ fn wait_returns_after_data_is_abandoned() {
     with_abandoned_data();
 }
 
-/// Expected to fail: see `journal/bugs/operator-wait-never-returns-after-abandon.md`.
 #[test]
-#[should_panic = "the job is not named"]
-fn status_names_the_job_whose_data_was_abandoned() {
+fn the_job_whose_data_was_abandoned_is_named_and_no_sound_pin_is() {
     let cluster = with_abandoned_data();
     let job = text(&run(&cluster, "jobs").ok()["jobs"][0]["job"]);
-    let problems = run(&cluster, "status").ok()["problems"].to_string();
-    assert!(problems.contains(&job[..8]), "the job is not named in {problems}");
+    let sound = cluster.put(&cluster.write("sound", "stored since"));
+    let harmed = run(&cluster, "storage --abandoned").ok();
+    assert_eq!(harmed["jobs"][0]["job"], job, "{harmed}");
+    assert!(!harmed.to_string().contains(&sound), "{harmed}");
 }
 
 #[test]

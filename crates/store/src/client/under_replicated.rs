@@ -1,11 +1,14 @@
 //! Finds the packs that have fewer copies than they should.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use futures::future::try_join_all;
-use kiln_catalog::{LiveNodes, Location, MisreplicatedPack, ShortCounts};
+use kiln_catalog::{LiveNodes, Location, MisreplicatedPack, PackSummary, ShortCounts};
 use kiln_protocol::LiveObjectsPage;
-use kiln_types::{Home, NodeId, NodeInfo, PackId};
+use kiln_types::{Home, NodeId, NodeInfo, Object, PackId};
 use parking_lot::Mutex;
 
 use super::StoreClient;
@@ -25,7 +28,52 @@ pub struct ShortPack {
     pub lapsed: BTreeSet<NodeId>,
 }
 
+/// The packs that have no holder left, and those that refer to them however indirectly.
+#[derive(Default)]
+pub struct AbandonedPacks {
+    lost: BTreeSet<PackId>,
+    suspect: BTreeSet<PackId>,
+}
+
+impl AbandonedPacks {
+    /// Whether there are none.
+    pub fn is_empty(&self) -> bool {
+        self.lost.is_empty()
+    }
+}
+
 impl StoreClient {
+    /// Reads the whole catalog, which only an operator may.
+    pub async fn abandoned_packs(&self) -> Result<AbandonedPacks> {
+        let (catalog, lost) = (&self.cluster().catalog, Mutex::new(BTreeSet::new()));
+        let referrers = Mutex::new(BTreeMap::<_, Vec<_>>::new());
+        let take = |page: Vec<PackSummary>| {
+            for PackSummary { location: Location { pack, holders }, refs, .. } in page {
+                lost.lock().extend(holders.is_empty().then_some(pack));
+                refs.into_iter().for_each(|it| referrers.lock().entry(it).or_default().push(pack));
+            }
+        };
+        try_join_all(catalog.shards().map(|shard| catalog.scan(shard, take))).await?;
+        let (lost, mut referrers) = (lost.into_inner(), referrers.into_inner());
+        let (mut suspect, mut unvisited) = (BTreeSet::new(), Vec::from_iter(lost.clone()));
+        while let Some(pack) = unvisited.pop() {
+            suspect.insert(pack);
+            unvisited.extend(referrers.remove(&pack).into_iter().flatten());
+        }
+        Ok(AbandonedPacks { lost, suspect })
+    }
+
+    /// Whether a part of this copy of `object` was in one of the `abandoned` packs.
+    pub async fn is_harmed(&self, object: &Object, abandoned: &AbandonedPacks) -> Result<bool> {
+        let root = match self.root(object).await {
+            Err(StoreError::Lost { .. }) => return Ok(true),
+            root => root?,
+        };
+        let is_lost = |pack| abandoned.lost.contains(&pack);
+        Ok(abandoned.suspect.contains(&root.pack)
+            && !self.packs_needed(&[root], is_lost).await?.is_empty())
+    }
+
     /// The packs that have fewer copies than they should on `staying`. New ones may, for a few
     /// seconds. Copies on `leaving` can be read, but do not count. Only an operator may list them.
     pub async fn short_packs(

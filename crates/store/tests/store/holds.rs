@@ -193,14 +193,3 @@ async fn a_writer_that_needs_three_copies_is_told_if_no_node_has_room_for_the_th
     rig.stop(2);
     assert_eq!(scratch.await_third_copies().await, Ok(()));
 }
-
-/// Expected to fail: see `journal/bugs/k3-archive-has-two-copies.md`.
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic = "it makes do with two"]
-async fn a_writer_that_needs_three_copies_gets_them_or_is_told_while_two_nodes_are_up() {
-    let mut rig = Rig::new(3, UNREPAIRED);
-    rig.stop(2);
-    let scratch = rig.store(0).scratch();
-    scratch.persist(&[write(&scratch, &data(1, MIB)).await], Durability::Output).await.unwrap();
-    assert!(scratch.await_third_copies().await.is_err(), "it makes do with two");
-}

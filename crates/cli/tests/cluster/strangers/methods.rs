@@ -30,6 +30,7 @@ const FOR_USERS: &[&str] = &[
     "job.list",
     "job.misses",
     "job.name",
+    "job.objects",
     "job.peek",
     "job.rerun",
     "job.submit",

@@ -34,6 +34,7 @@ impl LocalShards {
     pub(crate) fn add_watch_routes(&self, router: &mut Router) {
         self.route(router, listing::page);
         self.route(router, naming::name);
+        self.route(router, naming::objects);
         self.route(router, |inbox, peer, FindJobs { first, last, .. }| async move {
             inbox
                 .ask_confirmed(move |_, state| {

@@ -1,4 +1,4 @@
-//! Names an object of a job's, when a user asks for it by a handle that they were shown.
+//! Lists a job's objects, and names one when a user asks for it by a handle that they were shown.
 
 use std::sync::Arc;
 
@@ -6,6 +6,7 @@ use kiln_ledger::Job;
 use kiln_net::Peer;
 use kiln_protocol::{
     audit::AuditAction,
+    outcomes::{JobObjects, JobObjectsPage},
     watch::{NameInJob, Naming},
 };
 use kiln_types::{Handle, Home, Object};
@@ -19,6 +20,37 @@ use crate::{
 
 /// One call looks at about this many objects, which keeps the leader's pause to a millisecond or two.
 const OBJECT_STEPS: usize = 20_000;
+/// The same for a listing, which copies each object and its holders.
+const LISTED_STEPS: usize = 2_000;
+
+pub(super) async fn objects(
+    inbox: Inbox,
+    peer: Arc<Peer>,
+    JobObjects { job: id, from }: JobObjects,
+) -> LookupReply<JobObjectsPage> {
+    let asker = peer.clone();
+    let found = find(&inbox, peer, id, JobDetail::AllTasks, move |job, _| {
+        let event = || audit::on_others(&asker, AuditAction::ReadJobs, &job.user, id);
+        Some((list(job, from), (from == (0, 0)).then(event).flatten()))
+    });
+    audited(&inbox, found.await?).await
+}
+
+fn list(job: &Job, (first, listed): (u32, u32)) -> JobObjectsPage {
+    let (mut page, mut steps) = (JobObjectsPage::default(), 0);
+    for index in first as usize..job.tasks.len() {
+        let outputs = (index == 0).then(|| job.published.values()).into_iter().flatten();
+        let skipped = if index == first as usize { listed as usize } else { 0 };
+        for (place, object) in job.tasks[index].objects().chain(outputs).enumerate().skip(skipped) {
+            if steps == LISTED_STEPS {
+                return JobObjectsPage { next: Some((index as u32, place as u32)), ..page };
+            }
+            steps += 1;
+            page.objects.extend((!matches!(object.home, Home::Inline(_))).then(|| object.clone()));
+        }
+    }
+    page
+}
 
 pub(super) async fn name(inbox: Inbox, peer: Arc<Peer>, call: NameInJob) -> LookupReply<Naming> {
     let (asker, NameInJob { job: id, handle, from }) = (peer.clone(), call);
