@@ -6,7 +6,7 @@ use std::{
     ffi::OsString,
     fs::{self, File},
     io::{Read, Write},
-    os::unix::fs::{FileExt, MetadataExt, symlink},
+    os::unix::fs::{FileExt, MetadataExt, PermissionsExt, symlink},
     path::{Path, PathBuf},
     process::{Command, Stdio},
     sync::{
@@ -17,7 +17,7 @@ use std::{
     time::Duration,
 };
 
-use kiln_store::{LocalPath, StoreClient, StoreError, Wanted};
+use kiln_store::{LocalPath, Original, Originals, StoreClient, StoreError, Wanted};
 use kiln_types::Object;
 use seccompiler::{BpfProgram, SeccompAction, SeccompFilter};
 use tempfile::TempDir;
@@ -279,6 +279,22 @@ async fn a_run_fails_and_changes_nothing_unless_the_folders_that_it_changed_are_
     let new = disk.tree(&files(&[("a", "kept")])).await;
     with_failing(libc::SYS_fsync, async { assert!(disk.sync(&new, || {}).await.is_err()) });
     assert_eq!(files_in(&disk.path("out/game")), old);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_private_folder_that_was_moved_onto_a_public_one_stays_private() {
+    let disk = Disk::new();
+    disk.write("work/private/key", "secret");
+    fs::create_dir(disk.path("work/public")).unwrap();
+    for (folder, mode) in [("work/private", 0o700), ("work/public", 0o755)] {
+        fs::set_permissions(disk.path(folder), fs::Permissions::from_mode(mode)).unwrap();
+    }
+    let (tree, work) = (disk.tree(&files(&[("public/key", "secret")])).await, disk.path("work"));
+    let mounts = vec![Original { inside: "".into(), path: work.clone() }];
+    let originals = Originals { mounts, moves: [("public".into(), "private".into())].into() };
+    disk.client.stage_merge(&tree, &work, originals, |_| {}).await.unwrap().commit().await.unwrap();
+    assert_eq!(fs::read_to_string(work.join("public/key")).unwrap(), "secret");
+    assert_eq!(work.join("public").metadata().unwrap().mode() & 0o777, 0o700);
 }
 
 #[tokio::test(flavor = "multi_thread")]

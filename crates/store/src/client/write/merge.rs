@@ -162,14 +162,16 @@ impl StoreClient {
                     MergeStep::Add | MergeStep::Enter => Ok(()),
                 }
             })?;
-            merge(moves, &root, &originals.mounts, |moves, step, place| match step {
-                MergeStep::Add => moves.add(place),
-                MergeStep::Replace => {
-                    let limit = limits.get(&place.path).copied();
-                    let limit = limit.unwrap_or_else(|| originals.mode_limit(&place.path));
-                    moves.replace_within(place, Executable::AlsoIfOldWas, limit)
+            merge(moves, &root, &originals.mounts, |moves, step, place| {
+                let limit = limits.get(&place.path).copied();
+                let limit = limit.unwrap_or_else(|| originals.mode_limit(&place.path));
+                match step {
+                    MergeStep::Add => moves.add(place),
+                    MergeStep::Replace => {
+                        moves.replace_within(place, Executable::AlsoIfOldWas, limit)
+                    }
+                    MergeStep::Enter => moves.restrict(&place.path, limit),
                 }
-                MergeStep::Enter => Ok(()),
             })
         };
         Ok(Staged { staging, plan: Box::new(|site| Moves::new(site).carry_out(plan)) })

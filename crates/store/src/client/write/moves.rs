@@ -44,6 +44,7 @@ enum Undo {
     /// Moves what is old back from the staging folder, over whatever is at its path.
     PutBack(Place),
     MakeFolder(PathBuf, Mode),
+    SetMode(PathBuf, Mode),
     /// What was there could not be kept.
     Impossible,
 }
@@ -138,6 +139,20 @@ impl<'a> Moves<'a> {
             this.undo.extend(undo);
             Ok(())
         })
+    }
+
+    /// Leaves the folder at `path` only those of its permissions that are in `limit`.
+    pub fn restrict(&mut self, path: &Path, limit: u32) -> io::Result<()> {
+        let failed = |error| self.site.error_at(path, error);
+        let folder = self.descend(path).map_err(failed)?;
+        let mode = fstat(&folder)?.st_mode & 0o7777;
+        if mode & limit != mode {
+            let restricted = Mode::from_raw_mode(mode & limit);
+            folder.reopen().and_then(|it| Ok(fchmod(it, restricted)?)).map_err(failed)?;
+            self.undo.push(Undo::SetMode(path.into(), Mode::from_raw_mode(mode)));
+            self.changed_folders.insert(path.into());
+        }
+        Ok(())
     }
 
     /// Removes whatever is at `path`, and all below it.
@@ -247,6 +262,7 @@ impl Undo {
             Self::MakeFolder(path, mode) => {
                 moves.locate(path).and_then(|(folder, name)| Ok(mkdirat(folder, name, *mode)?))
             }
+            Self::SetMode(path, mode) => Ok(fchmod(moves.descend(path)?.reopen()?, *mode)?),
             Self::Impossible => Err(io::ErrorKind::Unsupported.into()),
         }
     }
