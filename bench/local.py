@@ -12,6 +12,7 @@ import sys
 import tempfile
 import threading
 import time
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -129,9 +130,29 @@ class Cluster:
             return None
         kind = next(kind for kind in ("kill", "pause", "slow", "churn") if getattr(args, kind))
         fault = f"{kind}:{self.victim}:{'+'.join(names[:3])}"
-        say(fault)
-        getattr(self, kind)(self.pids_of(names), ended)
+        with self.draining_beside(names[0]) if args.drain else contextlib.nullcontext():
+            if ended.is_set():
+                return None
+            say(fault)
+            getattr(self, kind)(self.pids_of(names), ended)
         return fault
+
+    @contextlib.contextmanager
+    def draining_beside(self, leader: str) -> Iterator[None]:
+        """Drains a follower of `leader`. The block begins once that shard's replicas have begun to change,
+        and ends when the drain has succeeded."""
+        shard = next(it for it in self.status()["shards"] if it["leader"] == leader)
+        before = {it["node"] for it in shard["replicas"]}
+        follower = min(before - {leader})
+        say(f"drain:{follower}")
+        with ThreadPoolExecutor(1) as pool:
+            drain = pool.submit(self.kiln, "cluster", "drain", follower, "--grace", "1s")
+            replicas = before
+            while replicas == before and not drain.done():
+                replicas = {it["node"] for it in self.status()["shards"][shard["shard"]]["replicas"]}
+            say(f"replicas of shard {shard['shard']}: {sorted(before)}, and now {sorted(replicas)}")
+            yield
+            drain.result()
 
     def pids_of(self, names):
         pids = self.pids()

@@ -276,6 +276,7 @@ def parse_args(words=None):
     fault.add_argument("--pause", choices=VICTIMS, help="a node in each run")
     fault.add_argument("--slow", choices=VICTIMS, help="makes a node ten times slower in each run")
     fault.add_argument("--churn", choices=VICTIMS, help="kills and restarts a node, again and again")
+    add("--drain", action="store_true", help="drains a follower of the victim, a leader, as the fault comes")
     add("--victims", type=int, default=1, help="how many nodes a fault hits")
     add("--apart", action="store_true", help="runs each task on another node than its parent's")
     add("--edits", action="store_true", help="uploads an edited 200 MB file each second meanwhile")
@@ -295,6 +296,8 @@ def parse_args(words=None):
     nodes, slots, compute = PROFILES.get(args.profile, PROFILES["thousand"])
     args.nodes, args.slots = args.nodes or nodes, args.slots or slots
     args.compute = args.compute or compute
+    if args.drain and not (args.kill or args.pause or "").endswith("leader"):
+        parser.error("--drain goes with --kill or --pause of a leader")
     if "ray" in args.system and (args.kill or args.pause or args.slow or args.churn):
         parser.error("faults can be made only in Kiln's nodes")
     if "kiln" in args.system and not shutil.which(args.kiln):
