@@ -1,0 +1,239 @@
+//! What a command did to its files, read from its overlay's upper layer once it is gone.
+
+use std::{
+    collections::HashMap,
+    ffi::{CStr, CString},
+    fs::File,
+    io,
+    ops::Range,
+    os::fd::{AsFd, BorrowedFd, OwnedFd},
+};
+
+use rustix::{
+    fs::{
+        AtFlags, Dir, FileType, Mode, OFlags, ResolveFlags, SeekFrom, Stat, chmodat, fchmod,
+        fgetxattr, openat2, readlinkat, seek, statat,
+    },
+    io::Errno,
+};
+
+use crate::{
+    MAX_PATH_BYTES,
+    view::{Found, Halt, Index},
+};
+
+/// Roughly what the owner keeps for each change, beside its path.
+const CHANGE_BYTES: u64 = 128;
+
+/// All that turns a command's inputs into the files that it left, if it is done in order.
+///
+/// A file that was touched, or opened for writing, counts as written. FIFOs and sockets are left
+/// out, and so is `/tmp`, except for the mounts under it. The written files stay in memory until
+/// this is dropped.
+#[derive(Default)]
+pub struct Changes {
+    upper: Option<OwnedFd>,
+    list: Vec<Change>,
+}
+
+/// One change. A folder's names are in order, each followed by what is under it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Change {
+    /// Where it is, without the first `/`.
+    pub path: String,
+    /// What happened there.
+    pub kind: ChangeKind,
+}
+
+/// What happened at a path.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum ChangeKind {
+    /// What the inputs have here is gone, with all that is under it. If something has taken its
+    /// place, that comes next. A file or symlink that replaces another has no such change before it.
+    Removed,
+    /// A new, empty folder.
+    Folder,
+    /// A file, whose bytes [`Changes::open`] gives.
+    File {
+        /// Its length, including any holes.
+        len_bytes: u64,
+        /// Its owner's executable bit.
+        executable: bool,
+    },
+    /// Another name for the file at this path, which is earlier in the list.
+    HardLink(String),
+    /// A symlink with this target.
+    Symlink(String),
+}
+
+impl Changes {
+    /// The changes, in order.
+    pub fn list(&self) -> &[Change] {
+        &self.list
+    }
+
+    /// Opens a file that is in the list.
+    pub fn open(&self, path: &str) -> io::Result<File> {
+        let upper = self.upper.as_ref().ok_or(io::ErrorKind::NotFound)?;
+        Ok(open(upper.as_fd(), path, OFlags::NONBLOCK)?.into())
+    }
+
+    /// The first part of a file, from `offset` on, that is not a hole. This moves its position.
+    pub fn next_data(file: &File, offset: u64) -> io::Result<Option<Range<u64>>> {
+        match seek(file, SeekFrom::Data(offset)) {
+            Ok(start) => Ok(Some(start..seek(file, SeekFrom::Hole(start))?)),
+            Err(Errno::NXIO) => Ok(None),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    /// Walks the upper layer. The list may take `room_bytes` of memory.
+    pub(crate) fn read(upper: OwnedFd, inputs: &Found, room_bytes: u64) -> Result<Self, Halt> {
+        fchmod(&upper, Mode::RWXU)?;
+        let (list, stack, first_names) = Default::default();
+        let mut walk = Walk { upper: upper.as_fd(), inputs, room_bytes, list, stack, first_names };
+        walk.enter(open(upper.as_fd(), ".", OFlags::DIRECTORY)?, String::new(), inputs.root())?;
+        while let Some(frame) = walk.stack.last_mut() {
+            match frame.names.pop() {
+                Some(name) => walk.visit(&name)?,
+                None => drop(walk.stack.pop()),
+            }
+        }
+        let list = walk.list;
+        Ok(Self { upper: Some(upper), list })
+    }
+}
+
+/// A command can nest folders more deeply than the owner has stack or descriptors for. So the walk
+/// does not recurse, and only the innermost folder is open.
+struct Walk<'a> {
+    upper: BorrowedFd<'a>,
+    inputs: &'a Found,
+    room_bytes: u64,
+    list: Vec<Change>,
+    stack: Vec<Frame>,
+    /// The first path of each inode that has several.
+    first_names: HashMap<u64, String>,
+}
+
+struct Frame {
+    /// This is empty, or ends with a `/`.
+    path: String,
+    folder: Option<OwnedFd>,
+    /// The folder of the inputs that shows through this one.
+    input: Option<Index>,
+    /// Those that are still to be visited, in reverse order.
+    names: Vec<CString>,
+}
+
+impl Walk<'_> {
+    fn enter(&mut self, folder: OwnedFd, path: String, input: Option<Index>) -> Result<(), Halt> {
+        let names = Dir::read_from(&folder)?.map(|entry| Ok(entry?.file_name().to_owned()));
+        let mut names = names.collect::<Result<Vec<_>, Errno>>()?;
+        names.retain(|it| ![c".", c".."].contains(&&**it));
+        names.sort_unstable_by(|a, b| b.cmp(a));
+        self.stack.last_mut().into_iter().for_each(|parent| parent.folder = None);
+        self.stack.push(Frame { path, folder: Some(folder), input, names });
+        Ok(())
+    }
+
+    fn visit(&mut self, raw_name: &CStr) -> Result<(), Halt> {
+        let Some(frame) = self.stack.last_mut() else { return Ok(()) };
+        let name = raw_name.to_str().ok();
+        let input = frame.input.zip(name).and_then(|(it, name)| self.inputs.child(it, name));
+        let is_scratch = match input {
+            Some(input) => self.inputs.is_all_scratch(input),
+            None => frame.input.is_some_and(|it| self.inputs.is_scratch(it)),
+        };
+        if is_scratch {
+            return Ok(());
+        }
+        let path = format!("{}{}", frame.path, raw_name.to_string_lossy());
+        if name.is_none() || path.len() > MAX_PATH_BYTES {
+            let why = if name.is_none() { "is not UTF-8" } else { "is too long" };
+            return Err(Halt::Misuse(format!("the command left a path that {why}: /{path}")));
+        }
+        let folder = match frame.folder.take() {
+            Some(folder) => folder,
+            None => {
+                open(self.upper, frame.path.strip_suffix('/').unwrap_or("."), OFlags::DIRECTORY)?
+            }
+        };
+        let stat = statat(&folder, raw_name, AtFlags::SYMLINK_NOFOLLOW)?;
+        let (folder, kind) = (&*frame.folder.insert(folder), FileType::from_raw_mode(stat.st_mode));
+        // An owner that is not root can read only what the modes allow.
+        let needed = if kind.is_dir() { 0o500 } else { 0o400 };
+        if (kind.is_dir() || kind.is_file()) && stat.st_mode & needed != needed {
+            chmodat(folder, raw_name, Mode::from(stat.st_mode & 0o777 | needed), AtFlags::empty())?;
+        }
+        let kind = match kind {
+            FileType::Directory => {
+                let inner = open(folder.as_fd(), name.unwrap_or_default(), OFlags::DIRECTORY)?;
+                return self.visit_folder(inner, path, input);
+            }
+            FileType::RegularFile => Some(self.file(&path, &stat)),
+            FileType::Symlink => {
+                let target = readlinkat(folder, raw_name, Vec::new())?.into_string();
+                let why = |_| format!("the command left a symlink that is not UTF-8: /{path}");
+                Some(ChangeKind::Symlink(target.map_err(why).map_err(Halt::Misuse)?))
+            }
+            // A whiteout is a device, and neither that nor anything else here can be in a tree.
+            _ => None,
+        };
+        if input.is_some_and(|it| kind.is_none() || self.inputs.is_folder(it)) {
+            self.push(&path, ChangeKind::Removed)?;
+        }
+        kind.map_or(Ok(()), |kind| self.push(&path, kind))
+    }
+
+    fn visit_folder(
+        &mut self,
+        it: OwnedFd,
+        path: String,
+        input: Option<Index>,
+    ) -> Result<(), Halt> {
+        let mut flag = [0];
+        let is_opaque = match fgetxattr(&it, "user.overlay.opaque", &mut flag) {
+            Err(Errno::NODATA) => false,
+            read => read.map(|_| flag == *b"y")?,
+        };
+        let merged = input.filter(|&it| !is_opaque && self.inputs.is_folder(it));
+        if merged.is_none() {
+            input.map_or(Ok(()), |_| self.push(&path, ChangeKind::Removed))?;
+            self.push(&path, ChangeKind::Folder)?;
+        }
+        self.enter(it, path + "/", merged)
+    }
+
+    fn file(&mut self, path: &str, stat: &Stat) -> ChangeKind {
+        if let Some(first) = self.first_names.get(&stat.st_ino) {
+            return ChangeKind::HardLink(first.clone());
+        } else if stat.st_nlink > 1 {
+            self.first_names.insert(stat.st_ino, path.into());
+        }
+        ChangeKind::File { len_bytes: stat.st_size as u64, executable: stat.st_mode & 0o100 != 0 }
+    }
+
+    fn push(&mut self, path: &str, kind: ChangeKind) -> Result<(), Halt> {
+        let other_bytes = match &kind {
+            ChangeKind::HardLink(other) | ChangeKind::Symlink(other) => other.len(),
+            _ => 0,
+        };
+        let size_bytes = CHANGE_BYTES + (path.len() + other_bytes) as u64;
+        self.room_bytes = self.room_bytes.checked_sub(size_bytes).ok_or(Halt::Memory)?;
+        self.list.push(Change { path: path.into(), kind });
+        Ok(())
+    }
+}
+
+/// A command chose these names, so no symlink is followed.
+fn open(folder: BorrowedFd, path: &str, flags: OFlags) -> rustix::io::Result<OwnedFd> {
+    let safely = ResolveFlags::BENEATH | ResolveFlags::NO_SYMLINKS;
+    openat2(folder, path, flags | OFlags::CLOEXEC, Mode::empty(), safely)
+}
+
+impl From<Errno> for Halt {
+    fn from(errno: Errno) -> Self {
+        Self::Machine(io::Error::other(format!("reading what it wrote: {errno}")))
+    }
+}

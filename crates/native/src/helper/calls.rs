@@ -1,0 +1,85 @@
+//! The system calls that process 1 answers in the kernel's place.
+//!
+//! Three describe the machine. Their true answers would have to be part of every result's key, and
+//! machines of different sizes could then share nothing. None of this is part of the boundary, so it
+//! does not matter that a caller can change its arguments meanwhile.
+
+use std::io;
+
+use rustix::io::Errno;
+
+use super::rename;
+use crate::{
+    protocol::{Report, Setup},
+    sys::{self, Listener},
+};
+
+pub(super) const HOST_NAME: &str = "kiln";
+/// The oldest kernel that is supported, and the one whose calls the filter allows.
+const KERNEL_RELEASE: &str = "6.6.0";
+/// `libc` does not name this for Arm.
+pub(super) const SYS_RENAMEAT: libc::c_long = if cfg!(target_arch = "x86_64") { 264 } else { 38 };
+
+pub(super) enum Answer {
+    Return(rustix::io::Result<i64>),
+    /// The kernel makes the call after all.
+    Proceed,
+}
+
+/// An error ends the command.
+pub(super) fn answer_next(listener: &Listener, setup: &Setup) -> Result<(), Report> {
+    let Ok(call) = listener.receive() else { return Ok(()) };
+    let [a, b, c, d, e, _] = call.data.args;
+    let give = |address, bytes: &[u8], result| {
+        let is_written =
+            sys::write_memory(call.pid, address, bytes).is_ok_and(|it| it == bytes.len());
+        Answer::Return(if is_written { Ok(result) } else { Err(Errno::FAULT) })
+    };
+    let answer = match call.data.nr.into() {
+        libc::SYS_uname => give(a, &uname(), 0),
+        libc::SYS_sysinfo => give(a, &sysinfo(setup.memory_bytes), 0),
+        libc::SYS_sched_getaffinity => match affinity(setup.cores) {
+            mask if mask.len() <= b as u32 as usize => give(c, &mask, mask.len() as i64),
+            _ => Answer::Return(Err(Errno::INVAL)),
+        },
+        libc::SYS_renameat2 => rename::answer(call.pid, (a as i32, b), (c as i32, d), e as u32)?,
+        SYS_RENAMEAT => rename::answer(call.pid, (a as i32, b), (c as i32, d), 0)?,
+        // All that is left is `rename`, which not every architecture has.
+        _ => rename::answer(call.pid, (libc::AT_FDCWD, a), (libc::AT_FDCWD, b), 0)?,
+    };
+    let (val, error, flags) = match answer {
+        Answer::Return(Ok(value)) => (value, 0, 0),
+        Answer::Return(Err(errno)) => (0, -errno.raw_os_error(), 0),
+        Answer::Proceed => (0, 0, libc::SECCOMP_USER_NOTIF_FLAG_CONTINUE as u32),
+    };
+    listener.answer(libc::seccomp_notif_resp { id: call.id, val, error, flags });
+    Ok(())
+}
+
+/// Whether an error says that the machine is short of something.
+pub(super) fn is_shortage(error: &io::Error) -> bool {
+    matches!(error.raw_os_error(), Some(libc::ENOMEM | libc::EAGAIN | libc::ENFILE))
+}
+
+/// A `struct utsname`.
+fn uname() -> Vec<u8> {
+    let fields = ["Linux", HOST_NAME, KERNEL_RELEASE, "#1", std::env::consts::ARCH, "(none)"];
+    fields.iter().flat_map(|it| it.bytes().chain([0; 65]).take(65)).collect()
+}
+
+/// A `struct sysinfo`, of an idle machine with all of its memory free.
+fn sysinfo(memory_bytes: u64) -> Vec<u8> {
+    use std::mem::offset_of;
+    let mut bytes = vec![0; size_of::<libc::sysinfo>()];
+    let mut put = |at: usize, value: &[u8]| bytes[at..at + value.len()].copy_from_slice(value);
+    put(offset_of!(libc::sysinfo, totalram), &memory_bytes.to_ne_bytes());
+    put(offset_of!(libc::sysinfo, freeram), &memory_bytes.to_ne_bytes());
+    put(offset_of!(libc::sysinfo, mem_unit), &1u32.to_ne_bytes());
+    bytes
+}
+
+/// A `cpu_set_t` of the first few cores.
+fn affinity(cores: u32) -> Vec<u8> {
+    let word = |index: u32| u64::MAX >> (64 - (cores - index * 64).min(64));
+    (0..cores.div_ceil(64)).flat_map(|index| word(index).to_ne_bytes()).collect()
+}

@@ -1,0 +1,170 @@
+//! A command's process 1. It builds the sandbox, starts the command, and reports how that ended.
+//!
+//! The command cannot signal it, because it is process 1. Nor can it trace it or see it in `/proc`,
+//! because it keeps one capability, and the command has none.
+
+use std::{
+    fs::File,
+    io::{self, Read, Write},
+    os::{
+        fd::{AsFd, OwnedFd},
+        unix::process::CommandExt,
+    },
+    process,
+};
+
+use rustix::{
+    event::{PollFd, PollFlags, Timespec, poll},
+    fs::{AtFlags, Mode, statat},
+    io::{Errno, retry_on_intr},
+    process::{
+        DumpableBehavior, Pid, Resource, Rlimit, Signal, WaitOptions, WaitStatus, chdir, getrlimit,
+        set_dumpable_behavior, set_parent_process_death_signal, setrlimit, setsid, umask, wait,
+    },
+    system::{setdomainname, sethostname},
+    thread::{CapabilitySet, CapabilitySets, UnshareFlags, set_capabilities, set_no_new_privs},
+};
+
+use super::{calls, filter, mounts};
+use crate::{
+    error::Doing,
+    protocol::{InitFds, Report, Setup, send},
+    sys::{self, Listener},
+};
+
+/// Limits that programs look at, and so should not be inherited. Each is given as the usual value
+/// and the most that a program may raise it to. A core limit of 1 is how the kernel is told not to
+/// run the host's handler of crashes either.
+const RESOURCE_LIMITS: [(Resource, u64, u64); 7] = [
+    (Resource::Nofile, 1024, 65_536),
+    (Resource::Stack, 8 << 20, u64::MAX),
+    (Resource::Core, 1, 1),
+    (Resource::Memlock, 64 << 10, 64 << 10),
+    (Resource::Nice, 0, 0),
+    (Resource::Rtprio, 0, 0),
+    (Resource::Msgqueue, 0, 0),
+];
+
+pub(super) fn run(fds: InitFds, watchdog: OwnedFd) -> ! {
+    let InitFds { report, setup, writers, readers, v1_tasks } = fds;
+    let ended = join(watchdog, v1_tasks).and_then(|()| supervise(setup, writers, &readers));
+    _ = match ended {
+        Ok((ending, upper)) => send(report, &ending, &[upper.as_fd()]),
+        Err(error) => send(report, &Report::Failed(error.to_string()), &[]),
+    };
+    process::exit(0)
+}
+
+/// Ties this process to the watchdog's life, and to the command's cgroups.
+fn join(watchdog: OwnedFd, v1_tasks: Vec<OwnedFd>) -> io::Result<()> {
+    set_parent_process_death_signal(Some(Signal::KILL))?;
+    if poll(&mut [PollFd::new(&watchdog, PollFlags::IN)], Some(&Timespec::default()))? > 0 {
+        return Err(io::Error::other("the watchdog has died"));
+    }
+    v1_tasks.into_iter().try_for_each(|it| File::from(it).write_all(b"0")).doing("joining a cgroup")
+}
+
+fn supervise(
+    setup: OwnedFd,
+    writers: [OwnedFd; 2],
+    readers: &[OwnedFd; 2],
+) -> io::Result<(Report, File)> {
+    let mut bytes = Vec::new();
+    File::from(setup).read_to_end(&mut bytes)?;
+    let setup: Setup = postcard::from_bytes(&bytes).map_err(io::Error::other)?;
+    let others = UnshareFlags::NEWNET | UnshareFlags::NEWIPC | UnshareFlags::NEWUTS;
+    sys::unshare(others | UnshareFlags::NEWNS | UnshareFlags::NEWCGROUP).doing("namespaces")?;
+    umask(Mode::from(0o022));
+    let outside = mounts::enter_command(&setup)?;
+    let listener = confine()?;
+    let started = start(&setup, outside.stdin, writers)?;
+    for view in &setup.retired_views {
+        // The kernel drops all of a view's names when it finds that the view is gone.
+        _ = statat(&outside.views, view.to_string(), AtFlags::empty());
+    }
+    drop(outside.views);
+    let report = match started {
+        Ok(first) => serve(&setup, &listener, first, readers)?,
+        Err(code) => Report::Exited(code),
+    };
+    sys::kill_all_others();
+    while !matches!(wait(WaitOptions::empty()), Err(Errno::CHILD)) {}
+    Ok((report, outside.upper))
+}
+
+/// Gives up all that the command must not inherit.
+fn confine() -> io::Result<Listener> {
+    setsid()?;
+    sethostname(calls::HOST_NAME.as_bytes())?;
+    setdomainname(b"(none)")?;
+    sys::fix_addresses().doing("turning off address randomization")?;
+    for (resource, usual, most) in RESOURCE_LIMITS {
+        let most = most.min(getrlimit(resource).maximum.unwrap_or(u64::MAX));
+        setrlimit(resource, Rlimit { current: Some(usual.min(most)), maximum: Some(most) })?;
+    }
+    // It needs this one to read and write the arguments of the calls that it answers.
+    let kept = CapabilitySet::SYS_PTRACE;
+    let inheritable = CapabilitySet::empty();
+    set_capabilities(None, CapabilitySets { effective: kept, permitted: kept, inheritable })?;
+    set_dumpable_behavior(DumpableBehavior::NotDumpable)?;
+    set_no_new_privs(true)?;
+    Listener::install(&filter::program()).doing("filtering system calls")
+}
+
+/// Gives the command's first process, or the exit code with which a shell would give up.
+fn start(setup: &Setup, stdin: File, writers: [OwnedFd; 2]) -> io::Result<Result<Pid, u8>> {
+    let [stdout, stderr] = writers;
+    let mut complaints = File::from(stderr.try_clone()?);
+    let (program, args) = setup.args.split_first().ok_or(io::ErrorKind::InvalidInput)?;
+    let mut command = process::Command::new(program);
+    command.args(args).env_clear().envs(setup.env.iter().map(|(name, value)| (name, value)));
+    command.stdin(stdin).stdout(stdout).stderr(stderr).process_group(0);
+    let started = chdir(&setup.cwd).map_err(|error| (&setup.cwd, error.into()));
+    match started.and_then(|()| command.spawn().map_err(|error| (program, error))) {
+        Ok(child) => Ok(Ok(Pid::from_child(&child))),
+        // These say more of the machine than of the command.
+        Err((_, error)) if calls::is_shortage(&error) => Err(error).doing("starting the command"),
+        Err((path, error)) => {
+            writeln!(complaints, "kiln: {path}: {error}")?;
+            Ok(Err(if error.kind() == io::ErrorKind::NotFound { 127 } else { 126 }))
+        }
+    }
+}
+
+/// Answers calls and reaps processes, until the first has ended and nothing can write to a stream.
+fn serve(
+    setup: &Setup,
+    listener: &Listener,
+    first: Pid,
+    readers: &[OwnedFd; 2],
+) -> io::Result<Report> {
+    let mut signals = File::from(sys::child_signals()?);
+    let mut open_streams = Vec::from_iter(readers);
+    let mut ending = None;
+    loop {
+        _ = signals.read(&mut [0; size_of::<libc::signalfd_siginfo>()]);
+        while let Ok(Some((pid, status))) = wait(WaitOptions::NOHANG) {
+            ending = ending.or((pid == first).then(|| report_of(status)).flatten());
+        }
+        if let Some(report) = ending.take_if(|_| open_streams.is_empty()) {
+            return Ok(report);
+        }
+        let mut fds =
+            vec![PollFd::new(listener, PollFlags::IN), PollFd::new(&signals, PollFlags::IN)];
+        // With no event asked for, `poll` reports only that all writers have closed.
+        fds.extend(open_streams.iter().map(|&it| PollFd::new(it, PollFlags::empty())));
+        retry_on_intr(|| poll(&mut fds, None))?;
+        let mut still_open = fds[2..].iter().map(|it| it.revents().is_empty());
+        open_streams.retain(|_| still_open.next() == Some(true));
+        if !fds[0].revents().is_empty()
+            && let Err(report) = calls::answer_next(listener, setup)
+        {
+            return Ok(report);
+        }
+    }
+}
+
+fn report_of(status: WaitStatus) -> Option<Report> {
+    let exited = status.exit_status().map(|code| Report::Exited(code as u8));
+    exited.or(status.terminating_signal().map(Report::Signalled))
+}

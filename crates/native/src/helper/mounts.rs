@@ -1,0 +1,128 @@
+//! The file systems of the helper, and of each command.
+//!
+//! All are mounted in namespaces of their own, so the kernel removes them with their last process.
+//! The helper's root has only what a command's is made from, so it is quick to copy, and keeps none
+//! of the host's disks from being unmounted.
+
+use std::{
+    ffi::CString,
+    fs::{self, File},
+    io,
+    os::{
+        fd::{AsRawFd, OwnedFd},
+        unix::fs::symlink,
+    },
+};
+
+use rustix::{
+    fs::{XattrFlags, removexattr, setxattr},
+    mount::{
+        MountFlags, MountPropagationFlags, UnmountFlags, mount_bind, mount_bind_recursive,
+        mount_change, mount_move, unmount,
+    },
+    process::{chdir, pivot_root},
+};
+
+use crate::{GUEST_ID, cgroup::CACHE_ROOM_BYTES, error::Doing, protocol::Setup, sys, view};
+
+/// Any folder that the helper needs nothing from would do to build its root over.
+const STAGE: &str = "/sys";
+const DEVICES: [&str; 6] = ["null", "zero", "full", "random", "urandom", "tty"];
+const DEVICE_LINKS: [(&str, &str); 4] = [
+    ("fd", "/proc/self/fd"),
+    ("stdin", "/proc/self/fd/0"),
+    ("stdout", "/proc/self/fd/1"),
+    ("stderr", "/proc/self/fd/2"),
+];
+const NO_PRIVILEGE: MountFlags = MountFlags::NOSUID.union(MountFlags::NODEV);
+
+/// Makes the helper's future root, and moves there.
+pub(super) fn begin() -> io::Result<()> {
+    let private = MountPropagationFlags::PRIVATE | MountPropagationFlags::REC;
+    mount_change("/", private).doing("making mounts private")?;
+    mount("tmpfs", STAGE, NO_PRIVILEGE, "mode=755")?;
+    chdir(STAGE)?;
+    ["views", "dev", "dev/shm", "proc", "scratch", "root"].into_iter().try_for_each(fs::create_dir)
+}
+
+/// Without these, an overlay still mounts, but cannot replace a folder.
+pub(super) fn check_attributes() -> io::Result<()> {
+    setxattr("root", "user.kiln", b"", XattrFlags::empty()).doing("setting one")?;
+    Ok(removexattr("root", "user.kiln")?)
+}
+
+/// The kernel requires the connection to be opened in the user namespace that mounts it.
+pub(super) fn mount_views() -> io::Result<OwnedFd> {
+    let fuse = File::options().read(true).write(true).open("/dev/fuse").doing("/dev/fuse")?;
+    let options = format!(
+        "fd={},rootmode=40000,user_id={GUEST_ID},group_id={GUEST_ID},default_permissions",
+        fuse.as_raw_fd()
+    );
+    mount("fuse", "views", NO_PRIVILEGE | MountFlags::RDONLY, &options)?;
+    Ok(fuse.into())
+}
+
+pub(super) fn leave_host() -> io::Result<()> {
+    mount_bind("dev", "dev")?;
+    for name in DEVICES {
+        File::create(format!("dev/{name}"))?;
+        mount_bind(format!("/dev/{name}"), format!("dev/{name}")).doing(name)?;
+    }
+    DEVICE_LINKS.iter().try_for_each(|(name, target)| symlink(target, format!("dev/{name}")))?;
+    // A device can still be written. But a command that root runs owns the host's device nodes, and
+    // could otherwise change their modes.
+    sys::make_read_only(c"dev").doing("making /dev read-only")?;
+    // The kernel mounts a new /proc only where one is already in view.
+    mount_bind_recursive("/proc", "proc").doing("/proc")?;
+    make_root_here()
+}
+
+/// What process 1 keeps from outside the command's root.
+pub(super) struct Outside {
+    pub(super) views: File,
+    pub(super) upper: File,
+    pub(super) stdin: File,
+}
+
+/// Makes a command's root, and moves there. Its mount namespace must be a new copy of the helper's.
+pub(super) fn enter_command(setup: &Setup) -> io::Result<Outside> {
+    // The limit on memory is always met first. A command could take a full disk for its own
+    // problem, and so give a result that depends on the limit.
+    let size = setup.memory_bytes.saturating_add(CACHE_ROOM_BYTES).min(1 << 56) * 2;
+    mount("tmpfs", "/scratch", NO_PRIVILEGE, &format!("size={size},nr_inodes={}", size / 512))?;
+    ["/scratch/upper", "/scratch/work", "/scratch/shm"].into_iter().try_for_each(fs::create_dir)?;
+    // The paths are relative, so that the command cannot read its view's number from its mounts.
+    chdir(format!("/views/{}", setup.view)).doing("finding the view")?;
+    let layers = format!("lowerdir={},upperdir=/scratch/upper,workdir=/scratch/work", view::ROOT);
+    mount("overlay", "/root", NO_PRIVILEGE, &format!("{layers},userxattr,xino=on"))?;
+    let outside = Outside {
+        views: File::from(open_path("/views")?),
+        upper: File::open("/scratch/upper")?,
+        stdin: File::open(if setup.has_stdin { view::STDIN } else { "/dev/null" })?,
+    };
+    chdir("/root")?;
+    mount_move("/dev", "dev").doing("/dev")?;
+    mount_bind("/scratch/shm", "dev/shm").doing("/dev/shm")?;
+    // This shows only the command's own processes, and not even process 1.
+    mount("proc", "proc", NO_PRIVILEGE | MountFlags::NOEXEC, "subset=pid,hidepid=ptraceable")?;
+    make_root_here()?;
+    Ok(outside)
+}
+
+fn open_path(path: &str) -> io::Result<OwnedFd> {
+    use rustix::fs::{Mode, OFlags, open};
+    Ok(open(path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?)
+}
+
+/// Makes the working folder the root, and lets go of all that is not under it.
+fn make_root_here() -> io::Result<()> {
+    pivot_root(".", ".").doing("changing the root")?;
+    unmount(".", UnmountFlags::DETACH).doing("unmounting the old root")?;
+    Ok(chdir("/")?)
+}
+
+fn mount(kind: &str, target: &str, flags: MountFlags, options: &str) -> io::Result<()> {
+    let options = CString::new(options)?;
+    rustix::mount::mount(kind, target, kind, flags, &*options)
+        .doing(format_args!("mounting {kind}"))
+}

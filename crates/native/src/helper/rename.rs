@@ -1,0 +1,122 @@
+//! Renames folders that came from a command's inputs.
+//!
+//! An overlay that is mounted without privilege refuses to, with `EXDEV`. So process 1 first
+//! replaces such a folder with a new one that has the same contents. A process that has the old
+//! folder open, or works in it, is left with one that has been removed.
+
+use std::{
+    ffi::{CStr, CString},
+    os::fd::{AsFd, BorrowedFd, OwnedFd},
+};
+
+use rustix::{
+    fs::{
+        AtFlags, Dir, FileType, Mode, OFlags, ResolveFlags, StatxFlags, chmodat, mkdirat, open,
+        openat, openat2, statat, statx,
+    },
+    io::{Errno, Result},
+};
+
+use super::calls::{Answer, is_shortage};
+use crate::{MAX_PATH_BYTES, protocol::Report, sys};
+
+const FOLDER: OFlags = OFlags::DIRECTORY.union(OFlags::CLOEXEC);
+/// The new folder's name until it is full. It is not random, since looking it up is recorded.
+const SPARE_NAME: &CStr = c".kiln-3f1c9a7e52d448b6";
+
+/// A name in a folder.
+struct Place {
+    folder: OwnedFd,
+    name: CString,
+}
+
+/// Each path is given as in `renameat`: a descriptor, and an address in the memory of `pid`.
+pub(super) fn answer(
+    pid: u32,
+    from: (i32, u64),
+    to: (i32, u64),
+    flags: u32,
+) -> std::result::Result<Answer, Report> {
+    let is_exchange = flags & libc::RENAME_EXCHANGE != 0;
+    let from = Place::find(pid, from).filter(|it| is_exchange || it.is_folder());
+    let Some((from, to)) = from.and_then(|from| Some((from, Place::find(pid, to)?))) else {
+        return Ok(Answer::Proceed);
+    };
+    let rename = || sys::rename(from.at(), to.at(), flags);
+    let mut renamed = rename();
+    for place in [Some(&from), is_exchange.then_some(&to)].into_iter().flatten() {
+        if renamed == Err(Errno::XDEV) && place.is_folder() && !place.is_mount() {
+            // Half of the folder may have moved by now, so the command cannot go on.
+            remake(place.folder.as_fd(), &place.name).map_err(|error| {
+                let why = format!("the folder {:?} could not be renamed: {error}", place.name);
+                if is_shortage(&error.into()) { Report::Failed(why) } else { Report::Misuse(why) }
+            })?;
+            renamed = rename();
+        }
+    }
+    Ok(Answer::Return(renamed.map(|()| 0)))
+}
+
+impl Place {
+    /// Gives `None` unless the path plainly leads into the overlay. The kernel deals with the rest.
+    fn find(pid: u32, (fd, address): (i32, u64)) -> Option<Self> {
+        let mut bytes = [0; MAX_PATH_BYTES + 1];
+        let len = sys::read_memory(pid, address, &mut bytes).ok()?;
+        let path = CStr::from_bytes_until_nul(&bytes[..len]).ok()?.to_bytes();
+        // A last slash stays with the name, for the kernel to check.
+        let name_end = path.iter().rposition(|&it| it != b'/')?;
+        let name_start = path[..name_end].iter().rposition(|&it| it == b'/').map_or(0, |it| it + 1);
+        let base = match fd {
+            _ if path[0] == b'/' => "/".to_owned(),
+            libc::AT_FDCWD => format!("/proc/{pid}/cwd"),
+            _ => format!("/proc/{pid}/fd/{fd}"),
+        };
+        let flags = FOLDER | OFlags::PATH;
+        let base = open(base, flags, Mode::empty()).ok()?;
+        // Here /proc/self is process 1, whose descriptors must stay out of the command's reach.
+        let (parent, safely) = ([&path[..name_start], b"."].concat(), ResolveFlags::NO_MAGICLINKS);
+        let folder = openat2(base, parent, flags, Mode::empty(), safely).ok()?;
+        let is_in_overlay = mount_id(folder.as_fd(), c"")? == mount_id(rustix::fs::CWD, c"/")?;
+        is_in_overlay.then_some(Self { folder, name: CString::new(&path[name_start..]).ok()? })
+    }
+
+    fn at(&self) -> (BorrowedFd<'_>, &CStr) {
+        (self.folder.as_fd(), &self.name)
+    }
+
+    fn is_folder(&self) -> bool {
+        let stat = statat(&self.folder, &self.name, AtFlags::SYMLINK_NOFOLLOW);
+        stat.is_ok_and(|it| FileType::from_raw_mode(it.st_mode).is_dir())
+    }
+
+    fn is_mount(&self) -> bool {
+        mount_id(self.folder.as_fd(), &self.name) != mount_id(self.folder.as_fd(), c"")
+    }
+}
+
+fn mount_id(folder: BorrowedFd, name: &CStr) -> Option<u64> {
+    let flags = AtFlags::EMPTY_PATH | AtFlags::SYMLINK_NOFOLLOW;
+    Some(statx(folder, name, flags, StatxFlags::MNT_ID).ok()?.stx_mnt_id)
+}
+
+/// Replaces a folder with one that is only in the upper layer. Each level holds two descriptors, so
+/// the limit on those bounds the recursion.
+fn remake(parent: BorrowedFd, name: &CStr) -> Result<()> {
+    let mode = Mode::from_raw_mode(statat(parent, name, AtFlags::SYMLINK_NOFOLLOW)?.st_mode);
+    chmodat(parent, name, Mode::RWXU, AtFlags::empty())?;
+    mkdirat(parent, SPARE_NAME, Mode::RWXU)?;
+    let open = |name| openat(parent, name, FOLDER | OFlags::NOFOLLOW, Mode::empty());
+    let (old, new) = (open(name)?, open(SPARE_NAME)?);
+    let names = Dir::read_from(&old)?.map(|entry| Ok(entry?.file_name().to_owned()));
+    for inner in names.collect::<Result<Vec<_>>>()? {
+        let rename = || sys::rename((old.as_fd(), &inner), (new.as_fd(), &inner), 0);
+        if ![c".", c".."].contains(&&*inner) {
+            match rename() {
+                Err(Errno::XDEV) => remake(old.as_fd(), &inner).and_then(|()| rename())?,
+                renamed => renamed?,
+            }
+        }
+    }
+    chmodat(parent, SPARE_NAME, mode, AtFlags::empty())?;
+    sys::rename((parent, SPARE_NAME), (parent, name), 0)
+}

@@ -1,0 +1,47 @@
+//! Runs a native Linux command over stored trees, with the kernel as its sandbox.
+//!
+//! ```text
+//!  the owner (a node)           the helper process          one command's cgroup and namespaces
+//! ┌────────────────────┐ start  ┌──────────────┐   forks    ┌────────────────────────────────┐
+//! │ runner, run        │───────▶│ watchdog     │───────────▶│ process 1 ──▶ the command      │
+//! │                    │ leases └──────────────┘ and kills  │                   │            │
+//! │ view ──▶ Source    │◀───────────────── FUSE ────────────│ overlay ◀─────────┘            │
+//! │ changes            │───────────────── reads ───────────▶│ its upper layer, in memory     │
+//! └────────────────────┘                                    └────────────────────────────────┘
+//! ```
+//!
+//! - [`Runner`] starts the helper, and runs [`Command`]s. `run` supervises one of them.
+//! - `view` serves each command's inputs, and notes in a `Recorder` all that it looks for.
+//! - `helper` is all that runs in the other processes. `protocol` is what they say to the owner.
+//! - `cgroup` bounds, freezes and kills a command's processes.
+//! - `changes` reads what a command wrote.
+//! - `sys` has the system calls that `rustix` lacks, and all of the `unsafe` code.
+//!
+//! Files are observed exactly. [`Platform`] stands for what else differs between machines. The
+//! clock, randomness and scheduling are not observed, so a command may give other bytes each time.
+
+mod cgroup;
+mod changes;
+mod command;
+mod control;
+mod error;
+mod helper;
+mod platform;
+mod protocol;
+mod run;
+mod runner;
+mod sys;
+mod view;
+
+pub use changes::{Change, ChangeKind, Changes};
+pub use command::{Command, Ending, Limit, Limits, Mount, Output, Source, SourceError, Usage};
+pub use control::Control;
+pub use error::{Error, Missing, Unsupported};
+pub use helper::helper_main;
+pub use platform::Platform;
+pub use runner::{HelperCommand, Runner};
+
+/// The user and the group that every command sees itself as. Outside, it is the owner's user.
+const GUEST_ID: u32 = 1000;
+/// The longest path that Linux accepts.
+const MAX_PATH_BYTES: usize = 4095;

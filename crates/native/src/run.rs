@@ -1,0 +1,334 @@
+//! Supervises one command in its owner: `launch`, then `watch`, then `conclude`.
+
+use std::{
+    fs::File,
+    io::{self, Seek, Write},
+    os::fd::{AsFd, OwnedFd},
+    sync::Arc,
+    time::Duration,
+};
+
+use kiln_observation::Recorder;
+use rustix::fs::{MemfdFlags, memfd_create};
+use tokio::{
+    io::AsyncReadExt,
+    net::unix::pipe,
+    sync::watch,
+    task::spawn_blocking,
+    time::{Instant, MissedTickBehavior, interval_at, timeout},
+};
+
+use crate::{
+    Changes, Command, Control, Ending, Error, Limit, Limits, Output, Source, Usage,
+    cgroup::Cgroup,
+    control::Wishes,
+    protocol::{self, InitFds, LeaseEnded, Report, Setup, Socket, Start, StartFds},
+    runner::Helper,
+    view::{Halt, OpenView, View},
+};
+
+/// How often the limits that the kernel does not enforce are checked.
+const CHECK_PERIOD: Duration = Duration::from_millis(100);
+/// The most that a killed command's streams are waited for.
+const DRAIN_TIME: Duration = Duration::from_secs(1);
+const READ_BYTES: usize = 64 << 10;
+/// The most that the mask of `sched_getaffinity` holds in a C library.
+const MAX_CORES: u32 = 1024;
+
+pub(crate) async fn run(
+    helper: Arc<Helper>,
+    command: &Command,
+    recorder: Recorder,
+    source: Arc<dyn Source>,
+    control: &Control,
+) -> Result<Output, Error> {
+    check(command)?;
+    let view = View::new(command, recorder, source)?;
+    let mut run = Run::launch(helper, command, view, control).await?;
+    let stop = run.watch().await.unwrap_or_else(|error| Stop::Failed(error.into()));
+    run.conclude(stop).await
+}
+
+fn check(command: &Command) -> Result<(), Error> {
+    let Command { args, env, cwd, limits, .. } = command;
+    let env_texts = env.iter().flat_map(|(name, value)| [name, value]);
+    let why = if args.is_empty() {
+        "a command needs a program"
+    } else if args.iter().chain(env_texts).chain([cwd]).any(|it| it.contains('\0')) {
+        "a command's arguments, variables and working folder cannot contain NUL"
+    } else if env.iter().any(|(name, _)| name.is_empty() || name.contains('=')) {
+        "a variable's name cannot be empty, or contain `=`"
+    } else if !(1..=MAX_CORES).contains(&limits.cores) || limits.processes == 0 {
+        "a command needs from 1 to 1,024 cores, and at least one process"
+    } else {
+        return Ok(());
+    };
+    Err(Error::Invalid(why.into()))
+}
+
+/// Why the watching stopped.
+enum Stop {
+    /// Process 1 has reported, so the command's own processes are gone.
+    Reported(Report, Option<OwnedFd>),
+    Exceeded(Limit),
+    /// The view says why.
+    Halted,
+    Failed(Error),
+}
+
+struct Run<'a> {
+    control: &'a Control,
+    wishes: watch::Receiver<Wishes>,
+    limits: Limits,
+    usage: Usage,
+    /// For how long it has run unfrozen, as of that instant.
+    ran: (Duration, Instant),
+    is_frozen: bool,
+    streams: [Stream; 2],
+    report: Socket,
+    lease: Socket,
+    /// Fields are dropped in order, so this kills the command before its view fails any request.
+    cgroup: Cgroup,
+    view: OpenView,
+    _helper: Arc<Helper>,
+}
+
+impl<'a> Run<'a> {
+    async fn launch(
+        helper: Arc<Helper>,
+        command: &Command,
+        view: View,
+        control: &'a Control,
+    ) -> Result<Self, Error> {
+        let (parents, limits) = (helper.cgroups.clone(), command.limits);
+        let cgroup = spawn_blocking(move || Cgroup::create(parents, &limits));
+        let cgroup = cgroup.await.map_err(io::Error::from)??;
+        let view = helper.server.open(view, cgroup.name());
+        let setup = setup_file(command, view.number, helper.server.take_retired())?;
+        let ((report, their_report), (lease, their_lease)) = (Socket::pair()?, Socket::pair()?);
+        let ((stdout, out), (stderr, err)) = (Stream::open()?, Stream::open()?);
+        let (folder, v1_tasks) = cgroup.entrances()?;
+        let (readers, writers) = ([out.0, err.0], [out.1, err.1]);
+        let init = InitFds { report: their_report, setup, writers, readers, v1_tasks };
+        let fds = StartFds { lease: their_lease, cgroup: folder, init };
+
+        let mut wishes = control.subscribe();
+        let Wishes { lease_end, is_frozen, is_cancelled } = *wishes.borrow_and_update();
+        if is_cancelled {
+            return Err(Error::Cancelled);
+        } else if is_frozen {
+            cgroup.set_frozen(true)?;
+        }
+        helper.socket.send(&Start { lease_end }, &fds.to_list()).await?;
+        Ok(Self {
+            control,
+            wishes,
+            limits,
+            usage: Usage::default(),
+            ran: (Duration::ZERO, Instant::now()),
+            is_frozen,
+            streams: [stdout, stderr],
+            report,
+            lease,
+            view,
+            cgroup,
+            _helper: helper,
+        })
+    }
+
+    async fn watch(&mut self) -> io::Result<Stop> {
+        let mut checks = interval_at(Instant::now() + CHECK_PERIOD, CHECK_PERIOD);
+        checks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        loop {
+            let [stdout, stderr] = &mut self.streams;
+            let exceeded = tokio::select! {
+                report = self.report.receive() => return Ok(match report? {
+                    Some((report, mut fds)) => Stop::Reported(report, fds.pop()),
+                    None => Stop::Failed(io::Error::other("its sandbox was killed").into()),
+                }),
+                // Its process 1 may be unable to exit until the view is halted.
+                Ok(Some((LeaseEnded, _))) = self.lease.receive() => {
+                    return Ok(Stop::Failed(Error::LeaseEnded));
+                }
+                () = self.view.view.halted() => return Ok(Stop::Halted),
+                _ = self.wishes.changed() => match self.obey()? {
+                    Some(stop) => return Ok(stop),
+                    None => None,
+                },
+                read = stdout.read(), if stdout.is_open => read.map(|()| self.check_streams())?,
+                read = stderr.read(), if stderr.is_open => read.map(|()| self.check_streams())?,
+                _ = checks.tick() => self.check_limits()?,
+            };
+            if let Some(limit) = exceeded {
+                return Ok(Stop::Exceeded(limit));
+            }
+        }
+    }
+
+    fn obey(&mut self) -> io::Result<Option<Stop>> {
+        let Wishes { lease_end, is_frozen, is_cancelled } = *self.wishes.borrow_and_update();
+        if is_cancelled {
+            return Ok(Some(Stop::Failed(Error::Cancelled)));
+        }
+        // A renewal that cannot be sent only lets the lease end, which is reported.
+        _ = protocol::send(&self.lease, &lease_end, &[]);
+        if is_frozen != self.is_frozen {
+            self.cgroup.set_frozen(is_frozen)?;
+            self.ran = (self.running_time(), Instant::now());
+            self.is_frozen = is_frozen;
+        }
+        Ok(None)
+    }
+
+    fn running_time(&self) -> Duration {
+        self.ran.0 + if self.is_frozen { Duration::ZERO } else { self.ran.1.elapsed() }
+    }
+
+    fn stream_bytes(&self) -> u64 {
+        self.streams.iter().map(|it| it.bytes.len() as u64).sum()
+    }
+
+    fn check_streams(&self) -> Option<Limit> {
+        (self.stream_bytes() > self.limits.stream_bytes).then_some(Limit::Streams)
+    }
+
+    /// A shell goes on when a child is killed or cannot be forked, and may even succeed. So those
+    /// are counted, and are the command's ending whatever it did next.
+    fn check_limits(&mut self) -> io::Result<Option<Limit>> {
+        let counts = self.cgroup.counts()?;
+        let memory_bytes = counts.memory_bytes + self.view.view.size_bytes() + self.stream_bytes();
+        let peak_memory_bytes = self.usage.peak_memory_bytes.max(memory_bytes);
+        self.usage =
+            Usage { processor_time: counts.processor_time, memory_bytes, peak_memory_bytes };
+        self.control.report(self.usage);
+        let checks = [
+            (
+                counts.killed_for_memory > 0 || memory_bytes > self.limits.memory_bytes,
+                Limit::Memory,
+            ),
+            (counts.refused_forks > 0, Limit::Processes),
+            (counts.processor_time > self.limits.processor_time, Limit::ProcessorTime),
+            (self.running_time() > self.limits.time, Limit::Time),
+        ];
+        Ok(checks.into_iter().find_map(|(is_over, limit)| is_over.then_some(limit)))
+    }
+
+    /// Every other cause of an ending can make a process die or fail. So what process 1 reported
+    /// counts only if there is no other.
+    async fn conclude(mut self, stop: Stop) -> Result<Output, Error> {
+        let has_reported = matches!(stop, Stop::Reported(..));
+        // This comes before the view is halted, so that no process runs on after a failed read.
+        let killed = if has_reported { Ok(()) } else { self.cgroup.kill() };
+        let halt = self.view.view.end();
+        let drained = timeout(DRAIN_TIME, self.drain()).await;
+        let counted = self.check_limits();
+        let has_lease_ended = matches!(protocol::receive(&self.lease), Ok(Some((LeaseEnded, _))));
+        if !has_reported {
+            self.cgroup.remove().await?;
+        }
+        killed?;
+        let (ending, upper) = match (stop, halt, counted?.or(self.check_streams())) {
+            (Stop::Failed(error @ (Error::Cancelled | Error::LeaseEnded)), ..) => {
+                return Err(error);
+            }
+            _ if has_lease_ended => return Err(Error::LeaseEnded),
+            (_, halt, _) if !matches!(halt, Halt::Ended) => (ending_of(halt)?, None),
+            (Stop::Exceeded(limit), ..) | (.., Some(limit)) => (Ending::Exceeded(limit), None),
+            (Stop::Failed(error), ..) => return Err(error),
+            (Stop::Halted, halt, _) => (ending_of(halt)?, None),
+            (Stop::Reported(report, upper), ..) => {
+                drained.map_err(io::Error::from)??;
+                ending_of_report(report, upper)?
+            }
+        };
+        self.output(ending, upper).await
+    }
+
+    async fn drain(&mut self) -> io::Result<()> {
+        for stream in &mut self.streams {
+            while stream.is_open {
+                stream.read().await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn output(self, ending: Ending, upper: Option<OwnedFd>) -> Result<Output, Error> {
+        let found = self.view.view.take_found().ok_or(Error::Cancelled)?;
+        let room_bytes = self.limits.memory_bytes;
+        let read = move || (upper.map(|it| Changes::read(it, &found, room_bytes)), found.recorder);
+        let (changes, recorder) = spawn_blocking(read).await.map_err(io::Error::from)?;
+        let (ending, changes) = match changes.transpose() {
+            Ok(changes) => (ending, changes.unwrap_or_default()),
+            Err(halt) => (ending_of(halt)?, Changes::default()),
+        };
+        // Standard error comes first, since it usually says what went wrong.
+        let [mut stdout, mut stderr] = self.streams.map(|it| it.bytes);
+        stderr.truncate(self.limits.stream_bytes as usize);
+        stdout.truncate(self.limits.stream_bytes as usize - stderr.len());
+        let (stdout, stderr) = (stdout.into(), stderr.into());
+        Ok(Output { ending, stdout, stderr, changes, recorder, usage: self.usage })
+    }
+}
+
+fn ending_of(halt: Halt) -> Result<Ending, Error> {
+    match halt {
+        Halt::Memory => Ok(Ending::Exceeded(Limit::Memory)),
+        Halt::Misuse(why) => Ok(Ending::Misuse(why)),
+        Halt::Source(error) => Err(Error::Source(error)),
+        Halt::Machine(error) => Err(error.into()),
+        Halt::Ended => Err(io::Error::other("its files were no longer served").into()),
+    }
+}
+
+fn ending_of_report(
+    report: Report,
+    upper: Option<OwnedFd>,
+) -> io::Result<(Ending, Option<OwnedFd>)> {
+    match (report, upper) {
+        (Report::Failed(why), _) => Err(io::Error::other(why)),
+        (Report::Misuse(why), _) => Ok((Ending::Misuse(why), None)),
+        (_, None) => Err(io::Error::other("no descriptor is free")),
+        (Report::Exited(code), upper) => Ok((Ending::Exited(code), upper)),
+        (Report::Signalled(signal), upper) => Ok((Ending::Signalled(signal), upper)),
+    }
+}
+
+fn setup_file(command: &Command, view: u64, retired_views: Vec<u64>) -> io::Result<OwnedFd> {
+    let setup = Setup {
+        view,
+        retired_views,
+        args: command.args.clone(),
+        env: command.env.clone(),
+        cwd: command.cwd.clone(),
+        has_stdin: command.stdin.is_some(),
+        cores: command.limits.cores,
+        memory_bytes: command.limits.memory_bytes,
+    };
+    let mut file = File::from(memfd_create("setup", MemfdFlags::CLOEXEC)?);
+    file.write_all(&postcard::to_stdvec(&setup).map_err(io::Error::other)?)?;
+    file.rewind()?;
+    Ok(file.into())
+}
+
+/// One of a command's output streams.
+struct Stream {
+    pipe: pipe::Receiver,
+    bytes: Vec<u8>,
+    is_open: bool,
+}
+
+impl Stream {
+    /// Also gives the pipe's two ends, for process 1.
+    fn open() -> io::Result<(Self, (OwnedFd, OwnedFd))> {
+        let (reader, writer) = io::pipe()?;
+        let pipe = pipe::Receiver::from_owned_fd(reader.as_fd().try_clone_to_owned()?)?;
+        Ok((Self { pipe, bytes: Vec::new(), is_open: true }, (reader.into(), writer.into())))
+    }
+
+    async fn read(&mut self) -> io::Result<()> {
+        self.bytes.reserve(READ_BYTES);
+        self.is_open = self.pipe.read_buf(&mut self.bytes).await? > 0;
+        Ok(())
+    }
+}

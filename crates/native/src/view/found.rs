@@ -1,0 +1,143 @@
+//! What one command has found in its view so far.
+
+use std::{collections::HashMap, sync::Arc};
+
+use kiln_format::times::{PathKey, UNDATED_NS};
+use kiln_observation::{ObjectId, Recorder};
+use kiln_types::Object;
+
+use super::{
+    Halt, INDEX_BITS, ROOT,
+    layout::Layout,
+    wire::{Attributes, Listed},
+};
+
+/// Roughly how much memory each of these takes, including its share of the tables.
+const NODE_BYTES: u64 = 512;
+const LISTED_BYTES: u64 = 96;
+
+/// The index of a node in its view. The top folder's is 0.
+pub(crate) type Index = usize;
+
+pub(crate) struct Found {
+    pub(crate) recorder: Recorder,
+    nodes: Vec<Node>,
+    /// The files that it may read, by their shared node ids.
+    pub(super) files: HashMap<u64, Index>,
+    own_bytes: u64,
+}
+
+pub(super) struct Node {
+    pub(super) attributes: Attributes,
+    pub(super) body: Body,
+    /// The names in a folder that have been looked up, and exist.
+    names: HashMap<Box<str>, Index>,
+    pub(super) listing: Option<Arc<[Listed]>>,
+}
+
+pub(super) enum Body {
+    Folder(Folder),
+    File(Object),
+    Symlink(String),
+}
+
+#[derive(Clone)]
+pub(super) struct Folder {
+    pub(super) tree: Option<ObjectId>,
+    /// The mounts under it, which hide what its tree has at their paths.
+    pub(super) layout: Option<Arc<Layout>>,
+    /// Its mount's table of times.
+    pub(super) times: Option<ObjectId>,
+    pub(super) is_scratch: bool,
+    pub(super) parent_path: PathKey,
+}
+
+impl Node {
+    pub(super) fn folder(path: PathKey, folder: Folder) -> Self {
+        Self::new(Attributes::of_folder(path), Body::Folder(folder))
+    }
+
+    pub(super) fn symlink(path: PathKey, target: String) -> Self {
+        let (mode, size_bytes) = (libc::S_IFLNK | 0o777, target.len() as u64);
+        Self::new(Attributes { path, mode, size_bytes, time_ns: UNDATED_NS }, Body::Symlink(target))
+    }
+
+    pub(super) fn file(path: PathKey, object: Object, is_executable: bool) -> Self {
+        let mode = libc::S_IFREG | if is_executable { 0o755 } else { 0o644 };
+        let (size_bytes, time_ns) = (object.handle.len_bytes, path.time_of(object.handle));
+        Self::new(Attributes { path, mode, size_bytes, time_ns }, Body::File(object))
+    }
+
+    fn new(attributes: Attributes, body: Body) -> Self {
+        Self { attributes, body, names: HashMap::new(), listing: None }
+    }
+}
+
+impl Found {
+    pub(super) fn new(recorder: Recorder, top: Node) -> Self {
+        Self { recorder, nodes: vec![top], files: HashMap::new(), own_bytes: 0 }
+    }
+
+    pub(super) fn size_bytes(&self) -> u64 {
+        self.own_bytes + self.recorder.size_bytes() as u64
+    }
+
+    pub(super) fn node(&self, index: Index) -> Result<&Node, Halt> {
+        self.nodes.get(index).ok_or(Halt::Ended)
+    }
+
+    pub(super) fn folder(&self, index: Index) -> Result<(Folder, PathKey), Halt> {
+        match self.node(index)? {
+            Node { body: Body::Folder(folder), attributes, .. } => {
+                Ok((folder.clone(), attributes.path))
+            }
+            _ => Err(Halt::Ended),
+        }
+    }
+
+    /// Adds a node to a folder, unless a lookup beside this one has just done so.
+    pub(super) fn add(&mut self, folder: Index, name: &str, node: Node) -> Result<Index, Halt> {
+        let index = self.nodes.len();
+        if let Some(known) = self.child(folder, name) {
+            return Ok(known);
+        } else if index >> INDEX_BITS != 0 {
+            return Err(Halt::Memory);
+        }
+        let target_bytes = if let Body::Symlink(target) = &node.body { target.len() } else { 0 };
+        self.own_bytes += NODE_BYTES + (name.len() + target_bytes) as u64;
+        self.nodes[folder].names.insert(name.into(), index);
+        self.nodes.push(node);
+        Ok(index)
+    }
+
+    pub(super) fn keep_listing(&mut self, folder: Index, listing: Arc<[Listed]>) {
+        self.own_bytes += listing.iter().map(|it| LISTED_BYTES + it.name.len() as u64).sum::<u64>();
+        self.nodes[folder].listing = Some(listing);
+    }
+
+    /// The command's root folder.
+    pub(crate) fn root(&self) -> Option<Index> {
+        self.child(0, ROOT)
+    }
+
+    /// What the inputs have at a name. An overlay looks a name up before it changes it, so this
+    /// knows of all that a command has replaced or removed.
+    pub(crate) fn child(&self, folder: Index, name: &str) -> Option<Index> {
+        self.nodes.get(folder)?.names.get(name).copied()
+    }
+
+    pub(crate) fn is_folder(&self, index: Index) -> bool {
+        self.folder(index).is_ok()
+    }
+
+    /// Whether what is written in a folder is thrown away, except in the mounts under it.
+    pub(crate) fn is_scratch(&self, index: Index) -> bool {
+        self.folder(index).is_ok_and(|it| it.0.is_scratch)
+    }
+
+    /// Whether this is a scratch folder with no mount under it.
+    pub(crate) fn is_all_scratch(&self, index: Index) -> bool {
+        let has_no_mounts = |it: &Folder| it.layout.as_ref().is_none_or(|it| it.inner.is_empty());
+        self.folder(index).is_ok_and(|(it, _)| it.is_scratch && has_no_mounts(&it))
+    }
+}

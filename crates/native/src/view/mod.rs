@@ -1,0 +1,275 @@
+//! A view is one command's inputs, as a read-only folder of the one FUSE file system.
+//!
+//! Its folders and symlinks are nodes that no other view has. So the kernel's caches start empty,
+//! and each first lookup, miss and listing arrives here and is recorded. Its files are nodes that
+//! views share, so that their pages are cached once. Reads of those pages never arrive, so finding
+//! a file counts as reading all of it.
+//!
+//! `layout` places the mounts, this file looks things up in them, and `found` keeps the answers.
+//! `server` takes the kernel's requests, in the format of `wire`, and `files` counts shared nodes.
+
+mod files;
+mod found;
+mod layout;
+mod server;
+mod wire;
+
+use std::{
+    collections::BTreeMap,
+    io,
+    ops::Range,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+};
+
+use bytes::Bytes;
+use kiln_format::times::{PathKey, time_in_row};
+use kiln_observation::{ObjectId, PAGE_LEN, Recorder};
+use kiln_types::{Item, Object};
+use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
+use rustix::fs::FileType;
+use tokio::{runtime::Handle, sync::Semaphore};
+use tokio_util::sync::CancellationToken;
+
+use self::{
+    found::{Body, Folder, Node},
+    layout::{Content, Layout},
+    wire::Listed,
+};
+pub(crate) use self::{
+    found::{Found, Index},
+    server::{OpenView, Server},
+};
+use crate::{Command, Error, Source, SourceError};
+
+/// The names in a view's top folder.
+pub(crate) const ROOT: &str = "root";
+pub(crate) const STDIN: &str = "stdin";
+
+/// A node id has this many bits for its index in its view, and the view's number above those.
+const INDEX_BITS: u32 = 24;
+/// Stands for the path of a view's top folder, which no command sees.
+const TOP: PathKey = PathKey(0);
+/// This bounds the memory that one command's reads take in its owner.
+const READS_AT_ONCE: usize = 64;
+
+/// Why a view has stopped answering. From then on its command gets errors that it must not act on.
+pub(crate) enum Halt {
+    Source(SourceError),
+    Machine(io::Error),
+    /// What the owner keeps for the command is over the command's limit.
+    Memory,
+    Misuse(String),
+    /// The command is being killed, or has ended.
+    Ended,
+}
+
+pub(crate) struct View {
+    source: Arc<dyn Source>,
+    runtime: Handle,
+    limit_bytes: u64,
+    /// This is `None` once the command has ended.
+    found: Mutex<Option<Found>>,
+    halt: Mutex<Option<Halt>>,
+    halted: CancellationToken,
+    reads: Semaphore,
+    has_read: AtomicBool,
+}
+
+impl View {
+    pub(crate) fn new(
+        command: &Command,
+        recorder: Recorder,
+        source: Arc<dyn Source>,
+    ) -> Result<Self, Error> {
+        let layout = Some(Arc::new(Layout::of(command, &recorder)?));
+        let top = Folder { tree: None, layout, times: None, is_scratch: false, parent_path: TOP };
+        let top = Node::folder(TOP, top);
+        Ok(Self {
+            source,
+            runtime: Handle::current(),
+            limit_bytes: command.limits.memory_bytes,
+            found: Mutex::new(Some(Found::new(recorder, top))),
+            halt: Mutex::default(),
+            halted: CancellationToken::new(),
+            reads: Semaphore::new(READS_AT_ONCE),
+            has_read: AtomicBool::new(false),
+        })
+    }
+
+    /// Fails all of the view's requests, now and later. A process cannot die while one is waiting.
+    pub(crate) fn halt(&self, why: Halt) {
+        let mut halt = self.halt.lock();
+        if !self.halted.is_cancelled() {
+            *halt = Some(why);
+            self.halted.cancel();
+        }
+    }
+
+    pub(crate) async fn halted(&self) {
+        self.halted.cancelled().await;
+    }
+
+    /// Halts it, and gives the first reason for which it was halted.
+    pub(crate) fn end(&self) -> Halt {
+        self.halt(Halt::Ended);
+        self.halt.lock().take().unwrap_or(Halt::Ended)
+    }
+
+    pub(crate) fn take_found(&self) -> Option<Found> {
+        self.found.lock().take()
+    }
+
+    pub(crate) fn size_bytes(&self) -> u64 {
+        self.found.lock().as_ref().map_or(0, Found::size_bytes)
+    }
+
+    fn found(&self) -> Result<MappedMutexGuard<'_, Found>, Halt> {
+        let found = MutexGuard::try_map(self.found.lock(), Option::as_mut).or(Err(Halt::Ended))?;
+        if found.size_bytes() > self.limit_bytes { Err(Halt::Memory) } else { Ok(found) }
+    }
+
+    async fn lookup(&self, parent: Index, name: &str) -> Result<Option<Index>, Halt> {
+        let (folder, parent_path) = self.found()?.folder(parent)?;
+        let layout = folder.layout.as_ref().and_then(|it| it.inner.get(name)).cloned();
+        let content = layout.as_ref().map_or(Content::Inherited, |it| it.content);
+        let (id, times, is_scratch) = match (content, folder.tree) {
+            (Content::Mounted { object, times }, _) => (Some(object), times, false),
+            (Content::Inherited, Some(tree)) => {
+                (Some(self.observe(tree, name).await?), folder.times, false)
+            }
+            (Content::Inherited, None) => (None, None, folder.is_scratch),
+            (Content::Scratch, _) => (None, None, true),
+        };
+        let item = self.found().map(|it| id.and_then(|id| it.recorder.item(id).cloned()))?;
+        let path =
+            if (parent, name) == (0, ROOT) { PathKey::root() } else { parent_path.child(name) };
+        let is_mount = matches!(content, Content::Mounted { .. });
+        let must_be_folder = layout.is_some() && !is_mount;
+        let empty = Folder { tree: None, layout, times, is_scratch, parent_path };
+        let mut node = match (id, item) {
+            (_, Some(Item::Symlink(target))) if must_be_folder => {
+                let why = format!("a mount's path leads through {name:?}, a symlink to {target:?}");
+                return Err(Halt::Misuse(why));
+            }
+            (tree, Some(Item::Folder(_))) => Node::folder(path, Folder { tree, ..empty }),
+            _ if must_be_folder => Node::folder(path, empty),
+            (_, Some(Item::Symlink(target))) => Node::symlink(path, target),
+            (Some(id), Some(Item::File { object, executable, .. })) => {
+                self.found()?.recorder.observe_whole(id);
+                Node::file(path, object, executable || is_mount)
+            }
+            _ => return Ok(None),
+        };
+        if let Some(table) = times {
+            let row = self.observe(table, &path.name()).await?;
+            if let Some(Item::Symlink(row)) = self.found()?.recorder.item(row) {
+                node.attributes.time_ns = time_in_row(row).unwrap_or(node.attributes.time_ns);
+            }
+        }
+        self.found()?.add(parent, name, node).map(Some)
+    }
+
+    /// Looks up a name in a tree, records that, and gives its row in the recorder.
+    async fn observe(&self, tree: ObjectId, name: &str) -> Result<ObjectId, Halt> {
+        let known = self.found()?.recorder.child(tree, name);
+        let item = match known {
+            Some(_) => None,
+            None => self.source.lookup(&self.object(tree)?, name).await.map_err(Halt::Source)?,
+        };
+        let recorder = &mut self.found()?.recorder;
+        let id = recorder.add_child(tree, name, item);
+        recorder.observe_entry(id);
+        Ok(id)
+    }
+
+    fn object(&self, id: ObjectId) -> Result<Object, Halt> {
+        self.found()?.recorder.granted(id).cloned().ok_or(Halt::Ended)
+    }
+
+    /// Lists all of a folder at once, as an overlay reads all of it before it shows any.
+    async fn list(&self, index: Index) -> Result<Arc<[Listed]>, Halt> {
+        if let Some(listing) = self.found()?.node(index)?.listing.clone() {
+            return Ok(listing);
+        }
+        let (folder, own_path) = self.found()?.folder(index)?;
+        let mut kinds = match folder.tree {
+            Some(tree) => self.observe_listing(tree).await?,
+            None => BTreeMap::new(),
+        };
+        for (name, mount) in folder.layout.iter().flat_map(|it| &it.inner) {
+            let kind = match mount.content {
+                Content::Mounted { object, .. } => {
+                    let recorder = &mut self.found()?.recorder;
+                    recorder.observe_entry(object);
+                    recorder.item(object).map(kind_of)
+                }
+                _ => None,
+            };
+            kinds.insert(name.clone(), kind.unwrap_or(FileType::Directory));
+        }
+        let dots = [(".", own_path), ("..", folder.parent_path)].map(|(name, path)| Listed {
+            name: name.into(),
+            path,
+            kind: FileType::Directory,
+        });
+        let entries = kinds.into_iter().map(|(name, kind)| Listed {
+            path: own_path.child(&name),
+            name,
+            kind,
+        });
+        let listing = Arc::from_iter(dots.into_iter().chain(entries));
+        self.found()?.keep_listing(index, listing.clone());
+        Ok(listing)
+    }
+
+    async fn observe_listing(&self, tree: ObjectId) -> Result<BTreeMap<String, FileType>, Halt> {
+        let object = self.object(tree)?;
+        let mut kinds = BTreeMap::<String, _>::new();
+        loop {
+            let after = kinds.last_key_value().map(|it| it.0.clone());
+            let page = self.source.list(&object, after.as_deref(), PAGE_LEN);
+            let (page, count) = (page.await.map_err(Halt::Source)?, kinds.len());
+            kinds.extend(page.iter().map(|it| (it.name.clone(), kind_of(&it.item))));
+            self.found()?.recorder.observe_page(tree, &after.unwrap_or_default(), page);
+            if kinds.len() - count < PAGE_LEN {
+                return Ok(kinds);
+            }
+        }
+    }
+
+    /// The file that has this shared node id, if this view has found it.
+    fn file(&self, node: u64) -> Option<Object> {
+        let found = self.found.lock();
+        let found = found.as_ref()?;
+        match &found.node(*found.files.get(&node)?).ok()?.body {
+            Body::File(object) => Some(object.clone()),
+            _ => None,
+        }
+    }
+
+    async fn read(&self, file: &Object, range: Range<u64>) -> Result<Bytes, Halt> {
+        let range = range.start..range.end.min(file.handle.len_bytes);
+        if range.is_empty() {
+            return Ok(Bytes::new());
+        }
+        let _turn = self.reads.acquire().await;
+        self.has_read.store(true, Relaxed);
+        let bytes = self.source.read(file, range.clone()).await.map_err(Halt::Source)?;
+        // The kernel would take a short read for the end of the file, in every view.
+        match bytes.len() as u64 == range.end - range.start {
+            true => Ok(bytes),
+            false => Err(Halt::Source("a read gave the wrong number of bytes".into())),
+        }
+    }
+}
+
+fn kind_of(item: &Item) -> FileType {
+    match item {
+        Item::File { .. } => FileType::RegularFile,
+        Item::Folder(_) => FileType::Directory,
+        Item::Symlink(_) => FileType::Symlink,
+    }
+}

@@ -1,0 +1,271 @@
+//! Answers the kernel's requests, each from the view of the command that caused it.
+//!
+//! The owner never uses the file system itself. If it were killed while one of its threads waited
+//! for another's answer, it could never exit.
+
+use std::{
+    collections::{HashMap, VecDeque},
+    io,
+    os::fd::OwnedFd,
+    panic::AssertUnwindSafe,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    thread,
+};
+
+use bytes::Bytes;
+use futures::FutureExt;
+use parking_lot::{Mutex, RwLock};
+use rustix::io::Errno;
+
+use super::{
+    Body, Halt, INDEX_BITS, Index, TOP, View,
+    files::{FILE_BIT, SharedFiles},
+    wire::{self, Attributes, FOREVER_S, Operation, REQUEST_BYTES, ROOT_NODE, Reply, Request},
+};
+use crate::cgroup;
+
+/// One thread answers about 100,000 lookups a second, and a compile makes about 1,000.
+const MAX_THREADS: usize = 4;
+/// The kernel drops a file's pages with its last name. So this many ended views keep their names,
+/// if they brought pages in. Those take about 300 KiB of the kernel's reclaimable memory each.
+const KEPT_VIEWS: usize = 512;
+/// Each command retires at most this many views before it attends to anything else.
+const RETIRED_AT_ONCE: usize = 8;
+
+pub(crate) struct Server {
+    connection: Arc<OwnedFd>,
+    views: RwLock<Views>,
+    files: Mutex<SharedFiles>,
+}
+
+#[derive(Default)]
+struct Views {
+    by_number: HashMap<u64, Arc<View>>,
+    by_cgroup: HashMap<String, Arc<View>>,
+    opened_count: u64,
+    kept: VecDeque<u64>,
+    to_retire: VecDeque<u64>,
+}
+
+/// A view that is served until this is dropped.
+pub(crate) struct OpenView {
+    server: Arc<Server>,
+    pub(crate) view: Arc<View>,
+    pub(crate) number: u64,
+    cgroup: String,
+}
+
+impl Drop for OpenView {
+    fn drop(&mut self) {
+        self.view.halt(Halt::Ended);
+        let views = &mut *self.server.views.write();
+        views.by_number.remove(&self.number);
+        views.by_cgroup.remove(&self.cgroup);
+        match self.view.has_read.load(Relaxed) {
+            true => views.kept.push_back(self.number),
+            false => views.to_retire.push_back(self.number),
+        }
+        views.to_retire.extend(views.kept.drain(..views.kept.len().saturating_sub(KEPT_VIEWS)));
+    }
+}
+
+impl Server {
+    /// Serves a connection until its file system is unmounted.
+    pub(crate) fn start(connection: OwnedFd) -> io::Result<Arc<Self>> {
+        let (views, files) = Default::default();
+        let this = Arc::new(Self { connection: Arc::new(connection), views, files });
+        for _ in 0..thread::available_parallelism().map_or(1, usize::from).min(MAX_THREADS) {
+            let this = this.clone();
+            thread::Builder::new().name("kiln-views".into()).spawn(move || this.serve())?;
+        }
+        Ok(this)
+    }
+
+    /// Serves a view to the processes of the cgroup that has this name.
+    pub(crate) fn open(self: &Arc<Self>, view: View, cgroup: &str) -> OpenView {
+        let (view, mut views) = (Arc::new(view), self.views.write());
+        views.opened_count += 1;
+        let number = views.opened_count;
+        views.by_number.insert(number, view.clone());
+        views.by_cgroup.insert(cgroup.into(), view.clone());
+        OpenView { server: self.clone(), view, number, cgroup: cgroup.into() }
+    }
+
+    /// Ended views whose names the kernel should drop. If it is never told to, it drops them when
+    /// it needs the memory.
+    pub(crate) fn take_retired(&self) -> Vec<u64> {
+        let to_retire = &mut self.views.write().to_retire;
+        to_retire.drain(..to_retire.len().min(RETIRED_AT_ONCE)).collect()
+    }
+
+    fn serve(self: Arc<Self>) {
+        let mut buffer = vec![0; REQUEST_BYTES];
+        loop {
+            match rustix::io::read(&self.connection, &mut buffer) {
+                Ok(len) => {
+                    Request::parse(&buffer[..len]).into_iter().for_each(|it| self.handle(it))
+                }
+                Err(Errno::NODEV | Errno::CONNABORTED) => return,
+                Err(Errno::INTR | Errno::NOENT | Errno::AGAIN) => {}
+                // The kernel has failed a request, and it could be any command's.
+                Err(error) => self.halt_all(&error.into(), |_| true),
+            }
+        }
+    }
+
+    fn handle(self: &Arc<Self>, request: Request) {
+        let Request { unique, node, thread, operation } = request;
+        let reply = Reply { connection: self.connection.clone(), unique };
+        let answer = match operation {
+            Operation::Forget(nodes) => {
+                let mut files = self.files.lock();
+                return nodes.into_iter().for_each(|(node, count)| files.release(node, count));
+            }
+            Operation::Init { read_ahead_bytes } => Ok(wire::init(read_ahead_bytes)),
+            Operation::StatFs => Ok(wire::statfs()),
+            Operation::Other => Err(Errno::NOSYS),
+            Operation::Lookup(name) if node == ROOT_NODE => {
+                self.find_view(name).ok_or(Errno::NOENT)
+            }
+            Operation::GetAttr if node == ROOT_NODE => {
+                Ok(wire::attributes(&Attributes::of_folder(TOP)))
+            }
+            Operation::GetAttr if node & FILE_BIT != 0 => {
+                self.files.lock().attributes(node).map(|it| wire::attributes(&it)).ok_or(Errno::IO)
+            }
+            Operation::Read { offset, len } => return self.read(node, thread, offset, len, reply),
+            operation => return self.handle_in_view(node, operation, reply),
+        };
+        reply.send(answer.as_deref().map_err(|it| *it));
+    }
+
+    /// The kernel may not keep this answer, so that it can later be told that the view is gone.
+    fn find_view(&self, name: &[u8]) -> Option<Vec<u8>> {
+        let number: u64 = str::from_utf8(name).ok()?.parse().ok()?;
+        let is_open = self.views.read().by_number.contains_key(&number);
+        is_open.then(|| wire::entry(number << INDEX_BITS, &Attributes::of_folder(TOP), 0))
+    }
+
+    fn handle_in_view(self: &Arc<Self>, node: u64, operation: Operation, reply: Reply) {
+        let (number, index) = (node >> INDEX_BITS, node as Index % (1 << INDEX_BITS));
+        let Some(view) = self.views.read().by_number.get(&number).cloned() else {
+            return reply.send(Err(Errno::IO));
+        };
+        let (this, it) = (self.clone(), view.clone());
+        match operation {
+            Operation::Lookup(name) => {
+                // No tree has a name that is not UTF-8, or is too long.
+                let name = str::from_utf8(name).ok().filter(|it| it.len() <= 255).map(String::from);
+                answer_soon(view, reply, async move {
+                    let found = match name {
+                        Some(name) => it.lookup(index, &name).await?,
+                        None => None,
+                    };
+                    found.map_or(Ok(wire::no_entry()), |index| this.entry(&it, number, index))
+                });
+            }
+            Operation::ReadDir { offset, len } => answer_soon(view, reply, async move {
+                Ok(wire::listing(&it.list(index).await?, offset, len))
+            }),
+            Operation::ReadLink => answer_soon(view, reply, async move {
+                match &it.found()?.node(index)?.body {
+                    Body::Symlink(target) => Ok(target.clone().into_bytes()),
+                    _ => Err(Halt::Ended),
+                }
+            }),
+            _ => answer_soon(view, reply, async move {
+                Ok(wire::attributes(&it.found()?.node(index)?.attributes))
+            }),
+        }
+    }
+
+    fn entry(&self, view: &View, number: u64, index: Index) -> Result<Vec<u8>, Halt> {
+        let mut found = view.found()?;
+        let attributes = found.node(index)?.attributes;
+        let mut node = number << INDEX_BITS | index as u64;
+        if let Body::File(object) = &found.node(index)?.body {
+            node = self.files.lock().acquire((object.handle, attributes));
+            found.files.insert(node, index);
+        }
+        Ok(wire::entry(node, &attributes, FOREVER_S))
+    }
+
+    /// A shared file's read belongs to the command whose thread asked. If that fails, the kernel has
+    /// any other command that was waiting for the same pages ask for itself.
+    fn read(&self, node: u64, thread: u32, offset: u64, len: u32, reply: Reply) {
+        let view = match cgroup::name_of_thread(thread) {
+            Ok(name) => name.and_then(|it| self.views.read().by_cgroup.get(&it).cloned()),
+            Err(error) => {
+                self.halt_all(&error, |view| view.file(node).is_some());
+                None
+            }
+        };
+        // A thread cannot exit while it waits for a read, so this was only reading ahead.
+        let Some((file, view)) = view.and_then(|it| Some((it.file(node)?, it))) else {
+            return reply.send(Err(Errno::IO));
+        };
+        let it = view.clone();
+        let read = async move { it.read(&file, offset..offset.saturating_add(len.into())).await };
+        view.runtime.clone().spawn(answer(view, reply, read));
+    }
+
+    fn halt_all(&self, error: &io::Error, is_affected: impl Fn(&View) -> bool) {
+        for view in self.views.read().by_number.values().filter(|it| is_affected(it)) {
+            view.halt(Halt::Machine(io::Error::other(format!("serving its files: {error}"))));
+        }
+    }
+}
+
+/// Answers on this thread if that needs no waiting, which saves waking another.
+fn answer_soon(
+    view: Arc<View>,
+    reply: Reply,
+    work: impl Future<Output = Result<Vec<u8>, Halt>> + Send + 'static,
+) {
+    let runtime = view.runtime.clone();
+    let _context = runtime.enter();
+    let mut answer = Box::pin(answer(view, reply, work.map(|it| it.map(Bytes::from))));
+    if answer.as_mut().now_or_never().is_none() {
+        runtime.spawn(answer);
+    }
+}
+
+/// A view is halted before its command sees any error, so the command can have no result.
+fn answer(
+    view: Arc<View>,
+    reply: Reply,
+    work: impl Future<Output = Result<Bytes, Halt>>,
+) -> impl Future<Output = ()> {
+    let mut request = Unanswered { view: view.clone(), reply: Some(reply) };
+    async move {
+        match view.halted.run_until_cancelled(AssertUnwindSafe(work).catch_unwind()).await {
+            Some(Ok(Ok(bytes))) => request.send(&bytes),
+            Some(Ok(Err(why))) => view.halt(why),
+            Some(Err(_)) => view.halt(Halt::Source("it panicked".into())),
+            None => {}
+        }
+    }
+}
+
+/// A request that fails if it is dropped, even by a runtime that is shutting down.
+struct Unanswered {
+    view: Arc<View>,
+    reply: Option<Reply>,
+}
+
+impl Unanswered {
+    fn send(&mut self, bytes: &[u8]) {
+        if let Some(reply) = self.reply.take() {
+            reply.send(Ok(bytes));
+        }
+    }
+}
+
+impl Drop for Unanswered {
+    fn drop(&mut self) {
+        if let Some(reply) = self.reply.take() {
+            self.view.halt(Halt::Ended);
+            reply.send(Err(Errno::IO));
+        }
+    }
+}

@@ -1,0 +1,112 @@
+//! A command reaches nothing but what it was given. Each test aims only at what it has set up.
+
+use std::{
+    fs,
+    net::TcpListener,
+    os::{
+        linux::net::SocketAddrExt,
+        unix::net::{SocketAddr, UnixListener},
+    },
+    process,
+};
+
+use crate::{Job, control::Marked, printed};
+
+tests![
+    a_command_cannot_reach_a_listener_outside,
+    a_command_sees_no_file_or_process_outside,
+    a_command_cannot_reach_the_files_of_another,
+    a_command_has_no_privilege_and_cannot_touch_process_1,
+];
+
+/// Defines `refused`, which checks that a function fails with one of some errors.
+const PRELUDE: &str = "import ctypes, errno, os, resource, socket
+libc = ctypes.CDLL(None, use_errno=True)
+def call(*args):
+    if libc.syscall(*map(ctypes.c_long, args)) < 0: raise OSError(ctypes.get_errno(), str(args))
+def refused(codes, function, *args):
+    try: function(*args)
+    except OSError as error: assert errno.errorcode[error.errno] in codes.split(), (args, error)
+    else: assert False, (function, args)
+";
+
+fn python(job: &Job, script: &str) -> Job {
+    job.program(&["python3", "-Bc", &format!("{PRELUDE}{script}")])
+}
+
+async fn a_command_cannot_reach_a_listener_outside() {
+    let (folder, name) = (tempfile::tempdir().unwrap(), format!("kiln-test-{}", process::id()));
+    let tcp = TcpListener::bind("127.0.0.1:0").unwrap();
+    let (port, path) = (tcp.local_addr().unwrap().port(), folder.path().join("socket"));
+    let _named = UnixListener::bind(&path).unwrap();
+    let _abstract =
+        UnixListener::bind_addr(&SocketAddr::from_abstract_name(&name).unwrap()).unwrap();
+    let script = format!(
+        "refused('EAFNOSUPPORT', socket.create_connection, ('127.0.0.1', {port}))
+for family in socket.AF_INET6, socket.AF_NETLINK, socket.AF_PACKET, socket.AF_VSOCK:
+    refused('EAFNOSUPPORT', socket.socket, family)
+refused('ENOENT', socket.socket(socket.AF_UNIX).connect, {path:?})
+refused('ECONNREFUSED', socket.socket(socket.AF_UNIX).connect, '\\0{name}')"
+    );
+    python(&Job::start().await, &script).succeed().await;
+}
+
+pub async fn a_command_sees_no_file_or_process_outside() {
+    let secret = tempfile::NamedTempFile::new().unwrap();
+    fs::write(&secret, "secret").unwrap();
+    // The helper inherits this, and the command must not.
+    rustix::io::fcntl_setfd(secret.as_file(), rustix::io::FdFlags::empty()).unwrap();
+    let mut other = process::Command::new("sleep").arg("100").spawn().unwrap();
+    let (path, pid) = (secret.path().display(), other.id());
+    let job = Job::start().await.files(&[("up", "-> ../../../..")]);
+    let script = format!(
+        "for root in / /.. up /proc/self/root /dev/.. /dev/shm/../.. /proc/1/root; do
+           [ ! -e $root/{path} ]
+         done
+         if kill -0 {pid} 2>/dev/null; then exit 1; fi
+         cd /proc; echo *; cd self/fd; echo *; cd /dev; echo *; cut -d: -f3 /proc/self/cgroup | uniq"
+    );
+    let seen = printed(job.sh(&script)).await;
+    other.kill().and_then(|()| other.wait()).unwrap();
+    let devices = "fd full null random shm stderr stdin stdout tty urandom zero";
+    assert_eq!(seen, format!("2 self thread-self\n0 1 2 3\n{devices}\n/\n"));
+}
+
+async fn a_command_cannot_reach_the_files_of_another() {
+    let job = Job::start().await;
+    let script = "echo >/tmp/theirs; echo >/dev/shm/theirs; echo >theirs; cat given";
+    let other = Marked::start(job.clone().files(&[("given", "")]), script).await;
+    let script = "for path in '/src', '/tmp/theirs', '/dev/shm/theirs', '/views', '/../views':
+    refused('ENOENT', os.stat, path)
+# Process 1 makes this call, and must not lend its own descriptors to it.
+for fd in range(3, 32):
+    for name in 'root', '2', '3': refused('ENOENT ENOTDIR', os.rename, f'/proc/self/fd/{fd}/{name}', '/x')
+print(*sorted({line.split()[4] for line in open('/proc/self/mountinfo') if ' /dev/' not in line}))";
+    let mut looking = python(&job, script);
+    looking.command.stdin = Some(looking.hold(job.store.blob("")));
+    assert_eq!(printed(looking).await, "/ /dev /proc\n");
+    other.job.control.cancel();
+    assert!(other.run.await.unwrap().is_err());
+}
+
+async fn a_command_has_no_privilege_and_cannot_touch_process_1() {
+    use libc::*;
+    let absent = [SYS_clone3, SYS_io_uring_setup, SYS_bpf, SYS_keyctl, SYS_mount, SYS_setns, 999];
+    let script = format!(
+        "status = dict(line.split(':\\t') for line in open('/proc/self/status').read().splitlines() if ':\\t' in line)
+assert int(status['CapPrm'], 16) == 0 and status['NoNewPrivs'] == '1' and status['Seccomp'] == '2'
+for number in {absent:?}: refused('ENOSYS', call, number, -1, 0, 0, 0, 0)
+refused('EPERM', call, {SYS_unshare}, {CLONE_NEWUSER})
+refused('EPERM', call, {SYS_clone}, {CLONE_NEWUSER}, 0, 0, 0, 0)
+refused('EPERM', os.chroot, '/usr')
+refused('EPERM', os.mknod, '/whiteout', 0o20600, 0)
+refused('EROFS', os.chmod, '/dev/null', os.stat('/dev/null').st_mode)
+refused('EROFS', open, '/dev/new', 'w')
+refused('EPERM', call, {SYS_ptrace}, {PTRACE_ATTACH}, 1, 0, 0)
+refused('EPERM', resource.prlimit, 1, resource.RLIMIT_NOFILE, (0, 0))
+refused('EPERM EACCES', os.setpriority, os.PRIO_PROCESS, 1, 19)
+for signal in range(1, 65): os.kill(1, signal)
+print(os.uname().nodename)"
+    );
+    assert_eq!(printed(python(&Job::start().await, &script)).await, "kiln\n");
+}

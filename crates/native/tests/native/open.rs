@@ -1,0 +1,32 @@
+//! Known differences from running outside. Each script succeeds there, and is expected to fail here.
+
+use kiln_native::Ending;
+
+use crate::Job;
+
+tests![
+    a_process_loses_its_working_folder_if_that_was_an_input_and_is_renamed,
+    a_signal_can_interrupt_a_call_that_process_1_answers
+];
+
+async fn still_fails(script: &str, error: &str) {
+    let job = Job::start().await.files(&[("d/f", "")]).with_python();
+    let output = job.program(&["python3", "-SBc", script]).run().await;
+    assert_eq!(output.ending, Ending::Exited(1), "if this is fixed, make it an ordinary test");
+    assert!(String::from_utf8_lossy(&output.stderr).contains(error), "{:?}", output.stderr);
+}
+
+async fn a_process_loses_its_working_folder_if_that_was_an_input_and_is_renamed() {
+    let script = "import os; os.chdir('d'); os.rename('../d', '../e'); open('f')";
+    still_fails(script, "FileNotFoundError").await;
+}
+
+/// This takes a handler without `SA_RESTART`, and a signal before process 1 has taken the call.
+async fn a_signal_can_interrupt_a_call_that_process_1_answers() {
+    let script = "import os, signal\n\
+                  signal.signal(signal.SIGALRM, lambda *_: None)\n\
+                  signal.setitimer(signal.ITIMER_REAL, 2e-4, 2e-4)\n\
+                  try: [os.rename('d/f', 'd/f') for _ in range(1000000)]\n\
+                  finally: signal.setitimer(signal.ITIMER_REAL, 0)";
+    still_fails(script, "InterruptedError").await;
+}
