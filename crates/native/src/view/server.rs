@@ -6,7 +6,6 @@
 use std::{
     collections::{HashMap, VecDeque},
     io,
-    mem::MaybeUninit,
     os::fd::OwnedFd,
     panic::AssertUnwindSafe,
     sync::{Arc, atomic::Ordering::Relaxed},
@@ -16,10 +15,7 @@ use std::{
 use bytes::Bytes;
 use futures::FutureExt;
 use parking_lot::{Mutex, RwLock};
-use rustix::{
-    event::epoll::{self, CreateFlags, EventData, EventFlags},
-    io::{Errno, ioctl_fionbio},
-};
+use rustix::io::Errno;
 
 use super::{
     Body, Halt, INDEX_BITS, Index, TOP, View,
@@ -76,16 +72,11 @@ impl Drop for OpenView {
 impl Server {
     /// Serves a connection until its file system is unmounted.
     pub(crate) fn start(connection: OwnedFd) -> io::Result<Arc<Self>> {
-        ioctl_fionbio(&connection, true)?;
         let (views, files) = Default::default();
         let this = Arc::new(Self { connection: Arc::new(connection), views, files });
         for _ in 0..thread::available_parallelism().map_or(1, usize::from).min(MAX_THREADS) {
-            // This wakes the first thread that is idle, whose caches are warm. Threads that waited
-            // in `read` would take turns.
-            let (this, waiter) = (this.clone(), epoll::create(CreateFlags::CLOEXEC)?);
-            let flags = EventFlags::IN | EventFlags::EXCLUSIVE;
-            epoll::add(&waiter, &this.connection, EventData::new_u64(0), flags)?;
-            thread::Builder::new().name("kiln-views".into()).spawn(move || this.serve(waiter))?;
+            let this = this.clone();
+            thread::Builder::new().name("kiln-views".into()).spawn(move || this.serve())?;
         }
         Ok(this)
     }
@@ -107,10 +98,9 @@ impl Server {
         to_retire.drain(..to_retire.len().min(RETIRED_AT_ONCE)).collect()
     }
 
-    fn serve(self: Arc<Self>, waiter: OwnedFd) {
+    fn serve(self: Arc<Self>) {
         let mut buffer = vec![0; REQUEST_BYTES];
         loop {
-            _ = epoll::wait(&waiter, &mut [MaybeUninit::uninit()], None);
             match rustix::io::read(&self.connection, &mut buffer) {
                 Ok(len) => {
                     Request::parse(&buffer[..len]).into_iter().for_each(|it| self.handle(it))
