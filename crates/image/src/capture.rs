@@ -1,0 +1,195 @@
+//! Which of a machine's files belong in its image.
+//!
+//! An image is stored on a farm that others use, so three rules keep secrets out. Only the system's
+//! folders of programs are taken, with a few named parts of `/etc`. Of those, only what every user
+//! of the machine may read is taken. And what is named as keys and credentials are is left out even
+//! so. No file is opened, so a scan that has an index is quick when nothing has changed.
+
+use std::{
+    ffi::OsStr,
+    fs::{self, Metadata},
+    io,
+    os::unix::fs::MetadataExt,
+    path::{Path, PathBuf},
+};
+
+/// These are taken, with all that is under them. A last `*` stands for any ending of the name.
+const TAKEN: &[&str] = &[
+    "bin",
+    "sbin",
+    "lib",
+    "lib32",
+    "lib64",
+    "libx32",
+    "usr",
+    "etc/alternatives",
+    "etc/ld.so.*",
+    "etc/ld-musl-*",
+    "etc/os-release",
+    "etc/debian_version",
+    "etc/fonts",
+    "etc/groff",
+    "etc/locale.alias",
+    "etc/magic",
+    "etc/perl",
+    "etc/python*",
+    "etc/sgml",
+    "etc/xml",
+];
+
+/// Configuration, where secrets are usually kept, and large folders that no tool reads.
+const LEFT_OUT: &[&str] = &[
+    "usr/etc",
+    "usr/local/etc",
+    "usr/local/var",
+    "usr/tmp",
+    "usr/lib/credstore*",
+    "usr/lib/environment.d",
+    "usr/lib/systemd",
+    "usr/lib/firmware",
+    "usr/lib/modules",
+    "lib/systemd",
+    "lib/firmware",
+    "lib/modules",
+    "usr/share/doc",
+    "usr/share/man",
+];
+
+/// Names that are left out wherever they are, in any case. A `*` at either end stands for anything.
+const SECRET_NAMES: &[&str] = &[
+    ".aws",
+    ".docker",
+    ".env",
+    ".env.*",
+    ".git",
+    ".git-credentials",
+    ".gnupg",
+    ".kube",
+    ".netrc",
+    ".pgpass",
+    ".pypirc",
+    ".ssh",
+    "*npmrc",
+    "*_history",
+    "credentials",
+    "credentials.json",
+    "credentials.toml",
+    "pip.conf",
+    "id_dsa",
+    "id_ecdsa",
+    "id_ed25519",
+    "id_rsa",
+    "*.jks",
+    "*.key",
+    "*.p12",
+    "*.pem",
+    "*.pfx",
+];
+
+/// Files to add, with their texts. Tools look up their own user and host, and the machine's own
+/// lists of those would name its people. They agree with what the sandbox shows a command.
+pub const MADE_UP_FILES: [(&str, &str); 4] = [
+    ("etc/group", "kiln:x:1000:\nnogroup:x:65534:\n"),
+    ("etc/hosts", "127.0.0.1 localhost kiln\n"),
+    ("etc/nsswitch.conf", "passwd: files\ngroup: files\nhosts: files\n"),
+    ("etc/passwd", "kiln:x:1000:1000::/tmp:/bin/sh\n"),
+];
+
+/// Whether an entry belongs in the image, given that its folder does. The path is relative to the
+/// machine's root, and the metadata is the entry's own, even if it is a symlink.
+pub fn includes(path: &Path, metadata: &Metadata) -> bool {
+    // No tree can hold any other name.
+    let Some(names) = path.iter().map(OsStr::to_str).collect::<Option<Vec<_>>>() else {
+        return false;
+    };
+    // Whether the path and the rule agree as far as both go.
+    let agrees = |rule: &str| rule.split('/').zip(&names).all(|(rule, name)| matches(rule, name));
+    let is_under = |rule: &&str| names.len() >= rule.split('/').count() && agrees(rule);
+    let is_taken = TAKEN.iter().any(|it| is_under(it) || metadata.is_dir() && agrees(it));
+    let name = names.last().map_or(String::new(), |it| it.to_lowercase());
+    // Many libraries have a package that is named `credentials`.
+    let is_secret =
+        |rule: &&str| matches(rule, &name) && (rule.starts_with('.') || !metadata.is_dir());
+    let is_public = match metadata.file_type() {
+        kind if kind.is_dir() => metadata.mode() & 0o005 == 0o005,
+        kind if kind.is_file() => metadata.mode() & 0o004 != 0,
+        kind => kind.is_symlink(),
+    };
+    is_taken && is_public && !LEFT_OUT.iter().any(is_under) && !SECRET_NAMES.iter().any(is_secret)
+}
+
+/// All that belongs in the image of the machine whose root this is, in order, and relative to that.
+pub fn paths(root: &Path) -> io::Result<Vec<PathBuf>> {
+    let (mut paths, mut folders) = (Vec::new(), vec![PathBuf::new()]);
+    while let Some(folder) = folders.pop() {
+        for entry in fs::read_dir(root.join(&folder))? {
+            let entry = entry?;
+            let (path, metadata) = (folder.join(entry.file_name()), entry.metadata()?);
+            if includes(&path, &metadata) {
+                folders.extend(metadata.is_dir().then(|| path.clone()));
+                paths.push(path);
+            }
+        }
+    }
+    paths.sort_unstable();
+    Ok(paths)
+}
+
+fn matches(rule: &str, name: &str) -> bool {
+    match (rule.strip_prefix('*'), rule.strip_suffix('*')) {
+        (Some(ending), _) => name.ends_with(ending),
+        (_, Some(beginning)) => name.starts_with(beginning),
+        _ => rule == name,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::{PermissionsExt, symlink};
+
+    use super::*;
+
+    #[test]
+    fn programs_and_headers_are_taken_and_secrets_are_not() {
+        let taken = [
+            "etc/ld.so.conf.d/a.conf",
+            "etc/python3.11/sitecustomize.py",
+            "lib64/ld.so",
+            "usr/bin/cc",
+            "usr/include/key.h",
+            "usr/lib/python3/credentials/__init__.py",
+            "usr/link",
+        ];
+        let secret = [
+            "etc/passwd",
+            "etc/shadow",
+            "etc/ssh/ssh_host_rsa_key",
+            "home/a/notes",
+            "library/notes",
+            "opt/tool/licence",
+            "usr/bin/private",
+            "usr/lib/private/public",
+            "usr/local/etc/service.conf",
+            "usr/local/share/Server.KEY",
+            "usr/local/src/.git/config",
+            "usr/local/tool/.env",
+            "usr/local/tool/credentials",
+        ];
+        let root = tempfile::tempdir().unwrap();
+        let set_mode =
+            |path: &Path, mode| fs::set_permissions(path, PermissionsExt::from_mode(mode));
+        for path in taken.iter().chain(&secret).map(|it| root.path().join(it)) {
+            fs::create_dir_all(path.parent().unwrap()).unwrap();
+            fs::write(&path, "").unwrap();
+            let made = path.ancestors().take_while(|it| *it != root.path());
+            made.for_each(|it| {
+                set_mode(it, if it.ends_with("private") { 0o750 } else { 0o755 }).unwrap()
+            });
+        }
+        let link = root.path().join("usr/link");
+        fs::remove_file(&link).and_then(|()| symlink("../home", &link)).unwrap();
+        let mut found = paths(root.path()).unwrap();
+        found.retain(|it| !root.path().join(it).symlink_metadata().unwrap().is_dir());
+        assert_eq!(found, taken.map(PathBuf::from));
+    }
+}

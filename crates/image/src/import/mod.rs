@@ -1,0 +1,159 @@
+//! Flattens an OCI archive, or the output of `docker save`, into a folder.
+//!
+//! The archive is not trusted. So its layers are applied to a `tree` in memory, whose files wait on
+//! disk under numbers, and no path that the archive gives is ever resolved by this machine.
+//! `archive` finds the layers, and `stream` decompresses them within bounds.
+
+mod archive;
+mod stream;
+mod tree;
+
+use std::{
+    fs::{self, File},
+    io::{self, Read},
+    os::unix::fs::PermissionsExt,
+    path::{Path, PathBuf},
+    time::{Duration, SystemTime},
+};
+
+use tar::EntryType;
+use tempfile::TempDir;
+
+use self::{
+    archive::Archive,
+    stream::{Budget, Hashed, decompressed, for_each_entry},
+    tree::{Leaf, Tree},
+};
+
+/// Bounds on an archive, which may be far larger once it is decompressed.
+#[derive(Clone, Copy, Debug)]
+pub struct ImportLimits {
+    /// All that is decompressed or written, including files that later layers remove.
+    pub bytes: u64,
+    /// The names in the archive and in all of its layers. Each takes about 200 bytes of memory.
+    pub names: u64,
+}
+
+impl Default for ImportLimits {
+    fn default() -> Self {
+        Self { bytes: 256 << 30, names: 5_000_000 }
+    }
+}
+
+/// Why an archive was not imported.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "each variant's message documents it")]
+pub enum ImportError {
+    #[error("it is not a usable container image: {0}")]
+    Invalid(String),
+    #[error("it could not be unpacked: {0}")]
+    Io(#[from] io::Error),
+}
+
+/// A flattened image. Its folder is removed when this is dropped.
+#[derive(Debug)]
+pub struct Imported {
+    folder: TempDir,
+    /// The variables that the image asks for, each as `NAME=VALUE`.
+    pub env: Vec<String>,
+    /// How many entries no tree could hold: devices, FIFOs, and those that are not in UTF-8.
+    pub left_out: u64,
+}
+
+impl Imported {
+    /// The image's root. Its files have their times, executable bits and hard links, but no owners
+    /// or other modes. Its symlinks may be absolute, so they must not be followed.
+    pub fn root(&self) -> PathBuf {
+        self.folder.path().join("root")
+    }
+}
+
+/// Flattens the archive's image for this machine's architecture, into a new folder in `scratch`.
+pub fn import(
+    archive: File,
+    scratch: &Path,
+    limits: ImportLimits,
+) -> Result<Imported, ImportError> {
+    let private = fs::Permissions::from_mode(0o700);
+    let folder =
+        tempfile::Builder::new().prefix("image-").permissions(private).tempdir_in(scratch)?;
+    let budget = Budget::new(limits);
+    let archive = Archive::open(archive, folder.path(), &budget)?;
+    let image = archive.image()?;
+    let spool = tempfile::tempdir_in(&folder)?;
+    let mut flattener = Flattener {
+        tree: Tree::new(&budget),
+        budget: &budget,
+        spool: spool.path(),
+        files: 0,
+        left_out: 0,
+    };
+    for (name, digest) in &image.layers {
+        let mut layer = Hashed::new(decompressed(archive.read(name)?)?);
+        flattener.tree.begin_layer();
+        for_each_entry(&mut layer, &budget, |entry| flattener.apply(entry))?;
+        budget.copy(&mut layer, &mut io::sink())?;
+        if layer.digest() != *digest {
+            return Err(invalid(format_args!("the layer {name:?} does not match its digest")));
+        }
+    }
+    let imported = Imported { folder, env: image.env, left_out: flattener.left_out };
+    flattener.tree.write(&imported.root())?;
+    Ok(imported)
+}
+
+struct Flattener<'a> {
+    tree: Tree<'a>,
+    budget: &'a Budget,
+    /// Where files wait, each under its number.
+    spool: &'a Path,
+    files: u64,
+    left_out: u64,
+}
+
+impl Flattener<'_> {
+    fn apply(&mut self, entry: &mut tar::Entry<impl Read>) -> Result<(), ImportError> {
+        let kind = entry.header().entry_type();
+        let text = |bytes: &[u8]| str::from_utf8(bytes).ok().map(str::to_owned);
+        let target = text(&entry.link_name_bytes().unwrap_or_default());
+        let (Some(path), Some(target)) = (text(&entry.path_bytes()), target) else {
+            self.left_out += 1;
+            return Ok(());
+        };
+        if kind == EntryType::XGlobalHeader || self.tree.apply_whiteout(&path)? {
+            return Ok(());
+        }
+        let leaf = match kind {
+            EntryType::Directory => return self.tree.make_folder(&path),
+            EntryType::Regular | EntryType::Continuous | EntryType::GNUSparse => {
+                Some(Leaf::File(self.spool(entry)?))
+            }
+            EntryType::Symlink => Some(Leaf::Symlink(target)),
+            EntryType::Link => self.tree.leaf(&target)?,
+            _ => None,
+        };
+        self.left_out += u64::from(leaf.is_none());
+        self.tree.set(&path, leaf)
+    }
+
+    fn spool(&mut self, entry: &mut tar::Entry<impl Read>) -> io::Result<PathBuf> {
+        self.files += 1;
+        let path = self.spool.join(self.files.to_string());
+        let mut file = File::create_new(&path)?;
+        self.budget.copy(entry, &mut file)?;
+        let is_executable = entry.header().mode()? & 0o111 != 0;
+        file.set_permissions(fs::Permissions::from_mode(if is_executable {
+            0o755
+        } else {
+            0o644
+        }))?;
+        // Python compares whole seconds with those that its `.pyc` files record.
+        let time = SystemTime::UNIX_EPOCH.checked_add(Duration::from_secs(entry.header().mtime()?));
+        file.set_modified(time.unwrap_or(SystemTime::UNIX_EPOCH))?;
+        Ok(path)
+    }
+}
+
+fn invalid(why: impl ToString) -> ImportError {
+    ImportError::Invalid(why.to_string())
+}

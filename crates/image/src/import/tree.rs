@@ -1,0 +1,199 @@
+//! An image's names, in memory, as its layers change them.
+
+use std::{
+    collections::BTreeMap,
+    fs, io,
+    os::unix::fs::symlink,
+    path::{Path, PathBuf},
+};
+
+use super::{ImportError, invalid, stream::Budget};
+
+const WHITEOUT: &str = ".wh.";
+/// After the prefix of a whiteout, this hides all that lower layers have in its folder.
+const OPAQUE: &str = ".wh..opq";
+/// This also bounds the recursion.
+const MAX_DEPTH: usize = 255;
+/// These three are as in Linux.
+const MAX_SYMLINKS: usize = 40;
+const MAX_NAME_BYTES: usize = 255;
+const MAX_PATH_BYTES: usize = 4095;
+
+pub(super) struct Tree<'a> {
+    root: Folder,
+    layer: usize,
+    budget: &'a Budget,
+}
+
+/// Each node comes with the last layer that made it, or anything under it.
+type Folder = BTreeMap<String, (usize, Node)>;
+
+enum Node {
+    Folder(Folder),
+    Leaf(Leaf),
+}
+
+#[derive(Clone)]
+pub(super) enum Leaf {
+    /// Where its bytes wait. Hard links have the same path.
+    File(PathBuf),
+    Symlink(String),
+}
+
+impl<'a> Tree<'a> {
+    pub(super) fn new(budget: &'a Budget) -> Self {
+        Self { root: Folder::new(), layer: 0, budget }
+    }
+
+    pub(super) fn begin_layer(&mut self) {
+        self.layer += 1;
+    }
+
+    /// A folder that is there already keeps its contents.
+    pub(super) fn make_folder(&mut self, path: &str) -> Result<(), ImportError> {
+        let layer = self.layer;
+        let Some((folder, name)) = self.place(path)? else { return Ok(()) };
+        let contents = match folder.remove(name) {
+            Some((_, Node::Folder(contents))) => contents,
+            _ => Folder::new(),
+        };
+        folder.insert(name.into(), (layer, Node::Folder(contents)));
+        Ok(())
+    }
+
+    /// Replaces whatever is at a path, or with `None` only removes it.
+    pub(super) fn set(&mut self, path: &str, leaf: Option<Leaf>) -> Result<(), ImportError> {
+        if let Some(Leaf::Symlink(target)) = &leaf {
+            if target.is_empty() || target.len() > MAX_PATH_BYTES || target.contains('\0') {
+                return Err(invalid(format_args!("the symlink {path:?} has no valid target")));
+            }
+            self.budget.spend_name(target.len())?;
+        }
+        let layer = self.layer;
+        let (folder, name) =
+            self.place(path)?.ok_or_else(|| invalid("its root is not a folder"))?;
+        match leaf {
+            Some(leaf) => folder.insert(name.into(), (layer, Node::Leaf(leaf))),
+            None => folder.remove(name),
+        };
+        Ok(())
+    }
+
+    /// Applies an entry if it is a whiteout, and says whether it was.
+    pub(super) fn apply_whiteout(&mut self, path: &str) -> Result<bool, ImportError> {
+        let Some(hidden) = split(path)?.and_then(|it| it.1.strip_prefix(WHITEOUT)) else {
+            return Ok(false);
+        };
+        let layer = self.layer;
+        let Some((folder, _)) = self.place(path)? else { return Ok(false) };
+        if hidden == OPAQUE {
+            folder.retain(|_, entry| keep_newer(entry, layer));
+        } else if folder.get_mut(hidden).is_some_and(|entry| !keep_newer(entry, layer)) {
+            folder.remove(hidden);
+        }
+        Ok(true)
+    }
+
+    /// What a hard link to this path would be. It is `None` if that is not in the tree.
+    pub(super) fn leaf(&self, path: &str) -> Result<Option<Leaf>, ImportError> {
+        let Some((parent, name)) = split(path)? else { return Ok(None) };
+        let mut folder = Some(&self.root);
+        for name in self.resolve(parent)? {
+            folder = folder.and_then(|it| match it.get(&name)? {
+                (_, Node::Folder(inner)) => Some(inner),
+                _ => None,
+            });
+        }
+        Ok(match folder.and_then(|it| it.get(name)) {
+            Some((_, Node::Leaf(leaf))) => Some(leaf.clone()),
+            _ => None,
+        })
+    }
+
+    /// The folder that a path is in, which is made if need be, and its name. The root has none.
+    fn place<'p>(&mut self, path: &'p str) -> Result<Option<(&mut Folder, &'p str)>, ImportError> {
+        let Some((parent, name)) = split(path)? else { return Ok(None) };
+        self.budget.spend_name(name.len())?;
+        let names = self.resolve(parent)?;
+        let mut folder = &mut self.root;
+        for name in names {
+            if !folder.contains_key(&name) {
+                self.budget.spend_name(name.len())?;
+            }
+            let entry = folder.entry(name).or_insert((0, Node::Folder(Folder::new())));
+            entry.0 = self.layer;
+            let Node::Folder(inner) = &mut entry.1 else {
+                return Err(invalid(format_args!("{path:?} is inside a file")));
+            };
+            folder = inner;
+        }
+        Ok(Some((folder, name)))
+    }
+
+    /// Follows the symlinks in a folder's path, as a process whose root was the image would.
+    fn resolve(&self, path: &str) -> Result<Vec<String>, ImportError> {
+        let mut to_visit = Vec::from_iter(path.rsplit('/'));
+        // Each name so far, with its folder if that exists.
+        let mut visited: Vec<(&str, Option<&Folder>)> = Vec::new();
+        let mut symlinks = 0;
+        while let Some(name) = to_visit.pop() {
+            let folder = visited.last().map_or(Some(&self.root), |it| it.1);
+            match (name, folder.and_then(|it| Some(&it.get(name)?.1))) {
+                ("" | ".", _) => {}
+                ("..", _) => drop(visited.pop()),
+                (_, Some(Node::Leaf(Leaf::Symlink(target)))) => {
+                    symlinks += 1;
+                    self.budget.spend_bytes(target.len() as u64)?;
+                    visited.truncate(if target.starts_with('/') { 0 } else { visited.len() });
+                    to_visit.extend(target.rsplit('/'));
+                }
+                (_, Some(Node::Folder(inner))) => visited.push((name, Some(inner))),
+                _ => visited.push((name, None)),
+            }
+            if symlinks > MAX_SYMLINKS || visited.len() >= MAX_DEPTH || name.len() > MAX_NAME_BYTES
+            {
+                return Err(invalid(format_args!("{path:?} is too long, or its symlinks loop")));
+            }
+        }
+        Ok(visited.into_iter().map(|it| it.0.to_owned()).collect())
+    }
+
+    /// Makes the tree on disk. Each path leads only through folders that this has just made.
+    pub(super) fn write(&self, root: &Path) -> io::Result<()> {
+        write(&self.root, root)
+    }
+}
+
+/// Removes what lower layers have under an entry, and says whether the entry itself stays. A
+/// whiteout never hides anything of its own layer, wherever in that it comes.
+fn keep_newer((made_in, node): &mut (usize, Node), layer: usize) -> bool {
+    if let Node::Folder(inner) = node {
+        inner.retain(|_, entry| keep_newer(entry, layer));
+    }
+    *made_in == layer
+}
+
+/// A path's folder and its last name, unless it is the root.
+fn split(path: &str) -> Result<Option<(&str, &str)>, ImportError> {
+    let is_bad = |name: &str| name == ".." || name.len() > MAX_NAME_BYTES || name.contains('\0');
+    if path.len() > MAX_PATH_BYTES || path.split('/').any(is_bad) {
+        return Err(invalid(format_args!("{:.200} is not a valid path", format!("{path:?}"))));
+    }
+    let mut path = path;
+    loop {
+        match path.rsplit_once('/').unwrap_or(("", path)) {
+            ("", "" | ".") => return Ok(None),
+            (parent, "" | ".") => path = parent,
+            found => return Ok(Some(found)),
+        }
+    }
+}
+
+fn write(folder: &Folder, path: &Path) -> io::Result<()> {
+    fs::create_dir(path)?;
+    folder.iter().try_for_each(|(name, (_, node))| match node {
+        Node::Folder(inner) => write(inner, &path.join(name)),
+        Node::Leaf(Leaf::File(spooled)) => fs::hard_link(spooled, path.join(name)),
+        Node::Leaf(Leaf::Symlink(target)) => symlink(target, path.join(name)),
+    })
+}
