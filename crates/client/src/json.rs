@@ -13,7 +13,7 @@ use serde_json::{Map, Value};
 
 use crate::{
     Error,
-    value::{intern, kind_of},
+    value::{decode_by, intern, kind_of},
 };
 
 const NOT_FINITE: [&str; 3] = ["inf", "-inf", "NaN"];
@@ -43,7 +43,8 @@ pub fn encode_args(params: &[Param], args: &[Value]) -> Result<Payload, Error> {
 
 /// Decodes any result. Byte strings become arrays of numbers, and map keys become strings.
 pub fn decode(payload: &Payload) -> Result<Value, Error> {
-    crate::decode(payload).map(|Printed(value)| value)
+    decode_by(payload, |bytes, receiver| kiln_sdk_value::decode_to_print(bytes, receiver))
+        .map(|Printed(value)| value)
 }
 
 /// Splits `std::vec::Vec<u8>` into `Vec` and `u8`.

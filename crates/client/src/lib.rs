@@ -41,4 +41,4 @@ pub use kiln_protocol::{
 pub use objects::{cache_dir, path_label};
 pub use status::{ClusterStatus, Demand, NodeStatus, ShardStatus};
 pub use trust::JoinToken;
-pub use value::{Blob, Tree, decode, encode_args};
+pub use value::{Blob, Tree, decode, decode_args, encode_args};

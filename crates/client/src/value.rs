@@ -4,7 +4,7 @@
 
 use std::cell::RefCell;
 
-use kiln_sdk_value::{Kind, Mention, Receiver, Sender};
+use kiln_sdk_value::{Form, Kind, Mention, Receiver, Sender};
 use kiln_types::{Handle, Object, ObjectKind, Payload};
 use serde::{
     Deserialize, Deserializer, Serialize, Serializer,
@@ -34,7 +34,19 @@ pub fn encode_args(args: &impl Serialize) -> Result<Payload, Error> {
 
 /// Decodes a task's result.
 pub fn decode<T: DeserializeOwned>(payload: &Payload) -> Result<T, Error> {
-    let decode = || kiln_sdk_value::decode(&payload.value, &Incoming(&payload.objects));
+    decode_by(payload, |bytes, receiver| kiln_sdk_value::decode(bytes, receiver))
+}
+
+/// Decodes arguments as a task that takes this tuple does, so also those that were given as JSON.
+pub fn decode_args<T: Serialize + DeserializeOwned>(payload: &Payload) -> Result<T, Error> {
+    decode_by(payload, kiln_sdk_value::decode_arguments)
+}
+
+pub(crate) fn decode_by<T>(
+    payload: &Payload,
+    decode: fn(&[u8], &dyn Receiver) -> Result<T, kiln_sdk_value::Error>,
+) -> Result<T, Error> {
+    let decode = || decode(&payload.value, &Incoming(&payload.objects));
     let (value, _) = with_table(payload.objects.clone(), decode);
     value.map_err(|error| Error::BadResult(error.to_string()))
 }
@@ -69,7 +81,7 @@ impl Receiver for Incoming<'_> {
         is_there.then_some(kiln_sdk_value::Handle { kind, id })
     }
 
-    fn lend(&self, handle: kiln_sdk_value::Handle, _: bool) -> Option<String> {
+    fn lend(&self, handle: kiln_sdk_value::Handle, _: Form) -> Option<String> {
         Some(self.0.get(handle.id as usize)?.handle.to_string())
     }
 

@@ -3,7 +3,7 @@
 
 use std::{collections::BTreeMap, net::IpAddr};
 
-use kiln_client::{Blob, decode, encode_args, json};
+use kiln_client::{Blob, decode, decode_args, encode_args, json};
 use kiln_types::{Handle, Object, ObjectKind, Param};
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use serde::{Deserialize, Serialize};
@@ -190,7 +190,11 @@ fn any_value_survives_a_tasks_boundary() {
 fn any_result_that_is_printed_can_be_given_as_an_argument() {
     for value in values(true) {
         let json = printed(&value).to_string();
-        assert_eq!(decode::<(Any,)>(&given("Any", &json).unwrap()).unwrap(), (value,), "{json}");
+        assert_eq!(
+            decode_args::<(Any,)>(&given("Any", &json).unwrap()).unwrap(),
+            (value,),
+            "{json}"
+        );
     }
 }
 
@@ -217,10 +221,13 @@ fn a_deep_result_is_printed_and_so_is_a_handle_that_is_a_key() {
 fn arguments_keep_their_order_and_are_not_rounded_twice_or_to_infinity() {
     let json = r#"{"b":1,"a":2}"#;
     assert_eq!(json::decode(&given("Value", json).unwrap()).unwrap()[0].to_string(), json);
-    assert_eq!(decode::<(f32,)>(&given("f32", "7.038531e-26").unwrap()).unwrap().0, 7.038531e-26);
-    assert_eq!(decode::<(f32,)>(&given("f32", r#""inf""#).unwrap()).unwrap().0, f32::INFINITY);
+    assert_eq!(
+        decode_args::<(f32,)>(&given("f32", "7.038531e-26").unwrap()).unwrap().0,
+        7.038531e-26
+    );
+    assert_eq!(decode_args::<(f32,)>(&given("f32", r#""inf""#).unwrap()).unwrap().0, f32::INFINITY);
     assert!(given("f32", "1e39").is_err());
-    assert!(decode::<((f32,),)>(&given("(f32,)", "[1e39]").unwrap()).is_err());
+    assert!(decode_args::<((f32,),)>(&given("(f32,)", "[1e39]").unwrap()).is_err());
 }
 
 #[test]
@@ -241,19 +248,20 @@ fn no_bytes_upset_the_decoder() {
 
 #[test]
 fn text_that_could_be_a_number_never_becomes_one_for_another_values_sake() {
-    #[derive(Deserialize)]
+    #[derive(Serialize, Deserialize)]
     #[serde(tag = "kind")]
     enum Plane {
         Far { limit: f64 },
     }
     let given = given("Pair", r#"[{"name": "NaN"}, {"kind": "Far", "limit": "inf"}]"#).unwrap();
-    let ((named, Plane::Far { limit }),) = decode::<((serde_json::Value, Plane),)>(&given).unwrap();
+    let ((named, Plane::Far { limit }),) =
+        decode_args::<((serde_json::Value, Plane),)>(&given).unwrap();
     assert_eq!((named["name"].as_str(), limit), (Some("NaN"), f64::INFINITY));
 }
 
 #[test]
 fn a_number_that_is_not_finite_is_read_inside_a_tagged_enum() {
-    #[derive(Debug, PartialEq, Deserialize)]
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
     #[serde(tag = "kind")]
     enum Plane {
         Far { name: String, limits: Vec<f32>, limit: f64 },
@@ -261,19 +269,19 @@ fn a_number_that_is_not_finite_is_read_inside_a_tagged_enum() {
     let json = r#"{"kind": "Far", "name": "inf", "limits": ["-inf", 1, "inf"], "limit": "inf"}"#;
     let limits = vec![f32::NEG_INFINITY, 1.0, f32::INFINITY];
     let far = Plane::Far { name: "inf".into(), limits, limit: f64::INFINITY };
-    assert_eq!(decode::<(Plane,)>(&given("Plane", json).unwrap()).unwrap().0, far);
+    assert_eq!(decode_args::<(Plane,)>(&given("Plane", json).unwrap()).unwrap().0, far);
 }
 
 #[test]
 fn a_number_names_a_variant_and_is_never_its_index() {
-    #[derive(Debug, PartialEq, Deserialize)]
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
     enum Level {
         #[serde(rename = "1")]
         One,
         #[serde(rename = "2")]
         Two,
     }
-    #[derive(Debug, PartialEq, Deserialize)]
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
     #[serde(tag = "version")]
     enum Config {
         #[serde(rename = "1")]
@@ -281,20 +289,69 @@ fn a_number_names_a_variant_and_is_never_its_index() {
         #[serde(rename = "2")]
         Two {},
     }
-    let level = |json| decode::<(Level,)>(&given("Level", json).unwrap()).ok();
+    let level = |json| decode_args::<(Level,)>(&given("Level", json).unwrap()).ok();
     assert_eq!(
         (level("0"), level("1"), level("2")),
         (None, Some((Level::One,)), Some((Level::Two,)))
     );
-    let config = decode::<(Config,)>(&given("Config", r#"{"version": 1}"#).unwrap());
+    let config = decode_args::<(Config,)>(&given("Config", r#"{"version": 1}"#).unwrap());
     assert_eq!(config.unwrap().0, Config::One {});
 
-    #[derive(Debug, PartialEq, Deserialize)]
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
     struct Settings {
         #[serde(flatten)]
         config: Config,
     }
-    let flattened = |json| decode::<(Settings,)>(&given("Settings", json).unwrap()).ok();
+    let flattened = |json| decode_args::<(Settings,)>(&given("Settings", json).unwrap()).ok();
     assert_eq!(flattened(r#"{"version": 1}"#), None);
     assert_eq!(flattened(r#"{"version": "1"}"#), Some((Settings { config: Config::One {} },)));
+}
+
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+#[serde(tag = "kind")]
+enum Buffered<T> {
+    Is { it: T },
+}
+
+fn buffered<T: Serialize + serde::de::DeserializeOwned>(it: Value) -> Result<T, String> {
+    let payload = given("Buffered", &json!({ "kind": "Is", "it": it }).to_string()).unwrap();
+    let (Buffered::Is { it },) = decode_args(&payload).map_err(|error| error.to_string())?;
+    Ok(it)
+}
+
+#[test]
+fn a_number_that_is_too_large_for_a_buffered_f32_is_refused() {
+    assert!(buffered::<f32>(json!(1e39)).unwrap_err().contains("too large for an f32"));
+    assert!(buffered::<(f32, f32)>(json!(["inf", -1e39])).is_err());
+    assert_eq!(buffered(json!(["inf", 1e39])), Ok((f32::INFINITY, 1e39f64)));
+}
+
+#[test]
+fn the_readings_of_an_argument_do_not_grow_with_its_infinities() {
+    thread_local!(static READS: std::cell::Cell<u32> = const { std::cell::Cell::new(0) });
+    #[derive(Serialize, Deserialize)]
+    #[serde(from = "()")]
+    struct Counter;
+    impl From<()> for Counter {
+        fn from((): ()) -> Self {
+            READS.set(READS.get() + 1);
+            Self
+        }
+    }
+    let given = json!([null, vec![["inf", "inf"]; 5_000]]);
+    let (_, pairs) = buffered::<(Counter, Vec<(String, f64)>)>(given).unwrap();
+    assert!(pairs == vec![("inf".into(), f64::INFINITY); 5_000]);
+    assert!(READS.get() < 10, "it was read {} times", READS.get());
+}
+
+#[test]
+fn an_infinity_does_not_pick_the_variant_that_would_drop_it() {
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    #[serde(untagged)]
+    enum Plane {
+        Far { limit: f64 },
+        Default {},
+    }
+    assert_eq!(buffered(json!({ "limit": "inf" })), Ok(Plane::Far { limit: f64::INFINITY }));
+    assert_eq!(buffered(json!({ "unknown": "inf" })), Ok(Plane::Default {}));
 }

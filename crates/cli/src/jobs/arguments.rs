@@ -28,6 +28,9 @@ pub struct CallArgs {
     /// upload as a Blob or a Tree.
     #[arg(allow_negative_numbers = true, value_parser = unmark)]
     args: Vec<String>,
+    /// Reads every argument as JSON, text too. So an `Option<String>` is given the text null as '"null"'.
+    #[arg(long)]
+    json_args: bool,
     #[command(flatten)]
     cargo: CargoArgs,
 }
@@ -105,7 +108,11 @@ impl CallArgs {
 
     fn values(&self, params: &[Param]) -> Result<Vec<Value>, Error> {
         let shape = |index| params.get(index).map_or("", |param: &Param| &param.shape);
-        self.args.iter().enumerate().map(|(index, word)| value(shape(index), word)).collect()
+        let read = |(index, word): (usize, &String)| match self.json_args {
+            true => serde_json::from_str(word).map_err(|error| not_json(word, &error)),
+            false => value(shape(index), word),
+        };
+        self.args.iter().enumerate().map(read).collect()
     }
 }
 
@@ -154,12 +161,16 @@ fn value(shape: &str, word: &str) -> Result<Value, Error> {
         (("u128" | "i128", _), Ok(parsed)) if parsed.is_f64() => word.into(),
         (_, Ok(parsed)) => parsed,
         (_, Err(error)) if word.trim_start().starts_with(['{', '[', '"']) => {
-            return Err(Error::BadArguments(format!(
-                "`{word}` is not valid JSON: {error}; for text, write it as a JSON string"
-            )));
+            return Err(not_json(word, &error));
         }
         (_, Err(_)) => word.into(),
     })
+}
+
+fn not_json(word: &str, error: &serde_json::Error) -> Error {
+    Error::BadArguments(format!(
+        "`{word}` is not valid JSON: {error}; for text, write it as a JSON string"
+    ))
 }
 
 /// Finds the strings in `value` that are paths: those where `shape` expects a handle, and that do

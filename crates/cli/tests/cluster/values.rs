@@ -91,3 +91,10 @@ fn the_handle_of_nothing_is_refused_even_where_text_may_be_meant() {
         .run(&format!(r#"buffered {{"kind":"Note","text":"{absent}"}}"#))
         .fails("unknown_object");
 }
+
+#[test]
+fn any_text_can_be_given_as_json() {
+    let cluster = Cluster::start();
+    let run = cluster.kiln(&["run", &PROBES, "echo", r#""null""#, "--json-args"]);
+    assert_eq!(run.ok()["result"], "null");
+}

@@ -2,7 +2,7 @@
 
 use std::{marker::PhantomData, ops::RangeBounds, time::Duration};
 
-use serde::Serialize;
+use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{Blob, Object, Result, payload, sys};
 
@@ -47,8 +47,12 @@ impl<T> Call<T> {
 
     /// Makes the call that a task's generated function returns.
     #[doc(hidden)]
-    pub fn __of_task<A: Serialize>(home: (&'static str, bool), entrypoint: &str, args: &A) -> Self {
-        Self { home: Some(home), ..Self::named(entrypoint, args) }
+    pub fn __of_task<A: Serialize + DeserializeOwned>(
+        home: (&'static str, bool),
+        entrypoint: &str,
+        args: &A,
+    ) -> Self {
+        Self { home: Some(home), ..Self::with_args(entrypoint, payload::encode_arguments(args)) }
     }
 
     fn with(mut self, change: impl FnOnce(&mut sys::Child)) -> Self {

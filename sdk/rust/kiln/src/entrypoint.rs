@@ -69,13 +69,14 @@ impl<T, E: Into<Error>> Fallible for Result<T, E> {
 /// Wraps a task's body in the decoding and encoding of its boundary.
 pub fn enter<A, T, F>(args: Received, body: fn(A) -> F) -> TaskFuture
 where
-    A: DeserializeOwned + 'static,
-    T: Serialize,
+    A: Serialize + DeserializeOwned + 'static,
+    T: Serialize + DeserializeOwned,
     F: Future<Output = Result<T>> + 'static,
 {
     Box::pin(async move {
-        let args = payload::decode(&args).context("the arguments do not fit the entrypoint")?;
-        payload::encode(&body(args).await?).context("the result")
+        let args =
+            payload::decode_arguments(&args).context("the arguments do not fit the entrypoint")?;
+        payload::encode_result(&body(args).await?).context("the result")
     })
 }
 

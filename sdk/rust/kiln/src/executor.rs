@@ -250,9 +250,9 @@ pub(crate) fn block_on<T>(mut future: Pin<&mut dyn Future<Output = T>>) -> T {
     }
 }
 
-/// Lets ends and timers through between reads, each of which may be long. Asking the host about ends
-/// can cost the slot, so a task that only reads and spawns does not.
-fn catch_up() {
+/// Lets ends and timers through between reads and after a sleep, which may be long. Asking the host about
+/// ends can cost the slot, so a task that only reads and spawns does not.
+pub(crate) fn catch_up() {
     if WAITS.with_borrow(|waits| waits.is_joining) { wait(Some(0)) } else { fire_timers() }
 }
 

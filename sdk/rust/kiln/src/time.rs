@@ -21,6 +21,8 @@ pub fn processor() -> Duration {
 /// Blocks the whole task and keeps its slot, as if it were computing.
 pub fn sleep(duration: Duration) {
     sys::sleep(nanoseconds(duration));
+    // A loop that polls a stream of tasks may never return to the executor.
+    executor::catch_up();
 }
 
 /// A future that is ready after `duration`. A task that awaits it gives its slot up.

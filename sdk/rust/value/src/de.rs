@@ -1,19 +1,36 @@
 //! The decoder. It also reads what JSON can give only as text: a map's key that is a number or a
 //! `bool`, an integer of over 64 bits, and a number that is not finite.
 
-use std::{collections::BTreeSet, iter, str::FromStr};
+use std::{collections::BTreeSet, str::FromStr};
 
 use rmp::{Marker, decode};
 use serde::{
     Deserialize, Deserializer,
-    de::{self, DeserializeSeed, Visitor, value::MapDeserializer},
+    de::{self, DeserializeSeed, Unexpected, Visitor},
 };
 
 use crate::{
     Error, Handle, INT, Kind, MAP, Result, SOME,
-    handle::{AsList, LENDS_AS_LIST, WANTS_HANDLE},
+    handle::{TYPED_HANDLE, Wrapped},
     inside,
+    summary::{Digest, NonFinite},
 };
+
+/// The items of a longer array, and the entries of a larger map, are taken to be of one type.
+const MAX_TUPLE_LEN: u32 = 8;
+const MAX_STRUCT_LEN: u32 = 32;
+
+/// How a handle is shown to a type that is not known to be a handle.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub enum Form {
+    /// As a handle.
+    Handle,
+    /// As its text. The sender had it so.
+    #[default]
+    Text,
+    /// As text that looks like its own, for a value that will be thrown away.
+    StandIn,
+}
 
 /// Has the tables of handles that came beside an encoded value.
 pub trait Receiver {
@@ -21,45 +38,64 @@ pub trait Receiver {
     fn handle(&self, kind: Kind, index: u32) -> Option<Handle>;
 
     /// A value that is not known to be a handle is about to take `handle`, and may keep it. Returns
-    /// the text to give it instead, if any. `may_be_text` is whether the sender had it as text.
-    fn lend(&self, handle: Handle, may_be_text: bool) -> Option<String>;
-
-    /// Whether a handle that is not lent as text looks like a list, and not like a map.
-    fn lends_as_list(&self) -> bool {
-        false
-    }
+    /// the text to give it instead, if any.
+    fn lend(&self, handle: Handle, form: Form) -> Option<String>;
 
     /// How deeply a value may be nested. Decoding recurses, and the sender chooses the depth.
     fn max_depth(&self) -> u32;
 }
 
-/// Decodes the value that `bytes` begin with.
-///
-/// Serde buffers a tagged enum or a flattened struct before it knows which fields are numbers, so
-/// `"inf"` there is first taken for text. The error says which one was wanted as a float, and that
-/// one alone is a number in the next try.
+/// Decodes a result, unless its sender has warned that it would change.
 pub fn decode<'de, T: Deserialize<'de>>(bytes: &'de [u8], receiver: &dyn Receiver) -> Result<T> {
-    let (depth_left, mut floats) = (receiver.max_depth(), BTreeSet::new());
-    let addresses = bytes.as_ptr().addr()..bytes.as_ptr().addr() + bytes.len();
-    loop {
-        let mut decoder =
-            Decoder { rest: bytes, receiver, floats: &floats, depth_left, is_key: false };
-        let outer = LENDS_AS_LIST.replace(receiver.lends_as_list());
-        let decoded = T::deserialize(&mut decoder);
-        LENDS_AS_LIST.set(outer);
-        match decoded {
-            Err(Error { float_as_text: Some(at), .. })
-                if addresses.contains(&at) && floats.insert(at) => {}
-            decoded => return decoded,
-        }
+    let reading = Reading::default();
+    let mut decoder = Decoder::new(bytes, receiver, &reading);
+    let value = T::deserialize(&mut decoder)?;
+    if decoder.is_at_text() { Err(Error::new(decoder.text()?)) } else { Ok(value) }
+}
+
+/// Decodes the value that `bytes` begin with, for a type that shows the encoding as it is.
+pub fn decode_to_print<'de, T: Deserialize<'de>>(
+    bytes: &'de [u8],
+    receiver: &dyn Receiver,
+) -> Result<T> {
+    T::deserialize(&mut Decoder::new(bytes, receiver, &Reading::default()))
+}
+
+/// What to give a type that does not say what it wants, where JSON leaves a doubt.
+#[derive(Clone, Default)]
+pub(crate) struct Reading {
+    /// The form of the handles that the sender had as text.
+    pub(crate) handles: Form,
+    /// The places where `"inf"` and the like are text, and not floats. With `None`, all are.
+    pub(crate) texts: Option<BTreeSet<Digest>>,
+    /// Whether a number that is too large for an `f32` is given as the largest `f32`.
+    pub(crate) shrinks: bool,
+}
+
+/// The doubts that a reading met, and how much it gave of what they are about.
+#[derive(Default)]
+pub(crate) struct Doubts {
+    /// The paths to `"inf"` and the like. The items of one collection share a path.
+    pub(crate) places: BTreeSet<Digest>,
+    pub(crate) too_large: Option<f64>,
+    pub(crate) has_text_handles: bool,
+    pub(crate) handles: usize,
+    pub(crate) non_finite: NonFinite,
+}
+
+impl Doubts {
+    pub(crate) fn is_any(&self) -> bool {
+        !self.places.is_empty() || self.too_large.is_some() || self.has_text_handles
     }
 }
 
-struct Decoder<'de, 'a> {
+pub(crate) struct Decoder<'de, 'a> {
     rest: &'de [u8],
     receiver: &'a dyn Receiver,
-    /// The addresses of the texts that stand for floats.
-    floats: &'a BTreeSet<usize>,
+    reading: &'a Reading,
+    pub(crate) doubts: Doubts,
+    /// The path to the next value.
+    place: Digest,
     depth_left: u32,
     /// Whether the next value is a map's key.
     is_key: bool,
@@ -75,13 +111,12 @@ enum Token<'de> {
     F32(f32),
     F64(f64),
     Text(&'de str),
-    /// A handle that was lent as its text.
-    Lent(String),
     Bytes(&'de [u8]),
     Some,
     Array(u32),
     Map(u32),
-    Handle(Handle),
+    /// A handle, and whether the sender had it as text.
+    Handle(Handle, bool),
 }
 
 fn malformed<E>(_: E) -> Error {
@@ -93,7 +128,13 @@ fn parse<T: FromStr>(text: &str) -> Result<T> {
     text.parse().map_err(|_| Error::new(format_args!("expected {wanted}, and got {text:?}")))
 }
 
-impl<'de> Decoder<'de, '_> {
+impl<'de, 'a> Decoder<'de, 'a> {
+    pub(crate) fn new(bytes: &'de [u8], receiver: &'a dyn Receiver, reading: &'a Reading) -> Self {
+        let (doubts, place, depth_left) =
+            (Doubts::default(), Digest::default(), receiver.max_depth());
+        Self { rest: bytes, receiver, reading, doubts, place, depth_left, is_key: false }
+    }
+
     fn marker(&self) -> Result<Marker> {
         self.rest.first().copied().map(Marker::from_u8).ok_or_else(|| malformed(()))
     }
@@ -156,8 +197,7 @@ impl<'de> Decoder<'de, '_> {
 
     fn map_token(&mut self) -> Result<Token<'de>> {
         if let Some((handle, may_be_text)) = self.handle() {
-            let text = self.receiver.lend(handle, may_be_text);
-            Ok(text.map_or(Token::Handle(handle), Token::Lent))
+            Ok(Token::Handle(handle, may_be_text))
         } else if self.enter(SOME) {
             Ok(Token::Some)
         } else if self.enter(INT) {
@@ -166,6 +206,89 @@ impl<'de> Decoder<'de, '_> {
             self.enter(MAP);
             decode::read_map_len(&mut self.rest).map(Token::Map).map_err(malformed)
         }
+    }
+
+    /// Applies the reading to `token`, and notes any doubt. `is_typed` is whether the reader has said
+    /// what it wants.
+    fn settle(&mut self, token: Token<'de>, is_typed: bool) -> Token<'de> {
+        let Self { doubts, reading, .. } = self;
+        match token {
+            Token::Text(text) if let Some(float) = NonFinite::named(text) => {
+                if !is_typed && !self.is_key {
+                    doubts.places.insert(self.place);
+                    if reading.texts.as_ref().is_some_and(|it| !it.contains(&self.place)) {
+                        doubts.non_finite.floats += 1;
+                        return Token::F64(float);
+                    }
+                }
+                doubts.non_finite.texts += 1;
+            }
+            Token::F64(number)
+                if !is_typed && number.is_finite() && (number as f32).is_infinite() =>
+            {
+                doubts.too_large = Some(number);
+                if reading.shrinks {
+                    return Token::F64(f64::from(f32::MAX).copysign(number));
+                }
+            }
+            Token::Handle(_, may_be_text) if !is_typed => {
+                doubts.handles += 1;
+                doubts.has_text_handles |= may_be_text;
+            }
+            _ => {}
+        }
+        token
+    }
+
+    fn visit<V: Visitor<'de>>(&mut self, is_typed: bool, visitor: V) -> Result<V::Value> {
+        let token = self.token()?;
+        match self.settle(token, is_typed) {
+            Token::Nil => visitor.visit_unit(),
+            Token::Bool(truth) => visitor.visit_bool(truth),
+            // Serde takes a `u64` that it has buffered for the index of a variant, but refuses a `u32`.
+            // A key of a flattened map must get past that very check.
+            Token::Unsigned(number) => match u32::try_from(number) {
+                Ok(small) if !self.is_key => visitor.visit_u32(small),
+                _ => visitor.visit_u64(number),
+            },
+            Token::Signed(number) => visitor.visit_i64(number),
+            Token::WideInteger(digits) if digits.starts_with('-') => {
+                visitor.visit_i128(parse(digits)?)
+            }
+            Token::WideInteger(digits) => visitor.visit_u128(parse(digits)?),
+            Token::F32(number) => visitor.visit_f32(number),
+            Token::F64(number) => visitor.visit_f64(number),
+            Token::Text(text) => visitor.visit_borrowed_str(text),
+            Token::Bytes(bytes) => visitor.visit_borrowed_bytes(bytes),
+            Token::Some => self.nested(|decoder| visitor.visit_some(decoder)),
+            Token::Array(count) => self.items(count, |items| visitor.visit_seq(items)),
+            Token::Map(count) => self.items(count, |items| visitor.visit_map(items)),
+            Token::Handle(handle, may_be_text) => match self.lend(handle, may_be_text, is_typed) {
+                Some(text) => visitor.visit_string(text),
+                None if is_typed => Err(not_a_handle(&visitor)),
+                None => Wrapped::fully(handle).deserialize_any(visitor),
+            },
+        }
+    }
+
+    fn lend(&self, handle: Handle, may_be_text: bool, is_typed: bool) -> Option<String> {
+        let as_text = if is_typed { Form::Text } else { self.reading.handles };
+        self.receiver.lend(handle, if may_be_text { as_text } else { Form::Handle })
+    }
+
+    /// Passes a value without asking for the text of any handle in it.
+    fn skip(&mut self) -> Result<()> {
+        let mut left = 1u64;
+        while left > 0 {
+            left = left - 1
+                + match self.token()? {
+                    Token::Some => 1,
+                    Token::Array(count) => count.into(),
+                    Token::Map(count) => 2 * u64::from(count),
+                    _ => 0,
+                };
+        }
+        Ok(())
     }
 
     fn nested<T>(&mut self, read: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
@@ -184,7 +307,7 @@ impl<'de> Decoder<'de, '_> {
     ) -> Result<T> {
         self.is_key = false;
         self.nested(|decoder| {
-            let mut items = Items { decoder, left: count };
+            let mut items = Items { place: decoder.place, decoder, count, left: count };
             let value = visit(&mut items)?;
             match items.left {
                 0 => Ok(value),
@@ -197,8 +320,8 @@ impl<'de> Decoder<'de, '_> {
     }
 }
 
-fn visit_handle<'de, V: Visitor<'de>>(handle: Handle, visitor: V) -> Result<V::Value> {
-    visitor.visit_map(MapDeserializer::new(iter::once((handle.kind.id_key(), handle.id))))
+fn not_a_handle(wanted: &dyn de::Expected) -> Error {
+    de::Error::invalid_type(Unexpected::Other("a handle"), wanted)
 }
 
 /// Takes the `f32` that the number's shortest text names, since rounding it twice can give another.
@@ -217,7 +340,16 @@ macro_rules! from_text {
             if (self.is_key || !$only_in_keys) && self.is_at_text() {
                 return visitor.$visit(parse(self.text()?)?);
             }
-            self.deserialize_any(visitor)
+            self.visit(true, visitor)
+        }
+    )*};
+}
+
+/// Each reads whatever is next, for a type that has said what it wants.
+macro_rules! typed {
+    ($($method:ident($($unused:ty),*))*) => {$(
+        fn $method<V: Visitor<'de>>(self, $(_: $unused,)* visitor: V) -> Result<V::Value> {
+            self.visit(true, visitor)
         }
     )*};
 }
@@ -226,36 +358,11 @@ impl<'de> Deserializer<'de> for &mut Decoder<'de, '_> {
     type Error = Error;
 
     fn deserialize_any<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value> {
-        match self.token()? {
-            Token::Nil => visitor.visit_unit(),
-            Token::Bool(truth) => visitor.visit_bool(truth),
-            // Serde takes a `u64` that it has buffered for the index of a variant, but refuses a `u32`.
-            // A key of a flattened map must get past that very check.
-            Token::Unsigned(number) => match u32::try_from(number) {
-                Ok(small) if !self.is_key => visitor.visit_u32(small),
-                _ => visitor.visit_u64(number),
-            },
-            Token::Signed(number) => visitor.visit_i64(number),
-            Token::WideInteger(digits) if digits.starts_with('-') => {
-                visitor.visit_i128(parse(digits)?)
-            }
-            Token::WideInteger(digits) => visitor.visit_u128(parse(digits)?),
-            Token::F32(number) => visitor.visit_f32(number),
-            Token::F64(number) => visitor.visit_f64(number),
-            Token::Text(text) if self.floats.contains(&text.as_ptr().addr()) => {
-                visitor.visit_f64(parse(text)?)
-            }
-            Token::Text(text) => visitor.visit_borrowed_str(text),
-            Token::Lent(text) => visitor.visit_string(text),
-            Token::Bytes(bytes) => visitor.visit_borrowed_bytes(bytes),
-            Token::Some => self.nested(|decoder| visitor.visit_some(decoder)),
-            Token::Array(count) => self.items(count, |items| visitor.visit_seq(items)),
-            Token::Map(count) => self.items(count, |items| visitor.visit_map(items)),
-            Token::Handle(handle) if self.receiver.lends_as_list() => {
-                visitor.visit_seq(AsList::new(handle))
-            }
-            Token::Handle(handle) => visit_handle(handle, visitor),
-        }
+        self.visit(false, visitor)
+    }
+
+    fn deserialize_ignored_any<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value> {
+        self.skip().and_then(|()| visitor.visit_unit())
     }
 
     from_text! {
@@ -279,7 +386,7 @@ impl<'de> Deserializer<'de> for &mut Decoder<'de, '_> {
         } else if self.marker()? == Marker::F64 {
             visitor.visit_f32(narrow(decode::read_f64(&mut self.rest).map_err(malformed)?)?)
         } else {
-            self.deserialize_any(visitor)
+            self.visit(true, visitor)
         }
     }
 
@@ -296,8 +403,11 @@ impl<'de> Deserializer<'de> for &mut Decoder<'de, '_> {
         name: &str,
         visitor: V,
     ) -> Result<V::Value> {
-        match (name == WANTS_HANDLE).then(|| self.handle()).flatten() {
-            Some((handle, _)) => visit_handle(handle, visitor),
+        match (name == TYPED_HANDLE).then(|| self.handle()).flatten() {
+            Some((handle, _)) => {
+                self.doubts.handles += 1;
+                Wrapped::bare(handle).deserialize_any(visitor)
+            }
             None => visitor.visit_newtype_struct(self),
         }
     }
@@ -324,19 +434,24 @@ impl<'de> Deserializer<'de> for &mut Decoder<'de, '_> {
                 self.rest = rest;
                 visitor.visit_string(number.to_string())
             }
-            _ => self.deserialize_any(visitor),
+            _ => self.visit(true, visitor),
         }
     }
 
-    serde::forward_to_deserialize_any! {
-        char str string bytes byte_buf unit unit_struct seq tuple tuple_struct map struct
-        ignored_any
+    typed! {
+        deserialize_char() deserialize_str() deserialize_string() deserialize_bytes()
+        deserialize_byte_buf() deserialize_unit() deserialize_unit_struct(&str) deserialize_seq()
+        deserialize_tuple(usize) deserialize_tuple_struct(&str, usize) deserialize_map()
+        deserialize_struct(&str, &[&str])
     }
 }
 
 /// The items of an array, or the entries of a map.
 struct Items<'d, 'de, 'a> {
     decoder: &'d mut Decoder<'de, 'a>,
+    /// The path to the array or map.
+    place: Digest,
+    count: u32,
     left: u32,
 }
 
@@ -346,6 +461,8 @@ impl<'de> de::SeqAccess<'de> for Items<'_, 'de, '_> {
     fn next_element_seed<T: DeserializeSeed<'de>>(&mut self, seed: T) -> Result<Option<T::Value>> {
         let Some(left) = self.left.checked_sub(1) else { return Ok(None) };
         self.left = left;
+        self.decoder.place =
+            self.place.number(if self.count <= MAX_TUPLE_LEN { left.into() } else { 0 });
         seed.deserialize(&mut *self.decoder).map(Some)
     }
 
@@ -358,9 +475,13 @@ impl<'de> de::MapAccess<'de> for Items<'_, 'de, '_> {
     type Error = Error;
 
     fn next_key_seed<K: DeserializeSeed<'de>>(&mut self, seed: K) -> Result<Option<K::Value>> {
+        let before = self.decoder.rest;
         self.decoder.is_key = true;
         let key = de::SeqAccess::next_element_seed(self, seed);
         self.decoder.is_key = false;
+        let name = &before[..before.len() - self.decoder.rest.len()];
+        self.decoder.place =
+            self.place.bytes(if self.count <= MAX_STRUCT_LEN { name } else { &[] });
         key
     }
 
@@ -403,10 +524,10 @@ impl<'de> de::VariantAccess<'de> for Variant<'_, 'de, '_> {
     }
 
     fn tuple_variant<V: Visitor<'de>>(self, _: usize, visitor: V) -> Result<V::Value> {
-        self.content()?.deserialize_any(visitor)
+        self.content()?.visit(true, visitor)
     }
 
     fn struct_variant<V: Visitor<'de>>(self, _: &[&str], visitor: V) -> Result<V::Value> {
-        self.content()?.deserialize_any(visitor)
+        self.content()?.visit(true, visitor)
     }
 }

@@ -2,19 +2,23 @@
 //!
 //! An untyped value may keep a handle after the table that it came with has gone. So Serde never
 //! sees an index, but an id that stays good for as long as its owner runs.
+//!
+//! A handle is a map of one entry, with that id. The decoder puts it inside several `Some`s, so that no
+//! struct or map takes it for its own. A type that takes anything, as `serde_json::Value` does, looks
+//! through those.
 
-use std::fmt;
+use std::{fmt, iter};
 
 use serde::{
     Deserialize, Deserializer, Serialize, Serializer,
-    de::{
-        DeserializeSeed, Error as _, IgnoredAny, IntoDeserializer, MapAccess, SeqAccess, Visitor,
-    },
-    ser::SerializeMap,
+    de::{Error as _, MapAccess, Visitor, value::MapDeserializer},
 };
 
-/// Asks the decoder for a handle, where it might otherwise give the handle's text.
-pub(crate) const WANTS_HANDLE: &str = "$kiln::handle";
+/// The name of a handle's type. By it the encoder tells a handle from an untyped value that holds one,
+/// and the decoder knows not to give the handle's text.
+pub(crate) const TYPED_HANDLE: &str = "$kiln::handle";
+/// More than the `Option`s that a struct or a map is ever directly inside.
+const WRAPPERS: u32 = 8;
 
 /// What a handle names.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -50,42 +54,47 @@ pub struct Handle {
 
 impl Serialize for Handle {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_newtype_struct(TYPED_HANDLE, &AsMap(*self))
+    }
+}
+
+struct AsMap(Handle);
+
+impl Serialize for AsMap {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let mut map = serializer.serialize_map(Some(1))?;
-        map.serialize_entry(self.kind.id_key(), &self.id)?;
-        map.end()
+        serde::ser::SerializeMap::serialize_entry(&mut map, self.0.kind.id_key(), &self.0.id)?;
+        serde::ser::SerializeMap::end(map)
     }
 }
 
-thread_local! {
-    /// Whether the value that is being decoded shows its handles [as lists](AsList).
-    pub(crate) static LENDS_AS_LIST: std::cell::Cell<bool> = const { std::cell::Cell::new(false) };
-}
+/// A handle inside this many `Some`s.
+pub(crate) struct Wrapped(Handle, u32);
 
-/// A handle as a list of its key and its id, repeated so that no struct, tuple or typed list takes it.
-pub(crate) struct AsList {
-    handle: Handle,
-    left: u32,
-}
+impl Wrapped {
+    pub(crate) fn fully(handle: Handle) -> Self {
+        Self(handle, WRAPPERS)
+    }
 
-impl AsList {
-    pub(crate) fn new(handle: Handle) -> Self {
-        Self { handle, left: 16 }
+    pub(crate) fn bare(handle: Handle) -> Self {
+        Self(handle, 0)
     }
 }
 
-impl<'de> SeqAccess<'de> for AsList {
+impl<'de> Deserializer<'de> for Wrapped {
     type Error = crate::Error;
 
-    fn next_element_seed<T: DeserializeSeed<'de>>(
-        &mut self,
-        seed: T,
-    ) -> crate::Result<Option<T::Value>> {
-        let Some(left) = self.left.checked_sub(1) else { return Ok(None) };
-        self.left = left;
-        match left % 2 {
-            1 => seed.deserialize(self.handle.kind.id_key().into_deserializer()).map(Some),
-            _ => seed.deserialize(self.handle.id.into_deserializer()).map(Some),
+    fn deserialize_any<V: Visitor<'de>>(self, visitor: V) -> crate::Result<V::Value> {
+        let Self(handle @ Handle { kind, id }, wrappers) = self;
+        match wrappers.checked_sub(1) {
+            Some(wrappers) => visitor.visit_some(Self(handle, wrappers)),
+            None => visitor.visit_map(MapDeserializer::new(iter::once((kind.id_key(), id)))),
         }
+    }
+
+    serde::forward_to_deserialize_any! {
+        bool i8 i16 i32 i64 i128 u8 u16 u32 u64 u128 f32 f64 char str string bytes byte_buf option
+        unit unit_struct newtype_struct seq tuple tuple_struct map struct enum identifier ignored_any
     }
 }
 
@@ -99,7 +108,7 @@ pub enum Mention {
 
 impl<'de> Deserialize<'de> for Mention {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_newtype_struct(WANTS_HANDLE, MentionVisitor)
+        deserializer.deserialize_newtype_struct(TYPED_HANDLE, MentionVisitor)
     }
 }
 
@@ -124,14 +133,8 @@ impl<'de> Visitor<'de> for MentionVisitor {
         named(map.next_entry()?).ok_or_else(|| A::Error::custom("expected a handle"))
     }
 
-    fn visit_seq<A: SeqAccess<'de>>(self, mut list: A) -> Result<Mention, A::Error> {
-        // At any other time a list is the sender's own data.
-        if !LENDS_AS_LIST.get() {
-            return Err(A::Error::invalid_type(serde::de::Unexpected::Seq, &self));
-        }
-        let entry = list.next_element()?.zip(list.next_element()?);
-        while list.next_element::<IgnoredAny>()?.is_some() {}
-        named(entry).ok_or_else(|| A::Error::custom("expected a handle"))
+    fn visit_some<D: Deserializer<'de>>(self, inner: D) -> Result<Mention, D::Error> {
+        inner.deserialize_any(self)
     }
 }
 

@@ -1,4 +1,7 @@
-//! Encodes a task's arguments and result, so that whatever Serde value goes in comes out.
+//! Encodes a task's arguments and result. A value arrives as it was sent, or is refused.
+//!
+//! One rule holds that: what is read is written again, and must be what was sent. A sender that knows
+//! the reader's type applies it in [`encode_checked`]. For JSON, the reader does in [`decode_arguments`].
 //!
 //! The encoding is MessagePack, in the shape that JSON would have. What that alone would lose is
 //! written as a map of one entry with a reserved key:
@@ -12,17 +15,23 @@
 //!
 //! A command line cannot tell a handle from a string that looks like one. It writes such an index
 //! in all of 64 bits, and the reader's type decides which it is.
+//!
+//! A result that its own type would read as another value is followed by a string that says so.
 
+mod arguments;
 mod de;
 mod handle;
+mod order;
+mod read_back;
 mod ser;
+mod summary;
 
 use std::fmt;
 
-use serde::de::{Expected, Unexpected};
-
-pub use de::{Receiver, decode};
+pub use arguments::decode_arguments;
+pub use de::{Form, Receiver, decode, decode_to_print};
 pub use handle::{Handle, Kind, Mention};
+pub use read_back::{Checked, encode_checked};
 pub use ser::{Sender, encode};
 
 const SOME: &str = "$some";
@@ -31,23 +40,19 @@ const MAP: &str = "$map";
 
 /// Why a value could not be encoded or decoded.
 #[derive(Debug)]
-pub struct Error {
-    message: Box<str>,
-    /// The address of text such as `"inf"`, if it was refused because a float was wanted.
-    float_as_text: Option<usize>,
-}
+pub struct Error(Box<str>);
 
 type Result<T> = std::result::Result<T, Error>;
 
 impl Error {
     fn new(message: impl fmt::Display) -> Self {
-        Self { message: message.to_string().into(), float_as_text: None }
+        Self(message.to_string().into())
     }
 }
 
 impl fmt::Display for Error {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        f.write_str(&self.message)
+        f.write_str(&self.0)
     }
 }
 
@@ -62,20 +67,6 @@ impl serde::ser::Error for Error {
 impl serde::de::Error for Error {
     fn custom<T: fmt::Display>(message: T) -> Self {
         Self::new(message)
-    }
-
-    fn invalid_type(found: Unexpected, wanted: &dyn Expected) -> Self {
-        let wanted = wanted.to_string();
-        let float_as_text = match (found, wanted.as_str()) {
-            (Unexpected::Str(text @ ("inf" | "-inf" | "NaN")), "f32" | "f64") => {
-                Some(text.as_ptr().addr())
-            }
-            _ => None,
-        };
-        Self {
-            float_as_text,
-            ..Self::new(format_args!("invalid type: {found}, expected {wanted}"))
-        }
     }
 }
 

@@ -1,11 +1,21 @@
-//! The encoder.
+//! The encoder. Each of its methods gives the digest of what it wrote.
+
+use std::{any::type_name, collections::BTreeSet, ops::Range};
 
 use rmp::encode;
 use serde::{Serialize, ser};
 
-use crate::{Error, Handle, INT, Kind, MAP, Result, SOME, after_key, inside};
+use crate::{
+    Error, Handle, INT, Kind, MAP, Result, SOME, after_key,
+    handle::TYPED_HANDLE,
+    inside,
+    order::{is_unordered, sorted},
+    summary::{Digest, Field, NonFinite, Run, Summary},
+};
 
 const NIL: u8 = 0xc0;
+/// Bytes that are not text, which hardly a type takes.
+const POISON: [u8; 3] = [0xc4, 1, 0xff];
 
 /// Keeps the tables of handles that go beside an encoded value.
 pub trait Sender {
@@ -24,83 +34,82 @@ pub trait Sender {
     fn is_text_a_handle(&self) -> bool {
         false
     }
+
+    /// Numbers the handles anew, in the order in which their present indices first come here.
+    fn renumber(&self, _mentions: &[(Kind, u32)]) {}
 }
 
-/// Encodes `value`.
+/// Encodes `value`. [`encode_checked`](crate::encode_checked) is for one that can be decoded too.
 pub fn encode(value: &impl Serialize, sender: &dyn Sender) -> Result<Vec<u8>> {
-    let mut encoder = Encoder { out: Vec::new(), sender };
-    value.serialize(&mut encoder)?;
-    Ok(encoder.out)
+    Ok(write(&|encoder| value.serialize(encoder), Some(sender), &Plan::default())?.out)
 }
 
-struct Encoder<'a> {
-    out: Vec<u8>,
-    sender: &'a dyn Sender,
+/// A value whose type is hidden, so that a module has only one copy of the code that works on it.
+pub(crate) type Source<'v> = dyn Fn(&mut Encoder) -> Result<Digest> + 'v;
+
+/// How to depart from writing a value as it is.
+#[derive(Default)]
+pub(crate) struct Plan {
+    /// The runs to sort.
+    pub(crate) unordered: BTreeSet<Digest>,
+    /// The fields whose values count for nothing in the digest.
+    pub(crate) unread: BTreeSet<Digest>,
+    /// The field that is written as [`POISON`].
+    pub(crate) poisoned: Option<Digest>,
+    pub(crate) lists_fields: bool,
 }
 
-/// Encodes only for the sake of sorting, and so must not enter a handle in any table.
-/// With no sender, all handles look alike.
-struct Unsent<'a>(Option<&'a dyn Sender>);
-
-impl Sender for Unsent<'_> {
-    fn index(&self, handle: Handle) -> Option<u32> {
-        self.rank(handle)
-    }
-
-    fn rank(&self, handle: Handle) -> Option<u32> {
-        self.0.map_or(Some(0), |sender| sender.rank(handle))
-    }
-
-    fn index_of_text(&self, _: &str) -> Option<(Kind, u32)> {
-        None
-    }
+/// With no sender, only the summary is of use.
+pub(crate) fn write<'a>(
+    value: &Source,
+    sender: Option<&'a dyn Sender>,
+    plan: &'a Plan,
+) -> Result<Encoder<'a>> {
+    let (out, mentions) = (Vec::with_capacity(64), Vec::new());
+    let mut encoder = Encoder { out, mentions, summary: Summary::default(), sender, plan };
+    encoder.summary.digest = value(&mut encoder)?;
+    Ok(encoder)
 }
 
-/// Whether `I` is a hash map or a hash set. Their order differs from task to task, so equal ones
-/// would not encode equally, nor be reused. Any other order may mean something, as an `IndexMap`'s
-/// does, and Serde tells them apart by nothing but the type.
-fn is_unordered<I>() -> bool {
-    let path = std::any::type_name::<I>().split('<').next().unwrap_or_default();
-    let is_known = ["&std::collections::", "&hashbrown::"].iter().any(|it| path.starts_with(it));
-    is_known && (path.ends_with("::HashMap") || path.ends_with("::HashSet"))
-}
-
-fn sorted<T, K: Serialize>(
-    items: impl IntoIterator<Item = T>,
-    key: fn(&T) -> &K,
-    sender: &dyn Sender,
-) -> Vec<T> {
-    let mut items = Vec::from_iter(items);
-    // A key that cannot be encoded fails again, when it is encoded in earnest.
-    let encoded = |item: &T, sender| encode(key(item), &Unsent(sender)).ok();
-    // Ranking a handle makes a task depend on all of it, so that is only for keys that need it.
-    let needs_ranks = has_equals(&mut items.iter().map(|item| encoded(item, None)));
-    items.sort_by_cached_key(|item| encoded(item, needs_ranks.then_some(sender)));
-    items
-}
-
-fn has_equals(mut keys: &mut dyn Iterator<Item = Option<Vec<u8>>>) -> bool {
-    let mut seen = std::collections::BTreeSet::new();
-    (&mut keys).any(|key| !seen.insert(key))
+pub(crate) struct Encoder<'a> {
+    pub(crate) out: Vec<u8>,
+    /// The handles in `out`, in order.
+    pub(crate) mentions: Vec<(Kind, u32)>,
+    pub(crate) summary: Summary,
+    sender: Option<&'a dyn Sender>,
+    plan: &'a Plan,
 }
 
 /// Writing to memory cannot fail, so its errors need no detail.
+#[inline]
 fn written<T, E>(result: std::result::Result<T, E>) -> Result<()> {
     result.map(drop).map_err(|_| Error::new("cannot write the value"))
 }
 
 impl<'a> Encoder<'a> {
-    fn text(&mut self, text: &str) -> Result<()> {
-        written(encode::write_str(&mut self.out, text))
+    fn text(&mut self, text: &str) -> Result<Digest> {
+        self.summary.non_finite.texts += usize::from(NonFinite::named(text).is_some());
+        written(encode::write_str(&mut self.out, text))?;
+        Ok(Digest::of(text))
+    }
+
+    /// A NaN's bits are left out of the digest, since they may change in any conversion.
+    fn float(&mut self, width_bits: u64, number: f64) -> Digest {
+        self.summary.non_finite.floats += usize::from(!number.is_finite());
+        let bits = if number.is_nan() { u64::MAX } else { number.to_bits() };
+        Digest::default().number(width_bits).number(bits)
     }
 
     /// Makes all from `start` the value of a map whose only key is the reserved `key`.
     fn wrap(&mut self, start: usize, key: &str) {
-        self.out
-            .splice(start..start, [0x81, 0xa0 | key.len() as u8].into_iter().chain(key.bytes()));
+        let end = self.out.len();
+        self.out.extend([0x81, 0xa0 | key.len() as u8]);
+        self.out.extend(key.as_bytes());
+        self.out[start..].rotate_left(end - start);
     }
 
     fn handle(&mut self, kind: Kind, index: u32, may_be_text: bool) -> Result<()> {
+        self.mentions.push((kind, index));
         self.wrap(self.out.len(), kind.index_key());
         match may_be_text {
             true => written(encode::write_u64(&mut self.out, index.into())),
@@ -108,24 +117,38 @@ impl<'a> Encoder<'a> {
         }
     }
 
-    fn wide_integer(&mut self, digits: &str) -> Result<()> {
+    fn wide_integer(&mut self, digits: &str) -> Result<Digest> {
         self.wrap(self.out.len(), INT);
         self.text(digits)
     }
 
-    /// Puts the header in front of the `count` entries that begin at `start`.
+    /// Turns the byte at `start`, which is the marker of an empty array or map, into a header.
+    fn header(&mut self, start: usize, count: u32) -> Result<()> {
+        if count < 16 {
+            self.out[start] |= count as u8;
+            return Ok(());
+        }
+        let mut header = Vec::new();
+        match self.out[start] {
+            EMPTY_MAP => written(encode::write_map_len(&mut header, count))?,
+            _ => written(encode::write_array_len(&mut header, count))?,
+        }
+        self.out.splice(start..=start, header);
+        Ok(())
+    }
+
     fn end_map(&mut self, start: usize, count: u32) -> Result<()> {
-        let only_entry = if count == 1 { &self.out[start..] } else { &[] };
+        self.header(start, count)?;
+        let only_entry = &self.out[start + 1..];
+        if count != 1 || only_entry.get(1) != Some(&b'$') {
+            return Ok(());
+        }
         if let Some((kind, index)) = self.index_of_entry(only_entry) {
             self.out.truncate(start);
             return self.handle(kind, index, false);
         }
         let mut reserved = Kind::ALL.map(Kind::index_key).into_iter().chain([SOME, INT, MAP]);
-        let is_reserved = reserved.any(|key| after_key(only_entry, key).is_some());
-        let mut header = Vec::new();
-        written(encode::write_map_len(&mut header, count))?;
-        self.out.splice(start..start, header);
-        if is_reserved {
+        if reserved.any(|key| after_key(only_entry, key).is_some()) {
             self.wrap(start, MAP);
         }
         Ok(())
@@ -135,52 +158,162 @@ impl<'a> Encoder<'a> {
     fn index_of_entry(&self, entry: &[u8]) -> Option<(Kind, u32)> {
         Kind::ALL.into_iter().find_map(|kind| {
             let id = rmp::decode::read_int(&mut after_key(entry, kind.id_key())?).ok()?;
-            Some((kind, self.sender.index(Handle { kind, id })?))
+            Some((kind, self.sender?.index(Handle { kind, id })?))
         })
     }
 
-    fn begin(&mut self, variant: Option<&str>) -> Result<Compound<'_, 'a>> {
-        let variant_start = variant.map(|_| self.out.len());
-        variant.map(|name| self.text(name)).transpose()?;
-        let start = self.out.len();
+    fn begin(&mut self, marker: u8, name: &'static str) -> Result<Compound<'_, 'a>> {
+        let (start, kind) = (self.out.len(), Digest::of(name).number(marker.into()));
+        self.out.push(marker);
         Ok(Compound {
+            name,
+            kind,
+            parts: Digest::default(),
             start,
             count: 0,
-            variant_start,
-            key_start: start,
+            variant_start: None,
+            key: Entry::default(),
+            run: Vec::new(),
             has_handle: false,
             encoder: self,
         })
     }
+
+    fn begin_variant(
+        &mut self,
+        marker: u8,
+        name: &'static str,
+        variant: &str,
+    ) -> Result<Compound<'_, 'a>> {
+        let variant_start = Some(self.out.len());
+        self.out.push(EMPTY_MAP);
+        let variant = self.text(variant)?;
+        let content = self.begin(marker, name)?;
+        Ok(Compound { variant_start, kind: content.kind.then(variant), ..content })
+    }
+
+    /// Notes the value that was just written from `start`, and gives its digest.
+    fn field(
+        &mut self,
+        id: Digest,
+        names: Option<(&'static str, &'static str)>,
+        start: usize,
+        value: Digest,
+    ) -> Digest {
+        if self.plan.poisoned == Some(id) {
+            self.out.truncate(start);
+            self.out.extend(POISON);
+        }
+        if self.plan.unread.contains(&id) {
+            return Digest::default();
+        }
+        if self.plan.lists_fields {
+            let (values, position) = (Digest::default(), self.summary.fields.len());
+            let field = self.summary.fields.entry(id).or_insert(Field { values, names, position });
+            field.values = field.values.with(value);
+        }
+        value
+    }
+
+    /// Sorts `run` if the plan says so, and otherwise notes it if it is out of order.
+    fn end_run(&mut self, run: &[Entry]) {
+        let mut keys =
+            Vec::from_iter(run.iter().map(|it| (sort_key(&self.out[it.key.clone()]), it)));
+        let (Some(first), false) = (run.first(), keys.is_sorted_by_key(|it| it.0)) else { return };
+        let digest = run.iter().fold(Digest::default(), |digest, entry| digest.then(entry.digest));
+        if !self.plan.unordered.contains(&digest) {
+            return self.summary.runs.push(Run { digest, len: run.len() });
+        }
+        keys.sort_unstable_by_key(|it| it.0);
+        let (mut bytes, mut mentions) = (Vec::new(), Vec::new());
+        for (_, entry) in keys {
+            bytes.extend_from_slice(&self.out[entry.key.start..entry.end]);
+            mentions.extend_from_slice(&self.mentions[entry.mentions.clone()]);
+        }
+        self.out[first.key.start..][..bytes.len()].copy_from_slice(&bytes);
+        self.mentions[first.mentions.start..][..mentions.len()].copy_from_slice(&mentions);
+    }
 }
 
-/// An array or a map. Its header is written last, since Serde may not know its length.
-struct Compound<'e, 'a> {
+/// Text is sorted as a `BTreeMap` has it, so that the entries of one are found to be in order.
+fn sort_key(key: &[u8]) -> (&[u8], &[u8]) {
+    let mut text = key;
+    if rmp::decode::read_str_len(&mut text).is_ok() { (text, &[]) } else { (&[], key) }
+}
+
+const EMPTY_MAP: u8 = 0x80;
+const EMPTY_ARRAY: u8 = 0x90;
+
+/// An entry of a map, by its place in the encoder's output.
+#[derive(Clone, Default)]
+struct Entry {
+    key: Range<usize>,
+    end: usize,
+    mentions: Range<usize>,
+    digest: Digest,
+    /// Whether it is from a collection, and not a field of a flattened struct.
+    is_collected: bool,
+}
+
+/// An array or a map. Its header is finished last, since Serde may not know its length.
+pub(crate) struct Compound<'e, 'a> {
     encoder: &'e mut Encoder<'a>,
+    /// The name of its type, where Serde gives one.
+    name: &'static str,
+    kind: Digest,
+    parts: Digest,
     start: usize,
     count: u32,
-    /// Where the name of the variant that it is the content of begins.
+    /// Where the variant that it is the content of begins.
     variant_start: Option<usize>,
-    /// Where a map's latest key begins.
-    key_start: usize,
+    /// A map's latest entry, which has no value yet.
+    key: Entry,
+    run: Vec<Entry>,
     /// Whether some entry of a map is how a handle looks to Serde.
     has_handle: bool,
 }
 
 impl Compound<'_, '_> {
-    fn push<T: Serialize + ?Sized>(&mut self, value: &T) -> Result<()> {
+    #[inline]
+    fn push<T: Serialize + ?Sized>(&mut self, value: &T) -> Result<Digest> {
         self.count += 1;
         value.serialize(&mut *self.encoder)
     }
 
-    fn end_array(self) -> Result<()> {
-        let mut header = Vec::new();
-        written(encode::write_array_len(&mut header, self.count))?;
-        self.encoder.out.splice(self.start..self.start, header);
+    fn end_field(&mut self, key: &'static str, id: Digest, start: usize, value: Digest) {
+        let value = self.encoder.field(id, Some((self.name, key)), start, value);
+        self.parts = self.parts.with(id.then(value));
+    }
+
+    fn end_entry(&mut self, value: Digest) {
+        let Self { encoder, key: entry, .. } = self;
+        let value = match entry.is_collected {
+            true => value,
+            false => encoder.field(entry.digest, None, entry.key.end, value),
+        };
+        (entry.end, entry.mentions.end) = (encoder.out.len(), encoder.mentions.len());
+        entry.digest = entry.digest.then(value);
+        self.parts = self.parts.with(entry.digest);
+        self.has_handle |= encoder.index_of_entry(&encoder.out[entry.key.start..]).is_some();
+        if entry.is_collected && self.name.is_empty() {
+            self.run.push(entry.clone());
+        } else {
+            self.end_run();
+        }
+    }
+
+    fn end_run(&mut self) {
+        if !self.run.is_empty() {
+            self.encoder.end_run(&std::mem::take(&mut self.run));
+        }
+    }
+
+    fn end_array(self) -> Result<Digest> {
+        self.encoder.header(self.start, self.count)?;
         self.end_variant()
     }
 
-    fn end_map(self) -> Result<()> {
+    fn end_map(mut self) -> Result<Digest> {
         // The reader would take the sender's id for one of its own.
         if self.has_handle && self.count > 1 {
             return Err(Error::new(
@@ -188,25 +321,29 @@ impl Compound<'_, '_> {
                  put it in a named field",
             ));
         }
+        self.end_run();
         self.encoder.end_map(self.start, self.count)?;
         self.end_variant()
     }
 
-    fn end_variant(self) -> Result<()> {
-        self.variant_start.map_or(Ok(()), |start| self.encoder.end_map(start, 1))
+    fn end_variant(self) -> Result<Digest> {
+        self.variant_start.map(|start| self.encoder.end_map(start, 1)).transpose()?;
+        Ok(self.kind.then(self.parts))
     }
 }
 
-macro_rules! scalars {
-    ($($method:ident($type:ty) => $write:ident,)*) => {$(
-        fn $method(self, value: $type) -> Result<()> {
-            written(encode::$write(&mut self.out, value.into()))
+macro_rules! integers {
+    ($($method:ident($type:ty) => $write:ident as $code:literal,)*) => {$(
+        #[inline]
+        fn $method(self, value: $type) -> Result<Digest> {
+            written(encode::$write(&mut self.out, value.into()))?;
+            Ok(Digest::default().number($code).number(value as u64))
         }
     )*};
 }
 
 impl<'e, 'a> ser::Serializer for &'e mut Encoder<'a> {
-    type Ok = ();
+    type Ok = Digest;
     type Error = Error;
     type SerializeSeq = Compound<'e, 'a>;
     type SerializeTuple = Compound<'e, 'a>;
@@ -216,191 +353,228 @@ impl<'e, 'a> ser::Serializer for &'e mut Encoder<'a> {
     type SerializeStruct = Compound<'e, 'a>;
     type SerializeStructVariant = Compound<'e, 'a>;
 
-    scalars! {
-        serialize_bool(bool) => write_bool,
-        serialize_i8(i8) => write_sint,
-        serialize_i16(i16) => write_sint,
-        serialize_i32(i32) => write_sint,
-        serialize_i64(i64) => write_sint,
-        serialize_u8(u8) => write_uint,
-        serialize_u16(u16) => write_uint,
-        serialize_u32(u32) => write_uint,
-        serialize_u64(u64) => write_uint,
-        serialize_f32(f32) => write_f32,
-        serialize_f64(f64) => write_f64,
-        serialize_bytes(&[u8]) => write_bin,
+    integers! {
+        serialize_bool(bool) => write_bool as 1,
+        serialize_i8(i8) => write_sint as 2,
+        serialize_i16(i16) => write_sint as 3,
+        serialize_i32(i32) => write_sint as 4,
+        serialize_i64(i64) => write_sint as 5,
+        serialize_u8(u8) => write_uint as 6,
+        serialize_u16(u16) => write_uint as 7,
+        serialize_u32(u32) => write_uint as 8,
+        serialize_u64(u64) => write_uint as 9,
     }
 
-    fn serialize_i128(self, value: i128) -> Result<()> {
-        match (u128::try_from(value), i64::try_from(value)) {
+    fn serialize_f32(self, value: f32) -> Result<Digest> {
+        self.summary.infinite_f32s += usize::from(value.is_infinite());
+        written(encode::write_f32(&mut self.out, value))?;
+        Ok(self.float(32, value.into()))
+    }
+
+    fn serialize_f64(self, value: f64) -> Result<Digest> {
+        written(encode::write_f64(&mut self.out, value))?;
+        Ok(self.float(64, value))
+    }
+
+    fn serialize_bytes(self, value: &[u8]) -> Result<Digest> {
+        written(encode::write_bin(&mut self.out, value))?;
+        Ok(Digest::of("bytes").bytes(value))
+    }
+
+    fn serialize_i128(self, value: i128) -> Result<Digest> {
+        let number = match (u128::try_from(value), i64::try_from(value)) {
             (Ok(positive), _) => self.serialize_u128(positive),
             (_, Ok(narrow)) => self.serialize_i64(narrow),
             _ => self.wide_integer(&value.to_string()),
-        }
+        };
+        Ok(Digest::of("i128").then(number?))
     }
 
-    fn serialize_u128(self, value: u128) -> Result<()> {
-        match u64::try_from(value) {
+    fn serialize_u128(self, value: u128) -> Result<Digest> {
+        let number = match u64::try_from(value) {
             Ok(narrow) => self.serialize_u64(narrow),
             Err(_) => self.wide_integer(&value.to_string()),
-        }
+        };
+        Ok(Digest::of("u128").then(number?))
     }
 
-    fn serialize_char(self, value: char) -> Result<()> {
-        self.text(value.encode_utf8(&mut [0; 4]))
+    fn serialize_char(self, value: char) -> Result<Digest> {
+        Ok(Digest::of("char").then(self.text(value.encode_utf8(&mut [0; 4]))?))
     }
 
-    fn serialize_str(self, text: &str) -> Result<()> {
-        match self.sender.index_of_text(text) {
-            Some((kind, index)) => self.handle(kind, index, !self.sender.is_text_a_handle()),
-            None => self.text(text),
-        }
+    fn serialize_str(self, text: &str) -> Result<Digest> {
+        let handle = self.sender.and_then(|it| Some((it.index_of_text(text)?, it)));
+        let Some(((kind, index), sender)) = handle else { return self.text(text) };
+        self.handle(kind, index, !sender.is_text_a_handle())?;
+        Ok(Digest::of(text))
     }
 
-    fn serialize_none(self) -> Result<()> {
-        self.serialize_unit()
+    fn serialize_none(self) -> Result<Digest> {
+        self.serialize_unit_struct("Option")
     }
 
-    fn serialize_some<T: Serialize + ?Sized>(self, value: &T) -> Result<()> {
+    fn serialize_some<T: Serialize + ?Sized>(self, value: &T) -> Result<Digest> {
         let start = self.out.len();
-        value.serialize(&mut *self)?;
+        let digest = value.serialize(&mut *self)?;
         if self.out[start..] == [NIL] || inside(&self.out[start..], SOME).is_some() {
             self.wrap(start, SOME);
         }
-        Ok(())
+        Ok(digest.number(10))
     }
 
-    fn serialize_unit(self) -> Result<()> {
+    fn serialize_unit(self) -> Result<Digest> {
+        self.serialize_unit_struct("()")
+    }
+
+    fn serialize_unit_struct(self, name: &str) -> Result<Digest> {
         self.out.push(NIL);
-        Ok(())
+        Ok(Digest::of(name).number(NIL.into()))
     }
 
-    fn serialize_unit_struct(self, _: &str) -> Result<()> {
-        self.serialize_unit()
+    fn serialize_unit_variant(self, name: &str, _: u32, variant: &str) -> Result<Digest> {
+        Ok(Digest::of(name).then(self.text(variant)?))
     }
 
-    fn serialize_unit_variant(self, _: &str, _: u32, variant: &str) -> Result<()> {
-        self.text(variant)
-    }
-
-    fn serialize_newtype_struct<T: Serialize + ?Sized>(self, _: &str, value: &T) -> Result<()> {
-        value.serialize(self)
+    fn serialize_newtype_struct<T: Serialize + ?Sized>(
+        self,
+        name: &str,
+        value: &T,
+    ) -> Result<Digest> {
+        self.summary.typed_handles += usize::from(name == TYPED_HANDLE);
+        Ok(value.serialize(self)?.then(Digest::of(name)))
     }
 
     fn serialize_newtype_variant<T: Serialize + ?Sized>(
         self,
-        _: &str,
+        name: &'static str,
         _: u32,
-        variant: &str,
+        variant: &'static str,
         value: &T,
-    ) -> Result<()> {
-        let mut content = self.begin(Some(variant))?;
-        content.push(value)?;
-        content.end_variant()
+    ) -> Result<Digest> {
+        let mut map = self.begin(EMPTY_MAP, name)?;
+        ser::SerializeStruct::serialize_field(&mut map, variant, value)?;
+        map.end_map()
     }
 
     fn serialize_seq(self, _: Option<usize>) -> Result<Compound<'e, 'a>> {
-        self.begin(None)
+        self.begin(EMPTY_ARRAY, "")
     }
 
-    fn collect_seq<I: IntoIterator<Item: Serialize>>(self, items: I) -> Result<()> {
-        let sender = self.sender;
-        let mut array = self.begin(None)?;
-        let push = |item| array.push(&item);
-        match is_unordered::<I>() {
-            true => sorted(items, |item| item, sender).into_iter().try_for_each(push)?,
-            false => items.into_iter().try_for_each(push)?,
+    fn collect_seq<I: IntoIterator<Item: Serialize>>(self, items: I) -> Result<Digest> {
+        let sorter = self.sender.filter(|_| is_unordered(type_name::<I>()));
+        let mut array = self.begin(EMPTY_ARRAY, type_name::<I>())?;
+        let mut push = |item: &I::Item| ser::SerializeSeq::serialize_element(&mut array, item);
+        if let Some(sender) = sorter {
+            let items = Vec::from_iter(items);
+            sorted(&items, |item| item, sender).into_iter().try_for_each(|at| push(&items[at]))?;
+        } else {
+            items.into_iter().try_for_each(|item| push(&item))?;
         }
         array.end_array()
     }
 
     fn serialize_tuple(self, _: usize) -> Result<Compound<'e, 'a>> {
-        self.begin(None)
+        self.begin(EMPTY_ARRAY, "()")
     }
 
-    fn serialize_tuple_struct(self, _: &str, _: usize) -> Result<Compound<'e, 'a>> {
-        self.begin(None)
+    fn serialize_tuple_struct(self, name: &'static str, _: usize) -> Result<Compound<'e, 'a>> {
+        self.begin(EMPTY_ARRAY, name)
     }
 
     fn serialize_tuple_variant(
         self,
-        _: &str,
+        name: &'static str,
         _: u32,
         variant: &str,
         _: usize,
     ) -> Result<Compound<'e, 'a>> {
-        self.begin(Some(variant))
+        self.begin_variant(EMPTY_ARRAY, name, variant)
     }
 
     fn serialize_map(self, _: Option<usize>) -> Result<Compound<'e, 'a>> {
-        self.begin(None)
+        self.begin(EMPTY_MAP, "")
     }
 
     fn collect_map<K: Serialize, V: Serialize, I: IntoIterator<Item = (K, V)>>(
         self,
         entries: I,
-    ) -> Result<()> {
-        let sender = self.sender;
-        let mut map = self.begin(None)?;
-        let push = |(key, value)| ser::SerializeMap::serialize_entry(&mut map, &key, &value);
-        match is_unordered::<I>() {
-            true => sorted(entries, |entry| &entry.0, sender).into_iter().try_for_each(push)?,
-            false => entries.into_iter().try_for_each(push)?,
+    ) -> Result<Digest> {
+        let sorter = self.sender.filter(|_| is_unordered(type_name::<I>()));
+        let mut map = self.begin(EMPTY_MAP, type_name::<I>())?;
+        let mut push =
+            |(key, value): &(K, V)| ser::SerializeMap::serialize_entry(&mut map, key, value);
+        if let Some(sender) = sorter {
+            let entries = Vec::from_iter(entries);
+            let order = sorted(&entries, |entry| &entry.0, sender);
+            order.into_iter().try_for_each(|at| push(&entries[at]))?;
+        } else {
+            entries.into_iter().try_for_each(|entry| push(&entry))?;
         }
         map.end_map()
     }
 
-    fn serialize_struct(self, _: &str, _: usize) -> Result<Compound<'e, 'a>> {
-        self.begin(None)
+    fn serialize_struct(self, name: &'static str, _: usize) -> Result<Compound<'e, 'a>> {
+        self.begin(EMPTY_MAP, name)
     }
 
     fn serialize_struct_variant(
         self,
-        _: &str,
+        name: &'static str,
         _: u32,
         variant: &str,
         _: usize,
     ) -> Result<Compound<'e, 'a>> {
-        self.begin(Some(variant))
+        self.begin_variant(EMPTY_MAP, name, variant)
     }
 }
 
 macro_rules! arrays {
-    ($($trait:ident::$method:ident),*) => {$(
+    ($($trait:ident::$method:ident => $add:ident,)*) => {$(
         impl ser::$trait for Compound<'_, '_> {
-            type Ok = ();
+            type Ok = Digest;
             type Error = Error;
 
+            #[inline]
             fn $method<T: Serialize + ?Sized>(&mut self, value: &T) -> Result<()> {
-                self.push(value)
+                self.parts = self.parts.$add(self.push(value)?);
+                Ok(())
             }
 
-            fn end(self) -> Result<()> {
+            fn end(self) -> Result<Digest> {
                 self.end_array()
             }
         }
     )*};
 }
 
-arrays!(
-    SerializeSeq::serialize_element,
-    SerializeTuple::serialize_element,
-    SerializeTupleStruct::serialize_field,
-    SerializeTupleVariant::serialize_field
-);
+arrays! {
+    SerializeSeq::serialize_element => with,
+    SerializeTuple::serialize_element => then,
+    SerializeTupleStruct::serialize_field => then,
+    SerializeTupleVariant::serialize_field => then,
+}
 
 macro_rules! structs {
     ($($trait:ident),*) => {$(
         impl ser::$trait for Compound<'_, '_> {
-            type Ok = ();
+            type Ok = Digest;
             type Error = Error;
 
-            fn serialize_field<T: Serialize + ?Sized>(&mut self, key: &str, value: &T) -> Result<()> {
-                self.encoder.text(key)?;
-                self.push(value)
+            fn serialize_field<T: Serialize + ?Sized>(&mut self, key: &'static str, value: &T) -> Result<()> {
+                let id = self.kind.then(self.encoder.text(key)?);
+                let start = self.encoder.out.len();
+                let value = self.push(value)?;
+                self.end_field(key, id, start, value);
+                Ok(())
             }
 
-            fn end(self) -> Result<()> {
+            /// The type has the field all the same, which tells it from a type that lacks it.
+            fn skip_field(&mut self, key: &'static str) -> Result<()> {
+                self.parts = self.parts.with(self.kind.then(Digest::of(key)).then(Digest::default()));
+                Ok(())
+            }
+
+            fn end(self) -> Result<Digest> {
                 self.end_map()
             }
         }
@@ -410,22 +584,26 @@ macro_rules! structs {
 structs!(SerializeStruct, SerializeStructVariant);
 
 impl ser::SerializeMap for Compound<'_, '_> {
-    type Ok = ();
+    type Ok = Digest;
     type Error = Error;
 
     fn serialize_key<T: Serialize + ?Sized>(&mut self, key: &T) -> Result<()> {
-        self.key_start = self.encoder.out.len();
-        key.serialize(&mut *self.encoder)
-    }
-
-    fn serialize_value<T: Serialize + ?Sized>(&mut self, value: &T) -> Result<()> {
-        self.push(value)?;
-        let entry = &self.encoder.out[self.key_start..];
-        self.has_handle |= self.encoder.index_of_entry(entry).is_some();
+        let (start, mention) = (self.encoder.out.len(), self.encoder.mentions.len());
+        let digest = key.serialize(&mut *self.encoder)?;
+        // A collection lends its keys, whereas a field's name is a plain `str`.
+        let is_collected = type_name::<T>().starts_with('&');
+        let (key, mentions) = (start..self.encoder.out.len(), mention..mention);
+        self.key = Entry { key, end: start, mentions, digest, is_collected };
         Ok(())
     }
 
-    fn end(self) -> Result<()> {
+    fn serialize_value<T: Serialize + ?Sized>(&mut self, value: &T) -> Result<()> {
+        let value = self.push(value)?;
+        self.end_entry(value);
+        Ok(())
+    }
+
+    fn end(self) -> Result<Digest> {
         self.end_map()
     }
 }

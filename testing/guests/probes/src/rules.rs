@@ -300,10 +300,8 @@ mod tests {
     }
 }
 
-/// An open bug: see `journal/bugs/polled-stream-of-tasks-never-ends.md`.
 #[cfg(test)]
 #[test]
-#[should_panic = "the stream never saw it end"]
 fn a_stream_that_is_polled_in_a_loop_sees_a_child_end() {
     let has_ended = kiln::testing::run(async {
         // This child has not ended when the stream first polls it.
