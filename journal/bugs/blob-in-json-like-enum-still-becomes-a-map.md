@@ -6,5 +6,6 @@
 
 **Cause.** In the checking decode a handle looks like a list, which that variant takes, so no more handles are counted.
 
-**Still open.** Every kind of value that Serde can buffer suits some variant of such an enum, so no disguise will do. Put the handle's variant first.
-[Its script](../../testing/known-bugs/answers/blob-in-json-like-enum-still-becomes-a-map) shows it.
+**Fix.** [A handle is inside several `Some`s](../values.md), which no list, map or struct takes, so it arrives.
+
+**Test.** `sdk/rust/kiln/src/payload/properties.rs`.

@@ -9,4 +9,4 @@
 **Fix.** The encoder refuses a map that has such an entry and any other, and says to put the handle in a named field. The client library shares it.
 The SDK also refuses a value if one of its handles was serialized and never entered in the table, as when it is written into a JSON string.
 
-**Test.** `a_handle_that_would_travel_as_the_senders_own_number_is_refused` in `sdk/rust/kiln/src/payload.rs`. It failed without the fix. The script holds, and so does its control.
+**Test.** `a_handle_that_would_travel_as_the_senders_own_number_is_refused` in `sdk/rust/kiln/src/payload/tests.rs`. It failed without the fix. The script holds, and so does its control.

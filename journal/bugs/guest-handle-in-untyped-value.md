@@ -10,5 +10,5 @@
 a command line reaches an untyped value as its text, and is passed on as the handle. An ordinary map with a reserved key is escaped. A cached task
 that is given such text depends on all of that object.
 
-**Test.** `a_handle_in_an_untyped_value_is_passed_on_as_itself` in `sdk/rust/kiln/src/payload.rs`. It failed without the fix. The script holds, with
+**Test.** `a_handle_in_an_untyped_value_is_passed_on_as_itself` in `sdk/rust/kiln/src/payload/tests.rs`. It failed without the fix. The script holds, with
 its trigger and without.

@@ -12,5 +12,5 @@ map with a reserved key. Ordinary values are encoded as before, except that type
 with `kiln new --sdk-only`; until then its modules run, and keep the old faults. The host's interface is unchanged. Its speed was not measured.
 
 **Test.** `any_value_survives_a_tasks_boundary` in `crates/client/tests/values.rs` tries 20,000 random values over Serde's data model, and
-`something_that_holds_nothing_is_not_nothing` is in `sdk/rust/kiln/src/payload.rs`. They failed without the fix. The script holds, with its trigger
+`something_that_holds_nothing_is_not_nothing` is in `sdk/rust/kiln/src/payload/tests.rs`. They failed without the fix. The script holds, with its trigger
 and without.

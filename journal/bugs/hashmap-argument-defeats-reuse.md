@@ -10,9 +10,7 @@
 name, so an `IndexMap` keeps its order. That encodes each key twice, which was not measured. A map under `#[serde(flatten)]` never reaches the encoder
 as a map, and is not sorted; the documents say so.
 
-**Test.** `equal_hash_maps_and_sets_encode_equally_and_other_orders_are_kept` in `sdk/rust/kiln/src/payload.rs` failed with the fix switched off. The
+**Test.** `equal_hash_maps_and_sets_encode_equally_and_other_orders_are_kept` in `sdk/rust/kiln/src/payload/tests.rs` failed with the fix switched off. The
 script holds, with its trigger and without.
 
-**Still open.** A map under `#[serde(flatten)]` is still encoded in its own order. That has the cause of [the same in a tagged enum](tagged-hashmap-defeats-reuse.md),
-which has a script.
-`equal_hash_maps_encode_equally_when_they_are_flattened` in `payload.rs` shows this one, and is expected to fail.
+**Since.** A flattened map [is sorted too](tagged-hashmap-defeats-reuse.md).

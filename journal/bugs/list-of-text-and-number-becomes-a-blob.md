@@ -8,4 +8,4 @@
 
 **Fix.** It is accepted only in the second.
 
-**Test.** `a_list_that_looks_like_a_handle_stays_a_list` in `sdk/rust/kiln/src/payload.rs`, which was not run without the fix. The script showed the bug, and now holds.
+**Test.** `a_list_that_looks_like_a_handle_stays_a_list` in `sdk/rust/kiln/src/payload/tests.rs`, which was not run without the fix. The script showed the bug, and now holds.

@@ -6,5 +6,6 @@
 
 **Cause.** One tie makes the SDK rank the handles of all the keys.
 
-**Still open.** No fix has been tried. It could rank only the keys that tie.
-[Its script](../../testing/known-bugs/other/one-shared-name-makes-a-set-depend-on-all-its-trees) shows it.
+**Fix.** Only the keys that tie are ranked.
+
+**Test.** `only_the_keys_that_tie_are_ranked` in `sdk/rust/kiln/src/payload/tests.rs`.

@@ -8,5 +8,5 @@
 
 **Fix.** A command's arguments are encoded with all text as text. A task in C that is sent such text still gets the handle.
 
-**Test.** `a_commands_arguments_stay_text_even_if_they_came_as_a_handle` in `sdk/rust/kiln/src/payload.rs`. It was not run without the fix. The script
+**Test.** `a_commands_arguments_stay_text_even_if_they_came_as_a_handle` in `sdk/rust/kiln/src/payload/tests.rs`. It was not run without the fix. The script
 failed without it, and holds.

@@ -8,5 +8,5 @@
 
 **Fix.** That fix was undone.
 
-**Test.** `a_handle_that_is_read_twice_is_its_text_to_a_reader_that_takes_any_bytes` in `sdk/rust/kiln/src/payload.rs`. It was not run with the fault
+**Test.** `a_handle_that_is_read_twice_is_its_text_to_a_reader_that_takes_any_bytes` in `sdk/rust/kiln/src/payload/tests.rs`. It was not run with the fault
 in place; the script failed then, and now holds.

@@ -9,5 +9,5 @@ nothing else wanted it.
 
 **Fix.** That fix was undone.
 
-**Test.** `a_handle_is_still_text_for_the_variant_after_one_that_took_it_as_a_blob` in `sdk/rust/kiln/src/payload.rs`. It was not run with the fault
+**Test.** `a_handle_is_still_text_for_the_variant_after_one_that_took_it_as_a_blob` in `sdk/rust/kiln/src/payload/tests.rs`. It was not run with the fault
 in place; the script failed then, and now holds.

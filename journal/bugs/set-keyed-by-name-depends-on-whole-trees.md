@@ -8,4 +8,4 @@
 
 **Fix.** Handles are looked at only if two keys differ in nothing else. That encodes each key once more.
 
-**Test.** `a_set_whose_keys_differ_by_name_does_not_look_at_their_handles` in `sdk/rust/kiln/src/payload.rs`. It was not run without the fix. The script showed the bug, and now it and its control hold.
+**Test.** `a_set_whose_keys_differ_by_name_does_not_look_at_their_handles` in `sdk/rust/kiln/src/payload/tests.rs`. It was not run without the fix. The script showed the bug, and now it and its control hold.

@@ -8,4 +8,4 @@
 
 **Fix.** They are sorted by a hash of the handle's text. That costs a host call for each key, and no reuse, since hashing the key has observed all of it already.
 
-**Test.** `a_set_of_blobs_is_sent_in_an_order_that_their_contents_decide` in `sdk/rust/kiln/src/payload.rs`. It failed without the fix. The script holds, and so does its control.
+**Test.** `a_set_of_blobs_is_sent_in_an_order_that_their_contents_decide` in `sdk/rust/kiln/src/payload/tests.rs`. It failed without the fix. The script holds, and so does its control.

@@ -8,4 +8,6 @@
 type. To sort them all would change a value whose order matters, so the encoder cannot fix this. A parent that is itself marked `cache` has the
 same seed in every job, and does not meet it.
 
-**Still open.** [Its script](../../testing/known-bugs/other/tagged-hashmap-defeats-reuse) shows it.
+**Fix.** The sender [reads the value back](../values.md), and sorts the entries whose order did not survive.
+
+**Test.** `equal_values_are_equal_arguments` in `sdk/rust/kiln/src/payload/properties.rs`.

@@ -6,5 +6,6 @@
 
 **Cause.** In the checking decode a handle looks like a list, so the earlier variant gets further, and counts another handle twice.
 
-**Still open.** No fix has been tried. To count distinct handles would miss a mistaken one that is also taken elsewhere.
-[Its script](../../testing/known-bugs/answers/untagged-value-that-arrived-whole-is-refused) shows it.
+**Fix.** [The checking decode is gone](../values.md).
+
+**Test.** `a_value_arrives_as_it_was_sent_or_is_refused_and_never_without_need` in `sdk/rust/kiln/src/payload/properties.rs`.

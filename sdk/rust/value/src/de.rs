@@ -168,9 +168,11 @@ impl<'de, 'a> Decoder<'de, 'a> {
         })
     }
 
+    #[inline(always)]
     fn token(&mut self) -> Result<Token<'de>> {
         let (marker, rest) = (self.marker()?, &mut self.rest);
         match marker {
+            Marker::FixPos(small) => self.take(1).map(|_| Token::Unsigned(small.into())),
             Marker::Null => decode::read_nil(rest).map(|()| Token::Nil).map_err(malformed),
             Marker::True | Marker::False => {
                 decode::read_bool(rest).map(Token::Bool).map_err(malformed)
@@ -208,9 +210,10 @@ impl<'de, 'a> Decoder<'de, 'a> {
         }
     }
 
-    /// Applies the reading to `token`, and notes any doubt. `is_typed` is whether the reader has said
+    /// The next token as the reading has it. It notes any doubt. `is_typed` is whether the reader has said
     /// what it wants.
-    fn settle(&mut self, token: Token<'de>, is_typed: bool) -> Token<'de> {
+    fn settled(&mut self, is_typed: bool) -> Result<Token<'de>> {
+        let token = self.token()?;
         let Self { doubts, reading, .. } = self;
         match token {
             Token::Text(text) if let Some(float) = NonFinite::named(text) => {
@@ -218,7 +221,7 @@ impl<'de, 'a> Decoder<'de, 'a> {
                     doubts.places.insert(self.place);
                     if reading.texts.as_ref().is_some_and(|it| !it.contains(&self.place)) {
                         doubts.non_finite.floats += 1;
-                        return Token::F64(float);
+                        return Ok(Token::F64(float));
                     }
                 }
                 doubts.non_finite.texts += 1;
@@ -228,7 +231,7 @@ impl<'de, 'a> Decoder<'de, 'a> {
             {
                 doubts.too_large = Some(number);
                 if reading.shrinks {
-                    return Token::F64(f64::from(f32::MAX).copysign(number));
+                    return Ok(Token::F64(f64::from(f32::MAX).copysign(number)));
                 }
             }
             Token::Handle(_, may_be_text) if !is_typed => {
@@ -237,12 +240,11 @@ impl<'de, 'a> Decoder<'de, 'a> {
             }
             _ => {}
         }
-        token
+        Ok(token)
     }
 
     fn visit<V: Visitor<'de>>(&mut self, is_typed: bool, visitor: V) -> Result<V::Value> {
-        let token = self.token()?;
-        match self.settle(token, is_typed) {
+        match self.settled(is_typed)? {
             Token::Nil => visitor.visit_unit(),
             Token::Bool(truth) => visitor.visit_bool(truth),
             // Serde takes a `u64` that it has buffered for the index of a variant, but refuses a `u32`.
@@ -307,7 +309,7 @@ impl<'de, 'a> Decoder<'de, 'a> {
     ) -> Result<T> {
         self.is_key = false;
         self.nested(|decoder| {
-            let mut items = Items { place: decoder.place, decoder, count, left: count };
+            let mut items = Items { place: decoder.place.number(0), decoder, count, left: count };
             let value = visit(&mut items)?;
             match items.left {
                 0 => Ok(value),
@@ -462,7 +464,7 @@ impl<'de> de::SeqAccess<'de> for Items<'_, 'de, '_> {
         let Some(left) = self.left.checked_sub(1) else { return Ok(None) };
         self.left = left;
         self.decoder.place =
-            self.place.number(if self.count <= MAX_TUPLE_LEN { left.into() } else { 0 });
+            if self.count <= MAX_TUPLE_LEN { self.place.number(left.into()) } else { self.place };
         seed.deserialize(&mut *self.decoder).map(Some)
     }
 

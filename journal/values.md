@@ -1,0 +1,57 @@
+# Values
+
+**Problem.** The encoding of arguments and results had had 29 bugs, 10 of them from fixes. Nearly all have one cause. For `flatten`, `tag`
+and `untagged`, Serde buffers a value and then decides by itself which variant takes it and what is dropped. It tells the decoder nothing.
+Each fix had guessed at that from outside: by counting handles, by disguising them, or by the address of a string in an error.
+
+**The rule.** Serde does show its decision when the value is written again. So what is read is written again, and must be what was sent.
+
+- A sender that knows the reader's type reads its own bytes back (`read_back.rs`). It compares digests of all that Serde shows: data, widths and
+  the names of types. Arguments that differ are refused at the spawn.
+- A reader of JSON writes its value again only if the JSON left a doubt (`arguments.rs`): `"inf"`, a number beyond an `f32`, or a handle's text.
+- A handle is a map inside eight `Some`s. Lists, maps and structs refuse a `Some`, and `serde_json::Value` looks through it. So handles
+  in untagged enums arrive, and need not be refused.
+
+The bytes are as before, so old modules, C tasks and stored results are untouched.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| A derive of Kiln's own | Not built. It makes every ambiguity a compile error, but every program must change. |
+| The receiver compares the bytes that it would write with those that it got | Not built. Aliases, defaults, `deserialize_with` and a hash set's order all differ legitimately, and `Small(1u8)` has the bytes of `Large(1u64)`. |
+| A handle as a newtype, or as bytes | Not built. `serde_json::Value` refuses both, and tasks pass handles on in such values. |
+| Refusing a changed result where it is returned | Rejected. A root's result is only printed, and that is right. So a warning follows the value, and only a typed join refuses it. |
+| Refusing a value that its type cannot read at all | Rejected for the same reason. Its reader refuses it anyway. |
+| Refusing any difference | It would refuse `skip_deserializing`. A field that differs is written once more as bytes that no type takes. If the value reads the same, the type never reads that field. |
+| Sorting a hidden map only if the whole value came back equal | Built first. The property test at once found a map that stayed unsorted beside a `skip_deserializing` field. |
+| Finding every `HashMap` by reading back, and none by `type_name` | Not built. `Call::named` and the client have no type to read with, and a set of two keeps its order half of the time, so each short `Vec` would be read 32 times. The name stays for the collections that Serde names. Reading back is for those that it hides. |
+
+A handle from a command line that Serde buffers is read with stand-in text, and then as a handle. The second value is kept if the two are equal and only handles' own types
+took it. Otherwise it is read with the real text. [The seals](bugs/seal-leaks-into-a-value.md) failed because the task was given the value that had had the disguise.
+
+## Cost
+
+Native and optimized, the best of 60, in microseconds, on a machine at a load of 77. Under WebAssembly it was not timed.
+
+| Value | Encoding before | With reading back | Without | Decoding before | After |
+|---|---|---|---|---|---|
+| Two numbers | 0.06 | 0.20 | 0.06 | 0.04 | 0.11 |
+| A struct of 47 bytes | 0.32 | 1.06 | 0.29 | 0.38 | 0.48 |
+| 1,300 such structs, 60 KB | 246 | 1,122 | 187 | 390 | 383 |
+| A `Vec<u8>` of 65 KB | 167 | 1,146 | 260 | 567 | 622 |
+| A string of 65 KB | 2 | 48 | 23 | 3 | 3 |
+| A `HashMap` of 4,000 | 1,556 | 1,933 | 489 | 429 | 496 |
+| 4,000 `"inf"`s in a tagged enum | | | | 1,216,000 | 393 |
+
+So an ordinary spawn costs under a microsecond more, and the largest about a millisecond. MODULESIZE
+
+## What is left
+
+- Two variants of an untagged enum that write exactly the same, such as `A(u32)` and `B(u32)`, are one value to Serde. No serializer can tell them apart.
+- `Call::named`, the client library and a join with another type do not know both types, so there the reader's type decides, as it does for JSON.
+  A joined `f64` that is read as a buffered `f32` can still become infinity.
+- A buffered `f32` from JSON is rounded twice, which changes the last bit of `7.038531e-26`.
+- Many identical small hash maps under `flatten` or `tag` in one value come back in every order, so none is sorted. That costs only reuse.
+- [Text that is the handle of nothing stored](bugs/valid-arguments-refused.md) is still refused. Only the task knows whether a `String` wants it. To let the task decide, every
+  missing blob in a struct would turn from `unknown_object` at the submit into an `error` of a job, and the client would have to know which modules understand that.
