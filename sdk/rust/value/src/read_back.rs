@@ -18,6 +18,8 @@ const MAX_CHECKED_BYTES: usize = 64 << 10;
 /// A small hash map may come back in its own order by chance. It is read back until that chance is
 /// one in this many. The cost of that chance is only a task that is not reused.
 const ODDS: u64 = 1 << 32;
+/// How many changed fields may prove to be read before the value is refused. Each costs a reading.
+const MAX_SUSPECTS: usize = 128;
 
 /// Room for a value whose type is hidden, so that a module has only one copy of the code here.
 pub(crate) trait Slot {
@@ -122,7 +124,8 @@ impl ReadBack<'_> {
                 back.fields.get(id).is_none_or(|other| other.values != field.values)
             });
             let untried = changed.clone().filter(|(id, _)| !read_fields.contains(*id));
-            let Some((&id, _)) = untried.max_by_key(|(_, field)| field.position) else {
+            let outermost = untried.max_by_key(|(_, field)| field.position);
+            let Some((&id, _)) = outermost.filter(|_| read_fields.len() < MAX_SUSPECTS) else {
                 return Err(changed_in(
                     changed.min_by_key(|it| it.1.position).and_then(|it| it.1.names),
                 ));
