@@ -44,7 +44,8 @@ Native and optimized, the best of 60, in microseconds, on a machine at a load of
 | A `HashMap` of 4,000 | 1,556 | 1,933 | 489 | 429 | 496 |
 | 4,000 `"inf"`s in a tagged enum | | | | 1,216,000 | 393 |
 
-So an ordinary spawn costs under a microsecond more, and the largest about a millisecond. MODULESIZE
+So an ordinary spawn costs under a microsecond more, and the largest about a millisecond. A module's code grows by about 80 KB, from 191 to 268 KB for the template's inner crate.
+No one function has over 10 KB of that.
 
 ## What is left
 

@@ -105,7 +105,7 @@ impl Arguments<'_> {
         let (outcome, given) = (self.slot.read(&mut decoder), decoder.doubts);
         self.has_text_handles |= given.has_text_handles;
         let known = BTreeSet::from_iter(self.places.iter().copied());
-        self.places.extend(given.places.difference(&known));
+        self.places.extend(given.places.iter().filter(|it| !known.contains(it)));
         outcome?;
         let held = given.is_any().then(|| summarize(self.slot, &Plan::default()));
         Ok(Trial { held: held.and_then(Result::ok).unwrap_or_default(), given })

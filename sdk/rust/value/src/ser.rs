@@ -102,10 +102,10 @@ impl<'a> Encoder<'a> {
 
     /// Makes all from `start` the value of a map whose only key is the reserved `key`.
     fn wrap(&mut self, start: usize, key: &str) {
-        let end = self.out.len();
+        let value = self.out.split_off(start);
         self.out.extend([0x81, 0xa0 | key.len() as u8]);
         self.out.extend(key.as_bytes());
-        self.out[start..].rotate_left(end - start);
+        self.out.extend(value);
     }
 
     fn handle(&mut self, kind: Kind, index: u32, may_be_text: bool) -> Result<()> {
@@ -128,12 +128,12 @@ impl<'a> Encoder<'a> {
             self.out[start] |= count as u8;
             return Ok(());
         }
-        let mut header = Vec::new();
-        match self.out[start] {
-            EMPTY_MAP => written(encode::write_map_len(&mut header, count))?,
-            _ => written(encode::write_array_len(&mut header, count))?,
+        let items = self.out.split_off(start + 1);
+        match self.out.pop() {
+            Some(EMPTY_MAP) => written(encode::write_map_len(&mut self.out, count))?,
+            _ => written(encode::write_array_len(&mut self.out, count))?,
         }
-        self.out.splice(start..=start, header);
+        self.out.extend(items);
         Ok(())
     }
 
