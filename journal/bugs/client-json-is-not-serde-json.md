@@ -9,7 +9,7 @@ not be given. By reading: a JSON object's fields were sorted.
 
 **Fix.** [The task's own decoder](guest-some-becomes-none.md), which knows them, now decides: it reads keys, wide integers and numbers that are not
 finite from text, and gives a handle's text to whatever does not want a handle. Fields keep their order, also in all that `--json` prints. JSON still
-cannot tell `Some(None)` from `None`, and an `Option<String>` cannot be given the word `null`.
+cannot tell `Some(None)` from `None`, and an `Option<String>` is given the word `null` only with `--json-args`.
 
 **Test.** `any_result_that_is_printed_can_be_given_as_an_argument` and `results_are_printed_as_what_they_are` in `crates/client/tests/values.rs`. They
 failed without the fix. The script holds, with its trigger and without.

@@ -6,6 +6,8 @@
 
 **Cause.** The stream polls a task again only once it is woken, and only the executor wakes it. [A `Task` that is polled itself](clients-polled-task-never-ends.md) asks the host.
 
-**Still open.** `time::sleep` could ask the host, but it promises to keep its slot, which asking can cost, and a loop that computes would still hang. Await `time::timer` instead.
+**Fix.** After `time::sleep`, a task that is joining others asks the host, as it does between reads. It keeps its slot for the sleep itself.
 
-**Test.** `a_stream_that_is_polled_in_a_loop_sees_a_child_end` in `testing/guests/probes/src/rules.rs`, which is expected to fail.
+**Still open.** A loop that only computes calls nothing of the SDK's, and so still sees no end.
+
+**Test.** `a_stream_that_is_polled_in_a_loop_sees_a_child_end` in `testing/guests/probes/src/rules.rs`. It failed before.

@@ -10,7 +10,7 @@ saying which fields are numbers; and clap knows only some negative numbers.
 
 **Fix.** `Blob` and `Tree` are paths only if they have no parameters. A command line that clap refuses is tried again with its negative numbers marked
 as values. When Serde refuses `"inf"` because it wanted a float, its error points at that very text, and the decoder tries again with that one as a
-number. [An earlier try](nan-text-becomes-null.md) took all such text for numbers.
+number. [An earlier try](nan-text-becomes-null.md) took all such text for numbers. That search was quadratic, and [has been replaced](../values.md).
 
 **Test.** `a_generic_type_called_tree_is_not_a_folder` in `crates/cli/src/jobs/arguments.rs`, and
 `any_negative_number_is_an_argument_and_options_may_follow_it` in `crates/cli/tests/cluster/values.rs`, and
