@@ -29,6 +29,7 @@ pub(super) async fn objects(
     JobObjects { job: id, from }: JobObjects,
 ) -> LookupReply<JobObjectsPage> {
     let asker = peer.clone();
+    inbox.confirm().await?;
     let found = find(&inbox, peer, id, JobDetail::AllTasks, move |job, _| {
         let event = || audit::on_others(&asker, AuditAction::ReadJobs, &job.user, id);
         Some((list(job, from), (from == (0, 0)).then(event).flatten()))
@@ -38,10 +39,13 @@ pub(super) async fn objects(
 
 fn list(job: &Job, (first, listed): (u32, u32)) -> JobObjectsPage {
     let (mut page, mut steps) = (JobObjectsPage::default(), 0);
-    for index in first as usize..job.tasks.len() {
+    for position in job.position_from(first as usize)..job.tasks.len() {
+        let index = job.index_at(position);
         let outputs = (index == 0).then(|| job.published.values()).into_iter().flatten();
         let skipped = if index == first as usize { listed as usize } else { 0 };
-        for (place, object) in job.tasks[index].objects().chain(outputs).enumerate().skip(skipped) {
+        for (place, object) in
+            job.tasks[position].objects().chain(outputs).enumerate().skip(skipped)
+        {
             if steps == LISTED_STEPS {
                 return JobObjectsPage { next: Some((index as u32, place as u32)), ..page };
             }
