@@ -19,26 +19,33 @@ use tokio::{
     time::Instant,
 };
 
-/// Ctrl-C, and what CI runners send.
-pub const STOP: &[SignalKind] = &[SignalKind::interrupt(), SignalKind::terminate()];
-/// Those, and the loss of the terminal.
-pub const STOP_OR_HANGUP: &[SignalKind] = &[STOP[0], STOP[1], SignalKind::hangup()];
+/// Ctrl-C and what CI runners send, which are always heeded.
+const INTERRUPTS: [libc::c_int; 2] = [libc::SIGINT, libc::SIGTERM];
+/// The other signals that are sent to end a process, and that it can catch. One that was ignored at
+/// the start, as a hangup is under `nohup`, stays ignored.
+const OTHER_STOPS: [libc::c_int; 7] = [
+    libc::SIGHUP,
+    libc::SIGQUIT,
+    libc::SIGUSR1,
+    libc::SIGUSR2,
+    libc::SIGALRM,
+    libc::SIGXCPU,
+    libc::SIGPWR,
+];
 
 /// `timeout` sends its one signal twice: to its child, and to the child's process group.
 const ECHO_WITHIN: Duration = Duration::from_millis(100);
 
-type Catcher = (&'static [SignalKind], mpsc::UnboundedSender<SignalKind>);
-
-static CATCHER: Mutex<Option<Catcher>> = Mutex::new(None);
+static CATCHER: Mutex<Option<mpsc::UnboundedSender<SignalKind>>> = Mutex::new(None);
 static IS_LISTENING: AtomicBool = AtomicBool::new(false);
 
-/// While this is alive, some signals come to it and do not end the process. There is one at a time.
+/// While this is alive, the signals come to it and do not end the process. There is one at a time.
 pub struct Signals(mpsc::UnboundedReceiver<SignalKind>);
 
 impl Signals {
-    pub fn catch(kinds: &'static [SignalKind]) -> io::Result<Self> {
+    pub fn catch() -> io::Result<Self> {
         let (sender, receiver) = mpsc::unbounded_channel();
-        *CATCHER.lock() = Some((kinds, sender));
+        *CATCHER.lock() = Some(sender);
         if !IS_LISTENING.swap(true, Relaxed) {
             listen()?;
         }
@@ -63,8 +70,8 @@ fn reason(kind: Option<SignalKind>) -> Error {
 
 fn listen() -> io::Result<()> {
     let mut streams = Vec::new();
-    // Under `nohup`, a hangup must stay ignored.
-    for &kind in if is_ignored(SignalKind::hangup()) { STOP } else { STOP_OR_HANGUP } {
+    let others = OTHER_STOPS.map(SignalKind::from_raw).into_iter().filter(|&it| !is_ignored(it));
+    for kind in INTERRUPTS.map(SignalKind::from_raw).into_iter().chain(others) {
         let mut signal = signal(kind)?;
         streams.push(stream::poll_fn(move |cx| signal.poll_recv(cx)).map(move |()| kind));
     }
@@ -82,7 +89,7 @@ fn listen() -> io::Result<()> {
 
 fn deliver(kind: SignalKind) {
     let catcher = CATCHER.lock();
-    if !catcher.as_ref().is_some_and(|(kinds, to)| kinds.contains(&kind) && to.send(kind).is_ok()) {
+    if catcher.as_ref().is_none_or(|to| to.send(kind).is_err()) {
         // This is the code that a shell reports for a process that a signal has killed.
         exit(128 + kind.as_raw_value());
     }

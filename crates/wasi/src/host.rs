@@ -5,7 +5,7 @@ use std::{ops::Range, time::Duration};
 use bytes::Bytes;
 use kiln_types::Handle;
 
-use crate::Halt;
+use crate::{Halt, Pieces};
 
 /// A blob or a tree that the attempt holds.
 ///
@@ -78,10 +78,10 @@ pub trait WasiHost: Send {
         range: Range<u64>,
     ) -> impl Future<Output = Result<Vec<Bytes>, Halt>> + Send;
 
-    /// Makes a blob of `pieces`, which are at most 1 MiB each, with a checkpoint for each.
+    /// Makes a blob of `pieces`, with a checkpoint for each.
     fn make_blob(
         &mut self,
-        pieces: &[Vec<u8>],
+        pieces: Pieces<'_>,
     ) -> impl Future<Output = Result<ObjectId, Halt>> + Send;
 
     /// Makes a tree of `entries`, whose names are valid, distinct and in order.

@@ -14,6 +14,7 @@ mod host;
 mod preview1;
 
 pub use error::{Errno, Error, Halt, Result};
+pub use fs::Pieces;
 pub use host::{ClockKind, HostEntry, HostItem, ObjectId, WasiHost};
 pub use preview1::{
     FUNCTIONS, Function, MAX_PARAMS, MODULE, ParamType, Process, ProcessOutput, ProcessSetup, Stdin,

@@ -16,7 +16,7 @@ use super::{
 use crate::{
     Context, cluster,
     output::{note, printable},
-    signals::{STOP, Signals},
+    signals::Signals,
     watch::web,
 };
 
@@ -29,7 +29,7 @@ pub struct RunArgs {
     submit: SubmitArgs,
     #[command(flatten)]
     outputs: OutputArgs,
-    /// Leaves the job running on Ctrl-C or SIGTERM, instead of cancelling it.
+    /// Leaves the job running on Ctrl-C or another signal, instead of cancelling it.
     #[arg(long)]
     detach: bool,
 }
@@ -61,7 +61,7 @@ pub async fn run(context: &Context, RunArgs { submit, outputs, detach }: RunArgs
     context.print(json, text)
 }
 
-/// Submits a job and waits for it. Ctrl-C or SIGTERM cancels it, unless it is to be detached.
+/// Submits a job and waits for it. A signal cancels it, unless it is to be detached.
 /// `wait` must fail unless the job succeeded.
 pub async fn until_interrupted<T>(
     client: &Client,
@@ -81,7 +81,7 @@ pub async fn until_interrupted<T>(
         anyhow::Ok((task, wait(task).await?))
     };
     let has_ended = || format!("the job had ended already, and {} has its result", advice("join"));
-    let mut signals = Signals::catch(STOP)?;
+    let mut signals = Signals::catch()?;
     let reason = tokio::select! {
         ran = run => return ran.and_then(|it| signals.release().with_context(has_ended).map(|()| it)),
         reason = signals.next() => reason,

@@ -11,11 +11,7 @@ use kiln_store::{LocalPath, Progress, Staged, StoreError, Stored};
 use kiln_types::Handle;
 use serde_json::json;
 
-use crate::{
-    Context, output,
-    signals::{STOP_OR_HANGUP, Signals},
-    watch::TaskSelector,
-};
+use crate::{Context, output, signals::Signals, watch::TaskSelector};
 
 #[derive(clap::Args)]
 pub struct PutArgs {
@@ -114,7 +110,7 @@ pub fn fetch_progress() -> impl Fn(u64) {
 /// Downloads with `stage`, and moves that into place. A signal stops the download, which removes
 /// its files. It does not stop the moves, and stays caught until what this returns is dropped.
 pub async fn fetch(stage: impl Future<Output = Result<Staged, StoreError>>) -> Result<Signals> {
-    let mut signals = Signals::catch(STOP_OR_HANGUP)?;
+    let mut signals = Signals::catch()?;
     let staged = tokio::select! {
         staged = stage => staged.map_err(Error::from)?,
         reason = signals.next() => return Err(reason),

@@ -3,7 +3,7 @@
 use std::{
     fs,
     io::{Seek, Write},
-    os::unix::fs::symlink,
+    os::unix::fs::{MetadataExt, symlink},
     process::Stdio,
     sync::LazyLock,
     time::{Duration, UNIX_EPOCH},
@@ -222,10 +222,58 @@ fn a_task_runs_many_commands_and_gets_the_same_results_when_a_node_is_killed() {
 }
 
 #[test]
+fn a_hole_takes_no_memory_on_the_node_and_no_disk_here() {
+    let cluster = Cluster::start_with("--nodes 1");
+    cluster.write("src/a", "text");
+    let flags = ["--json", "--memory", "32MiB", "-o", &cluster.path("out")];
+    exec(&cluster, &flags, &["grow /disc 64", "append /disc end", "grow /blank 1"]).ok();
+    let disc = cluster.path("out/disc");
+    assert!(fs::metadata(&disc).unwrap().blocks() * 512 < 1 << 20);
+    assert!(fs::read(disc).unwrap() == [&vec![0; 64 << 20][..], b"end"].concat());
+    assert!(fs::read(cluster.path("out/blank")).unwrap() == vec![0; 1 << 20]);
+
+    let mut too_large = exec(&cluster, &[], &["grow /disc 9000000"]);
+    assert!(!too_large.finish().0 && too_large.stderr().contains("wrote over"));
+}
+
+/// This is an open bug: see journal/bugs/commands-differ-from-local-runs.md.
+#[test]
+#[should_panic(expected = "they are two files")]
+fn two_hard_links_are_one_file() {
+    let cluster = Cluster::start_with("--nodes 1");
+    fs::hard_link(cluster.write("src/a", "1"), cluster.path("src/b")).unwrap();
+    let (_, printed) = reused_and_printed(&cluster, &[], &["append /src/a 2", "cat /src/b"]);
+    assert_eq!(printed, "12\n", "they are two files");
+}
+
+/// This is an open bug: see journal/bugs/commands-differ-from-local-runs.md.
+#[test]
+#[should_panic(expected = "its output was dropped")]
+fn a_command_that_exceeds_a_limit_keeps_what_it_printed() {
+    let cluster = Cluster::start_with("--nodes 1");
+    cluster.write("src/a", "text");
+    let mut running = exec(&cluster, &["--memory", "32MiB"], &["cat /src/a", "fill /tmp/a 40"]);
+    assert!(running.finish().1.starts_with("text"), "its output was dropped");
+}
+
+#[test]
+fn each_signal_that_ends_a_client_cancels_its_command() {
+    let cluster = traced("--nodes 1 --slots 1");
+    cluster.write("src/a", "text");
+    for (index, signal) in [Signal::USR1, Signal::USR2, Signal::ALARM].into_iter().enumerate() {
+        let mut running = exec(&cluster, &[], &["sleep 1000000"]);
+        wait_until("it starts", || starts(&cluster, "tool.wasm") > index);
+        running.signal(signal);
+        assert!(!running.finish().0 && running.stderr().contains("cancelled"), "{signal:?}");
+    }
+}
+
+#[test]
 fn a_command_stops_within_two_seconds_of_ctrl_c_whatever_call_it_is_in() {
     let cluster = traced("--nodes 1 --slots 1");
     cluster.write("src/a", "text");
-    let steps = ["forever grow /tmp/a 900", "forever open /src/a", "sleep 1000000"];
+    let steps =
+        ["forever fill /tmp/a 900", "grow /disc 60000", "forever open /src/a", "sleep 1000000"];
     for (index, step) in steps.into_iter().enumerate() {
         let mut running = exec(&cluster, &[], &[step]);
         wait_until("it starts", || starts(&cluster, "tool.wasm") > index);

@@ -4,7 +4,7 @@
 //! children. Tasks with other arguments draw other bytes, so that the ids which they make differ.
 
 use blake3::OutputReader;
-use kiln_types::Cap;
+use kiln_types::{Cap, Spec};
 use serde::Serialize;
 use wasmtime::Result;
 
@@ -49,9 +49,8 @@ impl Guest {
 
     fn begin_stream(&mut self) -> OutputReader {
         let is_announced = self.randomness.hash_seeding == HashSeeding::Done;
-        // Such a parent may be in a job that an earlier release began, and must find its children.
-        if !is_announced && self.spec.options.cache && self.spec.caps.allows(Cap::Spawn) {
-            return stream(&self.spec.identity());
+        if !is_announced && let Some(stream) = stream_of_silent_parent(&self.spec) {
+            return stream;
         }
         if !self.may_share_result() {
             return stream(&self.host.task());
@@ -68,7 +67,26 @@ impl Guest {
     }
 }
 
+/// A cached parent that does not point out its draw for hash tables may be in a job that format 7
+/// began. It must draw what it drew then, to find its children.
+fn stream_of_silent_parent(spec: &Spec) -> Option<OutputReader> {
+    (spec.options.cache && spec.caps.allows(Cap::Spawn)).then(|| stream(&spec.identity()))
+}
+
 fn stream(source: &impl Serialize) -> OutputReader {
     let source = postcard::to_stdvec(source).expect("plain data always encodes");
     blake3::Hasher::new_keyed(&blake3::derive_key("kiln 2027-01 random", &source)).finalize_xof()
+}
+
+#[test]
+fn a_cached_parent_of_format_7_draws_the_bytes_that_it_drew_then() {
+    use kiln_types::{Caps, Handle, Manifest, ObjectKind, Payload};
+
+    let module = Handle { kind: ObjectKind::Blob, len_bytes: 0, hash: [0; 32] }.into();
+    let leaf = Manifest::of_command().spec("a", module, Payload::default(), Caps::all()).unwrap();
+    assert!(stream_of_silent_parent(&leaf).is_none());
+    let (parent, mut drawn) = (Spec { caps: Caps::all(), ..leaf }, [0; 32]);
+    stream_of_silent_parent(&parent).unwrap().fill(&mut drawn);
+    let seed = blake3::derive_key("kiln 2027-01 random", &parent.identity().0);
+    assert_eq!(blake3::keyed_hash(&seed, b""), drawn);
 }

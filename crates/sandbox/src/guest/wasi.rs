@@ -9,7 +9,7 @@ use std::{
 use bytes::Bytes;
 use kiln_types::{Cap, Failure, FailureKind, Handle, Stopped};
 use kiln_wasi::{
-    ClockKind, Halt, HostEntry, HostItem, MAX_PARAMS, ObjectId, Process, ProcessSetup,
+    ClockKind, Halt, HostEntry, HostItem, MAX_PARAMS, ObjectId, Pieces, Process, ProcessSetup,
 };
 use wasmtime::{Error, Result, format_err};
 
@@ -93,11 +93,11 @@ impl kiln_wasi::WasiHost for Guest {
         reply_to_halt(Guest::read(self, blob.0, range.start, range.end).await)
     }
 
-    async fn make_blob(&mut self, pieces: &[Vec<u8>]) -> Result<ObjectId, Halt> {
+    async fn make_blob(&mut self, pieces: Pieces<'_>) -> Result<ObjectId, Halt> {
+        self.charge_write(pieces.len_bytes() as usize)?;
         let mut writer = self.host.create().await?;
         for piece in pieces {
             self.checkpoint.pass().await.map_err(error_to_halt)?;
-            self.charge_write(piece.len())?;
             writer.write(Bytes::copy_from_slice(piece)).await?;
         }
         let blob = writer.finish().await;

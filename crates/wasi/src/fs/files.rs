@@ -56,20 +56,21 @@ impl FileSystem {
         if bytes.is_empty() {
             return Ok(());
         }
-        let end = offset.saturating_add(bytes.len() as u64);
-        let len_bytes = self.size(host, id)?.max(end);
-        self.resize(host, id, len_bytes).await?;
+        if offset.saturating_add(bytes.len() as u64) > MAX_FILE_BYTES {
+            return Err(Errno::Fbig.into());
+        }
+        self.make_writable(host, id, MAX_FILE_BYTES).await?;
         for (index, step) in bytes.chunks(STEP_BYTES).enumerate() {
             if index > 0 {
                 host.checkpoint().await?;
             }
-            self.pages(id)?.overwrite(offset + (index * STEP_BYTES) as u64, step);
+            self.write_step(host, id, offset + (index * STEP_BYTES) as u64, step)?;
         }
         Ok(())
     }
 
-    /// Truncates a file or extends it with zeros. Holes take memory like any other bytes. Otherwise
-    /// a guest could leave a terabyte of zeros to be stored.
+    /// Truncates a file, or extends it with a hole. That takes no memory, but counts against the
+    /// task's limit on writes if it is stored.
     pub(crate) async fn resize(
         &mut self,
         host: &mut impl WasiHost,
@@ -79,40 +80,54 @@ impl FileSystem {
         if len_bytes > MAX_FILE_BYTES {
             return Err(Errno::Fbig.into());
         }
+        self.make_writable(host, id, len_bytes).await?;
+        let pages = self.pages(id)?;
+        let before_bytes = pages.size_bytes();
+        pages.resize(len_bytes);
+        let freed_bytes = before_bytes - pages.size_bytes();
+        self.account.release(freed_bytes);
+        Ok(())
+    }
+
+    /// Marks a file as changed now. If it is a stored one, this copies up to `kept_bytes` of it.
+    async fn make_writable(
+        &mut self,
+        host: &mut impl WasiHost,
+        id: FsNodeId,
+        kept_bytes: u64,
+    ) -> Result<()> {
         let NodeData::File { content, .. } = &mut self[id].body else {
             return Err(Errno::Isdir.into());
         };
-        let stored = match *content {
-            FileData::Stored(blob) => {
-                *content = FileData::Written(Pages::default());
-                Some(blob)
+        if let FileData::Stored(blob) = *content {
+            *content = FileData::Written(Pages::default());
+            let len_bytes = if kept_bytes == 0 { 0 } else { host.length(blob)?.min(kept_bytes) };
+            for start in (0..len_bytes).step_by(STEP_BYTES) {
+                for piece in
+                    host.read(blob, start..len_bytes.min(start + STEP_BYTES as u64)).await?
+                {
+                    let end = self.pages(id)?.len();
+                    self.write_step(host, id, end, &piece)?;
+                }
+                host.checkpoint().await?;
             }
-            FileData::Written(_) => None,
-        };
+        }
         self[id].is_written = true;
         self.touch(host, id);
-        let mut at = self.pages(id)?.len();
-        if len_bytes <= at {
-            self.account.release(at - len_bytes);
-            self.pages(id)?.resize(len_bytes);
-            return Ok(());
-        }
-        self.account.charge(host, len_bytes - at)?;
-        loop {
-            let end = len_bytes.min(at + STEP_BYTES as u64);
-            self.pages(id)?.resize(end);
-            if let Some(blob) = stored {
-                for piece in host.read(blob, at..end).await? {
-                    self.pages(id)?.overwrite(at, &piece);
-                    at += piece.len() as u64;
-                }
-            }
-            if end == len_bytes {
-                return Ok(());
-            }
-            at = end;
-            host.checkpoint().await?;
-        }
+        Ok(())
+    }
+
+    fn write_step(
+        &mut self,
+        host: &mut impl WasiHost,
+        id: FsNodeId,
+        offset: u64,
+        bytes: &[u8],
+    ) -> Result<()> {
+        let growth_bytes = self.pages(id)?.growth_bytes(offset, bytes.len());
+        self.account.charge(host, growth_bytes)?;
+        self.pages(id)?.write(offset, bytes);
+        Ok(())
     }
 
     fn pages(&mut self, id: FsNodeId) -> Result<&mut Pages, Errno> {

@@ -22,8 +22,10 @@ pub(crate) use account::MemoryAccount;
 pub(crate) use capture::Capture;
 pub(crate) use folders::DirEntry;
 use kiln_format::times::PathKey;
+pub(crate) use names::DEVICE_FOLDER;
 pub(crate) use node::{FileData, FileType, FolderData, FsNode, FsNodeId, NodeData};
 pub(crate) use pages::Pages;
+pub use pages::Pieces;
 pub(crate) use paths::{FinalSymlink, PathBase, ResolvedPath};
 pub(crate) use times::Times;
 

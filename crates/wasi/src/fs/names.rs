@@ -9,6 +9,7 @@ use super::{
 use crate::{Errno, Error, HostItem, Result, WasiHost};
 
 const SCRATCH: &str = "tmp";
+pub(crate) const DEVICE_FOLDER: &str = "dev";
 
 impl FileSystem {
     /// Makes a file, a folder or a symlink where nothing is.
@@ -244,6 +245,20 @@ impl FileSystem {
         };
         (folder.tree, folder.is_listed) = (Some(tree), false);
         Ok(())
+    }
+
+    /// Makes an empty `/dev`, unless something is there. It is output only if it is written in.
+    pub(crate) async fn make_device_folder(&mut self, host: &mut impl WasiHost) -> Result<()> {
+        if self.child(host, ROOT, DEVICE_FOLDER).await?.is_none() {
+            self.add(host, ROOT, DEVICE_FOLDER, FolderData::empty().into(), NameBinding::Mounted)?;
+        }
+        Ok(())
+    }
+
+    /// Whether the guest has made `/dev`, or been given it.
+    pub(crate) async fn has_own_device_folder(&mut self, host: &mut impl WasiHost) -> Result<bool> {
+        let found = self.child(host, ROOT, DEVICE_FOLDER).await?;
+        Ok(found.is_some_and(|id| self[id].is_written || !self.has_no_tree(id)))
     }
 
     /// Makes `/tmp`, whose contents are never output, unless a mount has put something there.

@@ -108,7 +108,7 @@ impl FsNode {
     /// The memory that is charged for this node, besides its place in the table of nodes.
     pub(super) fn size_bytes(&self) -> u64 {
         match &self.body {
-            NodeData::File { content: FileData::Written(pages), .. } => pages.len(),
+            NodeData::File { content: FileData::Written(pages), .. } => pages.size_bytes(),
             NodeData::File { content: FileData::Stored(_), .. } => 0,
             NodeData::Folder(folder) => folder.names.keys().map(|name| name_bytes(name)).sum(),
             NodeData::Symlink(target) => target.len() as u64,

@@ -50,7 +50,7 @@ impl FileSystem {
             names.reverse();
             let pair = format!("{}\0{}\0", Vec::from_iter(path).join("/"), names.join("/"));
             self.account.charge(host, pair.len() as u64)?;
-            moves.append(pair.as_bytes());
+            moves.write(moves.len(), pair.as_bytes());
         }
         Ok(())
     }

@@ -8,7 +8,7 @@ use super::{
 };
 use crate::{
     Errno, Error, Result, WasiHost,
-    fs::{FinalSymlink, PathBase, ROOT, STEP_BYTES},
+    fs::{DEVICE_FOLDER, FinalSymlink, PathBase, ROOT, STEP_BYTES},
 };
 
 /// Preview 1's number for a character device.
@@ -53,17 +53,34 @@ impl<H: WasiHost> WasiCall<'_, H> {
         path: GuestSlice,
     ) -> Result<Option<DevicePath>> {
         let is_from_root = self.process.descriptors.base(fd, 0)?.folder == ROOT;
-        let Some(device) = DevicePath::parse(self.memory.path(path)?).filter(|_| is_from_root)
-        else {
+        let path = self.memory.path(path)?;
+        let Some(device) = DevicePath::parse(path).filter(|_| is_from_root) else {
             return Ok(None);
         };
+        let fs = &mut self.process.fs;
         let is_null = matches!(device, DevicePath::Device(Device::Null));
-        let hider = if is_null { "dev/null" } else { "dev" };
-        match self.process.fs.find(self.host, PathBase::ROOT, hider, FinalSymlink::Keep).await {
+        if !is_null && fs.has_own_device_folder(self.host).await? {
+            return Ok(None);
+        }
+        match fs.find(self.host, PathBase::ROOT, path, FinalSymlink::Keep).await {
             Ok(_) => Ok(None),
             Err(Error::Errno(_)) => Ok(Some(device)),
             Err(halt) => Err(halt),
         }
+    }
+
+    /// Clang asks about a file's folder before it opens the file. So `/dev` appears, as an ordinary
+    /// empty folder, when it is first asked about.
+    pub(super) async fn make_device_folder_if_at(
+        &mut self,
+        fd: u32,
+        path: GuestSlice,
+    ) -> Result<()> {
+        let name = self.memory.path(path)?.trim_start_matches("./").trim_end_matches('/');
+        if name == DEVICE_FOLDER && self.process.descriptors.base(fd, 0)?.folder == ROOT {
+            self.process.fs.make_device_folder(self.host).await?;
+        }
+        Ok(())
     }
 
     pub(super) fn open_device(&mut self, path: DevicePath) -> Result<u32> {

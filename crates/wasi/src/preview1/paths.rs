@@ -149,6 +149,10 @@ impl<H: WasiHost> WasiCall<'_, H> {
         buffer_len: u32,
         done: u32,
     ) -> Result<()> {
+        if self.device_at(fd, (path, len)).await?.is_some() {
+            return Err(Errno::Inval.into());
+        }
+        self.make_device_folder_if_at(fd, (path, len)).await?;
         let node = self.find(fd, rights::READLINK, (path, len), FinalSymlink::Keep).await?;
         let NodeData::Symlink(target) = &self.process.fs[node].body else {
             return Err(Errno::Inval.into());

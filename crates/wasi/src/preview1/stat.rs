@@ -40,6 +40,7 @@ impl<H: WasiHost> WasiCall<'_, H> {
         if self.device_at(fd, (path, len)).await?.is_some() {
             return Ok(self.memory.put_words(stat, &DEVICE_STAT)?);
         }
+        self.make_device_folder_if_at(fd, (path, len)).await?;
         let node = self.find(fd, rights::STAT, (path, len), last(lookup)).await?;
         self.stat(node, stat).await
     }
@@ -78,6 +79,9 @@ impl<H: WasiHost> WasiCall<'_, H> {
         modified: u64,
         flags: u32,
     ) -> Result<()> {
+        if self.device_at(fd, (path, len)).await?.is_some() {
+            return Ok(());
+        }
         let node = self.find(fd, rights::SET_TIMES, (path, len), last(lookup)).await?;
         self.set_times(node, accessed, modified, flags)
     }

@@ -25,6 +25,15 @@ fn devices_give_and_take_bytes_and_are_in_no_listing_and_no_result() {
 }
 
 #[test]
+fn the_folder_of_the_devices_is_there_for_a_program_that_asks_and_keeps_what_it_writes() {
+    let mut guest = Guest::with(&[], ProcessSetup::default());
+    assert_eq!(guest.stat("dev", true).unwrap()[2], 3);
+    assert_eq!(guest.read_link("dev/zero"), Err(28));
+    guest.write_file("dev/build.log", b"kept");
+    assert_eq!(guest.finish().0, folder("dev/build.log=kept"));
+}
+
+#[test]
 fn a_projects_own_dev_folder_keeps_what_is_written_there_and_leaves_null_working() {
     let mut guest = Guest::with(&[("/", &folder("dev/notes=1"))], ProcessSetup::default());
     guest.write_file("dev/null", b"dropped");

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 use bytes::Bytes;
 use kiln_types::{Failure, FailureKind, Handle};
-use kiln_wasi::{ClockKind, Halt, HostEntry, HostItem, ObjectId, WasiHost};
+use kiln_wasi::{ClockKind, Halt, HostEntry, HostItem, ObjectId, Pieces, WasiHost};
 
 /// Few, so that small folders take several pages.
 const PAGE_LEN: usize = 2;
@@ -148,9 +148,10 @@ impl WasiHost for TestHost {
         Ok(vec![bytes.slice(start..middle), bytes.slice(middle..end)])
     }
 
-    async fn make_blob(&mut self, pieces: &[Vec<u8>]) -> Result<ObjectId, Halt> {
+    async fn make_blob(&mut self, pieces: Pieces<'_>) -> Result<ObjectId, Halt> {
+        self.stored_bytes += pieces.len_bytes() as usize;
+        let pieces = Vec::from_iter(pieces);
         assert!(pieces.iter().all(|piece| piece.len() <= 1 << 20));
-        self.stored_bytes += pieces.iter().map(Vec::len).sum::<usize>();
         Ok(self.add("new", Object::Blob(pieces.concat().into())))
     }
 

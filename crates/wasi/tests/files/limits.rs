@@ -30,9 +30,12 @@ fn every_way_of_hoarding_reaches_the_limit() {
     let ways: [(&str, Hoard); 5] = [
         ("descriptors", |it, _| open(it, "a", 0, READ)),
         ("files", |it, name| open(it, name, CREATE, WRITE)),
-        ("a hole", |it, _| {
-            open(it, "a", 0, WRITE)?;
-            it.try_call("fd_filestat_set_size", &[5, 1 << 40])
+        ("bytes between holes", |it, round| {
+            if round == "0" {
+                open(it, "a", 0, WRITE)?;
+            }
+            it.memory[64..72].copy_from_slice(&(BUFFER | 1 << 32).to_le_bytes());
+            it.try_call("fd_pwrite", &[5, 64, 1, round.parse::<u64>().unwrap() << 30, RESULT])
         }),
         ("links", |it, name| {
             let ([from, from_len], [to, to_len]) = (it.path(0, "a"), it.path(1, name));
@@ -66,11 +69,28 @@ fn long_calls_pass_a_checkpoint_for_each_mebibyte_and_move_the_right_bytes() {
     };
     check("a stored file's read", &|it| assert!(it.read_at(fd, 0, 9 * MIB).unwrap() == bytes));
     check("the first write", &|it| it.write_at(fd, 1, &[1]).unwrap());
-    check("growth", &|it| it.call("fd_filestat_set_size", &[fd, 16 * MIB as u64]).unwrap());
     check("a write", &|it| it.write_at(fd, 8 * MIB as u64 + 1, &bytes).unwrap());
     let both = [&bytes[..], &[0], &bytes].concat();
     check("a read", &|it| assert!(it.read_at(fd, 0, 17 * MIB).unwrap() == both));
     check("randomness", &|it| it.call("random_get", &[0, 8 * MIB as u64]).unwrap());
+}
+
+#[test]
+fn a_hole_takes_no_memory_and_reads_as_zeros_whatever_was_cut_from_there() {
+    let mut guest = Guest::new(&folder("a=1"));
+    let fd = guest.open("a", 0, READ | WRITE).unwrap();
+    let resize = |it: &mut Guest, len| it.call("fd_filestat_set_size", &[fd, len]).unwrap();
+    guest.write_at(fd, 1 << 40, b"far").unwrap();
+    assert_eq!(guest.read_at(fd, (1 << 40) - 2, 9).unwrap(), b"\0\0far");
+    guest.write_at(fd, MIB as u64 - 2, b"across").unwrap();
+    resize(&mut guest, MIB as u64 + 1);
+    resize(&mut guest, 2 * MIB as u64 + 5);
+    assert!(guest.host.charged_bytes < MIB as u64 / 2);
+    let mut expected = vec![0; 2 * MIB + 5];
+    expected[0] = b'1';
+    expected[MIB - 2..][..3].copy_from_slice(b"acr");
+    assert!(guest.read_at(fd, 0, 3 * MIB).unwrap() == expected);
+    assert!(guest.whole("/src") == Content::Folder([("a".into(), Content::File(expected))].into()));
 }
 
 #[test]

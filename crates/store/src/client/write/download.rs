@@ -2,7 +2,7 @@
 
 use std::{
     fs::File,
-    io::{self, Write},
+    io::{self, Seek, SeekFrom, Write},
     os::fd::IntoRawFd,
     path::{Path, PathBuf},
     sync::{
@@ -150,7 +150,9 @@ impl<'a> Download<'a> {
         let mut pieces = self.client.stream_ahead(&blob, 0..u64::MAX, pieces_at_once);
         while let Some(piece) = pieces.try_next().await? {
             let len_bytes = piece.len() as u64;
-            file = self.at(&place, move |_, _| file.write_all(&piece).map(|()| file)).await?;
+            file = self
+                .at(&place, move |_, _| write_with_holes(&mut file, &piece).map(|()| file))
+                .await?;
             wrote(len_bytes);
         }
         let made_count = self.made_count.fetch_add(1, Relaxed) + 1;
@@ -219,4 +221,22 @@ fn close(file: File) -> io::Result<()> {
     // SAFETY: the descriptor was `file`'s alone, and is not used again.
     let is_closed = unsafe { libc::close(file.into_raw_fd()) == 0 };
     if is_closed { Ok(()) } else { Err(io::Error::last_os_error()) }
+}
+
+/// Appends to a new file, and leaves a hole for each long run of zeros.
+fn write_with_holes(file: &mut File, bytes: &[u8]) -> io::Result<()> {
+    static ZEROS: [u8; 32 << 10] = [0; 32 << 10];
+    let is_hole = Vec::from_iter(bytes.chunks(ZEROS.len()).map(|block| block == ZEROS));
+    let mut rest = bytes;
+    for run in is_hole.chunk_by(PartialEq::eq) {
+        let (blocks, after) = rest.split_at(rest.len().min(run.len() * ZEROS.len()));
+        rest = after;
+        if run[0] {
+            let end = file.seek(SeekFrom::Current(blocks.len() as i64))?;
+            file.set_len(end)?;
+        } else {
+            file.write_all(blocks)?;
+        }
+    }
+    Ok(())
 }
