@@ -29,7 +29,7 @@ const CHANGE_BYTES: u64 = 128;
 ///
 /// A file that was touched, or opened for writing, counts as written. FIFOs and sockets are left
 /// out, and so is `/tmp`, except for the mounts under it. The written files stay in memory until
-/// this is dropped.
+/// this is dropped, which takes a while if they are large.
 #[derive(Default)]
 pub struct Changes {
     upper: Option<OwnedFd>,

@@ -76,6 +76,15 @@ enum Stop {
     Failed(Error),
 }
 
+impl Stop {
+    fn of(report: Option<(Report, Vec<OwnedFd>)>) -> Self {
+        match report {
+            Some((report, mut fds)) => Self::Reported(report, fds.pop()),
+            None => Self::Failed(io::Error::other("its sandbox was killed").into()),
+        }
+    }
+}
+
 struct Run<'a> {
     control: &'a Control,
     wishes: watch::Receiver<Wishes>,
@@ -142,14 +151,13 @@ impl<'a> Run<'a> {
         loop {
             let [stdout, stderr] = &mut self.streams;
             let exceeded = tokio::select! {
-                report = self.report.receive() => return Ok(match report? {
-                    Some((report, mut fds)) => Stop::Reported(report, fds.pop()),
-                    None => Stop::Failed(io::Error::other("its sandbox was killed").into()),
+                report = self.report.receive() => return Ok(Stop::of(report?)),
+                // A killed process 1 may be unable to exit until the view is halted. So its report
+                // is not waited for once the lease has ended, or the watchdog has let go or died.
+                ended = self.lease.receive() => return Ok(match ended? {
+                    Some((LeaseEnded, _)) => Stop::Failed(Error::LeaseEnded),
+                    None => Stop::of(protocol::receive(&self.report).ok().flatten()),
                 }),
-                // Its process 1 may be unable to exit until the view is halted.
-                Ok(Some((LeaseEnded, _))) = self.lease.receive() => {
-                    return Ok(Stop::Failed(Error::LeaseEnded));
-                }
                 () = self.view.view.halted() => return Ok(Stop::Halted),
                 _ = self.wishes.changed() => match self.obey()? {
                     Some(stop) => return Ok(stop),

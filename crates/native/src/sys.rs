@@ -5,12 +5,19 @@ use std::{
     ffi::CStr,
     io,
     mem::zeroed,
-    os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, OwnedFd, RawFd},
+    os::{
+        fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, OwnedFd, RawFd},
+        unix::process::CommandExt,
+    },
+    process::Command,
     ptr::null_mut,
 };
 
 use libc::{c_long, syscall};
-use rustix::thread::{UnshareFlags, unshare_unsafe};
+use rustix::{
+    process::Pid,
+    thread::{UnshareFlags, unshare_unsafe},
+};
 
 /// As the last argument of `renameat2`, which has no use for it, this keeps the filter from
 /// passing the call to process 1. It grants nothing.
@@ -55,6 +62,27 @@ pub(crate) fn disinherit() -> io::Result<()> {
         }
         check(libc::sigprocmask(libc::SIG_SETMASK, &zeroed(), null_mut())).map(drop)
     }
+}
+
+/// Lets go of the helper's standard input and standard error, which lead to its owner. Its standard
+/// output leads nowhere.
+pub(crate) fn close_streams() -> io::Result<()> {
+    // SAFETY: Both numbers stay open.
+    unsafe { check(libc::dup2(1, 0)).and(check(libc::dup2(1, 2))).map(drop) }
+}
+
+/// Has a program stop before its first instruction, until [`release`] is called.
+pub(crate) fn hold_at_start(command: &mut Command) {
+    // SAFETY: The closure makes one system call, which ignores its pointers.
+    unsafe {
+        command.pre_exec(|| check(libc::ptrace(libc::PTRACE_TRACEME, 0, 0usize, 0usize)).map(drop))
+    };
+}
+
+/// Lets a held program go on, with this signal unless it is zero. It may have been killed already.
+pub(crate) fn release(pid: Pid, signal: i32) {
+    // SAFETY: This request takes no pointer.
+    unsafe { libc::ptrace(libc::PTRACE_DETACH, pid.as_raw_pid(), 0usize, signal as usize) };
 }
 
 /// Blocks `SIGCHLD`, and gives a descriptor that is readable while one is pending.

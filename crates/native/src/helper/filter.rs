@@ -47,11 +47,11 @@ const ABSENT: &[c_long] = &[
     libc::SYS_get_mempolicy,
     libc::SYS_migrate_pages,
     libc::SYS_move_pages,
+    // Process 1 still needs `move_mount`, which at once refuses a caller without capabilities.
     libc::SYS_mount,
     libc::SYS_umount2,
     libc::SYS_pivot_root,
     libc::SYS_open_tree,
-    libc::SYS_move_mount,
     libc::SYS_fsopen,
     libc::SYS_fsconfig,
     libc::SYS_fsmount,

@@ -18,8 +18,9 @@ use rustix::{
     fs::{AtFlags, Mode, statat},
     io::{Errno, retry_on_intr},
     process::{
-        DumpableBehavior, Pid, Resource, Rlimit, Signal, WaitOptions, WaitStatus, chdir, getrlimit,
-        set_dumpable_behavior, set_parent_process_death_signal, setrlimit, setsid, umask, wait,
+        DumpableBehavior, Pid, Resource, Rlimit, Signal, WaitId, WaitIdOptions, WaitOptions,
+        WaitStatus, chdir, getrlimit, set_dumpable_behavior, set_parent_process_death_signal,
+        setrlimit, setsid, umask, wait, waitid,
     },
     system::{setdomainname, sethostname},
     thread::{CapabilitySet, CapabilitySets, UnshareFlags, set_capabilities, set_no_new_privs},
@@ -57,6 +58,7 @@ pub(super) fn run(fds: InitFds, watchdog: OwnedFd) -> ! {
 
 /// Ties this process to the watchdog's life, and to the command's cgroups.
 fn join(watchdog: OwnedFd, v1_tasks: Vec<OwnedFd>) -> io::Result<()> {
+    sys::close_streams()?;
     set_parent_process_death_signal(Some(Signal::KILL))?;
     if poll(&mut [PollFd::new(&watchdog, PollFlags::IN)], Some(&Timespec::default()))? > 0 {
         return Err(io::Error::other("the watchdog has died"));
@@ -78,6 +80,7 @@ fn supervise(
     let outside = mounts::enter_command(&setup)?;
     let listener = confine()?;
     let started = start(&setup, outside.stdin, writers)?;
+    started.map_or(Ok(()), |first| finish_start(first, outside.proc))?;
     for view in &setup.retired_views {
         // The kernel drops all of a view's names when it finds that the view is gone.
         _ = statat(&outside.views, view.to_string(), AtFlags::empty());
@@ -102,16 +105,33 @@ fn confine() -> io::Result<Listener> {
         let most = most.min(getrlimit(resource).maximum.unwrap_or(u64::MAX));
         setrlimit(resource, Rlimit { current: Some(usual.min(most)), maximum: Some(most) })?;
     }
-    // It needs this one to read and write the arguments of the calls that it answers.
-    let kept = CapabilitySet::SYS_PTRACE;
-    let inheritable = CapabilitySet::empty();
-    set_capabilities(None, CapabilitySets { effective: kept, permitted: kept, inheritable })?;
+    keep_capabilities(CapabilitySet::SYS_PTRACE | CapabilitySet::SYS_ADMIN)?;
     set_dumpable_behavior(DumpableBehavior::NotDumpable)?;
     set_no_new_privs(true)?;
     Listener::install(&filter::program()).doing("filtering system calls")
 }
 
-/// Gives the command's first process, or the exit code with which a shell would give up.
+fn keep_capabilities(kept: CapabilitySet) -> io::Result<()> {
+    let inheritable = CapabilitySet::empty();
+    Ok(set_capabilities(None, CapabilitySets { effective: kept, permitted: kept, inheritable })?)
+}
+
+/// Mounts /proc once the first program is loaded, and only then lets that run. Until then,
+/// /proc/self would have this process's descriptors and the host's own program, and a command could
+/// name those as its working folder, its program or an interpreter.
+fn finish_start(first: Pid, proc: OwnedFd) -> io::Result<()> {
+    let options = WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
+    let status = retry_on_intr(|| waitid(WaitId::Pid(first), options))?;
+    mounts::attach_proc(proc)?;
+    // It needs this one to read and write the arguments of the calls that it answers.
+    keep_capabilities(CapabilitySet::SYS_PTRACE)?;
+    // A program that could be only partly loaded has been sent another signal.
+    let signal = status.and_then(|it| it.trapping_signal()).filter(|&it| it != libc::SIGTRAP);
+    sys::release(first, signal.unwrap_or(0));
+    Ok(())
+}
+
+/// Gives the command's first process, which is held, or the exit code with which a shell would give up.
 fn start(setup: &Setup, stdin: File, writers: [OwnedFd; 2]) -> io::Result<Result<Pid, u8>> {
     let [stdout, stderr] = writers;
     let mut complaints = File::from(stderr.try_clone()?);
@@ -119,11 +139,16 @@ fn start(setup: &Setup, stdin: File, writers: [OwnedFd; 2]) -> io::Result<Result
     let mut command = process::Command::new(program);
     command.args(args).env_clear().envs(setup.env.iter().map(|(name, value)| (name, value)));
     command.stdin(stdin).stdout(stdout).stderr(stderr).process_group(0);
+    sys::hold_at_start(&mut command);
     let started = chdir(&setup.cwd).map_err(|error| (&setup.cwd, error.into()));
     match started.and_then(|()| command.spawn().map_err(|error| (program, error))) {
         Ok(child) => Ok(Ok(Pid::from_child(&child))),
-        // These say more of the machine than of the command.
-        Err((_, error)) if calls::is_shortage(&error) => Err(error).doing("starting the command"),
+        // These say more of the machine than of the command. The last is a refusal to trace it.
+        Err((_, error))
+            if calls::is_shortage(&error) || error.raw_os_error() == Some(libc::EPERM) =>
+        {
+            Err(error).doing("starting the command")
+        }
         Err((path, error)) => {
             writeln!(complaints, "kiln: {path}: {error}")?;
             Ok(Err(if error.kind() == io::ErrorKind::NotFound { 127 } else { 126 }))

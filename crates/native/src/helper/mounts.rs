@@ -15,10 +15,11 @@ use std::{
 };
 
 use rustix::{
-    fs::{XattrFlags, removexattr, setxattr},
+    fs::{CWD, Mode, OFlags, XattrFlags, open, removexattr, setxattr},
     mount::{
-        MountFlags, MountPropagationFlags, UnmountFlags, mount_bind, mount_bind_recursive,
-        mount_change, mount_move, unmount,
+        FsMountFlags, FsOpenFlags, MountAttrFlags, MountFlags, MountPropagationFlags,
+        MoveMountFlags, UnmountFlags, fsconfig_create, fsconfig_set_string, fsmount, fsopen,
+        mount_bind, mount_bind_recursive, mount_change, mount_move, move_mount, unmount,
     },
     process::{chdir, pivot_root},
 };
@@ -82,6 +83,8 @@ pub(super) struct Outside {
     pub(super) views: File,
     pub(super) upper: File,
     pub(super) stdin: File,
+    /// The command's /proc, which is not yet mounted anywhere.
+    pub(super) proc: OwnedFd,
 }
 
 /// Makes a command's root, and moves there. Its mount namespace must be a new copy of the helper's.
@@ -99,18 +102,33 @@ pub(super) fn enter_command(setup: &Setup) -> io::Result<Outside> {
         views: File::from(open_path("/views")?),
         upper: File::open("/scratch/upper")?,
         stdin: File::open(if setup.has_stdin { view::STDIN } else { "/dev/null" })?,
+        proc: make_proc().doing("making /proc")?,
     };
     chdir("/root")?;
     mount_move("/dev", "dev").doing("/dev")?;
     mount_bind("/scratch/shm", "dev/shm").doing("/dev/shm")?;
-    // This shows only the command's own processes, and not even process 1.
-    mount("proc", "proc", NO_PRIVILEGE | MountFlags::NOEXEC, "subset=pid,hidepid=ptraceable")?;
     make_root_here()?;
     Ok(outside)
 }
 
+/// It shows only the command's own processes, and not even process 1.
+fn make_proc() -> io::Result<OwnedFd> {
+    let system = fsopen("proc", FsOpenFlags::FSOPEN_CLOEXEC)?;
+    fsconfig_set_string(&system, "subset", "pid")?;
+    fsconfig_set_string(&system, "hidepid", "ptraceable")?;
+    fsconfig_create(&system)?;
+    let flags = MountAttrFlags::MOUNT_ATTR_NOSUID
+        | MountAttrFlags::MOUNT_ATTR_NODEV
+        | MountAttrFlags::MOUNT_ATTR_NOEXEC;
+    Ok(fsmount(system, FsMountFlags::FSMOUNT_CLOEXEC, flags)?)
+}
+
+pub(super) fn attach_proc(proc: OwnedFd) -> io::Result<()> {
+    move_mount(proc, "", CWD, "/proc", MoveMountFlags::MOVE_MOUNT_F_EMPTY_PATH)
+        .doing("mounting /proc")
+}
+
 fn open_path(path: &str) -> io::Result<OwnedFd> {
-    use rustix::fs::{Mode, OFlags, open};
     Ok(open(path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?)
 }
 

@@ -11,8 +11,8 @@ use std::{
 
 use rustix::{
     fs::{
-        AtFlags, Dir, FileType, Mode, OFlags, ResolveFlags, StatxFlags, chmodat, mkdirat, open,
-        openat, openat2, statat, statx,
+        AtFlags, Dir, FileType, Mode, OFlags, ResolveFlags, StatxFlags, fchmod, fstat, mkdirat,
+        open, openat2, statat, statx,
     },
     io::{Errno, Result},
 };
@@ -102,11 +102,14 @@ fn mount_id(folder: BorrowedFd, name: &CStr) -> Option<u64> {
 /// Replaces a folder with one that is only in the upper layer. Each level holds two descriptors, so
 /// the limit on those bounds the recursion.
 fn remake(parent: BorrowedFd, name: &CStr) -> Result<()> {
-    let mode = Mode::from_raw_mode(statat(parent, name, AtFlags::SYMLINK_NOFOLLOW)?.st_mode);
-    chmodat(parent, name, Mode::RWXU, AtFlags::empty())?;
+    // The command is running, and could put a symlink to one of this process's files at any name.
+    let safely = ResolveFlags::NO_SYMLINKS | ResolveFlags::NO_XDEV;
+    let open = |name| openat2(parent, name, FOLDER, Mode::empty(), safely);
+    let old = open(name)?;
+    let mode = Mode::from_raw_mode(fstat(&old)?.st_mode);
+    fchmod(&old, Mode::RWXU)?;
     mkdirat(parent, SPARE_NAME, Mode::RWXU)?;
-    let open = |name| openat(parent, name, FOLDER | OFlags::NOFOLLOW, Mode::empty());
-    let (old, new) = (open(name)?, open(SPARE_NAME)?);
+    let new = open(SPARE_NAME)?;
     let names = Dir::read_from(&old)?.map(|entry| Ok(entry?.file_name().to_owned()));
     for inner in names.collect::<Result<Vec<_>>>()? {
         let rename = || sys::rename((old.as_fd(), &inner), (new.as_fd(), &inner), 0);
@@ -117,6 +120,6 @@ fn remake(parent: BorrowedFd, name: &CStr) -> Result<()> {
             }
         }
     }
-    chmodat(parent, SPARE_NAME, mode, AtFlags::empty())?;
+    fchmod(new, mode)?;
     sys::rename((parent, SPARE_NAME), (parent, name), 0)
 }

@@ -136,7 +136,10 @@ impl View {
         let layout = folder.layout.as_ref().and_then(|it| it.inner.get(name)).cloned();
         let content = layout.as_ref().map_or(Content::Inherited, |it| it.content);
         let (id, times, is_scratch) = match (content, folder.tree) {
-            (Content::Mounted { object, times }, _) => (Some(object), times, false),
+            (Content::Mounted { object, times }, _) => {
+                self.found()?.recorder.observe_entry(object);
+                (Some(object), times, false)
+            }
             (Content::Inherited, Some(tree)) => {
                 (Some(self.observe(tree, name).await?), folder.times, false)
             }

@@ -16,6 +16,7 @@ tests![
     a_command_cannot_reach_a_listener_outside,
     a_command_sees_no_file_or_process_outside,
     a_command_cannot_reach_the_files_of_another,
+    a_command_cannot_start_in_or_from_what_process_1_holds,
     a_command_has_no_privilege_and_cannot_touch_process_1,
 ];
 
@@ -87,6 +88,24 @@ print(*sorted({line.split()[4] for line in open('/proc/self/mountinfo') if ' /de
     assert_eq!(printed(looking).await, "/ /dev /proc\n");
     other.job.control.cancel();
     assert!(other.run.await.unwrap().is_err());
+}
+
+async fn a_command_cannot_start_in_or_from_what_process_1_holds() {
+    let job = Job::start().await.files(&[("script", "#!/proc/1/exe --list")]);
+    let mut jobs = vec![job.program(&["/proc/self/exe", "--list"]), job.program(&["./script"])];
+    for fd in 0..24 {
+        let mut job = job.program(&["ls"]);
+        job.command.cwd = format!("/proc/self/fd/{fd}");
+        jobs.push(job);
+    }
+    let mut started = Vec::new();
+    for job in jobs {
+        let what = format!("{} in {}", job.command.args[0], job.command.cwd);
+        let output = job.run().await;
+        started
+            .extend((!output.stderr.starts_with(b"kiln: ")).then_some((what, output.stdout.len())));
+    }
+    assert_eq!(started, []);
 }
 
 async fn a_command_has_no_privilege_and_cannot_touch_process_1() {

@@ -12,7 +12,10 @@ use rustix::{
     process::{Pid, Signal, kill_process},
     time::{ClockId, clock_gettime},
 };
-use tokio::{task::JoinHandle, time::sleep};
+use tokio::{
+    task::JoinHandle,
+    time::{sleep, timeout},
+};
 
 use crate::{
     Job, eventually,
@@ -321,7 +324,13 @@ async fn what_is_left_when_both_are_killed_goes_at_the_next_start() {
 
 async fn a_killed_helper_gives_no_result_and_is_replaced() {
     let it = Marked::start(Job::start().await, "true").await;
+    // This one's process 1 is waiting for the store, and so cannot die with the helper.
+    let mut stuck = it.job.sh("mv d e").files(&[("d/f", "text")]);
+    let store = Faulty::put_in(&mut stuck, it.job.store.tree(&[("f", "text")]), Fault::Hang);
+    let stuck = tokio::spawn(stuck.try_run());
+    store.was_met.notified().await;
     kill_process(helper_of(&it.mark).0, Signal::KILL).unwrap();
+    assert!(matches!(timeout(PROMISED, stuck).await, Ok(Ok(Err(Error::Machine(_))))));
     assert!(matches!(it.run.await.unwrap(), Err(Error::Machine(_))));
     assert!(it.mark.processes().is_empty());
     assert_eq!(printed(it.job.sh("echo again")).await, "again\n");

@@ -16,6 +16,7 @@ tests![
     a_record_has_all_that_any_process_looked_for_and_no_more,
     a_compile_depends_on_headers_that_it_did_not_find,
     the_loader_that_the_kernel_opens_is_recorded,
+    what_kind_a_mount_is_counts_as_observed,
     a_time_from_a_table_is_shown_and_recorded,
     a_failure_of_the_store_is_never_a_result,
 ];
@@ -101,6 +102,13 @@ async fn the_loader_that_the_kernel_opens_is_recorded() {
         job.program(&["/a"]).mount("/my", loader.clone()).mount("/a", job.store.blob(program));
     let others = vec![loader, job.store.tree(&[("ld", "-> /elsewhere")])];
     assert_eq!(matches(job, 2, others).await, [true, false]);
+}
+
+async fn what_kind_a_mount_is_counts_as_observed() {
+    let job = Job::start().await;
+    let others = vec![job.store.tree(&[("a", "")]), job.store.blob("")];
+    let job = job.sh("[ -d /m ]").mount("/m", job.store.tree(&[]));
+    assert_eq!(matches(job, 1, others).await, [true, false]);
 }
 
 async fn a_time_from_a_table_is_shown_and_recorded() {
