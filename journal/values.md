@@ -47,6 +47,8 @@ Native and optimized, the best of 60, in microseconds, on a machine at a load of
 So an ordinary spawn costs under a microsecond more, and the largest about a millisecond. A module's code grows by about 80 KB, from 191 to 268 KB for the template's inner crate.
 No one function has over 10 KB of that.
 
+The encoder's frames are larger, so a value 3,000 deep overflowed the stack where it had been refused. The encoder now refuses it. That was found by hand.
+
 ## What is left
 
 - Two variants of an untagged enum that write exactly the same, such as `A(u32)` and `B(u32)`, are one value to Serde. No serializer can tell them apart.

@@ -14,6 +14,8 @@ use crate::{
 };
 
 const NIL: u8 = 0xc0;
+/// No reader takes more levels, and writing many more would overflow a task's stack.
+const MAX_DEPTH: u32 = 2048;
 /// Bytes that are not text, which hardly a type takes.
 const POISON: [u8; 3] = [0xc4, 1, 0xff];
 
@@ -66,7 +68,8 @@ pub(crate) fn write<'a>(
     plan: &'a Plan,
 ) -> Result<Encoder<'a>> {
     let (out, mentions) = (Vec::with_capacity(64), Vec::new());
-    let mut encoder = Encoder { out, mentions, summary: Summary::default(), sender, plan };
+    let mut encoder =
+        Encoder { out, mentions, summary: Summary::default(), depth: 0, sender, plan };
     encoder.summary.digest = value(&mut encoder)?;
     Ok(encoder)
 }
@@ -76,6 +79,8 @@ pub(crate) struct Encoder<'a> {
     /// The handles in `out`, in order.
     pub(crate) mentions: Vec<(Kind, u32)>,
     pub(crate) summary: Summary,
+    /// How many arrays and maps are open.
+    depth: u32,
     sender: Option<&'a dyn Sender>,
     plan: &'a Plan,
 }
@@ -163,6 +168,10 @@ impl<'a> Encoder<'a> {
     }
 
     fn begin(&mut self, marker: u8, name: &'static str) -> Result<Compound<'_, 'a>> {
+        self.depth += 1;
+        if self.depth > MAX_DEPTH {
+            return Err(Error::new("the value is nested too deeply"));
+        }
         let (start, kind) = (self.out.len(), Digest::of(name).number(marker.into()));
         self.out.push(marker);
         Ok(Compound {
@@ -327,6 +336,7 @@ impl Compound<'_, '_> {
     }
 
     fn end_variant(self) -> Result<Digest> {
+        self.encoder.depth -= 1;
         self.variant_start.map(|start| self.encoder.end_map(start, 1)).transpose()?;
         Ok(self.kind.then(self.parts))
     }

@@ -344,3 +344,16 @@ fn the_text_of_a_buffered_handle_is_asked_for_only_if_the_value_depends_on_it() 
         assert_eq!(untyped["file"], blob.to_string());
     });
 }
+
+#[test]
+fn a_value_that_no_reader_could_take_for_its_depth_is_refused_by_its_sender() {
+    struct Bottomless;
+    impl Serialize for Bottomless {
+        fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+            serializer.collect_seq([Self])
+        }
+    }
+    let encode = || encode(&Bottomless).unwrap_err().to_string();
+    let thread = std::thread::Builder::new().stack_size(16 << 20).spawn(encode).unwrap();
+    assert_eq!(thread.join().unwrap(), "the value is nested too deeply");
+}
