@@ -242,8 +242,10 @@ async fn no_question_about_another_user_s_job_is_answered() {
             leaders.call(&rerun).await.unwrap().err(),
         ];
         assert_eq!(refusals, [Some(JobLookupError::Forbidden); 5]);
+        let list = ListJobs { shard: job.shard(2), user: Some("ada".into()), from: None };
+        assert!(leaders.call(&list).await.unwrap().jobs.is_empty());
     }
-    for command in ["jobs", "jobs --user ada", "status", "storage", "usage", "pins"] {
+    for command in ["jobs", "status", "storage", "usage", "pins"] {
         let shown = cluster.kiln(&words(&format!("{command} --cluster {}", eve.dir))).ok();
         let shown = shown.to_string();
         for secret in [&game.to_string()[5..21], "plot.txt", "read_file", "\"ada\""] {
