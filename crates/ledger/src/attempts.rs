@@ -134,7 +134,9 @@ impl Ledger {
     }
 
     pub(crate) fn speculate(&mut self, of: AttemptId, node: NodeRef) {
-        let Some(task) = self.task(of.task).filter(|task| !task.has_children()) else { return };
+        // Only one attempt of a suspect can be on trial.
+        let may_have_twin = |task: &&Task| !task.has_children() && !task.is_suspect();
+        let Some(task) = self.task(of.task).filter(may_have_twin) else { return };
         if matches!(task.live(), [only] if only.number == of.number && only.node.id != node.id) {
             self.begin_attempt(of.task, node);
         }

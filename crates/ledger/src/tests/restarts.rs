@@ -434,6 +434,10 @@ fn a_task_does_not_fail_if_a_new_task_kills_the_node_of_its_last_trial_too() {
         let [innocent, _] = [JOB, killer].map(|job| rig.assign(job.root(), 0));
         rig.send_event(innocent, Action::HasCompany);
         rig.send_event(innocent, Action::StandBy(false));
+        // A twin must not make the ledger forget that company.
+        if times == 10 {
+            rig.apply(LedgerCommand::Speculate { of: innocent, node: node(1).node });
+        }
         rig.apply(LedgerCommand::Join(restarted(node(0), times.into())));
     }
     assert!(rig.ledger.outcome(JOB.root()).is_none(), "an innocent task has failed");
