@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use kiln_types::DISK_VERSION;
+use kiln_upgrade::FORMAT_VERSION;
 use serde_json::Value;
 
 use crate::harness::{Cluster, text, wait_until, words};
@@ -79,7 +79,7 @@ fn a_folder_or_a_store_in_another_format_is_refused_and_left_as_it_is() {
     let cluster = Cluster::start();
     let blob = cluster.result("write_pattern 100000");
     cluster.kiln(&["cluster", "down"]).ok();
-    let (node, mark) = (cluster.node("n0"), format!("format-v{DISK_VERSION}"));
+    let (node, mark) = (cluster.node("n0"), format!("format-v{FORMAT_VERSION}"));
     let (dir, config) = (node.dir.unwrap(), node.config.to_str().unwrap());
     let packs = fs::read_dir(dir.join("store")).unwrap().map(|it| it.unwrap().path());
     let packs = packs.into_iter().find(|it| it.to_string_lossy().contains("packs-v")).unwrap();

@@ -1,57 +1,127 @@
 //! A node's folder: which format it is in, and that one process at a time uses it.
 //!
-//! The format is the name of an empty file, so that damage to the disk cannot change it.
+//! The format is the name of an empty file, so that damage to the disk cannot change it. Each part of the
+//! folder converts or drops its own old files as it opens them. So an upgrade only renames that file,
+//! which is atomic, and from then on keeps earlier releases out.
 
 use std::{
     fs::{self, File, TryLockError},
-    path::Path,
+    io,
+    path::{Path, PathBuf},
     time::{Duration, Instant, UNIX_EPOCH},
 };
 
-use anyhow::{Context as _, Result, ensure};
-use kiln_types::DISK_VERSION;
+use anyhow::{Context as _, Result, bail, ensure};
+use kiln_protocol::Leaders;
+use kiln_types::ShardId;
+use kiln_upgrade::{FORMAT_VERSION, OLDEST_FORMAT};
+use tokio::{task::spawn_blocking, time::sleep};
 
 const FORMAT_PREFIX: &str = "format-v";
+/// Marks a folder whose node has yet to hear from a leader. If its cluster turns out to run another
+/// release, that release can still have the folder, unless there is data in it.
+const UNJOINED_PREFIX: &str = "unjoined-v";
 pub(crate) const REUSE_DIR: &str = "reuse";
 const REUSE_SINCE_FILE: &str = "reuse-since";
 /// The kernel lets go of a lock a moment after its process is seen to have ended.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
+const RETRY_MARK_EVERY: Duration = Duration::from_secs(1);
 
-/// Refuses a folder that another release wrote in another format. An empty one is in any format.
+/// Refuses a folder whose format this release cannot read, or cannot tell. An empty one is in any format.
 pub(crate) fn check_format(dir: &Path) -> Result<()> {
-    for entry in fs::read_dir(dir).into_iter().flatten().flatten() {
-        let name = entry.file_name();
-        let Some(found) = name.to_str().and_then(|name| name.strip_prefix(FORMAT_PREFIX)) else {
-            continue;
-        };
+    let (shown, mut formats) = (dir.display(), marks(dir, FORMAT_PREFIX)?);
+    if formats.is_empty() && has_data(dir)? {
+        formats = marks(dir, UNJOINED_PREFIX)?;
         ensure!(
-            found == DISK_VERSION.to_string(),
-            "{} is in disk format {found}, and this release reads format {DISK_VERSION}; \
-             run the release that wrote it",
-            dir.display()
+            !formats.is_empty(),
+            "`dir`: {shown} has data, but no `{FORMAT_PREFIX}N` file to say its format; make an empty \
+             file with the name that the other nodes' folders have, or use an empty folder"
+        );
+    }
+    for found in formats {
+        ensure!(
+            found.parse().is_ok_and(|it| (OLDEST_FORMAT..=FORMAT_VERSION).contains(&it)),
+            "{shown} is in disk format {found}, and this release reads formats {OLDEST_FORMAT} to \
+             {FORMAT_VERSION}; run the release that wrote it"
         );
     }
     Ok(())
 }
 
-/// Marks the folder with this release's format, and locks it for as long as the returned file is
-/// open.
+/// Whether the folder has a replica or a pack. All else in it may be lost.
+fn has_data(dir: &Path) -> Result<bool> {
+    let mut folders = vec![dir.join("ledger")];
+    let store = dir.join("store");
+    folders.extend(marks(&store, "packs-")?.iter().map(|it| store.join(format!("packs-{it}"))));
+    folders.iter().try_fold(false, |found, it| Ok(found || !marks(it, "")?.is_empty()))
+}
+
+/// What follows `prefix` in each name in `dir` that has it. A folder that is not there has none.
+fn marks(dir: &Path, prefix: &str) -> Result<Vec<String>> {
+    let names = match fs::read_dir(dir) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
+        listed => {
+            listed.and_then(|all| all.map(|it| Ok(it?.file_name())).collect::<io::Result<Vec<_>>>())
+        }
+    };
+    let names = names.with_context(|| format!("`dir`: cannot use {}", dir.display()))?;
+    Ok(names.iter().filter_map(|it| Some(it.to_str()?.strip_prefix(prefix)?.into())).collect())
+}
+
+/// Locks the folder for as long as the returned file is open, and marks it with this release's format.
 pub(crate) fn lock(dir: &Path) -> Result<File> {
-    let open = fs::create_dir_all(dir).and_then(|()| File::open(dir));
-    let lock = open.with_context(|| format!("`dir`: cannot use {}", dir.display()))?;
     let (deadline, shown) = (Instant::now() + LOCK_TIMEOUT, dir.display());
-    while let Err(TryLockError::WouldBlock) = lock.try_lock() {
+    let open = fs::create_dir_all(dir).and_then(|()| File::open(dir));
+    let lock = open.with_context(|| format!("`dir`: cannot use {shown}"))?;
+    while let Err(error) = lock.try_lock() {
+        if let TryLockError::Error(error) = error {
+            bail!("`dir`: cannot lock {shown} against a second node: {error}; use a local disk");
+        }
         ensure!(
             Instant::now() < deadline,
             "`dir`: another node is running in {shown}; give each its own"
         );
         std::thread::sleep(LOCK_TIMEOUT / 100);
     }
-    // A node with a full or failing disk can still compute.
-    if let Err(error) = File::create(dir.join(format!("{FORMAT_PREFIX}{DISK_VERSION}"))) {
-        tracing::warn!(%error, ?dir, "cannot write to the node's folder");
+    // Another release may have had the folder while this one waited for it.
+    check_format(dir)?;
+    match marks(dir, FORMAT_PREFIX)?.is_empty() {
+        // A node with a full or failing disk can still compute.
+        true => mark(dir, UNJOINED_PREFIX).unwrap_or_else(|error| {
+            tracing::warn!(%error, ?dir, "cannot write to the node's folder");
+        }),
+        false => mark(dir, FORMAT_PREFIX)
+            .with_context(|| format!("`dir`: cannot mark {shown} as format {FORMAT_VERSION}"))?,
     }
     Ok(lock)
+}
+
+/// Gives a new folder its lasting mark, once a leader has shown that the cluster runs this release.
+pub(crate) async fn mark_once_joined(dir: PathBuf, leaders: Leaders) {
+    _ = leaders.watch(ShardId(0)).wait_for(Option::is_some).await;
+    loop {
+        let dir = dir.clone();
+        match spawn_blocking(move || mark(&dir, FORMAT_PREFIX)).await {
+            Ok(Err(error)) => tracing::debug!(%error, "cannot mark the node's folder"),
+            _ => return,
+        }
+        sleep(RETRY_MARK_EVERY).await;
+    }
+}
+
+/// Leaves the folder with one mark, of this release's format. A folder that has it already is not written to.
+fn mark(dir: &Path, prefix: &str) -> Result<()> {
+    let (new, mut found) = (dir.join(format!("{prefix}{FORMAT_VERSION}")), Vec::new());
+    for prefix in [UNJOINED_PREFIX, FORMAT_PREFIX] {
+        found.extend(marks(dir, prefix)?.iter().map(|it| dir.join(format!("{prefix}{it}"))));
+    }
+    match &found[..] {
+        [only] if *only == new => return Ok(()),
+        [] => drop(File::create(&new)?),
+        // Unlike a new file, a new name needs no room on the disk.
+        _ => found.iter().try_for_each(|old| fs::rename(old, &new))?,
+    }
+    Ok(File::open(dir)?.sync_all()?)
 }
 
 /// When the node last started without a folder of reusable results, in time since 1970. Call this
@@ -64,4 +134,62 @@ pub(crate) fn results_kept_since(dir: &Path) -> Duration {
     }
     let noted = fs::read_to_string(path).ok().and_then(|text| text.parse().ok());
     noted.map(Duration::from_millis).filter(|&noted| noted <= now).unwrap_or_default()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Locks a folder that has these files. Returns its marks afterwards, or the error.
+    fn check(files: &[&str]) -> Result<Vec<String>, String> {
+        let dir = tempfile::tempdir().unwrap();
+        for file in files.iter().map(|it| dir.path().join(it)) {
+            fs::create_dir_all(file.parent().unwrap()).unwrap();
+            fs::write(file, "").unwrap();
+        }
+        let list = || {
+            Vec::from_iter(
+                marks(dir.path(), "").unwrap().into_iter().filter(|it| it.contains("-v")),
+            )
+        };
+        let (before, locked) = (list(), lock(dir.path()));
+        assert!(locked.is_ok() || list() == before, "a refused folder must stay as it is");
+        locked.map(|_| list()).map_err(|error| error.to_string())
+    }
+
+    #[test]
+    fn an_older_folder_is_marked_so_that_its_release_refuses_it() {
+        let marked = Ok(vec![format!("format-v{FORMAT_VERSION}")]);
+        assert_eq!(check(&["format-v7", "ledger/shard-0.log"]), marked);
+        assert_eq!(check(&["format-v7", "unjoined-v8"]), marked);
+    }
+
+    #[test]
+    fn a_new_folder_is_left_open_to_other_releases_until_it_has_data_or_has_joined() {
+        let unjoined = Ok(vec![format!("unjoined-v{FORMAT_VERSION}")]);
+        assert_eq!(check(&[]), unjoined);
+        assert_eq!(check(&["unjoined-v99", "store/reserve"]), unjoined);
+        assert_eq!(check(&["unjoined-v8", "ledger/shard-0.log"]), unjoined);
+        assert!(check(&["unjoined-v99", "ledger/shard-0.log"]).unwrap_err().contains("format 99"));
+    }
+
+    #[test]
+    fn a_format_that_is_newer_too_old_or_unknown_is_refused() {
+        for marks in
+            [&["format-v99"][..], &["format-v4"], &["format-vx"], &["format-v7", "format-v99"]]
+        {
+            assert!(check(marks).unwrap_err().contains("is in disk format"), "{marks:?}");
+        }
+        for data in ["ledger/shard-0.log", "store/packs-v1/a.seg"] {
+            assert!(check(&[data]).unwrap_err().contains("has data, but no"), "{data}");
+        }
+    }
+
+    #[test]
+    fn a_folder_that_cannot_be_listed_is_not_taken_for_an_empty_one() {
+        let dir = tempfile::tempdir().unwrap();
+        let circle = dir.path().join("circle");
+        std::os::unix::fs::symlink(&circle, &circle).unwrap();
+        assert!(check_format(&circle).is_err() && check_format(&dir.path().join("new")).is_ok());
+    }
 }

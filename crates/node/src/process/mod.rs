@@ -99,6 +99,7 @@ async fn serve(config: NodeConfig, compiler: Compiler, runtimes: Runtimes) -> Re
         Replicas::open(disk.clone(), &info, network.clone(), consensus).await?;
     tokio::spawn(belonging.bind(leaders.clone(), replicas.clone()));
     contacts::follow(&config, configured, &leaders, &replicas, &worker, &runtimes.bulk);
+    tokio::spawn(data_dir::mark_once_joined(config.dir.clone(), leaders.clone()));
     let results_kept_since = data_dir::results_kept_since(&config.dir);
     let (kv, kv_host) = start_kv(&config, address, &leaders, &replicas, &runtimes);
 
