@@ -16,7 +16,7 @@ use proc_macro2::{Delimiter, TokenStream, TokenTree};
 use quote::ToTokens;
 use syn::Item;
 
-const CRATES: [&str; 12] = [
+const CRATES: [&str; 15] = [
     "catalog",
     "consensus",
     "format",
@@ -24,21 +24,27 @@ const CRATES: [&str; 12] = [
     "kv",
     "ledger",
     "net",
+    "node",
+    "observation",
     "protocol",
     "scheduler",
     "shard",
     "store",
     "types",
+    "upgrade",
 ];
 
 /// All that is stored is one of these, or is named by one that is.
-const STORED: [&str; 8] = [
+const STORED: [&str; 11] = [
     "consensus::Header",
     "consensus::ReplicaIdentity",
     "consensus::LogRecord",
     "consensus::Proposal",
     "format::PackManifest",
     "kv::ValueSet",
+    "shard::EntryBody",
+    "shard::IndexEntry",
+    "shard::JobReferences",
     "shard::ShardEntry",
     "shard::ShardState",
 ];
@@ -47,7 +53,7 @@ const STORED: [&str; 8] = [
 const LIBRARIES: [&str; 2] = ["openraft", "postcard"];
 
 /// The files that write frames by hand, each with the functions, types and constants that do so.
-const BY_HAND: [(&str, &str, &[&str]); 7] = [
+const BY_HAND: [(&str, &str, &[&str]); 8] = [
     ("wire", "net/src/frame.rs", &["FrameKind", "header"]),
     ("wire", "net/src/hello.rs", &["write"]),
     ("disk", "consensus/src/storage/frame.rs", &["MARK", "head", "encode"]),
@@ -55,6 +61,7 @@ const BY_HAND: [(&str, &str, &[&str]); 7] = [
     ("disk", "format/src/record.rs", &["encode", "node_hash", "links_sum"]),
     ("disk", "shard/src/archive/format.rs", &["append"]),
     ("disk", "store/src/disk/segment.rs", &["checksum", "header_len_bytes"]),
+    ("disk", "upgrade/src/lib.rs", &["MARK", "write"]),
 ];
 
 /// Any other function that calls one of these is taken to lay bytes out by hand too.
@@ -92,20 +99,51 @@ fn no_type_that_is_sent_or_stored_changes_unless_its_version_is_raised() {
     });
     let now = [describe(&items), describe_frames(here), describe_libraries(here)].concat();
     let path = here.join("tests/formats.txt");
-    if std::env::var_os("KILN_BLESS").is_some() {
-        fs::write(&path, &now).unwrap();
+    let recorded = fs::read_to_string(&path).unwrap();
+    let released =
+        fs::read_to_string(here.join("../crates/upgrade/recorded/released.txt")).unwrap();
+    let changed = changes(&now, &recorded);
+    let unraised = unraised_versions(&changed, &now, &released);
+    if unraised.is_empty() && std::env::var_os("KILN_BLESS").is_some() {
+        return fs::write(&path, &now).unwrap();
     }
-    let recorded = fs::read_to_string(path).unwrap();
-    let (now, recorded) = (BTreeSet::from_iter(now.lines()), BTreeSet::from_iter(recorded.lines()));
-    let changed = now.symmetric_difference(&recorded).map(|line| line.rsplit_once(' ').unwrap().0);
-    let changed = Vec::from_iter(BTreeSet::from_iter(changed)).join("\n    ");
     assert!(
         changed.is_empty(),
-        "\nThese have changed:\n    {changed}\n\
-         Unless only names did, or it is already raised since the last release, raise WIRE_VERSION, \
-         and for any marked `disk` DISK_VERSION too. Then run:\n    \
-         KILN_BLESS=1 cargo test -p xtask --test formats\n"
+        "\nThese have changed:\n    {}\nThe versions to raise first are {unraised:?}. \
+         See \"Changing a format\" in CONTRIBUTING.md. The new lines are:\n{}\n",
+        Vec::from_iter(changed).join("\n    "),
+        Vec::from_iter(now.lines().filter(|line| !recorded.contains(line))).join("\n")
     );
+}
+
+/// The kind and the name of each line that differs.
+fn changes<'a>(now: &'a str, recorded: &'a str) -> BTreeSet<&'a str> {
+    let (now, recorded) = (BTreeSet::from_iter(now.lines()), BTreeSet::from_iter(recorded.lines()));
+    // Any other line is left from a conflict in a merge.
+    now.symmetric_difference(&recorded).filter_map(|line| Some(line.rsplit_once(' ')?.0)).collect()
+}
+
+/// The versions that `changed` affects, and that are still those of a release. What is stored is sent too.
+fn unraised_versions(changed: &BTreeSet<&str>, now: &str, released: &str) -> Vec<&'static str> {
+    let number = |text: &str, name: &str| -> u32 {
+        let line = text.lines().find(|line| line.contains(name)).unwrap();
+        line.rsplit_once(' ').unwrap().1.parse().unwrap()
+    };
+    let versions = [("WIRE_VERSION", &["wire ", "disk "][..]), ("FORMAT_VERSION", &["disk "])];
+    let unraised = versions.into_iter().filter(|(name, kinds)| {
+        let is_affected = changed.iter().any(|it| kinds.iter().any(|kind| it.starts_with(kind)));
+        is_affected && number(now, name) <= number(released, name)
+    });
+    unraised.map(|(name, _)| name).collect()
+}
+
+#[test]
+fn a_change_to_a_released_version_cannot_be_blessed() {
+    let now = "version net::WIRE_VERSION 9\nversion upgrade::FORMAT_VERSION 8\n";
+    let check = |change, released| unraised_versions(&[change].into(), now, released);
+    assert_eq!(check("disk a", "FORMAT_VERSION 8\nWIRE_VERSION 8"), ["FORMAT_VERSION"]);
+    assert_eq!(check("wire a", "FORMAT_VERSION 8\nWIRE_VERSION 9"), ["WIRE_VERSION"]);
+    assert_eq!(check("wire a", "FORMAT_VERSION 8\nWIRE_VERSION 8"), [""; 0]);
 }
 
 fn describe(items: &Items) -> String {
@@ -177,10 +215,9 @@ fn reach<'a>(items: &'a Items, mut unread: Vec<&'a str>) -> BTreeSet<&'a str> {
 
 fn read_folder(dir: &Path, krate: &str, items: &mut Items) {
     let paths = BTreeSet::from_iter(fs::read_dir(dir).unwrap().map(|it| it.unwrap().path()));
-    for path in paths
-        .iter()
-        .filter(|path| !["tests", "fuzz"].iter().any(|it| path.file_stem().unwrap() == *it))
-    {
+    for path in paths.iter().filter(|path| {
+        !["tests", "fuzz", "formats"].iter().any(|it| path.file_stem().unwrap() == *it)
+    }) {
         if path.is_dir() {
             read_folder(path, krate, items);
         } else if path.extension().is_some_and(|it| it == "rs") {

@@ -19,7 +19,7 @@ use std::{io, marker::PhantomData};
 
 use serde::{Serialize, de::DeserializeOwned};
 
-pub use crate::schema::Schema;
+pub use crate::schema::{Schema, Shape};
 use crate::{conversions::Conversion, transcode::Transcoder};
 
 /// The format that this release writes: how a node's folder and a shard's data are encoded, and the

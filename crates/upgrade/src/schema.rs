@@ -1,6 +1,6 @@
 //! What postcard leaves out of a format's values: their shapes, and the names of their parts.
 
-use std::{collections::BTreeMap, fmt, str::FromStr, sync::LazyLock};
+use std::{collections::BTreeMap, fmt, ops::Index, str::FromStr, sync::LazyLock};
 
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
@@ -18,9 +18,11 @@ pub struct Schema {
     pub(crate) types: BTreeMap<String, Shape>,
 }
 
+/// How a value is laid out, in the terms of serde's data model.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
-pub(crate) enum Shape {
+#[allow(missing_docs, reason = "serde documents its data model")]
+pub enum Shape {
     Unit,
     Bool,
     U8,
@@ -64,6 +66,14 @@ impl Schema {
         let root = trace::shape_of::<T>(&mut self.types);
         self.types.insert(stored.name.into(), root);
         self
+    }
+}
+
+impl Index<&str> for Schema {
+    type Output = Shape;
+
+    fn index(&self, name: &str) -> &Shape {
+        &self.types[name]
     }
 }
 

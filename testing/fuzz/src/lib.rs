@@ -6,6 +6,7 @@
 //!
 //! `wire` is the target for any list of calls and streams, and `messages` makes its seeds.
 
+mod inventor;
 #[cfg(fuzzing)]
 mod libfuzzer;
 mod messages;
@@ -13,6 +14,7 @@ mod wire;
 
 use std::{collections::BTreeMap, fs, path::Path};
 
+pub use inventor::{CommandKind, Inventor, command_kinds};
 pub use messages::{damaged, wild};
 pub use wire::{Method, call, stream, wire};
 
