@@ -48,6 +48,7 @@ mod strangers;
 mod taint;
 mod tools;
 mod trace;
+mod upgrades;
 mod values;
 mod watching;
 mod web;
