@@ -9,7 +9,10 @@ use std::{
 };
 
 use kiln_observation::Recorder;
-use rustix::fs::{MemfdFlags, memfd_create};
+use rustix::{
+    fs::{MemfdFlags, memfd_create},
+    net::{Shutdown, shutdown},
+};
 use tokio::{
     io::AsyncReadExt,
     net::unix::pipe,
@@ -226,7 +229,7 @@ impl<'a> Run<'a> {
     async fn conclude(mut self, stop: Stop) -> Result<Output, Error> {
         let has_reported = matches!(stop, Stop::Reported(..));
         // This comes before the view is halted, so that no process runs on after a failed read.
-        let killed = if has_reported { Ok(()) } else { self.cgroup.kill() };
+        let killed = if has_reported { Ok(()) } else { self.kill() };
         let halt = self.view.view.end();
         let drained = timeout(DRAIN_TIME, self.drain()).await;
         let counted = self.check_limits();
@@ -250,6 +253,12 @@ impl<'a> Run<'a> {
             }
         };
         self.output(ending, upper).await
+    }
+
+    /// The watchdog is told too, since it may not have forked the command yet.
+    fn kill(&self) -> io::Result<()> {
+        _ = shutdown(&self.lease, Shutdown::Write);
+        self.cgroup.kill()
     }
 
     async fn drain(&mut self) -> io::Result<()> {

@@ -7,6 +7,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use futures::future::join_all;
 use kiln_native::{Control, Ending, Error, Output};
 use rustix::{
     process::{Pid, Signal, kill_process},
@@ -27,6 +28,7 @@ tests![
     a_cancel_or_a_drop_ends_the_whole_tree_even_if_it_is_frozen,
     a_cancel_ends_a_command_that_waits_for_the_store,
     a_cancelled_read_does_not_fail_another_command_that_shares_it,
+    cancels_at_any_moment_never_disturb_other_commands,
     a_frozen_command_uses_no_time_and_then_goes_on,
     a_command_lives_only_while_its_lease_is_renewed,
     a_command_ends_with_the_lease_of_a_paused_owner,
@@ -196,6 +198,29 @@ async fn a_cancelled_read_does_not_fail_another_command_that_shares_it() {
     first.control.cancel();
     assert!(matches!(run.await.unwrap(), Err(Error::Cancelled)));
     assert_eq!(second.await.unwrap(), "shared\n");
+}
+
+async fn cancels_at_any_moment_never_disturb_other_commands() {
+    let job = Job::start().await;
+    let run = async |round: u64, is_cancelled: bool| {
+        // The commands of one round share a file that none has read before.
+        let text = format!("{round:04}").repeat(100_000);
+        let job = job.sh("cat f | wc -c").files(&[("f", &text)]);
+        let run = tokio::spawn(job.clone().try_run());
+        if is_cancelled {
+            sleep(Duration::from_micros(rand::random_range(0..1 << (round % 16)))).await;
+            job.control.set_frozen(rand::random());
+            job.control.cancel();
+        }
+        let began = Instant::now();
+        match run.await.unwrap() {
+            Err(Error::Cancelled) if is_cancelled => assert!(began.elapsed() < PROMISED),
+            output => assert_eq!(crate::stdout(&output.unwrap()), "400000\n"),
+        }
+    };
+    for round in 0..32 {
+        join_all((0..6).map(|index| run(round, index < 4))).await;
+    }
 }
 
 async fn a_frozen_command_uses_no_time_and_then_goes_on() {
