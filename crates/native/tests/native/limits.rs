@@ -47,7 +47,7 @@ async fn files_and_names_count_as_memory() {
 async fn a_compiler_near_its_limit_ends_and_does_not_thrash() {
     let job = Job::start().await.files(&[("a.cc", "#include <regex>\nstd::regex r(\"a\");")]);
     let set = |it: &mut Limits| {
-        (it.memory_bytes, it.processor_time) = (96 << 20, Duration::from_secs(20))
+        (it.memory_bytes, it.processor_time) = (80 << 20, Duration::from_secs(20))
     };
     check(&job, "g++ -O2 -c a.cc", set, Limit::Memory).await;
 }
