@@ -1,0 +1,106 @@
+# Native tools
+
+`crates/native` runs one Linux command over stored trees. No node uses it yet: the last section says what remains.
+
+## The problem
+
+Compilers take 2.4 to 3.1 times their native time as WebAssembly ([native-speed.md](native-speed.md)), and a studio's own cannot be built as that at all.
+A native command must still be observed exactly, bounded, and killable at any moment.
+
+An earlier trial compared ways to observe. seccomp and ptrace see only strings, and miss the interpreters that the kernel opens. fanotify saw 227 of a compile's 639 names.
+A FUSE mount for each command copied 107 MB of clang into a new page cache each time (1.18x). One mount with a *view* for each command took 1.02 to 1.05x, and is what is built.
+A view's folders are its own, so each first lookup arrives. Its files are shared, so their pages are cached once, and finding a file counts as reading it.
+
+## Decisions
+
+| Question | Chosen | Not chosen, and why |
+|---|---|---|
+| Who watches the lease? | One helper process, outside every cgroup, which never touches a view. It uses `cgroup.kill`. | Process 1, as in the trial. It must mount, start the program and read its memory, and each of those can wait for ever on a paused owner. |
+| Whose is a shared file's read? | The command whose thread asked, by `/proc/TID/cgroup`. When that fails, the kernel has other waiters ask for themselves. | Any command that has found the file. A cancel would then either wait for another's slow read, or fail it. |
+| How do pages outlive a command? | The last 512 views that read anything keep their names. The next command's process 1 drops the others'. With none kept, the test of a second read fails. | A second name for each file: one more lookup each. Invalidating from the owner: killed at the wrong moment, it would wait for itself and never exit. |
+| A limit that thrashes | The kernel's limit is 128 MiB above the command's, which is measured ten times a second. | The kernel's limit alone. At 96 MiB, g++ spun until its 8 s of processor time ran out, on a compile that needs 2.5 s. The cost is that a brief excess can pass unseen. |
+| A full disk, or too many processes | Written files count as memory, and the tmpfs is never the first limit. A refused fork ends the command. | `ENOSPC` and `EAGAIN`, which a shell may ignore and exit 0, just as it does a child killed for memory. |
+| Renaming an input folder | seccomp passes renames to process 1, which remakes the folder in the upper layer. | `redirect_dir=on`: Linux 7.3 refuses it in a user namespace. A writable FUSE: a shared inode cannot be opened for writing by one command. |
+| `uname`, cores and memory | Process 1 answers, with fixed values and the command's limits. | Putting them in the platform: machines of two sizes would share no result. |
+| When has it ended? | When its first process has, and both streams are closed, as under Ninja. | At the first exit: `a > >(b)` would be cut off by chance. |
+| FUSE library | None: 200 lines for nine requests. | `fuser` 0.23 shows a file's node id as its inode number, which would then depend on what other commands had run. |
+| Joining cgroups | `CLONE_INTO_CGROUP` for v2, and `0` written to `tasks` for v1. | `cgroup.procs`, which takes a lock for the whole machine. Not measured. |
+| Times | `kiln_format::times`, with a table for each mount. | No table for the image: Python found its `.pyc` files stale, and took 4.8x. |
+| Random names | `/tmp` is a folder with no tree, so nothing in it is recorded. | A tmpfs of its own: renames out of it would fail. Random names in a mount are still recorded, as misses, which is sound. |
+
+## Speed
+
+`cargo bench --workspace --bench native`, on 32 shared cores of an AMD EPYC under Linux 7.3, in the dev profile. Inputs came from memory and local files, not the store.
+**The load was 40 to 130 throughout**, and a command's own cgroup gets it a larger share than a plain process, so wall times flatter the sandbox. Trust the processor times, which include the owner's
+but not the helper's fork, process 1's exit or the kernel's threads. The milliseconds are the last run's medians of 31, and the ranges cover three runs with a table of times.
+
+| | Plain: processor, wall | Sandboxed | Processor ratio | Target |
+|---|---|---|---|---|
+| `g++ -O2` of 0.5 s | 535, 653 ms | 557, 620 | 1.04 (0.94 to 1.13) | 1.10: met in two runs of three |
+| Python's imports | 89, 112 | 121, 132 | 1.35 (1.29 to 1.61) | 1.5: met in two of three |
+| `g++ -E`, of half the target's length | 53, 77 | 86, 106 | 1.64 (1.64 to 2.02) | 1.5: missed |
+| `gcc` of a small file | 30, 49 | 44, 69 | 1.50 (1.35 to 1.61) | |
+| `true` | 1.0, 3.5 | 7.9, 17.6 | | 10 ms: 9.0 ms of wall time at a load of 42, and 18 at 100 |
+
+A new runner's first compile read 37 MB, and took 0.3 to 0.9 s more. One runner starts 290 to 720 empty commands a second.
+
+**The roofline.** The cost is about 7 ms for each command, and 30 to 55 µs for each name that it looks for. `g++ -E` makes 490 lookups and 10 other requests; a warm one reads nothing.
+An exact record needs one round trip for each name, which is two context switches, or about 5 µs on one core. That puts the floor at about 3 ms for those names, where we pay 15 to 27.
+In the owner, 45% of the samples are in waking and switching, and no function of ours has over 3%. Of the fixed cost, the network namespace is 12%, making and removing four cgroups 10%, and mounting 6%.
+
+| Tried, on `g++ -E` | Processor ratio | |
+|---|---|---|
+| Four threads waiting in `read` | 1.29 to 2.11 | Kept |
+| One thread | 1.45 to 1.94 | No better, beyond the noise |
+| `EPOLLEXCLUSIVE`, to wake the warmest thread | 1.55 to 1.64 | No better. See "Wake the first idle thread for a view's request". |
+| Spinning for 100 µs after each answer | 2.03 to 2.47 | Worse, and no quicker |
+| All on one core, by `taskset` | 1.44, 1.48 | The steadiest: waking another core is about a third of the cost |
+
+So none of these gained anything. What is left to try, on a quiet machine: FUSE over io_uring, whose queues are per core (it is off by default in the kernel, and here);
+answering a folder's likely names in one reply from the last record, which would record more than was seen; and making namespaces and cgroups ahead of need.
+
+## Wrong guesses
+
+The first version passed all of its tests with these in it. Each was found by reading it again, or under stress.
+
+- **A way out.** `chdir` and `execve` were called in a copy of process 1. So a working folder of `/proc/self/fd/3` was the folder of all views, and `/proc/self/exe` was the host's own program.
+  Closing descriptors would not have fixed the second. The program is now held by ptrace once loaded, and `/proc` is mounted only then.
+- Remaking a folder changed its mode by name, where the command could have put a symlink to one of process 1's files. It uses descriptors now. No test wins that race.
+- What kind a mount is was not recorded, so `[ -d /m ]` would have been reused for a blob.
+- With the helper killed, a process 1 that was waiting for the store could not die, and its owner waited for it.
+- A cancel before the fork killed an empty cgroup, and then took 1 s to return.
+
+## Checked
+
+The tests run in about 13 s. Six guards were broken on purpose, and the test of each failed. By hand: numpy, `make -j` with LTO and OpenMP, AddressSanitizer, a static program, Perl,
+and 1,600 commands with half of them cancelled at random, which left no descriptor or cgroup.
+
+The test machines have their controllers in cgroup v1. So the tests were also run under QEMU, on Debian's Linux 6.12 with only v2, and a user who is not root. All pass there but two, which that
+machine is too small and too slow for: 4 GiB, and the compiler near its limit. CI does not repeat that. Arm, systemd's `Delegate=`, AppArmor and kernels before 6.12 have not been tried.
+
+## Still open
+
+- **Linux 6.6 is the oldest**, for attributes on tmpfs. Debian 12's own 6.1 is refused with that reason.
+- A process whose working folder is an input folder loses it when that is renamed. A signal whose handler lacks `SA_RESTART` can fail `rename`, `uname`, `sysinfo` or `sched_getaffinity` with `EINTR`.
+  Both have tests in `tests/native/open.rs`. ptrace would not have the second fault, but would break LeakSanitizer and debuggers.
+- Not observed: the clock, randomness, scheduling, device numbers, and new files' times, inode numbers and order. The limit on memory is seen, and gcc sizes its heap by it.
+- Trees have no hard links or holes, so inputs have none. `Changes` reports both.
+- A mount's path may not lead through a symlink, so `/lib/x` is refused on Debian. There are no IP sockets, even for loopback, and no inotify, terminals or 32-bit programs.
+- While its owner is paused, a killed process whose request that owner has taken stays in the kernel. It never runs again.
+- Commands are the owner's user outside, without capabilities. A flaw in the kernel would give them the node's key. They share that user's count of pending signals.
+- Pages are shared between users' commands by handle, so one can time whether another has read a file.
+
+## To wire it in
+
+1. **Binary.** Add `kiln-native` and `kiln-image` to the workspace's dependencies. Call `helper_main` for a hidden subcommand, first thing in `main`, before any thread. Add the crates to ARCHITECTURE.md's other tables.
+2. **Node.** Behind an operator's setting, call `Runner::start` from a thread with guests' priority, and print `Unsupported` if it fails. `cluster up --native` does the same. Offer `Runner::platform` as a label.
+   A command takes about ten descriptors in its owner. The service file needs `Delegate=yes` and `/dev/fuse`, and must not restrict namespaces or hide parts of `/proc`.
+3. **Spec.** Add a kind, a capability, the cores and the platform. The last two belong in both keys. Decode the arguments with the code of `sandbox/guest/command.rs`. The image is the mount at `/`.
+4. **Source.** Implement it on the store, beside `AttemptHost`. Its calls are concurrent, so they cannot use `without_slot` as they are. Try `lookup_in_memory` first, and tell `ReadAhead` of each call.
+5. **Run.** In `compute`, take the slots, and call `Runner::run` with `Recorder::new` of the spec's objects. Make `Control::new` with the end of `RUN_LEASE`, and have the worker push `renew`,
+   `set_frozen` and `cancel`. Give `Control::usage` to `set_memory`; the kernel may let a command have 128 MiB more than its limit.
+6. **Result.** Store the streams, and build the tree and a list of deletions from `Changes`, bounding a sparse file's length first. Drop `Changes` off the runtime. Give `Output::recorder` to `observed` only for `Exited(0)`.
+   `Exceeded`, `Misuse` and `Error::Invalid` are failures. `Error::Source` goes to `classify`, and the other errors give the attempt up.
+7. **Recovery.** A second run may give other bytes, so a lost native result must restart its nearest live ancestor, and not be recomputed in place.
+8. **Images.** See [images.md](images.md). Each needs its table of times.
+9. **Then** the fault harness's load, docs/tools.md, docs/security.md, docs/bounds.md, and the cold figure through the real store.
