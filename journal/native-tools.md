@@ -72,11 +72,13 @@ The first version passed all of its tests with these in it. Each was found by re
 
 ## Checked
 
-The tests run in about 13 s. Six guards were broken on purpose, and the test of each failed. By hand: numpy, `make -j` with LTO and OpenMP, AddressSanitizer, a static program, Perl,
+The tests run in about 13 s. Seven guards were broken on purpose, and the test of each failed. By hand: numpy, `make -j` with LTO and OpenMP, AddressSanitizer, a static program, Perl,
 and 1,600 commands with half of them cancelled at random, which left no descriptor or cgroup.
 
 The test machines have their controllers in cgroup v1. So the tests were also run under QEMU, on Debian's Linux 6.12 with only v2, and a user who is not root. All pass there but two, which that
-machine is too small and too slow for: 4 GiB, and the compiler near its limit. CI does not repeat that. Arm, systemd's `Delegate=`, AppArmor and kernels before 6.12 have not been tried.
+machine is too small and too slow for: 4 GiB, and the compiler near its limit. The test of a paused owner failed there once: a process stayed.
+It took three processes with its mark for a start, so it could pause the owner during a passing fork's lookup, which is the fault under "Still open". That cause is inferred.
+It now waits until all three spin, with the same limits. CI does not repeat that run. Arm, systemd's `Delegate=`, AppArmor and kernels before 6.12 have not been tried.
 
 ## Still open
 
@@ -86,7 +88,8 @@ machine is too small and too slow for: 4 GiB, and the compiler near its limit. C
 - Not observed: the clock, randomness, scheduling, device numbers, and new files' times, inode numbers and order. The limit on memory is seen, and gcc sizes its heap by it.
 - Trees have no hard links or holes, so inputs have none. `Changes` reports both.
 - A mount's path may not lead through a symlink, so `/lib/x` is refused on Debian. There are no IP sockets, even for loopback, and no inotify, terminals or 32-bit programs.
-- While its owner is paused, a killed process whose request that owner has taken stays in the kernel. It never runs again.
+- While its owner is paused, a killed process whose request that owner has taken stays in the kernel, with its memory. It never runs again. That has a test there too.
+  The watchdog could abort the connection, but not without privilege on every supported kernel; `FUSE_NOTIFY_RESEND` might do, and was not tried.
 - Commands are the owner's user outside, without capabilities. A flaw in the kernel would give them the node's key. They share that user's count of pending signals.
 - Pages are shared between users' commands by handle, so one can time whether another has read a file.
 

@@ -2,8 +2,9 @@
 
 use std::{
     fs,
+    io::Read,
     path::{Path, PathBuf},
-    process::{Child, Command},
+    process::{Child, Command, Stdio},
     time::{Duration, Instant},
 };
 
@@ -56,7 +57,7 @@ impl Mark {
 
     /// Runs `first`, and then processes that try to outlive the command.
     fn spin(&self, job: &Job, first: &str) -> Job {
-        let spin = "trap '' TERM HUP; while :; do :; done";
+        let spin = "trap '' TERM HUP; printf spin >/proc/self/comm; while :; do :; done";
         let script =
             format!("{first}; (setsid sh -c \"{spin}\" $0 &) >/dev/null 2>&1; ({spin}) & {spin}");
         let mut job = job.program(&["sh", "-c", &script, &self.0]);
@@ -68,14 +69,17 @@ impl Mark {
     fn processes(&self) -> Vec<PathBuf> {
         let all = fs::read_dir("/proc").unwrap().flatten().map(|it| it.path());
         // Reading the command line of another test's process could wait for a store that hangs.
-        let is_shell = |it: &PathBuf| fs::read(it.join("comm")).is_ok_and(|it| it == b"sh\n");
+        let is_shell = |it: &PathBuf| ["sh\n", "spin\n"].contains(&&*read(&it.join("comm")));
         let has_mark = |it: &PathBuf| read(&it.join("cmdline")).contains(&self.0);
         all.filter(is_shell).filter(has_mark).collect()
     }
 
     /// Waits for them all to start, and gives their cgroups' folders.
     async fn started(&self) -> Vec<PathBuf> {
-        let spinning = || Some(self.processes()).filter(|it| it.len() == SPINNING);
+        // Forks that are about to become other programs have the mark too.
+        let spins = |it: &PathBuf| read(&it.join("comm")) == "spin\n";
+        let spinning =
+            || Some(self.processes()).filter(|it| it.len() == SPINNING && it.iter().all(spins));
         let process = eventually("the command started", spinning).await.into_iter();
         let cgroups = process.map(|it| read(&it.join("cgroup"))).max().unwrap();
         let mounts = read("/proc/self/mounts".as_ref());
@@ -269,7 +273,11 @@ pub async fn be_an_owner(mark: &str) {
     let never_read = job.store.blob("never read");
     // One process is left waiting for a request that the owner has taken and not answered.
     job = Mark(mark.into()).spin(&job, "dd if=f iflag=direct & true");
-    Faulty::put_in(&mut job, never_read, Fault::Hang);
+    let store = Faulty::put_in(&mut job, never_read, Fault::Hang);
+    tokio::spawn(async move {
+        store.was_met.notified().await;
+        println!();
+    });
     lease(&mut job);
     _ = job.try_run().await;
 }
@@ -283,7 +291,9 @@ struct Owner {
 impl Owner {
     async fn start() -> Self {
         let mark = Mark::new();
-        let child = Command::new("/proc/self/exe").args([OWNER, &mark.0]).spawn().unwrap();
+        let mut owner = Command::new("/proc/self/exe");
+        let mut child = owner.args([OWNER, &mark.0]).stdout(Stdio::piped()).spawn().unwrap();
+        child.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
         let mut this = Self { child, mark, cgroups: Vec::new() };
         this.cgroups = this.mark.started().await;
         this
@@ -322,6 +332,16 @@ async fn a_command_ends_with_the_lease_of_a_paused_owner() {
     owner.signal(Signal::CONT);
     removed(&owner.cgroups).await;
     assert!(owner.child.wait().unwrap().success());
+}
+
+/// The status of the process that waits for a paused owner's answer, once the others are gone.
+pub async fn status_of_what_waits_for_a_paused_owner() -> Option<String> {
+    let owner = Owner::start().await;
+    owner.signal(Signal::STOP);
+    owner.mark.gone_within(LEASE + LEASE / 2).await;
+    let left = read(&owner.cgroups[0].join("cgroup.procs"));
+    let mut statuses = left.lines().map(|pid| read(&Path::new("/proc").join(pid).join("status")));
+    statuses.find(|it| it.starts_with("Name:\tdd"))
 }
 
 async fn nothing_is_left_when_the_owner_is_killed() {

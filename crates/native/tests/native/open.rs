@@ -1,14 +1,23 @@
-//! Known differences from running outside. Each script succeeds there, and is expected to fail here.
+//! Known faults. Each test passes only while its fault is there.
 
 use kiln_native::Ending;
 
 use crate::Job;
 
 tests![
+    a_killed_process_stays_until_its_paused_owner_answers_it,
     a_process_loses_its_working_folder_if_that_was_an_input_and_is_renamed,
     a_signal_can_interrupt_a_call_that_process_1_answers
 ];
 
+/// It can never run again, but it keeps its memory.
+async fn a_killed_process_stays_until_its_paused_owner_answers_it() {
+    let status = crate::control::status_of_what_waits_for_a_paused_owner().await;
+    let status = status.expect("if this is fixed, make it an ordinary test");
+    assert!(status.contains("SigPnd:\t0000000000000100"), "it has not been killed: {status}");
+}
+
+/// The script succeeds outside the sandbox.
 async fn still_fails(script: &str, error: &str) {
     let job = Job::start().await.files(&[("d/f", "")]).with_python();
     let output = job.program(&["python3", "-SBc", script]).run().await;
