@@ -75,10 +75,12 @@ The first version passed all of its tests with these in it. Each was found by re
 The tests run in about 13 s. Seven guards were broken on purpose, and the test of each failed. By hand: numpy, `make -j` with LTO and OpenMP, AddressSanitizer, a static program, Perl,
 and 1,600 commands with half of them cancelled at random, which left no descriptor or cgroup.
 
-The test machines have their controllers in cgroup v1. So the tests were also run under QEMU, on Debian's Linux 6.12 with only v2, and a user who is not root. All pass there but two, which that
+The test machines have their controllers in cgroup v1. So the tests were also run under QEMU, on Debian's Linux 6.12 with only v2, and a user who is not root. Each has passed there but two, which that
 machine is too small and too slow for: 4 GiB, and the compiler near its limit. The test of a paused owner failed there once: a process stayed.
 It took three processes with its mark for a start, so it could pause the owner during a passing fork's lookup, which is the fault under "Still open". That cause is inferred.
-It now waits until all three spin, with the same limits. CI does not repeat that run. Arm, systemd's `Delegate=`, AppArmor and kernels before 6.12 have not been tried.
+It now waits until all three spin, with the same limits.
+In one run there, a cancel took over 2 s in `cancels_at_any_moment_never_disturb_other_commands`, which is unchanged. The cause was not found. Timed afterwards, 128 cancels took a median of 69 ms and at most 1.1 s,
+while the first `cat` took 14 s: the tests' store blocks on its first reads, which a real `Source` must not. CI does not repeat these runs. Arm, systemd's `Delegate=`, AppArmor and kernels before 6.12 have not been tried.
 
 ## Still open
 
