@@ -19,9 +19,9 @@ restarted replica takes any part in Raft, it asks **every** other voter for its 
 3. It answers these questions even while it is asking them. So when all restart at once, all get a floor, the
    one with the longest log is already at its floor, and the others may vote for it.
 
-Nothing is written for this, and it costs two round trips, and one before them to [look for a twin](bugs/old-twin-stops-a-degraded-shard.md). It is in `crates/consensus/src/recovery/`.
-"Every voter" means those of the newest membership in any answer, and of any older one that one of those is
-still in, unless its own floor keeps it from voting there. openraft's `allow_log_reversion` is on, so that a leader refills a log that has shrunk; the floor is
+Nothing is written for this, and it costs two round trips. It is in `crates/consensus/src/recovery/`.
+"Every voter" means those of the newest membership in any answer, [with its learners](membership.md).
+openraft's `allow_log_reversion` is on, so that a leader refills a log that has shrunk; the floor is
 what makes that safe.
 
 | The disk is | What happens |
@@ -75,8 +75,8 @@ The first idea was five. Working through the late acknowledgement showed it to b
   first node to join supplies. If most are known to be empty or damaged, the shard refuses and `status` says why. Two *old* disks,
   or an old and an empty one, cannot be noticed and may lose commits.
 - A disk goes back in time only while its process is stopped. Restoring a virtual machine's memory is not covered.
-- A disk is not older than two replacements of its peers. One that is could form a majority with a replaced
-  replica that has not yet erased itself.
+- A disk that is older than two replacements of its peers does not meet both a replaced replica that has not heard so,
+  and a former one whose folder has been emptied. [No rule can cover that](membership.md#a-disk-of-any-age).
 
 ## What it costs
 
@@ -85,16 +85,14 @@ The first idea was five. Working through the late acknowledgement showed it to b
 - **With three, a replica that restarts while another is away waits for that one.** The shard is then down, though
   two are up; plain Raft would carry on. So after power loss **all** must come back, though one may be empty. A shard
   [is given a fourth](bugs/k16-three-replicas-for-life.md) once the cluster has a fourth machine.
-- If the absent one never returns, an operator must `vouch` for the waiting disks. That is the only guess, and a
+- If the absent one never returns, an operator must [force a recovery](membership.md#forcing), and vouch for the waiting disks. That is the only guess, and a
   person makes it. The window for this is the 45 s before a dead replica is replaced, or for ever on a cluster
   with no spare node.
 - With five replicas a restarted one also waits for all four, but the other three carry on and replace the absent
   one.
 - A shard of two survives an old disk but not an empty one, since replacing needs a majority of the two. A shard
   of one has nobody to ask.
-- A node may change its address, since it calls its peers when it starts. If several move at once, they
-  find each other through any member or contact that has not. A node that moves *and* loses its replica
-  [is found there too](bugs/k15-moved-and-wiped-node-stops-shard.md).
+- A node that changes its address [gets a new replica](membership.md#moving).
 
 ## The model
 

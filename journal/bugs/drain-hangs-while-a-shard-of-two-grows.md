@@ -6,5 +6,4 @@
 
 **Cause.** Whether enough nodes stay is judged only at the start, when the shard has two voters.
 
-**Still open.** No fix has been tried. Undrain the node, or add a fourth.
-[Its script](../../testing/known-bugs/progress/drain-hangs-while-a-shard-of-two-grows) shows it.
+**Closed** by [a new design](../membership.md). The shard goes back to two. See `a_shard_that_began_on_two_nodes_gives_any_of_three_back`. Its script is in `testing/known-bugs/fixed/`.

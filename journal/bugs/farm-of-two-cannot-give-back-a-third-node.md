@@ -6,5 +6,4 @@
 
 **Cause.** A third replica is never given up, as in any farm of three.
 
-**Still open.** No fix has been tried.
-[Its script](../../testing/known-bugs/other/farm-of-two-cannot-give-back-a-third-node) shows it.
+**Closed** by [a new design](../membership.md). A shard remembers the size that it began with. See `a_shard_that_began_on_two_nodes_gives_any_of_three_back`. Its script is in `testing/known-bugs/fixed/`.

@@ -14,5 +14,4 @@ back, so they do not pay for a second fsync.
 fix. `damage_to_the_last_write_after_a_power_loss_loses_nothing_that_was_committed` in `crates/consensus/tests/group/bad_disks.rs` shows the
 other case, which needed no change.
 
-**Still open.** If the only other replica that had the entry is gone too, `force-recover` loses it. That takes two bad disks, which is more than the promises allow, and no disk has the entry any more.
-`forcing_loses_nothing_after_damage_*` in the same file is expected to fail.
+**Closed** by [a new design](../membership.md). If the only other replica that had the entry is gone too, no disk has it. `force-recover` now refuses until that loss is accepted: see `forcing_is_at_risk_after_damage_*` in the same file.

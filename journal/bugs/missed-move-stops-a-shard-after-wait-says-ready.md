@@ -6,5 +6,4 @@
 
 **Cause.** Only a replica that starts makes a claim. When b and d first talk, d finds its old address in b's answer, and starts again. It must then hear from the leader, which is down.
 
-**Still open.** No fix has been tried. b could go by the address in the log, but that may be an older twin's, which must not vote. Restarting d once b is back avoids it.
-[Its script](../../testing/known-bugs/progress/missed-move-stops-a-shard-after-wait-says-ready) shows it.
+**Closed** by [a new design](../membership.md). A move is a replacement, which the log carries. See `a_replica_that_missed_a_move_*`. Its script is in `testing/known-bugs/fixed/`.

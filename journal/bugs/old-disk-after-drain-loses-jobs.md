@@ -18,5 +18,4 @@ To [go back to the old voters](undone-change-and-old-disk-lose-jobs.md) lost job
 membership until it has the witnesses, or the missing one turns out to have lost its replica. The test has two more stages for that, which lost commits without it, and
 `an_old_disk_loses_nothing_however_long_*` lost them with the wait of 45 s. This last form has had no independent test.
 
-**Still open.** Nothing is replaced meanwhile. So if b never returns, the drain never ends, and the shard needs all three other nodes. Starting b with an empty folder ends that.
-`a_change_that_lacks_a_witness_ends_although_*` is expected to fail.
+**Closed** by [a new design](../membership.md). That form [lost jobs too](half-caught-up-witness-loses-jobs.md), and hung if b never returned. `a_change_ends_although_*` now passes.

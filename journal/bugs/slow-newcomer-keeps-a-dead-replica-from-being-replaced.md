@@ -6,5 +6,4 @@
 
 **Cause.** An append of 1 MiB must be answered in 3 s, or it is sent again from its start. And the leader waits for a learner for as long as that answers heartbeats.
 
-**Still open.** No fix has been tried. A longer timeout would slow recovery from every cut, and a limit for learners must allow for a snapshot of gigabytes. Stopping the slow node ends the wait.
-[Its script](../../testing/known-bugs/progress/slow-newcomer-keeps-a-dead-replica-from-being-replaced) shows it.
+**Closed** by [a new design](../membership.md). An append has 10 s more for each megabyte, so only large ones wait longer. A newcomer has 45 s to catch up, and twice as long each time that ran out, and a repair interrupts any other change. See `a_newcomer_that_is_too_slow_*`. Its script is in `testing/known-bugs/fixed/`.

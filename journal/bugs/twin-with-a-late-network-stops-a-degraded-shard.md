@@ -6,5 +6,4 @@
 
 **Cause.** A node waits to join only until its replicas' first round of probes has ended, even if nobody answered. A copy that holds an earlier replica is not taken for a twin at all.
 
-**Still open.** No fix has been tried. To go on waiting would keep a sound node out of every shard while the other replicas of one are down.
-[Its script](../../testing/known-bugs/progress/twin-with-a-late-network-stops-a-degraded-shard) shows it.
+**Closed** by [a new design](../membership.md). The copy does not start, and needs no network to know that. Its script is in `testing/known-bugs/fixed/`.

@@ -19,6 +19,10 @@ pub struct NodeArgs {
     /// Checks the configuration, the credential and the folder's format, and starts nothing.
     #[arg(long)]
     check: bool,
+    /// Records that the node has moved to the address in its configuration, and starts nothing. Without
+    /// this, a folder at another address is taken for a copy, and is refused.
+    #[arg(long, conflicts_with = "check")]
+    moved: bool,
 }
 
 pub fn run(args: NodeArgs) -> Result<()> {
@@ -31,6 +35,11 @@ pub fn run(args: NodeArgs) -> Result<()> {
             args.config.display(),
             config.name
         ));
+    }
+    if args.moved {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let address = runtime.block_on(kiln_node::record_move(&config))?;
+        return output::line(format!("{} may now start at {address}", config.name));
     }
     let _lock = process::lock_node(&args.config)?;
     kiln_node::run(config, compiler())

@@ -7,11 +7,14 @@
 //! - `disk` abstracts the file system, and `storage` is the format of the log and the snapshot.
 //! - `peers` has the messages between replicas, and both ends of their transport.
 //! - `recovery` is the rule by which a restarted replica rejoins without trusting its disk.
+//! - `forcing` restarts a shard that has lost its quorum, and `lineage` keeps what it left behind out.
 //! - `replica` runs one replica, and `replicas` is the set of them on a node.
 
 mod config;
 mod disk;
 mod event;
+mod forcing;
+mod lineage;
 mod operator;
 mod peers;
 mod raft;
@@ -26,9 +29,10 @@ pub use disk::{
     DiskFile, DiskSpace, FolderDisk, LazyBytes, MemoryDisk, MemoryImage, NewFile, ReplicaDisk,
 };
 pub use event::{LogCommand, Replica, ReplicaEvent};
+pub use forcing::{RecoveryPlan, ReplicaPlace, plan_recovery};
 pub use operator::{
-    FORCE_RECOVER_METHOD, HARMLESS_METHODS, OperatorError, bootstrap, force_recover,
-    force_recover_without, is_bootstrapped, status_at, status_via,
+    FORCE_RECOVER_METHOD, HARMLESS_METHODS, OperatorError, bootstrap, has_had_leader,
+    is_bootstrapped, status_at, status_via,
 };
 pub use replica::leadership::{Leadership, LeadershipLost, MAX_COMMAND_BYTES};
 pub use replicas::Replicas;

@@ -1,4 +1,4 @@
-//! The operator's commands: bootstrap a shard, force a recovery, and read the status of replicas.
+//! The operator's commands: bootstrap a shard, and read the status of replicas.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -6,9 +6,13 @@ use std::{
     time::Duration,
 };
 
-use futures::future::{join_all, try_join_all};
+use futures::{
+    StreamExt,
+    future::{join_all, try_join_all},
+    stream::FuturesUnordered,
+};
 use kiln_net::{Call, NetError, Network};
-use kiln_types::{NodeId, ShardId};
+use kiln_types::ShardId;
 use tokio::time::{sleep, timeout};
 
 use crate::{
@@ -24,13 +28,13 @@ use crate::{
     raft::Membership,
 };
 
-const CALL_TIMEOUT: Duration = Duration::from_secs(30);
+pub(crate) const CALL_TIMEOUT: Duration = Duration::from_secs(30);
 const WITNESS_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The calls of [`bootstrap`] and [`status_at`]. They change nothing on a node that knows the shard.
 pub const HARMLESS_METHODS: [&str; 4] =
     [Probe::METHOD, CreateReplica::METHOD, Initialize::METHOD, GetStatus::METHOD];
-/// The call of [`force_recover`].
+/// The call of [`RecoveryPlan::carry_out`](crate::RecoveryPlan::carry_out).
 pub const FORCE_RECOVER_METHOD: &str = ForceRecover::METHOD;
 
 /// Why an operator's request was not carried out. Each may be made again.
@@ -58,6 +62,15 @@ pub enum OperatorError {
         /// What it said.
         reason: NetError,
     },
+    /// A shard that was to be forced is working.
+    #[error("it has a leader")]
+    HasLeader,
+    /// A shard that was to be forced has no log on the nodes that were vouched for.
+    #[error("none of those nodes has a replica of it that can run")]
+    NoReplica,
+    /// The replicas that were forced have elected nobody.
+    #[error("its replicas were forced, but have elected no leader; check the links between them")]
+    NoQuorum,
     /// A node said no.
     #[error("{address} refused: {reason}")]
     Refused {
@@ -68,7 +81,7 @@ pub enum OperatorError {
     },
 }
 
-async fn ask<C: Call>(
+pub(crate) async fn ask<C: Call>(
     network: &Network,
     address: SocketAddr,
     request: C,
@@ -86,7 +99,7 @@ async fn ask<C: Call>(
     })
 }
 
-fn refused(address: SocketAddr, reason: impl Into<String>) -> OperatorError {
+pub(crate) fn refused(address: SocketAddr, reason: impl Into<String>) -> OperatorError {
     OperatorError::Refused { address, reason: reason.into() }
 }
 
@@ -127,6 +140,19 @@ pub async fn is_bootstrapped(
     answers.into_iter().take(nodes.len()).try_for_each(|it| it.map(drop)).map(|()| false)
 }
 
+/// Whether any of `nodes` has known a leader of `shard`. Until one has, the shard may be on one disk only.
+pub async fn has_had_leader(network: &Network, shard: ShardId, nodes: &[SocketAddr]) -> bool {
+    let probe = &Probe::anonymous(shard);
+    let ask = |&address| peers::call(network, address, probe, WITNESS_TIMEOUT);
+    let mut answers = FuturesUnordered::from_iter(nodes.iter().map(ask));
+    while let Some(answer) = answers.next().await {
+        if answer.is_ok_and(|it| it.knows_shard) {
+            return true;
+        }
+    }
+    false
+}
+
 /// Makes `shard`, which is one of `shard_count`, with a replica on each of `members`. The first is
 /// asked to lead. The shard keeps this number of replicas, but see
 /// [`ConsensusConfig::adds_fourth_replica`](crate::ConsensusConfig::adds_fourth_replica).
@@ -160,15 +186,15 @@ pub async fn bootstrap(
             shard,
             shard_count,
             origin,
-            is_bootstrap: true,
+            planned_count: members.len(),
+            note: None,
             replaces,
             contacts,
-            claims: Default::default(),
         };
         ids.push(ask(network, address, create).await?.map_err(|reason| refused(address, reason))?);
     }
 
-    let envelope = RaftEnvelope { shard, to: ids[0], from: contacts[0].clone() };
+    let envelope = RaftEnvelope { shard, lineage: ids[0], to: ids[0], from: contacts[0].clone() };
     let replicas: BTreeMap<_, _> = ids.into_iter().zip(contacts).collect();
     let initialize = Initialize { envelope, members: Membership::from(replicas) };
     ask(network, members[0], initialize).await?.map_err(|reason| refused(members[0], reason))
@@ -189,27 +215,4 @@ pub async fn status_via(
     address: SocketAddr,
 ) -> Result<Vec<ReplicaStatus>, NetError> {
     network.call_via(via, address, &GetStatus).await
-}
-
-/// Tells the recovering replica of `shard` at `address` that its disk is not an old copy, so that
-/// it stops waiting for replicas that will never answer. If its disk *is* old, commands that were
-/// committed may be lost.
-pub async fn force_recover(
-    network: &Network,
-    shard: ShardId,
-    address: SocketAddr,
-) -> Result<(), OperatorError> {
-    force_recover_without(network, shard, address, None).await
-}
-
-/// As [`force_recover`], but a shard that has only half of its voters left also gives up the one on the
-/// node `abandoned`. Each replica that is left must be told the same node.
-pub async fn force_recover_without(
-    network: &Network,
-    shard: ShardId,
-    address: SocketAddr,
-    abandoned: Option<NodeId>,
-) -> Result<(), OperatorError> {
-    let waiting = ask(network, address, ForceRecover { shard, abandoned }).await?;
-    waiting.then_some(()).ok_or_else(|| refused(address, "it has no replica that is waiting"))
 }

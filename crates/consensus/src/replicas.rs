@@ -1,26 +1,19 @@
 //! All the replicas on one node.
 
-use std::{collections::BTreeMap, io, net::SocketAddr, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, io, sync::Arc};
 
 use kiln_net::Network;
-use kiln_types::{Incarnation, NodeId, NodeInfo, ShardId, ShardIdentity};
+use kiln_types::{Incarnation, NodeInfo, ShardId, ShardIdentity};
 use parking_lot::Mutex;
-use tokio::{
-    runtime,
-    sync::mpsc,
-    time::{Instant, sleep},
-};
+use tokio::{runtime, sync::mpsc};
 
 use crate::{
     ConsensusConfig, LogCommand, Replica, ReplicaDisk, ReplicaStatus,
-    config::HEARTBEAT,
     peers::Peers,
     raft::{RaftMember, ReplicaId, Runtime},
     replica::{Lifecycle, ReplicaHandle},
     storage::ReplicaFiles,
 };
-
-const FIND_TWIN_WITHIN: Duration = Duration::from_secs(3);
 
 /// All the replicas on this node. They run on the runtime that opened them.
 pub struct Replicas<C>(Arc<ReplicasInner<C>>);
@@ -58,7 +51,7 @@ impl<C: LogCommand> Replicas<C> {
         let this = Self(Arc::new(ReplicasInner {
             disk: Arc::new(disk),
             // Other control calls can carry megabytes, which a vote or a heartbeat must not wait for.
-            peers: Arc::new(Peers::new(network.with_own_connections(), info.into())),
+            peers: Arc::new(Peers { network: network.with_own_connections(), me: info.into() }),
             config,
             incarnation: info.node.incarnation,
             runtime: runtime::Handle::current(),
@@ -67,7 +60,7 @@ impl<C: LogCommand> Replicas<C> {
             handles: Mutex::default(),
             origins: Mutex::default(),
         }));
-        for shard in names.iter().filter_map(|name| ReplicaFiles::shard_of(name)) {
+        for shard in names.iter().filter_map(|name| ReplicaFiles::shard_known_by(name)) {
             this.handle_for(shard);
         }
         Ok((this, replicas))
@@ -77,30 +70,6 @@ impl<C: LogCommand> Replicas<C> {
     /// and hosts no replica of a shard that came from one.
     pub fn belong_to(&self, shard: ShardId, identity: ShardIdentity) {
         self.0.origins.lock().insert(shard, identity.origin);
-    }
-
-    /// A function to tell where a node has said that it listens. Replicas that cannot find a peer ask
-    /// their contacts for that.
-    pub fn address_noter(&self) -> impl Fn(NodeId, SocketAddr) + Send + Sync + use<C> {
-        let peers = self.0.peers.clone();
-        move |node, address| peers.note(node, address)
-    }
-
-    /// Waits while a replica here makes way for a copy of this node, and briefly while one may yet do
-    /// so. A process that joined the cluster meanwhile would shut out the one that has the replica.
-    pub async fn until_without_twin(&self) {
-        let any = |is: fn(&ReplicaHandle) -> bool| self.0.handles.lock().values().any(|it| is(it));
-        let mut deadline = Instant::now() + FIND_TWIN_WITHIN;
-        loop {
-            // In this order, a replica that goes from the one to the other is not missed.
-            let is_starting = any(ReplicaHandle::is_starting);
-            if any(ReplicaHandle::is_making_way) {
-                deadline = Instant::now() + FIND_TWIN_WITHIN;
-            } else if !is_starting || Instant::now() > deadline {
-                return;
-            }
-            sleep(HEARTBEAT / 20).await;
-        }
     }
 
     /// Each replica here, by shard.
@@ -133,8 +102,13 @@ impl<C: LogCommand> Replicas<C> {
         &self.0.config
     }
 
-    pub(crate) fn peers(&self) -> &Peers {
-        &self.0.peers
+    /// A number that differs for each process.
+    pub(crate) fn nonce(&self) -> u64 {
+        self.0.incarnation.0 ^ u64::from_le_bytes(self.0.peers.me.node.0)
+    }
+
+    pub(crate) fn network(&self) -> &Network {
+        &self.0.peers.network
     }
 
     pub(crate) fn me(&self) -> &RaftMember {
@@ -157,8 +131,7 @@ impl<C: LogCommand> Replicas<C> {
             let (handle, requests) =
                 ReplicaHandle::new(files, node.peers.clone(), node.config.clone());
             // An incarnation is random, so ids that count up from it do not collide.
-            let base = node.incarnation.0 ^ u64::from_le_bytes(node.peers.me.node.0);
-            let seed = base.wrapping_add(u64::from(shard.0) << 32);
+            let seed = self.nonce().wrapping_add(u64::from(shard.0) << 32);
             let lifecycle = Lifecycle::new(handle.clone(), requests, node.started.clone(), seed);
             node.runtime.spawn(Runtime::scope(seed, lifecycle.run()));
             handle

@@ -16,20 +16,22 @@ pub struct ReplicaStatus {
     pub node: NodeId,
     /// What this replica is doing.
     pub role: ReplicaRole,
+    /// How many forced recoveries the shard has had, as far as its log knows.
+    pub generation: usize,
     /// Its Raft term, or zero if it is not running. A leader with a lower one has been replaced.
     pub term: u64,
     /// Who it believes leads.
     pub leader: Option<SocketAddr>,
     /// The shard's replicas, as far as it knows.
     pub members: Vec<MemberStatus>,
-    /// The term and index of an entry of its log that is no older than that list. Of two lists,
-    /// the one with the greater is the newer.
+    /// The term and index of an entry of its log that is no older than that list. Of two lists
+    /// of one generation, the one with the greater is the newer.
     pub members_as_of: Option<(u64, u64)>,
-    /// Whether it leads a change of members that has not committed. Until it has, an election may
+    /// Whether it leads a change of members that has not ended. Until it has, an election may
     /// need a majority of the old members too, of whom one is already gone.
     pub is_changing_members: bool,
-    /// Whether the shard has a fourth replica that it would give up, for want of a machine.
-    pub has_spare_replica: bool,
+    /// How few voters the shard would make do with for want of nodes, or zero if this one is not running.
+    pub least_voter_count: usize,
     /// Whether it has lost touch with its shard, and no other replica answered its last probes.
     pub is_alone: bool,
     /// Why it is recovering, has failed or is out of touch, as a sentence.
@@ -63,6 +65,8 @@ pub enum ReplicaRole {
     Learner,
     /// It has restarted, and cannot yet be sure that it holds all that it once acknowledged.
     Recovering,
+    /// It takes no part, since its node has moved or a later generation has begun. A forced recovery can use its log.
+    Shelved,
     /// Its disk is damaged, full or failing.
     Failed,
 }
@@ -74,8 +78,6 @@ pub struct MemberStatus {
     pub node: NodeId,
     /// Where the log says that node listens.
     pub address: SocketAddr,
-    /// Where that node last called from, which may be newer.
-    pub latest_address: SocketAddr,
     /// Whether it counts towards a majority.
     pub voter: bool,
     /// Whether a change of voters is under way that makes it one.

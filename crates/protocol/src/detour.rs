@@ -184,7 +184,6 @@ fn test_node(hub: &kiln_net::testing::Hub, name: &str) -> (Leaders, SocketAddr) 
     let leaders = Leaders::new(node.network(), Vec::new(), 1).with_backoff(0);
     let mut router = kiln_net::Router::new();
     leaders.serve(&mut router);
-    leaders.serve_searches(&mut router, |_, _| {});
     node.serve(router);
     (leaders, node.address())
 }
@@ -192,10 +191,10 @@ fn test_node(hub: &kiln_net::testing::Hub, name: &str) -> (Leaders, SocketAddr) 
 #[tokio::test(start_paused = true)]
 async fn a_call_that_speaks_for_its_caller_is_not_forwarded() {
     let hub = kiln_net::testing::Hub::new();
-    let [(liar, at), (_, via), (_, to)] = ["liar", "via", "to"].map(|it| test_node(&hub, it));
+    let [(liar, _), (_, via), (_, to)] = ["liar", "via", "to"].map(|it| test_node(&hub, it));
     assert!(liar.network().call_via(via, to, &WhoLeads).await.is_ok());
-    let moved = liar.network().call_via(via, to, &crate::leaders::WhoLeadsFor(at)).await;
-    assert!(matches!(moved, Err(NetError::Denied(_))), "{moved:?}");
+    let listed = liar.network().call_via(via, to, &crate::GetConfig).await;
+    assert!(matches!(listed, Err(NetError::Denied(_))), "{listed:?}");
 }
 
 #[tokio::test(start_paused = true)]

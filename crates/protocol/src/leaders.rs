@@ -12,7 +12,7 @@ use std::{
 
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use kiln_net::{Access, Call, Lane, NetError, Network, Patience, Router};
-use kiln_types::{NodeId, NodeRef, ShardId, ShardIdentity};
+use kiln_types::{NodeRef, ShardId, ShardIdentity};
 use serde::{Deserialize, Serialize};
 use tokio::{
     sync::{Mutex, Notify, watch},
@@ -83,17 +83,6 @@ impl Call for WhoLeads {
     type Reply = Vec<Option<LeaderRef>>;
 }
 
-/// A node's [`WhoLeads`], which also says where the caller listens.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct WhoLeadsFor(pub(crate) SocketAddr);
-
-impl Call for WhoLeadsFor {
-    const METHOD: &'static str = "leaders.who_for";
-    const LANE: Lane = Lane::Control;
-    const ACCESS: Access = Access::Node;
-    type Reply = Vec<Option<LeaderRef>>;
-}
-
 /// No leader of the shard answered in time. The call may or may not have taken effect.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error(
@@ -131,7 +120,7 @@ pub struct Leaders {
     detours: Arc<[Detour]>,
     /// Why a client's latest search was turned away for good, if no node let it in.
     rejection: watch::Sender<Option<NetError>>,
-    /// Where this node listens, if its searches are to say so.
+    /// Where this node listens.
     address: Option<SocketAddr>,
 }
 
@@ -213,30 +202,9 @@ impl Leaders {
         Self { backoff: Some(backoff.into()), search: Arc::new(search.into()), ..self }
     }
 
-    /// Makes each search tell the contact that this node is at `address`. A node that has moved and
-    /// lost its disk calls nobody else, and a shard with no leader may be waiting to hear from it.
+    /// Says that this node is at `address`, so that it does not count on its own answers.
     pub fn with_address(self, address: SocketAddr) -> Self {
         Self { address: Some(address), ..self }
-    }
-
-    /// Answers the searches of nodes that are [`Self::with_address`], and tells `note` where each is.
-    pub fn serve_searches(
-        &self,
-        router: &mut Router,
-        note: impl Fn(NodeId, SocketAddr) + Send + Sync + 'static,
-    ) {
-        let known = self.known.clone();
-        router.on_call(move |peer, WhoLeadsFor(address)| {
-            note(NodeId::from_name(&peer.name), address);
-            std::future::ready(known.iter().map(|leader| *leader.borrow()).collect::<Vec<_>>())
-        });
-    }
-
-    async fn ask_who_leads(&self, to: SocketAddr) -> Result<Vec<Option<LeaderRef>>, NetError> {
-        match self.address {
-            Some(address) => self.network.call(to, &WhoLeadsFor(address)).await,
-            None => self.network.call(to, &WhoLeads).await,
-        }
     }
 
     /// Notes how many nodes the cluster has.
@@ -528,7 +496,9 @@ impl Leaders {
 
         let last_resort = self.last_resort(&mut search);
         search.was_in_vain = true;
-        let ask = |&to| async move { (to, timeout(SEARCH_TIMEOUT, self.ask_who_leads(to)).await) };
+        let ask = |&to| async move {
+            (to, timeout(SEARCH_TIMEOUT, self.network.call(to, &WhoLeads)).await)
+        };
         let mut unasked = firsts.into_iter().chain(rest);
         let mut answers: FuturesUnordered<_> =
             unasked.by_ref().take(count).chain(&last_resort).map(ask).collect();

@@ -128,7 +128,6 @@ fn fuzz_protocol_wire() {
         call::<GetConfig>(),
         call::<PingPeers>(),
         call::<trust::CopyRevocation>(),
-        call::<leaders::WhoLeadsFor>(),
         call::<control::StopFenced>(),
         call::<trust::KeepsRevocation>(),
         call::<trust::CompareRevoked>(),

@@ -131,6 +131,8 @@ pub struct Hello {
     pub retention: Retention,
     /// The rest of what its configuration must have in common with every other node's.
     pub settings: SharedSettings,
+    /// Whether its folder is new, or an operator has just moved it. No other node may change its address.
+    pub is_arriving: bool,
 }
 
 /// A digest of each setting that must be the same on every node, by its name.
@@ -164,7 +166,8 @@ pub enum Order {
     /// Asks for the hello again, before a welcome. The leader knows another incarnation of the node,
     /// and an answer shows that this one has outlived it, rather than being a dead one's late message.
     Challenge,
-    /// Refuses the session, since another process has joined under this node's name since this one did.
+    /// Refuses the session, since another process has joined under this node's name since this one did, or
+    /// since the shard knows the node at another address.
     Replaced {
         /// Where that listens, unless it is down. This one must then start again, to join as a new one.
         by: Option<SocketAddr>,

@@ -119,6 +119,8 @@ struct WorkerShared {
     draining: watch::Sender<bool>,
     /// Set by [`Order::Replaced`](kiln_protocol::session::Order::Replaced).
     replaced: watch::Sender<Option<Option<std::net::SocketAddr>>>,
+    /// See [`Hello::is_arriving`](kiln_protocol::session::Hello::is_arriving).
+    is_arriving: std::sync::atomic::AtomicBool,
     revoked: watch::Sender<HeardRevocations>,
     stops: broadcast::Sender<StopFenced>,
 }
@@ -132,6 +134,7 @@ impl Worker {
             leases: ShardId::all(shard_count).map(|_| Lease::default()).collect(),
             signals: Signals::default(),
             busy: Notify::new(),
+            is_arriving: true.into(),
             idle_limiter: IdleLimiter::default(),
             partners: watch::Sender::default(),
             proxy: watch::Sender::default(),
@@ -244,6 +247,17 @@ impl Worker {
     pub fn is_in_touch(&self) -> bool {
         let now = self.0.config.clock.now();
         self.0.leases.iter().any(|lease| lease.lets_run(now))
+    }
+
+    /// Whether it has a lease from each shard.
+    pub fn has_every_lease(&self) -> bool {
+        let now = self.0.config.clock.now();
+        self.0.leases.iter().all(|lease| lease.lets_run(now))
+    }
+
+    /// Has each shard refuse this node if it knows it at another address. Call this before it starts.
+    pub fn keep_address(&self) {
+        self.0.is_arriving.store(false, std::sync::atomic::Ordering::Relaxed);
     }
 
     /// The most slots ever held at once. With `reset`, counting starts again from the present.

@@ -128,7 +128,6 @@ impl Boot {
 
         let mut router = Router::new();
         leaders.serve(&mut router);
-        leaders.serve_searches(&mut router, replicas.address_noter());
         worker.serve(&mut router);
         replicas.serve(&mut router);
         shards.serve(&mut router);

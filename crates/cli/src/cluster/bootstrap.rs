@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Result, anyhow, bail};
+use anyhow::{Result, anyhow, bail, ensure};
 use futures::future::{join_all, try_join_all};
 use kiln_client::{Client, ClusterFile, NodeEntry, Settings, addresses_of, resolve};
 use kiln_net::{Credential, Network, Runtimes, Tls};
@@ -112,7 +112,14 @@ async fn bootstrap_all(network: &Network, file: &ClusterFile) -> Result<()> {
             .await??,
         )
     };
-    try_join_all(ShardId::all(shard_count).zip(&file.shards).map(bootstrap)).await.map(drop)
+    try_join_all(ShardId::all(shard_count).zip(&file.shards).map(bootstrap)).await?;
+    // A shard that loses its first replica before it has elected anyone must be bootstrapped again.
+    let nodes = [&planned[..], &others].concat();
+    for shard in ShardId::all(shard_count) {
+        let has_had_leader = kiln_consensus::has_had_leader(network, shard, &nodes).await;
+        ensure!(has_had_leader, "shard {shard} has not elected a leader");
+    }
+    Ok(())
 }
 
 /// Which of a name's addresses accepts connections, if it has several.

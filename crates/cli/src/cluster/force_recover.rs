@@ -1,14 +1,14 @@
-//! `kiln cluster force-recover`: restores a quorum when a replica will never return.
+//! `kiln cluster force-recover`: starts a new generation of each shard that cannot get its quorum back.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     net::SocketAddr,
 };
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context as _, Result, bail, ensure};
 use futures::future::join_all;
 use kiln_client::resolve;
-use kiln_consensus::{OperatorError, ReplicaRole, ReplicaStatus};
+use kiln_consensus::{OperatorError, RecoveryPlan, ReplicaPlace, ReplicaRole, plan_recovery};
 use kiln_net::Network;
 use kiln_protocol::{Identify, session::PROBE_TIMEOUT};
 use kiln_types::{NodeId, ShardId};
@@ -18,16 +18,14 @@ use tokio::time::timeout;
 use super::folder::ClusterFolder;
 use crate::{
     Context,
-    operate::{audit::report_force_recovery, quorum::voter_to_abandon, replicas::ReplicaSurvey},
+    operate::{audit::report_force_recovery, replicas::ReplicaSurvey},
     output::note,
 };
 
 const IN_DOUBT: &str = "cannot tell whether you are revoked; run this in the folder that has \
     authority.pem, or give --credential that node's own";
-/// See `journal/bugs/abandoned-nodes-outvote-the-forced.md`.
-const UNAWARE: &str = "do not know of this recovery, and together with one old disk could undo \
-    all that follows it. Keep them from starting by themselves. If they turn up, start them one at \
-    a time while every shard has a leader, and run `kiln cluster wait NODE` after each";
+const FENCE: &str = "Stop those nodes, and empty their folders before they start again. Until they hear \
+    of this recovery, they could help to accept jobs that it will never have";
 
 #[derive(clap::Args)]
 pub struct ForceRecoverArgs {
@@ -35,112 +33,143 @@ pub struct ForceRecoverArgs {
     /// on.
     #[arg(required = true)]
     nodes: Vec<String>,
-    /// Recovers only the replicas of this shard. Default: all that are waiting.
+    /// Recovers only the replicas of this shard. Default: all that have no leader.
     #[arg(long)]
     shard: Option<u16>,
+    /// Goes on although jobs and results that only these nodes had will be lost. A refusal names them.
+    #[arg(long, value_name = "NODES", value_delimiter = ',')]
+    accept_loss: Vec<String>,
 }
 
-pub async fn run(
-    context: &Context,
-    folder: &ClusterFolder,
-    ForceRecoverArgs { nodes, shard }: ForceRecoverArgs,
-) -> Result<()> {
+/// What is known of the nodes' names, which replicas do not keep.
+struct NodeNames(BTreeMap<NodeId, String>);
+
+impl NodeNames {
+    /// A replica's node by name or, if that is not known, by address. Arguments may be either.
+    fn label(&self, place: &ReplicaPlace) -> String {
+        self.0.get(&place.node).cloned().unwrap_or_else(|| place.address.to_string())
+    }
+
+    fn list<'a>(
+        &self,
+        places: impl IntoIterator<Item = &'a ReplicaPlace>,
+        separator: &str,
+    ) -> String {
+        let labels = BTreeSet::from_iter(places.into_iter().map(|it| self.label(it)));
+        Vec::from_iter(labels).join(separator)
+    }
+}
+
+pub async fn run(context: &Context, folder: &ClusterFolder, args: ForceRecoverArgs) -> Result<()> {
     let client = context.connect_to(folder.path()).await?;
-    let network = client.leaders().network().clone();
-    let planned = folder.read()?.nodes;
-    let mut addresses = Vec::from_iter(
-        planned
-            .iter()
-            .filter_map(|it| nodes.contains(&it.name).then(|| resolve(&it.address).ok())?),
-    );
-    let survey = ReplicaSurvey::take(&client).await.with_names(planned.iter().map(|it| &it.name));
+    let (network, planned) = (client.leaders().network(), folder.read()?.nodes);
+    let survey = ReplicaSurvey::take(&client).await;
+    let named = planned.iter().filter(|it| args.nodes.contains(&it.name)).map(|it| &it.address);
+    let mut addresses =
+        BTreeSet::from_iter(named.chain(&args.nodes).filter_map(|it| resolve(it).ok()));
     addresses.extend(survey.shards().flat_map(|it| survey.members(it)).map(|it| it.address));
     addresses.extend(client.contacts());
-    let found = identify(&network, addresses.into_iter().collect()).await;
-    let is_wanted = |id: ShardId| shard.is_none_or(|wanted| wanted == id.0);
+    let found = identify(network, addresses).await;
+    let vouched =
+        args.nodes.iter().map(|it| node_called(it, &found)).collect::<Result<Vec<_>>>()?;
+    let known = planned.iter().map(|it| &it.name).chain(&args.nodes).chain(&args.accept_loss);
+    let names = NodeNames(known.map(|name| (NodeId::from_name(name), name.clone())).collect());
 
-    // Collect every waiting replica first, because recovering one may end the wait of another.
-    let mut waiting = Vec::new();
-    for node in &nodes {
-        let address = match found.get(&NodeId::from_name(node)) {
-            Some(&address) => address,
-            None if node.contains(':') => resolve(node)?,
-            None => bail!("no node called `{node}` answers; start it, or give its HOST:PORT"),
-        };
-        for replica in kiln_consensus::status_at(&network, address).await? {
-            let abandoned = voter_to_abandon(&survey.members(replica.shard));
-            let is_waiting = replica.role == ReplicaRole::Recovering || abandoned.is_some();
-            if is_waiting && is_wanted(replica.shard) {
-                waiting.push((node, address, replica, abandoned));
+    let addresses = Vec::from_iter(found.into_keys());
+    let recover = async |shard| match plan_recovery(network, shard, &addresses, &vouched).await {
+        Err(OperatorError::HasLeader | OperatorError::NoReplica) => Ok(None),
+        plan => carry_out(network, plan?, &args, &names).await.map(|plan| Some((shard, plan))),
+    };
+    let shards = survey.shards().filter(|it| args.shard.is_none_or(|wanted| wanted == it.0));
+    let shards = Vec::from_iter(shards);
+    let (mut recovered, mut abandoned, mut refusals) = (Vec::new(), BTreeSet::new(), Vec::new());
+    for (shard, outcome) in shards.iter().zip(join_all(shards.iter().copied().map(recover)).await) {
+        match outcome {
+            Ok(None) => {}
+            Ok(Some((shard, plan))) => {
+                let named = plan.kept.iter().filter(|it| vouched.contains(&it.node));
+                recovered.extend(named.map(|it| (names.label(it), shard)));
+                abandoned.extend(plan.abandoned);
             }
+            Err(error) => refusals.push(format!("shard {shard} was not recovered: {error:#}")),
         }
     }
-    let waiting = without_partial_shards(&survey, waiting)?;
-    let (mut recovered, mut doubting, mut left_behind) = (Vec::new(), None, BTreeSet::new());
-    for (node, address, ReplicaStatus { shard, .. }, abandoned) in waiting {
-        match kiln_consensus::force_recover_without(&network, shard, address, abandoned).await {
-            Ok(()) => {
-                recovered.push((node, shard));
-                let members = survey.members(shard).into_iter().filter(|_| abandoned.is_some());
-                let gone = members.filter(|it| it.is_voter && !it.has_survived());
-                left_behind.extend(gone.map(|it| it.label()));
-            }
-            // The replica has recovered by itself in the meantime.
-            Err(OperatorError::Refused { .. }) => {}
-            Err(OperatorError::Starting(_)) => doubting = Some(node),
-            Err(error) => {
-                note(format!("warning: {node} was not recovered in shard {shard}: {error}"))
-            }
-        }
+    if !abandoned.is_empty() {
+        note(format!("warning: this leaves {} behind. {FENCE}", names.list(&abandoned, ", ")));
     }
-    if !left_behind.is_empty() {
-        let names = Vec::from_iter(left_behind).join(", ");
-        note(format!("warning: {names} {UNAWARE}"));
-    }
-    let reports = recovered
-        .iter()
-        .map(|&(node, shard)| report_force_recovery(context, folder.path(), node, shard));
+    let report = |(node, shard): &'_ (String, ShardId)| (node.clone(), *shard);
+    let reports = recovered.iter().map(report).map(async |(node, shard)| {
+        report_force_recovery(context, folder.path(), &node, shard).await
+    });
     join_all(reports).await;
-    if let Some(node) = doubting {
-        bail!("{node} {IN_DOUBT}");
-    }
-    let names = nodes.join(", ");
+    ensure!(refusals.is_empty(), refusals.join("; "));
     ensure!(
         !recovered.is_empty(),
-        "no replica on {names} was recovered; `kiln status` shows which wait"
+        "no replica on {} was recovered; `kiln status` shows which wait",
+        args.nodes.join(", ")
     );
 
     let json = recovered.iter().map(|(node, shard)| json!({ "node": node, "shard": shard }));
+    let fence = BTreeSet::from_iter(abandoned.iter().map(|it| names.label(it)));
     let lines = recovered.iter().map(|(node, shard)| format!("{node} may vote in shard {shard}"));
-    context.print(json!({ "recovered": Vec::from_iter(json) }), Vec::from_iter(lines).join("\n"))
+    let json = json!({ "recovered": Vec::from_iter(json), "fence": fence });
+    context.print(json, Vec::from_iter(lines).join("\n"))
 }
 
-/// A node's name and address, its replica, and the node whose voter that is to give up.
-type Waiting<'a> = (&'a String, SocketAddr, ReplicaStatus, Option<NodeId>);
-
-/// Leaves out each shard that must give up a voter, unless all that are left of it were named. The
-/// advice has a command for each shard, and a node that it names may be in other shards too.
-fn without_partial_shards<'a>(
-    survey: &ReplicaSurvey,
-    waiting: Vec<Waiting<'a>>,
-) -> Result<Vec<Waiting<'a>>> {
-    let named = BTreeSet::from_iter(waiting.iter().map(|(.., it, _)| (it.shard, it.node)));
-    let is_left_out = |shard| {
-        let mut voters = survey.members(shard).into_iter().filter(|it| it.is_voter);
-        voters.any(|it| it.has_survived() && !named.contains(&(shard, it.node)))
+/// Refuses a plan that may lose a commit, unless the operator has named every replica that puts at risk.
+async fn carry_out(
+    network: &Network,
+    plan: RecoveryPlan,
+    args: &ForceRecoverArgs,
+    names: &NodeNames,
+) -> Result<RecoveryPlan> {
+    let is_accepted = |place: &ReplicaPlace| {
+        let means =
+            |it: &String| NodeId::from_name(it) == place.node || *it == place.address.to_string();
+        args.accept_loss.iter().any(means)
     };
-    let (partial, waiting): (Vec<_>, Vec<_>) = waiting
-        .into_iter()
-        .partition(|(.., it, abandoned)| abandoned.is_some() && is_left_out(it.shard));
-    for shard in BTreeSet::from_iter(partial.iter().map(|(.., it, _)| it.shard)) {
-        let reason = format!(
-            "shard {shard} has only half of its replicas left, so name all of their nodes; \
-             `kiln status` shows which"
-        );
-        ensure!(!waiting.is_empty(), reason);
-        note(format!("warning: {reason}"));
+    ensure!(
+        plan.at_risk.iter().all(is_accepted),
+        "it may lose accepted jobs that only {} had. Those are away, have a damaged last write, or have \
+         restarted and were not named. Bring one back, or stop any that is away and add `--accept-loss {}`",
+        names.list(&plan.at_risk, ", "),
+        names.list(&plan.at_risk, ","),
+    );
+    match plan.carry_out(network).await {
+        Err(OperatorError::Starting(_)) => bail!("{} {IN_DOUBT}", args.nodes.join(", ")),
+        outcome => Ok(outcome.map(|()| plan)?),
     }
-    Ok(waiting)
+}
+
+/// Recovers each shard whose nodes have moved, if all of its voters are at `addresses`. With all of
+/// their logs to choose from, not even an old disk loses anything.
+pub async fn recover_moved(network: &Network, shard_count: u16, addresses: BTreeSet<SocketAddr>) {
+    let (nodes, mut moved) = (identify(network, addresses).await, BTreeSet::new());
+    for &address in nodes.keys() {
+        let replicas = kiln_consensus::status_at(network, address).await.unwrap_or_default();
+        moved.extend(
+            replicas.iter().filter(|it| it.role == ReplicaRole::Shelved).map(|it| it.shard),
+        );
+    }
+    let (addresses, vouched): (Vec<_>, Vec<_>) = nodes.into_iter().unzip();
+    for shard in ShardId::all(shard_count).filter(|it| moved.contains(it)) {
+        if let Ok(plan) = plan_recovery(network, shard, &addresses, &vouched).await
+            && plan.abandoned.is_empty()
+            && plan.at_risk.is_empty()
+            && let Err(error) = plan.carry_out(network).await
+        {
+            note(format!("warning: shard {shard} has yet to move: {error}"));
+        }
+    }
+}
+
+/// The node that `argument` names, or gives the address of.
+fn node_called(argument: &str, found: &BTreeMap<SocketAddr, NodeId>) -> Result<NodeId> {
+    let by_name = found.values().find(|&&it| it == NodeId::from_name(argument));
+    let node = by_name.or_else(|| found.get(&resolve(argument).ok()?)).copied();
+    node.with_context(|| {
+        format!("no node called `{argument}` answers; start it, or give its HOST:PORT")
+    })
 }
 
 /// Which node is at each of `addresses` now. It need not be the one that was planned there, and
@@ -148,10 +177,10 @@ fn without_partial_shards<'a>(
 async fn identify(
     network: &Network,
     addresses: BTreeSet<SocketAddr>,
-) -> BTreeMap<NodeId, SocketAddr> {
+) -> BTreeMap<SocketAddr, NodeId> {
     let ask = async |address| {
         let process = timeout(PROBE_TIMEOUT, network.call(address, &Identify)).await.ok()?.ok()?;
-        Some((process.node.id, address))
+        Some((address, process.node.id))
     };
     join_all(addresses.into_iter().map(ask)).await.into_iter().flatten().collect()
 }

@@ -44,10 +44,10 @@ pub enum ClusterCommand {
     Undrain(InFolder<drain::NodeNames>),
     /// Permanently removes nodes that are down, once their data and replicas have been replaced.
     Remove(InFolder<drain::RemoveArgs>),
-    /// Lets restarted replicas vote without hearing from one that will never return.
+    /// Restarts a shard that has lost its quorum, with the replicas that are left.
     ///
-    /// If one of their disks was restored from an old copy, acknowledged jobs and results may be
-    /// lost.
+    /// If the disk of a node that is named was restored from an old copy, acknowledged jobs and results
+    /// may be lost. The nodes that it leaves behind must be kept stopped.
     #[command(alias = "vouch")]
     ForceRecover(InFolder<force_recover::ForceRecoverArgs>),
     /// Writes a credential and a configuration for one more node.

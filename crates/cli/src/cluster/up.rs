@@ -4,7 +4,7 @@ use std::{fs, num::NonZeroUsize, process::Child, time::Duration};
 
 use anyhow::{Context as _, Result, anyhow, bail, ensure};
 use futures::{StreamExt, stream};
-use kiln_client::{ClusterFile, NodeEntry};
+use kiln_client::{ClusterFile, NodeEntry, Settings};
 use kiln_net::{Credential, Runtimes, Tls};
 use kiln_node::NodeConfig;
 use kiln_protocol::{Identify, NodeProcess, session::PROBE_TIMEOUT};
@@ -15,6 +15,7 @@ use super::{
     bootstrap,
     config::template,
     folder::ClusterFolder,
+    force_recover::recover_moved,
     plan::{self, ClusterShape},
     ports,
 };
@@ -34,6 +35,7 @@ const REPLICA_COUNT: usize = 16;
 const STARTS_PER_NODE: u32 = 6;
 const FIRST_START_GAP: Duration = Duration::from_millis(100);
 const CALLS_AT_ONCE: usize = 128;
+const FOLLOW_MOVES_EVERY: Duration = Duration::from_secs(1);
 const WATCH_INTERVAL: Duration = Duration::from_millis(100);
 
 /// These flags apply only to a new cluster. After that, each node's own configuration file decides.
@@ -102,12 +104,15 @@ pub async fn bring_up(
         // A node that started beside a running copy of the cluster would join it, with an old disk.
         if file.bootstrapped {
             count_own_nodes(folder, &file).await?;
+            record_moves(folder, &names).await?;
         }
+        let planned = file.clone();
         loop {
             start_missing(folder, &mut nodes)?;
             tokio::select! {
                 ready = bootstrap::until_ready(folder, None, &mut file, &names, &mut awaited) => ready?,
                 error = restart_failed_nodes(folder, &mut nodes) => return Err(error),
+                error = follow_moves(folder, &planned), if planned.bootstrapped => return Err(error),
             }
             // A shard may not yet have noticed that a node was killed a moment ago.
             let all_run = names.iter().all(|name| process::runs(&folder.config(name)));
@@ -129,6 +134,34 @@ pub async fn bring_up(
         format!("the cluster is not ready (see {dir}/logs; `kiln cluster down` stops it)")
     })?;
     Ok(file)
+}
+
+/// Takes each stopped node whose address has been edited to have moved there.
+async fn record_moves(folder: &ClusterFolder, names: &[String]) -> Result<()> {
+    for path in names.iter().map(|name| folder.config(name)).filter(|it| !process::runs(it)) {
+        // A node that cannot start says why in its log.
+        if let Ok(config) = NodeConfig::read(&path)
+            && kiln_node::may_have_moved(&config).unwrap_or(false)
+        {
+            kiln_node::record_move(&config).await.with_context(|| config.name.clone())?;
+        }
+    }
+    Ok(())
+}
+
+/// Keeps recovering the shards that a move has left without a quorum, and returns only if that fails.
+async fn follow_moves(folder: &ClusterFolder, file: &ClusterFile) -> anyhow::Error {
+    let network = match Settings::read(folder.path(), None) {
+        Ok(settings) => Tls::network(&settings.credential, Runtimes::current()),
+        Err(error) => return error.into(),
+    };
+    loop {
+        sleep(FOLLOW_MOVES_EVERY).await;
+        // Only a node with a replica has this folder.
+        let configs = local(file).filter_map(|node| NodeConfig::read(&node.config).ok());
+        let addresses = configs.filter(|it| it.dir.join("ledger").exists()).map(|it| it.listen);
+        recover_moved(&network, file.shards.len() as u16, addresses.collect()).await;
+    }
 }
 
 /// How many of the folder's nodes answer at their addresses. It fails if another process does. A copy

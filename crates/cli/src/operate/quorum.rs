@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 
 use kiln_consensus::ReplicaRole;
-use kiln_types::NodeId;
 
 use super::replicas::{ReplicaAnswer, ReplicaSurvey, ShardMember};
 
@@ -35,20 +34,20 @@ pub fn lost_quorums(survey: &ReplicaSurvey) -> Vec<String> {
 struct VoterSet {
     size: usize,
     able_count: usize,
-    /// The nodes whose voter could not vote even if it were forced to.
-    gone: Vec<NodeId>,
+    /// How many could not vote even if they were forced to.
+    gone_count: usize,
 }
 
 impl VoterSet {
     fn old_and_new(members: &[ShardMember]) -> [Self; 2] {
         [false, true].map(|is_new| {
-            let mut set = Self { size: 0, able_count: 0, gone: Vec::new() };
+            let mut set = Self { size: 0, able_count: 0, gone_count: 0 };
             for it in members.iter().filter(|it| if is_new { it.stays() } else { it.was_voter() }) {
                 // On a node that has lost its voter, it is the new one that answers.
                 let answers = is_new || !it.is_joining;
                 set.size += 1;
                 set.able_count += usize::from(answers && it.counts_in_quorum());
-                set.gone.extend((!answers || !it.has_survived()).then_some(it.node));
+                set.gone_count += usize::from(!answers || !it.has_survived());
             }
             set
         })
@@ -58,35 +57,10 @@ impl VoterSet {
         self.size / 2 + 1
     }
 
-    /// How many of those that are gone it needs.
+    /// How many of those that are gone must return, before every commit is on one that is in reach.
     fn missing_count(&self) -> usize {
-        (self.needed_count() + self.gone.len()).saturating_sub(self.size)
+        self.gone_count.saturating_sub(self.size / 2)
     }
-
-    /// Whether it has a majority once the voter on `node` is given up, which only a set of four or
-    /// six allows.
-    fn recovers_without(&self, node: NodeId) -> bool {
-        match self.gone.contains(&node) {
-            true => self.size >= 4 && self.size.is_multiple_of(2) && self.missing_count() <= 1,
-            false => self.missing_count() == 0,
-        }
-    }
-}
-
-/// The node whose voter a forced recovery gives up, if just half of a shard's four or six are left.
-pub fn voter_to_abandon(members: &[ShardMember]) -> Option<NodeId> {
-    let sets = VoterSet::old_and_new(members);
-    let candidates = members.iter().filter(|it| {
-        it.is_voter
-            && sets.iter().any(|set| set.missing_count() > 0)
-            && sets.iter().all(|set| set.recovers_without(it.node))
-    });
-    // Only one that is in both sets is a voter to every replica, however far it has followed the
-    // change. A node that is up can be given a new replica at once.
-    let rank = |it: &&ShardMember| {
-        (it.is_leaving || it.is_joining, !matches!(it.answer, ReplicaAnswer::Silent), it.node)
-    };
-    candidates.min_by_key(rank).map(|it| it.node)
 }
 
 fn waits_for_peer(member: &ShardMember) -> bool {
@@ -114,10 +88,8 @@ fn advise(members: &[ShardMember]) -> Option<String> {
     let silent =
         voters(|it| it.is_cut_off || matches!(it.answer, ReplicaAnswer::Silent)).join(", ");
     let failed = voters(|it| it.role() == Some(ReplicaRole::Failed)).join(", ");
-    let recovering = voters(|it| it.role() == Some(ReplicaRole::Recovering));
-
-    let gone =
-        Vec::from_iter([&*silent, &*failed].into_iter().filter(|it| !it.is_empty())).join(", ");
+    let gone = voters(|it| !it.has_survived()).join(", ");
+    let waiting = voters(|it| it.is_waiting());
 
     let mut sentences = vec![format!(
         "{able_count} of {voter_count} replicas can vote, and {needed_count} are needed."
@@ -128,40 +100,42 @@ fn advise(members: &[ShardMember]) -> Option<String> {
     if !silent.is_empty() {
         sentences.push(format!("Start or reconnect {silent}."));
     }
-    let missing_count = worst.missing_count();
-    if voter_to_abandon(members).is_some() {
-        let (left, gone) =
-            (voters(|it| it.has_survived()), voters(|it| !it.has_survived()).join(", "));
-        sentences.push(format!(
-            "If {gone} will never return with their disks, an operator can run `kiln cluster force-recover {}`. \
-             That is safe only if no disk of {} was restored from a copy, and the others are never forced.",
-            left.join(" "),
-            left.join(", "),
-        ));
-    } else if missing_count > 0 {
-        sentences.push(format!("At least {missing_count} must return with the disk that it had."));
-    } else if gone.is_empty() && members.iter().any(waits_for_peer) {
-        sentences.push(format!(
-            "Check the links from {1} to the other replicas. If one cannot be mended, an operator can run \
-             `kiln cluster force-recover {0}`. That is safe only if no disk of {1} was restored from a copy.",
-            recovering.join(" "),
-            recovering.join(", "),
-        ));
-    } else if gone.is_empty() {
-        sentences.push(format!("Wait for {} to catch up.", recovering.join(", ")));
-    } else {
-        sentences.push(format!(
-            "If {gone} will never return, an operator can run `kiln cluster force-recover {}`. \
-             That is safe only if no disk of {} was restored from a copy.",
-            recovering.join(" "),
-            recovering.join(", "),
-        ));
-    }
+    let force = |names: Vec<String>| {
+        format!(
+            "an operator can run `kiln cluster force-recover {}`. That is safe only if no disk of {} was restored from a copy.",
+            names.join(" "),
+            names.join(", "),
+        )
+    };
+    let moved = voters(|it| it.role() == Some(ReplicaRole::Shelved)).join(", ");
+    sentences.push(match worst.missing_count() {
+        count @ 1.. => format!("At least {count} must return with the disk that it had."),
+        _ if !gone.is_empty() => {
+            let is_half = 2 * worst.gone_count == worst.size || waiting.is_empty();
+            let names = if is_half { voters(|it| it.has_survived()) } else { waiting };
+            format!(
+                "If {gone} will never return, {} Keep {gone} stopped from then on.",
+                force(names)
+            )
+        }
+        _ if !moved.is_empty() => {
+            format!("To carry on with {moved} at a new address, {}", force(waiting))
+        }
+        _ if members.iter().any(waits_for_peer) => format!(
+            "Check the links from {} to the other replicas. If one cannot be mended, {}",
+            waiting.join(", "),
+            force(waiting.clone()),
+        ),
+        _ if members.len() == 1 => format!("It has no other replica to ask, so {}", force(waiting)),
+        _ => format!("Wait for {} to catch up.", waiting.join(", ")),
+    });
     Some(sentences.join(" "))
 }
 
 #[test]
 fn replicas_that_cannot_reach_each_other_are_not_said_to_be_catching_up() {
+    use kiln_types::NodeId;
+
     let status = |role, trouble: Option<&str>| kiln_consensus::ReplicaStatus {
         shard: kiln_types::ShardId(0),
         node: NodeId::from_name("any"),
@@ -171,7 +145,8 @@ fn replicas_that_cannot_reach_each_other_are_not_said_to_be_catching_up() {
         members: Vec::new(),
         members_as_of: None,
         is_changing_members: false,
-        has_spare_replica: false,
+        generation: 0,
+        least_voter_count: 3,
         is_alone: false,
         trouble: trouble.map(Into::into),
     };
@@ -195,33 +170,6 @@ fn replicas_that_cannot_reach_each_other_are_not_said_to_be_catching_up() {
 }
 
 #[test]
-fn the_voter_that_is_given_up_lets_an_unfinished_change_finish() {
-    let abandoned = |left: &str, leaving: char, joining: Option<char>| {
-        let member = |name: char| ShardMember {
-            node: NodeId([name as u8; 8]),
-            address: ([10, 0, 0, 1], 1).into(),
-            name: None,
-            is_voter: true,
-            is_joining: Some(name) == joining,
-            is_leaving: name == leaving,
-            answer: match left.contains(name) {
-                true => ReplicaAnswer::Starting,
-                false => ReplicaAnswer::Silent,
-            },
-            seen_by_leader: None,
-            is_cut_off: false,
-        };
-        let members =
-            Vec::from_iter("abcd".chars().chain(joining.filter(|&it| it > 'd')).map(member));
-        voter_to_abandon(&members).map(|it| char::from(it.0[0]))
-    };
-    assert_eq!(abandoned("ab", 'd', None), Some('d'));
-    assert_eq!(abandoned("cd", 'd', None), None);
-    assert_eq!(abandoned("abe", 'c', Some('e')), Some('d'));
-    assert_eq!(abandoned("abc", 'c', Some('c')), Some('d'));
-}
-
-#[test]
 fn the_old_and_the_new_voters_of_an_unfinished_change_are_judged_each_by_themselves() {
     let advice = |old: &str, new: &str, left: &str| {
         let names = ["a", "b", "c", "d", "e"].into_iter();
@@ -229,7 +177,7 @@ fn the_old_and_the_new_voters_of_an_unfinished_change_are_judged_each_by_themsel
             let answer =
                 if left.contains(name) { ReplicaAnswer::Starting } else { ReplicaAnswer::Silent };
             ShardMember {
-                node: NodeId([name.as_bytes()[0]; 8]),
+                node: kiln_types::NodeId([name.as_bytes()[0]; 8]),
                 address: ([10, 0, 0, 1], 1).into(),
                 name: Some(name),
                 is_voter: true,
@@ -240,16 +188,14 @@ fn the_old_and_the_new_voters_of_an_unfinished_change_are_judged_each_by_themsel
                 is_cut_off: false,
             }
         });
-        let members = Vec::from_iter(members);
-        let abandoned = voter_to_abandon(&members).map(|it| char::from(it.0[0]));
-        (abandoned, advise(&members).unwrap().contains("force-recover"))
+        advise(&Vec::from_iter(members)).unwrap().contains("force-recover")
     };
-    assert_eq!(advice("abcd", "abde", "abc"), (Some('d'), true));
-    assert_eq!(advice("abc", "abcd", "ab"), (Some('d'), true));
-    assert_eq!(advice("abc", "abd", "acd"), (None, true));
+    assert!(advice("abcd", "abde", "abc"));
+    assert!(advice("abc", "abcd", "ab"));
+    assert!(advice("abc", "abd", "acd"));
     // Those that are gone may have committed on their own.
-    assert_eq!(advice("abcd", "abde", "ac"), (None, false));
-    assert_eq!(advice("abcd", "abde", "ae"), (None, false));
-    assert_eq!(advice("abc", "abcd", "ad"), (None, false));
-    assert_eq!(advice("abc", "abd", "ac"), (None, false));
+    assert!(!advice("abcd", "abde", "ac"));
+    assert!(!advice("abcd", "abde", "ae"));
+    assert!(!advice("abc", "abcd", "ad"));
+    assert!(!advice("abc", "abd", "ac"));
 }

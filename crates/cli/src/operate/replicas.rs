@@ -76,7 +76,12 @@ impl ShardMember<'_> {
 
     /// Whether it counts towards a quorum, or would once it is forced to.
     pub fn has_survived(&self) -> bool {
-        self.counts_in_quorum() || self.role() == Some(ReplicaRole::Recovering)
+        self.counts_in_quorum() || self.is_waiting()
+    }
+
+    /// Whether it has a log, but cannot vote by itself.
+    pub fn is_waiting(&self) -> bool {
+        matches!(self.role(), Some(ReplicaRole::Recovering | ReplicaRole::Shelved))
     }
 
     /// Whether its node had a voter before any change of voters that is unfinished.
@@ -135,13 +140,21 @@ impl ReplicaSurvey {
             survey.ask(client, &unasked).await;
             asked.append(&mut unasked);
             let named = survey.replicas.values().flat_map(|replica| &replica.members);
-            unasked.extend(
-                named
-                    .flat_map(|it| [it.address, it.latest_address])
-                    .filter(|it| !asked.contains(it)),
-            );
+            unasked.extend(named.map(|it| it.address).filter(|it| !asked.contains(it)));
         }
+        survey.drop_earlier_generations();
         survey
+    }
+
+    /// A replica that a forced recovery has left behind is as good as lost, whatever it believes.
+    fn drop_earlier_generations(&mut self) {
+        for shard in self.shards() {
+            let heard = self.replicas.values().filter(|it| it.shard == shard);
+            let latest = heard.map(|it| it.generation).max();
+            let is_earlier =
+                |it: &ReplicaStatus| !it.members.is_empty() && Some(it.generation) < latest;
+            self.replicas.retain(|_, it| it.shard != shard || !is_earlier(it));
+        }
     }
 
     /// Adds node names to label the replicas with. A replica knows its peers only by id and
@@ -210,9 +223,9 @@ impl ReplicaSurvey {
         let by_node = BTreeMap::from_iter(listed.iter().map(|&member| (member.node, member)));
         let running_count =
             by_node.keys().filter(|&&it| self.replicas.contains_key(&(shard, it))).count();
-        let describe = |member @ &MemberStatus { node, latest_address, voter, .. }| {
+        let describe = |member @ &MemberStatus { node, address: logged, voter, .. }| {
             let answered_at = self.answered.iter().find(|&(_, &it)| it == Some(node));
-            let address = answered_at.map_or(latest_address, |(&address, _)| address);
+            let address = answered_at.map_or(logged, |(&address, _)| address);
             let replica = self.replicas.get(&(shard, node));
             ShardMember {
                 node,
@@ -251,12 +264,9 @@ impl ReplicaSurvey {
         })
     }
 
-    /// The same, less a replica that the shard would give up for want of a machine.
+    /// The same, less the replicas that the shard would give up for want of a node.
     pub fn least_voter_count(&self, shard: ShardId) -> usize {
-        match self.leader(shard).is_some_and(|leader| leader.has_spare_replica) {
-            true => 3,
-            false => self.voter_count(shard),
-        }
+        self.leader(shard).map_or(0, |it| it.least_voter_count).min(self.voter_count(shard))
     }
 
     pub fn able_to_vote(&self, shard: ShardId) -> usize {
@@ -327,7 +337,6 @@ fn a_replica_that_was_replaced_long_ago_does_not_add_its_members() {
             MemberStatus {
                 node,
                 address,
-                latest_address: address,
                 voter: true,
                 is_joining: false,
                 is_leaving: false,
@@ -343,7 +352,8 @@ fn a_replica_that_was_replaced_long_ago_does_not_add_its_members() {
             members: members.chars().map(member).collect(),
             members_as_of: Some((1, index)),
             is_changing_members: false,
-            has_spare_replica: false,
+            generation: 0,
+            least_voter_count: 3,
             is_alone: false,
             trouble: None,
         };
@@ -357,8 +367,7 @@ fn a_replica_that_was_replaced_long_ago_does_not_add_its_members() {
 fn a_shard_of_three_needs_three_nodes_at_each_step_of_replacing_a_replica() {
     let member = |name: &str, voter, is_joining, is_leaving| {
         let (node, address) = (NodeId::from_name(name), SocketAddr::from(([127, 0, 0, 1], 1)));
-        let (latest_address, silence) = (address, None);
-        MemberStatus { node, address, latest_address, voter, is_joining, is_leaving, silence }
+        MemberStatus { node, address, voter, is_joining, is_leaving, silence: None }
     };
     let voter = |name| member(name, true, false, false);
     let learning = vec![voter("c"), member("d", false, false, false)];
@@ -373,7 +382,8 @@ fn a_shard_of_three_needs_three_nodes_at_each_step_of_replacing_a_replica() {
             members: [vec![voter("a"), voter("b")], others].concat(),
             members_as_of: None,
             is_changing_members: true,
-            has_spare_replica: false,
+            generation: 0,
+            least_voter_count: 3,
             is_alone: false,
             trouble: None,
         };
@@ -388,9 +398,9 @@ fn a_replica_is_behind_until_it_has_what_its_leader_had() {
     let survey = |indexes: [u64; 2]| {
         let member = |name: &str| {
             let (node, address) = (NodeId::from_name(name), SocketAddr::from(([127, 0, 0, 1], 1)));
-            let (latest_address, silence) = (address, Some(Duration::ZERO));
+            let silence = Some(Duration::ZERO);
             let (voter, is_joining, is_leaving) = (true, false, false);
-            MemberStatus { node, address, latest_address, voter, is_joining, is_leaving, silence }
+            MemberStatus { node, address, voter, is_joining, is_leaving, silence }
         };
         let roles = [("a", ReplicaRole::Leader), ("b", ReplicaRole::Voter)];
         let replicas = roles.into_iter().zip(indexes).map(|((name, role), index)| {
@@ -403,7 +413,8 @@ fn a_replica_is_behind_until_it_has_what_its_leader_had() {
                 members: vec![member("a"), member("b")],
                 members_as_of: Some((1, index)),
                 is_changing_members: false,
-                has_spare_replica: false,
+                generation: 0,
+                least_voter_count: 3,
                 is_alone: false,
                 trouble: None,
             };

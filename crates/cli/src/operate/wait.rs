@@ -26,6 +26,10 @@ pub async fn run(context: &Context, WaitArgs { nodes }: WaitArgs) -> Result<()> 
         let report = HealthReport::take(&client, context.timeout).await?;
         let mut awaited = report.shard_problems();
         awaited.extend(absent(&report, &nodes));
+        // No wait would let a cluster of one node do without it.
+        if awaited.is_empty() && report.status.nodes.len() == 1 {
+            return context.print(json!({ "ready": true }), "ready, but it has no node to spare");
+        }
         awaited.extend(report.fragile_shards());
         // The full test calls every node, so it is made only once the leaders know of no obstacle.
         if awaited.is_empty() {

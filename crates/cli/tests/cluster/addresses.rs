@@ -1,6 +1,6 @@
 //! An address says where a node was, and not which node is there.
 
-use std::fs;
+use std::{fs, path::Path};
 
 use kiln_client::ClusterFile;
 use serde_json::Value;
@@ -9,6 +9,97 @@ use crate::harness::{Cluster, Running, places, text, wait_until, words};
 
 fn start(cluster: &Cluster, name: &str) -> Running {
     cluster.kiln(&["node", "--config", cluster.node(name).config.to_str().unwrap()])
+}
+
+fn node(cluster: &Cluster, config: &Path, flag: &str) -> Running {
+    cluster.kiln(&["node", "--config", config.to_str().unwrap(), flag])
+}
+
+/// Replaces `old` with `new` in a file.
+fn edit(path: &Path, old: &str, new: &str) {
+    fs::write(path, fs::read_to_string(path).unwrap().replace(old, new)).unwrap();
+}
+
+fn free_address() -> String {
+    places(["any"])[0].split_once('=').unwrap().1.to_owned()
+}
+
+/// Copies a node's configuration and the marks in its folder, and returns the new configuration.
+fn copy_of(cluster: &Cluster, name: &str, listen: &str) -> std::path::PathBuf {
+    let (original, dir) = (cluster.node(name), cluster.dir.join("nodes/copy"));
+    fs::create_dir(&dir).unwrap();
+    for entry in fs::read_dir(original.dir.unwrap()).unwrap().map(Result::unwrap) {
+        _ = fs::copy(entry.path(), dir.join(entry.file_name()));
+    }
+    let config = original.config.with_file_name("copy.toml");
+    fs::copy(&original.config, &config).unwrap();
+    edit(&config, &format!("nodes/{name}"), "nodes/copy");
+    edit(&config, &format!("listen = \"{}\"", original.address), &format!("listen = \"{listen}\""));
+    config
+}
+
+fn fails_with(mut command: Running, reason: &str) {
+    let (has_succeeded, stdout) = command.finish();
+    let said = stdout + &command.stderr();
+    assert!(!has_succeeded && said.contains(reason), "{said}");
+}
+
+/// Waits until the node has joined every shard at the address that it has.
+fn await_settled(dir: &Path) {
+    wait_until("it has settled", || !dir.join("arriving").exists());
+}
+
+#[test]
+fn a_copy_of_a_folder_is_inert_until_it_is_moved_and_then_the_original_is() {
+    let (cluster, address) = (Cluster::start(), free_address());
+    await_settled(&cluster.node("n2").dir.unwrap());
+    let config = copy_of(&cluster, "n2", &address);
+    let start_copy = || cluster.kiln(&["node", "--config", config.to_str().unwrap()]);
+    fails_with(start_copy(), "--moved");
+    fails_with(node(&cluster, &config, "--moved"), "is running at");
+
+    cluster.kill("n2");
+    assert!(node(&cluster, &config, "--moved").finish().0);
+    let _moved = start_copy();
+    cluster.kiln(&words("cluster wait n2")).ok();
+    await_settled(&cluster.dir.join("nodes/copy"));
+
+    let old = start(&cluster, "n2");
+    wait_until("it is turned away", || old.stderr().contains("another process has joined"));
+    assert_eq!(cluster.status().nodes[2].address.to_string(), address);
+    assert_eq!(cluster.result("add 1 2"), 3);
+}
+
+#[test]
+fn a_copy_that_advertises_the_originals_address_does_not_start() {
+    let cluster = Cluster::start();
+    let config = copy_of(&cluster, "n2", &free_address());
+    edit(
+        &config,
+        "listen = ",
+        &format!("advertise = \"{}\"\nlisten = ", cluster.node("n2").address),
+    );
+    fails_with(cluster.kiln(&["node", "--config", config.to_str().unwrap()]), "is running at");
+}
+
+#[test]
+fn a_local_cluster_comes_up_whole_after_all_its_addresses_have_been_edited() {
+    for count in [1, 3] {
+        let cluster = Cluster::start_with(&format!("--nodes {count} --slots 1"));
+        let report = cluster.run("add 1 2").ok();
+        cluster.kiln(&words("cluster down")).ok();
+        let nodes = ClusterFile::read(&cluster.dir).unwrap().nodes;
+        let files =
+            nodes.iter().map(|it| it.config.clone()).chain([ClusterFile::path(&cluster.dir)]);
+        let files = Vec::from_iter(files);
+        for (node, place) in nodes.iter().zip(places(["a", "b", "c"])) {
+            let new = place.split_once('=').unwrap().1;
+            files.iter().for_each(|file| edit(file, &node.address, new));
+        }
+        cluster.up();
+        assert_eq!(cluster.kiln(&["join", &text(&report["job"])]).ok()["result"], 3);
+        cluster.kiln(&words("cluster wait")).ok();
+    }
 }
 
 fn await_advice(cluster: &Cluster, flags: &str, advice: &str) {
@@ -27,6 +118,7 @@ fn replicas_that_have_swapped_addresses_are_each_known_by_name() {
         ["n0", "n2"].map(|name| format!("listen = \"{}\"", cluster.node(name).address));
     let config = cluster.node("n0").config;
     fs::write(&config, fs::read_to_string(&config).unwrap().replace(&old, &new)).unwrap();
+    assert!(node(&cluster, &config, "--moved").finish().0);
     let mut moved = start(&cluster, "n0");
     wait_until("n2's port is free for n0", || {
         if moved.has_ended() {

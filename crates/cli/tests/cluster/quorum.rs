@@ -90,13 +90,8 @@ fn a_shard_that_loses_two_of_its_four_replicas_for_good_can_be_forced_to_recover
     let report = cluster.run("add 1 2").ok();
     ["n2", "n3"].into_iter().for_each(|name| cluster.kill(name));
     await_advice(&cluster, "If n");
-    let refused = cluster.kiln(&words("cluster force-recover n0")).fails("other");
-    assert!(text(&refused["error"]["message"]).contains("name all"), "{refused}");
-    wait_until("both have given up waiting for a leader, and are forced", || {
-        cluster.kiln(&words("cluster force-recover n0 n1")).finish();
-        let (_, json) = cluster.kiln(&words("jobs --timeout 5s")).finish();
-        json.contains(&text(&report["job"]))
-    });
+    let recovered = cluster.kiln(&words("cluster force-recover n0 n1")).ok();
+    assert_eq!(recovered["fence"], json!(["n2", "n3"]));
     assert_eq!(cluster.kiln(&["join", &text(&report["job"])]).ok()["result"], 3);
 }
 
@@ -106,15 +101,34 @@ fn shards_that_share_a_survivor_can_be_forced_one_by_one() {
     let report = cluster.run("add 1 2").ok();
     ["n2", "n3"].into_iter().for_each(|name| cluster.kill(name));
     await_advice(&cluster, "If n");
-    for nodes in ["n0 n1", "n1 n4"] {
-        wait_until("they have given up waiting for a leader, and are forced", || {
-            let mut forcing = cluster.kiln(&words(&format!("cluster force-recover {nodes}")));
-            forcing.finish().0 && forcing.stderr().contains("start them one at a time")
-        });
+    for nodes in ["n0 n1 --shard 0", "n1 n4"] {
+        let mut forcing = cluster.kiln(&words(&format!("cluster force-recover {nodes}")));
+        assert!(forcing.finish().0, "{}", forcing.stdout());
+        assert!(
+            forcing.stderr().contains("leaves n2, n3 behind. Stop those"),
+            "{}",
+            forcing.stderr()
+        );
     }
-    wait_until("both shards have a leader", || {
-        // A replica that had not given up yet was not told, and may be the one that must lead.
-        cluster.kiln(&words("cluster force-recover n0 n1 n4")).finish();
-        cluster.kiln(&words("jobs --timeout 5s")).finish().1.contains(&text(&report["job"]))
+    assert!(cluster.kiln(&["jobs"]).ok().to_string().contains(&text(&report["job"])));
+}
+
+#[test]
+fn a_recovery_that_may_lose_a_commit_is_refused_until_that_is_accepted_by_name() {
+    let cluster = Cluster::start();
+    ["n1", "n2"].into_iter().for_each(|name| cluster.kill(name));
+    for flags in ["", " --accept-loss n1"] {
+        let refused =
+            cluster.kiln(&words(&format!("cluster force-recover n0{flags}"))).fails("other");
+        assert!(text(&refused["error"]["message"]).contains("`--accept-loss n1,n2`"), "{refused}");
+    }
+    cluster.kiln(&words("cluster force-recover n0 --accept-loss n1,n2")).ok();
+    cluster.kiln(&["jobs"]).ok();
+
+    // The nodes that were left behind get new replicas.
+    cluster.up();
+    wait_until("the shard has three replicas again", || {
+        roles(&cluster.kiln(&["status"]).ok()).as_object().is_some_and(|it| it.len() == 3)
     });
+    assert_eq!(cluster.result("add 2 3"), 5);
 }

@@ -165,7 +165,8 @@ fn a_node_that_cannot_be_dialled_does_not_pass_and_its_packs_are_copied() {
     kill(&cluster, "n7");
     let config = cluster.node("n7").config;
     let stale = format!("advertise = \"127.0.0.1:1\"\n{}", fs::read_to_string(&config).unwrap());
-    fs::write(config, stale).unwrap();
+    fs::write(&config, stale).unwrap();
+    cluster.kiln(&["node", "--moved", "--config", config.to_str().unwrap()]).finish();
     let _node = start(&cluster, "n7");
     assert!(refusal(&cluster, "cluster wait n7 --timeout 10s").contains("n7 must"));
     assert_eq!(run(&cluster, "status").ok()["health"], "degraded");

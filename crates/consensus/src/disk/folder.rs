@@ -3,7 +3,7 @@
 use std::{
     fs::{self, File},
     io::{self, ErrorKind, Write},
-    os::unix::fs::FileExt,
+    os::unix::fs::{FileExt, MetadataExt},
     path::{Path, PathBuf},
     sync::{
         Arc,
@@ -110,9 +110,9 @@ impl ReplicaDisk for FolderDisk {
         blocking(move || {
             make_durably(&folder)?;
             let new = write_new(&draft, source).inspect_err(|_| _ = fs::remove_file(&draft))?;
-            fs::rename(&draft, path)?;
+            fs::rename(&draft, &path)?;
             File::open(folder)?.sync_all()?;
-            Ok(opened(new.file, new.length_bytes as u64))
+            opened(new.file, path, new.length_bytes as u64)
         })
         .await
     }
@@ -120,11 +120,11 @@ impl ReplicaDisk for FolderDisk {
     async fn reopen(&self, name: &str) -> io::Result<NewFile> {
         let (folder, path) = (self.0.clone(), self.0.join(name));
         blocking(move || {
-            let file = File::options().write(true).open(path)?;
+            let file = File::options().write(true).open(&path)?;
             file.sync_all()?;
             File::open(folder)?.sync_all()?;
             let length_bytes = file.metadata()?.len();
-            Ok(opened(file, length_bytes))
+            opened(file, path, length_bytes)
         })
         .await
     }
@@ -166,15 +166,32 @@ const PAGE_BYTES: usize = 4096;
 
 struct FolderFile {
     /// `None` only as it is dropped.
-    file: Option<Arc<File>>,
+    file: Option<Arc<NamedFile>>,
     length_bytes: u64,
 }
 
-fn opened(file: File, length_bytes: u64) -> NewFile {
-    NewFile {
-        file: Box::new(FolderFile { file: Some(Arc::new(file)), length_bytes }),
-        length_bytes,
+struct NamedFile {
+    file: File,
+    path: PathBuf,
+    inode: (u64, u64),
+}
+
+impl NamedFile {
+    /// A write to a file that has been deleted, or moved away, succeeds and is gone at the next start.
+    fn check_name(&self) -> io::Result<()> {
+        match if_present(self.path.metadata())?.map(|it| (it.dev(), it.ino())) == Some(self.inode) {
+            true => Ok(()),
+            false => {
+                Err(io::Error::other(format!("{} was deleted or replaced", self.path.display())))
+            }
+        }
     }
+}
+
+fn opened(file: File, path: PathBuf, length_bytes: u64) -> io::Result<NewFile> {
+    let inode = file.metadata().map(|it| (it.dev(), it.ino()))?;
+    let file = Some(Arc::new(NamedFile { file, path, inode }));
+    Ok(NewFile { file: Box::new(FolderFile { file, length_bytes }), length_bytes })
 }
 
 /// Closing a log that has been replaced frees all its pages and blocks, which takes a long time.
@@ -189,13 +206,14 @@ impl Drop for FolderFile {
 #[async_trait]
 impl DiskFile for FolderFile {
     async fn write(&mut self, offset: u64, data: Bytes, seal: Bytes) -> io::Result<()> {
-        let file = self.file.clone().ok_or(ErrorKind::NotFound)?;
+        let named = self.file.clone().ok_or(ErrorKind::NotFound)?;
         let end = offset + data.len() as u64;
         let pads = end + seal.len() as u64 > self.length_bytes && data.len() < PADDING_BYTES / 4;
         if pads {
             self.length_bytes = end + PADDING_BYTES as u64;
         }
         blocking(move || {
+            let file = &named.file;
             file.write_all_at(&data, offset)?;
             if pads {
                 // A page at a time, which made the later fsyncs quicker than one large write did.
@@ -203,7 +221,8 @@ impl DiskFile for FolderFile {
                 pages.try_for_each(|at| file.write_all_at(&[0; PAGE_BYTES], at))?;
             }
             file.sync_data()?;
-            file.write_all_at(&seal, end)
+            file.write_all_at(&seal, end)?;
+            named.check_name()
         })
         .await
     }

@@ -1,6 +1,6 @@
 //! The sending side of Raft's messages.
 
-use std::{sync::Arc, time::Duration};
+use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 use futures::{
     FutureExt, Stream, StreamExt,
@@ -36,6 +36,8 @@ use crate::{
 /// Long enough for a stalled fsync.
 const APPEND_TIMEOUT: Duration = Duration::from_secs(3);
 const CHUNK_TIMEOUT: Duration = Duration::from_secs(10);
+/// A message has longer than those timeouts by the time that it takes at this rate.
+const SLOW_LINK_BYTES_PER_S: f64 = 100_000.0;
 const INSTALL_TIMEOUT: Duration = Duration::from_secs(60);
 /// How far appends may run ahead of their answers.
 const WINDOW_APPENDS: usize = 64;
@@ -47,15 +49,24 @@ const NOTICE_DELAY: Duration = Duration::from_millis(10);
 
 type AppendOutcome = Result<AppendResult<Types>, RPCError<Types>>;
 
-pub(crate) struct PeerClients(pub Arc<ReplicaHandle>);
+fn time_to_send(size_bytes: usize) -> Duration {
+    Duration::from_secs_f64(size_bytes as f64 / SLOW_LINK_BYTES_PER_S)
+}
+
+pub(crate) struct PeerClients {
+    pub handle: Arc<ReplicaHandle>,
+    /// See [`RaftEnvelope::lineage`].
+    pub lineage: u64,
+}
 
 impl RaftNetworkFactory<Types> for PeerClients {
     type Network = PeerClient;
 
     async fn new_client(&mut self, to: ReplicaId, member: &RaftMember) -> PeerClient {
-        let handle = self.0.clone();
-        let envelope = RaftEnvelope { shard: handle.shard(), to, from: handle.peers.me.clone() };
-        PeerClient { handle, member: member.clone(), envelope, pipelined: true }
+        let (handle, lineage) = (self.handle.clone(), self.lineage);
+        let envelope =
+            RaftEnvelope { shard: handle.shard(), lineage, to, from: handle.peers.me.clone() };
+        PeerClient { handle, address: member.address, envelope, pipelined: true }
     }
 
     /// Heartbeats are plain calls, so that they never queue behind appends.
@@ -66,7 +77,7 @@ impl RaftNetworkFactory<Types> for PeerClients {
 
 pub(crate) struct PeerClient {
     handle: Arc<ReplicaHandle>,
-    member: RaftMember,
+    address: SocketAddr,
     envelope: RaftEnvelope,
     pipelined: bool,
 }
@@ -81,21 +92,9 @@ impl PeerClient {
         request: C,
         time_limit: Duration,
     ) -> Result<R, Unreachable<Types>> {
-        let to = self.located();
-        let reply = super::call(&self.handle.peers.network, to.address, &request, time_limit).await;
-        let counts = |_: &R| !self.handle.claims.is_displaced(self.envelope.to, &to);
-        reply.and_then(|reply| reply.filter(counts).ok_or(CallError::Absent)).map_err(unreachable)
-    }
-
-    /// The peer, at its latest address.
-    fn located(&self) -> RaftMember {
-        let address = self.handle.address_of(self.envelope.to, &self.member);
-        RaftMember { address, ..self.member.clone() }
-    }
-
-    /// Whether this side answers for the peer: see [`ReplicaHandle::abandon`].
-    fn is_abandoned(&self) -> bool {
-        self.handle.abandoned() == Some(self.envelope.to)
+        let reply =
+            super::call(&self.handle.peers.network, self.address, &request, time_limit).await;
+        reply.and_then(|reply| reply.ok_or(CallError::Absent)).map_err(unreachable)
     }
 
     fn may_lead(&self) -> Result<(), Unreachable<Types>> {
@@ -110,8 +109,7 @@ impl PeerClient {
         S: Stream<Item = AppendEntriesRequest<Types>> + Send + Unpin + 'static,
     {
         self.may_lead()?;
-        let (handle, id, to) = (self.handle.clone(), self.envelope.to, self.located());
-        let opened = timeout(ELECTION_MAX, handle.peers.network.open::<Appends>(to.address));
+        let opened = timeout(ELECTION_MAX, self.handle.peers.network.open::<Appends>(self.address));
         let opened = opened.await.map_err(|_| unreachable(CallError::Timeout))?;
         let (sender, receiver) = opened.map_err(unreachable)?;
         let pipeline = Pipeline {
@@ -127,11 +125,7 @@ impl PeerClient {
             let answer = pipeline.next().await.map_err(unreachable)?;
             Ok(answer.map(|answer| (answer.into(), pipeline)))
         });
-        let checked = answers.map(move |answer| match handle.claims.is_displaced(id, &to) {
-            true => Err(unreachable(CallError::Absent).into()),
-            false => answer,
-        });
-        Ok(checked.boxed())
+        Ok(answers.boxed())
     }
 
     async fn send_snapshot(
@@ -140,18 +134,16 @@ impl PeerClient {
         image: SnapshotImage,
     ) -> Result<SnapshotResponse<Types>, Unreachable<Types>> {
         self.may_lead()?;
-        if self.is_abandoned() {
-            return Ok(SnapshotResponse::new(vote));
-        }
         let SnapshotImage { meta, next_batch_id, state } = image;
         let snapshot_id =
             SnapshotId { vote, covers: meta.last_log_id, total_bytes: state.len() as u64 };
         for offset in (0..state.len().max(1)).step_by(2 * BATCH_BYTES) {
             let data = state.slice(offset..state.len().min(offset + 2 * BATCH_BYTES));
-            let envelope = self.envelope.clone();
+            let (envelope, time_limit) =
+                (self.envelope.clone(), CHUNK_TIMEOUT + time_to_send(data.len()));
             self.call(
                 SnapshotChunk { envelope, snapshot_id, offset: offset as u64, data },
-                CHUNK_TIMEOUT,
+                time_limit,
             )
             .await?;
         }
@@ -170,9 +162,6 @@ impl RaftNetworkV2<Types> for PeerClient {
         _: RPCOption,
     ) -> AppendOutcome {
         self.may_lead()?;
-        if self.is_abandoned() {
-            return Ok(Ok(request.entries.last().map(|it| it.log_id).or(request.prev_log_id)));
-        }
         let append = Append { envelope: self.envelope.clone(), request };
         Ok(self.call(append, ELECTION_MAX).await?.into())
     }
@@ -185,7 +174,7 @@ impl RaftNetworkV2<Types> for PeerClient {
     where
         S: Stream<Item = AppendEntriesRequest<Types>> + Send + Unpin + 'static,
     {
-        match self.pipelined && !self.is_abandoned() {
+        match self.pipelined {
             true => async { Ok(self.open(input).await? as BoxStream<'s, _>) }.boxed(),
             false => openraft::network::stream_append_sequential(self, input, option),
         }
@@ -196,9 +185,6 @@ impl RaftNetworkV2<Types> for PeerClient {
         request: VoteRequest<Types>,
         _: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
-        if self.is_abandoned() {
-            return Ok(VoteResponse::new(request.vote, None, true));
-        }
         let request_vote =
             RequestVote { envelope: self.envelope.clone(), request, pre_vote: false };
         Ok(self.call(request_vote, APPEND_TIMEOUT).await?)
@@ -209,9 +195,6 @@ impl RaftNetworkV2<Types> for PeerClient {
         request: VoteRequest<Types>,
         _: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
-        if self.is_abandoned() {
-            return Ok(VoteResponse::new(request.vote, None, true));
-        }
         let request_vote = RequestVote { envelope: self.envelope.clone(), request, pre_vote: true };
         Ok(self.call(request_vote, ELECTION_MAX).await?)
     }
@@ -247,7 +230,7 @@ struct Pipeline<S> {
     input: Option<S>,
     sender: Sender<Append>,
     receiver: Receiver<Appended>,
-    /// When each append was sent, and its size in bytes.
+    /// When each append was sent or the one before it was answered, whichever was later, and its size in bytes.
     unanswered: std::collections::VecDeque<(Instant, usize)>,
     has_sent: bool,
     /// An append with no entries, and when it is due. It is dropped if a later append is sent
@@ -260,13 +243,17 @@ impl<S: Stream<Item = AppendEntriesRequest<Types>> + Unpin> Pipeline<S> {
         while self.input.is_some() || !self.unanswered.is_empty() {
             let has_room = self.unanswered.len() < WINDOW_APPENDS
                 && self.unanswered.iter().map(|(_, bytes)| bytes).sum::<usize>() < WINDOW_BYTES;
-            let oldest = self.unanswered.front().map(|(sent, _)| *sent);
+            let due = self
+                .unanswered
+                .front()
+                .map(|&(at, bytes)| at + APPEND_TIMEOUT + time_to_send(bytes));
             let notice_due = self.notice.as_ref().map(|(due, _)| *due);
             let input = self.input.as_mut().filter(|_| has_room);
             tokio::select! {
                 biased;
                 answer = self.receiver.recv() => {
                     self.unanswered.pop_front();
+                    self.unanswered.iter_mut().take(1).for_each(|(at, _)| *at = Instant::now());
                     return answer.ok_or(CallError::Absent).map(Some);
                 }
                 Some(request) = async { Some(input?.next().await) } => match request {
@@ -281,7 +268,7 @@ impl<S: Stream<Item = AppendEntriesRequest<Types>> + Unpin> Pipeline<S> {
                     }
                 },
                 Some(()) = async { sleep_until(notice_due?).map(Some).await } => self.send_notice()?,
-                Some(()) = async { sleep_until(oldest? + APPEND_TIMEOUT).map(Some).await } => {
+                Some(()) = async { sleep_until(due?).map(Some).await } => {
                     return Err(CallError::Timeout);
                 }
             }

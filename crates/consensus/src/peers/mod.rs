@@ -4,13 +4,15 @@ pub(crate) mod client;
 pub(crate) mod serve;
 pub(crate) mod wire;
 
-use std::{collections::BTreeMap, net::SocketAddr, time::Duration};
+use std::{collections::BTreeSet, net::SocketAddr, time::Duration};
 
+use futures::{StreamExt, stream::FuturesUnordered};
 use kiln_net::{Call, NetError, Network};
-use kiln_types::NodeId;
-use parking_lot::Mutex;
 
+use self::wire::{Probe, ProbeReply};
 use crate::raft::RaftMember;
+
+pub(crate) const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Why a call got no answer.
 #[derive(Debug, thiserror::Error)]
@@ -33,41 +35,32 @@ pub(crate) async fn call<C: Call>(
     Ok(reply.map_err(|_| CallError::Timeout)??)
 }
 
-/// This node's end of the network.
+/// Probes the nodes at `unasked`, and every member that an answer names. Returns the answers.
+pub(crate) async fn ask_around(
+    network: &Network,
+    probe: &Probe,
+    mut unasked: Vec<SocketAddr>,
+) -> Vec<ProbeReply> {
+    let (mut asked, mut calls, mut replies) =
+        (BTreeSet::new(), FuturesUnordered::new(), Vec::new());
+    loop {
+        let new = unasked.drain(..).filter(|&address| asked.insert(address));
+        calls.extend(new.map(|address| call(network, address, probe, PROBE_TIMEOUT)));
+        match calls.next().await {
+            None => return replies,
+            Some(Ok(reply)) => {
+                let logged = reply.disk_state.log().map(|it| &it.members);
+                let lists = logged.into_iter().chain(reply.note.as_ref().map(|it| &it.members));
+                unasked.extend(lists.flat_map(|it| it.nodes()).map(|(_, it)| it.address));
+                replies.push(reply);
+            }
+            Some(Err(_)) => {}
+        }
+    }
+}
+
+/// This node's end of the network. A peer is only ever called at the address that the log has for it.
 pub(crate) struct Peers {
     pub network: Network,
     pub me: RaftMember,
-    /// The address that each node last called from, which overrides the one in the log. Changing
-    /// the log needs a quorum, and the node that has moved may be needed for that quorum.
-    addresses: Mutex<BTreeMap<NodeId, SocketAddr>>,
-}
-
-impl Peers {
-    pub fn new(network: Network, me: RaftMember) -> Self {
-        let addresses = Mutex::new([(me.node, me.address)].into());
-        Self { network, me, addresses }
-    }
-
-    pub fn note(&self, node: NodeId, address: SocketAddr) {
-        self.addresses.lock().insert(node, address);
-    }
-
-    pub fn address(&self, member: &RaftMember) -> SocketAddr {
-        self.addresses.lock().get(&member.node).copied().unwrap_or(member.address)
-    }
-
-    /// `member` with its latest address, if that is another.
-    pub fn moved(&self, member: &RaftMember) -> Option<RaftMember> {
-        let address = self.address(member);
-        (address != member.address).then(|| RaftMember { address, ..member.clone() })
-    }
-
-    pub async fn call<C: Call>(
-        &self,
-        to: &RaftMember,
-        request: &C,
-        time_limit: Duration,
-    ) -> Result<C::Reply, CallError> {
-        call(&self.network, self.address(to), request, time_limit).await
-    }
 }

@@ -1,20 +1,21 @@
 //! The receiving side of every message.
 
-use std::{future::ready, sync::Arc};
+use std::sync::Arc;
 
-use futures::{StreamExt, stream};
+use futures::{StreamExt, future::join_all, stream};
 use kiln_net::{Call, Peer, Receiver, Role, Router, Sender};
 use kiln_types::NodeId;
 use openraft::raft::{SnapshotResponse, TransferLeaderResponse, VoteResponse};
 
 use super::wire::{
-    Append, Appended, Appends, CreateReplica, DiskState, ForceRecover, GetRoom, GetStatus,
-    Initialize, InstallSnapshot, Locate, Probe, ProbeReply, RaftEnvelope, RequestVote,
+    Append, Appended, Appends, CreateReplica, DiskState, EnterGeneration, ForceRecover, GetRoom,
+    GetStatus, Initialize, InstallSnapshot, Probe, ProbeReply, RaftEnvelope, RequestVote,
     SnapshotChunk, TransferLeader,
 };
 use crate::{
     LogCommand, ReplicaStatus, Replicas,
-    raft::{RaftMember, ReplicaId, Runtime, Types, Vote},
+    operator::CALL_TIMEOUT,
+    raft::{RaftMember, ReplicaId, Runtime, Types},
     replica::RunningReplica,
     storage::{Snapshot, SnapshotImage},
 };
@@ -28,16 +29,19 @@ impl<C: LogCommand> Replicas<C> {
         self.route_from_sender(router, |it| &it.envelope, Self::on_snapshot_chunk);
         self.route_from_sender(router, |it| &it.envelope, Self::on_install_snapshot);
         let this = self.clone();
-        router.on_call(move |peer, Probe { shard, from, is_claim }| {
-            let from = from.filter(|(_, member)| is_sender(&peer, member));
-            this.clone().on_probe(Probe { shard, from, is_claim })
+        router.on_call(move |peer, probe: Probe| {
+            let from = probe.from.filter(|member| is_sender(&peer, member));
+            this.clone().on_probe(Probe { from, ..probe })
         });
         self.route(router, Self::on_initialize);
         let this = self.clone();
         router.on_call(move |peer, request| this.clone().on_create_replica(peer.role, request));
-        self.route(router, Self::on_force_recover);
+        // It goes on if the operator hangs up.
+        self.route(router, |this, request| async move {
+            tokio::spawn(this.on_force_recover(request)).await.map_err(|it| it.to_string())?
+        });
+        self.route(router, Self::on_enter_generation);
         self.route(router, Self::on_status);
-        self.route(router, Self::on_locate);
         self.route(router, Self::on_get_room);
         let this = self.clone();
         router.on_stream::<Appends, _>(move |peer, answers, appends| {
@@ -71,18 +75,14 @@ impl<C: LogCommand> Replicas<C> {
         });
     }
 
-    /// `vote` is the sender's own, as a leader's or a candidate's is.
-    fn recipient(&self, envelope: &RaftEnvelope, vote: &Vote) -> Option<Arc<RunningReplica>> {
+    fn recipient(&self, envelope: &RaftEnvelope) -> Option<Arc<RunningReplica>> {
         let handle = self.handle(envelope.shard)?;
-        if handle.claims.is_displaced(vote.leader_id.voted_for, &envelope.from) {
-            return None;
-        }
         handle.heard_from(&envelope.from);
-        handle.running().filter(|running| running.id() == envelope.to)
+        handle.running().filter(|it| it.id() == envelope.to && it.lineage.key() == envelope.lineage)
     }
 
     async fn on_request_vote(self, vote: RequestVote) -> Option<VoteResponse<Types>> {
-        let running = self.recipient(&vote.envelope, &vote.request.vote)?;
+        let running = self.recipient(&vote.envelope)?;
         if !running.may_vote_for(vote.request.last_log_id) {
             return None;
         }
@@ -97,14 +97,12 @@ impl<C: LogCommand> Replicas<C> {
         transfer: TransferLeader,
     ) -> Option<TransferLeaderResponse<Types>> {
         // A campaign is a vote for oneself, which a replica below its floor must not cast.
-        let running = self
-            .recipient(&transfer.envelope, transfer.request.from_leader())
-            .filter(|it| !it.is_behind())?;
+        let running = self.recipient(&transfer.envelope).filter(|it| !it.is_behind())?;
         running.raft.handle_transfer_leader(transfer.request).await.ok()
     }
 
     async fn on_heartbeat(self, append: Append) -> Option<Appended> {
-        let running = self.recipient(&append.envelope, &append.request.vote)?;
+        let running = self.recipient(&append.envelope)?;
         running.raft.append_entries(append.request).await.ok().map(Appended::from)
     }
 
@@ -115,15 +113,10 @@ impl<C: LogCommand> Replicas<C> {
         mut appends: Receiver<Append>,
     ) -> Option<()> {
         let first = appends.recv().await.filter(|first| is_sender(peer, &first.envelope.from))?;
-        let running = self.recipient(&first.envelope, &first.request.vote)?;
+        let running = self.recipient(&first.envelope)?;
         let rest =
             stream::unfold(appends, async |mut appends| Some((appends.recv().await?, appends)));
-        let handle = self.handle(first.envelope.shard)?;
-        let is_current = move |Append { envelope, request }: &Append| {
-            ready(!handle.claims.is_displaced(request.vote.leader_id.voted_for, &envelope.from))
-        };
-        let requests =
-            stream::iter([first]).chain(rest).take_while(is_current).map(|append| append.request);
+        let requests = stream::iter([first]).chain(rest).map(|append| append.request);
         let mut results = std::pin::pin!(running.raft.stream_append(requests));
         drop(running);
         loop {
@@ -132,7 +125,7 @@ impl<C: LogCommand> Replicas<C> {
     }
 
     async fn on_snapshot_chunk(self, chunk: SnapshotChunk) -> Option<()> {
-        let running = self.recipient(&chunk.envelope, &chunk.snapshot_id.vote)?;
+        let running = self.recipient(&chunk.envelope)?;
         let mut incoming = running.incoming.lock();
         if chunk.offset == 0 {
             *incoming = Some((chunk.snapshot_id, Vec::new()));
@@ -147,7 +140,7 @@ impl<C: LogCommand> Replicas<C> {
         install: InstallSnapshot,
     ) -> Option<SnapshotResponse<Types>> {
         let InstallSnapshot { envelope, snapshot_id, meta, next_batch_id } = install;
-        let running = self.recipient(&envelope, &snapshot_id.vote)?;
+        let running = self.recipient(&envelope)?;
         let (_, state) = running.incoming.lock().take_if(|(received, state)| {
             *received == snapshot_id && state.len() as u64 == snapshot_id.total_bytes
         })?;
@@ -157,32 +150,23 @@ impl<C: LogCommand> Replicas<C> {
     }
 
     async fn on_probe(self, probe: Probe) -> ProbeReply {
-        let (from, knows_shard) = (self.me().clone(), self.known_origin(probe.shard).is_some());
-        let Some(handle) = self.handle(probe.shard) else {
-            return ProbeReply {
-                from,
-                disk_state: DiskState::Nothing,
-                is_removed: false,
-                knows_shard,
-                has_failed: false,
-                claims: Default::default(),
-            };
+        let mut reply = ProbeReply {
+            from: self.me().clone(),
+            disk_state: DiskState::Nothing,
+            note: None,
+            removal: None,
+            knows_shard: self.known_origin(probe.shard).is_some(),
+            has_failed: false,
+            nonce: self.nonce(),
         };
-        let mut is_removed = false;
-        if let Some((id, member)) = &probe.from {
-            if probe.is_claim {
-                handle.claims.accept(*id, member);
-            }
-            if !handle.claims.is_displaced(*id, member) {
-                handle.heard_from(member);
-            }
-            if let Some(running) = handle.running() {
-                is_removed = running.is_removed_for_good(*id).await;
-            }
+        let Some(handle) = self.handle(probe.shard) else { return reply };
+        probe.from.iter().for_each(|member| handle.heard_from(member));
+        if let Some((id, running)) = probe.asker.zip(handle.running()) {
+            reply.removal = running.confirm_removal(id).await;
         }
-        let (disk_state, has_failed) = (handle.disk_state().await, handle.has_failed());
-        let claims = handle.claims.list();
-        ProbeReply { from, disk_state, is_removed, knows_shard, has_failed, claims }
+        // The note is read last, since it is written before a replica is erased.
+        (reply.disk_state, reply.has_failed) = (handle.disk_state().await, handle.has_failed());
+        ProbeReply { note: handle.note(), ..reply }
     }
 
     async fn on_create_replica(
@@ -192,7 +176,7 @@ impl<C: LogCommand> Replicas<C> {
     ) -> Result<ReplicaId, String> {
         // An operator's call is taken before anyone can say whether they are revoked, so it must
         // not be able to erase a replica that has a history.
-        if by != Role::Node && !request.is_bootstrap {
+        if by != Role::Node && request.note.is_some() {
             return Err("only a shard's leader adds a replica to it".into());
         }
         self.check_identity(&request).await?;
@@ -203,19 +187,15 @@ impl<C: LogCommand> Replicas<C> {
     async fn check_identity(&self, request: &CreateReplica) -> Result<(), String> {
         self.config().check_shard_count(request.shard_count)?;
         let held = self.clone().on_probe(Probe::anonymous(request.shard)).await;
-        let held = held.disk_state.progress().filter(|it| it.last.is_some());
-        let known = self.known_origin(request.shard).or(held.and_then(|it| it.origin));
+        let held = held.disk_state.log().filter(|it| it.last.is_some());
+        let known = self.known_origin(request.shard).or(held.map(|it| it.lineage.origin));
         match known {
-            Some(_) if request.is_bootstrap => Err("the shard is bootstrapped already".into()),
+            Some(_) if request.note.is_none() => Err("the shard is bootstrapped already".into()),
             Some(_) if known != request.origin => {
                 Err("it belongs to another shard with this number".into())
             }
             _ => Ok(()),
         }
-    }
-
-    async fn on_locate(self, Locate(members): Locate) -> Vec<RaftMember> {
-        members.iter().filter_map(|member| self.peers().moved(member)).collect()
     }
 
     async fn on_get_room(self, GetRoom(shard): GetRoom) -> Option<u64> {
@@ -226,10 +206,36 @@ impl<C: LogCommand> Replicas<C> {
         self.status()
     }
 
-    async fn on_force_recover(self, ForceRecover { shard, abandoned }: ForceRecover) -> bool {
-        let Some(handle) = self.handle(shard) else { return false };
-        let has_abandoned = abandoned.is_some_and(|node| handle.abandon(node));
-        handle.force_recover() || has_abandoned
+    async fn on_force_recover(
+        self,
+        ForceRecover(request, places): ForceRecover,
+    ) -> Result<(), String> {
+        let enter = async |&address| {
+            let answer = match address == self.me().address {
+                true => Ok(self.clone().on_enter_generation(request.clone()).await),
+                false => super::call(self.network(), address, &request, CALL_TIMEOUT).await,
+            };
+            answer.map_err(|it| it.to_string()).flatten().map_err(|why| format!("{address}: {why}"))
+        };
+        // The longest log goes first, so the latest generation always has it.
+        let (first, rest) = places.split_first().ok_or("no replica was named")?;
+        enter(first).await?;
+        let failures = Vec::from_iter(
+            join_all(Vec::from_iter(rest.iter().map(enter)))
+                .await
+                .into_iter()
+                .filter_map(Result::err),
+        );
+        (2 * failures.len() < places.len()).then_some(()).ok_or(failures.join("; "))
+    }
+
+    async fn on_enter_generation(self, request: EnterGeneration) -> Result<(), String> {
+        let handle = self.handle(request.shard).ok_or("it has no replica of this shard")?;
+        // The replica must stop to be forced, so it is spared a request that would be refused.
+        if let Some(running) = handle.disk_state().await.progress() {
+            request.check(Some(running))?;
+        }
+        handle.force(request).await
     }
 
     async fn on_initialize(self, request: Initialize) -> Result<(), String> {

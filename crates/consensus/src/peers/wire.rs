@@ -1,16 +1,21 @@
 //! The messages between replicas. Each Raft message names the replica that it is for, and any other
 //! replica answers `None`.
 
+use std::{collections::BTreeMap, net::SocketAddr};
+
 use bytes::Bytes;
 use kiln_net::{Access, Call, Lane, Stream};
-use kiln_types::{NodeId, ShardId};
+use kiln_types::ShardId;
 use openraft::raft::{
     AppendEntriesRequest, AppendError, AppendResult, ConflictHint, SnapshotResponse,
     TransferLeaderRequest, TransferLeaderResponse, VoteRequest, VoteResponse,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::raft::{BatchId, LogId, Membership, RaftMember, ReplicaId, SnapshotMeta, Types, Vote};
+use crate::{
+    lineage::{Lineage, MembersNote},
+    raft::{BatchId, LogId, Membership, RaftMember, ReplicaId, SnapshotMeta, Types, Vote},
+};
 
 macro_rules! calls {
     ($($request:ty => $reply:ty, $method:literal, $lane:ident, $access:ident;)*) => {
@@ -38,9 +43,9 @@ calls! {
     Probe => ProbeReply, "probe", Control, Operator;
     CreateReplica => Result<ReplicaId, String>, "create_replica", Control, Operator;
     Initialize => Result<(), String>, "initialize", Control, Operator;
-    ForceRecover => bool, "force_recover", Control, Operator;
+    ForceRecover => Result<(), String>, "force_recover", Control, Operator;
+    EnterGeneration => Result<(), String>, "enter_generation", Control, Node;
     GetStatus => Vec<crate::ReplicaStatus>, "status", Control, Anyone;
-    Locate => Vec<RaftMember>, "locate", Control, Node;
     GetRoom => Option<u64>, "room", Control, Node;
 }
 
@@ -57,6 +62,8 @@ impl Stream for Appends {
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct RaftEnvelope {
     pub shard: ShardId,
+    /// The [key](Lineage::key) of the sender's generation.
+    pub lineage: u64,
     pub to: ReplicaId,
     pub from: RaftMember,
 }
@@ -142,14 +149,15 @@ pub(crate) struct InstallSnapshot {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Probe {
     pub shard: ShardId,
-    pub from: Option<(ReplicaId, RaftMember)>,
-    /// Whether the sender is starting, and [claims](crate::replica::claims) its id for its address.
-    pub is_claim: bool,
+    /// The replica that wants to know whether it has been removed.
+    pub asker: Option<ReplicaId>,
+    /// The sender, if that is a replica which may lead the node to the shard's present members.
+    pub from: Option<RaftMember>,
 }
 
 impl Probe {
     pub fn anonymous(shard: ShardId) -> Self {
-        Self { shard, from: None, is_claim: false }
+        Self { shard, asker: None, from: None }
     }
 }
 
@@ -157,14 +165,15 @@ impl Probe {
 pub(crate) struct ProbeReply {
     pub from: RaftMember,
     pub disk_state: DiskState,
-    /// A confirmed leader says that the replica which asked is not a member, and never will be.
-    pub is_removed: bool,
+    pub note: Option<MembersNote>,
+    /// The members, from a confirmed leader which says that the asker is not one and never will be.
+    pub removal: Option<MembersNote>,
     /// Whether the node has ever known a leader of the shard, even if it holds no replica.
     pub knows_shard: bool,
     /// Whether its replica has stopped, as on a full disk, and is waiting to try again.
     pub has_failed: bool,
-    /// The claims that it goes by.
-    pub claims: crate::replica::claims::ClaimList,
+    /// It differs for each process.
+    pub nonce: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -174,30 +183,58 @@ pub(crate) enum DiskState {
     /// The node has not read its disk yet, or cannot.
     Unknown,
     Replica(ReplicaProgress),
+    /// A log that takes no part. To its peers it is as good as lost.
+    Shelved(ReplicaProgress),
 }
 
 impl ProbeReply {
     /// Whether this proves that the shard has been bootstrapped.
     pub fn shows_shard(&self) -> bool {
-        self.knows_shard || self.disk_state.progress().is_some_and(|it| it.last.is_some())
+        self.knows_shard
+            || self.note.is_some()
+            || self.disk_state.log().is_some_and(|it| it.last.is_some())
+    }
+
+    /// What the node has of the generation `lineage`.
+    pub fn state_in(&self, lineage: &Lineage) -> DiskState {
+        match self.disk_state.log() {
+            _ if self.descendant_of(lineage).is_some() => DiskState::Unknown,
+            Some(other) if other.lineage != *lineage => DiskState::Nothing,
+            _ => self.disk_state.clone(),
+        }
+    }
+
+    /// What the node knows of a generation that descends from `lineage`.
+    pub fn descendant_of(&self, lineage: &Lineage) -> Option<MembersNote> {
+        let noted = self.note.as_ref().filter(|it| it.lineage.descends_from(lineage)).cloned();
+        noted.or_else(|| {
+            let log = self.disk_state.log().filter(|it| it.lineage.descends_from(lineage))?;
+            let (lineage, members) = (log.lineage.clone(), log.members.clone());
+            Some(MembersNote { lineage, members, committed: None })
+        })
     }
 }
 
 /// The state of a replica's vote, log and membership, as reported to a probe.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct ReplicaProgress {
     pub id: ReplicaId,
-    /// Its shard's [`origin`](kiln_types::ShardIdentity::origin), unless its files are damaged.
-    pub origin: Option<ReplicaId>,
+    pub lineage: Lineage,
+    /// How many replicas its shard was bootstrapped with.
+    pub planned_count: usize,
     pub vote: Option<Vote>,
     /// The end of its log, fsynced or not.
     pub last: Option<LogId>,
-    /// Its floor, if it has one that it has not reached.
-    pub floor: Option<LogId>,
     /// The newest membership in its log.
     pub members: Membership,
     /// Whether it leads, or has just heard from a leader.
     pub led: bool,
+    /// Whether it leads, and a quorum has lately answered it.
+    pub has_quorum: bool,
+    /// Whether it has reached its floor since it started, which shows that its disk is not old.
+    pub is_recovered: bool,
+    /// Whether its log has lost a last write, which it may have acknowledged.
+    pub has_gap: bool,
 }
 
 impl ReplicaProgress {
@@ -215,6 +252,14 @@ impl DiskState {
         }
     }
 
+    /// As [`Self::progress`], but also of a shelved log.
+    pub fn log(&self) -> Option<&ReplicaProgress> {
+        match self {
+            Self::Replica(progress) | Self::Shelved(progress) => Some(progress),
+            _ => None,
+        }
+    }
+
     /// Whether the node is sure that it does not have the replica `id`.
     pub fn lacks(&self, id: ReplicaId) -> bool {
         !matches!(self, Self::Unknown) && self.progress().is_none_or(|progress| progress.id != id)
@@ -228,14 +273,14 @@ pub(crate) struct CreateReplica {
     pub shard_count: u16,
     /// `None` for a shard's first replica, whose own id becomes the origin.
     pub origin: Option<ReplicaId>,
-    /// Whether the sender takes the shard to be new.
-    pub is_bootstrap: bool,
-    /// The only undamaged replica that may be erased to make room, so that a delayed request does
+    /// How many replicas the shard was bootstrapped with.
+    pub planned_count: usize,
+    /// The leader's generation and members. `None` if the sender takes the shard to be new.
+    pub note: Option<MembersNote>,
+    /// The only working replica of that generation that may be erased to make room, so that a delayed request does
     /// no harm.
     pub replaces: Option<ReplicaId>,
     pub contacts: Vec<RaftMember>,
-    /// The leader's [claims](crate::replica::claims), its own included. They replace the host's.
-    pub claims: crate::replica::claims::ClaimList,
 }
 
 /// Gives newly created replicas their first membership.
@@ -245,10 +290,6 @@ pub(crate) struct Initialize {
     pub members: Membership,
 }
 
-/// Asks a node which of these members have called it from other addresses, and for those.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Locate(pub Vec<RaftMember>);
-
 /// Asks a node how large a state its replica of a shard has room for.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct GetRoom(pub ShardId);
@@ -257,10 +298,38 @@ pub(crate) struct GetRoom(pub ShardId);
 #[derive(Serialize, Deserialize)]
 pub(crate) struct GetStatus;
 
-/// Tells a recovering replica to stop waiting for those that do not answer.
+/// Has a node take these replicas into a new generation, the first before the rest. So an operator
+/// needs to be let in by only one of them.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct ForceRecover {
+pub(crate) struct ForceRecover(pub EnterGeneration, pub Vec<SocketAddr>);
+
+/// Takes a replica into a new generation, with the log that it has.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct EnterGeneration {
     pub shard: ShardId,
-    /// The node whose voter is to be given up, if only half of the voters are left.
-    pub abandoned: Option<NodeId>,
+    /// The generation that the replica must be in.
+    pub from: Lineage,
+    pub lineage: Lineage,
+    /// The term of the entry that names the voters. It is later than any that they have seen.
+    pub term: u64,
+    pub voters: BTreeMap<ReplicaId, RaftMember>,
+}
+
+impl EnterGeneration {
+    /// The end of the log that the new generation starts from.
+    pub fn kept(&self) -> Option<LogId> {
+        self.lineage.forcings.last()?.kept
+    }
+
+    /// Fails unless the replica is still as the operator found it.
+    pub fn check(&self, replica: Option<&ReplicaProgress>) -> Result<(), String> {
+        let fits = |it: &ReplicaProgress| {
+            it.lineage == self.from
+                && self.lineage.descends_from(&self.from)
+                && self.voters.contains_key(&it.id)
+                && it.last <= self.kept()
+                && !it.has_quorum
+        };
+        replica.is_some_and(fits).then_some(()).ok_or("its replica has changed; try again".into())
+    }
 }

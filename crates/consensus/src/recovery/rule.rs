@@ -1,7 +1,10 @@
-//! The decisions of the recovery rule, without its I/O.
+//! The decisions that keep a bad disk from losing a commit, without their I/O: how a replica recovers,
+//! when the voters may change, and when a forced recovery may lose something.
 //!
-//! `tests/model` compiles this very file and checks it in every interleaving, so it imports nothing.
+//! `tests/model` compiles this very file and checks it in every interleaving, so it imports only `std`.
 //! `Position` is the end of a log, in the order by which Raft compares logs.
+
+use std::collections::BTreeSet;
 
 /// How many times a restarted replica probes the others. Between one voter's answer and the next's,
 /// a leader could count an acknowledgement from before the restart, and then crash before it has
@@ -43,4 +46,81 @@ pub(crate) fn may_vote<Position: Ord>(floor_log: Position, candidate_log: Positi
 /// is needed.
 pub(crate) fn may_be_silent(voter_count: usize) -> usize {
     usize::from(voter_count >= 4 && voter_count.is_multiple_of(2))
+}
+
+/// What the node of a member has said in a round.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Answer {
+    Silent,
+    /// It no longer has that replica.
+    Lost,
+    Present,
+}
+
+/// A member that must answer before a round gives a floor, if there is one. `sets` has the voters,
+/// or the old and the new ones of a joint membership.
+///
+/// An answer is spared only if every set is even, and no voter is lost: that one may have been wiped
+/// after its own replacement, and been the only other to know of it. Otherwise the learners must answer
+/// too. A newcomer is a learner before its change and a leaver is one after it, so either may be a
+/// voter, and even a leader, by a membership that no other answer has.
+pub(crate) fn missing_answer<Id: Copy>(
+    sets: &[BTreeSet<Id>],
+    learners: &BTreeSet<Id>,
+    answer: impl Fn(Id) -> Answer,
+) -> Option<Id> {
+    let is_silent = |&id: &Id| answer(id) == Answer::Silent;
+    let are_all_even = sets.iter().all(|voters| may_be_silent(voters.len()) > 0);
+    sets.iter().find_map(|voters| {
+        match are_all_even && voters.iter().all(|&id| answer(id) != Answer::Lost) {
+            true => voters.iter().copied().filter(is_silent).nth(may_be_silent(voters.len())),
+            false => voters.iter().chain(learners).copied().find(is_silent),
+        }
+    })
+}
+
+/// Whether the voters that are not lost are too few for a majority.
+pub(crate) fn are_most_lost<Id: Copy>(
+    sets: &[BTreeSet<Id>],
+    answer: impl Fn(Id) -> Answer,
+) -> bool {
+    let lost =
+        |voters: &BTreeSet<Id>| voters.iter().filter(|&&id| answer(id) == Answer::Lost).count();
+    sets.iter().any(|voters| 2 * lost(voters) >= voters.len())
+}
+
+/// Whether a leader may append the joint membership of `old` and `new`. Once it has, the change is
+/// neither undone nor held up.
+///
+/// `holds` says whether a voter has the leader's log up to an entry of the leader's own term, which is
+/// no earlier than the one that made the newcomer a learner. The voter that leaves may be wiped, and
+/// one that stays may come back with an old disk. So two that stay must be able to name the newcomer.
+pub(crate) fn may_begin_change<Id: Copy + Ord>(
+    old: &BTreeSet<Id>,
+    new: &BTreeSet<Id>,
+    holds: impl Fn(Id) -> bool,
+) -> bool {
+    let staying = old & new;
+    staying.iter().filter(|&&id| holds(id)).count() >= staying.len().min(2)
+}
+
+/// Whether `leader` may append the membership that ends a joint one. It must hand over if it is no
+/// voter in that, since floors leave out the logs of learners.
+pub(crate) fn may_finish_change<Id: Ord>(new: &BTreeSet<Id>, leader: Id) -> bool {
+    new.contains(&leader)
+}
+
+/// Whether the newest membership in a round has too few voters to give a floor. A shard that was forced
+/// down to one may have grown since, and its disk have gone back to before that.
+pub(crate) fn has_nobody_to_ask(voter_count: usize, planned_count: usize) -> bool {
+    voter_count == 1 && planned_count > 1
+}
+
+/// Whether a commit may be on none of the voters that a forced recovery keeps. Either set of a joint
+/// membership may have gone on to commit by itself.
+pub(crate) fn may_lose_commits<Id: Copy>(
+    sets: &[BTreeSet<Id>],
+    is_kept: impl Fn(Id) -> bool,
+) -> bool {
+    sets.iter().any(|voters| 2 * voters.iter().filter(|&&id| !is_kept(id)).count() > voters.len())
 }

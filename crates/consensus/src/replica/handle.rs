@@ -2,56 +2,49 @@
 //! outlives the replica's restarts and replacements.
 
 use std::{
-    net::SocketAddr,
     sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
 
-use kiln_types::{NodeId, ShardId};
+use kiln_types::ShardId;
 use openraft::ServerState;
 use parking_lot::Mutex;
 use tokio::{
-    sync::{mpsc, oneshot},
+    sync::{mpsc, oneshot, watch},
     time::Instant,
 };
 
-use super::{RunningReplica, claims::Claims};
+use super::RunningReplica;
 use crate::{
     ConsensusConfig, MemberStatus, ReplicaRole, ReplicaStatus,
     config::QUORUM_TIMEOUT,
+    lineage::{Lineage, MembersNote},
     peers::{
         Peers,
-        wire::{CreateReplica, DiskState, ReplicaProgress},
+        wire::{CreateReplica, DiskState, EnterGeneration, ProbeReply, ReplicaProgress},
     },
-    raft::{Membership, Metrics, RaftMember, ReplicaId, is_voter},
-    recovery::rule::may_be_silent,
+    raft::{Membership, RaftMember, ReplicaId, is_voter},
     storage::ReplicaFiles,
 };
-
-pub(super) const HAS_TWIN: &str = "has started with a copy of this node's folder; stop one of them";
 
 pub(crate) struct ReplicaHandle {
     pub files: ReplicaFiles,
     pub peers: Arc<Peers>,
     pub config: ConsensusConfig,
-    pub claims: Claims,
+    note: watch::Sender<Option<MembersNote>>,
     requests: mpsc::Sender<LifecycleRequest>,
     phase: Mutex<ReplicaPhase>,
     last_caller: Mutex<Option<RaftMember>>,
     muted_until: Mutex<Option<Instant>>,
-    /// See [`Self::abandon`].
-    abandoned: Mutex<Option<ReplicaId>>,
 }
 
 pub(crate) enum LifecycleRequest {
-    Create(CreateRequest),
+    Create(CreateReplica, Reply<ReplicaId>),
+    Force(EnterGeneration, Reply<()>),
     Stop,
 }
 
-pub(crate) struct CreateRequest {
-    pub create: CreateReplica,
-    pub reply: oneshot::Sender<Result<ReplicaId, String>>,
-}
+pub(super) type Reply<T> = oneshot::Sender<Result<T, String>>;
 
 #[derive(Clone)]
 pub(super) enum ReplicaPhase {
@@ -64,8 +57,9 @@ pub(super) enum ReplicaPhase {
     Recovering {
         progress: ReplicaProgress,
         reason: Option<String>,
-        is_forced: bool,
     },
+    /// See [`DiskState::Shelved`]. It has the reason.
+    Shelved(String, ReplicaProgress),
     Running(Arc<RunningReplica>),
 }
 
@@ -80,12 +74,11 @@ impl ReplicaHandle {
             files,
             peers,
             config,
-            claims: Claims::default(),
+            note: watch::Sender::default(),
             requests,
             phase: Mutex::new(ReplicaPhase::Loading),
             last_caller: Mutex::default(),
             muted_until: Mutex::default(),
-            abandoned: Mutex::default(),
         };
         (Arc::new(handle), receiver)
     }
@@ -109,20 +102,47 @@ impl ReplicaHandle {
         matches!(*self.phase.lock(), ReplicaPhase::Failed(..))
     }
 
-    /// Whether it is starting, and has yet to hear what its peers say.
-    pub fn is_starting(&self) -> bool {
-        let phase = self.phase.lock();
-        matches!(*phase, ReplicaPhase::Loading | ReplicaPhase::Recovering { reason: None, .. })
+    pub fn note(&self) -> Option<MembersNote> {
+        self.note.borrow().clone()
     }
 
-    /// Whether it has left the replica to another process of this node.
-    pub fn is_making_way(&self) -> bool {
-        matches!(&*self.phase.lock(), ReplicaPhase::Failed(why, _) if why.ends_with(HAS_TWIN))
+    /// Takes `new` as the node's note, unless that covers it. The lifecycle saves it.
+    pub(super) fn take_note(&self, new: MembersNote) {
+        self.note.send_if_modified(|note| {
+            let is_news = note.as_ref().is_none_or(|it| !it.covers(&new));
+            is_news.then(|| *note = Some(new)).is_some()
+        });
+    }
+
+    /// Takes note of any generation in `reply` that descends from `lineage`, which stops its replica.
+    pub fn look_for_descendant(&self, reply: &ProbeReply, lineage: &Lineage) {
+        reply.descendant_of(lineage).into_iter().for_each(|note| self.take_note(note));
+    }
+
+    /// Whether the node knows of a generation that descends from `lineage`.
+    pub(super) fn is_superseded(&self, lineage: &Lineage) -> bool {
+        self.note.borrow().as_ref().is_some_and(|it| it.lineage.descends_from(lineage))
+    }
+
+    pub(super) async fn until_superseded(&self, lineage: &Lineage) {
+        let mut changes = self.note.subscribe();
+        while !self.is_superseded(lineage) && changes.changed().await.is_ok() {}
     }
 
     pub async fn create(&self, create: CreateReplica) -> Result<ReplicaId, String> {
+        self.request(|reply| LifecycleRequest::Create(create, reply)).await
+    }
+
+    pub async fn force(&self, force: EnterGeneration) -> Result<(), String> {
+        self.request(|reply| LifecycleRequest::Force(force, reply)).await
+    }
+
+    async fn request<T>(
+        &self,
+        make: impl FnOnce(Reply<T>) -> LifecycleRequest,
+    ) -> Result<T, String> {
         let (reply, answer) = oneshot::channel();
-        _ = self.requests.try_send(LifecycleRequest::Create(CreateRequest { create, reply }));
+        _ = self.requests.try_send(make(reply));
         answer.await.unwrap_or_else(|_| Err("it is busy".into()))
     }
 
@@ -131,65 +151,14 @@ impl ReplicaHandle {
         self.requests.closed().await;
     }
 
-    /// Tells a recovering replica to stop waiting for its peers. Returns false if it is not
-    /// recovering.
-    pub fn force_recover(&self) -> bool {
-        match &mut *self.phase.lock() {
-            ReplicaPhase::Recovering { is_forced, .. } => *is_forced = true,
-            ReplicaPhase::Running(it) if it.is_behind() => it.is_forced.store(true, Relaxed),
-            _ => return false,
+    /// Records why recovery is waiting.
+    pub(super) fn note_wait(&self, new_reason: String) {
+        if let ReplicaPhase::Recovering { reason, .. } = &mut *self.phase.lock() {
+            *reason = Some(new_reason);
         }
-        true
-    }
-
-    /// Gives up the voter on `node`, and returns false if there is none or the shard has a leader.
-    ///
-    /// That voter is from now on taken to grant each of this replica's requests, and a leader removes it at
-    /// once. So two of the other three are a quorum. Any two such quorums share a replica, and each shares one
-    /// with every true majority of the four. So Raft is as safe as ever, if all give up the *same* voter.
-    pub fn abandon(&self, node: NodeId) -> bool {
-        let members = match &*self.phase.lock() {
-            ReplicaPhase::Recovering { progress, .. } => progress.members.clone(),
-            ReplicaPhase::Running(it) if it.silence().is_none_or(|it| it > QUORUM_TIMEOUT) => {
-                it.metric(|it| it.membership_config.membership().clone())
-            }
-            _ => return false,
-        };
-        // The node may also have a learner, which was to take that voter's place.
-        let mut there = members.nodes().filter(|(_, it)| it.node == node).map(|(&id, _)| id);
-        let id = there.find(|&id| can_do_without(&members, id));
-        *self.abandoned.lock() = id;
-        id.is_some()
-    }
-
-    /// The voter that has been given up, for as long as it is a member.
-    pub fn abandoned(&self) -> Option<ReplicaId> {
-        let id = (*self.abandoned.lock())?;
-        let is_safe = |it: &Metrics| can_do_without(it.membership_config.membership(), id);
-        self.running()?.metric(is_safe).then_some(id)
-    }
-
-    /// Call this while another replica leads, which may have found a true quorum.
-    pub(super) fn forget_abandoned(&self) {
-        self.abandoned.lock().take();
-    }
-
-    /// Records why recovery is waiting. Returns whether an operator has forced it to go on.
-    pub(super) fn note_wait(&self, new_reason: String) -> bool {
-        let ReplicaPhase::Recovering { reason, is_forced, .. } = &mut *self.phase.lock() else {
-            return false;
-        };
-        *reason = Some(new_reason);
-        *is_forced
-    }
-
-    /// Where to reach the replica `id`. The address that its node last called from may be a twin's.
-    pub fn address_of(&self, id: ReplicaId, member: &RaftMember) -> SocketAddr {
-        self.claims.address(id, member.node).unwrap_or_else(|| self.peers.address(member))
     }
 
     pub fn heard_from(&self, member: &RaftMember) {
-        self.peers.note(member.node, member.address);
         *self.last_caller.lock() = Some(member.clone());
         *self.muted_until.lock() = None;
     }
@@ -205,11 +174,6 @@ impl ReplicaHandle {
         *self.muted_until.lock() = Some(deadline);
     }
 
-    /// See [`ReplicaStatus::has_spare_replica`].
-    pub(super) fn has_spare_replica(&self, members: &Membership) -> bool {
-        self.config.adds_fourth_replica && members.voter_ids().count() > 3
-    }
-
     pub fn is_muted(&self) -> bool {
         self.muted_until.lock().is_some_and(|deadline| Instant::now() < deadline)
     }
@@ -222,6 +186,7 @@ impl ReplicaHandle {
             ReplicaPhase::Empty => DiskState::Nothing,
             ReplicaPhase::Damaged(_) => DiskState::Damaged,
             ReplicaPhase::Recovering { progress, .. } => DiskState::Replica(progress),
+            ReplicaPhase::Shelved(_, progress) => DiskState::Shelved(progress),
             ReplicaPhase::Running(it) => {
                 it.progress().await.map_or(DiskState::Unknown, DiskState::Replica)
             }
@@ -234,14 +199,20 @@ impl ReplicaHandle {
             shard: self.shard(),
             node: self.peers.me.node,
             role,
+            generation: 0,
             term: 0,
             leader: None,
-            members: describe(&self.peers, members, |_| None),
+            members: describe(members, |_| None),
             members_as_of: None,
             is_changing_members: false,
-            has_spare_replica: false,
+            least_voter_count: 0,
             is_alone: false,
             trouble,
+        };
+        let stopped = |role, progress: ReplicaProgress, trouble| ReplicaStatus {
+            generation: progress.lineage.generation(),
+            members_as_of: progress.last.map(position),
+            ..status(role, &progress.members, trouble)
         };
         Some(match phase {
             ReplicaPhase::Empty => return None,
@@ -249,10 +220,12 @@ impl ReplicaHandle {
             ReplicaPhase::Damaged(why) | ReplicaPhase::Failed(why, _) => {
                 status(ReplicaRole::Failed, &Membership::default(), Some(why))
             }
-            ReplicaPhase::Recovering { progress, reason, .. } => ReplicaStatus {
-                members_as_of: progress.last.map(position),
-                ..status(ReplicaRole::Recovering, &progress.members, reason)
-            },
+            ReplicaPhase::Recovering { progress, reason } => {
+                stopped(ReplicaRole::Recovering, progress, reason)
+            }
+            ReplicaPhase::Shelved(why, progress) => {
+                stopped(ReplicaRole::Shelved, progress, Some(why))
+            }
             ReplicaPhase::Running(running) => {
                 let (state, leader, members, applied) = running.metric(|it| {
                     (it.state, it.current_leader, it.membership_config.clone(), it.last_applied)
@@ -264,11 +237,12 @@ impl ReplicaHandle {
                     ServerState::Learner => ReplicaRole::Learner,
                     ServerState::Shutdown => ReplicaRole::Failed,
                 };
-                let leader = leader.and_then(|id| Some(self.peers.address(members.get_node(&id)?)));
+                let leader = leader.and_then(|id| Some(members.get_node(&id)?.address));
                 let is_committed = running.metric(|it| it.committed_membership_config == members);
                 let is_joint = members.membership().get_joint_config().len() > 1;
+                let has_learner = members.membership().non_write_voter_ids().next().is_some();
                 let is_changing_members =
-                    role == ReplicaRole::Leader && (is_joint || !is_committed);
+                    role == ReplicaRole::Leader && (is_joint || has_learner || !is_committed);
                 let leads = role == ReplicaRole::Leader;
                 let is_out_of_touch = running.silence().is_none_or(|it| it > QUORUM_TIMEOUT);
                 let trouble = is_out_of_touch.then(|| match leads {
@@ -277,12 +251,13 @@ impl ReplicaHandle {
                 });
                 let silence = |id| running.silence_of(id).filter(|_| leads);
                 ReplicaStatus {
+                    generation: running.lineage.generation(),
                     term: running.metric(|it| it.current_term),
                     leader,
-                    members: describe(&self.peers, members.membership(), silence),
+                    members: describe(members.membership(), silence),
                     members_as_of: (*members.log_id()).max(applied).map(position),
                     is_changing_members,
-                    has_spare_replica: self.has_spare_replica(members.membership()),
+                    least_voter_count: running.size_range(&self.config).least,
                     is_alone: is_out_of_touch && running.is_alone.load(Relaxed),
                     ..status(role, &Membership::default(), trouble)
                 }
@@ -295,14 +270,7 @@ fn position(entry: crate::raft::LogId) -> (u64, u64) {
     (entry.leader_id.term, entry.index)
 }
 
-/// Only with an even number of voters does half of them meet every majority.
-fn can_do_without(members: &Membership, id: ReplicaId) -> bool {
-    let mut sets = members.get_joint_config().iter().filter(|voters| voters.contains(&id));
-    is_voter(members, id) && sets.all(|voters| may_be_silent(voters.len()) > 0)
-}
-
 fn describe(
-    peers: &Peers,
     members: &Membership,
     silence: impl Fn(ReplicaId) -> Option<Duration>,
 ) -> Vec<MemberStatus> {
@@ -312,7 +280,6 @@ fn describe(
     let describe = |(id, member): (&ReplicaId, &RaftMember)| MemberStatus {
         node: member.node,
         address: member.address,
-        latest_address: peers.address(member),
         voter: is_voter(members, *id),
         is_joining: is_new(id) && !is_old(id),
         is_leaving: is_old(id) && !is_new(id),

@@ -26,6 +26,9 @@ pub const MAX_COMMAND_BYTES: usize = 10 << 20;
 /// A leadership whose proposals pile up beyond this ends.
 const MAX_BACKLOG_BYTES: usize = 512 << 20;
 
+/// A forced recovery may shorten the log, so a leadership's number has its generation above its index.
+const INDEX_BITS: u32 = 48;
+
 /// The leadership is over.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("this replica no longer leads its shard")]
@@ -51,7 +54,7 @@ impl<C> Leadership<C> {
     /// Strictly greater for each later leadership of the shard. It is not Raft's term, since a leader
     /// that regains its quorum starts a new leadership with no election.
     pub fn term(&self) -> u64 {
-        self.leader.leadership_id
+        (self.leader.running.lineage.generation() as u64) << INDEX_BITS | self.leader.leadership_id
     }
 
     /// The node that leads. A dead one may have had the same address.

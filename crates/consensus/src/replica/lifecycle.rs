@@ -1,6 +1,6 @@
 //! The task that loads, recovers, starts, stops and erases a node's replica of one shard.
 
-use std::{io, net::SocketAddr, sync::Arc, time::Duration};
+use std::{io, sync::Arc, time::Duration};
 
 use kiln_types::ShardIdentity;
 use tokio::{
@@ -12,22 +12,20 @@ use tokio::{
 use super::{
     ReplicaHandle, RunningReplica, compaction,
     event_sender::EventSender,
-    handle::{CreateRequest, HAS_TWIN, LifecycleRequest, ReplicaPhase},
-    proposer,
+    handle::{LifecycleRequest, ReplicaPhase, Reply},
+    proposer, scrub,
     state_machine::{Raft, StateMachine},
     watchdog,
 };
 use crate::{
     LogCommand, Replica, config,
+    lineage::{Lineage, MembersNote},
     peers::{
         client::PeerClients,
-        wire::{DiskState, ReplicaProgress},
+        wire::{CreateReplica, DiskState, EnterGeneration, ReplicaProgress},
     },
     raft::{LogId, RaftMember, ReplicaId},
-    recovery::{
-        Floor, FloorSearch, TwinSearch, is_rival_alive, is_unwanted, search_for_floor,
-        search_for_peers, search_for_twin,
-    },
+    recovery::{Floor, FloorSearch, confirm_unwanted, probe_contacts, search_for_floor},
     storage::{LogContents, RaftLog, ReplicaIdentity, ReplicaLoadError, SavedReplica, Snapshots},
 };
 
@@ -42,12 +40,21 @@ pub(crate) struct Lifecycle<C> {
 
 enum LifecycleStep {
     Load,
-    Create(CreateRequest),
-    Erase,
+    Create(CreateReplica, Reply<ReplicaId>),
+    Force(EnterGeneration, Reply<()>),
+    /// A leader with these members has no use for the replica.
+    Erase(MembersNote),
     Stop,
     Fail(String),
-    /// Another process, at this address, has [claimed](super::claims) the replica.
-    MakeWay(ReplicaId, SocketAddr),
+}
+
+/// What the node has of the shard, which a new replica would erase.
+#[derive(Clone, Copy)]
+enum Occupant<'a> {
+    /// No log that can be read.
+    Nothing,
+    Shelved(&'a Lineage),
+    Replica(ReplicaId, &'a Lineage),
 }
 
 /// The parts that must be shut down when a replica stops.
@@ -75,11 +82,11 @@ impl<C: LogCommand> Lifecycle<C> {
             step = match step {
                 LifecycleStep::Stop => return,
                 LifecycleStep::Load => self.load().await,
-                LifecycleStep::Create(request) => self.create(request).await,
-                LifecycleStep::MakeWay(id, rival) => self.make_way(id, rival).await,
-                LifecycleStep::Erase => {
+                LifecycleStep::Create(create, reply) => self.create(create, reply).await,
+                LifecycleStep::Force(force, reply) => self.force(force, reply).await,
+                LifecycleStep::Erase(note) => {
                     tracing::info!(%shard, "erasing a replica that has been replaced");
-                    let erased = self.handle.files.erase().await;
+                    let erased = self.erase(Some(note)).await;
                     erased.map_or_else(
                         |error| LifecycleStep::Fail(error.to_string()),
                         |()| LifecycleStep::Load,
@@ -88,6 +95,9 @@ impl<C: LogCommand> Lifecycle<C> {
                 LifecycleStep::Fail(reason) => {
                     tracing::error!(%shard, "a replica has stopped, and will try again: {reason}");
                     let disk_state = match self.handle.files.load().await {
+                        Ok(Some(saved)) if self.reason_to_shelve(&progress(&saved)).is_some() => {
+                            DiskState::Shelved(progress(&saved))
+                        }
                         Ok(Some(saved)) => DiskState::Replica(progress(&saved)),
                         Ok(None) => DiskState::Nothing,
                         Err(_) => DiskState::Unknown,
@@ -101,109 +111,171 @@ impl<C: LogCommand> Lifecycle<C> {
     }
 
     async fn load(&mut self) -> LifecycleStep {
-        self.handle.claims.rival.send_replace(None);
+        if let Err(error) = self.load_note().await {
+            return LifecycleStep::Fail(error.to_string());
+        }
         match self.handle.files.load().await {
             Ok(Some(saved)) => self.recover(saved).await,
             Ok(None) => {
                 self.handle.enter(ReplicaPhase::Empty);
-                self.handle.claims.replace(Default::default());
-                await_request(&mut self.requests, None).await
+                await_request(&self.handle, &mut self.requests, Occupant::Nothing).await
             }
-            Err(error @ ReplicaLoadError::Damaged(_)) => self.wait_while_damaged(error).await,
+            Err(error @ ReplicaLoadError::Damaged(_)) => {
+                tracing::error!(shard = %self.handle.shard(), "a replica must be replaced: {error}");
+                self.handle.enter(ReplicaPhase::Damaged(error.to_string()));
+                let identity = self.handle.files.identity().await;
+                let lineage = identity.as_ref().map(ReplicaIdentity::lineage);
+                let contacts = identity.map(|it| it.contacts).unwrap_or_default();
+                self.await_leader(&contacts, lineage.as_ref()).await
+            }
             Err(error) => LifecycleStep::Fail(error.to_string()),
         }
     }
 
-    /// Keeps the damaged files until a leader, which has an intact copy, either creates a new
-    /// replica here or removes this node from the shard.
-    async fn wait_while_damaged(&mut self, error: ReplicaLoadError) -> LifecycleStep {
-        let handle = &self.handle;
-        tracing::error!(shard = %handle.shard(), "a replica must be replaced: {error}");
-        handle.enter(ReplicaPhase::Damaged(error.to_string()));
-        let contacts = handle.files.contacts().await.unwrap_or_default();
-        let replaced = async {
-            while !is_unwanted(handle, &contacts).await {
-                sleep(FAILURE_PAUSE).await;
-            }
-        };
-        tokio::select! {
-            biased;
-            step = await_request(&mut self.requests, None) => step,
-            () = replaced => LifecycleStep::Erase,
+    /// Brings the note on disk and the one in memory up to date with each other.
+    async fn load_note(&self) -> Result<(), ReplicaLoadError> {
+        let saved = self.handle.files.load_note().await?;
+        if let (Some(saved), None) = (&saved, self.handle.note()) {
+            self.handle.take_note(saved.clone());
+        }
+        match self.handle.note().filter(|it| Some(it) != saved.as_ref()) {
+            Some(note) => Ok(self.handle.files.save_note(&note).await?),
+            None => Ok(()),
         }
     }
 
-    /// Stays out of the shard for as long as the other process has the replica.
-    async fn make_way(&mut self, id: ReplicaId, rival: SocketAddr) -> LifecycleStep {
-        let handle = &self.handle;
-        let reason = format!("a process at {rival} {HAS_TWIN}");
-        let wait = async {
-            // A peer may only have missed that this node has moved.
-            let mut is_told = false;
-            while is_rival_alive(handle, id, rival).await {
-                if !std::mem::replace(&mut is_told, true) {
-                    tracing::error!(shard = %handle.shard(), "a replica has stopped: {reason}");
-                    handle.enter(ReplicaPhase::Failed(reason.clone(), DiskState::Unknown));
+    /// Erases the replica, and leaves a note of the members in its place.
+    async fn erase(&self, note: Option<MembersNote>) -> io::Result<()> {
+        let files = &self.handle.files;
+        note.into_iter().for_each(|note| self.handle.take_note(note));
+        let Some(note) = self.handle.note() else { return files.erase().await };
+        // A full disk may have room for the note only afterwards.
+        let saved = files.save_note(&note).await;
+        files.erase().await?;
+        if saved.is_ok() { saved } else { files.save_note(&note).await }
+    }
+
+    /// Keeps files that cannot be used until a leader, which has all that they do, either creates a
+    /// new replica here or removes this node from the shard.
+    async fn await_leader(
+        &mut self,
+        contacts: &[RaftMember],
+        lineage: Option<&Lineage>,
+    ) -> LifecycleStep {
+        let (handle, occupant) =
+            (&self.handle, lineage.map_or(Occupant::Nothing, Occupant::Shelved));
+        let unwanted = async {
+            loop {
+                match confirm_unwanted(handle, contacts, lineage).await {
+                    Some(note) => return note,
+                    None => sleep(FAILURE_PAUSE).await,
                 }
-                sleep(FAILURE_PAUSE).await;
             }
         };
         tokio::select! {
             biased;
-            step = await_request(&mut self.requests, Some(id)) => step,
-            () = wait => LifecycleStep::Load,
+            step = await_request(handle, &mut self.requests, occupant) => step,
+            note = unwanted => LifecycleStep::Erase(note),
+        }
+    }
+
+    /// A replica runs only at the address that it was made at, so a copy of it elsewhere never votes.
+    fn reason_to_shelve(&self, own: &ReplicaProgress) -> Option<String> {
+        let home = own.members.get_node(&own.id).map(|it| it.address);
+        match home.filter(|&home| home != self.handle.peers.me.address) {
+            _ if self.handle.is_superseded(&own.lineage) => {
+                Some("a forced recovery has left it behind".into())
+            }
+            Some(home) => Some(format!("it has been moved or copied from {home}")),
+            None => None,
         }
     }
 
     async fn recover(&mut self, mut saved: SavedReplica) -> LifecycleStep {
-        let ReplicaIdentity { id, shard, contacts } = saved.log.identity.clone();
-        let own = progress(&saved);
-        if let Err(reason) = self.handle.config.check_shard_count(shard.shard_count) {
-            tracing::error!(shard = %self.handle.shard(), "a replica cannot run: {reason}");
-            self.handle.enter(ReplicaPhase::Failed(reason, DiskState::Replica(own)));
-            return await_request(&mut self.requests, Some(id)).await;
+        let (own, contacts) = (progress(&saved), saved.log.identity.contacts.clone());
+        let (handle, occupant) = (self.handle.clone(), Occupant::Replica(own.id, &own.lineage));
+        if let Err(reason) = handle.config.check_shard_count(saved.log.identity.shard.shard_count) {
+            tracing::error!(shard = %handle.shard(), "a replica cannot run: {reason}");
+            handle.enter(ReplicaPhase::Failed(reason, DiskState::Replica(own.clone())));
+            return await_request(&handle, &mut self.requests, occupant).await;
         }
-        self.handle.enter(ReplicaPhase::Recovering {
-            progress: own.clone(),
-            reason: None,
-            is_forced: false,
-        });
+        if let Some(reason) = self.reason_to_shelve(&own) {
+            drop(saved);
+            tracing::warn!(shard = %handle.shard(), "a replica waits to be replaced: {reason}");
+            handle.enter(ReplicaPhase::Shelved(reason, own.clone()));
+            let members = Vec::from_iter(own.members.nodes().map(|(_, it)| it.clone()));
+            return self.await_leader(&members, Some(&own.lineage)).await;
+        }
+        handle.enter(ReplicaPhase::Recovering { progress: own.clone(), reason: None });
         let floor = tokio::select! {
             biased;
-            step = await_request(&mut self.requests, Some(id)) => return step,
-            step = until_displaced(&self.handle, id) => return step,
-            floor = find_floor(&self.handle, &own, &contacts) => floor,
+            step = await_request(&handle, &mut self.requests, occupant) => return step,
+            () = handle.until_superseded(&own.lineage) => return LifecycleStep::Load,
+            floor = find_floor(&handle, &own, &contacts) => floor,
         };
         let floor = match floor {
             Ok(floor) => floor,
-            Err(step) => return step,
+            Err(note) => return LifecycleStep::Erase(note),
         };
         saved.log.vote = floor.vote(&own);
-        match self.start(saved, floor.log).await {
-            Ok(parts) => self.serve(parts).await,
-            Err(error) => LifecycleStep::Fail(error.to_string()),
-        }
+        saved.owe(floor.log);
+        let started = self.start(saved, floor.log).await;
+        self.serve(started).await
     }
 
     /// A replica with a new id has promised nothing, so it needs no floor.
-    async fn create(&mut self, CreateRequest { create, reply }: CreateRequest) -> LifecycleStep {
+    async fn create(&mut self, create: CreateReplica, reply: Reply<ReplicaId>) -> LifecycleStep {
         self.handle.enter(ReplicaPhase::Loading);
-        self.handle.claims.rival.send_replace(None);
-        self.handle.claims.replace(create.claims);
         self.last_id = self.last_id.wrapping_add(1);
         let id = self.last_id;
-        let origin = create.origin.unwrap_or(id);
-        let shard = ShardIdentity { shard_count: create.shard_count, origin };
-        let log = LogContents::new(ReplicaIdentity { id, shard, contacts: create.contacts });
-        let started = match self.handle.files.erase().await {
+        let log = LogContents::new(ReplicaIdentity {
+            id,
+            shard: ShardIdentity {
+                shard_count: create.shard_count,
+                origin: create.origin.unwrap_or(id),
+            },
+            contacts: create.contacts,
+            planned_count: create.planned_count,
+            forcings: create.note.iter().flat_map(|it| it.lineage.forcings.clone()).collect(),
+            owed: None,
+        });
+        let started = match self.erase(create.note).await {
             Ok(()) => self.start(SavedReplica { log, tail: None, snapshot: None }, None).await,
             Err(error) => Err(error),
         };
         _ = reply.send(started.as_ref().map(|_| id).map_err(io::Error::to_string));
-        match started {
-            Ok(parts) => self.serve(parts).await,
-            Err(error) => LifecycleStep::Fail(error.to_string()),
-        }
+        self.serve(started).await
+    }
+
+    /// The replica has promised nothing in the new generation, and its floor is that one's first entry.
+    async fn force(&mut self, force: EnterGeneration, reply: Reply<()>) -> LifecycleStep {
+        let forced = async {
+            let saved = self.handle.files.load().await.map_err(|error| error.to_string())?;
+            let mut saved = saved.ok_or("it has no replica of this shard")?;
+            let own = progress(&saved);
+            force.check(Some(&own))?;
+            let first = saved.enter_generation(&force).map_err(|error| error.to_string())?;
+            saved.log.vote = Floor { term: force.term, log: None }.vote(&own);
+            // Until its log has the first entry, only this says whom to ask after a restart.
+            let (lineage, members) = (force.lineage.clone(), force.voters.clone().into());
+            let note = MembersNote { lineage, members, committed: Some(first) };
+            self.handle.files.save_note(&note).await.map_err(|error| error.to_string())?;
+            self.handle.take_note(note);
+            Ok((saved, first))
+        };
+        let (saved, first) = match forced.await {
+            Ok(forced) => forced,
+            Err(reason) => {
+                _ = reply.send(Err(reason));
+                return LifecycleStep::Load;
+            }
+        };
+        let generation = force.lineage.generation();
+        tracing::warn!(shard = %self.handle.shard(), generation, "an operator has forced a recovery");
+        self.handle.enter(ReplicaPhase::Loading);
+        let started = self.start(saved, Some(first)).await;
+        _ = reply.send(started.as_ref().map(drop).map_err(io::Error::to_string));
+        self.serve(started).await
     }
 
     async fn start(
@@ -225,7 +297,8 @@ impl<C: LogCommand> Lifecycle<C> {
             if let Some(image) = saved.snapshot {
                 machine.restore(image).await?;
             }
-            let (config, clients) = (Arc::new(config::for_raft()), PeerClients(handle.clone()));
+            let config = Arc::new(config::for_raft());
+            let clients = PeerClients { handle: handle.clone(), lineage: identity.lineage().key() };
             let raft = Raft::new(identity.id, config, clients, log.clone(), machine).await;
             snapshots.unload();
             Ok((raft.map_err(io::Error::other)?, growth))
@@ -238,15 +311,19 @@ impl<C: LogCommand> Lifecycle<C> {
         Ok(ReplicaParts { running, event_sender, snapshots, writer })
     }
 
-    async fn serve(&mut self, parts: ReplicaParts<C>) -> LifecycleStep {
-        let ReplicaParts { running, event_sender, snapshots, writer } = parts;
-        let handle = &self.handle;
+    async fn serve(&mut self, started: io::Result<ReplicaParts<C>>) -> LifecycleStep {
+        let ReplicaParts { running, event_sender, snapshots, writer } = match started {
+            Ok(parts) => parts,
+            Err(error) => return LifecycleStep::Fail(error.to_string()),
+        };
+        let (handle, occupant) = (&self.handle, Occupant::Replica(running.id(), &running.lineage));
         let step = tokio::select! {
             biased;
             reason = running.failure() => LifecycleStep::Fail(reason),
-            step = await_request(&mut self.requests, Some(running.id())) => step,
-            step = until_displaced(handle, running.id()) => step,
-            () = watchdog::until_removed(handle, &running) => LifecycleStep::Erase,
+            step = await_request(handle, &mut self.requests, occupant) => step,
+            () = handle.until_superseded(&running.lineage) => LifecycleStep::Load,
+            note = watchdog::until_removed(handle, &running) => LifecycleStep::Erase(note),
+            never = scrub::run(handle, &running, &snapshots) => match never {},
             never = running.enable_elections_at_floor() => match never {},
             never = proposer::run(handle, &running, &event_sender) => match never {},
             never = compaction::run(handle, &running, &snapshots) => match never {},
@@ -274,72 +351,76 @@ impl<C: LogCommand> Lifecycle<C> {
 }
 
 fn progress(saved: &SavedReplica) -> ReplicaProgress {
-    let (id, vote) = (saved.log.identity.id, saved.log.vote);
     ReplicaProgress {
-        id,
-        origin: Some(saved.log.identity.shard.origin),
-        vote,
+        id: saved.log.identity.id,
+        lineage: saved.log.identity.lineage(),
+        vote: saved.log.vote,
         last: saved.last(),
-        floor: None,
         members: saved.members(),
-        led: false,
+        planned_count: saved.log.identity.planned_count,
+        has_gap: saved.has_gap(),
+        ..ReplicaProgress::default()
     }
 }
 
-async fn until_displaced(handle: &ReplicaHandle, id: ReplicaId) -> LifecycleStep {
-    let mut rivals = handle.claims.rival.subscribe();
-    match rivals.wait_for(Option::is_some).await.ok().and_then(|it| *it) {
-        Some(rival) => LifecycleStep::MakeWay(id, rival),
-        None => LifecycleStep::Stop,
-    }
-}
-
-/// Waits for a request to stop, or to create a replica that is allowed to replace `current_id`.
+/// Waits for a request that may be carried out in place of `occupant`.
 async fn await_request(
+    handle: &ReplicaHandle,
     requests: &mut mpsc::Receiver<LifecycleRequest>,
-    current_id: Option<ReplicaId>,
+    occupant: Occupant<'_>,
 ) -> LifecycleStep {
-    while let Some(LifecycleRequest::Create(request)) = requests.recv().await {
-        let is_wanted = !request.reply.is_closed();
-        if is_wanted && (current_id.is_none() || request.create.replaces == current_id) {
-            return LifecycleStep::Create(request);
+    loop {
+        match requests.recv().await {
+            None | Some(LifecycleRequest::Stop) => return LifecycleStep::Stop,
+            Some(LifecycleRequest::Force(_, reply)) if reply.is_closed() => {}
+            Some(LifecycleRequest::Force(force, reply)) => {
+                return LifecycleStep::Force(force, reply);
+            }
+            Some(LifecycleRequest::Create(create, reply)) => {
+                if !reply.is_closed() && may_replace(handle, &create, occupant) {
+                    return LifecycleStep::Create(create, reply);
+                }
+                _ = reply.send(Err(
+                    "it has a replica of this shard, or knows of a later generation".into(),
+                ));
+            }
         }
-        _ = request.reply.send(Err("it already has a replica of this shard".into()));
     }
-    LifecycleStep::Stop
 }
 
-/// Probes the other replicas until it has a floor. Returns what to do instead if this replica has
-/// been replaced, or must leave its place to a twin.
+/// No generation erases a log but one of its own, or of a generation that it descends from.
+fn may_replace(handle: &ReplicaHandle, create: &CreateReplica, occupant: Occupant) -> bool {
+    let theirs = create.note.as_ref().map(|it| &it.lineage);
+    match (occupant, theirs) {
+        (_, Some(theirs)) if handle.is_superseded(theirs) => false,
+        (Occupant::Nothing, _) => true,
+        (Occupant::Shelved(own), theirs) => theirs.is_some_and(|it| it.continues(own)),
+        (Occupant::Replica(_, own), Some(theirs)) if theirs.forcings != own.forcings => {
+            theirs.descends_from(own)
+        }
+        (Occupant::Replica(id, _), _) => create.replaces == Some(id),
+    }
+}
+
+/// Probes the other replicas until it has a floor, or hears of members that it is not one of.
 async fn find_floor(
     handle: &ReplicaHandle,
     own: &ReplicaProgress,
     contacts: &[RaftMember],
-) -> Result<Floor, LifecycleStep> {
+) -> Result<Floor, MembersNote> {
     let (mut contacts, known_count) = (contacts.to_vec(), contacts.len());
     let (mut pause, mut next_probe) = (Duration::from_millis(20), Instant::now() + FAILURE_PAUSE);
-    let mut twins = search_for_twin(handle, own, &contacts).await;
     loop {
-        let search = match &twins {
-            TwinSearch::Twin(address) => return Err(LifecycleStep::MakeWay(own.id, *address)),
-            TwinSearch::Alone(reason, best) => FloorSearch::Incomplete(*reason, *best),
-            TwinSearch::MayClaim => search_for_floor(handle, own, &contacts, None).await,
-        };
-        match search {
+        match search_for_floor(handle, own, &contacts, None).await {
             FloorSearch::Floor(floor) => return Ok(floor),
-            FloorSearch::Removed => return Err(LifecycleStep::Erase),
-            FloorSearch::Incomplete(reason, best) if handle.note_wait(reason.to_string()) => {
-                return Ok(best);
-            }
-            FloorSearch::Incomplete(..) if Instant::now() >= next_probe => {
-                contacts.splice(known_count.., search_for_peers(handle, own).await);
-                next_probe = Instant::now() + FAILURE_PAUSE;
-            }
-            FloorSearch::Incomplete(..) => sleep(pause).await,
+            FloorSearch::Removed(note) => return Err(note),
+            FloorSearch::Incomplete(reason) => handle.note_wait(reason.to_string()),
         }
+        if Instant::now() >= next_probe {
+            contacts.splice(known_count.., probe_contacts(handle).await);
+            next_probe = Instant::now() + FAILURE_PAUSE;
+        }
+        sleep(pause).await;
         pause = (pause + pause / 4).min(2 * config::HEARTBEAT);
-        if matches!(twins, TwinSearch::Alone(..)) {
-            twins = search_for_twin(handle, own, &contacts).await;
-        }
     }
 }

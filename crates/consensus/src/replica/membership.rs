@@ -1,8 +1,9 @@
-//! Keeps up a shard's number of replicas: its leader replaces lost replicas, one at a time.
+//! How a leader changes its shard's voters, one at a time. `placement` chooses each change.
 //!
-//! A new replica catches up as a learner, and is then swapped for the lost voter by joint
-//! consensus, so a majority is never smaller than it was. A shard that was made with three replicas
-//! for want of machines has a fourth for as long as that can have a machine of its own.
+//! A newcomer catches up as a learner. Until two voters that stay know of it, the change may be
+//! dropped, since no majority has changed. Then it goes through a joint membership, which is never undone
+//! or held up. The leaver is a learner for one more entry, so a membership names every replica that may
+//! lead by the one before or after it. `journal/membership.md` has the argument.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -10,60 +11,69 @@ use std::{
     time::Duration,
 };
 
+use futures::future::join_all;
 use openraft::{
     ChangeMembers, EntryPayload, raft::Precondition, type_config::alias::CommittedLeaderIdOf,
 };
-use tokio::time::{Instant, sleep};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep, timeout};
 
-use super::{ReplicaHandle, leadership::LeaderState};
+use super::{
+    ReplicaHandle, RunningReplica,
+    leadership::LeaderState,
+    placement::{Placement, Voter, VoterChange},
+};
 use crate::{
     config::{HEARTBEAT, QUORUM_TIMEOUT},
-    peers::wire::{CreateReplica, Probe, ProbeReply},
+    peers::{
+        self,
+        wire::{CreateReplica, Probe, ProbeReply},
+    },
     raft::{LogId, Membership, RaftMember, ReplicaId, Types},
+    recovery::rule::{may_begin_change, may_finish_change},
 };
 
 const INTERVAL: Duration = Duration::from_millis(250);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
-/// How long a new replica may be silent before another host is tried.
-const LEARNER_TIMEOUT: Duration = Duration::from_secs(5);
-/// A fourth replica can wait, so a host that cannot take one does not keep the members changing.
-const RETRY_FOURTH_AFTER: Duration = Duration::from_secs(30);
+/// How long a change waits for a replica that is silent.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
+/// Growth can wait, so a host that cannot take a replica does not keep the members changing.
+const RETRY_GROWTH_AFTER: Duration = Duration::from_secs(30);
 
 pub(super) async fn run(handle: &ReplicaHandle, leader: &LeaderState) -> Infallible {
-    let (began, failing) = (Instant::now(), BTreeMap::new());
-    let mut repair =
-        MembershipRepair { handle, leader, began, failures: 0, failing, next_fourth: began };
+    let began = Instant::now();
+    let mut keeper = MembershipKeeper {
+        handle,
+        leader,
+        running: &leader.running,
+        began,
+        failures: 0,
+        failing: Mutex::default(),
+        next_growth: began,
+        catch_up_limit: handle.config.replace_after,
+    };
     loop {
         sleep(INTERVAL).await;
-        if let Err(reason) = repair.repair_once().await {
+        if let Err(reason) = keeper.step().await {
             tracing::warn!(shard = %handle.shard(), "could not replace a replica: {reason}");
-            repair.failures += 1;
+            keeper.failures += 1;
             sleep(2 * INTERVAL).await;
         }
     }
 }
 
-/// Whether a shard of `total` replicas stops without a machine that has `count` of them.
-fn is_vital(count: usize, total: usize) -> bool {
-    2 * count >= total
-}
-
-/// Whether enough of the voters that stay through a change can tell of it. One that leaves erases its
-/// replica, and one of the rest may come back with an old disk.
-fn has_witnesses(staying: &BTreeSet<ReplicaId>, is_witness: impl Fn(ReplicaId) -> bool) -> bool {
-    staying.iter().filter(|&&voter| is_witness(voter)).count() >= staying.len().min(2)
-}
-
-struct MembershipRepair<'a> {
+struct MembershipKeeper<'a> {
     handle: &'a ReplicaHandle,
     leader: &'a LeaderState,
+    running: &'a RunningReplica,
     began: Instant,
-    /// Counts failed replacements. It rotates the choice of host, so that one bad host is not
-    /// chosen for ever.
+    /// See [`Placement::failures`].
     failures: usize,
-    failing: BTreeMap<ReplicaId, Failing>,
-    /// When a fourth replica may be tried again.
-    next_fourth: Instant,
+    failing: Mutex<BTreeMap<ReplicaId, Failing>>,
+    next_growth: Instant,
+    /// How long a newcomer has to catch up. It doubles whenever it runs out, so a slow host makes way
+    /// for another, and a state of any size arrives in the end.
+    catch_up_limit: Duration,
 }
 
 /// A replica that has stopped. It answers a heartbeat each time that it tries again, so it is never
@@ -74,282 +84,146 @@ struct Failing {
     goal: Option<LogId>,
 }
 
-impl MembershipRepair<'_> {
-    async fn repair_once(&mut self) -> Result<(), String> {
-        let running = &self.leader.running;
-        let members = running.metric(|it| it.membership_config.membership().clone());
-        if let [old, .., new] = members.get_joint_config().as_slice() {
-            return self.finish_interrupted_change(&members, old, new).await;
+impl MembershipKeeper<'_> {
+    async fn step(&mut self) -> Result<(), String> {
+        let members = self.running.members();
+        if members.get_joint_config().len() > 1 || members.non_write_voter_ids().next().is_some() {
+            let _changing = self.running.changing.lock().await;
+            return self.finish(members).await;
         }
-        if let Some(change) = self.unfinished_change(&members) {
-            let _changing = running.changing.lock().await;
-            return self.change(change).await;
+        let placement = self.survey(&members).await;
+        if let Some(change) = placement.next_change() {
+            let outcome = self.carry_out(&members, &change).await;
+            if outcome.is_err() && change.leaver.is_none() {
+                self.next_growth = Instant::now() + RETRY_GROWTH_AFTER;
+            }
+            return outcome.inspect(|()| self.failures = 0);
         }
-        if let Some(id) = self.handle.abandoned() {
-            return self.remove(&members, id).await;
+        if placement.must_hand_over() {
+            self.hand_over(|_| true).await;
         }
-        self.failing.retain(|id, Failing { goal, .. }| {
-            let matched = running.metric(|it| *it.replication.as_ref()?.get(id)?);
-            members.get_node(id).is_some() && matched < *goal
+        Ok(())
+    }
+
+    async fn survey(&self, members: &Membership) -> Placement {
+        self.failing.lock().retain(|&id, Failing { goal, .. }| {
+            members.get_node(&id).is_some() && self.running.matched(id) < *goal
         });
-        for (&id, member) in members.nodes().filter(|(id, _)| **id != running.id()) {
-            let silence = self.silence(id, self.began);
-            if silence < INTERVAL {
-                continue;
-            }
-            let reply = self.probe(member).await.ok();
-            let emptied = reply.as_ref().is_some_and(|it| it.disk_state.lacks(id));
-            let failed_for = reply.filter(|it| it.has_failed).map(|_| self.note_failure(id));
-            let absence = self.silence(id, self.began).max(failed_for.unwrap_or_default());
-            let overdue = absence > self.handle.config.replace_after;
-            if overdue && self.is_surplus(&members, member) {
-                return self.remove(&members, id).await;
-            }
-            if (emptied || overdue)
-                && let Some(host) = self.next_host(&members, member, emptied)
-            {
-                return self.add(&members, Some(id), host).await;
+        let voters = join_all(members.nodes().map(|(&id, member)| self.examine(id, member))).await;
+        Placement {
+            voters,
+            leader: self.running.id(),
+            hosts: self.leader.hosts.lock().clone(),
+            size: self.running.size_range(&self.handle.config),
+            first_host: self.handle.shard().0.into(),
+            failures: self.failures,
+            may_grow: Instant::now() >= self.next_growth,
+        }
+    }
+
+    async fn examine(&self, id: ReplicaId, member: &RaftMember) -> Voter {
+        // A node's machine or address may have changed since the log recorded them.
+        let offered = self.leader.hosts.lock().iter().find(|it| it.node == member.node).cloned();
+        let (mut vacancy, mut failed_for) = (None, Duration::ZERO);
+        if self.silence(id, self.began) >= INTERVAL {
+            match self.probe(member).await {
+                Ok(reply) if reply.state_in(&self.running.lineage).lacks(id) => {
+                    vacancy = Some(reply.from)
+                }
+                Ok(reply) if reply.has_failed => failed_for = self.note_failure(id),
+                Ok(_) => {}
+                Err(_) => vacancy = offered.clone().filter(|it| it.address != member.address),
             }
         }
-        if members.nodes().any(|(_, it)| self.leader.leaving.lock().contains(&it.node)) {
-            return self.evacuate(&members).await;
-        }
-        // A replica that is away may be replaced soon, and that must not wait for the rest.
-        if !members.nodes().all(|(&id, _)| self.is_sound(id)) {
-            return Ok(());
-        }
-        match self.host_of_addition(&members).filter(|_| Instant::now() >= self.next_fourth) {
-            Some(host) => {
-                let added = self.add(&members, None, host).await;
-                added.inspect_err(|_| self.next_fourth = Instant::now() + RETRY_FOURTH_AFTER)
-            }
-            None => self.spread(&members).await,
+        let silence = self.silence(id, self.began);
+        Voter {
+            id,
+            member: offered.unwrap_or_else(|| member.clone()),
+            is_sound: silence <= QUORUM_TIMEOUT && !self.failing.lock().contains_key(&id),
+            is_overdue: silence.max(failed_for) > self.handle.config.replace_after,
+            vacancy,
+            is_leaving: self.leader.leaving.lock().contains(&member.node),
         }
     }
 
     /// Notes that the replica `id` is stopped now, and returns for how long it has been failing.
-    fn note_failure(&mut self, id: ReplicaId) -> Duration {
-        let goal = self.leader.running.metric(|it| it.last_applied);
-        self.failing.entry(id).or_insert(Failing { since: Instant::now(), goal }).since.elapsed()
+    fn note_failure(&self, id: ReplicaId) -> Duration {
+        let (since, goal) = (Instant::now(), self.running.metric(|it| it.last_applied));
+        self.failing.lock().entry(id).or_insert(Failing { since, goal }).since.elapsed()
     }
 
-    fn is_sound(&self, id: ReplicaId) -> bool {
-        self.silence(id, self.began) <= QUORUM_TIMEOUT && !self.failing.contains_key(&id)
-    }
-
-    /// Where to add a replica: a third if the shard began on two nodes, or a fourth if it should have
-    /// one and all four would be apart.
-    fn host_of_addition(&self, members: &Membership) -> Option<RaftMember> {
-        let machines = BTreeSet::from_iter(members.nodes().map(|(_, it)| self.machine_of(it)));
-        let is_apart = |host: &RaftMember| !machines.contains(&host.machine);
-        let mut hosts = self.leader.hosts.lock().clone();
-        match members.nodes().count() {
-            2 => {
-                let must_be_apart = hosts.iter().any(is_apart);
-                hosts.retain(|host| members.nodes().all(|(_, it)| it.node != host.node));
-                hosts.retain(|host| !must_be_apart || is_apart(host));
-            }
-            3 if self.handle.config.adds_fourth_replica && machines.len() == 3 => {
-                hosts.retain(is_apart)
-            }
-            _ => return None,
-        }
-        let turn = usize::from(self.handle.shard().0) + self.failures;
-        hosts.get(turn % hosts.len().max(1)).cloned()
-    }
-
-    /// Whether the shard does better to give `lost` up than to replace it. Two of four replicas on one
-    /// machine would stop the shard with that machine.
-    fn is_surplus(&self, members: &Membership, lost: &RaftMember) -> bool {
-        let machines = self.machines_besides(members, lost);
-        self.handle.has_spare_replica(members)
-            && self
-                .next_host(members, lost, false)
-                .is_none_or(|it| machines.contains_key(&it.machine))
-    }
-
-    async fn remove(&self, members: &Membership, id: ReplicaId) -> Result<(), String> {
-        let _changing = self.leader.running.changing.lock().await;
-        tracing::info!(shard = %self.handle.shard(), id, "giving up a fourth replica");
-        let voters = members.voter_ids().filter(|&voter| voter != id);
-        self.change_voters(voters.collect()).await
-    }
-
-    /// Moves one replica off a machine that has several, if a machine that has fewer is in service.
-    /// Replicas double up while too few machines are, and would otherwise stay so.
-    async fn spread(&mut self, members: &Membership) -> Result<(), String> {
-        let others = members.nodes().filter(|(id, _)| **id != self.leader.running.id());
-        let neighbours = |(&id, it): (_, &RaftMember)| {
-            (self.machines_besides(members, it).get(&self.machine_of(it)).copied(), id, it.clone())
-        };
-        let most = others.map(neighbours).max_by_key(|&(count, id, _)| (count, id));
-        let Some((Some(count), id, crowded)) = most else { return Ok(()) };
-        let Some(host) = self.next_host(members, &crowded, false) else { return Ok(()) };
-        let (machines, total) = (self.machines_besides(members, &crowded), members.nodes().count());
-        let beside = machines.get(&host.machine).copied().unwrap_or(0);
-        let offered = Vec::from_iter(self.leader.hosts.lock().iter().map(|it| it.machine.clone()));
-        let machine_count = BTreeSet::from_iter(machines.keys().chain(&offered)).len();
-        // A move must lead towards a shard that outlives any machine, and make no other one vital.
-        let helps = !is_vital(count, total) || !is_vital(total.div_ceil(machine_count), total);
-        if beside < count && helps && !is_vital(beside + 1, total) {
-            self.add(members, Some(id), host).await?;
-        }
-        Ok(())
-    }
-
-    /// How many of the members other than `one` each machine has.
-    fn machines_besides(&self, members: &Membership, one: &RaftMember) -> BTreeMap<String, usize> {
-        let mut counts = BTreeMap::new();
-        for (_, member) in members.nodes().filter(|(_, it)| it.node != one.node) {
-            *counts.entry(self.machine_of(member)).or_default() += 1;
-        }
-        counts
-    }
-
-    /// A node's configuration may have changed since the log recorded its machine.
-    fn machine_of(&self, member: &RaftMember) -> String {
-        let hosts = self.leader.hosts.lock();
-        hosts.iter().find(|it| it.node == member.node).unwrap_or(member).machine.clone()
-    }
-
-    /// Replaces one replica on a node that is being drained. If only the leader's own is left, it
-    /// transfers leadership.
-    async fn evacuate(&mut self, members: &Membership) -> Result<(), String> {
-        let is_leaving = |it: &RaftMember| self.leader.leaving.lock().contains(&it.node);
-        let others = members.nodes().filter(|(id, _)| **id != self.leader.running.id());
-        let leaving = others.filter(|(_, member)| is_leaving(member));
-        if let Some((&id, member)) = leaving.min_by_key(|(id, _)| self.is_sound(**id)) {
-            let staying = BTreeSet::from_iter(members.voter_ids().filter(|&voter| voter != id));
-            if self.is_surplus(members, member) {
-                // Otherwise a sound replica could go, and leave a bare majority of three.
-                if staying.iter().all(|&voter| self.is_sound(voter)) {
-                    self.remove(members, id).await?;
-                }
-            } else if has_witnesses(&staying, |voter| self.is_sound(voter))
-                && let Some(host) = self.next_host(members, member, false)
-            {
-                self.add(members, Some(id), host).await?;
-            }
-        } else if is_leaving(&self.handle.peers.me)
-            && let Some(&(target, _)) = self.leader.running.transfer_targets().first()
-        {
-            self.leader.running.transfer_leadership(target).await;
-        }
-        Ok(())
-    }
-
-    /// The change that removes an interrupted replacement's learner, or else one that records
-    /// changed addresses.
-    fn unfinished_change(
-        &self,
-        members: &Membership,
-    ) -> Option<ChangeMembers<ReplicaId, RaftMember>> {
-        let learners: BTreeSet<_> = members.non_write_voter_ids().collect();
-        if !learners.is_empty() {
-            return Some(ChangeMembers::RemoveNodes(learners));
-        }
-        let moved = members.nodes().filter_map(|(&id, member)| {
-            let address = self.handle.address_of(id, member);
-            (address != member.address).then(|| (id, RaftMember { address, ..member.clone() }))
-        });
-        let moved: BTreeMap<_, _> = moved.collect();
-        (!moved.is_empty()).then_some(ChangeMembers::SetNodes(moved))
-    }
-
-    fn locate(&self, member: &RaftMember) -> std::net::SocketAddr {
-        self.handle.peers.address(member)
-    }
-
-    /// The next host to try in place of `lost`: the same node if it has only lost its replica, and
-    /// otherwise one on a machine with the fewest replicas, unless that would make it vital.
-    fn next_host(
-        &self,
-        members: &Membership,
-        lost: &RaftMember,
-        emptied: bool,
-    ) -> Option<RaftMember> {
-        let staying = || members.nodes().map(|(_, it)| it).filter(|it| it.node != lost.node);
-        let mut hosts = self.leader.hosts.lock().clone();
-        hosts.retain(|host| host.node != lost.node && staying().all(|it| it.node != host.node));
-        let machines = self.machines_besides(members, lost);
-        let total = members.nodes().count();
-        let crowding = |host: &RaftMember| {
-            let beside = machines.get(&host.machine).copied().unwrap_or(0);
-            (beside > 0 && !is_vital(beside, total) && is_vital(beside + 1, total), beside)
-        };
-        let least = hosts.iter().map(crowding).min();
-        hosts.retain(|host| Some(crowding(host)) == least);
-        // Each shard starts at a different host, so that one does not inherit all of a dead node's.
-        let start = usize::from(self.handle.shard().0) % hosts.len().max(1);
-        hosts.rotate_left(start);
-        if emptied {
-            hosts.insert(0, lost.clone());
-        }
-        hosts.get(self.failures % hosts.len().max(1)).cloned()
-    }
-
-    /// Makes a voter on `host`, in place of `lost` if there is one.
-    async fn add(
+    async fn carry_out(
         &mut self,
         members: &Membership,
-        lost: Option<ReplicaId>,
-        host: RaftMember,
+        change: &VoterChange,
     ) -> Result<(), String> {
-        let (shard, running) = (self.handle.shard(), &self.leader.running);
+        let (shard, running) = (self.handle.shard(), self.running);
         let _changing = running.changing.lock().await;
-        let replaces = self.probe(&host).await?.disk_state.progress().map(|progress| progress.id);
-        if let Some(current_id) = replaces
-            && !running.is_removed_for_good_locked(current_id).await
-        {
-            return Err(format!("{} holds a replica that may still be needed", host.address));
-        }
-        let contacts = members.nodes().map(|(_, member)| member.clone()).collect();
-        let (shard_count, origin) = (running.shard.shard_count, Some(running.shard.origin));
-        let (mut claims, me) = (self.handle.claims.list(), &self.handle.peers.me);
-        claims.insert(me.node, (running.id(), me.address));
-        claims.remove(&host.node);
-        let request = CreateReplica {
-            shard,
-            shard_count,
-            origin,
-            is_bootstrap: false,
-            replaces,
-            contacts,
-            claims,
+        let mut voters = BTreeSet::from_iter(members.voter_ids());
+        voters.retain(|&id| Some(id) != change.leaver);
+        let Some(host) = &change.host else {
+            tracing::info!(%shard, id = change.leaver, "giving up a replica that has no host");
+            return self.change_voters(voters).await;
         };
-        let hosted = self.handle.peers.call(&host, &request, LEARNER_TIMEOUT).await;
-        let id = hosted.map_err(|error| error.to_string())??;
+        let id = self.create(members, host).await?;
+        let what = match (change.leaver, voters.len()) {
+            (Some(_), _) => "replacing a",
+            (None, 2) => "adding a third",
+            (None, 3) => "adding a fourth",
+            (None, _) => "adding a",
+        };
+        tracing::info!(%shard, lost = change.leaver, id, host = %host.address, "{what} replica");
+        self.commit(ChangeMembers::AddNodes([(id, host.clone())].into())).await?;
+        let catch_up = async {
+            tokio::select! {
+                biased;
+                outcome = self.until_caught_up(id, host) => outcome,
+                () = self.until_repair_is_due(members, change), if !change.is_repair => {
+                    Err("a lost replica must be replaced first".into())
+                }
+            }
+        };
+        timeout(self.catch_up_limit, catch_up).await.map_err(|_| {
+            self.catch_up_limit *= 2;
+            format!("the new replica at {} is too slow", host.address)
+        })??;
+        voters.insert(id);
+        self.change_voters(voters).await
+    }
 
-        let host = RaftMember { address: self.locate(&host), ..host };
-        match lost {
-            Some(lost) => {
-                tracing::info!(%shard, lost, id, host = %host.address, "replacing a replica")
-            }
-            None => {
-                let which = if members.nodes().count() == 2 { "third" } else { "fourth" };
-                tracing::info!(%shard, id, host = %host.address, "adding a {which} replica")
-            }
-        }
-        self.change(ChangeMembers::AddNodes([(id, host.clone())].into())).await?;
-        self.wait_until_caught_up(id, &host).await?;
-        let voters = members.voter_ids().filter(|&voter| Some(voter) != lost).chain([id]);
-        self.change_voters(voters.collect()).await?;
-        self.failures = 0;
-        Ok(())
+    /// Has `host` make an empty replica, and returns its id.
+    async fn create(&self, members: &Membership, host: &RaftMember) -> Result<ReplicaId, String> {
+        let running = self.running;
+        let held = self.probe(host).await?.state_in(&running.lineage);
+        let replaces = held.progress().map(|progress| progress.id);
+        let note = running.confirm_removal_locked(replaces).await;
+        let note =
+            note.ok_or_else(|| format!("{} may hold a replica that is needed", host.address))?;
+        let request = CreateReplica {
+            shard: self.handle.shard(),
+            shard_count: running.shard.shard_count,
+            origin: Some(running.shard.origin),
+            planned_count: running.planned_count,
+            note: Some(note),
+            replaces,
+            contacts: members.nodes().map(|(_, member)| member.clone()).collect(),
+        };
+        let created =
+            peers::call(&self.handle.peers.network, host.address, &request, SILENCE_TIMEOUT);
+        created.await.map_err(|error| error.to_string())?
     }
 
     /// Waits until the learner `id` has what the log holds now.
-    async fn wait_until_caught_up(&self, id: ReplicaId, host: &RaftMember) -> Result<(), String> {
-        let (running, began) = (&self.leader.running, Instant::now());
-        let goal = running.metric(|it| it.last_applied);
-        while running.metric(|it| *it.replication.as_ref()?.get(&id)?) < goal {
-            if self.silence(id, began) > LEARNER_TIMEOUT {
+    async fn until_caught_up(&self, id: ReplicaId, host: &RaftMember) -> Result<(), String> {
+        let (goal, began) = (self.running.metric(|it| it.last_applied), Instant::now());
+        let has_failed =
+            |it: ProbeReply| it.has_failed || it.state_in(&self.running.lineage).lacks(id);
+        while self.running.matched(id) < goal {
+            let silence = self.silence(id, began);
+            if silence > SILENCE_TIMEOUT {
                 return Err("its replacement fell silent".into());
             }
-            // Until this ends, the shard cannot afford to lose another replica.
-            if self.silence(id, began) > INTERVAL
-                && self.probe(host).await.is_ok_and(|it| it.has_failed || it.disk_state.lacks(id))
-            {
+            if silence > INTERVAL && self.probe(host).await.is_ok_and(has_failed) {
                 return Err("its replacement has failed too".into());
             }
             sleep(HEARTBEAT / 5).await;
@@ -357,68 +231,66 @@ impl MembershipRepair<'_> {
         Ok(())
     }
 
+    /// Returns once some voter needs replacing more than `change` needs finishing.
+    async fn until_repair_is_due(&self, members: &Membership, change: &VoterChange) {
+        let goes_first = |it: VoterChange| it.is_repair && it.leaver != change.leaver;
+        loop {
+            sleep(INTERVAL).await;
+            if self.survey(members).await.next_change().is_some_and(goes_first) {
+                return;
+            }
+        }
+    }
+
     /// Changes the voters through a joint membership, which openraft would skip whenever old and new
     /// majorities must meet, as from four voters to three. Recovery needs more than that they meet:
     /// a majority of the old voters must know of the change before the new ones commit on their own.
-    async fn change_voters(&self, voters: BTreeSet<ReplicaId>) -> Result<(), String> {
-        let running = &self.leader.running;
-        let old = running.metric(|it| it.membership_config.clone());
-        let old_voters = BTreeSet::from_iter(old.membership().voter_ids());
-        let staying = &old_voters & &voters;
-        self.wait_for_witnesses(&staying, running.metric(|it| it.last_applied)).await?;
-        let mut sets = old.membership().get_joint_config().clone();
-        sets.push(voters.clone());
-        let nodes = BTreeMap::from_iter(old.membership().nodes().map(|(&id, it)| (id, it.clone())));
-        let joint = Membership::new(sets, nodes).map_err(|error| error.to_string())?;
-        let unchanged = Precondition::LastMembershipLogId { last_membership_log_id: *old.log_id() };
+    async fn change_voters(&self, new: BTreeSet<ReplicaId>) -> Result<(), String> {
+        let (before, applied) =
+            self.running.metric(|it| (it.membership_config.clone(), it.last_applied));
+        let old = BTreeSet::from_iter(before.membership().voter_ids());
+        // The entry that began this leadership has been applied, so the goal is of this leader's term.
+        let goal = applied.max(*before.log_id());
+        let known = async {
+            while !may_begin_change(&old, &new, |id| self.running.matched(id) >= goal) {
+                sleep(HEARTBEAT / 20).await;
+            }
+        };
+        let known = timeout(SILENCE_TIMEOUT, known).await;
+        known.map_err(|_| "a replica that is to stay is away or behind")?;
+
+        let nodes =
+            BTreeMap::from_iter(before.membership().nodes().map(|(&id, it)| (id, it.clone())));
+        let joint = Membership::new(vec![old, new.clone()], nodes).map_err(|it| it.to_string())?;
+        let unchanged =
+            Precondition::LastMembershipLogId { last_membership_log_id: *before.log_id() };
         let conditions = [self.still_leading(), unchanged];
-        let appended = running.raft.append_membership(joint, EntryPayload::Blank, conditions);
-        let joint_id = appended.await.map_err(|error| error.to_string())?.log_id;
-        // Only this leader may undo the change, since no other knows that no replica has its end.
-        let witnessed = self.wait_for_witnesses(&staying, Some(joint_id)).await;
-        let voters = if witnessed.is_ok() { voters } else { old_voters };
-        self.change(ChangeMembers::ReplaceAllVoters(voters)).await.and(witnessed)
+        let appended =
+            self.running.raft.append_membership(joint.clone(), EntryPayload::Blank, conditions);
+        appended.await.map_err(|error| error.to_string())?;
+        self.finish(joint).await
     }
 
-    /// Finishes a change that was interrupted, once it has its witnesses. The joint membership is safe
-    /// for however long that takes. A voter that has lost its replica cannot come back without knowing
-    /// of the change, so it is not waited for.
-    async fn finish_interrupted_change(
-        &self,
-        members: &Membership,
-        old: &BTreeSet<ReplicaId>,
-        new: &BTreeSet<ReplicaId>,
-    ) -> Result<(), String> {
-        let running = &self.leader.running;
-        let _changing = running.changing.lock().await;
-        let mut staying = old & new;
-        for (&id, member) in members.nodes().filter(|(id, _)| **id != running.id()) {
-            if self.silence(id, self.began) > INTERVAL
-                && self.probe(member).await.is_ok_and(|it| it.disk_state.lacks(id))
-            {
-                staying.remove(&id);
-            }
+    /// Takes a joint membership to its new voters, and drops whoever is not one of them. This leader has
+    /// committed an entry of its own term, so a joint membership that its log lacks can no longer commit.
+    async fn finish(&self, members: Membership) -> Result<(), String> {
+        let Some(new) = members.get_joint_config().last() else { return Ok(()) };
+        if !may_finish_change(new, self.running.id()) {
+            self.hand_over(|id| new.contains(&id)).await;
+            return Ok(());
         }
-        let joint_id = running.metric(|it| *it.membership_config.log_id());
-        self.wait_for_witnesses(&staying, joint_id).await?;
-        self.change(ChangeMembers::ReplaceAllVoters(new.clone())).await
+        if members.get_joint_config().len() > 1 {
+            self.commit(ChangeMembers::ReplaceAllVoters(new.clone())).await?;
+        }
+        let others = members.nodes().map(|(&id, _)| id).filter(|id| !new.contains(id));
+        self.commit(ChangeMembers::RemoveNodes(others.collect())).await
     }
 
-    /// Waits until [enough](has_witnesses) of `staying` hold the log up to `goal`.
-    async fn wait_for_witnesses(
-        &self,
-        staying: &BTreeSet<ReplicaId>,
-        goal: Option<LogId>,
-    ) -> Result<(), String> {
-        let (running, began) = (&self.leader.running, Instant::now());
-        let holds = |id| running.metric(|it| *it.replication.as_ref()?.get(&id)?) >= goal;
-        while !has_witnesses(staying, holds) {
-            if began.elapsed() > LEARNER_TIMEOUT {
-                return Err("a replica that is to stay is away or behind".into());
-            }
-            sleep(HEARTBEAT / 20).await;
+    async fn hand_over(&self, is_wanted: impl Fn(ReplicaId) -> bool) {
+        let targets = self.running.transfer_targets();
+        if let Some(&(target, _)) = targets.iter().find(|it| is_wanted(it.0)) {
+            self.running.transfer_leadership(target).await;
         }
-        Ok(())
     }
 
     fn still_leading(&self) -> Precondition<Types> {
@@ -426,35 +298,21 @@ impl MembershipRepair<'_> {
         Precondition::CommittedLeaderId { committed_leader_id }
     }
 
-    async fn change(&self, change: ChangeMembers<ReplicaId, RaftMember>) -> Result<(), String> {
-        let still_leading = [self.still_leading()];
-        let changed = self.leader.running.raft.change_membership_if(change, false, still_leading);
+    async fn commit(&self, change: ChangeMembers<ReplicaId, RaftMember>) -> Result<(), String> {
+        let changed = self.running.raft.change_membership_if(change, true, [self.still_leading()]);
         changed.await.map(drop).map_err(|error| error.to_string())
     }
 
     async fn probe(&self, member: &RaftMember) -> Result<ProbeReply, String> {
-        let probe = Probe::anonymous(self.handle.shard());
-        // A node that moved and lost its disk has no replica to announce its new address.
-        let offered = self.leader.hosts.lock().iter().find(|it| it.node == member.node).cloned();
-        let known = self.locate(member);
-        let elsewhere = offered.map(|it| it.address).filter(|&address| address != known);
-        for address in [known].into_iter().chain(elsewhere) {
-            let network = &self.handle.peers.network;
-            if let Ok(report) = crate::peers::call(network, address, &probe, PROBE_TIMEOUT).await
-                && report.from.node == member.node
-            {
-                self.handle.peers.note(member.node, report.from.address);
-                let (id, me) = (self.leader.running.id(), &self.handle.peers.me);
-                if !matches!(report.disk_state, crate::peers::wire::DiskState::Nothing) {
-                    self.handle.claims.find_rival(&report.claims, id, me);
-                }
-                return Ok(report);
-            }
-        }
-        Err(format!("{known} does not answer"))
+        let (network, probe) = (&self.handle.peers.network, Probe::anonymous(self.handle.shard()));
+        let reply = peers::call(network, member.address, &probe, PROBE_TIMEOUT).await.ok();
+        let reply = reply.filter(|it| it.from.node == member.node);
+        let reply = reply.ok_or_else(|| format!("{} does not answer", member.address))?;
+        self.handle.look_for_descendant(&reply, &self.running.lineage);
+        Ok(reply)
     }
 
     fn silence(&self, id: ReplicaId, since: Instant) -> Duration {
-        self.leader.running.silence_of(id).unwrap_or(since.elapsed())
+        self.running.silence_of(id).unwrap_or(since.elapsed())
     }
 }

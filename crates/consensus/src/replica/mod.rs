@@ -2,20 +2,21 @@
 //!
 //! - `lifecycle` loads it, recovers it and starts Raft. `handle` is how other code reaches it.
 //! - While it is `running`, `state_machine` delivers committed commands through `event_sender`,
-//!   `watchdog` notices a dead leader, and `compaction` keeps the log short.
+//!   `watchdog` notices a dead leader, `compaction` keeps the log short, and `scrub` checks the files.
 //! - While it leads, `proposer` passes the commands of its `leadership` to Raft, `membership`
-//!   replaces lost replicas, `room` watches the disks, and `transfer` can hand the shard to another voter.
+//!   changes the voters as `placement` chooses, `room` watches the disks, and `transfer` can hand the shard to another voter.
 
-pub(crate) mod claims;
 mod compaction;
 mod event_sender;
 mod handle;
 pub(crate) mod leadership;
 mod lifecycle;
 mod membership;
+mod placement;
 mod proposer;
 mod room;
 mod running;
+mod scrub;
 pub(crate) mod state_machine;
 mod transfer;
 mod watchdog;

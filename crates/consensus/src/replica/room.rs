@@ -37,7 +37,9 @@ async fn measure(handle: &ReplicaHandle, leader: &LeaderState) -> Option<(u64, b
     let others = Vec::from_iter(others.filter_map(|id| members.get_node(&id)));
     let request = GetRoom(handle.shard());
     let asked =
-        Vec::from_iter(others.iter().map(|it| handle.peers.call(it, &request, ASK_TIMEOUT)));
+        Vec::from_iter(others.iter().map(|it| {
+            crate::peers::call(&handle.peers.network, it.address, &request, ASK_TIMEOUT)
+        }));
     let mut rooms = Vec::from_iter(join_all(asked).await.into_iter().flatten().flatten());
     rooms.push(own_bytes);
     rooms.sort_by_key(|&room_bytes| Reverse(room_bytes));

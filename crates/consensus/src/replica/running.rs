@@ -12,11 +12,13 @@ use openraft::{Instant as _, ReadPolicy, ServerState, async_runtime::WatchReceiv
 use parking_lot::Mutex;
 use tokio::{sync::Notify, time::sleep};
 
-use super::state_machine::Raft;
+use super::{placement::SizeRange, state_machine::Raft};
 use crate::{
-    config::HEARTBEAT,
+    ConsensusConfig,
+    config::{HEARTBEAT, QUORUM_TIMEOUT},
+    lineage::{Lineage, MembersNote},
     peers::wire::{ReplicaProgress, SnapshotId},
-    raft::{LogId, Metrics, RaftMember, ReplicaId},
+    raft::{LogId, Membership, Metrics, RaftMember, ReplicaId},
     recovery::rule,
     storage::{RaftLog, ReplicaIdentity},
 };
@@ -26,6 +28,9 @@ pub(crate) struct RunningReplica {
     pub log: RaftLog,
     pub node: NodeId,
     pub shard: ShardIdentity,
+    pub lineage: Lineage,
+    /// See [`ReplicaIdentity::planned_count`].
+    pub planned_count: usize,
     pub contacts: Vec<RaftMember>,
     /// The pieces so far of a leader's snapshot.
     pub incoming: Mutex<Option<(SnapshotId, Vec<u8>)>>,
@@ -35,8 +40,8 @@ pub(crate) struct RunningReplica {
     pub changing: tokio::sync::Mutex<()>,
     /// Set by the watchdog, when no other replica has answered its probes.
     pub is_alone: AtomicBool,
-    /// Set by an operator, while it is below its floor and has no leader.
-    pub is_forced: AtomicBool,
+    /// See [`ReplicaIdentity::owed`].
+    owed: Option<LogId>,
     /// See [`rule::Floor::log`]. It is cleared once it has been reached.
     floor: Mutex<Option<LogId>>,
 }
@@ -46,7 +51,7 @@ impl RunningReplica {
         raft: Raft,
         log: RaftLog,
         node: NodeId,
-        ReplicaIdentity { shard, contacts, .. }: ReplicaIdentity,
+        identity: ReplicaIdentity,
         floor: Option<LogId>,
         growth: Arc<Notify>,
     ) -> Self {
@@ -54,13 +59,15 @@ impl RunningReplica {
             raft,
             log,
             node,
-            shard,
-            contacts,
+            shard: identity.shard,
+            lineage: identity.lineage(),
+            planned_count: identity.planned_count,
+            owed: identity.owed,
+            contacts: identity.contacts,
             incoming: Mutex::default(),
             growth,
             changing: tokio::sync::Mutex::default(),
             is_alone: AtomicBool::new(false),
-            is_forced: AtomicBool::new(false),
             floor: Mutex::new(floor),
         }
     }
@@ -71,6 +78,20 @@ impl RunningReplica {
 
     pub fn metric<T>(&self, read: impl FnOnce(&Metrics) -> T) -> T {
         read(&self.raft.metrics().borrow_watched())
+    }
+
+    /// The newest membership in its log.
+    pub fn members(&self) -> Membership {
+        self.metric(|it| it.membership_config.membership().clone())
+    }
+
+    pub(super) fn size_range(&self, config: &ConsensusConfig) -> SizeRange {
+        SizeRange::new(self.planned_count, config.adds_fourth_replica)
+    }
+
+    /// How much of this leader's log the replica `id` is known to hold.
+    pub fn matched(&self, id: ReplicaId) -> Option<LogId> {
+        self.metric(|it| *it.replication.as_ref()?.get(&id)?)
     }
 
     /// Waits for Raft to stop by itself, and says why.
@@ -129,16 +150,24 @@ impl RunningReplica {
 
     /// Asks Raft itself, since its metrics may lag behind what it has sent.
     pub async fn progress(&self) -> Option<ReplicaProgress> {
-        let (id, heard) = (self.id(), self.silence().is_some_and(|it| it < HEARTBEAT * 3 / 2));
-        let (floor, origin) = (*self.floor.lock(), Some(self.shard.origin));
-        let progress = self.raft.with_raft_state(move |state| ReplicaProgress {
-            id,
-            origin,
-            floor,
-            vote: Some(*state.vote_ref()),
-            last: state.log_ids.last().copied(),
-            members: state.membership_state.effective().membership().clone(),
-            led: heard || state.server_state == ServerState::Leader,
+        let (id, lineage) = (self.id(), self.lineage.clone());
+        let (planned_count, owed) = (self.planned_count, self.owed);
+        let (floor, silence) = (*self.floor.lock(), self.silence().unwrap_or(Duration::MAX));
+        let progress = self.raft.with_raft_state(move |state| {
+            let (last, leads) =
+                (state.log_ids.last().copied(), state.server_state == ServerState::Leader);
+            ReplicaProgress {
+                id,
+                lineage,
+                planned_count,
+                vote: Some(*state.vote_ref()),
+                last,
+                members: state.membership_state.effective().membership().clone(),
+                led: leads || silence < HEARTBEAT * 3 / 2,
+                has_quorum: leads && silence < QUORUM_TIMEOUT,
+                is_recovered: floor.is_none(),
+                has_gap: floor.is_some() && last < owed,
+            }
         });
         progress.await.ok()
     }
@@ -148,15 +177,8 @@ impl RunningReplica {
     pub fn last_progress(&self) -> ReplicaProgress {
         let (snapshot, members) = self.metric(|it| (it.snapshot, it.membership_config.clone()));
         let (last, members) = (self.log.last_durable().max(snapshot), members.membership().clone());
-        ReplicaProgress {
-            id: self.id(),
-            origin: Some(self.shard.origin),
-            vote: self.log.vote(),
-            last,
-            floor: None,
-            members,
-            led: false,
-        }
+        let (id, lineage, vote) = (self.id(), self.lineage.clone(), self.log.vote());
+        ReplicaProgress { id, lineage, vote, last, members, ..ReplicaProgress::default() }
     }
 
     /// The term in which a quorum, asked now, says that this replica leads.
@@ -165,24 +187,29 @@ impl RunningReplica {
         Some(**confirmed.read_log_id().committed_leader_id())
     }
 
-    /// Whether the replica `id`, which exists already, is sure never to be a member again. Only
-    /// the leader that had a replica made ever adds it, so a later leader can tell.
-    pub async fn is_removed_for_good(&self, id: ReplicaId) -> bool {
-        let Ok(_changing) = self.changing.try_lock() else { return false };
-        self.is_removed_for_good_locked(id).await
+    /// The committed members, if the replica `id`, which exists already, is sure never to be one again.
+    /// Only the leader that had a replica made ever adds it, so a later leader can tell.
+    pub async fn confirm_removal(&self, id: ReplicaId) -> Option<MembersNote> {
+        let _changing = self.changing.try_lock().ok()?;
+        self.confirm_removal_locked(Some(id)).await
     }
 
-    /// As [`Self::is_removed_for_good`], for the holder of `changing`.
-    pub async fn is_removed_for_good_locked(&self, id: ReplicaId) -> bool {
+    /// As [`Self::confirm_removal`], for the holder of `changing`. With no `id`, it confirms only the members.
+    pub async fn confirm_removal_locked(&self, id: Option<ReplicaId>) -> Option<MembersNote> {
         let outside_in_term = || {
             self.metric(|it| {
+                let (term, members) = (it.current_term, it.membership_config.clone());
                 let settled = it.state == ServerState::Leader
-                    && it.last_applied.is_some_and(|last| *last.leader_id == it.current_term)
-                    && it.membership_config.log_id() <= &it.last_applied;
-                (settled && it.membership_config.get_node(&id).is_none()).then_some(it.current_term)
+                    && it.last_applied.is_some_and(|last| *last.leader_id == term)
+                    && members.log_id() <= &it.last_applied;
+                let is_outside = id.is_none_or(|id| members.get_node(&id).is_none());
+                (settled && is_outside).then_some((term, members))
             })
         };
-        let Some(term) = outside_in_term() else { return false };
-        self.confirmed_term().await == Some(term) && outside_in_term() == Some(term)
+        let (term, _) = outside_in_term()?;
+        self.confirmed_term().await.filter(|&it| it == term)?;
+        let (_, stored) = outside_in_term().filter(|it| it.0 == term)?;
+        let (members, committed) = (stored.membership().clone(), *stored.log_id());
+        Some(MembersNote { lineage: self.lineage.clone(), members, committed })
     }
 }

@@ -13,9 +13,10 @@ use tokio::time::{Instant, sleep};
 use super::{ReplicaHandle, RunningReplica};
 use crate::{
     config::{ELECTION_MAX, HEARTBEAT, QUORUM_TIMEOUT},
+    lineage::MembersNote,
     peers::wire::ReplicaProgress,
-    raft::{Metrics, Vote, is_voter},
-    recovery::{FloorSearch, Introduction, ProbeRound, search_for_floor, search_for_peers},
+    raft::{Vote, is_voter},
+    recovery::{FloorSearch, ProbeRound, probe_contacts, search_for_floor},
 };
 
 const SUSPECT_AFTER: Duration = Duration::from_millis(200);
@@ -29,8 +30,8 @@ const PROBE_TIMEOUT: Duration = Duration::from_millis(500);
 /// probe of the machine counts only against a leader whose term is at least this old.
 const SETTLED_TERM: Duration = Duration::from_secs(5);
 
-/// Returns if the replica turns out to have been replaced.
-pub(super) async fn until_removed(handle: &ReplicaHandle, running: &RunningReplica) {
+/// Returns the shard's members if the replica turns out to have been replaced.
+pub(super) async fn until_removed(handle: &ReplicaHandle, running: &RunningReplica) -> MembersNote {
     let first_term = running.progress().await.as_ref().map(ReplicaProgress::term);
     let mut last_contact = Instant::now();
     let mut next_mute = Instant::now();
@@ -45,10 +46,6 @@ pub(super) async fn until_removed(handle: &ReplicaHandle, running: &RunningRepli
         if let Some(left) = running.silence().and_then(|silence| time_limit.checked_sub(silence)) {
             last_contact = Instant::now();
             running.is_alone.store(false, Relaxed);
-            running.is_forced.store(false, Relaxed);
-            if running.metric(follows_leader_that_stays) {
-                handle.forget_abandoned();
-            }
             sleep(left.clamp(HEARTBEAT / 10, 2 * SUSPECT_AFTER)).await;
             continue;
         }
@@ -65,21 +62,14 @@ pub(super) async fn until_removed(handle: &ReplicaHandle, running: &RunningRepli
         if let Some(own) = running.progress().await {
             let mut contacts = running.contacts.clone();
             if last_contact.elapsed() > PROBE_CONTACTS_AFTER {
-                contacts.extend(search_for_peers(handle, &own).await);
+                contacts.extend(probe_contacts(handle).await);
             }
             let enough = |round: &ProbeRound| cut_off.is_some_and(|it| round.lacks_only(&own, it));
-            let round = ProbeRound::ask(
-                handle,
-                &own,
-                &contacts,
-                (PROBE_TIMEOUT, Introduction::Named),
-                enough,
-            )
-            .await;
-            if round.is_removed {
-                return;
+            let round = ProbeRound::ask(handle, &own, &contacts, PROBE_TIMEOUT, enough).await;
+            if let Some(note) = round.removal {
+                return note;
             }
-            running.is_alone.store(round.answers.len() == 1, Relaxed);
+            running.is_alone.store(round.is_alone(), Relaxed);
             if !running.is_behind() {
                 hasten_election(running, &own, &round, first_term, cut_off).await;
             } else {
@@ -95,27 +85,17 @@ pub(super) async fn until_removed(handle: &ReplicaHandle, running: &RunningRepli
     }
 }
 
-/// A leader that a change of voters removes will step down before it has removed an abandoned voter.
-fn follows_leader_that_stays(metrics: &Metrics) -> bool {
-    let staying = metrics.membership_config.membership().get_joint_config().last();
-    let leader = metrics.current_leader.filter(|&leader| leader != metrics.id);
-    leader.zip(staying).is_some_and(|(leader, staying)| staying.contains(&leader))
-}
-
-/// Searches for a floor again, without the node `ignored`. If too few answer, only an operator can
-/// make it go by those that do.
+/// Searches for a floor again, without the node `ignored`.
 async fn lower_floor(
     handle: &ReplicaHandle,
     running: &RunningReplica,
     own: &ReplicaProgress,
     ignored: Option<NodeId>,
 ) {
-    match search_for_floor(handle, own, &running.contacts, ignored).await {
-        FloorSearch::Floor(floor) => running.lower_floor(floor.log),
-        FloorSearch::Incomplete(_, best) if running.is_forced.load(Relaxed) => {
-            running.lower_floor(best.log)
-        }
-        FloorSearch::Incomplete(..) | FloorSearch::Removed => {}
+    if let FloorSearch::Floor(floor) =
+        search_for_floor(handle, own, &running.contacts, ignored).await
+    {
+        running.lower_floor(floor.log);
     }
 }
 
@@ -123,7 +103,7 @@ async fn lower_floor(
 async fn leader_out_of_reach(handle: &ReplicaHandle, running: &RunningReplica) -> Option<NodeId> {
     let leader =
         running.metric(|it| it.membership_config.get_node(&it.current_leader?).cloned())?;
-    handle.peers.network.is_out_of_reach(handle.peers.address(&leader)).await.then_some(leader.node)
+    handle.peers.network.is_out_of_reach(leader.address).await.then_some(leader.node)
 }
 
 /// Campaigns at once if nobody leads and this replica is best placed to. It is only a shortcut:
@@ -149,11 +129,11 @@ async fn hasten_election(
         if first_term == Some(own.term()) || is_split(own, &voters) {
             _ = running.raft.trigger().elect(true).await;
         }
-    } else if own.members.get_node(&leader).is_some_and(|member| {
-        cut_off == Some(member.node)
-            || round.refused.contains(&member.node)
-            || round.answers.contains_key(&member.node)
-    }) {
+    } else if own
+        .members
+        .get_node(&leader)
+        .is_some_and(|member| cut_off == Some(member.node) || round.is_accounted_for(member))
+    {
         // Simulate a leadership transfer from the dead leader, so that its followers vote without
         // waiting for their timeout.
         let target = TransferLeaderRequest::new(vote, own.id, None);
@@ -190,15 +170,7 @@ mod tests {
 
     fn progress(id: ReplicaId, vote: Vote) -> ReplicaProgress {
         let members = members_for_tests(3);
-        ReplicaProgress {
-            id,
-            origin: None,
-            vote: Some(vote),
-            last: None,
-            floor: None,
-            members,
-            led: false,
-        }
+        ReplicaProgress { id, vote: Some(vote), members, ..ReplicaProgress::default() }
     }
 
     #[test]

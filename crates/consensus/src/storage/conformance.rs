@@ -18,6 +18,7 @@ use super::{
 };
 use crate::{
     ConsensusConfig, LazyBytes, MemoryDisk,
+    raft::RaftMember,
     raft::{RaftEntry, Types, Vote},
     replica::state_machine::{EventSink, StateMachine},
 };

@@ -48,7 +48,7 @@ async fn write_files(files: &ReplicaFiles, input: &[u8]) -> Option<()> {
         return None;
     };
     let header_frame =
-        |header: &[u8]| frame::encode(0, 0, &[&encode(&DISK_VERSION), header].concat());
+        |header: &[u8]| frame::encode(0, 0, &[&encode(&FILE_VERSION), header].concat());
     let snapshot = [&header_frame(header).ok()?[..], state].concat();
     let salt = postcard::from_bytes::<ReplicaIdentity>(identity).map_or(0, |identity| identity.id);
     let mut log = header_frame(identity).ok()?.to_vec();

@@ -23,7 +23,7 @@ use tokio::{
 
 use super::{
     LogContents, ReplicaFiles,
-    log_file::{LogFile, LogRecord, Tail},
+    log_file::{self, LogFile, LogRecord, Tail},
 };
 use crate::{
     config::{BATCH_BYTES, WRITE_TIMEOUT_S},
@@ -53,6 +53,9 @@ struct LogBuffer {
     records: Vec<u8>,
     waiters: Vec<Waiter>,
     rewrite: bool,
+    /// How much of the file is durable, and how many times a new file has been begun.
+    durable_bytes: usize,
+    rewrite_count: u64,
     closed: bool,
 }
 
@@ -74,6 +77,8 @@ impl RaftLog {
             records: Vec::new(),
             waiters: Vec::new(),
             rewrite: false,
+            durable_bytes: file.length_bytes(),
+            rewrite_count: 0,
             closed: false,
         });
         let log = Self(Arc::new(LogShared { state, wake_writer: Notify::new() }));
@@ -112,6 +117,9 @@ impl RaftLog {
             let (records, waiters, whole, last, closed) = {
                 let state = &mut *self.0.state.lock();
                 let whole = std::mem::take(&mut state.rewrite).then(|| state.contents.clone());
+                if whole.is_some() {
+                    (state.durable_bytes, state.rewrite_count) = (0, state.rewrite_count + 1);
+                }
                 let records = std::mem::take(&mut state.records);
                 let waiters = std::mem::take(&mut state.waiters);
                 (records, waiters, whole, state.contents.last(), state.closed)
@@ -124,25 +132,51 @@ impl RaftLog {
                     Some(contents) => LogFile::create(&files, contents).await.map(|new| file = new),
                     None if records.is_empty() => Ok(()),
                     None => file.append(&records).await,
-                }
+                }?;
+                io::Result::Ok(file.length_bytes())
             });
-            tokio::select! {
+            let durable_bytes = tokio::select! {
                 biased;
                 // An fsync that failed is never retried: the kernel may have dropped the data, and
                 // would call the second try a success.
-                result = &mut write => if let Err(error) = result {
-                    self.stop(waiters);
-                    return if closed { Ok(()) } else { Err(error) };
+                result = &mut write => match result {
+                    Ok(durable_bytes) => durable_bytes,
+                    Err(error) => {
+                        self.stop(waiters);
+                        return if closed { Ok(()) } else { Err(error) };
+                    }
                 },
                 () = until_hung(size_bytes) => {
                     self.stop(waiters);
                     // It may yet land, so the files must not be used again before it is over.
                     return write.await.and(Err(io::Error::other("a write hung")));
                 }
-            }
-            self.0.state.lock().last_durable = last;
+            };
+            self.note_durable(last, durable_bytes);
             waiters.into_iter().for_each(|waiter| waiter(Ok(())));
         }
+    }
+
+    fn note_durable(&self, last: Option<LogId>, durable_bytes: usize) {
+        let mut state = self.0.state.lock();
+        (state.last_durable, state.durable_bytes) = (last, durable_bytes);
+    }
+
+    /// Reads the file back, and writes it again from memory if it is damaged or gone. Returns its size.
+    pub async fn scrub(&self, files: &ReplicaFiles) -> usize {
+        let (id, length_bytes, rewrite_count) = {
+            let state = self.0.state.lock();
+            (state.contents.identity.id, state.durable_bytes, state.rewrite_count)
+        };
+        let file = files.disk.read(&files.log_name()).await.ok().flatten().unwrap_or_default();
+        let is_sound = log_file::is_sound(&file, id, length_bytes).await;
+        let mut state = self.0.state.lock();
+        if !is_sound && state.rewrite_count == rewrite_count {
+            tracing::warn!(shard = %files.shard, "writing a log again, since its file is damaged or gone");
+            state.rewrite = true;
+            self.0.wake_writer.notify_one();
+        }
+        length_bytes
     }
 
     /// Fails every change that is not durable yet, which stops Raft.

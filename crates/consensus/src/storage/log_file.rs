@@ -15,9 +15,11 @@ use kiln_types::ShardIdentity;
 use openraft::LogIdOptionExt;
 use serde::{Deserialize, Serialize};
 
-use super::{ReplicaFiles, ReplicaLoadError, damaged, decode_header, encode_header, frame};
+use super::{ReplicaFiles, ReplicaLoadError, damaged, encode_header, frame, split_header};
 use crate::{
     DiskFile, LazyBytes, NewFile,
+    config::BATCH_BYTES,
+    lineage::{Forcing, Lineage},
     raft::{LogId, RaftEntry, RaftMember, ReplicaId, Vote},
 };
 
@@ -35,12 +37,45 @@ pub(crate) struct ReplicaIdentity {
     pub shard: ShardIdentity,
     /// Whom to ask about the shard while the log names no members.
     pub contacts: Vec<RaftMember>,
+    /// How many replicas the shard was bootstrapped with.
+    pub planned_count: usize,
+    /// See [`Lineage::forcings`].
+    pub forcings: Vec<Forcing>,
+    /// Its floor when it last found that it had lost a write. Until the log reaches this, a forced
+    /// recovery cannot count on it.
+    pub owed: Option<LogId>,
 }
 
-#[cfg(test)]
 impl ReplicaIdentity {
+    /// The header of the log in `file`, and the offset of what follows it.
+    pub(super) fn decode(file: &[u8]) -> Result<(Self, usize), ReplicaLoadError> {
+        let identity = |version, header| match version {
+            7 => postcard::from_bytes(header).map(Self::from_format_7),
+            _ => postcard::from_bytes(header),
+        };
+        let (version, header, end) = split_header(file)?;
+        Ok((identity(version, header).map_err(damaged)?, end))
+    }
+
+    /// A replica's contacts were the shard's voters when it was made.
+    fn from_format_7((id, shard, contacts): (ReplicaId, ShardIdentity, Vec<RaftMember>)) -> Self {
+        Self {
+            id,
+            shard,
+            planned_count: contacts.len(),
+            contacts,
+            forcings: Vec::new(),
+            owed: None,
+        }
+    }
+
+    pub fn lineage(&self) -> Lineage {
+        Lineage { origin: self.shard.origin, forcings: self.forcings.clone() }
+    }
+
+    #[cfg(test)]
     pub fn for_tests(id: ReplicaId) -> Self {
-        Self { id, shard: ShardIdentity { shard_count: 1, origin: id }, contacts: Vec::new() }
+        Self::from_format_7((id, ShardIdentity { shard_count: 1, origin: id }, Vec::new()))
     }
 }
 
@@ -128,7 +163,7 @@ impl LogContents {
     }
 
     pub(super) fn decode(file: &[u8]) -> Result<(Self, Tail), ReplicaLoadError> {
-        let (identity, mut offset) = decode_header::<ReplicaIdentity>(file)?;
+        let (identity, mut offset) = ReplicaIdentity::decode(file)?;
         let salt = identity.id;
         let (mut contents, mut last) = (Self::new(identity), (offset, &[][..]));
         while let Some((mut records, end)) = frame::decode(salt, offset, file) {
@@ -143,10 +178,15 @@ impl LogContents {
         if frame::any_after(salt, offset, file) {
             return Err(damaged(format!("the log fails its checksum at byte {offset}")));
         }
-        if file[offset..].iter().any(|&byte| byte != 0) {
-            tracing::warn!(offset, "dropping an unfinished write from the end of a log");
+        // A frame takes the place of the seal before it, so what follows a seal was never durable.
+        let is_torn = !last.1.is_empty() && file[offset..].iter().any(|&byte| byte != 0);
+        if is_torn {
+            tracing::warn!(
+                offset,
+                "dropping a write that is unfinished or damaged from the end of a log"
+            );
         }
-        Ok((contents, Tail { offset: last.0, records: last.1.to_vec() }))
+        Ok((contents, Tail { offset: last.0, records: last.1.to_vec(), is_torn }))
     }
 }
 
@@ -155,6 +195,8 @@ impl LogContents {
 pub(crate) struct Tail {
     offset: usize,
     records: Vec<u8>,
+    /// Whether the remains of another frame follow it.
+    pub is_torn: bool,
 }
 
 /// A log's file, open for appending.
@@ -197,6 +239,11 @@ impl LogFile {
         Ok(this)
     }
 
+    /// How much of the file is durable frames.
+    pub fn length_bytes(&self) -> usize {
+        self.end
+    }
+
     pub async fn append(&mut self, records: &[u8]) -> io::Result<()> {
         let frame = frame::encode(self.salt, self.end, records)?;
         let offset = self.end as u64;
@@ -208,4 +255,18 @@ impl LogFile {
         }
         Ok(())
     }
+}
+
+/// Whether `file` starts with `length_bytes` of sound frames of the replica `id`.
+pub(super) async fn is_sound(file: &[u8], id: ReplicaId, length_bytes: usize) -> bool {
+    let Ok((_, mut offset)) = ReplicaIdentity::decode(file) else { return false };
+    while offset < length_bytes {
+        let Some((_, end)) = frame::decode(id, offset, file) else { return false };
+        // This runs on the control thread.
+        if end / BATCH_BYTES > offset / BATCH_BYTES {
+            tokio::task::yield_now().await;
+        }
+        offset = end;
+    }
+    true
 }

@@ -1,4 +1,4 @@
-//! What a replica keeps on disk: `shard-N.log` and `shard-N.snapshot`.
+//! What a replica keeps on disk: `shard-N.log` and `shard-N.snapshot`. `shard-N.note` outlives them.
 
 #[cfg(test)]
 mod conformance;
@@ -12,8 +12,8 @@ mod snapshot;
 use std::{io, sync::Arc};
 
 use bytes::Bytes;
-use kiln_types::{DISK_VERSION, ShardId};
-use openraft::EntryPayload;
+use kiln_types::ShardId;
+use openraft::{EntryPayload, type_config::alias::CommittedLeaderIdOf};
 use serde::{Serialize, de::DeserializeOwned};
 
 pub(crate) use log::RaftLog;
@@ -22,8 +22,15 @@ pub(crate) use snapshot::{Snapshot, SnapshotImage, Snapshots};
 
 use crate::{
     DiskSpace, ReplicaDisk,
-    raft::{LogId, Membership, RaftMember},
+    lineage::MembersNote,
+    peers::wire::EnterGeneration,
+    raft::{LogId, Membership, RaftEntry, Types},
 };
+
+/// The format of the files that this release writes. Commands and states mark their own.
+const FILE_VERSION: u32 = 8;
+/// The oldest that it reads. The two differ only in the log's header.
+const OLDEST_FILE_VERSION: u32 = 7;
 
 /// Why a replica cannot be read.
 #[derive(Debug, thiserror::Error)]
@@ -31,7 +38,7 @@ pub(crate) enum ReplicaLoadError {
     #[error("its files are damaged: {0}")]
     Damaged(String),
     #[error(
-        "its files are in format {0}, and this release reads format {DISK_VERSION}; run the release that wrote them"
+        "its files are in format {0}, and this release reads formats {OLDEST_FILE_VERSION} to {FILE_VERSION}; run the release that wrote them"
     )]
     Version(u32),
     #[error("its files cannot be read: {0}")]
@@ -44,17 +51,23 @@ fn damaged(what: impl ToString) -> ReplicaLoadError {
 
 /// The frame that starts every file: the format's version, then `header`.
 fn encode_header(header: &impl Serialize) -> io::Result<Bytes> {
-    let payload = postcard::to_stdvec(&(DISK_VERSION, header)).map_err(io::Error::other)?;
+    let payload = postcard::to_stdvec(&(FILE_VERSION, header)).map_err(io::Error::other)?;
     frame::encode(0, 0, &payload)
 }
 
-/// The header of `file`, and the offset of what follows it.
-fn decode_header<H: DeserializeOwned>(file: &[u8]) -> Result<(H, usize), ReplicaLoadError> {
+/// The format of `file`, its encoded header, and the offset of what follows that.
+fn split_header(file: &[u8]) -> Result<(u32, &[u8], usize), ReplicaLoadError> {
     let (payload, end) = frame::decode(0, 0, file).ok_or_else(|| damaged("a bad header"))?;
     match postcard::take_from_bytes(payload).map_err(damaged)? {
-        (DISK_VERSION, rest) => Ok((postcard::from_bytes(rest).map_err(damaged)?, end)),
+        (version @ OLDEST_FILE_VERSION..=FILE_VERSION, header) => Ok((version, header, end)),
         (other, _) => Err(ReplicaLoadError::Version(other)),
     }
+}
+
+/// A header that is the same in every format, and the offset of what follows it.
+fn decode_header<H: DeserializeOwned>(file: &[u8]) -> Result<(H, usize), ReplicaLoadError> {
+    let (_, header, end) = split_header(file)?;
+    Ok((postcard::from_bytes(header).map_err(damaged)?, end))
 }
 
 /// One shard's files.
@@ -88,6 +101,15 @@ impl ReplicaFiles {
     /// The shard whose log is called `name`.
     pub fn shard_of(name: &str) -> Option<ShardId> {
         name.strip_prefix("shard-")?.strip_suffix(".log")?.parse().ok().map(ShardId)
+    }
+
+    /// The shard whose log or note is called `name`.
+    pub fn shard_known_by(name: &str) -> Option<ShardId> {
+        Self::shard_of(&name.replace(".note", ".log"))
+    }
+
+    fn note_name(&self) -> String {
+        format!("shard-{}.note", self.shard)
     }
 
     fn log_name(&self) -> String {
@@ -142,10 +164,22 @@ impl ReplicaFiles {
         Some(DiskShare { state_bytes, log_bytes: eighth_bytes / count / 4 })
     }
 
-    /// The contacts in a damaged log's header, if the header is intact.
-    pub async fn contacts(&self) -> Option<Vec<RaftMember>> {
+    /// A damaged log's header, if that is intact.
+    pub async fn identity(&self) -> Option<ReplicaIdentity> {
         let file = self.disk.read(&self.log_name()).await.ok()??;
-        Some(decode_header::<ReplicaIdentity>(&file).ok()?.0.contacts)
+        Some(ReplicaIdentity::decode(&file).ok()?.0)
+    }
+
+    /// A note that is damaged counts as lost, as it would with the whole disk.
+    pub async fn load_note(&self) -> Result<Option<MembersNote>, ReplicaLoadError> {
+        match self.disk.read(&self.note_name()).await?.map(|file| decode_header(&file)) {
+            None | Some(Err(ReplicaLoadError::Damaged(_))) => Ok(None),
+            Some(decoded) => Ok(Some(decoded?.0)),
+        }
+    }
+
+    pub async fn save_note(&self, note: &MembersNote) -> io::Result<()> {
+        self.disk.replace(&self.note_name(), encode_header(note)?.into()).await.map(drop)
     }
 
     /// Removes the replica. The log goes first, since without it a snapshot is ignored.
@@ -159,6 +193,38 @@ impl SavedReplica {
     /// The end of the log.
     pub fn last(&self) -> Option<LogId> {
         self.log.last()
+    }
+
+    /// Whether its log has lost a last write, which it may have acknowledged.
+    pub fn has_gap(&self) -> bool {
+        self.tail.as_ref().is_some_and(|it| it.is_torn) || self.last() < self.log.identity.owed
+    }
+
+    /// Keeps a gap known until the log has reached `floor`. The next write covers its traces.
+    pub fn owe(&mut self, floor: Option<LogId>) {
+        if self.has_gap() && self.last() < floor {
+            (self.log.identity.owed, self.tail) = (floor, None);
+        }
+    }
+
+    /// Takes the log into a new generation, and returns the id of that one's first entry, which names its
+    /// voters. A log that lacks some of what comes before that gets it all from a leader.
+    pub fn enter_generation(&mut self, force: &EnterGeneration) -> io::Result<LogId> {
+        let max = log_file::MAX_INDEX;
+        let is_sane =
+            |it: &LogId| it.index < max && it.leader_id.term < force.term && force.term < max;
+        let kept = force.kept().filter(is_sane);
+        let index = kept.ok_or_else(|| io::Error::other("an impossible generation"))?.index + 1;
+        let log_id = LogId::new(CommittedLeaderIdOf::<Types>::new(force.term), index);
+        if self.last() == kept {
+            let payload = EntryPayload::Membership(force.voters.clone().into());
+            self.log.entries.push_back(RaftEntry { log_id, payload });
+        }
+        let identity = &mut self.log.identity;
+        (identity.forcings, identity.owed) = (force.lineage.forcings.clone(), None);
+        identity.contacts = force.voters.values().cloned().collect();
+        self.tail = None;
+        Ok(log_id)
     }
 
     /// The newest membership, committed or not.

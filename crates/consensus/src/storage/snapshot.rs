@@ -1,7 +1,11 @@
 //! The snapshot's file: a header with the state's length and checksum, then the state.
 
 use std::{
-    io::{self, Write},
+    io::{
+        self,
+        ErrorKind::{QuotaExceeded, StorageFull},
+        Write,
+    },
     sync::atomic::{AtomicU64, Ordering::Relaxed},
 };
 
@@ -194,7 +198,7 @@ impl Snapshots {
         state: LazyBytes,
     ) -> io::Result<bool> {
         match self.save_from(meta, next_batch_id, state, true).await {
-            Err(error) if error.kind() == io::ErrorKind::StorageFull => {
+            Err(error) if matches!(error.kind(), StorageFull | QuotaExceeded) => {
                 tracing::warn!(shard = %self.files.shard, "the disk has no room for a snapshot yet");
                 self.put_off.notify_one();
                 Ok(false)
@@ -224,7 +228,7 @@ impl Snapshots {
                 state.write_to(&mut measured)?;
                 let (state_bytes, checksum) = (measured.size_bytes, measured.hasher.finalize());
                 if state_bytes > max_bytes {
-                    return Err(io::ErrorKind::StorageFull.into());
+                    return Err(StorageFull.into());
                 }
                 let header =
                     Header { owner, meta: meta.clone(), next_batch_id, state_bytes, checksum };

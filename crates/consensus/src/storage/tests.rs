@@ -143,7 +143,7 @@ async fn every_flipped_bit_in_a_snapshot_is_noticed() {
 
 #[tokio::test]
 async fn a_log_or_a_snapshot_in_a_later_format_is_refused_by_number_and_not_taken_for_damage() {
-    let (later, parent) = (DISK_VERSION + 1, tempfile::tempdir().unwrap());
+    let (later, parent) = (FILE_VERSION + 1, tempfile::tempdir().unwrap());
     let file = frame::encode(0, 0, &postcard::to_stdvec(&(later, "anything")).unwrap()).unwrap();
     let files = files(FolderDisk::new(parent.path()));
     log_of(&files, 3).await;
@@ -183,4 +183,43 @@ async fn replicas_leave_room_for_one_draft_between_them_and_keep_their_logs_shor
     let state = vec![0; 7 << 20].into();
     assert!(snapshots.save_if_room(meta, Default::default(), state).await.unwrap());
     assert!(snapshots.next_after_bytes() < 1 << 20);
+}
+
+#[tokio::test]
+async fn a_write_to_a_log_that_has_been_deleted_or_moved_away_fails() {
+    for is_deleted in [true, false] {
+        let parent = tempfile::tempdir().unwrap();
+        let folder = parent.path().join("ledger");
+        let files = files(FolderDisk::new(&folder));
+        let contents = LogContents::new(ReplicaIdentity::for_tests(OWNER));
+        let mut log = LogFile::create(&files, contents).await.unwrap();
+        log.append(b"first").await.unwrap();
+        match is_deleted {
+            true => std::fs::remove_file(folder.join(files.log_name())).unwrap(),
+            false => std::fs::rename(&folder, parent.path().join("aside")).unwrap(),
+        }
+        assert!(log.append(b"second").await.is_err());
+    }
+}
+
+#[tokio::test]
+async fn a_log_of_format_7_opens_in_its_first_generation_and_keeps_its_size() {
+    let files = files(MemoryDisk::default());
+    let members = crate::raft::members_for_tests(4);
+    let contacts = Vec::from_iter(members.nodes().map(|(_, member)| member));
+    let header = postcard::to_stdvec(&(7_u32, OWNER, (2_u16, 9_u64), contacts)).unwrap();
+    let mut file = frame::encode(0, 0, &header).unwrap().to_vec();
+    let mut records = Vec::new();
+    LogRecord::Append(Cow::Owned(entry(0))).encode(&mut records).unwrap();
+    file.extend(frame::encode(OWNER, file.len(), &records).unwrap());
+    files.disk.replace(&files.log_name(), file.into()).await.unwrap();
+
+    // The second time it has been written again, in this release's format.
+    for _ in 0..2 {
+        let saved = files.load().await.unwrap().unwrap();
+        let identity = &saved.log.identity;
+        assert_eq!((identity.id, identity.shard.origin, identity.planned_count), (OWNER, 9, 4));
+        assert_eq!((identity.lineage().generation(), saved.last()), (0, Some(entry(0).log_id)));
+        LogFile::create(&files, saved.log).await.unwrap();
+    }
 }

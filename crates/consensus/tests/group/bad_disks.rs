@@ -1,9 +1,9 @@
 //! Disks that come back old, empty or damaged, and disks that fail.
 
-use kiln_consensus::{LeadershipLost, MemoryImage, ReplicaRole, force_recover};
+use kiln_consensus::{LeadershipLost, MemoryImage, ReplicaRole};
 use tokio::time::sleep;
 
-use crate::cluster::{A_WHILE, Cluster, SHARD};
+use crate::cluster::{A_WHILE, Cluster};
 
 /// Commits on nodes 0 and 1 alone, kills node 0, and starts node 1 with a bad disk beside a stale
 /// node 2.
@@ -113,10 +113,8 @@ async fn an_operator_can_force_recovery_when_a_replica_never_returns() {
     cluster.stays_leaderless().await;
     for node in [1, 2] {
         assert_eq!(cluster.role(node), Some(ReplicaRole::Recovering));
-        force_recover(&cluster.operator(), SHARD, cluster.nodes[node].endpoint.address())
-            .await
-            .unwrap();
     }
+    cluster.force(&[1, 2]).await;
     cluster.commit("b").await;
     assert_eq!(cluster.list(cluster.leader().await.0), ["a", "b"]);
 }
@@ -195,179 +193,47 @@ async fn damage_to_the_last_write_after_a_power_loss_loses_nothing_that_was_comm
     cluster.settle(&[0, 1, 2], &["a", "b"]).await;
 }
 
-/// See `journal/bugs/k5-lost-seal.md`.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a commit was lost")]
-async fn forcing_loses_nothing_after_damage_to_the_last_write_and_a_power_loss() {
-    let mut cluster = Cluster::new(3, 3).await;
-    cluster.commit("a").await;
-    cluster.kill(2).await;
-    cluster.commit("b").await;
-    cluster.kill(0).await;
-    cluster.kill(1).await;
-    cluster.nodes[1].disk.flip_bits(|bits| bits - 1);
-    cluster.start(1).await;
-    cluster.start(2).await;
-    cluster.stays_leaderless().await;
-    for node in &cluster.nodes[1..] {
-        let address = node.endpoint.address();
-        _ = force_recover(&cluster.operator(), SHARD, address).await;
-    }
-    sleep(A_WHILE).await;
-    // To refuse would keep the promise too.
-    if let Some((leader, _)) = cluster.leadership() {
-        assert_eq!(cluster.list(leader), ["a", "b"], "a commit was lost");
-    }
-}
-
-/// Starts node 3 as a twin of node 2, with a copy of its disk.
-async fn start_twin(cluster: &mut Cluster) {
-    let (info, image) = (cluster.nodes[2].info.clone(), cluster.nodes[2].disk.image());
-    cluster.kill(3).await;
-    let twin = &mut cluster.nodes[3];
-    (twin.info, twin.endpoint) = (info, cluster.hub.endpoint("n2", kiln_net::Role::Node));
-    twin.disk.restore(&image);
-    cluster.start(3).await;
-}
-
-#[tokio::test(start_paused = true)]
-async fn of_two_processes_with_copies_of_one_disk_only_one_takes_part_until_it_is_stopped() {
-    for start_together in [false, true] {
-        let mut cluster = Cluster::new(4, 3).await;
+async fn forcing_is_at_risk_after_damage_to_the_last_write_and_a_power_loss() {
+    for has_had_a_floor in [false, true] {
+        let mut cluster = Cluster::new(3, 3).await;
         cluster.commit("a").await;
-        cluster.settle(&[0, 1, 2], &["a"]).await;
-        if start_together {
-            cluster.kill(2).await;
-            cluster.start(2).await;
-        }
-        start_twin(&mut cluster).await;
-        tokio::time::sleep(crate::cluster::A_WHILE).await;
-        let has_stopped = |node| cluster.role(node) == Some(ReplicaRole::Failed);
-        assert_ne!(has_stopped(2), has_stopped(3), "both vote as one replica");
-        let [winner, loser] = if has_stopped(2) { [3, 2] } else { [2, 3] };
-        assert!(cluster.status(loser).unwrap().trouble.unwrap().contains("copy"));
-        cluster.commit("b").await;
-        cluster.settle(&[0, 1, winner], &["a", "b"]).await;
-        cluster.kill(winner).await;
-        cluster.settle(&[0, 1, loser], &["a", "b"]).await;
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_twin_that_missed_being_displaced_makes_no_quorum_with_a_peer_that_has_restarted() {
-    for restarted in [&[1][..], &[0, 1]] {
-        let mut cluster = Cluster::new(4, 3).await;
-        cluster.commit("a").await;
-        cluster.settle(&[0, 1, 2], &["a"]).await;
-        cluster.nodes[2].endpoint.cut();
-        start_twin(&mut cluster).await;
-        cluster.settle(&[0, 1, 3], &["a"]).await;
-        for &node in restarted {
-            cluster.kill(node).await;
-        }
-        for &node in restarted {
-            cluster.start(node).await;
-        }
-        cluster.commit("b").await;
-        cluster.settle(&[0, 1, 3], &["a", "b"]).await;
-        cluster.nodes[1].endpoint.cut();
-        cluster
-            .until("one of the others leads", |it| it.leadership().is_some_and(|it| it.0 != 1))
-            .await;
-        cluster.commit("c").await;
-        [0, 3].into_iter().for_each(|node| cluster.nodes[node].endpoint.cut());
-        [1, 2].into_iter().for_each(|node| cluster.nodes[node].endpoint.heal());
-        cluster.until("nobody leads", |it| it.leadership().is_none()).await;
-        cluster.stays_leaderless().await;
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_twin_that_missed_being_displaced_makes_no_quorum_with_a_new_replica() {
-    let mut cluster = Cluster::new(4, 3).await;
-    cluster.commit("a").await;
-    cluster.settle(&[0, 1, 2], &["a"]).await;
-    cluster.nodes[2].endpoint.cut();
-    start_twin(&mut cluster).await;
-    cluster.settle(&[0, 1, 3], &["a"]).await;
-    cluster.kill(1).await;
-    cluster.nodes[1].disk.restore(&Default::default());
-    cluster.start(1).await;
-    cluster.commit("b").await;
-    cluster.settle(&[0, 1, 3], &["a", "b"]).await;
-    tokio::time::sleep(crate::cluster::A_WHILE).await;
-    [0, 3].into_iter().for_each(|node| cluster.nodes[node].endpoint.cut());
-    cluster.nodes[2].endpoint.heal();
-    cluster.until("nobody leads", |it| it.leadership().is_none()).await;
-    cluster.stays_leaderless().await;
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_twin_that_starts_while_another_replica_is_away_does_not_stop_the_shard() {
-    for is_cut_at_first in [false, true] {
-        let mut cluster = Cluster::new(4, 3).await;
-        cluster.commit("a").await;
-        cluster.settle(&[0, 1, 2], &["a"]).await;
-        cluster.kill(1).await;
-        start_twin(&mut cluster).await;
-        if is_cut_at_first {
-            cluster.nodes[3].endpoint.cut();
-            sleep(A_WHILE).await;
-            cluster.nodes[3].endpoint.heal();
-        }
-        sleep(A_WHILE).await;
-        cluster.commit("b").await;
-        assert!(cluster.status(3).unwrap().trouble.unwrap().contains("copy"));
-        for (node, may_join) in [(2, true), (3, false)] {
-            let wait = cluster.nodes[node].replicas.as_ref().unwrap().until_without_twin();
-            assert_eq!(tokio::time::timeout(A_WHILE, wait).await.is_ok(), may_join);
-        }
-        cluster.kill(3).await;
-        cluster.commit("c").await;
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn peers_that_restart_together_and_hear_different_twins_keep_to_the_same_one() {
-    for (first, second, split_after_ms) in [(0, 1, 1), (1, 0, 1), (0, 1, 50), (1, 0, 50)] {
-        let mut cluster = Cluster::new(4, 3).await;
-        cluster.commit("a").await;
-        // Every replica would try the address that it had at bootstrap.
         cluster.kill(2).await;
-        cluster.nodes[2].endpoint = cluster.hub.endpoint("n2", kiln_net::Role::Node);
-        cluster.start(2).await;
-        cluster.settle(&[0, 1, 2], &["a"]).await;
-        cluster.nodes[2].endpoint.cut();
-        start_twin(&mut cluster).await;
-        cluster.settle(&[0, 1, 3], &["a"]).await;
-        sleep(A_WHILE).await;
+        cluster.commit("b").await;
         cluster.kill(0).await;
         cluster.kill(1).await;
-        cluster.nodes[2].endpoint.heal();
-        cluster.start(first).await;
-        cluster.start(second).await;
-        // The older twin has called this node, and the other knows only of the newer.
-        let older = cluster.nodes[2].info.node;
-        cluster.nodes[first].replicas.as_ref().unwrap().address_noter()(older.id, older.address);
-        sleep(std::time::Duration::from_millis(split_after_ms)).await;
-
-        // An endpoint is cut from all or from none, so the two sides take turns.
-        let mut lists = Vec::new();
-        for (side, command) in [([first, 2], "b"), ([second, 3], "c")] {
-            cluster.nodes.iter().for_each(|node| node.endpoint.cut());
-            if !lists.is_empty() {
-                cluster.until("nobody leads", |it| it.leadership().is_none()).await;
-            }
-            side.into_iter().for_each(|node| cluster.nodes[node].endpoint.heal());
-            sleep(A_WHILE).await;
-            if let Some((leader, _)) = cluster.leadership() {
-                cluster.commit(command).await;
-                lists.push(cluster.list(leader));
-            }
+        cluster.nodes[1].disk.flip_bits(|bits| bits - 1);
+        cluster.start(1).await;
+        cluster.start(2).await;
+        if has_had_a_floor {
+            // Node 0 answers but cannot lead, so node 1 starts, and writes over the damage.
+            cluster.nodes[0].disk.set_failing(true);
+            cluster.start(0).await;
+            cluster.stays_leaderless().await;
+            cluster.kill(0).await;
+            cluster.kill(1).await;
+            cluster.start(1).await;
         }
-        assert!(lists.is_sorted_by(|a, b| b.starts_with(a)), "a commit was lost: {lists:?}");
-        cluster.nodes.iter().for_each(|node| node.endpoint.heal());
-        sleep(A_WHILE).await;
-        cluster.commit("d").await;
+        cluster.stays_leaderless().await;
+        assert_eq!(cluster.at_risk(&[1, 2]).await, [0, 1]);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn files_that_rot_under_running_replicas_are_written_again_before_they_are_needed() {
+    let mut cluster = Cluster::new(3, 3).await;
+    let expected = ["a".repeat(100_000), "b".into()];
+    for command in &expected {
+        cluster.commit(command).await;
+    }
+    sleep(A_WHILE).await;
+    cluster.nodes.iter().for_each(|node| node.disk.flip_bits(|bits| bits / 2));
+    sleep(5 * A_WHILE).await;
+    for node in 0..3 {
+        cluster.kill(node).await;
+    }
+    for node in 0..3 {
+        cluster.start(node).await;
+    }
+    cluster.settle(&[0, 1, 2], &expected).await;
 }

@@ -3,8 +3,8 @@
 use std::{sync::Arc, time::Duration};
 
 use kiln_consensus::{
-    ConsensusConfig, Leadership, MemoryDisk, Replica, ReplicaEvent, ReplicaRole, ReplicaStatus,
-    Replicas, bootstrap,
+    ConsensusConfig, Leadership, MemoryDisk, OperatorError, RecoveryPlan, Replica, ReplicaEvent,
+    ReplicaRole, ReplicaStatus, Replicas, bootstrap, plan_recovery,
 };
 use kiln_net::{
     Access, Call, Lane, Network, Role, Router,
@@ -139,6 +139,40 @@ impl Cluster {
         node.replicas.take().unwrap().stop().await;
         node.disk.lose_power(|| false);
         node.applied = Arc::default();
+    }
+
+    /// Starts a stopped node at a new address.
+    pub async fn start_elsewhere(&mut self, index: usize) {
+        self.nodes[index].endpoint = self.hub.endpoint(&self.nodes[index].info.name, Role::Node);
+        self.start(index).await;
+    }
+
+    /// Tells the leader that these nodes are in service.
+    pub async fn offer(&self, nodes: &[usize]) {
+        let hosts = nodes.iter().map(|&node| self.nodes[node].info.clone()).collect();
+        self.leader().await.1.offer_hosts(hosts);
+    }
+
+    /// Plans a forced recovery in which the operator vouches for `nodes`.
+    pub async fn plan(&self, nodes: &[usize]) -> Result<RecoveryPlan, OperatorError> {
+        let nodes = nodes.iter().map(|&node| self.nodes[node].info.node);
+        let (addresses, ids): (Vec<_>, Vec<_>) = nodes.map(|it| (it.address, it.id)).unzip();
+        plan_recovery(&self.operator(), SHARD, &addresses, &ids).await
+    }
+
+    /// Forces a recovery, which must put nothing at risk.
+    pub async fn force(&self, nodes: &[usize]) {
+        let plan = self.plan(nodes).await.unwrap();
+        assert!(plan.at_risk.is_empty(), "{:?} are at risk", plan.at_risk);
+        plan.carry_out(&self.operator()).await.unwrap();
+    }
+
+    /// The nodes whose commits a forced recovery of `nodes` might lose.
+    pub async fn at_risk(&self, nodes: &[usize]) -> Vec<usize> {
+        let at_risk = self.plan(nodes).await.unwrap().at_risk;
+        let is_at_risk =
+            |&node: &usize| at_risk.iter().any(|it| it.node == self.nodes[node].info.node.id);
+        (0..self.nodes.len()).filter(is_at_risk).collect()
     }
 
     pub fn status(&self, index: usize) -> Option<ReplicaStatus> {

@@ -1,20 +1,11 @@
-//! Shards that outgrow their machines, their addresses or their disks.
+//! Shards that outgrow their machines or their disks.
 
 use std::time::Duration;
 
 use kiln_consensus::{MemoryImage, ReplicaRole};
-use kiln_net::Role;
 use tokio::time::sleep;
 
-use crate::{
-    cluster::{A_WHILE, Cluster},
-    four::force,
-};
-
-async fn offer(cluster: &Cluster, nodes: &[usize]) {
-    let hosts = nodes.iter().map(|&node| cluster.nodes[node].info.clone()).collect();
-    cluster.leader().await.1.offer_hosts(hosts);
-}
+use crate::cluster::{A_WHILE, Cluster};
 
 async fn restart_all(cluster: &mut Cluster) {
     for node in 0..cluster.nodes.len() {
@@ -30,10 +21,10 @@ async fn grown() -> Cluster {
     cluster.config.adds_fourth_replica = true;
     cluster.nodes[4].info.machine = cluster.nodes[0].info.machine.clone();
     restart_all(&mut cluster).await;
-    offer(&cluster, &[0, 1, 2, 4]).await;
+    cluster.offer(&[0, 1, 2, 4]).await;
     sleep(A_WHILE).await;
     cluster.settle(&[0, 1, 2], &["a"]).await;
-    offer(&cluster, &[0, 1, 2, 3, 4]).await;
+    cluster.offer(&[0, 1, 2, 3, 4]).await;
     cluster.settle(&[0, 1, 2, 3], &["a"]).await;
     cluster
 }
@@ -54,7 +45,7 @@ async fn a_fourth_replica_is_given_up_when_a_machine_is_drained_or_dies() {
         let (leader, leadership) = cluster.leader().await;
         let gone = if leader == 1 { 2 } else { 1 };
         let staying = Vec::from_iter((0..5).filter(|&node| node != gone));
-        offer(&cluster, &staying).await;
+        cluster.offer(&staying).await;
         match dies {
             true => cluster.kill(gone).await,
             false => leadership.evacuate([cluster.nodes[gone].info.node.id].into()),
@@ -67,33 +58,13 @@ async fn a_fourth_replica_is_given_up_when_a_machine_is_drained_or_dies() {
 #[tokio::test(start_paused = true)]
 async fn a_fourth_replica_that_is_lost_is_given_up_if_its_node_cannot_make_another() {
     let mut cluster = grown().await;
-    offer(&cluster, &[0, 1, 2, 3]).await;
+    cluster.offer(&[0, 1, 2, 3]).await;
     cluster.kill(3).await;
     cluster.nodes[3].disk.restore(&Default::default());
     cluster.nodes[3].disk.set_failing(true);
     cluster.start(3).await;
     cluster.settle(&[0, 1, 2], &["a"]).await;
     cluster.commit("b").await;
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_node_that_has_moved_and_lost_its_disk_is_found_through_a_contact() {
-    let mut cluster = Cluster::new(4, 3).await;
-    cluster.commit("a").await;
-    cluster.settle(&[0, 1, 2], &["a"]).await;
-    cluster.config.contacts = vec![cluster.nodes[3].endpoint.address()];
-    for node in 0..3 {
-        cluster.kill(node).await;
-    }
-    cluster.nodes[2].disk.restore(&Default::default());
-    cluster.nodes[2].endpoint = cluster.hub.endpoint("n2", Role::Node);
-    for node in 0..3 {
-        cluster.start(node).await;
-    }
-    cluster.stays_leaderless().await;
-    let moved = cluster.nodes[2].info.node;
-    cluster.nodes[3].replicas.as_ref().unwrap().address_noter()(moved.id, moved.address);
-    cluster.settle(&[0, 1, 2], &["a"]).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -140,23 +111,10 @@ async fn a_leader_goes_by_a_small_disk_only_once_a_larger_has_been_away_for_long
 }
 
 #[tokio::test(start_paused = true)]
-async fn two_nodes_that_move_at_once_find_each_other_through_the_third() {
-    let mut cluster = Cluster::new(3, 3).await;
-    cluster.commit("a").await;
-    for node in 0..2 {
-        cluster.kill(node).await;
-        cluster.nodes[node].endpoint = cluster.hub.endpoint(&format!("n{node}"), Role::Node);
-    }
-    cluster.start(0).await;
-    cluster.start(1).await;
-    cluster.settle(&[0, 1, 2], &["a"]).await;
-}
-
-#[tokio::test(start_paused = true)]
 async fn a_replica_whose_disk_stays_full_is_replaced_on_a_spare_that_has_room() {
     let cluster = Cluster::new(5, 3).await;
     cluster.commit("a").await;
-    offer(&cluster, &[0, 1, 2, 3, 4]).await;
+    cluster.offer(&[0, 1, 2, 3, 4]).await;
     // Votes still fit, so these replicas start again each time, and answer.
     cluster.nodes[2..4].iter().for_each(|node| node.disk.set_size(20_000));
     let expected = ["a".into(), "b".repeat(30_000)];
@@ -177,7 +135,7 @@ async fn a_leader_whose_snapshot_has_rotted_writes_it_again_for_a_new_replica() 
     sleep(A_WHILE).await;
     let (leader, leadership) = cluster.leader().await;
     cluster.nodes[leader].disk.replace("shard-0.snapshot", "rot".into()).await.unwrap();
-    offer(&cluster, &[3]).await;
+    cluster.offer(&[3]).await;
     cluster.kill((leader + 1) % 3).await;
     cluster.settle(&[leader, (leader + 2) % 3, 3], &expected).await;
     assert_eq!(cluster.leader().await.1.term(), leadership.term());
@@ -189,7 +147,7 @@ async fn an_old_disk_loses_nothing_after_a_fourth_replica_is_given_up_with_two_a
     let (leader, leadership) = cluster.leader().await;
     let [witness, stale, drained] = [1, 2, 3].map(|it| (leader + it) % 4);
     let backup = cluster.nodes[leader].disk.image();
-    offer(&cluster, &[leader, witness, stale]).await;
+    cluster.offer(&[leader, witness, stale]).await;
     // The leader begins the change before it has noticed that these two are gone.
     cluster.kill(stale).await;
     cluster.kill(drained).await;
@@ -224,7 +182,7 @@ async fn split_while_growing() -> (Cluster, [usize; 4], MemoryImage) {
     let nodes @ [_, _, third, last] = [leader, 3, (leader + 1) % 3, (leader + 2) % 3];
     let backup = cluster.nodes[third].disk.image();
     cluster.nodes[3].disk.set_sync_time(Duration::from_millis(200));
-    offer(&cluster, &[0, 1, 2, 3]).await;
+    cluster.offer(&[0, 1, 2, 3]).await;
     cluster.until("a learner is added", |it| it.status(third).unwrap().members.len() == 4).await;
     sleep(Duration::from_millis(20)).await;
     // An endpoint is cut from all or from none, so the two sides take turns.
@@ -254,50 +212,22 @@ async fn an_old_disk_loses_nothing_after_a_split_while_the_fourth_replica_was_ad
 }
 
 #[tokio::test(start_paused = true)]
-async fn the_two_that_missed_commits_while_the_fourth_replica_was_added_cannot_be_forced() {
+async fn the_two_that_missed_commits_while_the_fourth_replica_was_added_are_not_forced_unawares() {
     let (mut cluster, [leader, fourth, third, last], _) = split_while_growing().await;
     cluster.kill(third).await;
     cluster.kill(last).await;
     [leader, fourth].into_iter().for_each(|node| cluster.nodes[node].endpoint.heal());
     cluster.stays_leaderless().await;
-    for abandoned in [third, last] {
-        assert!(!force(&cluster, leader, abandoned).await);
-        assert!(!force(&cluster, fourth, abandoned).await);
-    }
+    let at_risk = cluster.at_risk(&[leader, fourth]).await;
+    assert!(at_risk.contains(&third) && at_risk.contains(&last), "{at_risk:?}");
     cluster.stays_leaderless().await;
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_spare_that_knew_the_leader_at_another_address_does_not_stop_a_replacement() {
-    let mut cluster = Cluster::new(4, 3).await;
-    cluster.commit("a").await;
-    // Node 3 has a replica while node 2 restarts, and none while node 2 moves.
-    for (from, to) in [(1, 3), (3, 1)] {
-        let leadership = cluster.leader().await.1;
-        leadership.offer_hosts(vec![cluster.nodes[to].info.clone()]);
-        leadership.evacuate([cluster.nodes[from].info.node.id].into());
-        cluster.settle(&[0, 2, to], &["a"]).await;
-        cluster.until("it is erased", |it| it.role(from).is_none()).await;
-        cluster.kill(2).await;
-        if from == 3 {
-            cluster.nodes[2].endpoint = cluster.hub.endpoint("n2", Role::Node);
-        }
-        cluster.start(2).await;
-        cluster.settle(&[0, 2, to], &["a"]).await;
-    }
-    sleep(A_WHILE).await;
-    assert!(cluster.leader().await.1.transfer_to(&[cluster.nodes[2].info.node.id]).await);
-    cluster.until("it leads", |it| it.leadership().is_some_and(|it| it.0 == 2)).await;
-    offer(&cluster, &[3]).await;
-    cluster.kill(0).await;
-    cluster.settle(&[1, 2, 3], &["a"]).await;
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_shard_that_began_on_two_nodes_gets_a_third_replica_and_then_outlives_a_disk() {
     let mut cluster = Cluster::new(3, 2).await;
     cluster.commit("a").await;
-    offer(&cluster, &[0, 1, 2]).await;
+    cluster.offer(&[0, 1, 2]).await;
     cluster.settle(&[0, 1, 2], &["a"]).await;
     cluster.kill(1).await;
     cluster.nodes[1].disk.restore(&Default::default());
@@ -307,27 +237,23 @@ async fn a_shard_that_began_on_two_nodes_gets_a_third_replica_and_then_outlives_
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_replica_restarts_although_its_peers_differ_about_where_a_former_one_is() {
-    let mut cluster = grown().await;
-    cluster.kill(3).await;
-    cluster.start(3).await;
-    cluster.settle(&[0, 1, 2, 3], &["a"]).await;
-    let (leader, leadership) = cluster.leader().await;
-    let others = Vec::from_iter((0..3).filter(|&node| node != leader));
-    let (deaf, restarted) = (others[0], others[1]);
-    cluster.nodes[deaf].endpoint.cut();
-    cluster.kill(3).await;
-    cluster.nodes[3].endpoint = cluster.hub.endpoint("n3", Role::Node);
-    cluster.start(3).await;
-    cluster.until("it votes", |it| it.role(3) == Some(ReplicaRole::Voter)).await;
-    // It must not find the rival claim, which would make it claim again.
-    cluster.kill(3).await;
-    sleep(Duration::from_secs(2)).await;
-    cluster.nodes[deaf].endpoint.heal();
-    offer(&cluster, &[0, 1, 2]).await;
-    leadership.evacuate([cluster.nodes[3].info.node.id].into());
-    cluster.settle(&[0, 1, 2], &["a"]).await;
-    cluster.kill(restarted).await;
-    cluster.start(restarted).await;
-    cluster.settle(&[0, 1, 2], &["a"]).await;
+async fn a_shard_that_began_on_two_nodes_gives_any_of_three_back() {
+    for (drained, has_grown) in [(2, true), (1, true), (0, true), (1, false)] {
+        let cluster = Cluster::new(3, 2).await;
+        cluster.commit("a").await;
+        cluster.nodes[2].disk.set_sync_time(Duration::from_millis(200));
+        cluster.offer(&[0, 1, 2]).await;
+        cluster.until("a learner is added", |it| it.status(0).unwrap().members.len() == 3).await;
+        if has_grown {
+            cluster.settle(&[0, 1, 2], &["a"]).await;
+        }
+        let staying = Vec::from_iter((0..3).filter(|&node| node != drained));
+        // The second time is for the leader that a drained one hands over to.
+        for _ in 0..2 {
+            cluster.offer(&staying).await;
+            cluster.leader().await.1.evacuate([cluster.nodes[drained].info.node.id].into());
+            sleep(A_WHILE).await;
+        }
+        cluster.settle(&staying, &["a"]).await;
+    }
 }

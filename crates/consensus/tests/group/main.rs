@@ -3,9 +3,11 @@
 
 mod bad_disks;
 mod cluster;
+mod forcing;
 mod four;
 mod growing;
 mod identity;
 mod leading;
+mod moving;
 mod replacing;
 mod stuck;

@@ -1,8 +1,7 @@
-//! Replicas that move, or are gone for good.
+//! Replicas that are drained, or are gone for good.
 
 use std::time::Duration;
 
-use kiln_net::Role;
 use tokio::time::sleep;
 
 use crate::cluster::{A_WHILE, Cluster};
@@ -88,41 +87,6 @@ async fn a_backup_of_a_replaced_replica_is_itself_replaced() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn every_node_can_move_in_turn_and_still_be_found_after_power_loss() {
-    let mut cluster = Cluster::new(3, 3).await;
-    cluster.commit("a").await;
-    for node in 0..3 {
-        cluster.kill(node).await;
-        cluster.nodes[node].endpoint = cluster.hub.endpoint(&format!("n{node}"), Role::Node);
-        cluster.start(node).await;
-        cluster.settle(&[0, 1, 2], &["a"]).await;
-    }
-    sleep(A_WHILE).await;
-    for node in 0..3 {
-        cluster.kill(node).await;
-    }
-    for node in 0..3 {
-        cluster.start(node).await;
-    }
-    cluster.settle(&[0, 1, 2], &["a"]).await;
-}
-
-#[tokio::test(start_paused = true)]
-async fn all_nodes_can_move_at_once_if_they_are_given_new_contacts() {
-    let mut cluster = Cluster::new(3, 3).await;
-    cluster.commit("a").await;
-    for node in 0..3 {
-        cluster.kill(node).await;
-        cluster.nodes[node].endpoint = cluster.hub.endpoint(&format!("n{node}"), Role::Node);
-        cluster.config.contacts.push(cluster.nodes[node].endpoint.address());
-    }
-    for node in 0..3 {
-        cluster.start(node).await;
-    }
-    cluster.settle(&[0, 1, 2], &["a"]).await;
-}
-
-#[tokio::test(start_paused = true)]
 async fn a_damaged_replica_that_was_replaced_elsewhere_erases_itself() {
     let mut cluster = Cluster::new(4, 3).await;
     cluster.commit("a").await;
@@ -205,16 +169,20 @@ async fn replicas_do_not_move_to_a_second_machine_where_that_would_not_help() {
 
 #[tokio::test(start_paused = true)]
 async fn an_old_disk_loses_nothing_after_one_of_three_is_drained_while_another_is_away() {
-    drain_one_of_three_and_restore_an_old_disk(0..5, A_WHILE).await;
+    drain_one_of_three_and_restore_an_old_disk(0..5, A_WHILE, false).await;
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_old_disk_loses_nothing_however_long_a_new_leader_waits_for_a_witness() {
-    drain_one_of_three_and_restore_an_old_disk(3..5, 5 * A_WHILE).await;
+async fn an_old_disk_loses_nothing_however_long_the_other_is_away_and_though_the_drained_is_wiped()
+{
+    for wipes in [false, true] {
+        drain_one_of_three_and_restore_an_old_disk(2..5, 5 * A_WHILE, wipes).await;
+    }
 }
 
-/// Node 1 has died just before the joint membership of node 2's drain reached it, and node 2 leads.
-async fn in_a_change_that_lacks_a_witness() -> Cluster {
+/// Node 1 dies just before the joint membership of node 2's drain reaches it, and node 2 then leads.
+#[tokio::test(start_paused = true)]
+async fn a_change_ends_although_a_voter_that_stays_dies_in_the_middle_of_it() {
     let mut cluster = Cluster::new(4, 3).await;
     cluster.commit("a").await;
     cluster.settle(&[0, 1, 2], &["a"]).await;
@@ -228,34 +196,22 @@ async fn in_a_change_that_lacks_a_witness() -> Cluster {
     cluster.kill(1).await;
     cluster.commit("b").await;
     leadership.transfer_to(&[cluster.nodes[2].info.node.id]).await;
-    sleep(5 * A_WHILE).await;
-    cluster
-}
-
-fn is_joint(cluster: &Cluster) -> bool {
-    cluster.status(0).unwrap().members.iter().any(|it| it.is_joining)
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_change_that_lacks_a_witness_ends_once_that_node_starts_with_an_empty_disk() {
-    let mut cluster = in_a_change_that_lacks_a_witness().await;
-    assert!(is_joint(&cluster));
+    sleep(A_WHILE).await;
+    assert!(!is_joint(&cluster));
     cluster.commit("c").await;
     cluster.nodes[1].disk.restore(&Default::default());
     cluster.start(1).await;
     cluster.settle(&[0, 1, 3], &["a", "b", "c"]).await;
 }
 
-/// An open bug: see `journal/bugs/old-disk-after-drain-loses-jobs.md`.
-#[tokio::test(start_paused = true)]
-#[should_panic = "it cannot be replaced"]
-async fn a_change_that_lacks_a_witness_ends_although_that_node_is_gone_for_good() {
-    assert!(!is_joint(&in_a_change_that_lacks_a_witness().await), "it cannot be replaced");
+fn is_joint(cluster: &Cluster) -> bool {
+    cluster.status(0).unwrap().members.iter().any(|it| it.is_joining)
 }
 
 async fn drain_one_of_three_and_restore_an_old_disk(
     stages: std::ops::Range<usize>,
     away: Duration,
+    wipes: bool,
 ) {
     // Node 1 dies before the drain, while the newcomer catches up, or before it has stored the change.
     // In the last two stages the leader then changes too, to the node that leaves or the one that joins.
@@ -287,21 +243,25 @@ async fn drain_one_of_three_and_restore_an_old_disk(
         if stage > 2 {
             cluster.commit("b").await;
             leadership.transfer_to(&[cluster.nodes[stage - 1].info.node.id]).await;
-            let has_changed = |it: &Cluster| it.leadership().is_some_and(|it| it.0 == stage - 1);
-            cluster.until("another leads", has_changed).await;
         }
         sleep(away).await;
-        assert!(stage > 2 || cluster.status(0).unwrap().members.iter().all(|it| !it.is_joining));
+        assert!(cluster.status(0).unwrap().members.iter().all(|it| !it.is_joining));
         cluster.commit("c").await;
-        let committed = cluster.list(0);
+        let committed = cluster.list(cluster.leader().await.0);
 
+        if wipes {
+            assert_eq!(cluster.role(2), None);
+            cluster.kill(2).await;
+            cluster.nodes[2].disk.restore(&Default::default());
+            cluster.start(2).await;
+        }
         cluster.kill(0).await;
         cluster.nodes[0].disk.restore(&backup);
         cluster.nodes[3].endpoint.cut();
         cluster.start(1).await;
         cluster.start(0).await;
-        if stage > 2 {
-            // The newcomer is still a voter, and must be heard from.
+        if stage > 1 {
+            // The newcomer has become a voter, and must be heard from.
             sleep(A_WHILE).await;
             cluster.nodes[3].endpoint.heal();
         }
@@ -321,38 +281,50 @@ async fn drain_one_of_three_and_restore_an_old_disk(
     }
 }
 
-/// A shard of four whose leader, node 0, moved to another address while node 3 was cut off.
-async fn with_a_move_that_one_missed(is_replaced: bool) -> Cluster {
-    let mut cluster = Cluster::new(5, 4).await;
+/// The disk names b and c. First c is replaced while it is away, and then b, which erases its replica.
+#[tokio::test(start_paused = true)]
+async fn a_disk_that_is_older_than_two_replacements_loses_nothing() {
+    let mut cluster = Cluster::new(5, 3).await;
     cluster.commit("a").await;
-    cluster.kill(0).await;
-    cluster.start(0).await;
-    cluster.settle(&[0, 1, 2, 3], &["a"]).await;
-    cluster.nodes[3].endpoint.cut();
-    if is_replaced {
-        cluster.leader().await.1.offer_hosts(vec![cluster.nodes[4].info.clone()]);
-        cluster.settle(&[0, 1, 2, 4], &["a"]).await;
-    }
-    cluster.kill(0).await;
-    cluster.nodes[0].endpoint = cluster.hub.endpoint("n0", kiln_net::Role::Node);
-    cluster.start(0).await;
-    sleep(A_WHILE).await;
-    cluster.leader().await.1.transfer_to(&[cluster.nodes[0].info.node.id]).await;
-    cluster.until("it leads", |it| it.leadership().is_some_and(|it| it.0 == 0)).await;
-    cluster.nodes[3].endpoint.heal();
-    cluster
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_replaced_replica_learns_that_from_a_leader_whose_move_it_missed() {
-    let cluster = with_a_move_that_one_missed(true).await;
-    cluster.until("it is erased", |it| it.role(3).is_none()).await;
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_replica_follows_a_leader_whose_move_it_missed() {
-    let cluster = with_a_move_that_one_missed(false).await;
+    cluster.settle(&[0, 1, 2], &["a"]).await;
+    let backup = cluster.nodes[0].disk.image();
+    cluster.kill(2).await;
+    cluster.offer(&[3]).await;
+    cluster.settle(&[0, 1, 3], &["a"]).await;
+    cluster.offer(&[4]).await;
+    cluster.leader().await.1.evacuate([cluster.nodes[1].info.node.id].into());
+    cluster.settle(&[0, 3, 4], &["a"]).await;
+    cluster.until("it is erased", |it| it.role(1).is_none()).await;
     cluster.commit("b").await;
-    sleep(4 * A_WHILE).await;
-    assert_eq!(cluster.list(3), ["a", "b"], "it still ignores its leader");
+
+    [3, 4].into_iter().for_each(|node| cluster.nodes[node].endpoint.cut());
+    cluster.kill(0).await;
+    cluster.kill(1).await;
+    cluster.nodes[0].disk.restore(&backup);
+    for node in 0..3 {
+        cluster.start(node).await;
+    }
+    cluster.stays_leaderless().await;
+    [3, 4].into_iter().for_each(|node| cluster.nodes[node].endpoint.heal());
+    cluster.settle(&[0, 3, 4], &["a", "b"]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_newcomer_that_is_too_slow_makes_way_for_another() {
+    let mut cluster = Cluster::new(5, 3).await;
+    cluster.commit("a").await;
+    cluster.config.replace_after = A_WHILE / 5;
+    for node in 0..3 {
+        cluster.kill(node).await;
+        cluster.start(node).await;
+        cluster.settle(&[0, 1, 2], &["a"]).await;
+    }
+    let expected = ["a".into(), "b".repeat(50_000)];
+    cluster.commit(&expected[1]).await;
+    // It answers every heartbeat, and takes nine seconds to store the log.
+    cluster.nodes[3].disk.set_time_per_kib(Duration::from_millis(190));
+    let (leader, leadership) = cluster.leader().await;
+    cluster.offer(&[3, 4]).await;
+    leadership.evacuate([cluster.nodes[(leader + 1) % 3].info.node.id].into());
+    cluster.settle(&[leader, (leader + 2) % 3, 4], &expected).await;
 }

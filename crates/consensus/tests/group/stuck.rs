@@ -1,9 +1,8 @@
 //! Replicas whose floor is an entry that only a replica which cannot lead has.
 
-use kiln_consensus::force_recover;
 use tokio::time::sleep;
 
-use crate::cluster::{A_WHILE, Cluster, SHARD};
+use crate::cluster::{A_WHILE, Cluster};
 
 /// All lose power, and the leader comes back with the longest log and a disk that takes no writes.
 async fn restart_with_a_sick_leader(count: usize) -> Cluster {
@@ -26,12 +25,6 @@ async fn restart_with_a_sick_leader(count: usize) -> Cluster {
     cluster
 }
 
-async fn force(cluster: &Cluster) {
-    for node in &cluster.nodes[1..] {
-        force_recover(&cluster.operator(), SHARD, node.endpoint.address()).await.unwrap();
-    }
-}
-
 #[tokio::test(start_paused = true)]
 async fn three_of_four_elect_a_leader_beside_one_that_answers_but_cannot_run() {
     let cluster = restart_with_a_sick_leader(4).await;
@@ -48,7 +41,7 @@ async fn two_of_three_that_are_below_their_floor_wait_until_they_are_forced() {
             cluster.nodes[0].endpoint.stop();
         }
         cluster.stays_leaderless().await;
-        force(&cluster).await;
+        cluster.force(&[1, 2]).await;
         cluster.commit("b").await;
         assert_eq!(cluster.list(cluster.leader().await.0), ["a", "b"]);
     }

@@ -11,7 +11,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Result, ensure};
+use anyhow::{Context as _, Result, ensure};
 use futures::future::join_all;
 use kiln_consensus::Replicas;
 use kiln_net::Credential;
@@ -37,11 +37,8 @@ impl Belonging {
     /// Reads what the folder records, and fails if the configuration or the credential disagrees.
     pub(crate) fn check(config: &NodeConfig, credential: &Credential) -> Result<Self> {
         let (dir, cluster) = (config.dir.display(), format!("{:016x}", credential.cluster_id()));
-        let entries = fs::read_dir(&config.dir).into_iter().flatten().flatten();
-        let marks =
-            entries.filter(|it| it.metadata().is_ok_and(|it| it.is_file() && it.len() == 0));
         let mut shards = Vec::new();
-        for mark in marks.filter_map(|entry| entry.file_name().into_string().ok()) {
+        for mark in read_marks(&config.dir)? {
             if let Some(found) = mark.strip_prefix(CLUSTER_PREFIX) {
                 ensure!(
                     found == cluster,
@@ -64,6 +61,11 @@ impl Belonging {
         }
         let owner = [format!("{CLUSTER_PREFIX}{cluster}"), format!("{NODE_PREFIX}{}", config.name)];
         Ok(Self { dir: config.dir.clone(), owner, shards })
+    }
+
+    /// Whether the node has worked for its cluster with this folder.
+    pub(super) fn has_joined(&self) -> bool {
+        !self.shards.is_empty()
     }
 
     /// Binds the node to the shards that it has recorded. The returned future does the same for each
@@ -112,7 +114,29 @@ fn parse_shard_mark(mark: &str) -> Option<(ShardId, ShardIdentity)> {
     Some((ShardId(shard.parse().ok()?), ShardIdentity { shard_count, origin }))
 }
 
-fn write_marks(dir: &Path, marks: &[String]) -> io::Result<()> {
+/// The names of the empty files in `dir`. A folder that cannot be listed may be anybody's.
+pub(super) fn read_marks(dir: &Path) -> Result<Vec<String>> {
+    let read = || -> io::Result<_> {
+        let mut marks = Vec::new();
+        for entry in fs::read_dir(dir)? {
+            let entry = entry?;
+            match entry.metadata() {
+                Ok(it) if it.is_file() && it.len() == 0 => {
+                    marks.extend(entry.file_name().into_string())
+                }
+                Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
+                _ => {}
+            }
+        }
+        Ok(marks)
+    };
+    match read() {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
+        marks => marks.with_context(|| format!("`dir`: cannot use {}", dir.display())),
+    }
+}
+
+pub(super) fn write_marks(dir: &Path, marks: &[String]) -> io::Result<()> {
     marks.iter().try_for_each(|mark| File::create(dir.join(mark)).map(drop))?;
     File::open(dir)?.sync_all()
 }

@@ -53,7 +53,7 @@ async fn keep_acquainted(
     let (mut partners, mut named) = (worker.partners(), Vec::new());
     loop {
         let members = replicas.status().into_iter().flat_map(|it| it.members);
-        let mut nodes = Vec::from_iter(members.map(|it| it.latest_address));
+        let mut nodes = Vec::from_iter(members.map(|it| it.address));
         nodes.extend(partners.borrow_and_update().iter().map(|it| it.node.address));
         nodes.extend(&named);
         nodes.sort();

@@ -6,6 +6,7 @@ mod contacts;
 mod credentials;
 mod data_dir;
 mod gate;
+mod home;
 mod ledger_room;
 mod preflight;
 mod revocations;
@@ -37,7 +38,11 @@ use tokio::{
 
 use self::preflight::ResolvedConfig;
 pub(crate) use self::revocations::RevocationList;
-pub use self::{credentials::write_private, preflight::check};
+pub use self::{
+    credentials::write_private,
+    home::{may_have_moved, record_move},
+    preflight::check,
+};
 use crate::{
     NodeConfig,
     attempt::{AttemptLogs, AttemptTrace, LoadThrottle, NodeContext, NodeRunner},
@@ -77,21 +82,28 @@ pub fn run(config: NodeConfig, compiler: Compiler) -> Result<()> {
 }
 
 async fn serve(config: NodeConfig, compiler: Compiler, runtimes: Runtimes) -> Result<()> {
-    let ResolvedConfig { credential, belonging, listen, advertise, contacts: configured } =
+    let ResolvedConfig { credential, belonging, home, listen, advertise, contacts: configured } =
         ResolvedConfig::of(&config)?;
     let _data_dir_lock = data_dir::lock(&config.dir)?;
+    let network = Tls::network(&credential, runtimes.clone());
+    if let Some(address) = advertise {
+        home::ensure_vacant(&network, NodeId::from_name(&config.name), address).await?;
+    }
     let listener = Listener::bind(listen).with_context(|| format!("cannot listen on {listen}"))?;
     let listener = listener.with_limits(config.limits).with_descriptors(descriptor_limit());
     let address = advertise.unwrap_or(listener.address());
     let info = describe(&config, address);
 
-    let network = Tls::network(&credential, runtimes.clone());
     let contacts = [configured.clone(), contacts::load(&config.dir)].concat();
     let consensus = consensus_config(&config, contacts);
     let leaders = Leaders::new(network.clone(), consensus.contacts.clone(), config.shards)
         .with_backoff(info.node.incarnation.0)
         .with_address(address);
     let worker = Worker::new(worker_config(&config, &info), leaders.clone());
+    runtimes.bulk.spawn(home.settle(address, &worker));
+    if advertise.is_some() {
+        tokio::spawn(home::exit_if_copy(network.clone(), info.node));
+    }
     let shards = LocalShards::new(address, leaders.clone(), config.users.clone());
 
     let disk = FolderDisk::new(config.dir.join("ledger"));
@@ -122,7 +134,6 @@ async fn serve(config: NodeConfig, compiler: Compiler, runtimes: Runtimes) -> Re
 
     let mut router = Router::default();
     leaders.serve(&mut router);
-    leaders.serve_searches(&mut router, replicas.address_noter());
     worker.serve(&mut router);
     replicas.serve(&mut router);
     shards.serve(&mut router);
@@ -143,7 +154,7 @@ async fn serve(config: NodeConfig, compiler: Compiler, runtimes: Runtimes) -> Re
     let backend = ShardBackend::new(&context, config.history, results_kept_since, revocations);
     shards.start(opened, Arc::new(backend));
     runtimes.bulk.spawn(callbacks::run_while_leading(info.node, shards.clone(), leaders.clone()));
-    start_sessions(worker.clone(), NodeRunner(context.clone()), replicas.clone())?;
+    start_sessions(worker.clone(), NodeRunner(context.clone()))?;
     let terminate = signal(SignalKind::terminate())?;
     tracing::info!(name = config.name, %address, "started");
     let saved = async { _ = tokio::join!(observations.saved(), profiles.saved()) };
@@ -154,14 +165,9 @@ async fn serve(config: NodeConfig, compiler: Compiler, runtimes: Runtimes) -> Re
 
 /// The worker's sessions have a thread of their own. So a saturated leader does not delay its own
 /// node's renewals, and consensus never waits for a lock that a guest's thread holds.
-fn start_sessions(
-    worker: Worker,
-    runner: NodeRunner,
-    replicas: Replicas<kiln_shard::ShardEntry>,
-) -> Result<()> {
+fn start_sessions(worker: Worker, runner: NodeRunner) -> Result<()> {
     let runtime = Builder::new_current_thread().enable_all().build()?;
     let run = async move {
-        replicas.until_without_twin().await;
         worker.start(Arc::new(runner));
         std::future::pending::<()>().await
     };

@@ -5,7 +5,7 @@ use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use anyhow::{Context as _, Result, ensure};
 use kiln_net::{Credential, Role};
 
-use super::{belonging::Belonging, contacts::addresses_of, data_dir};
+use super::{belonging::Belonging, contacts::addresses_of, data_dir, home::Home};
 use crate::NodeConfig;
 
 /// Fails if a node could not start with `config`. It changes nothing, and does not check whether
@@ -18,6 +18,7 @@ pub fn check(config: &NodeConfig) -> Result<()> {
 pub(crate) struct ResolvedConfig {
     pub(crate) credential: Credential,
     pub(crate) belonging: Belonging,
+    pub(super) home: Home,
     pub(crate) listen: SocketAddr,
     pub(crate) advertise: Option<SocketAddr>,
     pub(crate) contacts: Vec<SocketAddr>,
@@ -25,6 +26,18 @@ pub(crate) struct ResolvedConfig {
 
 impl ResolvedConfig {
     pub(crate) fn of(config: &NodeConfig) -> Result<Self> {
+        let resolved = Self::anywhere(config)?;
+        resolved.home.check(resolved.address())?;
+        Ok(resolved)
+    }
+
+    /// The address that others use, unless its port is left to the system.
+    pub(super) fn address(&self) -> SocketAddr {
+        self.advertise.unwrap_or(self.listen)
+    }
+
+    /// As [`Self::of`], but the folder may belong at another address.
+    pub(super) fn anywhere(config: &NodeConfig) -> Result<Self> {
         let credential = Credential::load(&config.credential)?;
         let (holder, path) = (credential.holder(), config.credential.display());
         credential.verify().with_context(|| format!("`credential`: {path}"))?;
@@ -47,7 +60,8 @@ impl ResolvedConfig {
         let contacts = config.contacts.iter().filter_map(|it| resolve(it).inspect_err(warn).ok());
         let contacts = Vec::from_iter(contacts.flatten());
         ensure!(!contacts.is_empty(), "`contacts`: none is a known host and port");
-        Ok(Self { credential, belonging, listen, advertise, contacts })
+        let home = Home::read(config, belonging.has_joined())?;
+        Ok(Self { credential, belonging, home, listen, advertise, contacts })
     }
 }
 

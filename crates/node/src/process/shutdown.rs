@@ -31,7 +31,7 @@ pub(crate) async fn until_handed_over(
         tokio::select! {
             _ = terminate.recv() => break,
             () = &mut shut_out => {
-                tracing::error!("a process that took this one's place is gone; start this node again");
+                tracing::error!("a process that took this one's place is gone; start this node again, after `kiln node --moved` if that was at another address");
                 std::process::exit(1)
             }
             Ok(()) = draining.changed() => {}

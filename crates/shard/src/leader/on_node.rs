@@ -58,7 +58,10 @@ impl Leader {
         reply: ReplySender<SessionId>,
     ) {
         let (node, roster) = (hello.info.node, state.ledger.roster());
-        if let Some(member) = roster.member(node.id).filter(|_| roster.is_replaced(node)) {
+        if let Some(member) = roster.member(node.id)
+            && (roster.is_replaced(node)
+                || !hello.is_arriving && member.info.node.address != node.address)
+        {
             let by = (member.liveness == Liveness::Up).then_some(member.info.node.address);
             _ = orders.send(&vec![Order::Replaced { by }]);
             self.twins.insert(node.id, (node.address, Instant::now()));

@@ -346,6 +346,7 @@ impl Worker {
             attempts,
             retention: Default::default(),
             settings: Default::default(),
+            is_arriving: true,
         };
         let control = from.network().open::<ControlStream>(leader).await.unwrap();
         let worker = Self { hello, requests, orders, control, unread: VecDeque::new(), events: 0 };

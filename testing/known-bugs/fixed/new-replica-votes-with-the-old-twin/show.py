@@ -154,6 +154,7 @@ def run(farm, control):
     for it in "a", "b", "new", "client": farm.cut("c", it)
     shutil.copytree(f"{farm.tmp}/c", f"{farm.tmp}/new")
     for key in "advertise", "listen": farm.edit("new", rf"^{key} = .*$", f'{key} = "{farm.address["new"]}"')
+    sh(*farm.enter(farm.machine["new"]), farm.bin, "node", "--config", f"{farm.tmp}/new/node.toml", "--moved")
     farm.start("new")
     farm.must("cluster", "wait")
     farm.stop("b")

@@ -150,6 +150,7 @@ def run(farm, control):
     shutil.copytree(f"{farm.tmp}/c", f"{farm.tmp}/new")
     farm.place("new", 9)
     for key in "advertise", "listen": farm.edit("new", rf"^{key} = .*$", f'{key} = "{farm.address["new"]}"')
+    sh(*farm.enter(farm.machine["new"]), farm.bin, "node", "--config", f"{farm.tmp}/new/node.toml", "--moved")
     farm.start("new")
     farm.must("cluster", "wait")
     farm.kill("b")

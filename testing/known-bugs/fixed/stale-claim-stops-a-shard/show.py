@@ -160,6 +160,7 @@ def run(farm, control):
     if not control:
         farm.place("c", 9)
         for key in "advertise", "listen": farm.edit("c", rf"^{key} = .*$", f'{key} = "{farm.address["c"]}"')
+        sh(*farm.enter(farm.machine["c"]), farm.bin, "node", "--config", f"{farm.tmp}/c/node.toml", "--moved")
     farm.start("c"); farm.must("cluster", "wait")
     for _ in range(12):
         if (leader := until("a leader", 20, lambda: farm.leaders()[0])) == "c": break

@@ -155,15 +155,16 @@ async fn a_node_that_wakes_with_shard_zero_away_takes_the_word_of_one_that_staye
 async fn assert_replica_cannot_be_replaced(who: &Credential, to: SocketAddr) {
     let (shard, none, empty) = (ShardId(0), None::<u64>, Vec::<()>::new());
     let refusal = |reason| postcard::to_stdvec(&Err::<(), &str>(reason)).unwrap();
-    for (is_bootstrap, reason) in [
-        (false, "only a shard's leader adds a replica to it"),
-        (true, "the shard is bootstrapped already"),
+    let note = ((0_u64, &empty), (&empty, &empty), none);
+    for (note, reason) in [
+        (Some(note), "only a shard's leader adds a replica to it"),
+        (None, "the shard is bootstrapped already"),
     ] {
-        let create = (shard, 2_u16, none, is_bootstrap, none, &empty, &empty);
+        let create = (shard, 2_u16, none, 3_usize, note, none, &empty);
         let answer = raw::call(who, to, Lane::Control, "consensus.create_replica", &create).await;
         assert_eq!(answer, refusal(reason), "{}", String::from_utf8_lossy(&answer));
     }
-    let envelope = (shard, 1_u64, (NodeId::from_name("n1"), to, "machine"));
+    let envelope = (shard, 1_u64, 1_u64, (NodeId::from_name("n1"), to, "machine"));
     let initialize = (envelope, (&empty, &empty));
     let answer = raw::call(who, to, Lane::Control, "consensus.initialize", &initialize).await;
     assert_eq!(

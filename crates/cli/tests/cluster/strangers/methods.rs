@@ -160,8 +160,16 @@ async fn a_node_gets_no_session_under_anothers_name_or_id_or_with_the_wrong_numb
         info.name = name.into();
         let (requests, mut orders) = network.open::<SessionStream>(leader).await.unwrap();
         let (uptime, attempts, retention, settings) = Default::default();
-        let hello =
-            Hello { shard: ShardId(0), shard_count, info, uptime, attempts, retention, settings };
+        let hello = Hello {
+            shard: ShardId(0),
+            shard_count,
+            info,
+            uptime,
+            attempts,
+            retention,
+            settings,
+            is_arriving: false,
+        };
         requests.send(&vec![NodeRequest::Hello(Box::new(hello))]).unwrap();
         assert_eq!(orders.recv().await.is_some(), is_welcome, "as {name}, with the id of {id}");
     }

@@ -6,7 +6,7 @@
 In the control, the two return one at a time while the shard has a leader. It needs root, `ip`, `unshare` and `nsenter`.
 Exits 1 if the bug shows, 0 if the promise held, and 2 if nothing was proved.
 """
-import json, os, shutil, signal, subprocess, sys, tempfile, time
+import json, os, re, shutil, signal, subprocess, sys, tempfile, time
 
 now = time.monotonic
 BEGAN = now()
@@ -125,27 +125,32 @@ def run(farm, control):
     farm.procs["a"].send_signal(signal.SIGCONT)
     farm.kill("c", "d")
     time.sleep(4)
-    def force():
-        farm.kiln("cluster", "force-recover", "a", "b", timeout=10)
-        return submit(5)
-    accepted = {until("a forced recovery", 40, force), until("a job", 20, submit), until("a job", 20, submit)}
+    code, forced, said = farm.kiln("cluster", "force-recover", "a", "b", timeout=10)
+    if code != 0: raise Inconclusive(forced)
+    if forced.get("fence") != ["c", "d"] or "Stop those nodes" not in said: return 1, "BUG: the operator was not asked to fence c and d"
+    accepted = {until("a job", 20, submit) for _ in range(3)}
     for job in accepted: farm.must("join", job, timeout=20)
     say(f"a and b were forced, and {len(accepted)} jobs were accepted and joined")
-    for name in "cd" if control else "":
-        farm.start(name)
-        farm.kiln("cluster", "wait", name, timeout=10)
+    # The control fences them as it was asked to. Otherwise they may accept doomed jobs, but must erase nothing.
+    for name in "cd" if control else "": shutil.rmtree(f"{farm.tmp}/{name}/data")
 
     say("now b is paused, a gets its old disk, and c and d are up")
     farm.procs["b"].send_signal(signal.SIGSTOP)
     farm.kill("a")
     shutil.rmtree(f"{farm.tmp}/a/data/ledger")
     os.rename(f"{farm.tmp}/old", f"{farm.tmp}/a/data/ledger")
-    farm.start(*("a" if control else "acd"))
-    if job := submit(20): accepted.add(job)
+    farm.start(*"acd")
+    job = submit(20)
     say("with b paused, a job was", "accepted" if job else "not accepted")
+    if job and control: return 1, "BUG: a job was accepted without b, although c and d had been fenced"
     farm.procs["b"].send_signal(signal.SIGCONT)
     time.sleep(6)
     say("problems:", farm.status(10).get("problems"))
+    # a's old disk has cost the new generation one of its two replicas, so it is forced again.
+    code, forced, _ = farm.kiln("cluster", "force-recover", "b", timeout=10)
+    if named := re.search(r"--accept-loss ([^`]*)`", str(forced)):
+        if control: return 1, "BUG: something is at risk, although c and d had been fenced"
+        farm.must("cluster", "force-recover", "b", "--accept-loss", named[1])
     if not (lost := accepted - listed()): return 0, "HELD: every accepted job is there"
     return 1, f"BUG: {len(lost)} of {len(accepted)} accepted jobs are gone, and `join` gives {code_of(farm.kiln('join', min(lost), timeout=5)[1])}"
 

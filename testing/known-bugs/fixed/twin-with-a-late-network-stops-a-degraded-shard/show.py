@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
-"""One replica misses that another has moved, and ignores it from then on. `wait` says ready, and the shard stops with its leader.
+"""A copy of a node starts 5 s before its network, while another replica is down. It makes way, but joins all the same, and the serving process exits once the copy is stopped.
 
     show.py KILN [--control]
 
-In the control, no link is cut while d moves. It needs root, `ip`, `nft`, `unshare` and `nsenter`.
+In the control, the copy's network is up from the start. It needs root, `ip`, `nft`, `unshare` and `nsenter`.
 Exits 1 if the bug shows, 0 if the promise held, and 2 if nothing was proved.
 """
 import hashlib, json, os, random, re, shutil, signal, subprocess, sys, tempfile, threading, time
@@ -172,20 +172,19 @@ def restart(farm, name):
 def run(farm, control):
     farm.up({"a": 1, "b": 2, "c": 3}, "--shards", 1)
     tool = farm.must("put", farm.file(WASM))["handle"]
-    farm.add("d", 4)
-    until("a fourth replica", 30, lambda: replicas(farm) == list("abcd"))
-    if restart(farm, "d")[0] != 0: raise Inconclusive("the first restart failed")
-    farm.stop("d"); move(farm, "d", 5)
-    if not control: farm.cut("b", "d")
-    farm.start("d"); time.sleep(6); farm.heal()
-    farm.must("cluster", "wait"); farm.must("cluster", "drain", "c")
-    if farm.kiln("cluster", "wait", timeout=20)[0] != 0: return 0, "HELD: wait did not say ready"
-    say("wait says ready. Replicas:", replicas(farm), "health:", farm.status().get("health"))
-    if farm.leaders() != ["a"]: raise Inconclusive("a does not lead")
-    farm.stop("a")
-    code, answer, _ = farm.kiln("submit", tool, "_start", "[]", "[]", "null", "[]", timeout=40)
-    if code == 0: return 0, "HELD: the shard outlived a"
-    say(farm.status(5).get("problems"))
-    return 1, f"BUG: with only a stopped and no link cut, submit gives {code_of(answer)} after 40 s"
+    def submit(): return code_of(farm.kiln("submit", tool, "_start", "[]", "[]", "null", "[]", timeout=15)[1]) or "a job"
+    farm.procs["c"].send_signal(signal.SIGSTOP)
+    shutil.copytree(f"{farm.tmp}/c", f"{farm.tmp}/copy")
+    farm.procs["c"].send_signal(signal.SIGCONT)
+    farm.address["copy"] = None; move(farm, "copy", 7)
+    farm.kill("b")
+    for name in [] if control else "abc": farm.cut(name, "copy")
+    farm.start("copy"); time.sleep(5); farm.heal(); time.sleep(8)
+    if "may be a copy" not in open(f"{farm.tmp}/copy.log").read(): return 1, "BUG: the copy started"
+    say("the copy has refused to start; submit gives", submit(), farm.status().get("problems"))
+    farm.stop("copy"); say("the copy has been stopped, as status advises"); time.sleep(15)
+    if (code := farm.procs["c"].poll()) is not None: say(f"c exited with {code}, and is started again as its unit would"); farm.start("c"); time.sleep(3)
+    if (answer := submit()) == "a job": return 0, "HELD: the shard carried on"
+    return 1, f"BUG: the shard stopped, and submit gives {answer}"
 
 main(run)

@@ -1,0 +1,209 @@
+//! Forces a shard that has no quorum to start a new [generation](crate::lineage).
+//!
+//! The replicas that answer become its voters, with the logs that they have. The longest of those gets
+//! an entry that says so, and Raft does the rest.
+
+use std::{collections::BTreeSet, net::SocketAddr, time::Duration};
+
+use futures::future::join_all;
+use kiln_net::Network;
+use kiln_types::{NodeId, ShardId};
+use tokio::time::{Instant, sleep};
+
+use crate::{
+    OperatorError,
+    config::{HEARTBEAT, QUORUM_TIMEOUT},
+    lineage::{Forcing, Lineage, MembersNote},
+    operator::{ask, refused},
+    peers::{
+        ask_around,
+        wire::{DiskState, EnterGeneration, ForceRecover, Probe, ProbeReply, ReplicaProgress},
+    },
+    raft::{Membership, RaftMember, is_voter},
+    recovery::rule::may_lose_commits,
+};
+
+/// A leader takes [`QUORUM_TIMEOUT`] to notice that it has lost its quorum.
+const LEADER_GONE_WITHIN: Duration = QUORUM_TIMEOUT.saturating_mul(2);
+/// A replica may have a large state to load before it can vote.
+const ELECTED_WITHIN: Duration = Duration::from_secs(60);
+
+/// A node, and where a replica on it was.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct ReplicaPlace {
+    /// The node.
+    pub node: NodeId,
+    /// Its address.
+    pub address: SocketAddr,
+}
+
+impl From<&RaftMember> for ReplicaPlace {
+    fn from(member: &RaftMember) -> Self {
+        Self { node: member.node, address: member.address }
+    }
+}
+
+/// What a forced recovery of one shard would do.
+pub struct RecoveryPlan {
+    /// The replicas that carry on, the one with the longest log first.
+    pub kept: Vec<ReplicaPlace>,
+    /// The voters that are left behind. They must be kept from running: until they hear of the new
+    /// generation, they may help to accept commands that it will never have.
+    pub abandoned: BTreeSet<ReplicaPlace>,
+    /// The replicas that may be the only ones to have had some commit. If there is none, nothing is
+    /// lost, unless a disk that was vouched for is old.
+    pub at_risk: BTreeSet<ReplicaPlace>,
+    request: EnterGeneration,
+}
+
+/// Plans a forced recovery of `shard`, from the replicas at `addresses` and those that they name. It
+/// changes nothing. The operator says that the nodes in `vouched` have not had their disks restored.
+pub async fn plan_recovery(
+    network: &Network,
+    shard: ShardId,
+    addresses: &[SocketAddr],
+    vouched: &[NodeId],
+) -> Result<RecoveryPlan, OperatorError> {
+    let deadline = Instant::now() + LEADER_GONE_WITHIN;
+    loop {
+        let replies = ask_around(network, &Probe::anonymous(shard), addresses.to_vec()).await;
+        match RecoveryPlan::new(shard, &replies, vouched) {
+            Err(OperatorError::HasLeader) if Instant::now() < deadline => sleep(HEARTBEAT).await,
+            plan => return plan,
+        }
+    }
+}
+
+type Log<'a> = (&'a ProbeReply, &'a ReplicaProgress);
+
+impl RecoveryPlan {
+    fn new(
+        shard: ShardId,
+        replies: &[ProbeReply],
+        vouched: &[NodeId],
+    ) -> Result<Self, OperatorError> {
+        let logs = Vec::from_iter(replies.iter().filter_map(|it| Some((it, it.disk_state.log()?))));
+        let survivors = survivors(&logs, vouched)?;
+        let &(seed_reply, seed) = survivors.first().ok_or(OperatorError::NoReplica)?;
+        let is_kept = |id| survivors.iter().any(|(_, it)| it.id == id);
+        let is_trusted = |id| {
+            survivors.iter().any(|(reply, it)| {
+                it.id == id
+                    && !it.has_gap
+                    && (it.is_recovered || vouched.contains(&reply.from.node))
+            })
+        };
+        let later = latest_beyond(seed, replies);
+        let lists = [&seed.members].into_iter().chain(later.iter().map(|it| &it.members));
+        let abandoned = lists.flat_map(|it| voters_of(it, |id| !is_kept(id))).collect();
+
+        let mut at_risk =
+            BTreeSet::from_iter(later.iter().flat_map(|it| voters_of(&it.members, |_| true)));
+        if may_lose_commits(seed.members.get_joint_config(), is_trusted) {
+            at_risk.extend(voters_of(&seed.members, |id| !is_trusted(id)));
+        }
+        let went_on = logs.iter().filter(|(_, it)| has_gone_on(it, &seed.lineage));
+        at_risk.extend(went_on.map(|(reply, _)| ReplicaPlace::from(&reply.from)));
+
+        let mut lineage = later.map_or_else(|| seed.lineage.clone(), |it| it.lineage);
+        let id = seed_reply.nonce.wrapping_add(lineage.generation() as u64);
+        lineage.forcings.push(Forcing { id, kept: seed.last });
+        let request = EnterGeneration {
+            shard,
+            from: seed.lineage.clone(),
+            lineage,
+            term: survivors.iter().map(|(_, it)| it.term()).max().unwrap_or(0).saturating_add(1),
+            voters: survivors.iter().map(|(reply, it)| (it.id, reply.from.clone())).collect(),
+        };
+        let kept = survivors.iter().map(|(reply, _)| ReplicaPlace::from(&reply.from)).collect();
+        Ok(Self { kept, abandoned, at_risk, request })
+    }
+
+    /// Starts the new generation, whatever is [at risk](Self::at_risk), and returns once that has a
+    /// leader with a quorum. If it fails, a new plan can take it up from wherever it got to.
+    pub async fn carry_out(&self, network: &Network) -> Result<(), OperatorError> {
+        self.send(network).await?;
+        let deadline = Instant::now() + ELECTED_WITHIN;
+        while !self.has_leader(network).await {
+            if Instant::now() > deadline {
+                return Err(OperatorError::NoQuorum);
+            }
+            sleep(HEARTBEAT / 2).await;
+        }
+        Ok(())
+    }
+
+    /// Hands the request to the first of the nodes that lets this side in.
+    async fn send(&self, network: &Network) -> Result<(), OperatorError> {
+        let places = Vec::from_iter(self.kept.iter().map(|it| it.address));
+        let mut outcome = Err(OperatorError::NoReplica);
+        for &address in &places {
+            let answer =
+                ask(network, address, ForceRecover(self.request.clone(), places.clone())).await;
+            outcome = answer.and_then(|it| it.map_err(|reason| refused(address, reason)));
+            if !matches!(outcome, Err(OperatorError::Starting(_))) {
+                break;
+            }
+        }
+        outcome
+    }
+
+    async fn has_leader(&self, network: &Network) -> bool {
+        // No replica has this id, and only a leader that a quorum has just confirmed says so.
+        let probe = &Probe { shard: self.request.shard, asker: Some(0), from: None };
+        let ask =
+            |it: &ReplicaPlace| crate::peers::call(network, it.address, probe, QUORUM_TIMEOUT);
+        let mut replies = join_all(self.kept.iter().map(ask)).await.into_iter().flatten();
+        replies.any(|it| it.removal.is_some_and(|it| it.lineage == self.request.lineage))
+    }
+}
+
+/// The replicas that can carry on, of the latest generation that continues a vouched one's. The one
+/// with the longest log is first.
+fn survivors<'a>(logs: &[Log<'a>], vouched: &[NodeId]) -> Result<Vec<Log<'a>>, OperatorError> {
+    let usable = || logs.iter().copied().filter(|(reply, _)| !reply.has_failed);
+    let latest = |is_wanted: &dyn Fn(&Log) -> bool| {
+        let lineages = usable().filter(is_wanted).map(|(_, it)| &it.lineage);
+        lineages.max_by_key(|it| it.generation()).ok_or(OperatorError::NoReplica)
+    };
+    let named: &Lineage = latest(&|(reply, _)| vouched.contains(&reply.from.node))?;
+    let lineage = latest(&|(_, it)| it.lineage.continues(named))?;
+    let mut survivors = Vec::from_iter(usable().filter(|(_, it)| it.lineage == *lineage));
+    let leads =
+        |(_, it): &Log| it.vote.is_some_and(|vote| vote.leader_id.voted_for == it.id) && it.led;
+    let follows_unseen_leader =
+        survivors.iter().any(|(_, it)| it.led) && !survivors.iter().any(leads);
+    if follows_unseen_leader || survivors.iter().any(|(_, it)| it.has_quorum) {
+        return Err(OperatorError::HasLeader);
+    }
+    // Of a folder and its copy, the one that is still in its place goes first.
+    let is_shelved = |it: &ProbeReply| matches!(it.disk_state, DiskState::Shelved(_));
+    survivors.sort_by_key(|(reply, it)| (std::cmp::Reverse(it.last), is_shelved(reply)));
+    let mut nodes = BTreeSet::new();
+    survivors.retain(|(reply, _)| nodes.insert(reply.from.node));
+    // One that was replaced long ago has nothing to add, and its node may be about to go.
+    let seed =
+        survivors.first().map(|it| it.1).filter(|it| it.members.voter_ids().next().is_some());
+    let seed = seed.ok_or(OperatorError::NoReplica)?;
+    survivors.retain(|(_, it)| it.id == seed.id || seed.members.get_node(&it.id).is_some());
+    Ok(survivors)
+}
+
+/// The latest members that any node has heard of, if the log `seed` does not reach them.
+fn latest_beyond(seed: &ReplicaProgress, replies: &[ProbeReply]) -> Option<MembersNote> {
+    let is_beyond = |it: &MembersNote| it.lineage == seed.lineage && it.committed > seed.last;
+    let later =
+        |it: &ProbeReply| it.descendant_of(&seed.lineage).or(it.note.clone().filter(is_beyond));
+    replies.iter().filter_map(later).max_by_key(|it| (it.lineage.generation(), it.committed))
+}
+
+/// Whether `log` is of a generation that went on after `lineage` had left it behind.
+fn has_gone_on(log: &ReplicaProgress, lineage: &Lineage) -> bool {
+    let forcing = lineage.forcings.get(log.lineage.generation());
+    lineage.continues(&log.lineage) && forcing.is_some_and(|it| log.last > it.kept)
+}
+
+fn voters_of(members: &Membership, is_wanted: impl Fn(u64) -> bool) -> BTreeSet<ReplicaPlace> {
+    let voters = members.nodes().filter(|&(&id, _)| is_voter(members, id) && is_wanted(id));
+    voters.map(|(_, member)| member.into()).collect()
+}

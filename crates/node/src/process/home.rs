@@ -1,0 +1,165 @@
+//! Keeps a copy of a node's folder from acting as the node.
+//!
+//! A folder records the address that it runs at, and starts at no other until an operator has moved it.
+//! The shards record the address too, and let a node change it only while it is *arriving*: from when its
+//! folder is new or has been moved until it has joined them. So the machine that it left cannot come back.
+
+use std::{fs, io, net::SocketAddr, path::PathBuf, time::Duration};
+
+use anyhow::{Context as _, Result, bail, ensure};
+use kiln_net::{Network, Runtimes, Tls};
+use kiln_protocol::{Identify, session::PROBE_TIMEOUT};
+use kiln_types::{NodeId, NodeRef};
+use kiln_worker::Worker;
+use tokio::time::{sleep, timeout};
+
+use super::{
+    belonging::{read_marks, write_marks},
+    data_dir,
+    preflight::ResolvedConfig,
+};
+use crate::NodeConfig;
+
+const ADDRESS_PREFIX: &str = "address-";
+const ARRIVING: &str = "arriving";
+const CHECK_JOINED_EVERY: Duration = Duration::from_millis(20);
+const CHECK_ADDRESS_EVERY: Duration = Duration::from_secs(5);
+
+/// Where a folder has run, and where its configuration puts it now.
+pub(super) struct Home {
+    dir: PathBuf,
+    /// The address as the configuration has it, which may be a name.
+    written: String,
+    /// Each address that is marked, and how it was written. A folder of format 7 has none.
+    marked: Vec<(SocketAddr, String)>,
+    is_arriving: bool,
+    has_joined: bool,
+}
+
+impl Home {
+    pub(super) fn read(config: &NodeConfig, has_joined: bool) -> Result<Self> {
+        let parse = |mark: &String| {
+            let (address, written) = mark.strip_prefix(ADDRESS_PREFIX)?.split_once('@')?;
+            Some((address.parse().ok()?, written.into()))
+        };
+        let marks = read_marks(&config.dir)?;
+        Ok(Self {
+            dir: config.dir.clone(),
+            written: config.advertise.clone().unwrap_or_else(|| config.listen.to_string()),
+            marked: marks.iter().filter_map(parse).collect(),
+            is_arriving: !has_joined || marks.iter().any(|it| it == ARRIVING),
+            has_joined,
+        })
+    }
+
+    /// Whether the folder is known to belong at `address`. To point its name elsewhere is to move it.
+    fn belongs_at(&self, address: SocketAddr) -> bool {
+        self.marked.iter().any(|(at, written)| *at == address || *written == self.written)
+    }
+
+    /// Fails if the folder has joined its cluster at another address.
+    pub(super) fn check(&self, address: SocketAddr) -> Result<()> {
+        match self.marked.first() {
+            Some((_, old)) if self.has_joined && !self.belongs_at(address) => bail!(
+                "`dir`: {} is the folder of the node at {old}, so this may be a copy of it. If that node \
+                 is stopped for good, run this once with --moved",
+                self.dir.display()
+            ),
+            _ => Ok(()),
+        }
+    }
+
+    /// Records that the node runs at `address`, and tells `worker` whether that is new.
+    pub(super) fn settle(
+        mut self,
+        address: SocketAddr,
+        worker: &Worker,
+    ) -> impl Future<Output = ()> + use<> {
+        self.is_arriving |= self.marked.iter().any(|&(old, _)| old != address);
+        // A node with a full or failing disk can still compute.
+        if let Err(error) = self.mark(address) {
+            tracing::warn!(%error, "cannot note the node's address in its folder");
+        }
+        if !self.is_arriving {
+            worker.keep_address();
+        }
+        let worker = worker.clone();
+        async move {
+            while self.is_arriving && !worker.has_every_lease() {
+                sleep(CHECK_JOINED_EVERY).await;
+            }
+            _ = fs::remove_file(self.dir.join(ARRIVING));
+        }
+    }
+
+    fn mark(&self, address: SocketAddr) -> io::Result<()> {
+        let name = |(address, written): &(SocketAddr, String)| {
+            format!("{ADDRESS_PREFIX}{address}@{written}")
+        };
+        let new = (address, self.written.clone());
+        if !self.is_arriving && self.marked == [new.clone()] {
+            return Ok(());
+        }
+        let marks = self.is_arriving.then(|| ARRIVING.into()).into_iter().chain([name(&new)]);
+        write_marks(&self.dir, &Vec::from_iter(marks))?;
+        let mut old = self.marked.iter().filter(|&it| *it != new);
+        old.try_for_each(|it| fs::remove_file(self.dir.join(name(it))))
+    }
+}
+
+/// Whether the folder of `config` has joined its cluster, and is not known to belong at its address.
+pub fn may_have_moved(config: &NodeConfig) -> Result<bool> {
+    let resolved = ResolvedConfig::anywhere(config)?;
+    Ok(resolved.home.has_joined && !resolved.home.belongs_at(resolved.address()))
+}
+
+/// Lets the folder of `config` run at the address that it now has, and returns that. It refuses while
+/// the node answers at the old one.
+pub async fn record_move(config: &NodeConfig) -> Result<SocketAddr> {
+    let resolved = ResolvedConfig::anywhere(config)?;
+    let _lock = data_dir::lock(&config.dir)?;
+    let network = Tls::network(&resolved.credential, Runtimes::current());
+    for &(old, _) in &resolved.home.marked {
+        ensure_vacant(&network, NodeId::from_name(&config.name), old).await?;
+    }
+    let address = resolved.address();
+    let home = Home { is_arriving: true, ..resolved.home };
+    home.mark(address)
+        .with_context(|| format!("`dir`: cannot write to {}", config.dir.display()))?;
+    Ok(address)
+}
+
+async fn process_at(network: &Network, address: SocketAddr) -> Option<NodeRef> {
+    let network = network.with_own_connections();
+    Some(timeout(PROBE_TIMEOUT, network.call(address, &Identify)).await.ok()?.ok()?.node)
+}
+
+/// Fails if a process of `node` answers at `address`.
+pub(super) async fn ensure_vacant(
+    network: &Network,
+    node: NodeId,
+    address: SocketAddr,
+) -> Result<()> {
+    let is_taken = process_at(network, address).await.is_some_and(|it| it.id == node);
+    ensure!(
+        !is_taken,
+        "this node is running at {address}, so this is a copy of it; stop one of them"
+    );
+    Ok(())
+}
+
+/// Ends the process if its address turns out to lead to another process of its node. A copy of a whole
+/// machine has the same configuration, and may start before it can reach the original.
+pub(super) async fn exit_if_copy(network: Network, me: NodeRef) {
+    loop {
+        sleep(CHECK_ADDRESS_EVERY).await;
+        match process_at(&network, me.address).await.filter(|it| it.id == me.id) {
+            None => {}
+            Some(found) if found.incarnation == me.incarnation => return,
+            Some(_) => {
+                tracing::error!(address = %me.address, "stopping, since this is a copy of the node that runs there");
+                std::process::exit(1)
+            }
+        }
+    }
+}
