@@ -1,6 +1,7 @@
 //! Model-checks the recovery rule, and shows that each part of it is needed.
 
 mod raft;
+#[allow(dead_code, reason = "this model has no changes of voters")]
 #[path = "../../src/recovery/rule.rs"]
 mod rule;
 
