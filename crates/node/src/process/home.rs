@@ -32,6 +32,8 @@ pub(super) struct Home {
     written: String,
     /// Each address that is marked, and how it was written. A folder of format 7 has none.
     marked: Vec<(SocketAddr, String)>,
+    /// Whether it has an `advertise`, which may lead to another machine.
+    is_advertised: bool,
     is_arriving: bool,
     has_joined: bool,
 }
@@ -47,6 +49,7 @@ impl Home {
             dir: config.dir.clone(),
             written: config.advertise.clone().unwrap_or_else(|| config.listen.to_string()),
             marked: marks.iter().filter_map(parse).collect(),
+            is_advertised: config.advertise.is_some(),
             is_arriving: !has_joined || marks.iter().any(|it| it == ARRIVING),
             has_joined,
         })
@@ -69,12 +72,17 @@ impl Home {
         }
     }
 
-    /// Records that the node runs at `address`, and tells `worker` whether that is new.
+    /// Records that the node runs at the address of `me`, and tells `worker` whether that is new.
     pub(super) fn settle(
         mut self,
-        address: SocketAddr,
+        me: NodeRef,
         worker: &Worker,
+        network: &Network,
     ) -> impl Future<Output = ()> + use<> {
+        let address = me.address;
+        if self.is_advertised {
+            tokio::spawn(exit_if_copy(network.clone(), me));
+        }
         self.is_arriving |= self.marked.iter().any(|&(old, _)| old != address);
         // A node with a full or failing disk can still compute.
         if let Err(error) = self.mark(address) {
@@ -120,7 +128,7 @@ pub async fn record_move(config: &NodeConfig) -> Result<SocketAddr> {
     let _lock = data_dir::lock(&config.dir)?;
     let network = Tls::network(&resolved.credential, Runtimes::current());
     for &(old, _) in &resolved.home.marked {
-        ensure_vacant(&network, NodeId::from_name(&config.name), old).await?;
+        ensure_vacant(&network, NodeId::from_name(&config.name), Some(old)).await?;
     }
     let address = resolved.address();
     let home = Home { is_arriving: true, ..resolved.home };
@@ -138,8 +146,9 @@ async fn process_at(network: &Network, address: SocketAddr) -> Option<NodeRef> {
 pub(super) async fn ensure_vacant(
     network: &Network,
     node: NodeId,
-    address: SocketAddr,
+    address: Option<SocketAddr>,
 ) -> Result<()> {
+    let Some(address) = address else { return Ok(()) };
     let is_taken = process_at(network, address).await.is_some_and(|it| it.id == node);
     ensure!(
         !is_taken,
@@ -150,7 +159,7 @@ pub(super) async fn ensure_vacant(
 
 /// Ends the process if its address turns out to lead to another process of its node. A copy of a whole
 /// machine has the same configuration, and may start before it can reach the original.
-pub(super) async fn exit_if_copy(network: Network, me: NodeRef) {
+async fn exit_if_copy(network: Network, me: NodeRef) {
     loop {
         sleep(CHECK_ADDRESS_EVERY).await;
         match process_at(&network, me.address).await.filter(|it| it.id == me.id) {

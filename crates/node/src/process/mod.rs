@@ -86,9 +86,7 @@ async fn serve(config: NodeConfig, compiler: Compiler, runtimes: Runtimes) -> Re
         ResolvedConfig::of(&config)?;
     let _data_dir_lock = data_dir::lock(&config.dir)?;
     let network = Tls::network(&credential, runtimes.clone());
-    if let Some(address) = advertise {
-        home::ensure_vacant(&network, NodeId::from_name(&config.name), address).await?;
-    }
+    home::ensure_vacant(&network, NodeId::from_name(&config.name), advertise).await?;
     let listener = Listener::bind(listen).with_context(|| format!("cannot listen on {listen}"))?;
     let listener = listener.with_limits(config.limits).with_descriptors(descriptor_limit());
     let address = advertise.unwrap_or(listener.address());
@@ -100,10 +98,7 @@ async fn serve(config: NodeConfig, compiler: Compiler, runtimes: Runtimes) -> Re
         .with_backoff(info.node.incarnation.0)
         .with_address(address);
     let worker = Worker::new(worker_config(&config, &info), leaders.clone());
-    runtimes.bulk.spawn(home.settle(address, &worker));
-    if advertise.is_some() {
-        tokio::spawn(home::exit_if_copy(network.clone(), info.node));
-    }
+    runtimes.bulk.spawn(home.settle(info.node, &worker, &network));
     let shards = LocalShards::new(address, leaders.clone(), config.users.clone());
 
     let disk = FolderDisk::new(config.dir.join("ledger"));
