@@ -51,5 +51,10 @@ The price is that asking for a file's size now depends on all its bytes, since W
 
 Their records do not say whether a length came from `stat`, nor whether random bytes were drawn. So a stored result now ends with the number of its rules, and one without
 is used only if its module imports none of the calls that have changed and it could not spawn (`crates/node/src/reuse/entry.rs`). Changing every key would have been simpler, and
-would have thrown away all pure tasks' results too. Old observation records stay. A command's result has a new field, so no old record matches a new result's digest.
+would have thrown away all pure tasks' results too.
+
+That was not enough. In a real upgrade every stale result came back, because a new leader records its predecessor's last ten seconds again, with today's number. It now skips jobs that began in format 7,
+and a live job's earlier results are tainted, so that no parent passes them on.
+
+Old observation records stay. A command's result has a new field, so no old record matches a new result's digest.
 A Rust task's could, if it asks for a time and gives the same result under both rules.

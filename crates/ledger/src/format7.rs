@@ -10,6 +10,7 @@ use crate::{Job, Ledger, Task, history::CommandDetails, sweep::SMALL_JOB_TASKS};
 impl Ledger {
     /// Call this before the first command of format 8.
     pub fn convert_from_format_7(&mut self) {
+        self.upgraded_unix_us = self.stamp_unix_us.saturating_add(1);
         for id in Vec::from_iter(self.live_jobs.iter().map(|it| it.1)) {
             let cancelled = self.job_mut(id).map(Job::convert_from_format_7).unwrap_or_default();
             cancelled.into_iter().for_each(|task| _ = self.cancel(task));
@@ -88,6 +89,8 @@ impl Job {
 impl Task {
     fn convert_from_format_7(&mut self, base: Disowned) {
         self.disowned.rebase(base);
+        // Its guest had other times and randomness, so nothing that is made from its result may be reused.
+        self.is_tainted |= matches!(self.decided(), Some(Outcome::Succeeded(_)));
         // What it has waited for is unknown.
         self.has_seen_cancel =
             !self.spec.args.tasks.is_empty() && self.decided() != Some(&Outcome::Cancelled);

@@ -63,6 +63,10 @@ pub struct Ledger {
     live_jobs: BTreeSet<(u64, JobId)>,
     /// The time stamp of the log entry that is being applied. It is used only for tasks' histories.
     stamp_unix_us: u64,
+    /// A job that was submitted before this began in format 7, whose guests had other times and
+    /// randomness. It is used only to keep a new leader from recording its results as today's.
+    #[serde(default)]
+    upgraded_unix_us: u64,
     /// The effects of the command that is being applied. It is empty between commands.
     #[serde(skip)]
     effects: Vec<Effect>,

@@ -72,3 +72,18 @@ fn the_upgrade_does_not_fail_a_suspect_on_its_last_trial() {
     rig.apply(LedgerCommand::Join(restarted(node(0), 1)));
     assert_eq!(rig.state(JOB.root()), &TaskState::Waiting);
 }
+
+#[test]
+fn a_result_of_format_7_is_not_recorded_again_and_taints_a_parent_that_joins_it() {
+    let mut rig = Rig::new();
+    let [_, step, _] = release(&mut rig, 7);
+    let attempt = rig.assign(step, 0);
+    rig.send_event(attempt, Action::Finish(value(1).into()));
+    let seen = |rig: &Rig| {
+        let recent = rig.ledger.recently_succeeded(std::time::Duration::MAX).count();
+        (recent, rig.ledger.task(step).unwrap().is_tainted)
+    };
+    assert_eq!(seen(&rig), (1, false));
+    upgrade(&mut rig);
+    assert_eq!(seen(&rig), (0, true));
+}
