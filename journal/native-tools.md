@@ -69,6 +69,7 @@ The first version passed all of its tests with these in it. Each was found by re
 - What kind a mount is was not recorded, so `[ -d /m ]` would have been reused for a blob.
 - With the helper killed, a process 1 that was waiting for the store could not die, and its owner waited for it.
 - A cancel before the fork killed an empty cgroup, and then took 1 s to return.
+- Three tries were thought enough for a new cgroup to escape other runners' sweeps. One of 20 repeats lost all three. Now its mode tells sweeps to wait.
 
 ## Checked
 

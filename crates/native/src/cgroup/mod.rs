@@ -12,11 +12,14 @@ use std::{
     path::Path,
     sync::Arc,
     thread::sleep,
-    time::{Duration, Instant},
+    time::{Duration, Instant, UNIX_EPOCH},
 };
 
 use rustix::{
-    fs::{AtFlags, Dir, FlockOperation, Mode, OFlags, flock, mkdirat, open, openat, unlinkat},
+    fs::{
+        AtFlags, Dir, FlockOperation, Mode, OFlags, fchmod, flock, mkdirat, open, openat, statat,
+        unlinkat,
+    },
     io::Errno,
 };
 use serde::{Deserialize, Serialize};
@@ -35,6 +38,9 @@ const CPU_PERIOD_US: u64 = 100_000;
 const MAX_PROCESSES: u64 = 1 << 22;
 /// Freeing hundreds of gigabytes takes a killed process several seconds.
 const REMOVAL_PATIENCE: Duration = Duration::from_secs(30);
+const CLAIMED_MODE: u32 = 0o755;
+/// A folder that has not been claimed after this long was left by a crash. It is empty.
+const CLAIM_TIME: Duration = Duration::from_secs(600);
 const FOLDER: OFlags = OFlags::DIRECTORY.union(OFlags::CLOEXEC);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -77,6 +83,7 @@ impl Parents {
         for entry in Dir::read_from(&self.0.v2)? {
             let name = entry?.file_name().to_string_lossy().into_owned();
             if name.starts_with(NAME_PREFIX)
+                && !self.is_being_claimed(&name)
                 && let Ok(folder) = self.lock(&name)
             {
                 // If this fails, the next sweep tries again.
@@ -89,19 +96,23 @@ impl Parents {
     fn lock(&self, name: &str) -> io::Result<OwnedFd> {
         let folder = openat(&self.0.v2, name, FOLDER, Mode::empty())?;
         flock(&folder, FlockOperation::NonBlockingLockExclusive)?;
-        // A sweep may have removed it since it was opened.
-        rustix::fs::statat(&folder, "cgroup.procs", AtFlags::empty())?;
         Ok(folder)
     }
 
-    /// Makes and locks a folder in v2. Between the two, another owner's sweep may take it.
+    /// Makes and locks a folder in v2. Its mode keeps other owners' sweeps away in between.
     fn claim_name(&self) -> io::Result<(String, OwnedFd)> {
-        let claim = |_| {
-            let name = format!("{NAME_PREFIX}{:016x}", rand::random::<u64>());
-            mkdirat(&self.0.v2, &name, Mode::from(0o755))?;
-            self.lock(&name).map(|folder| (name, folder))
-        };
-        claim(()).or_else(|_| claim(())).or_else(|_| claim(())).doing("making a cgroup")
+        let name = format!("{NAME_PREFIX}{:016x}", rand::random::<u64>());
+        mkdirat(&self.0.v2, &name, Mode::from(0o700))?;
+        let folder = self.lock(&name)?;
+        fchmod(&folder, Mode::from(CLAIMED_MODE))?;
+        Ok((name, folder))
+    }
+
+    fn is_being_claimed(&self, name: &str) -> bool {
+        statat(&self.0.v2, name, AtFlags::empty()).is_ok_and(|it| {
+            let made = UNIX_EPOCH + Duration::from_secs(it.st_mtime as u64);
+            it.st_mode & 0o777 != CLAIMED_MODE && !made.elapsed().is_ok_and(|it| it > CLAIM_TIME)
+        })
     }
 
     /// The folder in v2 goes last, so that a sweep can finish what a crash interrupts.
@@ -141,7 +152,7 @@ pub(crate) struct Cgroup {
 
 impl Cgroup {
     pub(crate) fn create(parents: Arc<Parents>, limits: &Limits) -> io::Result<Self> {
-        let (name, v2) = parents.claim_name()?;
+        let (name, v2) = parents.claim_name().doing("making a cgroup")?;
         let folders = Folders { v2, v1: Vec::new() };
         let mut this = Self { parents, name, folders, runtime: Handle::current() };
         for (controller, parent) in &this.parents.0.v1 {

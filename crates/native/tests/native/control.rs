@@ -331,7 +331,8 @@ async fn a_command_ends_with_the_lease_of_a_paused_owner() {
     owner.mark.gone_within(LEASE + LEASE / 2).await;
     owner.signal(Signal::CONT);
     removed(&owner.cgroups).await;
-    assert!(owner.child.wait().unwrap().success());
+    let status = owner.child.wait().unwrap();
+    assert!(status.success(), "{status}");
 }
 
 /// The status of the process that waits for a paused owner's answer, once the others are gone.
