@@ -1,5 +1,7 @@
 # Storage quotas, and the other things that one user could take
 
+Charging writes, and reporting allowances, were later replaced by [a check at the door](quotas-at-the-door.md).
+
 **The problem.** One job could return blobs until every disk was full. They were kept for a day, no command freed them, and
 nothing said whose they were. `a_user_who_stores_all_that_they_can_leaves_room_for_another` failed so before this change.
 

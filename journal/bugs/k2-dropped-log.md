@@ -18,5 +18,5 @@ limits of their own. It costs the shard's log up to 1 MiB for each such attempt,
 `a_log_that_does_not_fit_in_the_quota_is_kept_whole_whatever_the_outcome`. `a_log_that_cannot_be_stored_does_not_fail_its_task` now asks for the whole log, and `a_task_whose_result_is_refused_keeps_its_log` is new.
 All three were seen to fail with the fix switched off. The script holds, and so does its control.
 
-**Still open.** A task that has raised its limit on logs keeps only the last 1 MiB of a log that the store refuses, under a line that says why. Eight attempts' logs must fit in one reply.
-`a_refused_log_of_over_a_megabyte_is_kept_whole` in `crates/node/src/attempt/runner.rs` shows it, and is expected to fail.
+**Last.** A log of over 1 MiB that the quota refuses is now stored in the quota's [margin](../quotas-at-the-door.md), which bounds it.
+`a_log_of_over_a_megabyte_is_kept_whole_over_quota` in `crates/cli/tests/cluster/quota_faults.rs` holds that. If the disks or the margin are full, the log keeps its last MiB under a line that says why.

@@ -14,5 +14,4 @@ off the allowance until two recounts have ended. And a recount dropped the charg
 So a write that was allowed and never stored is charged for a period longer. The tests are `a_node_that_restarts_does_not_spend_an_allowance_again` in `crates/store/tests/store/quotas.rs` and
 `a_pack_that_is_on_its_way_during_a_recount_stays_charged_until_the_next` in `crates/catalog/src/accounts.rs`. Both were seen to fail with the fix switched off.
 
-**Still open.** The charge is still dropped for a pack that takes over a period, as on full disks: `a_pack_that_waits_through_two_recounts_stays_charged` shows it, and is expected to fail. To ask again after the wait would fail tasks
-whose default quota had shrunk meanwhile. By reading, it can also be dropped in a leader's first recount, for a user with over 256 recent attempts, or for a write within an allowance. The file is not fsynced, so a loss of power can lose it.
+**Last.** That left the charge dropped for a pack that took over a period. Writes are no longer charged: [the check is at the door](../quotas-at-the-door.md), after the pack has been stored, and the file is gone.

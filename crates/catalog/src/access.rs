@@ -53,6 +53,7 @@ impl Query {
             | Self::Allowances
             | Self::Claims(_)
             | Self::Epoch
+            | Self::IsRecountWanted
             | Self::UserPins { .. }
             | Self::Short { .. }
             | Self::Surplus { .. } => None,
@@ -78,6 +79,7 @@ impl Answer {
             Self::UserPins(_)
             | Self::Claims(_)
             | Self::Epoch(_)
+            | Self::IsRecountWanted(_)
             | Self::Allowances(_)
             | Self::Short { .. }
             | Self::Denied => Self::Denied,
@@ -99,7 +101,7 @@ impl PackSummary {
             digest: [0; 16],
             size_bytes: 0,
             writer: None,
-            run: None,
+            task: None,
             exemption: Exemption::None,
             is_upload: false,
             reused_by: None,

@@ -1,41 +1,38 @@
-//! Tracks how much each user stores, and may store. Only shard 0's accounts are used.
+//! Says how much each user keeps, and whether they may keep more. Only shard 0's accounts are used.
 //!
-//! Once a period the collector does a *recount*, which charges each pack to its users afresh.
-//! Between recounts, nodes report what users write. All figures count one copy of the data.
+//! The collector's *recount* finds what each user's pins and jobs keep. **Only that can get a
+//! request refused.** All else can only make it wait: what has been admitted since the recount, and
+//! the *loose* packs that nothing keeps. So those figures may count the same bytes any number of
+//! times, and a lost attempt or a repeated request needs no correction.
+//!
+//! All figures count one copy of the data.
 
 use std::{
     collections::{BTreeMap, VecDeque},
     sync::Arc,
 };
 
-use imbl::{OrdMap, OrdSet};
-use kiln_types::{FIRST_OPERATOR, PackId, WriterId};
+use imbl::OrdMap;
+use kiln_types::{FIRST_OPERATOR, PackId};
 use serde::{Deserialize, Serialize};
 
-use crate::{AttemptWrites, Reply, RunId, attempts::TrackedAttempts};
+use crate::Reply;
 
 /// The quota value that means no limit.
 pub const UNLIMITED_BYTES: u64 = u64::MAX;
 
-/// How many copies of everything the disks must have room for.
+/// How many copies pins and finished jobs have.
 pub(crate) const COPIES: u64 = 3;
-/// All nodes together may write this fraction of a user's remaining room before they report it.
-const UNREPORTED_DIVISOR: u64 = 4;
+/// How many copies the rest of what tasks write has.
+const INNER_COPIES: u64 = 2;
+/// All nodes together may admit this fraction of a user's remaining room without asking.
+const UNASKED_DIVISOR: u64 = 4;
 /// A job keeps the default quota that it was accepted under until only this fraction of the disks is left.
 const RESERVE_DIVISOR: u64 = 8;
-/// What faults have had written again is left out of a user's usage, up to this fraction of their quota.
-const REPEATS_DIVISOR: u64 = 2;
-/// Further repeats, and temporary writes, go in a pool of this fraction of the room that other users
-/// leave. A user may have half of what they leave of that.
-const POOL_DIVISOR: u64 = 4;
-/// The copies of an uploaded pack arrive within a few packs of each other.
-const REMEMBERED_UPLOADS: usize = 64;
-/// Once an uploaded pack has this many copies, further ones are charged and not remembered.
-const REMEMBERED_COPIES: usize = 16;
-/// Further packs that a user takes up in one period are charged to each task that needs them.
-const REMEMBERED_TAKEN_UP: usize = 32_768;
-/// A user has one `Spend` in flight on each node, and few are committed without an answer.
-const REMEMBERED_SPENDS: usize = 256;
+/// With their loose packs, a user may pass their quota by this fraction of what the others leave.
+const MARGIN_DIVISOR: u64 = 8;
+/// A request's repeats, and the copies of an uploaded pack, arrive close together.
+const REMEMBERED_REQUESTS: usize = 256;
 /// The most users in [`Allowances`], so that it is no larger than the catalog's other answers.
 const MAX_ALLOWANCES: usize = 4096;
 
@@ -43,49 +40,50 @@ const MAX_ALLOWANCES: usize = 4096;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "each variant's comment covers its fields")]
 pub enum AccountCommand {
-    /// Replies with [`Reply::Allowance`], [`Reply::OverQuota`] or [`Reply::OverQuotaForNow`].
-    Spend(Spend),
-    /// Asks to keep a pack that `user` is uploading. Each holder asks. The first three copies are
-    /// charged once, and each further one a third as much. Replies with [`Reply::Uploaded`], or
-    /// refuses likewise. A repeat, which has
-    /// the same random `id`, is not a further copy.
-    Upload { user: Arc<str>, pack: PackId, id: u64, size_bytes: u64 },
-    /// Takes back an `Upload` whose holder could not store its copy.
-    Refund { user: Arc<str>, pack: PackId, id: u64, size_bytes: u64 },
-    /// Asks to charge for exempt packs of `user`'s, each with its size, that an output needs. Those
-    /// that another task has just taken up are not charged again. Replies as `Spend` does.
-    TakeUp { user: Arc<str>, packs: Vec<(PackId, u32)>, accepted_quota_bytes: u64 },
+    /// Replies with [`Reply::Admitted`], [`Reply::OverQuota`] or [`Reply::OverQuotaForNow`].
+    Admit(Admission),
     /// Says how much of other users' data all of `user`'s pins need.
     Borrow { user: Arc<str>, size_bytes: u64 },
-    /// Starts a recount, which will include everything that has been reported so far. It is ignored
-    /// unless its `round` is the highest yet.
-    BeginRecount { round: u64 },
-    /// Replaces the previous recount, and all that was reported before this one began, with these
-    /// figures. It is ignored unless `round` is the one that is under way. If it `looks_back`,
-    /// its attempts include those that have written since the previous recount began.
-    EndRecount { round: u64, figures: Vec<(Arc<str>, Recounted)>, looks_back: bool },
+    /// Starts a recount, which will stand for all that has been admitted so far. Replies with
+    /// [`Reply::Round`]. One recount in each of the collector's periods `is_periodic`.
+    BeginRecount { is_periodic: bool },
+    /// Replaces the previous recount with these figures, unless a later `round` has begun.
+    EndRecount { round: u64, figures: Vec<(Arc<str>, Recounted)> },
     /// Sets a user's quota or, with `None`, goes back to the default. It is outdated if any quota
     /// has been set since `seen_version`.
     SetQuota { user: Arc<str>, quota_bytes: Option<u64>, seen_version: u64 },
 }
 
-/// Reports what a node's tasks have written for a user, and asks to write more.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Spend {
-    /// Whose tasks they are.
-    pub user: Arc<str>,
-    /// It is random. A repeat, which has the same, is not charged again.
+/// Asks whether a user has room for some bytes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Admission {
+    /// It is random. A repeat of a request that was admitted has the same, and need not wait for itself.
     pub id: u64,
-    /// What has not been reported yet.
-    pub written_bytes: u64,
-    /// The attempts that wrote most of that, each with its part.
-    pub written_by: Vec<(AttemptWrites, u64)>,
-    /// The size of the next write.
-    pub wanted_bytes: u64,
-    /// Its attempt, as it will be after that write.
-    pub wanted_by: Option<AttemptWrites>,
-    /// The user's default quota when that attempt's job was accepted.
+    /// Whose they are.
+    pub user: Arc<str>,
+    /// What is to be done with them.
+    pub purpose: Purpose,
+    /// How many there are.
+    pub size_bytes: u64,
+    /// The user's default quota when the job was accepted, or zero.
     pub accepted_quota_bytes: u64,
+}
+
+/// What an [`Admission`] is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Purpose {
+    /// A job is about to keep packs that have been written.
+    Keep,
+    /// One holder is about to store its copy of this uploaded pack. The first three copies count
+    /// once, and each further one a third as much.
+    Upload(PackId),
+    /// A task is about to write a pack, which is loose until a job keeps it.
+    Write {
+        /// All that its writer will then have loose.
+        loose_bytes: u64,
+        /// Whether that need only fit in the quota and the margin together.
+        may_use_margin: bool,
+    },
 }
 
 /// What a recount has found of one user.
@@ -93,13 +91,8 @@ pub struct Spend {
 pub struct Recounted {
     /// What they are charged for.
     pub usage: StorageUsage,
-    /// Their largest attempts that may still be writing, or whose garbage is still charged.
-    pub attempts: Vec<AttemptWrites>,
-    /// How much of each of those is not in `usage`, or is there as a pin or a finished job's although
-    /// it was temporary.
-    pub unpaid_bytes: BTreeMap<WriterId, u64>,
-    /// Whether some of those have been left out.
-    pub has_more_attempts: bool,
+    /// What their tasks have written and nothing keeps: it is still being written, or is garbage.
+    pub loose_bytes: u64,
     /// Their pins need no more than this of other users' data.
     pub most_borrowed_bytes: u64,
     /// The part of that which is in `usage`, since its writers have let it go.
@@ -115,7 +108,7 @@ pub struct StorageUsage {
     pub finished_bytes: u64,
     /// The arguments and results of their live jobs' tasks.
     pub running_bytes: u64,
-    /// What they wrote recently, and what waits to be collected.
+    /// What they have just stored or used, and uploads that wait to be collected.
     pub recent_bytes: u64,
 }
 
@@ -134,6 +127,8 @@ pub struct Statement {
     pub user: Arc<str>,
     /// What they store.
     pub usage: StorageUsage,
+    /// The part of `usage.recent_bytes` that no recount has confirmed.
+    pub unsettled_bytes: u64,
     /// The room that is set aside for what they have pinned and others still pay for.
     pub reserved_bytes: u64,
     /// What they may store now.
@@ -142,10 +137,10 @@ pub struct Statement {
     pub is_default: bool,
 }
 
-/// What one node may write for each user if it cannot ask first.
+/// What one node may admit for each user without asking.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Allowances {
-    /// How many bytes may go unreported, for each user who has an account.
+    /// The bytes, for users who have an account.
     pub by_user: Vec<(Arc<str>, u64)>,
     /// How many recounts have ended.
     pub recounts: u64,
@@ -167,17 +162,20 @@ pub struct OverQuota {
 impl Statement {
     /// How much room would be left after storing `more_bytes`.
     pub fn room_after(&self, more_bytes: u64) -> Result<u64, OverQuota> {
-        let room_bytes = self.quota_bytes.checked_sub(self.used_bytes().saturating_add(more_bytes));
-        room_bytes.ok_or_else(|| self.refusal())
+        let (used_bytes, quota_bytes) = (self.used_bytes(), self.quota_bytes);
+        let room_bytes = quota_bytes.checked_sub(used_bytes.saturating_add(more_bytes));
+        room_bytes.ok_or_else(|| OverQuota { user: self.user.clone(), used_bytes, quota_bytes })
+    }
+
+    /// The same with only what the last recount found, which alone is a reason to refuse.
+    pub fn settled(&self) -> Self {
+        let recent_bytes = self.usage.recent_bytes.saturating_sub(self.unsettled_bytes);
+        let usage = StorageUsage { recent_bytes, ..self.usage };
+        Self { usage, unsettled_bytes: 0, ..self.clone() }
     }
 
     fn used_bytes(&self) -> u64 {
         self.usage.total_bytes().saturating_add(self.reserved_bytes)
-    }
-
-    fn refusal(&self) -> OverQuota {
-        let (used_bytes, quota_bytes) = (self.used_bytes(), self.quota_bytes);
-        OverQuota { user: self.user.clone(), used_bytes, quota_bytes }
     }
 }
 
@@ -185,45 +183,56 @@ impl Statement {
 pub(crate) struct StorageAccounts {
     #[serde(deserialize_with = "kiln_types::decode_map")]
     by_user: OrdMap<Arc<str>, StorageAccount>,
-    /// The sum of every account's [`StorageAccount::counted_bytes`].
-    total_bytes: u64,
-    /// The sum of every account's [`StorageAccount::pooled_bytes`].
-    pooled_bytes: u64,
     /// All nodes' disk budgets together.
     disk_bytes: u64,
     node_count: u64,
     /// How many recounts have ended.
     recounts: u64,
-    /// The latest recount to have begun, and whether it is still under way.
-    round: Option<(u64, bool)>,
+    /// How many have begun.
+    #[serde(default)]
+    rounds: u64,
+    /// Whether a request has had to wait since the last began.
+    #[serde(default)]
+    is_recount_wanted: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct StorageAccount {
     quota_bytes: Option<u64>,
-    /// The last recount, with all that has been reported since.
+    /// What the last recount found.
     usage: StorageUsage,
-    /// The part of `usage` that was reported after the current recount began, and that it may
-    /// therefore miss.
-    uncounted_bytes: u64,
-    attempts: TrackedAttempts,
+    #[serde(default)]
+    loose_bytes: u64,
+    /// What has been admitted since the latest recount began.
+    #[serde(default)]
+    admitted: Admitted,
+    /// What was admitted before that, if that recount has not ended.
+    #[serde(default)]
+    being_counted: Admitted,
     borrowed: Borrowed,
-    /// The exempt packs that have been charged since the latest recount began.
-    taken_up: OrdSet<PackId>,
-    /// The latest packs that they have uploaded, each with the ids of its copies.
-    uploads: VecDeque<(PackId, Vec<u64>)>,
-    /// The ids of their latest spends, each with whether it was allowed.
-    spends: VecDeque<(u64, bool)>,
-    /// Their quota as it was when they were last allowed to write.
-    last_quota_bytes: Option<u64>,
-    /// Their share of the pool for garbage, as it was then.
-    last_share_bytes: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct Admitted {
+    kept_bytes: u64,
+    written_bytes: u64,
+    /// The latest requests' ids, each with its pack if it was an upload.
+    requests: VecDeque<(u64, Option<PackId>)>,
+}
+
+impl Admitted {
+    fn add(&mut self, more: Self) {
+        self.kept_bytes = self.kept_bytes.saturating_add(more.kept_bytes);
+        self.written_bytes = self.written_bytes.saturating_add(more.written_bytes);
+        self.requests.extend(more.requests);
+        self.requests.drain(..self.requests.len().saturating_sub(REMEMBERED_REQUESTS));
+    }
 }
 
 /// How much of other users' data one user's pins need.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct Borrowed {
-    /// The most that a pin's check has found since the latest recount began, and in the period
+    /// The most that a pin's check has found in this period, and in the one
     /// before. No recount lowers these, since it may have begun before the pin was made.
     recent_bytes: [u64; 2],
     /// What earlier checks found. As pins end, recounts bring it down.
@@ -241,95 +250,208 @@ impl Borrowed {
         (self.older_bytes, self.recent_bytes[0]) = (0, self.recent_bytes[0].max(size_bytes));
     }
 
-    fn begin_recount(&mut self) {
+    fn begin_period(&mut self) {
         let [latest_bytes, earlier_bytes] = self.recent_bytes;
         self.older_bytes = self.older_bytes.max(earlier_bytes);
         self.recent_bytes = [0, latest_bytes];
     }
 }
 
+/// How much of what accounts have on the disks is counted.
+#[derive(Clone, Copy)]
+enum Extent {
+    /// What the last recount found to be kept.
+    Settled,
+    /// That, and what has been admitted to be kept since.
+    Admitted,
+    /// That, and all that is loose.
+    Written,
+}
+
+/// What accounts have on the disks, by how many copies it has.
+#[derive(Clone, Copy, Default)]
+struct Stored {
+    lasting_bytes: u64,
+    inner_bytes: u64,
+}
+
+impl Stored {
+    fn combined(self, other: Self, combine: fn(u64, u64) -> u64) -> Self {
+        Self {
+            lasting_bytes: combine(self.lasting_bytes, other.lasting_bytes),
+            inner_bytes: combine(self.inner_bytes, other.inner_bytes),
+        }
+    }
+}
+
 impl StorageAccount {
-    fn charge(&mut self, size_bytes: u64, by: &[(AttemptWrites, u64)]) {
-        let size_bytes = size_bytes.saturating_sub(self.attempts.report(by));
-        self.usage.recent_bytes = self.usage.recent_bytes.saturating_add(size_bytes);
-        self.uncounted_bytes = self.uncounted_bytes.saturating_add(size_bytes);
+    fn unsettled_bytes(&self) -> u64 {
+        self.admitted.kept_bytes.saturating_add(self.being_counted.kept_bytes)
     }
 
-    fn end_recount(&mut self, found: &Recounted, looks_back: bool) {
-        let is_complete = looks_back && !found.has_more_attempts;
-        let tracked = self.attempts.end_recount(&found.attempts, &found.unpaid_bytes, is_complete);
-        let missed_bytes = self
-            .uncounted_bytes
-            .saturating_sub(tracked.seen_bytes)
-            .saturating_add(tracked.missed_bytes);
-        let recent_bytes = found.usage.recent_bytes.saturating_add(missed_bytes);
-        self.usage = StorageUsage { recent_bytes, ..found.usage };
+    /// What may be on the disks besides `usage`.
+    fn unkept_bytes(&self) -> u64 {
+        let parts = [self.admitted.written_bytes, self.being_counted.written_bytes];
+        parts.into_iter().fold(self.loose_bytes, u64::saturating_add)
+    }
+
+    fn stored(&self, extent: Extent) -> Stored {
+        let running_bytes = self.usage.running_bytes;
+        let (unsettled_bytes, unkept_bytes) = match extent {
+            Extent::Settled => (0, 0),
+            Extent::Admitted => (self.unsettled_bytes(), 0),
+            // What has been admitted is among what has been written.
+            Extent::Written => (0, self.unkept_bytes()),
+        };
+        let lasting_bytes = self.usage.total_bytes().saturating_sub(running_bytes);
+        Stored {
+            lasting_bytes: lasting_bytes.saturating_add(unsettled_bytes),
+            inner_bytes: running_bytes.saturating_add(unkept_bytes),
+        }
+    }
+
+    /// What a request would add.
+    fn cost_of(&self, &Admission { id, purpose, size_bytes, .. }: &Admission) -> Admitted {
+        let earlier = self.admitted.requests.iter().chain(&self.being_counted.requests);
+        if earlier.clone().any(|it| it.0 == id) {
+            return Admitted::default();
+        }
+        let (kept_bytes, written_bytes, pack) = match purpose {
+            Purpose::Keep => (size_bytes, 0, None),
+            Purpose::Write { .. } => (0, size_bytes, None),
+            Purpose::Upload(pack) => {
+                let size_bytes = match earlier.filter(|it| it.1 == Some(pack)).count() as u64 {
+                    0 => size_bytes,
+                    1..COPIES => 0,
+                    _ => size_bytes.div_ceil(COPIES),
+                };
+                (size_bytes, size_bytes, Some(pack))
+            }
+        };
+        Admitted { kept_bytes, written_bytes, requests: [(id, pack)].into() }
+    }
+
+    fn end_recount(&mut self, found: &Recounted) {
+        (self.usage, self.loose_bytes) = (found.usage, found.loose_bytes);
+        self.being_counted = Admitted::default();
         self.borrowed.taken_over_bytes = found.taken_over_bytes;
         self.borrowed.older_bytes = self.borrowed.older_bytes.min(found.most_borrowed_bytes);
     }
 
-    /// A recount that has begun since has forgotten the upload, and will drop its charge.
-    fn refund(&mut self, run: RunId, pack: PackId, id: u64, size_bytes: u64) {
-        let upload = self.uploads.iter_mut().find(|it| it.0 == pack && it.1.contains(&id));
-        let Some((_, ids)) = upload else { return };
-        ids.retain(|&it| it != id);
-        let size_bytes = cost_of_copy(ids.len(), size_bytes);
-        self.attempts.refund(run, size_bytes);
-        self.usage.recent_bytes = self.usage.recent_bytes.saturating_sub(size_bytes);
-        self.uncounted_bytes = self.uncounted_bytes.saturating_sub(size_bytes);
-    }
-
-    /// What is in their usage, but is only temporary or repeated. A live job may need both repeats,
-    /// as when a parent has given one to each of two children.
-    fn garbage_bytes(&self) -> u64 {
-        let (attempts, StorageUsage { recent_bytes, running_bytes, .. }) =
-            (&self.attempts, self.usage);
-        let size_bytes = attempts.repeated_bytes().saturating_add(attempts.temporary_bytes());
-        size_bytes.min(recent_bytes.saturating_add(running_bytes))
-    }
-
-    fn pooled_bytes(&self) -> u64 {
-        self.garbage_bytes().min(self.last_share_bytes)
-    }
-
-    /// How much this account reduces other users' default quotas. A user can be charged past their
-    /// quota, because for one period some of what they wrote during a recount may count twice. That
-    /// excess must not affect other users.
-    fn counted_bytes(&self) -> u64 {
-        self.usage.total_bytes().min(self.last_quota_bytes.unwrap_or(u64::MAX))
+    fn is_empty(&self) -> bool {
+        let figures = [self.usage.total_bytes(), self.unkept_bytes(), self.unsettled_bytes()];
+        figures == [0; 3] && self.borrowed.size_bytes() == 0 && self.quota_bytes.is_none()
     }
 }
 
-/// What one more copy of an uploaded pack is charged.
-fn cost_of_copy(earlier_count: usize, size_bytes: u64) -> u64 {
-    match earlier_count as u64 {
-        0 => size_bytes,
-        1..COPIES => 0,
-        _ => size_bytes.div_ceil(COPIES),
+/// All accounts, with what they take of the disks at each [`Extent`].
+struct Totals<'a> {
+    accounts: &'a StorageAccounts,
+    stored: [Stored; 3],
+}
+
+/// One user's statement, under the quota that follows from one [`Extent`] of the others' data.
+struct Limit {
+    statement: Statement,
+    margin_bytes: u64,
+}
+
+impl Limit {
+    /// The room for writes, which may use the margin, of a user who has this much loose.
+    fn room_after_loose(&self, loose_bytes: u64) -> Result<u64, OverQuota> {
+        let settled = self.statement.settled();
+        let quota_bytes = settled.quota_bytes.saturating_add(self.margin_bytes);
+        let room_bytes = Statement { quota_bytes, ..settled }.room_after(loose_bytes);
+        room_bytes.map_err(|over| OverQuota { quota_bytes: self.statement.quota_bytes, ..over })
+    }
+}
+
+impl Totals<'_> {
+    fn limit(&self, user: &Arc<str>, extent: Extent, accepted_quota_bytes: u64) -> Limit {
+        let none = StorageAccount::default();
+        let account = self.accounts.by_user.get(user).unwrap_or(&none);
+        let others =
+            self.stored[extent as usize].combined(account.stored(extent), u64::saturating_sub);
+        let left_bytes = self.accounts.left_bytes(others);
+        let default_bytes =
+            || self.accounts.default_quota_bytes(user, left_bytes, accepted_quota_bytes);
+        let (is_default, unsettled_bytes) =
+            (account.quota_bytes.is_none(), account.unsettled_bytes());
+        let recent_bytes = account.usage.recent_bytes.saturating_add(unsettled_bytes);
+        let borrowed_bytes =
+            account.borrowed.size_bytes().saturating_sub(account.borrowed.taken_over_bytes);
+        let statement = Statement {
+            user: user.clone(),
+            usage: StorageUsage { recent_bytes, ..account.usage },
+            unsettled_bytes,
+            // A default quota grows by half of whatever others release.
+            reserved_bytes: borrowed_bytes >> u8::from(is_default),
+            quota_bytes: account.quota_bytes.unwrap_or_else(default_bytes),
+            is_default,
+        };
+        Limit { statement, margin_bytes: left_bytes / MARGIN_DIVISOR }
+    }
+
+    /// Fails if the request would not fit beside what its user is known to keep.
+    fn check(&self, request: &Admission, cost: &Admitted) -> Result<u64, OverQuota> {
+        let limit = self.limit(&request.user, Extent::Settled, request.accepted_quota_bytes);
+        match request.purpose {
+            Purpose::Write { loose_bytes, may_use_margin: true } => {
+                limit.room_after_loose(loose_bytes)
+            }
+            Purpose::Write { loose_bytes, .. } => limit.statement.settled().room_after(loose_bytes),
+            _ => limit.statement.settled().room_after(cost.kept_bytes),
+        }
+    }
+
+    /// Fails if the request might not fit, once all that is in doubt has been counted.
+    fn check_now(&self, request: &Admission, cost: &Admitted) -> Result<u64, OverQuota> {
+        let &Admission { ref user, accepted_quota_bytes, .. } = request;
+        match request.purpose {
+            Purpose::Write { .. } => self.room_to_write(user, cost, accepted_quota_bytes),
+            _ => self.room_to_keep(user, cost, accepted_quota_bytes),
+        }
+    }
+
+    fn room_to_keep(
+        &self,
+        user: &Arc<str>,
+        cost: &Admitted,
+        accepted_quota_bytes: u64,
+    ) -> Result<u64, OverQuota> {
+        let limit = self.limit(user, Extent::Admitted, accepted_quota_bytes);
+        limit.statement.room_after(cost.kept_bytes)
+    }
+
+    fn room_to_write(
+        &self,
+        user: &Arc<str>,
+        cost: &Admitted,
+        accepted_quota_bytes: u64,
+    ) -> Result<u64, OverQuota> {
+        let unkept_bytes = self.accounts.by_user.get(user).map_or(0, StorageAccount::unkept_bytes);
+        let limit = self.limit(user, Extent::Written, accepted_quota_bytes);
+        limit.room_after_loose(unkept_bytes.saturating_add(cost.written_bytes))
+    }
+
+    /// One node's share of what may be admitted for the user without asking, after `cost`.
+    fn allowance_bytes(&self, user: &Arc<str>, cost: &Admitted) -> u64 {
+        let rooms = [self.room_to_keep(user, cost, 0), self.room_to_write(user, cost, 0)];
+        let [to_keep_bytes, to_write_bytes] = rooms.map(|room| room.unwrap_or(0));
+        to_keep_bytes.min(to_write_bytes) / UNASKED_DIVISOR / self.accounts.node_count.max(1)
     }
 }
 
 impl StorageAccounts {
-    pub(crate) fn apply(&mut self, command: AccountCommand) -> Reply {
+    /// `clock_ms` is the catalog's.
+    pub(crate) fn apply(&mut self, command: AccountCommand, clock_ms: u64) -> Reply {
         match command {
-            AccountCommand::Spend(spend) => return self.spend_once(&spend),
-            AccountCommand::Upload { user, pack, id, size_bytes } => {
-                return self.upload(user, pack, id, size_bytes);
-            }
-            AccountCommand::Refund { user, pack, id, size_bytes } => {
-                let run = self.uploads_run();
-                self.update(&user, |account| account.refund(run, pack, id, size_bytes));
-            }
+            AccountCommand::Admit(request) => return self.admit(&request, clock_ms),
             AccountCommand::Borrow { user, size_bytes } => {
-                self.update(&user, |account| account.borrowed.note(size_bytes));
+                self.by_user.entry(user).or_default().borrowed.note(size_bytes);
             }
-            AccountCommand::TakeUp { user, packs, accepted_quota_bytes } => {
-                return self.take_up(user, packs, accepted_quota_bytes);
-            }
-            AccountCommand::BeginRecount { round } => self.begin_recount(round),
-            AccountCommand::EndRecount { round, figures, looks_back } => {
-                self.end_recount(round, figures, looks_back)
-            }
+            AccountCommand::BeginRecount { is_periodic } => return self.begin_recount(is_periodic),
+            AccountCommand::EndRecount { round, figures } => self.end_recount(round, figures),
             AccountCommand::SetQuota { user, quota_bytes, .. } => {
                 self.by_user.entry(user).or_default().quota_bytes = quota_bytes;
             }
@@ -344,532 +466,115 @@ impl StorageAccounts {
 
     /// One user's, or those of all who store something or have been given a quota.
     pub(crate) fn statements(&self, user: Option<Arc<str>>) -> Vec<Statement> {
+        let totals = self.totals();
+        let statement = |user: &Arc<str>| totals.limit(user, Extent::Settled, 0).statement;
         match user {
-            Some(user) => vec![self.statement(&user)],
-            None => self.by_user.keys().map(|user| self.statement(user)).collect(),
+            Some(user) => vec![statement(&user)],
+            None => self.by_user.keys().map(statement).collect(),
         }
     }
 
     pub(crate) fn allowances(&self) -> Allowances {
-        let allowance = |user: &Arc<str>| {
-            (user.clone(), self.allowance_bytes(self.statement(user).room_after(0).unwrap_or(0)))
-        };
+        let (totals, nothing) = (self.totals(), Admitted::default());
+        let allowance = |user: &Arc<str>| (user.clone(), totals.allowance_bytes(user, &nothing));
         let by_user = self.by_user.keys().take(MAX_ALLOWANCES).map(allowance).collect();
         Allowances { by_user, recounts: self.recounts }
     }
 
-    /// One node's share of what a user who has this much room may write unreported.
-    fn allowance_bytes(&self, room_bytes: u64) -> u64 {
-        room_bytes / UNREPORTED_DIVISOR / self.node_count.max(1)
+    pub(crate) fn is_recount_wanted(&self) -> bool {
+        self.is_recount_wanted
     }
 
-    fn statement(&self, user: &Arc<str>) -> Statement {
-        self.statement_of(user, self.by_user.get(user).unwrap_or(&StorageAccount::default()), 0)
+    fn totals(&self) -> Totals<'_> {
+        let sum = |extent| {
+            let each = self.by_user.values().map(|account| account.stored(extent));
+            each.fold(Stored::default(), |sum, it| sum.combined(it, u64::saturating_add))
+        };
+        Totals {
+            accounts: self,
+            stored: [Extent::Settled, Extent::Admitted, Extent::Written].map(sum),
+        }
     }
 
-    /// As it would be if the user's account were `account`, for a job that was accepted under this
-    /// default quota.
-    fn statement_of(
-        &self,
-        user: &Arc<str>,
-        account: &StorageAccount,
-        accepted_quota_bytes: u64,
-    ) -> Statement {
-        let default_bytes = || self.default_quota_bytes(user, accepted_quota_bytes);
-        let quota_bytes = account.quota_bytes.unwrap_or_else(default_bytes);
-        let (mut usage, is_default) = (account.usage, account.quota_bytes.is_none());
-        let repeated_bytes = account.attempts.repeated_bytes().min(quota_bytes / REPEATS_DIVISOR);
-        let free_bytes = account.garbage_bytes().min(repeated_bytes + self.share_bytes(user));
-        usage.running_bytes -= free_bytes.saturating_sub(usage.recent_bytes);
-        usage.recent_bytes = usage.recent_bytes.saturating_sub(free_bytes);
-        let (size_bytes, taken_over_bytes) =
-            (account.borrowed.size_bytes(), account.borrowed.taken_over_bytes);
-        // A default quota grows by half of whatever others release.
-        let reserved_bytes = size_bytes.saturating_sub(taken_over_bytes) >> u8::from(is_default);
-        Statement { user: user.clone(), usage, reserved_bytes, quota_bytes, is_default }
+    /// The room that `others` leave if all of it gets three copies. Much never does, so this is at
+    /// least half of what is really free.
+    fn left_bytes(&self, others: Stored) -> u64 {
+        let (copies, inner_bytes) = (self.copies(), others.inner_bytes);
+        let beside_lasting_bytes = self.capacity_bytes().saturating_sub(others.lasting_bytes);
+        let taken_bytes = inner_bytes.saturating_mul(INNER_COPIES.min(copies)) / copies;
+        let free_bytes = beside_lasting_bytes.saturating_sub(taken_bytes);
+        beside_lasting_bytes.saturating_sub(inner_bytes).max(free_bytes / 2)
     }
 
     /// Half of the space that the other users leave. So however many users fill their quotas, the
     /// free space is at least what any one of them stores. But a job that has been accepted must
     /// not fail for what others store afterwards, as long as the disks can take both.
-    fn default_quota_bytes(&self, user: &str, accepted_quota_bytes: u64) -> u64 {
+    fn default_quota_bytes(&self, user: &str, left_bytes: u64, accepted_quota_bytes: u64) -> u64 {
         if user == FIRST_OPERATOR || self.disk_bytes == 0 {
             return UNLIMITED_BYTES;
         }
-        let left_bytes = self.left_bytes(user);
         let most_bytes = left_bytes.saturating_sub(self.capacity_bytes() / RESERVE_DIVISOR);
         (left_bytes / 2).max(accepted_quota_bytes.min(most_bytes))
     }
 
     fn capacity_bytes(&self) -> u64 {
-        self.disk_bytes / self.node_count.clamp(1, COPIES)
+        self.disk_bytes / self.copies()
     }
 
-    /// The space that the other users leave.
-    fn left_bytes(&self, user: &str) -> u64 {
-        let own_bytes = self.by_user.get(user).map_or(0, StorageAccount::counted_bytes);
-        self.capacity_bytes().saturating_sub(self.total_bytes.saturating_sub(own_bytes))
+    fn copies(&self) -> u64 {
+        self.node_count.clamp(1, COPIES)
     }
 
-    /// The user's share of the pool for garbage.
-    fn share_bytes(&self, user: &str) -> u64 {
-        let own_bytes = self.by_user.get(user).map_or(0, StorageAccount::pooled_bytes);
-        let others_bytes = self.pooled_bytes.saturating_sub(own_bytes);
-        (self.left_bytes(user) / POOL_DIVISOR).saturating_sub(others_bytes) / 2
-    }
-
-    fn uploads_run(&self) -> RunId {
-        RunId::of_uploads(self.round.map_or(0, |(round, _)| round))
-    }
-
-    fn spend_once(&mut self, spend: &Spend) -> Reply {
-        let Spend { user, id, written_bytes, written_by, .. } = spend;
-        let mut spends = self.by_user.get(user).into_iter().flat_map(|account| &account.spends);
-        match spends.find(|it| it.0 == *id) {
-            Some((_, true)) => {
-                let room_bytes = self.statement(user).room_after(0).unwrap_or(0);
-                return Reply::Allowance(self.allowance_bytes(room_bytes));
+    fn admit(&mut self, request: &Admission, clock_ms: u64) -> Reply {
+        let (totals, none) = (self.totals(), StorageAccount::default());
+        let account = self.by_user.get(&request.user).unwrap_or(&none);
+        let cost = account.cost_of(request);
+        // A repeat, or an upload's second or third copy, was admitted with the first.
+        if cost.kept_bytes > 0 || cost.written_bytes > 0 {
+            if let Err(over) = totals.check(request, &cost) {
+                return Reply::OverQuota(over);
             }
-            Some((_, false)) => {}
-            None => self.update(user, |account| account.charge(*written_bytes, written_by)),
-        }
-        let reply = self.spend(spend);
-        let spends = &mut self.by_user.entry(user.clone()).or_default().spends;
-        spends.push_front((*id, matches!(reply, Reply::Allowance(_))));
-        spends.truncate(REMEMBERED_SPENDS);
-        reply
-    }
-
-    /// Charges for the wanted write, if it fits.
-    fn spend(&mut self, spend: &Spend) -> Reply {
-        let &Spend { ref user, wanted_bytes, wanted_by, accepted_quota_bytes, .. } = spend;
-        let mut account = self.by_user.get(user).cloned().unwrap_or_default();
-        let refusal = self.statement_of(user, &account, accepted_quota_bytes).refusal();
-        account.charge(wanted_bytes, wanted_by.map(|it| (it, wanted_bytes)).as_slice());
-        wanted_by.into_iter().for_each(|it| account.attempts.note_asked(it.writer));
-        let after = self.statement_of(user, &account, accepted_quota_bytes);
-        // It is no use for a temporary write to wait for its own attempt's to be collected.
-        let own = wanted_by.filter(|it| it.run == RunId::TEMPORARY);
-        let own_bytes = own.map_or(0, |it| it.size_bytes.saturating_sub(self.share_bytes(user)));
-        let lasting_bytes =
-            account.usage.total_bytes() - account.garbage_bytes().saturating_sub(own_bytes);
-        match after.room_after(0) {
-            Ok(room_bytes) => {
-                account.last_quota_bytes = Some(after.quota_bytes);
-                account.last_share_bytes = self.share_bytes(user);
-                self.update(user, |it| *it = account);
-                Reply::Allowance(self.allowance_bytes(room_bytes))
-            }
-            Err(_) if lasting_bytes.saturating_add(after.reserved_bytes) <= after.quota_bytes => {
-                Reply::OverQuotaForNow(refusal)
-            }
-            Err(_) => Reply::OverQuota(refusal),
-        }
-    }
-
-    fn take_up(
-        &mut self,
-        user: Arc<str>,
-        mut packs: Vec<(PackId, u32)>,
-        accepted_quota_bytes: u64,
-    ) -> Reply {
-        if let Some(account) = self.by_user.get(&user) {
-            packs.retain(|(pack, _)| !account.taken_up.contains(pack));
-        }
-        let wanted_bytes = packs.iter().map(|it| u64::from(it.1)).sum();
-        let spend = Spend { user, wanted_bytes, accepted_quota_bytes, ..Spend::default() };
-        let reply = self.spend(&spend);
-        if let Reply::Allowance(_) = reply {
-            let taken_up = &mut self.by_user.entry(spend.user).or_default().taken_up;
-            let room = REMEMBERED_TAKEN_UP.saturating_sub(taken_up.len());
-            taken_up.extend(packs.into_iter().take(room).map(|(pack, _)| pack));
-        }
-        reply
-    }
-
-    fn upload(&mut self, user: Arc<str>, pack: PackId, id: u64, size_bytes: u64) -> Reply {
-        let mut uploads = self.by_user.get(&user).into_iter().flat_map(|account| &account.uploads);
-        let mut ids = uploads.find(|it| it.0 == pack).map_or(Vec::new(), |it| it.1.clone());
-        let (run, wanted_bytes) = (self.uploads_run(), cost_of_copy(ids.len(), size_bytes));
-        if ids.contains(&id) {
-            return Reply::Uploaded(run);
-        }
-        if wanted_bytes > 0 {
-            let none = TrackedAttempts::default();
-            let attempts = self.by_user.get(&user).map_or(&none, |account| &account.attempts);
-            let wanted_by = Some(attempts.uploads_after(run, wanted_bytes));
-            match self.spend(&Spend {
-                user: user.clone(),
-                wanted_bytes,
-                wanted_by,
-                ..Spend::default()
-            }) {
-                Reply::Allowance(_) => {}
-                refusal => return refusal,
+            if let Err(over) = totals.check_now(request, &cost) {
+                self.is_recount_wanted = true;
+                return Reply::OverQuotaForNow { over, clock_ms };
             }
         }
-        ids.push(id);
-        ids.truncate(REMEMBERED_COPIES);
-        let uploads = &mut self.by_user.entry(user).or_default().uploads;
-        uploads.retain(|it| it.0 != pack);
-        uploads.push_front((pack, ids));
-        uploads.truncate(REMEMBERED_UPLOADS);
-        Reply::Uploaded(run)
+        let allowance_bytes = totals.allowance_bytes(&request.user, &cost);
+        self.by_user.entry(request.user.clone()).or_default().admitted.add(cost);
+        Reply::Admitted { allowance_bytes, recounts: self.recounts }
     }
 
-    /// Changes one account, and the total with it.
-    fn update(&mut self, user: &Arc<str>, change: impl FnOnce(&mut StorageAccount)) {
-        let account = self.by_user.entry(user.clone()).or_default();
-        let others_bytes = self.total_bytes.saturating_sub(account.counted_bytes());
-        let others_pooled_bytes = self.pooled_bytes.saturating_sub(account.pooled_bytes());
-        change(account);
-        self.pooled_bytes = others_pooled_bytes.saturating_add(account.pooled_bytes());
-        self.total_bytes = others_bytes.saturating_add(account.counted_bytes());
-    }
-
-    fn begin_recount(&mut self, round: u64) {
-        if self.round.is_some_and(|(latest, _)| latest >= round) {
-            return;
-        }
-        self.round = Some((round, true));
+    fn begin_recount(&mut self, is_periodic: bool) -> Reply {
+        (self.rounds, self.is_recount_wanted) = (self.rounds + 1, false);
         self.update_all(|_, account| {
-            account.uncounted_bytes = 0;
-            account.attempts.begin_recount();
-            account.borrowed.begin_recount();
-            account.taken_up.clear();
-            // The recount drops the charge for a pack that was never stored, so that charge
-            // cannot cover further copies.
-            account.uploads.clear();
+            account.being_counted.add(std::mem::take(&mut account.admitted));
+            if is_periodic {
+                account.borrowed.begin_period();
+            }
         });
+        Reply::Round(self.rounds)
     }
 
-    fn end_recount(&mut self, round: u64, figures: Vec<(Arc<str>, Recounted)>, looks_back: bool) {
-        if self.round != Some((round, true)) {
+    fn end_recount(&mut self, round: u64, figures: Vec<(Arc<str>, Recounted)>) {
+        if round != self.rounds {
             return;
         }
-        self.round = Some((round, false));
         let (figures, none) = (BTreeMap::from_iter(figures), Recounted::default());
-        figures.keys().for_each(|user| self.update(user, |_| {}));
-        self.update_all(|user, account| {
-            account.end_recount(figures.get(user).unwrap_or(&none), looks_back)
-        });
-        let totals = self.by_user.values().map(StorageAccount::counted_bytes);
-        self.total_bytes = totals.fold(0, u64::saturating_add);
-        let pooled = self.by_user.values().map(StorageAccount::pooled_bytes);
-        self.pooled_bytes = pooled.fold(0, u64::saturating_add);
-        self.recounts += 1;
+        figures.keys().for_each(|user| _ = self.by_user.entry(user.clone()).or_default());
+        self.update_all(|user, account| account.end_recount(figures.get(user).unwrap_or(&none)));
+        // No round has this number, so a repeat of this command counts for nothing.
+        (self.recounts, self.rounds) = (self.recounts + 1, self.rounds + 1);
     }
 
-    /// Changes every account, and drops those that are left with no usage and no quota of their
-    /// own.
+    /// Changes every account, and drops those that are left empty.
     fn update_all(&mut self, change: impl Fn(&str, &mut StorageAccount)) {
         let update = |(user, mut account): (Arc<str>, StorageAccount)| {
             change(&user, &mut account);
-            let is_needed = account.usage.total_bytes() > 0
-                || account.borrowed.size_bytes() > 0
-                || account.quota_bytes.is_some();
-            is_needed.then_some((user, account))
+            (!account.is_empty()).then_some((user, account))
         };
         self.by_user = std::mem::take(&mut self.by_user).into_iter().filter_map(update).collect();
     }
 }
 
 #[cfg(test)]
-mod tests {
-    use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-
-    use super::*;
-
-    /// Room for 1,000 bytes, in three copies.
-    fn accounts() -> StorageAccounts {
-        let mut accounts = StorageAccounts::default();
-        accounts.set_disks([1000; 3].into_iter());
-        accounts
-    }
-
-    fn may_write(accounts: &mut StorageAccounts, user: &str, wanted_bytes: u64) -> bool {
-        is_allowed(accounts, Spend { user: user.into(), wanted_bytes, ..Spend::default() })
-    }
-
-    fn send(accounts: &mut StorageAccounts, spend: Spend) -> Reply {
-        static ID: AtomicU64 = AtomicU64::new(0);
-        accounts.apply(AccountCommand::Spend(Spend { id: ID.fetch_add(1, Relaxed), ..spend }))
-    }
-
-    fn is_allowed(accounts: &mut StorageAccounts, spend: Spend) -> bool {
-        matches!(send(accounts, spend), Reply::Allowance(_))
-    }
-
-    const BEGIN: AccountCommand = AccountCommand::BeginRecount { round: 1 };
-
-    fn end(user: &str, usage: StorageUsage) -> AccountCommand {
-        end_with(user, Recounted { usage, ..Recounted::default() })
-    }
-
-    fn end_with(user: &str, found: Recounted) -> AccountCommand {
-        AccountCommand::EndRecount {
-            round: 1,
-            figures: vec![(user.into(), found)],
-            looks_back: false,
-        }
-    }
-
-    fn upload(id: u64, size_bytes: u64) -> AccountCommand {
-        AccountCommand::Upload { user: "ada".into(), pack: PackId([1; 16]), id, size_bytes }
-    }
-
-    fn attempt(run: u64, number: u8, size_bytes: u64) -> AttemptWrites {
-        let writer = WriterId([number; 12]);
-        AttemptWrites { run: crate::RunId(run.try_into().unwrap()), writer, size_bytes }
-    }
-
-    /// Asks for all of an attempt's writes at once.
-    fn write_of(writes: AttemptWrites) -> Spend {
-        let (wanted_bytes, wanted_by) = (writes.size_bytes, Some(writes));
-        Spend { user: "ada".into(), wanted_bytes, wanted_by, ..Spend::default() }
-    }
-
-    fn total_bytes(accounts: &StorageAccounts) -> u64 {
-        accounts.statement(&"ada".into()).usage.total_bytes()
-    }
-
-    #[test]
-    fn a_job_keeps_the_default_quota_that_it_was_accepted_under_while_the_disks_have_room() {
-        let mut accounts = accounts();
-        assert!(may_write(&mut accounts, "bob", 450));
-        assert!(!may_write(&mut accounts, "ada", 400));
-        let of_job = |wanted_bytes| Spend {
-            user: "ada".into(),
-            wanted_bytes,
-            accepted_quota_bytes: 500,
-            ..Spend::default()
-        };
-        assert!(is_allowed(&mut accounts, of_job(400)));
-        assert!(!is_allowed(&mut accounts, of_job(50)), "an eighth must be left");
-        assert!(may_write(&mut accounts, "alice", 60));
-    }
-
-    #[test]
-    fn what_a_lost_attempt_wrote_does_not_count_against_the_next() {
-        let mut accounts = accounts();
-        assert!(is_allowed(&mut accounts, write_of(attempt(1, 1, 350))));
-        assert!(!is_allowed(&mut accounts, write_of(attempt(2, 9, 350))), "that is another task");
-        assert!(is_allowed(&mut accounts, write_of(attempt(1, 2, 350))));
-        // The disks can take only so much garbage, so a third must wait for some to be collected.
-        let third = send(&mut accounts, write_of(attempt(1, 3, 350)));
-        assert!(matches!(third, Reply::OverQuotaForNow(_)), "{third:?}");
-        let larger = send(&mut accounts, write_of(attempt(1, 3, 501)));
-        assert!(matches!(larger, Reply::OverQuota(_)), "{larger:?}");
-
-        accounts.apply(BEGIN);
-        let usage = StorageUsage { recent_bytes: 350, ..StorageUsage::default() };
-        let attempts = vec![attempt(1, 2, 350)];
-        accounts.apply(end_with("ada", Recounted { usage, attempts, ..Recounted::default() }));
-        assert!(is_allowed(&mut accounts, write_of(attempt(1, 3, 350))));
-    }
-
-    #[test]
-    fn a_write_that_a_recount_has_seen_is_charged_once() {
-        let mut accounts = accounts();
-        accounts.apply(BEGIN);
-        assert!(is_allowed(&mut accounts, write_of(attempt(1, 1, 300))));
-        // It misses the end of that write, and sees another that has not been reported.
-        let usage = StorageUsage { recent_bytes: 350, ..StorageUsage::default() };
-        let attempts = vec![attempt(1, 1, 250), attempt(2, 2, 100)];
-        accounts.apply(end_with("ada", Recounted { usage, attempts, ..Recounted::default() }));
-        assert_eq!(total_bytes(&accounts), 400);
-        let written_by = vec![(attempt(2, 2, 120), 120)];
-        send(
-            &mut accounts,
-            Spend { user: "ada".into(), written_bytes: 120, written_by, ..Spend::default() },
-        );
-        assert_eq!(total_bytes(&accounts), 420);
-    }
-
-    #[test]
-    fn a_pack_that_is_on_its_way_during_a_recount_stays_charged_until_the_next() {
-        let mut accounts = accounts();
-        assert!(is_allowed(&mut accounts, write_of(attempt(1, 1, 200))));
-        assert!(is_allowed(&mut accounts, write_of(attempt(2, 2, 100))));
-        accounts.apply(upload(0, 50));
-        for (round, expected_bytes) in [(1, 350), (2, 150)] {
-            accounts.apply(AccountCommand::BeginRecount { round });
-            let usage = StorageUsage { running_bytes: 150, ..StorageUsage::default() };
-            let found =
-                Recounted { usage, attempts: vec![attempt(1, 1, 150)], ..Recounted::default() };
-            let figures = vec![("ada".into(), found)];
-            accounts.apply(AccountCommand::EndRecount { round, figures, looks_back: true });
-            assert_eq!(total_bytes(&accounts), expected_bytes);
-        }
-    }
-
-    /// This is an open bug: see journal/bugs/k29-pin-others-first-beats-quota.md.
-    #[test]
-    #[should_panic(expected = "its charge was dropped")]
-    fn a_pack_that_waits_through_two_recounts_stays_charged() {
-        let mut accounts = accounts();
-        assert!(is_allowed(&mut accounts, write_of(attempt(1, 1, 200))));
-        for round in 1..=2 {
-            accounts.apply(AccountCommand::BeginRecount { round });
-            accounts.apply(AccountCommand::EndRecount { round, figures: vec![], looks_back: true });
-        }
-        assert_eq!(total_bytes(&accounts), 200, "its charge was dropped");
-    }
-
-    #[test]
-    fn a_late_report_of_garbage_that_has_gone_frees_nothing_else() {
-        let mut accounts = accounts();
-        let written_by = vec![(attempt(u64::MAX, 1, 100), 1)];
-        let late = Spend { user: "ada".into(), written_bytes: 1, written_by, ..Spend::default() };
-        send(&mut accounts, late);
-        assert!(!may_write(&mut accounts, "ada", 550));
-    }
-
-    #[test]
-    fn a_small_quota_has_room_for_many_repeats_while_the_disks_are_empty() {
-        let mut accounts = accounts();
-        let (user, quota_bytes) = ("ada".into(), Some(32));
-        accounts.apply(AccountCommand::SetQuota { user, quota_bytes, seen_version: 0 });
-        let fits = |&number: &u8| is_allowed(&mut accounts, write_of(attempt(1, number, 20)));
-        assert_eq!((1..20).take_while(fits).count(), 8);
-    }
-
-    #[test]
-    fn all_users_temporary_writes_take_a_quarter_of_the_room_at_most() {
-        let mut accounts = accounts();
-        let mut written = Vec::new();
-        for user in ["a", "b", "c", "d", "e", "f"].map(Arc::<str>::from) {
-            let quota = AccountCommand::SetQuota {
-                user: user.clone(),
-                quota_bytes: Some(0),
-                seen_version: 0,
-            };
-            accounts.apply(quota);
-            let fits = |&size_bytes: &u64| {
-                let wanted_by = Some(attempt(u64::MAX, 1, size_bytes));
-                let spend =
-                    Spend { user: user.clone(), wanted_bytes: 1, wanted_by, ..Spend::default() };
-                is_allowed(&mut accounts, spend)
-            };
-            written.push((1..1000).take_while(fits).count());
-        }
-        assert_eq!(written, [125, 62, 31, 16, 8, 4]);
-    }
-
-    #[test]
-    fn the_room_of_an_ended_pin_comes_back_while_smaller_ones_are_renewed() {
-        let mut accounts = accounts();
-        let borrow = |size_bytes| AccountCommand::Borrow { user: "ada".into(), size_bytes };
-        accounts.apply(borrow(800));
-        for round in 1..=2 {
-            accounts.apply(borrow(100));
-            assert_eq!(accounts.statement(&"ada".into()).reserved_bytes, 400);
-            accounts.apply(AccountCommand::BeginRecount { round });
-            let found = Recounted { most_borrowed_bytes: 100, ..Recounted::default() };
-            accounts.apply(AccountCommand::EndRecount {
-                round,
-                figures: vec![("ada".into(), found)],
-                looks_back: false,
-            });
-        }
-        assert_eq!(accounts.statement(&"ada".into()).reserved_bytes, 50);
-    }
-
-    #[test]
-    fn an_exempt_pack_that_several_tasks_take_up_is_charged_once() {
-        let mut accounts = accounts();
-        for numbers in [[1, 2], [2, 1], [2, 3]] {
-            let packs = numbers.map(|it| (PackId([it; 16]), 100)).into();
-            let user = "ada".into();
-            accounts.apply(AccountCommand::TakeUp { user, packs, accepted_quota_bytes: 0 });
-        }
-        assert_eq!(total_bytes(&accounts), 300);
-    }
-
-    #[test]
-    fn a_late_recount_puts_back_no_older_figures() {
-        let mut accounts = accounts();
-        let old =
-            [BEGIN, end("ada", StorageUsage { pinned_bytes: 500, ..StorageUsage::default() })];
-        old.iter().for_each(|it| _ = accounts.apply(it.clone()));
-        accounts.apply(AccountCommand::BeginRecount { round: 2 });
-        assert!(may_write(&mut accounts, "bob", 100));
-        old.iter().for_each(|it| _ = accounts.apply(it.clone()));
-        accounts.apply(AccountCommand::EndRecount {
-            round: 2,
-            figures: Vec::new(),
-            looks_back: false,
-        });
-        old.iter().for_each(|it| _ = accounts.apply(it.clone()));
-        assert_eq!((total_bytes(&accounts), accounts.total_bytes), (0, 100));
-    }
-
-    #[test]
-    fn a_repeated_upload_is_not_a_further_copy() {
-        let mut accounts = accounts();
-        [0, 1, 2, 2, 0].into_iter().for_each(|id| _ = accounts.apply(upload(id, 300)));
-        assert_eq!(accounts.total_bytes, 300);
-    }
-
-    #[test]
-    fn greedy_users_leave_room_for_another() {
-        let mut accounts = accounts();
-        for user in ["a", "b", "c", "a", "b", "c"] {
-            while may_write(&mut accounts, user, 10) {}
-        }
-        assert_eq!(accounts.total_bytes, 870);
-        assert!(may_write(&mut accounts, "alice", 60));
-    }
-
-    #[test]
-    fn a_recount_replaces_only_what_was_reported_before_it_began() {
-        let mut accounts = accounts();
-        assert!(may_write(&mut accounts, "ada", 300));
-        accounts.apply(BEGIN);
-        assert!(may_write(&mut accounts, "ada", 20));
-        let counted = StorageUsage { pinned_bytes: 100, ..StorageUsage::default() };
-        accounts.apply(end("ada", counted));
-        assert_eq!(
-            accounts.statement(&"ada".into()).usage,
-            StorageUsage { recent_bytes: 20, ..counted }
-        );
-    }
-
-    #[test]
-    fn a_user_who_is_charged_past_their_quota_takes_no_more_of_the_others_room() {
-        let mut accounts = accounts();
-        // The recount sees what they wrote after it began, which is therefore charged twice.
-        accounts.apply(BEGIN);
-        assert!(may_write(&mut accounts, "mallory", 500));
-        let counted = StorageUsage { running_bytes: 500, ..StorageUsage::default() };
-        accounts.apply(end("mallory", counted));
-        assert!(!may_write(&mut accounts, "mallory", 1));
-        assert!(may_write(&mut accounts, "alice", 250));
-    }
-
-    #[test]
-    fn the_copies_of_an_upload_are_charged_once() {
-        let mut accounts = accounts();
-        (0..3)
-            .for_each(|it| assert!(matches!(accounts.apply(upload(it, 400)), Reply::Uploaded(_))));
-        assert_eq!(accounts.total_bytes, 400);
-    }
-
-    #[test]
-    fn a_charge_that_a_recount_has_dropped_pays_for_no_later_copy() {
-        let mut accounts = accounts();
-        accounts.apply(upload(0, 400));
-        accounts.apply(BEGIN);
-        let counted = StorageUsage { pinned_bytes: 1, ..StorageUsage::default() };
-        accounts.apply(end("ada", counted));
-        accounts.apply(upload(1, 400));
-        assert_eq!(accounts.total_bytes, 401);
-    }
-
-    #[test]
-    fn an_upload_to_every_node_meets_the_quota() {
-        let mut accounts = accounts();
-        let replies = (0..100).map(|id| accounts.apply(upload(id, 300)));
-        assert_eq!(replies.filter(|it| matches!(it, Reply::Uploaded(_))).count(), 5);
-    }
-}
+mod tests;

@@ -118,7 +118,7 @@ impl Catalog {
             }
             self.quotas_version = self.next_version();
         }
-        self.accounts.apply(command)
+        self.accounts.apply(command, self.clock_ms)
     }
 
     /// Records a pack and its holders. `own` is the node that speaks for its own copy, if any, and
@@ -166,7 +166,7 @@ impl Catalog {
                 entry.refs = facts.refs;
             }
         }
-        entry.run = entry.run.or(facts.run);
+        entry.task = entry.task.or(facts.task);
         entry.is_upload |= facts.is_upload;
         if facts.writer.is_some() {
             let is_new = |node: &&NodeRef| entry.holders.iter().all(|it| it.node.id != node.id);

@@ -12,7 +12,6 @@
 mod access;
 mod accounts;
 mod apply;
-mod attempts;
 mod holders;
 mod messages;
 mod pins;
@@ -23,15 +22,14 @@ mod state;
 mod tests;
 
 pub use accounts::{
-    AccountCommand, Allowances, OverQuota, Recounted, Spend, Statement, StorageUsage,
+    AccountCommand, Admission, Allowances, OverQuota, Purpose, Recounted, Statement, StorageUsage,
     UNLIMITED_BYTES,
 };
 pub use apply::COLLECTED_PERIODS;
-pub use attempts::{AttemptWrites, MAX_TRACKED_ATTEMPTS, RunId};
 pub use messages::{
     Answer, Command, CopyOrders, CopyReport, Exemption, Holder, LiveNodes, Location, MAX_BATCH_LEN,
     MisreplicatedPack, PackFacts, PackReport, PackSummary, Pin, PinNote, Query, Reply, ShortCounts,
-    Standing, UserPin,
+    Standing, TaskTag, UserPin,
 };
 pub use pins::Claim;
 pub use pruning::{PackPart, PackParts, Pruning, UnusedParts};

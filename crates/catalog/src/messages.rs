@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    num::NonZeroU64,
     ops::AddAssign,
     sync::Arc,
 };
@@ -10,12 +11,23 @@ use kiln_types::{Handle, HoldEpoch, Incarnation, NodeId, NodeInfo, NodeRef, Pack
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccountCommand, Allowances, Claim, OverQuota, PackPart, Pruning, RunId, Statement, UnusedParts,
+    AccountCommand, Allowances, Claim, OverQuota, PackPart, Pruning, Statement, UnusedParts,
 };
 
 /// The most items in one command. Commands are applied on the thread that also renews leases, so
 /// each must be quick.
 pub const MAX_BATCH_LEN: usize = 512;
+
+/// Is common to the packs that all attempts of one task write, so that a later attempt can find them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TaskTag(pub NonZeroU64);
+
+impl TaskTag {
+    /// The tag that has this hash.
+    pub fn of(hash: [u8; 32]) -> Option<Self> {
+        NonZeroU64::new(u64::from_le_bytes(std::array::from_fn(|at| hash[at]))).map(Self)
+    }
+}
 
 /// What a holder reports about a pack. All copies agree on it, except that some may not have been
 /// pruned yet.
@@ -32,8 +44,8 @@ pub struct PackFacts {
     pub size_bytes: u32,
     /// The user who wrote it, if the reporter knows.
     pub writer: Option<Arc<str>>,
-    /// The run of the attempt that wrote it, or that it was uploaded in, if the reporter knows.
-    pub run: Option<RunId>,
+    /// The task that wrote it, if the reporter knows.
+    pub task: Option<TaskTag>,
     /// Whether the reporter knows that a client wrote it, and not a task.
     pub is_upload: bool,
     /// The other packs that its nodes link to.
@@ -179,7 +191,7 @@ pub enum Exemption {
     /// It never was, or a pin or a finished job has come to pay for it.
     #[default]
     None,
-    /// It is only a cache, for which nobody pays.
+    /// No job or pin of its writer's keeps it, so it is a cache or is loose.
     Exempt,
     /// It is charged again because it is in use, perhaps beyond the quota.
     Ended,
@@ -308,12 +320,22 @@ pub enum Reply {
     Claimed(u64),
     /// The clock's reading, in milliseconds.
     Clock(u64),
-    /// The write may go ahead. The node may write this many more bytes for the user before it asks again.
-    Allowance(u64),
+    /// The request may go ahead.
+    Admitted {
+        /// What the node may now admit for the user without asking.
+        allowance_bytes: u64,
+        /// How many recounts have ended.
+        recounts: u64,
+    },
     /// The user may store no more.
     OverQuota(OverQuota),
-    /// The write will fit once what the user's superseded attempts wrote has been collected.
-    OverQuotaForNow(OverQuota),
+    /// The request may fit after a recount, or once garbage has been collected.
+    OverQuotaForNow {
+        /// The refusal, for a caller that cannot wait.
+        over: OverQuota,
+        /// The clock's reading, which goes up by a period with each collection.
+        clock_ms: u64,
+    },
     /// The shard would not log it, because it is too large or only nodes may send it. Or it is a pin,
     /// and its user has too many.
     Denied,
@@ -323,8 +345,8 @@ pub enum Reply {
     Orders(CopyOrders),
     /// Nothing was done, because the command's epoch is closed. The sender must hold its objects again.
     Lapsed,
-    /// The upload may be kept. Its holder reports it with this run.
-    Uploaded(RunId),
+    /// The number of the recount that has begun.
+    Round(u64),
 }
 
 /// A question for the catalog.
@@ -368,6 +390,8 @@ pub enum Query {
     Claims(String),
     /// The latest epoch that has been opened. Gives [`Answer::Epoch`].
     Epoch,
+    /// Whether a request waits for a recount. Gives [`Answer::IsRecountWanted`].
+    IsRecountWanted,
 }
 
 /// What a [`Query`] gives back.
@@ -398,6 +422,7 @@ pub enum Answer {
     Version(u64),
     Claims(Vec<(u64, Claim)>),
     Epoch(HoldEpoch),
+    IsRecountWanted(bool),
 }
 
 /// What the collector needs to know of a pack.
@@ -411,8 +436,8 @@ pub struct PackSummary {
     pub size_bytes: u32,
     /// The user who wrote it.
     pub writer: Option<Arc<str>>,
-    /// The run of the attempt that wrote it.
-    pub run: Option<RunId>,
+    /// The task that wrote it.
+    pub task: Option<TaskTag>,
     /// Whether it has been let off its writer's quota.
     pub exemption: Exemption,
     /// Whether a client wrote it, and not a task.

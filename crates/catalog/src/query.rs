@@ -57,6 +57,7 @@ impl Catalog {
             Query::Version => Answer::Version(self.version),
             Query::Accounts(user) => Answer::Accounts(self.accounts.statements(user)),
             Query::Epoch => Answer::Epoch(self.latest_epoch),
+            Query::IsRecountWanted => Answer::IsRecountWanted(self.accounts.is_recount_wanted()),
             Query::Allowances => Answer::Allowances(self.accounts.allowances()),
             Query::Short { live_nodes, after } => {
                 let (packs, next) = self.short(&live_nodes, after);
@@ -206,7 +207,7 @@ impl PackEntry {
             digest: self.digest,
             size_bytes: self.cost_bytes(),
             writer: self.writer.clone(),
-            run: self.run,
+            task: self.task,
             exemption: self.exemption,
             reused_by: self.reused_by.clone(),
             refs: self.refs.clone(),

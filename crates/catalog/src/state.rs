@@ -7,7 +7,7 @@ use kiln_types::{Handle, HoldEpoch, Incarnation, NodeId, PackId};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Exemption, Holder, Location, PinNote, Pruning, RunId,
+    Exemption, Holder, Location, PinNote, Pruning, TaskTag,
     accounts::StorageAccounts,
     pins::{Claimed, Unpins},
 };
@@ -49,7 +49,7 @@ pub(crate) struct PackEntry {
     pub copies: u8,
     pub size_bytes: u32,
     pub writer: Option<Arc<str>>,
-    pub run: Option<RunId>,
+    pub task: Option<TaskTag>,
     pub exemption: Exemption,
     pub is_upload: bool,
     /// How many copies its writer has had made, less those trimmed since. Repair's do not count.

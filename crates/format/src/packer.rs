@@ -98,6 +98,12 @@ impl Packer {
         }
     }
 
+    /// Like [`Self::reuse`], for a packer that reuses nothing else. It forgets none of them.
+    pub fn reuse_all(&mut self, packs: &[&Fingerprints]) {
+        self.stored = RecentMap::new(packs.iter().map(|it| it.records.len()).sum());
+        packs.iter().for_each(|it| self.reuse(it));
+    }
+
     /// Stops linking to these records of stored packs. Each set replaces any earlier one for the
     /// same pack.
     pub fn avoid(&mut self, records: BTreeMap<PackId, RecordSet>) {
@@ -207,7 +213,7 @@ impl Packer {
 
     /// Another writer's pack that has this record, if there is one that may be linked to.
     fn link_to_stored(&mut self, hash: &Hash, links_sum: u64) -> Option<PackId> {
-        // A task's writer reuses nothing, and so computes no fingerprints.
+        // Most tasks reuse nothing, and so compute no fingerprints.
         if self.stored.is_empty() {
             return None;
         }

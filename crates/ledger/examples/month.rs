@@ -57,7 +57,7 @@ fn result_pack(is_named: bool) -> PackReport {
         copies: 3,
         size_bytes: 20_000,
         writer: Some("user-1000".into()),
-        run: None,
+        task: None,
         is_upload: false,
         refs: Vec::new(),
         hooks: vec![rand::random()],

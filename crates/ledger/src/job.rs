@@ -250,6 +250,11 @@ impl Task {
         !self.children.is_empty()
     }
 
+    /// The children of all its attempts, in the order of their first spawns.
+    pub fn children(&self) -> &[TaskId] {
+        &self.children
+    }
+
     /// Whether any of its children is unfinished.
     pub fn has_open_children(&self) -> bool {
         self.open_children > 0

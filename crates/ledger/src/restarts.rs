@@ -24,8 +24,6 @@ const MAX_WASTED_RESTARTS: u8 = 10;
 pub(crate) struct TaskRestarts {
     /// The most memory that an attempt had when it was evicted.
     memory_bytes: u64,
-    /// How many of its evictions were not caused by other users.
-    own_evictions: u32,
     /// How many of its children are orphans, or were when they were forgotten.
     orphans: u32,
     /// How many evictions it has had with doubtful children, since one last proved to be wanted or
@@ -136,12 +134,6 @@ impl Task {
         known_bytes.saturating_add(known_bytes / 4).min(self.spec.options.limits.memory_bytes)
     }
 
-    /// How often it has started again for a reason that its user can bring about. What its earlier
-    /// attempts wrote then counts against the quota, as it does not after a fault.
-    pub fn own_restarts(&self) -> u32 {
-        self.failures.wrapping_add(self.restarts.own_evictions)
-    }
-
     /// How many of its attempts have been evicted or handed back, since it was parked or a child ended.
     pub fn times_put_out(&self) -> u8 {
         self.restarts.times_put_out
@@ -209,7 +201,6 @@ impl Ledger {
             restarts.wasted = 0;
         }
         restarts.memory_bytes = restarts.memory_bytes.max(memory_bytes);
-        restarts.own_evictions = restarts.own_evictions.wrapping_add((!is_crowded_out).into());
         restarts.wasted += u8::from(has_doubtful && restarts.orphans > 0 && !is_excused);
         if restarts.wasted < MAX_WASTED_RESTARTS {
             return true;

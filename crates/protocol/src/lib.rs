@@ -120,6 +120,7 @@ fn fuzz_protocol_wire() {
         call::<audit::ReadAudit>(),
         call::<audit::ReportAction>(),
         call::<outcomes::GetStagedNames>(),
+        call::<outcomes::GetArgumentPacks>(),
         call::<outcomes::IsLive>(),
         call::<watch::NameInJob>(),
         call::<Identify>(),

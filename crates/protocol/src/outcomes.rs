@@ -1,10 +1,11 @@
 //! How a node fetches what [`Order::Ended`](crate::session::Order::Ended) leaves out: large
-//! outcomes, and the names that tasks have published. And how a client lists a job's objects.
+//! outcomes, the names that tasks have published, and where children's arguments are. And how a client
+//! lists a job's objects.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use kiln_net::{Access, Call, Lane};
-use kiln_types::{AttemptId, JobId, Object, Outcome, ShardId, TaskId};
+use kiln_types::{AttemptId, JobId, Object, Outcome, PackId, ShardId, TaskId};
 use serde::{Deserialize, Serialize};
 
 use crate::{NotLeader, ShardCall, watch::JobLookupError};
@@ -57,6 +58,39 @@ impl ShardCall for GetStagedNames {
 
     fn shard(&self, shard_count: u16) -> ShardId {
         self.root.task.job.shard(shard_count)
+    }
+}
+
+/// Asks which packs have the roots of the arguments that a task's children were given.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetArgumentPacks {
+    /// The parent.
+    pub task: TaskId,
+    /// How many of its children to skip.
+    pub from: u32,
+}
+
+/// The answer to [`GetArgumentPacks`], for a bounded number of children.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ArgumentPacks {
+    /// The packs.
+    pub packs: BTreeSet<PackId>,
+    /// Where the next page starts, if there is one.
+    pub next: Option<u32>,
+}
+
+impl Call for GetArgumentPacks {
+    const METHOD: &'static str = "shard.argument_packs";
+    const LANE: Lane = Lane::Bulk;
+    const ACCESS: Access = Access::Node;
+    type Reply = Result<ArgumentPacks, NotLeader>;
+}
+
+impl ShardCall for GetArgumentPacks {
+    type Answer = ArgumentPacks;
+
+    fn shard(&self, shard_count: u16) -> ShardId {
+        self.task.job.shard(shard_count)
     }
 }
 

@@ -219,8 +219,6 @@ pub enum Order {
 pub struct QuotaTerms {
     /// The user's default quota when the job was accepted.
     pub default_bytes: u64,
-    /// The attempts of a task that have the same count here only repeat each other's writes.
-    pub own_restarts: u32,
     /// Whether it starts beside another live attempt.
     pub is_speculative: bool,
 }

@@ -145,7 +145,6 @@ impl Scheduler {
             job_reuses: job.reuse,
             quota: kiln_protocol::session::QuotaTerms {
                 default_bytes: job.default_quota_bytes,
-                own_restarts: task.own_restarts(),
                 is_speculative: task.live().iter().any(|it| it.number < attempt.number),
             },
             disowned: task.disowned().clone(),

@@ -65,7 +65,7 @@ fn summary(shard: ShardId, index: u32) -> PackSummary {
         digest: pack.0,
         size_bytes: SIZE_BYTES,
         writer: Some(USER.into()),
-        run: None,
+        task: None,
         exemption: kiln_catalog::Exemption::None,
         is_upload: false,
         reused_by: None,
@@ -92,10 +92,10 @@ impl Shards for MadeUpShards {
     async fn write(&self, _: ShardId, command: Command) -> Result<Reply, StoreError> {
         let ends_recount = matches!(command, Command::Account(AccountCommand::EndRecount { .. }));
         self.recounts.fetch_add(ends_recount.into(), Relaxed);
-        Ok(if matches!(command, Command::Announce { .. } | Command::Advance { .. }) {
-            Reply::Clock(1)
-        } else {
-            Reply::Done
+        Ok(match command {
+            Command::Announce { .. } | Command::Advance { .. } => Reply::Clock(1),
+            Command::Account(AccountCommand::BeginRecount { .. }) => Reply::Round(1),
+            _ => Reply::Done,
         })
     }
 

@@ -32,10 +32,12 @@ pub use client::{
 pub use cluster::Shards;
 pub use config::{StoreConfig, Wiring};
 pub use error::StoreError;
-pub use kiln_catalog::{Pin, PinNote, RunId, ShortCounts, Statement, UNLIMITED_BYTES};
+pub use kiln_catalog::{Pin, PinNote, ShortCounts, Statement, TaskTag, UNLIMITED_BYTES};
 pub use kiln_protocol::ObjectOwner;
 pub use kiln_types::{Item, TreeEntry};
-pub use node::{BlobWriter, Durability, HoldDate, Lender, Scratch, Store, TreeWriter, WriteTerms};
+pub use node::{
+    BlobWriter, Durability, EarlierPacks, HoldDate, Lender, Scratch, Store, TreeWriter, WriteTerms,
+};
 pub use read::{MAX_WAITING_HINTS, ReadAhead, Reader, inline_log, inline_log_bytes};
 pub use tuning::Tuning;
 pub use wire::{FlushReports, GetStats, IsSettled, ReadThrough, Stats};

@@ -7,7 +7,7 @@ use rustix::process::{Pid, Signal, kill_process};
 
 use crate::{
     harness::{Cluster, PROBES, noise, text, wait_until, words},
-    quotas::{add_user, usage},
+    quotas::{add_user, stored_bytes, usage},
 };
 
 fn signal(cluster: &Cluster, name: &str, signal: Signal) {
@@ -178,4 +178,31 @@ fn a_record_that_does_not_fit_in_the_quota_takes_none_of_it() {
         }
         calm_since.elapsed().as_secs() >= 5
     });
+}
+
+#[test]
+fn a_log_of_over_a_megabyte_is_kept_whole_over_quota() {
+    let cluster = Cluster::start();
+    cluster.kiln(&["quota", "ada", "1kB"]).ok();
+    let log = cluster.get(&cluster.run("say_much --user ada").ok()["log"]);
+    assert_eq!(log.len(), 2000 * 1001);
+}
+
+#[test]
+fn a_restarted_parent_that_nearly_fills_its_quota_stores_nothing_twice() {
+    let cluster = Cluster::start_with(
+        r#"--nodes 5 --set disk_bytes=40000000 --set n3:labels=["parent"] --set n4:labels=["gate"]"#,
+    );
+    cluster.kiln(&["quota", "ada", "21MB"]).ok();
+    cluster.result("add 1 2");
+    let before_bytes = stored_bytes(&cluster);
+    cluster.kill("n4");
+    let job = cluster.submit("deal_noise 20 --user ada --label parent");
+    let task_count = || cluster.kiln(&["tasks", &job]).ok()["tasks"].as_array().unwrap().len();
+    wait_until("it is at the gate", || task_count() == 22);
+    cluster.kill("n3");
+    cluster.up();
+    assert_eq!(cluster.kiln(&["join", &job]).ok()["result"], 20);
+    // Repair may have made a third copy while the node was down.
+    assert!(stored_bytes(&cluster) - before_bytes < 3 * 21_000_000);
 }

@@ -8,10 +8,12 @@ use std::{
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures::FutureExt;
 use kiln_observation::{PAGE_LEN, Recorder};
 use kiln_sandbox::HostError;
 use kiln_store::{
-    BlobWriter, Lender, MAX_WAITING_HINTS, ReadAhead, RunId, Scratch, Store, StoreError, WriteTerms,
+    BlobWriter, Lender, MAX_WAITING_HINTS, ReadAhead, Scratch, Store, StoreError, TaskTag,
+    WriteTerms,
 };
 use kiln_types::{
     Ancestors, Cap, EmbeddedModule, Failure, FailureKind, Item, Manifest, Object, Outcome,
@@ -45,6 +47,7 @@ pub(crate) struct AttemptHost {
     pub(crate) spawns: Arc<Spawns>,
     published: Mutex<Vec<Publication>>,
     log: AttemptLog,
+    log_scratch: OnceLock<Scratch>,
     buffers: Arc<Buffers>,
     pub(crate) ahead: Arc<ReadAhead>,
     pub(crate) result_prefetch: ResultPrefetch,
@@ -69,6 +72,7 @@ impl AttemptHost {
         scratch.set_attempt(attempt.id());
         attempt.recomputes().into_iter().for_each(|it| scratch.repeat(&it.cuts));
         scratch.set_terms(write_terms(&attempt));
+        follow_earlier_attempts(&scratch, &attempt);
         scratch.set_lender(Lender::Job(Arc::new(attempt.liveness_check())));
         let ahead = Arc::new(node.store.read_ahead());
         Self {
@@ -80,6 +84,7 @@ impl AttemptHost {
             attempt,
             scratch,
             published: Mutex::default(),
+            log_scratch: OnceLock::new(),
             ahead,
             result_prefetch: ResultPrefetch::default(),
             has_dropped_hints: OnceLock::new(),
@@ -90,6 +95,11 @@ impl AttemptHost {
 
     pub(crate) fn user(&self) -> kiln_sandbox::UserKey {
         kiln_sandbox::UserKey(self.attempt.user())
+    }
+
+    /// Where a log goes that the quota has no room for. It holds that while the attempt lives.
+    pub(crate) fn beyond_quota(&self) -> &Scratch {
+        self.log_scratch.get_or_init(|| self.scratch.beyond_quota())
     }
 
     /// Puts spilled blobs back in their handles. Nothing that leaves the attempt may lead to their packs.
@@ -144,14 +154,26 @@ impl AttemptHost {
 
 fn write_terms(attempt: &Attempt) -> WriteTerms {
     let terms = attempt.quota_terms();
-    let run = postcard::to_stdvec(&(attempt.id().task, terms.own_restarts));
-    let hash = blake3::hash(&run.expect("plain data always encodes"));
-    // All that a recomputation leaves is its original's packs, which are charged already.
-    let temporary = attempt.recomputes().map(|_| RunId::TEMPORARY);
+    // With the zero, this is the tag that format 7 gave a task which had not failed.
+    let task =
+        postcard::to_stdvec(&(attempt.original_task(), 0_u32)).expect("plain data always encodes");
     WriteTerms {
-        run: temporary.or(RunId::of(hash.into())),
+        task: TaskTag::of(blake3::hash(&task).into()),
         accepted_quota_bytes: terms.default_bytes,
         is_speculative: terms.is_speculative,
+        // All that a recomputation leaves is its original's packs, which are charged already.
+        may_use_margin: attempt.recomputes().is_some(),
+    }
+}
+
+fn follow_earlier_attempts(scratch: &Scratch, attempt: &Attempt) {
+    let original = attempt.recomputes().map(|it| it.writer);
+    if (attempt.id().number > 1 || original.is_some()) && attempt.spec().caps.allows(Cap::Spawn) {
+        let packs = attempt.argument_packs().map(|packs| match packs {
+            Ok(packs) => Ok(packs.into()),
+            Err(error) => Err(StoreError::Unavailable(error.to_string())),
+        });
+        scratch.follow(packs.boxed().shared(), original);
     }
 }
 
@@ -334,7 +356,7 @@ impl kiln_sandbox::Host for AttemptHost {
     }
 
     async fn spill(&self, blob: Object) -> Result<Result<Object, Failure>, Stopped> {
-        let scratch = self.buffers.spilled.get_or_init(|| self.scratch.temporary());
+        let scratch = self.buffers.spilled.get_or_init(|| self.scratch.beyond_quota());
         let spilled = in_store(&self.node.store, &self.attempt, scratch.packed(&blob)).await;
         self.buffers.charge();
         let kind =

@@ -9,7 +9,7 @@ use std::{ops::Range, sync::Arc, time::Duration};
 use futures::FutureExt;
 use kiln_protocol::{events::AttemptReport, session::HealthCheck};
 use kiln_sandbox::Module;
-use kiln_store::{Durability, StoreError, inline_log};
+use kiln_store::{Durability, Scratch, StoreError, inline_log};
 use kiln_types::{
     Cap, Failure, FailureKind, Home, MAX_INLINE_BYTES, MAX_INLINE_LOG_BYTES, NamesDigest, Object,
     Outcome, Payload, Publication, Receipt, Spec, Stopped,
@@ -334,16 +334,30 @@ fn publications(names: Vec<String>, objects: Vec<Object>) -> Vec<Publication> {
     names.into_iter().zip(objects).map(|(name, object)| Publication { name, object }).collect()
 }
 
+/// A log that fits neither in the quota nor in the ledger uses the quota's margin.
 async fn store_log(
     host: &AttemptHost,
     log: &[u8],
 ) -> Result<(Vec<Object>, Vec<Receipt>), StoreError> {
-    let mut writer = host.scratch.writer();
+    match store_log_in(&host.scratch, host, log).await {
+        Err(StoreError::OverQuota(_)) if log.len() > MAX_INLINE_LOG_BYTES => {
+            store_log_in(host.beyond_quota(), host, log).await
+        }
+        stored => stored,
+    }
+}
+
+async fn store_log_in(
+    scratch: &Scratch,
+    host: &AttemptHost,
+    log: &[u8],
+) -> Result<(Vec<Object>, Vec<Receipt>), StoreError> {
+    let mut writer = scratch.writer();
     writer.write(log).await?;
     // A job's log is given with its result, so its handle must work as soon as that one's does.
     let is_output = host.attempt.id().task.is_root() && log.len() > MAX_INLINE_BYTES;
     let durability = if is_output { Durability::Output } else { Durability::Result };
-    host.scratch.persist(&[writer.finish().await?], durability).await
+    scratch.persist(&[writer.finish().await?], durability).await
 }
 
 /// A log that the store has refused goes in the ledger, where it counts towards its user's work.
@@ -363,12 +377,13 @@ fn log_for_ledger(log: &[u8], why: &StoreError) -> Result<Object, StoreError> {
 mod tests {
     use super::*;
 
-    /// This is an open bug: see journal/bugs/k2-dropped-log.md.
     #[test]
-    #[should_panic(expected = "it was cut")]
-    fn a_refused_log_of_over_a_megabyte_is_kept_whole() {
-        let log = vec![b'x'; 2 << 20];
+    fn a_long_log_that_full_disks_refuse_keeps_its_end_and_says_why() {
+        let log = [&vec![b'x'; 2 << 20][..], b"the end\n"].concat();
         let kept = log_for_ledger(&log, &StoreError::Full).unwrap();
-        assert_eq!(kept.handle.len_bytes, log.len() as u64, "it was cut");
+        let text = kiln_store::inline_log_bytes(&kept).unwrap();
+        assert_eq!(text.len(), MAX_INLINE_LOG_BYTES);
+        assert!(text.starts_with(b"kiln: the start of this log could not be stored: "));
+        assert!(text.ends_with(b"xthe end\n"));
     }
 }

@@ -4,8 +4,8 @@ use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use kiln_shard::{BlobError, BlobStore, StoredBlob};
-use kiln_store::{Durability, RunId, Store, StoreError, WriteTerms};
-use kiln_types::{JobId, Object};
+use kiln_store::{Durability, Store, StoreError};
+use kiln_types::Object;
 use tokio::{
     runtime,
     task::{JoinError, JoinSet},
@@ -20,16 +20,9 @@ pub(crate) struct SegmentStore {
 
 #[async_trait::async_trait]
 impl BlobStore for SegmentStore {
-    async fn write(
-        &self,
-        owner: Option<Arc<str>>,
-        first: JobId,
-        bytes: Bytes,
-    ) -> Result<StoredBlob, BlobError> {
+    async fn write(&self, owner: Option<Arc<str>>, bytes: Bytes) -> Result<StoredBlob, BlobError> {
         let store = self.store.clone();
         let scratch = owner.clone().map_or_else(|| store.scratch(), |it| store.scratch_for(it));
-        let run = RunId::of(blake3::derive_key("kiln 2027-01 segment", &first.0));
-        scratch.set_terms(WriteTerms { run, ..WriteTerms::default() });
         // This write must not wait for disk space, because other users' segments are queued behind
         // it.
         scratch.stop_waiting_for_room();

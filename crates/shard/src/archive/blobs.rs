@@ -10,20 +10,14 @@ use std::{
 };
 
 use bytes::Bytes;
-use kiln_types::{Handle, JobId, Object, ObjectKind, Receipt};
+use kiln_types::{Handle, Object, ObjectKind, Receipt};
 use parking_lot::Mutex;
 
 /// Stores blobs as durably as jobs' outputs.
 #[async_trait::async_trait]
 pub trait BlobStore: Send + Sync + 'static {
     /// Returns once the blob is on three nodes, or on all if there are fewer. If it has an `owner`, it must fit in that user's quota.
-    /// Tries that have the same `first` job count against that once.
-    async fn write(
-        &self,
-        owner: Option<Arc<str>>,
-        first: JobId,
-        bytes: Bytes,
-    ) -> Result<StoredBlob, BlobError>;
+    async fn write(&self, owner: Option<Arc<str>>, bytes: Bytes) -> Result<StoredBlob, BlobError>;
 
     /// Part of a blob that was written here or on another node.
     async fn read(&self, blob: &Object, range: Range<u64>) -> Result<Bytes, BlobError>;
@@ -76,12 +70,7 @@ impl MemoryBlobs {
 
 #[async_trait::async_trait]
 impl BlobStore for MemoryBlobs {
-    async fn write(
-        &self,
-        _owner: Option<Arc<str>>,
-        _first: JobId,
-        bytes: Bytes,
-    ) -> Result<StoredBlob, BlobError> {
+    async fn write(&self, _owner: Option<Arc<str>>, bytes: Bytes) -> Result<StoredBlob, BlobError> {
         let mut blobs = self.0.lock();
         // A blob's place in the list stands in for its hash.
         let mut handle =

@@ -7,7 +7,6 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use kiln_ledger::{Archival, ArchiveBatch, Ledger, LedgerCommand};
 use kiln_protocol::NotLeader;
-use kiln_types::JobId;
 use tokio::time::{Instant, sleep};
 
 use super::{BlobError, HistorySettings, StoredBlob, format, off_thread};
@@ -70,7 +69,7 @@ impl ArchiveWriter {
             let batch = self.ask(move |ledger| ledger.next_batch(whose, due_before)).await?;
             let Some(&(first, _)) = batch.jobs.first() else { continue };
             let held = self.services.hold_epoch().await;
-            match self.store(first, batch).await {
+            match self.store(batch).await {
                 Ok((archival, _hold)) => {
                     let archival = Box::new(archival);
                     self.inbox.call(|reply| LeaderCall::Archive { archival, held, reply }).await?
@@ -89,13 +88,12 @@ impl ArchiveWriter {
     /// Also returns the hold on the segment, which must last until the ledger refers to it.
     async fn store(
         &self,
-        first: JobId,
         ArchiveBatch { owner, jobs }: ArchiveBatch,
     ) -> Result<(Archival, impl Send), BlobError> {
         let ids = jobs.iter().map(|&(id, _)| id).collect();
         let (bytes, layout) = off_thread(&self.services, move || format::encode(&jobs)).await?;
         let StoredBlob { object, receipts, hold } =
-            self.services.blobs().write(owner.clone(), first, bytes).await?;
+            self.services.blobs().write(owner.clone(), bytes).await?;
         let file = layout.in_blob(object);
         Ok((Archival { jobs: ids, owner, file, receipts, now: self.now() }, hold))
     }

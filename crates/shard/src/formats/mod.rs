@@ -62,3 +62,16 @@ fn every_field_and_variant_of_each_earlier_format_is_converted() {
     BLOCK.check_conversions().unwrap();
     INDEX.check_conversions().unwrap();
 }
+
+#[test]
+fn a_quota_of_format_7_is_kept_and_its_garbage_gets_nothing_refused() {
+    use kiln_catalog::{Answer, Catalog, Query};
+
+    // One account, with a quota, 50 pinned bytes and 70 recent ones. All else is zero or empty.
+    let account = [&b"\x01\x03ada\x01\x64"[..], &[50, 0, 0, 70], &[0; 13]].concat();
+    let old = [&[0; 11][..], &account, &[0; 10]].concat();
+    let catalog = Stored::<Catalog>::new("Catalog").read_in(7, &old).unwrap();
+    let Answer::Accounts(accounts) = catalog.query(Query::Accounts(None)) else { panic!() };
+    assert_eq!((&*accounts[0].user, accounts[0].quota_bytes), ("ada", 100));
+    assert_eq!(accounts[0].room_after(0), Ok(50));
+}

@@ -20,10 +20,12 @@ use kiln_protocol::{
     Cancel, CatalogRead, CatalogWrite, ClaimKeys, Delete, GetProgress, GetRoster, Gossip,
     Recompute, ShardCall,
     control::ControlStream,
-    outcomes::{GetOutcomes, GetStagedNames, IsLive, OUTCOMES_BYTES},
+    outcomes::{
+        ArgumentPacks, GetArgumentPacks, GetOutcomes, GetStagedNames, IsLive, OUTCOMES_BYTES,
+    },
     session::SessionStream,
 };
-use kiln_types::{Outcome, TaskId};
+use kiln_types::{Home, Outcome, TaskId};
 
 use crate::{
     LocalShards,
@@ -64,6 +66,9 @@ impl LocalShards {
                 state.ledger.job(root.task.job).map(|job| job.names_staged_under(Some(root.number)))
             };
             Ok(inbox.ask_confirmed(names).await?.unwrap_or_default())
+        });
+        self.route(router, |inbox, _, call: GetArgumentPacks| async move {
+            inbox.ask(move |_, state| argument_packs(state, &call)).await
         });
         self.route(router, |inbox, _, IsLive(attempt)| async move {
             inbox.ask_confirmed(move |_, state| state.ledger.is_live(attempt)).await
@@ -119,4 +124,24 @@ fn first_outcomes(state: &ShardState, tasks: &[TaskId]) -> Vec<Outcome> {
         has_room
     };
     tasks.iter().map_while(|&task| state.ledger.outcome(task)).take_while(fits).cloned().collect()
+}
+
+fn argument_packs(state: &ShardState, call: &GetArgumentPacks) -> ArgumentPacks {
+    /// A page ends with the child that takes it past this many children and objects.
+    const PAGE_LEN: usize = 8192;
+    let (mut page, mut len) = (ArgumentPacks::default(), 0);
+    let children = state.ledger.task(call.task).map_or(&[][..], |task| task.children());
+    for (index, &child) in children.iter().enumerate().skip(call.from as usize) {
+        if len >= PAGE_LEN {
+            return ArgumentPacks { next: Some(index as u32), ..page };
+        }
+        len += 1;
+        for object in state.ledger.task(child).into_iter().flat_map(|it| it.spec.objects()) {
+            len += 1;
+            if let Home::Pack { pack, .. } = object.home {
+                page.packs.insert(pack);
+            }
+        }
+    }
+    page
 }

@@ -127,6 +127,7 @@ fn kinds() -> Vec<Kind> {
         call::<outcomes::JobObjects>(),
         call::<outcomes::GetOutcomes>(),
         call::<outcomes::GetStagedNames>(),
+        call::<outcomes::GetArgumentPacks>(),
         call::<outcomes::IsLive>(),
         call::<audit::ReadAudit>(),
         call::<audit::ReportAction>(),

@@ -11,7 +11,7 @@ use futures::{Stream, future::try_join_all, stream::FuturesUnordered};
 use kiln_catalog::{
     AccountCommand, Allowances, Answer, Claim, Command, CopyOrders, CopyReport, Exemption,
     LiveNodes, Location, MAX_BATCH_LEN, MisreplicatedPack, PackFacts, PackPart, PackReport,
-    PackSummary, Pin, Query, Reply, RunId, ShortCounts, Statement, UnusedParts, UserPin,
+    PackSummary, Pin, Query, Reply, ShortCounts, Statement, UnusedParts, UserPin,
 };
 use kiln_format::PackManifest;
 use kiln_net::{NetError, Patience};
@@ -41,7 +41,7 @@ pub(crate) fn facts(manifest: &PackManifest) -> PackFacts {
         copies: *copies,
         size_bytes,
         writer: None,
-        run: None,
+        task: None,
         is_upload: false,
         refs: refs.clone(),
         hooks,
@@ -158,15 +158,16 @@ impl CatalogClient {
         self.write(ShardId(0), Command::Account(command)).await
     }
 
-    /// Sends an [`AccountCommand::Upload`]. Returns the run that it counts in.
-    pub async fn charge_upload(&self, command: AccountCommand) -> Result<RunId> {
-        match self.account(command).await? {
-            Reply::Uploaded(run) => Ok(run),
-            Reply::OverQuota(over) | Reply::OverQuotaForNow(over) => {
-                Err(StoreError::OverQuota(over))
-            }
+    /// Returns the recount's round.
+    pub async fn begin_recount(&self, is_periodic: bool) -> Result<u64> {
+        match self.account(AccountCommand::BeginRecount { is_periodic }).await? {
+            Reply::Round(round) => Ok(round),
             _ => Err(mismatch()),
         }
+    }
+
+    pub async fn is_recount_wanted(&self) -> Result<bool> {
+        Ok(self.read(ShardId(0), Query::IsRecountWanted).await? == Answer::IsRecountWanted(true))
     }
 
     pub async fn allowances(&self) -> Result<Allowances> {

@@ -332,7 +332,7 @@ impl Disk {
     }
 
     /// How many more bytes of packs would fit, within both the budget and the disk's free space.
-    fn room_bytes(&self) -> u64 {
+    pub fn room_bytes(&self) -> u64 {
         self.spare_bytes().min(self.free_bytes().saturating_add(self.evictable_bytes()))
     }
 

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use kiln_catalog::PackPart;
 use kiln_format::Link;
-use kiln_types::{FIRST_OPERATOR, Handle, HoldEpoch, Home, Object, PackId};
+use kiln_types::{FIRST_OPERATOR, Handle, HoldEpoch, Home, Object, PackId, RecordSet};
 
 use super::{Scratch, StoreNode};
 use crate::{StoreError, error::Result};
@@ -19,13 +19,17 @@ pub(super) struct Found {
     held: BTreeMap<(Handle, PackId), HoldEpoch>,
     /// The copy that is to be used of each object.
     chosen: BTreeMap<Handle, PackId>,
+    /// The records of earlier attempts that may be linked to, with the epoch of their latest hold.
+    pub earlier: BTreeMap<PackId, (RecordSet, HoldEpoch)>,
 }
 
 impl Found {
     /// The holds that were not made since `epoch` opened.
     pub fn older_than(&self, epoch: HoldEpoch) -> Vec<(PackId, PackPart)> {
         let older = self.held.iter().filter(|(_, held)| **held < epoch);
-        older.map(|(&(handle, pack), _)| (pack, PackPart::Name(handle))).collect()
+        let names = older.map(|(&(handle, pack), _)| (pack, PackPart::Name(handle)));
+        let earlier = self.earlier.iter().filter(|(_, (_, held))| *held < epoch);
+        names.chain(earlier.map(|(&pack, it)| (pack, PackPart::Records(it.0.clone())))).collect()
     }
 }
 
@@ -46,7 +50,8 @@ impl Scratch {
 
     /// Whether it holds anything that it did not write.
     pub fn has_found_any(&self) -> bool {
-        !self.0.state.lock().found.held.is_empty()
+        let found = &self.0.state.lock().found;
+        !(found.held.is_empty() && found.earlier.is_empty())
     }
 
     /// Call this after reading a tree. If the read had to go on to another copy of it, the entries
@@ -110,10 +115,12 @@ impl Scratch {
         if !self.hold_names(parts.clone()).await? {
             return Err(StoreError::unavailable("what the attempt had found has been collected"));
         }
-        let held = &mut self.0.state.lock().found.held;
+        let Found { held, earlier, .. } = &mut self.0.state.lock().found;
         for (pack, part) in parts {
             if let PackPart::Name(handle) = part {
                 held.entry((handle, pack)).and_modify(|it| *it = epoch.max(*it));
+            } else {
+                earlier.entry(pack).and_modify(|it| it.1 = epoch.max(it.1));
             }
         }
         Ok(())

@@ -12,6 +12,7 @@ mod descendants;
 mod disk_failure;
 mod disk_space;
 mod draining;
+mod earlier;
 mod epochs;
 mod found;
 mod inventory;
@@ -43,6 +44,7 @@ use std::{
     },
 };
 
+pub use earlier::EarlierPacks;
 pub use epochs::HoldDate;
 use kiln_net::Router;
 use kiln_protocol::MissingPacks;
@@ -85,11 +87,13 @@ struct StoreNode {
     room_survey: room::RoomSurvey,
     /// Limits how many packs are restored from the archive at once, since each is whole in memory.
     unarchiving: Semaphore,
-    quota_meters: quota::QuotaMeters,
+    allowances: quota::NodeAllowances,
     default_quotas: quota::DefaultQuotas,
     /// Who pays for shared packs, as the compactor last found. It is set only while this node leads
     /// shard 0.
     shares: parking_lot::Mutex<Option<Arc<leading::Shares>>>,
+    /// Locked for the whole of each recount, since one that begins voids any that has not ended.
+    recounting: tokio::sync::Mutex<()>,
     proxy_cache: LazyLock<proxy::ProxyCache>,
     spread: spread::Spread,
     location_hints: location_hints::LocationHints,
@@ -128,9 +132,10 @@ impl Store {
             hand_over: archiving::HandOver::default(),
             room_survey: room::RoomSurvey::default(),
             unarchiving: Semaphore::new(archiving::UNARCHIVES_AT_ONCE),
-            quota_meters: quota::QuotaMeters::open(dir.join("unreported")),
+            allowances: quota::NodeAllowances::default(),
             default_quotas: quota::DefaultQuotas::default(),
             shares: parking_lot::Mutex::default(),
+            recounting: tokio::sync::Mutex::default(),
             location_hints: location_hints::LocationHints::default(),
             waiting_writes: waiting::WaitingWrites::default(),
             full_disk_retry: disk_space::RetryTurn::default(),
@@ -143,8 +148,6 @@ impl Store {
         upkeep.spawn_on(node.clone().follow_epochs(), &runtime);
         upkeep.spawn_on(node.clone().renew_holds(), &runtime);
         upkeep.spawn_on(node.clone().refresh_allowances(), &runtime);
-        let saver = node.clone();
-        upkeep.spawn_on(async move { saver.quota_meters.save_forever().await }, &runtime);
         upkeep.spawn_on(node.clone().watch_disk(), &runtime);
         let watcher = tokio::runtime::Handle::try_current().unwrap_or_else(|_| runtime.clone());
         upkeep.spawn_on(node.disk.clone().watch_for_hangs(tuning.patience() / 4), &watcher);

@@ -171,6 +171,7 @@ impl Scratch {
             pending =
                 self.0.node.reader.on_runtime(|_| pending.with_copies_confirmed(node)).await?;
         }
+        self.admit_own(&pending.own).await?;
         let receipts = std::mem::take(&mut pending.receipts);
         let epoch = node.cluster.epoch();
         self.hold_found(epoch).await?;
@@ -183,6 +184,10 @@ impl Scratch {
             && pending.own.iter().all(|it| it.facts.refs.is_empty())
         {
             pending.own.into_iter().for_each(|report| node.inventory.report_soon(report));
+            // Only this node can say whose the packs are, which the task's next attempt must know.
+            if durability == Durability::Arguments {
+                node.inventory.report_now();
+            }
         } else {
             let lender = self.0.lender.get().cloned();
             let report = pending.report_to_catalog(node.clone(), is_output, epoch, lender);

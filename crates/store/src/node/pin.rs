@@ -78,7 +78,7 @@ impl StoreNode {
         if statement.quota_bytes == UNLIMITED_BYTES {
             return Ok(None);
         }
-        statement.room_after(0).map_err(VerifyError::OverQuota)?;
+        statement.settled().room_after(0).map_err(VerifyError::OverQuota)?;
         let shard = catalog.shard_of(&claim.handle.hash);
         let id = catalog.claim(shard, user, claim).await?;
         let checked = self.check_pins(&statement, claim).await;

@@ -6,13 +6,14 @@
 use std::sync::Arc;
 
 use futures::future::{OptionFuture, join};
-use kiln_catalog::{AccountCommand, Command, LiveNodes, PackFacts, PackReport, Query};
+use kiln_catalog::{Command, LiveNodes, PackFacts, PackReport, Purpose, Query};
 use kiln_format::{Link, Pack, UploadKey};
 use kiln_net::{Peer, Role};
 use kiln_types::{FIRST_OPERATOR, NodeRef};
 
-use super::{StoreNode, persist::OUTPUT_COPIES};
+use super::{StoreNode, persist::OUTPUT_COPIES, waiting::WriteOwner};
 use crate::{
+    StoreError,
     cluster::facts,
     wire::{CommitUpload, PinObject, VerifyError, WritePack, WritePackError},
 };
@@ -31,34 +32,40 @@ impl StoreNode {
         claimed.transpose()?;
         self.check_open()?;
         let writer = if peer.role == Role::User { &peer.name } else { FIRST_OPERATOR };
-        let mut upload = is_from_client.then(|| PackFacts {
+        let upload = is_from_client.then(|| PackFacts {
             writer: Some(writer.into()),
             is_upload: true,
             ..facts(&pack.manifest)
         });
-        let refund = match upload.as_mut().filter(|_| peer.role == Role::User) {
-            Some(facts) => Some(self.charge_upload(writer, facts).await?),
-            None => None,
-        };
+        if let Some(facts) = upload.as_ref().filter(|_| peer.role == Role::User) {
+            self.admit_upload(writer, facts).await?;
+        }
         // This is spawned, so that the catalog learns who wrote the pack even if they hang up.
-        let kept = tokio::spawn(self.keep(pack, upload, refund)).await;
+        let kept = tokio::spawn(self.keep(pack, upload)).await;
         kept.map_err(|error| WritePackError::Failed(error.to_string()))?
+    }
+
+    /// Each holder asks shard 0, which matches up the copies of one pack.
+    async fn admit_upload(&self, user: &str, facts: &PackFacts) -> Result<(), WritePackError> {
+        let size_bytes = facts.size_bytes.into();
+        // Each full node that a client tries would otherwise count as a further copy.
+        if self.disk.room_bytes() < size_bytes && !self.disk.has_sound(facts.id) {
+            return Err(WritePackError::Full);
+        }
+        let (owner, purpose) = (Arc::<WriteOwner>::default(), Purpose::Upload(facts.id));
+        match self.admit(&user.into(), (purpose, size_bytes), &Arc::downgrade(&owner)).await {
+            Ok(_) => Ok(()),
+            Err(StoreError::OverQuota(over)) => Err(WritePackError::OverQuota(over)),
+            Err(error) => Err(WritePackError::Unreachable(error.to_string())),
+        }
     }
 
     async fn keep(
         self: Arc<Self>,
         pack: Pack,
         upload: Option<PackFacts>,
-        refund: Option<AccountCommand>,
     ) -> Result<NodeRef, WritePackError> {
-        if let Err(refusal) = self.disk.write_pack(pack).await {
-            // The client waits for this, or its next offer would count as a further copy. If it
-            // fails, the next recount drops the charge.
-            if let Some(refund) = refund {
-                _ = self.cluster.catalog.account(refund).await;
-            }
-            return Err(refusal);
-        }
+        self.disk.write_pack(pack).await?;
         if let Some(facts) = upload {
             self.inventory.report_soon(PackReport {
                 facts,

@@ -40,7 +40,7 @@ impl ShardReports {
         self.unsent.merge(report.facts.id, |earlier| {
             if let Some(PackReport { facts, holders, names }) = earlier {
                 report.facts.writer = report.facts.writer.or(facts.writer);
-                report.facts.run = report.facts.run.or(facts.run);
+                report.facts.task = report.facts.task.or(facts.task);
                 report.facts.is_upload |= facts.is_upload;
                 report.holders.retain(|holder| !holders.contains(holder));
                 report.holders.extend(holders);
@@ -153,8 +153,9 @@ impl StoreNode {
                 is_restored: false,
             });
         };
-        let PackFacts { copies: wanted, writer, run, is_upload, .. } = report.facts;
-        report.facts = PackFacts { copies: wanted, writer, run, is_upload, ..facts_of_copy(&copy) };
+        let PackFacts { copies: wanted, writer, task, is_upload, .. } = report.facts;
+        report.facts =
+            PackFacts { copies: wanted, writer, task, is_upload, ..facts_of_copy(&copy) };
         report.holders.push(self.me.node);
         let is_sound = self.disk.is_sound(&copy);
         let is_restored = self.restored.0.lock().remove(&report.facts.id);

@@ -2,7 +2,7 @@
 //! the last ones when the attempt persists its objects.
 
 use std::{
-    collections::{BTreeMap, HashMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, HashMap, VecDeque},
     sync::{Arc, OnceLock, Weak, atomic::Ordering::Relaxed},
     time::Duration,
 };
@@ -12,7 +12,7 @@ use futures::{
     FutureExt,
     future::{BoxFuture, Shared},
 };
-use kiln_catalog::{PackFacts, PackPart, PackReport, RunId};
+use kiln_catalog::{PackFacts, PackPart, PackReport, Purpose, TaskTag};
 use kiln_format::{
     BlobBuilder, Chunk, Chunker, FormatError, Hash, Link, Pack, Packer, TreeBuilder,
 };
@@ -24,7 +24,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use super::{
-    Lender, StoreNode, WriteTerms, found::Found, quota::AttemptMeter, restore::Cuts, ship::Shipped,
+    Lender, StoreNode, WriteTerms, earlier::Earlier, found::Found, restore::Cuts, ship::Shipped,
     waiting::WriteOwner,
 };
 use crate::{
@@ -56,6 +56,9 @@ pub(super) struct ScratchInner {
     pub state: Mutex<ScratchState>,
     /// Notified when a pack has been sealed.
     pub cut: Notify,
+    pub earlier: Earlier,
+    /// The packs that a job may keep. It is locked while more are being admitted.
+    pub admitted: tokio::sync::Mutex<BTreeSet<PackId>>,
 }
 
 pub(super) struct ScratchState {
@@ -65,6 +68,8 @@ pub(super) struct ScratchState {
     /// Sealed packs that may be on no disk yet, oldest first.
     shipping: VecDeque<(Pack, Receipts)>,
     is_listed: bool,
+    /// The size of the sealed packs that have not been admitted.
+    pub loose_bytes: u64,
     pub cuts: Cuts,
 }
 
@@ -95,6 +100,7 @@ impl Scratch {
             found: Found::default(),
             shipping: VecDeque::new(),
             is_listed: false,
+            loose_bytes: 0,
             cuts: Cuts::default(),
         };
         Self(Arc::new(ScratchInner {
@@ -105,28 +111,28 @@ impl Scratch {
             writer: PackId(seed).writer(),
             state: Mutex::new(state),
             cut: Notify::new(),
+            earlier: Earlier::default(),
+            admitted: tokio::sync::Mutex::default(),
         }))
     }
 
     /// Another scratch for the same attempt, with packs of its own.
     pub fn sibling(&self) -> Self {
-        self.sibling_with(WriteTerms::of_sibling)
+        let task = self.terms().task.map(|it| TaskTag(it.0.saturating_add(1)));
+        let sibling = self.sibling_with(WriteTerms { task, ..self.terms() });
+        sibling.0.earlier.inherit(&self.0.earlier);
+        sibling
     }
 
-    /// A sibling for what only stands in for the attempt's memory. Nothing that leaves the attempt
-    /// may lead to its packs, so they count as garbage from the start.
-    pub fn temporary(&self) -> Self {
-        self.sibling_with(|terms| WriteTerms { run: Some(RunId::TEMPORARY), ..terms })
+    /// A sibling whose writes may pass the quota by its margin.
+    pub fn beyond_quota(&self) -> Self {
+        self.sibling_with(WriteTerms { task: None, may_use_margin: true, ..self.terms() })
     }
 
-    fn sibling_with(&self, terms: fn(WriteTerms) -> WriteTerms) -> Self {
+    fn sibling_with(&self, terms: WriteTerms) -> Self {
         let sibling = Self::new(self.0.node.clone(), self.0.user.clone());
-        if let Some(&attempt) = self.0.owner.attempt.get() {
-            sibling.set_attempt(attempt);
-        }
-        if let Some(meter) = self.0.owner.meter.get() {
-            sibling.set_terms(terms(meter.terms));
-        }
+        self.0.owner.attempt().into_iter().for_each(|attempt| sibling.set_attempt(attempt));
+        sibling.set_terms(terms);
         sibling
     }
 
@@ -143,7 +149,7 @@ impl Scratch {
 
     /// Says how its writes count against its user's quota. Call this before the first.
     pub fn set_terms(&self, terms: WriteTerms) {
-        self.0.owner.meter.get_or_init(|| AttemptMeter::new(terms, self.0.writer));
+        self.0.owner.terms.get_or_init(|| terms);
     }
 
     /// Says what keeps the other writers' objects that it is given. Unless this is called, the caller
@@ -155,6 +161,10 @@ impl Scratch {
     /// From now on, a write for which there is no room fails at once.
     pub fn stop_waiting_for_room(&self) {
         self.0.owner.fails_when_full.store(true, Relaxed);
+    }
+
+    pub(super) fn terms(&self) -> WriteTerms {
+        self.0.owner.terms()
     }
 
     pub(super) fn owner(&self) -> Weak<WriteOwner> {
@@ -239,6 +249,7 @@ impl Scratch {
     /// fill. Waiting first means that a guest that ignores errors cannot pile up refused packs in
     /// memory.
     async fn pack<T>(&self, add: impl FnOnce(&mut Packer) -> Result<T, FormatError>) -> Result<T> {
+        self.link_to_earlier().await?;
         let oldest = {
             let shipping = &self.0.state.lock().shipping;
             shipping.front().filter(|_| shipping.len() > MAX_SHIPPING).map(|it| it.1.clone())
@@ -271,10 +282,13 @@ impl Scratch {
             .retain(|(_, receipts)| !matches!(receipts.clone().now_or_never(), Some(Ok(_))));
         for mut pack in state.packer.take_sealed() {
             pack.manifest.copies = copies;
-            let run = self.0.owner.meter.get().and_then(|meter| meter.terms.run);
-            let facts = PackFacts { writer: self.0.user.clone(), run, ..facts(&pack.manifest) };
+            let WriteTerms { task, may_use_margin, .. } = self.terms();
+            let facts = PackFacts { writer: self.0.user.clone(), task, ..facts(&pack.manifest) };
+            state.loose_bytes += u64::from(facts.size_bytes);
+            let purpose = Purpose::Write { loose_bytes: state.loose_bytes, may_use_margin };
             let epoch = self.0.node.cluster.epoch();
-            let receipts = self.0.node.ship_written(pack.clone(), facts.clone(), self.owner());
+            let receipts =
+                self.0.node.ship_written(pack.clone(), facts.clone(), purpose, self.owner());
             let sealed = Sealed { facts, receipts: receipts.clone(), epoch };
             state.sealed.insert(pack.manifest.id, sealed);
             state.shipping.push_back((pack, receipts));
@@ -380,14 +394,15 @@ impl StoreNode {
         self: &Arc<Self>,
         pack: Pack,
         facts: PackFacts,
+        purpose: Purpose,
         owner: Weak<WriteOwner>,
     ) -> Receipts {
         let this = self.clone();
         let task = self.cluster.runtime.spawn(async move {
-            let was_reported = match &facts.writer {
-                Some(user) => this.charge_write(user, facts.size_bytes.into(), &owner).await?,
-                None => false,
-            };
+            let mut has_asked = false;
+            if let Some(user) = &facts.writer {
+                has_asked = this.admit(user, (purpose, facts.size_bytes.into()), &owner).await?;
+            }
             let shipped = this.ship_when_there_is_room(pack, owner).await?;
             if facts.writer.is_some() {
                 this.inventory.report_soon(PackReport {
@@ -396,9 +411,8 @@ impl StoreNode {
                     names: Vec::new(),
                 });
             }
-            // The collector's next recount replaces the charge that was just made, so the pack must
-            // be in the catalog by then.
-            if was_reported {
+            // The next recount replaces what shard 0 has admitted, so it must find the pack.
+            if has_asked {
                 this.inventory.report_now();
             }
             Ok(shipped)

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::atomic::AtomicBool};
 use kiln_types::AttemptId;
 use parking_lot::Mutex;
 
-use super::{Store, quota::AttemptMeter};
+use super::{Store, WriteTerms};
 
 /// A node should take no more work while this much waits in its memory.
 const MAX_WAITING_BYTES: usize = 256 << 20;
@@ -18,14 +18,24 @@ pub(super) struct WriteOwner {
     pub attempt: std::sync::OnceLock<AttemptId>,
     /// Once this is set, its packs fail at once if there is no space for them.
     pub fails_when_full: AtomicBool,
-    pub meter: std::sync::OnceLock<std::sync::Arc<AttemptMeter>>,
+    pub terms: std::sync::OnceLock<WriteTerms>,
+}
+
+impl WriteOwner {
+    pub fn attempt(&self) -> Option<AttemptId> {
+        self.attempt.get().copied()
+    }
+
+    pub fn terms(&self) -> WriteTerms {
+        self.terms.get().copied().unwrap_or_default()
+    }
 }
 
 /// What a pack waits for.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Awaited {
     DiskSpace,
-    /// Shard 0's answer to whether it fits in its user's quota.
+    /// Shard 0's answer to whether it fits in its user's quota, or room there.
     Quota,
 }
 
@@ -50,6 +60,13 @@ impl WaitingWrites {
         let (key, weight_bytes) = ((attempt, awaited), size_bytes.max(MIN_WEIGHT_BYTES));
         *self.0.lock().entry(key).or_default() += weight_bytes;
         WaitingWrite { all: self, key, weight_bytes }
+    }
+
+    /// Whether the packs that wait for a quota have half of what would back the node up.
+    pub fn is_half_full(&self) -> bool {
+        let all = self.0.lock();
+        let weights = all.iter().filter(|((_, awaited), _)| *awaited == Awaited::Quota);
+        weights.map(|(_, weight_bytes)| weight_bytes).sum::<usize>() > MAX_WAITING_BYTES / 2
     }
 
     fn has(&self, attempt: AttemptId, awaited: Awaited) -> bool {

@@ -110,7 +110,7 @@ async fn a_long_chain_of_packs_does_not_hold_up_the_collector() {
             copies: 1,
             size_bytes: 1,
             writer: None,
-            run: None,
+            task: None,
             is_upload: true,
             refs: vec![id(number + 1)],
             hooks: Vec::new(),

@@ -133,7 +133,7 @@ async fn a_timed_pin_lasts_its_time_though_the_clock_s_commands_are_repeated() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_task_s_write_is_charged_once_though_its_report_is_repeated() {
     let rig = Rig::new(2, QUICK);
-    *rig.ledger.repeated.lock() = Some("Account(Spend");
+    *rig.ledger.repeated.lock() = Some("Account(Admit");
     let eve = eve_with_quota(&rig, 3 * MIB / 2).await;
     let scratch = rig.store(0).scratch_for("eve".into());
     let object = write(&scratch, &data(1, MIB)).await;

@@ -1,9 +1,13 @@
 //! Storage quotas: what counts against them, also while shard 0, which keeps the accounts, is out of reach.
 
-use std::{sync::atomic::Ordering::Relaxed, time::Duration};
+use std::{
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
-use kiln_catalog::{AccountCommand, Command};
-use kiln_store::{Durability, RunId, Scratch, StoreError, Tuning, WriteTerms};
+use futures::FutureExt;
+use kiln_catalog::{AccountCommand, Command, Reply};
+use kiln_store::{Durability, Scratch, StoreError, TaskTag, Tuning, WriteTerms};
 use kiln_types::{AttemptId, Item, JobId, Object, TreeEntry};
 use tokio::time::timeout;
 
@@ -52,7 +56,8 @@ async fn waiting_write(
 #[tokio::test(flavor = "multi_thread")]
 async fn a_cut_off_node_spends_a_users_allowance_and_then_waits() {
     let rig = cut_off_node().await;
-    store(attempt_of(&rig, "ada").1, 300_000).await.unwrap();
+    // Each byte is admitted twice: to be written, and to be kept.
+    store(attempt_of(&rig, "ada").1, 150_000).await.unwrap();
     let (_, fits_quota) = waiting_write(&rig, "ada", 300_000).await;
     // A write that waits does not hold up one that fits in the rest of the allowance.
     store(attempt_of(&rig, "ada").1, 100_000).await.unwrap();
@@ -101,10 +106,11 @@ async fn a_put_or_a_pin_past_the_quota_waits_out_a_cut_and_is_then_refused() {
 }
 
 fn forget_usage(rig: &Rig) {
-    let end = AccountCommand::EndRecount { round: 1, figures: Vec::new(), looks_back: false };
-    for command in [AccountCommand::BeginRecount { round: 1 }, end] {
-        rig.ledger.catalogs[0].lock().apply(Command::Account(command));
-    }
+    let apply = |command| rig.ledger.catalogs[0].lock().apply(Command::Account(command));
+    let Reply::Round(round) = apply(AccountCommand::BeginRecount { is_periodic: true }) else {
+        panic!("no recount began")
+    };
+    apply(AccountCommand::EndRecount { round, figures: Vec::new() });
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -196,24 +202,25 @@ async fn an_output_must_fit_in_the_quota_even_if_its_data_had_become_free() {
     let rig = Rig::new(3, COLLECTING);
     let mut results = Vec::new();
     for seed in 0..2 {
-        let scratch = attempt_of(&rig, "eve").1;
+        let scratch = attempt_of(&rig, "ada").1;
         let blob = [write(&scratch, &data(seed, 3_000_000)).await];
         results.push(scratch.persist(&blob, Durability::Result).await.unwrap().0);
         rig.ledger.spare.lock().extend(results[seed as usize].clone());
     }
-    rig.client().set_quota("eve", Some(4_000_000)).await.unwrap();
+    rig.client().set_quota("ada", Some(4_000_000)).await.unwrap();
     await_collections(&rig).await;
     await_collections(&rig).await;
     let held_up = rig.ledger.delay(&["Advance"]);
     eventually("the collector is between recounts", async || held_up.caught.load(Relaxed) > 0)
         .await;
     let give = async |objects| {
-        let scratch = attempt_of(&rig, "eve").1;
+        let scratch = attempt_of(&rig, "ada").1;
         scratch.set_terms(WriteTerms::default());
         scratch.charge_outputs(objects).await
     };
     let at_once = futures::future::join_all((0..8).map(|_| give(&results[0]))).await;
     assert_eq!(at_once, vec![Ok(()); 8]);
+    rig.ledger.live.lock().extend(results[0].clone());
     assert!(is_refused(&give(&results[1]).await));
     assert_eq!(give(&results[0]).await, Ok(()), "it is charged once");
 }
@@ -222,10 +229,8 @@ async fn an_output_must_fit_in_the_quota_even_if_its_data_had_become_free() {
 async fn a_write_that_fits_in_the_quota_outlasts_any_number_of_lost_attempts() {
     let rig = Rig::new(3, Tuning { hold_ms: 2000, ..QUICK });
     rig.client().set_quota("eve", Some(5_600_000)).await.unwrap();
-    let terms = WriteTerms { run: Some(RunId(1.try_into().unwrap())), ..WriteTerms::default() };
     for _ in 0..3 {
         let scratch = attempt_of(&rig, "eve").1;
-        scratch.set_terms(terms);
         assert_eq!(store(scratch, 4_000_000).await, Ok(()));
     }
 }
@@ -260,8 +265,8 @@ async fn a_speculative_attempt_gives_way_if_the_quota_has_no_room_for_both() {
     let rig = Rig::new(3, QUICK);
     rig.client().set_quota("eve", Some(5_000_000)).await.unwrap();
     let write = async |is_speculative| {
-        let (scratch, run) = (attempt_of(&rig, "eve").1, Some(RunId(1.try_into().unwrap())));
-        scratch.set_terms(WriteTerms { run, is_speculative, ..WriteTerms::default() });
+        let scratch = attempt_of(&rig, "eve").1;
+        scratch.set_terms(WriteTerms { is_speculative, ..WriteTerms::default() });
         timeout(Duration::from_secs(30), store(scratch, 4_500_000)).await.expect("it waits")
     };
     assert_eq!(write(false).await, Ok(()));
@@ -269,47 +274,41 @@ async fn a_speculative_attempt_gives_way_if_the_quota_has_no_room_for_both() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn an_upload_is_charged_once_whenever_a_recount_begins() {
+async fn an_upload_that_a_recount_counts_twice_leaves_room_for_another() {
     let rig = Rig::new(3, COLLECTING);
+    rig.client().set_quota("eve", Some(8_000_000)).await.unwrap();
     let (eve, held_up) = (rig.client_of("eve"), rig.ledger.delay(&["Account(BeginRecount"]));
     eventually("a recount begins", async || held_up.caught.load(Relaxed) > 0).await;
     eve.put_bytes(data(1, 5_000_000)).await.unwrap();
     held_up.outcome.send_replace(Some(Ok(())));
-    let until_ms = rig.ledger.clock_ms() + 4 * COLLECTING.hold_ms;
-    let has_gone_round = async || {
-        let used_bytes = eve.usage().await.unwrap()[0].usage.total_bytes();
-        assert!((5_000_000..5_100_000).contains(&used_bytes), "{used_bytes}");
-        rig.ledger.clock_ms() >= until_ms
-    };
-    eventually("the collector goes round", has_gone_round).await;
+    let pinned_bytes = async || eve.usage().await.unwrap()[0].usage.pinned_bytes;
+    eventually("it is counted", async || pinned_bytes().await >= 5_000_000).await;
+    eve.put_bytes(data(2, 2_500_000)).await.unwrap();
+    await_collections(&rig).await;
+    let used_bytes = eve.usage().await.unwrap()[0].usage.total_bytes();
+    assert!((7_500_000..7_650_000).contains(&used_bytes), "{used_bytes}");
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_node_that_restarts_does_not_spend_an_allowance_again() {
-    let mut rig = cut_off_node().await;
-    store(attempt_of(&rig, "ada").1, 300_000).await.unwrap();
-    eventually("it is saved", async || rig.dir(0).join("unreported").exists()).await;
-    rig.stop(0);
-    // No recount may end, since that would find the write.
-    let _no_recounts = rig.ledger.delay(&["Announce"]);
-    rig.start(0);
-    rig.ledger.accounts_are_cut_off.send_replace(false);
-    let reads = || rig.ledger.allowance_reads.load(Relaxed);
-    let until = reads() + 3;
-    eventually("the node has read its allowances", async || reads() >= until).await;
-    rig.ledger.accounts_are_cut_off.send_replace(true);
-    waiting_write(&rig, "ada", 300_000).await;
+async fn live_attempts_that_together_write_far_past_the_quota_are_refused_in_the_end() {
+    let rig = Rig::new(3, Tuning { hold_ms: 500, ..QUICK });
+    rig.client().set_quota("eve", Some(1_500_000)).await.unwrap();
+    let first = attempt_of(&rig, "eve").1;
+    store(first.clone(), 1_000_000).await.unwrap();
+    assert!(is_refused(&store(attempt_of(&rig, "eve").1, 1_000_000).await));
+    assert!(rig.total(|it| it.durable_bytes) < 2 * 1_500_000);
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn what_stands_in_for_an_attempts_memory_leaves_its_quota_to_its_result() {
     let rig = Rig::new(3, QUICK);
     rig.ledger.catalogs[0].lock().set_disks([1 << 30; 3].into_iter());
-    rig.client().set_quota("eve", Some(5_000_000)).await.unwrap();
-    let (scratch, run) = (attempt_of(&rig, "eve").1, Some(RunId(1.try_into().unwrap())));
-    scratch.set_terms(WriteTerms { run, ..WriteTerms::default() });
-    assert_eq!(store(scratch.temporary(), 8_000_000).await, Ok(()));
-    assert_eq!(store(scratch.clone(), 4_000_000).await, Ok(()));
+    rig.client().set_quota("ada", Some(5_000_000)).await.unwrap();
+    let scratch = attempt_of(&rig, "ada").1;
+    assert_eq!(store(scratch.beyond_quota(), 8_000_000).await, Ok(()));
+    let result = [write(&scratch, &data(1, 4_000_000)).await];
+    let result = scratch.persist(&result, Durability::Arguments).await.unwrap().0;
+    rig.ledger.live.lock().extend(result);
     assert!(is_refused(&store(scratch, 4_000_000).await));
 }
 
@@ -318,20 +317,26 @@ async fn used_bytes(rig: &Rig) -> u64 {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn what_two_attempts_wrote_counts_once_even_if_a_live_job_needs_both() {
+async fn a_restarted_parent_stores_nothing_again_that_it_has_given_to_children() {
     let rig = Rig::new(3, COLLECTING);
-    rig.ledger.catalogs[0].lock().set_disks([1 << 30; 3].into_iter());
-    rig.client().set_quota("ada", Some(5_000_000)).await.unwrap();
-    // The second is the same task after a fault, and the third its recomputation.
-    for run in [RunId(1.try_into().unwrap()), RunId(1.try_into().unwrap()), RunId::TEMPORARY] {
-        let scratch = attempt_of(&rig, "ada").1;
-        scratch.set_terms(WriteTerms { run: Some(run), ..WriteTerms::default() });
-        let blob = [write(&scratch, &data(1, 4_000_000)).await];
-        let given = scratch.persist(&blob, Durability::Arguments).await.unwrap().0;
-        rig.ledger.live.lock().extend(given);
+    rig.client().set_quota("ada", Some(9_000_000)).await.unwrap();
+    for _ in 0..3 {
+        let (scratch, task) = (attempt_of(&rig, "ada").1, TaskTag::of([1; 32]));
+        scratch.set_terms(WriteTerms { task, ..WriteTerms::default() });
+        let roots = Arc::from_iter(rig.ledger.live.lock().iter().map(pack_of));
+        scratch.follow(std::future::ready(Ok(roots)).boxed().shared(), None);
+        for (seed, len_bytes) in [(1, 7_000_000), (2, 1_000_000)] {
+            let blob = [write(&scratch, &data(seed, len_bytes)).await];
+            let given = scratch.persist(&blob, Durability::Arguments).await.unwrap().0;
+            assert!(
+                rig.store(1).read(&given[0], 0..u64::MAX).await.unwrap() == data(seed, len_bytes)
+            );
+            rig.ledger.live.lock().extend(given);
+        }
         drop(scratch);
         await_collections(&rig).await;
-        assert!(used_bytes(&rig).await < 4_100_000);
+        assert!(used_bytes(&rig).await < 8_200_000);
+        assert!(rig.total(|it| it.durable_bytes) < 2 * 8_200_000);
     }
 }
 
@@ -384,7 +389,7 @@ async fn temporary_writes_that_have_just_been_collected_free_nothing_else() {
     scratch.set_terms(WriteTerms::default());
     // The collector stops after the recount of the round that collects them.
     let _last_round = rig.ledger.next_round.lock().await;
-    store(scratch.temporary(), 1_900_000).await.unwrap();
+    store(scratch.beyond_quota(), 1_900_000).await.unwrap();
     rig.ledger.start_log();
     let has_ended = async || {
         let log = rig.ledger.log.lock();

@@ -7,4 +7,5 @@ pub(super) const CONVERSIONS: &[Conversion] = &[
     Conversion { format: 8, of: "RecomputeTarget.disowned", change: Change::Remove },
     Conversion { format: 8, of: "Task.company", change: Change::Remove },
     Conversion { format: 8, of: "Shortage.idle_waits", change: Change::Remove },
+    Conversion { format: 8, of: "TaskRestarts.own_evictions", change: Change::Remove },
 ];

@@ -5,10 +5,10 @@ use std::{collections::BTreeMap, pin::Pin, sync::atomic::Ordering::Relaxed, time
 use kiln_protocol::{
     NoLeader,
     events::{Action, Spawn},
-    outcomes::{GetOutcomes, GetStagedNames, IsLive},
+    outcomes::{GetArgumentPacks, GetOutcomes, GetStagedNames, IsLive},
     watch::PhaseMarks,
 };
-use kiln_types::{ChildIds, Object, Outcome, Stopped, TaskId};
+use kiln_types::{ChildIds, Object, Outcome, PackId, Stopped, TaskId};
 use tokio::time::{Instant, timeout};
 
 use super::Attempt;
@@ -153,6 +153,21 @@ impl Attempt {
             self.until_outbox(|outbox| outbox.pending_attempts().all(|it| it != self.id)).await;
         }
         self.shared.leaders.call(&GetStagedNames { root: self.id }).await
+    }
+
+    /// Asks the leader which packs have the roots of the arguments of its task's children. The future
+    /// does not keep the attempt from being dropped.
+    pub fn argument_packs(&self) -> impl Future<Output = Result<Vec<PackId>, NoLeader>> + use<> {
+        let (leaders, task) = (self.shared.leaders.clone(), self.original_task());
+        async move {
+            let (mut packs, mut next) = (Vec::new(), Some(0));
+            while let Some(from) = next {
+                let page = leaders.call(&GetArgumentPacks { task, from }).await?;
+                packs.extend(page.packs);
+                next = page.next;
+            }
+            Ok(packs)
+        }
     }
 
     /// Returns a function that asks the leader whether this attempt is live, and that does not keep

@@ -259,3 +259,20 @@ async fn make_small_and_log() -> Result<()> {
     kiln::log!("{}", "y".repeat(3000));
     Ok(())
 }
+
+/// Gives each of `count` children a megabyte of its own, and passes the gate.
+#[kiln::task(caps(spawn, write), grants(read))]
+async fn deal_noise(count: u64) -> Result<usize> {
+    let mut sums = Vec::new();
+    for seed in 0..count {
+        sums.push(kiln::spawn(crate::data::sum_range(noise(seed, 1_000_000)?, 0, 1_000_000)));
+    }
+    let count = try_join_all(sums).await?.len();
+    pass_gate().await.map(|()| count)
+}
+
+/// Logs two megabytes.
+#[kiln::task(caps(log), logs = "4 MiB")]
+async fn say_much() {
+    (0..2000).for_each(|number| kiln::log!("{number:01000}"));
+}

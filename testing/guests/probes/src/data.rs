@@ -54,7 +54,7 @@ async fn seek(blob: Blob, offsets: Vec<u64>) -> Result<Vec<Option<u8>>> {
 
 /// The sum of the bytes in a range, read as a stream.
 #[kiln::task(caps(read))]
-async fn sum_range(blob: Blob, start: u64, end: u64) -> Result<u64> {
+pub async fn sum_range(blob: Blob, start: u64, end: u64) -> Result<u64> {
     let (mut reader, mut sum) = (blob.range_reader(start..end), 0);
     loop {
         let piece = io::BufRead::fill_buf(&mut reader)?;

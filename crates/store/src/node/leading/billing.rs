@@ -3,26 +3,22 @@
 //! A user pays for the whole of each pack that they wrote and need. In another user's pack they pay
 //! only for the records that they need, and only once the writer no longer needs the pack. So
 //! nobody pays for data that only someone else keeps alive, or that a writer has stored beside it.
-//! A pack that nobody needs is charged to its writer until it can be collected, or is kept only for
-//! reuse.
+//! An upload that nobody needs is charged to its writer until it can be collected, or is kept only
+//! for reuse. A task's pack is only loose until then, and is charged to nobody.
 
 use std::{
-    cmp::Reverse,
     collections::{BTreeMap, HashMap, HashSet},
     hash::{BuildHasher, RandomState},
     sync::Arc,
 };
 
-use kiln_catalog::{AttemptWrites, Exemption, MAX_TRACKED_ATTEMPTS, PackSummary, Recounted, RunId};
-use kiln_types::{PackId, WriterId};
+use kiln_catalog::{Exemption, PackSummary, Recounted};
+use kiln_types::PackId;
 
 use super::{
     payer::{ChargeReason, NOBODY, Payer},
     roots::{Packs, Roots},
 };
-
-/// A recount lists at most this many attempts of all users together, which take about 1 MB.
-const MAX_LISTED_ATTEMPTS: usize = 32_768;
 
 /// What the compactor has found by following links. It is up to a round older than the collector's scan.
 pub(in crate::node) struct Shares {
@@ -77,10 +73,6 @@ pub(super) struct Billing {
     /// The packs whose exemption is out of date, under the one that they should have.
     exemptions: BTreeMap<Exemption, Vec<PackId>>,
     bystanders: HashSet<PackId>,
-    /// The runs whose packs live jobs need, each with its writer unless there are several.
-    live_runs: HashMap<RunId, Option<WriterId>>,
-    /// For [`Recounted::unpaid_bytes`].
-    unpaid_bytes: HashMap<WriterId, u64>,
 }
 
 struct Unclaimed {
@@ -88,6 +80,7 @@ struct Unclaimed {
     writer: Arc<str>,
     size_bytes: u32,
     exemption: Exemption,
+    is_upload: bool,
 }
 
 /// What a recount tells the catalog.
@@ -97,14 +90,8 @@ pub(super) struct Recount {
 }
 
 impl Billing {
-    /// Charges every pack that somebody needs. The `held` ones may still be being added to, and those
-    /// that were `held_before` may have been when the recount began.
-    pub(super) fn take(
-        roots: &Roots,
-        packs: &Packs,
-        (held, held_before): (&[PackId], &[PackId]),
-        shares: Option<&Shares>,
-    ) -> Self {
+    /// Charges every pack that somebody needs.
+    pub(super) fn take(roots: &Roots, packs: &Packs, shares: Option<&Shares>) -> Self {
         let mut unpaid: HashMap<_, _> = packs.iter().map(|(&pack, it)| (pack, &**it)).collect();
         let bystanders = shares.map(|it| it.bystanders.still(roots, packs)).unwrap_or_default();
         let mut billing = Self { bystanders, ..Self::default() };
@@ -116,34 +103,36 @@ impl Billing {
             let start = links.iter().map(|link| link.pack).collect();
             billing.claim_own_packs(&mut unpaid, start, payer);
         }
-        billing.list_attempts(packs, (held, held_before), &unpaid);
         billing.bound_borrowing(roots, packs);
         for (pack, summary) in unpaid {
-            let PackSummary { size_bytes, exemption, .. } = *summary;
+            let PackSummary { size_bytes, exemption, is_upload, .. } = *summary;
             if let Some(shares) = shares.and_then(|shares| shares.by_pack.get(&pack)) {
                 billing.charge_shares(summary, shares);
             } else if let Some(writer) = summary.writer.clone() {
-                billing.unclaimed.push(Unclaimed { pack, writer, size_bytes, exemption });
+                billing.unclaimed.push(Unclaimed {
+                    pack,
+                    writer,
+                    size_bytes,
+                    exemption,
+                    is_upload,
+                });
             }
         }
         billing
     }
 
-    /// Unclaimed packs are charged to their writers, unless they are `expendable`.
+    /// Unclaimed packs are their writers', unless they are `expendable`.
     pub(super) fn finish(mut self, expendable: &Packs) -> Recount {
-        for Unclaimed { pack, writer, size_bytes, exemption } in std::mem::take(&mut self.unclaimed)
-        {
-            let reason = (!expendable.contains_key(&pack)).then_some(ChargeReason::Recent);
+        for it in std::mem::take(&mut self.unclaimed) {
+            let Unclaimed { pack, writer, size_bytes, exemption, is_upload } = it;
+            let is_writers = !expendable.contains_key(&pack);
+            let reason = (is_writers && is_upload).then_some(ChargeReason::Recent);
             self.update_exemption(pack, exemption, reason);
             if let Some(reason) = reason {
                 self.charge(&Payer { reason, user: writer }, size_bytes.into());
-            } else {
-                self.note_unpaid(pack, exemption, size_bytes.into());
+            } else if is_writers {
+                self.users.entry(writer).or_default().loose_bytes += u64::from(size_bytes);
             }
-        }
-        for found in self.users.values_mut() {
-            let unpaid = |it: &AttemptWrites| self.unpaid_bytes.remove_entry(&it.writer);
-            found.unpaid_bytes = found.attempts.iter().filter_map(unpaid).collect();
         }
         self.users.remove(NOBODY);
         Recount { figures: Vec::from_iter(self.users), exemptions: self.exemptions }
@@ -164,15 +153,6 @@ impl Billing {
             if let Some(&summary) = unpaid.get(&pack).filter(is_own)
                 && !self.bystanders.contains(&pack)
             {
-                if let (Some(run), ChargeReason::Running, false) =
-                    (summary.run, payer.reason, summary.is_upload)
-                {
-                    let writer = self.live_runs.entry(run).or_insert(Some(pack.writer()));
-                    *writer = writer.filter(|&it| it == pack.writer());
-                }
-                if outlasts_run(summary, payer) {
-                    self.note_unpaid(pack, summary.exemption, summary.size_bytes.into());
-                }
                 unpaid.remove(&pack);
                 size_bytes += u64::from(summary.size_bytes);
                 roots.extend(&summary.refs);
@@ -183,30 +163,25 @@ impl Billing {
     }
 
     fn charge_shares(&mut self, summary: &PackSummary, shares: &[(Payer, u32)]) {
-        let (mut writers_bytes, mut unpaid_bytes) = (0, u64::from(summary.size_bytes));
+        let mut writers_bytes = 0;
         for (payer, size_bytes) in shares {
             let size_bytes = u64::from(*size_bytes);
-            self.charge(payer, size_bytes);
-            if summary.writer.as_ref() == Some(&payer.user) {
-                writers_bytes += size_bytes;
-                if !outlasts_run(summary, payer) {
-                    unpaid_bytes = unpaid_bytes.saturating_sub(size_bytes);
+            let is_writer = summary.writer.as_ref() == Some(&payer.user);
+            let found = self.users.entry(payer.user.clone()).or_default();
+            match payer.reason {
+                ChargeReason::Recent if is_writer && !summary.is_upload => {
+                    found.loose_bytes += size_bytes;
+                    continue;
                 }
-            } else if payer.reason == ChargeReason::Pinned {
-                self.users.entry(payer.user.clone()).or_default().taken_over_bytes += size_bytes;
+                _ if is_writer => writers_bytes += size_bytes,
+                ChargeReason::Pinned => found.taken_over_bytes += size_bytes,
+                _ => {}
             }
+            self.charge(payer, size_bytes);
         }
-        self.note_unpaid(summary.location.pack, summary.exemption, unpaid_bytes);
         let is_writers = 2 * writers_bytes > summary.size_bytes.into();
         let reason = is_writers.then_some(ChargeReason::Recent);
         self.update_exemption(summary.location.pack, summary.exemption, reason);
-    }
-
-    /// Exempt packs are left out, as they are of the attempts' totals.
-    fn note_unpaid(&mut self, pack: PackId, exemption: Exemption, size_bytes: u64) {
-        if exemption != Exemption::Exempt && size_bytes > 0 {
-            *self.unpaid_bytes.entry(pack.writer()).or_default() += size_bytes;
-        }
     }
 
     /// `reason` is why the pack's writer pays for it, if they do.
@@ -220,46 +195,6 @@ impl Billing {
         };
         if new != old {
             self.exemptions.entry(new).or_default().push(pack);
-        }
-    }
-
-    /// Lists the largest attempts of the runs that have a pack which is held, or is newly unneeded.
-    /// So it does for repeats that live jobs need. The runs that have a pack which was held before,
-    /// or which a live job needs and may yet write again, come after those unless they are very large.
-    fn list_attempts(
-        &mut self,
-        packs: &Packs,
-        (held, held_before): (&[PackId], &[PackId]),
-        unpaid: &HashMap<PackId, &PackSummary>,
-    ) {
-        let garbage = unpaid.values().filter(|it| it.exemption == Exemption::None).map(|it| it.run);
-        let runs = held.iter().map(|pack| packs.get(pack)?.run).chain(garbage);
-        let repeats =
-            self.live_runs.iter().filter(|it| it.1.is_none() || *it.0 == RunId::TEMPORARY);
-        let runs = runs.chain(repeats.map(|it| Some(*it.0)));
-        let (runs, mut by_user) = (HashSet::<_>::from_iter(runs.flatten()), HashMap::new());
-        let earlier =
-            HashSet::<_>::from_iter(held_before.iter().filter_map(|it| packs.get(it)?.run));
-        for (pack, summary) in packs.iter().filter(|it| it.1.exemption != Exemption::Exempt) {
-            let run = summary.run.filter(|run| {
-                runs.contains(run) || earlier.contains(run) || self.live_runs.contains_key(run)
-            });
-            let (Some(user), Some(run)) = (&summary.writer, run) else { continue };
-            let writer = if summary.is_upload { run.uploader() } else { pack.writer() };
-            let none = AttemptWrites { run, writer, size_bytes: 0 };
-            let attempts: &mut HashMap<_, _> = by_user.entry(user).or_default();
-            attempts.entry(none.writer).or_insert(none).size_bytes += u64::from(summary.size_bytes);
-        }
-        let most = MAX_TRACKED_ATTEMPTS.min(MAX_LISTED_ATTEMPTS / by_user.len().max(1));
-        for (user, attempts) in by_user {
-            let mut attempts = Vec::from_iter(attempts.into_values());
-            attempts.sort_unstable_by_key(|it| Reverse(it.size_bytes));
-            let largest_count = attempts.len().min(most / 4);
-            attempts[largest_count..].sort_by_key(|it| !runs.contains(&it.run));
-            let found = self.users.entry(user.clone()).or_default();
-            found.has_more_attempts = attempts.len() > most;
-            attempts.truncate(most);
-            found.attempts = attempts;
         }
     }
 
@@ -298,9 +233,4 @@ impl Billing {
         };
         *charged_bytes += size_bytes;
     }
-}
-
-/// Whether a temporary pack is kept for good, as when an upload has found its chunks there.
-fn outlasts_run(summary: &PackSummary, payer: &Payer) -> bool {
-    summary.run == Some(RunId::TEMPORARY) && payer.reason < ChargeReason::Running
 }

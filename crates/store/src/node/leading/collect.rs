@@ -18,10 +18,10 @@ use std::{
 
 use futures::{
     StreamExt,
-    future::{join, try_join_all},
+    future::{join3, try_join, try_join_all},
     stream,
 };
-use kiln_catalog::{AccountCommand, PackSummary};
+use kiln_catalog::PackSummary;
 use kiln_net::{Call, Problem};
 use kiln_types::{PackId, ShardId};
 use tokio::{
@@ -29,10 +29,7 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
-use super::{
-    billing::{Billing, Recount},
-    roots::{Packs, Referrers, Roots, scan_packs},
-};
+use super::roots::{Packs, Referrers, Roots, scan_packs};
 use crate::{error::Result, node::StoreNode, wire::Retire};
 
 const NOTIFY_TIMEOUT: Duration = Duration::from_secs(2);
@@ -66,7 +63,7 @@ impl StoreNode {
                 }
             };
             tokio::select! {
-                _ = join(collect, self.compact_forever()) => {}
+                _ = join3(collect, self.compact_forever(), self.recount_when_wanted()) => {}
                 true = lost_leadership => {}
             }
             problem.clear();
@@ -82,35 +79,23 @@ impl StoreNode {
             try_join_all(catalog.shards().map(|it| catalog.tick(it, period, None))).await?;
         sleep(period).await;
         let (_, mut last_live, _) = self.scan().await?;
-        let mut last_since_ms = None;
         loop {
             let advance = |(shard, from_ms)| catalog.tick(shard, period, Some(from_ms));
             since_ms = try_join_all(catalog.shards().zip(since_ms).map(advance)).await?;
-            self.outwait_holds(period).await?;
-            let round = since_ms[0];
-            catalog.account(AccountCommand::BeginRecount { round }).await?;
+            let ((), round) =
+                try_join(self.outwait_holds(period), self.begin_periodic_recount()).await?;
             let (mut packs, live, roots) = self.scan().await?;
             let before = std::mem::replace(&mut last_live, live.clone());
             let held = self.held_since(&packs, &since_ms);
-            let held_before = last_since_ms.replace(since_ms.clone());
-            let held_before = held_before.map(|it| self.held_since(&packs, &it));
-            let (looks_back, held_before) =
-                (held_before.is_some(), held_before.unwrap_or_default());
-            let shares = self.shares.lock().clone();
-            let billing = Billing::take(&roots, &packs, (&held, &held_before), shares.as_deref());
             let kept = held.into_iter().chain(live.needed).chain(before.needed).collect();
+            let recount = self.recount(&roots, &mut packs, kept);
             let lost = roots.lost;
-            remove_reachable(&mut packs, kept);
-            let Recount { figures, exemptions } = billing.finish(&packs);
             let mut spare = &live.spare | &before.spare;
             self.evict(&mut spare, &packs).await?;
             remove_reachable(&mut packs, Vec::from_iter(spare));
             self.break_cycles(&mut packs, &since_ms).await?;
             self.sweep(packs, &since_ms).await?;
-            for (exemption, packs) in exemptions {
-                catalog.exempt(packs, exemption).await?;
-            }
-            catalog.account(AccountCommand::EndRecount { round, figures, looks_back }).await?;
+            self.end_recount(round, recount).await?;
             match lost {
                 Some(lost) => problem.report(lost),
                 None => problem.clear(),
@@ -119,7 +104,7 @@ impl StoreNode {
     }
 
     /// The packs that have been held since their shards' clocks had these readings.
-    fn held_since(&self, packs: &Packs, since_ms: &[u64]) -> Vec<PackId> {
+    pub(super) fn held_since(&self, packs: &Packs, since_ms: &[u64]) -> Vec<PackId> {
         let since =
             |pack: &PackId| since_ms.get(usize::from(self.cluster.catalog.shard_of(&pack.0).0));
         let held = packs.iter().filter(|(pack, it)| Some(&it.held_ms) >= since(pack));
@@ -254,7 +239,7 @@ impl StoreNode {
     }
 }
 
-fn remove_reachable(packs: &mut Packs, mut roots: Vec<PackId>) {
+pub(super) fn remove_reachable(packs: &mut Packs, mut roots: Vec<PackId>) {
     while let Some(pack) = roots.pop() {
         roots.extend(packs.remove(&pack).into_iter().flat_map(|summary| summary.refs));
     }

@@ -10,6 +10,7 @@ mod compact;
 mod evict;
 mod mark;
 mod payer;
+mod recount;
 mod repair;
 mod roots;
 mod trim;

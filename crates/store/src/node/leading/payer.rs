@@ -11,7 +11,7 @@ pub(super) enum ChargeReason {
     Pinned,
     Finished,
     Running,
-    /// The user has held it recently, or wrote it and it has not been collected yet.
+    /// The user has held it recently, or uploaded it and it has not been collected yet.
     Recent,
 }
 

@@ -1,0 +1,71 @@
+# Quotas are checked at the door
+
+**The problem.** [The first design](quotas.md) charged each pack as it was written. A fault has a task write again, so each kind of repeat needed a pardon: tracked
+attempts, runs, refunds, packs taken up, half a quota for repeats and a pool for garbage. It had 29 bugs, and three were open. One restart failed a job that fitted
+its quota, filled disks that were 60% full, or took another user's quota to zero.
+
+## The rule
+
+Only what a recount has found to be *kept* gets a request refused. What has been admitted since, and the *loose* packs that nothing keeps, can only make a
+request wait. Those figures may therefore be too high, and nothing ever has to be taken off them: each recount replaces them. A waiting request asks for an early recount,
+so on a small farm the truth comes in about two seconds.
+
+| Option | Why not, or why |
+|---|---|
+| Check only submits, puts and pins against the last recount | A running job could keep any amount for two minutes. The fault harness allows a quarter over the quota. |
+| Count accepted bytes in the ledger | Exact, but each shard sees only its own jobs, so the overshoot grows with the shards. It also misses tasks that write and return nothing. |
+| Charge shard 0 at the door, keyed by task so that a repeat replaces its charge | At 25,000 tasks a second, six million keys in shard 0's state. |
+| Have each disk limit a user's recent writes | No leader, but many long attempts could each hold a quota for ever. |
+| **Refuse by the recount, and wait for all else** | Chosen. |
+
+These were compared by reasoning; only the last was built.
+
+Allowances were to go too, and could not. Without them each result costs a commit on shard 0, and its outage stops every task that writes. But they are no longer
+reported or saved, since the recount finds whatever came of them. A node that restarts gets its share again, which the second bound covers.
+
+Garbage needs a bound of its own, or tasks that write and return nothing fill the farm. That is the *margin*: an eighth of what others leave, as the old pool's share was. It is one
+comparison. Recomputations, spilled blobs and long logs use it too, in place of a run of their own.
+
+**What it costs.** A request near the quota waits for a recount where it used to be refused at once. After an early recount the collector rests eight times as long as the scan
+took, so in a very large store that wait is a period. That was not measured. `kiln usage` may show twice what was stored during a recount, until the next.
+A result that takes over a second from the door to the ledger can be missed by a recount, and only the margin bounds that.
+
+## Wrong guesses
+
+- Requests had no ids at first, since a repeat could only cause a wait. The test that repeats every request then waited for ever: each try's first copy took the room that its second needed.
+- Others' running data was first counted at its two copies. That raised the documented default from 48 to 65 MiB in `anothers-restart-zeroes-a-quota`, whose set-up then
+  never ended. The documented rule now stands, with a floor of half of what is really free. On disks that are 78% full of such data, the default is 5.5% of the room and not zero.
+
+## A restarted parent
+
+It must write its children's arguments again to find their ids, and their specs keep the first copy.
+
+| Option | Why not, or why |
+|---|---|
+| Skip storing for children that the ledger has | Large blobs are shipped while they are written, before any spawn. |
+| Keep the layout of packs, and ship a duplicate only if it is needed | A root that returns what it gave its children still stores it twice. |
+| **Link to the earlier records, as an upload does** | Chosen. There is one copy, whatever the parent does with it. |
+
+At its first write, a later attempt asks its leader for the packs of its children's arguments, keeps those that its own task wrote and that a holder vouches for, and holds them.
+A recomputation does the same but leaves out its original's packs, so it fills the same packs. If it cannot read what the original linked to, it differs, and the lost result is not restored.
+That takes the loss of both copies of two writers' packs. Nor is an earlier attempt's pack recomputed if a result links to it.
+
+## The disk budget
+
+`--disk-budget` gave 90% to the stores and bounded nothing else. Now each part has a share. A fixed share for the ledger would refuse ordinary jobs under a small budget, so it also borrows
+from its node's store. At first it could borrow all. With 600 MiB it then took 89 MB a node, the store had no room for finished jobs, and so the ledger could not shrink. A quarter is now never lent.
+
+The script `disk-budget-exceeded` runs twelve jobs whose small blobs take 18 MB in each record. Three copies of those are 650 MB, so no division of 600 MiB lets all twelve end.
+The cluster now stays within the budget and holds the later jobs back. Records that shared their small blobs would cure that.
+
+## Tests that were replaced
+
+The harness's checker, load and scenario are unchanged.
+
+| Was | Now |
+|---|---|
+| The catalog's tests of tracked attempts, repeats, the pool and double charges | `no_number_of_lost_attempts_gets_a_write_refused_or_shrinks_anothers_quota`, `users_who_write_garbage_never_fill_the_disks` |
+| `a_pack_that_waits_through_two_recounts_stays_charged`, expected to fail | `a_pack_that_waits_through_two_recounts_must_still_fit_before_it_is_kept` |
+| `an_upload_is_charged_once_whenever_a_recount_begins` | `an_upload_that_a_recount_counts_twice_leaves_room_for_another`. It allows a double figure until the next recount. |
+| `what_two_attempts_wrote_counts_once_even_if_a_live_job_needs_both` | `a_restarted_parent_stores_nothing_again_that_it_has_given_to_children`, which also checks the disks |
+| `a_node_that_restarts_does_not_spend_an_allowance_again` | None: that promise was given up. |
