@@ -1,8 +1,12 @@
-//! Rate-limits each call site that writes to a node's log. Guests can provoke many of the messages,
+//! Rate-limits each call site that writes to a node's log, and bounds its size. Guests can provoke many of the messages,
 //! and the log is on a disk that no quota covers.
 
 use std::{
     collections::HashMap,
+    fs::{self, File},
+    io,
+    os::unix::fs::FileExt,
+    path::Path,
     time::{Duration, Instant},
 };
 
@@ -33,6 +37,31 @@ impl<S: Subscriber> Layer<S> for LogLimit {
             *paid_until = now.max(*paid_until) + LINE_INTERVAL;
         }
         has_room
+    }
+}
+
+/// Drops the older lines of a log that is longer than `max_bytes`, so that half of that is left. It
+/// stays the same file, since its writers append to it.
+pub fn shorten(log: &Path, max_bytes: u64) -> io::Result<()> {
+    let metadata = fs::metadata(log)?;
+    if !metadata.is_file() || metadata.len() <= max_bytes {
+        return Ok(());
+    }
+    let file = File::options().read(true).write(true).open(log)?;
+    let mut end = vec![0; (max_bytes / 2) as usize];
+    file.read_exact_at(&mut end, metadata.len() - max_bytes / 2)?;
+    let lines = end.splitn(2, |&byte| byte == b'\n').nth(1).unwrap_or_default();
+    file.write_all_at(lines, 0)?;
+    file.set_len(lines.len() as u64)
+}
+
+#[test]
+fn a_long_log_keeps_its_last_whole_lines() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    fs::write(&file, "first\nsecond\nthird\nlast\n").unwrap();
+    for (max_bytes, kept) in [(24, "first\nsecond\nthird\nlast\n"), (20, "last\n")] {
+        shorten(file.path(), max_bytes).unwrap();
+        assert_eq!(fs::read_to_string(&file).unwrap(), kept);
     }
 }
 

@@ -7,7 +7,10 @@ use kiln_node::{LogConfig, LogFormat, NodeConfig};
 use kiln_sandbox::Compiler;
 use tracing_subscriber::{filter::Targets, fmt, prelude::*};
 
-use crate::{log_limit::LogLimit, output, process};
+use crate::{
+    log_limit::{LogLimit, shorten},
+    output, process,
+};
 
 pub const COMPILE_COMMAND: &str = "compile-module";
 
@@ -56,8 +59,14 @@ fn start_log(log: &LogConfig) -> Result<()> {
     let filter: Targets = filter
         .parse()
         .context("`log.filter` or KILN_LOG: give something like `warn,kiln=debug`")?;
+    let max_bytes = log.max_bytes;
     // Otherwise colours depend on which other crates were built with this one.
-    let lines = fmt::layer().with_ansi(false).with_writer(std::io::stderr);
+    let lines = fmt::layer().with_ansi(false).with_writer(move || {
+        // Under the lock, so that no line is added meanwhile. A failure leaves the log as it is.
+        let stderr = std::io::stderr().lock();
+        max_bytes.into_iter().for_each(|it| _ = shorten("/proc/self/fd/2".as_ref(), it));
+        stderr
+    });
     let lines = match log.format {
         LogFormat::Text => lines.boxed(),
         LogFormat::Json => lines.json().flatten_event(true).boxed(),

@@ -36,11 +36,16 @@ pub const MAX_MODULE_BYTES: u64 = 128 << 20;
 /// The most memory that any guest gets, whatever its limit: all that 32-bit addresses reach.
 pub const MAX_MEMORY_BYTES: u64 = 4 << 30;
 
+/// The most that a compiled module takes, and what all of them take on disk by default.
+pub const MAX_CACHE_BYTES: u64 = 1 << 30;
+
 /// How a node's sandbox is set up.
 #[derive(Clone, Debug)]
 pub struct SandboxConfig {
     /// Where compiled modules are kept. The nodes of one machine should share it.
     pub cache_dir: PathBuf,
+    /// What they may take there, besides the newest.
+    pub cache_bytes: u64,
     /// Where modules are parsed and compiled.
     pub compiler: Compiler,
     /// Whether guests get [`Nans::Canonical`], and not this processor's own.

@@ -73,6 +73,7 @@ async fn load(compiler: Compiler, wasm: &[u8]) -> Result<Module, ModuleLoadError
     let cache = tempfile::tempdir().unwrap();
     let config = SandboxConfig {
         cache_dir: cache.path().into(),
+        cache_bytes: kiln_sandbox::MAX_CACHE_BYTES,
         compiler,
         canonical_nans: false,
         threads: 1,

@@ -3,6 +3,7 @@
 
 mod bootstrap;
 mod config;
+mod disk_budget;
 mod folder;
 mod force_recover;
 mod layout;

@@ -74,6 +74,14 @@ pub fn run(context: &Context, folder: &ClusterFolder, args: PlanArgs) -> Result<
     context.print(serde_json::to_value(file)?, steps)
 }
 
+impl ClusterShape {
+    /// How many replicas all the shards of a cluster of `node_count` have, with a newcomer each.
+    pub(super) fn most_replicas(&self, node_count: usize) -> usize {
+        let shards = self.shards.unwrap_or(layout::default_shards(node_count));
+        usize::from(shards.max(1)) * (usize::from(self.replicas.unwrap_or(4)) + 1)
+    }
+}
+
 /// Writes all the files of a new cluster of `nodes`. `cluster.json` is written last, so its
 /// presence means that the rest is complete.
 pub fn write(

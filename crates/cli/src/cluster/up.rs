@@ -25,10 +25,6 @@ pub const LOCAL_MACHINE: &str = "localhost";
 const DEFAULT_NODES: usize = 3;
 /// Enough for a task with the default limit, with room to raise it.
 const LEAST_DEFAULT_MEMORY_BYTES: u64 = 1 << 30;
-/// The stores' share of the disk budget. The rest is for ledgers, logs and compiled modules.
-const STORE_PERCENT: u64 = 90;
-/// About this many nodes hold replicas and store reusable results, however large the cluster is.
-const REPLICA_COUNT: usize = 16;
 /// How often a node is started before giving up. A start can fail while the node's previous process
 /// still holds its port, which on a busy machine can be for seconds after a kill. So the gap between
 /// starts doubles each time, and they span about three seconds.
@@ -47,7 +43,8 @@ pub struct UpArgs {
     /// How many tasks each node runs at once. Default: its share of the cores.
     #[arg(long)]
     slots: Option<u32>,
-    /// The disk space that all the nodes together may use. Default: half of the free space.
+    /// The disk space that all the nodes together may use, for objects, ledgers, reusable results,
+    /// compiled modules and logs. Default: half of the free space.
     #[arg(long, value_parser = units::bytes, value_name = "SIZE")]
     disk_budget: Option<u64>,
     /// The memory that each node gives to tasks. Default: its share of the machine's, and at least
@@ -197,17 +194,14 @@ fn create(folder: &ClusterFolder, args: &UpArgs) -> Result<ClusterFile> {
     let memory_share_bytes = machine.totalram * u64::from(machine.mem_unit) / count as u64;
     let disk = rustix::fs::statvfs(folder.path())?;
     let budget_bytes = args.disk_budget.unwrap_or(disk.f_bavail * disk.f_frsize / 2);
-    let like = template(
+    let mut like = template(
         args.slots.unwrap_or(cores.div_ceil(count) as u32),
         args.memory.unwrap_or(memory_share_bytes.max(LEAST_DEFAULT_MEMORY_BYTES)),
-        budget_bytes / 100 * STORE_PERCENT / count as u64,
+        0,
     )?;
-    // By default the reuse store is sized from the node's own disk. In a large local cluster that
-    // is too small to hold one build's records, so size it from the whole budget.
-    let reuse_bytes = (count > REPLICA_COUNT)
-        .then(|| like.reuse_bytes().max(budget_bytes / 10 / REPLICA_COUNT as u64));
+    let host_count = args.shape.most_replicas(count).min(count);
+    super::disk_budget::divide(budget_bytes, (count as u64, host_count as u64), &mut like);
     let node = |(index, listen)| NodeConfig {
-        reuse_bytes,
         name: format!("n{index}"),
         machine: LOCAL_MACHINE.into(),
         dir: format!("../../nodes/n{index}").into(),

@@ -46,6 +46,10 @@ pub struct NodeConfig {
     /// `disk_bytes`, and by default a tenth as much, or half as much up to 2 GiB.
     #[serde(default, deserialize_with = "size::deserialize_optional")]
     pub reuse_bytes: Option<u64>,
+    /// What its replicas may take besides three quarters of what packs leave of `disk_bytes`.
+    /// Default: all that the file system has free.
+    #[serde(default, deserialize_with = "size::deserialize_optional")]
+    pub ledger_bytes: Option<u64>,
     /// Labels that tasks can require of a node.
     #[serde(default)]
     pub labels: BTreeSet<String>,
@@ -64,6 +68,9 @@ pub struct NodeConfig {
     pub shares_machine: bool,
     /// Where compiled modules are kept. Nodes on one machine should share it. Default: in `dir`.
     pub module_cache: Option<PathBuf>,
+    /// What they may take there, besides the newest. Default: 1 GiB.
+    #[serde(default, deserialize_with = "size::deserialize_optional")]
+    pub module_cache_bytes: Option<u64>,
     /// Set on every node of a farm that mixes x86-64 and Arm, so that all compute the same bits and
     /// can reuse each other's results. It is off by default because tasks that are heavy with floats
     /// then take about twice as long. See "NaNs" in `journal/native-speed.md`.
@@ -101,11 +108,18 @@ pub struct LogConfig {
     pub format: LogFormat,
     /// A level, and then those of any parts that differ. `KILN_LOG` overrides it.
     pub filter: String,
+    /// If standard error is a file of more than this, its older half is dropped. Default: never.
+    #[serde(deserialize_with = "size::deserialize_optional")]
+    pub max_bytes: Option<u64>,
 }
 
 impl Default for LogConfig {
     fn default() -> Self {
-        Self { format: LogFormat::Text, filter: "warn,kiln=info,openraft=off".into() }
+        Self {
+            format: LogFormat::Text,
+            filter: "warn,kiln=info,openraft=off".into(),
+            max_bytes: None,
+        }
     }
 }
 

@@ -122,7 +122,7 @@ async fn serve(config: NodeConfig, compiler: Compiler, runtimes: Runtimes) -> Re
     };
     let store =
         Store::open(store_config(&config, &info), wiring).context("cannot open the store")?;
-    runtimes.bulk.spawn(ledger_room::keep(disk, &replicas, &store, &config.dir));
+    runtimes.bulk.spawn(ledger_room::keep(disk, &replicas, &store, &config));
     let sandbox = sandbox(&config, compiler, worker.clone());
     let context = build_context(&config, &info, sandbox, store, kv, &network, &runtimes)?;
     let NodeContext { store, observations, profiles, logs, .. } = &*context;
@@ -257,6 +257,7 @@ fn start_kv(
 fn sandbox(config: &NodeConfig, compiler: Compiler, worker: Worker) -> Sandbox {
     let sandbox = Sandbox::new(kiln_sandbox::SandboxConfig {
         cache_dir: config.module_cache.clone().unwrap_or_else(|| config.dir.join("modules")),
+        cache_bytes: config.module_cache_bytes.unwrap_or(kiln_sandbox::MAX_CACHE_BYTES),
         compiler,
         canonical_nans: config.canonical_nans,
         threads: config.slots as usize + 1,

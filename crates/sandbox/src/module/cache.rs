@@ -23,8 +23,8 @@ use wasmtime::Engine;
 use super::{
     Code, LineTable, UserKey, compile::Compiled, compile_lock::LockContender, fair_cache::FairCache,
 };
+use crate::{MAX_CACHE_BYTES, SandboxConfig};
 
-const MAX_CACHE_BYTES: u64 = 1 << 30;
 const MAX_FILES: u64 = 1024;
 /// The most native code that one module may have.
 pub(super) const MAX_CODE_BYTES: u64 = MAX_CACHE_BYTES / 2;
@@ -40,6 +40,7 @@ const CHECKSUM_OFFSET: u64 = 32;
 #[derive(Clone)]
 pub(super) struct CachedModule {
     dir: PathBuf,
+    max_bytes: u64,
     /// Identifies the module, and every setting of the engine and the processor that its code
     /// depends on.
     key: String,
@@ -62,10 +63,14 @@ pub(super) struct OpenedModule {
 }
 
 impl CachedModule {
-    pub(super) fn new(dir: &Path, engine: &Engine, module: Handle) -> Self {
+    pub(super) fn new(config: &SandboxConfig, engine: &Engine, module: Handle) -> Self {
         let mut version = DefaultHasher::new();
         (FORMAT, engine.precompile_compatibility_hash()).hash(&mut version);
-        Self { dir: dir.into(), key: format!("{module}-{:016x}", version.finish()) }
+        Self {
+            dir: config.cache_dir.clone(),
+            max_bytes: config.cache_bytes,
+            key: format!("{module}-{:016x}", version.finish()),
+        }
     }
 
     pub(super) fn key(&self) -> &str {
@@ -144,11 +149,11 @@ impl CachedModule {
         };
         let mut files = Vec::from_iter(fs::read_dir(&self.dir)?.filter_map(describe));
         files.sort();
-        let mut kept = FairCache::new(MAX_CACHE_BYTES, MAX_FILES);
+        let mut kept = FairCache::new(self.max_bytes, MAX_FILES);
         for (_, path, user, size_bytes) in files {
             for (evicted, ()) in kept.insert(path, (), UserKey(user), size_bytes, None) {
-                // Another node may have removed it first.
-                _ = fs::remove_file(evicted);
+                // Another node may have removed it first. The newest has yet to be loaded.
+                _ = (evicted != self.path()).then(|| fs::remove_file(evicted));
             }
         }
         Ok(())

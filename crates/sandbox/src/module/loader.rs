@@ -135,7 +135,7 @@ impl Loader {
         }
         let _first = self.loading.acquire((user, handle)).await;
         let running_engine = self.running_engine().await?.clone();
-        let cached = CachedModule::new(&self.config.cache_dir, &running_engine.engine, handle);
+        let cached = CachedModule::new(&self.config, &running_engine.engine, handle);
         let load = ModuleLoad { loader: self.clone(), running_engine, cached, user, handle };
         // This is boxed to keep the future small for the usual load, which finds its module in
         // memory.

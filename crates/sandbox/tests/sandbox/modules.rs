@@ -125,6 +125,7 @@ impl Machine {
     fn node(&self) -> Sandbox {
         Sandbox::new(SandboxConfig {
             cache_dir: self.cache.path().into(),
+            cache_bytes: kiln_sandbox::MAX_CACHE_BYTES,
             max_guests: 1,
             ..config()
         })

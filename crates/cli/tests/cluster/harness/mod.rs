@@ -124,8 +124,10 @@ impl Cluster {
         // Tests share compiled modules, as the nodes of a machine do.
         let modules = format!("module_cache={}/modules", env!("CARGO_TARGET_TMPDIR"));
         let common =
-            ["cluster", "up", "--shards", "2", "--disk-budget", "2GiB", "--memory", "1GiB"];
-        cluster.kiln(&[&common[..], &["--set", &modules], &words(flags)].concat()).ok();
+            ["cluster", "up", "--shards", "2", "--disk-budget", "3GiB", "--memory", "1GiB"];
+        // The stores have 1.8 GiB of that. The budget does not bound what is shared, or large ledgers.
+        let sizes = words("--set module_cache_bytes=1073741824 --set ledger_bytes=100000000000");
+        cluster.kiln(&[&common[..], &["--set", &modules], &sizes, &words(flags)].concat()).ok();
         cluster
     }
 

@@ -40,6 +40,7 @@ pub fn config() -> SandboxConfig {
     let cache_dir = Path::new(env!("CARGO_TARGET_TMPDIR")).join("compiled");
     SandboxConfig {
         cache_dir,
+        cache_bytes: kiln_sandbox::MAX_CACHE_BYTES,
         compiler: Compiler::InProcess,
         canonical_nans: false,
         threads: 2,
