@@ -206,3 +206,14 @@ fn a_restarted_parent_that_nearly_fills_its_quota_stores_nothing_twice() {
     // Repair may have made a third copy while the node was down.
     assert!(stored_bytes(&cluster) - before_bytes < 3 * 21_000_000);
 }
+
+#[test]
+fn a_cancel_keeps_a_line_that_was_flushed_without_a_newline() {
+    let cluster = Cluster::start();
+    let job = cluster.submit("stop_in_mid_line");
+    let log = || cluster.kiln(&["logs", &job]).finish().1;
+    wait_until("it has printed", || log().contains("ready"));
+    cluster.kiln(&["cancel", &job]).ok();
+    wait_until("its last words are kept", || log().contains("begun"));
+    assert_eq!(log().matches("whole").count(), 1);
+}

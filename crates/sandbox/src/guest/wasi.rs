@@ -32,6 +32,20 @@ pub(super) struct Wasi {
     has_dropped_output: bool,
     /// Whether it has read a real clock.
     pub(super) has_seen_time: bool,
+    unfinished: Option<Box<UnfinishedLines>>,
+}
+
+/// What a guest has printed since each stream's last newline. It is logged if the guest is stopped.
+struct UnfinishedLines {
+    host: std::sync::Arc<dyn crate::Host>,
+    lines: [Vec<u8>; 2],
+}
+
+impl Drop for UnfinishedLines {
+    fn drop(&mut self) {
+        let lines = self.lines.iter().filter(|line| !line.is_empty());
+        lines.for_each(|line| self.host.log(String::from_utf8_lossy(line).into()));
+    }
 }
 
 /// The guest exited with this code. There is no code if it tried to read input that was withheld.
@@ -138,6 +152,15 @@ impl kiln_wasi::WasiHost for Guest {
 
     fn random(&mut self, buffer: &mut [u8]) {
         self.draw(buffer);
+    }
+
+    fn unfinished_line(&mut self, stream: usize, at: usize, text: &[u8]) {
+        if self.spec.caps.allows(Cap::Log) {
+            let none = || UnfinishedLines { host: self.host.clone(), lines: Default::default() };
+            let line = &mut self.wasi.unfinished.get_or_insert_with(|| none().into()).lines[stream];
+            line.truncate(at);
+            line.extend(text);
+        }
     }
 
     fn now(&mut self, clock: ClockKind) -> Duration {

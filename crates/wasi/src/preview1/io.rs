@@ -136,6 +136,8 @@ impl<H: WasiHost> WasiCall<'_, H> {
                 if piece.ends_with(b"\n") || end as usize + piece.len() >= MAX_LINE_BYTES {
                     self.process.log_line(self.host, stream, Cut::BetweenCharacters).await?;
                     self.host.checkpoint().await?;
+                } else {
+                    self.process.show_unfinished(self.host, stream, end as usize, piece);
                 }
             }
             done += span.1;
@@ -251,6 +253,10 @@ impl Process {
         Ok(())
     }
 
+    fn show_unfinished(&self, host: &mut impl WasiHost, stream: FsNodeId, at: usize, text: &[u8]) {
+        host.unfinished_line(usize::from(stream == self.streams[1]), at, text);
+    }
+
     async fn log_line(
         &mut self,
         host: &mut impl WasiHost,
@@ -260,9 +266,11 @@ impl Process {
         let mut line = vec![0; self.fs.size(host, stream)? as usize];
         self.fs.read(host, stream, 0, &mut line).await?;
         self.fs.resize(host, stream, 0).await?;
+        self.show_unfinished(host, stream, 0, &[]);
         if cut == Cut::BetweenCharacters {
             let unfinished = line.split_off(line.len() - unfinished_bytes(&line));
             self.fs.write(host, stream, 0, &unfinished).await?;
+            self.show_unfinished(host, stream, 0, &unfinished);
         }
         let line = line.strip_suffix(b"\n").unwrap_or(&line);
         Ok(host.log(String::from_utf8_lossy(line).into()).await?)

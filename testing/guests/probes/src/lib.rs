@@ -102,6 +102,15 @@ async fn say(lines: Vec<String>) {
     lines.iter().for_each(|line| kiln::log!("{line}"));
 }
 
+/// Prints a line, begins another, and sleeps for an hour.
+#[kiln::task(caps(log, clock))]
+async fn stop_in_mid_line() {
+    print!("whole\nbegun");
+    _ = std::io::Write::flush(&mut std::io::stdout());
+    eprintln!("ready");
+    std::thread::sleep(std::time::Duration::from_secs(3600));
+}
+
 /// The result of [`nan_bits`] on a node with `label`.
 #[kiln::task(caps(spawn), cache)]
 async fn nan_bits_on(label: String) -> kiln::Result<u32> {
