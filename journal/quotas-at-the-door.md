@@ -52,11 +52,18 @@ That takes the loss of both copies of two writers' packs. Nor is an earlier atte
 
 ## The disk budget
 
-`--disk-budget` gave 90% to the stores and bounded nothing else. Now each part has a share. A fixed share for the ledger would refuse ordinary jobs under a small budget, so it also borrows
-from its node's store. At first it could borrow all. With 600 MiB it then took 89 MB a node, the store had no room for finished jobs, and so the ledger could not shrink. A quarter is now never lent.
+`--disk-budget` gave 90% to the stores and bounded nothing else. Now stores, reuse stores, compiled modules and logs each have a share. **The ledger is still not bounded.**
 
-The script `disk-budget-exceeded` runs twelve jobs whose small blobs take 18 MB in each record. Three copies of those are 650 MB, so no division of 600 MiB lets all twelve end.
-The cluster now stays within the budget and holds the later jobs back. Records that shared their small blobs would cure that.
+"Keep all that a local cluster writes within its disk budget" also capped the space that a ledger sees. A fixed share would refuse ordinary jobs, so it borrowed from its node's store.
+With 600 MiB, and jobs whose small blobs take 18 MB of the ledger each:
+
+| The ledger may borrow | What happened |
+|---|---|
+| All that packs leave | It took 89 MB a node, the store had no room for finished jobs, and so it could not shrink. The fifth job was still waiting after three minutes. |
+| Three quarters of that | The folder peaked at 414 MiB, but the fifth job was still waiting after 80 s, with the stores 26% full. The likely cause is that old snapshots keep the loan, since only a growing log replaces them. |
+
+A job that waits for ever is worse than an overrun, so that part was removed. A cure must snapshot when the state has shrunk. Even then, the twelve jobs of
+`testing/known-bugs/other/disk-budget-exceeded` leave about 16 MB of record each, in three copies, so they fit only if records share their small blobs.
 
 ## Tests that were replaced
 

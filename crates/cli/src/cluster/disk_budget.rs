@@ -14,8 +14,8 @@ pub fn divide(budget_bytes: u64, (count, host_count): (u64, u64), node: &mut Nod
     let percent = |percent| budget_bytes / 100 * percent;
     let modules_bytes = percent(12).min(MAX_MODULES_BYTES);
     let log_bytes = (percent(1) / count).min(MAX_LOG_BYTES);
-    // A ledger also uses what its own node's store leaves, which is little in a large cluster.
-    let ledger_bytes = percent(if host_count < count { 25 } else { 10 }) / host_count;
+    // This is only set aside. A ledger takes what live work needs.
+    let ledger_bytes = percent(10) / host_count;
     // A small store gives more than a tenth, since one build's records take about 200 MB.
     let reuse_bytes = (percent(15) / host_count).min(2 << 30).max(percent(10) / host_count);
     let others_bytes =
@@ -23,7 +23,7 @@ pub fn divide(budget_bytes: u64, (count, host_count): (u64, u64), node: &mut Nod
     node.disk_bytes = (percent(100 - SLACK_PERCENT) - others_bytes) / count;
     node.log.max_bytes = Some(log_bytes);
     node.module_cache_bytes = Some(modules_bytes);
-    (node.ledger_bytes, node.reuse_bytes) = (Some(ledger_bytes), Some(reuse_bytes));
+    node.reuse_bytes = Some(reuse_bytes);
 }
 
 #[test]
@@ -33,9 +33,9 @@ fn the_shares_add_up_to_no_more_than_the_budget() {
             let mut node = super::config::template(1, 0, 0).unwrap();
             divide(budget_bytes, (count, host_count), &mut node);
             let of_node = node.disk_bytes + node.log.max_bytes.unwrap();
-            let of_host = node.ledger_bytes.unwrap() + node.reuse_bytes();
+            let of_host = node.reuse_bytes();
             let shared = node.module_cache_bytes.unwrap();
-            assert!(of_node * count + of_host * host_count + shared <= budget_bytes);
+            assert!(of_node * count + of_host * host_count + shared <= budget_bytes / 10 * 9);
             assert!(node.disk_bytes * count >= budget_bytes / 5 * 2);
         }
     }

@@ -43,8 +43,9 @@ pub struct UpArgs {
     /// How many tasks each node runs at once. Default: its share of the cores.
     #[arg(long)]
     slots: Option<u32>,
-    /// The disk space that all the nodes together may use, for objects, ledgers, reusable results,
-    /// compiled modules and logs. Default: half of the free space.
+    /// The disk space that all the nodes together may use, for objects, reusable results, compiled
+    /// modules and logs. A tenth is left for the ledgers, but large jobs can make them take more.
+    /// Default: half of the free space.
     #[arg(long, value_parser = units::bytes, value_name = "SIZE")]
     disk_budget: Option<u64>,
     /// The memory that each node gives to tasks. Default: its share of the machine's, and at least

@@ -20,22 +20,17 @@ const DRAFT_EXTENSION: &str = "draft";
 
 /// A folder that holds nothing but a node's replicas.
 #[derive(Clone)]
-pub struct FolderDisk(PathBuf, Arc<AtomicU64>, Arc<AtomicU64>);
+pub struct FolderDisk(PathBuf, Arc<AtomicU64>);
 
 impl FolderDisk {
     /// The folder at `path`, which is made when it is first written to.
     pub fn new(path: impl Into<PathBuf>) -> Self {
-        Self(path.into(), Arc::default(), Arc::new(u64::MAX.into()))
+        Self(path.into(), Arc::default())
     }
 
     /// Sets [`DiskSpace::cache_bytes`], for this and its clones.
     pub fn count_on_cache(&self, cache_bytes: u64) {
         self.1.store(cache_bytes, Relaxed);
-    }
-
-    /// Has this and its clones report no more space in all than `size_bytes`.
-    pub fn limit_to(&self, size_bytes: u64) {
-        self.2.store(size_bytes, Relaxed);
     }
 }
 
@@ -146,10 +141,7 @@ impl ReplicaDisk for FolderDisk {
     async fn space(&self) -> Option<DiskSpace> {
         let folder = self.0.clone();
         let space = blocking(move || space_in(&folder)).await.ok()?;
-        let left_bytes = self.2.load(Relaxed).saturating_sub(space.used_bytes + space.draft_bytes);
-        let free_bytes = space.free_bytes.min(left_bytes);
-        let cache_bytes = self.1.load(Relaxed).min(left_bytes - free_bytes);
-        Some(DiskSpace { free_bytes, cache_bytes, ..space })
+        Some(DiskSpace { cache_bytes: self.1.load(Relaxed), ..space })
     }
 }
 

@@ -46,10 +46,6 @@ pub struct NodeConfig {
     /// `disk_bytes`, and by default a tenth as much, or half as much up to 2 GiB.
     #[serde(default, deserialize_with = "size::deserialize_optional")]
     pub reuse_bytes: Option<u64>,
-    /// What its replicas may take besides three quarters of what packs leave of `disk_bytes`.
-    /// Default: all that the file system has free.
-    #[serde(default, deserialize_with = "size::deserialize_optional")]
-    pub ledger_bytes: Option<u64>,
     /// Labels that tasks can require of a node.
     #[serde(default)]
     pub labels: BTreeSet<String>,

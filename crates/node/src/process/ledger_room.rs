@@ -2,38 +2,34 @@
 //!
 //! The cache grows until the store has used all of `disk_bytes`. That would leave a busy shard only
 //! the little that the operator has set aside, on a disk that is mostly full of what can be fetched again.
-//! A ledger with a size of its own borrows the rest from the store's budget in the same way.
 
-use std::{fs, os::unix::fs::MetadataExt, path::PathBuf, time::Duration};
+use std::{
+    fs,
+    os::unix::fs::MetadataExt,
+    path::{Path, PathBuf},
+    time::Duration,
+};
 
 use kiln_consensus::{FolderDisk, ReplicaDisk, Replicas};
 use kiln_shard::ShardEntry;
 use kiln_store::Store;
 use tokio::{task::spawn_blocking, time::sleep};
 
-use crate::NodeConfig;
-
 const INTERVAL: Duration = Duration::from_millis(500);
 /// For what a small ledger may grow by in one interval.
 const MARGIN_BYTES: u64 = 64 << 20;
 
-/// In the node's folder, the two may be on different file systems.
+/// `dir` is the node's folder, in which the two may be on different file systems.
 pub(super) fn keep(
     ledger: FolderDisk,
     replicas: &Replicas<ShardEntry>,
     store: &Store,
-    config: &NodeConfig,
+    dir: &Path,
 ) -> impl Future<Output = ()> + use<> {
-    run(ledger, replicas.clone(), store.clone(), config.dir.clone(), config.ledger_bytes)
+    run(ledger, replicas.clone(), store.clone(), dir.into())
 }
 
-async fn run(
-    ledger: FolderDisk,
-    replicas: Replicas<ShardEntry>,
-    store: Store,
-    dir: PathBuf,
-    own_bytes: Option<u64>,
-) {
+async fn run(ledger: FolderDisk, replicas: Replicas<ShardEntry>, store: Store, dir: PathBuf) {
     let mut was_hosting = false;
     loop {
         let is_hosting = !replicas.status().is_empty();
@@ -42,12 +38,6 @@ async fn run(
             // The next snapshot may be as large as all the files, and the logs grow meanwhile.
             let wanted_bytes = space
                 .map_or(0, |it| (2 * it.used_bytes).saturating_sub(it.draft_bytes) + MARGIN_BYTES);
-            if let Some(own_bytes) = own_bytes {
-                let loan_bytes = space.map_or(0, |it| 2 * it.used_bytes).saturating_sub(own_bytes);
-                let store = store.clone();
-                let most_bytes = spawn_blocking(move || store.lend(loan_bytes)).await;
-                ledger.limit_to(own_bytes.saturating_add(most_bytes.unwrap_or(0)));
-            }
             let (store, dirs) = (store.clone(), ["ledger", "store"].map(|name| dir.join(name)));
             let make_way = move || {
                 let [ours, theirs] = dirs.map(|dir| fs::metadata(dir).ok().map(|it| it.dev()));

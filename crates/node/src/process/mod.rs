@@ -122,7 +122,7 @@ async fn serve(config: NodeConfig, compiler: Compiler, runtimes: Runtimes) -> Re
     };
     let store =
         Store::open(store_config(&config, &info), wiring).context("cannot open the store")?;
-    runtimes.bulk.spawn(ledger_room::keep(disk, &replicas, &store, &config));
+    runtimes.bulk.spawn(ledger_room::keep(disk, &replicas, &store, &config.dir));
     let sandbox = sandbox(&config, compiler, worker.clone());
     let context = build_context(&config, &info, sandbox, store, kv, &network, &runtimes)?;
     let NodeContext { store, observations, profiles, logs, .. } = &*context;

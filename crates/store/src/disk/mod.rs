@@ -51,8 +51,6 @@ pub(crate) struct Disk {
     /// What the names of this run's segments start with.
     segment_prefix: String,
     budget_bytes: u64,
-    /// The part of the budget that the ledger has borrowed.
-    lent_bytes: AtomicU64,
     runtime: Handle,
     events: mpsc::UnboundedSender<DiskEvent>,
     copies: Mutex<HashMap<PackId, Arc<PackCopy>>>,
@@ -96,7 +94,6 @@ impl Disk {
             packs_dir,
             segment_prefix: format!("{:016x}", rand::random::<u64>()),
             budget_bytes,
-            lent_bytes: AtomicU64::new(0),
             runtime,
             events,
             copies: Mutex::default(),
@@ -277,18 +274,6 @@ impl Disk {
         self.cache.size_bytes()
     }
 
-    /// Leaves up to `wanted_bytes` of the budget unused, and returns the most that it would. A quarter
-    /// of the room is never lent, since a ledger shrinks only by storing its finished jobs. It blocks.
-    pub fn lend(&self, wanted_bytes: u64) -> u64 {
-        let earlier_bytes = self.lent_bytes.load(Relaxed);
-        let most_bytes = (self.unneeded_bytes() / 4 * 3).max(earlier_bytes.min(wanted_bytes));
-        self.lent_bytes.store(wanted_bytes.min(most_bytes), Relaxed);
-        if wanted_bytes.min(most_bytes) > earlier_bytes {
-            self.shrink_evictable(self.spare_bytes());
-        }
-        most_bytes
-    }
-
     /// Copies a pack that is about to be removed to the archive, if there is room. It blocks.
     pub fn archive(&self, copy: &PackCopy, user: ArchiveUser) {
         let Some(whole) = copy.read_all().ok().filter(|_| self.is_current(copy)) else { return };
@@ -343,10 +328,6 @@ impl Disk {
     }
 
     fn spare_bytes(&self) -> u64 {
-        self.unneeded_bytes().saturating_sub(self.lent_bytes.load(Relaxed))
-    }
-
-    fn unneeded_bytes(&self) -> u64 {
         self.budget_bytes.saturating_sub(self.durable_bytes.load(Relaxed))
     }
 

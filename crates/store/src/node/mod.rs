@@ -209,11 +209,6 @@ impl Store {
         self.node.disk.keep_free(wanted_bytes)
     }
 
-    /// Leaves up to `wanted_bytes` of the budget unused, and returns the most that it would. It blocks.
-    pub fn lend(&self, wanted_bytes: u64) -> u64 {
-        self.node.disk.lend(wanted_bytes)
-    }
-
     /// This node's figures.
     pub fn stats(&self) -> Stats {
         self.node.stats()

@@ -125,8 +125,8 @@ impl Cluster {
         let modules = format!("module_cache={}/modules", env!("CARGO_TARGET_TMPDIR"));
         let common =
             ["cluster", "up", "--shards", "2", "--disk-budget", "3GiB", "--memory", "1GiB"];
-        // The stores have 1.8 GiB of that. The budget does not bound what is shared, or large ledgers.
-        let sizes = words("--set module_cache_bytes=1073741824 --set ledger_bytes=100000000000");
+        // The stores have 1.8 GiB of that. The modules are those of all tests.
+        let sizes = words("--set module_cache_bytes=1073741824");
         cluster.kiln(&[&common[..], &["--set", &modules], &sizes, &words(flags)].concat()).ok();
         cluster
     }
