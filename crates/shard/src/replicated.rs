@@ -56,7 +56,7 @@ impl Replicated {
         Ok(())
     }
 
-    /// Makes `state` ready for entries of `format`. This takes about as long as a few snapshots.
+    /// Makes `state` ready for entries of `format`. This takes several times as long as restoring a snapshot.
     pub(crate) fn into_format(mut self, format: u32) -> Result<Self, ReadError> {
         self.check_order(format)?;
         if let Some(old) = self.format7.take() {

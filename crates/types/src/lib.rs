@@ -38,7 +38,3 @@ pub use spec::{
 };
 pub use timing::{Phase, Phases, Span};
 pub use tree::{Ancestors, Item, TreeEntry};
-
-/// The format of a node's folder, and of the ledger's logs and snapshots in it. Raise it whenever
-/// anything that is stored changes its encoding.
-pub const DISK_VERSION: u32 = 7;
