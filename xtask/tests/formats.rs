@@ -3,7 +3,7 @@
 //! Postcard writes no names and no shapes, so a reader with another idea of a type gets nonsense and
 //! not an error. `formats.txt` records a hash of the source of each such type. This sees private
 //! types too. It also records the functions that lay bytes out by hand, and the versions of the
-//! libraries whose encodings are used.
+//! libraries whose encodings are used, and the code that applies a shard's log.
 #![allow(clippy::unwrap_used)]
 
 use std::{
@@ -64,6 +64,15 @@ const BY_HAND: [(&str, &str, &[&str]); 8] = [
     ("disk", "upgrade/src/lib.rs", &["MARK", "write"]),
 ];
 
+/// The code that applies a shard's log. Recorded logs cannot reach all of it, so any change counts.
+const RULES: [&str; 5] = [
+    "ledger/src",
+    "catalog/src",
+    "shard/src/state.rs",
+    "shard/src/registry.rs",
+    "shard/src/audit/log.rs",
+];
+
 /// Any other function that calls one of these is taken to lay bytes out by hand too.
 const LAYING_OUT: [&str; 8] = [
     "to_le_bytes",
@@ -97,7 +106,9 @@ fn no_type_that_is_sent_or_stored_changes_unless_its_version_is_raised() {
     CRATES.iter().for_each(|name| {
         read_folder(&here.join("../crates").join(name).join("src"), name, &mut items)
     });
-    let now = [describe(&items), describe_frames(here), describe_libraries(here)].concat();
+    let now =
+        [describe(&items), describe_frames(here), describe_rules(here), describe_libraries(here)]
+            .concat();
     let path = here.join("tests/formats.txt");
     let recorded = fs::read_to_string(&path).unwrap();
     let released =
@@ -173,6 +184,40 @@ fn describe_frames(here: &Path) -> String {
         }
     }
     lines
+}
+
+fn describe_rules(here: &Path) -> String {
+    let (crates, mut lines) = (here.join("../crates"), BTreeSet::new());
+    let mut unread = Vec::from(RULES.map(|it| crates.join(it)));
+    while let Some(path) = unread.pop() {
+        if path.is_dir() {
+            let inside = fs::read_dir(path).unwrap().map(|it| it.unwrap().path());
+            unread.extend(inside.filter(|it| it.file_stem().unwrap() != "tests"));
+        } else {
+            let mut words = Vec::new();
+            let items = syn::parse_file(&fs::read_to_string(&path).unwrap()).unwrap().items;
+            items
+                .iter()
+                .filter(|it| is_rule(it))
+                .for_each(|it| add_words(it.to_token_stream(), &mut words));
+            let hash = blake3::hash(words.join(" ").as_bytes()).to_hex();
+            lines.insert(format!(
+                "disk {} {}\n",
+                path.strip_prefix(&crates).unwrap().display(),
+                &hash[..12]
+            ));
+        }
+    }
+    lines.into_iter().collect()
+}
+
+/// Imports and tests are not.
+fn is_rule(item: &Item) -> bool {
+    match item {
+        Item::Use(_) | Item::Mod(_) => false,
+        Item::Fn(it) => !it.attrs.iter().any(|it| it.path().is_ident("test")),
+        _ => true,
+    }
 }
 
 /// The source of `item` or of its method, if that is called `name`.
