@@ -256,7 +256,7 @@ pub(crate) struct AttemptReport {
     pub(crate) outcome: Outcome,
     /// Whether it met a refusal, a store error, a fired timeout or a tainted task's outcome.
     pub(crate) is_tainted: bool,
-    /// Whether its node waits for [`Order::Accepted`](crate::session::Order::Accepted).
+    /// Whether its node waits for `Order::Accepted`.
     pub(crate) awaits_acceptance: bool,
     /// The names that it staged.
     pub(crate) published: Vec<Publication>,
@@ -295,7 +295,7 @@ impl AttemptReport {
 /// What has happened to one task.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct TaskHistory {
-    /// The version of its job when this last changed. See [`GetTasks::since`](crate::watch::GetTasks::since).
+    /// The version of its job when this last changed. See `GetTasks::since`.
     pub(crate) version: u32,
     /// What it is doing now.
     pub(crate) status: TaskStatus,

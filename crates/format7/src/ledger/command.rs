@@ -86,7 +86,7 @@ pub(crate) struct Submission {
 pub(crate) enum Effect {
     /// The task waits for a node, so the scheduler queues it.
     Ready(TaskId),
-    /// The task still waits, but [`Task::is_wanted`](crate::Task::is_wanted) may have changed.
+    /// The task still waits, but `Task::is_wanted` may have changed.
     Reranked(TaskId),
     /// The attempt is live, and its node must be told to run it. The scheduler makes that order.
     Assigned { attempt: AttemptId, node: NodeRef },

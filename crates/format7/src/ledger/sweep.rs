@@ -1,7 +1,7 @@
 //! Ends a task, and cancels whatever is unfinished below it.
 //!
 //! For a million tasks that takes seconds, in which the shard would serve nobody. So in a large job
-//! it is done by a *sweep*: a series of [`LedgerCommand::Sweep`](crate::LedgerCommand::Sweep), with other
+//! it is done by a *sweep*: a series of `LedgerCommand::Sweep`, with other
 //! commands between them. A task gets its outcome only after all its descendants have theirs, so once it
 //! can be joined, nothing below it can be assigned.
 

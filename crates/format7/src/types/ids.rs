@@ -84,7 +84,7 @@ pub(crate) struct AttemptId {
     pub(crate) number: u32,
 }
 
-/// What makes two specs the same computation. See [`Spec::hash`](crate::Spec::hash).
+/// What makes two specs the same computation. See `Spec::hash`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) struct SpecHash(pub(crate) [u8; 32]);
 

@@ -68,8 +68,8 @@ impl From<Handle> for Object {
 pub(crate) enum Home {
     /// The location is unknown, so the reader must ask the catalog.
     Unknown,
-    /// The bytes themselves, of which there are at most [`MAX_INLINE_BYTES`], or
-    /// [`MAX_INLINE_LOG_BYTES`] of a log.
+    /// The bytes themselves, of which there are at most `MAX_INLINE_BYTES`, or
+    /// `MAX_INLINE_LOG_BYTES` of a log.
     Inline(Bytes),
     /// Its root is in this pack, and says which packs the rest is in.
     Pack {

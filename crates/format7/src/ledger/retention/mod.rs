@@ -1,7 +1,7 @@
 //! Keeps finished jobs until they expire or are deleted. No job ever goes early to make room.
 //!
 //! A job that has just finished is *recent*: it is still whole in the ledger. Within a minute or so the
-//! leader writes it to a [`ArchiveSegment`] in the store, and the ledger keeps only its id and that segment's
+//! leader writes it to a `ArchiveSegment` in the store, and the ledger keeps only its id and that segment's
 //! number. A user who reaches a limit on either kind is refused new jobs.
 
 mod archive;
