@@ -37,6 +37,7 @@ const INTERVAL: Duration = Duration::from_millis(250);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long a change waits for a replica that is silent.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
+const MAX_PATIENCE: u32 = 256;
 /// Growth can wait, so a host that cannot take a replica does not keep the members changing.
 const RETRY_GROWTH_AFTER: Duration = Duration::from_secs(30);
 
@@ -50,7 +51,7 @@ pub(super) async fn run(handle: &ReplicaHandle, leader: &LeaderState) -> Infalli
         failures: 0,
         failing: Mutex::default(),
         next_growth: began,
-        catch_up_limit: handle.config.replace_after,
+        patience: 1,
     };
     loop {
         sleep(INTERVAL).await;
@@ -71,9 +72,9 @@ struct MembershipKeeper<'a> {
     failures: usize,
     failing: Mutex<BTreeMap<ReplicaId, Failing>>,
     next_growth: Instant,
-    /// How long a newcomer has to catch up. It doubles whenever it runs out, so a slow host makes way
-    /// for another, and a state of any size arrives in the end.
-    catch_up_limit: Duration,
+    /// Multiplies how long a newcomer may take to catch up, and be silent meanwhile. It doubles whenever
+    /// either runs out, so a slow host makes way for another, and any state crosses any link in the end.
+    patience: u32,
 }
 
 /// A replica that has stopped. It answers a heartbeat each time that it tries again, so it is never
@@ -97,7 +98,7 @@ impl MembershipKeeper<'_> {
             if outcome.is_err() && change.leaver.is_none() {
                 self.next_growth = Instant::now() + RETRY_GROWTH_AFTER;
             }
-            return outcome.inspect(|()| self.failures = 0);
+            return outcome.inspect(|()| (self.failures, self.patience) = (0, 1));
         }
         if placement.must_hand_over() {
             self.hand_over(|_| true).await;
@@ -183,10 +184,11 @@ impl MembershipKeeper<'_> {
                 }
             }
         };
-        timeout(self.catch_up_limit, catch_up).await.map_err(|_| {
-            self.catch_up_limit *= 2;
-            format!("the new replica at {} is too slow", host.address)
-        })??;
+        let caught_up = timeout(self.handle.config.replace_after * self.patience, catch_up).await;
+        if !caught_up.unwrap_or(Ok(false))? {
+            self.patience = (2 * self.patience).min(MAX_PATIENCE);
+            return Err(format!("the new replica at {} is silent or too slow", host.address));
+        }
         voters.insert(id);
         self.change_voters(voters).await
     }
@@ -213,22 +215,23 @@ impl MembershipKeeper<'_> {
         created.await.map_err(|error| error.to_string())?
     }
 
-    /// Waits until the learner `id` has what the log holds now.
-    async fn until_caught_up(&self, id: ReplicaId, host: &RaftMember) -> Result<(), String> {
+    /// Waits until the learner `id` has what the log holds now. Returns false if it falls silent, as it
+    /// seems to while the log fills a slow link.
+    async fn until_caught_up(&self, id: ReplicaId, host: &RaftMember) -> Result<bool, String> {
         let (goal, began) = (self.running.metric(|it| it.last_applied), Instant::now());
         let has_failed =
             |it: ProbeReply| it.has_failed || it.state_in(&self.running.lineage).lacks(id);
         while self.running.matched(id) < goal {
             let silence = self.silence(id, began);
-            if silence > SILENCE_TIMEOUT {
-                return Err("its replacement fell silent".into());
+            if silence > SILENCE_TIMEOUT * self.patience {
+                return Ok(false);
             }
             if silence > INTERVAL && self.probe(host).await.is_ok_and(has_failed) {
                 return Err("its replacement has failed too".into());
             }
             sleep(HEARTBEAT / 5).await;
         }
-        Ok(())
+        Ok(true)
     }
 
     /// Returns once some voter needs replacing more than `change` needs finishing.

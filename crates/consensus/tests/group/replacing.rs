@@ -328,3 +328,25 @@ async fn a_newcomer_that_is_too_slow_makes_way_for_another() {
     leadership.evacuate([cluster.nodes[(leader + 1) % 3].info.node.id].into());
     cluster.settle(&[leader, (leader + 2) % 3, 4], &expected).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_drain_ends_although_each_try_fills_the_newcomers_link_for_longer_than_a_leader_first_waits()
+ {
+    let cluster = Cluster::new(4, 3).await;
+    cluster.commit("a").await;
+    cluster.nodes[3].disk.set_sync_time(A_WHILE / 100);
+    cluster.offer(&[3]).await;
+    cluster.leader().await.1.evacuate([cluster.nodes[2].info.node.id].into());
+    let has_learner = |it: &Cluster| it.status(0).unwrap().members.iter().any(|it| !it.voter);
+    for _ in 0..2 {
+        cluster.until("a learner is added", has_learner).await;
+        cluster.nodes[3].endpoint.stall();
+        sleep(A_WHILE / 2).await;
+        let was_dropped = !has_learner(&cluster);
+        cluster.nodes[3].endpoint.heal();
+        if !was_dropped {
+            return cluster.settle(&[0, 1, 3], &["a"]).await;
+        }
+    }
+    panic!("the newcomer was dropped each time");
+}

@@ -140,3 +140,9 @@ pub(super) fn write_marks(dir: &Path, marks: &[String]) -> io::Result<()> {
     marks.iter().try_for_each(|mark| File::create(dir.join(mark)).map(drop))?;
     File::open(dir)?.sync_all()
 }
+
+#[test]
+fn a_folder_that_cannot_be_listed_is_not_taken_for_an_empty_one() {
+    assert!(read_marks(Path::new("/dev/null")).is_err());
+    assert_eq!(read_marks(Path::new("/no/such/folder")).ok(), Some(Vec::new()));
+}
