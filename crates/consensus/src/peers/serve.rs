@@ -5,7 +5,9 @@ use std::sync::Arc;
 use futures::{StreamExt, future::join_all, stream};
 use kiln_net::{Call, Peer, Receiver, Role, Router, Sender};
 use kiln_types::NodeId;
-use openraft::raft::{SnapshotResponse, TransferLeaderResponse, VoteResponse};
+use openraft::raft::{
+    AppendEntriesRequest, SnapshotResponse, TransferLeaderResponse, VoteResponse,
+};
 
 use super::wire::{
     Append, Appended, Appends, CreateReplica, DiskState, EnterGeneration, ForceRecover, GetRoom,
@@ -144,9 +146,14 @@ impl<C: LogCommand> Replicas<C> {
         let (_, state) = running.incoming.lock().take_if(|(received, state)| {
             *received == snapshot_id && state.len() as u64 == snapshot_id.total_bytes
         })?;
+        // If the log conflicts with a snapshot, openraft first cuts it back to the last commit that it
+        // knows of. After a restart that drops later commits too, so cut it only at the conflict.
+        let (vote, prev_log_id) = (snapshot_id.vote, meta.last_log_id);
+        let cut = AppendEntriesRequest { vote, prev_log_id, entries: vec![], leader_commit: None };
+        _ = running.raft.append_entries(cut).await.ok()?;
         let image = SnapshotImage { meta: meta.clone(), next_batch_id, state: state.into() };
         let snapshot = Snapshot { meta, snapshot: image };
-        running.raft.install_full_snapshot(snapshot_id.vote, snapshot).await.ok()
+        running.raft.install_full_snapshot(vote, snapshot).await.ok()
     }
 
     async fn on_probe(self, probe: Probe) -> ProbeReply {

@@ -10,4 +10,5 @@ mod identity;
 mod leading;
 mod moving;
 mod replacing;
+mod snapshots;
 mod stuck;
