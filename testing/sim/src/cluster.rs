@@ -1,8 +1,8 @@
 //! The nodes and the client, run a few milliseconds at a time.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
-use kiln_consensus::{MemoryDisk, ReplicaRole, ReplicaStatus};
+use kiln_consensus::{ConsensusConfig, MemoryDisk, ReplicaRole, ReplicaStatus};
 use kiln_net::{Peer, Role};
 use kiln_protocol::Leaders;
 use kiln_types::ShardId;
@@ -20,7 +20,7 @@ use crate::{
         network::{Machine, SimNetwork, address},
         process::{SimProcess, set_now},
     },
-    node::{SimConfig, SimNode},
+    node::{Layers, SimConfig, SimNode},
     now,
     workload::client::SimClient,
 };
@@ -37,47 +37,60 @@ pub(crate) struct SimCluster {
     rng: Rng,
 }
 
-fn pick<T: Copy>(rng: &mut Rng, choices: &[T]) -> T {
+pub(crate) fn pick<T: Copy>(rng: &mut Rng, choices: &[T]) -> T {
     *choices.choose(rng).expect("there are choices")
 }
 
-fn random_shape(rng: &mut Rng) -> SimConfig {
-    let node_count = rng.random_range(3..=6);
+/// Some farms have the settings that ship. Most replace replicas and take snapshots sooner.
+pub(crate) fn random_shape(rng: &mut Rng, layers: Layers, node_count: usize) -> SimConfig {
+    let hurried = ConsensusConfig {
+        replace_after: Duration::from_secs(pick(rng, &[2, 5, 45])),
+        snapshot_after_bytes: pick(rng, &[2 << 10, 32 << 10, 8 << 20]),
+        ..ConsensusConfig::default()
+    };
     SimConfig {
+        layers,
         results: Default::default(),
         blobs: Default::default(),
+        roster: Default::default(),
         contacts: (0..node_count).map(|machine| address(machine, FIRST_PORT)).collect(),
-        shard_count: rng.random_range(1..=2),
+        shard_count: if layers == Layers::All { rng.random_range(1..=2) } else { 1 },
         replica_count: pick(rng, &[3, 3, 3, 4, 4, 4, 5]).min(node_count),
         slots: rng.random_range(1..=4),
         max_waiting_guests: pick(rng, &[1, 4, 1000, 1000]),
-        consensus: kiln_consensus::ConsensusConfig {
-            adds_fourth_replica: false,
-            shard_count: 1,
-            syncs_seals: false,
-            contacts: Vec::new(),
-            replace_after: Duration::from_secs(pick(rng, &[2, 5, 45])),
-            snapshot_after_bytes: pick(rng, &[2 << 10, 32 << 10, 8 << 20]),
-        },
+        consensus: if rng.random_bool(0.3) { ConsensusConfig::default() } else { hurried },
     }
 }
 
 impl SimCluster {
-    pub fn new(seed: u64) -> Self {
+    /// A farm of 3 to 6 nodes that run jobs.
+    pub fn random(rng: &mut Rng) -> Self {
+        let node_count = rng.random_range(3..=6);
+        Self::new(rng.random(), random_shape(rng, Layers::All, node_count), 0)
+    }
+
+    /// The nodes at the contacts' addresses start. `spare_count` more machines stand unused.
+    pub fn new(seed: u64, shape: SimConfig, spare_count: usize) -> Self {
         set_now(Duration::ZERO);
         let mut rng = Rng::seed_from_u64(seed);
-        let shape = random_shape(&mut rng);
         tracing::info!(?shape);
         let (network, history) = (SimNetwork::new(rng.random()), History::default());
-        let node = |machine| {
-            let (disk, idle_until) = (MemoryDisk::default(), Duration::ZERO);
-            SimNode { machine, port: FIRST_PORT, disk, idle_until, process: None }
+        let node = |machine| SimNode {
+            machine,
+            name: format!("n{machine}"),
+            port: FIRST_PORT,
+            disk: MemoryDisk::default(),
+            is_used: machine < shape.contacts.len(),
+            is_arriving: Arc::new(true.into()),
+            idle_until: Duration::ZERO,
+            process: None,
         };
-        let nodes: Vec<_> = (0..shape.contacts.len()).map(node).collect();
+        let nodes: Vec<_> = (0..shape.contacts.len() + spare_count).map(node).collect();
         let process = SimProcess::new("client", rng.random());
         let peer = Peer { name: "ada".into(), role: Role::Operator };
         let calls = process.within(|| dialer(&network, nodes.len(), peer));
         let client = SimClient {
+            layers: shape.layers,
             leaders: Leaders::new(calls, shape.contacts.clone(), shape.shard_count),
             nodes: shape.contacts.clone(),
             replica_count: shape.replica_count,
@@ -97,7 +110,7 @@ impl SimCluster {
     pub fn step(&mut self) {
         let step_ms = if self.network.deliver() { 1 } else { self.rng.random_range(1..=12) };
         let end = now() + Duration::from_millis(step_ms);
-        for node in self.nodes.iter_mut().filter(|node| node.idle_until <= now()) {
+        for node in self.nodes.iter_mut().filter(|node| node.is_used && node.idle_until <= now()) {
             if node.process.is_none() {
                 tracing::info!("starting n{}", node.machine);
                 node.start(self.rng.random(), &self.shape, &self.network, &self.history);
@@ -108,6 +121,13 @@ impl SimCluster {
         set_now(end);
     }
 
+    pub fn run_for(&mut self, length: Duration) {
+        let end = now() + length;
+        while now() < end {
+            self.step();
+        }
+    }
+
     pub fn run_until(&mut self, what: &str, holds: impl Fn(&Self) -> bool) -> Result<(), String> {
         self.run_within(TOTAL_WAIT_LIMIT, what, holds)
     }
@@ -116,18 +136,26 @@ impl SimCluster {
         &mut self,
         most: Duration,
         what: &str,
+        holds: impl FnMut(&Self) -> bool,
+    ) -> Result<(), String> {
+        self.wait((WAIT_LIMIT, most), what, holds)
+    }
+
+    /// Runs until the condition holds. `most_idle` counts only time in which no guest is at work.
+    pub fn wait(
+        &mut self,
+        (most_idle, most): (Duration, Duration),
+        what: &str,
         mut holds: impl FnMut(&Self) -> bool,
     ) -> Result<(), String> {
         tracing::info!("waiting until {what}");
-        let (mut deadline, last_deadline) = (now() + WAIT_LIMIT, now() + most);
+        let (mut deadline, last_deadline) = (now() + most_idle, now() + most);
         while !holds(self) {
             if let Some(violation) = self.history.lock().violations.first() {
                 return Err(violation.clone());
             }
             if now() > deadline.min(last_deadline) {
-                self.nodes
-                    .iter()
-                    .for_each(|it| tracing::info!("n{}: {:?}", it.machine, it.replicas()));
+                self.nodes.iter().for_each(SimNode::log_replicas);
                 return Err(format!("gave up at {:?} waiting until {what}", now()));
             }
             let before = now();
@@ -139,9 +167,9 @@ impl SimCluster {
         Ok(())
     }
 
-    pub fn start_client<F>(&self, work: impl FnOnce(SimClient) -> F) -> JoinHandle<()>
+    pub fn start_client<F>(&self, work: impl FnOnce(SimClient) -> F) -> JoinHandle<F::Output>
     where
-        F: Future<Output = ()> + Send + 'static,
+        F: Future<Output: Send + 'static> + Send + 'static,
     {
         self.client.0.spawn(work(self.client.1.clone()))
     }
@@ -164,10 +192,24 @@ impl SimCluster {
         self.nodes.iter().filter(leads).map(|node| node.machine).collect()
     }
 
+    /// The status of `shard`'s leader, if it has one that hears from a quorum.
+    pub fn leader_of(&self, shard: ShardId) -> Option<ReplicaStatus> {
+        let mut replicas =
+            self.nodes.iter().filter(|it| it.idle_until <= now()).flat_map(SimNode::replicas);
+        replicas
+            .find(|it| it.shard == shard && it.role == ReplicaRole::Leader && it.trouble.is_none())
+    }
+
     /// Whether each shard has all its replicas, caught up and agreed on who and where they are,
     /// and no others.
     pub fn is_healthy(&self) -> bool {
-        let all: Vec<_> = self.nodes.iter().flat_map(SimNode::replicas).collect();
+        self.is_healthy_among(|_| true)
+    }
+
+    /// The same, if only the machines that `count` are looked at, and may have members.
+    pub fn is_healthy_among(&self, counts: impl Fn(Machine) -> bool) -> bool {
+        let nodes = || self.nodes.iter().filter(|it| counts(it.machine));
+        let all: Vec<_> = nodes().flat_map(SimNode::replicas).collect();
         ShardId::all(self.shape.shard_count).all(|shard| {
             let replicas: Vec<_> = all.iter().filter(|replica| replica.shard == shard).collect();
             let is_healthy = |replica: &&ReplicaStatus| {
@@ -177,7 +219,7 @@ impl SimCluster {
                     && replica
                         .members
                         .iter()
-                        .all(|member| self.nodes.iter().any(|it| it.address() == member.address))
+                        .all(|member| nodes().any(|it| it.address() == member.address))
                     && replica
                         .members
                         .iter()
@@ -227,6 +269,12 @@ impl SimCluster {
     }
 
     pub fn heal(&mut self) {
+        self.network.resume_connections();
+        self.heal_machines();
+    }
+
+    /// Ends every fault, but for messages that are late.
+    pub fn heal_machines(&mut self) {
         self.network.heal();
         for machine in 0..self.nodes.len() {
             self.nodes[machine].idle_until = Duration::ZERO;

@@ -1,7 +1,7 @@
 //! What goes wrong, and when. Faults overlap freely, except that only one disk is bad at a time,
 //! which is what `journal/recovery.md` assumes.
 
-use std::time::Duration;
+use std::{net::SocketAddr, time::Duration};
 
 use kiln_consensus::MemoryImage;
 use rand::{
@@ -11,7 +11,7 @@ use rand::{
 
 use crate::{
     Rng,
-    cluster::SimCluster,
+    cluster::{SimCluster, pick},
     history::FaultKind::{Bystander, Paused, Unreachable},
     machine::network::Machine,
     now,
@@ -44,6 +44,23 @@ const FAULTS: &[(&str, InjectFault)] = &[
     ("faults: split", Faults::split),
     ("faults: cut one link", Faults::cut_link),
     ("faults: delay", Faults::delay),
+    ("faults: late messages", |_, cluster, victim, length| {
+        cluster.network.stall_connections(victim, now() + length);
+        Faults::trouble_all(cluster, victim, length);
+    }),
+    ("faults: narrow links", |faults, cluster, victim, length| {
+        let time_per_kib = Duration::from_millis(pick(&mut faults.rng, &[2, 20, 200]));
+        for (from, to) in Faults::links_of(cluster, victim) {
+            cluster.network.narrow(from, to, time_per_kib, now() + length);
+        }
+        Faults::trouble_all(cluster, victim, length);
+    }),
+    ("faults: lose large packets", |_, cluster, victim, length| {
+        for (from, to) in Faults::links_of(cluster, victim) {
+            cluster.network.lose_large_packets(from, to, now() + length);
+        }
+        Faults::trouble_all(cluster, victim, length);
+    }),
     ("faults: reset connections", |_, cluster, victim, _| {
         cluster.network.reset(victim);
         cluster.record_fault(victim, now(), Unreachable);
@@ -68,8 +85,8 @@ const FAULTS: &[(&str, InjectFault)] = &[
             .flip_bits(|bits| faults.rng.random_range(0..bits));
     }),
 ];
-/// This many at the end of the list make a disk bad.
-const DISK_FAULTS: usize = 4;
+/// This many at the end of the list make a disk bad. A replica that has moved must be replaced too.
+const DISK_FAULTS: usize = 5;
 
 pub(crate) struct Faults {
     rng: Rng,
@@ -82,7 +99,8 @@ pub(crate) struct Faults {
     backups: Vec<Vec<MemoryImage>>,
     /// The machine whose disk is bad, until every shard is healthy again.
     corrupted: Option<Machine>,
-    has_moved: bool,
+    /// The machine whose node has moved, and the address that it left.
+    pub moved: Option<(Machine, SocketAddr)>,
     blackout: Option<Duration>,
     /// A pending rollback: when it happens, to which machine, and the old disk image to restore.
     rollback: Option<(Duration, Machine, MemoryImage)>,
@@ -104,7 +122,7 @@ impl Faults {
             repairs: Vec::new(),
             backups: Vec::new(),
             corrupted: None,
-            has_moved: false,
+            moved: None,
             blackout: None,
             rollback: None,
         }
@@ -178,6 +196,18 @@ impl Faults {
             .for_each(|other| cluster.record_fault(other, now() + length, Bystander));
     }
 
+    fn links_of(cluster: &SimCluster, victim: Machine) -> Vec<(Machine, Machine)> {
+        let others = (0..=cluster.nodes.len()).filter(|&other| other != victim);
+        others.flat_map(|other| [(victim, other), (other, victim)]).collect()
+    }
+
+    /// Notes that `victim` may be out of reach, and so may any node if it leads.
+    fn trouble_all(cluster: &SimCluster, victim: Machine, length: Duration) {
+        cluster.record_fault(victim, now() + length, Unreachable);
+        (0..cluster.nodes.len())
+            .for_each(|other| cluster.record_fault(other, now() + length, Bystander));
+    }
+
     fn split(&mut self, cluster: &mut SimCluster, victim: Machine, length: Duration) {
         let side = (0..cluster.nodes.len()).filter(|&it| it == victim || self.rng.random_bool(0.3));
         let side: Vec<_> = side.collect();
@@ -225,9 +255,10 @@ impl Faults {
     /// Only one node moves, since the contacts that nodes and clients were given stay as they are.
     fn move_node(&mut self, cluster: &mut SimCluster, victim: Machine, length: Duration) {
         cluster.kill(victim, length);
-        if !self.has_moved {
-            self.has_moved = true;
-            cluster.nodes[victim].port += 1;
+        if self.moved.is_none() {
+            (self.moved, self.corrupted) =
+                (Some((victim, cluster.nodes[victim].address())), Some(victim));
+            cluster.nodes[victim].move_on();
         }
     }
 

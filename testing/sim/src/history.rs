@@ -11,7 +11,7 @@ use std::{
 use kiln_types::{AttemptId, JobId, Outcome, ShardId, SpecHash, TaskId};
 use parking_lot::{Mutex, MutexGuard};
 
-use crate::{machine::network::Machine, now};
+use crate::{commits::Commits, machine::network::Machine, now};
 
 #[derive(Clone, Default)]
 pub(crate) struct History(Arc<Mutex<HistoryData>>);
@@ -46,6 +46,8 @@ pub(crate) struct HistoryData {
     pub logs: BTreeMap<(ShardId, u64), u64>,
     /// The same for its state, at some lengths.
     pub states: BTreeMap<(ShardId, u64), u64>,
+    /// What a simulation of [consensus alone](crate::Layers::Consensus) has committed.
+    pub commits: Commits,
     /// Violations that were noticed during the run, rather than by the final checks.
     pub violations: Vec<String>,
     totals: EventCounts,

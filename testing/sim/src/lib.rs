@@ -3,16 +3,21 @@
 //!
 //! - `machine` is what is faked beneath that code: processes, their clocks, and the network.
 //! - `node` wires a node as the real binary does, with `workload`'s guests in place of WebAssembly.
-//! - `cluster` runs the nodes, and `faults` harms them.
+//! - `cluster` runs the nodes, `faults` harms them at random, and `operator` drains and forces them.
+//! - `changes` changes a shard's members, and aims faults at each step of that.
+//! - `commits` checks a run of consensus alone.
 //! - `history` is what clients and guests saw, and `check` holds it against the promises.
 
 mod backlog;
+mod changes;
 mod check;
 mod cluster;
+mod commits;
 mod faults;
 mod history;
 mod machine;
 mod node;
+mod operator;
 mod seeds;
 mod tap;
 mod workload;
@@ -22,11 +27,13 @@ use std::time::Duration;
 use kiln_types::Outcome;
 use rand::{Rng as _, SeedableRng};
 
-use crate::{backlog::Backlog, cluster::SimCluster, faults::Faults, workload::client};
+use crate::{
+    backlog::Backlog, cluster::SimCluster, faults::Faults, node::Layers, workload::client,
+};
 pub use crate::{
     history::EventCounts,
     machine::process::now,
-    seeds::{SeedFailure, run_seeds},
+    seeds::{Scenario, SeedFailure, run_seeds},
 };
 
 type Rng = rand::rngs::SmallRng;
@@ -53,10 +60,10 @@ pub struct Passed {
     pub totals: EventCounts,
 }
 
-/// Runs one seed, and says which promise broke if one did. A panic in a node unwinds through this.
-pub fn run(seed: u64) -> Result<Passed, String> {
+/// Runs one seed of [`Scenario::Faults`].
+fn run(seed: u64) -> Result<Passed, String> {
     let mut rng = Rng::seed_from_u64(seed);
-    let mut cluster = SimCluster::new(rng.random());
+    let mut cluster = SimCluster::random(&mut rng);
     cluster.run_client("the cluster is bootstrapped", client::bootstrap)?;
 
     let calm_at = cluster.now() + FAULTS_LAST;
@@ -68,6 +75,9 @@ pub fn run(seed: u64) -> Result<Passed, String> {
         cluster.step();
     }
     cluster.heal();
+    if let Some((machine, old_address)) = faults.moved {
+        operator::finish_move(&mut cluster, machine, old_address)?;
+    }
     let (mut backlog, counting) = (Backlog::default(), cluster.start_client(client::count_waiting));
     cluster.run_within(BACKLOG_WAIT_LIMIT, "promise 5: every job finishes", |cluster| {
         backlog.sample(cluster);
@@ -95,7 +105,7 @@ pub fn run(seed: u64) -> Result<Passed, String> {
 /// Every job must succeed.
 pub fn run_starving(seed: u64) -> Result<(), String> {
     let mut rng = Rng::seed_from_u64(seed);
-    let mut cluster = SimCluster::new(rng.random());
+    let mut cluster = SimCluster::random(&mut rng);
     cluster.run_client("the cluster is bootstrapped", client::bootstrap)?;
     cluster.run_until("every shard is at full strength", SimCluster::is_healthy)?;
     let (seed, began) = (rng.random(), cluster.now());

@@ -8,6 +8,9 @@ use tracing_subscriber::{EnvFilter, fmt::format::Writer};
 /// Runs a simulated cluster under faults, and checks the promises.
 #[derive(Parser)]
 struct Args {
+    /// What to simulate.
+    #[arg(default_value = "faults")]
+    scenario: kiln_sim::Scenario,
     /// The first seed.
     #[arg(long, default_value_t = 0)]
     seed: u64,
@@ -34,7 +37,7 @@ fn main() -> ExitCode {
     tracing_subscriber::fmt().with_env_filter(filter).with_timer(timer).with_ansi(false).init();
 
     let seeds: Vec<_> = (args.seed..args.seed.saturating_add(args.count)).collect();
-    let (totals, failures) = kiln_sim::run_seeds(&seeds, args.threads);
+    let (totals, failures) = kiln_sim::run_seeds(args.scenario, &seeds, args.threads);
     failures.iter().for_each(|failure| println!("{failure}"));
     println!("{} of {} seeds passed, with:\n{totals}", seeds.len() - failures.len(), seeds.len());
     if failures.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE }

@@ -2,41 +2,74 @@
 
 use std::{fmt, thread};
 
+use clap::ValueEnum;
 use parking_lot::Mutex;
 
-use crate::EventCounts;
+use crate::{EventCounts, Layers, Passed, changes::run_changes};
+
+/// What a seed is run for.
+#[derive(Clone, Copy, Debug, ValueEnum)]
+pub enum Scenario {
+    /// Jobs, under faults that come at random.
+    Faults,
+    /// Jobs, while the shards' members change under aimed faults.
+    Changes,
+    /// The same changes and forced recoveries too, with consensus alone.
+    Consensus,
+}
+
+impl Scenario {
+    /// Runs one seed, and says which promise broke if one did. A panic in a node unwinds through this.
+    pub fn run(self, seed: u64) -> Result<Passed, String> {
+        match self {
+            Self::Faults => crate::run(seed),
+            Self::Changes => run_changes(seed, Layers::All),
+            Self::Consensus => run_changes(seed, Layers::Consensus),
+        }
+    }
+}
 
 /// A seed that broke a promise or panicked.
 #[derive(Debug)]
 pub struct SeedFailure {
+    scenario: Scenario,
     seed: u64,
     reason: String,
 }
 
 impl fmt::Display for SeedFailure {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let Self { seed, reason } = self;
+        let Self { scenario, seed, reason } = self;
+        let scenario = scenario.to_possible_value().ok_or(fmt::Error)?;
         writeln!(f, "seed {seed}: {reason}")?;
-        write!(f, "  replay: cargo run -p kiln-sim -- --seed {seed} --log kiln=info")
+        write!(
+            f,
+            "  replay: cargo run -p kiln-sim -- {} --seed {seed} --log kiln=info",
+            scenario.get_name()
+        )
     }
 }
 
 /// Runs `seeds` on `threads` threads, or on every core. The totals are of those that passed.
-pub fn run_seeds(seeds: &[u64], threads: Option<usize>) -> (EventCounts, Vec<SeedFailure>) {
+pub fn run_seeds(
+    scenario: Scenario,
+    seeds: &[u64],
+    threads: Option<usize>,
+) -> (EventCounts, Vec<SeedFailure>) {
     let threads = threads.unwrap_or(thread::available_parallelism().map_or(1, usize::from));
     let (left, found) =
         (Mutex::new(seeds.iter()), Mutex::<(EventCounts, Vec<SeedFailure>)>::default());
     let next = || left.lock().next().copied();
     let work = || {
         while let Some(seed) = next() {
-            let result = run_in_own_thread(seed);
+            let result = run_in_own_thread(scenario, seed);
             let (totals, failures) = &mut *found.lock();
             match result {
                 Ok(passed) => {
                     tracing::info!(target: "digest", seed, digest = passed.digest);
                     totals.merge(passed.totals);
                 }
-                Err(reason) => failures.push(SeedFailure { seed, reason }),
+                Err(reason) => failures.push(SeedFailure { scenario, seed, reason }),
             }
         }
     };
@@ -47,8 +80,8 @@ pub fn run_seeds(seeds: &[u64], threads: Option<usize>) -> (EventCounts, Vec<See
 }
 
 /// A panic's message names its thread, and so its seed, even where panics abort.
-fn run_in_own_thread(seed: u64) -> Result<crate::Passed, String> {
+fn run_in_own_thread(scenario: Scenario, seed: u64) -> Result<Passed, String> {
     let thread = thread::Builder::new().name(format!("seed {seed}"));
-    let thread = thread.spawn(move || crate::run(seed)).map_err(|error| error.to_string())?;
+    let thread = thread.spawn(move || scenario.run(seed)).map_err(|error| error.to_string())?;
     thread.join().unwrap_or_else(|_| Err("it panicked".into()))
 }

@@ -1,9 +1,9 @@
-//! A bounded run of the simulation. For more: `cargo run -p kiln-sim -- --count 10000`.
+//! A bounded run of the simulation. For more: `cargo run -p kiln-sim -- consensus --count 10000`.
 
-use kiln_sim::{EventCounts, run, run_seeds, run_starving};
+use kiln_sim::{EventCounts, Scenario, run_seeds, run_starving};
 
-fn check(seeds: &[u64]) -> EventCounts {
-    let (totals, failures) = run_seeds(seeds, None);
+fn check(scenario: Scenario, seeds: &[u64]) -> EventCounts {
+    let (totals, failures) = run_seeds(scenario, seeds, None);
     let failures: Vec<_> = failures.iter().map(ToString::to_string).collect();
     assert!(failures.is_empty(), "{}", failures.join("\n"));
     totals
@@ -13,7 +13,7 @@ fn check(seeds: &[u64]) -> EventCounts {
 fn the_promises_hold_under_faults() {
     let cores = std::thread::available_parallelism().map_or(1, usize::from) as u64;
     let seeds: Vec<_> = (0..(12 * cores).clamp(60, 200)).collect();
-    let totals = check(&seeds);
+    let totals = check(Scenario::Faults, &seeds);
     let busy = [
         ("jobs", 15),
         ("later attempts", 10),
@@ -29,11 +29,35 @@ fn the_promises_hold_under_faults() {
     }
 }
 
+fn assert_met(totals: &EventCounts, least: u64, kinds: &[&str]) {
+    for kind in kinds {
+        assert!(totals.get(kind) >= least, "too few of {kind}:\n{totals}");
+    }
+}
+
+#[test]
+fn no_commit_is_lost_while_members_change() {
+    let totals = check(Scenario::Consensus, &Vec::from_iter(0..120));
+    let changes =
+        ["drain", "growth", "death", "empty disk", "move", "twin", "copied farm", "forcing"];
+    changes.iter().for_each(|change| assert_met(&totals, 5, &[&format!("changes: {change}")]));
+    assert_met(&totals, 100, &["ambushes", "old disks", "away: cut off", "away: paused"]);
+    assert_met(&totals, 10, &["forcings that may lose", "forcings that must not lose"]);
+    assert_met(&totals, 5, &["late messages", "away: losing large packets", "leavers wiped"]);
+}
+
+#[test]
+fn no_job_is_lost_while_members_change() {
+    let totals = check(Scenario::Changes, &Vec::from_iter(0..24));
+    assert_met(&totals, 200, &["jobs"]);
+    assert_met(&totals, 10, &["changes: drain", "ambushes"]);
+}
+
 /// Each once found a bug (`journal/simulation.md`). The simulation has drawn its numbers differently
 /// since, so they now give other histories, and do not guard against those bugs.
 #[test]
 fn the_promises_hold_on_a_few_more_seeds() {
-    check(&[1, 2, 5, 6, 9, 46, 4708, 6314, 10873, 11024, 20152]);
+    check(Scenario::Faults, &[1, 2, 5, 6, 9, 46, 4708, 6314, 10873, 11024, 20152]);
 }
 
 #[test]
@@ -48,11 +72,15 @@ fn jobs_end_with_endless_children_timers_and_scarce_memory() {
 
 #[test]
 fn a_seed_replays_exactly_and_another_differs() {
-    let on_own_thread = |seed| std::thread::spawn(move || run(seed));
-    let others: Vec<_> = (0..6).map(on_own_thread).collect();
-    let here: Vec<_> = (0..6).map(run).collect();
-    for (seed, other) in others.into_iter().enumerate() {
-        assert_eq!(here[seed], other.join().unwrap(), "seed {seed}");
+    for (scenario, count) in
+        [(Scenario::Faults, 6), (Scenario::Changes, 2), (Scenario::Consensus, 4)]
+    {
+        let on_own_thread = |seed| std::thread::spawn(move || scenario.run(seed));
+        let others: Vec<_> = (0..count).map(on_own_thread).collect();
+        let here: Vec<_> = (0..count).map(|seed| scenario.run(seed)).collect();
+        for (seed, other) in others.into_iter().enumerate() {
+            assert_eq!(here[seed], other.join().unwrap(), "seed {seed} of {scenario:?}");
+        }
+        assert_ne!(here[0], here[1]);
     }
-    assert_ne!(here[0], here[1]);
 }

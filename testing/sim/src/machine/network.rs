@@ -30,11 +30,14 @@ pub(crate) type Machine = usize;
 /// The two ends of a connection differ in the lowest bit.
 pub(super) type EndId = u64;
 
+/// A path whose MTU is wrong loses each packet that is larger than this.
+const SMALL_PACKET_BYTES: usize = 1_200;
+
 pub(crate) fn address(machine: Machine, port: u16) -> SocketAddr {
     ([10, 0, 0, machine as u8], port).into()
 }
 
-pub(super) fn machine_at(address: SocketAddr) -> Machine {
+pub(crate) fn machine_at(address: SocketAddr) -> Machine {
     match address {
         SocketAddr::V4(address) => address.ip().octets()[3].into(),
         SocketAddr::V6(_) => Machine::MAX,
@@ -61,6 +64,11 @@ struct RouteFaults {
     cut_until: Duration,
     slow_until: Duration,
     delay_ms: u64,
+    loses_large_until: Duration,
+    narrow_until: Duration,
+    time_per_kib: Duration,
+    /// When a narrow link will have carried all that it has been given.
+    busy_until: Duration,
 }
 
 #[derive(Default)]
@@ -68,18 +76,38 @@ pub(super) struct End {
     route: (Machine, Machine),
     /// Each with when it is due. An empty one is the end of the stream.
     coming: VecDeque<(Duration, Vec<u8>)>,
+    /// Nothing arrives before this, as when TCP has backed off, though newer connections work.
+    stalled_until: Duration,
     pub arrived: VecDeque<u8>,
     pub finished: bool,
     pub reader: Option<Waker>,
+}
+
+impl End {
+    /// Whether the next data will have arrived by `time`. What is lost holds up all behind it.
+    fn has_data_by(&self, time: Duration, link: RouteFaults) -> bool {
+        self.coming.front().is_some_and(|(due, data)| {
+            let is_lost = data.len() > SMALL_PACKET_BYTES && now() < link.loses_large_until;
+            *due <= time && now() >= link.cut_until.max(self.stalled_until) && !is_lost
+        })
+    }
 }
 
 impl NetworkState {
     /// Sends `data` to the far side of `from`, if both are still open.
     pub fn send(&mut self, from: EndId, data: Vec<u8>) {
         let Some(route) = self.ends.get(&(from ^ 1)).map(|end| end.route) else { return };
-        let due = now() + self.latency(route);
+        let due = self.sent_by(route, data.len()) + self.latency(route);
         self.ends.entry(from ^ 1).or_default().coming.push_back((due, data));
         self.awaiting.insert(from ^ 1);
+    }
+
+    /// When the last of `size_bytes` that are sent now has left. Connections share a narrow link.
+    fn sent_by(&mut self, route: (Machine, Machine), size_bytes: usize) -> Duration {
+        let narrow = self.links.get_mut(&route).filter(|link| now() < link.narrow_until);
+        let Some(link) = narrow else { return now() };
+        link.busy_until = link.busy_until.max(now()) + link.time_per_kib * size_bytes as u32 / 1024;
+        link.busy_until.min(link.narrow_until)
     }
 
     pub fn close(&mut self, id: EndId) {
@@ -104,9 +132,11 @@ impl NetworkState {
     }
 
     fn deliver(&mut self, id: EndId) {
-        let cut = self.ends.get(&id).is_none_or(|end| self.is_cut(end.route));
-        let Some(end) = self.ends.get_mut(&id).filter(|_| !cut) else { return };
-        while let Some((_, data)) = end.coming.pop_front_if(|(due, _)| *due <= now()) {
+        let Some(link) = self.ends.get(&id).map(|end| self.link(end.route)) else { return };
+        let Some(end) = self.ends.get_mut(&id) else { return };
+        while end.has_data_by(now(), link)
+            && let Some((_, data)) = end.coming.pop_front()
+        {
             (now(), id, &data).hash(&mut self.digest);
             tracing::trace!(id, route = ?end.route, data = %data.escape_ascii(), "delivered");
             end.finished |= data.is_empty();
@@ -166,7 +196,7 @@ impl SimNetwork {
         let before = state.digest.finish();
         state.awaiting.clone().into_iter().for_each(|id| state.deliver(id));
         let soon = now() + Duration::from_millis(2);
-        let is_near = |end: &End| !state.is_cut(end.route) && end.coming[0].0 <= soon;
+        let is_near = |end: &End| end.has_data_by(soon, state.link(end.route));
         before != state.digest.finish() || state.awaiting.iter().any(|id| is_near(&state.ends[id]))
     }
 
@@ -204,8 +234,37 @@ impl SimNetwork {
         (link.delay_ms, link.slow_until) = (delay_ms, until);
     }
 
+    pub fn lose_large_packets(&self, from: Machine, to: Machine, until: Duration) {
+        self.state().links.entry((from, to)).or_default().loses_large_until = until;
+    }
+
+    pub fn narrow(&self, from: Machine, to: Machine, time_per_kib: Duration, until: Duration) {
+        let mut state = self.state();
+        let link = state.links.entry((from, to)).or_default();
+        (link.time_per_kib, link.narrow_until) = (time_per_kib, until);
+    }
+
+    /// Holds up what `from` sends on the connections that it has now. It arrives at `until`, after
+    /// what was sent later on others, even if its sender has died meanwhile.
+    pub fn stall_connections(&self, from: Machine, until: Duration) {
+        let mut state = self.state();
+        let ends = state.ends.values_mut().filter(|end| end.route.0 == from);
+        ends.for_each(|end| end.stalled_until = until);
+    }
+
+    /// Mends every link. Stalled connections stay so.
     pub fn heal(&self) {
         self.state().links.clear();
+    }
+
+    pub fn resume_connections(&self) {
+        self.state().ends.values_mut().for_each(|end| end.stalled_until = Duration::ZERO);
+    }
+
+    /// Whether each of the two machines hears the other.
+    pub fn connects(&self, one: Machine, other: Machine) -> bool {
+        let state = self.state();
+        !state.is_cut((one, other)) && !state.is_cut((other, one))
     }
 
     pub fn digest(&self) -> u64 {

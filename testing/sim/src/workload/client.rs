@@ -10,13 +10,14 @@ use tokio::{task::JoinSet, time::sleep};
 
 use super::{ANY_HANDLE, Plan, starving, text_in};
 use crate::{
-    Rng,
+    Layers, Rng,
     history::{History, JoinRecord},
     now,
 };
 
 #[derive(Clone)]
 pub(crate) struct SimClient {
+    pub layers: Layers,
     pub leaders: Leaders,
     /// Where the nodes were at first.
     pub nodes: Vec<SocketAddr>,
@@ -34,7 +35,9 @@ pub(crate) async fn bootstrap(client: SimClient) {
         {
             return client.history.report_violation(error.to_string());
         }
-        while client.call(GetRoster { shard }).await.nodes.len() < client.nodes.len() {
+        while client.layers == Layers::All
+            && client.call(GetRoster { shard }).await.nodes.len() < client.nodes.len()
+        {
             sleep(Duration::from_millis(50)).await;
         }
     }
@@ -65,7 +68,7 @@ fn random_submit(rng: &mut Rng) -> Submit {
 }
 
 impl SimClient {
-    async fn call<C: ShardCall>(&self, request: C) -> C::Answer {
+    pub async fn call<C: ShardCall>(&self, request: C) -> C::Answer {
         loop {
             if let Ok(answer) = self.leaders.call(&request).await {
                 return answer;

@@ -1,6 +1,7 @@
 //! The jobs, and the client that submits, joins and cancels them.
 
 pub(crate) mod client;
+pub(crate) mod counter;
 pub(crate) mod guest;
 mod starving;
 
