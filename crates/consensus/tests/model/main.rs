@@ -1,7 +1,8 @@
-//! Model-checks the recovery rule, and shows that each part of it is needed.
+//! Model-checks the recovery rule, and shows that each part of it is needed. `changes` does the same for
+//! changes of voters and forced recoveries.
 
+mod changes;
 mod raft;
-#[allow(dead_code, reason = "this model has no changes of voters")]
 #[path = "../../src/recovery/rule.rs"]
 mod rule;
 
@@ -59,6 +60,7 @@ fn the_rule_holds_for_longer_histories() {
     check_whole(Raft { max_restarts: 3, ..SMALL });
     check_whole(Raft { max_term: 3, ..SMALL });
     check_whole(Raft { max_entries: 2, power_loss: true, ..SMALL });
+    changes::tests::check_longer_histories();
 }
 
 #[test]

@@ -1,0 +1,228 @@
+//! Model-checks changes of voters and forced recoveries, with old and empty disks.
+//!
+//! To leave room for chains of changes, an election is one step, and so is a recovery. `raft` has those
+//! message by message. Each decision that is a pure function is made by the code that nodes run.
+
+mod disks;
+mod log;
+mod state;
+pub mod tests;
+
+use stateright::Property;
+
+use self::{
+    log::{Id, Ids},
+    state::{Disk, State},
+};
+
+const MOST_REPLICAS: usize = 7;
+
+const NOTHING_LOST: &str = "what was committed stays committed";
+const ALL_CHANGES_END: &str = "every change can be finished";
+const OLD_DISK_RUNS: &str = "an old disk that lacks a commit runs again";
+
+/// A rule or an assumption, which a test takes out to show that it is needed.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Rule {
+    /// Two voters that stay hold the leader's log before a change begins.
+    Witnesses,
+    /// Even a change by one voter goes through a joint membership.
+    Joint,
+    /// A leader changes nothing until it has committed an entry of its own term.
+    OwnTermFirst,
+    NeverUndoing,
+    /// A leader that is leaving does not finish the change.
+    HandingOver,
+    /// The membership that ends a joint one still names the leaver.
+    LeaverAsLearner,
+    AskingLearners,
+    /// A replica that erases itself leaves a note of the members.
+    Notes,
+    /// The assumption that no disk is older than two replacements, if another has been emptied.
+    AgeLimit,
+    Generations,
+    /// A replica that enters a generation notes its voters at once.
+    NoteOfForcing,
+    /// A forcing is safe only if it keeps enough of both sets of a joint membership.
+    BothSetsKept,
+    /// A replica that is the only voter does not recover by itself.
+    LoneWait,
+}
+
+/// The shard's size at first, and how many of each thing a history may have.
+#[derive(Clone, Copy, Debug)]
+struct Model {
+    voters: usize,
+    least_voters: usize,
+    most_voters: usize,
+    changes: u8,
+    elections: u8,
+    old_disks: u8,
+    restarts: u8,
+    wipes: u8,
+    forcings: u8,
+    without: Option<Rule>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Action {
+    Elect(Id, Ids),
+    Append {
+        leader: Id,
+        to: Id,
+        length: u8,
+    },
+    AddLearner(Id),
+    Begin {
+        leader: Id,
+        leaver: Option<Id>,
+    },
+    Conclude(Id),
+    Undo(Id),
+    Erase {
+        leader: Id,
+        id: Id,
+    },
+    Wipe(Id),
+    /// The replica `id` starts with the first entries of the log that `like` has now.
+    RollBack {
+        id: Id,
+        like: Id,
+        length: u8,
+        generation: u8,
+    },
+    Restart(Id),
+    Recover {
+        id: Id,
+        heard: Ids,
+    },
+    Force(Ids),
+}
+
+fn require(condition: bool) -> Option<()> {
+    condition.then_some(())
+}
+
+impl Model {
+    fn has(&self, rule: Rule) -> bool {
+        self.without != Some(rule)
+    }
+
+    fn list_leading(&self, state: &State, leader: Id, actions: &mut Vec<Action>) {
+        let me = &state.replicas[leader];
+        let Some(leading) = me.leading else { return };
+        // A replica that is being removed is sent entries until that has committed.
+        let earlier = me.log.prefix(leading.committed).members().all();
+        for to in Ids(me.log.members().all().0 | earlier.0).without(leader).iter() {
+            let least = (me.log.shared_length(&state.replicas[to].log) + 1).min(me.log.len());
+            actions.extend((least..=me.log.len()).map(|length| Action::Append {
+                leader,
+                to,
+                length,
+            }));
+        }
+        let leavers = me.log.members().old.without(leader).iter().map(Some).chain([None]);
+        actions.extend(leavers.map(|leaver| Action::Begin { leader, leaver }));
+        actions.extend([
+            Action::AddLearner(leader),
+            Action::Conclude(leader),
+            Action::Undo(leader),
+        ]);
+        actions.extend((0..state.counts.replicas.into()).map(|id| Action::Erase { leader, id }));
+    }
+
+    /// Only the smallest quorums vote, since another vote only makes a replica wiser.
+    fn list_elections(state: &State, id: Id, actions: &mut Vec<Action>) {
+        let members = state.replicas[id].log.members();
+        let is_quorum = |voters: Ids| voters.has(id) && members.has_quorum(|it| voters.has(it));
+        let is_least = |voters: Ids| voters.iter().all(|it| !is_quorum(voters.without(it)));
+        let quorums = members.voters().subsets().filter(|&it| is_quorum(it) && is_least(it));
+        actions.extend(quorums.map(|voters| Action::Elect(id, voters)));
+    }
+
+    fn list_old_disks(state: &State, id: Id, actions: &mut Vec<Action>) {
+        let logs = state.replicas.map(|it| it.log);
+        for (like, log) in logs.iter().enumerate() {
+            let is_new =
+                |&length: &u8| !logs[..like].iter().any(|it| it.starts_with(&log.prefix(length)));
+            let lengths = (1..=log.len()).filter(is_new);
+            let lengths = lengths.filter(|&length| log.prefix(length).members().all().has(id));
+            for (length, generation) in
+                lengths.flat_map(|it| (0..=state.generation).map(move |g| (it, g)))
+            {
+                actions.push(Action::RollBack { id, like, length, generation });
+            }
+        }
+    }
+}
+
+impl stateright::Model for Model {
+    type State = State;
+    type Action = Action;
+
+    fn init_states(&self) -> Vec<State> {
+        vec![State::new(self.voters)]
+    }
+
+    fn actions(&self, state: &State, actions: &mut Vec<Action>) {
+        if state.lost_commit {
+            return;
+        }
+        let made = Ids::first(state.counts.replicas.into());
+        // A replica that is asking does nothing else, so it may as well have gone back just now.
+        if let Some(id) = made.iter().find(|&id| state.replicas[id].disk == Disk::Asking) {
+            let heard = made.subsets().filter(|it| it.has(id));
+            return actions.extend(heard.map(|heard| Action::Recover { id, heard }));
+        }
+        for id in made.iter() {
+            self.list_leading(state, id, actions);
+            Self::list_elections(state, id, actions);
+            actions.extend((state.counts.wipes < self.wipes).then_some(Action::Wipe(id)));
+            actions.extend((state.counts.restarts < self.restarts).then_some(Action::Restart(id)));
+            if state.counts.old_disks < self.old_disks {
+                Self::list_old_disks(state, id, actions);
+            }
+        }
+        if state.counts.forcings < self.forcings {
+            actions.extend(made.subsets().map(Action::Force));
+        }
+    }
+
+    fn next_state(&self, state: &State, action: Action) -> Option<State> {
+        let mut next = state.clone();
+        match action {
+            Action::Elect(candidate, voters) => next.elect(candidate, voters, self),
+            Action::Append { leader, to, length } => next.append(leader, to, length),
+            Action::AddLearner(leader) => next.add_learner(leader, self),
+            Action::Begin { leader, leaver } => next.begin(leader, leaver, self),
+            Action::Conclude(leader) => next.conclude(leader, self),
+            Action::Undo(leader) => next.undo(leader, self),
+            Action::Erase { leader, id } => next.erase(leader, id, self),
+            Action::Wipe(id) => next.wipe(id),
+            Action::RollBack { id, like, length, generation } => {
+                next.roll_back(id, state.replicas[like].log.prefix(length), generation, self)
+            }
+            Action::Restart(id) => next.restart(id),
+            Action::Recover { id, heard } => next.recover(id, heard, self),
+            Action::Force(kept) => next.force(kept, self),
+        }?;
+        next.note_progress();
+        (next != *state).then_some(next)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always(NOTHING_LOST, |_, state: &State| !state.lost_commit),
+            Property::sometimes(ALL_CHANGES_END, |model: &Self, state: &State| {
+                state.committed.changes_after(0) >= model.changes.into()
+            }),
+            Property::sometimes(OLD_DISK_RUNS, |model: &Self, state: &State| {
+                model.old_disks == 0
+                    || state
+                        .replicas
+                        .iter()
+                        .any(|it| it.floor > (0, 0) && it.log.len() < state.committed.len())
+            }),
+        ]
+    }
+}

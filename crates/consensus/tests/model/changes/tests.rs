@@ -1,0 +1,105 @@
+//! The bounds that are searched, and a counterexample for each rule that is taken out.
+
+use stateright::{Checker, HasDiscoveries, Model as _};
+
+use super::{Model, NOTHING_LOST, Rule, state::State};
+use crate::threads;
+
+/// One replacement in a shard of three, with an election and an old disk.
+const THREE: Model = Model {
+    voters: 3,
+    least_voters: 3,
+    most_voters: 3,
+    changes: 1,
+    elections: 1,
+    old_disks: 1,
+    restarts: 0,
+    wipes: 0,
+    forcings: 0,
+    without: None,
+};
+const FOUR: Model = Model { voters: 4, most_voters: 4, ..THREE };
+const FORCED: Model = Model { forcings: 1, ..THREE };
+
+fn check_whole(model: Model) {
+    let checker = model.checker().symmetry_fn(State::sorted).threads(threads()).spawn_dfs().join();
+    println!("{} states in {model:?}", checker.unique_state_count());
+    checker.assert_properties();
+}
+
+fn check_breaks(rule: Rule, whole: Model) {
+    let checker = Model { without: Some(rule), ..whole }.checker().symmetry_fn(State::sorted);
+    let checker = checker.finish_when(HasDiscoveries::AnyOf([NOTHING_LOST].into()));
+    let checker = checker.threads(threads()).spawn_dfs().join();
+    let history = checker.assert_any_discovery(NOTHING_LOST).into_actions();
+    println!("without {rule:?}, after {} states: {history:?}", checker.unique_state_count());
+    // The whole model may not have been searched to these bounds.
+    let step = |state, &action| whole.next_state(&state, action);
+    let end = history.iter().try_fold(State::new(whole.voters), step);
+    assert!(end.is_none_or(|it| !it.lost_commit), "it is lost with {rule:?} too");
+}
+
+#[test]
+fn a_replacement_loses_nothing_to_an_old_disk_and_an_empty_one() {
+    check_whole(Model { wipes: 1, ..THREE });
+    check_whole(Model { restarts: 1, ..THREE });
+}
+
+#[test]
+fn growing_and_shrinking_lose_nothing() {
+    check_whole(Model { most_voters: 4, ..THREE });
+    check_whole(Model { least_voters: 2, voters: 2, wipes: 1, ..THREE });
+    check_whole(FOUR);
+}
+
+#[test]
+fn a_disk_that_is_older_than_two_replacements_loses_nothing() {
+    check_whole(Model { changes: 2, elections: 0, wipes: 1, ..THREE });
+}
+
+#[test]
+fn a_forced_recovery_loses_only_what_it_warns_of_and_nothing_after() {
+    check_whole(FORCED);
+    check_whole(Model { changes: 0, elections: 2, restarts: 1, forcings: 1, ..FOUR });
+}
+
+/// This takes many minutes.
+pub fn check_longer_histories() {
+    check_whole(Model { elections: 2, wipes: 1, ..THREE });
+    check_whole(Model { wipes: 1, ..FOUR });
+    check_whole(Model { old_disks: 2, ..THREE });
+    check_whole(Model { changes: 2, wipes: 1, ..THREE });
+}
+
+#[test]
+fn a_change_needs_its_witnesses_and_its_joint_membership() {
+    check_breaks(Rule::Witnesses, Model { elections: 0, wipes: 1, ..THREE });
+    check_breaks(Rule::Joint, Model { elections: 0, ..FOUR });
+}
+
+#[test]
+fn a_leader_must_commit_in_its_term_before_it_changes_anything_and_never_undo() {
+    check_breaks(Rule::OwnTermFirst, Model { elections: 2, wipes: 1, ..THREE });
+    check_breaks(Rule::NeverUndoing, Model { wipes: 1, ..THREE });
+}
+
+#[test]
+fn whoever_may_lead_must_be_named_asked_and_counted() {
+    check_breaks(Rule::LeaverAsLearner, THREE);
+    check_breaks(Rule::AskingLearners, THREE);
+    check_breaks(Rule::HandingOver, THREE);
+}
+
+#[test]
+fn a_disk_that_is_older_than_two_replacements_needs_the_notes_of_former_voters() {
+    check_breaks(Rule::Notes, Model { changes: 2, ..THREE });
+    check_breaks(Rule::AgeLimit, Model { changes: 2, elections: 0, wipes: 1, ..THREE });
+}
+
+#[test]
+fn a_forced_recovery_needs_each_of_its_rules() {
+    check_breaks(Rule::Generations, Model { changes: 0, ..FORCED });
+    check_breaks(Rule::BothSetsKept, Model { elections: 0, old_disks: 0, ..FORCED });
+    check_breaks(Rule::LoneWait, FORCED);
+    check_breaks(Rule::NoteOfForcing, FORCED);
+}
