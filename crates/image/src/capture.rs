@@ -29,6 +29,7 @@ const TAKEN: &[&str] = &[
     "etc/debian_version",
     "etc/fonts",
     "etc/groff",
+    "etc/java-*",
     "etc/locale.alias",
     "etc/magic",
     "etc/perl",
@@ -48,6 +49,8 @@ const LEFT_OUT: &[&str] = &[
     "usr/lib/systemd",
     "usr/lib/firmware",
     "usr/lib/modules",
+    "lib/credstore*",
+    "lib/environment.d",
     "lib/systemd",
     "lib/firmware",
     "lib/modules",
@@ -56,6 +59,7 @@ const LEFT_OUT: &[&str] = &[
 ];
 
 /// Names that are left out wherever they are, in any case. A `*` at either end stands for anything.
+/// Those that begin with a dot may be folders too.
 const SECRET_NAMES: &[&str] = &[
     ".aws",
     ".docker",
@@ -64,27 +68,38 @@ const SECRET_NAMES: &[&str] = &[
     ".git",
     ".git-credentials",
     ".gnupg",
+    ".htpasswd",
     ".kube",
     ".netrc",
     ".pgpass",
     ".pypirc",
     ".ssh",
+    ".vault-token",
     "*npmrc",
     "*_history",
     "credentials",
     "credentials.json",
     "credentials.toml",
     "pip.conf",
-    "id_dsa",
-    "id_ecdsa",
-    "id_ed25519",
-    "id_rsa",
+    "id_dsa*",
+    "id_ecdsa*",
+    "id_ed25519*",
+    "id_rsa*",
+    "ssh_host_*",
+    "*.env",
     "*.jks",
     "*.key",
+    "*.keytab",
     "*.p12",
     "*.pem",
     "*.pfx",
+    "*.tfstate",
 ];
+
+/// A folder of a user's settings, with their tokens. A file of this name describes a kernel.
+const SETTINGS_FOLDER: &str = ".config";
+/// A copy of a secret is one too.
+const BACKUP_ENDINGS: [&str; 5] = ["~", ".bak", ".backup", ".old", ".orig"];
 
 /// Files to add, with their texts. Tools look up their own user and host, and the machine's own
 /// lists of those would name its people. They agree with what the sandbox shows a command.
@@ -107,15 +122,19 @@ pub fn includes(path: &Path, metadata: &Metadata) -> bool {
     let is_under = |rule: &&str| names.len() >= rule.split('/').count() && agrees(rule);
     let is_taken = TAKEN.iter().any(|it| is_under(it) || metadata.is_dir() && agrees(it));
     let name = names.last().map_or(String::new(), |it| it.to_lowercase());
-    // Many libraries have a package that is named `credentials`.
-    let is_secret =
-        |rule: &&str| matches(rule, &name) && (rule.starts_with('.') || !metadata.is_dir());
     let is_public = match metadata.file_type() {
         kind if kind.is_dir() => metadata.mode() & 0o005 == 0o005,
         kind if kind.is_file() => metadata.mode() & 0o004 != 0,
         kind => kind.is_symlink(),
     };
-    is_taken && is_public && !LEFT_OUT.iter().any(is_under) && !SECRET_NAMES.iter().any(is_secret)
+    is_taken && is_public && !LEFT_OUT.iter().any(is_under) && !is_secret(&name, metadata.is_dir())
+}
+
+fn is_secret(name: &str, is_folder: bool) -> bool {
+    let name = BACKUP_ENDINGS.iter().find_map(|it| name.strip_suffix(it)).unwrap_or(name);
+    // Many libraries have a package that is named `credentials`.
+    let applies = |rule: &&str| matches(rule, name) && (rule.starts_with('.') || !is_folder);
+    SECRET_NAMES.iter().any(applies) || is_folder && name == SETTINGS_FOLDER
 }
 
 /// All that belongs in the image of the machine whose root this is, in order, and relative to that.
@@ -152,6 +171,7 @@ mod tests {
     #[test]
     fn programs_and_headers_are_taken_and_secrets_are_not() {
         let taken = [
+            "etc/java-17-openjdk/security/java.security",
             "etc/ld.so.conf.d/a.conf",
             "etc/python3.11/sitecustomize.py",
             "lib64/ld.so",
@@ -159,19 +179,30 @@ mod tests {
             "usr/include/key.h",
             "usr/lib/python3/credentials/__init__.py",
             "usr/link",
+            "usr/src/linux/.config",
         ];
         let secret = [
             "etc/passwd",
             "etc/shadow",
             "etc/ssh/ssh_host_rsa_key",
             "home/a/notes",
+            "lib/credstore/service",
+            "lib/environment.d/tokens.conf",
             "library/notes",
             "opt/tool/licence",
             "usr/bin/private",
             "usr/lib/private/public",
             "usr/local/etc/service.conf",
             "usr/local/share/Server.KEY",
+            "usr/local/share/id_ed25519_deploy",
+            "usr/local/share/server.key.bak",
+            "usr/local/share/server.pem~",
+            "usr/local/share/ssh_host_rsa_key",
             "usr/local/src/.git/config",
+            "usr/local/tool/.config/gh/hosts.yml",
+            "usr/local/tool/.htpasswd",
+            "usr/local/tool/production.env",
+            "usr/local/tool/terraform.tfstate",
             "usr/local/tool/.env",
             "usr/local/tool/credentials",
         ];

@@ -6,9 +6,11 @@ use std::{
     io::{Seek, Write},
     os::unix::fs::MetadataExt,
     path::Path,
+    time::Duration,
 };
 
 use kiln_image::{ImportError, ImportLimits, Imported};
+use rustix::time::{ClockId, clock_gettime};
 use serde_json::{Value, json};
 use sha2::{Digest, Sha256};
 use tar::{EntryType, Header};
@@ -241,6 +243,43 @@ fn an_archive_cannot_grow_without_bound() {
     let mut long_name = Vec::new();
     append(&mut long_name, EntryType::GNULongName, "././@LongLink", "", &[b'a'; 2 << 20]);
     assert!(refusal(&oci(&[long_name], gzip), limits).contains("header is too large"));
+}
+
+#[test]
+fn each_link_to_a_file_counts_as_its_bytes_since_a_tree_has_no_links() {
+    let links = String::from_iter((0..8).map(|number| format!("|{number}=a")));
+    let linked = layer(&format!("a:{}{links}", "0".repeat(1 << 20)));
+    let limits = ImportLimits { bytes: 6 << 20, names: 100 };
+    assert!(refusal(&oci(&[linked], gzip), limits).contains("it is too large"));
+}
+
+#[test]
+fn a_layer_counts_each_time_that_it_is_read_even_if_it_holds_nothing() {
+    let padded = |bytes: &[u8]| [gzip(&[]).repeat(5_000), gzip(bytes)].concat();
+    let mut archive = Vec::new();
+    append(&mut archive, EntryType::Regular, "l", "", &padded(&layer("a:")));
+    append(&mut archive, EntryType::Regular, "c", "", &configuration(&vec![layer("a:"); 50]));
+    let manifest = json!([{"Config": "c", "Layers": vec!["l"; 50]}]).to_string();
+    append(&mut archive, EntryType::Regular, "manifest.json", "", manifest.as_bytes());
+    let limits = ImportLimits { bytes: 1 << 20, names: 1000 };
+    assert!(refusal(&archive, limits).contains("it is too large"));
+}
+
+#[test]
+fn repeated_whiteouts_take_no_more_than_their_own_time() {
+    const COUNT: usize = 60_000;
+    let folders = String::from_iter((0..COUNT).map(|number| format!("a/{number}/|")));
+    let time = |whiteout: &str| {
+        let layers = [layer(&format!("{folders}{}b/", whiteout.repeat(COUNT))), layer(".wh.a:")];
+        let (archive, scratch) = (docker(&layers, 1), tempfile::tempdir().unwrap());
+        // This thread's own time does not depend on the machine's load.
+        let now = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap();
+        let began = now();
+        import(&archive, scratch.path(), ImportLimits::default()).unwrap();
+        now() - began
+    };
+    let (idle, repeated) = (time("a/.wh.absent:|"), time("a/.wh..wh..opq:|"));
+    assert!(repeated < idle * 10, "{repeated:?} against {idle:?}");
 }
 
 #[test]

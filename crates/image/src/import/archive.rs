@@ -3,7 +3,7 @@
 use std::{
     collections::HashMap,
     fs::File,
-    io::{BufReader, Read, Seek, SeekFrom},
+    io::{BufReader, Read, Seek, SeekFrom, Take},
     ops::Range,
     os::unix::fs::FileExt,
     path::Path,
@@ -135,7 +135,7 @@ impl Archive {
     }
 
     /// Only one member can be read at a time.
-    pub(super) fn read(&self, name: &str) -> Result<impl Read, ImportError> {
+    pub(super) fn read(&self, name: &str) -> Result<Take<&File>, ImportError> {
         let mut member = self.members.get(&normal(name));
         for _ in 0..MAX_HOPS {
             if let Some(Member::Alias(other)) = member {

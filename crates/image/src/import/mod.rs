@@ -28,7 +28,8 @@ use self::{
 /// Bounds on an archive, which may be far larger once it is decompressed.
 #[derive(Clone, Copy, Debug)]
 pub struct ImportLimits {
-    /// All that is decompressed or written, including files that later layers remove.
+    /// All that is read, decompressed or written, including files that later layers remove. A hard
+    /// link counts as a copy, since whatever stores the image reads it as one.
     pub bytes: u64,
     /// The names in the archive and in all of its layers. Each takes about 200 bytes of memory.
     pub names: u64,
@@ -89,7 +90,10 @@ pub fn import(
         left_out: 0,
     };
     for (name, digest) in &image.layers {
-        let mut layer = Hashed::new(decompressed(archive.read(name)?)?);
+        let stored = archive.read(name)?;
+        // A layer may be listed many times, and be padded with what decompresses to nothing.
+        budget.spend_bytes(stored.limit())?;
+        let mut layer = Hashed::new(decompressed(stored)?);
         flattener.tree.begin_layer();
         for_each_entry(&mut layer, &budget, |entry| flattener.apply(entry))?;
         budget.copy(&mut layer, &mut io::sink())?;
@@ -129,11 +133,19 @@ impl Flattener<'_> {
                 Some(Leaf::File(self.spool(entry)?))
             }
             EntryType::Symlink => Some(Leaf::Symlink(target)),
-            EntryType::Link => self.tree.leaf(&target)?,
+            EntryType::Link => self.link(&target)?,
             _ => None,
         };
         self.left_out += u64::from(leaf.is_none());
         self.tree.set(&path, leaf)
+    }
+
+    fn link(&self, target: &str) -> Result<Option<Leaf>, ImportError> {
+        let leaf = self.tree.leaf(target)?;
+        if let Some(Leaf::File(spooled)) = &leaf {
+            self.budget.spend_bytes(fs::metadata(spooled)?.len())?;
+        }
+        Ok(leaf)
     }
 
     fn spool(&mut self, entry: &mut tar::Entry<impl Read>) -> io::Result<PathBuf> {

@@ -25,8 +25,13 @@ pub(super) struct Tree<'a> {
     budget: &'a Budget,
 }
 
-/// Each node comes with the last layer that made it, or anything under it.
-type Folder = BTreeMap<String, (usize, Node)>;
+#[derive(Default)]
+struct Folder {
+    /// Each node comes with the last layer that made it, or anything under it.
+    names: BTreeMap<String, (usize, Node)>,
+    /// The last layer that hid all that lower ones had here. Doing so again would find nothing.
+    cleared_in: usize,
+}
 
 enum Node {
     Folder(Folder),
@@ -42,7 +47,7 @@ pub(super) enum Leaf {
 
 impl<'a> Tree<'a> {
     pub(super) fn new(budget: &'a Budget) -> Self {
-        Self { root: Folder::new(), layer: 0, budget }
+        Self { root: Folder::default(), layer: 0, budget }
     }
 
     pub(super) fn begin_layer(&mut self) {
@@ -53,11 +58,11 @@ impl<'a> Tree<'a> {
     pub(super) fn make_folder(&mut self, path: &str) -> Result<(), ImportError> {
         let layer = self.layer;
         let Some((folder, name)) = self.place(path)? else { return Ok(()) };
-        let contents = match folder.remove(name) {
+        let contents = match folder.names.remove(name) {
             Some((_, Node::Folder(contents))) => contents,
-            _ => Folder::new(),
+            _ => Folder::default(),
         };
-        folder.insert(name.into(), (layer, Node::Folder(contents)));
+        folder.names.insert(name.into(), (layer, Node::Folder(contents)));
         Ok(())
     }
 
@@ -73,8 +78,8 @@ impl<'a> Tree<'a> {
         let (folder, name) =
             self.place(path)?.ok_or_else(|| invalid("its root is not a folder"))?;
         match leaf {
-            Some(leaf) => folder.insert(name.into(), (layer, Node::Leaf(leaf))),
-            None => folder.remove(name),
+            Some(leaf) => folder.names.insert(name.into(), (layer, Node::Leaf(leaf))),
+            None => folder.names.remove(name),
         };
         Ok(())
     }
@@ -87,9 +92,9 @@ impl<'a> Tree<'a> {
         let layer = self.layer;
         let Some((folder, _)) = self.place(path)? else { return Ok(false) };
         if hidden == OPAQUE {
-            folder.retain(|_, entry| keep_newer(entry, layer));
-        } else if folder.get_mut(hidden).is_some_and(|entry| !keep_newer(entry, layer)) {
-            folder.remove(hidden);
+            folder.clear_older(layer);
+        } else if folder.names.get_mut(hidden).is_some_and(|entry| !keep_newer(entry, layer)) {
+            folder.names.remove(hidden);
         }
         Ok(true)
     }
@@ -99,12 +104,12 @@ impl<'a> Tree<'a> {
         let Some((parent, name)) = split(path)? else { return Ok(None) };
         let mut folder = Some(&self.root);
         for name in self.resolve(parent)? {
-            folder = folder.and_then(|it| match it.get(&name)? {
+            folder = folder.and_then(|it| match it.names.get(&name)? {
                 (_, Node::Folder(inner)) => Some(inner),
                 _ => None,
             });
         }
-        Ok(match folder.and_then(|it| it.get(name)) {
+        Ok(match folder.and_then(|it| it.names.get(name)) {
             Some((_, Node::Leaf(leaf))) => Some(leaf.clone()),
             _ => None,
         })
@@ -117,10 +122,10 @@ impl<'a> Tree<'a> {
         let names = self.resolve(parent)?;
         let mut folder = &mut self.root;
         for name in names {
-            if !folder.contains_key(&name) {
+            if !folder.names.contains_key(&name) {
                 self.budget.spend_name(name.len())?;
             }
-            let entry = folder.entry(name).or_insert((0, Node::Folder(Folder::new())));
+            let entry = folder.names.entry(name).or_insert((0, Node::Folder(Folder::default())));
             entry.0 = self.layer;
             let Node::Folder(inner) = &mut entry.1 else {
                 return Err(invalid(format_args!("{path:?} is inside a file")));
@@ -138,7 +143,7 @@ impl<'a> Tree<'a> {
         let mut symlinks = 0;
         while let Some(name) = to_visit.pop() {
             let folder = visited.last().map_or(Some(&self.root), |it| it.1);
-            match (name, folder.and_then(|it| Some(&it.get(name)?.1))) {
+            match (name, folder.and_then(|it| Some(&it.names.get(name)?.1))) {
                 ("" | ".", _) => {}
                 ("..", _) => drop(visited.pop()),
                 (_, Some(Node::Leaf(Leaf::Symlink(target)))) => {
@@ -164,11 +169,19 @@ impl<'a> Tree<'a> {
     }
 }
 
+impl Folder {
+    fn clear_older(&mut self, layer: usize) {
+        if std::mem::replace(&mut self.cleared_in, layer) != layer {
+            self.names.retain(|_, entry| keep_newer(entry, layer));
+        }
+    }
+}
+
 /// Removes what lower layers have under an entry, and says whether the entry itself stays. A
 /// whiteout never hides anything of its own layer, wherever in that it comes.
 fn keep_newer((made_in, node): &mut (usize, Node), layer: usize) -> bool {
     if let Node::Folder(inner) = node {
-        inner.retain(|_, entry| keep_newer(entry, layer));
+        inner.clear_older(layer);
     }
     *made_in == layer
 }
@@ -191,7 +204,7 @@ fn split(path: &str) -> Result<Option<(&str, &str)>, ImportError> {
 
 fn write(folder: &Folder, path: &Path) -> io::Result<()> {
     fs::create_dir(path)?;
-    folder.iter().try_for_each(|(name, (_, node))| match node {
+    folder.names.iter().try_for_each(|(name, (_, node))| match node {
         Node::Folder(inner) => write(inner, &path.join(name)),
         Node::Leaf(Leaf::File(spooled)) => fs::hard_link(spooled, path.join(name)),
         Node::Leaf(Leaf::Symlink(target)) => symlink(target, path.join(name)),
