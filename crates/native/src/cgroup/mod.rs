@@ -32,7 +32,7 @@ const NAME_PREFIX: &str = "kiln-command-";
 /// The kernel's limit is this far above the command's, which is enforced by measuring. The kernel
 /// also counts cached pages of inputs. With no room for those, a program near its limit is not
 /// killed, but reads its own code again and again.
-pub(crate) const CACHE_ROOM_BYTES: u64 = 128 << 20;
+const CACHE_ROOM_BYTES: u64 = 128 << 20;
 const CPU_PERIOD_US: u64 = 100_000;
 /// The most that the kernel accepts.
 const MAX_PROCESSES: u64 = 1 << 22;

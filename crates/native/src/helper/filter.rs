@@ -95,6 +95,10 @@ const NAMESPACES: i32 = libc::CLONE_NEWUSER
     | libc::CLONE_NEWUTS
     | libc::CLONE_NEWCGROUP;
 
+/// This must stay at 1. After `ulimit -c 0`, the kernel would give a crashed process's memory to the
+/// host's handler of crashes, which runs outside the sandbox and its limits.
+const CORE_LIMIT: u32 = rustix::process::Resource::Core as u32;
+
 const ALLOW: u32 = libc::SECCOMP_RET_ALLOW;
 const ANSWER: u32 = libc::SECCOMP_RET_USER_NOTIF;
 const EQUALS: u32 = libc::BPF_JEQ;
@@ -116,6 +120,7 @@ pub(super) fn program() -> Vec<sock_filter> {
         }
         program.push(verdict(action));
     }
+    program.extend(keep_core_limit());
     let (denied, no_family) = (fail(libc::EPERM), fail(libc::EAFNOSUPPORT));
     // The call, an argument, a test of that, and what to do if it holds and if it does not.
     let by_argument = [
@@ -125,6 +130,7 @@ pub(super) fn program() -> Vec<sock_filter> {
         (libc::SYS_socketpair, 0, (EQUALS, libc::AF_UNIX as u32), ALLOW, no_family),
         // A limit on process 1 could make it fail, which would look like the machine's fault.
         (libc::SYS_prlimit64, 0, (EQUALS, 1), denied, ALLOW),
+        (libc::SYS_setrlimit, 0, (EQUALS, CORE_LIMIT), fail(0), ALLOW),
         (libc::SYS_renameat2, 5, (EQUALS, DIRECT_RENAME), ALLOW, ANSWER),
     ];
     for (call, argument, (test, value), if_so, if_not) in by_argument {
@@ -134,6 +140,22 @@ pub(super) fn program() -> Vec<sock_filter> {
     }
     program.push(verdict(ALLOW));
     program
+}
+
+/// Has `prlimit64` do nothing if it is given a new limit on core files.
+fn keep_core_limit() -> [sock_filter; 9] {
+    [
+        jump(EQUALS, libc::SYS_prlimit64 as u32, 0, 7),
+        load(24),
+        jump(EQUALS, CORE_LIMIT, 0, 5),
+        // These are the two halves of the new limit's address.
+        load(32),
+        jump(EQUALS, 0, 0, 2),
+        load(36),
+        jump(EQUALS, 0, 1, 0),
+        verdict(fail(0)),
+        load(0),
+    ]
 }
 
 fn fail(errno: i32) -> u32 {

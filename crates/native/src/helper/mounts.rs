@@ -6,7 +6,7 @@
 
 use std::{
     ffi::CString,
-    fs::{self, File},
+    fs::{self, File, FileTimes, Metadata},
     io,
     os::{
         fd::{AsRawFd, OwnedFd},
@@ -24,7 +24,7 @@ use rustix::{
     process::{chdir, pivot_root},
 };
 
-use crate::{GUEST_ID, cgroup::CACHE_ROOM_BYTES, error::Doing, protocol::Setup, sys, view};
+use crate::{GUEST_ID, error::Doing, protocol::Setup, sys, view};
 
 /// Any folder that the helper needs nothing from would do to build its root over.
 const STAGE: &str = "/sys";
@@ -35,6 +35,9 @@ const DEVICE_LINKS: [(&str, &str); 4] = [
     ("stdout", "/proc/self/fd/1"),
     ("stderr", "/proc/self/fd/2"),
 ];
+/// The limit on memory is always met first. A command could take a full disk for its own problem,
+/// and so give a result that depends on the limit. With no size at all, `df` would show no room.
+const SCRATCH_OPTIONS: &str = "size=1024p,nr_inodes=1t";
 const NO_PRIVILEGE: MountFlags = MountFlags::NOSUID.union(MountFlags::NODEV);
 
 /// Makes the helper's future root, and moves there.
@@ -89,13 +92,12 @@ pub(super) struct Outside {
 
 /// Makes a command's root, and moves there. Its mount namespace must be a new copy of the helper's.
 pub(super) fn enter_command(setup: &Setup) -> io::Result<Outside> {
-    // The limit on memory is always met first. A command could take a full disk for its own
-    // problem, and so give a result that depends on the limit.
-    let size = setup.memory_bytes.saturating_add(CACHE_ROOM_BYTES).min(1 << 56) * 2;
-    mount("tmpfs", "/scratch", NO_PRIVILEGE, &format!("size={size},nr_inodes={}", size / 512))?;
+    mount("tmpfs", "/scratch", NO_PRIVILEGE, SCRATCH_OPTIONS)?;
     ["/scratch/upper", "/scratch/work", "/scratch/shm"].into_iter().try_for_each(fs::create_dir)?;
     // The paths are relative, so that the command cannot read its view's number from its mounts.
     chdir(format!("/views/{}", setup.view)).doing("finding the view")?;
+    // An overlay's root shows the times of its upper folder.
+    File::open("/scratch/upper")?.set_times(times_of(&fs::metadata(view::ROOT)?)?)?;
     let layers = format!("lowerdir={},upperdir=/scratch/upper,workdir=/scratch/work", view::ROOT);
     mount("overlay", "/root", NO_PRIVILEGE, &format!("{layers},userxattr,xino=on"))?;
     let outside = Outside {
@@ -109,6 +111,10 @@ pub(super) fn enter_command(setup: &Setup) -> io::Result<Outside> {
     mount_bind("/scratch/shm", "dev/shm").doing("/dev/shm")?;
     make_root_here()?;
     Ok(outside)
+}
+
+fn times_of(metadata: &Metadata) -> io::Result<FileTimes> {
+    Ok(FileTimes::new().set_accessed(metadata.accessed()?).set_modified(metadata.modified()?))
 }
 
 /// It shows only the command's own processes, and not even process 1.

@@ -6,13 +6,13 @@
 
 use std::{
     ffi::{CStr, CString},
-    os::fd::{AsFd, BorrowedFd, OwnedFd},
+    os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd},
 };
 
 use rustix::{
     fs::{
-        AtFlags, Dir, FileType, Mode, OFlags, ResolveFlags, StatxFlags, fchmod, fstat, mkdirat,
-        open, openat2, statat, statx,
+        AtFlags, Dir, FileType, Mode, OFlags, ResolveFlags, Stat, StatxFlags, Timespec, Timestamps,
+        chmod, fchmod, fstat, futimens, mkdirat, open, openat2, statat, statx,
     },
     io::{Errno, Result},
 };
@@ -102,24 +102,53 @@ fn mount_id(folder: BorrowedFd, name: &CStr) -> Option<u64> {
 /// Replaces a folder with one that is only in the upper layer. Each level holds two descriptors, so
 /// the limit on those bounds the recursion.
 fn remake(parent: BorrowedFd, name: &CStr) -> Result<()> {
-    // The command is running, and could put a symlink to one of this process's files at any name.
-    let safely = ResolveFlags::NO_SYMLINKS | ResolveFlags::NO_XDEV;
-    let open = |name| openat2(parent, name, FOLDER, Mode::empty(), safely);
-    let old = open(name)?;
-    let mode = Mode::from_raw_mode(fstat(&old)?.st_mode);
-    fchmod(&old, Mode::RWXU)?;
+    let before = unlock(parent, name)?;
+    let old = open_folder(parent, name, FOLDER)?;
     mkdirat(parent, SPARE_NAME, Mode::RWXU)?;
-    let new = open(SPARE_NAME)?;
+    let new = open_folder(parent, SPARE_NAME, FOLDER)?;
     let names = Dir::read_from(&old)?.map(|entry| Ok(entry?.file_name().to_owned()));
     for inner in names.collect::<Result<Vec<_>>>()? {
-        let rename = || sys::rename((old.as_fd(), &inner), (new.as_fd(), &inner), 0);
         if ![c".", c".."].contains(&&*inner) {
-            match rename() {
-                Err(Errno::XDEV) => remake(old.as_fd(), &inner).and_then(|()| rename())?,
-                renamed => renamed?,
-            }
+            move_entry(old.as_fd(), new.as_fd(), &inner)?;
         }
     }
-    fchmod(new, mode)?;
+    restore(new, &before)?;
     sys::rename((parent, SPARE_NAME), (parent, name), 0)
+}
+
+/// Only a folder that may be written can be given another parent.
+fn move_entry(from: BorrowedFd, to: BorrowedFd, name: &CStr) -> Result<()> {
+    let rename = || sys::rename((from, name), (to, name), 0);
+    match rename() {
+        Err(Errno::XDEV | Errno::ACCESS) => {}
+        renamed => return renamed,
+    }
+    let before = unlock(from, name)?;
+    match rename() {
+        Err(Errno::XDEV) => remake(from, name).and_then(|()| rename())?,
+        renamed => renamed?,
+    }
+    restore(open_folder(to, name, FOLDER)?, &before)
+}
+
+/// Lets its owner do anything in a folder, and says how that was before.
+fn unlock(parent: BorrowedFd, name: &CStr) -> Result<Stat> {
+    // It may not be readable yet, and `fchmod` refuses a descriptor that is only a path.
+    let folder = open_folder(parent, name, FOLDER | OFlags::PATH)?;
+    let before = fstat(&folder)?;
+    chmod(format!("/proc/self/fd/{}", folder.as_raw_fd()), Mode::RWXU)?;
+    Ok(before)
+}
+
+fn restore(folder: OwnedFd, before: &Stat) -> Result<()> {
+    let last_access = Timespec { tv_sec: before.st_atime, tv_nsec: before.st_atime_nsec as _ };
+    let last_modification =
+        Timespec { tv_sec: before.st_mtime, tv_nsec: before.st_mtime_nsec as _ };
+    futimens(&folder, &Timestamps { last_access, last_modification })?;
+    fchmod(folder, Mode::from_raw_mode(before.st_mode))
+}
+
+/// The command is running, and could put a symlink to one of this process's files at any name.
+fn open_folder(parent: BorrowedFd, name: &CStr, flags: OFlags) -> Result<OwnedFd> {
+    openat2(parent, name, flags, Mode::empty(), ResolveFlags::NO_SYMLINKS | ResolveFlags::NO_XDEV)
 }

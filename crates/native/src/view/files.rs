@@ -11,7 +11,9 @@ pub(super) const FILE_BIT: u64 = 1 << 63;
 
 /// The attributes include the path, from which the inode number follows. Equal files at two paths
 /// must not be one file, or a compiler takes a header for another that it has already included.
-type Identity = (Handle, Attributes);
+///
+/// The number is that of a view, for a file that no other view may share.
+type Identity = (Handle, Attributes, Option<u64>);
 
 /// The files that the kernel knows of.
 #[derive(Default)]
@@ -43,6 +45,6 @@ impl SharedFiles {
     }
 
     pub(super) fn attributes(&self, node: u64) -> Option<Attributes> {
-        self.files.get(&node).map(|((_, attributes), _)| *attributes)
+        self.files.get(&node).map(|((_, attributes, _), _)| *attributes)
     }
 }

@@ -18,7 +18,7 @@ use parking_lot::{Mutex, RwLock};
 use rustix::io::Errno;
 
 use super::{
-    Body, Halt, INDEX_BITS, Index, TOP, View,
+    Body, Halt, INDEX_BITS, Index, STDIN, TOP, View,
     files::{FILE_BIT, SharedFiles},
     wire::{self, Attributes, FOREVER_S, Operation, REQUEST_BYTES, ROOT_NODE, Reply, Request},
 };
@@ -184,7 +184,9 @@ impl Server {
         let attributes = found.node(index)?.attributes;
         let mut node = number << INDEX_BITS | index as u64;
         if let Body::File(object) = &found.node(index)?.body {
-            node = self.files.lock().acquire((object.handle, attributes));
+            // No overlay covers standard input, so a lock on it would be one on the shared file.
+            let only_view = (found.child(0, STDIN) == Some(index)).then_some(number);
+            node = self.files.lock().acquire((object.handle, attributes, only_view));
             found.files.insert(node, index);
         }
         Ok(wire::entry(node, &attributes, FOREVER_S))

@@ -16,7 +16,9 @@ tests![
     a_command_cannot_reach_a_listener_outside,
     a_command_sees_no_file_or_process_outside,
     a_command_cannot_reach_the_files_of_another,
+    a_command_cannot_lock_the_input_of_another,
     a_command_cannot_start_in_or_from_what_process_1_holds,
+    a_command_cannot_have_the_hosts_handler_of_crashes_run,
     a_command_has_no_privilege_and_cannot_touch_process_1,
 ];
 
@@ -90,6 +92,15 @@ print(*sorted({line.split()[4] for line in open('/proc/self/mountinfo') if ' /de
     assert!(other.run.await.unwrap().is_err());
 }
 
+async fn a_command_cannot_lock_the_input_of_another() {
+    let mut job = Job::start().await;
+    job.command.stdin = Some(job.hold(job.store.blob("the same for both")));
+    let other = Marked::start(job.clone(), "flock 0").await;
+    assert_eq!(printed(job.sh("flock -n 0; cat")).await, "the same for both");
+    other.job.control.cancel();
+    assert!(other.run.await.unwrap().is_err());
+}
+
 async fn a_command_cannot_start_in_or_from_what_process_1_holds() {
     let job = Job::start().await.files(&[("script", "#!/proc/1/exe --list")]);
     let mut jobs = vec![job.program(&["/proc/self/exe", "--list"]), job.program(&["./script"])];
@@ -106,6 +117,19 @@ async fn a_command_cannot_start_in_or_from_what_process_1_holds() {
             .extend((!output.stderr.starts_with(b"kiln: ")).then_some((what, output.stdout.len())));
     }
     assert_eq!(started, []);
+}
+
+/// The kernel hands a crashed process to that handler under any limit but 1, and even under 0.
+async fn a_command_cannot_have_the_hosts_handler_of_crashes_run() {
+    let script = format!(
+        "before = resource.getrlimit(resource.RLIMIT_CORE)
+resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+call({}, resource.RLIMIT_CORE, ctypes.addressof(zeros := (ctypes.c_long * 2)()))
+resource.setrlimit(resource.RLIMIT_NOFILE, (64, 64))
+print(resource.getrlimit(resource.RLIMIT_CORE) == before, resource.getrlimit(resource.RLIMIT_NOFILE))",
+        libc::SYS_setrlimit
+    );
+    assert_eq!(printed(python(&Job::start().await, &script)).await, "True (64, 64)\n");
 }
 
 async fn a_command_has_no_privilege_and_cannot_touch_process_1() {

@@ -3,6 +3,7 @@
 use std::{
     fs,
     io::Read,
+    os::unix::process::CommandExt,
     path::{Path, PathBuf},
     process::{Child, Command, Stdio},
     time::{Duration, Instant},
@@ -292,6 +293,8 @@ impl Owner {
     async fn start() -> Self {
         let mark = Mark::new();
         let mut owner = Command::new("/proc/self/exe");
+        // A group that loses its parent while a member is stopped is hung up, with all of its members.
+        owner.process_group(0);
         let mut child = owner.args([OWNER, &mark.0]).stdout(Stdio::piped()).spawn().unwrap();
         child.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
         let mut this = Self { child, mark, cgroups: Vec::new() };

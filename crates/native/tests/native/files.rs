@@ -9,6 +9,8 @@ use crate::{Job, printed, stdout};
 tests![
     all_that_a_command_does_to_its_files_comes_back,
     a_folder_of_the_inputs_can_be_renamed,
+    a_renamed_folder_keeps_the_modes_and_times_of_all_that_is_in_it,
+    the_root_has_the_time_of_any_other_mounted_folder,
     holes_take_no_memory_and_are_reported,
     mounts_nest_and_only_they_are_kept_under_tmp,
     equal_files_at_two_paths_are_two_files,
@@ -67,6 +69,21 @@ pub async fn a_folder_of_the_inputs_can_be_renamed() {
     let expected = "src/a removed|src/new/|src/new/b/|src/new/b/c: 1|src/new/link -> b|\
                     src/p removed|src/p/|src/p/s: 4|src/r removed|src/r/|src/r/q: 3";
     assert_eq!(changes(&output).join("|"), expected);
+}
+
+async fn a_renamed_folder_keeps_the_modes_and_times_of_all_that_is_in_it() {
+    let job = Job::start().await.files(&[("a/b/c", "1"), ("a/shut/d", "2"), ("a/e/f", "3")]);
+    let script = "mkdir a/new; chmod 555 a/b a/new; chmod 0 a/shut; touch -d @7 a/e
+                  show() { (cd $1; stat -c '%n %a %.9Y' . * b/c); }
+                  show a >/tmp/before; mv a z; show z | diff /tmp/before -";
+    let expected = "src/a removed|src/z/|src/z/b/|src/z/b/c: 1|src/z/e/|src/z/e/f: 3|src/z/new/|\
+                    src/z/shut/|src/z/shut/d: 2";
+    assert_eq!(changes(&job.sh(script).succeed().await).join("|"), expected);
+}
+
+async fn the_root_has_the_time_of_any_other_mounted_folder() {
+    let job = Job::start().await.sh("stat -c %Y / /usr");
+    assert_eq!(printed(job).await, "946684800\n946684800\n");
 }
 
 async fn holes_take_no_memory_and_are_reported() {

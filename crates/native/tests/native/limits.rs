@@ -9,6 +9,7 @@ use crate::{Job, stdout};
 tests![
     a_child_that_is_killed_for_memory_is_never_a_success,
     files_and_names_count_as_memory,
+    a_command_never_finds_its_disk_full,
     a_compiler_near_its_limit_ends_and_does_not_thrash,
     a_command_may_use_more_than_4_gib,
     processes_streams_and_times_are_bounded,
@@ -41,6 +42,15 @@ async fn files_and_names_count_as_memory() {
     ];
     for script in scripts {
         check(&job, script, |it| it.memory_bytes = 2 << 20, Limit::Memory).await;
+    }
+}
+
+async fn a_command_never_finds_its_disk_full() {
+    let job = Job::start().await;
+    // A link takes far less memory than a file does.
+    let links = "touch /f; python3 -SBc 'import os\nfor n in range(9**9): os.link(\"/f\", f\"/dev/../{n}\")'";
+    for script in ["fallocate -l 100G /f", links] {
+        check(&job, script, |it| it.memory_bytes = 16 << 20, Limit::Memory).await;
     }
 }
 

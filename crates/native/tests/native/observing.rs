@@ -1,6 +1,6 @@
 //! A record matches other inputs exactly when the command would have seen the same.
 
-use std::{ops::Range, sync::Arc};
+use std::{ops::Range, path::Path, sync::Arc};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -14,6 +14,7 @@ use crate::{Job, store::Store};
 
 tests![
     a_record_has_all_that_any_process_looked_for_and_no_more,
+    a_record_has_what_was_moved_linked_removed_or_reached_from_another_mount,
     a_compile_depends_on_headers_that_it_did_not_find,
     the_loader_that_the_kernel_opens_is_recorded,
     what_kind_a_mount_is_counts_as_observed,
@@ -79,6 +80,26 @@ async fn a_record_has_all_that_any_process_looked_for_and_no_more() {
         ("interpreter", "#!/bin/false", false),
     ];
     check(&files, script, &edits).await;
+}
+
+async fn a_record_has_what_was_moved_linked_removed_or_reached_from_another_mount() {
+    let deep = format!("{}f", "d/".repeat(70));
+    let names = ["moved/in/f", "linked", "gone/f", "empty/f", "through", "hidden/f", "x", &deep];
+    let files = Vec::from_iter(names.map(|it| (it, "1")));
+    let script = format!(
+        "mv moved /out; ln linked link; rm -r gone empty/f; rmdir empty; cat hidden/up {deep}
+         echo >made; mkdir folder; cat x/y 2>&- || true"
+    );
+    let job = Job::start().await.files(&files).sh(&script);
+    let job = job.clone().mount("/src/hidden", job.store.tree(&[("up", "-> ../through")]));
+    let edited = |path: &str| {
+        let others = files.iter().copied().filter(|it| !Path::new(path).starts_with(it.0));
+        job.store.tree(&Vec::from_iter(others.chain([(path, "2")])))
+    };
+    let seen = "moved/in/f moved/in/new linked link gone/new empty/new through made folder/f x/y";
+    let others = Vec::from_iter(seen.split(' ').chain([&*deep, "hidden/f"]).map(edited));
+    let expected = [vec![false; others.len() - 1], vec![true]].concat();
+    assert_eq!(matches(job.clone(), 1, others).await, expected);
 }
 
 async fn a_compile_depends_on_headers_that_it_did_not_find() {

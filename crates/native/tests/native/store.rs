@@ -15,6 +15,7 @@ use std::{
 use async_trait::async_trait;
 use bytes::Bytes;
 use kiln_format::times::{PathKey, row};
+use kiln_image::capture;
 use kiln_native::{Source, SourceError};
 use kiln_observation::{Abandoned, FoundItem, ObjectReader, PAGE_LEN};
 use kiln_types::{Handle, Item, Object, ObjectKind, TreeEntry};
@@ -70,19 +71,23 @@ impl Store {
         self.add(ObjectKind::Tree, &content, 0, Stored::Tree(Arc::new(entries)))
     }
 
-    /// This machine's programs, libraries and headers.
+    /// This machine's image, as it is captured.
     pub fn image(&self) -> Object {
-        let pick = |folder: &str, names: &[&str]| {
-            let item =
-                |name: &&str| Some((name.to_string(), self.local(&Path::new(folder).join(name))?));
-            BTreeMap::from_iter(names.iter().filter_map(item))
-        };
-        let mut root = pick("/", &["usr", "bin", "sbin", "lib", "lib64"]);
-        root.insert(
-            "etc".into(),
-            self.folder(pick("/etc", &["alternatives", "ld.so.cache"])).into(),
-        );
+        let made_up = self.tree(&capture::MADE_UP_FILES.map(|(path, text)| (&path[4..], text)));
+        let (mut root, mut etc) = (self.captured("/".as_ref()), self.captured("/etc".as_ref()));
+        etc.extend(BTreeMap::clone(&self.entries(&made_up)));
+        root.insert("etc".into(), self.folder(etc).into());
         self.folder(root)
+    }
+
+    /// What the image has of a local folder.
+    fn captured(&self, folder: &Path) -> BTreeMap<String, Item> {
+        let entry = |it: fs::DirEntry| {
+            let path = it.path();
+            capture::includes(path.strip_prefix("/").ok()?, &it.metadata().ok()?).then_some(())?;
+            Some((it.file_name().into_string().ok()?, self.local(&path)?))
+        };
+        fs::read_dir(folder).into_iter().flatten().flatten().filter_map(entry).collect()
     }
 
     /// A table of the true times of all that is in a local folder.
@@ -125,16 +130,11 @@ impl Store {
 
     fn entries(&self, tree: &Object) -> Entries {
         let stored = self.objects.read()[&tree.handle].clone();
-        let entry =
-            |it: fs::DirEntry| Some((it.file_name().into_string().ok()?, self.local(&it.path())?));
         let entries = match stored {
             Stored::Tree(entries) => return entries,
-            Stored::Local(path) => {
-                fs::read_dir(path).into_iter().flatten().flatten().filter_map(entry)
-            }
+            Stored::Local(path) => Arc::new(self.captured(&path)),
             Stored::Blob(_) => panic!("a blob was used as a tree"),
         };
-        let entries = Arc::new(BTreeMap::from_iter(entries));
         self.objects.write().insert(tree.handle, Stored::Tree(entries.clone()));
         entries
     }
