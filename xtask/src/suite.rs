@@ -4,7 +4,8 @@
 //! nextest runs the tests, and `.config/nextest.toml` says which are in each step.
 
 use std::{
-    env,
+    env, fs,
+    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     process::Command,
     thread,
@@ -42,16 +43,36 @@ pub fn test() -> Result {
     lanes.extend(lint_lanes());
     lanes.extend(GUEST_WORKSPACES.map(|it| Box::new(move || check_guests(it)) as Lane));
     let mut failures = side_by_side(lanes);
-    failures.extend(["parts", "cluster"].into_iter().filter_map(|it| nextest::test(it, &[]).err()));
+    failures.extend(nextest::test("parts", without_what_needs_root()).err());
+    failures.extend(nextest::test("cluster", &[]).err());
     failures.extend(fault_tests(&apart));
     failures.extend(known_bugs().err());
+    say_what_needed_root();
     report(failures)
 }
 
 /// Each crate's own tests. `flags` go to nextest.
 pub fn quick(flags: &[&str]) -> Result {
     tools::set_up_nextest()?;
-    nextest::test("parts", flags)
+    let tested = nextest::test("parts", &[without_what_needs_root(), flags].concat());
+    say_what_needed_root();
+    tested
+}
+
+/// Flags for nextest. The tests of native commands make cgroups, and act as other users.
+fn without_what_needs_root() -> &'static [&'static str] {
+    if is_root() { &[] } else { &["--filterset", "not binary(=native)"] }
+}
+
+fn say_what_needed_root() {
+    if !is_root() {
+        eprintln!("xtask: NOT RUN: the tests in crates/native/tests, which need root");
+    }
+}
+
+/// If that cannot be told, the tests are run, and say for themselves what they lack.
+fn is_root() -> bool {
+    fs::metadata("/proc/self").map_or(true, |it| it.uid() == 0)
 }
 
 pub fn lint() -> Result {
