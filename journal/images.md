@@ -22,7 +22,19 @@ Leaving out known secrets from all of `/` fails open, so `capture::includes` tak
 Looking inside files was rejected: it cannot be quick when nothing has changed, and libraries hold the same markers that keys do. So a secret that anyone may read, under `/usr` with an innocent name, is taken.
 Nothing in `/opt` is, nor any `.pem` file, even a certificate.
 
-On a Debian 12 machine with many toolchains it takes 103,950 names and 5.8 GB, and a warm walk on one busy thread takes 0.7 s. No command has yet been run from such a capture.
+On a Debian 12 machine with many toolchains it takes 103,950 names and 5.8 GB, and a warm walk on one busy thread takes 0.7 s. The tests of native commands now all run from such a capture.
+
+## Checked independently
+
+No path led out of an image. Each of these failed a test, and is fixed:
+
+- Each opaque whiteout walked all that its layer had put in the folder, so 60,000 of them had not ended after 60 s. A folder now remembers the layer that last cleared it.
+- A hard link cost one name, though whatever stores the image reads it as a copy. It now costs its bytes.
+- A layer could be listed many times, and be padded with empty gzip members. Its stored bytes now count each time.
+- A capture took ten planted secrets that anyone could read, such as `server.key.bak`, `id_ed25519_deploy`, `.config/gh/hosts.yml` and `/lib/credstore`. A list of names can never be whole.
+- `javac` could not start from a capture, since Debian keeps Java's settings in `/etc`.
+
+By reading, and not tried: a sparse file in the PAX format is imported as its raw entry, under `GNUSparseFile.0`.
 
 ## What remains
 

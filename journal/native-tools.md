@@ -83,8 +83,35 @@ It now waits until all three spin, with the same limits.
 In one run there, a cancel took over 2 s in `cancels_at_any_moment_never_disturb_other_commands`, which is unchanged. The cause was not found. Timed afterwards, 128 cancels took a median of 69 ms and at most 1.1 s,
 while the first `cat` took 14 s: the tests' store blocks on its first reads, which a real `Source` must not. CI does not repeat these runs. Arm, systemd's `Delegate=`, AppArmor and kernels before 6.12 have not been tried.
 
+## Checked independently
+
+A second reader aimed tests from the code. No wrong reuse was found: records hold what was renamed, linked, removed, reached from another mount, or 70 folders deep.
+Cancels did not disturb commands that shared a file by `mmap`, direct reads or copying up (1,152 commands, on a busy machine). These failed a test, and are fixed:
+
+| Fault | Cause | Fix |
+|---|---|---|
+| `fallocate -l 100G f \|\| true` met a full disk, and was a success | tmpfs refuses at once what exceeds its size, which was twice the limit | A fixed size of 1 EiB, so memory is always met first. `df` no longer shows the limit either. |
+| `ulimit -c 0` undid the guard against the host's handler of crashes | Only a limit of exactly 1 stops a piped handler, and anyone may lower a limit | The filter ignores changes to it. The test checks the limit, and runs no handler. |
+| One command's `flock 0` made another's fail | Equal standard inputs were one inode, with no overlay above it | Each view has its own. |
+| `mv a z` ended the command if a folder in `a` was read-only, and changed folders' times | Giving a folder another parent needs the right to write it | Process 1 unlocks it, moves it, and restores its mode and times. |
+| `/` had the time of the run | An overlay's root is its upper folder | That is given the mount's time. |
+
+**Real tools**, from a [captured image](images.md), against the same script run plainly: `make -j8` with LTO, a precompiled header and `gcc-ar`; CMake 4.5 with Ninja; `cp -a`; `tar`; `git`; Python with `venv`; bash and Perl.
+The programs, the archives and the commit had the same hashes. `javac` and gdb work too. Three things differ, since `/proc` has only processes and inputs have no attributes:
+CMake prints "Problem opening /proc/cpuinfo", Node's `os.cpus()` is empty, and `tar --xattrs` warns of each input.
+
+**`EINTR` was not fixed.** The kernel's wait is interruptible until process 1 takes the call, and process 1 never learns of a call that was interrupted. Forcing `SA_RESTART` on handlers would
+stop them from interrupting `read`. It is narrower than feared: with `SA_RESTART`, 5,000 signals a second disturbed none of 1,000 renames, and `make -j16` ran 1,500 recipes of `mv`, `nproc` and `uname`.
+Go was not run. Python's handlers do lack the flag.
+
+**The two changed tests are as strict.** Waiting for all three processes to spin changes no limit, and makes sure that the unanswered request exists; the case that it no longer meets by chance has its own test.
+The compiler peaks at 162 MiB. With the kernel's extra room taken away, it had not ended after 60 s in three runs at 80 MiB, and ran out of processor time or had not ended in three at 96. So either limit finds the thrashing.
+The paused owner's test failed when its launcher exited, since the kernel hangs up an orphaned group that has a stopped member. The owner now has a group of its own.
+
 ## Still open
 
+- By reading, and not tried: `/dev/null` and the other devices are the host's inodes, so a lock on one is shared with other commands and the host. `getcpu` gives the host's number of a core.
+  Limits that process 1 does not set, such as `ulimit -f` and `-v`, are inherited from the owner.
 - **Linux 6.6 is the oldest**, for attributes on tmpfs. Debian 12's own 6.1 is refused with that reason.
 - A process whose working folder is an input folder loses it when that is renamed. A signal whose handler lacks `SA_RESTART` can fail `rename`, `uname`, `sysinfo` or `sched_getaffinity` with `EINTR`.
   Both have tests in `tests/native/open.rs`. ptrace would not have the second fault, but would break LeakSanitizer and debuggers.

@@ -14,6 +14,7 @@ tests![
     a_command_ends_when_its_streams_close_and_not_before,
     a_compiler_gives_the_bytes_that_it_does_outside,
     python_has_threads_processes_and_shared_libraries,
+    a_handler_that_restarts_calls_never_disturbs_those_of_process_1,
     devices_work,
     the_machine_is_the_one_that_was_asked_for,
     a_second_command_reads_nothing_again,
@@ -96,6 +97,18 @@ async fn python_has_threads_processes_and_shared_libraries() {
     let output = job.succeed().await;
     assert_eq!(stdout(&output), "45\n45\n7\n");
     assert_eq!(output.changes.list(), [], "it found some `.pyc` files stale");
+}
+
+/// Those of GNU make and of Go are such handlers. `open` has the other kind.
+async fn a_handler_that_restarts_calls_never_disturbs_those_of_process_1() {
+    let script = "import os, signal\n\
+                  signal.signal(signal.SIGALRM, lambda *_: None)\n\
+                  signal.siginterrupt(signal.SIGALRM, False)\n\
+                  signal.setitimer(signal.ITIMER_REAL, 2e-4, 2e-4)\n\
+                  for n in range(1000): os.rename(str(n), str(n + 1)); os.uname(); os.sched_getaffinity(0)\n\
+                  signal.setitimer(signal.ITIMER_REAL, 0); print(*os.listdir())";
+    let job = Job::start().await.files(&[("0/f", "")]).with_python();
+    assert_eq!(printed(job.program(&["python3", "-SBc", script])).await, "1000\n");
 }
 
 async fn devices_work() {
