@@ -72,7 +72,9 @@ It keeps its own loopback address, and runs of the test take turns for that. An 
 
 `under_load.py` upgrades five nodes from b2310fb while four clients upload, submit and join. One node is killed before and returns last, each other is killed again within a second of its first start, and three more kills follow.
 Its first version had five replicas, and stalled with one absent. That is the recovery rule, by which an odd number of restarted voters must all answer, and not the upgrade. It now has the default of four.
-Four runs with different seeds each confirmed about 250 uploads and jobs, and lost none. Two of those were after replicas got fixed addresses.
+Six runs with different seeds each confirmed about 250 uploads and jobs, and lost none. Four of those were after replicas got fixed addresses, and two after the accounts were rewritten.
+
+That rewrite shows no recent bytes until the first recount, so the test of the recorded cluster, which expected some usage at once, failed. It now shortens the collector's period and waits until each user's pins are counted.
 
 ## Still open
 

@@ -62,6 +62,13 @@ fn check(format: u32) {
         serde_json::from_slice(&fs::read(cluster.path("facts.json")).unwrap()).unwrap();
     let users = Vec::from_iter(facts.into_iter().map(|facts| User { cluster: &cluster, facts }));
 
+    // The collector then makes its rounds, and counts what each user stores, while the test runs.
+    for config in NODES.map(|name| cluster.dir.join(format!("config/{name}/node.toml"))) {
+        let mut fields: toml::Table = fs::read_to_string(&config).unwrap().parse().unwrap();
+        fields["store"]["hold_ms"] = 3_000.into();
+        fs::write(config, fields.to_string()).unwrap();
+    }
+
     // No snapshot is due, so the second start converts the state again, with new entries after it.
     cluster.up();
     users[0].finish_live_job();
@@ -69,10 +76,10 @@ fn check(format: u32) {
     cluster.up();
     users[1..].iter().for_each(User::finish_live_job);
     for user in &users {
+        user.check_standing();
         user.check_finished_jobs();
         user.check_once_live_job();
         user.check_objects();
-        user.check_standing();
         user.check_reuse();
     }
     for name in NODES {
@@ -156,8 +163,9 @@ impl User<'_> {
     /// Their quota, their revoked namesake, and the records of both.
     fn check_standing(&self) {
         let (user, revoked) = (&self.facts.user, format!("{}-revoked", self.facts.user));
-        let usage = &self.kiln(&["usage"]).ok()["users"][0];
-        assert!(usage["quota_bytes"] == 123 << 20 && usage["total_bytes"] != 0, "{usage}");
+        let usage = || self.kiln(&["usage"]).ok()["users"][0].take();
+        assert_eq!(usage()["quota_bytes"], 123 << 20);
+        wait_until("their pins are counted", || usage()["pinned_bytes"].as_u64() >= Some(26_000));
         let folder = self.cluster.path(&format!("users/{revoked}"));
         self.cluster.kiln(&["jobs", "--cluster", &folder]).fails("revoked");
         let audit = self.cluster.kiln(&["audit"]).ok();
