@@ -38,7 +38,7 @@ pub(crate) struct ResultDigest([u8; 32]);
 /// under `key` will do for the other task only if it is the result that was made from those reads.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Equivalent {
-    /// The earlier task's [reuse key](Spec::reuse_key).
+    /// The earlier task's reuse key.
     pub(crate) key: SpecHash,
     /// What the run that made those observations gave.
     pub(crate) result: ResultDigest,

@@ -36,7 +36,7 @@ pub(crate) struct Archival {
     pub(crate) file: SegmentBlob,
     /// Who has stored the file.
     pub(crate) receipts: Vec<Receipt>,
-    /// The [retention clock](Ledger::retention_clock), at some time after the last of them finished.
+    /// The retention clock, at some time after the last of them finished.
     pub(crate) now: Duration,
 }
 
