@@ -13,6 +13,8 @@ promise 1 about stored bytes.
     cargo run -p kiln-sim -- --count 10000                   # about 0.9 s of one core each
     cargo run -p kiln-sim -- --seed 4708 --log kiln=debug    # replay one
 
+Drains, forced recoveries, copies and aimed faults are [in two more scenarios](simulating-changes.md).
+
 ## Why not turmoil
 
 The plan was turmoil 0.7.2, under which openraft had already run. From its source: it cannot pause a host, and a

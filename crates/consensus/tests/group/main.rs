@@ -8,6 +8,7 @@ mod four;
 mod growing;
 mod identity;
 mod leading;
+mod left_behind;
 mod moving;
 mod replacing;
 mod snapshots;

@@ -136,9 +136,7 @@ impl Farm {
         let shard_count = self.cluster.shape.shard_count;
         let are_led =
             |it: &SimCluster| ShardId::all(shard_count).all(|shard| it.leader_of(shard).is_some());
-        if self.least_replicas > 2 {
-            self.cluster.run_until("every shard has a leader", are_led)?;
-        }
+        self.cluster.run_until("every shard has a leader", are_led)?;
         self.remove_copies();
         Ok(())
     }

@@ -84,7 +84,10 @@ impl Farm {
             Change::Growth => self.members().len() < self.most_replicas && self.unused().is_some(),
             // Only one node moves, since the contacts that nodes and clients were given stay as they are.
             Change::Move => !self.has_moved,
-            Change::MoveWithGhost => !self.has_moved && self.unused().is_some(),
+            // In a shard of two, the ghost's may be the only good disk when it goes.
+            Change::MoveWithGhost => {
+                !self.has_moved && self.unused().is_some() && self.least_replicas > 2
+            }
             // The jobs' checks allow for no loss, even one that is accepted.
             Change::Forcing => {
                 self.cluster.shape.layers == Layers::Consensus || self.members().len() == 4
