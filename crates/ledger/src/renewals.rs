@@ -82,7 +82,10 @@ impl Job {
         let renewed = self.with_witnesses(id, cancelled);
         // Another recomputation may yet spawn what one has cancelled.
         if self.tasks[&id].recomputes.is_none() {
-            renewed.iter().for_each(|child| self.tasks[child].is_replaced = true);
+            // One that had been replaced before this cancel may have been forgotten since.
+            for child in &renewed {
+                self.tasks.entry(*child).and_modify(|it| it.is_replaced = true);
+            }
         }
         let task = &mut self.tasks[&id];
         task.disowned.extend(&renewed, MAX_CANCELLED_CHILDREN);

@@ -49,11 +49,12 @@ impl CachedCalls {
         let first = job.tasks.get_index_of(&top)?;
         let (mut is_below, mut calls) = (Vec::new(), Vec::new());
         // Parents come before their children, so one pass settles every task.
-        for (index, task) in job.tasks.values().enumerate().skip(first).take(MAX_TASKS) {
+        for (position, task) in job.tasks.values().enumerate().skip(first).take(MAX_TASKS) {
             let parent = || job.tasks.get_index_of(&task.parent?)?.checked_sub(first);
-            let is_in = first == 0 || index == first || parent().is_some_and(|at| is_below[at]);
+            let is_in = first == 0 || position == first || parent().is_some_and(|at| is_below[at]);
             is_below.push(is_in);
-            calls.extend(is_in.then(|| CachedCall::of(index as u32, task)).flatten());
+            let index = job.index_at(position) as u32;
+            calls.extend(is_in.then(|| CachedCall::of(index, task)).flatten());
         }
         Some(Self {
             job: top.job,
@@ -61,7 +62,7 @@ impl CachedCalls {
             kind: job.tasks.first()?.1.spec.entrypoint.clone(),
             submitted_unix_us: job.activity.submitted_unix_us,
             reuses: job.reuse,
-            top: first as u32,
+            top: job.index_at(first) as u32,
             calls,
         })
     }

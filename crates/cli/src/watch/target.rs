@@ -57,7 +57,8 @@ impl TaskSelector {
             Self::Id(task) => Ok(task),
             Self::Numbered(job, number) => {
                 let page = kiln_watch::page(client, job, Select::All, 0, number).await?;
-                let task = page.tasks.first().map(|task| task.id);
+                // If that task has been forgotten, the page begins with a later one.
+                let task = page.tasks.first().filter(|it| it.index == number).map(|it| it.id);
                 task.with_context(|| {
                     format!("there is no task {number}; `kiln tasks {job}` lists them")
                 })

@@ -3,6 +3,7 @@
 mod bounds;
 mod format7;
 mod history;
+mod orphans;
 mod promises;
 mod random;
 mod recompute;
@@ -108,10 +109,23 @@ impl Rig {
         let node = self.ledger.roster().member(node(number).node.id).unwrap().info.node;
         match self.apply(LedgerCommand::Assign { task, node })[..] {
             [Effect::Assigned { attempt, .. }] => attempt,
-            // Some of its orphans have been given up first.
-            [.., Effect::Ended(_), Effect::Assigned { attempt, .. }] => attempt,
+            // Some of its orphans have been given up first, and nothing else.
+            [ref before @ .., Effect::Assigned { attempt, .. }]
+                if before.iter().all(|it| self.ends_an_orphan(it)) =>
+            {
+                attempt
+            }
             ref other => panic!("{task} was not assigned: {other:?}"),
         }
+    }
+
+    fn ends_an_orphan(&self, effect: &Effect) -> bool {
+        let (Effect::Ended(task) | Effect::Fenced { attempt: AttemptId { task, .. }, .. }) =
+            *effect
+        else {
+            return false;
+        };
+        !self.ledger.task(task).unwrap().is_wanted()
     }
 
     fn send_event(&mut self, attempt: AttemptId, action: Action) -> Vec<Effect> {
