@@ -14,7 +14,7 @@ waits, fails or was never let in. Only reserving each user's whole limit at the 
 | Never wait; the largest user fails when it is full | [Tried before](bugs/others-work-fails-a-large-job.md). Jobs fail that would have fitted one after another, and [unstorable records filled the disks](bugs/unarchived-jobs-fill-the-ledgers-disk.md). |
 | Each user gets a part of what others leave | [Tried before](bugs/others-jobs-fail-a-small-build.md). Latecomers get next to nothing. |
 | Fail the idle job, not the one that waits | That frees nothing if records cannot be stored, so job after job would fail. |
-| **Keep the pool, and end every wait by one rule** | Built. |
+| **Keep the pool, and end every wait by one rule** | Built, and [then limited](#the-one-rule-failed-correct-jobs). |
 
 The plan was to replace the pool by something simpler. Each simpler rule is above, and was either tried or fails `unarchived-jobs-fill-the-ledgers-disk` by reasoning.
 What has gone is the telling apart of three kinds of wait. A job gives up after ten minutes in which the largest user's live work has not changed, as a write to a full store does.
@@ -22,6 +22,14 @@ That is measured by the retention clock; the old count of periods shrank with `a
 
 A user's only job is let in to wait. A user gets the full 2 GiB once that leaves the pool 256 MiB. Raising the share to five sixths everywhere would, by arithmetic, have kept a
 build of 6 MB out of a room of 400 MB beside three greedy users.
+
+## The one rule failed correct jobs
+
+It was checked independently. The ledger cannot tell an idle job from one with a long step, or from one whose node is away. In a room of 120 MiB, one user's job took an hour over its last task, and another's
+failed after ten minutes of that. So it did while a finished job waited to be stored. At b2310fb both jobs succeeded.
+
+A longer limit only moves that line. So a wait for other users again has no limit, and the ten minutes apply only where they did at b2310fb: to a user's own unstored jobs, and to disks that have lost their room.
+The test is `a_job_does_not_fail_while_a_larger_one_takes_an_hour_over_one_step_or_to_be_stored`. The two that ask for such a wait to end are expected to fail again.
 
 ## Orphans
 
@@ -39,4 +47,4 @@ The collector, a new leader and watchers all walk a job by index, over many call
 
 **Left.** An orphan that has a result stays, since a client may have joined it. A parent that runs different children to their end in each attempt pays for all of them.
 
-**Tests.** The five in `crates/ledger/src/tests/room.rs` that were expected to fail pass. Those that count minutes now move the clock.
+**Tests.** Three of the five in `crates/ledger/src/tests/room.rs` that were expected to fail pass. Those that count minutes now move the clock.

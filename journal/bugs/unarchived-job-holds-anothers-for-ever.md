@@ -10,4 +10,7 @@
 
 **Test.** `finished_jobs_that_cannot_be_stored_hold_up_only_what_does_not_fit_beside_them` in `crates/ledger/src/tests/room.rs`. The script holds; its control was not run.
 
-**Later.** A job still waited without end beside records or a larger idle job, and a user with no job could be refused. [Such a wait now ends, and that user's job queues](../ledger-room.md).
+**Later.** A job still waited without end beside records or a larger idle job, and a user with no job could be refused. [That user's job now queues](../ledger-room.md).
+
+**Still open.** Such a wait lasts until those jobs end, are stored or are deleted. [Ending it after ten minutes failed correct jobs](../ledger-room.md#the-one-rule-failed-correct-jobs).
+Both `a_job_does_not_wait_without_end_*` tests are expected to fail.

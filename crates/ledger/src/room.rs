@@ -3,7 +3,7 @@
 //!
 //! A job fails if its own user has reached their *limit*. If it is others who have the room, the job is
 //! *short*: the attempt whose spawn or result did not fit is taken away, and the job's tasks are *held*
-//! until there is room. It gives up only if those who have the room do nothing with it for ten minutes.
+//! until there is room. It never fails for others' work, which may only be slow or held up by a fault.
 //!
 //! Jobs free room only by ending, so they must not all wait for each other. As in the banker's algorithm,
 //! all users but the largest therefore keep within a *pool*, which is the room less one user's limit. The
@@ -36,7 +36,7 @@ const MAX_LIMIT_BYTES: u64 = 5 << 30;
 const HEADROOM_BYTES: u64 = 256 << 10;
 /// How many held tasks one command lets go, so that a large job does not stall the leader.
 const RELEASE_STEP: usize = if cfg!(test) { 64 } else { 4_096 };
-/// How long a job waits for room while nothing moves. A write to a full store waits for as long.
+/// How long a job that is [`Verdict::Stuck`] waits while nothing moves, as a write to a full store does.
 const MAX_IDLE_WAIT: Duration = Duration::from_secs(600);
 /// A user's limit is not held below this for the pool's sake, if the pool still has [`LEAST_POOL_BYTES`].
 const FULL_LIMIT_BYTES: u64 = 2 << 30;
@@ -92,7 +92,10 @@ struct Shortage {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Verdict {
     Fits,
-    Waits,
+    WaitsForOthers,
+    /// It waits for what no other user's end would bring: for its own user's finished jobs to be stored, or
+    /// for the disks to get back so much room that the largest user can go on.
+    Stuck,
     PastLimit,
 }
 
@@ -185,12 +188,17 @@ impl Room {
         let (own, limit_bytes) = (self.of(user), self.limit_of(job));
         if own.live_bytes() + size_bytes > limit_bytes {
             Verdict::PastLimit
-        } else if own.size_bytes + size_bytes <= limit_bytes
-            && self.fits(own, size_bytes + margin_bytes)
-        {
+        } else if own.size_bytes + size_bytes > limit_bytes {
+            Verdict::Stuck
+        } else if self.fits(own, size_bytes + margin_bytes) {
             Verdict::Fits
+        } else if own.live_bytes() >= self.largest_bytes
+            && self.total_bytes - self.ended_bytes + size_bytes + margin_bytes
+                > self.size_bytes() / 8 * 9
+        {
+            Verdict::Stuck
         } else {
-            Verdict::Waits
+            Verdict::WaitsForOthers
         }
     }
 
@@ -298,7 +306,7 @@ impl Ledger {
         match self.room.judge(&job.user, id, size_bytes, 0) {
             Verdict::Fits => return true,
             Verdict::PastLimit => self.fail_for_room(id, self.room.limit_of(id)),
-            Verdict::Waits => {
+            Verdict::WaitsForOthers | Verdict::Stuck => {
                 let shortage = self.room.shortages.entry(id).or_default();
                 shortage.needed_bytes = shortage.needed_bytes.max(Some(size_bytes));
             }
@@ -352,23 +360,27 @@ impl Ledger {
         self.room.shortages.iter().filter_map(judge).collect()
     }
 
-    /// Call this whenever the retention clock moves. The room may never come back: a larger job may sleep,
-    /// finished ones may never be stored, or other data may have the disks. The largest of the jobs that
-    /// have waited for too long then fails, which may make room for the rest.
+    /// Call this whenever the retention clock moves. A user's finished jobs may never be stored, and
+    /// other data may keep the disks. The largest of the jobs that have been stuck like that for too
+    /// long then fails, which may make room for the rest.
     pub(crate) fn end_idle_wait(&mut self) {
         self.room.is_review_due = true;
         let (now, largest_bytes) = (self.retention_clock(), self.room.largest_bytes);
         let mut overdue = Vec::new();
-        for (id, _) in self.judge_shortages().into_iter().filter(|it| it.1 == Verdict::Waits) {
+        for (id, verdict) in self.judge_shortages() {
             let Some(shortage) = self.room.shortages.get_mut(&id) else { continue };
+            if verdict != Verdict::Stuck {
+                shortage.idle_since = None;
+                continue;
+            }
             shortage.idle_since.take_if(|&mut (_, seen_bytes)| seen_bytes != largest_bytes);
             if now - shortage.idle_since.get_or_insert((now, largest_bytes)).0 >= MAX_IDLE_WAIT {
                 overdue.push((self.room.by_job.get(&id).map(|it| it.size_bytes), id));
             }
         }
         if let Some((_, id)) = overdue.into_iter().max() {
-            let limit = "live work for now: for ten minutes, idle jobs or other data have had the rest \
-                         of the room on the disks of the shard's replicas";
+            let limit = "live work for now: for ten minutes, your finished jobs or other data have had \
+                         the rest of the room on the disks of the shard's replicas";
             self.end(
                 id.root(),
                 Failure::from(Refusal::TooMuchLiveWork { limit: limit.into() }).into(),
