@@ -129,3 +129,22 @@ fn a_task_is_not_rerun_while_one_that_it_was_given_has_not_ended() {
     rig.finish(attempt, value(7));
     assert!(can_rerun(&rig));
 }
+
+/// Expected to fail: see `journal/bugs/recomputation-undoes-a-clients-cancel.md`.
+#[test]
+#[should_panic = "it starts again"]
+fn a_clients_cancel_binds_a_recomputation_that_starts_the_tasks_parent_afresh() {
+    let mut rig = Rig::new();
+    let root = rig.assign(JOB.root(), 0);
+    let maker = rig.spawn(root, "maker");
+    let mut first = restarts::Parent::start(&mut rig, maker);
+    let helper = first.spawn(&mut rig, "helper");
+    let step = restarts::Parent::start(&mut rig, helper).spawn(&mut rig, "step");
+    rig.apply(LedgerCommand::Cancel { task: step });
+    finish_publishing(&mut rig, first.attempt, "first");
+
+    let again = recompute(&mut rig);
+    let helper = restarts::Parent::start(&mut rig, again).spawn(&mut rig, "helper");
+    let step = restarts::Parent::start(&mut rig, helper).spawn(&mut rig, "step");
+    assert_eq!(rig.ledger.outcome(step), Some(&Outcome::Cancelled), "it starts again");
+}
