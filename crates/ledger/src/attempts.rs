@@ -278,6 +278,8 @@ impl Ledger {
         }
         if !succeeded && task.failures < task.spec.options.retries {
             task.failures += 1;
+            // Its node has survived it, and its user could otherwise have one cleared for each retry.
+            task.crashes = task.crashes.min(Suspicion::FATAL_CRASH - 1);
             return self.displace(attempt, AttemptExit::Retired);
         }
         debug_assert!(task.accepted.is_none(), "promise 2: {attempt} is the second to be accepted");

@@ -459,3 +459,20 @@ fn a_crash_counts_against_no_task_if_the_same_process_comes_back() {
         assert_eq!(rig.ledger.outcome(JOB.root()).is_some(), has_restarted);
     }
 }
+
+#[test]
+fn a_suspect_cannot_have_a_node_cleared_for_each_of_its_retries() {
+    let (mut rig, job) = (Rig::new(), JobId([2; 16]));
+    let options = Options { retries: 3, ..Options::default() };
+    rig.submit(job, Spec { options, ..spec("suspect") });
+    for times in 1..=12 {
+        let attempt = rig.assign(job.root(), 0);
+        rig.send_event(attempt, Action::HasCompany);
+        rig.send_event(attempt, Action::StandBy(false));
+        rig.apply(LedgerCommand::Join(restarted(node(0), times)));
+    }
+    let attempt = rig.assign(job.root(), 0);
+    rig.finish(attempt, Failure::new(FailureKind::MemoryLimit, "it failed by itself").into());
+    let suspicion = rig.ledger.task(job.root()).unwrap().suspicion().unwrap();
+    assert_eq!(suspicion.time_alone(), Some(std::time::Duration::ZERO));
+}

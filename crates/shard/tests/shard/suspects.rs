@@ -9,14 +9,21 @@ use kiln_worker::Attempt;
 use tokio::time::{Instant, sleep};
 
 use crate::{
-    node::{Node, success},
+    node::{Node, join, payload, spawn, success},
     rig::{Rig, Worker, info},
 };
 
 const SECOND: Duration = Duration::from_secs(1);
 
-/// Computes for as many seconds as its name says.
+/// Computes for as many seconds as its name says. The one named "parent" first joins a child.
 fn guest(attempt: &Attempt) -> BoxFuture<'_, Result<Outcome, Stopped>> {
+    if attempt.spec().entrypoint == "parent" {
+        return Box::pin(async {
+            spawn(attempt, "0", payload(100_000), 1).await?;
+            join(attempt, 1).await?;
+            attempt.sleep(5000 * SECOND).await.map(|()| success(0))
+        });
+    }
     let seconds: u32 = attempt.spec().entrypoint.parse().unwrap();
     attempt.sleep(seconds * SECOND).map(|slept| slept.map(|()| success(0))).boxed()
 }
@@ -166,6 +173,8 @@ async fn a_suspect_fails_if_a_real_node_dies_as_soon_as_it_has_that_to_itself() 
 async fn crash_when(rig: &Rig, number: u8, is_due: impl Fn(&Node) -> bool) {
     let name = format!("victim-{number}");
     let node = Node::named(&name, rig, guest, 4).await;
+    // So a spawn takes a tenth of a second.
+    node.uplink.slow_down();
     for _ in 0..1_000 {
         sleep(SECOND).await;
         if is_due(&node) {
@@ -215,4 +224,44 @@ async fn a_suspect_does_not_fail_if_one_new_task_after_another_kills_its_node() 
     let _node = Node::named("sound", &rig, guest, 4).await;
     sleep(1200 * SECOND).await;
     succeed(&rig, [task]).await;
+}
+
+async fn has_failed_as_killer(rig: &Rig, task: TaskId) -> bool {
+    let outcome = rig.finish(task).await.outcome;
+    matches!(outcome, Outcome::Failed(it) if it.kind == FailureKind::KillsNodes)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_task_that_kills_an_idle_node_fails_at_its_tenth_crash() {
+    let rig = Rig::start().await;
+    let [killer, other] = suspects(&rig, "5000", 9).await;
+    rig.call(&Cancel { task: other }).await;
+    crash_when(&rig, 9, |node| has_run_for(node, "5000", 1)).await;
+    assert!(has_failed_as_killer(&rig, killer).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_tasks_that_kill_the_same_nodes_both_fail() {
+    let rig = Rig::start().await;
+    let killers = suspects(&rig, "5000", 9).await;
+    for crash in 9..12 {
+        crash_when(&rig, crash, |node| has_run_for(node, "5000", 1)).await;
+    }
+    for killer in killers {
+        assert!(has_failed_as_killer(&rig, killer).await);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_task_that_joins_a_finished_child_before_it_kills_a_busy_node_fails() {
+    let rig = Rig::start().await;
+    rig.bystander().await;
+    let killer = rig.submit(1, "parent").await;
+    for crash in 0..11 {
+        if crash == 9 {
+            rig.submit(2, "1000").await;
+        }
+        crash_when(&rig, crash, |node| has_run_for(node, "parent", 3)).await;
+    }
+    assert!(has_failed_as_killer(&rig, killer).await);
 }

@@ -9,7 +9,7 @@
 //!   task starts there until the ledger knows that it has company. Most suspects are innocent, so the
 //!   node is cleared only for one that has survived such a crash in company.
 
-use std::{mem, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use kiln_protocol::{
     events::Action,
@@ -126,14 +126,16 @@ impl WorkerState {
     /// Tells the ledger that a lone suspect is about to have company, once it has had its time. Returns
     /// true when no ledger would fail a task for a crash of this node.
     fn end_solitude(&mut self) -> bool {
-        let Some(Solitude { suspect, until, is_ending }) = &mut self.solitude else { return true };
-        // One that waits for other tasks may need them to run here.
-        let is_at_work = self.attempts.get(suspect).is_some_and(|it| it.waiting.is_none());
-        if is_at_work && !*is_ending && Instant::now() < *until {
+        let Some(Solitude { suspect, until, is_ending }) = self.solitude else { return true };
+        // One that waits for other tasks may need them to run here, unless it has only yet to hear that
+        // they have ended.
+        let is_at_work = (self.attempts.get(&suspect))
+            .is_some_and(|it| it.waiting.is_none() || !self.is_caught_up(suspect));
+        if is_at_work && !is_ending && Instant::now() < until {
             return false;
         }
-        let suspect = *suspect;
-        if !mem::replace(is_ending, true) {
+        if !is_ending {
+            self.solitude = Some(Solitude { suspect, until, is_ending: true });
             self.send_event(suspect, Action::HasCompany);
         }
         let is_heard = self.outbox_of(suspect).pending_attempts().all(|it| it != suspect);

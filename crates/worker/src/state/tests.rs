@@ -241,3 +241,25 @@ async fn the_start_of_a_suspects_trial_never_waits_for_a_guest_that_has_the_lock
     _ = resume.send(());
     assert!(guest.join().unwrap().is_ok(), "the sessions' thread waited for the guest");
 }
+
+/// Expected to fail: see `journal/bugs/lone-suspect-closes-its-node.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic = "the node is closed"]
+async fn a_lone_suspect_whose_shard_has_no_leader_does_not_close_its_node_to_other_shards() {
+    let node = kiln_net::testing::Hub::new().endpoint("node", kiln_net::Role::Node);
+    let leaders = kiln_protocol::Leaders::new(node.network(), Vec::new(), 2);
+    let shared = crate::Worker::new(config(), leaders).0.clone();
+    let (keeper, mut kept) = tokio::sync::mpsc::unbounded_channel();
+    let (keeper, suspicion) = (Keeper(keeper), kiln_protocol::session::Suspicion { crashes: 9 });
+    let keeper = Arc::new(keeper);
+    for (shard, suspicion) in [(ShardId(0), Some(suspicion)), (ShardId(1), None)] {
+        tokio::time::sleep(Duration::from_secs(3600)).await;
+        let start = (0..).map(start_of).find(|it| it.attempt.task.job.shard(2) == shard).unwrap();
+        let start = Start { suspicion, ..start };
+        let signal = shared.state.lock().admit(&start);
+        let attempt = crate::Attempt::new(shared.clone(), shard, start, signal, false);
+        tokio::spawn(attempt.run_fairly(keeper.clone(), suspicion));
+    }
+    tokio::time::sleep(Duration::from_secs(60)).await;
+    assert!(kept.try_recv().is_ok(), "the node is closed");
+}
