@@ -8,5 +8,7 @@ Those formats came before any release. Each has its own ledger, catalog and pack
 - A finished job becomes a pinned folder, with its outcome, tasks and log, and a pin for each object that its join gave. Making `kiln join` know the old id would
   need a command that writes a job into the ledger without running it, which any operator could then use to forge a result.
 - Both old releases print "cannot read its log" and exit 0, so the script looks for that.
+- The first version also fetched the handle of a root's own log, which neither old `kiln get` finds. So every job whose root had logged was left behind for good.
+  The test's root logged nothing. This was found independently, and the log's text is in the job's folder anyway.
 
 CI runs the test with today's binary on both sides, since building the two old ones takes about five minutes. Run it with them after changing the script.

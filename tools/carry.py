@@ -117,7 +117,8 @@ def carry_job(old: Cluster, new: Cluster, job: Json) -> Json:
     if "state" not in outcome or (joined.returncode and outcome["state"] == "succeeded"):
         raise NotCarried(f"`kiln join` on {old.folder}: {joined.stdout.strip() or joined.stderr.strip()}")
     handles, missing = {}, []
-    for handle in sorted(set(handles_in([outcome.get(it) for it in ("result", "published", "log")]))):
+    # The handle of its log is left out. The old `kiln get` does not find it, and `kiln logs` has the text.
+    for handle in sorted(set(handles_in([outcome.get("result"), outcome.get("published")]))):
         try:
             handles[handle] = carry_object(old, new, handle, f"output of job {name}")
         except NotCarried as why:

@@ -26,6 +26,7 @@ async fn part(number: u8) -> Result<Blob> {
 
 #[kiln::task(caps(spawn, read, write, publish, log))]
 async fn whole(fails: bool) -> Result<Vec<Blob>> {
+    kiln::log!("the root");
     let (one, two) = (kiln::spawn(part(1)).await?, kiln::spawn(part(2)).await?);
     assert!(!fails, "as was asked");
     kiln::publish("game", &Tree::from_paths([("bin/one", one)])?)?;
@@ -88,7 +89,7 @@ def check(kiln, old_kiln, tmp, stack):
         record = get(carried[f"job {job['job']}"]["record"])
         joined, log = json.loads((record / "join.json").read_text()), (record / "log.txt").read_text()
         assert (joined["state"], joined.get("result")) == (job["state"], job.get("result"))
-        assert "part 1" in log and "part 2" in log and ("as was asked" in json.dumps(joined)) == (job is bad)
+        assert all(it in log for it in ["the root", "part 1", "part 2"]) and ("as was asked" in json.dumps(joined)) == (job is bad)
         assert len(json.loads((record / "tasks.json").read_text())["tasks"]) == 3
     print(f"{old_kiln}: all was carried; {sum(was != now for was, now in handles.items())} of {len(handles)} handles changed")
 
