@@ -241,6 +241,16 @@ async fn outputs_change_all_at_once_and_their_folders_stay_the_same_folders() {
     assert!(!files_in(disk.dir.path()).keys().any(|it| it.contains(".kiln-get-")));
 }
 
+/// That is where `-o .` leads in a shell whose folder had a stand-in when a run was killed.
+#[tokio::test(flavor = "multi_thread")]
+async fn no_outputs_are_written_to_a_folder_that_is_out_of_sight() {
+    let disk = Disk::new();
+    let hidden = disk.path(".kiln-get-0123456789abcdef/stand-in-0");
+    let (_, entries) = version(&disk, "new").await;
+    let staged = disk.client.stage_sync(LocalPath::from(&hidden), entries, |_| {}).await;
+    assert!(staged.is_err_and(|it| it.to_string().contains("`cd` to it again")));
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_large_output_that_stays_as_it_is_is_not_read_again_after_others_have_changed() {
     const KEPT_BYTES: usize = 32 << 20;

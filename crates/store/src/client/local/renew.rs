@@ -16,7 +16,7 @@ use super::{
 use crate::client::folder::Folder;
 
 /// A smaller file is read again about as quickly as it is stamped.
-const MIN_RENEWED_BYTES: u64 = 256 << 10;
+const MIN_RENEWED_BYTES: u64 = 16 << 10;
 
 impl LocalPath {
     /// Updates the indexes of `entries`, which were scanned in `folder`, this path. `linked` has what

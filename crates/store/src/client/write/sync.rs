@@ -23,7 +23,7 @@ use super::{
     mark::{self, MARK},
     moves::{Executable, Moves, explain_clash},
     reserved_name,
-    staging::{Site, Staging},
+    staging::{Site, Staging, is_staging_name},
     stand_in::StandIns,
 };
 use crate::{
@@ -218,9 +218,16 @@ async fn open_locked(path: &Path) -> Result<(Folder, Lock)> {
         let folder = create_folder(path).await?;
         let lock = Lock::take(&folder, path).await;
         if folder.is_at(path) {
-            return Ok((folder, lock?));
+            return check_in_sight(path).and(lock).map(|lock| (folder, lock));
         }
     }
+}
+
+/// A shell stays in its folder when a killed command leaves that out of sight, to be removed.
+fn check_in_sight(path: &Path) -> Result<()> {
+    let real = Path::new(".").join(path).canonicalize().unwrap_or_default();
+    let why = "a command that was killed has replaced this folder; `cd` to it again";
+    if real.iter().any(is_staging_name) { Err(local_error(path, why)) } else { Ok(()) }
 }
 
 fn check_name(name: &OsStr) -> io::Result<()> {
