@@ -49,12 +49,30 @@ No one function has over 10 KB of that.
 
 The encoder's frames are larger, so a value 3,000 deep overflowed the stack where it had been refused. The encoder now refuses it. That was found by hand.
 
+## Checked independently
+
+Forty types were passed between real tasks, with the old SDK and the new. Those of `uuid`, `chrono`, `time`, `url`, `semver`, `glam`, `bitflags`, `indexmap`, `smallvec`,
+`serde_bytes` and `serde_json` arrived, also flattened and untagged. These had worked, and were refused:
+
+| Value | Now |
+|---|---|
+| Any type that normalises, such as `deserialize_with`, `from`, or `serde_with`'s `NoneAsEmptyString`. Also a hash set that is written as one string, and a default that is new each time. | If nothing was read with `deserialize_any`, Serde chose nothing, so the change is the owner's. It is refused only if a skipped field came back filled. With no skipped field and no hidden map, the copy is not even written again, which saves one pass of three (not timed). |
+| `DurationSecondsWithFrac<f64>`, for some durations only, so that a program would fail now and then | The digest has a float's width and not its bits. |
+| `skip_deserializing` with `skip_serializing_if`, under `flatten` | An unread entry leaves no trace in the digest. |
+| From a command line, a list of over eight tagged items whose field is `"inf"` as a float in some and as text in others | If the search fails, it runs again with each map's first text as part of its paths. The tag must come first, as it does in a printed result. |
+
+The first version of that let a flattened `None` arrive as `Some`, since nothing is buffered for it. A flattened value is now always compared.
+
+Leaving all text and integers out of the digest would have been simpler, and would let normalising work under `tag` too. It was not built, since `Text("HTTP://A")` would then arrive
+in silence as an earlier variant `Url("http://a/")`.
+
 ## What is left
 
+- A type that normalises text or integers is still refused if any part of the value is buffered or untyped. So is a flattened `skip_deserializing` field whose name another flattened field has.
 - Two variants of an untagged enum that write exactly the same, such as `A(u32)` and `B(u32)`, are one value to Serde. No serializer can tell them apart.
 - `Call::named`, the client library and a join with another type do not know both types, so there the reader's type decides, as it does for JSON.
-  A joined `f64` that is read as a buffered `f32` can still become infinity.
-- A buffered `f32` from JSON is rounded twice, which changes the last bit of `7.038531e-26`.
+  A joined `f64` that is read as a buffered `f32` can still become infinity. To see that, the joined type would have to be `Serialize`, which programs need not give it.
+- A buffered `f32` from JSON is rounded twice, which changes the last bit of `7.038531e-26`. This and the last have tests that are expected to fail.
 - Many identical small hash maps under `flatten` or `tag` in one value come back in every order, so none is sorted. That costs only reuse.
 - [Text that is the handle of nothing stored](bugs/valid-arguments-refused.md) is still refused. Only the task knows whether a `String` wants it. To let the task decide, every
   missing blob in a struct would turn from `unknown_object` at the submit into an `error` of a job, and the client would have to know which modules understand that.

@@ -84,7 +84,12 @@ impl Arguments<'_> {
         let mut trial = self.read(&reading);
         let holds_all = |it: &Trial| it.held.non_finite.total() >= it.given.non_finite.total();
         if !self.places.is_empty() && !trial.as_ref().is_ok_and(holds_all) {
-            reading.texts = self.find_texts(handles)?;
+            reading.texts = self.find_texts(&reading)?;
+            // The items of a long list share their places, but its variants may differ in their types.
+            if reading.texts.is_none() && trial.is_err() {
+                (reading.heeds_tags, self.places) = (true, Vec::new());
+                reading.texts = self.find_texts(&reading)?;
+            }
             trial = self.read(&reading);
         }
         let trial = trial?;
@@ -113,13 +118,13 @@ impl Arguments<'_> {
 
     /// The places that must or may stay text, so that the value holds floats in the others. `None` if
     /// there is no such reading.
-    fn find_texts(&mut self, handles: Form) -> Result<Option<BTreeSet<Digest>>> {
+    fn find_texts(&mut self, base: &Reading) -> Result<Option<BTreeSet<Digest>>> {
         self.left = MAX_READINGS;
         // Each is a guess, and the first of the places that may be added to it. Few texts come first.
         let mut guesses = VecDeque::from([(BTreeSet::new(), 0)]);
         while let Some((texts, first)) = guesses.pop_front() {
-            if let Some(held) = self.held_with(handles, &texts)? {
-                return self.widen(handles, texts, held).map(Some);
+            if let Some(held) = self.held_with(base, &texts)? {
+                return self.widen(base, texts, held).map(Some);
             }
             for (at, place) in
                 self.places.iter().enumerate().skip(first).take(self.left as usize + 1)
@@ -134,12 +139,12 @@ impl Arguments<'_> {
     /// What may be either is text, as it was given.
     fn widen(
         &mut self,
-        handles: Form,
+        base: &Reading,
         mut texts: BTreeSet<Digest>,
         held: usize,
     ) -> Result<BTreeSet<Digest>> {
         for place in self.places.clone() {
-            if texts.insert(place) && self.held_with(handles, &texts)? < Some(held) {
+            if texts.insert(place) && self.held_with(base, &texts)? < Some(held) {
                 texts.remove(&place);
             }
         }
@@ -147,15 +152,15 @@ impl Arguments<'_> {
     }
 
     /// How many of the floats and texts the value holds, if it can be read with `texts` as text.
-    fn held_with(&mut self, handles: Form, texts: &BTreeSet<Digest>) -> Result<Option<usize>> {
+    fn held_with(&mut self, base: &Reading, texts: &BTreeSet<Digest>) -> Result<Option<usize>> {
         self.left = self.left.checked_sub(1).ok_or_else(|| {
-            let reason = self.read(&Reading { handles, ..Reading::default() }).err();
+            let reason = self.read(base).err();
             let reason = reason.map_or(String::new(), |it| format!(" (with all as text: {it})"));
             Error::new(format_args!(
                 "{MAX_READINGS} tries did not find which of its \"inf\" and \"NaN\" are numbers{reason}"
             ))
         })?;
-        let trial = self.read(&Reading { handles, texts: Some(texts.clone()), shrinks: false });
+        let trial = self.read(&Reading { texts: Some(texts.clone()), ..base.clone() });
         Ok(trial.ok().filter(Trial::holds_its_floats).map(|it| it.held.non_finite.total()))
     }
 }

@@ -70,6 +70,8 @@ pub(crate) struct Reading {
     pub(crate) texts: Option<BTreeSet<Digest>>,
     /// Whether a number that is too large for an `f32` is given as the largest `f32`.
     pub(crate) shrinks: bool,
+    /// Whether the text that a map begins with, which may be a tag, is part of the paths into it.
+    pub(crate) heeds_tags: bool,
 }
 
 /// The doubts that a reading met, and how much it gave of what they are about.
@@ -94,6 +96,8 @@ pub(crate) struct Decoder<'de, 'a> {
     receiver: &'a dyn Receiver,
     reading: &'a Reading,
     pub(crate) doubts: Doubts,
+    /// Whether anything was read by a type that did not say what it wants, as Serde's buffers do not.
+    pub(crate) has_read_untyped: bool,
     /// The path to the next value.
     place: Digest,
     depth_left: u32,
@@ -132,7 +136,8 @@ impl<'de, 'a> Decoder<'de, 'a> {
     pub(crate) fn new(bytes: &'de [u8], receiver: &'a dyn Receiver, reading: &'a Reading) -> Self {
         let (doubts, place, depth_left) =
             (Doubts::default(), Digest::default(), receiver.max_depth());
-        Self { rest: bytes, receiver, reading, doubts, place, depth_left, is_key: false }
+        let (has_read_untyped, is_key) = (false, false);
+        Self { rest: bytes, receiver, reading, doubts, has_read_untyped, place, depth_left, is_key }
     }
 
     fn marker(&self) -> Result<Marker> {
@@ -150,6 +155,11 @@ impl<'de, 'a> Decoder<'de, 'a> {
 
     fn is_at_text(&self) -> bool {
         decode::read_str_len(&mut { self.rest }).is_ok()
+    }
+
+    /// The text that is next, or nothing if something else is.
+    fn peek_text(&self) -> &'de [u8] {
+        decode::read_str_from_slice(self.rest).map_or(&[], |(text, _)| text.as_bytes())
     }
 
     /// Passes the start of a map whose only key is the reserved `key`, if one is next.
@@ -360,6 +370,7 @@ impl<'de> Deserializer<'de> for &mut Decoder<'de, '_> {
     type Error = Error;
 
     fn deserialize_any<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value> {
+        self.has_read_untyped = true;
         self.visit(false, visitor)
     }
 
@@ -488,6 +499,9 @@ impl<'de> de::MapAccess<'de> for Items<'_, 'de, '_> {
     }
 
     fn next_value_seed<V: DeserializeSeed<'de>>(&mut self, seed: V) -> Result<V::Value> {
+        if self.decoder.reading.heeds_tags && self.left + 1 == self.count {
+            self.place = self.place.bytes(self.decoder.peek_text());
+        }
         seed.deserialize(&mut *self.decoder)
     }
 }

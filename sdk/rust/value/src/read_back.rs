@@ -1,6 +1,9 @@
 //! The sender's half of the rule: it reads its own bytes back, and compares what it gets with what
 //! it has. Serde does not say which variant of an untagged enum it picks, nor what it drops, but
 //! writing the value again shows both.
+//!
+//! A type that says what it wants of every part gets just what it wrote. What it then makes of that, as
+//! with `deserialize_with`, is its owner's choice, and is not refused.
 
 use std::collections::BTreeSet;
 
@@ -87,12 +90,21 @@ impl ReadBack<'_> {
         let mut plan = Plan::default();
         let Encoder { out: bytes, summary: mut sent, .. } =
             write(self.value, Some(self.sender), &plan)?;
-        let back = (bytes.len() <= MAX_CHECKED_BYTES).then(|| self.read(&bytes, &plan));
+        let is_typed = (bytes.len() <= MAX_CHECKED_BYTES).then(|| self.fill_slot(&bytes));
+        let Some(Ok(is_typed)) = is_typed else { return Ok(Checked { bytes, change: None }) };
+        // Serde decides what a flattened field is even if it has nothing to buffer for it.
+        let is_typed = is_typed && !sent.may_be_flattened;
+        let is_in_doubt = !is_typed || sent.skipped > 0 || !sent.runs.is_empty();
+        let back = is_in_doubt.then(|| summarize(self.slot, &plan));
         let Some(Ok(mut back)) = back else { return Ok(Checked { bytes, change: None }) };
         if back.digest != sent.digest {
+            // A field that was skipped must not come back with some other default.
+            let is_by_choice = is_typed && back.skipped >= sent.skipped;
             (sent, back) = match self.explain(&bytes, back.digest, &mut plan) {
                 Ok(summaries) => summaries,
-                Err(change) => return Ok(Checked { bytes, change: Some(change) }),
+                Err(change) => {
+                    return Ok(Checked { bytes, change: (!is_by_choice).then_some(change) });
+                }
             };
         }
         plan.unordered = self.unordered_runs(&bytes, &plan, sent, back);
@@ -100,8 +112,16 @@ impl ReadBack<'_> {
         Ok(Checked { bytes, change: None })
     }
 
+    /// Returns whether the type said what it wants of every part.
+    fn fill_slot(&mut self, bytes: &[u8]) -> Result<bool> {
+        let reading = Reading::default();
+        let mut decoder = Decoder::new(bytes, self.receiver, &reading);
+        self.slot.read(&mut decoder)?;
+        Ok(!decoder.has_read_untyped)
+    }
+
     fn read(&mut self, bytes: &[u8], plan: &Plan) -> Result<Summary> {
-        self.slot.read(&mut Decoder::new(bytes, self.receiver, &Reading::default()))?;
+        self.fill_slot(bytes)?;
         summarize(self.slot, plan)
     }
 

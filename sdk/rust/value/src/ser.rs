@@ -98,11 +98,11 @@ impl<'a> Encoder<'a> {
         Ok(Digest::of(text))
     }
 
-    /// A NaN's bits are left out of the digest, since they may change in any conversion.
+    /// Serde changes a float only with its width. Its bits are left out of the digest, since a type's
+    /// own arithmetic, as for a duration in seconds, changes those of some values and not of others.
     fn float(&mut self, width_bits: u64, number: f64) -> Digest {
         self.summary.non_finite.floats += usize::from(!number.is_finite());
-        let bits = if number.is_nan() { u64::MAX } else { number.to_bits() };
-        Digest::default().number(width_bits).number(bits)
+        Digest::default().number(width_bits).number(number.is_finite().into())
     }
 
     /// Makes all from `start` the value of a map whose only key is the reserved `key`.
@@ -296,13 +296,17 @@ impl Compound<'_, '_> {
 
     fn end_entry(&mut self, value: Digest) {
         let Self { encoder, key: entry, .. } = self;
+        let is_unread = !entry.is_collected && encoder.plan.unread.contains(&entry.digest);
         let value = match entry.is_collected {
             true => value,
             false => encoder.field(entry.digest, None, entry.key.end, value),
         };
         (entry.end, entry.mentions.end) = (encoder.out.len(), encoder.mentions.len());
         entry.digest = entry.digest.then(value);
-        self.parts = self.parts.with(entry.digest);
+        // Serde does not tell of a flattened field that it skips, so an unread one must leave no trace.
+        if !is_unread {
+            self.parts = self.parts.with(entry.digest);
+        }
         self.has_handle |= encoder.index_of_entry(&encoder.out[entry.key.start..]).is_some();
         if entry.is_collected && self.name.is_empty() {
             self.run.push(entry.clone());
@@ -501,7 +505,8 @@ impl<'e, 'a> ser::Serializer for &'e mut Encoder<'a> {
         self.begin_variant(EMPTY_ARRAY, name, variant)
     }
 
-    fn serialize_map(self, _: Option<usize>) -> Result<Compound<'e, 'a>> {
+    fn serialize_map(self, len: Option<usize>) -> Result<Compound<'e, 'a>> {
+        self.summary.may_be_flattened |= len.is_none();
         self.begin(EMPTY_MAP, "")
     }
 
@@ -580,6 +585,7 @@ macro_rules! structs {
 
             /// The type has the field all the same, which tells it from a type that lacks it.
             fn skip_field(&mut self, key: &'static str) -> Result<()> {
+                self.encoder.summary.skipped += 1;
                 self.parts = self.parts.with(self.kind.then(Digest::of(key)).then(Digest::default()));
                 Ok(())
             }

@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 
 /// A hash of all that Serde shows of a value: its data, the widths of its numbers and the names of
-/// its types. The order of a collection is left out, since that of a hash set means nothing.
+/// its types. The order of a collection is left out, since that of a hash set means nothing, and so is
+/// a finite float's value.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Digest(u64);
 
@@ -68,6 +69,10 @@ pub(crate) struct Summary {
     /// How many handles it holds as handles, and not in an untyped value.
     pub(crate) typed_handles: usize,
     pub(crate) infinite_f32s: usize,
+    /// How many fields `skip_serializing_if` has left out.
+    pub(crate) skipped: usize,
+    /// Whether it has a map of unknown length, as a struct with a flattened field is.
+    pub(crate) may_be_flattened: bool,
     pub(crate) non_finite: NonFinite,
 }
 

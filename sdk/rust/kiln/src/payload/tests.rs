@@ -357,3 +357,110 @@ fn a_value_that_no_reader_could_take_for_its_depth_is_refused_by_its_sender() {
     let thread = std::thread::Builder::new().stack_size(16 << 20).spawn(encode).unwrap();
     assert_eq!(thread.join().unwrap(), "the value is nested too deeply");
 }
+
+/// What arrives of `value` as an argument. A result must fare alike.
+fn passed<T: Serialize + DeserializeOwned>(value: T) -> Result<T> {
+    let as_result = received::<T>(encode_result(&value)?);
+    let as_argument = encode_arguments(&value).and_then(|it| decode_arguments(&delivered(it)));
+    assert_eq!(as_result.is_ok(), as_argument.is_ok());
+    as_argument
+}
+
+#[test]
+fn a_types_own_conversions_apply_but_a_skipped_field_gets_no_other_value() {
+    #[derive(Serialize, Deserialize)]
+    #[serde(from = "String")]
+    struct Lowercase(String);
+    impl From<String> for Lowercase {
+        fn from(text: String) -> Self {
+            Self(text.to_lowercase())
+        }
+    }
+    #[derive(Serialize, Deserialize)]
+    struct User {
+        name: Lowercase,
+        #[serde(default = "one", skip_serializing_if = "Option::is_none")]
+        level: Option<u8>,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        age: Option<u8>,
+    }
+    fn one() -> Option<u8> {
+        Some(1)
+    }
+    let user = |level, age| passed(User { name: Lowercase("Ann".into()), level, age });
+    assert_eq!(user(Some(2), Some(9)).unwrap().name.0, "ann");
+    assert_eq!(user(Some(2), None).unwrap().name.0, "ann");
+    assert!(user(None, None).is_err());
+    assert!(passed(Either::<Lowercase, String>::Second("Ann".into())).is_err());
+}
+
+#[test]
+fn a_flattened_none_does_not_arrive_as_a_struct_of_empty_fields() {
+    assert!(passed(Flat { inner: None::<Options> }).is_err());
+}
+
+/// Such a float, as a duration in seconds is, would otherwise be refused for only some values.
+#[test]
+fn a_float_that_its_type_converts_inexactly_is_not_refused() {
+    #[derive(Clone, Serialize, Deserialize)]
+    #[serde(from = "f64", into = "f64")]
+    struct Nanos(u64);
+    impl From<f64> for Nanos {
+        fn from(seconds: f64) -> Self {
+            Self((seconds * 1e9) as u64)
+        }
+    }
+    impl From<Nanos> for f64 {
+        fn from(nanos: Nanos) -> Self {
+            nanos.0 as f64 / 1e9
+        }
+    }
+    for nanos in 0..1000 {
+        let flat = passed(Flat { inner: Field { file: Nanos(nanos) } }).unwrap();
+        assert!(flat.inner.file.0.abs_diff(nanos) <= 1);
+    }
+}
+
+#[test]
+fn a_flattened_field_that_is_never_read_may_be_skipped_once_it_is_empty() {
+    #[derive(Serialize, Deserialize)]
+    struct Report {
+        #[serde(skip_deserializing, skip_serializing_if = "Option::is_none")]
+        note: Option<u8>,
+    }
+    assert_eq!(passed(Flat { inner: Report { note: Some(1) } }).unwrap().inner.note, None);
+}
+
+/// An open bug: see "What is left" in `journal/values.md`.
+#[test]
+#[should_panic = "it became infinity"]
+fn a_result_that_is_joined_as_a_buffered_f32_does_not_become_infinity() {
+    let joined = received::<Flat<Field<f32>>>(encode_result(&Field { file: 1e39 }).unwrap());
+    assert!(!joined.is_ok_and(|it| it.inner.file.is_infinite()), "it became infinity");
+}
+
+/// An open bug: see "What is left" in `journal/values.md`.
+#[test]
+#[should_panic = "it was rounded twice"]
+fn a_buffered_f32_from_json_is_rounded_once() {
+    let given = delivered(encode(&Field { file: 7.038531e-26f64 }).unwrap());
+    let flat: Flat<Field<f32>> = decode_arguments(&given).unwrap();
+    assert!(flat.inner.file == 7.038531e-26, "it was rounded twice");
+}
+
+#[test]
+fn the_variants_in_a_long_list_may_differ_on_whether_inf_is_text() {
+    #[derive(Serialize, Deserialize, Debug, PartialEq)]
+    #[serde(tag = "type")]
+    enum Setting {
+        Number { value: f64 },
+        Text { value: String },
+    }
+    let pair =
+        |_| [Setting::Number { value: f64::INFINITY }, Setting::Text { value: "inf".into() }];
+    let json =
+        |at: usize| serde_json::json!({ "type": (["Number", "Text"][at % 2]), "value": "inf" });
+    let given = delivered(encode(&Vec::from_iter((0..100).map(json))).unwrap());
+    let settings: Vec<Setting> = decode_arguments(&given).unwrap();
+    assert_eq!(settings, Vec::from_iter((0..50).flat_map(pair)));
+}
