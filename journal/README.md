@@ -14,6 +14,12 @@ which runs shared their code, but it cannot be checked out. Nor can the designs 
 | [fair-shares](fair-shares.md) | Keeping large payloads out of the log, and what a second review of isolation found |
 | [consensus](consensus.md) | Which Raft, and which log |
 | [recovery](recovery.md) | How a replica comes back with an old or empty disk |
+| [membership](membership.md) | Changing, forcing and moving replicas, without undoing and with generations |
+| [modelling-changes](modelling-changes.md) | A model of those rules, and the seven losses that it found in their draft |
+| [simulating-changes](simulating-changes.md) | Aimed faults at changes of members, and which old losses they find again |
+| [renewals](renewals.md) | Keeping a client's cancel, and finished siblings, through a parent's restart |
+| [ledger-room](ledger-room.md) | What a job does when the ledger's disk is short, and the simpler rules that lost |
+| [blame](blame.md) | When a task is said to kill nodes |
 | [failover](failover.md) | Telling a machine that is cut off from a process that stalls |
 | [restarts](restarts.md) | How long a replica with a large ledger takes to restart |
 | [simulation](simulation.md) | Testing on simulated time, and what that found |
@@ -29,6 +35,9 @@ which runs shared their code, but it cannot be checked out. Nor can the designs 
 | [spreading](spreading.md) | Where packs go, and how a hot chunk reaches many nodes |
 | [locality](locality.md) | Running tasks near their inputs, waiting for the right node, and a cache that outlives a restart |
 | [folders](folders.md) | Putting and fetching folders that change a little |
+| [stand-ins](stand-ins.md) | Outputs that change all at once |
+| [formats](formats.md) | Opening what earlier releases stored |
+| [carrying](carrying.md) | Clusters in formats 2 and 4 |
 | [excerpts](excerpts.md) | Small reads from large blobs |
 | [read-ahead](read-ahead.md) | Fetching what a task will read, when it has not said |
 | [read-around](read-around.md) | Why a cold build over a source tree was slow, and fetching a missed file's neighbours |
@@ -40,6 +49,11 @@ which runs shared their code, but it cannot be checked out. Nor can the designs 
 |---|---|
 | [sandbox](sandbox.md) | Starting, preempting and compiling guests |
 | [wasi](wasi.md) | One file system for existing programs and for Rust tasks, and the compilers for it |
+| [file-times](file-times.md) | One rule for files' times |
+| [randomness](randomness.md) | Seeding a cached task from its inputs |
+| [values](values.md) | One rule for arguments and results |
+| [native-tools](native-tools.md) | A kernel sandbox for native Linux tools, and what remains to wire it in |
+| [images](images.md) | Capturing and importing root file systems |
 | [compiling](compiling.md) | Parsing untrusted modules apart, and compiling a tool once for a farm |
 | [backtraces](backtraces.md) | Files and lines from untrusted debug information |
 | [native-speed](native-speed.md) | 4 GiB with bounded cancel, NaNs, and what did not make clang faster |
@@ -86,6 +100,7 @@ which runs shared their code, but it cannot be checked out. Nor can the designs 
 | [access](access.md) | Keeping one user's objects from another, and the audit log |
 | [retention](retention.md) | Keeping a week of finished jobs in the store, what that costs, and a compressed month |
 | [quotas](quotas.md) | Storage quotas, and what else one user could take |
+| [quotas-at-the-door](quotas-at-the-door.md) | Checking quotas when data is kept, and not at each write |
 
 ## Bugs
 
@@ -94,14 +109,14 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 
 | | |
 |---|---|
-| [abandoned-nodes-outvote-the-forced](bugs/abandoned-nodes-outvote-the-forced.md) | After two of four were forced, the other two returned beside one old disk, and the jobs accepted since were lost (*open*) |
+| [abandoned-nodes-outvote-the-forced](bugs/abandoned-nodes-outvote-the-forced.md) | After two of four were forced, the other two returned beside one old disk, and the jobs accepted since were lost |
 | [advice-says-wait-for-replicas-that-are-cut](bugs/advice-says-wait-for-replicas-that-are-cut.md) | When two restarted replicas could not reach each other, every command said to wait for them to catch up |
 | [advised-force-recover-is-refused](bugs/advised-force-recover-is-refused.md) | On five or six machines, each `force-recover` command that `status` advised was refused |
 | [audit-misses-repeated-unpin](bugs/audit-misses-repeated-unpin.md) | An operator ended a user's pin three times, and the audit log recorded it once |
 | [authority-cannot-make-an-operator](bugs/authority-cannot-make-an-operator.md) | Once the last operator's credential was revoked or lost, the authority's key could not make another |
-| [blob-in-json-like-enum-still-becomes-a-map](bugs/blob-in-json-like-enum-still-becomes-a-map.md) | A blob in a JSON-like untagged enum still silently becomes a map (*open*) |
+| [blob-in-json-like-enum-still-becomes-a-map](bugs/blob-in-json-like-enum-still-becomes-a-map.md) | A blob in a JSON-like untagged enum still silently becomes a map |
 | [blob-in-tagged-enum-becomes-another-blob](bugs/blob-in-tagged-enum-becomes-another-blob.md) | A `Blob` in a newtype variant of an enum with a `tag` reached the other task as a different blob |
-| [blob-in-untagged-enum-becomes-another-variant](bugs/blob-in-untagged-enum-becomes-another-variant.md) | Between tasks, a `Blob` in an untagged enum can arrive as an earlier variant (*partly*) |
+| [blob-in-untagged-enum-becomes-another-variant](bugs/blob-in-untagged-enum-becomes-another-variant.md) | Between tasks, a `Blob` in an untagged enum can arrive as an earlier variant |
 | [broken-json-becomes-text](bugs/broken-json-becomes-text.md) | A JSON argument with a typing error reached the task as a string |
 | [build-leaves-cut-off-module](bugs/build-leaves-cut-off-module.md) | `kiln build -o` on a full disk left a cut-off module, which `make` would take for built |
 | [busy-farm-never-notices-a-stuck-session](bugs/busy-farm-never-notices-a-stuck-session.md) | On a farm in use, a node that lost large packets still kept its tasks |
@@ -155,9 +170,10 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [clients-resolver-1-turns-features-on](bugs/clients-resolver-1-turns-features-on.md) | Under Cargo's first resolver, a task crate ran with default features that had been turned off |
 | [clients-test-host-limits-differ](bugs/clients-test-host-limits-differ.md) | `cargo test` failed tasks that a cluster runs, and passed tasks that a cluster fails |
 | [collected-garbage-is-forgiven-again](bugs/collected-garbage-is-forgiven-again.md) | Garbage that was no longer charged was still taken off a user's usage |
+| [commands-differ-from-local-runs](bugs/commands-differ-from-local-runs.md) | A command had no devices, paid for holes, and outlived most signals (*partly*) |
 | [commands-fail-on-non-blocking-pipes](bugs/commands-fail-on-non-blocking-pipes.md) | `kiln exec` and `kiln put -` failed on a pipe that was non-blocking |
 | [compactor-trusts-an-overpruned-copy](bugs/compactor-trusts-an-overpruned-copy.md) | Compaction deleted a pinned upload from every node, on the word of a copy that lacked it |
-| [copied-node-votes-twice-and-loses-jobs](bugs/copied-node-votes-twice-and-loses-jobs.md) | A node's folder was copied to a new machine, the old one booted again, and accepted jobs were lost (*partly*) |
+| [copied-node-votes-twice-and-loses-jobs](bugs/copied-node-votes-twice-and-loses-jobs.md) | A node's folder was copied to a new machine, the old one booted again, and accepted jobs were lost |
 | [copy-loses-executable-only-on-cluster](bugs/copy-loses-executable-only-on-cluster.md) | `cargo test` kept a copied script executable, and let a task catch a panic |
 | [core-client-aborts-at-exit](bugs/core-client-aborts-at-exit.md) | A client that had done its work sometimes died of SIGABRT as it exited |
 | [core-large-farm-falsely-full](bugs/core-large-farm-falsely-full.md) | A put called a large farm full although its new nodes were empty |
@@ -165,10 +181,11 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [core-moved-nodes-data-called-lost](bugs/core-moved-nodes-data-called-lost.md) | After nodes restarted at each other's addresses, jobs failed with "every copy is lost" |
 | [core-rotten-module-poisons-reuse](bugs/core-rotten-module-poisons-reuse.md) | One bit that rotted in a loaded module's file made tasks succeed with wrong results |
 | [critical-path-hides-a-joiners-queueing](bugs/critical-path-hides-a-joiners-queueing.md) | A task that joined one which had ended long ago had its queueing shown as `other` |
-| [critical-path-understates-a-parent](bugs/critical-path-understates-a-parent.md) | A critical path understated the computing of a parent that had waited for a slot (*partly*) |
+| [critical-path-understates-a-parent](bugs/critical-path-understates-a-parent.md) | A critical path understated the computing of a parent that had waited for a slot |
 | [cut-link-stops-submits-once-contacts-are-replaced](bugs/cut-link-stops-submits-once-contacts-are-replaced.md) | One cut link stopped submits, once the contacts that the nodes began with had been retired |
+| [damaged-reuse-store-aborts-every-start](bugs/damaged-reuse-store-aborts-every-start.md) | One flipped bit in the reuse store aborted its node at every start |
 | [dotdot-mount-overwrites-ignored-file](bugs/dotdot-mount-overwrites-ignored-file.md) | `kiln exec --dir tools/../game` overwrote a file that `.kilnignore` hid, and made a private file readable by all |
-| [drain-hangs-while-a-shard-of-two-grows](bugs/drain-hangs-while-a-shard-of-two-grows.md) | In a farm of two, a drain that begins while the new node's replica catches up never ends (*open*) |
+| [drain-hangs-while-a-shard-of-two-grows](bugs/drain-hangs-while-a-shard-of-two-grows.md) | In a farm of two, a drain that begins while the new node's replica catches up never ends |
 | [drain-miscounts-changing-members](bugs/drain-miscounts-changing-members.md) | While every shard changed members, `drain` let one node too many go |
 | [drain-misses-a-shard-not-yet-joined](bugs/drain-misses-a-shard-not-yet-joined.md) | A node that was drained before it had joined one shard went on to get that shard's tasks |
 | [drain-of-a-hung-disk-never-returns](bugs/drain-of-a-hung-disk-never-returns.md) | `cluster drain` never returned for a node whose disk hung, once one of its packs had been collected |
@@ -178,6 +195,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [early-failures-fill-a-parents-memory](bugs/early-failures-fill-a-parents-memory.md) | One late child still filled the memory of a parent that joins in order, if the others failed |
 | [eviction-for-another-user-fails-a-quota](bugs/eviction-for-another-user-fails-a-quota.md) | Another user's use of memory made a task that fitted its quota fail with over_quota |
 | [exec-drops-a-variable-that-is-not-utf8](bugs/exec-drops-a-variable-that-is-not-utf8.md) | `kiln exec --env NAME` ran the program without a variable whose value was not UTF-8 |
+| [exec-eats-stdin](bugs/exec-eats-stdin.md) | `kiln exec` in a `while read` loop swallowed the list |
 | [exec-output-fails-across-mounts](bugs/exec-output-fails-across-mounts.md) | `kiln exec -o` cannot write into a subfolder that is a mount |
 | [exec-overwrites-ignored-file](bugs/exec-overwrites-ignored-file.md) | `kiln exec --dir .::/ -o .` overwrote a file that `.kilnignore` had hidden from the program |
 | [exec-refuses-folder-above](bugs/exec-refuses-folder-above.md) | `kiln exec --dir ../src` failed with a backtrace of the program |
@@ -187,7 +205,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [failed-run-deletes-output-on-a-mount](bugs/failed-run-deletes-output-on-a-mount.md) | A `kiln run` that could not write into a mounted subfolder first deleted old outputs there |
 | [failed-write-across-mounts-is-not-undone](bugs/failed-write-across-mounts-is-not-undone.md) | A failed `kiln exec -o` left a file on another mount overwritten |
 | [farm-begun-on-two-keeps-two-replicas](bugs/farm-begun-on-two-keeps-two-replicas.md) | A farm that was planned on two machines kept two replicas however far it grew, so one lost disk ended it |
-| [farm-of-two-cannot-give-back-a-third-node](bugs/farm-of-two-cannot-give-back-a-third-node.md) | A farm of two that has gained a third node cannot go back to two (*open*) |
+| [farm-of-two-cannot-give-back-a-third-node](bugs/farm-of-two-cannot-give-back-a-third-node.md) | A farm of two that has gained a third node cannot go back to two |
 | [file-called-dash-is-standard-input](bugs/file-called-dash-is-standard-input.md) | A file called `-` was replaced by standard input |
 | [finished-change-after-cut-off-undo-loses-jobs](bugs/finished-change-after-cut-off-undo-loses-jobs.md) | A new leader finished a change that a cut-off leader had undone, and one old disk then lost jobs |
 | [firewalled-nodes-quarantine-the-healthy](bugs/firewalled-nodes-quarantine-the-healthy.md) | Two nodes that only the leader could dial put every healthy node in quarantine |
@@ -196,12 +214,15 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [force-recover-waits-behind-invite](bugs/force-recover-waits-behind-invite.md) | `force-recover` hung behind commands that were waiting for the quorum |
 | [forced-half-of-unfinished-growth-drops-jobs](bugs/forced-half-of-unfinished-growth-drops-jobs.md) | `status` called it safe to force two replicas after a growth that never committed, and that dropped joined jobs |
 | [forced-stale-half-drops-jobs](bugs/forced-stale-half-drops-jobs.md) | Forcing two replicas of four, which `status` called safe, dropped accepted jobs |
+| [forgotten-task-changes-its-answer](bugs/forgotten-task-changes-its-answer.md) | A task that was joined as cancelled is later unknown (*partly*) |
+| [forgotten-task-stops-the-ledger](bugs/forgotten-task-stops-the-ledger.md) | A root's restart panicked the ledger, after a child that it had cancelled was forgotten |
 | [forward-speaks-in-another-nodes-name](bugs/forward-speaks-in-another-nodes-name.md) | A node could send a Raft message in another's name, by having that one forward it |
 | [fourth-replica-makes-two-deaths-fatal](bugs/fourth-replica-makes-two-deaths-fatal.md) | A farm that had grown from three machines was lost if one of those and the newest died together |
 | [full-disks-give-memory-limit](bugs/full-disks-give-memory-limit.md) | While the disks were full, a task that held many small blobs failed with `memory_limit` |
 | [full-nodes-multiply-a-puts-charge](bugs/full-nodes-multiply-a-puts-charge.md) | A put was charged for a copy on each full node that refused it |
 | [gatherer-of-small-blobs-cannot-be-recomputed](bugs/gatherer-of-small-blobs-cannot-be-recomputed.md) | A task that gathered many small blobs into a tree could no longer be computed again |
 | [get-over-quota-says-unknown-object](bugs/get-over-quota-says-unknown-object.md) | `kiln get` called a small inner result unknown if its user was over quota |
+| [go-program-that-hides-its-names](bugs/go-program-that-hides-its-names.md) | A Go program that hid its functions' names still wrote `index.js` as `in/dex.js` |
 | [go-program-with-dir-dot-uses-wrong-file](bugs/go-program-with-dir-dot-uses-wrong-file.md) | With `kiln exec --dir .`, a Go program that named `.gen/v.js` read and wrote `gen/v.js` |
 | [go-program-without-build-id-writes-into-a-mount](bugs/go-program-without-build-id-writes-into-a-mount.md) | A Go program that was linked with `-buildid=` still wrote `index.js` as `in/dex.js` |
 | [go-program-writes-into-a-mount](bugs/go-program-writes-into-a-mount.md) | With a mount at `/in`, esbuild's `index.js` was written as `in/dex.js` |
@@ -220,7 +241,8 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [guest-small-blobs-count-in-full](bugs/guest-small-blobs-count-in-full.md) | A task that only held handles of small blobs was charged for all their bytes |
 | [guest-some-becomes-none](bugs/guest-some-becomes-none.md) | `Some(None)`, `Some(())` and the like arrived as `None` |
 | [guest-time-limit-in-host-call](bugs/guest-time-limit-in-host-call.md) | The time limit was not checked inside a long WASI call |
-| [hashmap-argument-defeats-reuse](bugs/hashmap-argument-defeats-reuse.md) | A cached task that was given a `HashMap` ran again in every job (*partly*) |
+| [half-caught-up-witness-loses-jobs](bugs/half-caught-up-witness-loses-jobs.md) | A witness that still held an undo let a change of voters finish, and one old disk then lost joined jobs |
+| [hashmap-argument-defeats-reuse](bugs/hashmap-argument-defeats-reuse.md) | A cached task that was given a `HashMap` ran again in every job |
 | [host-name-with-ipv6-never-starts](bugs/host-name-with-ipv6-never-starts.md) | A farm that was planned with host names never started, if they also had IPv6 addresses |
 | [hung-disk-is-never-quarantined](bugs/hung-disk-is-never-quarantined.md) | A node whose disk hung was never quarantined, and its tasks hung with it |
 | [interrupted-build-leaves-stale-code](bugs/interrupted-build-leaves-stale-code.md) | After a build was interrupted, the next could keep the code of a folder that had been replaced |
@@ -229,7 +251,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [joint-swap-cannot-be-forced](bugs/joint-swap-cannot-be-forced.md) | A shard that loses its newcomer and one other voter during a drain cannot be forced to recover |
 | [k1-stalled-commit](bugs/k1-stalled-commit.md) | A job was accepted after its argument had been collected |
 | [k10-innocent-beside-killer](bugs/k10-innocent-beside-killer.md) | An innocent task was failed with `kills_nodes` beside a killer on its only node |
-| [k10-only-node-crashes-task-blamed](bugs/k10-only-node-crashes-task-blamed.md) | A task that only slept failed with `kills_nodes` when the cluster's only node kept crashing (*partly*) |
+| [k10-only-node-crashes-task-blamed](bugs/k10-only-node-crashes-task-blamed.md) | A task that only slept failed with `kills_nodes` when the cluster's only node kept crashing |
 | [k11-crowded-out-parent-fails](bugs/k11-crowded-out-parent-fails.md) | Other users' need for memory could fail a parent |
 | [k11-others-data-fails-a-job](bugs/k11-others-data-fails-a-job.md) | A job failed with `over_quota` for what another user stored while it ran |
 | [k12-more-bytes-unread-than-moved](bugs/k12-more-bytes-unread-than-moved.md) | The count of prefetched bytes that were never read exceeded all that was fetched |
@@ -240,7 +262,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [k17-lost-archive-stops-collection](bugs/k17-lost-archive-stops-collection.md) | While one finished job's record is lost, no garbage is collected on any node |
 | [k18-guest-preempted-with-the-lock](bugs/k18-guest-preempted-with-the-lock.md) | A guest's thread that is preempted with the worker's lock can cost its node a lease (*partly*) |
 | [k19-failures-without-a-cause](bugs/k19-failures-without-a-cause.md) | Four failures whose causes were never found (*open*) |
-| [k2-dropped-log](bugs/k2-dropped-log.md) | An accepted attempt's log was dropped if it could not be stored at once (*partly*) |
+| [k2-dropped-log](bugs/k2-dropped-log.md) | An accepted attempt's log was dropped if it could not be stored at once |
 | [k20-large-task-starves](bugs/k20-large-task-starves.md) | A task that needed most of a node's memory never ran while another user kept submitting small ones |
 | [k21-submits-wait-behind-joins](bugs/k21-submits-wait-behind-joins.md) | Past 16,384 live jobs, a client's submits and cancels waited behind its joins |
 | [k22-collectors-memory-has-no-bound](bugs/k22-collectors-memory-has-no-bound.md) | The collector's memory has no bound (*open*) |
@@ -252,8 +274,8 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [k26-flood-from-many-nodes](bugs/k26-flood-from-many-nodes.md) | One user delays everyone by flooding a shard's log from many nodes (*open*) |
 | [k27-huge-job-stalls-a-leader](bugs/k27-huge-job-stalls-a-leader.md) | One user's huge job stalls a leader (*open*) |
 | [k28-bursts-hide-long-tasks](bugs/k28-bursts-hide-long-tasks.md) | A user's bursts of short tasks hid up to half of their long ones from fair shares (*partly*) |
-| [k29-pin-others-first-beats-quota](bugs/k29-pin-others-first-beats-quota.md) | A user kept nearly twice their quota by pinning another's data first (*partly*) |
-| [k3-archive-has-two-copies](bugs/k3-archive-has-two-copies.md) | A job left the ledger when its archive had two copies, where three are promised (*partly*) |
+| [k29-pin-others-first-beats-quota](bugs/k29-pin-others-first-beats-quota.md) | A user kept nearly twice their quota by pinning another's data first |
+| [k3-archive-has-two-copies](bugs/k3-archive-has-two-copies.md) | A job left the ledger when its archive had two copies, where three are promised |
 | [k30-large-guest-stops-late](bugs/k30-large-guest-stops-late.md) | A cancelled guest of 4 GiB missed its 2 s on a busy machine (*partly*) |
 | [k31-node-that-comes-back-stops-late](bugs/k31-node-that-comes-back-stops-late.md) | A node that missed a probe and came straight back had 10 s to stop, not 2 |
 | [k32-task-ends-before-its-descendants](bugs/k32-task-ends-before-its-descendants.md) | In a large job, a cancelled task ended before its descendants, and its cancel waited for other sweeps |
@@ -271,7 +293,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [k40-eased-checks](bugs/k40-eased-checks.md) | Five checks were weaker than their promises, and the fault harness lacked the faults that lost data (*partly*) |
 | [k42-races-in-cluster-tests](bugs/k42-races-in-cluster-tests.md) | Cluster tests could fail by chance (*open*) |
 | [k43-snapshots-not-fuzzed](bugs/k43-snapshots-not-fuzzed.md) | No fuzzer decoded a snapshot, and a wrong length in one aborted the node (*partly*) |
-| [k5-lost-seal](bugs/k5-lost-seal.md) | Damage to a log's last frame was taken for a torn write, if a power loss had taken its seal (*partly*) |
+| [k5-lost-seal](bugs/k5-lost-seal.md) | Damage to a log's last frame was taken for a torn write, if a power loss had taken its seal |
 | [k6-index-trusted-without-proof](bugs/k6-index-trusted-without-proof.md) | The index of files gave old bytes on a slow network file system, and after a mapped write that was not written back |
 | [k7-superseded-attempts-record](bugs/k7-superseded-attempts-record.md) | A superseded attempt left a record of what it had read |
 | [k8-nans-after-upgrade](bugs/k8-nans-after-upgrade.md) | K8: after an upgrade of Wasmtime, a reused result's NaNs could differ from a new run's |
@@ -300,6 +322,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [ledger-woken-parents-deadlock](bugs/ledger-woken-parents-deadlock.md) | Two jobs deadlocked when each one's parent woke behind the other's children |
 | [lent-slot-never-comes-back](bugs/lent-slot-never-comes-back.md) | A parent that lent its slot to a sibling never got it back |
 | [list-of-text-and-number-becomes-a-blob](bugs/list-of-text-and-number-becomes-a-blob.md) | The list `["$kiln::blob", 0]` arrived as a blob |
+| [loan-outlives-its-job](bugs/loan-outlives-its-job.md) | A writer named a tree of a file that had been pruned |
 | [local-clock-ahead-defeats-index](bugs/local-clock-ahead-defeats-index.md) | One put while the client's clock was ahead made later puts use a file's old bytes |
 | [local-feature-dropped](bugs/local-feature-dropped.md) | `--features` was dropped from the dependencies of a task crate outside the workspace |
 | [local-get-ignores-close-error](bugs/local-get-ignores-close-error.md) | On a full network share, `kiln get` and `kiln run` exited 0 and left cut-off files |
@@ -310,13 +333,14 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [local-put-follows-swapped-symlink](bugs/local-put-follows-swapped-symlink.md) | A file that became a symlink during a put was followed, so a file outside the folder was stored |
 | [local-run-trusts-mapped-files](bugs/local-run-trusts-mapped-files.md) | On an overlay over a tmpfs, `kiln run` sent a mapped file's old bytes, and left a changed output as it was |
 | [local-shared-target-dir](bugs/local-shared-target-dir.md) | Two checkouts that shared `build.target-dir` ran each other's code |
-| [local-signal-tears-outputs](bugs/local-signal-tears-outputs.md) | A signal while `kiln run` moved its outputs into place deleted the old ones and the new ones (*partly*) |
+| [local-signal-tears-outputs](bugs/local-signal-tears-outputs.md) | A signal while `kiln run` moved its outputs into place deleted the old ones and the new ones |
 | [logs-of-a-running-task-stop-short](bugs/logs-of-a-running-task-stop-short.md) | `kiln logs` printed only the start of a running task's log, and exited 0 |
+| [lone-suspect-closes-its-node](bugs/lone-suspect-closes-its-node.md) | A lone suspect closes its node while its shard has no leader, and one that joined first never failed (*partly*) |
 | [lost-fourth-replica-on-a-bad-disk-is-never-given-up](bugs/lost-fourth-replica-on-a-bad-disk-is-never-given-up.md) | A fourth replica that was lost on a disk that could not be written was never given up |
 | [machine-error-reused](bugs/machine-error-reused.md) | A machine's error could become part of a reused result |
 | [macro-task-error-is-success](bugs/macro-task-error-is-success.md) | A task that `macro_rules!` declared succeeded when it returned an error |
 | [memory-turns-keep-out-small-jobs](bugs/memory-turns-keep-out-small-jobs.md) | A greedy user's turns at memory kept out another user's small jobs (*partly*) |
-| [missed-move-stops-a-shard-after-wait-says-ready](bugs/missed-move-stops-a-shard-after-wait-says-ready.md) | A replica that missed another's move keeps its old claim, and the shard can stop when its leader does (*open*) |
+| [missed-move-stops-a-shard-after-wait-says-ready](bugs/missed-move-stops-a-shard-after-wait-says-ready.md) | A replica that missed another's move keeps its old claim, and the shard can stop when its leader does |
 | [missing-blob-becomes-text](bugs/missing-blob-becomes-text.md) | A handle that the cluster lacked reached a task as text, and the job succeeded |
 | [mount-at-refuses-empty-folder](bugs/mount-at-refuses-empty-folder.md) | `mount_at` refused an empty folder of a mounted tree |
 | [nan-text-becomes-null](bugs/nan-text-becomes-null.md) | The text `"NaN"` in one argument became null, if another had `"inf"` in a tagged enum |
@@ -326,9 +350,9 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [node-cut-from-a-leader-gets-no-work](bugs/node-cut-from-a-leader-gets-no-work.md) | A shard's jobs wait for a node that is cut from that shard's leader (*open*) |
 | [node-never-finds-farm-although-dns-contacts-moved](bugs/node-never-finds-farm-although-dns-contacts-moved.md) | A node that missed the replacement of the first machines never found the farm again |
 | [node-that-loses-large-packets-keeps-its-task](bugs/node-that-loses-large-packets-keeps-its-task.md) | A node whose link to a leader lost only large packets kept its task for ever |
-| [number-picks-another-variant-when-nested](bugs/number-picks-another-variant-when-nested.md) | A number given as the tag of a flattened or nested enum still picked another variant |
 | [number-picks-another-variant](bugs/number-picks-another-variant.md) | `kiln run . TASK 2` gave an enum the variant called `3` |
-| [old-disk-after-drain-loses-jobs](bugs/old-disk-after-drain-loses-jobs.md) | One old disk lost every job since a drain, if a shard of three had drained a replica while another was down (*partly*) |
+| [number-picks-another-variant-when-nested](bugs/number-picks-another-variant-when-nested.md) | A number given as the tag of a flattened or nested enum still picked another variant |
+| [old-disk-after-drain-loses-jobs](bugs/old-disk-after-drain-loses-jobs.md) | One old disk lost every job since a drain, if a shard of three had drained a replica while another was down |
 | [old-disk-after-split-growth-loses-jobs](bugs/old-disk-after-split-growth-loses-jobs.md) | One old disk and a pause lost joined jobs, if the farm was split while it added a fourth replica |
 | [old-disk-after-unjoint-change-loses-jobs](bugs/old-disk-after-unjoint-change-loses-jobs.md) | One old disk lost accepted jobs, after a shard of four had changed its voters with two of them away |
 | [old-disk-prunes-a-pinned-upload](bugs/old-disk-prunes-a-pinned-upload.md) | One node that came back on an old disk made every node delete most of a pinned upload |
@@ -337,7 +361,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [older-file-during-build-stays-stale](bugs/older-file-during-build-stays-stale.md) | If an older file replaced a source during a build, every later build gave the code that was gone |
 | [one-file-is-charged-as-its-folder](bugs/one-file-is-charged-as-its-folder.md) | A job that returned one large file of a folder was charged for the whole folder |
 | [one-full-disk-stops-expiry](bugs/one-full-disk-stops-expiry.md) | On three machines, one full disk kept every finished job in the ledger |
-| [one-shared-name-makes-a-set-depend-on-all-its-trees](bugs/one-shared-name-makes-a-set-depend-on-all-its-trees.md) | If two keys of a set differ only in their trees, a cached task that passes it on depends on every key's tree (*open*) |
+| [one-shared-name-makes-a-set-depend-on-all-its-trees](bugs/one-shared-name-makes-a-set-depend-on-all-its-trees.md) | If two keys of a set differ only in their trees, a cached task that passes it on depends on every key's tree |
 | [only-job-waits-for-other-jobs-for-ever](bugs/only-job-waits-for-other-jobs-for-ever.md) | A farm's only job waited for ever for the ledger's room, once its own results had filled the disks |
 | [operator-deleting-reuse-does-not-forget](bugs/operator-deleting-reuse-does-not-forget.md) | Deleting `reuse` on every stopped node did not forget the latest results |
 | [operator-invited-node-forgets-history](bugs/operator-invited-node-forgets-history.md) | An invited node did not inherit `history`, and expired jobs by its own when it led |
@@ -349,7 +373,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [operator-wait-counts-cut-off-replica](bugs/operator-wait-counts-cut-off-replica.md) | `wait` counted a replica that was cut off from the others as able to vote |
 | [operator-wait-counts-unreachable-copies](bugs/operator-wait-counts-unreachable-copies.md) | A node that nobody could dial passed `wait`, and its copies counted for ever |
 | [operator-wait-ignores-newly-short-packs](bugs/operator-wait-ignores-newly-short-packs.md) | `wait` said that another machine may go while packs were short of copies that they had |
-| [operator-wait-never-returns-after-abandon](bugs/operator-wait-never-returns-after-abandon.md) | After `remove --abandon-data`, `wait` never returned, while `status` said healthy (*partly*) |
+| [operator-wait-never-returns-after-abandon](bugs/operator-wait-never-returns-after-abandon.md) | After `remove --abandon-data`, `wait` never returned, while `status` said healthy |
 | [operator-wrong-shards-deletes-pins](bugs/operator-wrong-shards-deletes-pins.md) | A node with the wrong `shards` led shard 0, and deleted pinned objects |
 | [ops-audit-merges-credentials](bugs/ops-audit-merges-credentials.md) | Credentials that were issued in one name within a minute shared one audit record |
 | [ops-force-recover-refuses-behind-replica](bugs/ops-force-recover-refuses-behind-replica.md) | `status` advised `force-recover`, which failed every time |
@@ -365,11 +389,12 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [output-with-mark-is-fetched-once](bugs/output-with-mark-is-fetched-once.md) | An output that held a file called `.kiln-outputs` could be written only once |
 | [overdue-task-returns-to-refusing-node](bugs/overdue-task-returns-to-refusing-node.md) | An overdue task could be sent again and again to a node that kept handing it back |
 | [overpruned-copy-counts-for-a-result](bugs/overpruned-copy-counts-for-a-result.md) | A result was accepted with one whole copy, and one that lacked its records |
+| [panic-in-debug-information-refuses-a-module](bugs/panic-in-debug-information-refuses-a-module.md) | A panic while reading debug information would have refused a sound module |
 | [parents-turns-evict-a-child-for-ever](bugs/parents-turns-evict-a-child-for-ever.md) | A parent's turns at memory evicted its child for ever (*partly*) |
 | [parked-parent-that-cancels-blamed](bugs/parked-parent-that-cancels-blamed.md) | A parent that cancelled one child in each attempt failed after ten parkings, although its other children were ending |
 | [plan-overwrites-the-authority](bugs/plan-overwrites-the-authority.md) | `cluster plan` replaced the authority's key in a folder that lacked only `cluster.json` |
 | [polled-stream-of-tasks-never-ends](bugs/polled-stream-of-tasks-never-ends.md) | A parent that polls a `FuturesUnordered` in a loop with no `.await` never sees its children end (*open*) |
-| [printed-handle-in-a-tree-not-gettable](bugs/printed-handle-in-a-tree-not-gettable.md) | `kiln get` does not find the handle that a task printed for a file inside a tree (*open*) |
+| [printed-handle-in-a-tree-not-gettable](bugs/printed-handle-in-a-tree-not-gettable.md) | `kiln get` does not find the handle that a task printed for a file inside a tree |
 | [printed-map-loses-an-entry](bugs/printed-map-loses-an-entry.md) | A printed result lost an entry of a map whose keys print alike |
 | [rebooting-machine-fails-task](bugs/rebooting-machine-fails-task.md) | A machine that kept rebooting could fail a task on each of its nodes in turn |
 | [recalls-wait-behind-siblings](bugs/recalls-wait-behind-siblings.md) | A parent took half a minute to join children that had all ended |
@@ -377,6 +402,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [recomputation-pays-twice](bugs/recomputation-pays-twice.md) | A recomputation was charged on top of the result that it restored |
 | [recomputation-reruns-sibling-of-dropped-child](bugs/recomputation-reruns-sibling-of-dropped-child.md) | A task could not be computed again if it had given one child the handle of another, which it left unfinished |
 | [recomputation-sees-own-cancel](bugs/recomputation-sees-own-cancel.md) | A lost result could not be computed again if its task had cancelled or dropped a child |
+| [recomputation-undoes-a-clients-cancel](bugs/recomputation-undoes-a-clients-cancel.md) | A recomputation runs a task that a client has cancelled (*partly*) |
 | [recomputation-waits-at-every-spawn](bugs/recomputation-waits-at-every-spawn.md) | A recomputation waited 2 s at every spawn while the lost result's holders were silent |
 | [recomputations-wait-for-each-other](bugs/recomputations-wait-for-each-other.md) | A job never ended if a lost result linked to a blob that its task's parent had written |
 | [record-late-unpin-removes-new-pin](bugs/record-late-unpin-removes-new-pin.md) | A finished `kiln unpin` struck again, and removed the pin of a later put |
@@ -387,7 +413,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [renew-replaces-a-symlink](bugs/renew-replaces-a-symlink.md) | `kiln cluster renew FILE` replaced a symlink, and left the credential that it led to |
 | [renew-reports-a-node-it-never-reached](bugs/renew-reports-a-node-it-never-reached.md) | `cluster renew` listed a node that was down, if another had its address |
 | [repeated-spend-charged-twice](bugs/repeated-spend-charged-twice.md) | A task's write was charged twice, and could fail with `over_quota` |
-| [replaced-leader-shows-an-old-view](bugs/replaced-leader-shows-an-old-view.md) | `kiln tasks` showed a job as running just after a join had said that it succeeded (*open*) |
+| [replaced-leader-shows-an-old-view](bugs/replaced-leader-shows-an-old-view.md) | `kiln tasks` showed a job as running just after a join had said that it succeeded |
 | [replaced-machine-boots-and-shuts-out-the-new](bugs/replaced-machine-boots-and-shuts-out-the-new.md) | After a replaced machine had booted once more, the node's new process was shut out for good, and said nothing |
 | [replaced-replica-ignores-a-leader-that-moved](bugs/replaced-replica-ignores-a-leader-that-moved.md) | A replica that was replaced while it was away never erased itself, if the leader had moved meanwhile |
 | [replacement-operator-cannot-renew-or-force](bugs/replacement-operator-cannot-renew-or-force.md) | After the documented recovery from a lost operator's credential, `renew` and `force-recover` failed |
@@ -417,7 +443,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [rev2core-suspects-run-one-at-a-time](bugs/rev2core-suspects-run-one-at-a-time.md) | After five crashes, innocent tasks ran one at a time, and `kiln why` blamed a timer |
 | [rev2core-tiny-trees-switch-pin-quota-off](bugs/rev2core-tiny-trees-switch-pin-quota-off.md) | 180 tiny trees switched off the check of a user's pins |
 | [revclient-c-long-double-aborts](bugs/revclient-c-long-double-aborts.md) | A C task that printed or parsed a `long double` aborted |
-| [revclient-flattened-tree-defeats-reuse](bugs/revclient-flattened-tree-defeats-reuse.md) | A cached task with a tree in a flattened struct or tagged enum ran again after any edit (*open*) |
+| [revclient-flattened-tree-defeats-reuse](bugs/revclient-flattened-tree-defeats-reuse.md) | A cached task with a tree in a flattened struct or tagged enum ran again after any edit |
 | [revclient-handle-text-breaks-command](bugs/revclient-handle-text-breaks-command.md) | Once a handle had been given to a task as text, that text could not be a command's argument |
 | [revclient-loaded-modules-pass-node-memory](bugs/revclient-loaded-modules-pass-node-memory.md) | Loaded modules took a node past its memory |
 | [revclient-older-file-still-runs-stale-code](bugs/revclient-older-file-still-runs-stale-code.md) | After an older file replaced a source, the old code could still run |
@@ -441,7 +467,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [second-put-writes-a-root-pack](bugs/second-put-writes-a-root-pack.md) | A put of a file of over 2 MiB that is stored already still writes a small pack |
 | [set-keyed-by-name-depends-on-whole-trees](bugs/set-keyed-by-name-depends-on-whole-trees.md) | A cached task that passed on a set of named trees ran again after every edit |
 | [set-of-blobs-defeats-reuse](bugs/set-of-blobs-defeats-reuse.md) | Equal `HashSet<Blob>`s were not reused if the parent had got the blobs in another order |
-| [slow-newcomer-keeps-a-dead-replica-from-being-replaced](bugs/slow-newcomer-keeps-a-dead-replica-from-being-replaced.md) | A replica on a link of under 3 Mbit/s never catches up, and while it is a newcomer no dead replica is replaced (*open*) |
+| [slow-newcomer-keeps-a-dead-replica-from-being-replaced](bugs/slow-newcomer-keeps-a-dead-replica-from-being-replaced.md) | A replica on a link of under 3 Mbit/s never catches up, and while it is a newcomer no dead replica is replaced |
 | [slow-reader-of-logs-loses-lines](bugs/slow-reader-of-logs-loses-lines.md) | `kiln logs / less` on a running job lost lines, and exited 0 |
 | [small-results-fill-the-ledgers-disk](bugs/small-results-fill-the-ledgers-disk.md) | A job with many small results filled the replicas' disks, and stopped its shard |
 | [source-away-for-a-build-stays-stale](bugs/source-away-for-a-build-stays-stale.md) | A build gave stale code if a source was away during another build, and an older folder then took its place |
@@ -465,7 +491,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [store-torn-pack-stays-for-ever](bugs/store-torn-pack-stays-for-ever.md) | A torn pack that nothing needed kept the cluster degraded for good |
 | [store-unreadable-disk-never-replaced](bugs/store-unreadable-disk-never-replaced.md) | A disk that could not read was healed without end, and its copies were never replaced |
 | [strangers-kilnignore-drops-files](bugs/strangers-kilnignore-drops-files.md) | Any local user could drop files from others' uploads, with a `.kilnignore` in `/tmp` |
-| [suspect-cancels-count-twice](bugs/suspect-cancels-count-twice.md) | One restart failed a job that cancelled 130,000 children, of the 250,000 that it may (*partly*) |
+| [suspect-cancels-count-twice](bugs/suspect-cancels-count-twice.md) | One restart failed a job that cancelled 130,000 children, of the 250,000 that it may |
 | [suspect-dead-copy-hides-pinned-one](bugs/suspect-dead-copy-hides-pinned-one.md) | A job failed with "every copy is lost" while its argument was pinned and whole |
 | [suspect-drain-misses-unreported-pack](bugs/suspect-drain-misses-unreported-pack.md) | `drain` and `remove` gave up a pack whose two holders had stopped just after writing it |
 | [suspect-moved-names-count-twice](bugs/suspect-moved-names-count-twice.md) | A job within its limit on names failed after a fault, because moved names counted twice |
@@ -479,12 +505,12 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [suspect-unwaited-name-has-no-copy](bugs/suspect-unwaited-name-has-no-copy.md) | A job succeeded with a published name that had no live copy |
 | [swapped-parent-of-watched-folder-stays-stale](bugs/swapped-parent-of-watched-folder-stays-stale.md) | A build gave stale code if a folder above one that a build script watches was swapped for an older one |
 | [symlinked-cargo-home-changes-module](bugs/symlinked-cargo-home-changes-module.md) | A module had other bytes if `CARGO_HOME` was reached through a symlink |
-| [tagged-hashmap-defeats-reuse](bugs/tagged-hashmap-defeats-reuse.md) | A cached task runs again if its argument has a `HashMap` directly inside a tagged enum (*open*) |
+| [tagged-hashmap-defeats-reuse](bugs/tagged-hashmap-defeats-reuse.md) | A cached task runs again if its argument has a `HashMap` directly inside a tagged enum |
 | [test-host-publishes-other-names](bugs/test-host-publishes-other-names.md) | `cargo test` gave a job other outputs than a cluster does |
 | [tree-of-small-blobs-is-charged-twice](bugs/tree-of-small-blobs-is-charged-twice.md) | A tree of many small blobs counts twice against its user's quota |
 | [tree-with-too-long-a-path](bugs/tree-with-too-long-a-path.md) | `Tree::from_paths` made a tree that could never be fetched |
 | [twin-fails-task-for-quota](bugs/twin-fails-task-for-quota.md) | A speculative attempt could fail a task that would have fitted in its quota |
-| [twin-with-a-late-network-stops-a-degraded-shard](bugs/twin-with-a-late-network-stops-a-degraded-shard.md) | A copy of a node that starts before its network still stops a shard that has another replica away (*open*) |
+| [twin-with-a-late-network-stops-a-degraded-shard](bugs/twin-with-a-late-network-stops-a-degraded-shard.md) | A copy of a node that starts before its network still stops a shard that has another replica away |
 | [twins-wait-for-each-other-and-fail](bugs/twins-wait-for-each-other-and-fail.md) | A task and its speculative attempt waited for each other's room, and then failed |
 | [two-add-users-share-one-folder](bugs/two-add-users-share-one-folder.md) | Two `add-user` at once with one output folder both succeeded, so one user was handed the other's credential |
 | [two-moved-nodes-stop-a-shard](bugs/two-moved-nodes-stop-a-shard.md) | A shard had no leader after two nodes restarted at new addresses |
@@ -493,7 +519,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [unarchived-jobs-fill-the-ledgers-disk](bugs/unarchived-jobs-fill-the-ledgers-disk.md) | While finished jobs could not be archived, ten users' jobs filled the ledger's disks, and the shard stopped for good |
 | [undone-change-and-old-disk-lose-jobs](bugs/undone-change-and-old-disk-lose-jobs.md) | After a new leader had undone a drain's change of voters, one old disk lost accepted jobs |
 | [unmounted-disk-is-called-healthy](bugs/unmounted-disk-is-called-healthy.md) | A node whose failed disk was unmounted left quarantine, and wrote copies below the mount point |
-| [untagged-value-that-arrived-whole-is-refused](bugs/untagged-value-that-arrived-whole-is-refused.md) | A value that decodes rightly is refused, if an earlier untagged variant has a list where a later one has a handle (*open*) |
+| [untagged-value-that-arrived-whole-is-refused](bugs/untagged-value-that-arrived-whole-is-refused.md) | A value that decodes rightly is refused, if an earlier untagged variant has a list where a later one has a handle |
 | [upgrade-renew-fails-on-expired-node](bugs/upgrade-renew-fails-on-expired-node.md) | `kiln cluster renew` could not renew a running node that had expired, and nothing warned of it |
 | [upgrade-renew-signs-forgery](bugs/upgrade-renew-signs-forgery.md) | `kiln cluster renew FILE` signed a forged credential |
 | [upgrade-second-revoke-says-revoked](bugs/upgrade-second-revoke-says-revoked.md) | A mistaken `revoke` failed, was recorded, and succeeded when it was repeated |
