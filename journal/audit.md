@@ -409,3 +409,37 @@ Checked independently, from 1aa3b02 on.
 | The store's test of other bytes under a pack's id | It moved to `forgery`. |
 
 This audit's own changes to the harness [were checked later](faults.md#the-harness-checked-again).
+
+## The checks up to b2310fb
+
+Independent testing of **bdb6977** found over 160 bugs, by reading the code behind each promise and then aiming at it. Dozens lost confirmed data or gave wrong
+answers, which no random run had shown. [The journal](bugs) has each that has been fixed since. Those fixes were attacked in turn, which found more, and that has not yet run dry.
+
+The last change to the product was **7a35bed**. Most of the checks below ran on 0630e38, which lacks only the last rule for finishing a change of voters, and one mend to the SDK's decoding.
+All ran on one machine, most at a load of 100 to 200.
+
+| Check | Commit | Result |
+|---|---|---|
+| The harness, for 30 minutes on 100 nodes (seed 20401): 414 faults of 22 kinds, 6,948 jobs | 0630e38 | Every promise held. |
+| An independent load and checker, for 10 minutes on each of three new seeds: 117 faults, 4,325 jobs | 0630e38 | No violation |
+| A larger form of that, in five runs: 116 faults, 3,326 jobs | 0630e38 | Three passed. One showed [an old view of a job](bugs/replaced-leader-shows-an-old-view.md). One stopped early with no verdict, when a token was refused as expired, probably because its load had moved a clock. |
+| The scripts of the 128 bugs that were known at bdb6977 | 0630e38 | 119 hold, and none shows its bug. Eight can no longer make their attacks, and one timed out. |
+| The simulation | 5b85b84; 0630e38 | 12,000 seeds, and 6,000 of those again. All passed. Two had failed before 5b85b84. |
+| On 1,000 nodes: a cancel of 17,558 attempts, ten nodes paused for 30 s in a build, and 5,000 tasks that read one snapshot | 7a35bed | Every answer was right. The cancel was acknowledged in 320 ms, with no late start or stop. |
+| The README's first build, in a fresh clone | 7a35bed | It ran. |
+
+**Not checked:** 7a35bed's own change, by anyone but its author; 100,000 seeds; the scripts' controls; separate machines; long fuzzing; and WASI's conformance suite.
+Of the 296 promises that were listed at bdb6977, the independent checker tests 116, at least in part.
+
+The last full audit was before all these fixes. It was of **1ca3d52**, whose code survives as dcd59c5, with checkers that were written independently. [Fair shares and how large guests are freed](same-verdict.md) have changed since, and [three bugs that it missed](audit.md#found-by-reading-since) have been mended. None of its runs gave wrong bytes, changed a result, shown a superseded attempt,
+started a cancelled task or lost a job. Runs of earlier code have missed deadlines. [The journal](audit.md) has every run and each failure.
+
+| At 1ca3d52 | Checked | Failures |
+|---|---|---|
+| Real processes: 30 minutes on 100 nodes, 15 minutes of power losses on 5 machines, 1,000 nodes on 100 machines, and one run for restarts | 551 faults; 22,176 jobs; 93,011 repeated joins; 342 zombies; 464,550 reads; 10,048 cancels; 146 restart deadlines; 4,257 rebuilds; 3,771 WASI commands | none |
+| The simulation | 102,000 seeds | none |
+| 12 fuzzers, built before the last two changes, which touch nothing that they test; 15 sabotages | An hour for each fuzzer. Every sabotage was caught. | none |
+
+**It is not complete.** Crash loops and half-connected nodes met this commit only in the scenarios and in one repeated seed.
+
+No audit has checked restart deadlines on separate machines, any fault but a cut on 1,000 nodes, or [the promises listed at the end](../docs/guarantees.md#what-the-fault-harness-cannot-check).

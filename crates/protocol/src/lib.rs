@@ -122,6 +122,7 @@ fn fuzz_protocol_wire() {
         call::<outcomes::GetStagedNames>(),
         call::<outcomes::GetArgumentPacks>(),
         call::<outcomes::IsLive>(),
+        call::<outcomes::JobObjects>(),
         call::<watch::NameInJob>(),
         call::<Identify>(),
         call::<GetNodeInfo>(),
