@@ -1,7 +1,7 @@
 //! Gives nodes their times by the rule in `kiln_format::times`, and notices when a guest may have
 //! compared times whose order means nothing.
 
-use std::collections::HashSet;
+use std::collections::HashMap;
 
 use kiln_format::times::{PathKey, UNDATED_NS, time_in_row};
 
@@ -28,8 +28,8 @@ pub(crate) struct TimeUsage {
     has_asked_of_two: bool,
     has_opened: bool,
     has_read: bool,
-    /// Those that it asked about before it had opened any, and has not read since.
-    unread: HashSet<PathKey>,
+    /// The lengths of those that it asked about before it had opened any, and has not read since.
+    unread: HashMap<PathKey, u64>,
 }
 
 impl Times {
@@ -51,10 +51,10 @@ impl TimeUsage {
         self.has_asked_of_two && !(self.has_read && self.unread.is_empty())
     }
 
-    fn note_asked(&mut self, file: PathKey) {
+    fn note_asked(&mut self, file: PathKey, len_bytes: u64) {
         self.has_asked_of_two |= *self.first_asked.get_or_insert(file) != file;
         if !self.has_opened {
-            self.unread.insert(file);
+            self.unread.insert(file, len_bytes);
         }
     }
 }
@@ -89,8 +89,9 @@ impl FileSystem {
             return Ok(time_ns);
         }
         let Some(blob) = self.stored_blob(id) else { return Ok(UNDATED_NS) };
-        self.times.usage.note_asked(path);
-        Ok(path.time_of(host.handle(blob)?))
+        let content = host.handle(blob)?;
+        self.times.usage.note_asked(path, content.len_bytes);
+        Ok(path.time_of(content))
     }
 
     /// Dates a change to a node.
@@ -101,7 +102,14 @@ impl FileSystem {
     }
 
     pub(crate) fn note_opened(&mut self, id: FsNodeId) {
-        self.times.usage.has_opened |= self.stored_blob(id).is_some();
+        if self.stored_blob(id).is_some() {
+            let (path, usage) = (self[id].inode, &mut self.times.usage);
+            usage.has_opened = true;
+            // A compiler that knows a source to be empty opens it, and has no need to read it.
+            if usage.unread.get(&path) == Some(&0) {
+                usage.unread.remove(&path);
+            }
+        }
     }
 
     /// Standard input has no name, and does not count.

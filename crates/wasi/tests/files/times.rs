@@ -66,8 +66,10 @@ fn a_program_that_picks_the_newer_file_is_told_from_a_compiler() {
         ("?a ?a", false),
         ("?a ?b <a <b", false),
         ("?a <a ?b ?c", false),
+        ("?empty +empty <a ?b", false),
+        ("?empty ?a <a", true),
     ] {
-        let mut guest = Guest::new(&folder("a=1 b=2 c=3"));
+        let mut guest = Guest::new(&folder("a=1 b=2 c=3 empty="));
         for (verb, path) in steps.split(' ').map(|step| step.split_at(1)) {
             match verb {
                 "?" => _ = modified_ns(&mut guest, path),
