@@ -4,6 +4,8 @@
 
 **Devices.** `clang -x c -c /dev/null` failed. They are now found by their exact paths. A listed `/dev` would have hung any program that walks its root, on `zero`, and taken the name from projects that use it.
 The first fix passed its test and failed with the real clang, which asks about a file's folder before it opens the file. So `/dev` appears, empty, when it is asked about.
+That took the name from every program, as an independent check found: the working folder is the root, so one that asked whether `dev` existed could no longer write a file of that name.
+The folder now appears only if an argument ends in a device's path. So clang does not find a device that only a response file or an `#include` names.
 
 **Holes.** A hole took its size in the task's memory, and on the user's disk. A written file now keeps only the pages that were written, and a download seeks past each 32 KiB of zeros.
 Memory used to bound how many zeros a guest could leave to be stored. The limit on bytes written now does, and is checked before a file is hashed.

@@ -42,6 +42,11 @@ impl DevicePath {
             _ => return None,
         })
     }
+
+    /// Whether an argument ends in a device's path, as `--config=/dev/null` does.
+    fn is_at_end_of(arg: &str) -> bool {
+        arg.rfind("/dev/").is_some_and(|at| Self::parse(&arg[at + 1..]).is_some())
+    }
 }
 
 impl<H: WasiHost> WasiCall<'_, H> {
@@ -70,14 +75,18 @@ impl<H: WasiHost> WasiCall<'_, H> {
     }
 
     /// Clang asks about a file's folder before it opens the file. So `/dev` appears, as an ordinary
-    /// empty folder, when it is first asked about.
+    /// empty folder, when a program whose arguments name a device first asks about it. Any other
+    /// program means `dev` in its working folder, and must find that free.
     pub(super) async fn make_device_folder_if_at(
         &mut self,
         fd: u32,
         path: GuestSlice,
     ) -> Result<()> {
         let name = self.memory.path(path)?.trim_start_matches("./").trim_end_matches('/');
-        if name == DEVICE_FOLDER && self.process.descriptors.base(fd, 0)?.folder == ROOT {
+        if name == DEVICE_FOLDER
+            && self.process.descriptors.base(fd, 0)?.folder == ROOT
+            && self.process.args.iter().any(|arg| DevicePath::is_at_end_of(arg))
+        {
             self.process.fs.make_device_folder(self.host).await?;
         }
         Ok(())
