@@ -47,6 +47,24 @@ A program that picks the newer file asks first. A false alarm costs a second run
 
 The price is that asking for a file's size now depends on all its bytes, since WASI has one call for both. Blobs' own `len` and `read` are as precise as before.
 
+**A false alarm is not harmless** when the program checks a record of derived times, as an independent check found. Clang opens an empty source and never reads it, so it ran again with real times and refused its precompiled header.
+Opening an empty file now counts as reading it. An input that clang ignores, such as an object file beside `-c`, would still do that, and needs `--times content`.
+
+## Still open: programs like `make`
+
+Checked independently, by tracing clang 22 for files that it asks about and never opens.
+
+| Command | Never opened | Reads a binary file |
+|---|---|---|
+| Compiles with `<vector>`, or makes a precompiled header of it | 0 | No |
+| Uses that header | 73 | Yes |
+| Makes one of a map's three modules, in a cache or by name | 2 | No |
+| Uses that module | 2 | Yes |
+
+So "it never opened two files that it asked about, and read only text" would catch `make`, and spare plain compiles and precompiled headers. But it would also catch the maker of a module and not its user, who would then refuse the module.
+It would catch any tool that checks that two files exist, too, and end its reuse between checkouts. A run with shifted times would clear the maker, but not those tools. Neither was built.
+`a_program_that_reads_its_rules_first_is_told_which_file_is_newer` in `crates/cli/tests/cluster/tools.rs` is expected to fail, and `docs/tools.md` lists all that is missed.
+
 ## Results of format 7
 
 Their records do not say whether a length came from `stat`, nor whether random bytes were drawn. So a stored result now ends with the number of its rules, and one without

@@ -28,6 +28,15 @@ one result, which a run with other luck could have given. If such a result is lo
 
 Without reuse, as under `--no-cache` or `kiln rerun`, every task is seeded from its id.
 
+## Still open
+
+Each has a test that is expected to fail.
+
+- A cached parent in C, or with format 7's SDK, draws the same for all inputs: `a_cached_parent_that_is_silent_about_its_tables_draws_other_bytes_for_another_input`.
+- Commands that read the same things share their ids: `a_command_draws_its_own_id_for_an_input_that_it_does_not_read`.
+- A task that uses `ahash` runs again after any edit to its trees, which it did not under format 7: `a_map_that_seeds_itself_costs_a_task_no_reuse`.
+  The SDK could seed `ahash` as it does the standard library, but that dependency added 11 packages to a lock file. Taking any draw of 64 bytes for `ahash`'s would make tokens of that length collide.
+
 ## A failure that was reused
 
 A test that missed a deadline once exited with 7 for ever, even after `--no-cache` had passed. Never reusing a failure is simplest, but it taints the parent, and builds probe their compilers with commands that are

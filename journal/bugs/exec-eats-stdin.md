@@ -10,3 +10,7 @@
 a key must find the same jobs for both. Only `/dev/null`, without a key, is given at once.
 
 **Test.** `exec_leaves_input_that_the_program_does_not_read_and_a_key_takes_a_file_for_a_pipe` in `crates/cli/tests/cluster/tools.rs`.
+
+**A bug in the fix,** found independently. A keyed command now always began without its input. But format 7 had given a file or `/dev/null` from the start, so repeating such a key after the upgrade was refused,
+even while its job still ran. So was the key that `kiln exec` suggests when it cannot tell whether a job has started. If the key is in use and the input is a file or `/dev/null`, it is now tried once with that input:
+`a_key_finds_a_job_that_was_given_its_input_from_the_start`.

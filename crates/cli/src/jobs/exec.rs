@@ -14,6 +14,7 @@ use std::{
 use anyhow::{Context as _, Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use kiln_client::{Blob, Client, Error, JobRequest, Joined, Tree};
+use kiln_protocol::SubmitError;
 use kiln_store::{Original, Originals};
 use kiln_types::{Handle, MAX_ENTRYPOINT_BYTES, Object, ObjectKind, TaskId};
 use rustix::fs::{FileType, fstat, makedev};
@@ -132,7 +133,14 @@ async fn run_and_deliver(context: &Context, args: ExecArgs) -> Result<ExitCode> 
         let mut job = args.options.clone().apply(job?);
         job.overrides.cache = Some(job.reuse);
         job.key += &key_suffix;
-        let (task, joined) = run(&client, &job).await?;
+        let (task, joined) = match run(&client, &job).await {
+            // The key may name this command with its input, as one that was made up for it does.
+            Err(error) if withholds && is_key_in_use(&error) && is_stdin_finite() => {
+                stdin = Some(Blob::try_from(upload_stdin(&client).await?.object)?);
+                continue;
+            }
+            ran => ran?,
+        };
         let output: CommandResult = joined.value()?;
         match output.code {
             None if stdin.is_some() => bail!("it gave no exit code"),
@@ -255,6 +263,15 @@ async fn stored(client: &Client, source: &str) -> Result<Object> {
 fn is_stdin_null() -> bool {
     let is_device = |mode| FileType::from_raw_mode(mode) == FileType::CharacterDevice;
     fstat(io::stdin()).is_ok_and(|it| is_device(it.st_mode) && it.st_rdev == makedev(1, 3))
+}
+
+fn is_stdin_finite() -> bool {
+    let is_file = |mode| FileType::from_raw_mode(mode) == FileType::RegularFile;
+    is_stdin_null() || fstat(io::stdin()).is_ok_and(|it| is_file(it.st_mode))
+}
+
+fn is_key_in_use(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref(), Some(Error::Submit(SubmitError::KeyInUse)))
 }
 
 /// Stores the times of all that is mounted from this machine.

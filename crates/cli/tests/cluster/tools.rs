@@ -117,6 +117,20 @@ fn exec_leaves_input_that_the_program_does_not_read_and_a_key_takes_a_file_for_a
     assert_eq!(run("copy-input", input.into()), b"text");
 }
 
+#[test]
+fn a_key_finds_a_job_that_was_given_its_input_from_the_start() {
+    let cluster = Cluster::start_with("--nodes 1");
+    let list = cluster.write("list", "text");
+    let run = |key, step| {
+        let mut exec = cluster.command(&["exec", "--json", "--key", key, &TOOL, step]);
+        let ran = exec.stdin(fs::File::open(&list).unwrap()).output().unwrap();
+        serde_json::from_slice::<Value>(&ran.stdout).unwrap()
+    };
+    let job = run("first", "copy-input")["job"].clone();
+    assert_eq!(run("first-with-input", "copy-input")["job"], job);
+    assert_eq!(run("first-with-input", "name")["error"]["code"], "key_in_use");
+}
+
 /// Whether the command was reused, and what it printed.
 fn reused_and_printed(cluster: &Cluster, flags: &[&str], steps: &[&str]) -> (bool, String) {
     let mut running = exec(cluster, &[&["--json"], flags].concat(), steps);
@@ -145,6 +159,35 @@ fn a_time_follows_a_files_bytes_unless_the_program_compares_it_or_real_times_are
     let steps = ["time /src/b", "write /src/c x", "newer /src/c /src/a"];
     let (_, real) = run(&["--times", "real"], &steps);
     assert!(real.contains("200") && real.ends_with("true\n"), "{real}");
+}
+
+/// This is an open bug: see journal/file-times.md.
+#[test]
+#[should_panic(expected = "the order was arbitrary")]
+fn a_program_that_reads_its_rules_first_is_told_which_file_is_newer() {
+    let cluster = Cluster::start_with("--nodes 1");
+    let [_, source, _] = ["rules", "a", "b"].map(|it| cluster.write(&format!("src/{it}"), it));
+    let answers = [UNIX_EPOCH, UNIX_EPOCH + Duration::from_secs(1 << 32)].map(|time| {
+        fs::File::open(&source).unwrap().set_modified(time).unwrap();
+        reused_and_printed(&cluster, &[], &["cat /src/rules", "newer /src/a /src/b"]).1
+    });
+    assert_eq!(answers, ["rules\nfalse\n", "rules\ntrue\n"], "the order was arbitrary");
+}
+
+/// This is an open bug: see journal/randomness.md.
+#[test]
+#[should_panic(expected = "they share an id")]
+fn a_command_draws_its_own_id_for_an_input_that_it_does_not_read() {
+    let cluster = Cluster::start_with("--nodes 1");
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let client = runtime.block_on(cluster.client());
+    let [one, two] = ["one", "two"].map(|text| {
+        cluster.write("src/a", text);
+        let (_, id) = reused_and_printed(&cluster, &[], &["random"]);
+        runtime.block_on(await_records(&client));
+        id
+    });
+    assert_ne!(one, two, "they share an id");
 }
 
 #[test]
@@ -180,6 +223,23 @@ fn a_cached_task_draws_its_own_ids_for_each_input_and_its_maps_cost_it_no_reuse(
     cluster.write("src/a", "two");
     let report = cluster.kiln(&["run", &*TASKS, "draw", &cluster.path("src"), "false"]).ok();
     assert_eq!(report["tasks_reused"], 1, "{report}");
+}
+
+/// This is an open bug: see journal/randomness.md.
+#[test]
+#[should_panic(expected = "it ran again")]
+fn a_map_that_seeds_itself_costs_a_task_no_reuse() {
+    let cluster = Cluster::start_with("--nodes 1");
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let client = runtime.block_on(cluster.client());
+    let [_, report] = ["one", "two"].map(|text| {
+        cluster.write("src/a", text);
+        let call = ["run", &*TASKS, "count_with_ahash", &cluster.path("src"), r#"["a"]"#];
+        let report = cluster.kiln(&call).ok();
+        runtime.block_on(await_records(&client));
+        report
+    });
+    assert_eq!(report["tasks_reused"], 1, "it ran again");
 }
 
 #[test]

@@ -155,6 +155,29 @@ async fn a_command_that_only_calls_wasi_can_be_stopped() {
 }
 
 #[tokio::test]
+async fn each_draw_gives_other_bytes() {
+    let farm = Farm::new();
+    let steps = ["head /dev/urandom 64", "print (and)", "head /dev/urandom 64"];
+    let (_, printed, _) = output(&farm, command(&farm, &steps, "").await).await;
+    let (first, second) = printed.split_once("(and)").unwrap();
+    assert_ne!(first, second);
+}
+
+/// A module in C, or of format 7's SDK, does not point out its draw for hash tables, and neither
+/// does this one. This is an open bug: see journal/randomness.md.
+#[tokio::test]
+#[should_panic(expected = "they share a seed")]
+async fn a_cached_parent_that_is_silent_about_its_tables_draws_other_bytes_for_another_input() {
+    let farm = Farm::new();
+    let draw = async |text| {
+        let mut spec = Spec { caps: Caps::all(), ..command(&farm, &["random"], text).await };
+        spec.options.cache = true;
+        output(&farm, spec).await.1
+    };
+    assert_ne!(draw("one").await, draw("two").await, "they share a seed");
+}
+
+#[tokio::test]
 async fn randomness_repeats_for_one_task_and_for_cached_tasks_with_equal_arguments() {
     let farm = Farm::new();
     let draw = async |host: std::sync::Arc<crate::fake::FakeHost>, cache, text| {

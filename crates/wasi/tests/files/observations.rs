@@ -47,6 +47,8 @@ fn attributes_depend_on_paths_and_on_nothing_that_was_not_asked_for() {
     assert_ne!(a[1], b[1], "equal files must have different inodes");
     let changed = "a.h=same b.h=same lib/d.h=longer lib/e/f.h=x more.h=x";
     assert_eq!(stats(changed, ["lib", "b.h", "a.h"]), [lib, b, a]);
+    let [edited, ..] = stats("a.h=SAME b.h=diff lib/", ["a.h", "b.h", "lib"]);
+    assert_eq!(edited[..5], a[..5], "an edit that keeps a file's size changes only its times");
 }
 
 #[test]

@@ -38,6 +38,12 @@ async fn draw(_sources: Tree, wants_id: bool) -> (u64, u64) {
     (order, u128::from_le_bytes(id) as u64)
 }
 
+/// Fills a map of `ahash`, which seeds itself. It reads nothing.
+#[kiln::task(cache)]
+async fn count_with_ahash(_sources: Tree, words: Vec<String>) -> usize {
+    ahash::AHashSet::from_iter(words).len()
+}
+
 /// Copies a file of the tree through a temporary one, and adds its own name to it.
 #[kiln::task(caps(read, write))]
 async fn sign(sources: Tree, name: String) -> anyhow::Result<Blob> {
