@@ -160,18 +160,23 @@ async fn run_and_deliver(context: &Context, args: ExecArgs) -> Result<ExitCode> 
         note(format!("note: it cannot see {path}, or any file here; try `--dir .::/`"));
     }
     if context.json {
-        let [stdout, stderr, files] =
-            [output.stdout.handle(), output.stderr.handle(), output.files.handle()]
-                .map(|it| it.to_string());
-        let job = task.job.to_string();
-        let is_reused = joined.counts.reused > 0;
-        output::line(json!({
-            "job": job, "code": code, "reused": is_reused,
-            "stdout": stdout, "stderr": stderr, "files": files,
-        }))?;
+        print_report(task, &joined, code, &output)?;
     }
     // A shell sees only the low eight bits, so a code such as 256 must not turn into success.
     Ok(u8::try_from(code).unwrap_or((code as u8).max(1)).into())
+}
+
+fn print_report(task: TaskId, joined: &Joined, code: u32, output: &CommandResult) -> Result<()> {
+    let [stdout, stderr, files] =
+        [output.stdout.handle(), output.stderr.handle(), output.files.handle()]
+            .map(|it| it.to_string());
+    let job = task.job.to_string();
+    let is_reused = joined.counts.reused > 0;
+    output::line(json!({
+        "job": job, "code": code, "reused": is_reused,
+        "stdout": stdout, "stderr": stderr, "files": files,
+    }))?;
+    Ok(())
 }
 
 impl ExecArgs {
