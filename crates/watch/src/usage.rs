@@ -65,7 +65,8 @@ impl SlotUse {
         }
         let mut entrypoints = Vec::from_iter(by_name.into_values());
         entrypoints.sort_by(|a, b| b.compute_ms.total_cmp(&a.compute_ms));
-        let compute_ms: f64 = entrypoints.iter().map(|it| it.compute_ms).sum();
+        // The sum of no floats is -0.0, which would be shown with its sign.
+        let compute_ms = entrypoints.iter().fold(0.0, |sum, it| sum + it.compute_ms);
         let elapsed_ms = (top.history.ended - top.history.spawned).ms().max(f64::MIN_POSITIVE);
         let (mean_slots, unknown_slots) = (compute_ms / elapsed_ms, unknown_ms / elapsed_ms);
         Self { entrypoints, mean_slots, unknown_slots, cluster_slots }
