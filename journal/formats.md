@@ -76,8 +76,18 @@ Six runs with different seeds each confirmed about 250 uploads and jobs, and los
 
 That rewrite shows no recent bytes until the first recount, so the test of the recorded cluster, which expected some usage at once, failed. It now shortens the collector's period and waits until each user's pins are counted.
 
+## Checked independently
+
+Clusters of b2310fb were filled with what the recorded one lacks, and upgraded. All that the old client printed was compared with what the new one prints, before and after rounds of the collector.
+
+**A live job could lose a result.** A cached leaf's random bytes now derive from all its arguments, and in format 7 from its identity. With every copy of such a result gone, its recomputation
+"gave a different result", where b2310fb finished the job. A `HashMap`'s order is enough for that. Only parents had kept their old bytes. Giving them to every old module would have kept its repeated UUIDs too.
+So the conversion marks who wrote each live job's packs, and only their recomputations draw as format 7 did. The time of a task's end could have told the same without a stored flag, but it comes from leaders' clocks.
+
 ## Still open
 
+- A command's result of format 7 that has files' times in it cannot be recomputed, since those have changed too. This was found by reading, and needs every copy lost while its job lives.
+- `kiln why` has no marks for a parent of format 7, so it may count that parent's phases on two of its stretches. The total is right.
 - Releases with different wire versions do not talk, so this upgrade stops the farm. Entries already carry their format, so a leader could go on proposing in the old one until all replicas are new.
   It would then need to write old encodings, which nothing does yet.
 - No gate exists yet, and no conversion from format 8, since there is no format 9.

@@ -1,6 +1,9 @@
 //! Works out, once, what a ledger of format 7 did not record about its live jobs.
 
-use std::collections::{HashMap, HashSet};
+use std::{
+    collections::{HashMap, HashSet},
+    sync::Arc,
+};
 
 use kiln_protocol::session::Suspicion;
 use kiln_types::{ChildIds, Disowned, Outcome, TaskId};
@@ -25,6 +28,7 @@ impl Job {
     /// Returns the tasks that clients have cancelled.
     fn convert_from_format_7(&mut self) -> Vec<TaskId> {
         let (mut cancelled, mut has_renewals) = (Vec::new(), false);
+        self.writers.values_mut().for_each(|it| it.ran_in_format_7 = true);
         // Backwards, since a recomputation needs what its original had disowned, as that was stored.
         for position in (0..self.tasks.len()).rev() {
             let original = self.tasks[position].recomputes.as_ref().map(|it| it.task);
@@ -89,6 +93,7 @@ impl Job {
 impl Task {
     fn convert_from_format_7(&mut self, base: Disowned) {
         self.disowned.rebase(base);
+        self.recomputes.iter_mut().for_each(|it| Arc::make_mut(it).ran_in_format_7 = true);
         // Its guest had other times and randomness, so nothing that is made from its result may be reused.
         self.is_tainted |= matches!(self.decided(), Some(Outcome::Succeeded(_)));
         // What it has waited for is unknown.

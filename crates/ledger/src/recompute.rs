@@ -25,6 +25,8 @@ const MAX_FAILURES: usize = 3;
 pub(crate) struct Writer {
     task: TaskId,
     cuts: Arc<[u64]>,
+    #[serde(default)]
+    pub(crate) ran_in_format_7: bool,
 }
 
 /// The recomputations so far of the task that wrote some packs.
@@ -70,13 +72,14 @@ impl Job {
 
     /// Notes that `task` wrote `writer`'s packs.
     pub(crate) fn note_writer(&mut self, writer: WriterId, task: TaskId, cuts: Vec<u64>) {
-        self.writers.insert(writer, Writer { task, cuts: cuts.into() });
+        self.writers.insert(writer, Writer { task, cuts: cuts.into(), ran_in_format_7: false });
     }
 
     /// Notes that the reused `task` has its result in `writer`'s packs. It may only have passed on what
     /// it was given, so this does not outweigh a task's own word.
     pub(crate) fn note_likely_writer(&mut self, writer: WriterId, task: TaskId) {
-        self.writers.entry(writer).or_insert(Writer { task, cuts: Arc::default() });
+        let likely = Writer { task, cuts: Arc::default(), ran_in_format_7: false };
+        self.writers.entry(writer).or_insert(likely);
     }
 }
 
@@ -88,14 +91,14 @@ impl Ledger {
     pub(crate) fn recompute(&mut self, id: TaskId, writer: WriterId) -> Option<()> {
         let job = self.job(id.job).filter(|_| !self.is_ending(id.job))?;
         let last = job.recomputations(writer).filter(|it| it.next == Some(id))?.last;
-        let Writer { task: original, cuts } = job.writers.get(&writer)?.clone();
+        let Writer { task: original, cuts, ran_in_format_7 } = job.writers.get(&writer)?.clone();
         let task = job.tasks.get(&original)?;
         let mut ancestors = std::iter::successors(task.parent, |it| job.tasks.get(it)?.parent);
         let parent = ancestors.find(|it| job.tasks[it].decided().is_none())?;
         let (spec, disowned) =
             (task.spec.clone(), job.disowned_after(last.map_or(task, |it| it.1), id));
         let objects = task.decided()?.objects().to_vec();
-        let target = RecomputeTarget { task: original, writer, objects, cuts };
+        let target = RecomputeTarget { task: original, writer, objects, cuts, ran_in_format_7 };
         // No attempt has the number 0, so nothing that is published below here is ever revealed.
         self.add_child(AttemptId { task: parent, number: 0 }, Spawn::of(id, spec));
         let added = self.task_mut(id)?;

@@ -284,6 +284,9 @@ pub struct RecomputeTarget {
     pub objects: Vec<Object>,
     /// Where it sealed its packs early.
     pub cuts: Arc<[u64]>,
+    /// Whether it ran in format 7, where a cached task drew other random bytes.
+    #[serde(default)]
+    pub ran_in_format_7: bool,
 }
 
 /// How strongly a task is suspected of killing nodes.

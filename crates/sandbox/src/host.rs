@@ -63,6 +63,11 @@ pub trait Host: Send + Sync + 'static {
     /// Whether the job reuses and records results at all.
     fn job_reuses(&self) -> bool;
 
+    /// Whether the attempt must make a lost result again that was first made in format 7.
+    fn repeats_format_7(&self) -> bool {
+        false
+    }
+
     /// Whether the result may be reused, so that what the guest observes is worth recording.
     fn is_recording(&self) -> bool;
 

@@ -87,3 +87,28 @@ fn a_result_of_format_7_is_not_recorded_again_and_taints_a_parent_that_joins_it(
     upgrade(&mut rig);
     assert_eq!(seen(&rig), (0, true));
 }
+
+#[test]
+fn a_recomputation_is_told_whether_its_original_ran_in_format_7() {
+    let mut rig = Rig::new();
+    let root = rig.assign(JOB.root(), 0);
+    let write = |rig: &mut Rig, name, writer| {
+        let task = rig.spawn(root, name);
+        let (attempt, writer) = (rig.assign(task, 0), WriterId([writer; 12]));
+        let report = AttemptReport { writer: Some(writer), ..value(1).into() };
+        rig.send_event(attempt, Action::Finish(report));
+        writer
+    };
+    let recompute = |rig: &mut Rig, writer| {
+        let task = rig.ledger.recomputations(JOB, writer).unwrap().next.unwrap();
+        rig.apply(LedgerCommand::Recompute { task, writer });
+        task
+    };
+    let (lost_before, lost_after) = (write(&mut rig, "a", 1), write(&mut rig, "b", 2));
+    let under_way = recompute(&mut rig, lost_before);
+    upgrade(&mut rig);
+    let written_after = write(&mut rig, "c", 3);
+    let runs = [under_way, recompute(&mut rig, lost_after), recompute(&mut rig, written_after)];
+    let target = |id| rig.ledger.task(id).unwrap().recomputes.clone().unwrap();
+    assert_eq!(runs.map(|it| target(it).ran_in_format_7), [true, true, false]);
+}

@@ -228,6 +228,10 @@ impl kiln_sandbox::Host for AttemptHost {
         self.attempt.job_reuses()
     }
 
+    fn repeats_format_7(&self) -> bool {
+        self.attempt.recomputes().is_some_and(|it| it.ran_in_format_7)
+    }
+
     fn is_recording(&self) -> bool {
         self.spawns.observer.is_recording()
     }

@@ -49,7 +49,8 @@ impl Guest {
 
     fn begin_stream(&mut self) -> OutputReader {
         let is_announced = self.randomness.hash_seeding == HashSeeding::Done;
-        if !is_announced && let Some(stream) = stream_of_silent_parent(&self.spec) {
+        let is_repeat = self.host.repeats_format_7();
+        if !is_announced && let Some(stream) = stream_of_format_7(&self.spec, is_repeat) {
             return stream;
         }
         if !self.may_share_result() {
@@ -68,9 +69,11 @@ impl Guest {
 }
 
 /// A cached parent that does not point out its draw for hash tables may be in a job that format 7
-/// began. It must draw what it drew then, to find its children.
-fn stream_of_silent_parent(spec: &Spec) -> Option<OutputReader> {
-    (spec.options.cache && spec.caps.allows(Cap::Spawn)).then(|| stream(&spec.identity()))
+/// began. It must draw what it drew then, to find its children. So must any cached task that
+/// repeats a run of format 7, to give the same result.
+fn stream_of_format_7(spec: &Spec, is_repeat: bool) -> Option<OutputReader> {
+    let must_agree = is_repeat || spec.caps.allows(Cap::Spawn);
+    (spec.options.cache && must_agree).then(|| stream(&spec.identity()))
 }
 
 fn stream(source: &impl Serialize) -> OutputReader {
@@ -79,14 +82,16 @@ fn stream(source: &impl Serialize) -> OutputReader {
 }
 
 #[test]
-fn a_cached_parent_of_format_7_draws_the_bytes_that_it_drew_then() {
+fn a_cached_parent_or_recomputation_of_format_7_draws_the_bytes_that_it_drew_then() {
     use kiln_types::{Caps, Handle, Manifest, ObjectKind, Payload};
 
     let module = Handle { kind: ObjectKind::Blob, len_bytes: 0, hash: [0; 32] }.into();
     let leaf = Manifest::of_command().spec("a", module, Payload::default(), Caps::all()).unwrap();
-    assert!(stream_of_silent_parent(&leaf).is_none());
-    let (parent, mut drawn) = (Spec { caps: Caps::all(), ..leaf }, [0; 32]);
-    stream_of_silent_parent(&parent).unwrap().fill(&mut drawn);
-    let seed = blake3::derive_key("kiln 2027-01 random", &parent.identity().0);
-    assert_eq!(blake3::keyed_hash(&seed, b""), drawn);
+    assert!(stream_of_format_7(&leaf, false).is_none());
+    for (spec, is_repeat) in [(Spec { caps: Caps::all(), ..leaf.clone() }, false), (leaf, true)] {
+        let mut drawn = [0; 32];
+        stream_of_format_7(&spec, is_repeat).unwrap().fill(&mut drawn);
+        let seed = blake3::derive_key("kiln 2027-01 random", &spec.identity().0);
+        assert_eq!(blake3::keyed_hash(&seed, b""), drawn);
+    }
 }
