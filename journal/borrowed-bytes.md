@@ -36,7 +36,8 @@ It does not help, and the task that needs the data fails as before, after six at
 - the result's handles differ;
 - the handles are the same but the task wrote in another order, and the data is reached through a tree. An object that is
   read or returned by its own handle is still found, by its name;
-- the data is a module, an upload, an argument that a running parent wrote, or a part of a reused result that another task wrote.
+- the data is a module, an upload, an argument that a running parent wrote, or a part of a reused result that another task wrote;
+- the task was restarted, and an argument that it had written before is [lost too](quotas-at-the-door.md#checked-independently).
 
 ## Names that children publish
 

@@ -21,7 +21,7 @@ so on a small farm the truth comes in about two seconds.
 These were compared by reasoning; only the last was built.
 
 Allowances were to go too, and could not. Without them each result costs a commit on shard 0, and its outage stops every task that writes. But they are no longer
-reported or saved, since the recount finds whatever came of them. A node that restarts gets its share again, which the second bound covers.
+reported or saved, since the recount finds whatever came of them. A node that restarts gets its share again, beyond both bounds until the next recount.
 
 Garbage needs a bound of its own, or tasks that write and return nothing fill the farm. That is the *margin*: an eighth of what others leave, as the old pool's share was. It is one
 comparison. Recomputations, spilled blobs and long logs use it too, in place of a run of their own.
@@ -75,4 +75,25 @@ The harness's checker, load and scenario are unchanged.
 | `a_pack_that_waits_through_two_recounts_stays_charged`, expected to fail | `a_pack_that_waits_through_two_recounts_must_still_fit_before_it_is_kept` |
 | `an_upload_is_charged_once_whenever_a_recount_begins` | `an_upload_that_a_recount_counts_twice_leaves_room_for_another`. It allows a double figure until the next recount. |
 | `what_two_attempts_wrote_counts_once_even_if_a_live_job_needs_both` | `a_restarted_parent_stores_nothing_again_that_it_has_given_to_children`, which also checks the disks |
-| `a_node_that_restarts_does_not_spend_an_allowance_again` | None: that promise was given up. |
+| `a_node_that_restarts_does_not_spend_an_allowance_again` | That promise was given up. `a_node_that_restarts_admits_nothing_until_it_has_read_its_allowance_and_then_only_that` checks what is left. |
+| `a_user_who_is_charged_past_their_quota_takes_no_more_of_the_others_room` | `what_a_recount_counts_twice_takes_none_of_the_others_room_after_the_next`. The others now wait for that recount. |
+
+## Checked independently
+
+**One user could fill the farm.** An upload was checked only against what its user keeps, so it came on top of a full margin. With three disks of 100 MiB and default quotas, two sleeping tasks
+held 55 MiB and a `put` added 46. The disks were 84% full, and the 15 MB job of a user who stored nothing failed with `over_quota`. An upload now meets the second bound too
+(`an_upload_waits_while_its_users_garbage_fills_the_quota_and_the_margin`). The price is that a `put` can be refused while its user's garbage is larger than the margin, since a client does not wait for a collection.
+
+**Still open**, each with a test that is expected to fail. The first design had neither.
+
+| Fault | Why it is not a small fix |
+|---|---|
+| A parent that writes other bytes on each run fails after one restart. With 20 MiB of arguments under a quota of 30, the first design succeeded. `a_restarted_parent_that_gives_its_children_other_bytes_still_fits_in_its_quota` | Orphans' objects should count as loose. But a child is not known to be an orphan until the parent spawns another, whose arguments have met the door by then, and a refusal rests on a recount from before the restart. |
+| A restarted parent's result is not restored if the earlier attempt's packs that it links to are lost. `a_restarted_parent_that_returns_what_it_gave_to_a_child_is_computed_again` | The ledger has no writer or cuts for an attempt that did not finish. From the code, the same goes for a restarted parent that finished in format 7, since its recomputation links where it did not. |
+
+Smaller things, with no test:
+- The first design held all users' temporary writes to a quarter of the room. Now each further user takes an eighth of what is left, even with a quota of zero.
+- An upgrade forgets what was stored since the last recount, until the next. A `put` past the quota was still refused, by its pin.
+
+No link led to lost data. Three users each restarted a parent up to three times in each of four rounds, 2 MiB below their quotas, with `store.hold_ms` at 3 s. Each parent cancelled a third of its
+children and returned all their arguments. All twelve results were read whole, three periods later and with another node down. Jobs of 200 tasks at 93% of their quotas also outlived the loss of two of four nodes.

@@ -408,8 +408,14 @@ impl Totals<'_> {
     fn check_now(&self, request: &Admission, cost: &Admitted) -> Result<u64, OverQuota> {
         let &Admission { ref user, accepted_quota_bytes, .. } = request;
         match request.purpose {
-            Purpose::Write { .. } => self.room_to_write(user, cost, accepted_quota_bytes),
-            _ => self.room_to_keep(user, cost, accepted_quota_bytes),
+            Purpose::Write { .. } => {
+                self.room_to_write(user, cost, Extent::Written, accepted_quota_bytes)
+            }
+            Purpose::Keep => self.room_to_keep(user, cost, accepted_quota_bytes),
+            // It adds to the disks too. But a client cannot wait long, so not for others' garbage.
+            Purpose::Upload(_) => self
+                .room_to_write(user, cost, Extent::Admitted, accepted_quota_bytes)
+                .and(self.room_to_keep(user, cost, accepted_quota_bytes)),
         }
     }
 
@@ -427,16 +433,18 @@ impl Totals<'_> {
         &self,
         user: &Arc<str>,
         cost: &Admitted,
+        of_others: Extent,
         accepted_quota_bytes: u64,
     ) -> Result<u64, OverQuota> {
         let unkept_bytes = self.accounts.by_user.get(user).map_or(0, StorageAccount::unkept_bytes);
-        let limit = self.limit(user, Extent::Written, accepted_quota_bytes);
+        let limit = self.limit(user, of_others, accepted_quota_bytes);
         limit.room_after_loose(unkept_bytes.saturating_add(cost.written_bytes))
     }
 
     /// One node's share of what may be admitted for the user without asking, after `cost`.
     fn allowance_bytes(&self, user: &Arc<str>, cost: &Admitted) -> u64 {
-        let rooms = [self.room_to_keep(user, cost, 0), self.room_to_write(user, cost, 0)];
+        let rooms =
+            [self.room_to_keep(user, cost, 0), self.room_to_write(user, cost, Extent::Written, 0)];
         let [to_keep_bytes, to_write_bytes] = rooms.map(|room| room.unwrap_or(0));
         to_keep_bytes.min(to_write_bytes) / UNASKED_DIVISOR / self.accounts.node_count.max(1)
     }

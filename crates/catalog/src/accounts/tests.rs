@@ -266,3 +266,25 @@ fn an_upload_to_every_node_meets_the_quota() {
     let mut accounts = accounts();
     assert_eq!((0..100).filter(|_| upload(&mut accounts, 300) == Admitted).count(), 5);
 }
+
+#[test]
+fn an_upload_waits_while_its_users_garbage_fills_the_quota_and_the_margin() {
+    let mut accounts = accounts();
+    recount(&mut accounts, &[("ada", loose(600))]);
+    assert_eq!(upload(&mut accounts, 500), Waits);
+    recount(&mut accounts, &[("ada", loose(125)), ("bob", loose(600))]);
+    assert_eq!(upload(&mut accounts, 500), Admitted, "others' garbage does not count");
+}
+
+#[test]
+fn what_a_recount_counts_twice_takes_none_of_the_others_room_after_the_next() {
+    let mut accounts = accounts();
+    let round = begin(&mut accounts);
+    assert_eq!(keep(&mut accounts, "mallory", 500), Admitted);
+    end(&mut accounts, round, &[("mallory", pinned(500))]);
+    assert_eq!(keep(&mut accounts, "mallory", 1), Refused);
+    assert_eq!(statement(&accounts, "alice").quota_bytes, 250);
+    assert_eq!(keep(&mut accounts, "alice", 250), Waits);
+    recount(&mut accounts, &[("mallory", pinned(500))]);
+    assert_eq!(keep(&mut accounts, "alice", 250), Admitted);
+}

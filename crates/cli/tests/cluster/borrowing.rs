@@ -343,3 +343,33 @@ fn a_recomputation_needs_no_room_in_the_quota() {
 fn a_task_that_gathers_and_publishes_many_small_blobs_is_computed_again() {
     assert_is_computed_again("publish_small");
 }
+
+#[test]
+fn a_result_that_links_to_an_earlier_attempts_pack_outlives_each_of_its_holders() {
+    let gated = Gated::start(|_| "relay_made give_on_retry".into());
+    let [last, others @ ..] = &gated.holders[..] else { panic!("nobody holds it") };
+    others.iter().for_each(|name| gated.cluster.kill(name));
+    gated.open_gate();
+    let (tree, out) = (text(&gated.join()["result"]), gated.cluster.path("out"));
+    gated.cluster.kill(last);
+    gated.cluster.kiln(&["get", &tree, "-o", &out]).ok();
+    assert_eq!(fs::read(format!("{out}/made/part")).unwrap().len(), 1_600_000);
+}
+
+/// This is an open bug: see journal/quotas-at-the-door.md.
+#[test]
+#[should_panic(expected = "it was not restored")]
+fn a_restarted_parent_that_returns_what_it_gave_to_a_child_is_computed_again() {
+    let gated = Gated::start(|_| "relay_made give_on_retry".into());
+    gated.wipe_stores_and_open_gate();
+    let mut state = String::new();
+    wait_until("it has been computed again", || {
+        let tasks = gated.cluster.kiln(&["tasks", &gated.job]).ok()["tasks"].take();
+        let runs =
+            tasks.as_array().unwrap().iter().filter(|it| it["entrypoint"] == "give_on_retry");
+        state = runs.map(|it| text(&it["state"])).nth(1).unwrap_or_default();
+        ["succeeded", "failed"].contains(&&*state)
+    });
+    assert_eq!(state, "succeeded", "it was not restored");
+    gated.join();
+}

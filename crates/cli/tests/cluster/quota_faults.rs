@@ -188,8 +188,9 @@ fn a_log_of_over_a_megabyte_is_kept_whole_over_quota() {
     assert_eq!(log.len(), 2000 * 1001);
 }
 
-#[test]
-fn a_restarted_parent_that_nearly_fills_its_quota_stores_nothing_twice() {
+/// Restarts a parent that has given its children 20 MB, under a quota of 21. Returns what the disks
+/// have gained once it has succeeded.
+fn restart_dealer(is_repeatable: bool) -> u64 {
     let cluster = Cluster::start_with(
         r#"--nodes 5 --set disk_bytes=40000000 --set n3:labels=["parent"] --set n4:labels=["gate"]"#,
     );
@@ -197,14 +198,26 @@ fn a_restarted_parent_that_nearly_fills_its_quota_stores_nothing_twice() {
     cluster.result("add 1 2");
     let before_bytes = stored_bytes(&cluster);
     cluster.kill("n4");
-    let job = cluster.submit("deal_noise 20 --user ada --label parent");
+    let job = cluster.submit(&format!("deal_noise 20 {is_repeatable} --user ada --label parent"));
     let task_count = || cluster.kiln(&["tasks", &job]).ok()["tasks"].as_array().unwrap().len();
     wait_until("it is at the gate", || task_count() == 22);
     cluster.kill("n3");
     cluster.up();
     assert_eq!(cluster.kiln(&["join", &job]).ok()["result"], 20);
+    stored_bytes(&cluster) - before_bytes
+}
+
+#[test]
+fn a_restarted_parent_that_nearly_fills_its_quota_stores_nothing_twice() {
     // Repair may have made a third copy while the node was down.
-    assert!(stored_bytes(&cluster) - before_bytes < 3 * 21_000_000);
+    assert!(restart_dealer(true) < 3 * 21_000_000);
+}
+
+/// This is an open bug: see journal/quotas-at-the-door.md.
+#[test]
+#[should_panic(expected = "would pass their storage quota")]
+fn a_restarted_parent_that_gives_its_children_other_bytes_still_fits_in_its_quota() {
+    restart_dealer(false);
 }
 
 #[test]

@@ -290,6 +290,18 @@ async fn an_upload_that_a_recount_counts_twice_leaves_room_for_another() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_node_that_restarts_admits_nothing_until_it_has_read_its_allowance_and_then_only_that() {
+    let mut rig = cut_off_node().await;
+    rig.stop(0);
+    rig.start(0);
+    let (_, first) = waiting_write(&rig, "ada", 10_000).await;
+    rig.ledger.accounts_are_cut_off.send_replace(false);
+    assert_eq!(first.await.unwrap(), Ok(()));
+    rig.ledger.accounts_are_cut_off.send_replace(true);
+    waiting_write(&rig, "ada", 300_000).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn live_attempts_that_together_write_far_past_the_quota_are_refused_in_the_end() {
     let rig = Rig::new(3, Tuning { hold_ms: 500, ..QUICK });
     rig.client().set_quota("eve", Some(1_500_000)).await.unwrap();

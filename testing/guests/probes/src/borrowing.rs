@@ -1,5 +1,7 @@
 //! Results that refer to what other tasks wrote.
 
+use std::time::SystemTime;
+
 use futures::future::try_join_all;
 use kiln::{Blob, Result, Tree, time};
 
@@ -198,6 +200,7 @@ async fn relay_made(maker: String) -> Result<Tree> {
         "publish_small" => publish_small().await?,
         "wrap_twice" => wrap_twice().await?,
         "wrap_in_time" => wrap_in_time().await?,
+        "give_on_retry" => give_on_retry().await?,
         _ => have_tree_copied().await?,
     };
     pass_gate().await?;
@@ -260,11 +263,26 @@ async fn make_small_and_log() -> Result<()> {
     Ok(())
 }
 
-/// Gives each of `count` children a megabyte of its own, and passes the gate.
-#[kiln::task(caps(spawn, write), grants(read))]
-async fn deal_noise(count: u64) -> Result<usize> {
-    let mut sums = Vec::new();
-    for seed in 0..count {
+/// Gives a blob to a child, and fails. Its next attempt gives that blob in a tree, at `part`.
+#[kiln::task(caps(spawn, write, clock), retries = 1)]
+async fn give_on_retry() -> Result<Tree> {
+    let (began, part) = (SystemTime::now(), noise(1, 1_600_000)?);
+    assert!(time_of_gift(part.clone()).await? < began, "this is the first attempt");
+    Tree::from_paths([("part", part)])
+}
+
+#[kiln::task(caps(clock))]
+async fn time_of_gift(_part: Blob) -> SystemTime {
+    SystemTime::now()
+}
+
+/// Gives each of `count` children a megabyte of its own, and passes the gate. Those differ on each
+/// run unless it `is_repeatable`.
+#[kiln::task(caps(spawn, write, clock), grants(read))]
+async fn deal_noise(count: u64, is_repeatable: bool) -> Result<usize> {
+    let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as u64;
+    let (first, mut sums) = (if is_repeatable { 0 } else { now }, Vec::new());
+    for seed in first..first + count {
         sums.push(kiln::spawn(crate::data::sum_range(noise(seed, 1_000_000)?, 0, 1_000_000)));
     }
     let count = try_join_all(sums).await?.len();
