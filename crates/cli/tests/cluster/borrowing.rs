@@ -358,18 +358,18 @@ fn a_result_that_links_to_an_earlier_attempts_pack_outlives_each_of_its_holders(
 
 /// This is an open bug: see journal/quotas-at-the-door.md.
 #[test]
-#[should_panic(expected = "it was not restored")]
+#[should_panic(expected = "it gave the same result, but")]
 fn a_restarted_parent_that_returns_what_it_gave_to_a_child_is_computed_again() {
     let gated = Gated::start(|_| "relay_made give_on_retry".into());
     gated.wipe_stores_and_open_gate();
-    let mut state = String::new();
+    let mut run = Value::Null;
     wait_until("it has been computed again", || {
         let tasks = gated.cluster.kiln(&["tasks", &gated.job]).ok()["tasks"].take();
-        let runs =
+        let mut runs =
             tasks.as_array().unwrap().iter().filter(|it| it["entrypoint"] == "give_on_retry");
-        state = runs.map(|it| text(&it["state"])).nth(1).unwrap_or_default();
-        ["succeeded", "failed"].contains(&&*state)
+        run = runs.nth(1).cloned().unwrap_or_default();
+        !run["ended_ms"].is_null()
     });
-    assert_eq!(state, "succeeded", "it was not restored");
+    assert_eq!(run["state"], "succeeded", "{}", run["error"]);
     gated.join();
 }
