@@ -84,10 +84,11 @@ Clusters of b2310fb were filled with what the recorded one lacks, and upgraded. 
 "gave a different result", where b2310fb finished the job. A `HashMap`'s order is enough for that. Only parents had kept their old bytes. Giving them to every old module would have kept its repeated UUIDs too.
 So the conversion marks who wrote each live job's packs, and only their recomputations draw as format 7 did. The time of a task's end could have told the same without a stored flag, but it comes from leaders' clocks.
 
+`kiln why` has no marks for a parent of format 7, and counted its phases once for each of its stretches. They are now held to the attempt's totals.
+
 ## Still open
 
 - A command's result of format 7 that has files' times in it cannot be recomputed, since those have changed too. This was found by reading, and needs every copy lost while its job lives.
-- `kiln why` has no marks for a parent of format 7, so it may count that parent's phases on two of its stretches. The total is right.
 - Releases with different wire versions do not talk, so this upgrade stops the farm. Entries already carry their format, so a leader could go on proposing in the old one until all replicas are new.
   It would then need to write old encodings, which nothing does yet.
 - No gate exists yet, and no conversion from format 8, since there is no format 9.

@@ -164,7 +164,12 @@ fn split(task: &TaskView, stretches: &[Stretch]) -> TimeSplit {
         let busy = phases.0.into_iter().sum::<Span>() - phases[Phase::Waiting];
         phases[phase].times(*until - last.began.max(*from), busy)
     };
-    let share = |phase| stretches.iter().map(|it| share_of(it, phase)).sum::<Span>();
+    // A parent of format 7 has no marks, so each of its stretches has the totals.
+    let has_totals = last.phases != Phases::default();
+    let share = |phase| {
+        let sum = stretches.iter().map(|it| share_of(it, phase)).sum::<Span>();
+        if has_totals { sum.min(last.phases[phase]) } else { sum }
+    };
     split.queueing = total - on_node - split.restarts + share(Phase::Queueing);
     split.fetching = share(Phase::Fetching);
     split.compute = share(Phase::Computing);
@@ -252,6 +257,14 @@ mod tests {
             let split = steps.iter().find(|it| it.task.index == 2).unwrap().split;
             assert_eq!([split.queueing, split.compute], expected.map(ms));
         }
+    }
+
+    #[test]
+    fn a_parent_without_marks_is_not_said_to_compute_for_longer_than_it_did() {
+        let mut root = woken(task(0, None, [0, 0, 1000]), None, Some(900));
+        root.history.attempts[0].phases = phases(0, 100);
+        let split = check(vec![root, task(1, Some(0), [200, 200, 900])], &[(0, 300), (1, 700)]);
+        assert_eq!(split.compute, ms(100 + 700));
     }
 
     #[test]
