@@ -173,6 +173,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [commands-differ-from-local-runs](bugs/commands-differ-from-local-runs.md) | A command had no devices, paid for holes, and outlived most signals (*partly*) |
 | [commands-fail-on-non-blocking-pipes](bugs/commands-fail-on-non-blocking-pipes.md) | `kiln exec` and `kiln put -` failed on a pipe that was non-blocking |
 | [compactor-trusts-an-overpruned-copy](bugs/compactor-trusts-an-overpruned-copy.md) | Compaction deleted a pinned upload from every node, on the word of a copy that lacked it |
+| [copied-local-cluster-takes-over](bugs/copied-local-cluster-takes-over.md) | A copy of a local cluster, given other ports, takes the original's place (*open*) |
 | [copied-node-votes-twice-and-loses-jobs](bugs/copied-node-votes-twice-and-loses-jobs.md) | A node's folder was copied to a new machine, the old one booted again, and accepted jobs were lost |
 | [copy-loses-executable-only-on-cluster](bugs/copy-loses-executable-only-on-cluster.md) | `cargo test` kept a copied script executable, and let a task catch a panic |
 | [core-client-aborts-at-exit](bugs/core-client-aborts-at-exit.md) | A client that had done its work sometimes died of SIGABRT as it exited |
@@ -214,6 +215,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [force-recover-waits-behind-invite](bugs/force-recover-waits-behind-invite.md) | `force-recover` hung behind commands that were waiting for the quorum |
 | [forced-half-of-unfinished-growth-drops-jobs](bugs/forced-half-of-unfinished-growth-drops-jobs.md) | `status` called it safe to force two replicas after a growth that never committed, and that dropped joined jobs |
 | [forced-stale-half-drops-jobs](bugs/forced-stale-half-drops-jobs.md) | Forcing two replicas of four, which `status` called safe, dropped accepted jobs |
+| [forcing-is-not-atomic](bugs/forcing-is-not-atomic.md) | A forcing that is overtaken loses commits, and one that is interrupted warns of a loss that there is not (*open*) |
 | [forgotten-task-changes-its-answer](bugs/forgotten-task-changes-its-answer.md) | A task that was joined as cancelled is later unknown (*partly*) |
 | [forgotten-task-stops-the-ledger](bugs/forgotten-task-stops-the-ledger.md) | A root's restart panicked the ledger, after a child that it had cancelled was forgotten |
 | [forward-speaks-in-another-nodes-name](bugs/forward-speaks-in-another-nodes-name.md) | A node could send a Raft message in another's name, by having that one forward it |

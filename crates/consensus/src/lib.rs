@@ -35,5 +35,5 @@ pub use operator::{
     is_bootstrapped, status_at, status_via,
 };
 pub use replica::leadership::{Leadership, LeadershipLost, MAX_COMMAND_BYTES};
-pub use replicas::Replicas;
+pub use replicas::{Replicas, addresses_of_replicas};
 pub use status::{MemberStatus, ReplicaRole, ReplicaStatus};

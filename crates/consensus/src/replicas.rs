@@ -1,6 +1,6 @@
 //! All the replicas on one node.
 
-use std::{collections::BTreeMap, io, sync::Arc};
+use std::{collections::BTreeMap, io, net::SocketAddr, sync::Arc};
 
 use kiln_net::Network;
 use kiln_types::{Incarnation, NodeInfo, ShardId, ShardIdentity};
@@ -14,6 +14,20 @@ use crate::{
     replica::{Lifecycle, ReplicaHandle},
     storage::ReplicaFiles,
 };
+
+/// The address that each replica on `disk` has in its own log, if that can be read. It changes nothing.
+pub async fn addresses_of_replicas(disk: impl ReplicaDisk) -> Vec<SocketAddr> {
+    let names = disk.list().await.unwrap_or_default();
+    let (disk, mut addresses) = (Arc::new(disk), Vec::new());
+    for shard in names.iter().filter_map(|name| ReplicaFiles::shard_of(name)) {
+        let (disk, drafting) = (disk.clone(), Arc::default());
+        let files = ReplicaFiles { disk, shard, syncs_seals: false, drafting };
+        if let Ok(Some(saved)) = files.load().await {
+            addresses.extend(saved.members().get_node(&saved.log.identity.id).map(|it| it.address));
+        }
+    }
+    addresses
+}
 
 /// All the replicas on this node. They run on the runtime that opened them.
 pub struct Replicas<C>(Arc<ReplicasInner<C>>);

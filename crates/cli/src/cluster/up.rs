@@ -1,10 +1,16 @@
 //! `kiln cluster up` and `down`: a cluster whose nodes are processes of this machine.
 
-use std::{fs, num::NonZeroUsize, process::Child, time::Duration};
+use std::{
+    fs,
+    num::NonZeroUsize,
+    path::{Path, PathBuf},
+    process::Child,
+    time::Duration,
+};
 
 use anyhow::{Context as _, Result, anyhow, bail, ensure};
 use futures::{StreamExt, stream};
-use kiln_client::{ClusterFile, NodeEntry, Settings};
+use kiln_client::{AUTHORITY_FILE, ClusterFile, NodeEntry, Settings};
 use kiln_net::{Credential, Runtimes, Tls};
 use kiln_node::NodeConfig;
 use kiln_protocol::{Identify, NodeProcess, session::PROBE_TIMEOUT};
@@ -98,12 +104,13 @@ pub async fn bring_up(
     let names: Vec<_> = local(&file).map(|node| node.name.clone()).collect();
     let mut nodes = Vec::from_iter(names.iter().map(|name| LocalNode::new(name)));
     let mut awaited = String::new();
+    // A node that started beside a running copy of the cluster would join it, with an old disk. A refusal
+    // leaves the cluster's file as it is, since only that tells where a copy came from.
+    if file.bootstrapped {
+        count_own_nodes(folder, &file).await?;
+        record_moves(folder, &names).await?;
+    }
     let ready = async {
-        // A node that started beside a running copy of the cluster would join it, with an old disk.
-        if file.bootstrapped {
-            count_own_nodes(folder, &file).await?;
-            record_moves(folder, &names).await?;
-        }
         let planned = file.clone();
         loop {
             start_missing(folder, &mut nodes)?;
@@ -134,17 +141,37 @@ pub async fn bring_up(
     Ok(file)
 }
 
-/// Takes each stopped node whose address has been edited to have moved there.
+/// Takes each stopped node whose address has been edited to have moved there. It refuses to move a copy
+/// of the folder, which would take the place of its original as soon as both ran.
 async fn record_moves(folder: &ClusterFolder, names: &[String]) -> Result<()> {
-    for path in names.iter().map(|name| folder.config(name)).filter(|it| !process::runs(it)) {
-        // A node that cannot start says why in its log.
-        if let Ok(config) = NodeConfig::read(&path)
-            && kiln_node::may_have_moved(&config).unwrap_or(false)
-        {
-            kiln_node::record_move(&config).await.with_context(|| config.name.clone())?;
+    let stopped = names.iter().map(|name| folder.config(name)).filter(|it| !process::runs(it));
+    // A node that cannot start says why in its log.
+    let configs = stopped.filter_map(|path| NodeConfig::read(&path).ok());
+    let moved = Vec::from_iter(configs.filter(|it| kiln_node::may_have_moved(it).unwrap_or(false)));
+    if let Some(original) = original_of(folder)? {
+        for config in &moved {
+            ensure!(
+                !kiln_node::has_run_elsewhere(config).await?,
+                "this is a copy of the cluster in {}, and at other addresses it would take that one's \
+                 place; make a new cluster instead or, if that one will never run again, rename its folder",
+                original.display()
+            );
         }
     }
+    for config in &moved {
+        kiln_node::record_move(config).await.with_context(|| config.name.clone())?;
+    }
     Ok(())
+}
+
+/// The folder that the cluster last came up in, if that is another and still has the cluster.
+fn original_of(folder: &ClusterFolder) -> Result<Option<PathBuf>> {
+    let file = folder.read()?;
+    // A node's folder is `nodes/NAME` in the cluster's.
+    let last = local(&file).find_map(|it| it.dir.as_ref()?.ancestors().nth(2)?.canonicalize().ok());
+    let authority = |dir: &Path| fs::read(dir.join(AUTHORITY_FILE)).ok();
+    let own = authority(folder.path());
+    Ok(last.filter(|it| it != folder.path() && own.is_some() && authority(it) == own))
 }
 
 /// Keeps recovering the shards that a move has left without a quorum, and returns only if that fails.

@@ -1,6 +1,6 @@
 //! An address says where a node was, and not which node is there.
 
-use std::{fs, path::Path};
+use std::{fs, path::Path, process::Command};
 
 use kiln_client::ClusterFile;
 use serde_json::Value;
@@ -100,6 +100,59 @@ fn a_local_cluster_comes_up_whole_after_all_its_addresses_have_been_edited() {
         assert_eq!(cluster.kiln(&["join", &text(&report["job"])]).ok()["result"], 3);
         cluster.kiln(&words("cluster wait")).ok();
     }
+}
+
+/// A local cluster that is stopped, and a copy of its folder.
+fn cluster_and_copy() -> (Cluster, Cluster) {
+    let (cluster, copy) = (Cluster::start(), Cluster::unmade());
+    cluster.kiln(&words("cluster down")).ok();
+    fs::create_dir_all(copy.dir.parent().unwrap()).unwrap();
+    let copied = Command::new("cp").arg("-a").args([&cluster.dir, &copy.dir]).status();
+    assert!(copied.unwrap().success());
+    (cluster, copy)
+}
+
+/// Gives each of the three nodes a new address in every file.
+fn renumber(cluster: &Cluster) {
+    let names = ["n0", "n1", "n2"];
+    let configs = names.map(|name| cluster.dir.join("config").join(name).join("node.toml"));
+    for (name, place) in names.into_iter().zip(places(names)) {
+        let (old, new) = (cluster.node(name).address, place.split_once('=').unwrap().1);
+        configs.iter().for_each(|config| edit(config, &old, new));
+        edit(&ClusterFile::path(&cluster.dir), &old, new);
+    }
+}
+
+#[test]
+fn a_copy_of_a_local_cluster_at_other_addresses_does_not_take_the_originals_place() {
+    for has_marks in [true, false] {
+        let (cluster, copy) = cluster_and_copy();
+        renumber(&copy);
+        // A folder of format 7 does not mark its address.
+        let folders = fs::read_dir(copy.dir.join("nodes")).unwrap().flatten();
+        for entry in folders.flat_map(|it| fs::read_dir(it.path()).unwrap().flatten()) {
+            if !has_marks && entry.file_name().to_string_lossy().starts_with("address-") {
+                fs::remove_file(entry.path()).unwrap();
+            }
+        }
+        fails_with(copy.kiln(&words("cluster up")), "is a copy of the cluster");
+        cluster.up();
+        fails_with(copy.kiln(&words("cluster up")), "is a copy of the cluster");
+        let config = copy.dir.join("config/n0/node.toml");
+        fails_with(node(&copy, &config, "--moved"), "is running at");
+        assert_eq!(cluster.result("add 1 2"), 3);
+    }
+}
+
+/// An open bug: see `journal/bugs/copied-local-cluster-takes-over.md`.
+#[test]
+#[should_panic = "the copy was moved"]
+fn a_copy_that_has_run_at_the_originals_addresses_is_not_moved_either() {
+    let (_original, copy) = cluster_and_copy();
+    copy.up();
+    copy.kiln(&words("cluster down")).ok();
+    renumber(&copy);
+    assert!(!copy.kiln(&words("cluster up")).finish().0, "the copy was moved");
 }
 
 fn await_advice(cluster: &Cluster, flags: &str, advice: &str) {

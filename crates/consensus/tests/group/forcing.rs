@@ -276,3 +276,90 @@ async fn a_restarted_replica_counts_only_if_the_operator_vouches_for_it() {
     assert_eq!(cluster.at_risk(&[0]).await, [1, 2]);
     cluster.force(&[1]).await;
 }
+
+/// An open bug: see `journal/bugs/forcing-is-not-atomic.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic = "a commit is lost"]
+async fn a_forcing_that_abandons_nobody_loses_nothing_if_the_others_elect_a_leader_meanwhile() {
+    let mut cluster = Cluster::new(3, 3).await;
+    cluster.commit("a").await;
+    cluster.settle(&[0, 1, 2], &["a"]).await;
+    // The leader moves with the longest log, and the others are slow to elect another.
+    cluster.nodes[0].endpoint.cut();
+    cluster.leader().await.1.propose("unsent".into());
+    sleep(A_WHILE / 100).await;
+    cluster.kill(0).await;
+    cluster.start_elsewhere(0).await;
+    let set_sync_time = |time| (1..3).for_each(|it| cluster.nodes[it].disk.set_sync_time(time));
+    set_sync_time(A_WHILE / 3);
+    let plan = cluster.plan(&[0, 1, 2]).await.unwrap();
+    assert!(plan.abandoned.is_empty() && plan.at_risk.is_empty());
+    set_sync_time(std::time::Duration::from_millis(1));
+    cluster.commit("b").await;
+
+    _ = plan.carry_out(&cluster.operator()).await;
+    cluster.offer(&[0, 1, 2]).await;
+    sleep(A_WHILE).await;
+    // The operator does as the refusal advises, if the shard has stopped.
+    if let Ok(plan) = cluster.plan(&[0, 1, 2]).await {
+        plan.carry_out(&cluster.operator()).await.unwrap();
+    }
+    cluster.commit("c").await;
+    assert!(cluster.list(cluster.leader().await.0).contains(&"b".into()), "a commit is lost");
+}
+
+/// An open bug: see `journal/bugs/forcing-is-not-atomic.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic = "are at risk"]
+async fn a_forcing_that_is_cut_short_between_its_note_and_its_log_is_just_forced_again() {
+    let mut cluster = Cluster::new(3, 3).await;
+    cluster.commit("a").await;
+    cluster.settle(&[0, 1, 2], &["a"]).await;
+    for node in 0..3 {
+        cluster.kill(node).await;
+    }
+    for node in 0..3 {
+        cluster.start_elsewhere(node).await;
+        cluster.nodes[node].disk.set_sync_time(A_WHILE / 15);
+    }
+    sleep(A_WHILE).await;
+    let (plan, operator) = (cluster.plan(&[0, 1, 2]).await.unwrap(), cluster.operator());
+    let crash = async {
+        sleep(A_WHILE / 10).await;
+        [0, 1, 2].map(|node| cluster.nodes[node].disk.image())
+    };
+    let (_, images) = tokio::join!(plan.carry_out(&operator), crash);
+    for (node, image) in images.iter().enumerate() {
+        cluster.kill(node).await;
+        cluster.nodes[node].disk.restore(image);
+        cluster.nodes[node].disk.set_sync_time(std::time::Duration::from_millis(1));
+    }
+    for node in 0..3 {
+        cluster.start(node).await;
+    }
+    sleep(A_WHILE).await;
+    cluster.force(&[0, 1, 2]).await;
+    cluster.settle(&[0, 1, 2], &["a"]).await;
+}
+
+/// An open bug: see `journal/bugs/forcing-is-not-atomic.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic = "are at risk"]
+async fn a_forcing_of_three_that_reaches_one_is_just_forced_again() {
+    let mut cluster = Cluster::new(3, 3).await;
+    cluster.commit("a").await;
+    for node in 0..3 {
+        cluster.kill(node).await;
+        cluster.start_elsewhere(node).await;
+    }
+    sleep(A_WHILE).await;
+    let plan = cluster.plan(&[0, 1, 2]).await.unwrap();
+    let is_later = |&node: &usize| cluster.nodes[node].endpoint.address() != plan.kept[0].address;
+    let later = Vec::from_iter((0..3).filter(is_later));
+    later.iter().for_each(|&node| cluster.nodes[node].endpoint.cut());
+    assert!(plan.carry_out(&cluster.operator()).await.is_err());
+    later.iter().for_each(|&node| cluster.nodes[node].endpoint.heal());
+    sleep(A_WHILE).await;
+    cluster.force(&[0, 1, 2]).await;
+    cluster.settle(&[0, 1, 2], &["a"]).await;
+}

@@ -4,9 +4,10 @@
 //! The shards record the address too, and let a node change it only while it is *arriving*: from when its
 //! folder is new or has been moved until it has joined them. So the machine that it left cannot come back.
 
-use std::{fs, io, net::SocketAddr, path::PathBuf, time::Duration};
+use std::{collections::BTreeSet, fs, io, net::SocketAddr, path::PathBuf, time::Duration};
 
 use anyhow::{Context as _, Result, bail, ensure};
+use kiln_consensus::{FolderDisk, addresses_of_replicas};
 use kiln_net::{Network, Runtimes, Tls};
 use kiln_protocol::{Identify, session::PROBE_TIMEOUT};
 use kiln_types::{NodeId, NodeRef};
@@ -58,6 +59,12 @@ impl Home {
     /// Whether the folder is known to belong at `address`. To point its name elsewhere is to move it.
     fn belongs_at(&self, address: SocketAddr) -> bool {
         self.marked.iter().any(|(at, written)| *at == address || *written == self.written)
+    }
+
+    /// Where the folder is known to have run. One of format 7 has no mark, so only its replicas can say.
+    async fn past_addresses(&self) -> BTreeSet<SocketAddr> {
+        let logged = addresses_of_replicas(FolderDisk::new(self.dir.join("ledger"))).await;
+        self.marked.iter().map(|&(address, _)| address).chain(logged).collect()
     }
 
     /// Fails if the folder has joined its cluster at another address.
@@ -121,13 +128,19 @@ pub fn may_have_moved(config: &NodeConfig) -> Result<bool> {
     Ok(resolved.home.has_joined && !resolved.home.belongs_at(resolved.address()))
 }
 
+/// Whether the folder of `config` is known to have run at an address other than the one that it has now.
+pub async fn has_run_elsewhere(config: &NodeConfig) -> Result<bool> {
+    let resolved = ResolvedConfig::anywhere(config)?;
+    Ok(resolved.home.past_addresses().await.iter().any(|&it| it != resolved.address()))
+}
+
 /// Lets the folder of `config` run at the address that it now has, and returns that. It refuses while
 /// the node answers at the old one.
 pub async fn record_move(config: &NodeConfig) -> Result<SocketAddr> {
     let resolved = ResolvedConfig::anywhere(config)?;
     let _lock = data_dir::lock(&config.dir)?;
     let network = Tls::network(&resolved.credential, Runtimes::current());
-    for &(old, _) in &resolved.home.marked {
+    for old in resolved.home.past_addresses().await {
         ensure_vacant(&network, NodeId::from_name(&config.name), Some(old)).await?;
     }
     let address = resolved.address();

@@ -40,7 +40,7 @@ use self::preflight::ResolvedConfig;
 pub(crate) use self::revocations::RevocationList;
 pub use self::{
     credentials::write_private,
-    home::{may_have_moved, record_move},
+    home::{has_run_elsewhere, may_have_moved, record_move},
     preflight::check,
 };
 use crate::{
