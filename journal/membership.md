@@ -80,8 +80,11 @@ at bootstrap, and a shard goes back towards that when a voter has nowhere to go.
 | Was | Is |
 |---|---|
 | Five tests of twins that displace each other, and three of missed moves and stale claims | `moving::*`: a copy never votes or stops a shard, the machine that was left makes no quorum, and a missed move costs nothing. |
-| Nodes that move at once, or move and lose a disk, find each other | They wait to be forced, and lose nothing. |
+| Nodes that move at once, or move and lose a disk, find each other | Those that move at once wait to be forced, and lose nothing. Only the simulation has a move beside a lost disk. |
 | `abandoned_nodes_that_return_*`, one of them expected to fail | One test of both orders, in which nothing that the new generation accepted is erased. |
 | A change that lacks a witness waits | It ends. The histories of an old disk after a drain are kept, and now also wipe the leaver. |
 | Forcing is refused for one of three, or a half that missed commits | It says who is at risk, and the command refuses until they are named. |
 | The scripts that move a node | They run `kiln node --moved` first. `abandoned-nodes-*` checks that fencing is asked for, and with or without it that no job of the new generation is lost. |
+
+Checked independently, some of these are weaker than what they replace. Two tests of a drain ask the leaver to lead, and the change has finished before it can, so only the model and
+the simulation reach that case. The test of a missed move no longer has the moved node lead. And the test of abandoned nodes now accepts that an unfenced majority commits doomed jobs.

@@ -244,6 +244,9 @@ async fn drain_one_of_three_and_restore_an_old_disk(
             cluster.commit("b").await;
             leadership.transfer_to(&[cluster.nodes[stage - 1].info.node.id]).await;
         }
+        if stage == 4 {
+            cluster.until("it leads", |it| it.leadership().is_some_and(|it| it.0 == 3)).await;
+        }
         sleep(away).await;
         assert!(cluster.status(0).unwrap().members.iter().all(|it| !it.is_joining));
         cluster.commit("c").await;
