@@ -2,6 +2,29 @@
 
 Each was done by someone who had written none of the code. The newest comes first. [The guarantees](../docs/guarantees.md) say what they cannot check.
 
+## Format 8
+
+Each new mechanism was read by someone who had not written it, and then tried on real processes. Each design's entry has the details. The fixes that came of this have had no second reader.
+
+| Mechanism | Fixed | Left open |
+|---|---|---|
+| [Membership](membership.md) | A copy of a local cluster took over its original. | [A forcing that is overtaken](bugs/forcing-is-not-atomic.md), and [one kind of copy](bugs/copied-local-cluster-takes-over.md) |
+| [The upgrade](formats.md) | A cached leaf could not be recomputed after it, and `kiln why` had two faults. | Recomputing an old command whose result has times in it |
+| [Renewals](renewals.md), [blame](blame.md) and [the ledger's room](ledger-room.md) | Six, among them a panic on every replica, and a number that named the wrong task | Four, of which one is as at b2310fb |
+| [Quotas](quotas-at-the-door.md) | One user could fill the farm. | Two ways in which a restart fails a job |
+| [Values](values.md) | Four kinds of sound value were refused. | Two faults of a buffered `f32` |
+| [Times](file-times.md) and [randomness](randomness.md) | Three | `make`, and tasks that use `ahash` |
+| [Stand-ins](stand-ins.md) and [carrying](carrying.md) | Six, among them another program's new file being deleted | Races with other programs in the output folder |
+| [Native tools](native-tools.md) and [images](images.md) | Ten | Three that the author knew of |
+
+Nearly all of these were faults of the new code, and none had been found by its author's tests or by random faults.
+
+| Check | Commit | Result |
+|---|---|---|
+| The independent load and checker, for 450 s (seed 80117): 29 faults, 2,340 jobs | 180610c | No violation |
+| An upgrade from b2310fb under load, with nodes killed before and midway | 2464883 | 251 uploads and 248 jobs were whole. |
+| `bench/run.py release --profile thousand --kill job-leader --drain --after-s 5 --seed 70101`, three times in turn with b2310fb, on an idle machine of 32 cores | 180610c | Every answer was right, and every drain ended. 43.7, 40.5 and 37.7 s, against 47.1, 45.9 and 41.1. The free farm takes 37.8. The ranges overlap, so that is no gain. |
+
 ## Found by reading since
 
 An independent reader went through the whole journal for [promises that are known to be broken](../docs/guarantees.md#known-broken-promises). Three remarks under "Left" or "Still open"
