@@ -352,6 +352,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [node-cut-from-a-leader-gets-no-work](bugs/node-cut-from-a-leader-gets-no-work.md) | A shard's jobs wait for a node that is cut from that shard's leader (*open*) |
 | [node-never-finds-farm-although-dns-contacts-moved](bugs/node-never-finds-farm-although-dns-contacts-moved.md) | A node that missed the replacement of the first machines never found the farm again |
 | [node-that-loses-large-packets-keeps-its-task](bugs/node-that-loses-large-packets-keeps-its-task.md) | A node whose link to a leader lost only large packets kept its task for ever |
+| [node-waits-for-its-own-answer](bugs/node-waits-for-its-own-answer.md) | A node behind a forwarder waited two seconds for itself at each start |
 | [number-picks-another-variant](bugs/number-picks-another-variant.md) | `kiln run . TASK 2` gave an enum the variant called `3` |
 | [number-picks-another-variant-when-nested](bugs/number-picks-another-variant-when-nested.md) | A number given as the tag of a flattened or nested enum still picked another variant |
 | [old-disk-after-drain-loses-jobs](bugs/old-disk-after-drain-loses-jobs.md) | One old disk lost every job since a drain, if a shard of three had drained a replica while another was down |

@@ -24,6 +24,22 @@ Nearly all of these were faults of the new code, and none had been found by its 
 | The independent load and checker, for 450 s (seed 80117): 29 faults, 2,340 jobs | 180610c | No violation |
 | An upgrade from b2310fb under load, with nodes killed before and midway | 2464883 | 251 uploads and 248 jobs were whole. |
 | `bench/run.py release --profile thousand --kill job-leader --drain --after-s 5 --seed 70101`, three times in turn with b2310fb, on an idle machine of 32 cores | 180610c | Every answer was right, and every drain ended. 43.7, 40.5 and 37.7 s, against 47.1, 45.9 and 41.1. The free farm takes 37.8. The ranges overlap, so that is no gain. |
+| The older scripts about lost data and wrong answers, and some about progress | 180610c | All that ran hold. The rest were not run on this code, nor were the controls. |
+
+The fault harness then found one more, which no author had run it for: [a node behind a forwarder waited for itself at each start](bugs/node-waits-for-its-own-answer.md).
+And the sabotage of observation no longer broke anything, since a command that asks for a file's time now depends on all its bytes. It now disables that record too.
+
+**What the fixes cost.** `bench/run.py release commit warm --seed 70102`, and then `tiny chain`, on 2464883 in turn with b2310fb, in seconds. The host was noisy in the second round.
+
+| | b2310fb | Format 8 |
+|---|---|---|
+| `release`, cold | 32.1, 33.4, 33.7 | 33.8, 36.3, 32.7 |
+| `commit` | 5.2, 4.8, 5.0 | 5.0, 5.4, 4.9 |
+| `warm` | 30.6, 33.5, 29.7 | 31.1, 32.0, 30.7 |
+| `tiny` | 1.02, 1.33, 0.84 | 1.00, 1.12, 0.93 |
+| `chain` | 2.65, 3.66, 2.38 | 3.21, 4.48, 2.87 |
+
+`chain` is a fifth slower in every pair, and the whole took 2.8% more processor time. The cause has not been traced. Reading values back and seeding each task are the first suspects.
 
 ## Found by reading since
 

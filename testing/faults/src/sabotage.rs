@@ -177,11 +177,19 @@ static ALL: [Sabotage; 17] = [
     },
     Sabotage {
         name: "the observation of what is read",
-        edits: &[(
-            "crates/observation/src/recorder/mod.rs",
-            "range: Range<u64>, pieces: &[Bytes]) {",
-            "return",
-        )],
+        // A file's time follows its bytes, so a command that asks for it depends on all of them too.
+        edits: &[
+            (
+                "crates/observation/src/recorder/mod.rs",
+                "range: Range<u64>, pieces: &[Bytes]) {",
+                "return",
+            ),
+            (
+                "crates/observation/src/recorder/mod.rs",
+                "pub fn observe_whole(&mut self, id: ObjectId) {",
+                "return",
+            ),
+        ],
         scenario: WARM_RESTART,
         breaks: Promise::TrueReuse,
     },

@@ -1,11 +1,12 @@
 //! A node's one port. Handshakes are done on the bulk runtime, so that a storm of them delays no
 //! lease, and each connection then moves to its lane's runtime.
 
-use std::{collections::VecDeque, io, net::SocketAddr, sync::Arc, time::Duration};
+use std::{collections::VecDeque, io, net::SocketAddr, os::fd::AsFd, sync::Arc, time::Duration};
 
 use futures::FutureExt;
 use socket2::{Domain, Socket, Type};
 use tokio::{
+    io::{Interest, unix::AsyncFd},
     net::{TcpListener, TcpStream},
     sync::{OwnedSemaphorePermit, Semaphore},
     task::JoinHandle,
@@ -76,6 +77,15 @@ impl Listener {
     /// The address, with the port that was chosen if 0 was asked for.
     pub fn address(&self) -> SocketAddr {
         self.address
+    }
+
+    /// Ends once a connection is waiting, and leaves it for [`Self::serve`].
+    #[allow(unsafe_code, reason = "Tokio has no safe way to wait for a listener without accepting")]
+    pub async fn until_dialled(&self) -> io::Result<()> {
+        // SAFETY: the borrow keeps the descriptor open, and the same, for as long as it is registered.
+        let socket =
+            unsafe { AsyncFd::register_with_interest(self.socket.as_fd(), Interest::READABLE) }?;
+        socket.readable().await.map(drop)
     }
 
     /// Serves `router` to holders of credentials from the same authority as `credential`.

@@ -86,8 +86,13 @@ async fn serve(config: NodeConfig, compiler: Compiler, runtimes: Runtimes) -> Re
         ResolvedConfig::of(&config)?;
     let _data_dir_lock = data_dir::lock(&config.dir)?;
     let network = Tls::network(&credential, runtimes.clone());
-    home::ensure_vacant(&network, NodeId::from_name(&config.name), advertise).await?;
     let listener = Listener::bind(listen).with_context(|| format!("cannot listen on {listen}"))?;
+    // A forwarder may hold the probe until this process serves. If anything reaches its port, its
+    // address leads here, and there is no need to wait for an answer.
+    tokio::select! {
+        vacant = home::ensure_vacant(&network, NodeId::from_name(&config.name), advertise) => vacant?,
+        Ok(()) = listener.until_dialled() => {}
+    }
     let listener = listener.with_limits(config.limits).with_descriptors(descriptor_limit());
     let address = advertise.unwrap_or(listener.address());
     let info = describe(&config, address);
