@@ -472,6 +472,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [set-of-blobs-defeats-reuse](bugs/set-of-blobs-defeats-reuse.md) | Equal `HashSet<Blob>`s were not reused if the parent had got the blobs in another order |
 | [slow-newcomer-keeps-a-dead-replica-from-being-replaced](bugs/slow-newcomer-keeps-a-dead-replica-from-being-replaced.md) | A replica on a link of under 3 Mbit/s never catches up, and while it is a newcomer no dead replica is replaced |
 | [slow-reader-of-logs-loses-lines](bugs/slow-reader-of-logs-loses-lines.md) | `kiln logs / less` on a running job lost lines, and exited 0 |
+| [slow-sync-taken-for-a-hang](bugs/slow-sync-taken-for-a-hang.md) | With little patience, one slow sync failed a sound disk |
 | [small-results-fill-the-ledgers-disk](bugs/small-results-fill-the-ledgers-disk.md) | A job with many small results filled the replicas' disks, and stopped its shard |
 | [source-away-for-a-build-stays-stale](bugs/source-away-for-a-build-stays-stale.md) | A build gave stale code if a source was away during another build, and an older folder then took its place |
 | [stale-claim-keeps-a-restarted-replica-out](bugs/stale-claim-keeps-a-restarted-replica-out.md) | A restarted replica of three never voted again, if its peers differed about where a former member was |

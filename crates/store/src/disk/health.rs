@@ -26,6 +26,8 @@ use super::{
 /// A hang is detected over this many checks, so that a pause of the whole process counts as just
 /// one of them.
 const HANG_CHECKS: u32 = 15;
+/// A sound disk that others share can take a good part of a second over one sync.
+const LEAST_PATIENCE: Duration = Duration::from_secs(2);
 /// Reads and the cache's writes have a low priority, so a busy machine alone may delay them for seconds.
 const LEAST_PATIENCE_FOR_OTHERS: Duration = Duration::from_secs(15);
 const TRIAL_EVERY: Duration = Duration::from_secs(1);
@@ -146,7 +148,7 @@ impl Disk {
         };
         let for_others = patience.max(LEAST_PATIENCE_FOR_OTHERS);
         tokio::select! {
-            () = watch(&health.commits, patience) => {}
+            () = watch(&health.commits, patience.max(LEAST_PATIENCE)) => {}
             () = watch(&health.others, for_others) => {}
             () = self.make_trials() => {}
         }
