@@ -8,7 +8,7 @@ use std::{collections::BTreeSet, fs, io, net::SocketAddr, path::PathBuf, time::D
 
 use anyhow::{Context as _, Result, bail, ensure};
 use kiln_consensus::{FolderDisk, addresses_of_replicas};
-use kiln_net::{Network, Runtimes, Tls};
+use kiln_net::{Listener, Network, Runtimes, Tls};
 use kiln_protocol::{Identify, session::PROBE_TIMEOUT};
 use kiln_types::{NodeId, NodeRef};
 use kiln_worker::Worker;
@@ -155,12 +155,25 @@ async fn process_at(network: &Network, address: SocketAddr) -> Option<NodeRef> {
     Some(timeout(PROBE_TIMEOUT, network.call(address, &Identify)).await.ok()?.ok()?.node)
 }
 
-/// Fails if a process of `node` answers at `address`.
-pub(super) async fn ensure_vacant(
+/// Binds the node's port, unless the node is running already at the address that it advertises.
+pub(super) async fn listen(
     network: &Network,
-    node: NodeId,
-    address: Option<SocketAddr>,
-) -> Result<()> {
+    config: &NodeConfig,
+    listen: SocketAddr,
+    advertise: Option<SocketAddr>,
+) -> Result<Listener> {
+    let listener = Listener::bind(listen).with_context(|| format!("cannot listen on {listen}"))?;
+    // A forwarder may hold the probe until this process serves. If anything reaches its port, its
+    // address leads here, and there is no need to wait for an answer.
+    tokio::select! {
+        vacant = ensure_vacant(network, NodeId::from_name(&config.name), advertise) => vacant?,
+        Ok(()) = listener.until_dialled() => {}
+    }
+    Ok(listener)
+}
+
+/// Fails if a process of `node` answers at `address`.
+async fn ensure_vacant(network: &Network, node: NodeId, address: Option<SocketAddr>) -> Result<()> {
     let Some(address) = address else { return Ok(()) };
     let is_taken = process_at(network, address).await.is_some_and(|it| it.id == node);
     ensure!(

@@ -17,7 +17,7 @@ use std::{net::SocketAddr, sync::Arc, time::Duration};
 use anyhow::{Context as _, Result};
 use kiln_consensus::{ConsensusConfig, FolderDisk, Replicas};
 use kiln_kv::{Kv, KvHost};
-use kiln_net::{Listener, Network, Router, Runtimes, Tls};
+use kiln_net::{Network, Router, Runtimes, Tls};
 use kiln_protocol::{
     GetConfig, GetNodeInfo, GetNodeStats, Identify, Leaders, NodeProcess, NodeStats, PingPeers,
 };
@@ -86,13 +86,7 @@ async fn serve(config: NodeConfig, compiler: Compiler, runtimes: Runtimes) -> Re
         ResolvedConfig::of(&config)?;
     let _data_dir_lock = data_dir::lock(&config.dir)?;
     let network = Tls::network(&credential, runtimes.clone());
-    let listener = Listener::bind(listen).with_context(|| format!("cannot listen on {listen}"))?;
-    // A forwarder may hold the probe until this process serves. If anything reaches its port, its
-    // address leads here, and there is no need to wait for an answer.
-    tokio::select! {
-        vacant = home::ensure_vacant(&network, NodeId::from_name(&config.name), advertise) => vacant?,
-        Ok(()) = listener.until_dialled() => {}
-    }
+    let listener = home::listen(&network, &config, listen, advertise).await?;
     let listener = listener.with_limits(config.limits).with_descriptors(descriptor_limit());
     let address = advertise.unwrap_or(listener.address());
     let info = describe(&config, address);

@@ -267,7 +267,7 @@ async fn make_small_and_log() -> Result<()> {
 #[kiln::task(caps(spawn, write, clock), retries = 1)]
 async fn give_on_retry() -> Result<Tree> {
     let (began, part) = (SystemTime::now(), noise(1, 1_600_000)?);
-    assert!(time_of_gift(part.clone()).await? < began, "this is the first attempt");
+    assert!(time_of_gift(part).await? < began, "this is the first attempt");
     Tree::from_paths([("part", part)])
 }
 
